@@ -1,0 +1,87 @@
+// Package chunk holds runs of samples, and encodes them compactly and bit for bit.
+package chunk
+
+import (
+	"math"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/series"
+)
+
+// Replicas must cut a series into chunks at the same places, so that equal data
+// can be confirmed without being decoded: at each multiple of Window, and then
+// after every MaxSamples samples.
+const (
+	Window     int64 = 24 * 60 * 60 * 1000
+	MaxSamples       = 1536
+)
+
+// WindowStart returns the start of the window that holds t.
+func WindowStart(t int64) int64 { return t - (t%Window+Window)%Window }
+
+// Samples is a run of samples of one series, in strictly rising time order.
+type Samples struct {
+	Times  []int64
+	Values []float64
+}
+
+// Len returns the number of samples.
+func (s Samples) Len() int { return len(s.Times) }
+
+// Reset empties s and keeps its memory.
+func (s *Samples) Reset() { s.Times, s.Values = s.Times[:0], s.Values[:0] }
+
+// Append adds one sample.
+func (s *Samples) Append(t int64, v float64) {
+	s.Times, s.Values = append(s.Times, t), append(s.Values, v)
+}
+
+// Slice returns samples i up to j, sharing s's memory.
+func (s Samples) Slice(i, j int) Samples { return Samples{s.Times[i:j], s.Values[i:j]} }
+
+// Between returns the samples from start to end, both inclusive, sharing s's memory.
+func (s Samples) Between(start, end int64) Samples {
+	i, _ := slices.BinarySearch(s.Times, start)
+	j, found := slices.BinarySearch(s.Times, end)
+	if found {
+		j++
+	}
+	return s.Slice(i, max(i, j))
+}
+
+// Cut splits s, which must not be empty, at its first chunk border.
+func (s Samples) Cut() (first, rest Samples) {
+	n, _ := slices.BinarySearch(s.Times, WindowStart(s.Times[0])+Window)
+	n = min(n, MaxSamples)
+	return s.Slice(0, n), s.Slice(n, s.Len())
+}
+
+// A Summary describes a run of samples well enough to tell whether two replicas
+// hold the same run.
+type Summary struct {
+	Count            int
+	MinTime, MaxTime int64
+	// Sum is the run's share of its series' checksum.
+	Sum uint64
+	// NaNSum tells apart the NaNs that Sum treats alike. It is 0 if there are none.
+	NaNSum uint64
+	// Contested says that some value is series.ContestedNaN.
+	Contested bool
+}
+
+// Summarize describes s, which must not be empty.
+func (s Samples) Summarize() Summary {
+	summary := Summary{Count: s.Len(), MinTime: s.Times[0], MaxTime: s.Times[s.Len()-1]}
+	values, sum := s.Values[:len(s.Times)], uint64(0)
+	for i, t := range s.Times {
+		bits := math.Float64bits(values[i])
+		if math.IsNaN(values[i]) {
+			summary.NaNSum += series.Term(t, bits)
+			summary.Contested = summary.Contested || bits == series.ContestedNaN
+			bits = series.PlainNaN
+		}
+		sum += series.Term(t, bits)
+	}
+	summary.Sum = sum
+	return summary
+}

@@ -1,0 +1,66 @@
+// Package fault defines the errors that cross process borders with their cause intact.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// A Code says what kind of failure an Error is.
+type Code string
+
+// The codes that clients see.
+const (
+	BadRequest       Code = "bad_request"
+	ShardUnavailable Code = "shard_unavailable"
+	MemoryBudget     Code = "memory_budget"
+	Unauthorized     Code = "unauthorized"
+	Internal         Code = "internal"
+	// Unavailable means that this node cannot serve now (it is unreachable,
+	// catching up, damaged or draining), and that another one may.
+	Unavailable Code = "unavailable"
+	// Cancelled means that the client or an operator ended the request.
+	Cancelled Code = "cancelled"
+)
+
+// An Error is a failure in the form that nodes and clients exchange.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+	// Shards lists the shards without a quorum, for ShardUnavailable.
+	Shards []int `json:"shards,omitempty"`
+	// NeededBytes is the reservation that did not fit, for MemoryBudget.
+	NeededBytes int64 `json:"needed_bytes,omitempty"`
+	// Node is where the failure began, if that was not the node that reports it.
+	Node string `json:"node,omitempty"`
+}
+
+func (e *Error) Error() string {
+	if e.Node != "" {
+		return e.Node + ": " + e.Message
+	}
+	return e.Message
+}
+
+// New returns an Error with a formatted message.
+func New(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// From returns the Error in err's chain. Any other error becomes Internal or Cancelled.
+func From(err error) *Error {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e
+	}
+	if errors.Is(err, context.Canceled) {
+		return New(Cancelled, "%v", err)
+	}
+	return New(Internal, "%v", err)
+}
+
+// Is reports whether err's chain holds an Error with the given code.
+func Is(err error, code Code) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Code == code
+}

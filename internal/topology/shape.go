@@ -1,0 +1,41 @@
+package topology
+
+import (
+	"crypto/rand"
+	"fmt"
+)
+
+// A Shape is the size of a cluster.
+type Shape struct {
+	Shards int
+	// Tiers counts the query servers of each tier, from the leaves up to the roots.
+	Tiers []int
+}
+
+// New returns a topology of the given shape, with a new id and the usual names.
+// The caller fills in addresses, budgets and folders.
+func New(shape Shape) *Topology {
+	t := &Topology{Cluster: rand.Text(), Shards: shape.Shards}
+	for tier := len(shape.Tiers); tier >= 1; tier-- {
+		role, prefix := Mid, "mid"
+		switch {
+		case tier == len(shape.Tiers):
+			role, prefix = Root, "root"
+		case tier == 1:
+			role, prefix = Leaf, "leaf"
+		case tier > 2:
+			prefix = fmt.Sprintf("mid%d", tier)
+		}
+		for i := range shape.Tiers[tier-1] {
+			t.Nodes = append(t.Nodes, &Node{Name: fmt.Sprintf("%s-%d", prefix, i), Role: role, Tier: tier})
+		}
+	}
+	for shard := range shape.Shards {
+		for replica := range Replicas {
+			name := fmt.Sprintf("storage-%d-%c", shard, 'a'+replica)
+			t.Nodes = append(t.Nodes, &Node{Name: name, Role: Storage, Shard: shard, Replica: replica})
+		}
+	}
+	t.index()
+	return t
+}

@@ -1,0 +1,95 @@
+// Package topology describes a cluster: its nodes, and the default shape of its tree.
+package topology
+
+import "time"
+
+// Replicas is the number of storage nodes that hold each shard.
+const Replicas = 3
+
+// A Role is a node's place in the default tree.
+type Role string
+
+// The roles. All but Storage run the same query server.
+const (
+	Root    Role = "root"
+	Mid     Role = "mid"
+	Leaf    Role = "leaf"
+	Storage Role = "storage"
+)
+
+// A Node is one process.
+type Node struct {
+	Name    string `json:"name"`
+	Role    Role   `json:"role"`
+	Address string `json:"address"` // host:port, for HTTP and for links between nodes
+	// Memory is the process's budget in bytes.
+	Memory int64 `json:"memory"`
+	// Tier is a query server's height: 1 for leaves, 2 or more for mids, and one more for roots.
+	Tier int `json:"tier,omitempty"`
+
+	// For storage nodes.
+	Shard   int    `json:"shard,omitempty"`
+	Replica int    `json:"replica,omitempty"` // 0, 1 or 2
+	DataDir string `json:"data_dir,omitempty"`
+}
+
+// Synthetic describes the generated series that storage nodes serve beside the written ones.
+type Synthetic struct {
+	Series int64  `json:"series"`
+	Seed   uint64 `json:"seed"`
+	Noise  bool   `json:"noise,omitempty"`
+}
+
+// A Topology names every node of a cluster. It does not change once it is built.
+type Topology struct {
+	// Cluster is a random id, which disks and handshakes carry too.
+	Cluster   string    `json:"cluster"`
+	Shards    int       `json:"shards"`
+	Synthetic Synthetic `json:"synthetic,omitzero"`
+	// Retention is the age at which samples are deleted. Zero keeps them all.
+	Retention time.Duration `json:"retention,omitempty"`
+	Nodes     []*Node       `json:"nodes"`
+
+	byName   map[string]*Node
+	replicas [][Replicas]*Node
+	tiers    [][]*Node
+}
+
+// Node returns the named node, or nil.
+func (t *Topology) Node(name string) *Node { return t.byName[name] }
+
+// Replicas returns a shard's storage nodes, by replica number.
+func (t *Topology) Replicas(shard int) [Replicas]*Node { return t.replicas[shard] }
+
+// Height returns the tier of the roots.
+func (t *Topology) Height() int { return len(t.tiers) }
+
+// Tier returns the query servers at a height from 1 to Height, in the file's order.
+func (t *Topology) Tier(tier int) []*Node { return t.tiers[tier-1] }
+
+// Owner returns the index, in Tier(tier), of the server that serves shard by
+// default. Each server owns a run of the servers below it, so subtrees nest.
+func (t *Topology) Owner(tier, shard int) int {
+	index, of := shard, t.Shards
+	for _, servers := range t.tiers[:tier] {
+		index, of = index*len(servers)/of, len(servers)
+	}
+	return index
+}
+
+func (t *Topology) index() {
+	t.byName = make(map[string]*Node, len(t.Nodes))
+	t.replicas = make([][Replicas]*Node, t.Shards)
+	t.tiers = nil
+	for _, n := range t.Nodes {
+		t.byName[n.Name] = n
+		if n.Role == Storage {
+			t.replicas[n.Shard][n.Replica] = n
+			continue
+		}
+		for len(t.tiers) < n.Tier {
+			t.tiers = append(t.tiers, nil)
+		}
+		t.tiers[n.Tier-1] = append(t.tiers[n.Tier-1], n)
+	}
+}
