@@ -17,13 +17,9 @@ type Shape struct {
 func New(shape Shape) *Topology {
 	t := &Topology{Cluster: rand.Text(), Shards: shape.Shards}
 	for tier := len(shape.Tiers); tier >= 1; tier-- {
-		role, prefix := Mid, "mid"
-		switch {
-		case tier == len(shape.Tiers):
-			role, prefix = Root, "root"
-		case tier == 1:
-			role, prefix = Leaf, "leaf"
-		case tier > 2:
+		role := roleAt(tier, len(shape.Tiers))
+		prefix := string(role)
+		if role == Mid && tier > 2 {
 			prefix = fmt.Sprintf("mid%d", tier)
 		}
 		for i := range shape.Tiers[tier-1] {

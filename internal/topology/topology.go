@@ -1,7 +1,13 @@
 // Package topology describes a cluster: its nodes, and the default shape of its tree.
 package topology
 
-import "time"
+import (
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Replicas is the number of storage nodes that hold each shard.
 const Replicas = 3
@@ -33,6 +39,12 @@ type Node struct {
 	DataDir string `json:"data_dir,omitempty"`
 }
 
+// Host returns the machine that the node runs on.
+func (n *Node) Host() string {
+	host, _, _ := net.SplitHostPort(n.Address)
+	return host
+}
+
 // Synthetic describes the generated series that storage nodes serve beside the written ones.
 type Synthetic struct {
 	Series int64  `json:"series"`
@@ -43,16 +55,25 @@ type Synthetic struct {
 // A Topology names every node of a cluster. It does not change once it is built.
 type Topology struct {
 	// Cluster is a random id, which disks and handshakes carry too.
-	Cluster   string    `json:"cluster"`
-	Shards    int       `json:"shards"`
-	Synthetic Synthetic `json:"synthetic,omitzero"`
+	Cluster   string
+	Shards    int
+	Synthetic Synthetic
 	// Retention is the age at which samples are deleted. Zero keeps them all.
-	Retention time.Duration `json:"retention,omitempty"`
-	Nodes     []*Node       `json:"nodes"`
+	Retention time.Duration
+	// HoldRepair turns background repair off, so that tests can keep replicas apart.
+	HoldRepair bool
+	Nodes      []*Node
 
 	byName   map[string]*Node
 	replicas [][Replicas]*Node
 	tiers    [][]*Node
+}
+
+// Fingerprint sums up the settings that decide what a query returns. Nodes
+// whose fingerprints differ must not work together; addresses and budgets may differ.
+func (t *Topology) Fingerprint() uint64 {
+	s := t.Synthetic
+	return xxhash.Sum64(fmt.Appendf(nil, "%q %d %d %d %t", t.Cluster, t.Shards, s.Series, s.Seed, s.Noise))
 }
 
 // Node returns the named node, or nil.

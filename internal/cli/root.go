@@ -1,0 +1,61 @@
+// Package cli is the sluice command line, a file for each command.
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "sluice",
+		Short: "Stream huge metric exports through a tree of query servers",
+		Long: `Sluice stores metrics on three replicas and streams results of any size through
+a tree of query servers, none of which holds a whole result.
+
+Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.AddCommand(
+		// Clusters on one machine.
+
+		// Nodes and their operation.
+
+		// Data.
+
+		// Checks.
+
+		// Repair.
+
+		// The program itself.
+		newVersionCommand(),
+	)
+	return root
+}
+
+// Main runs the process's command line and returns its exit status.
+// SIGINT or SIGTERM ends the command's context, and a second one the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return Run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+}
+
+// Run runs one command line and returns its exit status.
+func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	classifyErrors(root)
+	cmd, err := root.ExecuteContextC(ctx)
+	return report(cmd, err)
+}
