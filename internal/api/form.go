@@ -1,0 +1,91 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/selector"
+)
+
+const (
+	// MaxFormBytes limits a request's parameters, as they are encoded.
+	MaxFormBytes = 1 << 20
+	// BodyLimit is how long a client may take to send a request's body.
+	BodyLimit = 30 * time.Second
+
+	// formCopies is how many copies of the parameters parsing them makes.
+	formCopies = 4
+)
+
+// A Form is a request's parameters, with the memory that reading them takes.
+type Form struct {
+	url.Values
+	memory *flow.Reservation
+}
+
+// ReadForm reads r's parameters from its URL and its body. The caller releases the Form.
+func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
+	body := r.ContentLength
+	if size := max(body, 0) + int64(len(r.URL.RawQuery)); size > MaxFormBytes {
+		return nil, badRequest("the parameters take %d bytes; the limit is %d", size, MaxFormBytes)
+	}
+	if body < 0 {
+		body = MaxFormBytes
+	}
+	memory, err := ledger.Reserve(flow.Request, formCopies*(body+int64(len(r.URL.RawQuery))))
+	if err != nil {
+		return nil, err
+	}
+
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(BodyLimit)) // a closed connection fails the read
+	r.Body = http.MaxBytesReader(w, r.Body, body)
+	if err := r.ParseForm(); err != nil {
+		memory.Release()
+		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return nil, badRequest("the parameters take more than the limit of %d bytes", MaxFormBytes)
+		}
+		return nil, badRequest("reading the parameters: %v", err)
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	return &Form{r.Form, memory}, nil
+}
+
+// Bytes returns the memory that f holds. A handler that outlives Release counts it as its own.
+func (f *Form) Bytes() int64 { return f.memory.Bytes() }
+
+// Release gives f's reservation back. It may be called again.
+func (f *Form) Release() { f.memory.Release() }
+
+// Selectors parses the match[] parameters, of which there may be none.
+func (f *Form) Selectors() ([]selector.Selector, error) {
+	texts := f.Values["match[]"]
+	cost, err := parseCost(texts)
+	if err != nil {
+		return nil, err
+	}
+	held := f.memory.Bytes()
+	if err := f.memory.Resize(held + cost); err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.memory.Resize(held) }() // shrinking cannot fail
+	if err := checkSelectorTexts(texts); err != nil {
+		return nil, err
+	}
+	return selector.Parse(texts...)
+}
+
+// Time returns the named parameter in Unix milliseconds, or otherwise if it is absent.
+func (f *Form) Time(name string, otherwise int64) (int64, error) {
+	if f.Get(name) == "" {
+		return otherwise, nil
+	}
+	t, err := ParseTime(f.Get(name))
+	if err != nil {
+		return 0, badRequest("%s: %v", name, err)
+	}
+	return t, nil
+}

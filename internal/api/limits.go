@@ -1,0 +1,131 @@
+package api
+
+import (
+	"regexp/syntax"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
+
+	"kestrelgrid.example/sluice/internal/selector"
+)
+
+// Limits on one request.
+const (
+	MaxSelectors     = 1000
+	MaxMatchers      = 4000
+	MaxSelectorBytes = 128 << 10 // all selectors together
+	// MaxRegexpGrowth limits how many instructions counted repeats, as in x{100},
+	// add to a request's regular expressions.
+	MaxRegexpGrowth = 4096
+	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes.
+	MaxUnicodeClasses = 32
+	// MaxSteps limits the points of one series. It is three years of seconds.
+	MaxSteps = 100_000_000
+)
+
+// CheckSelectors applies the limits to selectors that did not come as text,
+// without compiling them.
+func CheckSelectors(selectors []selector.Selector) error {
+	var size, matchers int
+	var patterns []string
+	for _, s := range selectors {
+		for _, m := range s {
+			size, matchers = size+len(m.Name)+len(m.Value), matchers+1
+			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+				patterns = append(patterns, m.Value)
+			}
+		}
+	}
+	if err := checkSize(len(selectors), size); err != nil {
+		return err
+	}
+	return checkMatchers(matchers, patterns)
+}
+
+// parseCost bounds the memory that parsing texts takes. The PromQL parser
+// compiles every regular expression that it meets.
+func parseCost(texts []string) (int64, error) {
+	size, patterns := 0, 0
+	for _, text := range texts {
+		size, patterns = size+len(text), patterns+strings.Count(text, "~")
+	}
+	if patterns == 0 {
+		return 16 * int64(size), checkSize(len(texts), size)
+	}
+	return 256<<10 + 4<<10*int64(min(patterns, MaxMatchers)) + 128*int64(size), checkSize(len(texts), size)
+}
+
+// checkSelectorTexts applies the limits before the parser compiles anything.
+// It leaves mistakes of syntax to the parser, which explains them better.
+func checkSelectorTexts(texts []string) error {
+	var matchers int
+	var patterns []string
+	for _, text := range texts {
+		lexer := parser.Lex(text)
+		var previous, item parser.Item
+		for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
+			if item.Typ == parser.COMMENT {
+				continue
+			}
+			if item.Typ == parser.STRING {
+				matchers++
+				if previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX {
+					pattern, _ := strutil.Unquote(item.Val)
+					patterns = append(patterns, pattern)
+				}
+			}
+			previous = item
+		}
+	}
+	return checkMatchers(matchers, patterns)
+}
+
+func checkSize(selectors, size int) error {
+	if selectors > MaxSelectors {
+		return badRequest("the request has %d selectors; the limit is %d", selectors, MaxSelectors)
+	}
+	if size > MaxSelectorBytes {
+		return badRequest("the selectors take %d bytes; the limit is %d", size, MaxSelectorBytes)
+	}
+	return nil
+}
+
+func checkMatchers(matchers int, patterns []string) error {
+	if matchers > MaxMatchers {
+		return badRequest("the selectors have %d matchers; the limit is %d", matchers, MaxMatchers)
+	}
+	classes, growth := 0, 0
+	for _, pattern := range patterns {
+		if classes += strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`); classes > MaxUnicodeClasses {
+			return badRequest(`the regular expressions have more than %d Unicode classes such as \pL`, MaxUnicodeClasses)
+		}
+		tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL)
+		if err != nil {
+			return badRequest("regular expression %.200q: %.200v", pattern, err)
+		}
+		written, expanded := regexpSize(tree)
+		if growth += expanded - written; growth > MaxRegexpGrowth {
+			return badRequest("counted repeats such as x{1000} add more than %d instructions to the regular expressions; use + or *", MaxRegexpGrowth)
+		}
+	}
+	return nil
+}
+
+// regexpSize estimates re's instructions as it is written, and with its counted repeats spelled out.
+func regexpSize(re *syntax.Regexp) (written, expanded int) {
+	written = 1
+	if re.Op == syntax.OpLiteral {
+		written = len(re.Rune)
+	}
+	expanded = written
+	for _, sub := range re.Sub {
+		w, e := regexpSize(sub)
+		written, expanded = written+w, expanded+e
+	}
+	if re.Op == syntax.OpRepeat {
+		expanded *= max(re.Min, re.Max, 1)
+	}
+	return written, expanded
+}

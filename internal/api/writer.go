@@ -1,0 +1,59 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+// A client is dropped if it takes longer than StallLimit to accept stallBytes.
+const (
+	StallLimit = 2 * time.Minute
+	stallBytes = 1 << 20
+)
+
+// A Writer sends a streamed response, and fails once its reader has stalled for StallLimit.
+type Writer struct {
+	response http.ResponseWriter
+	control  *http.ResponseController
+	written  int64
+}
+
+// NewWriter returns a Writer for w.
+func NewWriter(w http.ResponseWriter) *Writer {
+	return &Writer{response: w, control: http.NewResponseController(w)}
+}
+
+// Write passes p to the response. Its last few kilobytes may stay buffered until Flush.
+func (w *Writer) Write(p []byte) (int, error) {
+	total := 0
+	for part := range slices.Chunk(p, stallBytes) {
+		w.extend()
+		n, err := w.response.Write(part)
+		total, w.written = total+n, w.written+int64(n)
+		if err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}
+
+// Flush sends what is buffered.
+func (w *Writer) Flush() error {
+	w.extend()
+	return w.control.Flush()
+}
+
+// Written returns the number of bytes written. While it is 0, the status is still open.
+func (w *Writer) Written() int64 { return w.written }
+
+// Abort sends what is buffered and cuts the connection without the final chunk,
+// so that no client takes the response for whole. It does not return.
+func (w *Writer) Abort() {
+	_ = w.Flush() // the connection is lost either way
+	panic(http.ErrAbortHandler)
+}
+
+func (w *Writer) extend() {
+	_ = w.control.SetWriteDeadline(time.Now().Add(StallLimit)) // a closed connection fails the write
+}
