@@ -1,0 +1,142 @@
+package gate
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrelgrid.example/sluice/internal/flow"
+)
+
+// A Lane is a kind of request, as far as its connection is concerned.
+type Lane int
+
+const (
+	// Brief requests, such as probes, keep the slot that they came by.
+	Brief Lane = iota
+	// Read requests may last for hours.
+	Read
+	// Write requests have slots that readers can't fill.
+	Write
+	// Link requests take their connection out of the gate.
+	Link
+)
+
+// maxDiscard is more than any body that a node accepts.
+const maxDiscard = 256 << 20
+
+// Enter serves r with next, if there is memory for its connection and headers.
+// Otherwise it returns fault.MemoryBudget, which the caller is to send.
+func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next http.Handler) error {
+	c := r.Context().Value(connKey{}).(*conn)
+	if lane == Link {
+		next.ServeHTTP(linkWriter{w}, r)
+		return nil
+	}
+	c.capBuffers()
+	if g.Open() > g.Slots()*7/8 {
+		w.Header().Set("Connection", "close") // better than to drop it while a request is under way
+	}
+	if lane == Brief {
+		_ = c.SetWriteDeadline(time.Now().Add(briefTimeout))
+		next.ServeHTTP(w, r)
+		return nil
+	}
+
+	class, share := flow.Floor, g.Slots()*5/8
+	if lane == Write {
+		class, share = flow.Request, g.Slots()*6/8
+	}
+	if head := headCost(r); head <= 3*smallHead && g.occupy(share) {
+		defer g.vacate()
+	} else {
+		reservation, err := g.cfg.Ledger.Reserve(class, g.connBytes+head)
+		w.Header().Set("Connection", "close")
+		if err != nil {
+			return err
+		}
+		defer reservation.Release()
+		c.releaseSlot()
+	}
+	c.releaseLargeHead()
+	next.ServeHTTP(w, r)
+	Discard(w, r)
+	return nil
+}
+
+// Discard reads what is left of r's body. Closing a socket with unread bytes
+// resets it, and a client that is still sending would never see the answer.
+func Discard(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength == 0 || r.Header.Get("Expect") != "" {
+		return
+	}
+	if w.Header().Get("Connection") == "close" {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(patience))
+	}
+	_, _ = io.CopyN(io.Discard, r.Body, maxDiscard)
+}
+
+func (g *Gate) occupy(share int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.serving >= share {
+		return false
+	}
+	g.serving++
+	return true
+}
+
+func (g *Gate) vacate() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.serving--
+}
+
+// headCost estimates what r's line and headers hold once they are parsed.
+func headCost(r *http.Request) int64 {
+	const perHeader = 100
+	cost := 3 * len(r.RequestURI) // as sent, unescaped, and decoded by the handler
+	for name, values := range r.Header {
+		for _, value := range values {
+			cost += perHeader + len(name) + len(value)
+		}
+	}
+	return int64(cost)
+}
+
+// capBuffers stops the kernel from growing a client's buffers to megabytes. For
+// sending, it limits only the bytes that wait. Those in flight are as many as the
+// path needs, so a fast reader far away still gets the link's full rate.
+func (c *conn) capBuffers() {
+	if c.capped {
+		return
+	}
+	c.capped = true
+	_ = c.SetReadBuffer(socketBytes / 2) // Linux doubles it
+	control(c.TCPConn, func(fd int) {
+		// The kernel passes the mark by up to one 64 KiB segment.
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, socketBytes/2)
+	})
+}
+
+// control runs f on a socket's descriptor, unless the socket is closed.
+func control(socket *net.TCPConn, f func(fd int)) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+	}
+}
+
+// A linkWriter hands a link the bare socket, on which vectored writes work.
+type linkWriter struct{ http.ResponseWriter }
+
+func (w linkWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	socket, buffered, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if c, ok := socket.(*conn); ok {
+		socket = c.TCPConn
+	}
+	return socket, buffered, err
+}

@@ -1,0 +1,161 @@
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+)
+
+// grace is the least that a hurried read waits, so that bytes that have already
+// arrived are never turned away.
+const grace = 50 * time.Millisecond
+
+// A conn is a socket that holds a slot. It lies below TLS, so a handshake counts
+// as part of the first request.
+type conn struct {
+	*net.TCPConn
+	gate *Gate
+
+	// These belong to the goroutine that serves the connection.
+	hasSlot, hasLargeHead bool
+	served, capped        bool
+	headBytes             int
+
+	mu       sync.Mutex
+	owes     bool      // the server waits for a request's head
+	hurried  bool      // and gives up once the client has used up its patience
+	turn     time.Time // since when the client could have sent it
+	deadline time.Time // for reads, as net/http set it
+}
+
+func newConn(g *Gate, socket *net.TCPConn) *conn {
+	// Time in the backlog counts, or a backlog full of silent clients would take
+	// many times the patience to clear.
+	return &conn{TCPConn: socket, gate: g, hasSlot: true, turn: time.Now().Add(-age(socket))}
+}
+
+// enter follows net/http from state to state.
+func (c *conn) enter(state http.ConnState) {
+	owes := state == http.StateNew || state == http.StateIdle
+	if !owes {
+		c.gate.watch(c, false)
+	}
+	c.mu.Lock()
+	if c.hurried {
+		_ = c.TCPConn.SetReadDeadline(c.deadline)
+	}
+	c.owes, c.hurried = owes, false
+	if state == http.StateIdle {
+		c.turn, c.headBytes, c.served = time.Now(), 0, true
+	}
+	c.mu.Unlock()
+	if owes {
+		c.gate.watch(c, true)
+	}
+
+	if state != http.StateActive {
+		c.releaseLargeHead()
+	}
+	if state == http.StateClosed || state == http.StateHijacked {
+		c.releaseSlot()
+	}
+}
+
+func (c *conn) releaseSlot() {
+	if c.hasSlot {
+		c.hasSlot = false
+		<-c.gate.slots
+	}
+}
+
+func (c *conn) releaseLargeHead() {
+	if c.hasLargeHead {
+		c.hasLargeHead = false
+		<-c.gate.largeHeads
+	}
+}
+
+func (c *conn) hurry() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hurried = true
+	_ = c.applyDeadline()
+}
+
+func (c *conn) applyDeadline() error {
+	deadline := c.deadline
+	if c.hurried {
+		early := time.Now().Add(max(grace, patience-time.Since(c.turn)))
+		if deadline.IsZero() || early.Before(deadline) {
+			deadline = early
+		}
+	}
+	return c.TCPConn.SetReadDeadline(deadline)
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadline = t
+	return c.applyDeadline()
+}
+
+func (c *conn) SetDeadline(t time.Time) error {
+	return errors.Join(c.SetReadDeadline(t), c.SetWriteDeadline(t))
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.mu.Lock()
+	owes := c.owes
+	c.mu.Unlock()
+	if !owes {
+		return c.TCPConn.Read(p)
+	}
+
+	if c.headBytes >= smallHead && !c.hasLargeHead {
+		if c.hasLargeHead = c.gate.acquire(c.gate.largeHeads); !c.hasLargeHead {
+			return 0, net.ErrClosed
+		}
+	}
+	c.mu.Lock()
+	if c.hurried {
+		_ = c.applyDeadline() // a new grace
+	}
+	c.mu.Unlock()
+
+	n, err := c.TCPConn.Read(p)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.headBytes == 0 && n > 0 && c.served {
+		c.turn = time.Now()
+	}
+	c.headBytes += n
+	if c.hurried && c.headBytes == 0 && !c.served && c.gate.cfg.TLS == nil && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.turnAway()
+		c.served = true
+	}
+	return n, err
+}
+
+// Write gives the client a new turn if it is the server's part of a handshake.
+func (c *conn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	if c.owes {
+		c.turn = time.Now()
+	}
+	c.mu.Unlock()
+	return c.TCPConn.Write(p)
+}
+
+// turnAway leaves an answer for the request that never came. It is a 503, which
+// readers and writers both retry.
+func (c *conn) turnAway() {
+	const body = `{"error":{"code":"memory_budget","message":"the server is full, and no request came on this connection; retry"}}` + "\n"
+	_, _ = fmt.Fprintf(c.TCPConn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"+
+		"Retry-After: 1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+}
