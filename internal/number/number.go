@@ -1,0 +1,95 @@
+// Package number writes timestamps and values as text, several times faster than
+// strconv for the short decimals that most metrics are.
+package number
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"strconv"
+)
+
+// MaxBytes is the most that one call appends, or writes to beyond what it appends.
+const MaxBytes = 32
+
+const zeros = 0x3030303030303030 // "00000000"
+
+// AppendInt appends i in decimal.
+func AppendInt(dst []byte, i int64) []byte {
+	if uint64(i) >= 1e16 {
+		return strconv.AppendInt(dst, i, 10)
+	}
+	dst = slices.Grow(dst, MaxBytes)
+	return dst[:len(dst)+putUint(room(dst), 0, uint64(i))]
+}
+
+// AppendFloat appends the shortest decimal that parses to v's bits, as a JSON
+// number. Values that are not finite become NaN, +Inf and -Inf.
+func AppendFloat(dst []byte, v float64) []byte {
+	abs := math.Abs(v)
+	var whole, millionths uint64
+	switch {
+	case abs < 1e9:
+		// Both operands of the division are exact, so it rounds just as a parser
+		// does. And no two decimals of 15 digits or fewer are the same float.
+		scaled := int64(abs*1e6 + 0.5)
+		if float64(scaled)/1e6 != abs {
+			return appendLong(dst, v)
+		}
+		whole, millionths = uint64(scaled)/1e6, uint64(scaled)%1e6
+	case abs < 1e15 && float64(int64(abs)) == abs:
+		whole = uint64(int64(abs))
+	default:
+		return appendLong(dst, v)
+	}
+	if math.Float64bits(v) == 1<<63 {
+		return append(dst, "-0.0"...) // many parsers read -0 as an integer, and lose its sign
+	}
+
+	dst = slices.Grow(dst, MaxBytes)
+	out := room(dst)
+	out[0] = '-'
+	n := putUint(out, int(math.Float64bits(v)>>63), whole)
+	// Shifted down, the first of the fraction's two leading zeros drops out, and the
+	// second becomes the point. Trailing zeros, and a point before nothing, don't count.
+	fraction := digits(millionths) >> 8
+	binary.LittleEndian.PutUint64(out[n:], (fraction|zeros)^('0'^'.'))
+	return dst[:len(dst)+n+(bits.Len64(fraction)+7)/8]
+}
+
+func appendLong(dst []byte, v float64) []byte {
+	if abs := math.Abs(v); abs < 1e-6 || abs >= 1e15 {
+		return strconv.AppendFloat(dst, v, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(dst, v, 'f', -1, 64)
+}
+
+func room(dst []byte) *[MaxBytes]byte { return (*[MaxBytes]byte)(dst[len(dst) : len(dst)+MaxBytes]) }
+
+// putUint writes u, which is below 1e16, at out[n], and returns where it ends.
+func putUint(out *[MaxBytes]byte, n int, u uint64) int {
+	lead := u
+	if u >= 1e8 {
+		lead = u / 1e8
+	}
+	word := digits(lead)
+	skip := bits.TrailingZeros64(word|1<<56) / 8
+	binary.LittleEndian.PutUint64(out[n:], (word|zeros)>>(8*skip))
+	if n += 8 - skip; u >= 1e8 {
+		binary.LittleEndian.PutUint64(out[n:], digits(u-lead*1e8)|zeros)
+		n += 8
+	}
+	return n
+}
+
+// digits spreads the eight decimal digits of u over a word's bytes, the first
+// lowest. Each step divides all lanes at once, by multiplying with a reciprocal.
+func digits(u uint64) uint64 {
+	high := u / 1e4
+	fours := high | (u-high*1e4)<<32
+	high = fours * 10486 >> 20 & 0x0000007F0000007F
+	twos := high | (fours-high*100)<<16
+	high = twos * 103 >> 10 & 0x000F000F000F000F
+	return high | (twos-high*10)<<8
+}
