@@ -27,8 +27,11 @@ const (
 // shares holds each class's limit, in percent of the ledger.
 var shares = [classes]int64{Floor: 80, Growth: 25, Request: 75}
 
-// streamShare limits Floor and Growth together, which may be held for hours.
-const streamShare = 88
+// Limits on Floor and Growth together, which may be held for hours.
+const (
+	streamShare  = 88
+	growthCutoff = 70 // beyond this, only floors are granted
+)
 
 // A Ledger hands out a process's memory. Whoever holds memory for a request
 // reserves it here first.
@@ -61,6 +64,13 @@ func (l *Ledger) Reserved() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.used[Floor] + l.used[Growth] + l.used[Request]
+}
+
+// Free returns the bytes that class could still reserve.
+func (l *Ledger) Free(class Class) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(0, l.free(class))
 }
 
 // Reserve takes bytes at once, or fails with fault.MemoryBudget.
@@ -122,7 +132,7 @@ func (l *Ledger) free(class Class) int64 {
 	case Floor:
 		return min(free, l.capacity*streamShare/100-streams)
 	case Growth: // a luxury, which gives way as floors fill the ledger
-		return min(free, l.Limit(Floor)-streams)
+		return min(free, l.capacity*growthCutoff/100-streams)
 	default:
 		return free
 	}

@@ -1,0 +1,104 @@
+package flow
+
+import (
+	"math"
+	"math/bits"
+	"time"
+)
+
+// A Grant is credit on its way from a receiver to a sender.
+type Grant struct {
+	Bytes int // more credit, counted in buffer sizes
+	Frame int // the frame size that the receiver wants from now on
+}
+
+// WindowLimits bound a Window.
+type WindowLimits struct {
+	Floor, Max int
+	// Horizon is how much of the consumer's time the window should cover.
+	Horizon time.Duration
+	// Siblings is the number of windows that divide the account's fair share.
+	Siblings int
+}
+
+// A Window is the receiver's half of flow control. It grants only credit that
+// its account has reserved, and its size follows what the consumer took within
+// the last horizon: so it doubles each round trip for a fast reader, and stays
+// at its floor for a slow one or a small result.
+type Window struct {
+	account *Account
+	limits  WindowLimits
+
+	size        int // reserved: limits.Floor is required, the rest borrowed
+	outstanding int // granted, and not yet consumed
+	frame       int
+	consumed    int     // since the last grant
+	recent      float64 // bytes consumed, decaying over the horizon
+	granted     time.Time
+}
+
+// NewWindow reserves a window's floor, and returns its first grant.
+func NewWindow(account *Account, limits WindowLimits, now time.Time) (*Window, Grant, error) {
+	if err := account.Require(limits.Floor); err != nil {
+		return nil, Grant{}, err
+	}
+	w := &Window{account: account, limits: limits, size: limits.Floor, granted: now}
+	return w, w.resize(limits.Floor), nil
+}
+
+// Inherit makes w grow at once to the size of the window that it replaces.
+func (w *Window) Inherit(old *Window) { w.recent = old.recent }
+
+// Consume frees a frame of the given buffer size. It returns a grant once a
+// frame's worth has come free. A consumer that had to wait for data is starved.
+func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
+	w.outstanding -= bytes
+	w.consumed += bytes
+	if w.consumed < w.frame {
+		return Grant{}, false
+	}
+	decay := math.Exp(-float64(now.Sub(w.granted)) / float64(w.limits.Horizon))
+	w.recent, w.granted = w.recent*decay+float64(w.consumed), now
+
+	target := int(w.recent)
+	if starved { // a window of one frame would cost a round trip for each
+		target = max(target, 2*w.limits.Floor)
+	}
+	share := w.limits.Floor + w.account.FairShare()/w.limits.Siblings
+	return w.resize(max(w.limits.Floor, min(target, w.limits.Max, share))), true
+}
+
+// Fit raises the floor to a frame that the sender cannot split, and grants all that is free.
+func (w *Window) Fit(frame int) (Grant, error) {
+	if more := frame - w.limits.Floor; more > 0 {
+		if err := w.account.Require(more); err != nil {
+			return Grant{}, err
+		}
+		w.limits.Floor += more
+		w.size += more
+	}
+	return w.resize(w.size), nil
+}
+
+// resize moves the window towards target. Credit cannot be taken back, so it
+// shrinks only as frames are consumed.
+func (w *Window) resize(target int) Grant {
+	if size := max(target, w.outstanding); w.account.Borrow(size - w.size) {
+		w.size = size
+	}
+	// At most half the window, so that the sender has credit for a whole frame
+	// whenever the receiver has run dry with no grant due.
+	target = min(target, w.size)
+	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, 8<<10))), MaxBuffer)
+	grant := Grant{Bytes: w.size - w.outstanding, Frame: w.frame}
+	w.outstanding, w.consumed = w.size, 0
+	return grant
+}
+
+// Close gives the window's memory back to its account.
+func (w *Window) Close() {
+	w.account.Borrow(w.limits.Floor - w.size)
+	w.account.Return(w.limits.Floor)
+}
+
+func floorPowerOfTwo(n int) int { return 1 << (bits.Len(uint(n)) - 1) }

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"errors"
+	"time"
+)
+
+// A link with open exchanges is broken after leaseTicks ticks of silence, which
+// frees what a vanished peer left behind. A shorter lease would turn one hiccup
+// into a storm of reopened streams. Ticks are counted, not timed, so that a
+// node that was itself paused blames nobody. An idle link has no timer.
+const (
+	leaseTick  = 2 * time.Second
+	leaseTicks = 4
+)
+
+var errSilent = errors.New("no answer for 8 s")
+
+type lease struct {
+	timer  *time.Timer // nil while the link is idle
+	heard  uint64
+	silent int
+}
+
+func (s *lease) stop() {
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+}
+
+// renewLease starts watching the peer, unless that is under way. It needs l.mu.
+func (l *link) renewLease() {
+	if l.lease.timer == nil {
+		l.lease = lease{timer: time.AfterFunc(leaseTick, l.checkLease), heard: l.heard.Load()}
+	}
+}
+
+func (l *link) checkLease() {
+	l.mu.Lock()
+	s := &l.lease
+	s.silent++
+	if heard := l.heard.Load(); heard != s.heard {
+		s.heard, s.silent = heard, 0
+	}
+	silent := s.silent
+	// A silent peer stays under watch although its exchanges were given up: after
+	// a partition, a new connection works long before TCP retries the old one.
+	if l.ctx.Err() != nil || len(l.exchanges) == 0 && silent == 0 {
+		s.timer = nil
+	} else {
+		s.timer.Reset(leaseTick)
+	}
+	l.mu.Unlock()
+
+	switch {
+	case silent >= leaseTicks:
+		l.fail(errSilent)
+	case silent > 0:
+		l.send(kindPing, 0, 0, 0)
+	}
+}

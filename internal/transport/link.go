@@ -1,0 +1,162 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+// An exchange is one end of a stream or a call.
+type exchange interface {
+	// receive reads or skips the payload of a message for this exchange. It never
+	// waits for anything else. An error breaks the link.
+	receive(h header, r *reader) error
+	// broken says that the link is gone.
+	broken(err error)
+}
+
+// A link joins a node that dialled to one that listens. It has one connection,
+// and more while it carries a lot. If any of them fails, the whole link does.
+type link struct {
+	network *Network
+	peer    *topology.Node
+	token   string
+	forget  func() // removes the link from its network, under the network's lock
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	outbox  *outbox
+
+	heard     atomic.Uint64 // whole messages received
+	roundTrip atomic.Int64  // the shortest seen
+
+	mu        sync.Mutex
+	exchanges map[uint64]exchange
+	lastID    uint64
+	lease     lease
+	stripes   stripes
+}
+
+func newLink(n *Network, peer *topology.Node, token string, forget func()) *link {
+	l := &link{network: n, peer: peer, token: token, forget: forget, outbox: newOutbox(), exchanges: make(map[uint64]exchange)}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	return l
+}
+
+func (l *link) connect() {
+	conn, err := l.dial(false)
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	l.serve(conn, true)
+}
+
+// serve runs one of l's connections until the link breaks.
+func (l *link) serve(conn net.Conn, first bool) {
+	limitUnsent(conn)
+	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
+	go func() { l.fail(l.outbox.drain(l.ctx, conn, first)) }()
+	r := newReader(conn)
+	for {
+		h, err := r.header()
+		if err == nil {
+			err = l.dispatch(h, r)
+		}
+		if err != nil {
+			l.fail(err)
+			return
+		}
+		l.heard.Add(1)
+	}
+}
+
+func (l *link) dispatch(h header, r *reader) error {
+	switch h.kind {
+	case kindPing:
+		l.send(kindPong, 0, 0, 0)
+		return r.skip(h)
+	case kindOpen:
+		return l.acceptStream(h, r)
+	case kindCall:
+		return l.acceptCall(h, r)
+	default:
+	}
+	l.mu.Lock()
+	e := l.exchanges[h.id]
+	if h.kind == kindData {
+		l.widen(h.length)
+	}
+	l.mu.Unlock()
+	if e == nil { // a pong, or a message that crossed the exchange's end
+		return r.skip(h)
+	}
+	return e.receive(h, r)
+}
+
+// send queues a message without a payload.
+func (l *link) send(k kind, id uint64, a, b int) {
+	l.outbox.put(message{header: header{kind: k, id: id, a: uint32(a), b: uint32(b)}})
+}
+
+// newID returns an id for an exchange that this side begins.
+func (l *link) newID() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lastID++
+	return l.lastID
+}
+
+func (l *link) add(id uint64, e exchange) {
+	l.mu.Lock()
+	err := context.Cause(l.ctx)
+	if err == nil {
+		l.exchanges[id] = e
+		l.renewLease()
+	}
+	l.mu.Unlock()
+	if err != nil {
+		e.broken(err)
+	}
+}
+
+func (l *link) remove(id uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.exchanges, id)
+}
+
+func (l *link) fail(cause error) {
+	err := &fault.Error{Code: fault.Unavailable, Node: l.peer.Name, Message: fmt.Sprintf("unreachable: %v", cause)}
+	l.mu.Lock()
+	if l.ctx.Err() != nil {
+		l.mu.Unlock()
+		return
+	}
+	l.network.mu.Lock()
+	l.forget()
+	l.network.mu.Unlock()
+	l.cancel(err)
+	l.lease.stop()
+	exchanges := l.exchanges
+	l.exchanges = nil
+	l.mu.Unlock()
+
+	l.outbox.close()
+	for _, e := range exchanges {
+		e.broken(err)
+	}
+}
+
+func (l *link) observeRoundTrip(d time.Duration) {
+	if known := l.roundTrip.Load(); known == 0 || int64(d) < known {
+		l.roundTrip.Store(max(1, int64(d)))
+	}
+}
+
+func unexpected(h header) error { return fmt.Errorf("unexpected message of kind %d", h.kind) }

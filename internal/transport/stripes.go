@@ -1,0 +1,37 @@
+package transport
+
+import "time"
+
+// One TCP connection does not fill a fast network, so a link that carries more
+// than stripeRate on each of its connections gets another. Frames are numbered,
+// and the receiver puts them back in order within its window.
+const (
+	stripeRate   = 64 << 20 // bytes a second
+	stripeSample = 16 << 20 // bytes between decisions
+	maxStripes   = 7
+)
+
+type stripes struct {
+	count int // connections beyond the first
+	bytes int
+	since time.Time
+}
+
+// widen counts a received frame, and dials when that is due. It needs l.mu.
+func (l *link) widen(bytes int) {
+	s := &l.stripes
+	if s.bytes += bytes; s.bytes < stripeSample || s.count == maxStripes {
+		return
+	}
+	rate := float64(s.bytes) / time.Since(s.since).Seconds()
+	s.bytes, s.since = 0, time.Now()
+	if rate < float64((s.count+1)*stripeRate) {
+		return
+	}
+	s.count++
+	go func() {
+		if conn, err := l.dial(true); err == nil { // otherwise the link is merely narrower
+			l.serve(conn, false)
+		}
+	}()
+}
