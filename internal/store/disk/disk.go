@@ -1,0 +1,125 @@
+// Package disk holds what all of the store's files share: the errors that a
+// disk causes, checksums, and durable replacement of a small file.
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrCorrupt means that a file is missing, cut short or not as it was written.
+	ErrCorrupt = errors.New("the store is damaged")
+	// ErrFull means that there is no room for a write. It passes when there is.
+	ErrFull = errors.New("the disk is full")
+)
+
+// Corrupt returns an ErrCorrupt that names the file and the damage.
+func Corrupt(path, format string, args ...any) error {
+	return fmt.Errorf("%w: %s: %s", ErrCorrupt, path, fmt.Sprintf(format, args...))
+}
+
+// WriteError marks err as ErrFull if that is its cause.
+func WriteError(err error) error {
+	if !errors.Is(err, ErrFull) && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+// ReadError marks err as ErrCorrupt if it says that written data is not there.
+func ReadError(path string, err error) error {
+	for _, loss := range [...]error{io.EOF, io.ErrUnexpectedEOF, os.ErrNotExist, syscall.EIO} {
+		if errors.Is(err, loss) {
+			return Corrupt(path, "%v", err)
+		}
+	}
+	return err
+}
+
+// ChecksumBytes is the size of a checksum.
+const ChecksumBytes = 4
+
+// Checksum returns the CRC-32C of data.
+func Checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
+
+// Seal appends the checksum of data to it.
+func Seal(data []byte) []byte { return binary.LittleEndian.AppendUint32(data, Checksum(data)) }
+
+// Unseal returns what was passed to Seal, if it is intact.
+func Unseal(sealed []byte) (data []byte, ok bool) {
+	n := len(sealed) - ChecksumBytes
+	if n < 0 || Checksum(sealed[:n]) != binary.LittleEndian.Uint32(sealed[n:]) {
+		return nil, false
+	}
+	return sealed[:n], true
+}
+
+// A File is an open file that is read by position.
+type File struct {
+	vfs.File
+	Path string
+	Size int64
+}
+
+// Open opens a file that must exist.
+func Open(fs vfs.FS, path string) (*File, error) {
+	f, err := fs.Open(path)
+	if err != nil {
+		return nil, ReadError(path, err)
+	}
+	info, err := f.Stat()
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return &File{f, path, info.Size()}, nil
+}
+
+// Fetch returns size bytes from offset, in buf if it is large enough.
+func (f *File) Fetch(buf []byte, offset int64, size int) ([]byte, error) {
+	if offset < 0 || size < 0 || int64(size) > f.Size-offset {
+		return nil, Corrupt(f.Path, "%d bytes at %d lie outside the file", size, offset)
+	}
+	if cap(buf) < size {
+		buf = make([]byte, size, size+size/8)
+	}
+	if n, err := f.ReadAt(buf[:size], offset); n < size {
+		return nil, ReadError(f.Path, err)
+	}
+	return buf[:size], nil
+}
+
+// Replace durably gives the file name in dir new contents, or leaves it as it was.
+func Replace(fs vfs.FS, dir, name string, data []byte) error {
+	path := fs.PathJoin(dir, name)
+	f, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return WriteError(err)
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fs.Rename(path+".new", path)
+	}
+	if err != nil {
+		return WriteError(err)
+	}
+	return SyncDir(fs, dir)
+}
+
+// SyncDir makes the names in dir durable.
+func SyncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return WriteError(errors.Join(d.Sync(), d.Close()))
+}
