@@ -47,7 +47,7 @@ func newSchema(columns table.Columns) *arrow.Schema {
 	for _, label := range columns {
 		fields = append(fields, arrow.Field{Name: label, Type: textType(), Nullable: true})
 	}
-	return arrow.NewSchema(fields, nil)
+	return arrow.NewSchema(fields, new(arrow.NewMetadata([]string{table.VersionKey}, []string{table.Version})))
 }
 
 // Header returns what precedes the first block: the schema.

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/files/table"
+	"kestrelgrid.example/sluice/internal/number"
 	"kestrelgrid.example/sluice/internal/series"
 )
 
@@ -115,13 +116,10 @@ func appendText(dst, text []byte) []byte {
 // its first rows would take the column for integers.
 func appendValue(dst []byte, v float64) []byte {
 	if math.IsInf(v, 1) {
-		return append(dst, "Inf"...)
-	}
-	if size := math.Abs(v); size != 0 && !(size >= 1e-6 && size < 1e21) {
-		return strconv.AppendFloat(dst, v, 'e', -1, 64)
+		return append(dst, "Inf"...) // a spreadsheet would take +Inf for a formula
 	}
 	start := len(dst)
-	if dst = strconv.AppendFloat(dst, v, 'f', -1, 64); bytes.IndexByte(dst[start:], '.') < 0 {
+	if dst = number.AppendFloat(dst, v); v == math.Trunc(v) && !bytes.ContainsAny(dst[start:], ".eI") {
 		dst = append(dst, ".0"...)
 	}
 	return dst

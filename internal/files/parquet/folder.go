@@ -113,7 +113,8 @@ func (f *Folder) begin() error {
 	f.next++
 	f.part = &part{file: file, metadata: format.FileMetaData{
 		Version: 2, Schema: f.schema, CreatedBy: "sluice version 1.0.0",
-		ColumnOrders: slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(f.schema)-1),
+		KeyValueMetadata: []format.KeyValue{{Key: table.VersionKey, Value: table.Version}},
+		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(f.schema)-1),
 	}}
 	return f.part.write([]byte(Magic))
 }

@@ -24,6 +24,12 @@ const (
 	SeriesID  = "series_id" // see ID
 )
 
+// A file's metadata holds the version of these columns' meaning under VersionKey.
+const (
+	VersionKey = "sluice.version"
+	Version    = "1"
+)
+
 // MaxLabelColumns is the most labels that can have a column of their own.
 const MaxLabelColumns = 64
 
