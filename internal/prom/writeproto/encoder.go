@@ -20,8 +20,6 @@ const Path = "/api/v1/write"
 // efficient, and a server with the smallest budget takes several at once.
 const FullBytes = 1 << 20
 
-const v1Series = 1<<3 | protofield.Bytes
-
 // An Encoder builds a remote write 1.0 request that keeps every bit of every
 // value. The zero Encoder is an empty request.
 type Encoder struct {
