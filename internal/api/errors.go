@@ -32,7 +32,7 @@ func Status(code fault.Code) int {
 // Nothing may have been written to w before.
 func WriteError(w http.ResponseWriter, err error) {
 	failure := fault.From(err)
-	if failure.Code == fault.MemoryBudget {
+	if failure.Code == fault.MemoryBudget || failure.Code == fault.Unavailable {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -1,0 +1,176 @@
+// Package ndjson writes and reads results as text, a line a series.
+package ndjson
+
+import (
+	"bytes"
+	"math"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/number"
+	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/stream"
+)
+
+// ContentType is the format's media type.
+const ContentType = "application/x-ndjson"
+
+// The buffer is checked for room once in stride samples.
+const (
+	stride      = 256
+	strideBytes = (stride + 4) * number.MaxBytes
+)
+
+// An Encoder turns batches into lines. However long they are, it holds one
+// decoded piece and its buffer, which grows only for a label set that does not fit.
+type Encoder struct {
+	decoder result.Decoder
+	decoded *byte // identifies the piece that samples came from
+	samples chunk.Samples
+
+	text  []byte
+	emit  func(text []byte) error
+	stale bool // the line has a staleness marker
+}
+
+// NewEncoder returns an Encoder that passes its text to emit, which must not
+// keep it, whenever buffer is nearly full and at the end of each batch.
+func NewEncoder(buffer []byte, emit func(text []byte) error) *Encoder {
+	return &Encoder{text: buffer[:0], emit: emit}
+}
+
+// Encode verifies and writes a batch from a result.Batcher.
+func (e *Encoder) Encode(batch []byte) error {
+	e.decoded = nil
+	for len(batch) > 0 {
+		key, run, err := firstRun(batch)
+		if err != nil {
+			return err
+		}
+		if batch = batch[len(run):]; key != nil {
+			if err := e.line(key, run); err != nil {
+				return err
+			}
+		}
+	}
+	return e.flush()
+}
+
+// firstRun returns the records of batch's first line. Its key is nil if there is no piece.
+func firstRun(batch []byte) (key series.Key, run []byte, err error) {
+	rest := batch
+	for samples := 0; len(rest) > 0 && samples < result.MaxRun; {
+		record, next, err := stream.Cut(rest)
+		if err != nil {
+			return nil, nil, err
+		}
+		if record.Kind() == stream.Piece {
+			if key != nil && !bytes.Equal(key, record.Key()) {
+				break
+			}
+			key, samples = record.Key(), samples+record.Summary().Count
+		}
+		rest = next
+	}
+	return key, batch[:len(batch)-len(rest)], nil
+}
+
+func (e *Encoder) line(key series.Key, run []byte) error {
+	if err := e.makeRoom(2*len(key) + strideBytes); err != nil {
+		return err
+	}
+	e.text, e.stale = key.AppendJSON(append(e.text, `{"metric":`...)), false
+	if err := e.array(`,"timestamps":[`, run, (*Encoder).timestamps); err != nil {
+		return err
+	}
+	if err := e.array(`,"values":[`, run, (*Encoder).values); err != nil {
+		return err
+	}
+	if e.stale {
+		if err := e.array(`,"stale":[`, run, (*Encoder).staleTimestamps); err != nil {
+			return err
+		}
+	}
+	e.text = append(e.text, "}\n"...)
+	return nil
+}
+
+// array writes one of a line's arrays. Each decodes the run again, unless that is
+// a single piece. Elements begin with a comma, and the first one's is dropped.
+func (e *Encoder) array(opening string, run []byte, elements func(*Encoder, chunk.Samples)) error {
+	e.text = append(e.text, opening...)
+	empty := true
+	for len(run) > 0 {
+		piece, rest, _ := stream.Cut(run) // firstRun has cut these before
+		if run = rest; piece.Kind() != stream.Piece {
+			continue
+		}
+		if err := e.decode(piece); err != nil {
+			return err
+		}
+		for i := 0; i < e.samples.Len(); i += stride {
+			if err := e.makeRoom(strideBytes); err != nil {
+				return err
+			}
+			start := len(e.text)
+			elements(e, e.samples.Slice(i, min(i+stride, e.samples.Len())))
+			if empty && len(e.text) > start {
+				e.text, empty = append(e.text[:start], e.text[start+1:]...), false
+			}
+		}
+	}
+	e.text = append(e.text, ']')
+	return nil
+}
+
+func (e *Encoder) decode(piece stream.Record) (err error) {
+	if e.decoded != &piece[0] {
+		e.samples, err = e.decoder.Decode(piece)
+		e.decoded = &piece[0]
+	}
+	return err
+}
+
+func (e *Encoder) timestamps(s chunk.Samples) {
+	text := e.text
+	for _, t := range s.Times {
+		text = number.AppendInt(append(text, ','), t)
+	}
+	e.text = text
+}
+
+func (e *Encoder) values(s chunk.Samples) {
+	text := e.text
+	for _, v := range s.Values {
+		if math.Abs(v) <= math.MaxFloat64 {
+			text = number.AppendFloat(append(text, ','), v)
+			continue
+		}
+		text = append(number.AppendFloat(append(text, `,"`...), v), '"')
+		e.stale = e.stale || math.Float64bits(v) == series.StaleNaN
+	}
+	e.text = text
+}
+
+func (e *Encoder) staleTimestamps(s chunk.Samples) {
+	for i, v := range s.Values {
+		if math.Float64bits(v) == series.StaleNaN {
+			e.text = number.AppendInt(append(e.text, ','), s.Times[i])
+		}
+	}
+}
+
+func (e *Encoder) makeRoom(n int) error {
+	if cap(e.text)-len(e.text) >= n {
+		return nil
+	}
+	return e.flush()
+}
+
+func (e *Encoder) flush() error {
+	text := e.text
+	if e.text = text[:0]; len(text) == 0 {
+		return nil
+	}
+	return e.emit(text)
+}
