@@ -80,6 +80,20 @@ func TestRoundTripOfExtremeTimes(t *testing.T) {
 	}
 }
 
+func TestJoinedChunksDecodeAsOne(t *testing.T) {
+	want := build(MaxSamples, everyMinute, func(i int) float64 { return 10 / float64(i%6) })
+	for _, size := range []int{1, 7, 500} {
+		var joined []byte
+		for i := 0; i < want.Len(); i += size {
+			joined = new(Encoder).Append(joined, want.Slice(i, min(i+size, want.Len())))
+		}
+		got, err := new(Decoder).Decode(joined)
+		if err != nil || !slices.Equal(got.Times, want.Times) || !slices.EqualFunc(got.Values, want.Values, sameBits) {
+			t.Errorf("chunks of %d: got %v, %v", size, got, err)
+		}
+	}
+}
+
 func TestSizes(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
 	volts := func(int) float64 { return float64(23000+r.IntN(200)) / 100 }
@@ -127,17 +141,19 @@ func TestFormatIsStable(t *testing.T) {
 
 func TestDecodeRefusesDamage(t *testing.T) {
 	good, _ := hex.DecodeString(example)
-	scaled := func(times ...int64) []byte { return new(Encoder).AppendScaled(nil, times, times, 0) }
+	scaled := func(times ...int64) []byte { return new(Encoder).AppendScaled(nil, Scaled{times, times, 0}) }
 	bad := map[string][]byte{
-		"trailing byte":  append(slices.Clone(good), 0),
-		"later version":  append([]byte{Version + 1}, good[1:]...),
-		"unknown scale":  append([]byte{Version, 23}, good[2:]...),
-		"repeated time":  scaled(5, 5),
-		"falling times":  scaled(9, 8, 7),
-		"one fall":       scaled(1, 2, 4, 3, 9),
-		"wrapping run":   scaled(math.MaxInt64-1, math.MaxInt64, math.MinInt64),
-		"too many":       scaled(build(MaxSamples+1, everyMinute, func(int) float64 { return 0 }).Times...),
-		"late exception": append(slices.Clone(good[:len(good)-1]), 5<<1),
+		"trailing byte":   append(slices.Clone(good), 0),
+		"later version":   append([]byte{Version + 1}, good[1:]...),
+		"unknown scale":   append([]byte{Version, 23}, good[2:]...),
+		"repeated time":   scaled(5, 5),
+		"falling times":   scaled(9, 8, 7),
+		"one fall":        scaled(1, 2, 4, 3, 9),
+		"wrapping run":    scaled(math.MaxInt64-1, math.MaxInt64, math.MinInt64),
+		"too many":        scaled(build(MaxSamples+1, everyMinute, func(int) float64 { return 0 }).Times...),
+		"overlap":         slices.Concat(scaled(1, 2), scaled(2, 3)),
+		"too many joined": slices.Concat(scaled(1), scaled(build(MaxSamples, everyMinute, func(int) float64 { return 0 }).Times...)),
+		"late exception":  append(slices.Clone(good[:len(good)-1]), 5<<1),
 	}
 	for n := range good {
 		bad["cut to "+hex.EncodeToString(good[:n])] = good[:n]

@@ -25,37 +25,46 @@ type Decoder struct {
 	problem string // the first one found; later reads return zeros
 }
 
-// Decode returns the samples of the one chunk in src, which need not be trusted.
-// They are valid until the next call.
+// Decode returns the samples in src, which need not be trusted. It holds a chunk,
+// or several in time order with MaxSamples samples in all. The samples are valid
+// until the next call.
 func (d *Decoder) Decode(src []byte) (Samples, error) {
 	d.src, d.problem = src, ""
-	if version := d.byte(); version != Version && d.problem == "" {
-		return Samples{}, fmt.Errorf("%w: version %d, but this program reads version %d", ErrMalformed, version, Version)
+	d.samples.Reset()
+	d.readChunk()
+	for len(d.src) > 0 {
+		d.readChunk()
 	}
-	scale, count := Scale(d.byte()), d.uvarint()
-	switch {
-	case !scale.valid():
-		d.fail("unknown scale")
-	case count == 0 || count > MaxSamples:
-		d.fail("sample count out of range")
-	default:
-		d.readSamples(int(count), scale)
-	}
-	if d.src = nil; d.problem != "" {
+	if d.problem != "" {
 		return Samples{}, fmt.Errorf("%w: %s", ErrMalformed, d.problem)
 	}
 	return d.samples, nil
 }
 
+func (d *Decoder) readChunk() {
+	switch version, scale, count := d.byte(), Scale(d.byte()), d.uvarint(); {
+	case version != Version:
+		d.fail(fmt.Sprintf("version %d, but this program reads version %d", version, Version))
+	case !scale.valid():
+		d.fail("unknown scale")
+	case count == 0 || count > uint64(MaxSamples-d.samples.Len()):
+		d.fail("sample count out of range")
+	default:
+		d.readSamples(int(count), scale)
+	}
+}
+
 func (d *Decoder) readSamples(count int, scale Scale) {
-	d.samples = Samples{resize(d.samples.Times, count), resize(d.samples.Values, count)}
+	at := d.samples.Len()
+	d.samples = Samples{resize(d.samples.Times, at+count), resize(d.samples.Values, at+count)}
 	d.integers = resize(d.integers, count)
-	if even := d.readColumn(d.samples.Times); !rising(d.samples.Times, even) {
+	times, values := d.samples.Times[at:], d.samples.Values[at:]
+	if even := d.readColumn(times); !rising(times, even) || at > 0 && times[0] <= d.samples.Times[at-1] {
 		d.fail("times do not rise")
 	}
 	d.readColumn(d.integers)
-	scale.Floats(d.samples.Values, d.integers)
-	d.readExceptions(d.samples.Values)
+	scale.Floats(values, d.integers)
+	d.readExceptions(values)
 }
 
 // rising reports whether times rise strictly. If they are evenly spaced, by too
@@ -149,10 +158,13 @@ func (d *Decoder) unpack(x []int64, width uint) {
 }
 
 func (d *Decoder) readExceptions(values []float64) {
-	if size := d.uvarint(); size != uint64(len(d.src)) {
-		d.fail("wrong length")
+	size := d.uvarint()
+	if size > uint64(len(d.src)) {
+		d.fail("cut short")
+		return
 	}
-	for bits := series.StaleNaN; len(d.src) > 0; {
+	after := len(d.src) - int(size)
+	for bits := series.StaleNaN; len(d.src) > after; {
 		head := d.uvarint()
 		if head&1 == 1 {
 			if raw := d.bytes(8); raw != nil {
@@ -160,7 +172,7 @@ func (d *Decoder) readExceptions(values []float64) {
 			}
 		}
 		skip := head >> 1
-		if skip >= uint64(len(values)) {
+		if skip >= uint64(len(values)) || len(d.src) < after {
 			d.fail("exception out of range")
 			return
 		}

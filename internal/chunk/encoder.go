@@ -27,7 +27,7 @@ func (e *Encoder) Append(dst []byte, s Samples) []byte {
 	e.integers = resize(e.integers, s.Len())
 	for _, scale := range [...]Scale{guessScale(s.Values), FloatBits} {
 		if e.convert(s.Values, scale) {
-			dst = e.AppendScaled(dst, s.Times, e.integers, scale)
+			dst = e.AppendScaled(dst, Scaled{s.Times, e.integers, scale})
 			return append(binary.AppendUvarint(dst[:len(dst)-1], uint64(len(e.exceptions))), e.exceptions...)
 		}
 	}
@@ -35,14 +35,14 @@ func (e *Encoder) Append(dst []byte, s Samples) []byte {
 	for i, v := range s.Values {
 		e.integers[i] = int64(math.Float64bits(v))
 	}
-	return e.AppendScaled(dst, s.Times, e.integers, FloatBits)
+	return e.AppendScaled(dst, Scaled{s.Times, e.integers, FloatBits})
 }
 
 // AppendScaled is Append for a caller that has the values as integers already.
-func (e *Encoder) AppendScaled(dst []byte, times, integers []int64, scale Scale) []byte {
-	dst = binary.AppendUvarint(append(dst, Version, byte(scale)), uint64(len(times)))
-	dst = e.columns.append(dst, times, interval(times))
-	dst = e.columns.append(dst, integers, 0)
+func (e *Encoder) AppendScaled(dst []byte, s Scaled) []byte {
+	dst = binary.AppendUvarint(append(dst, Version, byte(s.Scale)), uint64(len(s.Times)))
+	dst = e.columns.append(dst, s.Times, interval(s.Times))
+	dst = e.columns.append(dst, s.Integers, 0)
 	return append(dst, 0) // no exceptions
 }
 
