@@ -1,0 +1,102 @@
+package synthetic
+
+import (
+	"io"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/stream"
+)
+
+// stepsPerProgress is how long a scan searches before it reports progress: about a millisecond.
+const stepsPerProgress = 8192
+
+// A seriesScan yields the Piece, Digest or Name records of the selected series.
+type seriesScan struct {
+	g          *Generator
+	content    stream.Content
+	start, end int64
+	walk       walk
+	// resumed is the number of the series that the request's cursor lies in, which
+	// goes on at resumeAt.
+	resumed, resumeAt int64
+
+	series Series
+	key    series.Key
+	from   int64 // where series goes on; past end when it is finished
+	record stream.Record
+}
+
+func newSeriesScan(g *Generator, req stream.Request, patterns []pattern) *seriesScan {
+	s := &seriesScan{g: g, content: req.Content, start: req.Start, end: req.End, resumed: none, from: req.End + 1}
+	first, end := int64(0), g.fleet.size
+	var found bool
+	if len(patterns) > 0 && len(req.Through) > 0 {
+		if end, found = g.fleet.search(req.Through); found {
+			end++
+		}
+	}
+	if len(patterns) > 0 && !req.After.IsZero() {
+		switch first, found = g.fleet.search(req.After.Key); {
+		case found && req.After.Time == series.EndOfSeries:
+			first++
+		case found && req.Content != stream.Keys:
+			s.resumed, s.resumeAt = first, max(req.Start, req.After.Time+1)
+		}
+	}
+	s.walk = newWalk(&g.placement, patterns, first, end)
+	return s
+}
+
+func (s *seriesScan) Next() (stream.Record, error) {
+	for steps := 0; ; steps += len(s.walk.patterns) {
+		for s.from <= s.end {
+			if s.compute() {
+				return s.record, nil
+			}
+		}
+		if s.walk.done() {
+			return nil, io.EOF
+		}
+		if steps >= stepsPerProgress {
+			s.key = s.g.fleet.appendKey(s.key[:0], s.g.fleet.Series(s.walk.number-1))
+			s.record = stream.AppendProgress(s.record[:0], s.key)
+			return s.record, nil
+		}
+		if next, ok := s.walk.step(); ok {
+			s.series, s.key, s.from = next, s.g.fleet.appendKey(s.key[:0], next), s.start
+			if next.number == s.resumed {
+				s.from = s.resumeAt
+			}
+		}
+	}
+}
+
+// compute moves past the current series' next record, and reports whether there was one.
+func (s *seriesScan) compute() bool {
+	if s.content == stream.Keys {
+		s.from, s.record = s.end+1, stream.AppendName(s.record[:0], s.key)
+		return s.g.hasSample(s.series, s.start, s.end)
+	}
+	space := s.g.scratch.Get().(*scratch)
+	defer s.g.scratch.Put(space)
+	day := &space.day
+	s.g.fill(day, s.series, s.from, s.end)
+	s.from = chunk.WindowStart(s.from) + chunk.Window
+	if len(day.Times) == 0 {
+		return false
+	}
+	samples := chunk.Scaled{Times: day.Times, Integers: day.Integers, Scale: chunk.Scale(day.Decimals)}
+	if day.Bits {
+		samples.Scale = chunk.FloatBits
+	}
+	if s.content == stream.Digests {
+		s.record = stream.AppendDigest(s.record[:0], s.key, samples.Summarize())
+		return true
+	}
+	space.encoded = space.encoder.AppendScaled(space.encoded[:0], samples)
+	s.record = stream.AppendPiece(s.record[:0], s.key, samples.Summarize(), space.encoded)
+	return true
+}
+
+func (s *seriesScan) Close() {}
