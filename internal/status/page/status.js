@@ -1,0 +1,162 @@
+// The status page. All text from the cluster enters the page as text nodes or
+// attribute values, never as markup.
+
+const refreshMs = 2000;
+const denseAboveShards = 32;
+const $ = (selector) => document.querySelector(selector);
+
+function element(tag, className, ...content) {
+  const e = Object.assign(document.createElement(tag), { className });
+  e.append(...content);
+  return e;
+}
+
+const count = (n) => n.toLocaleString("en");
+
+function size(bytes) {
+  const unit = Math.floor(Math.log2(Math.max(bytes, 1)) / 10);
+  return `${+(bytes / 1024 ** unit).toFixed(1)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][unit]}`;
+}
+
+function age(ms) {
+  const s = Math.max(0, Math.round(ms / 1000));
+  if (s < 120) return `${s} s`;
+  return s < 7200 ? `${Math.round(s / 60)} min` : `${(s / 3600).toFixed(1)} h`;
+}
+
+async function call(method, path) {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(30000) });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.error.message), { code: body.error.code });
+  return body;
+}
+
+function show(target, text) {
+  target.textContent = text;
+  target.hidden = !text;
+}
+
+function renderHeader(cluster) {
+  const lost = cluster.degraded_shards.filter((s) => !s.quorum).length;
+  const ready = cluster.nodes.filter((n) => n.state === "ready").length;
+  const shards = lost ? `${count(lost)} of ${count(cluster.shards)} shards without a quorum` : "Every shard has a quorum";
+  $("#verdict").textContent = `${shards} · ${count(ready)} of ${count(cluster.nodes.length)} nodes ready`;
+  $("#verdict").className = lost ? "bad" : "";
+  $("#source").textContent = `as ${cluster.server} saw it at ${new Date(cluster.time).toLocaleTimeString()}`;
+}
+
+function renderAttention(cluster) {
+  const row = (what, state, bad, why) =>
+    element("tr", "", element("td", "", what), element("td", bad ? "bad" : "", state), element("td", "text", why));
+  const lost = cluster.degraded_shards.filter((s) => !s.quorum);
+  const explained = (n) => n.state !== "ready" && lost.some((s) => s.shard === n.shard);
+  const rows = [
+    ...lost.map((s) => row(`shard ${s.shard}`, "no quorum", true, s.waits_for.join("\n"))),
+    ...cluster.nodes
+      .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
+      .map((n) => row(n.name, n.state, n.state === "unreachable", n.reason ?? "")),
+    ...cluster.suspects.map((s) => row(s.node, `suspected by ${s.by}`, false, s.reason)),
+  ];
+  $("#attention").hidden = rows.length === 0;
+  $("#attention tbody").replaceChildren(...rows);
+}
+
+async function cancel(query) {
+  if (!confirm(`Cancel ${query.id}, from ${query.client}?`)) return;
+  try {
+    await call("POST", `api/v1/admin/cancel?id=${encodeURIComponent(query.id)}`);
+    show($("#notice"), `Cancelled ${query.id}.`);
+  } catch (error) {
+    show($("#notice"), `Not cancelled: ${error.message}`);
+  }
+}
+
+function renderQueries(cluster) {
+  const focused = document.activeElement.value;
+  const rows = cluster.queries.map((q) => {
+    const button = Object.assign(element("button", "", "Cancel"), { value: q.id, onclick: () => cancel(q) });
+    const numbers = [age(new Date(cluster.time) - new Date(q.started)), count(q.series), count(q.samples), size(q.bytes), size(q.memory_bytes)];
+    return element("tr", "",
+      element("td", !q.waits_for ? "quiet" : q.waits_for === "client" ? "" : "bad", q.waits_for ?? "nothing"),
+      Object.assign(element("td", "text", `${q.purpose} ${q.selectors}`), { title: q.position ? `now at ${q.position}` : "" }),
+      element("td", "", `${q.client} → ${q.server}`),
+      ...numbers.map((n) => element("td", "number", n)),
+      element("td", "quiet", q.id),
+      element("td", "", button));
+  });
+  const more = cluster.more_queries ? `, and ${count(cluster.more_queries)} younger ones` : "";
+  $("#queries h2 span").textContent = rows.length ? count(rows.length) + more : "none";
+  $("#queries .scroll").hidden = rows.length === 0;
+  $("#queries tbody").replaceChildren(...rows);
+  [...document.querySelectorAll("#queries button")].find((b) => b.value === focused)?.focus({ preventScroll: true });
+}
+
+function renderTree(cluster) {
+  const children = Map.groupBy(cluster.nodes, (n) => n.parent ?? "");
+  const suspected = new Set(cluster.suspects.map((s) => s.node));
+  const lost = new Set(cluster.degraded_shards.filter((s) => !s.quorum).map((s) => s.shard));
+  const load = (n) => `${count(n.streams)} ${n.streams === 1 ? "stream" : "streams"}, ${size(n.reserved_bytes)} of ${size(n.budget_bytes)}`;
+
+  function dot(n) {
+    let look = [n.streams ? "busy" : "ready", ""];
+    if (n.state !== "ready" || n.reason || suspected.has(n.name)) look = ["warn", "!"];
+    if (n.state === "unreachable") look = ["down", "×"];
+    const title = `${n.name}: ${n.state}${suspected.has(n.name) ? ", suspected" : ""}\n${n.reason ?? load(n)}`;
+    return Object.assign(element("span", `dot ${look[0]}`, look[1]), { title });
+  }
+
+  function shard([number, replicas]) {
+    return element("div", lost.has(number) ? "shard lost" : "shard", element("span", "name", `shard ${number}`), ...replicas.map(dot));
+  }
+
+  function server(n) {
+    const below = children.get(n.name) ?? [];
+    const content = below[0]?.role === "storage" ? [...Map.groupBy(below, (r) => r.shard)].map(shard) : below.map(server);
+    const label = element("div", "label", dot(n), element("span", "name", n.name));
+    if (n.streams) label.append(element("span", "load quiet", n.role === "root" ? load(n) : size(n.reserved_bytes)));
+    return element("div", `server ${n.role}`, label, element("div", "children", ...content));
+  }
+
+  $("#tree").className = cluster.shards > denseAboveShards ? "dense" : "";
+  $("#tree").replaceChildren(...children.get("").map(server));
+}
+
+async function refresh() {
+  try {
+    const cluster = await call("GET", "api/v1/status");
+    for (const render of [renderHeader, renderAttention, renderQueries, renderTree]) render(cluster);
+    show($("#problem"), "");
+    Object.assign($("main"), { hidden: false, className: "" });
+  } catch (error) {
+    show($("#verdict"), "");
+    $("main").className = "stale";
+    if (error.code === "unauthorized") {
+      show($("#problem"), sessionStorage.getItem("token") ? `Not signed in: ${error.message}` : "");
+      $("#login").hidden = false;
+      return;
+    }
+    show($("#problem"), `No answer from this server: ${error.message}`);
+    setTimeout(refreshWhenSeen, refreshMs);
+    return;
+  }
+  $("#verdict").hidden = false;
+  setTimeout(refreshWhenSeen, refreshMs);
+}
+
+// A survey wakes every node, so a tab that nobody looks at asks for none.
+// Browsers hold animation frames back until it shows.
+function refreshWhenSeen() {
+  requestAnimationFrame(refresh);
+}
+
+$("#login").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("token", $("#token").value.trim().replace(/[^!-~]/g, "?"));
+  $("#token").value = "";
+  $("#login").hidden = true;
+  refresh();
+};
+
+refresh();
