@@ -91,10 +91,10 @@ func (f *Fleet) diceOf(s Series) dice {
 }
 
 // fillTimes computes the times from a minute on. A device reports at its own
-// second of the minute, and one in five has a clock that jitters by ±50 ms.
+// moment of the minute, and one in five has a clock that jitters by ±50 ms.
 func (f *Fleet) fillTimes(x []int64, device, day int64, minute int) {
 	clock := f.deviceDice.at(device).at(0)
-	t := day*DayMillis + int64(minute)*minuteMillis + 1000*(1+clock.below(58))
+	t := day*DayMillis + int64(minute)*minuteMillis + 1000 + clock.below(58_000)
 	if clock.below(5) > 0 {
 		for i := 0; i+batch <= len(x); i += batch {
 			x := (*[batch]int64)(x[i : i+batch])

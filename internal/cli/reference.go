@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/reference"
+	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/selector"
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+func newReferenceCommand() *cobra.Command {
+	var (
+		cfg       topology.Synthetic
+		values    string
+		selectors []string
+		times     rangeFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "reference",
+		Short: "Compute the trailer that an export of generated series must have",
+		Long: `Computes, in this one process and with none of the cluster's code, the trailer
+that a raw export of generated series must end with, and prints it.`,
+		Example: `  sluice reference --synthetic-series 1500000000 --seed 1 --match '{plan="p07"}' --day 2027-01-03`,
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			switch {
+			case cfg.Series < 0:
+				return usagef("--synthetic-series must not be negative")
+			case values != "mix" && values != "noise":
+				return usagef("--synthetic-values is %q, but must be mix or noise", values)
+			}
+			cfg.Noise = values == "noise"
+			if _, err := selector.Parse(selectors...); err != nil {
+				return usagef("--match: %v", err)
+			}
+			start, end, err := times.resolve(time.Now())
+			if err != nil {
+				return err
+			}
+			totals, err := reference.Totals(cmd.Context(), cfg, selectors, start, end)
+			if err != nil {
+				return err
+			}
+			_, err = cmd.OutOrStdout().Write(result.Trailer{Totals: totals}.Line())
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.Int64Var(&cfg.Series, "synthetic-series", 0, "`number` of generated series in the cluster")
+	flags.Uint64Var(&cfg.Seed, "seed", 1, "the cluster's `seed`")
+	flags.StringVar(&values, "synthetic-values", "mix", "`kind` of values: mix or noise")
+	flags.StringArrayVar(&selectors, "match", nil, "PromQL series `selector`; may repeat")
+	times.register(cmd)
+	cmd.MarkFlagsOneRequired("synthetic-series")
+	cmd.MarkFlagsOneRequired("match")
+	return cmd
+}

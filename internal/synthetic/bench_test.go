@@ -1,0 +1,81 @@
+package synthetic_test
+
+import (
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/stream"
+	"kestrelgrid.example/sluice/internal/synthetic"
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+// BenchmarkExport measures each stage of an export on one shard's share of a
+// plan, about 2,000 series of a day.
+func BenchmarkExport(b *testing.B) {
+	for _, data := range []string{"mix", "noise"} {
+		g := synthetic.New(topology.Synthetic{Series: 80e6, Seed: 1, Noise: data == "noise"}, 800, 3, 0)
+		filter := compile(b, `{plan="p07"}`)
+		pieces, _ := scan(b, g, wholeDay(stream.Samples), filter)
+		var samples, size float64
+		var decoded []chunk.Samples
+		for _, r := range pieces {
+			s, _ := new(chunk.Decoder).Decode(r.Chunk())
+			decoded, samples, size = append(decoded, s), samples+float64(s.Len()), size+float64(len(r.Chunk()))
+		}
+		run := func(stage string, work func(b *testing.B)) {
+			b.Run(data+"/"+stage, func(b *testing.B) {
+				for b.Loop() {
+					work(b)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N)/samples, "ns/sample")
+				b.ReportMetric(size/samples, "B/sample")
+			})
+		}
+		run("pieces", func(*testing.B) { drain(g.Scan(wholeDay(stream.Samples), filter)) })
+		run("digests", func(*testing.B) { drain(g.Scan(wholeDay(stream.Digests), filter)) })
+		var decoder chunk.Decoder
+		run("verify", func(b *testing.B) {
+			for _, r := range pieces {
+				if s, err := decoder.Decode(r.Chunk()); err != nil || s.Summarize() != r.Summary() {
+					b.Fatal("wrong samples", err)
+				}
+			}
+		})
+		var encoder chunk.Encoder
+		var encoded []byte
+		run("encode", func(*testing.B) {
+			for _, s := range decoded {
+				encoded = encoder.Append(encoded[:0], s)
+			}
+		})
+	}
+}
+
+// BenchmarkSelect measures what a small query costs one of 800 shards.
+func BenchmarkSelect(b *testing.B) {
+	g := synthetic.New(fullSize, 800, 3, 0)
+	for _, c := range [][2]string{
+		{"nothing", `up`},
+		{"device", `{device="ied-51234567"}`},
+		{"feeder", `{feeder="fdr-07654323"}`},
+		{"set", `grid_tap_position{device=~"ied-51234567|ied-00000001|ied-70000000"}`},
+		{"regexp", `grid_tap_position{device=~"ied-5123456."}`},
+		{"suffix", `{device=~".*1234567"}`},
+	} {
+		b.Run(c[0], func(b *testing.B) {
+			filter := compile(b, c[1])
+			for b.Loop() {
+				drain(g.Scan(wholeDay(stream.Samples), filter))
+			}
+		})
+	}
+}
+
+func drain(source stream.Source) {
+	defer source.Close()
+	for {
+		if _, err := source.Next(); err != nil {
+			return
+		}
+	}
+}
