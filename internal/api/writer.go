@@ -1,8 +1,12 @@
 package api
 
 import (
+	"context"
+	"errors"
 	"net/http"
+	"os"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -17,6 +21,9 @@ type Writer struct {
 	response http.ResponseWriter
 	control  *http.ResponseController
 	written  int64
+
+	mu          sync.Mutex
+	interrupted bool
 }
 
 // NewWriter returns a Writer for w.
@@ -54,6 +61,36 @@ func (w *Writer) Abort() {
 	panic(http.ErrAbortHandler)
 }
 
+// Interrupt makes writes fail soon after ctx ends, even one that is blocked, and
+// leaves just time for a last line. The handler calls stop before it returns.
+func (w *Writer) Interrupt(ctx context.Context) (stop func()) {
+	const grace = 500 * time.Millisecond
+	done := make(chan struct{})
+	unregister := context.AfterFunc(ctx, func() {
+		defer close(done)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.interrupted = true
+		_ = w.control.SetWriteDeadline(time.Now().Add(grace)) // a closed connection fails the write
+	})
+	return func() {
+		if !unregister() {
+			<-done
+		}
+	}
+}
+
+// Stalled reports whether err, from Write or Flush, is due to StallLimit.
+func (w *Writer) Stalled(err error) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return errors.Is(err, os.ErrDeadlineExceeded) && !w.interrupted
+}
+
 func (w *Writer) extend() {
-	_ = w.control.SetWriteDeadline(time.Now().Add(StallLimit)) // a closed connection fails the write
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.interrupted {
+		_ = w.control.SetWriteDeadline(time.Now().Add(StallLimit)) // a closed connection fails the write
+	}
 }

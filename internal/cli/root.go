@@ -29,6 +29,7 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		// Nodes and their operation.
 
 		// Data.
+		newExportCommand(),
 
 		// Checks.
 		newReferenceCommand(),

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/series"
+)
+
+// A Query selects what to export.
+type Query struct {
+	// Match holds one or more PromQL selectors. A series is exported if any picks it.
+	Match []string
+	// Start and End are both inclusive, to the millisecond.
+	Start, End time.Time
+
+	// Step, if set, replaces the raw samples by points at Start + i×Step. Each is
+	// what PromQL gives there, or, with Agg (min, max, avg, sum, count or last),
+	// that function of the samples up to the next point.
+	Step time.Duration
+	Agg  string
+
+	// AllowPartial leaves out shards that have no quorum, and names them in the trailer.
+	AllowPartial bool
+	// ShardWait is how long to wait for a shard's quorum. The default is 15 s.
+	ShardWait time.Duration
+
+	// Shards and After narrow the export, to fetch what a MissingShard names.
+	Shards []int
+	After  Position
+}
+
+// A Position is a place in the order of all samples. The zero Position lies before them all.
+type Position struct {
+	// Labels names a series. The position is at its end, unless Timestamp is set.
+	Labels    map[string]string
+	Timestamp *int64
+}
+
+// A Trailer sums up an export. Anyone can recompute it from the samples.
+type Trailer struct {
+	Series, Samples int64
+	Checksum        uint64
+	// MissingShards is empty unless the query allowed a partial result and got one.
+	MissingShards []MissingShard
+}
+
+// A MissingShard is a shard whose data is whole only up to After.
+type MissingShard struct {
+	Shard int
+	After Position
+}
+
+// IsStale reports whether v is Prometheus's staleness marker, which is one of the NaNs.
+func IsStale(v float64) bool { return math.Float64bits(v) == series.StaleNaN }
+
+// Export passes the samples that query selects to visit, in order of labels and
+// then of time, each exactly once and only after it has been verified. A series
+// comes in one call, or in several in a row if it has more than 65,536 samples.
+// The Series' slices are valid only during the call. An error from visit ends the export.
+//
+// A slow visit slows the export down. It does not make anything pile up.
+func (c *Client) Export(ctx context.Context, query Query, visit func(Series) error) (Trailer, error) {
+	request, err := query.request()
+	if err != nil {
+		return Trailer{}, err
+	}
+	stream := c.conn.Open(request, nil, 0)
+	defer stream.Close()
+	var (
+		batcher = result.Batcher{Frames: stream, Eager: true}
+		state   = result.State{Position: request.After.Clone()}
+		decoder result.Decoder
+		records []byte
+		run     run
+	)
+	for {
+		// A batch of this size is one run.
+		records, err = batcher.Next(ctx, records, result.Size{Samples: 1, Bytes: 1})
+		if errors.Is(err, io.EOF) {
+			return newTrailer(state.Trailer()), nil
+		}
+		run = run.emptied()
+		if err := cmp.Or(err, state.Add(records), decoder.Each(records, run.add)); err != nil {
+			return Trailer{}, publicError(err)
+		}
+		if len(run.Timestamps) == 0 {
+			continue
+		}
+		if err := visit(Series(run)); err != nil {
+			return Trailer{}, err
+		}
+	}
+}
+
+// A run gathers a series' pieces.
+type run Series
+
+func (r run) emptied() run { return run{Timestamps: r.Timestamps[:0], Values: r.Values[:0]} }
+
+func (r *run) add(key series.Key, samples chunk.Samples) error {
+	if r.Labels == nil {
+		r.Labels = key.Map()
+	}
+	r.Timestamps, r.Values = append(r.Timestamps, samples.Times...), append(r.Values, samples.Values...)
+	return nil
+}
+
+func (q Query) request() (fetch.Query, error) {
+	request := fetch.Query{
+		Match: q.Match, Start: q.Start.UnixMilli(), End: q.End.UnixMilli(),
+		Step: q.Step.Milliseconds(), Agg: q.Agg, AllowPartial: q.AllowPartial, Shards: q.Shards,
+	}
+	if q.Step%time.Millisecond != 0 {
+		return request, fmt.Errorf("the step %v is not a whole number of milliseconds", q.Step)
+	}
+	if q.ShardWait != 0 {
+		request.ShardWait = &q.ShardWait
+	}
+	if len(q.After.Labels) > 0 {
+		key, err := series.KeyFromMap(q.After.Labels)
+		if err != nil {
+			return request, fmt.Errorf("the position to start after: %w", err)
+		}
+		request.After = series.Cursor{Key: key, Time: *cmp.Or(q.After.Timestamp, new(series.EndOfSeries))}
+	}
+	return request, nil
+}
+
+func newTrailer(t result.Trailer) Trailer {
+	trailer := Trailer{Series: t.Series, Samples: t.Samples, Checksum: t.Checksum}
+	for _, gap := range t.Missing {
+		missing := MissingShard{Shard: gap.Shard}
+		if !gap.After.IsZero() {
+			missing.After.Labels = gap.After.Key.Map()
+			if gap.After.Time != series.EndOfSeries {
+				missing.After.Timestamp = &gap.After.Time
+			}
+		}
+		trailer.MissingShards = append(trailer.MissingShards, missing)
+	}
+	return trailer
+}

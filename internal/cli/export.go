@@ -1,0 +1,251 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/api"
+	"kestrelgrid.example/sluice/internal/export"
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/selector"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/stream"
+)
+
+type exportCommand struct {
+	servers serverFlags
+	times   rangeFlags
+	job     export.Job
+
+	step, after, through string
+	afterTime            int64
+	shardWait            time.Duration
+
+	plan            string
+	parts, part     int
+	estimate, stats bool
+}
+
+func newExportCommand() *cobra.Command {
+	var c exportCommand
+	cmd := &cobra.Command{
+		Use:   "export --server URL --match SELECTOR (--day DATE | --start T --end T) [--format F] [--out PATH]",
+		Short: "Export series, and verify every sample",
+		Long: `Export series, and verify every sample.
+
+The last line on standard error is the trailer of the whole export, or the error.
+The exit status is 0 if it is complete, 1 if it failed, 2 for wrong usage, and 3 if
+it is partial. The output has its final name only once it is verified.`,
+		Example: `  sluice export --server $URL --match '{plan="p07"}' --day yesterday --tz Europe/Oslo --out night --resume
+  sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
+  sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
+  sluice export --server $URL --plan job.json --part 3 --out night/3`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return c.run(cmd) },
+	}
+	c.servers.register(cmd)
+	c.times.register(cmd)
+	flags, job := cmd.Flags(), &c.job
+	flags.StringArrayVar(&job.Query.Match, "match", nil, "PromQL series `selector`; repeat it for the union")
+	flags.StringVar(&c.step, "step", "", "give a point every `duration`, such as 60s, in place of the raw samples")
+	flags.StringVar(&job.Query.Agg, "agg", "", "combine each step's samples with this `function`: min, max, avg, sum, count or last")
+	flags.StringVar(&job.Format, "format", "", "one of "+strings.Join(export.Formats(), ", ")+" (default: --out's extension, else parquet; ndjson on standard output)")
+	flags.StringVar(&job.Out, "out", "", "`path` of the file, or of the folder for parquet (default: standard output)")
+	flags.StringVar(&job.Compression, "compression", "", "gzip, zstd or none, for ndjson and csv (default: by --out's extension, .gz or .zst)")
+	flags.StringSliceVar(&job.LabelColumns, "label-columns", nil, "`labels` that get a column each in parquet, arrow and csv")
+	flags.BoolVar(&job.Resume, "resume", false, "go on from what an earlier run of the same command left, if anything")
+	flags.IntVar(&job.Parallel, "parallel", 1, "split the export into this many key ranges, spread over the servers")
+	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false, "leave out shards that have no quorum, and name them in the trailer")
+	flags.DurationVar(&c.shardWait, "shard-wait", stream.DefaultShardWait, "how long to wait for a shard's quorum")
+	flags.IntSliceVar(&job.Query.Shards, "shards", nil, "read only these `shards`, to fetch what a partial export missed")
+	flags.StringVar(&c.after, "after", "", "start after this series, a JSON object of `labels`")
+	flags.Int64Var(&c.afterTime, "after-time", 0, "start inside the --after series, after this time in Unix `milliseconds`")
+	flags.StringVar(&c.through, "through", "", "end with this series, a JSON object of `labels`")
+	flags.BoolVar(&c.estimate, "estimate", false, "print the export's estimated size, and export nothing")
+	flags.StringVar(&c.plan, "plan", "", "`file` that splits one job among several clients: --parts writes it, and --part reads it")
+	flags.IntVar(&c.parts, "parts", 0, "write a --plan of this many parts, and export nothing")
+	flags.IntVar(&c.part, "part", 0, "export this part of the --plan, counting from 0")
+	flags.BoolVar(&c.stats, "stats", false, "print timings as JSON, before the trailer")
+	_ = cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(export.Formats(), cobra.ShellCompDirectiveNoFileComp)) // the flag exists
+	return cmd
+}
+
+// run makes sure that the last line on standard error is the trailer or the error, whatever happens.
+func (c *exportCommand) run(cmd *cobra.Command) error {
+	stderr := cmd.ErrOrStderr()
+	meter := newMeter(stderr)
+	c.servers.config.Notify = meter.notify
+	if err := c.prepare(cmd); err != nil {
+		fmt.Fprintf(stderr, "sluice: %v\nRun 'sluice export --help' for usage.\n%s", err, result.ErrorLine(fault.New(fault.BadRequest, "%v", err)))
+		return exitUsage
+	}
+	defer c.job.Client.Close()
+
+	var trailer result.Trailer
+	var err error
+	switch {
+	case c.estimate:
+		err = c.printEstimate(cmd)
+	case c.parts > 0:
+		err = c.writePlan(cmd)
+	default:
+		trailer, err = meter.run(cmd.Context(), c.job)
+		if c.stats {
+			fmt.Fprintf(stderr, "%s\n", meter.statistics())
+		}
+		if err == nil {
+			fmt.Fprintf(stderr, "%s", trailer.Line())
+		}
+	}
+	switch {
+	case err != nil:
+		failure := *fault.From(err)
+		failure.Message = strings.TrimPrefix(err.Error(), failure.Node+": ")
+		fmt.Fprintf(stderr, "%s", result.ErrorLine(&failure))
+		return exitFailed
+	case trailer.Partial():
+		return exitPartial
+	}
+	return nil
+}
+
+// prepare turns the flags into c.job. Its errors are mistakes of usage.
+func (c *exportCommand) prepare(cmd *cobra.Command) (err error) {
+	given := cmd.Flags().Changed
+	switch {
+	case given("parts") && given("part") || given("plan") != (given("parts") || given("part")):
+		return usagef("--plan goes with either --parts, to write it, or --part, to export one part")
+	case given("parts") && (c.parts < 1 || c.parts > result.MaxParts):
+		return usagef("--parts must be from 1 to %d", result.MaxParts)
+	case given("parts") && (given("out") || given("after-time") || c.estimate):
+		return usagef("--parts only writes the plan, and takes no --out, --after-time or --estimate")
+	case c.job.Parallel < 1:
+		return usagef("--parallel must be from 1 to %d", export.MaxParallel)
+	case given("part"):
+		err = c.readPart(given)
+	default:
+		err = c.readQuery(given)
+	}
+	if err != nil {
+		return err
+	}
+	if given("shard-wait") {
+		c.job.Query.ShardWait = &c.shardWait
+	}
+	c.chooseFormat()
+	c.job.Stdout = cmd.OutOrStdout()
+	checked := c.job
+	if c.estimate && checked.Format != "none" { // which writes nothing, and so needs no --out
+		checked.Out = cmp.Or(checked.Out, "estimate")
+	}
+	if err := checked.Check(); err != nil {
+		return err
+	}
+	c.job.Client, err = c.servers.connect(cmd)
+	return err
+}
+
+func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
+	query := &c.job.Query
+	if len(query.Match) == 0 {
+		return usagef("--match is needed, such as --match '{plan=\"p07\"}'")
+	}
+	if _, err := selector.Parse(query.Match...); err != nil {
+		return usagef("--match: %v", err)
+	}
+	if query.Start, query.End, err = c.times.resolve(time.Now()); err != nil {
+		return err
+	}
+	if c.step != "" {
+		step, err := api.ParseDuration(c.step)
+		if err != nil || step == 0 {
+			return usagef("--step: %q is not a duration of 1ms or more, such as 60s or 1h", c.step)
+		}
+		query.Step = step.Milliseconds()
+	}
+	if err := api.CheckAgg(query.Agg, query.Step); err != nil {
+		return usagef("--%v", err)
+	}
+	return c.readKeyRange(query, given("after-time"))
+}
+
+func (c *exportCommand) readKeyRange(query *fetch.Query, inside bool) error {
+	if err := json.Unmarshal([]byte(cmp.Or(c.through, "null")), &query.Through); err != nil {
+		return usagef("--through must be a JSON object of labels: %v", err)
+	}
+	if err := json.Unmarshal([]byte(cmp.Or(c.after, "null")), &query.After.Key); err != nil {
+		return usagef("--after must be a JSON object of labels: %v", err)
+	}
+	switch {
+	case inside && query.After.IsZero():
+		return usagef("--after-time needs --after")
+	case inside:
+		query.After.Time = c.afterTime
+	case !query.After.IsZero():
+		query.After.Time = series.EndOfSeries
+	}
+	return nil
+}
+
+func (c *exportCommand) readPart(given func(flag string) bool) error {
+	ofQuery := []string{"match", "start", "end", "day", "tz", "step", "agg", "shards", "after", "after-time", "through"}
+	if i := slices.IndexFunc(ofQuery, given); i >= 0 {
+		return usagef("the plan holds the query, so --part takes no --%s", ofQuery[i])
+	}
+	plan, err := export.LoadPlan(c.plan)
+	if err != nil {
+		return usagef("--plan: %v", err)
+	}
+	query, err := plan.Part(c.part)
+	if err != nil {
+		return usagef("--part: %v", err)
+	}
+	query.AllowPartial = c.job.Query.AllowPartial
+	c.job.Query = query
+	return nil
+}
+
+func (c *exportCommand) chooseFormat() {
+	job := &c.job
+	format, compression := export.Guess(job.Out)
+	otherwise := "parquet"
+	if !c.estimate && (job.Out == "" || job.Out == "-") {
+		otherwise = "ndjson"
+	}
+	job.Format = cmp.Or(job.Format, format, otherwise)
+	if job.Compression = cmp.Or(job.Compression, compression); job.Compression == "none" {
+		job.Compression = ""
+	}
+}
+
+func (c *exportCommand) printEstimate(cmd *cobra.Command) error {
+	estimate, err := export.EstimateSize(cmd.Context(), c.job)
+	if err != nil {
+		return err
+	}
+	cmd.PrintErrf("About %s series and %s samples: %s as %s, and %s over the network.\n",
+		humanize.Comma(estimate.Series), humanize.Comma(estimate.Samples),
+		humanize.Bytes(uint64(estimate.Bytes)), c.job.Format, humanize.Bytes(uint64(estimate.WireBytes)))
+	return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"estimate": estimate})
+}
+
+func (c *exportCommand) writePlan(cmd *cobra.Command) error {
+	plan, err := export.NewPlan(cmd.Context(), c.job.Client, c.job.Query, c.parts)
+	if err != nil {
+		return err
+	}
+	if err := plan.Save(c.plan); err != nil {
+		return err
+	}
+	cmd.PrintErrf("%s has parts 0 to %d, of about %s series each.\n", c.plan, c.parts-1, humanize.Comma(plan.Series/int64(c.parts)))
+	return nil
+}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"kestrelgrid.example/sluice/internal/export"
+	"kestrelgrid.example/sluice/internal/result"
+)
+
+// A meter follows an export on standard error: notices, timings, and on a terminal a progress bar.
+type meter struct {
+	out io.Writer
+
+	mu                 sync.Mutex
+	bar                *progressbar.ProgressBar // nil unless an export runs on a terminal
+	expected           int64                    // series, once they are estimated
+	began, first, last time.Time
+	longestPause       time.Duration
+	progress           export.Progress
+}
+
+func newMeter(out io.Writer) *meter { return &meter{out: out} }
+
+func (m *meter) notify(message string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.bar != nil {
+		_ = m.bar.Clear() // a bar that cannot be drawn is no reason to fail an export
+	}
+	fmt.Fprintln(m.out, "sluice:", message)
+}
+
+func (m *meter) run(ctx context.Context, job export.Job) (result.Trailer, error) {
+	m.began, job.Progress = time.Now(), m.update
+	// A bar would garble results that go to the same terminal.
+	if isTerminal(m.out) && (job.Out != "" && job.Out != "-" || job.Format == "none" || !isTerminal(job.Stdout)) {
+		defer m.showBar(ctx, job)()
+	}
+	return export.Run(ctx, job)
+}
+
+func (m *meter) showBar(ctx context.Context, job export.Job) (hide func()) {
+	m.bar = progressbar.NewOptions64(-1, progressbar.OptionSetWriter(m.out), progressbar.OptionThrottle(100*time.Millisecond),
+		progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionFullWidth(), progressbar.OptionSetPredictTime(true))
+	ctx, cancel := context.WithCancel(ctx)
+	var surveying sync.WaitGroup
+	surveying.Go(func() {
+		if survey, err := job.Client.Survey(ctx, job.Query, 1); err == nil && survey.Series > 0 {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.expected = survey.Series
+		}
+	})
+	return func() {
+		cancel()
+		surveying.Wait()
+		_ = m.bar.Clear()
+		m.bar = nil
+	}
+}
+
+func (m *meter) update(progress export.Progress) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	if m.first.IsZero() {
+		m.first, m.last = now, now
+	}
+	m.longestPause, m.last, m.progress = max(m.longestPause, now.Sub(m.last)), now, progress
+	if m.bar == nil {
+		return
+	}
+	if total := max(m.expected, progress.Series+1); m.expected > 0 && total != m.bar.GetMax64() {
+		m.bar.ChangeMax64(total) // the estimate may be short, and only the trailer says "done"
+	}
+	m.bar.Describe(fmt.Sprintf("%s series, %s samples", humanize.Comma(progress.Series), humanize.Comma(progress.Samples)))
+	_ = m.bar.Set64(progress.Series)
+}
+
+// statistics returns the line that --stats prints.
+func (m *meter) statistics() []byte {
+	text, _ := json.Marshal(map[string]any{"stats": map[string]any{ // numbers always marshal
+		"seconds":               time.Since(m.began).Seconds(),
+		"first_series_seconds":  max(0, m.first.Sub(m.began).Seconds()),
+		"longest_pause_seconds": m.longestPause.Seconds(),
+		"wire_bytes":            m.progress.WireBytes,
+	}})
+	return text
+}
+
+func isTerminal(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
+}

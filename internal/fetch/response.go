@@ -1,0 +1,184 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/url"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/native"
+	"kestrelgrid.example/sluice/internal/result"
+)
+
+const (
+	// reorderFrames is how far ahead of the next frame the stripes may read.
+	reorderFrames = 32
+	// Each time that stripeBytes have come within stripePeriod, and the client has spent
+	// a third of that time waiting for them, the number of connections doubles.
+	stripeBytes  = 8 << 20
+	stripePeriod = 4 * time.Second
+)
+
+// A response is one server's answer to an export, over one or more connections.
+// Each connection carries rising frame numbers, so the one with the next frame is
+// never held back, and reordering needs only a fixed window.
+type response struct {
+	client            *Client
+	server            string
+	cluster, stripeID string
+	ctx               context.Context
+	cancel            context.CancelCauseFunc
+	watchdog          watchdog
+	readers           sync.WaitGroup
+
+	// These belong to the caller of next.
+	stripes int
+	period  struct {
+		began  time.Time
+		waited time.Duration
+		bytes  int
+	}
+
+	mu              sync.Mutex
+	arrived, passed sync.Cond
+	sequence        uint64 // of the next frame
+	window          [reorderFrames]native.Frame
+}
+
+func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*response, error) {
+	r := &response{client: attempts.client, server: attempts.server(), stripes: 1}
+	r.arrived.L, r.passed.L = &r.mu, &r.mu
+	r.ctx, r.cancel = context.WithCancelCause(ctx)
+	go r.watchdog.watch(r.ctx, attempts.silenceLimit(), r.cancel)
+	context.AfterFunc(r.ctx, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.arrived.Broadcast()
+		r.passed.Broadcast()
+	})
+
+	values.Set("format", "native")
+	answer, err := r.watchdog.send(r.ctx, r.client, r.server, Form("/api/v1/export", values))
+	if err != nil {
+		r.cancel(err)
+		return nil, err
+	}
+	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
+	r.period.began = time.Now()
+	r.readers.Go(func() { r.read(answer.Body) })
+	return r, nil
+}
+
+// next returns the next Records or End frame.
+func (r *response) next() (native.Frame, error) {
+	began := time.Now()
+	r.watchdog.signs.Add(1)
+	r.watchdog.busy.Store(false)
+	defer r.watchdog.busy.Store(true)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	slot := &r.window[r.sequence%reorderFrames]
+	for slot.Kind == 0 {
+		if r.ctx.Err() != nil {
+			return native.Frame{}, context.Cause(r.ctx)
+		}
+		r.arrived.Wait()
+	}
+	frame := *slot
+	*slot, r.sequence = native.Frame{}, r.sequence+1
+	r.passed.Broadcast()
+	if frame.Kind == native.Records {
+		r.pace(len(frame.Records.Bytes), time.Since(began))
+	}
+	return frame, nil
+}
+
+func (r *response) close() {
+	r.cancel(nil)
+	r.readers.Wait()
+}
+
+// pace adds stripes to a result that has proved large and fast.
+func (r *response) pace(bytes int, waited time.Duration) {
+	p := &r.period
+	if p.bytes, p.waited = p.bytes+bytes, p.waited+waited; p.bytes < stripeBytes {
+		return
+	}
+	if took := time.Since(p.began); took < stripePeriod && p.waited > took/3 && r.stripeID != "" {
+		for target := min(2*r.stripes, native.MaxStripes); r.stripes < target; r.stripes++ {
+			r.readers.Go(r.join)
+		}
+	}
+	p.began, p.waited, p.bytes = time.Now(), 0, 0
+}
+
+// join adds a connection. If the server or a load balancer refuses it, there is one stripe fewer.
+func (r *response) join() {
+	request := Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}})
+	if answer, err := r.watchdog.send(r.ctx, r.client, r.server, request); err == nil {
+		r.read(answer.Body)
+	}
+}
+
+// read delivers one connection's frames. If it breaks, a frame may be lost, so the whole response fails.
+func (r *response) read(body io.ReadCloser) {
+	defer body.Close()
+	if err := native.ReadPreamble(body); err != nil {
+		r.cancel(readError(err))
+		return
+	}
+	for r.ctx.Err() == nil {
+		frame, err := native.ReadFrame(body)
+		if errors.Is(err, io.EOF) {
+			return // the End frame is on another stripe
+		}
+		if err != nil {
+			r.cancel(readError(err))
+			return
+		}
+		if frame.Kind == native.End {
+			r.end(frame, body)
+			return
+		}
+		r.deliver(frame)
+	}
+}
+
+func (r *response) end(frame native.Frame, body io.Reader) {
+	// An error does not wait for its turn, since it may be about a frame that was lost.
+	if _, err := result.ParseEnding(frame.Ending); err != nil {
+		r.cancel(err)
+		return
+	}
+	_, _ = body.Read(make([]byte, 1)) // reading to the end lets the connection be used again
+	r.deliver(frame)
+}
+
+func (r *response) deliver(frame native.Frame) {
+	// A heartbeat is held back until the frames before it have come. So a stripe
+	// that went silent with a frame on it silences the others, and is noticed.
+	lead := uint64(reorderFrames - 1)
+	if frame.Kind == native.Heartbeat {
+		lead = 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for frame.Sequence > r.sequence+lead && r.ctx.Err() == nil {
+		r.passed.Wait()
+	}
+	if frame.Kind == native.Heartbeat || r.ctx.Err() != nil {
+		return
+	}
+	slot := &r.window[frame.Sequence%reorderFrames]
+	if frame.Sequence < r.sequence || slot.Kind != 0 {
+		r.cancel(fault.New(fault.Internal, "the server sent frame %d twice", frame.Sequence))
+		return
+	}
+	if *slot = frame; frame.Sequence == r.sequence {
+		r.arrived.Signal()
+	}
+}
