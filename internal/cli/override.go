@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/replica/admin"
+)
+
+func newOverrideCommand() *cobra.Command {
+	var (
+		servers serverFlags
+		request admin.OverrideRequest
+		accept  bool
+	)
+	cmd := &cobra.Command{
+		Use:   "override --server URL (--shards LIST | --all) --accept-data-loss",
+		Short: "Let waiting replicas recover without the peers or disks that are gone",
+		Long: `A replica that cannot prove that it has every saved write waits, and "sluice status"
+says for what. This tells such replicas to recover from the peers that answer.
+Writes that were saved only on the missing disks are lost, and exports will not
+say so. Make sure first that the missing nodes are stopped, not merely cut off.
+
+Replicas that are not waiting are left alone.`,
+		Example: "  sluice override --server http://127.0.0.1:40100 --shards 7,12 --accept-data-loss",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if request.All == (len(request.Shards) > 0) {
+				return usagef("give either --shards or --all")
+			}
+			if !accept {
+				return usagef("an override may lose saved writes; add --accept-data-loss to go ahead")
+			}
+			replicas, err := postAdmin[[]admin.Overridden](cmd, &servers, admin.OverridePath, request)
+			if err != nil {
+				return err
+			}
+			taken := false
+			for _, r := range replicas {
+				verb := "left alone"
+				if r.Taken {
+					verb, taken = "overridden", true
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s: %s\n", r.Node, verb, r.Waiting)
+			}
+			if !taken {
+				return errors.New("nothing was overridden: no replica of these shards is blocked and has a peer that answers")
+			}
+			return nil
+		},
+	}
+	servers.register(cmd)
+	cmd.Flags().IntSliceVar(&request.Shards, "shards", nil, "the shards to override, as a `list` such as 7,12")
+	cmd.Flags().BoolVar(&request.All, "all", false, "override every shard that waits")
+	cmd.Flags().BoolVar(&accept, "accept-data-loss", false, "confirm that writes held only by the missing replicas may be lost")
+	return cmd
+}
+
+// postAdmin makes one request to a route of package admin.
+func postAdmin[Reply any](cmd *cobra.Command, servers *serverFlags, path string, request any) (reply Reply, _ error) {
+	conn, err := servers.connect(cmd)
+	if err != nil {
+		return reply, err
+	}
+	defer conn.Close()
+	var body bytes.Buffer
+	if err := json.NewEncoder(&body).Encode(request); err != nil {
+		return reply, err
+	}
+	header := http.Header{"Content-Type": {"application/json"}}
+	response, err := conn.Do(cmd.Context(), fetch.Request{Method: http.MethodPost, Path: path, Header: header, Body: body.Bytes()})
+	if err != nil {
+		return reply, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(response.Body).Decode(&reply)
+	return reply, err
+}

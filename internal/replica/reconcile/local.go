@@ -1,0 +1,122 @@
+package reconcile
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/replica/wire"
+	"kestrelgrid.example/sluice/internal/selector"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/store"
+	"kestrelgrid.example/sluice/internal/store/digest"
+	"kestrelgrid.example/sluice/internal/stream"
+)
+
+const (
+	// MaxPageBytes is the largest page that may be asked for.
+	MaxPageBytes = 1 << 20
+	// pageSlack is what a page may take beyond its size: a record and a cursor.
+	pageSlack = stream.MaxRecordBytes + series.MaxKeyBytes + 16
+	// pageRecords ends a page that few records match, so that no call runs long.
+	pageRecords = 100_000
+)
+
+// ServeBytes is the most memory that Local holds to give an answer of the given size.
+func ServeBytes(answer int) int64 { return int64(2*store.ScanBytes + answer + pageSlack) }
+
+// Local is the Source of a store in this process.
+type Local struct{ Store *store.Store }
+
+// Cells implements Source.
+func (l Local) Cells(_ context.Context, req wire.DigestsRequest) ([]digest.Cell, error) {
+	if req.Width != digest.Minute && req.Width != digest.Day {
+		return nil, fault.New(fault.BadRequest, "digests are kept by minute and by day")
+	}
+	cells, err := l.Store.Digests(req.Span.Start, req.Span.End, req.Width)
+	return cells[:min(len(cells), wire.MaxCells)], err
+}
+
+// Buckets implements Source.
+func (l Local) Buckets(ctx context.Context, req wire.BucketsRequest) ([]byte, error) {
+	if req.Count < 1 || req.Count > wire.MaxBuckets {
+		return nil, fault.New(fault.BadRequest, "%d buckets; the limit is %d", req.Count, wire.MaxBuckets)
+	}
+	sums := make([]byte, 8*req.Count)
+	err := l.scan(ctx, stream.Request{Start: req.Span.Start, End: req.Span.End, Content: stream.Digests}, func(r stream.Record) error {
+		hash := digest.Hash(r.Key())
+		sum := sums[8*bucket(hash, req.Count):]
+		binary.LittleEndian.PutUint64(sum, binary.LittleEndian.Uint64(sum)+digest.WeightOf(hash).Run(r.Summary()).Sum)
+		return nil
+	})
+	return sums, err
+}
+
+func bucket(hash uint64, count int) int { return int(hash >> 32 % uint64(count)) }
+
+var errPageFull = errors.New("the page is full")
+
+// Read implements Source.
+func (l Local) Read(ctx context.Context, req wire.ReadRequest) (wire.Page, error) {
+	var page wire.Page
+	add := func(r stream.Record) error {
+		if len(page.Records) > req.Bytes/64 {
+			page.Records = slices.Grow(page.Records, max(0, req.Bytes+pageSlack-len(page.Records)))
+		}
+		if page.Records = append(page.Records, r...); len(page.Records) < req.Bytes {
+			return nil
+		}
+		page.Next = r.Position().Clone()
+		return errPageFull
+	}
+	scan := stream.Request{Start: req.Span.Start, End: req.Span.End, After: series.Cursor{Key: req.AfterKey, Time: req.AfterTime}}
+	visit := add
+	if len(req.Buckets) > 0 {
+		// Walk the index, and fetch only the wanted series.
+		seen := 0
+		scan.Content = stream.Digests
+		visit = func(r stream.Record) error {
+			if b := bucket(digest.Hash(r.Key()), 8*len(req.Buckets)); req.Buckets[b/8]>>(b%8)&1 == 1 {
+				first, last := r.First().Time, r.Position().Time
+				one := stream.Request{Start: first, End: last, After: series.Cursor{Key: r.Key(), Time: first - 1}, Through: r.Key()}
+				if err := l.scan(ctx, one, add); err != nil {
+					return err
+				}
+			}
+			if seen++; seen < pageRecords {
+				return nil
+			}
+			page.Next = r.Position().Clone()
+			return errPageFull
+		}
+	}
+	if err := l.scan(ctx, scan, visit); err != nil && !errors.Is(err, errPageFull) {
+		return wire.Page{}, err
+	}
+	return page, nil
+}
+
+// scan visits the pieces or digests of every series.
+func (l Local) scan(ctx context.Context, req stream.Request, visit func(stream.Record) error) error {
+	source, err := l.Store.Scan(req, selector.Filter{{}})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	for err == nil {
+		var r stream.Record
+		if r, err = source.Next(); err == nil && r.Kind() != stream.Progress {
+			err = visit(r)
+		}
+		if err == nil {
+			err = ctx.Err()
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}

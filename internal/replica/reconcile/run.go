@@ -1,0 +1,109 @@
+package reconcile
+
+import (
+	"bytes"
+	"context"
+	"math/bits"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/replica/quorum"
+	"kestrelgrid.example/sluice/internal/replica/wire"
+	"kestrelgrid.example/sluice/internal/store/digest"
+)
+
+const (
+	// maxRuns bounds the passes over one day's series. Each may decode every chunk.
+	maxRuns = 3
+	// sparse is how many times more must be the same than differs for a search by
+	// buckets to pay for its extra pass.
+	sparse = 8
+)
+
+// A run is a stretch of one day's minutes that is reconciled in one pass over its series.
+type run []Cell
+
+// runs returns a few runs that hold every wanted minute.
+func runs(minutes []Cell, wanted func(Cell) bool) []run {
+	var all []run
+	first, from := -1, -1
+	last := -2
+	for i, minute := range minutes {
+		if !wanted(minute) {
+			continue
+		}
+		if first < 0 {
+			first = i
+		}
+		if i > last+1 {
+			all, from = append(all, nil), i
+		}
+		all[len(all)-1], last = minutes[from:i+1], i
+	}
+	if len(all) > maxRuns {
+		return []run{minutes[first : last+1]}
+	}
+	return all
+}
+
+func (r run) span() wire.Span {
+	return wire.Span{Start: r[0].Start, End: r[len(r)-1].Start + digest.Minute - 1}
+}
+
+// count returns how many samples a replica holds.
+func (r run) count(replica int) (n int64) {
+	for _, c := range r {
+		n += c.Digests[replica].Count
+	}
+	return n
+}
+
+func (r run) same(i, j int) bool {
+	return !slices.ContainsFunc(r, func(c Cell) bool { return c.Digests[i] != c.Digests[j] })
+}
+
+func (j *Job) reconcileRun(ctx context.Context, r run) error {
+	m := merge{job: j, twin: [quorum.Size]int{0, 1, 2}}
+	sources := j.Sources
+	var most int64
+	for i := range sources {
+		if most = max(most, r.count(i)); r.count(i) == 0 {
+			sources[i] = nil
+		}
+	}
+	if peers := quorum.Peers(j.Self); j.Alike && r.same(peers[0], peers[1]) {
+		sources[peers[1]], m.twin[peers[1]] = nil, peers[0]
+	}
+	req := wire.ReadRequest{Span: r.span(), Bytes: j.PageBytes}
+	// A sample takes a byte or more, so below this one page holds about everything.
+	if own := r.count(j.Self); own > int64(j.PageBytes/128) && (most-own)*sparse < most {
+		var err error
+		if req.Buckets, err = j.differingBuckets(ctx, sources, req.Span); err != nil {
+			return err
+		}
+	}
+	return m.run(ctx, sources, req)
+}
+
+// differingBuckets returns a bit for each bucket of series, set if a peer differs
+// from the store there. It returns nil if so many differ that reading all is quicker.
+func (j *Job) differingBuckets(ctx context.Context, sources [quorum.Size]Source, span wire.Span) ([]byte, error) {
+	count := min(wire.MaxBuckets, max(64, 1<<bits.Len(uint(j.PageBytes/32))))
+	sums, err := askAll(ctx, sources, func(ctx context.Context, s Source) ([]byte, error) {
+		return s.Buckets(ctx, wire.BucketsRequest{Span: span, Count: count})
+	})
+	if err != nil {
+		return nil, err
+	}
+	set, differing := make([]byte, count/8), 0
+	for b := range count {
+		own := sums[j.Self][8*b:][:8]
+		if slices.ContainsFunc(sums[:], func(peer []byte) bool { return peer != nil && !bytes.Equal(peer[8*b:][:8], own) }) {
+			set[b/8] |= 1 << (b % 8)
+			differing++
+		}
+	}
+	if differing*sparse > count {
+		return nil, nil
+	}
+	return set, nil
+}

@@ -1,0 +1,149 @@
+package write
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/replica/wire"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+const (
+	// maxDeliveries bounds the parts of one write that are under way at once.
+	maxDeliveries = 64
+	// callBytes is the goroutine and bookkeeping of one call.
+	callBytes = 10 << 10
+)
+
+// Config is what a Coordinator needs.
+type Config struct {
+	Topology *topology.Topology
+	Network  wire.Network
+	Ledger   *flow.Ledger
+	Log      *slog.Logger
+}
+
+// A Coordinator sends writes to their replicas. It is safe for concurrent use.
+type Coordinator struct {
+	cfg      Config
+	order    order
+	backlog  *backlog
+	encoders sync.Pool
+	metrics
+
+	// Calls to a third replica outlive the writes that made them, but not the Coordinator.
+	ctx   context.Context
+	stop  context.CancelFunc
+	calls sync.WaitGroup
+}
+
+// New returns a Coordinator.
+func New(cfg Config) *Coordinator {
+	ctx, stop := context.WithCancel(context.Background())
+	return &Coordinator{cfg: cfg, backlog: newBacklog(cfg.Ledger), metrics: newMetrics(), ctx: ctx, stop: stop}
+}
+
+// Close abandons the calls to third replicas. No Write may be running.
+func (c *Coordinator) Close() {
+	c.stop()
+	c.calls.Wait()
+}
+
+// Write saves each sample of batch on two replicas, or refuses it for good. After
+// an error, samples may or may not be saved, and the caller should send them
+// again. Write neither changes batch nor keeps it.
+func (c *Coordinator) Write(ctx context.Context, batch []Series) (Result, error) {
+	return c.write(ctx, batch, false)
+}
+
+// Settle makes value the saved value of one sample on which the replicas disagree,
+// on an operator's word. It never replaces a value that is known to be saved.
+func (c *Coordinator) Settle(ctx context.Context, key series.Key, t int64, value float64) error {
+	result, err := c.write(ctx, []Series{{key, chunk.Samples{Times: []int64{t}, Values: []float64{value}}}}, true)
+	if err == nil && result.Refused > 0 {
+		return fault.New(fault.BadRequest, "%v", result.Refusals[0])
+	}
+	return err
+}
+
+func (c *Coordinator) write(ctx context.Context, batch []Series, settle bool) (_ Result, err error) {
+	defer func() {
+		if err != nil {
+			c.failures.Inc()
+		}
+	}()
+	memory, err := c.cfg.Ledger.Reserve(flow.Request, planBytes(batch))
+	if err != nil {
+		return Result{}, err
+	}
+	defer memory.Release()
+	p, err := newPlan(batch, c.oldest(), memory)
+	if err != nil {
+		return Result{}, err
+	}
+	p.settle = settle
+	parts := p.split(c.cfg.Topology.Shards)
+	if err := grow(memory, deliveryBytes(parts)); err != nil {
+		return Result{}, err
+	}
+
+	turn := c.order.enter(p)
+	defer c.order.leave(turn)
+	if err := turn.wait(ctx); err != nil {
+		return Result{}, err
+	}
+	if err := c.deliverAll(ctx, p, parts); err != nil {
+		return Result{}, err
+	}
+	result := p.finish()
+	c.saved.Add(float64(result.Saved))
+	c.refused.Add(float64(result.Refused))
+	return result, nil
+}
+
+// oldest returns the earliest time that the cluster keeps.
+func (c *Coordinator) oldest() int64 {
+	if c.cfg.Topology.Retention == 0 {
+		return math.MinInt64
+	}
+	return time.Now().Add(-c.cfg.Topology.Retention).UnixMilli()
+}
+
+// deliverAll starts no more parts once one has failed, but lets the others finish.
+func (c *Coordinator) deliverAll(ctx context.Context, plan *plan, parts []*part) error {
+	if len(parts) == 1 {
+		return c.deliver(ctx, plan, parts[0])
+	}
+	group, failed := errgroup.WithContext(ctx)
+	group.SetLimit(maxDeliveries)
+	for _, p := range parts {
+		group.Go(func() error {
+			if err := failed.Err(); err != nil {
+				return err
+			}
+			return c.deliver(ctx, plan, p)
+		})
+	}
+	return group.Wait()
+}
+
+// deliveryBytes bounds the memory of the parts that are under way at once.
+func deliveryBytes(parts []*part) int64 {
+	var total, largest int64
+	for _, p := range parts {
+		size := int64(p.bytes + (1+topology.Replicas)*callBytes)
+		total, largest = total+size, max(largest, size)
+	}
+	return min(total, maxDeliveries*largest)
+}
+
+func grow(memory *flow.Reservation, bytes int64) error { return memory.Resize(memory.Bytes() + bytes) }
