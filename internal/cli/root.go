@@ -24,7 +24,12 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-		// Clusters on one machine.
+		// Clusters.
+		newUpCommand(),
+		newStartCommand(),
+		newDownCommand(),
+		newTopologyCommand(),
+		newInitCommand(),
 
 		// Nodes and their operation.
 

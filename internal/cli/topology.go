@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/cluster"
+)
+
+func newTopologyCommand() *cobra.Command {
+	var (
+		spec  = cluster.DefaultSpec()
+		fleet cluster.Fleet
+		out   string
+	)
+	cmd := &cobra.Command{
+		Use:   "topology [flags] HOST...",
+		Short: "Write the topology of a new cluster on a list of machines",
+		Long: `Write the topology of a new cluster on three or more machines. Every tier is spread
+evenly, and the replicas of a shard are on different machines: on three that follow
+each other in the list, so list the machines by turns from three racks or zones.`,
+		Example: `  sluice topology --shards 12 --leaves 6 --mids 2 --out fleet.json db1 db2 db3 db4`,
+		Args:    cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, hosts []string) error {
+			fleet.Hosts = hosts
+			t, err := fleet.Plan(spec)
+			if err != nil {
+				return usageError{err}
+			}
+			if out != "" {
+				if _, err := os.Lstat(out); err == nil {
+					return errors.New(out + " exists, and a running cluster's disks would not accept a new topology; remove it first if you mean to replace it")
+				}
+				return t.Save(out)
+			}
+			text, err := t.Format()
+			if err == nil {
+				_, err = cmd.OutOrStdout().Write(text)
+			}
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&out, "out", "", "write to this `file`, instead of standard output")
+	flags.StringSliceVar(&fleet.RootHosts, "root-hosts", nil, "further `machines`, which run the roots and nothing else")
+	flags.IntVar(&fleet.BasePort, "base-port", 9400, "first `port` on each machine")
+	flags.StringVar(&fleet.DataDir, "data-dir", "/var/lib/sluice", "`folder` that holds the storage nodes' data on each machine")
+	flags.AddFlagSet(spec.Flags())
+	return cmd
+}

@@ -1,0 +1,101 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"syscall"
+	"time"
+)
+
+const (
+	// drainPatience is how long nodes get to end by themselves. Saved writes don't depend on it.
+	drainPatience = 10 * time.Second
+	killPatience  = time.Minute
+)
+
+// Down stops every node of the cluster in dir, removes its cgroups, and keeps its data.
+func Down(ctx context.Context, dir string) error {
+	f, err := openFolder(ctx, dir)
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	state, err := ReadState(f.path)
+	if err != nil {
+		state = new(State) // the pid files are enough to stop the nodes
+	}
+	return f.stop(ctx, state)
+}
+
+func (f *folder) stop(ctx context.Context, state *State) error {
+	files, err := f.pidFiles()
+	if err != nil {
+		return err
+	}
+	// A paused process handles SIGTERM only once it continues.
+	files, _ = signalAndWait(ctx, files, drainPatience, syscall.SIGTERM, syscall.SIGCONT)
+	ctx = context.WithoutCancel(ctx) // an interrupt only cuts the drain short
+	files, err = signalAndWait(ctx, files, killPatience, syscall.SIGKILL)
+	if len(files) > 0 {
+		return errors.Join(fmt.Errorf("%d nodes did not stop, %s among them", len(files), files[0].node()), err)
+	}
+	return f.removeCgroups(ctx, state)
+}
+
+// signalAndWait returns the processes that are not known to have ended within patience.
+func signalAndWait(ctx context.Context, files []pidFile, patience time.Duration, signals ...syscall.Signal) (left []pidFile, err error) {
+	var signalled []pidFile
+	for _, file := range files {
+		if sigErr := file.signal(signals...); sigErr != nil {
+			left, err = append(left, file), sigErr
+		} else {
+			signalled = append(signalled, file)
+		}
+	}
+	deadline := time.Now().Add(patience)
+	for _, file := range signalled {
+		if pid, waitErr := file.awaitExit(ctx, time.Until(deadline)); pid != 0 || waitErr != nil {
+			left = append(left, file)
+		}
+	}
+	return left, err
+}
+
+// DownOnExit arranges for the cluster in dir to be stopped when the calling
+// process ends, even by SIGKILL. Calling dismiss undoes that.
+func DownOnExit(dir, program string) (dismiss func(), err error) {
+	// The shell waits for a line. When this process ends, it gets end of file instead.
+	watcher := exec.Command("/bin/sh", "-c", `read -r _ || exec "$0" down --dir "$1"`, program, dir)
+	watcher.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	pipe, err := watcher.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := watcher.Start(); err != nil {
+		return nil, err
+	}
+	return func() {
+		fmt.Fprintln(pipe)
+		_ = watcher.Wait() // however it ended, it has nothing left to do
+	}, nil
+}
+
+// Signal sends a signal to the named node of the cluster in dir. It is an error if the node is not running.
+func Signal(dir, name string, sig syscall.Signal) error {
+	pid, err := (&folder{path: dir}).pidFile(name).holder()
+	if err != nil {
+		return err
+	}
+	if pid == 0 {
+		return fmt.Errorf("%s is not running", name)
+	}
+	return syscall.Kill(pid, sig)
+}
+
+// Running reports whether the named node of the cluster in dir has a process, paused or not.
+func Running(dir, name string) bool {
+	pid, _ := (&folder{path: dir}).pidFile(name).holder()
+	return pid != 0
+}

@@ -1,0 +1,32 @@
+package cluster
+
+import "kestrelgrid.example/sluice/internal/topology"
+
+// A schedule is a node's share of its machine's processors.
+type schedule struct {
+	// procs is GOMAXPROCS. Zero leaves it to the runtime, which uses every core.
+	procs int
+	// nice is added to the process's niceness.
+	nice int
+}
+
+// scheduleFor returns the schedule of a node on a machine with the given load.
+//
+// In a crowd, the nodes themselves fill the cores, and more threads in each only
+// cost wake-ups and process ids. The few servers that all the data passes through
+// must then not queue for a core behind the thousands that feed them.
+func scheduleFor(role topology.Role, nodes, cores int) schedule {
+	if crowded := nodes > max(4*cores, 32); !crowded {
+		return schedule{}
+	}
+	switch role {
+	case topology.Storage:
+		return schedule{procs: 1, nice: 15}
+	case topology.Leaf:
+		return schedule{procs: 1, nice: 7}
+	case topology.Mid:
+		return schedule{procs: 2}
+	default:
+		return schedule{}
+	}
+}
