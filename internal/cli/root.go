@@ -35,6 +35,8 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 
 		// Data.
 		newExportCommand(),
+		newSeriesCommand(),
+		newLabelsCommand(),
 
 		// Checks.
 		newReferenceCommand(),

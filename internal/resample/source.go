@@ -13,9 +13,9 @@ import (
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
-// Bytes bounds the memory that one resampling source holds: the longest key
-// twice, an encoded chunk, and four chunks' worth of points and codec scratch.
-const Bytes = 2*series.MaxKeyBytes + 32<<10 + 4*16*chunk.MaxSamples
+// Bytes bounds the memory that one resampling source holds: the longest key and
+// chunk twice each, and five chunks' worth of points and codec scratch.
+const Bytes = 2*series.MaxKeyBytes + 2*chunk.MaxBytes + 5*16*chunk.MaxSamples
 
 // quietPieces is how many raw pieces may be read without a record being returned.
 const quietPieces = 64

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/fetch"
+)
+
+// A Search picks the series to list, or whose labels to list.
+//
+// Lists are streamed, sorted and free of repeats. One that fails ends with an
+// error; unlike an export, it does not go on by itself. Breaking out of the loop
+// cancels it.
+type Search struct {
+	// Match holds PromQL selectors. Label lists may leave it empty, for all series.
+	Match []string
+	// Start and End, both inclusive, leave out the series with no sample between
+	// them. Label lists may hold more than that. A zero time is no bound.
+	Start, End time.Time
+}
+
+// FindSeries lists the label sets of the series that search picks.
+func (c *Client) FindSeries(ctx context.Context, search Search) iter.Seq2[map[string]string, error] {
+	return list[map[string]string](ctx, c, "/api/v1/series", search)
+}
+
+// LabelNames lists the label names of the series that search picks.
+func (c *Client) LabelNames(ctx context.Context, search Search) iter.Seq2[string, error] {
+	return list[string](ctx, c, "/api/v1/labels", search)
+}
+
+// LabelValues lists the values that a label has in the series that search picks.
+func (c *Client) LabelValues(ctx context.Context, label string, search Search) iter.Seq2[string, error] {
+	escaped := model.EscapeName(label, model.ValueEncodingEscaping)
+	if escaped == label && (label == "" || strings.HasPrefix(label, "U__")) { // it would not survive the path as it is
+		escaped = "U__" + strings.ReplaceAll(label, "_", "__")
+	}
+	return list[string](ctx, c, "/api/v1/label/"+escaped+"/values", search)
+}
+
+func list[T any](ctx context.Context, c *Client, path string, search Search) iter.Seq2[T, error] {
+	form := url.Values{"match[]": search.Match}
+	for name, t := range map[string]time.Time{"start": search.Start, "end": search.End} {
+		if !t.IsZero() {
+			form.Set(name, t.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return func(yield func(T, error) bool) {
+		response, err := c.conn.Do(ctx, fetch.Form(path, form))
+		if err == nil {
+			defer response.Body.Close()
+			err = readList(response.Body, func(item T) bool { return yield(item, nil) })
+		}
+		if err != nil {
+			var none T
+			yield(none, publicError(err))
+		}
+	}
+}
+
+// readList passes on the items of Prometheus's JSON envelope as they come.
+// It returns nil if the envelope reports success, or if yield has had enough.
+func readList[T any](body io.Reader, yield func(T) bool) error {
+	var status string
+	var failure *fault.Error
+	decoder := json.NewDecoder(body)
+	err := expect(decoder, '{')
+	for err == nil && decoder.More() {
+		var field json.Token
+		if field, err = decoder.Token(); err != nil {
+			break
+		}
+		switch field {
+		case "data":
+			for err = expect(decoder, '['); err == nil && decoder.More(); {
+				var item T
+				if err = decoder.Decode(&item); err == nil && !yield(item) {
+					return nil
+				}
+			}
+			if err == nil {
+				err = expect(decoder, ']')
+			}
+		case "status":
+			err = decoder.Decode(&status)
+		case "fault":
+			err = decoder.Decode(&failure)
+		default:
+			err = decoder.Decode(new(json.RawMessage))
+		}
+	}
+	switch {
+	case failure != nil:
+		return failure
+	case err == nil && status == "success":
+		return nil
+	case err == nil:
+		err = errors.New("the server did not report success")
+	}
+	return fmt.Errorf("the list is incomplete: %w", err)
+}
+
+func expect(decoder *json.Decoder, want json.Delim) error {
+	token, err := decoder.Token()
+	if err == nil && token != want {
+		return fmt.Errorf("the response has %.32v in place of %v", token, want)
+	}
+	return err
+}
