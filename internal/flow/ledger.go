@@ -176,3 +176,9 @@ func (r *Reservation) Resize(bytes int64) error {
 
 // Release gives all of the reservation back. It may be called again.
 func (r *Reservation) Release() { _ = r.Resize(0) }
+
+// Split moves bytes of r, which must have them, into a new reservation.
+func (r *Reservation) Split(bytes int64) *Reservation {
+	r.bytes -= bytes
+	return &Reservation{r.ledger, r.class, bytes}
+}

@@ -5,6 +5,8 @@ package stream
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
 )
@@ -45,6 +47,8 @@ type Request struct {
 	Content Content
 	// Label is the label whose values LabelValues lists.
 	Label string
+	// Thin, if above 1, makes Keys list only one series in Thin, as Keeps says.
+	Thin int
 
 	// The query tiers handle the fields below. Storage never sees them set.
 
@@ -57,6 +61,12 @@ type Request struct {
 	AllowPartial bool
 	// ShardWait is how long to wait for a shard's quorum.
 	ShardWait time.Duration
+}
+
+// Keeps reports whether a thinned listing holds the series. The choice is
+// independent of the series' shard.
+func (r *Request) Keeps(key series.Key) bool {
+	return r.Thin <= 1 || xxhash.Sum64(key)>>32%uint64(r.Thin) == 0
 }
 
 // DefaultShardWait is the ShardWait of a client that names none.

@@ -1,0 +1,132 @@
+package query
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/feed"
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/stream"
+)
+
+const (
+	// queueTime is how long a query waits for its floor before it is refused.
+	queueTime = 3 * time.Second
+
+	// When long exports hold all the floors, up to smallQueries at a time may
+	// still run, if they end within smallBytes and smallTime.
+	smallQueries = 2
+	smallBytes   = 256 << 10
+	smallTime    = time.Second
+)
+
+// A Client is whoever a query runs for.
+type Client struct {
+	Address string
+	// Purpose says what kind of request this is, for the operator.
+	Purpose string
+	// Overhead is the memory that the caller holds for the query, which is reserved with it.
+	Overhead int64
+}
+
+// Open admits and starts a query. It fails with fault.MemoryBudget if the query
+// does not fit after a short wait. Ending ctx cancels the query on every tier.
+// The caller closes the result.
+func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
+	t := e.cfg.Topology
+	if req.Shards == nil {
+		req.Shards = make([]int, t.Shards)
+		for shard := range req.Shards {
+			req.Shards[shard] = shard
+		}
+	}
+	order := feed.Order{Request: req, Tier: t.Height(), Lineage: []uint64{newStreamID()}}
+	if err := e.check(order); err != nil {
+		return nil, err
+	}
+	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), order: order, who: who, started: time.Now()}
+	r.ctx, r.cancel = context.WithCancelCause(ctx)
+	if err := e.register(r); err != nil {
+		r.cancel(err)
+		return nil, err
+	}
+	if err := e.admit(r); err != nil {
+		if r.ctx.Err() != nil {
+			err = context.Cause(r.ctx)
+		} else if fault.Is(err, fault.MemoryBudget) {
+			e.refusals.Add(1)
+		}
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (e *Engine) register(r *Result) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.draining {
+		return feed.ErrDraining
+	}
+	e.results[r.id] = r
+	return nil
+}
+
+func (e *Engine) admit(r *Result) error {
+	ledger := e.cfg.Ledger
+	need := e.floor(r.order) + clientFloor + r.who.Overhead
+	floor, err := ledger.Reserve(flow.Floor, need)
+	if err != nil {
+		if done, err := e.runIfSmall(r, need); done {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(r.ctx, queueTime)
+		defer cancel()
+		if floor, err = ledger.Await(ctx, flow.Floor, need); err != nil {
+			return err
+		}
+	}
+	r.start(floor)
+	return nil
+}
+
+// runIfSmall runs a query to its end on the memory kept for short requests, so
+// that exports cannot lock dashboards out. It gives up on one that is not small.
+func (e *Engine) runIfSmall(r *Result, need int64) (done bool, err error) {
+	select {
+	case e.trials <- struct{}{}:
+		defer func() { <-e.trials }()
+	default:
+		return false, nil
+	}
+	floor, err := e.cfg.Ledger.Reserve(flow.Request, need+smallBytes)
+	if err != nil {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, smallTime)
+	defer cancel()
+	d := newDelivery(ctx, e, r.order, floor, r.who.Overhead+smallBytes)
+	var frames []*flow.Buffer
+	for size := 0; size <= smallBytes-flow.BufferSize(windowFloor); {
+		frame, err := d.next(ctx)
+		if errors.Is(err, io.EOF) {
+			d.replay(frames)
+			r.attach(d)
+			return true, nil
+		}
+		if err != nil {
+			break
+		}
+		kept := &flow.Buffer{Bytes: slices.Clone(frame.Bytes)}
+		frames, size = append(frames, kept), size+len(kept.Bytes)
+		d.done(frame)
+	}
+	d.close()
+	return false, nil
+}

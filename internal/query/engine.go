@@ -1,0 +1,138 @@
+// Package query is the query server: the same code is root, mid and leaf.
+//
+// A stream on a server is one goroutine. It pulls from a merge of inputs, each a
+// window onto a child's stream, and pushes into a feed.Pump. An input that runs
+// dry waits in place, and that wait is where a dead, frozen or slow child is
+// replaced: the input's buffer is empty, so its cursor is all there is to carry over.
+package query
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/feed"
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/transport"
+)
+
+// Config is what an Engine needs.
+type Config struct {
+	Topology *topology.Topology
+	Self     *topology.Node
+	Network  *transport.Network
+	Ledger   *flow.Ledger
+	Log      *slog.Logger
+}
+
+// An Engine runs whole queries for clients, and subtrees for other query servers.
+type Engine struct {
+	cfg      Config
+	subtrees *feed.Server
+	suspects suspects
+	budget   switchBudget
+	// trials limits the queries that are let in on the chance that they are small.
+	trials chan struct{}
+
+	switches, races, fetches, refusals atomic.Int64
+
+	mu       sync.Mutex
+	draining bool
+	results  map[string]*Result
+}
+
+// NewEngine starts serving subtrees on cfg.Network.
+func NewEngine(cfg Config) *Engine {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	e := &Engine{cfg: cfg, budget: newSwitchBudget(), trials: make(chan struct{}, smallQueries), results: make(map[string]*Result)}
+	e.subtrees = feed.NewServer(cfg.Network, e.serve)
+	return e
+}
+
+// serve runs a subtree. It never queues, so that no tier waits while another holds memory for it.
+func (e *Engine) serve(ctx context.Context, order feed.Order, out feed.Outlet) error {
+	if err := e.check(order); err != nil {
+		return err
+	}
+	floor, err := e.cfg.Ledger.Reserve(flow.Floor, e.floor(order))
+	if err != nil {
+		e.refusals.Add(1)
+		return err
+	}
+	return e.run(ctx, order, out, flow.NewAccount(floor), feed.Parking{})
+}
+
+func (e *Engine) check(order feed.Order) error {
+	t := e.cfg.Topology
+	if order.Tier < 1 || order.Tier > t.Height() {
+		return fault.New(fault.Unavailable, "there is no tier %d in this node's topology", order.Tier)
+	}
+	for i, shard := range order.Shards {
+		if shard < 0 || shard >= t.Shards {
+			return fault.New(fault.BadRequest, "there is no shard %d: the cluster has shards 0 to %d", shard, t.Shards-1)
+		}
+		if i > 0 && shard <= order.Shards[i-1] {
+			return fault.New(fault.BadRequest, "shard %d is repeated or out of order", shard)
+		}
+	}
+	return nil
+}
+
+// Drain refuses new streams, and ends those served to parents, who reopen them
+// elsewhere. Clients' queries go on.
+func (e *Engine) Drain() {
+	e.mu.Lock()
+	e.draining = true
+	e.mu.Unlock()
+	e.subtrees.Drain()
+}
+
+// Close drains, and ends clients' queries too, with an error that says to resume.
+func (e *Engine) Close() {
+	e.Drain()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, r := range e.results {
+		r.cancel(feed.ErrDraining)
+	}
+}
+
+// Cancel ends a client's query, and reports whether there was one with that id.
+func (e *Engine) Cancel(id string) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	r := e.results[id]
+	if r != nil {
+		r.cancel(fault.New(fault.Cancelled, "an operator cancelled the query"))
+	}
+	return r != nil
+}
+
+// Streams returns the number of open streams, for clients and for parents.
+func (e *Engine) Streams() int {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(e.results) + e.subtrees.Streams()
+}
+
+// Stats counts events since the engine started.
+type Stats struct {
+	// Switches counts inputs that moved to another node.
+	Switches int64
+	// Races counts spares that were opened beside an input that was still there.
+	Races int64
+	// Fetches counts series read from a witness because two replicas differed.
+	Fetches int64
+	// Refusals counts streams that did not fit the budget.
+	Refusals int64
+}
+
+// Stats returns the engine's counters.
+func (e *Engine) Stats() Stats {
+	return Stats{e.switches.Load(), e.races.Load(), e.fetches.Load(), e.refusals.Load()}
+}

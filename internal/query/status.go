@@ -1,0 +1,108 @@
+package query
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/selector"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/stream"
+)
+
+// What a query can wait for, beside a node.
+const (
+	WaitsForClient = "client"
+	WaitsForBudget = "budget"
+)
+
+// QueryStatus describes a client's query.
+type QueryStatus struct { //nolint:revive // Status would read as the engine's
+	ID        string    `json:"id"`
+	Client    string    `json:"client"`
+	Purpose   string    `json:"purpose"`
+	Selectors []string  `json:"selectors"`
+	Start     int64     `json:"start"`
+	End       int64     `json:"end"`
+	Started   time.Time `json:"started"`
+
+	Series      int64  `json:"series"`
+	Samples     int64  `json:"samples"`
+	Bytes       int64  `json:"bytes"`
+	Position    string `json:"position"`
+	MemoryBytes int64  `json:"memory_bytes"`
+	// WaitsFor is WaitsForClient, WaitsForBudget, a node or a quorum, or empty while the query moves.
+	WaitsFor string `json:"waits_for"`
+}
+
+// Queries describes the clients' queries, oldest first.
+func (e *Engine) Queries() []QueryStatus {
+	e.mu.Lock()
+	results := slices.Collect(maps.Values(e.results))
+	e.mu.Unlock()
+	slices.SortFunc(results, func(a, b *Result) int { return a.started.Compare(b.started) })
+	statuses := make([]QueryStatus, len(results))
+	for i, r := range results {
+		statuses[i] = r.status()
+	}
+	return statuses
+}
+
+func (r *Result) status() QueryStatus {
+	s := QueryStatus{
+		ID: r.id, Client: r.who.Address, Purpose: r.who.Purpose, Started: r.started,
+		Start: r.order.Start, End: r.order.End, WaitsFor: WaitsForBudget,
+	}
+	for _, sel := range r.order.Selectors {
+		s.Selectors = append(s.Selectors, describe(sel))
+	}
+	d := r.delivery.Load()
+	if d == nil {
+		return s
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s.Series, s.Samples, s.Bytes = d.progress.series, d.progress.samples, d.progress.bytes
+	if len(d.progress.key) > 0 {
+		s.Position = fmt.Sprintf("%.500s", d.progress.key)
+	}
+	s.MemoryBytes, s.WaitsFor = d.runBytes+d.account.Bytes(), d.waitsFor
+	if credit, _ := d.credit.State(); s.WaitsFor == "" && (credit.Bytes < credit.Frame || d.outcome != nil) {
+		s.WaitsFor = WaitsForClient
+	}
+	return s
+}
+
+func describe(s selector.Selector) string {
+	matchers := make([]string, len(s))
+	for i, m := range s {
+		matchers[i] = fmt.Sprintf("%s%s%.200q", m.Name, m.Type, m.Value)
+	}
+	return "{" + strings.Join(matchers, ",") + "}"
+}
+
+// progress counts what a root has merged.
+type progress struct {
+	series, samples, bytes int64
+	key                    series.Key
+}
+
+func (p *progress) add(frame []byte) {
+	p.bytes += int64(len(frame))
+	key := p.key
+	for len(frame) > 0 {
+		var record stream.Record
+		if record, frame, _ = stream.Cut(frame); record == nil || record.Kind() == stream.Gap {
+			continue
+		}
+		if record.Kind() != stream.Progress && !bytes.Equal(record.Key(), key) {
+			p.series++
+		}
+		key = record.Key()
+		p.samples += int64(record.Summary().Count)
+	}
+	p.key = append(p.key[:0], key...)
+}

@@ -1,0 +1,335 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/transport"
+)
+
+const (
+	// maxRetryPause separates rounds of attempts when every node has said no.
+	maxRetryPause = 200 * time.Millisecond
+	// A replica that is silent is waited for at least minSilentWait, and one that
+	// answers without sending at least minStuckWait, whatever the shard wait.
+	minSilentWait = time.Second
+	minStuckWait  = time.Minute
+	// headStartTicks is how long a node on trial is ignored, so that its spare can win.
+	headStartTicks = 5
+)
+
+// refill gets the input's next frame, or its end.
+func (in *input) refill() error {
+	in.starved = false
+	if a := in.current; a != nil {
+		if frame, ok, _ := a.stream.Poll(); ok {
+			in.take(a, frame, nil, time.Now())
+			return nil
+		}
+		in.starved, a.vigil = a.delivered, vigil{}
+	}
+	now := time.Now()
+	w := wait{input: in, began: now, accounted: now}
+	defer w.end()
+	return w.run()
+}
+
+func (in *input) take(a *attempt, frame transport.Frame, err error, now time.Time) {
+	in.accept(a, frame.Buffer, err)
+	if in.pace.since.IsZero() {
+		in.pace.since, in.pace.starved = now, 0
+	}
+	in.pace.starved -= frame.Starved
+	in.reviewPace(now)
+}
+
+func (in *input) reviewPace(now time.Time) {
+	switch verdict, replaced := in.pace.review(now); verdict {
+	case spareIsFaster:
+		in.run.blame(replaced, slow, "it is slow")
+	case spareIsSlower:
+		in.returnTo = replaced
+	case undecided:
+	}
+}
+
+// A wait is the time for which a dry input holds up its run. It races the
+// input's node against at most one spare, and keeps whichever delivers first.
+type wait struct {
+	*input
+	began, accounted time.Time
+
+	spare *attempt
+	// headStart counts the ticks left in which only the spare may win.
+	headStart int
+	onTrial   bool
+	raced     bool // for being stuck
+
+	// tried lists this round's nodes. Once all have failed, a new round starts at retryAt.
+	tried    []*topology.Node
+	rounds   int
+	retryAt  time.Time
+	failures map[*topology.Node]*fault.Error
+	named    bool // WaitsFor was set
+}
+
+func (w *wait) run() error {
+	r := w.input.run
+	r.timer.Reset(tick)
+	for first := true; ; first = false {
+		now := time.Now()
+		w.account(now)
+		if done, err := w.poll(now); done || err != nil {
+			return err
+		}
+		if err := w.replace(now); err != nil {
+			return err
+		}
+		if first {
+			w.considerTrial()
+		}
+		select {
+		case <-w.current.ready():
+		case <-w.spare.ready():
+		case <-r.timer.C:
+			if err := w.tick(time.Now()); err != nil {
+				return err
+			}
+			r.timer.Reset(tick)
+		case <-r.ctx.Done():
+			return context.Cause(r.ctx)
+		}
+	}
+}
+
+func (w *wait) end() {
+	r := w.input.run
+	r.timer.Stop()
+	w.dropSpare()
+	if w.named {
+		r.out.WaitsFor("")
+	}
+}
+
+// account books the time waited so far.
+func (w *wait) account(now time.Time) {
+	waited := now.Sub(w.accounted)
+	w.accounted = now
+	w.pace.starved += waited
+	w.input.run.pump.Starved(waited, now)
+}
+
+// poll reports whether either attempt has delivered, and deals with those that failed.
+func (w *wait) poll(now time.Time) (done bool, err error) {
+	for _, a := range [...]*attempt{w.spare, w.current} {
+		if a == nil || a == w.current && w.spare != nil && w.headStart > 0 {
+			continue
+		}
+		frame, err := a.poll()
+		switch {
+		case frame.Buffer != nil || errors.Is(err, io.EOF):
+			w.win(a, now)
+			w.take(a, frame, err, now)
+			return true, nil
+		case err != nil:
+			if err := w.lose(a, fault.From(err)); err != nil {
+				return false, err
+			}
+		}
+	}
+	return false, nil
+}
+
+func (w *wait) win(a *attempt, now time.Time) {
+	switch {
+	case a == w.spare && w.onTrial:
+		w.pace.beginTrial(w.current.node, now)
+	case !a.delivered: // the old node's record says nothing about this one
+		w.pace = pace{tolerated: w.pace.tolerated}
+	}
+	if a == w.spare {
+		w.spare = nil
+	}
+}
+
+// lose closes a failed attempt. It returns the error if no other node would do better.
+func (w *wait) lose(a *attempt, err *fault.Error) error {
+	r := w.input.run
+	if w.failures == nil {
+		w.failures = make(map[*topology.Node]*fault.Error)
+	}
+	w.failures[a.node], w.tried = err, append(w.tried, a.node)
+	nodesFault := err.Code == fault.Unavailable || err.Code == fault.Internal && a.tier == 0
+	if nodesFault {
+		r.blame(a.node, failed, err.Message)
+	}
+	if a == w.spare {
+		w.dropSpare()
+		return nil
+	}
+	// Shards that failed together are waited for together, not one after another.
+	if ended := a.stream.Pulse().EndedAt; r.gaveUp && !ended.IsZero() && ended.Before(w.began) {
+		w.began = ended
+	}
+	w.drop()
+	w.current, w.spare, w.onTrial = w.spare, nil, false
+	// A refusal is not a death. It ends a new query at once, and slows a running one.
+	if nodesFault || err.Code == fault.Cancelled || err.Code == fault.MemoryBudget && r.pump.Started() {
+		return nil
+	}
+	return err
+}
+
+// replace opens the input on another node, if it has none.
+func (w *wait) replace(now time.Time) error {
+	if w.current != nil || now.Before(w.retryAt) {
+		return nil
+	}
+	if node, _ := w.next(); node != nil {
+		a, err := w.open(node)
+		w.current = a
+		return err
+	}
+	if now.Sub(w.began) >= w.input.run.order.ShardWait {
+		return w.giveUp(now)
+	}
+	w.newRound(now)
+	return nil
+}
+
+func (w *wait) newRound(now time.Time) {
+	w.rounds++
+	w.tried, w.retryAt = nil, now.Add(min(time.Duration(w.rounds)*tick, maxRetryPause))
+}
+
+// next returns the best node that is not in use and has not been tried in this round.
+func (w *wait) next() (*topology.Node, rank) {
+	return w.route.best(&w.input.run.suspects, func(node *topology.Node) bool {
+		return w.current.isOn(node) || w.spare.isOn(node) || w.isRivals(node) || slices.Contains(w.tried, node)
+	})
+}
+
+// tick looks after attempts that have neither delivered nor failed.
+func (w *wait) tick(now time.Time) error {
+	r, a := w.input.run, w.current
+	w.headStart--
+	w.named = true
+	if a == nil {
+		r.out.WaitsFor(w.route.String())
+		return nil
+	}
+	pulse := a.watch()
+	r.out.WaitsFor(cmp.Or(pulse.WaitsFor, a.node.Name))
+	if w.account(now); pulse.WaitsFor != "" {
+		w.pace.starved = 0 // the fault lies further down
+	}
+	w.reviewPace(now)
+
+	silentFor := a.vigil.silentFor(pulse)
+	if s := w.spare; s != nil && s.vigil.silentFor(s.watch()) > 0 && w.hasNext(now) {
+		w.tried = append(w.tried, s.node)
+		w.dropSpare()
+	}
+	switch {
+	case w.spare != nil:
+	case silentFor > 0:
+		certain := silentFor >= 8 || r.suspects.rank(a.node) == silent
+		if w.hasNext(now) && (certain || r.budget.silence.Allow()) {
+			node, _ := w.next()
+			w.race(node)
+		}
+	case a.vigil.stuck(a.tier) && !w.raced:
+		if node, _ := w.next(); node != nil && r.budget.suspicion.Allow() {
+			w.race(node)
+			w.raced = true
+		}
+	default:
+		w.considerTrial()
+	}
+
+	// A subtree that answers is left to give up by itself, with the true cause.
+	waited := now.Sub(w.began)
+	quiet := time.Duration(a.vigil.quiet) * tick
+	if a.tier == 0 && waited >= r.order.ShardWait && (silentFor > 0 && quiet >= minSilentWait || waited >= minStuckWait) {
+		return w.giveUp(now)
+	}
+	return nil
+}
+
+// hasNext reports whether next has a node now, and otherwise schedules a new round.
+func (w *wait) hasNext(now time.Time) bool {
+	if now.Before(w.retryAt) {
+		return false
+	}
+	node, _ := w.next()
+	if node == nil {
+		w.newRound(now)
+	}
+	return node != nil
+}
+
+// considerTrial gives a spare the chance to replace a slow node, or undoes a trial that failed.
+func (w *wait) considerTrial() {
+	if w.current == nil || w.spare != nil {
+		return
+	}
+	if node := w.returnTo; node != nil {
+		if w.returnTo = nil; !w.isRivals(node) && !w.current.isOn(node) {
+			w.race(node)
+			w.headStart = headStartTicks
+		}
+		return
+	}
+	if !w.pace.isSlow() {
+		return
+	}
+	if node, rank := w.next(); node != nil && rank == healthy && w.input.run.budget.suspicion.Allow() {
+		w.race(node)
+		w.headStart, w.onTrial = headStartTicks, w.spare != nil
+	}
+}
+
+// race opens a spare, memory permitting.
+func (w *wait) race(node *topology.Node) {
+	w.spare, _ = w.open(node)
+	w.input.run.races.Add(1)
+}
+
+func (w *wait) dropSpare() {
+	if w.spare != nil {
+		w.spare.close()
+	}
+	w.spare, w.onTrial, w.headStart = nil, false, 0
+}
+
+// giveUp returns the error for an input that no node will serve.
+func (w *wait) giveUp(now time.Time) error {
+	w.input.run.gaveUp = true
+	var causes []string
+	for _, node := range w.route.nodes {
+		err := w.failures[node]
+		switch {
+		case err != nil && err.Code == fault.MemoryBudget:
+			return err
+		case w.isRivals(node):
+		case err != nil && !w.current.isOn(node):
+			causes = append(causes, node.Name+": "+err.Message)
+		default:
+			causes = append(causes, node.Name+": no answer")
+		}
+	}
+	waited := now.Sub(w.began).Round(100 * time.Millisecond)
+	message := fmt.Sprintf("waited %v for %s (%s)", waited, w.route, strings.Join(causes, "; "))
+	if w.route.tier > 0 {
+		return fault.New(fault.Unavailable, "%s", message)
+	}
+	return &fault.Error{Code: fault.ShardUnavailable, Message: message, Shards: []int{w.route.shard}}
+}
