@@ -94,6 +94,43 @@ func TestJoinedChunksDecodeAsOne(t *testing.T) {
 	}
 }
 
+func TestQuickDivisionIsExact(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 6))
+	integers, values := make([]int64, 1<<20), make([]float64, 1<<20)
+	for scale := Scale(1); scale <= maxQuickDecimals+1; scale++ {
+		for i := range integers {
+			integers[i] = int64(int32(r.Uint32()) >> (i % 32 * (i % 2)))
+		}
+		copy(integers, []int64{0, math.MinInt32, math.MaxInt32, -1})
+		integers[len(integers)-9] = 1<<50 + 1
+		scale.Floats(values, integers)
+		for i, n := range integers {
+			if !sameBits(values[i], float64(n)/math.Pow10(int(scale))) {
+				t.Fatalf("%d on scale %d is %v", n, scale, values[i])
+			}
+		}
+	}
+}
+
+func TestSummarizeTellsNaNsApart(t *testing.T) {
+	for at := range 9 {
+		for _, bits := range []uint64{series.StaleNaN, series.ContestedNaN, 1<<64 - 1, 0x7FF << 52, 0xFFF << 52} {
+			s := build(9, everyMinute, func(i int) float64 { return float64(-i) })
+			s.Values[at] = math.Float64frombits(bits)
+			want := Summary{Count: 9, MinTime: everyMinute(0), MaxTime: everyMinute(8), Contested: bits == series.ContestedNaN}
+			for i, v := range s.Values {
+				want.Sum += series.Term(s.Times[i], series.Bits(v))
+			}
+			if math.IsNaN(s.Values[at]) {
+				want.NaNSum = series.Term(s.Times[at], bits)
+			}
+			if got := s.Summarize(); got != want {
+				t.Errorf("%x at %d: got %+v, want %+v", bits, at, got, want)
+			}
+		}
+	}
+}
+
 func TestSizes(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
 	volts := func(int) float64 { return float64(23000+r.IntN(200)) / 100 }
@@ -141,7 +178,7 @@ func TestFormatIsStable(t *testing.T) {
 
 func TestDecodeRefusesDamage(t *testing.T) {
 	good, _ := hex.DecodeString(example)
-	scaled := func(times ...int64) []byte { return new(Encoder).AppendScaled(nil, Scaled{times, times, 0}) }
+	scaled := func(times ...int64) []byte { return new(Encoder).AppendScaled(nil, times, times, 0) }
 	bad := map[string][]byte{
 		"trailing byte":   append(slices.Clone(good), 0),
 		"later version":   append([]byte{Version + 1}, good[1:]...),

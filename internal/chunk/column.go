@@ -2,7 +2,6 @@ package chunk
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/parquet-go/bitpack"
@@ -24,8 +23,8 @@ const (
 
 // A columnWriter holds the scratch space for encoding columns.
 type columnWriter struct {
-	offsets, deltas [blockLen]int64
-	scaled          []int64
+	residuals [blockLen]int64
+	scaled    []int64
 }
 
 // append encodes x. Line blocks rise by slope.
@@ -76,21 +75,6 @@ func commonUnit(x []int64) int64 {
 	return max(unit, -unit, 1)
 }
 
-// runLen returns how many integers at the start of x are evenly spaced.
-func runLen(x []int64) int {
-	if len(x) < 2 {
-		return len(x)
-	}
-	next, step := x[0], x[1]-x[0]
-	for i, v := range x {
-		if v != next {
-			return i
-		}
-		next += step
-	}
-	return len(x)
-}
-
 func appendHeader(dst []byte, tag byte, start, step int64) []byte {
 	return binary.AppendVarint(binary.AppendVarint(append(dst, tag), start), step)
 }
@@ -105,49 +89,29 @@ func appendRun(dst []byte, previous int64, x []int64) []byte {
 
 // appendBlock encodes x, which is not a run, in the narrower of the two packed shapes.
 func (w *columnWriter) appendBlock(dst []byte, previous int64, x []int64, slope int64) []byte {
-	offsets, deltas := w.offsets[:len(x)], w.deltas[:len(x)]
-	lowOffset, lineWidth := fitLine(offsets, x, slope)
-	lowDelta, deltaWidth := fitDeltas(deltas, x)
-	if deltaWidth < lineWidth {
-		dst = appendHeader(dst, byte(deltaWidth)|deltaBit, x[0]-lowDelta-previous, lowDelta)
-		return appendPacked(dst, deltas, lowDelta, deltaWidth)
+	// Part of a block never needs more bits than all of it. So a glance at
+	// each shape mostly rules one out, and saves a pass.
+	end := x[len(x)-1] - int64(len(x)-1)*slope
+	line := fitRange(min(x[0], end), max(x[0], end))
+	delta := fitDeltas(x[:min(len(x), 17)])
+	if delta.width < line.width {
+		if delta = fitDeltas(x); delta.width >= line.width {
+			line = fitLine(x, slope)
+		}
+	} else if line = fitLine(x, slope); delta.width < line.width {
+		delta = fitDeltas(x)
 	}
-	dst = appendHeader(dst, byte(lineWidth), lowOffset-previous, slope)
-	return appendPacked(dst, offsets, lowOffset, lineWidth)
+
+	residuals := w.residuals[:len(x)]
+	if delta.width < line.width {
+		subtractDeltas(residuals, x, delta.low)
+		return appendPacked(appendHeader(dst, byte(delta.width)|deltaBit, x[0]-delta.low-previous, delta.low), residuals, delta.width)
+	}
+	subtractLine(residuals, x, line.low, slope)
+	return appendPacked(appendHeader(dst, byte(line.width), line.low-slope-previous, slope), residuals, line.width)
 }
 
-// fitLine stores x's offsets from a line, and returns the lowest and the width of their range.
-func fitLine(offsets, x []int64, slope int64) (low int64, width uint) {
-	offsets = offsets[:len(x)]
-	low = x[0] - slope
-	high, line := low, int64(0)
-	for i, v := range x {
-		line += slope
-		offsets[i] = v - line
-		low, high = min(low, v-line), max(high, v-line)
-	}
-	return low, uint(bits.Len64(uint64(high - low)))
-}
-
-// fitDeltas is like fitLine, for the differences between neighbours.
-func fitDeltas(deltas, x []int64) (low int64, width uint) {
-	deltas = deltas[:len(x)]
-	low = x[1] - x[0]
-	high, previous := low, x[0]-low
-	for i, v := range x {
-		deltas[i] = v - previous
-		low, high = min(low, v-previous), max(high, v-previous)
-		previous = v
-	}
-	deltas[0] = low
-	return low, uint(bits.Len64(uint64(high - low)))
-}
-
-// appendPacked appends x[i]-low in width bits each. It overwrites x.
-func appendPacked(dst []byte, x []int64, low int64, width uint) []byte {
-	for i := range x {
-		x[i] -= low
-	}
+func appendPacked(dst []byte, x []int64, width uint) []byte {
 	at := len(dst)
 	dst = resize(dst, at+bitpack.ByteCount(width*uint(len(x))))
 	bitpack.Pack(dst[at:], x, width)

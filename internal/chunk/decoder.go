@@ -119,27 +119,6 @@ func (d *Decoder) readColumn(x []int64) (even bool) {
 	return even
 }
 
-func fillRun(x []int64, v, step int64) {
-	for i := range x {
-		v += step
-		x[i] = v
-	}
-}
-
-func addLine(x []int64, v, step int64) {
-	for i := range x {
-		v += step
-		x[i] += v
-	}
-}
-
-func addDeltas(x []int64, v, step int64) {
-	for i := range x {
-		v += x[i] + step
-		x[i] = v
-	}
-}
-
 func (d *Decoder) unpack(x []int64, width uint) {
 	if width == 0 || width > 64 {
 		d.fail("bit width out of range")

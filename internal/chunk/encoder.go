@@ -2,7 +2,8 @@ package chunk
 
 import (
 	"encoding/binary"
-	"math"
+
+	"github.com/parquet-go/bitpack/unsafecast"
 
 	"kestrelgrid.example/sluice/internal/series"
 )
@@ -15,48 +16,52 @@ const (
 )
 
 // An Encoder turns samples into chunks. The zero value is ready. It grows to
-// about 32 KiB, and then allocates nothing.
+// about 45 KiB, and then allocates nothing.
 type Encoder struct {
 	columns    columnWriter
 	integers   []int64
+	decoded    []float64
 	exceptions []byte
 }
 
 // Append appends the chunk for s, which holds 1 to MaxSamples samples, to dst.
 func (e *Encoder) Append(dst []byte, s Samples) []byte {
-	e.integers = resize(e.integers, s.Len())
+	e.integers, e.decoded = resize(e.integers, s.Len()), resize(e.decoded, s.Len())
 	for _, scale := range [...]Scale{guessScale(s.Values), FloatBits} {
 		if e.convert(s.Values, scale) {
-			dst = e.AppendScaled(dst, Scaled{s.Times, e.integers, scale})
-			return append(binary.AppendUvarint(dst[:len(dst)-1], uint64(len(e.exceptions))), e.exceptions...)
+			return e.append(dst, s.Times, e.integers, scale, e.exceptions)
 		}
 	}
 	// So many different NaNs are cheaper in the column.
-	for i, v := range s.Values {
-		e.integers[i] = int64(math.Float64bits(v))
-	}
-	return e.AppendScaled(dst, Scaled{s.Times, e.integers, FloatBits})
+	FloatBits.integers(e.integers, s.Values)
+	return e.append(dst, s.Times, e.integers, FloatBits, nil)
 }
 
 // AppendScaled is Append for a caller that has the values as integers already.
-func (e *Encoder) AppendScaled(dst []byte, s Scaled) []byte {
-	dst = binary.AppendUvarint(append(dst, Version, byte(s.Scale)), uint64(len(s.Times)))
-	dst = e.columns.append(dst, s.Times, interval(s.Times))
-	dst = e.columns.append(dst, s.Integers, 0)
-	return append(dst, 0) // no exceptions
+func (e *Encoder) AppendScaled(dst []byte, times, integers []int64, scale Scale) []byte {
+	return e.append(dst, times, integers, scale, nil)
 }
 
-// convert fills e.integers, and e.exceptions with the values that have none.
+func (e *Encoder) append(dst []byte, times, integers []int64, scale Scale, exceptions []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, Version, byte(scale)), uint64(len(times)))
+	dst = e.columns.append(dst, times, interval(times))
+	dst = e.columns.append(dst, integers, 0)
+	return append(binary.AppendUvarint(dst, uint64(len(exceptions))), exceptions...)
+}
+
+// convert fills e.integers, and e.exceptions with the values that would not come
+// back to the bit. NaNs are always exceptions, or they would widen their blocks.
 // It gives up once the exceptions outweigh what the scale can save.
 func (e *Encoder) convert(values []float64, scale Scale) bool {
 	e.exceptions = e.exceptions[:0]
-	integers, divisor := e.integers[:len(values)], scale.Divisor()
+	integers := e.integers
+	scale.integers(integers, values)
+	scale.Floats(e.decoded, integers)
+	decoded := unsafecast.Slice[uint64](e.decoded)[:len(values)]
 	next, last := 0, series.StaleNaN // the place after the last exception, and its value
 	leading := 0
-	for i, v := range values {
-		n, exact := scale.integer(v, divisor)
-		if exact {
-			integers[i] = n
+	for i, bits := range unsafecast.Slice[uint64](values) {
+		if bits == decoded[i] && !isNaN(bits) {
 			continue
 		}
 		// An exception's place repeats a neighbour, which keeps its block narrow.
@@ -65,7 +70,7 @@ func (e *Encoder) convert(values []float64, scale Scale) bool {
 		} else {
 			integers[i] = integers[i-1]
 		}
-		if bits := math.Float64bits(v); bits == last {
+		if bits == last {
 			e.exceptions = binary.AppendUvarint(e.exceptions, uint64(i-next)<<1)
 		} else {
 			e.exceptions = binary.AppendUvarint(e.exceptions, uint64(i-next)<<1|1)

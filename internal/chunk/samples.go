@@ -2,8 +2,9 @@
 package chunk
 
 import (
-	"math"
 	"slices"
+
+	"github.com/parquet-go/bitpack/unsafecast"
 
 	"kestrelgrid.example/sluice/internal/series"
 )
@@ -72,10 +73,12 @@ type Summary struct {
 // Summarize describes s, which must not be empty.
 func (s Samples) Summarize() Summary {
 	summary := Summary{Count: s.Len(), MinTime: s.Times[0], MaxTime: s.Times[s.Len()-1]}
-	values, sum := s.Values[:len(s.Times)], uint64(0)
-	for i, t := range s.Times {
-		bits := math.Float64bits(values[i])
-		if math.IsNaN(values[i]) {
+	// Loading the values as integers saves a slow move between register files.
+	values := unsafecast.Slice[uint64](s.Values)
+	sum, done := sumNumbers(s.Times, values)
+	for i := done; i < len(s.Times); i++ {
+		t, bits := s.Times[i], values[i]
+		if isNaN(bits) {
 			summary.NaNSum += series.Term(t, bits)
 			summary.Contested = summary.Contested || bits == series.ContestedNaN
 			bits = series.PlainNaN
@@ -85,3 +88,18 @@ func (s Samples) Summarize() Summary {
 	summary.Sum = sum
 	return summary
 }
+
+// sumNumbers adds up terms four at a time, until it meets a NaN or fewer are left.
+func sumNumbers(times []int64, values []uint64) (sum uint64, done int) {
+	values = values[:len(times)]
+	for i := 0; i < len(times)-3; i += 4 {
+		a, b, c, d := values[i], values[i+1], values[i+2], values[i+3]
+		if isNaN(a) || isNaN(b) || isNaN(c) || isNaN(d) {
+			return sum, i
+		}
+		sum += series.Term(times[i], a) + series.Term(times[i+1], b) + series.Term(times[i+2], c) + series.Term(times[i+3], d)
+	}
+	return sum, len(times) &^ 3
+}
+
+func isNaN(bits uint64) bool { return bits<<1 > 0x7FF<<53 }

@@ -1,65 +1,115 @@
 package chunk
 
-import "math"
+import (
+	"math"
+
+	"github.com/parquet-go/bitpack/unsafecast"
+)
 
 // A Scale says which float each integer of a chunk stands for. The scales 0 to
-// MaxDecimals mean the integer divided by that power of ten.
+// maxDecimals mean the integer divided by that power of ten.
 type Scale uint8
 
 const (
-	// MaxDecimals is the largest exponent whose power of ten a float64 holds exactly.
-	MaxDecimals Scale = 22
+	// maxDecimals is the largest exponent whose power of ten a float64 holds exactly.
+	maxDecimals Scale = 22
 	// FloatBits means that the integer is the float's IEEE 754 bits.
 	FloatBits Scale = 0xFF
 	// narrowed, added to a decimal scale, rounds the quotient to a float32.
 	narrowed Scale = 0x80
 )
 
-func (s Scale) valid() bool { return s == FloatBits || s&^narrowed <= MaxDecimals }
+func (s Scale) valid() bool { return s == FloatBits || s&^narrowed <= maxDecimals }
 
-// Divisor returns a decimal scale's power of ten.
-func (s Scale) Divisor() float64 { return math.Pow10(int(s &^ narrowed)) }
+// divisor returns a decimal scale's power of ten.
+func (s Scale) divisor() float64 { return math.Pow10(int(s &^ narrowed)) }
 
 // Floats sets each of values to what the integer in the same place stands for.
 func (s Scale) Floats(values []float64, integers []int64) {
 	values = values[:len(integers)]
-	switch divisor := s.Divisor(); {
+	done, divisor := 0, s.divisor()
+	switch {
 	case s == FloatBits:
-		for i, n := range integers {
-			values[i] = math.Float64frombits(uint64(n))
-		}
+		copy(values, unsafecast.Slice[float64](integers))
+		return
 	case s == 0:
 		for i, n := range integers {
 			values[i] = float64(n)
 		}
-	case s&narrowed != 0:
-		for i, n := range integers {
-			values[i] = float64(float32(float64(n) / divisor))
-		}
-	default:
-		for i, n := range integers {
-			values[i] = float64(n) / divisor
+		return
+	case s&^narrowed <= maxQuickDecimals:
+		done = divideQuickly(values, integers, divisor)
+	}
+	for i := done; i < len(integers); i++ {
+		values[i] = float64(integers[i]) / divisor
+	}
+	if s&narrowed != 0 {
+		for i, v := range values {
+			values[i] = float64(float32(v))
 		}
 	}
 }
 
-// integer returns the integer that stands for v, if one does to the bit. NaNs
-// never have one: as exceptions, they don't widen their neighbours' block.
-func (s Scale) integer(v, divisor float64) (n int64, exact bool) {
-	if s == FloatBits {
-		return int64(math.Float64bits(v)), !math.IsNaN(v)
+const maxQuickDecimals = 7
+
+// divideQuickly divides by a power of ten in under half the time of a division,
+// with the same result, for as long as the integers fit 32 bits. It returns how
+// many it did.
+//
+// The reciprocal is split in two. The high part has 22 bits, so its product is
+// exact, and the sum is within 2^-72 of the quotient before it is rounded. No
+// quotient by 10^e lies nearer than 2^-54 / 5^e to a tie between two floats, so
+// up to e = 7 both round alike, whether or not the compiler fuses the operations.
+func divideQuickly(values []float64, x []int64, divisor float64) (done int) {
+	high := math.Float64frombits(math.Float64bits(1/divisor) &^ (1<<31 - 1))
+	low := (1 - high*divisor) / divisor
+	values = values[:len(x)]
+	for i := 0; i < len(x)-3; i += 4 {
+		const half = 1 << 31
+		if ((x[i]+half)|(x[i+1]+half)|(x[i+2]+half)|(x[i+3]+half))>>32 != 0 {
+			return i
+		}
+		a, b, c, d := float64(x[i]), float64(x[i+1]), float64(x[i+2]), float64(x[i+3])
+		values[i], values[i+1], values[i+2], values[i+3] = a*high+a*low, b*high+b*low, c*high+c*low, d*high+d*low
 	}
-	// The conversion of the product forbids a fused multiply-add.
-	scaled := float64(v * divisor)
-	if s != 0 {
-		scaled += math.Copysign(0.5, scaled)
+	return len(x) &^ 3
+}
+
+// integers is the reverse of Floats, for the values that the scale can hold.
+// For any other it gives an integer that stands for something else.
+func (s Scale) integers(integers []int64, values []float64) {
+	integers = integers[:len(values)]
+	switch divisor := s.divisor(); s {
+	case FloatBits:
+		copy(integers, unsafecast.Slice[int64](values))
+	case 0:
+		for i, v := range values {
+			integers[i] = int64(v)
+		}
+	default:
+		for i, v := range values {
+			integers[i] = int64(round(v * divisor))
+		}
 	}
-	n = int64(scaled)
-	back := float64(n) / divisor
+}
+
+// round rounds x, which is below 2^51, by pushing its fraction out of the
+// mantissa. The conversion keeps the compiler from fusing in a product.
+func round(x float64) float64 {
+	const pusher = 3 << 51
+	return float64(x) + pusher - pusher
+}
+
+// holds reports whether v is a value of s, a decimal scale.
+func (s Scale) holds(v float64) bool {
+	if s == 0 {
+		return float64(int64(v)) == v
+	}
+	nearest := round(v*s.divisor()) / s.divisor()
 	if s&narrowed != 0 {
-		back = float64(float32(back))
+		nearest = float64(float32(nearest))
 	}
-	return n, math.Float64bits(back) == math.Float64bits(v)
+	return nearest == v
 }
 
 // guessScale picks a scale from a few of the values.
@@ -89,8 +139,8 @@ probing:
 		if math.IsNaN(v) || math.IsInf(v, 0) || v == 0 {
 			continue
 		}
-		for s := best; s <= first+MaxDecimals && (s == 0 || math.Abs(v)*s.Divisor() < limit); s++ {
-			if _, exact := s.integer(v, s.Divisor()); exact {
+		for s := best; s <= first+maxDecimals && (s == 0 || math.Abs(v)*s.divisor() < limit); s++ {
+			if s.holds(v) {
 				best = s
 				continue probing
 			}

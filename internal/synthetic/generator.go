@@ -30,6 +30,7 @@ type Generator struct {
 // scratch is the space for computing one piece. Scans borrow it for a record at a time.
 type scratch struct {
 	day     Day
+	values  [dayMinutes]float64
 	encoder chunk.Encoder
 	encoded []byte
 }
@@ -56,18 +57,9 @@ func (g *Generator) Scan(req stream.Request, filter selector.Filter) stream.Sour
 	return newSeriesScan(g, req, patterns)
 }
 
-// fill computes this replica's samples of s from start to end, or to the end of
-// start's day if that is sooner.
+// fill is Fleet.fillRange with this replica's holes.
 func (g *Generator) fill(d *Day, s Series, start, end int64) {
-	midnight := chunk.WindowStart(start)
-	day, last := midnight/DayMillis, min(end-midnight, DayMillis-1)
-	g.fleet.fill(d, s, day, span{int(start-midnight) / minuteMillis, int(last)/minuteMillis + 1}, g.hole(s, day))
-	if len(d.Times) > 0 && d.Times[0] < start {
-		d.Times, d.Integers = d.Times[1:], d.Integers[1:]
-	}
-	if n := len(d.Times) - 1; n >= 0 && d.Times[n] > end {
-		d.Times, d.Integers = d.Times[:n], d.Integers[:n]
-	}
+	g.fleet.fillRange(d, s, start, end, g.hole(s, chunk.WindowStart(start)/DayMillis))
 }
 
 // hole returns the minutes of a day that this replica lacks, as if it had missed
@@ -98,8 +90,8 @@ func (g *Generator) hasSample(s Series, start, end int64) bool {
 	return false
 }
 
-// appendKey appends s's key. No name or value needs escaping.
-func (f *Fleet) appendKey(key series.Key, s Series) series.Key {
+// AppendKey appends s's key. No name or value needs escaping.
+func (f *Fleet) AppendKey(key series.Key, s Series) series.Key {
 	for l := range Labels {
 		key = append(append(key, l.String()...), 0)
 		key = append(f.AppendValue(key, s, l), 0)
@@ -111,7 +103,7 @@ func (f *Fleet) appendKey(key series.Key, s Series) series.Key {
 func (f *Fleet) search(key series.Key) (number int64, found bool) {
 	var probe series.Key
 	i, found := sort.Find(int(f.size), func(i int) int {
-		probe = f.appendKey(probe[:0], f.Series(int64(i)))
+		probe = f.AppendKey(probe[:0], f.Series(int64(i)))
 		return bytes.Compare(key, probe)
 	})
 	return int64(i), found

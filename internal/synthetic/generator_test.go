@@ -336,6 +336,27 @@ func TestTheMix(t *testing.T) {
 	}
 }
 
+func TestAppendSamplesAgreesWithScan(t *testing.T) {
+	cfg, req := topology.Synthetic{Series: 40, Seed: 3}, stream.Request{Start: -1e6, End: 1e6}
+	pieces, _ := scan(t, synthetic.New(cfg, 1, 0, 0), req, compile(t, everything))
+	fleet, day := synthetic.NewFleet(cfg), new(synthetic.Day)
+	for number := range cfg.Series {
+		var samples chunk.Samples
+		for start := req.Start; start < req.End; start += 1e5 {
+			samples = fleet.AppendSamples(samples, day, fleet.Series(number), start, start+1e5-1)
+		}
+		for ; samples.Len() > 0; pieces = pieces[1:] {
+			var first chunk.Samples
+			if first, samples = samples.Cut(); first.Summarize() != pieces[0].Summary() {
+				t.Fatalf("series %d differs", number)
+			}
+		}
+	}
+	if len(pieces) > 0 {
+		t.Errorf("%d pieces are left", len(pieces))
+	}
+}
+
 func TestCountersNeverFall(t *testing.T) {
 	req := stream.Request{Start: -2 * chunk.Window, End: chunk.Window}
 	pieces, _ := scan(t, synthetic.New(topology.Synthetic{Series: 5000}, 1, 0, 0), req, compile(t, `{__name__=~".*_total"}`))

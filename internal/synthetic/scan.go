@@ -59,12 +59,12 @@ func (s *seriesScan) Next() (stream.Record, error) {
 			return nil, io.EOF
 		}
 		if steps >= stepsPerProgress {
-			s.key = s.g.fleet.appendKey(s.key[:0], s.g.fleet.Series(s.walk.number-1))
+			s.key = s.g.fleet.AppendKey(s.key[:0], s.g.fleet.Series(s.walk.number-1))
 			s.record = stream.AppendProgress(s.record[:0], s.key)
 			return s.record, nil
 		}
 		if next, ok := s.walk.step(); ok {
-			s.series, s.key, s.from = next, s.g.fleet.appendKey(s.key[:0], next), s.start
+			s.series, s.key, s.from = next, s.g.fleet.AppendKey(s.key[:0], next), s.start
 			if next.number == s.resumed {
 				s.from = s.resumeAt
 			}
@@ -86,15 +86,13 @@ func (s *seriesScan) compute() bool {
 	if len(day.Times) == 0 {
 		return false
 	}
-	samples := chunk.Scaled{Times: day.Times, Integers: day.Integers, Scale: chunk.Scale(day.Decimals)}
-	if day.Bits {
-		samples.Scale = chunk.FloatBits
-	}
+	samples := chunk.Samples{Times: day.Times, Values: space.values[:len(day.Times)]}
+	day.scale().Floats(samples.Values, day.Integers)
 	if s.content == stream.Digests {
 		s.record = stream.AppendDigest(s.record[:0], s.key, samples.Summarize())
 		return true
 	}
-	space.encoded = space.encoder.AppendScaled(space.encoded[:0], samples)
+	space.encoded = space.encoder.AppendScaled(space.encoded[:0], day.Times, day.Integers, day.scale())
 	s.record = stream.AppendPiece(s.record[:0], s.key, samples.Summarize(), space.encoded)
 	return true
 }
