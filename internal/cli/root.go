@@ -32,6 +32,11 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		newInitCommand(),
 
 		// Nodes and their operation.
+		newStorageCommand(),
+		newQueryCommand(),
+		newCertsCommand(),
+		newStatusCommand(),
+		newCancelCommand(),
 
 		// Data.
 		newExportCommand(),

@@ -21,12 +21,6 @@ const (
 	Unreachable State = "unreachable"
 )
 
-// What a query can wait for, besides a named node.
-const (
-	WaitsForClient = "client"
-	WaitsForBudget = "budget"
-)
-
 // A Node is the state of one process.
 type Node struct {
 	Name string        `json:"name"`
@@ -57,7 +51,7 @@ type Query struct {
 	Position string `json:"position,omitempty"`
 	// MemoryBytes is what the query holds on Server.
 	MemoryBytes int64 `json:"memory_bytes"`
-	// WaitsFor is WaitsForClient, WaitsForBudget, a node's name, or empty while data flows.
+	// WaitsFor is "client", "budget", a node's name, a shard's quorum, or empty while data flows.
 	WaitsFor string `json:"waits_for,omitempty"`
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/transport"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // A Network carries calls between nodes.
 type Network interface {
-	Handle(method string, h func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error))
+	Handle(method string, h transport.CallHandler)
 	Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error)
 }
 

@@ -12,14 +12,13 @@ import (
 
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/transport"
 )
-
-type handler = func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error)
 
 // A fakeCluster runs a Service for every node of a topology, in this process.
 type fakeCluster struct {
 	services map[string]*Service
-	handlers map[string]handler
+	handlers map[string]transport.CallHandler
 	frozen   map[string]bool
 	dead     map[string]bool
 
@@ -33,7 +32,7 @@ type fakeNetwork struct {
 	self *topology.Node
 }
 
-func (n fakeNetwork) Handle(_ string, h handler) { n.handlers[n.self.Name] = h }
+func (n fakeNetwork) Handle(_ string, h transport.CallHandler) { n.handlers[n.self.Name] = h }
 
 func (n fakeNetwork) Call(ctx context.Context, to *topology.Node, _ string, request []byte) ([]byte, error) {
 	n.mu.Lock()
@@ -52,7 +51,7 @@ func (n fakeNetwork) Call(ctx context.Context, to *topology.Node, _ string, requ
 func newFakeCluster(shards int, tiers ...int) *fakeCluster {
 	t := topology.New(topology.Shape{Shards: shards, Tiers: tiers})
 	c := &fakeCluster{
-		services: map[string]*Service{}, handlers: map[string]handler{}, frozen: map[string]bool{}, dead: map[string]bool{},
+		services: map[string]*Service{}, handlers: map[string]transport.CallHandler{}, frozen: map[string]bool{}, dead: map[string]bool{},
 		reports: map[string]Report{}, peers: map[string]map[string]bool{},
 	}
 	for _, n := range t.Nodes {
@@ -89,7 +88,7 @@ func (c *fakeCluster) trouble() {
 	c.reports["storage-2-b"] = Report{Node: Node{State: CatchingUp, Reason: "waits for storage-2-a"}}
 	c.reports["leaf-1"] = Report{Node: Node{State: Ready}, Suspects: []Suspect{{Node: "storage-1-b", Reason: "slow"}}}
 	c.reports["root-0"] = Report{Node: Node{State: Ready, Streams: 2, ReservedBytes: 3 << 20}, Queries: []Query{
-		{ID: "q2", Purpose: "export", Selectors: hostileText, Started: time.Now(), WaitsFor: WaitsForClient},
+		{ID: "q2", Purpose: "export", Selectors: hostileText, Started: time.Now(), WaitsFor: "client"},
 		{ID: "q1", Purpose: "export", Selectors: `{plan="p07"}`, Started: time.Now().Add(-time.Minute), Series: 1234567, WaitsFor: "storage-2-b"},
 	}}
 }

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/status"
+)
+
+func newCancelCommand() *cobra.Command {
+	var server serverFlags
+	cmd := &cobra.Command{
+		Use:   "cancel --server URL ID",
+		Short: "End a running or queued query, on whichever server has it",
+		Long:  `Ends the query that "sluice status" lists under ID. Its client gets the error "cancelled".`,
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			request := fetch.Request{Method: http.MethodPost, Path: status.CancelPath + "?id=" + url.QueryEscape(args[0])}
+			var done status.Cancelled
+			if err := askServer(cmd, &server, request, &done); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Cancelled %s on %s.\n", done.ID, done.Server)
+			return err
+		},
+	}
+	server.registerForOperator(cmd)
+	return cmd
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/node"
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+func newStorageCommand() *cobra.Command {
+	return newNodeCommand("storage", "Run one storage node", `Runs one replica of one shard, until SIGTERM or SIGINT. Its folder must have been
+formatted by "sluice init" when the cluster was made; a replaced disk may be empty.`)
+}
+
+func newQueryCommand() *cobra.Command {
+	return newNodeCommand("query", "Run one query server", `Runs a root, mid or leaf, until SIGTERM or SIGINT. Each of them serves exports,
+takes writes, and shows the cluster's status page at /.`)
+}
+
+// newNodeCommand returns "storage" or "query", which take the same flags.
+func newNodeCommand(kind, short, long string) *cobra.Command {
+	var (
+		cfg                          node.Config
+		file, name, level, logFormat string
+	)
+	cmd := &cobra.Command{
+		Use:   kind + " --topology FILE --name NAME",
+		Short: short,
+		Long:  long,
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			log, err := newLogger(cmd, level, logFormat)
+			if err != nil {
+				return err
+			}
+			if cfg.Topology, err = topology.Load(file); err != nil {
+				return err
+			}
+			if cfg.Self = cfg.Topology.Node(name); cfg.Self == nil {
+				return fmt.Errorf("%s names no node %q", file, name)
+			}
+			if (cfg.Self.Role == topology.Storage) != (kind == "storage") {
+				return usagef("%s is a %s node, which `sluice %s` does not run", name, cfg.Self.Role, kind)
+			}
+			cfg.Log = log.With("node", name)
+			node.TuneRuntime(cfg.Self)
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&file, "topology", "", "the cluster's topology `file`")
+	flags.StringVar(&name, "name", "", "this node's name in the topology")
+	flags.StringVar(&cfg.Listen, "listen", "", "listen on this `host:port` instead of the topology's address")
+	flags.StringVar(&cfg.Credentials, "credentials", "", "`folder` from \"sluice certs\"; turns on TLS, mutual TLS and tokens")
+	flags.BoolVar(&cfg.TrustedNetwork, "trusted-network", false, "listen beyond loopback without credentials: all who reach the port may read and write")
+	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout, "how long running exports get to finish after SIGTERM")
+	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&logFormat, "log-format", "text", "text or json")
+	_ = cmd.MarkFlagRequired("topology")
+	_ = cmd.MarkFlagRequired("name")
+	return cmd
+}
+
+func newLogger(cmd *cobra.Command, level, format string) (*slog.Logger, error) {
+	var least slog.Level
+	if err := least.UnmarshalText([]byte(level)); err != nil {
+		return nil, usagef("--log-level is debug, info, warn or error, not %q", level)
+	}
+	options := &slog.HandlerOptions{Level: least}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options)), nil
+	default:
+		return nil, usagef("--log-format is text or json, not %q", format)
+	}
+}

@@ -1,0 +1,148 @@
+// Package node runs one process of a cluster: it opens the port, divides the
+// memory budget, wires the parts of its role together, and drains them at the end.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrelgrid.example/sluice/internal/auth"
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/node/gate"
+	"kestrelgrid.example/sluice/internal/status"
+	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/transport"
+)
+
+// DefaultDrainTimeout is how long running exports get after SIGTERM.
+const DefaultDrainTimeout = 15 * time.Second
+
+// closeTimeout is how long writes and other short requests get after that.
+const closeTimeout = 5 * time.Second
+
+// Config describes a node.
+type Config struct {
+	Topology *topology.Topology
+	Self     *topology.Node
+	// Listen replaces Self.Address as the address to listen on.
+	Listen string
+	// Credentials is the folder that turns on TLS and tokens.
+	Credentials string
+	// TrustedNetwork allows listening beyond loopback without Credentials.
+	TrustedNetwork bool
+	DrainTimeout   time.Duration
+	Log            *slog.Logger
+}
+
+// A role is what a query server or a storage node adds to the common process.
+type role interface {
+	// health returns the role's state, and what it waits for, if anything.
+	health() (status.State, string)
+	streams() int
+	// drain refuses new streams, and ends those that other nodes can reopen elsewhere.
+	drain()
+	// cut ends the remaining streams, with an error that tells their clients to resume.
+	cut()
+	close() error
+}
+
+type node struct {
+	Config
+	ledger   *flow.Ledger
+	network  *transport.Network
+	gate     *gate.Gate
+	guard    auth.Guard
+	mux      *http.ServeMux
+	metrics  *prometheus.Registry
+	refusals *prometheus.CounterVec
+	role     role
+	draining atomic.Bool
+}
+
+// Run serves until ctx ends, and then drains.
+func Run(ctx context.Context, cfg Config) error {
+	n := &node{Config: cfg, mux: http.NewServeMux(), metrics: prometheus.NewRegistry()}
+	n.guard.TrustedNetwork = cfg.TrustedNetwork
+	var serverTLS, peerTLS *tls.Config
+	if cfg.Credentials != "" {
+		credentials, err := auth.Load(cfg.Credentials, cfg.Topology, cfg.Self)
+		if err != nil {
+			return err
+		}
+		n.guard.Credentials, serverTLS, peerTLS = credentials, credentials.ServerTLS(), credentials.PeerTLS()
+	}
+
+	// The port comes before the disk: it is what stops a second copy of this node.
+	listener, err := listen(cfg)
+	if err != nil {
+		return err
+	}
+	budget := divide(cfg.Self)
+	n.ledger = flow.NewLedger(budget.ledger)
+	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS})
+	defer n.gate.Close()
+	n.network = transport.NewNetwork(transport.Config{Topology: cfg.Topology, Self: cfg.Self, Ledger: n.ledger, TLS: peerTLS, Log: cfg.Log})
+	defer n.network.Close()
+
+	if cfg.Self.Role == topology.Storage {
+		if n.role, err = newStorage(n, budget.store); err != nil {
+			return err
+		}
+	} else {
+		n.role = newQueryServer(n)
+	}
+	n.registerMetrics()
+	n.registerRoutes()
+
+	cfg.Log.Info("listening", "address", listener.Addr().String(), "role", cfg.Self.Role, "tls", serverTLS != nil,
+		"budget", humanize.IBytes(uint64(cfg.Self.Memory)))
+	return errors.Join(n.serve(ctx), n.role.close())
+}
+
+func (n *node) serve(ctx context.Context) error {
+	server := n.gate.Server(n)
+	server.ErrorLog = slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug) // clients' failed handshakes, mostly
+	defer server.Close()
+
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(n.gate) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+
+	// The port stays open while exports finish: writes are still taken, and new
+	// readers are told to go elsewhere.
+	n.Log.Info("draining", "streams", n.role.streams())
+	n.draining.Store(true)
+	n.role.drain()
+	for deadline := time.Now().Add(n.DrainTimeout); n.role.streams() > 0 && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	cut := n.role.streams()
+	n.role.cut()
+
+	closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	_ = server.Shutdown(closing) // whoever is left is disconnected, and sends again
+	n.Log.Info("stopped", "streams_cut", cut)
+	return nil
+}
+
+// state returns what the node knows about itself.
+func (n *node) state() status.Node {
+	state, reason := n.role.health()
+	if n.draining.Load() {
+		state, reason = status.Draining, "it is shutting down"
+	}
+	return status.Node{State: state, Reason: reason, Streams: n.role.streams(), ReservedBytes: n.ledger.Reserved()}
+}

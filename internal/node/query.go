@@ -1,0 +1,65 @@
+package node
+
+import (
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/query"
+	"kestrelgrid.example/sluice/internal/replica/admin"
+	"kestrelgrid.example/sluice/internal/status"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// A queryServer is a root, a mid or a leaf.
+type queryServer struct {
+	engine *query.Engine
+	writer *write.Coordinator
+}
+
+func newQueryServer(n *node) *queryServer {
+	q := &queryServer{
+		engine: query.NewEngine(query.Config{Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log}),
+		writer: write.New(write.Config{Topology: n.Topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
+	}
+	q.registerMetrics(n)
+	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
+	status.New(status.Config{
+		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel,
+		Report: func() status.Report { return q.report(n.state()) },
+	}).Register(n.mux)
+	return q
+}
+
+func (q *queryServer) registerMetrics(n *node) {
+	n.metrics.MustRegister(q.writer)
+	n.gauge("suspects", "Nodes that this server routes around.", func() int64 { return int64(len(q.engine.Suspects())) })
+	n.counter("input_switches_total", "Inputs that moved to another node.", func() int64 { return q.engine.Stats().Switches })
+	n.counter("input_races_total", "Spares opened beside a slow input.", func() int64 { return q.engine.Stats().Races })
+	n.counter("witness_fetches_total", "Series read again because two replicas differed.", func() int64 { return q.engine.Stats().Fetches })
+	n.counter("stream_refusals_total", "Streams that did not fit the budget.", func() int64 { return q.engine.Stats().Refusals })
+}
+
+func (q *queryServer) report(self status.Node) status.Report {
+	r := status.Report{Node: self}
+	for _, s := range q.engine.Queries() {
+		r.Queries = append(r.Queries, status.Query{
+			ID: s.ID, Client: s.Client, Purpose: s.Purpose, Selectors: strings.Join(s.Selectors, " "), Started: s.Started,
+			Series: s.Series, Samples: s.Samples, Bytes: s.Bytes, Position: s.Position, MemoryBytes: s.MemoryBytes, WaitsFor: s.WaitsFor,
+		})
+	}
+	for _, s := range q.engine.Suspects() {
+		r.Suspects = append(r.Suspects, status.Suspect{Node: s.Node, Reason: s.Reason})
+	}
+	return r
+}
+
+// health is always ready: a query server holds no state, and routes around what is down.
+func (*queryServer) health() (status.State, string) { return status.Ready, "" }
+
+func (q *queryServer) streams() int { return q.engine.Streams() }
+func (q *queryServer) drain()       { q.engine.Drain() }
+func (q *queryServer) cut()         { q.engine.Close() }
+
+func (q *queryServer) close() error {
+	q.writer.Close()
+	return nil
+}

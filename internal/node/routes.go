@@ -1,0 +1,108 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"runtime/debug"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"kestrelgrid.example/sluice/internal/api"
+	"kestrelgrid.example/sluice/internal/auth"
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/node/gate"
+	"kestrelgrid.example/sluice/internal/status"
+	"kestrelgrid.example/sluice/internal/transport"
+)
+
+const (
+	readyPath   = "/-/ready"
+	metricsPath = "/metrics"
+)
+
+func (n *node) registerRoutes() {
+	n.mux.Handle(transport.Path, n.network)
+	n.mux.HandleFunc("GET "+readyPath, n.serveReady)
+	// A compressor takes more memory than a scrape has bytes.
+	n.mux.Handle("GET "+metricsPath, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 16}))
+	n.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	n.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	n.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
+
+func (n *node) serveReady(w http.ResponseWriter, _ *http.Request) {
+	state := n.state()
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	if state.State != status.Ready {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+	fmt.Fprintln(w, state.Describe())
+}
+
+// classify returns what a route demands. It takes the pattern that the mux will
+// match, not the URL, so no spelling of a path reaches a route on easier terms.
+func classify(pattern string) (auth.Access, gate.Lane) {
+	path := pattern[max(0, strings.IndexByte(pattern, '/')):]
+	switch {
+	case path == transport.Path:
+		return auth.Peer, gate.Link
+	case path == "", // a 404 or 405
+		path == readyPath, path == metricsPath, path == "/{$}", path == "/status", strings.HasPrefix(path, status.AssetsPath):
+		return auth.Public, gate.Brief
+	case path == status.Path:
+		return auth.Inspect, gate.Brief
+	case path == "/api/v1/write":
+		return auth.Write, gate.Write
+	case strings.HasPrefix(path, "/api/v1/") && !strings.HasPrefix(path, "/api/v1/admin/"):
+		return auth.Read, gate.Read
+	default:
+		return auth.Administer, gate.Brief
+	}
+}
+
+// ServeHTTP passes a request through the guard and the gate to its route.
+func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer n.logPanic(r)
+	_, pattern := n.mux.Handler(r)
+	access, lane := classify(pattern)
+	err := n.guard.Check(r, access)
+	if err == nil {
+		err = n.gate.Enter(lane, w, r, n.mux)
+	}
+	if err != nil {
+		n.refuse(w, r, lane, fault.From(err))
+	}
+}
+
+func (n *node) refuse(w http.ResponseWriter, r *http.Request, lane gate.Lane, err *fault.Error) {
+	n.refusals.WithLabelValues(string(err.Code)).Inc()
+	w.Header().Set("Connection", "close")
+	gate.Discard(w, r)
+	switch {
+	case err.Code == fault.Unauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case lane == gate.Write:
+		w = sendAgain{w}
+	}
+	api.WriteError(w, err)
+}
+
+// sendAgain turns a refusal into a 503. Prometheus drops a batch on 429.
+type sendAgain struct{ http.ResponseWriter }
+
+func (w sendAgain) WriteHeader(int) { w.ResponseWriter.WriteHeader(http.StatusServiceUnavailable) }
+
+// logPanic logs a handler's panic as an error, which net/http's own log would
+// bury among clients' mistakes, and lets it cut the connection.
+func (n *node) logPanic(r *http.Request) {
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	if cause != any(http.ErrAbortHandler) {
+		n.Log.Error("request panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+	}
+	panic(http.ErrAbortHandler)
+}

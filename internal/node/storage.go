@@ -1,0 +1,48 @@
+package node
+
+import (
+	"kestrelgrid.example/sluice/internal/replica"
+	"kestrelgrid.example/sluice/internal/status"
+	"kestrelgrid.example/sluice/internal/storage"
+	"kestrelgrid.example/sluice/internal/store"
+	"kestrelgrid.example/sluice/internal/synthetic"
+)
+
+// A storageNode holds one replica of one shard.
+type storageNode struct {
+	replica *replica.Replica
+	server  *storage.Server
+}
+
+func newStorage(n *node, storeBytes int64) (*storageNode, error) {
+	r, err := replica.Open(replica.Config{
+		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
+		RepairInterval: replica.DefaultRepairInterval, StoreBytes: storeBytes,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.metrics.MustRegister(r)
+	status.New(status.Config{
+		Topology: n.Topology, Self: n.Self, Network: n.network,
+		Report: func() status.Report { return status.Report{Node: n.state()} },
+	})
+	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
+	if t := n.Topology; t.Synthetic.Series > 0 {
+		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
+	}
+	return &storageNode{r, storage.NewServer(cfg)}, nil
+}
+
+func (s *storageNode) health() (status.State, string) {
+	replica := s.replica.Status()
+	if !replica.Ready {
+		return status.CatchingUp, replica.Waiting
+	}
+	return status.Ready, replica.Waiting
+}
+
+func (s *storageNode) streams() int { return s.server.Streams() }
+func (s *storageNode) drain()       { s.server.Drain() }
+func (*storageNode) cut()           {} // drain has left none
+func (s *storageNode) close() error { return s.replica.Close() }
