@@ -40,11 +40,13 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 
 		// Data.
 		newExportCommand(),
+		newImportCommand(),
 		newSeriesCommand(),
 		newLabelsCommand(),
 
 		// Checks.
 		newReferenceCommand(),
+		newVerifyCommand(),
 
 		// Repair.
 		newOverrideCommand(),

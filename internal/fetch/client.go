@@ -155,7 +155,7 @@ func (c *Client) send(ctx context.Context, server string, request Request) (*htt
 	c.answered.Store(true)
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
-		return nil, statusError(response)
+		return nil, &StatusError{statusError(response), response.StatusCode, response.Header}
 	}
 	return response, nil
 }
@@ -175,6 +175,15 @@ func connectionError(err error) error {
 		return fault.New(fault.Unavailable, "%v", err)
 	}
 }
+
+// A StatusError is a server's refusal. It wraps the *fault.Error that says why.
+type StatusError struct {
+	error
+	Status int
+	Header http.Header
+}
+
+func (e *StatusError) Unwrap() error { return e.error }
 
 // statusError returns the failure that a response describes. Remote write and
 // proxies answer in plain text, so there the status decides.

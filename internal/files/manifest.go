@@ -43,6 +43,8 @@ type Query struct {
 	// series after the first, up to and with the second. Empty means no bound.
 	After   series.Key `json:"after,omitempty"`
 	Through series.Key `json:"through,omitempty"`
+	// AfterTime is set if the export begins inside the series After, after this time.
+	AfterTime *int64 `json:"after_time,omitempty"`
 }
 
 // ManifestPath returns where the manifest of the export at path lies: inside a

@@ -35,7 +35,7 @@ func (d Dialect) Validate() error {
 	case err != nil:
 		return err
 	case d.Decimal != "" && d.Decimal != "." && d.Decimal != ",":
-		return errors.New("--decimal must be . or ,") //nolint:revive,staticcheck // The comma is the value.
+		return errors.New(`--decimal must be "." or ","`)
 	case d.DateOrder != "" && d.DateOrder != DayFirst && d.DateOrder != MonthFirst:
 		return errors.New("--date-order must be dmy or mdy")
 	case d.TimeUnit != "" && unitOf(d.TimeUnit) == 0:
@@ -43,6 +43,8 @@ func (d Dialect) Validate() error {
 	}
 	return nil
 }
+
+func isAmbiguity(err error) bool { return errors.As(err, new(ambiguity)) }
 
 // An ambiguity is a cell with two readings, which a later row may decide between.
 type ambiguity struct {

@@ -33,8 +33,8 @@ func parseNumber(cell string, d *Dialect, delimiter rune) (float64, error) {
 			decimal = "."
 		case commaOK && !pointOK:
 			decimal = ","
-		case pointOK:
-			return 0, ambiguity{fmt.Errorf("value %q may be %s or %s; name the decimal mark with --decimal . or --decimal ,", //nolint:revive,staticcheck // The comma is the value.
+		case pointOK && isFloat(sign+point) && isFloat(sign+comma):
+			return 0, ambiguity{fmt.Errorf(`value %q may be %s or %s; name the decimal mark with --decimal "." or --decimal ","`,
 				cell, sign+point, sign+comma), &d.Decimal}
 		}
 	}
@@ -81,6 +81,11 @@ func plainDigits(digits, decimal string) (string, bool) {
 		return whole + "." + fraction, true
 	}
 	return whole, true
+}
+
+func isFloat(text string) bool {
+	_, err := strconv.ParseFloat(text, 64)
+	return err == nil
 }
 
 func allDigits(text string) bool {

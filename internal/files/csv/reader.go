@@ -2,6 +2,7 @@ package csv
 
 import (
 	"bytes"
+	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -85,10 +86,13 @@ func (r *Reader) Next() (series.Key, chunk.Samples, error) {
 
 // Survey reads all rows, and returns the Dialect in which a new Reader can read
 // the file. Unlike Next, it lets a later row decide what an earlier one means.
-func (r *Reader) Survey() (Dialect, error) {
+func (r *Reader) Survey(ctx context.Context) (Dialect, error) {
 	open := make(map[*string]error)
 	for {
 		_, err := r.readRow()
+		if ctx.Err() != nil {
+			return r.dialect, context.Cause(ctx)
+		}
 		if doubt, ok := errors.AsType[ambiguity](err); ok {
 			if open[doubt.setting] == nil {
 				open[doubt.setting] = err
@@ -190,7 +194,7 @@ func (r *Reader) parseRow(cells []string) (parsed row, err error) {
 	var timeErr error
 	parsed.time, timeErr = r.times.parse(when)
 	parsed.value, err = r.parseValue(cells)
-	if _, doubt := errors.AsType[ambiguity](timeErr); timeErr != nil && (!doubt || err == nil) {
+	if timeErr != nil && (!isAmbiguity(timeErr) || err == nil) {
 		return row{}, timeErr
 	}
 	return parsed, err
@@ -211,7 +215,7 @@ func (r *Reader) parseValue(cells []string) (float64, error) {
 		text = "NaN" // which pandas writes as nothing
 	}
 	v, err := parseNumber(text, &r.dialect, r.header.delimiter)
-	if err != nil || !stale {
+	if !stale || err != nil && !isAmbiguity(err) {
 		return v, err
 	}
 	return table.MarkStale(v)

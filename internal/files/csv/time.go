@@ -82,8 +82,8 @@ func (p *timeParser) parseNumber(whole, fraction string) (time.Time, error) {
 		return time.Time{}, errors.New("is not a Unix time of the years 1980 to 2100 in any unit; write it as a date, or name the unit with --time-unit")
 	case *unit == "":
 		*unit = likely
-	case likely != *unit && likely != "" && (p.told.TimeUnit == "" || unitOf(likely) < unitOf(*unit)):
-		return time.Time{}, fmt.Errorf("is in the wrong unit: it looks like Unix time in %s, but the file's unit is %s", likely, *unit)
+	case likely != *unit && likely != "":
+		return time.Time{}, fmt.Errorf("is in the wrong unit: it looks like Unix time in %s, but the file's unit is %s; if it is meant so, write it as a date", likely, *unit)
 	}
 	unit := unitOf(p.dialect.TimeUnit)
 	perSecond := int64(time.Second / unit)
@@ -127,14 +127,14 @@ func (p *timeParser) parseDate(cell string) (time.Time, error) {
 	}
 	m := p.spelling.FindStringSubmatch(cell)
 	if m == nil {
-		if _, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64); err == nil {
+		if isFloat(strings.Replace(cell, ",", ".", 1)) {
 			return time.Time{}, errors.New("is not a whole Unix time; a spreadsheet may have cut its digits")
 		}
 		return time.Time{}, errors.New("is not a known spelling of a time; write it like 2027-01-03T10:30:00Z")
 	}
-	year, month, day, err := p.dateFields(m)
-	if err != nil {
-		return time.Time{}, err
+	year, month, day, doubt := p.dateFields(m)
+	if doubt != nil && !isAmbiguity(doubt) {
+		return time.Time{}, doubt
 	}
 	hour, minute, second := atoi(m[atHour]), atoi(m[atMinute]), atoi(m[atSeconds])
 	if half := strings.ToLower(m[atHalfDay]); half != "" {
@@ -151,6 +151,8 @@ func (p *timeParser) parseDate(cell string) (time.Time, error) {
 	}
 	offset := time.Duration(atoi(m[atOffsetHours]))*time.Hour + time.Duration(atoi(m[atOffsetMinutes]))*time.Minute
 	switch {
+	case doubt != nil: // comes last, since no later row can mend the other faults
+		return time.Time{}, doubt
 	case m[atOffsetSign] == "-":
 		return wall.Add(offset), nil
 	case m[atOffsetSign] == "+" || m[atUTC] != "":
@@ -190,7 +192,7 @@ func (p *timeParser) dateFields(m []string) (year, month, day int, err error) {
 	case a > 12 || m[atSeparator] == ".": // nobody puts the month first and parts it with points
 		*order = DayFirst
 	default:
-		return 0, 0, 0, ambiguity{errors.New("may have the day or the month first; say which with --date-order dmy or --date-order mdy"), order}
+		return year, b, a, ambiguity{errors.New("may have the day or the month first; say which with --date-order dmy or --date-order mdy"), order}
 	}
 	if *order == MonthFirst {
 		return year, a, b, nil

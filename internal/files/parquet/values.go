@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/parquet-go/parquet-go/encoding/rle"
@@ -16,6 +17,7 @@ type valueColumn struct {
 	known   dictionary
 	indices []int32 // of the page being filled, while the dictionary is in use
 	plain   []byte  // likewise, afterwards
+	packed  []byte
 	isPlain bool
 
 	bounds bounds[float64]
@@ -70,9 +72,12 @@ func (c *valueColumn) observe(values []float64) {
 
 func (c *valueColumn) endPage() {
 	if len(c.indices) > 0 {
+		// The library's DictionaryEncoding would search the indices for their width.
+		encoding := rle.Encoding{BitWidth: bits.Len(uint(len(c.known.values)))}
 		var err error
-		c.scratch, err = new(rle.DictionaryEncoding).EncodeInt32(c.scratch, c.indices)
+		c.packed, err = encoding.EncodeInt32(c.packed, c.indices)
 		must(err)
+		c.scratch = append(append(c.scratch[:0], byte(encoding.BitWidth)), c.packed...)
 		c.addPage(format.RLEDictionary, len(c.indices), c.scratch, appendLiteral)
 	}
 	if len(c.plain) > 0 {
@@ -101,8 +106,10 @@ func (c *valueColumn) end() {
 }
 
 func appendPlain(dst []byte, values []float64) []byte {
-	for _, v := range values {
-		dst = le.AppendUint64(dst, math.Float64bits(v))
+	start := len(dst)
+	dst = slices.Grow(dst, 8*len(values))[:start+8*len(values)]
+	for i, v := range values {
+		le.PutUint64(dst[start+8*i:], math.Float64bits(v))
 	}
 	return dst
 }
@@ -127,13 +134,13 @@ func (d *dictionary) appendIndices(dst []int32, values []float64) []int32 {
 	dst = slices.Grow(dst, len(values))[:start+len(values)]
 	indices := dst[start:][:len(values)]
 	for row, v := range values {
-		bits := math.Float64bits(v)
-		for slot := (bits ^ bits>>32) * 0x9E3779B97F4A7C15 >> (64 - slotBits); ; slot = (slot + 1) % (1 << slotBits) {
+		word := math.Float64bits(v)
+		for slot := (word ^ word>>32) * 0x9E3779B97F4A7C15 >> (64 - slotBits); ; slot = (slot + 1) % (1 << slotBits) {
 			i := int(d.slots[slot]) - 1
 			if i < 0 {
 				i, known = len(known), append(known, v)
 				d.slots[slot] = uint16(len(known))
-			} else if math.Float64bits(known[i]) != bits {
+			} else if math.Float64bits(known[i]) != word {
 				continue
 			}
 			indices[row] = int32(i)

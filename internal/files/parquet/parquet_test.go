@@ -1,0 +1,65 @@
+package parquet
+
+import (
+	"bytes"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/klauspost/compress/snappy"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/files/table"
+	"kestrelgrid.example/sluice/internal/series"
+)
+
+func FuzzSnappy(f *testing.F) {
+	f.Add(appendPlain(nil, []float64{1e8, 1e8 + 450, 1e8 + 901, 1e8 + 901, math.Pi, 0, 0}))
+	f.Add(make([]byte, 800))
+	f.Add([]byte{})
+	f.Fuzz(func(t *testing.T, page []byte) {
+		page = page[:len(page)&^7]
+		for _, compress := range []compressor{appendSnappy, appendLiteral, appendSnappyFloats} {
+			if got, err := snappy.DecodeStrict(nil, compress([]byte("x"), page)[1:]); err != nil || !bytes.Equal(got, page) {
+				t.Fatalf("%x comes back as %x, %v", page, got, err)
+			}
+		}
+	})
+}
+
+func TestReopenedFolderKeepsOnlyClosedParts(t *testing.T) {
+	dir, e := t.TempDir(), NewEncoder(nil)
+	e.Add(series.Key("a\x00b\x00"), chunk.Samples{Times: []int64{1}, Values: []float64{1}})
+	block := e.Flush(nil)
+	writeParts := func(prefix string, closed []table.File, n int) []table.File {
+		folder, err := OpenFolder(dir, nil, prefix, closed)
+		for ; err == nil && n > 0; n-- {
+			if err = folder.Write(block); err == nil {
+				var file table.File
+				file, err = folder.Cut()()
+				closed = append(closed, file)
+			}
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return closed
+	}
+	writeParts("01-", nil, 1)
+	closed := writeParts("00-", writeParts("00-", nil, 4)[:1], 1)
+	got, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for i := range got {
+		got[i] = filepath.Base(got[i])
+	}
+	if want := []string{"part-00-00000.parquet", "part-00-00001.parquet", "part-01-00000.parquet"}; !slices.Equal(got, want) {
+		t.Errorf("the folder holds %q, want %q", got, want)
+	}
+	if err := os.Truncate(filepath.Join(dir, closed[0].Name), 9); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := OpenFolder(dir, nil, "00-", closed); err == nil {
+		t.Error("a damaged part is gone on from")
+	}
+}
