@@ -25,6 +25,7 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 	}
 	root.AddCommand(
 		// Clusters.
+		newDemoCommand(),
 		newUpCommand(),
 		newStartCommand(),
 		newDownCommand(),
