@@ -1,0 +1,124 @@
+// Sluice-bench measures a Sluice cluster of real processes, and checks every answer.
+// Its command line is stable, so that any two commits can be timed against each other.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/bench"
+	"kestrelgrid.example/sluice/internal/cluster"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		os.Exit(1)
+	}
+}
+
+// A scenario is one measurement, which may be run several times on a rig.
+type scenario interface {
+	Run(context.Context, *bench.Rig) (bench.Figures, error)
+}
+
+// A runner holds the flags that all scenarios share.
+type runner struct {
+	config bench.Config
+	day    string
+	repeat int
+	asJSON bool
+}
+
+func newRootCommand() *cobra.Command {
+	r := &runner{config: bench.Config{Spec: cluster.DefaultSpec()}}
+	root := &cobra.Command{
+		Use:   "sluice-bench",
+		Short: "Measure a Sluice cluster, and check every answer",
+		Example: `  sluice-bench export --synthetic-series 1000000 --repeat 3
+  sluice-bench export --shards 800 --leaves 400 --mids 40 --synthetic-series 1500000000 --match '{plan="p07"}'`,
+		SilenceUsage: true,
+	}
+	cfg, specFlags := &r.config, r.config.Spec.Flags()
+	cfg.Accept = cluster.Agreeing(specFlags)
+	flags := root.PersistentFlags()
+	flags.AddFlagSet(specFlags)
+	flags.StringVar(&cfg.Program, "sluice", "", "the sluice `binary` (default: built from this source tree)")
+	flags.StringVar(&cfg.Dir, "dir", "", "the cluster's `folder`; one that runs there is used as it is (default: temporary)")
+	flags.BoolVar(&cfg.Keep, "keep", false, "leave the cluster in --dir running")
+	flags.BoolVar(&cfg.Secure, "secure", false, "turn on TLS and tokens")
+	flags.StringArrayVar(&cfg.Match, "match", nil, "`selector` of the export; may repeat (default: every series)")
+	flags.StringVar(&r.day, "day", "2026-01-05", "the `date` to export, in UTC")
+	flags.Int64Var(&cfg.Data.StoredSeries, "stored-series", 0, "write this many series by remote write, and measure on those")
+	flags.IntVar(&cfg.Data.Days, "stored-days", 1, "days of the stored series, ending with --day")
+	flags.BoolVar(&cfg.Data.Live, "stored-live", false, "write --day a minute at a time, and not a series at a time")
+	flags.Float64Var(&cfg.Data.Differ, "stored-differ", 0, "`share` of the stored series in which a replica lacks an hour; sets --hold-repair")
+	flags.IntVar(&r.repeat, "repeat", 1, "number of runs")
+	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
+	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare())
+	return root
+}
+
+// command returns the command that runs s. Once the flags are parsed, prepare may finish s or refuse it.
+func (r *runner) command(name, short string, s scenario, prepare func() error) *cobra.Command {
+	return &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := errors.Join(r.prepare(), prepare()); err != nil {
+				return err
+			}
+			r.config.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			rig, err := bench.Open(cmd.Context(), r.config)
+			if err != nil {
+				return err
+			}
+			report := bench.Report{Args: os.Args[1:]}
+			for range r.repeat {
+				var figures bench.Figures
+				if figures, err = s.Run(cmd.Context(), rig); err != nil {
+					break
+				}
+				report.Runs = append(report.Runs, figures)
+			}
+			if err := errors.Join(err, rig.Close()); err != nil {
+				return err
+			}
+			if r.asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			}
+			return report.WriteText(cmd.OutOrStdout())
+		},
+	}
+}
+
+func (r *runner) prepare() (err error) {
+	cfg := &r.config
+	if cfg.Data.Day, err = time.Parse(time.DateOnly, r.day); err != nil {
+		return fmt.Errorf("--day: %w", err)
+	}
+	cfg.Spec.HoldRepair = cfg.Spec.HoldRepair || cfg.Data.Differ > 0
+	return errors.Join(
+		require(r.repeat > 0 && cfg.Data.Days > 0, "--repeat and --stored-days must be 1 or more"),
+		require(cfg.Data.StoredSeries >= 0, "--stored-series must not be negative"),
+		require(cfg.Data.Differ >= 0 && cfg.Data.Differ <= 1, "--stored-differ must be from 0 to 1"),
+		require(!cfg.Keep || cfg.Dir != "", "--keep needs --dir"),
+	)
+}
+
+func require(ok bool, otherwise string) error {
+	if ok {
+		return nil
+	}
+	return errors.New(otherwise)
+}

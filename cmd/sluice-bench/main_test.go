@@ -1,0 +1,78 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/e2e"
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+func TestMain(m *testing.M) { e2e.Main(m) }
+
+// run runs a command line, and returns the figures of its last run.
+func run(t *testing.T, line string) (map[string]float64, error) {
+	t.Helper()
+	var stdout bytes.Buffer
+	root := newRootCommand()
+	root.SetArgs(append(strings.Fields(line), "--json", "--sluice", e2e.Program(t)))
+	root.SetOut(&stdout)
+	root.SetErr(t.Output())
+	if err := root.ExecuteContext(t.Context()); err != nil {
+		return nil, err
+	}
+	var report struct{ Runs []map[string]float64 }
+	if err := json.Unmarshal(stdout.Bytes(), &report); err != nil {
+		t.Fatal(err)
+	}
+	return report.Runs[len(report.Runs)-1], nil
+}
+
+func TestScenarios(t *testing.T) {
+	const shape = " --shards 2 --leaves 2 --mids 1"
+	for name, c := range map[string]struct {
+		line, figure string
+		least        float64
+	}{
+		"generated": {"export --synthetic-series 50000 --match {plan=\"p07\"} --format parquet --repeat 2", "series", 1000},
+		"stored":    {"export --stored-series 200 --stored-days 2 --stored-differ 0.1", "series", 200},
+		"faults":    {"faults --synthetic-series 100000 --count 2 --role leaf,storage --interval 50ms --hold 200ms", "faults", 2},
+		"crowd":     {"crowd --synthetic-series 1000000 --clients 3 --format ndjson --duration 100ms --probes 3", "clients_served", 3},
+		"cancel":    {"cancel --synthetic-series 1000000000 --queries 8 --wave 2", "goroutines_after", 1},
+		"small":     {"small --synthetic-series 1000000 --queries 5 --idle 10ms", "query_max_ms", 0},
+		"write":     {"write --series 3000 --live-minutes 3", "samples", 5900},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			figures, err := run(t, c.line+shape)
+			if got, ok := figures[c.figure]; err != nil || !ok || got < c.least {
+				t.Errorf("got %v, %v; want %s of %v or more", figures, err, c.figure, c.least)
+			}
+		})
+	}
+}
+
+func TestAWrongAnswerGivesNoFigures(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--synthetic-series", "1000")
+	if _, err := run(t, "export --dir "+c.Dir); err != nil {
+		t.Fatal(err)
+	}
+	// The nodes have read the file. From now on the benchmark expects other data than they serve.
+	misleading, err := topology.Load(c.TopologyFile())
+	if err != nil {
+		t.Fatal(err)
+	}
+	misleading.Synthetic.Seed++
+	if err := misleading.Save(c.TopologyFile()); err != nil {
+		t.Fatal(err)
+	}
+	for _, scenario := range []string{"export", "faults", "small"} {
+		if _, err := run(t, scenario+" --dir "+c.Dir); err == nil || !strings.Contains(err.Error(), "WRONG ANSWER") {
+			t.Errorf("%s: got %v", scenario, err)
+		}
+	}
+	c.RequireAlive() // a cluster that was running is left running
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/bench"
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+func (r *runner) export() *cobra.Command {
+	var s bench.Export
+	cmd := r.command("export", "Time `sluice export`, with each role's CPU and memory", &s, func() error { return nil })
+	cmd.Flags().StringVar(&s.Format, "format", "none", "the export's format")
+	cmd.Flags().IntVar(&s.Parallel, "parallel", 0, "the export's --parallel")
+	cmd.Flags().BoolVar(&s.Discard, "discard", false, "send the output to the null device, and not to files in $TMPDIR")
+	cmd.Flags().BoolVar(&s.Cold, "cold", false, "drop the storage nodes' files from the page cache before each run")
+	return cmd
+}
+
+func (r *runner) faults() *cobra.Command {
+	var (
+		s            bench.Faults
+		roles, kinds []string
+	)
+	cmd := r.command("faults", "Hurt nodes during a full-speed export, and time the client's pauses", &s, func() error {
+		var roleErr, kindErr error
+		s.Roles, roleErr = among("--role", roles, topology.Storage, topology.Leaf, topology.Mid, topology.Root)
+		s.Kinds, kindErr = among("--fault", kinds, bench.Kill, bench.Stop, bench.Slow)
+		return errors.Join(roleErr, kindErr, require(s.Count > 0, "--count must be 1 or more"))
+	})
+	cmd.Flags().StringSliceVar(&roles, "role", []string{"storage", "leaf", "mid"}, "`roles` to hurt: storage, leaf, mid, root")
+	cmd.Flags().StringSliceVar(&kinds, "fault", []string{"kill", "stop"}, "`kinds` of fault: kill, stop, or slow (a tenth of the speed, for a whole export)")
+	cmd.Flags().IntVar(&s.Count, "count", 50, "repeat the export until there have been this many faults")
+	cmd.Flags().DurationVar(&s.Interval, "interval", 2*time.Second, "time between faults")
+	cmd.Flags().DurationVar(&s.Hold, "hold", 5*time.Second, "how long a node stays stopped or dead")
+	return cmd
+}
+
+func (r *runner) crowd() *cobra.Command {
+	var s bench.Crowd
+	cmd := r.command("crowd", "Run many slow clients, and time other work beside them", &s, func() error {
+		_, err := among("--format", []string{s.Format}, "native", "ndjson")
+		return errors.Join(err, require(s.Clients > 0 && s.Probes > 0 && s.Rate > 0, "--clients, --probes and --rate must be above 0"))
+	})
+	cmd.Flags().IntVar(&s.Clients, "clients", 50, "number of slow clients")
+	cmd.Flags().StringVar(&s.Format, "format", "native", "their format: native or ndjson")
+	cmd.Flags().Float64Var(&s.Rate, "rate", 1e6, "each one's bytes a second")
+	cmd.Flags().DurationVar(&s.Duration, "duration", 15*time.Second, "how long to measure")
+	cmd.Flags().IntVar(&s.Probes, "probes", 300, "number of small queries, and of small writes, in that time")
+	cmd.Flags().BoolVar(&s.Export, "export", false, "also time a full-speed export, alone and beside them")
+	return cmd
+}
+
+func (r *runner) cancel() *cobra.Command {
+	var s bench.Cancel
+	cmd := r.command("cancel", "Cancel exports at random moments, and see what stays behind", &s, func() error {
+		return require(s.Queries > 0 && s.Wave > 0 && s.Within > 0, "--queries, --wave and --within must be above 0")
+	})
+	cmd.Flags().IntVar(&s.Queries, "queries", 10_000, "number of exports to cancel")
+	cmd.Flags().IntVar(&s.Wave, "wave", 25, "how many run at once")
+	cmd.Flags().DurationVar(&s.Within, "within", 100*time.Millisecond, "the longest that one runs")
+	return cmd
+}
+
+func (r *runner) small() *cobra.Command {
+	var s bench.Small
+	cmd := r.command("small", "Time ten-series queries, and the CPU of the idle cluster", &s, func() error {
+		return require(s.Requests > 0 && s.Idle > 0, "--queries and --idle must be above 0")
+	})
+	cmd.Flags().IntVar(&s.Requests, "queries", 300, "number of queries")
+	cmd.Flags().DurationVar(&s.Idle, "idle", 10*time.Second, "how long to watch the idle cluster")
+	return cmd
+}
+
+func (r *runner) writes() *cobra.Command {
+	var s bench.Writes
+	cmd := r.command("write", "Time remote write, as backfill or as live traffic", &s, func() error {
+		return errors.Join(
+			require(s.Series > 0 && s.Writers > 0, "--series and --writers must be 1 or more"),
+			require(s.LiveMinutes == 0 || s.LiveMinutes >= 2 && s.LiveMinutes <= 1440, "--live-minutes must be from 2 to 1440"),
+		)
+	})
+	cmd.Flags().Int64Var(&s.Series, "series", 500_000, "number of series")
+	cmd.Flags().IntVar(&s.Writers, "writers", 20, "number of connections")
+	cmd.Flags().Int64Var(&s.LiveMinutes, "live-minutes", 0, "send this many minutes, one after the other (default: a day, a series at a time)")
+	return cmd
+}
+
+func (r *runner) compare() *cobra.Command {
+	var s bench.Compare
+	cmd := r.command("compare", "Export the same stored day from Sluice, victoria-metrics and prometheus", &s, func() error {
+		_, err := among("--format", []string{s.Format}, "none", "ndjson", "csv")
+		return errors.Join(err, require(len(r.config.Match) == 0, "compare exports every series, and takes no --match"))
+	})
+	cmd.Flags().StringVar(&s.Format, "format", "none", "none (each system's fastest binary format), ndjson or csv")
+	cmd.Flags().IntVar(&s.Parallel, "parallel", 1, "number of requests to split each export into")
+	return cmd
+}
+
+// among converts a flag's values, which must be some of those allowed.
+func among[T ~string](flag string, values []string, allowed ...T) ([]T, error) {
+	var chosen []T
+	for _, value := range values {
+		if !slices.Contains(allowed, T(value)) {
+			return nil, fmt.Errorf("%s %q is none of %q", flag, value, allowed)
+		}
+		chosen = append(chosen, T(value))
+	}
+	return chosen, require(len(chosen) > 0, flag+" needs a value")
+}

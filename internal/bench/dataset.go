@@ -1,0 +1,158 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/selector"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/synthetic"
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+// The values of the label "source". A constant label does not change the order of series.
+const (
+	generatedSource = "synthetic"
+	storedSource    = "written"
+)
+
+const (
+	minute     = int64(time.Minute / time.Millisecond)
+	dayMinutes = 24 * 60
+)
+
+// A dataset is the series of a benchmark, numbered in key order. Stored series
+// have the generator's labels and values too, but for their source.
+type dataset struct {
+	fleet      *synthetic.Fleet
+	size       int64
+	source     string
+	start, end int64 // the measured day, both inclusive
+	// holes is the share of the series that lack an hour of that day.
+	holes float64
+}
+
+func newDataset(cfg topology.Synthetic, source string, day time.Time) *dataset {
+	start := day.UnixMilli()
+	return &dataset{fleet: synthetic.NewFleet(cfg), size: cfg.Series, source: source, start: start, end: start + dayMinutes*minute - 1}
+}
+
+const holeMinutes = 60
+
+// withHoles returns d without an hour in a share of its series.
+func (d dataset) withHoles(share float64) *dataset {
+	d.holes = share
+	return &d
+}
+
+// hole returns the hour that a series lacks, if it lacks one.
+func (d *dataset) hole(number int64) (from, to int64, ok bool) {
+	dice := series.Mix(uint64(number) + 1)
+	from = d.start + int64(dice%(dayMinutes-holeMinutes))*minute
+	return from, from + holeMinutes*minute - 1, float64(dice>>11)/(1<<53) < d.holes
+}
+
+// A cursor computes series of a dataset. What it returns is valid until its next call of the same kind.
+type cursor struct {
+	*dataset
+	day           synthetic.Day
+	keyBuffer     series.Key
+	samplesBuffer chunk.Samples
+}
+
+func (d *dataset) cursor() *cursor { return &cursor{dataset: d} }
+
+func (c *cursor) key(number int64) series.Key {
+	s, key := c.fleet.Series(number), c.keyBuffer[:0]
+	for label := range synthetic.Labels {
+		key = series.AppendField(key, label.String())
+		if label.String() == "source" {
+			key = series.AppendField(key, c.source)
+		} else {
+			key = append(c.fleet.AppendValue(key, s, label), 0)
+		}
+	}
+	c.keyBuffer = key
+	return key
+}
+
+func (c *cursor) samples(number, start, end int64) chunk.Samples {
+	c.samplesBuffer.Reset()
+	s := c.fleet.Series(number)
+	if from, to, ok := c.hole(number); ok {
+		c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, s, start, min(end, from-1))
+		start = max(start, to+1)
+	}
+	c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, s, start, end)
+	return c.samplesBuffer
+}
+
+// add counts the measured day of a series.
+func (c *cursor) add(totals *series.Totals, number int64) {
+	if s := c.samples(number, c.start, c.end); s.Len() > 0 {
+		totals.Add(c.key(number).Hash(), int64(s.Len()), s.Summarize().Sum)
+	}
+}
+
+// totals returns what an export of the measured day must give.
+func (d *dataset) totals(ctx context.Context, filter selector.Filter) (series.Totals, error) {
+	parts := make([]series.Totals, runtime.GOMAXPROCS(0))
+	var wg sync.WaitGroup
+	for i := range parts {
+		wg.Go(func() {
+			c, count := d.cursor(), int64(len(parts))
+			for n := d.size * int64(i) / count; n < d.size*int64(i+1)/count && ctx.Err() == nil; n++ {
+				if filter.Matches(c.key(n)) {
+					c.add(&parts[i], n)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	var all series.Totals
+	for _, part := range parts {
+		all.Join(part)
+	}
+	return all, ctx.Err()
+}
+
+// prefixes returns the totals of the first 0, 1, 2, ... series of an export, up to count of them.
+func (d *dataset) prefixes(filter selector.Filter, count int64) []series.Totals {
+	var running series.Totals
+	prefixes, c := []series.Totals{running}, d.cursor()
+	for n := int64(0); n < d.size && running.Series < count; n++ {
+		if filter.Matches(c.key(n)) {
+			c.add(&running, n)
+			prefixes = append(prefixes[:running.Series], running)
+		}
+	}
+	return prefixes
+}
+
+// tenSeries returns a selector for one signal of ten devices, from the given
+// series on, and its totals. At the end of a metric it finds fewer.
+func (c *cursor) tenSeries(from int64) (match string, totals series.Totals) {
+	name, phase := bytes.Clone(c.key(from).Get("__name__")), bytes.Clone(c.key(from).Get("phase"))
+	var devices []string
+	for n := from; n < c.size && len(devices) < 10 && bytes.Equal(c.key(n).Get("__name__"), name); n++ {
+		if key := c.key(n); bytes.Equal(key.Get("phase"), phase) {
+			devices = append(devices, string(key.Get("device")))
+			c.add(&totals, n)
+		}
+	}
+	return fmt.Sprintf("%s{source=%q,phase=%q,device=~%q}", name, c.source, phase, strings.Join(devices, "|")), totals
+}
+
+func compile(match []string) (selector.Filter, error) {
+	selectors, err := selector.Parse(match...)
+	if err != nil {
+		return nil, err
+	}
+	return selector.Compile(selectors)
+}
