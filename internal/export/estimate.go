@@ -19,7 +19,8 @@ import (
 
 const (
 	// probes is how many series an estimate fetches, from all over the key order.
-	probes       = 256
+	// With a day of minutes they fill a Parquet row group, and so compress as one does.
+	probes       = 640
 	probesAtOnce = 8
 	// probeSamples ends the probing early, where series are long.
 	probeSamples = 4 << 20
@@ -109,7 +110,7 @@ func (p *prober) begin() bool {
 }
 
 func (p *prober) add(run []byte) error {
-	const batchBytes = 1 << 20
+	const batchBytes = 8 << 20
 	var state result.State
 	if err := state.Add(run); err != nil {
 		return err

@@ -193,6 +193,10 @@ func statusError(response *http.Response) error {
 	if json.Unmarshal(body, &own) == nil && own.Error != nil && own.Error.Code != "" {
 		return own.Error
 	}
+	var beside struct{ Fault *fault.Error } // in Prometheus's envelope, "error" is text
+	if json.Unmarshal(body, &beside) == nil && beside.Fault != nil {
+		return beside.Fault
+	}
 	code := fault.Internal
 	switch status := response.StatusCode; {
 	case status == http.StatusUnauthorized || status == http.StatusForbidden:

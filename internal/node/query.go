@@ -3,6 +3,7 @@ package node
 import (
 	"strings"
 
+	"kestrelgrid.example/sluice/internal/api"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/replica/admin"
 	"kestrelgrid.example/sluice/internal/status"
@@ -21,6 +22,7 @@ func newQueryServer(n *node) *queryServer {
 		writer: write.New(write.Config{Topology: n.Topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
 	}
 	q.registerMetrics(n)
+	api.Register(n.mux, api.Config{Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics})
 	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel,

@@ -53,9 +53,9 @@ func AppendFloat(dst []byte, v float64) []byte {
 	n := putUint(out, int(math.Float64bits(v)>>63), whole)
 	// Shifted down, the first of the fraction's two leading zeros drops out, and the
 	// second becomes the point. Trailing zeros, and a point before nothing, don't count.
-	fraction := digits(millionths) >> 8
+	fraction := eightDigits(uint32(millionths)) >> 8
 	binary.LittleEndian.PutUint64(out[n:], (fraction|zeros)^('0'^'.'))
-	return dst[:len(dst)+n+(bits.Len64(fraction)+7)/8]
+	return dst[:len(dst)+n+(bits.Len64(fraction)+7)>>3]
 }
 
 func appendLong(dst []byte, v float64) []byte {
@@ -69,27 +69,31 @@ func room(dst []byte) *[MaxBytes]byte { return (*[MaxBytes]byte)(dst[len(dst) : 
 
 // putUint writes u, which is below 1e16, at out[n], and returns where it ends.
 func putUint(out *[MaxBytes]byte, n int, u uint64) int {
-	lead := u
-	if u >= 1e8 {
-		lead = u / 1e8
+	switch {
+	case u < 1e4:
+		return putLead(out, n, uint64(fourDigits[u])<<32)
+	case u < 1e8:
+		return putLead(out, n, eightDigits(uint32(u)))
+	default:
+		n = putLead(out, n, eightDigits(uint32(u/1e8)))
+		binary.LittleEndian.PutUint64(out[n&15:], eightDigits(uint32(u%1e8))|zeros)
+		return n + 8
 	}
-	word := digits(lead)
-	skip := bits.TrailingZeros64(word|1<<56) / 8
-	binary.LittleEndian.PutUint64(out[n:], (word|zeros)>>(8*skip))
-	if n += 8 - skip; u >= 1e8 {
-		binary.LittleEndian.PutUint64(out[n:], digits(u-lead*1e8)|zeros)
-		n += 8
-	}
-	return n
 }
 
-// digits spreads the eight decimal digits of u over a word's bytes, the first
-// lowest. Each step divides all lanes at once, by multiplying with a reciprocal.
-func digits(u uint64) uint64 {
-	high := u / 1e4
-	fours := high | (u-high*1e4)<<32
-	high = fours * 10486 >> 20 & 0x0000007F0000007F
-	twos := high | (fours-high*100)<<16
-	high = twos * 103 >> 10 & 0x000F000F000F000F
-	return high | (twos-high*10)<<8
+// putLead writes eight digits, less their leading zeros.
+func putLead(out *[MaxBytes]byte, n int, digits uint64) int {
+	skip := bits.TrailingZeros64(digits|1<<56) & 56
+	binary.LittleEndian.PutUint64(out[n&15:], (digits|zeros)>>skip)
+	return n + 8 - skip>>3
 }
+
+// eightDigits spreads the decimal digits of u over a word's bytes, the first lowest.
+func eightDigits(u uint32) uint64 { return uint64(fourDigits[u/1e4]) | uint64(fourDigits[u%1e4])<<32 }
+
+var fourDigits = func() (table [1e4]uint32) {
+	for i := range uint32(len(table)) {
+		table[i] = i/1000 | i/100%10<<8 | i/10%10<<16 | i%10<<24
+	}
+	return table
+}()

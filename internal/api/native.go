@@ -1,0 +1,160 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/native"
+	"kestrelgrid.example/sluice/internal/stream"
+)
+
+// A nativeExport deals an export's frames to one or more connections, its stripes.
+// Each takes the next frame when it has written its last, so a slow connection
+// carries fewer. Frames go from the engine's buffers to the socket uncopied.
+type nativeExport struct {
+	*export
+
+	taking   sync.Mutex
+	sequence atomic.Uint64 // of the next frame
+	ended    bool
+	failure  error
+
+	joining sync.Mutex
+	joined  int // native.MaxStripes once no more may
+	stripes sync.WaitGroup
+}
+
+// A parcel is a frame that a stripe has taken. Its kind is 0 if the End frame is taken.
+type parcel struct {
+	kind     native.Kind
+	sequence uint64
+	payload  []byte
+	records  *flow.Buffer // holds the payload of that kind
+	failure  error        // what an End frame reports
+}
+
+func (e *export) sendNative() error {
+	n := &nativeExport{export: e, joined: 1}
+	var first parcel
+	if e.pulse.during(func() { first = n.take() }); first.failure != nil {
+		return first.failure
+	}
+
+	id := rand.Text()
+	e.striped.Store(id, n)
+	defer e.striped.Delete(id)
+	e.setHeaders(e.response, native.ContentType)
+	e.response.Header().Set(native.StripeHeader, id)
+	heartbeats := &pulse{beat: func() {
+		// A failure shows again at the next frame, or ends the request.
+		_ = e.write(e.out, native.AppendHeader(nil, native.Heartbeat, n.sequence.Load(), nil))
+	}}
+	err := n.carry(e.out, []byte(native.Preamble), first, heartbeats)
+
+	n.joining.Lock()
+	n.joined = native.MaxStripes
+	n.joining.Unlock()
+	n.stripes.Wait()
+	return cmp.Or(n.failure, err, context.Cause(e.ctx))
+}
+
+// serveStripe joins a connection to a running export. Only its client knows the id.
+func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) {
+	form, err := ReadForm(w, r, s.Ledger)
+	if err != nil {
+		WriteError(w, err)
+		return
+	}
+	form.Release()
+	running, _ := s.striped.Load(form.Get("id"))
+	n, ok := running.(*nativeExport)
+	if !ok || !n.join() {
+		WriteError(w, badRequest("no export with that id can be joined"))
+		return
+	}
+	defer n.stripes.Done()
+
+	out := NewWriter(w)
+	defer out.Interrupt(n.ctx)()
+	// A stripe that breaks may take a frame with it, even one whose write succeeded.
+	defer context.AfterFunc(r.Context(), func() { n.cancel(errStripeLost()) })()
+	n.setHeaders(w, native.ContentType)
+	if n.write(out, []byte(native.Preamble)) != nil {
+		return
+	}
+	if n.carry(out, nil, n.take(), &pulse{}) != nil {
+		out.Abort()
+	}
+}
+
+func errStripeLost() error {
+	return fault.New(fault.Unavailable, "one of the export's connections broke")
+}
+
+func (n *nativeExport) join() bool {
+	n.joining.Lock()
+	defer n.joining.Unlock()
+	if n.joined == native.MaxStripes {
+		return false
+	}
+	n.joined++
+	n.stripes.Add(1)
+	return true
+}
+
+// carry writes prefix, p, and then the frames that it can take, until there are no more.
+func (n *nativeExport) carry(out *Writer, prefix []byte, p parcel, heartbeats *pulse) error {
+	for header := prefix; p.kind != 0; header = header[:0] {
+		header = native.AppendHeader(header, p.kind, p.sequence, p.payload)
+		err := n.write(out, header, p.payload)
+		if p.records != nil {
+			n.Done(p.records)
+		}
+		if err != nil {
+			n.cancel(errStripeLost())
+			return err
+		}
+		if p.kind == native.End {
+			return p.failure
+		}
+		heartbeats.during(func() { p = n.take() })
+	}
+	return nil
+}
+
+func (n *nativeExport) take() parcel {
+	n.taking.Lock()
+	defer n.taking.Unlock()
+	for !n.ended {
+		frame, err := n.Next(n.ctx)
+		if err != nil {
+			var line []byte
+			line, n.failure = n.ending(err)
+			n.ended = true
+			return parcel{kind: native.End, sequence: n.sequence.Add(1) - 1, payload: line, failure: n.failure}
+		}
+		if !onlyProgress(frame.Bytes) {
+			return parcel{kind: native.Records, sequence: n.sequence.Add(1) - 1, payload: frame.Bytes, records: frame}
+		}
+		n.Done(frame)
+	}
+	return parcel{}
+}
+
+// onlyProgress reports whether a frame holds nothing for the client, and so is no reason to send the status.
+func onlyProgress(records []byte) bool {
+	for len(records) > 0 {
+		record, rest, err := stream.Cut(records)
+		if err != nil || record.Kind() != stream.Progress {
+			return false
+		}
+		records = rest
+	}
+	return true
+}

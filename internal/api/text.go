@@ -1,0 +1,198 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/ndjson"
+	"kestrelgrid.example/sluice/internal/ordered"
+	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/series"
+)
+
+// What an ndjson export holds at any speed: a decoder, a buffer of text, and three
+// buffers of records. It reserves more when it meets a line of over shortLine bytes of records.
+const (
+	decoderBytes = 48 << 10
+	slowBuffer   = 64 << 10
+	slowRecords  = 8 << 10
+	shortLine    = 12 << 10
+	textBytes    = decoderBytes + slowBuffer + 3*(slowRecords+shortLine)
+
+	// longLineWait bounds the wait for that memory, since the export holds some already.
+	longLineWait = 10 * time.Second
+)
+
+// A reader that takes fastBytes within fastPeriod gets a crew of formatters, and
+// keeps it until one write takes longer than that.
+const (
+	fastBytes      = 8 << 20
+	fastPeriod     = 250 * time.Millisecond
+	maxCrew        = 6
+	fastBuffer     = flow.MaxBuffer
+	fastRecords    = 128 << 10
+	fastSamples    = 28_000 // whose text fits in fastBuffer
+	formatterBytes = decoderBytes + fastBuffer + 2*fastRecords
+)
+
+// A textExport sends ndjson. Formatting costs several times what the socket does,
+// so for a fast reader several formatters take batches in turn.
+type textExport struct {
+	*export
+
+	mu        sync.Mutex
+	batcher   result.Batcher
+	line      ordered.Line
+	longLines *flow.Reservation
+	end       error // what ended the batches
+
+	// midLine belongs to whoever has the turn. It says that a line is only partly sent.
+	midLine bool
+}
+
+func (e *export) sendText() error {
+	t := &textExport{export: e, longLines: e.Ledger.Empty(flow.Floor)}
+	t.batcher = result.Batcher{Frames: e, Eager: true, Reserve: t.reserveLine}
+	defer func() {
+		t.batcher.Close()
+		t.longLines.Release()
+	}()
+	e.setHeaders(e.response, ndjson.ContentType)
+
+	solo := t.newFormatter(slowBuffer, result.Size{Samples: result.MaxRun, Bytes: slowRecords})
+	defer solo.buffer.Release()
+	for since, sent := time.Now(), int64(0); solo.step(); {
+		if e.out.Written()-sent >= fastBytes {
+			if time.Since(since) < fastPeriod {
+				t.runCrew()
+			}
+			since, sent = time.Now(), e.out.Written()
+		}
+	}
+
+	line, err := e.ending(t.end)
+	if err != nil && e.out.Written() == 0 {
+		return err
+	}
+	if t.midLine {
+		line = append([]byte("\n"), line...)
+	}
+	return cmp.Or(err, e.write(e.out, line))
+}
+
+// reserveLine makes room for a long line in the batcher's two buffers and a
+// formatter's one, and for its labels as JSON.
+func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes int) error {
+	if runBytes <= shortLine && len(key) <= shortLine/4 {
+		return nil
+	}
+	need := int64(4*runBytes + 6*len(key))
+	if need <= t.longLines.Bytes() || t.longLines.Resize(need+need/4) == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, longLineWait)
+	defer cancel()
+	more, err := t.Ledger.Await(ctx, flow.Floor, need)
+	if err != nil {
+		return err
+	}
+	t.longLines.Release()
+	t.longLines = more
+	return nil
+}
+
+// runCrew formats on as many cores as the server can spare, until the reader slows down.
+func (t *textExport) runCrew() {
+	var crew sync.WaitGroup
+	defer crew.Wait()
+	need := formatterBytes + t.longLines.Bytes()
+	for range min(maxCrew, runtime.GOMAXPROCS(0)) {
+		memory, err := t.Ledger.Reserve(flow.Growth, need)
+		if err != nil {
+			return
+		}
+		select {
+		case t.formatters <- struct{}{}:
+		default:
+			memory.Release()
+			return
+		}
+		crew.Go(func() {
+			f := t.newFormatter(fastBuffer, result.Size{Samples: fastSamples, Bytes: fastRecords})
+			for f.step() && f.keepsUp(memory) {
+			}
+			f.buffer.Release()
+			memory.Release()
+			<-t.formatters
+		})
+	}
+}
+
+// A formatter takes one batch at a time, and writes its text when its turn has come.
+type formatter struct {
+	*textExport
+	size    result.Size
+	buffer  *flow.Buffer
+	encoder *ndjson.Encoder
+	batch   []byte
+	turn    ordered.Turn
+	waited  time.Duration // for this batch, its turn and its reader
+}
+
+func (t *textExport) newFormatter(buffer int, size result.Size) *formatter {
+	f := &formatter{textExport: t, size: size, buffer: flow.NewBuffer(buffer)}
+	f.encoder = ndjson.NewEncoder(f.buffer.Bytes, f.emit)
+	return f
+}
+
+// step sends one batch, and reports whether there may be more.
+func (f *formatter) step() bool {
+	began := time.Now()
+	if !f.take() {
+		return false
+	}
+	err := f.encoder.Encode(f.batch)
+	if err == nil {
+		err = f.turn.Wait(f.ctx)
+	}
+	if err != nil {
+		f.cancel(err) // which frees the lock, if another waits for the tree with it
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.end = context.Cause(f.ctx)
+		return false
+	}
+	f.turn.Pass()
+	f.waited = time.Since(began)
+	return true
+}
+
+func (f *formatter) take() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.end == nil {
+		f.batch, f.end = f.batcher.Next(f.ctx, f.batch, f.size)
+	}
+	if f.end == nil {
+		f.turn = f.line.Take()
+	}
+	return f.end == nil
+}
+
+func (f *formatter) emit(text []byte) error {
+	if err := f.turn.Wait(f.ctx); err != nil {
+		return err
+	}
+	f.midLine = text[len(text)-1] != '\n'
+	return f.write(f.out, text)
+}
+
+// keepsUp reports whether a member of the crew is still worth its memory.
+func (f *formatter) keepsUp(memory *flow.Reservation) bool {
+	need := max(memory.Bytes(), formatterBytes+int64(cap(f.batch)))
+	return f.waited < fastPeriod && memory.Resize(need) == nil
+}
