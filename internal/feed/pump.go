@@ -44,7 +44,7 @@ type Pump struct {
 	account *flow.Account
 	parking parking
 
-	// rest is what has not been sent yet. It is all the state that the stream has.
+	// rest is what has not been put in a frame yet. It is all the state that the stream has.
 	rest   stream.Request
 	source stream.Source // nil while parked
 
@@ -85,9 +85,7 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 func (p *Pump) run(open Opener) error {
 	for {
 		if p.source == nil {
-			if _, err := p.awaitRoom(0); err != nil {
-				return err
-			}
+			p.advanceCursor()
 			rest := p.rest
 			rest.After = rest.After.Clone()
 			source, err := open(rest)
@@ -175,13 +173,18 @@ func Without(shards []int, shard int) []int {
 	return slices.DeleteFunc(slices.Clone(shards), func(s int) bool { return s == shard })
 }
 
+// advanceCursor catches rest up with the frame being filled. Doing that for each record would cost a copy of its key.
+func (p *Pump) advanceCursor() {
+	if p.last != nil {
+		p.rest.After.Set(p.last.Position())
+	}
+}
+
 func (p *Pump) flush() {
 	if p.frame == nil {
 		return
 	}
-	if p.last != nil {
-		p.rest.After.Set(p.last.Position())
-	}
+	p.advanceCursor()
 	p.parking.sent += int64(len(p.frame.Bytes))
 	p.out.Send(p.frame, p.starved)
 	p.frame, p.last, p.starved, p.begun, p.started = nil, nil, 0, time.Now(), true

@@ -46,7 +46,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 			req.Shards[shard] = shard
 		}
 	}
-	order := feed.Order{Request: req, Tier: t.Height(), Lineage: []uint64{newStreamID()}}
+	order := feed.Order{Request: req, Tier: t.Height(), Lineage: []uint64{e.newStreamID()}}
 	if err := e.check(order); err != nil {
 		return nil, err
 	}

@@ -38,7 +38,7 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &attempt{engine: r.Engine, node: node, id: newStreamID(), tier: in.route.tier, shards: in.rest.Shards, window: window}
+	a := &attempt{engine: r.Engine, node: node, id: r.newStreamID(), tier: in.route.tier, shards: in.rest.Shards, window: window}
 	order := feed.Order{Request: in.rest, Tier: a.tier, Lineage: append(slices.Clip(r.order.Lineage), a.id)}
 	a.stream = r.cfg.Network.Open(node, order.Encode(), grant)
 	return a, nil

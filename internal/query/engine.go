@@ -7,8 +7,10 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +28,8 @@ type Config struct {
 	Network  *transport.Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
+	// Seed, if not zero, fixes the engine's random choices, for a simulation.
+	Seed uint64
 }
 
 // An Engine runs whole queries for clients, and subtrees for other query servers.
@@ -40,6 +44,7 @@ type Engine struct {
 	switches, races, fetches, refusals atomic.Int64
 
 	mu       sync.Mutex
+	random   *rand.Rand
 	draining bool
 	results  map[string]*Result
 }
@@ -50,6 +55,7 @@ func NewEngine(cfg Config) *Engine {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	e := &Engine{cfg: cfg, budget: newSwitchBudget(), trials: make(chan struct{}, smallQueries), results: make(map[string]*Result)}
+	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	return e
 }
@@ -81,6 +87,12 @@ func (e *Engine) check(order feed.Order) error {
 		}
 	}
 	return nil
+}
+
+func (e *Engine) newStreamID() uint64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.random.Uint64()
 }
 
 // Drain refuses new streams, and ends those served to parents, who reopen them

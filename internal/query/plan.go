@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"iter"
-	"math/rand/v2"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/feed"
@@ -153,5 +152,3 @@ func selectorBytes(s selector.Selector) (n int) {
 	}
 	return n
 }
-
-func newStreamID() uint64 { return rand.Uint64() } //nolint:gosec // only needs to be unique

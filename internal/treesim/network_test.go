@@ -1,0 +1,141 @@
+package treesim
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+// A fabric is the simulated network. One lock guards it all.
+type fabric struct {
+	mu      sync.Mutex
+	latency time.Duration
+	rate    float64 // bytes a second on each connection
+	pipes   map[*pipe]struct{}
+
+	frozen map[string]int // by node: neither reads nor writes
+	deaf   map[string]int // by node: what is sent to it is held up
+	mute   map[string]int // by node: what it sends is held up
+	slow   map[string]float64
+	// corrupt lists the nodes whose next write gets a bit flipped.
+	corrupt map[string]bool
+}
+
+func newFabric(latency time.Duration, rate float64) *fabric {
+	return &fabric{
+		latency: latency, rate: rate, pipes: map[*pipe]struct{}{},
+		frozen: map[string]int{}, deaf: map[string]int{}, mute: map[string]int{},
+		slow: map[string]float64{}, corrupt: map[string]bool{},
+	}
+}
+
+// change edits the conditions and lets every reader look again.
+func (f *fabric) change(edit func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	edit()
+	for p := range f.pipes {
+		p.wake.Broadcast()
+	}
+}
+
+// A pipe is one direction of a connection. Like TCP, it delays but never reorders.
+type pipe struct {
+	*fabric
+	from, to   string
+	wake       *sync.Cond
+	packets    []packet
+	busyUntil  time.Time
+	readClosed bool
+}
+
+// A packet without bytes is the end of the pipe.
+type packet struct {
+	bytes []byte
+	due   time.Time
+}
+
+var errClosed = errors.New("connection closed")
+
+func (p *pipe) write(b []byte) {
+	now := time.Now()
+	if p.busyUntil.Before(now) {
+		p.busyUntil = now
+	}
+	p.busyUntil = p.busyUntil.Add(time.Duration(float64(len(b)) / p.rate * max(1, p.slow[p.from]) * float64(time.Second)))
+	b = bytes.Clone(b)
+	if p.corrupt[p.from] && len(b) > 100 {
+		b[len(b)/2] ^= 4
+		delete(p.corrupt, p.from)
+	}
+	due := p.busyUntil.Add(p.latency)
+	p.packets = append(p.packets, packet{b, due})
+	time.AfterFunc(due.Sub(now), func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.wake.Broadcast()
+	})
+}
+
+func (p *pipe) isHeld() bool {
+	return p.from != p.to && p.mute[p.from]+p.deaf[p.to] > 0 || p.frozen[p.from]+p.frozen[p.to] > 0
+}
+
+// A conn is one end of a connection.
+type conn struct {
+	net.Conn // for the methods that links do not use
+	in, out  *pipe
+}
+
+func (f *fabric) connect(from, to string) (dialler, listener conn) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	there := &pipe{fabric: f, from: from, to: to, wake: sync.NewCond(&f.mu)}
+	back := &pipe{fabric: f, from: to, to: from, wake: sync.NewCond(&f.mu)}
+	f.pipes[there], f.pipes[back] = struct{}{}, struct{}{}
+	return conn{in: back, out: there}, conn{in: there, out: back}
+}
+
+func (c conn) Read(b []byte) (int, error) {
+	p := c.in
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for !p.readClosed && (len(p.packets) == 0 || p.packets[0].due.After(time.Now()) || p.isHeld()) {
+		p.wake.Wait()
+	}
+	if p.readClosed || p.packets[0].bytes == nil {
+		return 0, errClosed
+	}
+	head := &p.packets[0]
+	n := copy(b, head.bytes)
+	if head.bytes = head.bytes[n:]; len(head.bytes) == 0 {
+		p.packets = p.packets[1:]
+	}
+	return n, nil
+}
+
+func (c conn) Write(b []byte) (int, error) {
+	c.out.mu.Lock()
+	defer c.out.mu.Unlock()
+	if c.in.readClosed {
+		return 0, errClosed
+	}
+	if len(b) > 0 {
+		c.out.write(b)
+	}
+	return len(b), nil
+}
+
+func (c conn) Close() error {
+	c.out.mu.Lock()
+	defer c.out.mu.Unlock()
+	if !c.in.readClosed {
+		c.in.readClosed = true
+		c.in.wake.Broadcast()
+		delete(c.in.pipes, c.in)
+		c.out.write(nil)
+	}
+	return nil
+}
