@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
@@ -73,7 +74,7 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 
 	report, err := upload.Run(cmd.Context(), cfg)
 	_ = bar.Clear()
-	outcome := fmt.Sprintf("%d samples saved", report.Saved)
+	outcome := english.Plural(int(report.Saved), "sample", "") + " saved"
 	if report.Unconfirmed > 0 {
 		outcome += fmt.Sprintf(", and %d more sent without an answer; importing again is safe", report.Unconfirmed)
 	}

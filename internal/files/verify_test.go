@@ -68,8 +68,10 @@ func TestVerifyFindsEveryCut(t *testing.T) {
 		path := awkward(t, 0, 3, 3).write(t, files.Manifest{Format: format})
 		whole, err := os.ReadFile(path)
 		check(t, err)
-		// The last bytes hold no sample and no trailer.
-		for size := range len(whole) - 24 {
+		if format == "csv" { // the last row's series_id holds nothing of its sample
+			whole = whole[:bytes.LastIndexByte(whole, ',')+1]
+		}
+		for size := range len(whole) {
 			check(t, os.WriteFile(path, whole[:size], 0o666))
 			if _, err := verify(t, path); err == nil {
 				t.Fatalf("%s cut to %d of %d bytes passes", format, size, len(whole))

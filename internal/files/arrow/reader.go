@@ -9,16 +9,11 @@ import (
 	"github.com/apache/arrow-go/v18/arrow"
 	"github.com/apache/arrow-go/v18/arrow/array"
 	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
 
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/files/table"
 	"kestrelgrid.example/sluice/internal/series"
-)
-
-// Limits on one message, far above an export's.
-const (
-	maxMetadataBytes = 64 << 20
-	maxBodyBytes     = 1 << 30
 )
 
 // A Reader reads a stream with an export's columns, holding one record batch.
@@ -41,7 +36,7 @@ type Reader struct {
 
 // NewReader reads the schema.
 func NewReader(r io.Reader) (*Reader, error) {
-	stream, err := ipc.NewReader(r, ipc.WithMetadataSizeLimit(maxMetadataBytes), ipc.WithBodySizeLimit(maxBodyBytes))
+	stream, err := ipc.NewReaderFromMessageReader(guard{r}, ipc.WithAllocator(cappedAllocator{memory.DefaultAllocator}))
 	if err != nil {
 		return nil, err
 	}
