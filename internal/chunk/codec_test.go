@@ -96,14 +96,14 @@ func TestJoinedChunksDecodeAsOne(t *testing.T) {
 
 func TestQuickDivisionIsExact(t *testing.T) {
 	r := rand.New(rand.NewPCG(5, 6))
-	integers, values := make([]int64, 1<<20), make([]float64, 1<<20)
+	integers := make([]int64, 1<<20)
 	for scale := Scale(1); scale <= maxQuickDecimals+1; scale++ {
 		for i := range integers {
 			integers[i] = int64(int32(r.Uint32()) >> (i % 32 * (i % 2)))
 		}
 		copy(integers, []int64{0, math.MinInt32, math.MaxInt32, -1})
 		integers[len(integers)-9] = 1<<50 + 1
-		scale.Floats(values, integers)
+		values := scale.Floats(slices.Clone(integers))
 		for i, n := range integers {
 			if !sameBits(values[i], float64(n)/math.Pow10(int(scale))) {
 				t.Fatalf("%d on scale %d is %v", n, scale, values[i])

@@ -18,6 +18,7 @@ import (
 const (
 	blockLen = 128  // integers in a line or delta block, unless the column ends first
 	deltaBit = 0x80 // in a block's first byte
+	noUnit   = 1    // a column's first byte, unless its integers are multiples of a greater unit
 	minRun   = 32   // a shorter run saves less than its header costs
 )
 
@@ -29,30 +30,35 @@ type columnWriter struct {
 
 // append encodes x. Line blocks rise by slope.
 func (w *columnWriter) append(dst []byte, x []int64, slope int64) []byte {
-	if runLen(x) == len(x) {
-		return appendRun(append(dst, 1), 0, x)
+	// Runs gain nothing from a unit, so look for one only if there is more than runs.
+	runs, done := appendRuns(append(dst, noUnit), x, 0)
+	if done == len(x) {
+		return runs
 	}
-	unit := commonUnit(x)
-	dst = binary.AppendUvarint(dst, uint64(unit))
-	if unit > 1 {
-		dst = binary.AppendVarint(dst, x[0])
+	if unit := commonUnit(x); unit == noUnit {
+		dst = runs
+	} else {
+		dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(unit)), x[0])
 		w.scaled = resize(w.scaled, len(x))
 		for i, v := range x {
 			w.scaled[i] = (v - x[0]) / unit
 		}
 		x, slope = w.scaled, slope/unit
+		dst, done = appendRuns(dst, x, 0)
 	}
-	for previous := int64(0); len(x) > 0; {
-		n := runLen(x)
-		if n >= minRun || n == len(x) {
-			dst = appendRun(dst, previous, x[:n])
-		} else {
-			n = min(blockLen, len(x))
-			dst = w.appendBlock(dst, previous, x[:n], slope)
-		}
-		previous, x = x[n-1], x[n:]
+	for done < len(x) {
+		end := min(done+blockLen, len(x))
+		dst, done = appendRuns(w.appendBlock(dst, before(x, done), x[done:end], slope), x, end)
 	}
 	return dst
+}
+
+// before returns the integer to which the start of a block at index i is relative.
+func before(x []int64, i int) int64 {
+	if i == 0 {
+		return 0
+	}
+	return x[i-1]
 }
 
 // commonUnit returns the greatest number that divides every x[i]-x[0], or 1. It
@@ -79,12 +85,22 @@ func appendHeader(dst []byte, tag byte, start, step int64) []byte {
 	return binary.AppendVarint(binary.AppendVarint(append(dst, tag), start), step)
 }
 
-func appendRun(dst []byte, previous int64, x []int64) []byte {
-	var step int64
-	if len(x) > 1 {
-		step = x[1] - x[0]
+func appendRun(dst []byte, start, step int64, n int) []byte {
+	return binary.AppendUvarint(appendHeader(dst, 0, start, step), uint64(n))
+}
+
+// appendRuns encodes the runs that follow each other from index i on, and returns where they end.
+func appendRuns(dst []byte, x []int64, i int) (_ []byte, end int) {
+	for i < len(x) {
+		n := runLen(x[i:])
+		if n < minRun && i+n < len(x) {
+			break
+		}
+		step := x[i+min(n-1, 1)] - x[i]
+		dst = appendRun(dst, x[i]-step-before(x, i), step, n)
+		i += n
 	}
-	return binary.AppendUvarint(appendHeader(dst, 0, x[0]-step-previous, step), uint64(len(x)))
+	return dst, i
 }
 
 // appendBlock encodes x, which is not a run, in the narrower of the two packed shapes.

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/parquet-go/bitpack"
+	"github.com/parquet-go/bitpack/unsafecast"
 
 	"kestrelgrid.example/sluice/internal/series"
 )
@@ -15,11 +16,10 @@ import (
 var ErrMalformed = errors.New("malformed chunk")
 
 // A Decoder turns chunks into samples. The zero value is ready. It grows to
-// about 40 KiB, and then allocates nothing.
+// about 26 KiB, and then allocates nothing.
 type Decoder struct {
-	samples  Samples
-	integers []int64
-	padded   []byte
+	samples Samples
+	padded  []byte
 
 	src     []byte // the rest of the chunk
 	problem string // the first one found; later reads return zeros
@@ -57,13 +57,13 @@ func (d *Decoder) readChunk() {
 func (d *Decoder) readSamples(count int, scale Scale) {
 	at := d.samples.Len()
 	d.samples = Samples{resize(d.samples.Times, at+count), resize(d.samples.Values, at+count)}
-	d.integers = resize(d.integers, count)
 	times, values := d.samples.Times[at:], d.samples.Values[at:]
 	if even := d.readColumn(times); !rising(times, even) || at > 0 && times[0] <= d.samples.Times[at-1] {
 		d.fail("times do not rise")
 	}
-	d.readColumn(d.integers)
-	scale.Floats(values, d.integers)
+	integers := unsafecast.Slice[int64](values)
+	d.readColumn(integers)
+	scale.Floats(integers)
 	d.readExceptions(values)
 }
 
@@ -87,7 +87,7 @@ func rising(times []int64, even bool) bool {
 func (d *Decoder) readColumn(x []int64) (even bool) {
 	var origin, previous int64
 	unit := int64(d.uvarint())
-	if unit != 1 {
+	if unit != noUnit {
 		origin = d.varint()
 	}
 	for rest := x; len(rest) > 0; {
@@ -111,7 +111,7 @@ func (d *Decoder) readColumn(x []int64) (even bool) {
 		}
 		previous, rest = block[len(block)-1], rest[len(block):]
 	}
-	if unit != 1 {
+	if unit != noUnit {
 		for i := range x {
 			x[i] = origin + unit*x[i]
 		}

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/parquet-go/bitpack/unsafecast"
@@ -20,13 +21,13 @@ const (
 type Encoder struct {
 	columns    columnWriter
 	integers   []int64
-	decoded    []float64
+	decoded    []int64
 	exceptions []byte
 }
 
 // Append appends the chunk for s, which holds 1 to MaxSamples samples, to dst.
 func (e *Encoder) Append(dst []byte, s Samples) []byte {
-	e.integers, e.decoded = resize(e.integers, s.Len()), resize(e.decoded, s.Len())
+	e.integers = resize(e.integers, s.Len())
 	for _, scale := range [...]Scale{guessScale(s.Values), FloatBits} {
 		if e.convert(s.Values, scale) {
 			return e.append(dst, s.Times, e.integers, scale, e.exceptions)
@@ -42,9 +43,22 @@ func (e *Encoder) AppendScaled(dst []byte, times, integers []int64, scale Scale)
 	return e.append(dst, times, integers, scale, nil)
 }
 
+// AppendEven is AppendScaled for times that are known to lie step apart.
+func (e *Encoder) AppendEven(dst []byte, first, step int64, integers []int64, scale Scale) []byte {
+	dst = appendRun(append(appendPreamble(dst, scale, len(integers)), noUnit), first-step, step, len(integers))
+	return e.appendValues(dst, integers, nil)
+}
+
 func (e *Encoder) append(dst []byte, times, integers []int64, scale Scale, exceptions []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, Version, byte(scale)), uint64(len(times)))
-	dst = e.columns.append(dst, times, interval(times))
+	dst = e.columns.append(appendPreamble(dst, scale, len(times)), times, interval(times))
+	return e.appendValues(dst, integers, exceptions)
+}
+
+func appendPreamble(dst []byte, scale Scale, count int) []byte {
+	return binary.AppendUvarint(append(dst, Version, byte(scale)), uint64(count))
+}
+
+func (e *Encoder) appendValues(dst []byte, integers []int64, exceptions []byte) []byte {
 	dst = e.columns.append(dst, integers, 0)
 	return append(binary.AppendUvarint(dst, uint64(len(exceptions))), exceptions...)
 }
@@ -56,8 +70,11 @@ func (e *Encoder) convert(values []float64, scale Scale) bool {
 	e.exceptions = e.exceptions[:0]
 	integers := e.integers
 	scale.integers(integers, values)
-	scale.Floats(e.decoded, integers)
-	decoded := unsafecast.Slice[uint64](e.decoded)[:len(values)]
+	e.decoded = append(e.decoded[:0], integers...)
+	decoded := unsafecast.Slice[uint64](scale.Floats(e.decoded))[:len(values)]
+	if scale != FloatBits && bytes.Equal(unsafecast.Slice[byte](decoded), unsafecast.Slice[byte](values)) {
+		return true
+	}
 	next, last := 0, series.StaleNaN // the place after the last exception, and its value
 	leading := 0
 	for i, bits := range unsafecast.Slice[uint64](values) {

@@ -24,19 +24,15 @@ func (s Scale) valid() bool { return s == FloatBits || s&^narrowed <= maxDecimal
 // divisor returns a decimal scale's power of ten.
 func (s Scale) divisor() float64 { return math.Pow10(int(s &^ narrowed)) }
 
-// Floats sets each of values to what the integer in the same place stands for.
-func (s Scale) Floats(values []float64, integers []int64) {
-	values = values[:len(integers)]
+// Floats returns what the integers stand for, in the integers' own memory.
+func (s Scale) Floats(integers []int64) []float64 {
+	values := unsafecast.Slice[float64](integers)[:len(integers)]
 	done, divisor := 0, s.divisor()
 	switch {
 	case s == FloatBits:
-		copy(values, unsafecast.Slice[float64](integers))
-		return
+		return values
 	case s == 0:
-		for i, n := range integers {
-			values[i] = float64(n)
-		}
-		return
+		done = convertWhole(values, integers)
 	case s&^narrowed <= maxQuickDecimals:
 		done = divideQuickly(values, integers, divisor)
 	}
@@ -48,6 +44,16 @@ func (s Scale) Floats(values []float64, integers []int64) {
 			values[i] = float64(float32(v))
 		}
 	}
+	return values
+}
+
+// convertWhole converts integers four at a time, and returns how many it did.
+func convertWhole(values []float64, x []int64) (done int) {
+	values = values[:len(x)]
+	for i := 0; i < len(x)-3; i += 4 {
+		values[i], values[i+1], values[i+2], values[i+3] = float64(x[i]), float64(x[i+1]), float64(x[i+2]), float64(x[i+3])
+	}
+	return len(x) &^ 3
 }
 
 const maxQuickDecimals = 7

@@ -71,6 +71,24 @@ func BenchmarkSelect(b *testing.B) {
 	}
 }
 
+// BenchmarkReopen measures a scan that is opened at a cursor and dropped after one record.
+func BenchmarkReopen(b *testing.B) {
+	g := synthetic.New(fullSize, 800, 3, 0)
+	fleet := synthetic.NewFleet(fullSize)
+	req := wholeDay(stream.Keys)
+	req.After.Key = fleet.AppendKey(nil, fleet.Series(fullSize.Series/3))
+	for name, text := range map[string]string{"plan": `{plan="p07"}`, "everything": everything} {
+		b.Run(name, func(b *testing.B) {
+			filter := compile(b, text)
+			for b.Loop() {
+				if _, err := g.Scan(req, filter).Next(); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
 func drain(source stream.Source) {
 	defer source.Close()
 	for {

@@ -30,7 +30,6 @@ type Generator struct {
 // scratch is the space for computing one piece. Scans borrow it for a record at a time.
 type scratch struct {
 	day     Day
-	values  [dayMinutes]float64
 	encoder chunk.Encoder
 	encoded []byte
 }

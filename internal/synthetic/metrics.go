@@ -56,11 +56,11 @@ func metrics() []metric {
 		return signal{behaviour: precise, decimals: 2, base: hundredths, noiseBits: noiseBits}
 	}
 	return []metric{
-		{"grid_active_power_kilowatts", on(of(gauge, 2, 8000, 3500, 700), phaseAll)},
+		{"grid_active_power_kilowatts", on(of(gauge, 2, 8000, 3500, 600), phaseAll)},
 		{"grid_alarm_state", on(of(status, 0, 4, 0, 0), phaseAll)},
 		{"grid_breaker_closed", on(of(status, 0, 2, 0, 0), phaseAll)},
 		{"grid_current_amperes", append(
-			on(of(gauge, 1, 1200, 500, 100), phaseA, phaseB, phaseC),
+			on(of(gauge, 1, 1200, 500, 90), phaseA, phaseB, phaseC),
 			on(of(gauge, 2, 600, 200, 150), phaseN)...)},
 		{"grid_energy_watthours_total", on(of(counter, 0, 450, 190, 40), phaseA, phaseB, phaseC)},
 		{"grid_frames_total", on(of(counter, 0, 60, 0, 4), phaseAll)},
@@ -70,6 +70,6 @@ func metrics() []metric {
 		{"grid_reactive_power_kilovars", on(of(gauge, 2, 2000, 800, 300), phaseAll)},
 		{"grid_tap_position", on(of(status, 0, 17, 0, 0), phaseAll)},
 		{"grid_temperature_celsius", on(of(gauge, 1, 450, 120, 10), phaseAll)},
-		{"grid_voltage_volts", on(of(gauge, 2, 23000, 300, 200), phaseA, phaseB, phaseC)},
+		{"grid_voltage_volts", on(of(gauge, 2, 23000, 300, 180), phaseA, phaseB, phaseC)},
 	}
 }

@@ -9,7 +9,7 @@ const (
 	DayMillis = dayMinutes * minuteMillis
 
 	// Noise is drawn for this many minutes at a time.
-	batch = 8
+	batch, batchBits = 8, 3
 )
 
 // A Day holds a series' samples of one day, a minute apart, and the space to compute them.
@@ -21,6 +21,7 @@ type Day struct {
 	Decimals int
 	Bits     bool
 
+	even            bool // Times lie exactly a minute apart
 	times, integers [dayMinutes]int64
 }
 
@@ -34,10 +35,8 @@ func (f *Fleet) Fill(d *Day, s Series, day int64) { f.fill(d, s, day, span{0, da
 func (f *Fleet) AppendSamples(dst chunk.Samples, d *Day, s Series, start, end int64) chunk.Samples {
 	for ; start <= end; start = chunk.WindowStart(start) + DayMillis {
 		f.fillRange(d, s, start, end, span{})
-		at := dst.Len()
 		dst.Times = append(dst.Times, d.Times...)
-		dst.Values = append(dst.Values, make([]float64, len(d.Times))...)
-		d.scale().Floats(dst.Values[at:], d.Integers)
+		dst.Values = append(dst.Values, d.scale().Floats(d.Integers)...)
 	}
 	return dst
 }
@@ -47,6 +46,14 @@ func (d *Day) scale() chunk.Scale {
 		return chunk.FloatBits
 	}
 	return chunk.Scale(d.Decimals)
+}
+
+// appendChunk appends the chunk of d's samples to dst.
+func (d *Day) appendChunk(dst []byte, e *chunk.Encoder) []byte {
+	if d.even {
+		return e.AppendEven(dst, d.Times[0], minuteMillis, d.Integers, d.scale())
+	}
+	return e.AppendScaled(dst, d.Times, d.Integers, d.scale())
 }
 
 // fillRange computes the samples from start to end, or to the end of start's day if that is sooner.
@@ -65,7 +72,7 @@ func (f *Fleet) fillRange(d *Day, s Series, start, end int64, hole span) {
 // fill computes the samples of some minutes, except those of a hole.
 func (f *Fleet) fill(d *Day, s Series, day int64, minutes, hole span) {
 	from, to := minutes.from/batch*batch, (minutes.to+batch-1)/batch*batch
-	f.fillTimes(d.times[from:to], s.device, day, from)
+	steady := f.fillTimes(d.times[from:to], s.device, day, from)
 
 	traits := f.diceOf(s)
 	today := traits.at(day)
@@ -77,7 +84,8 @@ func (f *Fleet) fill(d *Day, s Series, day int64, minutes, hole span) {
 	if x := d.integers[from:to]; s.signal.behaviour == status && !d.Bits {
 		fillStates(x, from, s.signal.base, today)
 	} else {
-		f.waveOf(s.signal, d.Bits, traits, day).fill(x, from, today)
+		w := f.waveOf(s.signal, d.Bits, traits, day)
+		w.fill(x, from, today)
 	}
 
 	if hole.from < gap.from {
@@ -87,6 +95,7 @@ func (f *Fleet) fill(d *Day, s Series, day int64, minutes, hole span) {
 	end = d.keep(end, span{max(minutes.from, gap.to), min(hole.from, minutes.to)})
 	end = d.keep(end, span{max(minutes.from, gap.to, hole.to), minutes.to})
 	d.Times, d.Integers = d.times[minutes.from:end], d.integers[minutes.from:end]
+	d.even = steady && end == minutes.to
 }
 
 // keep moves the samples of some minutes down to index at, and returns where they end.
@@ -112,15 +121,17 @@ func (f *Fleet) diceOf(s Series) dice {
 
 // fillTimes computes the times from a minute on. A device reports at its own
 // moment of the minute, and one in five has a clock that jitters by ±50 ms.
-func (f *Fleet) fillTimes(x []int64, device, day int64, minute int) {
+func (f *Fleet) fillTimes(x []int64, device, day int64, minute int) (steady bool) {
 	clock := f.deviceDice.at(device).at(0)
 	first := day*DayMillis + 1000 + clock.below(58_000)
 	if clock.below(5) == 0 {
-		wave{curve: f.load.level[:], level: first - 50, slope: minuteMillis, noise: 101}.fill(x, minute, clock.at(day))
-		return
+		w := wave{curve: f.load.level[:], level: first - 50, slope: minuteMillis, noise: 101}
+		w.fill(x, minute, clock.at(day))
+		return false
 	}
 	t := first + int64(minute)*minuteMillis
 	for i := 0; i < len(x)-3; i, t = i+4, t+4*minuteMillis {
 		x[i], x[i+1], x[i+2], x[i+3] = t, t+minuteMillis, t+2*minuteMillis, t+3*minuteMillis
 	}
+	return true
 }

@@ -13,10 +13,9 @@ const stepsPerProgress = 8192
 
 // A seriesScan yields the Piece, Digest or Name records of the selected series.
 type seriesScan struct {
-	g          *Generator
-	content    stream.Content
-	start, end int64
-	walk       walk
+	g    *Generator
+	req  stream.Request
+	walk walk
 	// resumed is the number of the series that the request's cursor lies in, which
 	// goes on at resumeAt.
 	resumed, resumeAt int64
@@ -28,7 +27,7 @@ type seriesScan struct {
 }
 
 func newSeriesScan(g *Generator, req stream.Request, patterns []pattern) *seriesScan {
-	s := &seriesScan{g: g, content: req.Content, start: req.Start, end: req.End, resumed: none, from: req.End + 1}
+	s := &seriesScan{g: g, req: req, resumed: none, from: req.End + 1}
 	first, end := int64(0), g.fleet.size
 	var found bool
 	if len(patterns) > 0 && len(req.Through) > 0 {
@@ -50,7 +49,7 @@ func newSeriesScan(g *Generator, req stream.Request, patterns []pattern) *series
 
 func (s *seriesScan) Next() (stream.Record, error) {
 	for steps := 0; ; steps += len(s.walk.patterns) {
-		for s.from <= s.end {
+		for s.from <= s.req.End {
 			if s.compute() {
 				return s.record, nil
 			}
@@ -64,7 +63,7 @@ func (s *seriesScan) Next() (stream.Record, error) {
 			return s.record, nil
 		}
 		if next, ok := s.walk.step(); ok {
-			s.series, s.key, s.from = next, s.g.fleet.AppendKey(s.key[:0], next), s.start
+			s.series, s.key, s.from = next, s.g.fleet.AppendKey(s.key[:0], next), s.req.Start
 			if next.number == s.resumed {
 				s.from = s.resumeAt
 			}
@@ -74,26 +73,28 @@ func (s *seriesScan) Next() (stream.Record, error) {
 
 // compute moves past the current series' next record, and reports whether there was one.
 func (s *seriesScan) compute() bool {
-	if s.content == stream.Keys {
-		s.from, s.record = s.end+1, stream.AppendName(s.record[:0], s.key)
-		return s.g.hasSample(s.series, s.start, s.end)
+	if s.req.Content == stream.Keys {
+		s.from, s.record = s.req.End+1, stream.AppendName(s.record[:0], s.key)
+		return s.req.Keeps(s.key) && s.g.hasSample(s.series, s.req.Start, s.req.End)
 	}
 	space := s.g.scratch.Get().(*scratch)
 	defer s.g.scratch.Put(space)
 	day := &space.day
-	s.g.fill(day, s.series, s.from, s.end)
+	s.g.fill(day, s.series, s.from, s.req.End)
 	s.from = chunk.WindowStart(s.from) + chunk.Window
 	if len(day.Times) == 0 {
 		return false
 	}
-	samples := chunk.Samples{Times: day.Times, Values: space.values[:len(day.Times)]}
-	day.scale().Floats(samples.Values, day.Integers)
-	if s.content == stream.Digests {
-		s.record = stream.AppendDigest(s.record[:0], s.key, samples.Summarize())
-		return true
+	if s.req.Content == stream.Samples {
+		space.encoded = day.appendChunk(space.encoded[:0], &space.encoder)
 	}
-	space.encoded = space.encoder.AppendScaled(space.encoded[:0], day.Times, day.Integers, day.scale())
-	s.record = stream.AppendPiece(s.record[:0], s.key, samples.Summarize(), space.encoded)
+	// This overwrites the integers, so it comes last.
+	summary := chunk.Samples{Times: day.Times, Values: day.scale().Floats(day.Integers)}.Summarize()
+	if s.req.Content == stream.Samples {
+		s.record = stream.AppendPiece(s.record[:0], s.key, summary, space.encoded)
+	} else {
+		s.record = stream.AppendDigest(s.record[:0], s.key, summary)
+	}
 	return true
 }
 

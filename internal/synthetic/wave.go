@@ -3,6 +3,8 @@ package synthetic
 import (
 	"math"
 	"math/bits"
+
+	"github.com/parquet-go/bitpack/unsafecast"
 )
 
 const (
@@ -66,29 +68,33 @@ func (f *Fleet) waveOf(s *signal, asBits bool, traits dice, day int64) wave {
 
 // fill computes whole batches from a minute on. Within a batch the curve is taken
 // as straight, and the noise is the successive digits of one random fraction.
-func (w wave) fill(x []int64, minute int, noise dice) {
-	noise += dice(minute/batch) * weyl
-	curve := w.curve[minute:]
-	line, base := w.level+int64(minute)*w.slope, uint64(w.noise|1)
-	for v := line + w.swing*int64(curve[0])>>point; len(x) >= batch && len(curve) > batch; x, curve = x[batch:], curve[batch:] {
-		line += batch * w.slope
-		end := line + w.swing*int64(curve[batch])>>point
-		step, fraction := (end-v)/batch, noise.next()
+func (w *wave) fill(x []int64, minute int, noise dice) {
+	// Each batch first gets its start and step, since one loop for all would run out of registers.
+	batches := unsafecast.Slice[[batch]int64](x)
+	curve, swing, slope := w.curve[minute:], w.swing, batch*w.slope
+	line := w.level + int64(minute)*w.slope
+	start := line + swing*int64(curve[0])>>point
+	for i := range batches {
+		line += slope
+		end := line + swing*int64(curve[i*batch+batch])>>point
+		batches[i][0], batches[i][1], start = start, (end-start)>>batchBits, end
+	}
+	addNoise(batches, uint64(w.noise|1), noise+dice(minute/batch)*weyl)
+}
+
+func addNoise(batches [][batch]int64, base uint64, noise dice) {
+	for i := range batches {
+		x := &batches[i]
+		v, step, fraction := x[0], x[1], noise.next()
 		x[0], fraction = addDigit(v, fraction, base)
-		v += step
-		x[1], fraction = addDigit(v, fraction, base)
-		v += step
-		x[2], fraction = addDigit(v, fraction, base)
-		v += step
-		x[3], fraction = addDigit(v, fraction, base)
-		v += step
+		x[1], fraction = addDigit(v+step, fraction, base)
+		x[2], fraction = addDigit(v+2*step, fraction, base)
+		x[3], fraction = addDigit(v+3*step, fraction, base)
+		v += 4 * step
 		x[4], fraction = addDigit(v, fraction, base)
-		v += step
-		x[5], fraction = addDigit(v, fraction, base)
-		v += step
-		x[6], fraction = addDigit(v, fraction, base)
-		x[7], _ = addDigit(v+step, fraction, base)
-		v = end
+		x[5], fraction = addDigit(v+step, fraction, base)
+		x[6], fraction = addDigit(v+2*step, fraction, base)
+		x[7], _ = addDigit(v+3*step, fraction, base)
 	}
 }
 
