@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/api"
+	"kestrelgrid.example/sluice/internal/prom"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/replica/admin"
 	"kestrelgrid.example/sluice/internal/status"
@@ -23,6 +24,7 @@ func newQueryServer(n *node) *queryServer {
 	}
 	q.registerMetrics(n)
 	api.Register(n.mux, api.Config{Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics})
+	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics})
 	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel,

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"bufio"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -74,10 +75,11 @@ func Discard(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength == 0 || r.Header.Get("Expect") != "" {
 		return
 	}
-	if w.Header().Get("Connection") == "close" {
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(patience))
+	controller := http.NewResponseController(w)
+	_ = controller.SetReadDeadline(time.Now().Add(patience))
+	if _, err := io.CopyN(io.Discard, r.Body, maxDiscard); errors.Is(err, io.EOF) {
+		_ = controller.SetReadDeadline(time.Time{}) // net/http watches for a hang-up now
 	}
-	_, _ = io.CopyN(io.Discard, r.Body, maxDiscard)
 }
 
 func (g *Gate) occupy(share int) bool {
