@@ -49,9 +49,9 @@ it is partial. The output has its final name only once it is verified.`,
   sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
   sluice export --server $URL --plan job.json --part 3 --out night/3`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return c.run(cmd) },
+		RunE: c.run,
 	}
+	cmd.SetFlagErrorFunc(exportUsage)
 	c.servers.register(cmd)
 	c.times.register(cmd)
 	flags, job := cmd.Flags(), &c.job
@@ -80,13 +80,12 @@ it is partial. The output has its final name only once it is verified.`,
 }
 
 // run makes sure that the last line on standard error is the trailer or the error, whatever happens.
-func (c *exportCommand) run(cmd *cobra.Command) error {
+func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	stderr := cmd.ErrOrStderr()
 	meter := newMeter(stderr)
 	c.servers.config.Notify = meter.notify
-	if err := c.prepare(cmd); err != nil {
-		fmt.Fprintf(stderr, "sluice: %v\nRun 'sluice export --help' for usage.\n%s", err, result.ErrorLine(fault.New(fault.BadRequest, "%v", err)))
-		return exitUsage
+	if err := c.prepare(cmd, args); err != nil {
+		return exportUsage(cmd, err)
 	}
 	defer c.job.Client.Close()
 
@@ -118,10 +117,17 @@ func (c *exportCommand) run(cmd *cobra.Command) error {
 	return nil
 }
 
+func exportUsage(cmd *cobra.Command, err error) error {
+	cmd.PrintErrf("sluice export: %v\nRun 'sluice export --help' for usage.\n%s", err, result.ErrorLine(fault.New(fault.BadRequest, "%v", err)))
+	return exitUsage
+}
+
 // prepare turns the flags into c.job. Its errors are mistakes of usage.
-func (c *exportCommand) prepare(cmd *cobra.Command) (err error) {
+func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	given := cmd.Flags().Changed
 	switch {
+	case len(args) > 0:
+		return usagef("%q belongs to no flag; a selector goes after --match, in quotes", args[0])
 	case given("parts") && given("part") || given("plan") != (given("parts") || given("part")):
 		return usagef("--plan goes with either --parts, to write it, or --part, to export one part")
 	case given("parts") && (c.parts < 1 || c.parts > result.MaxParts):
