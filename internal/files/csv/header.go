@@ -19,8 +19,11 @@ import (
 	"kestrelgrid.example/sluice/internal/files/table"
 )
 
-// headBytes is how far into a file its header may lie.
-const headBytes = 64 << 10
+const (
+	// headBytes is how far into a file its header may lie.
+	headBytes  = 64 << 10
+	metricName = "__name__"
+)
 
 func (d Dialect) decoder() (transform.Transformer, error) {
 	if d.Encoding == "" {
@@ -93,7 +96,9 @@ func findHeader(head []byte, d Dialect) (header, error) {
 // assign reports whether h.names are a header.
 func (h *header) assign(d Dialect) bool {
 	for i, name := range h.names {
-		h.names[i] = unmark(strings.TrimSpace(name))
+		if h.names[i] = unmark(strings.TrimSpace(name)); strings.EqualFold(h.names[i], metricName) {
+			h.names[i] = metricName
+		}
 	}
 	find := func(names ...string) int {
 		for _, name := range names {

@@ -113,17 +113,22 @@ func (r *Reader) Survey(ctx context.Context) (Dialect, error) {
 
 // Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
 func (r *Reader) Notes() []string {
-	var notes, ignored []string
+	var notes, others []string
+	if r.header.line > 1 {
+		notes = append(notes, fmt.Sprintf("the header is line %d; what precedes it is taken for a title", r.header.line))
+	}
 	if r.times.tookUTC {
 		notes = append(notes, "times without a zone are read as UTC; --tz names another zone")
 	}
 	for _, i := range r.header.others {
-		if name := r.header.names[i]; r.header.labels >= 0 && name != "" {
-			ignored = append(ignored, name)
+		if name := r.header.names[i]; name != "" {
+			others = append(others, name)
 		}
 	}
-	if ignored != nil {
-		notes = append(notes, fmt.Sprintf("all labels come from the column %q; the columns %q are not read", table.Labels, ignored))
+	if r.header.labels < 0 {
+		notes = append(notes, fmt.Sprintf("the columns %q are read as labels; --drop-label leaves one out", others))
+	} else if others != nil {
+		notes = append(notes, fmt.Sprintf("all labels come from the column %q; the columns %q are not read", table.Labels, others))
 	}
 	return notes
 }
@@ -157,7 +162,7 @@ func blank(cells []string) bool {
 
 func (r *Reader) repeatsHeader(cells []string) bool {
 	return slices.EqualFunc(cells, r.header.names, func(cell, name string) bool {
-		return unmark(strings.TrimSpace(cell)) == name
+		return strings.EqualFold(unmark(strings.TrimSpace(cell)), name)
 	})
 }
 
