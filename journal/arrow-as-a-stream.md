@@ -1,0 +1,18 @@
+# Arrow as a stream
+
+An Arrow export has a row a sample, and each row has its series' labels: about 190 bytes of JSON. Blocks must be encoded side by side, in bounded memory, and go to a pipe too.
+
+| Labels as | Bytes a row | Why not, or why |
+|---|---|---|
+| Plain text | 190 | Eight times the rest of the row. |
+| One growing dictionary, in the file format | 4 | A block's indices depend on all blocks before it, and a reader holds 30 million label sets. |
+| String views | 16 | Would allow the file format, but is a young type that many tools' kernels lack. Not built. |
+| **A dictionary for each batch** | **4** | Only the stream format allows it. |
+
+So it is a stream, at 28 bytes and about 3.3 ns a sample beyond decoding. The price is that `read_feather` refuses it. A stream that is cut between two batches looks whole to
+other readers, so the trailer travels in the metadata of a last, empty batch, and `verify` wants it there.
+
+## A wrong guess
+
+We took arrow-go's limits on metadata and body sizes to make it safe on damaged files. The fuzzer needed 78 inputs to show otherwise: the library allocates by the length of a list
+inside the metadata, and asked for 159 GB, which no `recover` catches. `guard.go` now frames the messages itself and checks those lengths first.
