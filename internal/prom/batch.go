@@ -16,7 +16,7 @@ import (
 // of keys, and for the samples and series of a usual message of that size.
 const (
 	minBatchSize = 64 << 10
-	maxBatchSize = 8 << 20
+	maxBatchSize = 4 << 20
 
 	sizePerSample = 16
 	sizePerSeries = 128
@@ -47,6 +47,10 @@ func (s *server) batchSize(version writeproto.Version, messageBytes int) int {
 func batchBytes(size int) int64 {
 	return int64(size + size/sizePerSample*16 + size/sizePerSeries*int(unsafe.Sizeof(write.Series{})) + decoderBytes)
 }
+
+// savingBytes estimates what the coordinator reserves to save a full batch: its
+// plan, an encoded copy, and the calls to the shards that it writes to at once.
+func (s *server) savingBytes(size int) int64 { return int64(4*size + min(s.shards, 64)*40<<10) }
 
 // fill replaces b's series by the decoder's next ones, and reports whether they are its last.
 func (b *batch) fill(decoder *writeproto.Decoder, tally *receipt) (last bool) {

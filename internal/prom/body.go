@@ -19,9 +19,9 @@ const (
 	// bodySilence is how long a body may pause. All of it must come within api.BodyLimit.
 	bodySilence = 10 * time.Second
 
-	// A body's buffer starts at firstBodyBytes and doubles as bytes come, so that
-	// announcing a length pins nothing. Past smallBodyBytes it takes its full size.
+	// firstBodyBytes is what a request holds before any of its body has come.
 	firstBodyBytes = 4 << 10
+	// smallBodyBytes is more than an ordinary write's body.
 	smallBodyBytes = 256 << 10
 )
 
@@ -86,11 +86,11 @@ func (s *server) receive(reader *bodyReader, limit int) (*compressed, error) {
 }
 
 func (s *server) fill(body *block, reader *bodyReader, limit int) error {
-	most := limit + 1 // of unknown length: the extra byte shows an excess
+	most := limit + 1 // the extra byte leaves room to read the end, or an excess
 	if announced := reader.request.ContentLength; announced > int64(limit) {
 		return tooLarge("the body", limit)
 	} else if announced >= 0 {
-		most = max(1, int(announced)) // the last bytes come with io.EOF
+		most = int(announced) + 1
 	}
 	for {
 		if len(body.bytes) == cap(body.bytes) {
@@ -101,7 +101,7 @@ func (s *server) fill(body *block, reader *bodyReader, limit int) error {
 		n, err := reader.Read(body.bytes[len(body.bytes):cap(body.bytes)])
 		body.bytes = body.bytes[:len(body.bytes)+n]
 		switch {
-		case len(body.bytes) > limit:
+		case len(body.bytes) == most:
 			return tooLarge("the body", limit)
 		case errors.Is(err, io.EOF):
 			return nil
@@ -113,16 +113,25 @@ func (s *server) fill(body *block, reader *bodyReader, limit int) error {
 	}
 }
 
-// grow moves a full body to a larger block, of most bytes at most if that is larger.
+// grow moves a full body, which will take most bytes at most, to a larger block.
+//
+// A body doubles as its bytes come, so announcing a length pins nothing. But
+// bodies that waited to double could fill their allowance and all wait for each
+// other. So where there is no room, a body waits once, elsewhere, for its full size.
 func (s *server) grow(ctx context.Context, body *block, most int) error {
-	most = max(most, len(body.bytes)+1)
-	size, from := min(max(firstBodyBytes, 2*len(body.bytes)), most), s.smallBodies
-	if size > smallBodyBytes {
-		size, from = most, s.largeBodies
+	size, from := min(2*len(body.bytes), most), s.growingBodies
+	if size == 0 {
+		size, from = min(firstBodyBytes, most), s.newBodies
 	}
-	g, err := from.take(ctx, blockSize(size), 0)
-	if err != nil {
-		return err
+	g, ok := from.tryTake(blockSize(size))
+	if !ok {
+		if size, from = most, s.smallBodies; size > smallBodyBytes {
+			from = s.largeBodies
+		}
+		var err error
+		if g, err = from.take(ctx, blockSize(size), 0); err != nil {
+			return err
+		}
 	}
 	larger := newBlock(size, g)
 	larger.bytes = append(larger.bytes, body.bytes...)

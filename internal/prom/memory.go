@@ -21,9 +21,23 @@ type allowance struct {
 	free   *semaphore.Weighted
 }
 
-func newAllowance(ledger *flow.Ledger, percent int64) *allowance {
-	limit := ledger.Limit(flow.Request) * percent / 100
-	return &allowance{ledger, limit, semaphore.NewWeighted(limit)}
+// allowances holds the stages that a body goes through, in order. A request waits
+// only for a later stage than any it holds, so requests never wait in a circle.
+type allowances struct {
+	newBodies, growingBodies *allowance
+	// Large bodies wait apart, so that stalled ones never hold up ordinary requests.
+	smallBodies, largeBodies *allowance
+	decoding                 *allowance
+}
+
+// newAllowances keeps ordinary requests within about three quarters of their
+// class. The rest is for large bodies, and for the writes that slow replicas owe.
+func newAllowances(ledger *flow.Ledger) allowances {
+	share := func(percent int64) *allowance {
+		limit := ledger.Limit(flow.Request) * percent / 100
+		return &allowance{ledger, limit, semaphore.NewWeighted(limit)}
+	}
+	return allowances{newBodies: share(10), growingBodies: share(10), smallBodies: share(8), largeBodies: share(33), decoding: share(50)}
 }
 
 // A grant is memory reserved within an allowance. The zero grant holds nothing.
@@ -34,7 +48,8 @@ type grant struct {
 }
 
 // take reserves bytes, and keeps spare more of the allowance unused for what the
-// request's callees will reserve. It queues for up to memoryWait.
+// request's callees will reserve. It queues for up to memoryWait. What is larger
+// than the allowance takes all of it, and so runs alone.
 func (a *allowance) take(ctx context.Context, bytes, spare int64) (grant, error) {
 	ctx, cancel := context.WithTimeout(ctx, memoryWait)
 	defer cancel()
@@ -48,6 +63,19 @@ func (a *allowance) take(ctx context.Context, bytes, spare int64) (grant, error)
 		return grant{}, err
 	}
 	return grant{a, weight, memory}, nil
+}
+
+// tryTake reserves bytes if that needs no waiting.
+func (a *allowance) tryTake(bytes int64) (g grant, ok bool) {
+	if !a.free.TryAcquire(bytes) {
+		return grant{}, false
+	}
+	memory, err := a.ledger.Reserve(flow.Request, bytes)
+	if err != nil {
+		a.free.Release(bytes)
+		return grant{}, false
+	}
+	return grant{a, bytes, memory}, true
 }
 
 func (g grant) release() {

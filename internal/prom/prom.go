@@ -56,25 +56,23 @@ type server struct {
 	open      openFunc
 	save      saveFunc
 	ledger    *flow.Ledger
+	shards    int
 	retention time.Duration
 	log       *slog.Logger
 	requests  *prometheus.CounterVec
 
-	// Large bodies have an allowance of their own, so that stalled ones never hold up ordinary requests.
-	smallBodies, largeBodies, decoding *allowance
-	batches                            batchPool
+	allowances
+	batches batchPool
 }
 
 func newServer(cfg Config, open openFunc, save saveFunc) *server {
 	return &server{
-		open: open, save: save, ledger: cfg.Ledger, retention: cfg.Topology.Retention, log: cfg.Log,
+		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, retention: cfg.Topology.Retention, log: cfg.Log,
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",
 			Help: "Requests to the Prometheus endpoints, by the status that they earned. A response that was cut counts with its failure's status.",
 		}, []string{"endpoint", "code"}),
-		smallBodies: newAllowance(cfg.Ledger, 25),
-		largeBodies: newAllowance(cfg.Ledger, 33),
-		decoding:    newAllowance(cfg.Ledger, 70),
+		allowances: newAllowances(cfg.Ledger),
 	}
 }
 

@@ -91,7 +91,7 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 	defer body.release()
 
 	size := s.batchSize(version, body.decodedLen)
-	g, err := s.decoding.take(ctx, blockSize(body.decodedLen)+batchBytes(size), int64(size))
+	g, err := s.decoding.take(ctx, blockSize(body.decodedLen)+batchBytes(size), s.savingBytes(size))
 	if err != nil {
 		return err
 	}
