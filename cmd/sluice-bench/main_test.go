@@ -54,6 +54,16 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+func TestCompare(t *testing.T) {
+	t.Parallel()
+	e2e.Tool(t, "victoria-metrics")
+	e2e.Tool(t, "prometheus")
+	figures, err := run(t, "compare --shards 1 --leaves 1 --mids 0 --stored-series 100 --parallel 2")
+	if err != nil || figures["sluice_to_victoria_metrics_ratio"] <= 0 || figures["sluice_to_prometheus_ratio"] <= 0 {
+		t.Errorf("got %v, %v", figures, err)
+	}
+}
+
 func TestAWrongAnswerGivesNoFigures(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--synthetic-series", "1000")

@@ -64,7 +64,7 @@ func TestHolesHitTheirShare(t *testing.T) {
 }
 
 func TestAPauseCountsAgainstEverySpanThatItOverlaps(t *testing.T) {
-	at := func(ms int64) time.Time { return time.UnixMilli(ms) }
+	at := time.UnixMilli
 	line := &timeline{arrivals: []time.Time{at(0), at(10), at(510), at(530), at(560)}}
 	for _, c := range []struct{ from, to, want int64 }{{1, 9, 10}, {5, 11, 500}, {200, 300, 500}, {509, 999, 500}, {511, 999, 30}} {
 		if got := line.longestPause(at(c.from), at(c.to)).Milliseconds(); got != c.want {

@@ -113,7 +113,7 @@ type slowReader struct {
 	rate float64
 	body io.Reader
 	due  time.Time // when the bytes read so far have been paid for
-	left bool // the last read failed because the crowd was leaving
+	left bool      // the last read failed because the crowd was leaving
 
 	bytes   atomic.Int64
 	refused atomic.Bool
