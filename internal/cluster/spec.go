@@ -99,8 +99,8 @@ func (s *Spec) firstMistake() error {
 		return fmt.Errorf("--memory must be %v or more", sizeValue(topology.MinMemory))
 	case s.StorageMemory < topology.MinMemory:
 		return fmt.Errorf("--storage-memory must be %v or more", sizeValue(topology.MinMemory))
-	case s.Synthetic.Series < 0:
-		return errors.New("--synthetic-series must not be negative")
+	case s.Synthetic.Series < 0 || s.Synthetic.Series > topology.MaxSyntheticSeries:
+		return fmt.Errorf("--synthetic-series must be from 0 to %d", topology.MaxSyntheticSeries)
 	}
 	return nil
 }

@@ -63,7 +63,7 @@ func TestParseNamesTheMistake(t *testing.T) {
 		{`"shards": 2,`, `"shards": 1,`, `node storage-1-a: "shard" is 1`},
 		{`"shards": 2,`, `"shards": 9999999999,`, `"shards" is 9999999999`},
 		{`"cluster": "test"`, `"cluster": ""`, `"cluster" is ""`},
-		{`"series": 100`, `"series": -1`, "must not be negative"},
+		{`"series": 100`, `"series": -1`, "synthetic series is -1"},
 		{`"90d"`, `"3 months"`, `"3 months"`},
 		{`"nodes": [`, `"nodes": [null,`, `node number 1 needs a "name"`},
 		{`"name":"leaf-1"`, `"name":"../leaf"`, `node number 4 needs a "name"`},

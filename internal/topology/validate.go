@@ -15,6 +15,8 @@ import (
 const (
 	MaxShards = 1 << 16
 	MaxTiers  = 8
+	// MaxSyntheticSeries keeps the generator's arithmetic within 64 bits.
+	MaxSyntheticSeries int64 = 1e15
 	// MinMemory is the smallest budget of a node.
 	MinMemory = 64 << 20
 
@@ -28,8 +30,8 @@ func (t *Topology) Validate() error {
 		return fmt.Errorf(`"cluster" is %q, but must be an id of %s`, t.Cluster, nameRule)
 	case t.Shards < 1 || t.Shards > MaxShards:
 		return fmt.Errorf(`"shards" is %d, but must be from 1 to %d`, t.Shards, MaxShards)
-	case t.Synthetic.Series < 0:
-		return fmt.Errorf("the number of synthetic series is %d, but must not be negative", t.Synthetic.Series)
+	case t.Synthetic.Series < 0 || t.Synthetic.Series > MaxSyntheticSeries:
+		return fmt.Errorf("the number of synthetic series is %d, but must be from 0 to %d", t.Synthetic.Series, MaxSyntheticSeries)
 	case t.Retention < 0:
 		return fmt.Errorf(`"retention" is %v, but must not be negative`, t.Retention)
 	}
