@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"kestrelgrid.example/sluice/internal/flow"
 )
 
@@ -38,7 +36,9 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		next.ServeHTTP(linkWriter{w}, r)
 		return nil
 	}
-	c.capBuffers()
+	if lane != Write {
+		c.capBuffers()
+	}
 	if g.Open() > g.Slots()*7/8 {
 		w.Header().Set("Connection", "close") // better than to drop it while a request is under way
 	}
@@ -64,6 +64,15 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		c.releaseSlot()
 	}
 	c.releaseLargeHead()
+	if lane == Write && (r.ContentLength < 0 || r.ContentLength > socketBytes) {
+		// A capped buffer would hold a distant writer to a few MB/s. While memory is
+		// plentiful, the kernel may take as much as the whole body.
+		body := g.cfg.Ledger.Empty(flow.Growth)
+		defer body.Release()
+		if r.ContentLength < 0 || body.Resize(r.ContentLength) != nil {
+			c.capBuffers()
+		}
+	}
 	next.ServeHTTP(w, r)
 	Discard(w, r)
 	return nil
@@ -108,28 +117,6 @@ func headCost(r *http.Request) int64 {
 		}
 	}
 	return int64(cost)
-}
-
-// capBuffers stops the kernel from growing a client's buffers to megabytes. For
-// sending, it limits only the bytes that wait. Those in flight are as many as the
-// path needs, so a fast reader far away still gets the link's full rate.
-func (c *conn) capBuffers() {
-	if c.capped {
-		return
-	}
-	c.capped = true
-	_ = c.SetReadBuffer(socketBytes / 2) // Linux doubles it
-	control(c.TCPConn, func(fd int) {
-		// The kernel passes the mark by up to one 64 KiB segment.
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, socketBytes/2)
-	})
-}
-
-// control runs f on a socket's descriptor, unless the socket is closed.
-func control(socket *net.TCPConn, f func(fd int)) {
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
-	}
 }
 
 // A linkWriter hands a link the bare socket, on which vectored writes work.

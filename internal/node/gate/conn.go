@@ -30,6 +30,7 @@ type conn struct {
 	hurried  bool      // and gives up once the client has used up its patience
 	turn     time.Time // since when the client could have sent it
 	deadline time.Time // for reads, as net/http set it
+	queue    sendQueue
 }
 
 func newConn(g *Gate, socket *net.TCPConn) *conn {
@@ -49,6 +50,7 @@ func (c *conn) enter(state http.ConnState) {
 		_ = c.TCPConn.SetReadDeadline(c.deadline)
 	}
 	c.owes, c.hurried = owes, false
+	c.slowDown()
 	if state == http.StateIdle {
 		c.turn, c.headBytes, c.served = time.Now(), 0, true
 	}
@@ -142,12 +144,12 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// Write gives the client a new turn if it is the server's part of a handshake.
 func (c *conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	if c.owes {
-		c.turn = time.Now()
+		c.turn = time.Now() // this is the server's part of a handshake
 	}
+	c.pace(len(p))
 	c.mu.Unlock()
 	return c.TCPConn.Write(p)
 }

@@ -64,6 +64,7 @@ type Gate struct {
 	connBytes  int64
 	slots      chan struct{}
 	largeHeads chan struct{} // held while reading and parsing a head beyond smallHead
+	fastQueues chan struct{} // held by a socket with a large send queue
 	closed     context.Context
 	close      context.CancelFunc
 
@@ -79,8 +80,9 @@ func New(listener net.Listener, cfg Config) *Gate {
 	if cfg.TLS != nil {
 		g.connBytes = tlsBytes
 	}
-	g.slots = make(chan struct{}, max(8, cfg.Bytes/g.connBytes))
+	g.slots = make(chan struct{}, max(8, cfg.Bytes*7/8/g.connBytes))
 	g.largeHeads = make(chan struct{}, max(1, cfg.Bytes/16/largeHeadBytes))
+	g.fastQueues = make(chan struct{}, max(1, cfg.Bytes/16/fastQueueBytes))
 	g.closed, g.close = context.WithCancel(context.Background())
 	return g
 }

@@ -39,7 +39,7 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 		client:  &http.Client{Transport: &http.Transport{}, Timeout: time.Minute},
 		release: sync.OnceFunc(func() { close(released) }),
 	}
-	f.Gate = New(listener, Config{Bytes: testSlots * plainBytes, Ledger: f.ledger})
+	f.Gate = New(listener, Config{Bytes: testSlots*plainBytes*8/7 + 8, Ledger: f.ledger})
 	routes := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/read", "/write":
