@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -120,8 +119,7 @@ func (e *Engine) abandon(id uint64, tier int, shards []int) {
 				ctx, cancel := context.WithTimeout(context.Background(), 4*cancelWait)
 				defer cancel()
 				deeper := time.AfterFunc(cancelWait, func() { e.abandon(id, tier-1, group) })
-				// A node that refuses the connection has died, which its children have seen.
-				if err := feed.Abandon(ctx, e.cfg.Network, node, id); !errors.Is(err, context.DeadlineExceeded) {
+				if feed.Abandon(ctx, e.cfg.Network, node, id) == nil {
 					deeper.Stop()
 				}
 			}()

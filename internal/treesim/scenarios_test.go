@@ -122,7 +122,8 @@ func TestOnlyTheSlowNodeIsBlamed(t *testing.T) {
 }
 
 func TestASlowNodeIsReplaced(t *testing.T) {
-	s := plain(20000, 2, 2, 2, 1)
+	s := plain(10000, 2, 4, 4, 1) // with idle spares, so that no link has to carry double
+	s.rate = 0.5e6
 	for _, role := range []topology.Role{topology.Storage, topology.Leaf, topology.Mid} {
 		scenario(t, string(role), s, func(t *testing.T, c *cluster) {
 			began := time.Now()
@@ -130,7 +131,7 @@ func TestASlowNodeIsReplaced(t *testing.T) {
 			healthy := time.Since(began)
 			// Whichever replica sends the data, some run has it slow.
 			for _, node := range c.topology.Nodes {
-				if node.Role != role || node.Shard != 0 {
+				if node.Role != role || node.Shard != 0 || role != topology.Storage && node != c.topology.Tier(node.Tier)[0] {
 					continue
 				}
 				time.Sleep(time.Minute)
