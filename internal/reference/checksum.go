@@ -1,11 +1,12 @@
 package reference
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/synthetic"
 )
@@ -24,48 +25,56 @@ func mix(x uint64) uint64 {
 	return x
 }
 
-func term(t int64, v float64) uint64 {
-	bits := math.Float64bits(v)
-	if math.IsNaN(v) {
-		bits = 0x7FF8000000000001
+// sumSamples counts the day's samples from start to end, and adds up their terms.
+// It overwrites the day's integers.
+func sumSamples(day *synthetic.Day, start, end int64) (count int64, sum uint64) {
+	from, _ := slices.BinarySearch(day.Times, start)
+	to, _ := slices.BinarySearch(day.Times, end+1)
+	to = max(from, to)
+	times, values := day.Times[from:to], day.Integers[from:to]
+	if divisor := math.Pow10(day.Decimals); !day.Bits {
+		for i, n := range values {
+			values[i] = int64(math.Float64bits(float64(n) / divisor))
+		}
 	}
-	return mix(bits ^ uint64(t)*multiplier)
+	for i, t := range times {
+		bits := uint64(values[i])
+		if bits&^(1<<63) > 0x7FF<<52 {
+			bits = 0x7FF8000000000001
+		}
+		sum += mix(bits ^ uint64(t)*multiplier)
+	}
+	return int64(len(times)), sum
 }
 
-// sumSamples counts the day's samples from start to end, and adds up their terms.
-func sumSamples(day *synthetic.Day, start, end int64) (count int64, sum uint64) {
-	divisor := math.Pow10(day.Decimals)
-	for i, t := range day.Times {
-		if t < start || t > end {
-			continue
+// A labelSet is each name and value, in name order, followed by 0xFF.
+type labelSet []byte
+
+// compare orders label sets field by field, a prefix first.
+func compare(a, b labelSet) int {
+	for len(a) > 0 && len(b) > 0 {
+		i, j := bytes.IndexByte(a, 0xFF), bytes.IndexByte(b, 0xFF)
+		if order := bytes.Compare(a[:i], b[:j]); order != 0 {
+			return order
 		}
-		v := math.Float64frombits(uint64(day.Integers[i]))
-		if !day.Bits {
-			v = float64(day.Integers[i]) / divisor
-		}
-		count, sum = count+1, sum+term(t, v)
+		a, b = a[i+1:], b[j+1:]
 	}
-	return count, sum
+	return len(a) - len(b)
 }
 
 // A run is the totals of consecutive series of a result.
 type run struct {
-	first, last     labels.Labels
+	first, last     labelSet
 	series, samples int64
 	checksum        uint64
 	power           uint64 // multiplier to the power of series
 }
 
 // runOf returns the run of one series.
-func runOf(set labels.Labels, samples int64, sum uint64) run {
-	text := make([]byte, 0, 256)
-	set.Range(func(l labels.Label) {
-		text = append(append(text, l.Name...), 0xFF)
-		text = append(append(text, l.Value...), 0xFF)
-	})
+func runOf(set labelSet, samples int64, sum uint64) run {
 	return run{
 		first: set, last: set, series: 1, samples: samples,
-		checksum: mix(xxhash.Sum64(text) ^ mix(sum+uint64(samples))), power: multiplier,
+		checksum: mix(xxhash.Sum64(set) ^ mix(sum+uint64(samples))), power: multiplier,
 	}
 }
 
@@ -75,10 +84,11 @@ func (r *run) join(next run) error {
 	case next.series == 0:
 	case r.series == 0:
 		*r = next
-	case labels.Compare(r.last, next.first) >= 0:
-		return fmt.Errorf("generated series are out of order: %v before %v", r.last, next.first)
+		r.first, r.last = slices.Clone(next.first), slices.Clone(next.last)
+	case compare(r.last, next.first) >= 0:
+		return fmt.Errorf("generated series are out of order: %q before %q", r.last, next.first)
 	default:
-		r.last, r.series, r.samples = next.last, r.series+next.series, r.samples+next.samples
+		r.last, r.series, r.samples = append(r.last[:0], next.last...), r.series+next.series, r.samples+next.samples
 		r.checksum, r.power = r.checksum*next.power+next.checksum, r.power*next.power
 	}
 	return nil

@@ -85,7 +85,7 @@ func conditions(matchers []*labels.Matcher) (all []condition) {
 
 // scan totals the selected series from number first up to, but without, end.
 func (q *query) scan(ctx context.Context, first, end int64) (total run, err error) {
-	day, text := new(synthetic.Day), make([]byte, 0, 64)
+	day, text := new(synthetic.Day), make([]byte, 0, 256)
 	for number := first; number < end; number++ {
 		if (number-first)%4096 == 0 && ctx.Err() != nil {
 			return run{}, ctx.Err()
@@ -105,7 +105,7 @@ func (q *query) scan(ctx context.Context, first, end int64) (total run, err erro
 			count, sum = count+n, sum+terms
 		}
 		if count > 0 {
-			if err := total.join(runOf(q.labelsOf(s, text), count, sum)); err != nil {
+			if err := total.join(runOf(q.appendLabels(text, s), count, sum)); err != nil {
 				return run{}, err
 			}
 		}
@@ -138,11 +138,10 @@ selectors:
 	return false
 }
 
-func (q *query) labelsOf(s synthetic.Series, text []byte) labels.Labels {
-	b := labels.NewScratchBuilder(int(synthetic.Labels))
+func (q *query) appendLabels(set labelSet, s synthetic.Series) labelSet {
 	for l := range synthetic.Labels {
-		b.Add(l.String(), string(q.fleet.AppendValue(text[:0], s, l)))
+		set = append(append(set, l.String()...), 0xFF)
+		set = append(q.fleet.AppendValue(set, s, l), 0xFF)
 	}
-	b.Sort()
-	return b.Labels()
+	return set
 }

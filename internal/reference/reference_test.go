@@ -6,23 +6,42 @@ import (
 	"math"
 	"testing"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"kestrelgrid.example/sluice/internal/synthetic"
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
 func TestChecksumOfTheDocumentedExample(t *testing.T) {
-	sum := term(1767225600000, 230.41) + term(1767225660000, math.Float64frombits(0x7FF0000000000002))
-	if got := runOf(labels.FromStrings("__name__", "grid_volts", "feeder", "f1"), 2, sum).checksum; got != 0x85b188d8ce2debf6 {
+	day := &synthetic.Day{Times: []int64{1767225600000, 1767225660000}, Integers: []int64{int64(math.Float64bits(230.41)), 0x7FF0000000000002}, Bits: true}
+	count, sum := sumSamples(day, 0, 2e12)
+	if got := runOf(labelSet("__name__\xffgrid_volts\xfffeeder\xfff1\xff"), count, sum).checksum; got != 0x85b188d8ce2debf6 {
 		t.Errorf("got %016x", got)
 	}
 }
 
 func TestJoinRefusesDisorder(t *testing.T) {
-	for _, value := range []string{"a", "b"} {
-		r := runOf(labels.FromStrings("x", "b"), 1, 0)
-		if r.join(runOf(labels.FromStrings("x", value), 1, 0)) == nil {
-			t.Errorf("%q was accepted after b", value)
+	for _, value := range []string{"a", "b", "bb"} {
+		r := runOf(labelSet("x\xffbb\xff"), 1, 0)
+		if r.join(runOf(labelSet("x\xff"+value+"\xff"), 1, 0)) == nil {
+			t.Errorf("%q was accepted after bb", value)
+		}
+	}
+}
+
+// Checksums that users have noted down stay right, on every kind of processor.
+func TestGeneratedDataIsStable(t *testing.T) {
+	for noise, want := range map[bool]uint64{false: 0xfb8ee6b740d79ca7, true: 0x2c9522833028549a} {
+		cfg := topology.Synthetic{Series: 20000, Seed: 1, Noise: noise}
+		got, err := Totals(t.Context(), cfg, []string{`{plan="p07"}`}, 1767225600000, 1767311999999)
+		if err != nil || got.Series != 400 || got.Checksum != want {
+			t.Errorf("noise %v: got %d series, checksum %#016x, %v", noise, got.Series, got.Checksum, err)
+		}
+	}
+}
+
+func BenchmarkTotals(b *testing.B) {
+	for b.Loop() {
+		if _, err := Totals(b.Context(), topology.Synthetic{Series: 5e6}, []string{`{plan="p07"}`}, 0, synthetic.DayMillis-1); err != nil {
+			b.Fatal(err)
 		}
 	}
 }

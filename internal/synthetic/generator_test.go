@@ -3,12 +3,14 @@ package synthetic_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/chunk"
@@ -197,6 +199,13 @@ func TestSelection(t *testing.T) {
 	}
 }
 
+func TestAnExpressionTooLargeForAnAutomaton(t *testing.T) {
+	g := synthetic.New(topology.Synthetic{Series: 100}, 1, 0, 0)
+	if got, _ := scan(t, g, wholeDay(stream.Keys), compile(t, `{device=~"(.?){500}3"}`)); len(got) != 20 {
+		t.Errorf("one device has %d series", len(got))
+	}
+}
+
 func FuzzSelection(f *testing.F) {
 	for _, texts := range selections {
 		f.Add(texts[0])
@@ -213,13 +222,25 @@ func FuzzSelection(f *testing.F) {
 // A scan reports progress after a fixed amount of work, so the lack of it shows that little was done.
 func TestNarrowSelectorsDoNotSearch(t *testing.T) {
 	g := synthetic.New(fullSize, 800, 3, 0)
+	var devices []string
+	for i := range 1000 {
+		devices = append(devices, fmt.Sprintf("ied-%08d", i*74093))
+	}
 	for _, text := range []string{
+		`grid_tap_position{device=~"` + strings.Join(devices, "|") + `"}`,
 		`{device="ied-51234567"}`, `{feeder="fdr-07654321"}`, `{device=~"ied-(1|7)123456."}`, `{device=~".*1234567"}`,
 		`{feeder=~"fdr-0765432."}`, `{device!~"ied.*",plan="p01"}`, `up`, `{job="x"}`, `grid_alarm_state{phase="a"}`,
 	} {
 		if _, progress := scan(t, g, wholeDay(stream.Keys), compile(t, text)); progress > 0 {
-			t.Errorf("%s: %d progress records", text, progress)
+			t.Errorf("%.80s: %d progress records", text, progress)
 		}
+	}
+}
+
+func TestTheLargestFleet(t *testing.T) {
+	g := synthetic.New(topology.Synthetic{Series: synthetic.MaxSeries}, 1, 0, 0)
+	if got, _ := scan(t, g, wholeDay(stream.Samples), compile(t, `{device=~"ied-49{12}[89]"}`)); len(got) != 40 {
+		t.Errorf("the last two devices have %d series", len(got))
 	}
 }
 

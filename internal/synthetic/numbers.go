@@ -87,7 +87,7 @@ func (a *automaton) least(node int32, unit, from int64) int64 {
 	return none
 }
 
-// newAutomaton fails if the automaton would be out of proportion to the
+// newAutomaton fails if its size or the work would be out of proportion to the
 // expression, and so to the memory that is reserved for a selector.
 func newAutomaton(d *domain, m *labels.Matcher) (*automaton, bool) {
 	parsed, err := syntax.Parse(m.Value, syntax.Perl|syntax.DotNL)
@@ -101,7 +101,7 @@ func newAutomaton(d *domain, m *labels.Matcher) (*automaton, bool) {
 	b := builder{
 		automaton: automaton{nodes: make([][10]int32, accepted+1), unit: int64(math.Pow10(d.digits - 1))},
 		program:   program, negated: m.Type == labels.MatchNotRegexp, example: d.append(nil, 0),
-		known: make(map[string]int32), spare: 64 + len(m.Value), seen: make([]int, len(program.Inst)),
+		known: make(map[string]int32), spare: 64 + len(m.Value), work: 256 * (64 + len(m.Value)), seen: make([]int, len(program.Inst)),
 	}
 	b.round++
 	threads := b.follow(nil, uint32(program.Start), 0)
@@ -109,7 +109,7 @@ func newAutomaton(d *domain, m *labels.Matcher) (*automaton, bool) {
 		threads = b.step(threads, c, at)
 	}
 	b.root = b.node(threads, len(d.prefix))
-	return &automaton{slices.Clone(b.nodes), b.root, b.unit}, b.spare >= 0
+	return &automaton{slices.Clone(b.nodes), b.root, b.unit}, b.spare >= 0 && b.work >= 0
 }
 
 // A builder makes an automaton by the subset construction. A thread is an
@@ -121,6 +121,7 @@ type builder struct {
 	example []byte // any value: all have their ends and word borders in the same places
 	known   map[string]int32
 	spare   int   // nodes that may still be added
+	work    int   // instructions that may still be followed
 	seen    []int // for each instruction, the last round that reached it
 	round   int
 }
@@ -141,7 +142,7 @@ func (b *builder) node(threads []uint32, at int) int32 {
 	if node, ok := b.known[string(name)]; ok {
 		return node
 	}
-	if b.spare--; b.spare < 0 {
+	if b.spare--; b.spare < 0 || b.work < 0 {
 		return refused
 	}
 	var children [10]int32
@@ -169,7 +170,7 @@ func (b *builder) step(threads []uint32, c rune, at int) (next []uint32) {
 
 // follow appends the threads that an instruction leads to without reading a character.
 func (b *builder) follow(threads []uint32, pc uint32, at int) []uint32 {
-	if b.seen[pc] == b.round {
+	if b.work--; b.work < 0 || b.seen[pc] == b.round {
 		return threads
 	}
 	b.seen[pc] = b.round
