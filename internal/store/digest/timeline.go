@@ -42,9 +42,22 @@ func (l *Timeline) add(factor uint64, count int64, s chunk.Samples) {
 	}
 }
 
+// Reset empties l, and keeps its pages if they are few.
+func (l *Timeline) Reset() {
+	if len(l.pages) > 2*int(Day/pageWidth) {
+		*l = Timeline{}
+	}
+	for _, p := range l.pages {
+		*p = page{}
+	}
+}
+
 // Merge adds all of other.
 func (l *Timeline) Merge(other *Timeline) {
 	for start, from := range other.pages {
+		if *from == (page{}) {
+			continue
+		}
 		to := l.page(start)
 		for i := range from {
 			to[i].Add(from[i])

@@ -19,6 +19,8 @@ var (
 	ErrCorrupt = errors.New("the store is damaged")
 	// ErrFull means that there is no room for a write. It passes when there is.
 	ErrFull = errors.New("the disk is full")
+	// ErrUnsure means that a crash may leave a replaced file either old or new.
+	ErrUnsure = errors.New("a change may not have reached the disk")
 )
 
 // Corrupt returns an ErrCorrupt that names the file and the damage.
@@ -96,7 +98,8 @@ func (f *File) Fetch(buf []byte, offset int64, size int) ([]byte, error) {
 	return buf[:size], nil
 }
 
-// Replace durably gives the file name in dir new contents, or leaves it as it was.
+// Replace durably gives the file name in dir new contents. If it fails with
+// anything but ErrUnsure, the file is as it was.
 func Replace(fs vfs.FS, dir, name string, data []byte) error {
 	path := fs.PathJoin(dir, name)
 	f, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
@@ -112,7 +115,10 @@ func Replace(fs vfs.FS, dir, name string, data []byte) error {
 	if err != nil {
 		return WriteError(err)
 	}
-	return SyncDir(fs, dir)
+	if err := SyncDir(fs, dir); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnsure, err)
+	}
+	return nil
 }
 
 // SyncDir makes the names in dir durable.
@@ -122,4 +128,21 @@ func SyncDir(fs vfs.FS, dir string) error {
 		return err
 	}
 	return WriteError(errors.Join(d.Sync(), d.Close()))
+}
+
+// MakeDir durably makes dir, and its parents.
+func MakeDir(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := fs.PathDir(dir)
+	if parent != dir {
+		if err := MakeDir(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(dir, 0o750); err != nil {
+		return WriteError(err)
+	}
+	return SyncDir(fs, parent)
 }

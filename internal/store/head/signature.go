@@ -1,0 +1,71 @@
+package head
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/selector"
+	"kestrelgrid.example/sluice/internal/series"
+)
+
+// A signature is a Bloom filter of one series' labels. It stands in for postings,
+// which would cost several times the memory and have to be rebuilt for every
+// head: most series are ruled out without a look at their keys.
+type signature [2]uint64
+
+func signatureOf(key series.Key) (s signature) {
+	for len(key) > 0 {
+		name := bytes.IndexByte(key, 0) + 1
+		end := max(name+bytes.IndexByte(key[name:], 0)+1, 1)
+		hash := xxhash.Sum64(key[:end])
+		s[0] |= 1<<(hash&63) | 1<<(hash>>6&63)
+		s[1] |= 1<<(hash>>12&63) | 1<<(hash>>18&63)
+		key = key[end:]
+	}
+	return s
+}
+
+func (s signature) covers(other signature) bool { return other[0]&^s[0]|other[1]&^s[1] == 0 }
+
+// A sieve passes the series that cover any of its signatures. That includes all
+// that its filter picks.
+type sieve []signature
+
+// maxAlternatives is the size at which a sieve costs as much as the filter itself.
+const maxAlternatives = 64
+
+func newSieve(filter selector.Filter) sieve {
+	var all sieve
+	for _, matchers := range filter {
+		alternatives := sieve{{}}
+		for _, m := range matchers {
+			values := m.SetMatches()
+			if m.Type == labels.MatchEqual {
+				values = []string{m.Value}
+			}
+			positive := m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp
+			if positive && !m.Matches("") && len(values) > 0 && len(values)*len(alternatives) <= maxAlternatives {
+				alternatives = alternatives.require(m.Name, values)
+			}
+		}
+		all = append(all, alternatives...)
+	}
+	return all
+}
+
+// require narrows s to the series whose label has one of the values.
+func (s sieve) require(name string, values []string) sieve {
+	var narrowed sieve
+	for _, value := range values {
+		label := signatureOf(series.AppendField(series.AppendField(nil, name), value))
+		for _, other := range s {
+			narrowed = append(narrowed, signature{label[0] | other[0], label[1] | other[1]})
+		}
+	}
+	return narrowed
+}
+
+func (s sieve) passes(candidate signature) bool { return slices.ContainsFunc(s, candidate.covers) }

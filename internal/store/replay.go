@@ -1,0 +1,129 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/store/batch"
+	"kestrelgrid.example/sluice/internal/store/digest"
+	"kestrelgrid.example/sluice/internal/store/head"
+	"kestrelgrid.example/sluice/internal/store/wal"
+)
+
+// A change is what a log record holds several of: a run that a head accepted,
+// or one that it replaced and must take out of the digests.
+//
+// It is the uvarint 4×id + flags, and then a batch entry if the series is new,
+// or else only the run. Naming series by number makes the log of live writes an
+// eighth the size of their batches, and logging only what was accepted lets
+// replay skip the check for conflicts.
+type change struct {
+	id     head.ID
+	key    series.Key // only if the series is new
+	retire bool
+	run    batch.Run
+}
+
+const (
+	flagNew = 1 << iota
+	flagRetire
+	flagBits = iota
+)
+
+func (c change) append(dst []byte) []byte {
+	header := uint64(c.id) << flagBits
+	if c.retire {
+		header |= flagRetire
+	}
+	if c.key != nil {
+		return c.run.Append(batch.AppendKey(binary.AppendUvarint(dst, header|flagNew), c.key))
+	}
+	return c.run.Append(binary.AppendUvarint(dst, header))
+}
+
+func cutChange(record []byte) (c change, rest []byte, err error) {
+	header, n := binary.Uvarint(record)
+	if n <= 0 {
+		return c, nil, batch.ErrMalformed
+	}
+	c.id, c.retire = head.ID(header>>flagBits), header&flagRetire != 0
+	if header&flagNew != 0 {
+		c.key, c.run, rest, err = batch.Cut(record[n:])
+	} else {
+		c.run, rest, err = batch.CutRun(record[n:])
+	}
+	return c, rest, err
+}
+
+// A head is sealed before its log would take more than a second or two to
+// replay. The unit of cost is a sample in an encoded chunk.
+const (
+	maxReplayCost   = 160e6
+	plainSampleCost = 12
+)
+
+func (h *fresh) insert(s *head.Series, run batch.Run, summary chunk.Summary) error {
+	if run.Encoded {
+		h.replayCost += int64(summary.Count) + 16*plainSampleCost
+	} else {
+		h.replayCost += int64(summary.Count) * plainSampleCost
+	}
+	return h.Insert(s, run, summary)
+}
+
+// A replayer rebuilds a head from its log.
+type replayer struct {
+	*fresh
+	decoder          batch.Decoder
+	delta            digest.Timeline
+	minTime, maxTime int64
+}
+
+func newReplayer(number int64) *replayer {
+	return &replayer{fresh: &fresh{Head: head.New(), number: number}, minTime: math.MaxInt64, maxTime: math.MinInt64}
+}
+
+func (s *Store) replay(number int64) (_ *fresh, err error) {
+	r := newReplayer(number)
+	if r.log, err = wal.Open(s.fs, s.logPath(number), r.apply); err != nil {
+		return nil, err
+	}
+	r.Sort()
+	return r.fresh, nil
+}
+
+func (r *replayer) apply(record []byte) error {
+	for len(record) > 0 {
+		c, rest, err := cutChange(record)
+		if err != nil {
+			return err
+		}
+		samples, err := r.decoder.Decode(c.run)
+		if err != nil {
+			return err
+		}
+		if record = rest; c.key != nil {
+			r.Create(c.key, digest.Hash(c.key))
+		}
+		s := r.Series(c.id)
+		if s == nil {
+			return batch.ErrMalformed
+		}
+		if c.retire {
+			r.delta.Remove(digest.WeightOf(s.Hash()), samples)
+			r.overrides = true
+			continue
+		}
+		summary := samples.Summarize()
+		r.delta.Add(digest.WeightOf(s.Hash()), samples)
+		r.minTime, r.maxTime = min(r.minTime, summary.MinTime), max(r.maxTime, summary.MaxTime)
+		if err := r.insert(s, c.run, summary); err != nil {
+			return err
+		}
+	}
+	r.Publish(&r.delta, r.minTime, r.maxTime)
+	r.delta.Reset()
+	return nil
+}
