@@ -136,6 +136,9 @@ func (s *scan) read(key series.Key) (found bool, err error) {
 		return false, nil
 	}
 	if s.req.Content == stream.Keys {
+		if !s.req.Keeps(key) {
+			return false, nil
+		}
 		if found, err = s.union.Has(s.from, s.req.End); found {
 			s.record = stream.AppendName(s.record[:0], key)
 		}
