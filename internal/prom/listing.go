@@ -179,7 +179,8 @@ type list struct {
 func (l *list) copy(ctx context.Context, result frames) error {
 	buffer := flow.NewBuffer(listBytes)
 	defer buffer.Release()
-	l.text = append(buffer.Bytes, listOpening...)
+	l.text = buffer.Bytes
+	l.text = append(l.text, listOpening...)
 	for !l.truncated {
 		frame, err := result.Next(ctx)
 		if errors.Is(err, io.EOF) {

@@ -290,7 +290,8 @@ func BenchmarkDay(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				source := resample.New(req, &records{raw.list, io.EOF})
-				for _, err := source.Next(); err == nil; _, err = source.Next() {
+				for err := error(nil); err == nil; {
+					_, err = source.Next()
 				}
 				source.Close()
 			}

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"mime"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -17,82 +17,6 @@ import (
 	"kestrelgrid.example/sluice/internal/prom/protofield"
 	"kestrelgrid.example/sluice/internal/series"
 )
-
-// A Version is one of the protocol's two messages.
-type Version int
-
-// The versions.
-const (
-	V1 Version = iota + 1
-	V2
-)
-
-// VersionOf returns the message that a Content-Type names. Only the header can
-// tell them apart: read as the other version, each looks like an empty request.
-func VersionOf(contentType string) (Version, error) {
-	if contentType == "" { // Prometheus takes this for 1.0, and old senders rely on it
-		return V1, nil
-	}
-	if media, params, err := mime.ParseMediaType(contentType); err == nil && media == "application/x-protobuf" {
-		switch params["proto"] {
-		case "", "prometheus.WriteRequest":
-			return V1, nil
-		case "io.prometheus.write.v2.Request":
-			return V2, nil
-		}
-	}
-	return 0, fmt.Errorf("the Content-Type %.100q is neither application/x-protobuf nor application/x-protobuf;proto=io.prometheus.write.v2.Request", contentType)
-}
-
-const (
-	v1Series    = 1<<3 | protofield.Bytes
-	v1Histogram = 4<<3 | protofield.Bytes
-
-	v2Symbol     = 4<<3 | protofield.Bytes
-	v2Series     = 5<<3 | protofield.Bytes
-	v2References = 1<<3 | protofield.Bytes
-	v2Reference  = 1<<3 | protofield.Varint // the unpacked form
-	v2Histogram  = 3<<3 | protofield.Bytes
-	v2Exemplar   = 4<<3 | protofield.Bytes
-)
-
-// A Request is a decompressed message whose outer fields are known to be sound.
-type Request struct {
-	// Series and Symbols count the message's entries.
-	Series, Symbols int
-
-	version Version
-	message []byte
-}
-
-// Survey checks and counts the outer fields of a message of less than 4 GiB. It allocates nothing.
-func Survey(version Version, message []byte) (Request, error) {
-	r, foreign := Request{version: version, message: message}, false
-	fields := protofield.Scan(message)
-	for fields.Next() {
-		switch tag := fields.Tag; {
-		case tag == r.seriesTag():
-			r.Series++
-		case tag == v1Series || tag == v2Series:
-			foreign = true
-		case tag == v2Symbol && version == V2:
-			if r.Symbols++; r.Symbols == 1 && len(fields.Bytes) > 0 {
-				return r, errors.New("the first symbol must be the empty string")
-			}
-		}
-	}
-	if foreign && fields.Err() == nil {
-		return r, errors.New("the body holds series of the other remote write version than its Content-Type names")
-	}
-	return r, fields.Err()
-}
-
-func (r Request) seriesTag() protofield.Tag {
-	if r.version == V2 {
-		return v2Series
-	}
-	return v1Series
-}
 
 // SymbolBytes is the memory that a Decoder holds for each symbol.
 const SymbolBytes = 8
@@ -114,6 +38,7 @@ type Decoder struct {
 	number     int
 	labels     []label
 	labelBytes int
+	disordered bool               // some name is empty, or not after the one before
 	name       *symbol            // a 2.0 label's name, while its value is awaited
 	samples    protofield.Scanner // stands on the next sample
 	left       int                // samples
@@ -154,13 +79,17 @@ func (d *Decoder) Next(arena *Arena) (series.Key, chunk.Samples, error) {
 	if !ok {
 		return nil, chunk.Samples{}, ErrFull
 	}
-	if err := key.Validate(); err != nil {
-		d.left = 0
-		return nil, chunk.Samples{}, &refusal{d, err}
+	// Validate parses the key again, so it is kept for those that may fail it.
+	if d.disordered || len(key) == 0 || !utf8.Valid(key) {
+		if err := key.Validate(); err != nil {
+			d.left = 0
+			return nil, chunk.Samples{}, &refusal{d, err}
+		}
 	}
 	samples := arena.take(d.left)
 	for i := range samples.Times {
-		for d.samples.Tag != protofield.SeriesSample && d.samples.Next() {
+		for d.samples.Tag != protofield.SeriesSample { // open has counted one more
+			d.samples.Next()
 		}
 		var bits uint64
 		samples.Times[i], bits, _ = decodeSample(d.samples.Bytes) // open has checked it
@@ -175,7 +104,7 @@ func (d *Decoder) Next(arena *Arena) (series.Key, chunk.Samples, error) {
 // cannot be stored; d.left says whether anything can.
 func (d *Decoder) open(entry []byte) error {
 	d.number++
-	d.labels, d.labelBytes, d.name = d.labels[:0], 0, nil
+	d.labels, d.labelBytes, d.disordered, d.name = d.labels[:0], 0, false, nil
 	var err error
 	samples, unstored := 0, ""
 	fields, v2 := protofield.Scan(entry), d.request.version == V2
@@ -209,8 +138,8 @@ func (d *Decoder) open(entry []byte) error {
 		return &refusal{d, errors.New("the number of label references is odd")}
 	}
 	// Some senders leave labels unsorted, and Prometheus accepts that.
-	if byName := func(a, b label) int { return bytes.Compare(a.name, b.name) }; !slices.IsSortedFunc(d.labels, byName) {
-		slices.SortFunc(d.labels, byName)
+	if d.disordered {
+		slices.SortFunc(d.labels, func(a, b label) int { return bytes.Compare(a.name, b.name) })
 	}
 	d.left = samples
 	if v2 && samples == 0 && unstored == "" {
@@ -223,6 +152,12 @@ func (d *Decoder) open(entry []byte) error {
 }
 
 func (d *Decoder) readLabel(message []byte) error {
+	// Nearly every label is a short name and then a short value.
+	if m := message; len(m) >= 4 && len(m) < 0x80 && m[0] == byte(protofield.LabelName) {
+		if at := 2 + int(m[1]); at+2 <= len(m) && m[at] == byte(protofield.LabelValue) && at+2+int(m[at+1]) == len(m) {
+			return d.addLabel(m[2:at], m[at+2:])
+		}
+	}
 	var l label
 	fields := protofield.Scan(message)
 	for fields.Next() {
@@ -236,7 +171,7 @@ func (d *Decoder) readLabel(message []byte) error {
 	if err := fields.Err(); err != nil {
 		return err
 	}
-	return d.addLabel(l)
+	return d.addLabel(l.name, l.value)
 }
 
 func (d *Decoder) readReferences(packed []byte) error {
@@ -264,18 +199,21 @@ func (d *Decoder) addReference(reference uint64) error {
 	}
 	name, value := d.name, d.symbols[reference]
 	d.name = nil
-	return d.addLabel(label{d.request.message[name.from:name.to], d.request.message[value.from:value.to]})
+	return d.addLabel(d.request.message[name.from:name.to], d.request.message[value.from:value.to])
 }
 
-func (d *Decoder) addLabel(l label) error {
-	if len(l.value) == 0 { // the same as no label
+func (d *Decoder) addLabel(name, value []byte) error {
+	if len(value) == 0 { // the same as no label
 		return nil
 	}
 	if len(d.labels) == series.MaxLabels {
 		return fmt.Errorf("it has more than the limit of %d labels", series.MaxLabels)
 	}
-	d.labels = append(d.labels, l)
-	if d.labelBytes += len(l.name) + len(l.value); d.labelBytes > series.MaxLabelBytes {
+	if n := len(d.labels); len(name) == 0 || n > 0 && bytes.Compare(d.labels[n-1].name, name) >= 0 {
+		d.disordered = true
+	}
+	d.labels = append(d.labels, label{name, value})
+	if d.labelBytes += len(name) + len(value); d.labelBytes > series.MaxLabelBytes {
 		return fmt.Errorf("its labels take more than the limit of %d bytes", series.MaxLabelBytes)
 	}
 	return nil
