@@ -103,8 +103,11 @@ const typicalKeyBytes = series.MaxLabelBytes / 2
 // Next returns the next frame, or io.EOF. Calls must not overlap.
 func (e *export) Next(ctx context.Context) (*flow.Buffer, error) {
 	frame, err := e.source.Next(ctx)
+	if err == io.EOF { //nolint:errorlint // an error that merely wraps io.EOF is a failure
+		return nil, io.EOF
+	}
 	if err != nil {
-		return nil, err
+		return nil, fault.From(e.explain(err))
 	}
 	before := e.samples()
 	if err := e.state.Add(frame.Bytes); err != nil {

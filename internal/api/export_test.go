@@ -213,9 +213,11 @@ func TestAFailureMidwayCutsTheResponse(t *testing.T) {
 	eachFormat(t, func(t *testing.T, format string) {
 		for _, frame := range []int{2, 40} { // before and after the crew has begun
 			var log bytes.Buffer
-			got := get(t, apitest.Serve(t, apitest.Options{
+			server := apitest.Serve(t, apitest.Options{
 				Data: data, OnFrame: failAt(frame, fault.New(fault.ShardUnavailable, "no quorum")), Log: slog.New(slog.NewTextHandler(&log, nil)),
-			}), "format", format)
+			})
+			got := get(t, server, "format", format)
+			server.Close() // which waits for the handler and its log line
 			lengths, _, _, err := got.read()
 			if !errors.Is(got.err, io.ErrUnexpectedEOF) || !fault.Is(err, fault.ShardUnavailable) || len(lengths) == 0 || bytes.Contains(got.body, []byte("trailer")) {
 				t.Errorf("the body ended with %v, and its %d series with %v", got.err, len(lengths), err)

@@ -23,14 +23,15 @@ type nativeExport struct {
 	taking   sync.Mutex
 	sequence atomic.Uint64 // of the next frame
 	ended    bool
-	failure  error
+	afterEnd parcel
 
-	joining sync.Mutex
-	joined  int // native.MaxStripes once no more may
-	stripes sync.WaitGroup
+	joining   sync.Mutex
+	joined    int // native.MaxStripes once no more may
+	stripes   sync.WaitGroup
+	stripeErr error // the first with which a joined stripe ended
 }
 
-// A parcel is a frame that a stripe has taken. Its kind is 0 if the End frame is taken.
+// A parcel is a frame that a stripe has taken. Its kind is 0 if there is none left.
 type parcel struct {
 	kind     native.Kind
 	sequence uint64
@@ -61,7 +62,7 @@ func (e *export) sendNative() error {
 	n.joined = native.MaxStripes
 	n.joining.Unlock()
 	n.stripes.Wait()
-	return cmp.Or(n.failure, err, context.Cause(e.ctx))
+	return cmp.Or(err, n.stripeErr)
 }
 
 // serveStripe joins a connection to a running export. Only its client knows the id.
@@ -88,7 +89,10 @@ func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) {
 	if n.write(out, []byte(native.Preamble)) != nil {
 		return
 	}
-	if n.carry(out, nil, n.take(), &pulse{}) != nil {
+	if err := n.carry(out, nil, n.take(), &pulse{}); err != nil {
+		n.joining.Lock()
+		n.stripeErr = cmp.Or(n.stripeErr, err)
+		n.joining.Unlock()
 		out.Abort()
 	}
 }
@@ -134,17 +138,20 @@ func (n *nativeExport) take() parcel {
 	for !n.ended {
 		frame, err := n.Next(n.ctx)
 		if err != nil {
-			var line []byte
-			line, n.failure = n.ending(err)
-			n.ended = true
-			return parcel{kind: native.End, sequence: n.sequence.Add(1) - 1, payload: line, failure: n.failure}
+			line, failure := n.ending(err)
+			end := parcel{kind: native.End, sequence: n.sequence.Add(1) - 1, payload: line, failure: failure}
+			// Every stripe reports a failure, or the client might first see one that is merely cut.
+			if n.ended = true; failure != nil {
+				n.afterEnd = end
+			}
+			return end
 		}
 		if !onlyProgress(frame.Bytes) {
 			return parcel{kind: native.Records, sequence: n.sequence.Add(1) - 1, payload: frame.Bytes, records: frame}
 		}
 		n.Done(frame)
 	}
-	return parcel{}
+	return n.afterEnd
 }
 
 // onlyProgress reports whether a frame holds nothing for the client, and so is no reason to send the status.

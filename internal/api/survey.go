@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/query"
@@ -64,6 +65,9 @@ func (s *server) survey(ctx context.Context, req stream.Request, who query.Clien
 		all = allShards(s.Topology.Shards)
 	}
 	req.Content, req.Step, req.Agg = stream.Keys, 0, ""
+	if req.AllowPartial { // then the other shards will do as a sample
+		req.ShardWait = min(req.ShardWait, time.Second)
+	}
 	wanted := min(max(parts, 4), 32) * keysPerPart
 	shards, thin := min(firstShards, len(all)), firstThin
 	for {
@@ -75,8 +79,8 @@ func (s *server) survey(ctx context.Context, req stream.Request, who query.Clien
 		whole := thin == 1 && shards == len(all)
 		if whole || sample.seen >= wanted/2 {
 			return result.Survey{
-				Cluster: s.Topology.Cluster, Shards: req.Shards, Borders: sample.borders(parts), Exact: whole,
-				Series: int64(sample.seen) * int64(thin) * int64(len(all)) / int64(max(shards, 1)),
+				Cluster: s.Topology.Cluster, Shards: req.Shards, Borders: sample.borders(parts), Exact: whole && sample.gaps == 0,
+				Series: int64(sample.seen) * int64(thin) * int64(len(all)) / int64(max(shards-sample.gaps, 1)),
 			}, nil
 		}
 		// Thinning less comes first, as it has the same shards do the same scan.
@@ -119,6 +123,7 @@ func (s *server) sampleKeys(ctx context.Context, req stream.Request, who query.C
 type keySample struct {
 	keys                []series.Key
 	seen, stride, bytes int
+	gaps                int // shards that were missing
 }
 
 func (k *keySample) addAll(records []byte) error {
@@ -129,6 +134,8 @@ func (k *keySample) addAll(records []byte) error {
 		}
 		if records = rest; record.Kind() == stream.Name {
 			k.add(record.Key())
+		} else if record.Kind() == stream.Gap {
+			k.gaps++
 		}
 	}
 	return nil

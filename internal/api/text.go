@@ -28,7 +28,7 @@ const (
 )
 
 // A reader that takes fastBytes within fastPeriod gets a crew of formatters, and
-// keeps it until one write takes longer than that.
+// keeps it until one batch takes longer than that.
 const (
 	fastBytes      = 8 << 20
 	fastPeriod     = 250 * time.Millisecond
@@ -140,7 +140,7 @@ type formatter struct {
 	encoder *ndjson.Encoder
 	batch   []byte
 	turn    ordered.Turn
-	waited  time.Duration // for this batch, its turn and its reader
+	took    time.Duration // the last batch, with all its waiting
 }
 
 func (t *textExport) newFormatter(buffer int, size result.Size) *formatter {
@@ -167,7 +167,7 @@ func (f *formatter) step() bool {
 		return false
 	}
 	f.turn.Pass()
-	f.waited = time.Since(began)
+	f.took = time.Since(began)
 	return true
 }
 
@@ -194,5 +194,5 @@ func (f *formatter) emit(text []byte) error {
 // keepsUp reports whether a member of the crew is still worth its memory.
 func (f *formatter) keepsUp(memory *flow.Reservation) bool {
 	need := max(memory.Bytes(), formatterBytes+int64(cap(f.batch)))
-	return f.waited < fastPeriod && memory.Resize(need) == nil
+	return f.took < fastPeriod && memory.Resize(need) == nil
 }

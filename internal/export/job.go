@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/fetch"
 	"kestrelgrid.example/sluice/internal/result"
 	"kestrelgrid.example/sluice/internal/series"
@@ -77,7 +78,10 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	}
 	r := &run{Job: job, format: format}
 	trailer, err := r.do(ctx)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	switch {
+	case err != nil && ctx.Err() != nil:
+		err = fault.New(fault.Cancelled, "%v", context.Cause(ctx))
+	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		err = fmt.Errorf("the disk is full: %w; make room, then run the same command with --resume", err)
 	}
 	return trailer, err
@@ -110,9 +114,6 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	if r.streams() {
 		r.destination, err = openPassage(r.Job, r.format)
 	} else {
-		if trailer, done, err := r.finishedBefore(); done || err != nil {
-			return trailer, err
-		}
 		r.destination, err = openStaging(r.Job, r.format, &r.checkpoint)
 	}
 	if err != nil {
@@ -121,6 +122,9 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	defer func() { err = errors.Join(err, r.destination.close(&r.checkpoint)) }()
 
 	if len(r.checkpoint.Lanes) == 0 {
+		if trailer, done, err := r.finishedBefore(); done || err != nil {
+			return trailer, err
+		}
 		if err := r.divide(ctx); err != nil {
 			return trailer, err
 		}

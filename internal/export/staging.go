@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -25,7 +26,7 @@ const (
 	lockName       = "lock"
 	checkpointName = "checkpoint.json"
 	dataName       = "data"     // becomes OUT; lanes after the first have their number appended
-	replacedName   = "replaced" // an earlier export's folder, on its way out
+	replacedName   = "replaced" // an earlier export, on its way out
 )
 
 // A staging is a destination that builds the output in a folder beside its final
@@ -40,8 +41,8 @@ type staging struct {
 
 // finishedBefore returns the trailer of an export that --resume finds complete.
 func (j Job) finishedBefore() (trailer result.Trailer, done bool, err error) {
-	out := filepath.Clean(j.Out)
-	if !j.Resume || !exists(out) || exists(filepath.Join(out+stagingSuffix, checkpointName)) {
+	out, err := filepath.EvalSymlinks(j.Out)
+	if !j.Resume || err != nil {
 		return trailer, false, nil
 	}
 	m, err := files.LoadManifest(files.ManifestPath(out))
@@ -59,9 +60,6 @@ func (j Job) finishedBefore() (trailer result.Trailer, done bool, err error) {
 			return trailer, false, fmt.Errorf("%w; run without --resume to start again", err)
 		}
 	}
-	// A run that died while it tidied up leaves these.
-	_ = os.Remove(filepath.Join(out+stagingSuffix, lockName))
-	_ = os.Remove(out + stagingSuffix)
 	return m.Trailer, true, nil
 }
 
@@ -70,6 +68,9 @@ func openStaging(job Job, format format, c *checkpoint) (destination, error) {
 	out, err := filepath.Abs(job.Out)
 	if err != nil {
 		return nil, err
+	}
+	if target, err := filepath.EvalSymlinks(out); err == nil { // as a shell does, write to where a link leads
+		out = target
 	}
 	s := &staging{format: format, out: out, dir: out + stagingSuffix}
 	if entries, _ := os.ReadDir(s.dir); len(entries) > 0 && !exists(s.path(lockName)) {
@@ -150,7 +151,7 @@ func (s *staging) lanePath(lane int) string {
 func (s *staging) open(lane int, was stored) (sink, error) {
 	if s.format.folder {
 		folder, err := parquet.OpenFolder(s.path(dataName), s.format.columns, fmt.Sprintf("%02d-", lane), was.Parts)
-		return &folderSink{folder, was.Parts}, err
+		return &folderSink{folder, was.Parts, time.Now()}, err
 	}
 	file, err := openFileSink(s.lanePath(lane), was)
 	if err == nil && lane == 0 && was.Bytes == 0 {
@@ -251,41 +252,28 @@ func (s *staging) sealFolder(c *checkpoint) error {
 	return c.manifest(c.parts()).Save(files.ManifestPath(dir))
 }
 
-// publish gives the sealed output its final name. A manifest is never beside data that it does not describe.
+// publish gives the sealed output its final name. Whatever has that name has its manifest too.
 func (s *staging) publish(c *checkpoint) error {
-	if exists(s.path(dataName)) {
-		if err := s.makeWay(); err != nil {
-			return err
-		}
-		if err := os.Rename(s.path(dataName), s.out); err != nil {
-			return err
-		}
+	if !exists(s.path(dataName)) { // an earlier run got past the rename
+		_, err := os.Stat(files.ManifestPath(s.out))
+		return err
+	}
+	if err := s.mayReplace(); err != nil {
+		return err
+	}
+	if err := os.Rename(s.out, s.path(replacedName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if !s.format.folder {
 		file := table.File{Name: filepath.Base(s.out), Bytes: c.Lanes[0].Stored.Bytes, Rows: c.trailer().Samples}
-		if err := file.Check(filepath.Dir(s.out)); err != nil {
-			return err
-		}
 		if err := c.manifest([]table.File{file}).Save(files.ManifestPath(s.out)); err != nil {
 			return err
 		}
 	}
+	if err := os.Rename(s.path(dataName), s.out); err != nil {
+		return err
+	}
 	return syncDir(filepath.Dir(s.out))
-}
-
-func (s *staging) makeWay() error {
-	err := s.mayReplace()
-	switch {
-	case err != nil:
-	case s.format.folder:
-		err = os.Rename(s.out, s.path(replacedName))
-	default:
-		err = os.Remove(files.ManifestPath(s.out))
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }
 
 // close removes the staging folder, unless it holds something to go on from.
