@@ -81,8 +81,12 @@ type launch struct {
 }
 
 // launchScript enters the cgroup before the program is loaded, so that all of its
-// memory counts. Go has no hook between fork and exec that could.
-const launchScript = `trap '' HUP; if [ -n "$1" ]; then echo 0 >"$1" || exit; fi; shift; exec nice -n "$@"`
+// memory counts; Go has no hook between fork and exec that could. It also closes
+// what the caller's shell had open, such as a lock that a node must not keep.
+const launchScript = `trap '' HUP
+if [ -n "$1" ]; then echo 0 >"$1" || exit; fi
+shift
+exec nice -n "$@" 4>&- 5>&- 6>&- 7>&- 8>&- 9>&-`
 
 // start starts a process that outlives the caller, and returns its pid.
 func (l launch) start() (int, error) {
