@@ -7,17 +7,20 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
+	"kestrelgrid.example/sluice/internal/files/pagecache"
 	"kestrelgrid.example/sluice/internal/files/table"
 )
 
 const (
 	partBytes = 256 << 20
 	// partGroups bounds the footer of a part whose row groups are all small.
-	partGroups = 2048
+	partGroups   = 2048
+	releaseBytes = 16 << 20
 
 	// Extension ends the name of every part.
 	Extension = ".parquet"
@@ -96,7 +99,7 @@ func (f *Folder) Cut() (finish func() (table.File, error)) {
 func (f *Folder) Abort() {
 	if f.part != nil {
 		// The next OpenFolder removes the part if this fails.
-		_ = f.part.file.Close()
+		_ = f.part.close()
 		_ = os.Remove(f.part.file.Name())
 		f.part = nil
 	}
@@ -124,6 +127,9 @@ type part struct {
 	file     *os.File
 	size     int64
 	metadata format.FileMetaData
+
+	released  int64      // the size at the last release of its cached pages
+	releasing sync.Mutex // held while one runs
 }
 
 func (p *part) add(group format.RowGroup, pages []byte) error {
@@ -144,7 +150,14 @@ func (p *part) add(group format.RowGroup, pages []byte) error {
 
 func (p *part) write(data []byte) error {
 	n, err := p.file.Write(data)
-	p.size += int64(n)
+	// Writing is the export's one serial step, so the release runs beside it.
+	if p.size += int64(n); p.size-p.released >= releaseBytes && p.releasing.TryLock() {
+		p.released = p.size
+		go func() {
+			defer p.releasing.Unlock()
+			pagecache.Release(p.file)
+		}()
+	}
 	return err
 }
 
@@ -153,6 +166,15 @@ func (p *part) finish() (table.File, error) {
 	if err == nil {
 		err = p.file.Sync()
 	}
+	if p.released > 0 {
+		pagecache.Release(p.file)
+	}
 	file := table.File{Name: filepath.Base(p.file.Name()), Bytes: p.size, Rows: p.metadata.NumRows}
-	return file, errors.Join(err, p.file.Close())
+	return file, errors.Join(err, p.close())
+}
+
+func (p *part) close() error {
+	p.releasing.Lock()
+	defer p.releasing.Unlock()
+	return p.file.Close()
 }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package pagecache
+
+import "os"
+
+func release(*os.File) {}
