@@ -56,9 +56,10 @@ func (g *Guard) Check(r *http.Request, access Access) error {
 
 func (g *Guard) checkToken(r *http.Request, access Access) error {
 	need := Admin
-	if access == Read {
+	switch access {
+	case Read:
 		need = Reader
-	} else if access == Write {
+	case Write:
 		need = Writer
 	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
