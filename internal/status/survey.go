@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -112,7 +113,8 @@ func (s *Service) survey(ctx context.Context, nodes []*topology.Node, cancel str
 func (s *Service) surveyTree(ctx context.Context, n *topology.Node, cancel string) []Report {
 	own, err := s.ask(ctx, n, question{Cancel: cancel}, answerLimit)
 	if err != nil {
-		own = []Report{{Node: Node{Name: n.Name, State: Unreachable, Reason: err.Error()}}}
+		reason := strings.TrimPrefix(fault.From(err).Message, string(Unreachable)+": ")
+		own = []Report{{Node: Node{Name: n.Name, State: Unreachable, Reason: reason}}}
 	} else if n.Role != topology.Storage {
 		below, err := s.ask(ctx, n, question{Below: true, Cancel: cancel}, time.Duration(n.Tier+1)*answerLimit)
 		if err == nil {
