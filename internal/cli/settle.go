@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -10,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/replica/admin"
+	"kestrelgrid.example/sluice/internal/replica/quorum"
 	"kestrelgrid.example/sluice/internal/series"
 )
 
@@ -85,12 +85,8 @@ func describeHolding(h admin.Holding) string {
 	case h.Error != "":
 		return "unknown: " + h.Error
 	case h.Bits == nil:
-		return "nothing"
-	case *h.Bits == series.ContestedNaN:
-		return "contested: it lost its vote"
-	case *h.Bits == series.StaleNaN:
-		return "stale"
+		return quorum.Vote{}.String()
 	default:
-		return strconv.FormatFloat(math.Float64frombits(*h.Bits), 'g', -1, 64)
+		return quorum.For(*h.Bits).String()
 	}
 }

@@ -135,7 +135,7 @@ func (r *Replica) openDisk() (_ *standing, err error) {
 	if err != nil {
 		return nil, errors.Join(err, d.close())
 	}
-	return &standing{State: state, disk: d, session: r.cfg.random()}, nil
+	return &standing{State: state, disk: d, session: r.cfg.random(), whole: state.Clean}, nil
 }
 
 func (r *Replica) noteDamage(err error) {

@@ -165,7 +165,7 @@ func (c *recovery) copy(ctx context.Context) (disputed int64, _ error) {
 	d := c.start.disk
 	return c.reconcile(ctx, d, &reconcile.Job{
 		Alike: true,
-		Keep:  func(votes quorum.Votes) quorum.Vote { return quorum.Recover(c.self, c.start.Lost, votes) },
+		Keep:  func(votes quorum.Votes) quorum.Vote { return quorum.Recover(c.self, c.start.memory(), votes) },
 		Overwrite: func(ctx context.Context, batch []byte) error {
 			_, err := d.Overwrite(ctx, batch)
 			return err
@@ -182,7 +182,7 @@ func (c *recovery) enter(next phase, disputed int64) error {
 		if s.phase = next; next != voting {
 			return nil
 		}
-		s.State = s.CaughtUp(c.self)
+		s.State, s.whole = s.CaughtUp(c.self), true
 		if len(c.plan.Register) == 1 && !c.override && disputed == 0 {
 			s.Covers = c.answers[c.plan.Register[0]].State.Covers // it now holds all that its peer did
 		}

@@ -99,11 +99,20 @@ func (r *Replica) Ready() bool { return r.standing.Load().readable() }
 func (r *Replica) Close() error {
 	r.stop()
 	<-r.done
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s := *r.standing.Load()
-	s.phase = recovering
-	r.standing.Store(&s)
+	// Voting must have ended before the disk says that it has every vote.
+	s, err := r.update(func(s *standing) error {
+		s.phase = recovering
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := r.update(func(s *standing) error {
+		s.Clean = s.memory() == quorum.All
+		return nil
+	}); err != nil {
+		r.cfg.Log.Warn("the next start will take this stop for a crash", "error", err)
+	}
 	return s.disk.close()
 }
 

@@ -26,6 +26,19 @@ type standing struct {
 	phase phase
 	// session is new whenever peers must stop relying on what the replica told them.
 	session uint64
+	// whole says that the disk has all the replica's votes, unless it proves Lost.
+	whole bool
+}
+
+func (s *standing) memory() quorum.Memory {
+	switch {
+	case s.Lost:
+		return quorum.Nothing
+	case s.whole:
+		return quorum.All
+	default:
+		return quorum.Some
+	}
 }
 
 func (s *standing) voting() bool   { return s.phase == voting && s.disk.damage() == nil }

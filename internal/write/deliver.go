@@ -83,7 +83,7 @@ func (c *Coordinator) deliver(ctx context.Context, plan *plan, part *part) error
 		waiting, answered := d.count()
 		hopeful := waiting > 0 && waiting+answered >= 2
 		switch elapsed := time.Since(d.began); {
-		case d.open != nil && d.tally.voters.Unanimous(), !hopeful && elapsed > patience, elapsed >= callTimeout:
+		case d.open != nil && waiting == 0 && d.tally.voters.Unanimous(), !hopeful && elapsed > patience, elapsed >= callTimeout:
 			return d.failure()
 		case !hopeful:
 			retry = time.After(pause)

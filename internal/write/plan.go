@@ -181,7 +181,7 @@ func (p *plan) refuseUnlessSaved(key series.Key, s sample, saved quorum.Vote) {
 	}
 	var reason string
 	if len(p.result.Refusals) < MaxRefusals {
-		reason = fmt.Sprintf("the value %v is already saved for this series and time", math.Float64frombits(saved.Bits))
+		reason = fmt.Sprintf("the value %v is already saved for this series and time", saved)
 	}
 	p.refuse(key, s, reason)
 }

@@ -1,6 +1,11 @@
 package quorum
 
-import "kestrelgrid.example/sluice/internal/series"
+import (
+	"math"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/series"
+)
 
 // A Voter is a replica's standing, read after the values that it reports. So if
 // a peer has begun a new incarnation, either the View shows it, or the peer's
@@ -47,6 +52,19 @@ func Contested() Vote { return For(series.ContestedNaN) }
 // IsValue reports whether v is neither nothing nor contested.
 func (v Vote) IsValue() bool { return v.Held && v != Contested() }
 
+func (v Vote) String() string {
+	switch {
+	case !v.Held:
+		return "nothing"
+	case v == Contested():
+		return "contested"
+	case v.Bits == series.StaleNaN:
+		return "stale"
+	default:
+		return strconv.FormatFloat(math.Float64frombits(v.Bits), 'g', -1, 64)
+	}
+}
+
 // Votes holds a Vote for each replica.
 type Votes [Size]Vote
 
@@ -90,15 +108,19 @@ func (v *Voters) Repair(self int, votes Votes) Vote {
 	if winner, verdict := v.Decide(votes); verdict != Unknown {
 		return winner
 	}
-	own := votes[self]
-	if own.Held {
+	if own := votes[self]; own.Held {
 		return own
 	}
-	// It has never voted here, so it may vote as if a write had come late.
-	for _, peer := range votes {
-		if peer.IsValue() && (!own.Held || peer.Bits < own.Bits) {
-			own = peer
+	return votes.lowest()
+}
+
+// lowest returns the value that a replica which has never voted on a sample takes
+// from its peers. Any would be safe: it is as if a write had come late.
+func (votes Votes) lowest() (lowest Vote) {
+	for _, v := range votes {
+		if v.IsValue() && (!lowest.Held || v.Bits < lowest.Bits) {
+			lowest = v
 		}
 	}
-	return own
+	return lowest
 }

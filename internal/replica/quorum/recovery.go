@@ -13,6 +13,9 @@ type State struct {
 	Own []Epoch `json:"own"`
 	// Lost says that the disk is known to be empty or old. It ends with catch-up.
 	Lost bool `json:"lost,omitempty"`
+	// Clean says that the replica stopped in good order, with all its votes on this
+	// disk, and has begun no incarnation from it since.
+	Clean bool `json:"clean,omitempty"`
 	// Covers is the fenced epoch of a peer, once this disk holds every value that
 	// was saved with that peer's votes. All later ones need its own vote.
 	Covers Epoch `json:"covers,omitempty"`
@@ -25,7 +28,7 @@ func NewState(lost bool) State { return State{Own: []Epoch{0}, Lost: lost} }
 // of itself that the disk does not remember proves that the disk is old.
 func (s State) Learn(self int, view View) State {
 	if e := view[self].Incarnation(); e > s.Own[0] && !slices.Contains(s.Own, e) {
-		s.Lost, s.Covers = true, 0
+		s.Lost, s.Clean, s.Covers = true, false, 0
 	}
 	s.View = s.View.Join(view)
 	return s
@@ -33,7 +36,7 @@ func (s State) Learn(self int, view View) State {
 
 // Begin returns the state with a new incarnation of self, later than all it knows.
 func (s State) Begin(self int, tag uint32) State {
-	s.View[self] = s.View[self].Next(tag)
+	s.View[self], s.Clean = s.View[self].Next(tag), false
 	recent := s.Own[max(1, len(s.Own)-maxAttempts):]
 	s.Own = slices.Concat(s.Own[:1], recent, []Epoch{s.View[self]})
 	return s
@@ -115,15 +118,29 @@ func PlanRecovery(self int, states [Size]*State, override bool) (Plan, Obstacle)
 	return Plan{}, PeerAway
 }
 
+// Memory says how many of its past votes a recovering replica still has.
+type Memory int
+
+const (
+	// Some votes may be missing, but those on the disk are true.
+	Some Memory = iota
+	// All its votes are there: it never stopped, or stopped in good order.
+	All
+	// Nothing on the disk can be trusted.
+	Nothing
+)
+
 // Recover returns what the recovering replica self should hold, given the votes
 // of itself and of the peers that it copies from. A copy is not a vote: where
 // the peers differ, it may have voted for either, and must not tip the scale.
-func Recover(self int, lost bool, votes Votes) Vote {
+func Recover(self int, memory Memory, votes Votes) Vote {
 	own, peers := votes[self], Peers(self)
 	a, b := votes[peers[0]], votes[peers[1]]
 	switch {
-	case own.Held && !lost, !a.Held && !b.Held:
+	case own.Held && memory != Nothing, !a.Held && !b.Held:
 		return own
+	case memory == All:
+		return votes.lowest()
 	case !b.Held:
 		return a
 	case !a.Held, a == b:

@@ -1,0 +1,369 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/replica/quorum"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+var (
+	schedules = flag.Int("schedules", 150, "how many seeded schedules the simulation runs")
+	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
+	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
+)
+
+// TestSimulation takes one shard through random faults, within the promise: any
+// number of crashes and cuts, and one bad disk at a time.
+func TestSimulation(t *testing.T) {
+	if *replay != 0 {
+		simulate(t, *replay, true)
+		return
+	}
+	var mu sync.Mutex
+	total := map[string]int{}
+	t.Run("seed", func(t *testing.T) {
+		for seed := *firstSeed; seed < *firstSeed+uint64(*schedules); seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				seen := simulate(t, seed, false).seen
+				mu.Lock()
+				defer mu.Unlock()
+				for event, n := range seen {
+					total[event] += n
+				}
+			})
+		}
+	})
+	t.Log(total)
+	// A simulation in which nothing happens would pass.
+	for _, event := range []string{"saved", "refused", "failed", "wipe", "old disk", "covering", "two of three ready"} {
+		if total[event] == 0 && *schedules >= 100 {
+			t.Errorf("no schedule had %q", event)
+		}
+	}
+}
+
+func TestSimulationReplays(t *testing.T) {
+	for seed := range uint64(10) {
+		if first, again := simulate(t, seed+1, false).trace, simulate(t, seed+1, false).trace; !slices.Equal(first, again) {
+			t.Errorf("seed %d ran differently:\n%s\n\n%s", seed+1, strings.Join(first, "\n"), strings.Join(again, "\n"))
+		}
+	}
+}
+
+// A schedule is one run of the simulation.
+type schedule struct {
+	*shard
+	random  *rand.Rand
+	began   time.Time
+	racing  float64 // how often a write goes for a point that was written before
+	backups [quorum.Size][]*vfs.MemFS
+	bad     int // the replica whose disk is empty or old, or -1
+	heals   []func()
+	writes  sync.WaitGroup
+	points  []point
+
+	mu    sync.Mutex
+	sent  map[point][]quorum.Vote
+	saved map[point]quorum.Vote
+	// refused values must never be saved.
+	refused map[point][]quorum.Vote
+	seen    map[string]int
+	trace   []string
+}
+
+func simulate(t *testing.T, seed uint64, verbose bool) *schedule {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := &schedule{
+		random: random, racing: pick(random, 0, 0.2, 0.6), bad: -1, seen: map[string]int{},
+		sent: map[point][]quorum.Vote{}, saved: map[point]quorum.Vote{}, refused: map[point][]quorum.Vote{},
+	}
+	o := options{
+		seed: seed, verbose: verbose,
+		repair:     pick(random, 0, time.Second, DefaultRepairInterval),
+		storeBytes: pick[int64](random, 4<<10, 1<<20),
+		pageBytes:  pick(random, 1, 200, 16<<10),
+	}
+	inShard(t, o, func(shard *shard) {
+		defer func() {
+			if s.writes.Wait(); shard.t.Failed() {
+				shard.t.Logf("replay with: go test ./internal/replica -run 'TestSimulation$' -v -seed %d", seed)
+			}
+		}()
+		s.shard, s.began = shard, time.Now()
+		s.setMaxDelay(pick(random, time.Millisecond, 30*time.Millisecond, 800*time.Millisecond))
+		for step := 0; step < 120 && !s.t.Failed(); step++ {
+			s.step()
+			time.Sleep(s.pause())
+			s.check()
+		}
+		if !s.t.Failed() {
+			s.finish()
+		}
+	})
+	return s
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func (s *schedule) note(event string, details ...any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.seen[event]++
+	s.trace = append(s.trace, fmt.Sprintf("%v %s %v", time.Since(s.began), event, details))
+	if s.verbose {
+		s.t.Log(s.trace[len(s.trace)-1])
+	}
+}
+
+// pause is mostly of the order of a message, and sometimes long enough for a fence.
+func (s *schedule) pause() time.Duration {
+	if s.random.IntN(25) == 0 {
+		return logUniform(s.random, 30*time.Second, time.Minute)
+	}
+	return logUniform(s.random, 50*time.Microsecond, 20*s.maxDelay)
+}
+
+func (s *schedule) step() {
+	i := s.random.IntN(quorum.Size)
+	m := s.machines[i]
+	switch n := s.random.IntN(100); {
+	case n < 44:
+		s.write()
+	case n < 62:
+		if s.live(i) == nil {
+			s.note("start", m.node.Name)
+			s.crash(i)
+			s.start(i)
+		}
+	case n < 64:
+		s.note("stop", m.node.Name)
+		s.stop(i)
+	case n < 66:
+		s.note("crash", m.node.Name)
+		s.crash(i)
+	case n < 68:
+		s.note("crash in the next fsync", m.node.Name)
+		m.doom.Store(s.live(i) != nil)
+	case n < 69:
+		s.note("restart all")
+		s.crash(A, B, C)
+		s.start(A, B, C)
+	case n < 74:
+		s.backups[i] = append(s.backups[i], s.backup(i))
+	case n < 82:
+		s.spoil(i)
+	case n < 89:
+		s.cut(i)
+	case len(s.heals) > 0:
+		s.note("heal")
+		s.heals[0]()
+		s.heals = s.heals[1:]
+	}
+}
+
+// spoil gives a replica an empty or old disk, unless another one has that now.
+func (s *schedule) spoil(i int) {
+	if s.bad >= 0 && s.bad != i {
+		return
+	}
+	s.bad = i
+	if old := s.backups[i]; len(old) > 0 && s.random.IntN(2) == 0 {
+		s.note("old disk", s.machines[i].node.Name)
+		s.restore(i, pick(s.random, old...))
+	} else {
+		s.note("wipe", s.machines[i].node.Name)
+		s.wipe(i)
+	}
+	if s.random.IntN(4) > 0 {
+		s.start(i)
+	}
+}
+
+// cut loses or holds back the messages of a replica: all, or those to or from one other node.
+func (s *schedule) cut(i int) {
+	node, other := s.machines[i].node, pick(s.random, s.topology.Nodes...)
+	hold, shape := s.random.IntN(2) == 0, s.random.IntN(4)
+	s.note("cut", node.Name, other.Name, hold, shape)
+	s.heals = append(s.heals, s.impose(hold, func(r route) bool {
+		to, from := r.from == other && r.to == node, r.from == node && r.to == other
+		return [...]bool{to, from, to || from, r.from == node || r.to == node}[shape]
+	}))
+}
+
+// write sends a few samples, and at times another writer sends rivals at once.
+func (s *schedule) write() {
+	var points []point
+	for range 1 + s.random.IntN(3) {
+		p := point{pick(s.random, "x", "y", "z"), chunk.Window - 900_000 + int64(len(s.points))*15_000}
+		if len(s.points) > 0 && s.random.Float64() < s.racing {
+			p = s.points[max(0, len(s.points)-1-int(s.random.ExpFloat64()*8))]
+		} else {
+			s.points = append(s.points, p)
+		}
+		if !slices.Contains(points, p) {
+			points = append(points, p)
+		}
+	}
+	first := s.random.IntN(2)
+	s.send(s.writers[first], points)
+	if s.random.Float64() < s.racing/2 {
+		time.Sleep(time.Microsecond)
+		s.send(s.writers[1-first], points)
+	}
+}
+
+func (s *schedule) send(writer *write.Coordinator, points []point) {
+	var batch []write.Series
+	s.mu.Lock()
+	for _, p := range points {
+		value := pick(s.random, 1, 2, math.Float64frombits(series.PlainNaN), math.Float64frombits(series.StaleNaN))
+		batch = append(batch, p.with(value))
+		if !slices.Contains(s.sent[p], vote(value)) {
+			s.sent[p] = append(s.sent[p], vote(value))
+		}
+	}
+	s.mu.Unlock()
+	s.writes.Go(func() {
+		result, err := writer.Write(s.t.Context(), batch)
+		if err != nil {
+			s.note("failed", points)
+			return
+		}
+		for i, p := range points {
+			refused := slices.ContainsFunc(result.Refusals, func(r write.Refusal) bool { return r.Time == p.time })
+			s.answered(p, vote(batch[i].Values[0]), refused)
+		}
+	})
+}
+
+func (s *schedule) answered(p point, v quorum.Vote, refused bool) {
+	s.note(map[bool]string{false: "saved", true: "refused"}[refused], p, v)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if refused {
+		s.refused[p] = append(s.refused[p], v)
+	} else if before := s.saved[p]; before.Held && before != v {
+		s.t.Errorf("broken promise: %v was saved as %v and as %v", p, before, v)
+	} else {
+		s.saved[p] = v
+	}
+	if slices.Contains(s.refused[p], s.saved[p]) {
+		s.t.Errorf("broken promise: %v was both saved and refused as %v", p, s.saved[p])
+	}
+}
+
+// check reads the shard through every pair of replicas that say they are ready,
+// cut off or not.
+func (s *schedule) check() {
+	synctest.Wait()
+	if s.bad >= 0 && s.status(s.bad).Voting {
+		s.bad = -1
+	}
+	held := [quorum.Size]map[point]quorum.Vote{s.holdings(A), s.holdings(B), s.holdings(C)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range quorum.Size {
+		j, third := (i+1)%quorum.Size, (i+2)%quorum.Size
+		if held[i] == nil || held[j] == nil {
+			continue
+		}
+		if held[third] == nil {
+			s.seen["two of three ready"]++
+		}
+		if s.status(i).Covering {
+			s.seen["covering"]++
+		}
+		for p, sent := range s.sent {
+			shown, known := read(held[i][p], held[j][p], held[third][p], held[third] != nil)
+			switch saved := s.saved[p]; {
+			case !known && len(sent) > 1: // an explicit error, after writers raced
+			case !known, saved.Held && shown != saved, shown.Held && !slices.Contains(sent, shown), slices.Contains(s.refused[p], shown):
+				s.t.Errorf("broken promise: %c and %c show %v for %v; saved %v, refused %v; the replicas hold %v",
+					'A'+i, 'A'+j, shown, p, saved, s.refused[p], quorum.Votes{held[A][p], held[B][p], held[C][p]})
+			}
+		}
+	}
+}
+
+// read is a leaf's rule. It unites two replicas, and asks the third only if they differ.
+func read(a, b, third quorum.Vote, thirdReady bool) (shown quorum.Vote, known bool) {
+	switch {
+	case a == quorum.Contested() || b == quorum.Contested() || a.Held && b.Held && a != b:
+	case a.Held:
+		return a, true
+	default:
+		return b, true
+	}
+	switch {
+	case !thirdReady:
+		return quorum.Vote{}, false
+	case third.IsValue() && (third == a || third == b):
+		return third, true
+	case !a.IsValue() || !b.IsValue() || third == quorum.Contested():
+		return quorum.Vote{}, false
+	case third.Held:
+		return quorum.For(min(a.Bits, b.Bits, third.Bits)), true
+	default:
+		return quorum.For(min(a.Bits, b.Bits)), true
+	}
+}
+
+// finish ends all faults. The shard must then recover by itself, and repair must
+// make the replicas equal but for contested samples, which an operator can settle.
+func (s *schedule) finish() {
+	for _, heal := range s.heals {
+		heal()
+	}
+	s.setMaxDelay(time.Millisecond)
+	for i, m := range s.machines {
+		if m.doom.Store(false); s.live(i) == nil {
+			s.crash(i)
+			s.start(i)
+		}
+	}
+	s.writes.Wait()
+	time.Sleep(2 * heartbeat)
+	s.awaitVoting(A, B, C)
+	s.check()
+	if s.repair == 0 {
+		return
+	}
+	time.Sleep(10 * s.repair)
+	held := [quorum.Size]map[point]quorum.Vote{s.holdings(A), s.holdings(B), s.holdings(C)}
+	for _, p := range s.points {
+		if !slices.ContainsFunc(held[:], func(h map[point]quorum.Vote) bool { return h[p] == quorum.Contested() }) {
+			continue
+		}
+		s.note("contested", p)
+		saved := s.saved[p]
+		if saved.Held && s.seen["wipe"]+s.seen["old disk"] == 0 {
+			s.t.Errorf("broken promise: the saved %v is contested, though no disk was lost", p)
+		}
+		if !saved.Held {
+			saved = s.sent[p][slices.IndexFunc(s.sent[p], func(v quorum.Vote) bool { return !slices.Contains(s.refused[p], v) })]
+		}
+		s.must(s.writers[0].Settle(s.t.Context(), p.key(), p.time, math.Float64frombits(saved.Bits)))
+		s.saved[p] = saved
+	}
+	time.Sleep(10 * s.repair)
+	s.check()
+	if a, b, c := s.holdings(A), s.holdings(B), s.holdings(C); !maps.Equal(a, b) || !maps.Equal(b, c) {
+		s.t.Errorf("repair left the replicas different:\n%v\n%v\n%v", a, b, c)
+	}
+}
