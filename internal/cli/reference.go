@@ -8,7 +8,6 @@ import (
 	"kestrelgrid.example/sluice/internal/reference"
 	"kestrelgrid.example/sluice/internal/result"
 	"kestrelgrid.example/sluice/internal/selector"
-	"kestrelgrid.example/sluice/internal/synthetic"
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
@@ -28,8 +27,8 @@ that a raw export of generated series must end with, and prints it.`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			switch {
-			case cfg.Series < 0 || cfg.Series > synthetic.MaxSeries:
-				return usagef("--synthetic-series must be from 0 to %d", synthetic.MaxSeries)
+			case cfg.Series < 0 || cfg.Series > topology.MaxSyntheticSeries:
+				return usagef("--synthetic-series must be from 0 to %d", int64(topology.MaxSyntheticSeries))
 			case values != "mix" && values != "noise":
 				return usagef("--synthetic-values is %q, but must be mix or noise", values)
 			}

@@ -34,9 +34,6 @@ func (l Label) String() string {
 	return [Labels]string{"__name__", "device", "feeder", "phase", "plan", "region", "source", "vendor"}[l]
 }
 
-// MaxSeries is the size of the largest fleet.
-const MaxSeries int64 = 1e15
-
 const (
 	source  = "synthetic"
 	plans   = 50

@@ -238,7 +238,7 @@ func TestNarrowSelectorsDoNotSearch(t *testing.T) {
 }
 
 func TestTheLargestFleet(t *testing.T) {
-	g := synthetic.New(topology.Synthetic{Series: synthetic.MaxSeries}, 1, 0, 0)
+	g := synthetic.New(topology.Synthetic{Series: topology.MaxSyntheticSeries}, 1, 0, 0)
 	if got, _ := scan(t, g, wholeDay(stream.Samples), compile(t, `{device=~"ied-49{12}[89]"}`)); len(got) != 40 {
 		t.Errorf("the last two devices have %d series", len(got))
 	}
