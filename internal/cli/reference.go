@@ -28,7 +28,7 @@ that a raw export of generated series must end with, and prints it.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			switch {
 			case cfg.Series < 0 || cfg.Series > topology.MaxSyntheticSeries:
-				return usagef("--synthetic-series must be from 0 to %d", int64(topology.MaxSyntheticSeries))
+				return usagef("--synthetic-series must be from 0 to %d", topology.MaxSyntheticSeries)
 			case values != "mix" && values != "noise":
 				return usagef("--synthetic-values is %q, but must be mix or noise", values)
 			}
