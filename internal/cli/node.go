@@ -46,7 +46,6 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 				return usagef("%s is a %s node, which `sluice %s` does not run", name, cfg.Self.Role, kind)
 			}
 			cfg.Log = log.With("node", name)
-			node.TuneRuntime(cfg.Self)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime/debug"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/topology"
@@ -32,13 +33,32 @@ func divide(self *topology.Node) budget {
 // gcPercent lets a heap triple, and reach 8 MiB at least, between collections.
 const gcPercent = 200
 
-// TuneRuntime fits the garbage collector to a node's budget, where GOMEMLIMIT and
-// GOGC don't say otherwise. It acts on the whole process, so Run leaves it alone.
-func TuneRuntime(self *topology.Node) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(divide(self).runtime)
-	}
+// A heapLimit keeps Go's memory limit at what sockets leave of the budget.
+// The collector can't see the kernel's memory, and would fill its place with garbage.
+type heapLimit struct {
+	mu            sync.Mutex
+	room, applied int64
+	step          int64 // setting the limit stops the world, so it moves in steps
+}
+
+// tuneRuntime fits the process's garbage collector to a budget. GOGC replaces its
+// pace, and GOMEMLIMIT can lower its limit.
+func tuneRuntime(b budget) *heapLimit {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+	}
+	h := &heapLimit{room: min(b.runtime, debug.SetMemoryLimit(-1)), step: b.runtime / 100}
+	h.displace(0)
+	return h
+}
+
+// displace gives bytes to the kernel, or takes them back if they are negative.
+func (h *heapLimit) displace(bytes int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.room -= bytes
+	if h.applied > h.room || h.applied < h.room-2*h.step {
+		h.applied = h.room - h.step
+		debug.SetMemoryLimit(max(h.applied, h.step))
 	}
 }

@@ -64,6 +64,18 @@ func (size crowdSize) run(t *testing.T) {
 	probed := time.Since(began)
 	crowd.answered.Wait()
 	answered := time.Since(began)
+	small := strings.Replace(exportURL, end, start, 1)
+	if status, answer, err := send(c.HTTP, http.MethodGet, c.URL+small, "", nil); !strings.Contains(answer, `"status":"complete"`) {
+		t.Errorf("a small query beside the stalled readers got %d %.200s %v", status, answer, err)
+	}
+	if status, answer, err := send(c.HTTP, http.MethodPost, c.URL+writeproto.Path, "", writeBody(t, "small", 1)); status != http.StatusNoContent {
+		t.Errorf("a write beside the stalled readers got %d %.200s %v", status, answer, err)
+	}
+	if limit := c.Metric("root-0", "go_gc_gomemlimit_bytes"); c.Node("root-0").Cgroup != "" {
+		if usage, _ := c.Usage("root-0"); int64(limit)+usage.Kernel+usage.Socket > int64(size.memory) {
+			t.Errorf("a heap at its limit of %.0f bytes would pass the cap, beside %+v", limit, usage)
+		}
+	}
 	close(crowd.readOn)
 
 	tally := map[string]int{}

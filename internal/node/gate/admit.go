@@ -25,6 +25,15 @@ const (
 	Link
 )
 
+// A request may keep its slot while fewer than so many sixteenths are kept.
+const (
+	readShare = 10
+	// smallReadShare is for readers that find the ledger's floors full. Only a
+	// small query is served then, so these slots are soon free again.
+	smallReadShare = 11
+	writeShare     = 13
+)
+
 // maxDiscard is more than any body that a node accepts.
 const maxDiscard = 256 << 20
 
@@ -48,20 +57,13 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		return nil
 	}
 
-	class, share := flow.Floor, g.Slots()*5/8
-	if lane == Write {
-		class, share = flow.Request, g.Slots()*6/8
+	leave, err := g.admit(lane, c, headCost(r))
+	if err != nil {
+		return err
 	}
-	if head := headCost(r); head <= 3*smallHead && g.occupy(share) {
-		defer g.vacate()
-	} else {
-		reservation, err := g.cfg.Ledger.Reserve(class, g.connBytes+head)
+	defer leave()
+	if !c.hasSlot {
 		w.Header().Set("Connection", "close")
-		if err != nil {
-			return err
-		}
-		defer reservation.Release()
-		c.releaseSlot()
 	}
 	c.releaseLargeHead()
 	if lane == Write && (r.ContentLength < 0 || r.ContentLength > socketBytes) {
@@ -76,6 +78,31 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	next.ServeHTTP(w, r)
 	Discard(w, r)
 	return nil
+}
+
+// admit finds memory for a request's connection: its slot, or else the ledger.
+func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
+	class, share := flow.Floor, readShare
+	if lane == Write {
+		class, share = flow.Request, writeShare
+	}
+	fitsSlot := head <= 3*smallHead
+	if fitsSlot && g.occupy(share) {
+		return g.vacate, nil
+	}
+	reservation, err := g.cfg.Ledger.Reserve(class, g.connBytes+head)
+	if err != nil {
+		if fitsSlot && g.occupy(smallReadShare) {
+			return g.vacate, nil
+		}
+		return nil, err
+	}
+	c.releaseSlot()
+	g.cfg.Displace(kernelBytes)
+	return func() {
+		g.cfg.Displace(-kernelBytes)
+		reservation.Release()
+	}, nil
 }
 
 // Discard reads what is left of r's body. Closing a socket with unread bytes
@@ -94,7 +121,7 @@ func Discard(w http.ResponseWriter, r *http.Request) {
 func (g *Gate) occupy(share int) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.serving >= share {
+	if g.serving >= g.Slots()*share/16 {
 		return false
 	}
 	g.serving++

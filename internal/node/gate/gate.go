@@ -39,8 +39,10 @@ const (
 const (
 	// socketBytes is each of the kernel's two buffers. Only one fills at a time.
 	socketBytes = 128 << 10
+	// kernelBytes adds the socket itself, and what the kernel spends on each segment.
+	kernelBytes = socketBytes + 40<<10
 	// plainBytes adds two goroutines, net/http's buffers and a small head.
-	plainBytes = socketBytes + 48<<10
+	plainBytes = kernelBytes + 40<<10
 	tlsBytes   = plainBytes + 48<<10
 	// smallHead is the most of a request's line and headers that a slot covers.
 	smallHead = 8 << 10
@@ -55,6 +57,9 @@ type Config struct {
 	Ledger *flow.Ledger
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
+	// Displace, if set, is told of each change in the ledger's bytes that the kernel
+	// holds, for connections beyond the slots. The heap must shrink by as much.
+	Displace func(bytes int64)
 }
 
 // A Gate is a listener that hands out only as many connections as fit its memory.
@@ -77,6 +82,9 @@ type Gate struct {
 // New returns a gate in front of a TCP listener.
 func New(listener net.Listener, cfg Config) *Gate {
 	g := &Gate{Listener: listener, cfg: cfg, connBytes: plainBytes, relaxed: map[*conn]struct{}{}}
+	if cfg.Displace == nil {
+		g.cfg.Displace = func(int64) {}
+	}
 	if cfg.TLS != nil {
 		g.connBytes = tlsBytes
 	}

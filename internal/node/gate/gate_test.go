@@ -22,10 +22,10 @@ const testSlots = 16
 // A fixture is a small gate whose /read and /write requests run until release is called.
 type fixture struct {
 	*Gate
-	ledger  *flow.Ledger
-	client  *http.Client
-	running atomic.Int64
-	release func()
+	ledger             *flow.Ledger
+	client             *http.Client
+	running, displaced atomic.Int64
+	release            func()
 }
 
 func newFixture(t testing.TB, ledgerBytes int64) *fixture {
@@ -39,7 +39,7 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 		client:  &http.Client{Transport: &http.Transport{}, Timeout: time.Minute},
 		release: sync.OnceFunc(func() { close(released) }),
 	}
-	f.Gate = New(listener, Config{Bytes: testSlots*plainBytes*8/7 + 8, Ledger: f.ledger})
+	f.Gate = New(listener, Config{Bytes: testSlots*plainBytes*8/7 + 8, Ledger: f.ledger, Displace: func(n int64) { f.displaced.Add(n) }})
 	routes := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case "/read", "/write":
@@ -61,6 +61,7 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 	lanes := map[string]Lane{"/read": Read, "/bulk": Read, "/write": Write, "/link": Link}
 	server := f.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := f.Enter(lanes[r.URL.Path], w, r, routes); err != nil {
+			w.Header().Set("Connection", "close")
 			Discard(w, r)
 			w.WriteHeader(http.StatusTooManyRequests)
 		}
@@ -121,7 +122,7 @@ func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 			}
 		})
 	}
-	const room = testSlots*5/8 + borrowed
+	const room = smallReadShare + borrowed
 	await(t, "the rest of the crowd is refused", func() bool { return refused.Load() >= crowd-room || t.Failed() })
 
 	if got := f.post(t, "/probe", nil); got != http.StatusOK {
@@ -129,6 +130,9 @@ func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 	}
 	clients.Go(func() { f.post(t, "/write", nil) })
 	await(t, "a write is admitted beside the readers", func() bool { return f.running.Load() == room+1 })
+	if got := f.displaced.Load(); got != borrowed*kernelBytes {
+		t.Errorf("the heap was told to make room for %d bytes, want %d", got, borrowed*kernelBytes)
+	}
 	for range 2 * testSlots { // links hold no slot
 		if got, err := f.dial(t, "GET /link HTTP/1.1\r\nHost: x\r\n\r\n").ReadString('\n'); got != "*net.TCPConn\n" {
 			t.Fatalf("a link got %q, %v", got, err)
@@ -141,7 +145,7 @@ func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 		t.Errorf("%d were served, want %d", served.Load(), room)
 	}
 	f.client.CloseIdleConnections()
-	await(t, "all is given back", func() bool { return f.Open() == 0 && f.ledger.Reserved() == 0 })
+	await(t, "all is given back", func() bool { return f.Open() == 0 && f.ledger.Reserved() == 0 && f.displaced.Load() == 0 })
 }
 
 func TestSilentClientsLoseTheirSlots(t *testing.T) {
