@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -25,7 +27,7 @@ type contacts struct {
 type contact struct {
 	heard    time.Time
 	greeting *wire.Greeting
-	// misses counts the greetings that have failed since, the last with err.
+	// misses counts the greetings that have failed since. err is the latest failure, however old.
 	misses int
 	err    error
 }
@@ -41,11 +43,14 @@ func (c *contacts) hear(peer int, g *wire.Greeting, now time.Time) (news bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	last := c.peers[peer].greeting
-	c.peers[peer] = contact{heard: now, greeting: g}
+	c.peers[peer] = contact{heard: now, greeting: g, err: c.peers[peer].err}
 	return last == nil || last.Session != g.Session || last.State.Lost != g.State.Lost || last.State.Covers != g.State.Covers
 }
 
 func (c *contacts) miss(peer int, err error) {
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errors.New("no answer")
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.peers[peer].misses++

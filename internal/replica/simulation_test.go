@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/replica/quorum"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/write"
@@ -350,7 +351,7 @@ func (s *schedule) finish() {
 		if !slices.ContainsFunc(held[:], func(h map[point]quorum.Vote) bool { return h[p] == quorum.Contested() }) {
 			continue
 		}
-		s.note("contested", p)
+		s.note("contested", p, s.votes(p))
 		saved := s.saved[p]
 		if saved.Held && s.seen["wipe"]+s.seen["old disk"] == 0 {
 			s.t.Errorf("broken promise: the saved %v is contested, though no disk was lost", p)
@@ -358,7 +359,15 @@ func (s *schedule) finish() {
 		if !saved.Held {
 			saved = s.sent[p][slices.IndexFunc(s.sent[p], func(v quorum.Vote) bool { return !slices.Contains(s.refused[p], v) })]
 		}
-		s.must(s.writers[0].Settle(s.t.Context(), p.key(), p.time, math.Float64frombits(saved.Bits)))
+		settle := func() error {
+			return s.writers[0].Settle(s.t.Context(), p.key(), p.time, math.Float64frombits(saved.Bits))
+		}
+		err := settle()
+		if votes := s.votes(p); fault.Is(err, fault.BadRequest) && !s.saved[p].Held && !slices.Contains(votes[:], saved) {
+			saved = votes[slices.IndexFunc(votes[:], quorum.Vote.IsValue)] // it would have been a third value
+			err = settle()
+		}
+		s.must(err)
 		s.saved[p] = saved
 	}
 	time.Sleep(10 * s.repair)

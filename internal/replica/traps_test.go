@@ -104,6 +104,9 @@ func TestACopyIsNotAVote(t *testing.T) {
 				t.Errorf("writing %v to a contested sample: %v", value, err)
 			}
 		}
+		if err := s.writers[0].Settle(s.t.Context(), x.key(), x.time, 3); !fault.Is(err, fault.BadRequest) {
+			t.Errorf("settling on a third value: %v", err)
+		}
 		s.must(s.writers[0].Settle(s.t.Context(), x.key(), x.time, 2))
 		s.expect(x, vote(2), vote(2), vote(2))
 		if err := s.writers[0].Settle(s.t.Context(), x.key(), x.time, 3); !fault.Is(err, fault.BadRequest) {

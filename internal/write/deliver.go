@@ -71,8 +71,8 @@ func (c *Coordinator) deliver(ctx context.Context, plan *plan, part *part) error
 			if err := d.receive(ctx, r); err != nil {
 				return err
 			}
-			if d.conclude(ctx) {
-				return nil
+			if done, err := d.conclude(ctx); done || err != nil {
+				return err
 			}
 		case <-retry:
 			pause = min(2*pause, maxPause)
@@ -153,33 +153,36 @@ func (d *delivery) makeRoom(ctx context.Context, conflicts int) error {
 }
 
 // conclude reports whether every sample is now saved, or beaten by a saved value.
-func (d *delivery) conclude(ctx context.Context) bool {
+func (d *delivery) conclude(ctx context.Context) (done bool, _ error) {
 	d.open = nil
 	if !d.tally.voters.Quorate() {
-		return false
+		return false, nil
 	}
 	disputes, tied := d.tally.disputes(d.part), false
 	for i := range disputes {
 		o := &disputes[i]
 		// An operator's word decides, once a third replica has had time to speak.
 		if waiting, _ := d.count(); o.verdict == quorum.Unknown && d.plan.settle && (waiting == 0 || time.Since(d.began) > patience) {
+			if !d.tally.voters.MaySettle(o.votes, o.own) {
+				return false, fault.New(fault.BadRequest, "the replicas hold %v; settle on one of those values", o.votes)
+			}
 			o.winner, o.verdict = o.own, quorum.Tied
 		}
 		if o.verdict == quorum.Unknown {
 			d.open = o
-			return false
+			return false, nil
 		}
 		tied = tied || o.verdict == quorum.Tied
 	}
 	if len(disputes) == 0 {
-		return true
+		return true, nil
 	}
 	d.correct(ctx, disputes)
 	if tied {
-		return false // the winner is saved only once two replicas acknowledge it
+		return false, nil // the winner is saved only once two replicas acknowledge it
 	}
 	d.plan.record(d.part, disputes)
-	return true
+	return true, nil
 }
 
 // failure says why the part's fate is not known.

@@ -103,6 +103,22 @@ func (v *Voters) Decide(votes Votes) (winner Vote, _ Verdict) {
 	return Vote{}, Unknown
 }
 
+// MaySettle reports whether an operator may make choice the winner of a sample that
+// the votes do not decide. The replicas take it one by one, so a third value must
+// not be brought in: somebody would see three, and break that tie another way.
+func (v *Voters) MaySettle(votes Votes, choice Vote) bool {
+	var others int
+	for i, vote := range votes {
+		if vote == choice {
+			return true
+		}
+		if vote.IsValue() || !v[i].Present {
+			others++
+		}
+	}
+	return others < 2
+}
+
 // Repair returns what the caught-up replica self should hold.
 func (v *Voters) Repair(self int, votes Votes) Vote {
 	if winner, verdict := v.Decide(votes); verdict != Unknown {
