@@ -81,6 +81,7 @@ type pace struct {
 	tolerated float64 // records a second
 	lagging   int     // periods in a row
 	lagRate   float64 // their mean rate
+	lagShare  float64 // and the mean share of them that was spent waiting
 	trial     *trial
 }
 
@@ -88,6 +89,7 @@ type pace struct {
 type trial struct {
 	replaced *topology.Node
 	rate     float64
+	share    float64
 	periods  int
 }
 
@@ -107,7 +109,7 @@ func (p *pace) isSlow() bool { return p.lagging >= slowPeriods }
 
 // beginTrial notes that a spare has replaced a node because of its pace.
 func (p *pace) beginTrial(replaced *topology.Node, now time.Time) {
-	*p = pace{since: now, trial: &trial{replaced: replaced, rate: p.lagRate}}
+	*p = pace{since: now, trial: &trial{replaced: replaced, rate: p.lagRate, share: p.lagShare}}
 }
 
 // review ends the period if it is over. With a verdict it returns the node that was replaced.
@@ -116,14 +118,15 @@ func (p *pace) review(now time.Time) (verdict, *topology.Node) {
 	if p.since.IsZero() || elapsed < pacePeriod {
 		return undecided, nil
 	}
-	rate, bottleneck := float64(p.records)/elapsed.Seconds(), p.starved > elapsed/3
+	rate, share := float64(p.records)/elapsed.Seconds(), float64(p.starved)/float64(elapsed)
 	p.since, p.records, p.starved = now, 0, 0
 	switch {
 	case p.trial != nil:
 		return p.judge(rate)
-	case bottleneck && rate < p.tolerated:
+	case share > 1./3 && rate < p.tolerated:
 		p.lagging++
 		p.lagRate += (rate - p.lagRate) / float64(p.lagging)
+		p.lagShare += (share - p.lagShare) / float64(p.lagging)
 	default:
 		p.lagging, p.tolerated = 0, max(p.tolerated, rate/3)
 	}
@@ -137,7 +140,7 @@ func (p *pace) judge(rate float64) (verdict, *topology.Node) {
 	}
 	p.trial, p.tolerated = nil, max(t.rate/2, rate/3)
 	switch {
-	case rate > 3*t.rate:
+	case rate > 3*t.rate && t.share > 3./4: // with a lesser share, other inputs may have held the rate down
 		return spareIsFaster, t.replaced
 	case rate < t.rate:
 		return spareIsSlower, t.replaced

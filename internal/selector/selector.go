@@ -21,10 +21,17 @@ type Matcher struct {
 // A Selector picks the series that meet all its matchers.
 type Selector []Matcher
 
-// Parse reads PromQL selectors. As in Prometheus, each needs a matcher that refuses the empty string.
+// Everything selects every series, also those without a name, which PromQL cannot say.
+const Everything = "*"
+
+// Parse reads PromQL selectors, or Everything. As in Prometheus, each needs a
+// matcher that refuses the empty string.
 func Parse(texts ...string) ([]Selector, error) {
 	selectors := make([]Selector, len(texts))
 	for i, text := range texts {
+		if text == Everything {
+			continue
+		}
 		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
 		if err != nil {
 			return nil, fault.New(fault.BadRequest, "selector %.200q: %v", text, err)

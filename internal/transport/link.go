@@ -32,7 +32,7 @@ type link struct {
 	cancel  context.CancelCauseFunc
 	outbox  *outbox
 
-	heard     atomic.Uint64 // whole messages received
+	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
 	roundTrip atomic.Int64  // the shortest seen
 
 	mu        sync.Mutex
@@ -62,7 +62,7 @@ func (l *link) serve(conn net.Conn, first bool) {
 	limitUnsent(conn)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	go func() { l.fail(l.outbox.drain(l.ctx, conn, first)) }()
-	r := newReader(conn)
+	r := newReader(&earshot{conn: conn, heard: &l.heard})
 	for {
 		h, err := r.header()
 		if err == nil {
@@ -74,6 +74,23 @@ func (l *link) serve(conn net.Conn, first bool) {
 		}
 		l.heard.Add(1)
 	}
+}
+
+// An earshot counts a long message as it comes in, so that a slow link is not
+// taken for a silent one. A trickle of bytes still is.
+type earshot struct {
+	conn  net.Conn
+	heard *atomic.Uint64
+	bytes int
+}
+
+func (e *earshot) Read(b []byte) (int, error) {
+	n, err := e.conn.Read(b)
+	if e.bytes += n; e.bytes >= smallPayload {
+		e.bytes = 0
+		e.heard.Add(1)
+	}
+	return n, err
 }
 
 func (l *link) dispatch(h header, r *reader) error {

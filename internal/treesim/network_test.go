@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -122,8 +123,8 @@ func (c conn) Write(b []byte) (int, error) {
 	if c.in.readClosed {
 		return 0, errClosed
 	}
-	if len(b) > 0 {
-		c.out.write(b)
+	for segment := range slices.Chunk(b, 32<<10) {
+		c.out.write(segment)
 	}
 	return len(b), nil
 }
