@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 	flags.BoolVar(&cfg.Secure, "secure", false, "turn on TLS and tokens")
 	flags.StringArrayVar(&cfg.Match, "match", nil, "`selector` of the export; may repeat (default: every series)")
 	flags.StringVar(&r.day, "day", "2026-01-05", "the `date` to export, in UTC")
+	flags.Int64Var(&cfg.Data.Minutes, "minutes", 1440, "use only the first so many minutes of --day")
 	flags.Int64Var(&cfg.Data.StoredSeries, "stored-series", 0, "write this many series by remote write, and measure on those")
 	flags.IntVar(&cfg.Data.Days, "stored-days", 1, "days of the stored series, ending with --day")
 	flags.BoolVar(&cfg.Data.Live, "stored-live", false, "write --day a minute at a time, and not a series at a time")
@@ -110,6 +111,7 @@ func (r *runner) prepare() (err error) {
 	cfg.Spec.HoldRepair = cfg.Spec.HoldRepair || cfg.Data.Differ > 0
 	return errors.Join(
 		require(r.repeat > 0 && cfg.Data.Days > 0, "--repeat and --stored-days must be 1 or more"),
+		require(cfg.Data.Minutes > 0 && cfg.Data.Minutes <= 1440, "--minutes must be from 1 to 1440"),
 		require(cfg.Data.StoredSeries >= 0, "--stored-series must not be negative"),
 		require(cfg.Data.Differ >= 0 && cfg.Data.Differ <= 1, "--stored-differ must be from 0 to 1"),
 		require(!cfg.Keep || cfg.Dir != "", "--keep needs --dir"),

@@ -42,7 +42,7 @@ func TestScenarios(t *testing.T) {
 		"crowd":     {"crowd --synthetic-series 1000000 --clients 3 --format ndjson --duration 100ms --probes 3", "clients_served", 3},
 		"cancel":    {"cancel --synthetic-series 1000000000 --queries 8 --wave 2", "goroutines_after", 1},
 		"small":     {"small --synthetic-series 1000000 --queries 5 --idle 10ms", "query_max_ms", 0},
-		"write":     {"write --series 3000 --live-minutes 3", "samples", 5900},
+		"write":     {"write --series 3000 --live-minutes 3 --export", "samples", 5900},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -31,11 +31,15 @@ func (r *runner) faults() *cobra.Command {
 		var roleErr, kindErr error
 		s.Roles, roleErr = among("--role", roles, topology.Storage, topology.Leaf, topology.Mid, topology.Root)
 		s.Kinds, kindErr = among("--fault", kinds, bench.Kill, bench.Stop, bench.Slow)
-		return errors.Join(roleErr, kindErr, require(s.Count > 0, "--count must be 1 or more"))
+		return errors.Join(roleErr, kindErr,
+			require(s.Count > 0, "--count must be 1 or more"),
+			require(s.From >= 0 && s.From < bench.LastFaultAt, "--from must be from 0 to below 0.9"),
+		)
 	})
 	cmd.Flags().StringSliceVar(&roles, "role", []string{"storage", "leaf", "mid"}, "`roles` to hurt: storage, leaf, mid, root")
 	cmd.Flags().StringSliceVar(&kinds, "fault", []string{"kill", "stop"}, "`kinds` of fault: kill, stop, or slow (a tenth of the speed, for a whole export)")
 	cmd.Flags().IntVar(&s.Count, "count", 50, "repeat the export until there have been this many faults")
+	cmd.Flags().Float64Var(&s.From, "from", 0.01, "`share` of each export that passes before its first fault")
 	cmd.Flags().DurationVar(&s.Interval, "interval", 2*time.Second, "time between faults")
 	cmd.Flags().DurationVar(&s.Hold, "hold", 5*time.Second, "how long a node stays stopped or dead")
 	return cmd
@@ -83,11 +87,13 @@ func (r *runner) writes() *cobra.Command {
 		return errors.Join(
 			require(s.Series > 0 && s.Writers > 0, "--series and --writers must be 1 or more"),
 			require(s.LiveMinutes == 0 || s.LiveMinutes >= 2 && s.LiveMinutes <= 1440, "--live-minutes must be from 2 to 1440"),
+			require(!s.Export || s.LiveMinutes > 0, "--export needs --live-minutes"),
 		)
 	})
 	cmd.Flags().Int64Var(&s.Series, "series", 500_000, "number of series")
 	cmd.Flags().IntVar(&s.Writers, "writers", 20, "number of connections")
 	cmd.Flags().Int64Var(&s.LiveMinutes, "live-minutes", 0, "send this many minutes, one after the other (default: a day, a series at a time)")
+	cmd.Flags().BoolVar(&s.Export, "export", false, "keep exporting the first minute while the others are written")
 	return cmd
 }
 

@@ -16,7 +16,7 @@ import (
 
 func testDataset() (*dataset, topology.Synthetic) {
 	cfg := topology.Synthetic{Series: 3000, Seed: 5}
-	return newDataset(cfg, generatedSource, time.Date(2026, 1, 5, 0, 0, 0, 0, time.UTC)), cfg
+	return newDataset(cfg, generatedSource, time.Date(2026, 1, 5, 0, 0, 0, 0, time.UTC), dayMinutes), cfg
 }
 
 func TestExpectedAnswersAgreeWithTheReference(t *testing.T) {
@@ -38,8 +38,10 @@ func TestExpectedAnswersAgreeWithTheReference(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := data.totals(t.Context(), filter); err != nil || got != want {
-		t.Errorf("totals are %+v, %v; want %+v", got, err, want)
+	data.source = storedSource
+	original := want
+	if want, err = data.totals(t.Context(), plan); err != nil || want.Samples != original.Samples || want.Checksum == original.Checksum {
+		t.Errorf("a written copy has the totals %+v, %v, and the original %+v", want, err, original)
 	}
 	if got := data.prefixes(filter, want.Series); got[want.Series] != want || got[1].Series != 1 {
 		t.Errorf("prefixes run from %+v to %+v, want %+v last", got[1], got[want.Series], want)

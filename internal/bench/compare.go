@@ -165,7 +165,7 @@ func (r *Rig) startPeer(ctx context.Context, p peer) (*fetch.Client, error) {
 		return nil, err
 	}
 	for from, span := r.data.start, p.loadMinutes*minute; from <= r.data.end; from += span {
-		part := load{data: r.data, start: from, end: from + span - 1, minutes: p.loadMinutes, writers: loadWriters}
+		part := load{data: r.data, start: from, end: min(from+span-1, r.data.end), minutes: p.loadMinutes, writers: loadWriters}
 		if err := part.send(ctx, []*fetch.Client{client}); err != nil {
 			return nil, err
 		}

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"runtime"
 	"strings"
-	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/reference"
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/synthetic"
@@ -30,6 +29,7 @@ const (
 // A dataset is the series of a benchmark, numbered in key order. Stored series
 // have the generator's labels and values too, but for their source.
 type dataset struct {
+	config     topology.Synthetic
 	fleet      *synthetic.Fleet
 	size       int64
 	source     string
@@ -38,9 +38,9 @@ type dataset struct {
 	holes float64
 }
 
-func newDataset(cfg topology.Synthetic, source string, day time.Time) *dataset {
+func newDataset(cfg topology.Synthetic, source string, day time.Time, minutes int64) *dataset {
 	start := day.UnixMilli()
-	return &dataset{fleet: synthetic.NewFleet(cfg), size: cfg.Series, source: source, start: start, end: start + dayMinutes*minute - 1}
+	return &dataset{config: cfg, fleet: synthetic.NewFleet(cfg), size: cfg.Series, source: source, start: start, end: start + minutes*minute - 1}
 }
 
 const holeMinutes = 60
@@ -54,8 +54,8 @@ func (d dataset) withHoles(share float64) *dataset {
 // hole returns the hour that a series lacks, if it lacks one.
 func (d *dataset) hole(number int64) (from, to int64, ok bool) {
 	dice := series.Mix(uint64(number) + 1)
-	from = d.start + int64(dice%(dayMinutes-holeMinutes))*minute
-	return from, from + holeMinutes*minute - 1, float64(dice>>11)/(1<<53) < d.holes
+	from = d.start + int64(dice%uint64(d.end+1-d.start))
+	return from, min(from+holeMinutes*minute-1, d.end), float64(dice>>11)/(1<<53) < d.holes
 }
 
 // A cursor computes series of a dataset. What it returns is valid until its next call of the same kind.
@@ -101,26 +101,12 @@ func (c *cursor) add(totals *series.Totals, number int64) {
 }
 
 // totals returns what an export of the measured day must give.
-func (d *dataset) totals(ctx context.Context, filter selector.Filter) (series.Totals, error) {
-	parts := make([]series.Totals, runtime.GOMAXPROCS(0))
-	var wg sync.WaitGroup
-	for i := range parts {
-		wg.Go(func() {
-			c, count := d.cursor(), int64(len(parts))
-			for n := d.size * int64(i) / count; n < d.size*int64(i+1)/count && ctx.Err() == nil; n++ {
-				if filter.Matches(c.key(n)) {
-					c.add(&parts[i], n)
-				}
-			}
-		})
-	}
-	wg.Wait()
-	var all series.Totals
-	for _, part := range parts {
-		all.Join(part)
-	}
-	return all, ctx.Err()
+func (d *dataset) totals(ctx context.Context, match []string) (series.Totals, error) {
+	return reference.CopyTotals(ctx, d.config, d.source, match, d.start, d.end)
 }
+
+// all returns the selector of every series.
+func (d *dataset) all() []string { return []string{fmt.Sprintf("{source=%q}", d.source)} }
 
 // prefixes returns the totals of the first 0, 1, 2, ... series of an export, up to count of them.
 func (d *dataset) prefixes(filter selector.Filter, count int64) []series.Totals {

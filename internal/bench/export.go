@@ -13,9 +13,7 @@ import (
 	"strconv"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/reference"
 	"kestrelgrid.example/sluice/internal/result"
-	"kestrelgrid.example/sluice/internal/series"
 )
 
 // An Export times `sluice export`.
@@ -134,7 +132,7 @@ func (e Export) execute(ctx context.Context, r *Rig) (run exportRun, err error) 
 func (r *Rig) checkExport(ctx context.Context, got result.Trailer) error {
 	if r.expected == nil {
 		r.Log.Info("computing the reference")
-		want, err := r.reference(ctx)
+		want, err := r.data.totals(ctx, r.Match)
 		if err != nil {
 			return err
 		}
@@ -147,17 +145,6 @@ func (r *Rig) checkExport(ctx context.Context, got result.Trailer) error {
 		return fmt.Errorf("WRONG ANSWER: the export lacks %d shards", len(got.Missing))
 	}
 	return check("the export", got.Totals, *r.expected)
-}
-
-func (r *Rig) reference(ctx context.Context) (series.Totals, error) {
-	if r.data.source == generatedSource {
-		return reference.Totals(ctx, r.topology.Synthetic, r.Match, r.data.start, r.data.end)
-	}
-	filter, err := compile(r.Match)
-	if err != nil {
-		return series.Totals{}, err
-	}
-	return r.data.totals(ctx, filter)
 }
 
 func (r *Rig) evictDisks() error {

@@ -38,10 +38,12 @@ type Faults struct {
 	// Count is the least number of faults. The export is repeated until there have been that many.
 	Count          int
 	Interval, Hold time.Duration
+	// From is the share of each export that passes before its first fault.
+	From float64
 }
 
-// Faults come while the export is within this part of its length, so that each has time to be felt.
-const firstFaultAt, lastFaultAt = 0.01, 0.9
+// LastFaultAt is the share of an export after which no fault comes, since buffers could hide it.
+const LastFaultAt = 0.9
 
 // Run runs the export without faults, and then with them.
 func (fs Faults) Run(ctx context.Context, r *Rig) (Figures, error) {
@@ -72,13 +74,20 @@ func (fs Faults) Run(ctx context.Context, r *Rig) (Figures, error) {
 		}
 	}
 
+	// A second calm run shows how far the machine has drifted meanwhile.
+	calmAfter := new(timeline)
+	if err := calmAfter.record(ctx, r); err != nil {
+		return nil, err
+	}
+
 	var f Figures
 	f.add("faults", float64(len(pauses)))
 	f.add("exports", float64(len(walls)))
-	f.add("calm_wall_seconds", calm.wall.Seconds())
+	f.add("calm_before_seconds", calm.wall.Seconds())
+	f.add("calm_after_seconds", calmAfter.wall.Seconds())
 	f.add("wall_median_seconds", quantile(walls, 0.5).Seconds())
 	f.add("wall_max_seconds", slices.Max(walls).Seconds())
-	f.add("wall_cost_percent", 100*(quantile(walls, 0.5).Seconds()/calm.wall.Seconds()-1))
+	f.add("wall_cost_percent", 100*(quantile(walls, 0.5).Seconds()/((calm.wall+calmAfter.wall)/2).Seconds()-1))
 	f.add("calm_pause_max_ms", milliseconds(calm.longestPause(calm.arrivals[0], time.Now())))
 	f.addSpread("pause", pauses)
 	return f, nil
@@ -98,7 +107,7 @@ func (fs Faults) round(ctx context.Context, r *Rig) (*timeline, []faultSpan, err
 
 	for pause := time.Duration(0); sleep(running, pause); {
 		pause = 5 * time.Millisecond
-		if done := float64(line.samples.Load()) / total; done < firstFaultAt || done > lastFaultAt {
+		if done := float64(line.samples.Load()) / total; done <= fs.From || done > LastFaultAt {
 			continue
 		}
 		began := time.Now()

@@ -162,14 +162,14 @@ func (r *Rig) provide(ctx context.Context) (err error) {
 	cfg := r.topology.Synthetic
 	r.random = rand.New(rand.NewPCG(cfg.Seed, 0))
 	if r.Data.StoredSeries == 0 {
-		r.data = newDataset(cfg, generatedSource, r.Data.Day)
+		r.data = newDataset(cfg, generatedSource, r.Data.Day, r.Data.Minutes)
 	} else {
 		cfg.Series = r.Data.StoredSeries
-		r.data = newDataset(cfg, storedSource, r.Data.Day)
+		r.data = newDataset(cfg, storedSource, r.Data.Day, r.Data.Minutes)
 		err = r.store(ctx)
 	}
 	if len(r.Match) == 0 {
-		r.Match = []string{fmt.Sprintf("{source=%q}", r.data.source)}
+		r.Match = r.data.all()
 	}
 	return err
 }

@@ -22,6 +22,8 @@ import (
 type Data struct {
 	// Day is the midnight at which the measured day begins.
 	Day time.Time
+	// Minutes is how much of that day there is.
+	Minutes int64
 	// StoredSeries, unless it is zero, is the number of series to write and read in place of the generated ones.
 	StoredSeries int64
 	// Days is how many days are stored, up to and with the measured one.
@@ -40,6 +42,9 @@ const (
 
 // store writes the dataset into the cluster, unless an earlier benchmark has.
 func (r *Rig) store(ctx context.Context) error {
+	if r.Data.Differ > 0 && (!r.topology.HoldRepair || r.state.Credentials != "") {
+		return errors.New("replicas can be made to differ only in a cluster with --hold-repair and without TLS")
+	}
 	path, wanted := filepath.Join(r.Dir, dataRecord), fmt.Sprintf("%+v\n", r.Data)
 	if has, err := os.ReadFile(path); err == nil {
 		if string(has) != wanted {
@@ -108,9 +113,6 @@ func closeAll(clients []*fetch.Client) {
 // fillHoles saves the hours that holed leaves out, each on two replicas only. No
 // outside client can do that, so it acts as a query server that is cut off from the third.
 func (r *Rig) fillHoles(ctx context.Context, holed *dataset) error {
-	if !r.topology.HoldRepair || r.state.Credentials != "" {
-		return errors.New("replicas can be made to differ only in a cluster with --hold-repair and without TLS")
-	}
 	ledger := flow.NewLedger(1 << 30)
 	network := transport.NewNetwork(transport.Config{Topology: r.topology, Self: r.topology.Tier(1)[0], Ledger: ledger})
 	defer network.Close()

@@ -1,14 +1,15 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
-	"fmt"
+	"errors"
 	"os"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fetch"
-	"kestrelgrid.example/sluice/internal/selector"
 )
 
 // Writes times remote write of new series, up to the last acknowledgement, and reads them back.
@@ -18,13 +19,15 @@ type Writes struct {
 	// LiveMinutes, unless it is zero, is how many minutes to send one after the
 	// other, encoded beforehand. Otherwise a day goes a series at a time, encoded on the way.
 	LiveMinutes int64
+	// Export reads the first of those minutes back, again and again, while the others are written.
+	Export bool
 }
 
 // Run writes once. Each run has series of its own.
 func (w Writes) Run(ctx context.Context, r *Rig) (Figures, error) {
 	cfg := r.topology.Synthetic
 	cfg.Series = w.Series
-	data := newDataset(cfg, "load-"+rand.Text()[:4], r.Data.Day)
+	data := newDataset(cfg, "load-"+rand.Text()[:4], r.Data.Day, cmp.Or(w.LiveMinutes, r.Data.Minutes))
 	clients, err := r.writeClients(w.Writers)
 	if err != nil {
 		return nil, err
@@ -35,8 +38,7 @@ func (w Writes) Run(ctx context.Context, r *Rig) (Figures, error) {
 	timed := load{data: data, start: data.start, end: data.end, minutes: dayMinutes, writers: w.Writers}
 	send := func(ctx context.Context) error { return timed.send(ctx, clients) }
 	if w.LiveMinutes > 0 {
-		data.end = data.start + w.LiveMinutes*minute - 1
-		timed.start, timed.end, timed.minutes = data.start+minute, data.end, 1
+		timed.start, timed.minutes = data.start+minute, 1
 		if send, err = timed.prepare(ctx, clients); err != nil {
 			return nil, err
 		}
@@ -46,11 +48,17 @@ func (w Writes) Run(ctx context.Context, r *Rig) (Figures, error) {
 	}
 
 	meter, began := r.startMeter(ctx), time.Now()
+	stopExports := func() error { return nil }
+	if w.Export {
+		saved := *data
+		saved.end = timed.start - 1
+		stopExports = r.keepReading(ctx, &saved)
+	}
 	clientBefore, _ := processCPU(os.Getpid()) // zero where there is no /proc, like the nodes'
 	err = send(ctx)
 	clientAfter, _ := processCPU(os.Getpid())
 	wall, used := time.Since(began), meter.stop()
-	if err != nil {
+	if err := errors.Join(err, stopExports()); err != nil {
 		return nil, err
 	}
 
@@ -59,7 +67,7 @@ func (w Writes) Run(ctx context.Context, r *Rig) (Figures, error) {
 	}
 	timedPart := *data
 	timedPart.start = timed.start
-	totals, err := timedPart.totals(ctx, everything())
+	totals, err := timedPart.totals(ctx, data.all())
 	if err != nil {
 		return nil, err
 	}
@@ -85,15 +93,30 @@ func (w Writes) firstMinute(ctx context.Context, f *Figures, data *dataset, clie
 
 // readBack checks that the cluster holds exactly the dataset.
 func (r *Rig) readBack(ctx context.Context, data *dataset) error {
-	want, err := data.totals(ctx, everything())
+	got, err := r.export(ctx, fetch.Query{Match: data.all(), Start: data.start, End: data.end}, nil)
 	if err != nil {
 		return err
 	}
-	got, err := r.export(ctx, fetch.Query{Match: []string{fmt.Sprintf("{source=%q}", data.source)}, Start: data.start, End: data.end}, nil)
+	want, err := data.totals(ctx, data.all())
 	if err != nil {
 		return err
 	}
 	return check("the export of what was written", got.Totals, want)
 }
 
-func everything() selector.Filter { return selector.Filter{nil} }
+// keepReading repeats readBack. Its result waits for the round under way, and gives the first failure.
+func (r *Rig) keepReading(ctx context.Context, data *dataset) (stop func() error) {
+	wanted, enough := context.WithCancel(ctx)
+	var err error
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for err == nil && wanted.Err() == nil {
+			err = r.readBack(ctx, data)
+		}
+	})
+	return func() error {
+		enough()
+		reader.Wait()
+		return err
+	}
+}

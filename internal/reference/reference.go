@@ -27,7 +27,13 @@ const partsPerCore = 64
 // Totals returns the counts and the checksum of the series that any of the
 // selectors picks, from start to end in milliseconds, both inclusive.
 func Totals(ctx context.Context, cfg topology.Synthetic, selectors []string, start, end int64) (series.Totals, error) {
-	q := query{fleet: synthetic.NewFleet(cfg), start: max(start, series.MinTime), end: min(end, series.MaxTime)}
+	return CopyTotals(ctx, cfg, "", selectors, start, end)
+}
+
+// CopyTotals is Totals for a copy of the series that was written to a cluster, and
+// so has another value for the label "source". An empty source stands for the original.
+func CopyTotals(ctx context.Context, cfg topology.Synthetic, source string, selectors []string, start, end int64) (series.Totals, error) {
+	q := query{fleet: synthetic.NewFleet(cfg), source: source, start: max(start, series.MinTime), end: min(end, series.MaxTime)}
 	for _, text := range selectors {
 		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
 		if err != nil {
@@ -62,6 +68,7 @@ func Totals(ctx context.Context, cfg topology.Synthetic, selectors []string, sta
 
 type query struct {
 	fleet      *synthetic.Fleet
+	source     string
 	selectors  [][]condition
 	start, end int64
 }
@@ -126,7 +133,7 @@ selectors:
 	for _, selector := range q.selectors {
 		for _, c := range selector {
 			if text = text[:0]; c.label < synthetic.Labels {
-				text = q.fleet.AppendValue(text, s, c.label)
+				text = q.appendValue(text, s, c.label)
 			}
 			// A matcher does not keep its argument, so the value needs no copy.
 			if !c.Matches(unsafe.String(unsafe.SliceData(text), len(text))) {
@@ -138,10 +145,17 @@ selectors:
 	return false
 }
 
+func (q *query) appendValue(dst []byte, s synthetic.Series, l synthetic.Label) []byte {
+	if q.source != "" && l.String() == "source" {
+		return append(dst, q.source...)
+	}
+	return q.fleet.AppendValue(dst, s, l)
+}
+
 func (q *query) appendLabels(set labelSet, s synthetic.Series) labelSet {
 	for l := range synthetic.Labels {
 		set = append(append(set, l.String()...), 0xFF)
-		set = append(q.fleet.AppendValue(set, s, l), 0xFF)
+		set = append(q.appendValue(set, s, l), 0xFF)
 	}
 	return set
 }
