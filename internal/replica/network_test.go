@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/topology"
 	"kestrelgrid.example/sluice/internal/transport"
 )
@@ -25,7 +26,6 @@ type fabric struct {
 
 	mu        sync.Mutex
 	endpoints map[*topology.Node]*endpoint
-	random    map[route]*rand.Rand
 	rules     map[*rule]bool
 	calls     map[string]int
 }
@@ -45,7 +45,7 @@ type rule struct {
 func newFabric(seed uint64) *fabric {
 	return &fabric{
 		seed: seed, maxDelay: time.Millisecond, closed: make(chan struct{}), calls: map[string]int{},
-		endpoints: map[*topology.Node]*endpoint{}, random: map[route]*rand.Rand{}, rules: map[*rule]bool{},
+		endpoints: map[*topology.Node]*endpoint{}, rules: map[*rule]bool{},
 	}
 }
 
@@ -62,14 +62,14 @@ func (f *fabric) impose(hold bool, catches func(route) bool) (lift func()) {
 	})
 }
 
-// delay is log-uniform, so that most messages are quick and a few are overtaken by much.
-func (f *fabric) delay(r route) time.Duration {
+// delays returns the times of a request and its reply. They do not depend on which
+// goroutine asks first. Most messages are quick, and a few are overtaken by much.
+func (f *fabric) delays(r route, request []byte) (there, home time.Duration) {
+	message := xxhash.Sum64String(r.from.Name+r.to.Name+r.method) + xxhash.Sum64(request) + uint64(time.Now().UnixNano())
+	random := rand.New(rand.NewPCG(f.seed, series.Mix(message)))
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.random[r] == nil {
-		f.random[r] = rand.New(rand.NewPCG(f.seed, xxhash.Sum64String(r.from.Name+r.to.Name+r.method)))
-	}
-	return logUniform(f.random[r], 100*time.Microsecond, f.maxDelay)
+	return logUniform(random, 100*time.Microsecond, f.maxDelay), logUniform(random, 100*time.Microsecond, f.maxDelay)
 }
 
 func logUniform(random *rand.Rand, least, most time.Duration) time.Duration {
@@ -146,7 +146,7 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 		err   error
 	}
 	out, back := route{e.node, to, method}, route{to, e.node, "reply to " + method}
-	there, home := e.delay(out), e.delay(out)
+	there, home := e.delays(out, request)
 	done := make(chan outcome, 1)
 	if e.process(e.node) == e {
 		e.mu.Lock()

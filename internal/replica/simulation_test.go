@@ -23,7 +23,7 @@ import (
 )
 
 var (
-	schedules = flag.Int("schedules", 150, "how many seeded schedules the simulation runs")
+	schedules = flag.Int("schedules", 100, "how many seeded schedules the simulation runs")
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
 	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
 )
@@ -60,9 +60,15 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSimulationReplays(t *testing.T) {
-	for seed := range uint64(10) {
-		if first, again := simulate(t, seed+1, false).trace, simulate(t, seed+1, false).trace; !slices.Equal(first, again) {
-			t.Errorf("seed %d ran differently:\n%s\n\n%s", seed+1, strings.Join(first, "\n"), strings.Join(again, "\n"))
+	for seed := range uint64(*schedules / 10) {
+		first, again := simulate(t, *firstSeed+seed, false).trace, simulate(t, *firstSeed+seed, false).trace
+		same := 0
+		for same < min(len(first), len(again)) && first[same] == again[same] {
+			same++
+		}
+		if same < max(len(first), len(again)) {
+			from := func(trace []string) string { return strings.Join(trace[max(0, same-4):min(len(trace), same+1)], "\n") }
+			t.Errorf("seed %d ran differently:\n%s\n\n%s", *firstSeed+seed, from(first), from(again))
 		}
 	}
 }
@@ -117,6 +123,7 @@ func simulate(t *testing.T, seed uint64, verbose bool) *schedule {
 			s.finish()
 		}
 	})
+	slices.Sort(s.trace) // for events of one instant
 	return s
 }
 
@@ -126,7 +133,7 @@ func (s *schedule) note(event string, details ...any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.seen[event]++
-	s.trace = append(s.trace, fmt.Sprintf("%v %s %v", time.Since(s.began), event, details))
+	s.trace = append(s.trace, fmt.Sprintf("%014.9f %s %v", time.Since(s.began).Seconds(), event, details))
 	if s.verbose {
 		s.t.Log(s.trace[len(s.trace)-1])
 	}

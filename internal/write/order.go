@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 )
 
 // order makes writes that may touch the same sample take turns, so that they
@@ -42,10 +43,17 @@ func (t *turn) overlaps(p *plan) bool {
 	return t.plan.minTime <= p.maxTime && p.minTime <= t.plan.maxTime
 }
 
+// wait returns when it is t's turn, or when writes that are stuck have had long enough.
 func (t *turn) wait(ctx context.Context) error {
+	if len(t.after) == 0 {
+		return nil
+	}
+	timeout := time.After(patience)
 	for _, earlier := range t.after {
 		select {
 		case <-earlier:
+		case <-timeout:
+			return nil
 		case <-ctx.Done():
 			return ctx.Err()
 		}
