@@ -34,22 +34,24 @@ func (c Cancel) Run(ctx context.Context, r *Rig) (Figures, error) {
 	if _, err := warmUp.wave(ctx, r, c.Wave); err != nil {
 		return nil, err
 	}
-	before, err := r.settledMetrics(ctx)
-	if err != nil {
-		return nil, err
-	}
+	// Spares and extra connections may still come later. Unlike a leak, they level off, which the middle reading shows.
+	var readings []map[string]float64
 	var releases []time.Duration
-	for left := c.Queries; left > 0; left -= c.Wave {
-		release, err := c.wave(ctx, r, min(left, c.Wave))
+	for _, queries := range []int{0, c.Queries / 2, c.Queries - c.Queries/2} {
+		for left := queries; left > 0; left -= c.Wave {
+			release, err := c.wave(ctx, r, min(left, c.Wave))
+			if err != nil {
+				return nil, err
+			}
+			releases = append(releases, release)
+		}
+		reading, err := r.settledMetrics(ctx)
 		if err != nil {
 			return nil, err
 		}
-		releases = append(releases, release)
+		readings = append(readings, reading)
 	}
-	after, err := r.settledMetrics(ctx)
-	if err != nil {
-		return nil, err
-	}
+	before, halfway, after := readings[0], readings[1], readings[2]
 
 	var f Figures
 	f.add("queries", float64(c.Queries))
@@ -57,6 +59,7 @@ func (c Cancel) Run(ctx context.Context, r *Rig) (Figures, error) {
 		{"goroutines", "go_goroutines"}, {"descriptors", "process_open_fds"}, {"reserved_bytes", cluster.ReservedMetric},
 	} {
 		f.add(gauge.name+"_before", before[gauge.metric])
+		f.add(gauge.name+"_halfway", halfway[gauge.metric])
 		f.add(gauge.name+"_after", after[gauge.metric])
 	}
 	f.add("switches", after[switchesMetric]-before[switchesMetric])
