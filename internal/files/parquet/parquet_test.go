@@ -19,6 +19,7 @@ func FuzzSnappy(f *testing.F) {
 	f.Add(appendPlain(nil, []float64{1e8, 1e8 + 450, 1e8 + 901, 1e8 + 901, math.Pi, 0, 0}))
 	f.Add(make([]byte, 800))
 	f.Add([]byte{})
+	f.Add(append(bytes.Repeat([]byte("no eight repeat"), 80), make([]byte, 800)...))
 	f.Fuzz(func(t *testing.T, page []byte) {
 		page = page[:len(page)&^7]
 		for _, compress := range []compressor{appendSnappy, appendLiteral, appendSnappyFloats} {

@@ -26,27 +26,39 @@ func appendLiteral(dst, page []byte) []byte {
 // counter has them: its high bytes stay, and its low bytes are zero.
 func appendSnappyFloats(dst, page []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(page)))
+	if len(page) == 0 {
+		return dst
+	}
 	// page[literal:changed] is yet to be written, and what follows it repeats.
-	literal, changed := 0, min(8, len(page))
+	literal, changed, previous := 0, 8, le.Uint64(page)
 	for at := 8; at+8 <= len(page); at += 8 {
-		difference := le.Uint64(page[at:]) ^ le.Uint64(page[at-8:])
-		if difference == 0 {
+		value := le.Uint64(page[at : at+8])
+		difference := value ^ previous
+		if previous = value; difference == 0 {
 			continue
 		}
 		if next := at + bits.TrailingZeros64(difference)/8; next-changed >= minCopy {
-			if n, repeat := changed-literal, next-changed; n <= 8 && repeat <= maxShortCopy {
-				// The usual case, without a call: write 8 bytes and keep n.
-				dst = le.AppendUint64(append(dst, byte(n-1)<<2), le.Uint64(page[literal:]))
-				dst = append(dst[:len(dst)-8+n], byte(repeat-minCopy)<<2|shortCopyTag, 8)
+			if n, repeat := changed-literal, next-changed; n <= 5 && repeat <= maxShortCopy {
+				// The usual case fits in one word: a tag, n bytes, and a copy's tag and offset.
+				end := uint(8*n+8) & 63
+				word := (le.Uint64(page[literal:literal+8])<<8 | uint64(n-1)<<2) & (1<<end - 1)
+				word |= (uint64(repeat-minCopy)<<2 | shortCopyTag | 8<<8) << end
+				dst = le.AppendUint64(dst, word)[:len(dst)+n+3]
 			} else {
 				dst = emitRepeat(emitLiteral(dst, page[literal:changed]), repeat)
 			}
 			literal = next
 		}
-		changed = at + 8 - bits.LeadingZeros64(difference)/8
+		if changed = at + 8 - bits.LeadingZeros64(difference)/8; changed-literal > hopelessBytes {
+			at = min(at+skipBytes, len(page)-8)
+			changed, previous = at+8, le.Uint64(page[at:])
+		}
 	}
 	return emitRepeat(emitLiteral(dst, page[literal:changed]), len(page)-changed)
 }
+
+// Full-precision floats have no repeats. After hopelessBytes without one, only every skipBytes are looked at.
+const hopelessBytes, skipBytes = 256, 512
 
 const (
 	shortCopyTag, minCopy, maxShortCopy = 1, 4, 11

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/parquet-go/parquet-go/encoding/plain"
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/format"
 )
@@ -51,17 +52,13 @@ func (c *valueColumn) addPart(values []float64) {
 func (c *valueColumn) observe(values []float64) {
 	low, high := math.Inf(1), math.Inf(-1)
 	for _, v := range values {
-		switch {
-		case v >= low && v <= high:
-		case math.IsNaN(v):
+		if v < low {
+			low = v
+		}
+		if v > high {
+			high = v
+		} else if math.IsNaN(v) {
 			c.sawNaN = true
-		default:
-			if v < low {
-				low = v
-			}
-			if v > high {
-				high = v
-			}
 		}
 	}
 	if low <= high {
@@ -108,9 +105,8 @@ func (c *valueColumn) end() {
 func appendPlain(dst []byte, values []float64) []byte {
 	start := len(dst)
 	dst = slices.Grow(dst, 8*len(values))[:start+8*len(values)]
-	for i, v := range values {
-		le.PutUint64(dst[start+8*i:], math.Float64bits(v))
-	}
+	_, err := new(plain.Encoding).EncodeDouble(dst[start:start], values) // in place, as there is room
+	must(err)
 	return dst
 }
 

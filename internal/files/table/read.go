@@ -39,14 +39,16 @@ var ErrNotUTF8 = errors.New("the labels are not UTF-8")
 // ToMillis converts times from a unit of which perMilli make a millisecond, as
 // other programs write them when they copy an export. It refuses to lose precision.
 func ToMillis(times []int64, perMilli int64) error {
-	for i, t := range times {
-		if perMilli != 1 {
+	if perMilli != 1 {
+		for i, t := range times {
 			if times[i] = t / perMilli; t%perMilli != 0 {
 				return errors.New("a timestamp is finer than a millisecond")
 			}
 		}
-		if times[i] < series.MinTime || times[i] > series.MaxTime {
-			return fmt.Errorf("timestamp %d is not within the years 1 to 9999", times[i])
+	}
+	for _, t := range times {
+		if t < series.MinTime || t > series.MaxTime {
+			return fmt.Errorf("timestamp %d is not within the years 1 to 9999", t)
 		}
 	}
 	return nil
