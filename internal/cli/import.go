@@ -74,7 +74,7 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 
 	report, err := upload.Run(cmd.Context(), cfg)
 	_ = bar.Clear()
-	outcome := english.Plural(int(report.Saved), "sample", "") + " saved"
+	outcome := fmt.Sprintf("%d %s saved", report.Saved, english.PluralWord(int(report.Saved), "sample", ""))
 	if report.Unconfirmed > 0 {
 		outcome += fmt.Sprintf(", and %d more sent without an answer; importing again is safe", report.Unconfirmed)
 	}

@@ -2,9 +2,11 @@ package files_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/files"
 	"kestrelgrid.example/sluice/internal/files/arrow"
 	"kestrelgrid.example/sluice/internal/files/csv"
 	"kestrelgrid.example/sluice/internal/files/parquet"
@@ -97,5 +99,27 @@ func BenchmarkEncode(b *testing.B) {
 				b.ReportMetric(float64(size)/float64(samples), "B/sample")
 			})
 		}
+	}
+}
+
+func BenchmarkVerify(b *testing.B) {
+	var f fixture
+	var decoder chunk.Decoder
+	for _, records := range nightly(b, false) {
+		for _, record := range records[:10] {
+			s, err := decoder.Decode(record.Chunk())
+			check(b, err)
+			f = append(f, oneSeries{record.Key(), chunk.Samples{Times: slices.Clone(s.Times), Values: slices.Clone(s.Values)}})
+		}
+	}
+	for _, format := range tableFormats() {
+		b.Run(format, func(b *testing.B) {
+			path := f.write(b, files.Manifest{Format: format})
+			for b.Loop() {
+				_, err := files.VerifyAll(b.Context(), []string{path})
+				check(b, err)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N)/float64(f.trailer().Samples), "ns/sample")
+		})
 	}
 }

@@ -44,8 +44,8 @@ func NewColumns(labels []string) (Columns, error) {
 	}
 	taken := Columns(nil).Names()
 	for _, label := range labels {
-		if label == "" || !utf8.ValidString(label) {
-			return nil, fmt.Errorf("label column %q is not a label name", label)
+		if label == "" || !utf8.ValidString(label) || strings.ContainsAny(label, "\r\n") {
+			return nil, fmt.Errorf("label column %q is not a label name on one line", label)
 		}
 		if i := slices.IndexFunc(taken, func(name string) bool { return strings.EqualFold(name, label) }); i >= 0 {
 			return nil, fmt.Errorf("label column %q collides with the column %q, since column names ignore case; "+
