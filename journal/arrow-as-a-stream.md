@@ -1,10 +1,10 @@
 # Arrow as a stream
 
-An Arrow export has a row a sample, and each row has its series' labels: about 190 bytes of JSON. Blocks must be encoded side by side, in bounded memory, and go to a pipe too.
+An Arrow export has a row a sample, and each row has its series' labels: about 170 bytes of JSON. Blocks must be encoded side by side, in bounded memory, and go to a pipe too.
 
 | Labels as | Bytes a row | Why not, or why |
 |---|---|---|
-| Plain text | 190 | Eight times the rest of the row. |
+| Plain text | 170 | Seven times the rest of the row. |
 | One growing dictionary, in the file format | 4 | A block's indices depend on all blocks before it, and a reader holds 30 million label sets. |
 | String views | 16 | Would allow the file format, but is a young type that many tools' kernels lack. Not built. |
 | **A dictionary for each batch** | **4** | Only the stream format allows it. |

@@ -71,7 +71,7 @@ func TestVerifyFindsEveryCut(t *testing.T) {
 		if format == "csv" { // the last row's series_id holds nothing of its sample
 			whole = whole[:bytes.LastIndexByte(whole, ',')+1]
 		}
-		for size := range len(whole) {
+		for size := range whole {
 			check(t, os.WriteFile(path, whole[:size], 0o666))
 			if _, err := verify(t, path); err == nil {
 				t.Fatalf("%s cut to %d of %d bytes passes", format, size, len(whole))
