@@ -139,7 +139,7 @@ type formatter struct {
 	buffer  *flow.Buffer
 	encoder *ndjson.Encoder
 	batch   []byte
-	turn    ordered.Turn
+	turn    *ordered.Turn
 	took    time.Duration // the last batch, with all its waiting
 }
 
@@ -155,9 +155,9 @@ func (f *formatter) step() bool {
 	if !f.take() {
 		return false
 	}
-	err := f.encoder.Encode(f.batch)
+	rest, err := f.encoder.Encode(f.batch)
 	if err == nil {
-		err = f.turn.Wait(f.ctx)
+		err = f.turn.Finish(f.ctx, func() error { return f.send(rest) })
 	}
 	if err != nil {
 		f.cancel(err) // which frees the lock, if another waits for the tree with it
@@ -166,7 +166,6 @@ func (f *formatter) step() bool {
 		f.end = context.Cause(f.ctx)
 		return false
 	}
-	f.turn.Pass()
 	f.took = time.Since(began)
 	return true
 }
@@ -187,8 +186,15 @@ func (f *formatter) emit(text []byte) error {
 	if err := f.turn.Wait(f.ctx); err != nil {
 		return err
 	}
-	f.midLine = text[len(text)-1] != '\n'
-	return f.write(f.out, text)
+	return f.send(text)
+}
+
+func (t *textExport) send(text []byte) error {
+	if len(text) == 0 {
+		return nil
+	}
+	t.midLine = text[len(text)-1] != '\n'
+	return t.write(t.out, text)
 }
 
 // keepsUp reports whether a member of the crew is still worth its memory.

@@ -1,29 +1,25 @@
 package export
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"math/rand/v2"
+	"math"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/fetch"
 	"kestrelgrid.example/sluice/internal/result"
-	"kestrelgrid.example/sluice/internal/series"
 )
 
+// An estimate cuts the result into equal ranges, and encodes the start of each.
+// Single series from all over would not do: neighbours are alike, and compress together.
 const (
-	// probes is how many series an estimate fetches, from all over the key order.
-	// With a day of minutes they fill a Parquet row group, and so compress as one does.
-	probes       = 640
-	probesAtOnce = 8
-	// probeSamples ends the probing early, where series are long.
-	probeSamples = 4 << 20
+	probes       = 48
+	probesAtOnce = 4
+	probeSamples = 100_000
+	probeBytes   = 16 << 20
 )
 
 // An Estimate is the size that an export will have, roughly.
@@ -33,96 +29,87 @@ type Estimate struct {
 	// Bytes is the size of the output, in the job's format.
 	Bytes     int64 `json:"bytes"`
 	WireBytes int64 `json:"wire_bytes"`
-	// Probed is the number of series that the sizes are scaled up from.
-	Probed int64 `json:"probed_series"`
 }
 
-// EstimateSize counts a sample of the job's series, and encodes a few of them.
+// EstimateSize counts a sample of the job's series, and encodes some of them.
 func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 	format, err := newFormat(job.Format, job.Compression, job.LabelColumns)
 	if err != nil {
 		return Estimate{}, err
 	}
-	survey, err := job.Client.Survey(ctx, job.Query, probes+1)
+	survey, err := job.Client.Survey(ctx, job.Query, probes)
 	if err != nil || survey.Series == 0 {
 		return Estimate{}, err
 	}
 
-	keys := slices.CompactFunc(survey.Borders, func(a, b series.Key) bool { return bytes.Equal(a, b) })
-	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] }) // so that an early end is fair
-
-	p := &prober{}
-	p.encode = format.newEncoder(func(block []byte) error {
-		p.total.Bytes += int64(len(block))
-		return nil
-	})
+	job.Query.Shards = survey.Shards
+	found := make([]Estimate, probes)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(probesAtOnce)
-	for _, key := range keys {
-		query := job.Query
-		query.After, query.Through, query.Shards = series.Cursor{Key: key, Time: series.MinTime - 1}, key, survey.Shards
-		group.Go(func() error { return p.probe(ctx, job.Client.Open(query, nil, 0)) })
+	for i := range found {
+		group.Go(func() (err error) {
+			found[i], err = probe(ctx, job.Client.Open(keyRange(job.Query, survey.Borders, i), nil, i), format)
+			return err
+		})
 	}
-	if err := cmp.Or(group.Wait(), p.encode(p.batch)); err != nil {
+	if err := group.Wait(); err != nil {
 		return Estimate{}, err
 	}
-	scale := func(n int64) int64 { return int64(float64(n) * float64(survey.Series) / float64(p.total.Probed)) }
-	return Estimate{survey.Series, scale(p.total.Samples), scale(p.total.Bytes), scale(p.total.WireBytes), p.total.Probed}, nil
+
+	found = slices.DeleteFunc(found, func(e Estimate) bool { return e.Series == 0 })
+	scale := func(figure func(Estimate) int64) int64 {
+		var total float64
+		for _, e := range found {
+			total += float64(figure(e)) / float64(e.Series) * float64(survey.Series) / float64(len(found))
+		}
+		return int64(math.Round(total))
+	}
+	return Estimate{
+		Series:    survey.Series,
+		Samples:   scale(func(e Estimate) int64 { return e.Samples }),
+		Bytes:     scale(func(e Estimate) int64 { return e.Bytes }),
+		WireBytes: scale(func(e Estimate) int64 { return e.WireBytes }),
+	}, nil
 }
 
-// A prober adds up the sizes of single series.
-type prober struct {
-	mu     sync.Mutex
-	total  Estimate
-	encode encoder
-	batch  []byte // holds several series, since a block of one would compress badly
-}
-
-func (p *prober) probe(ctx context.Context, stream *fetch.Stream) error {
-	defer stream.Close()
-	if !p.begin() {
+// probe measures the first whole series of source, as many as fill one of the format's blocks.
+func probe(ctx context.Context, source *fetch.Stream, format format) (found Estimate, err error) {
+	defer source.Close()
+	count := func(block []byte) error {
+		found.Bytes += int64(len(block))
 		return nil
 	}
-	batcher := result.Batcher{Frames: stream}
-	var run []byte
-	for {
-		var err error
-		if run, err = batcher.Next(ctx, run, result.Size{Samples: 1, Bytes: 1}); errors.Is(err, io.EOF) {
-			return nil
-		}
+	var (
+		encode     = format.newEncoder(count)
+		enough     = int64(max(format.batch.Samples, probeSamples))
+		batcher    = result.Batcher{Frames: source}
+		state      result.State
+		run, batch []byte
+	)
+	for more := true; more; {
+		run, err = batcher.Next(ctx, run, result.Size{Samples: 1, Bytes: 1})
 		if err == nil {
-			err = p.add(run)
+			err = state.Add(run)
+		} else if errors.Is(err, io.EOF) {
+			more, err = false, nil
 		}
 		if err != nil {
-			return err
+			return found, err
+		}
+		totals := state.Tally.Totals()
+		if totals.Series > found.Series && (found.Samples >= enough || found.WireBytes >= probeBytes) {
+			more = false
+		} else {
+			found.Series, found.Samples, found.WireBytes = totals.Series, totals.Samples, found.WireBytes+int64(len(run))
+			batch = append(batch, run...)
+		}
+		if !more || len(batch) >= probeBytes {
+			last, err := encode(batch)
+			if err != nil {
+				return found, err
+			}
+			found.Bytes, batch = found.Bytes+int64(len(last)), batch[:0]
 		}
 	}
-}
-
-func (p *prober) begin() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.total.Samples >= probeSamples {
-		return false
-	}
-	p.total.Probed++
-	return true
-}
-
-func (p *prober) add(run []byte) error {
-	const batchBytes = 8 << 20
-	var state result.State
-	if err := state.Add(run); err != nil {
-		return err
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.total.Samples += state.Trailer().Samples
-	p.total.WireBytes += int64(len(run))
-	if p.batch = append(p.batch, run...); len(p.batch) < batchBytes {
-		return nil
-	}
-	batch := p.batch
-	p.batch = batch[:0]
-	return p.encode(batch)
+	return found, nil
 }

@@ -39,8 +39,9 @@ func Guess(path string) (format, compression string) {
 }
 
 type (
-	// An encoder verifies a batch of records, and passes its blocks to an emitter.
-	encoder func(records []byte) error
+	// An encoder verifies a batch of records, and turns it into blocks. It returns the
+	// last, which is valid until the next call, and passes any before it to an emitter.
+	encoder func(records []byte) (last []byte, err error)
 	// An emitter takes a block of output, and does not keep it.
 	emitter func(block []byte) error
 )
@@ -65,7 +66,7 @@ func newFormat(name, compression string, labelColumns []string) (format, error) 
 	f := format{columns: columns, footer: func(result.Trailer) []byte { return nil }}
 	switch name {
 	case "none":
-		f.newEncoder = func(emitter) encoder { return newVerifier() }
+		f.newEncoder = newVerifier
 	case "native":
 		f.header, f.newEncoder = []byte(native.Preamble), newNativeEncoder
 		f.footer = func(t result.Trailer) []byte { return native.AppendFrame(nil, native.End, 0, t.Line()) }
@@ -103,23 +104,20 @@ func newFormat(name, compression string, labelColumns []string) (format, error) 
 	return f, nil
 }
 
-func newVerifier() encoder {
+func newVerifier(emitter) encoder {
 	var decoder result.Decoder
-	return func(records []byte) error {
-		return decoder.Each(records, func(series.Key, chunk.Samples) error { return nil })
+	return func(records []byte) ([]byte, error) {
+		return nil, decoder.Each(records, func(series.Key, chunk.Samples) error { return nil })
 	}
 }
 
-func newNativeEncoder(emit emitter) encoder {
-	verify := newVerifier()
-	return func(records []byte) error {
-		if err := verify(records); err != nil {
-			return err
-		}
-		if err := emit(native.AppendHeader(nil, native.Records, 0, records)); err != nil {
-			return err
-		}
-		return emit(records)
+func newNativeEncoder(emitter) encoder {
+	verify := newVerifier(nil)
+	var frame []byte
+	return func(records []byte) ([]byte, error) {
+		_, err := verify(records)
+		frame = native.AppendFrame(frame[:0], native.Records, 0, records)
+		return frame, err
 	}
 }
 
@@ -137,22 +135,22 @@ func (f *format) setRows(blockSamples int, newRows func() rows) {
 		var decoder result.Decoder
 		var block []byte
 		rows, pending := newRows(), false
-		flush := func() error {
+		flush := func() []byte {
 			block, pending = rows.Flush(block[:0]), false
-			return emit(block)
+			return block
 		}
-		return func(records []byte) error {
+		return func(records []byte) ([]byte, error) {
 			err := decoder.Each(records, func(key series.Key, samples chunk.Samples) error {
 				if rows.Add(key, samples); rows.Full() {
-					return flush()
+					return emit(flush())
 				}
 				pending = true
 				return nil
 			})
 			if err != nil || !pending {
-				return err
+				return nil, err
 			}
-			return flush()
+			return flush(), nil
 		}
 	}
 }
@@ -165,7 +163,11 @@ func (f format) compressed(compression string) format {
 	f.footer = func(t result.Trailer) []byte { return newCompressor(compression)(plain.footer(t)) }
 	f.newEncoder = func(emit emitter) encoder {
 		compress := newCompressor(compression)
-		return plain.newEncoder(func(block []byte) error { return emit(compress(block)) })
+		encode := plain.newEncoder(func(block []byte) error { return emit(compress(block)) })
+		return func(records []byte) ([]byte, error) {
+			last, err := encode(records)
+			return compress(last), err
+		}
 	}
 	return f
 }

@@ -68,7 +68,7 @@ func (l *lane) run(ctx context.Context, workers int) (err error) {
 type batch struct {
 	records []byte
 	frame   *flow.Buffer // holds records, if the format takes frames as they come
-	turn    ordered.Turn
+	turn    *ordered.Turn
 	cluster string
 }
 
@@ -90,16 +90,14 @@ func (l *lane) work(ctx context.Context) error {
 				return l.sink.write(block)
 			})
 		}
-		if err := encode(b.records); err != nil {
+		last, err := encode(b.records)
+		if err != nil {
 			return err
 		}
-		if err := b.turn.Wait(ctx); err != nil {
+		if err := b.turn.Finish(ctx, func() error { return l.commit(b, last) }); err != nil {
 			return err
 		}
-		if err := l.commit(b); err != nil {
-			return err
-		}
-		if b.turn.Pass(); b.frame != nil {
+		if b.frame != nil {
 			l.stream.Done(b.frame)
 		}
 	}
@@ -119,8 +117,13 @@ func (l *lane) take(ctx context.Context, b *batch) (err error) {
 	return err
 }
 
-// commit counts a batch that has been written, and starts a checkpoint if one is due.
-func (l *lane) commit(b batch) error {
+// commit writes a batch's last block, counts the batch, and starts a checkpoint if one is due.
+func (l *lane) commit(b batch, last []byte) error {
+	if len(last) > 0 {
+		if err := l.sink.write(last); err != nil {
+			return err
+		}
+	}
 	before := l.state.Tally.Totals()
 	if err := l.state.Add(b.records); err != nil {
 		return err

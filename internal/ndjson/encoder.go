@@ -34,26 +34,27 @@ type Encoder struct {
 }
 
 // NewEncoder returns an Encoder that passes its text to emit, which must not
-// keep it, whenever buffer is nearly full and at the end of each batch.
+// keep it, whenever buffer is nearly full.
 func NewEncoder(buffer []byte, emit func(text []byte) error) *Encoder {
 	return &Encoder{text: buffer[:0], emit: emit}
 }
 
-// Encode verifies and writes a batch from a result.Batcher.
-func (e *Encoder) Encode(batch []byte) error {
-	e.decoded = nil
+// Encode verifies and formats a batch from a result.Batcher. It returns the text
+// that it has not emitted, which is valid until the next call.
+func (e *Encoder) Encode(batch []byte) (rest []byte, err error) {
+	e.decoded, e.text = nil, e.text[:0]
 	for len(batch) > 0 {
 		key, run, err := firstRun(batch)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if batch = batch[len(run):]; key != nil {
 			if err := e.line(key, run); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return e.flush()
+	return e.text, nil
 }
 
 // firstRun returns the records of batch's first line. Its key is nil if there is no piece.
@@ -161,16 +162,10 @@ func (e *Encoder) staleTimestamps(s chunk.Samples) {
 }
 
 func (e *Encoder) makeRoom(n int) error {
-	if cap(e.text)-len(e.text) >= n {
-		return nil
-	}
-	return e.flush()
-}
-
-func (e *Encoder) flush() error {
 	text := e.text
-	if e.text = text[:0]; len(text) == 0 {
+	if cap(text)-len(text) >= n || len(text) == 0 {
 		return nil
 	}
+	e.text = text[:0]
 	return e.emit(text)
 }

@@ -55,10 +55,11 @@ func encode(t *testing.T, key series.Key, samples chunk.Samples) []byte {
 		text = append(text, part...)
 		return nil
 	})
-	if err := encoder.Encode(batch); err != nil {
+	rest, err := encoder.Encode(batch)
+	if err != nil {
 		t.Fatal(err)
 	}
-	return text
+	return append(text, rest...)
 }
 
 // Whatever line the Reader accepts must come through the Encoder bit for bit.

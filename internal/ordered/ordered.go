@@ -3,34 +3,98 @@
 // is bounded by their number.
 package ordered
 
-import "context"
+import (
+	"context"
+	"sync"
+)
 
 // A Line hands out turns. Its zero value is ready. Callers take a turn under the
 // same lock as the input that it belongs to.
-type Line struct{ last chan struct{} }
+type Line struct {
+	mu   sync.Mutex
+	last *Turn // nil if every turn is finished
+}
 
-// A Turn is a place in a Line.
-type Turn struct{ previous, passed chan struct{} }
+// A Turn is a place in a Line. Its holder must finish it without an error, or end
+// the context of those behind it.
+type Turn struct {
+	line     *Line
+	come     chan struct{}
+	finished chan error
 
-// Take returns the next turn. Its holder must pass it, or end the others' context.
-func (l *Line) Take() Turn {
-	t := Turn{l.last, make(chan struct{})}
-	l.last = t.passed
+	// These belong to the line's lock.
+	next    *Turn
+	current bool
+	step    func() error
+}
+
+// Take returns the next turn.
+func (l *Line) Take() *Turn {
+	t := &Turn{line: l, come: make(chan struct{}), finished: make(chan error, 1)}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t.current = l.last == nil; t.current {
+		close(t.come)
+	} else {
+		l.last.next = t
+	}
+	l.last = t
 	return t
 }
 
-// Wait returns once every earlier turn is passed. It may be called again.
-func (t Turn) Wait(ctx context.Context) error {
-	if t.previous == nil {
-		return nil
-	}
+// Wait returns once every earlier turn is finished. It may be called again.
+func (t *Turn) Wait(ctx context.Context) error {
 	select {
-	case <-t.previous:
+	case <-t.come:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 }
 
-// Pass ends a turn that has been waited for.
-func (t Turn) Pass() { close(t.passed) }
+// Finish runs step as the turn's last, and returns its error.
+//
+// Waking a worker for its turn would leave the output idle for as long as a write
+// takes. So whoever finishes a turn also runs the steps that wait behind it.
+func (t *Turn) Finish(ctx context.Context, step func() error) error {
+	if t.leave(step) {
+		select {
+		case err := <-t.finished:
+			return err
+		case <-ctx.Done():
+			if t.leave(nil) {
+				return context.Cause(ctx)
+			}
+		}
+	} else {
+		for turn := t; step != nil; {
+			turn, step = turn.run(step)
+		}
+	}
+	return <-t.finished
+}
+
+// leave stores step for another to run, unless the turn has come.
+func (t *Turn) leave(step func() error) bool {
+	t.line.mu.Lock()
+	defer t.line.mu.Unlock()
+	t.step = step
+	return !t.current
+}
+
+// run finishes t, and returns the next turn with the step that it has left, if any.
+func (t *Turn) run(step func() error) (*Turn, func() error) {
+	err := step()
+	if t.finished <- err; err != nil {
+		return nil, nil
+	}
+	t.line.mu.Lock()
+	defer t.line.mu.Unlock()
+	if t.next == nil {
+		t.line.last = nil
+		return nil, nil
+	}
+	t.next.current = true
+	close(t.next.come)
+	return t.next, t.next.step
+}
