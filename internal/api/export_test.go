@@ -71,13 +71,13 @@ func (a answer) read() (lengths []int, totals series.Totals, trailer result.Trai
 	}
 }
 
-func (a answer) require(t *testing.T, want apitest.Data) (lengths []int, trailer result.Trailer) {
+func (a answer) require(t *testing.T, want apitest.Data) (lengths []int) {
 	t.Helper()
 	lengths, totals, trailer, err := a.read()
 	if err != nil || totals != want.Totals() || trailer.Totals != totals {
 		t.Fatalf("%s: got %+v with trailer %+v and error %v, want %+v", a.Status, totals, trailer, err, want.Totals())
 	}
-	return lengths, trailer
+	return lengths
 }
 
 func eachFormat(t *testing.T, test func(t *testing.T, format string)) {
@@ -118,7 +118,7 @@ func TestLinesDoNotDependOnFrames(t *testing.T) {
 		data[i].Samples = data[i].Slice(0, n)
 	}
 	for _, frameBytes := range []int{1, 5000, 500_000} {
-		lengths, _ := get(t, apitest.Serve(t, apitest.Options{Data: data, FrameBytes: frameBytes})).require(t, data)
+		lengths := get(t, apitest.Serve(t, apitest.Options{Data: data, FrameBytes: frameBytes})).require(t, data)
 		if want := []int{65536, 1, 65536, 1, 65536, 65536, 1}; !slices.Equal(lengths, want) {
 			t.Errorf("frames of %d bytes give lines of %v, want %v", frameBytes, lengths, want)
 		}
@@ -264,6 +264,7 @@ func TestAClientThatLeavesFreesEverything(t *testing.T) {
 }
 
 func TestALongLineWithoutMemoryIsRefused(t *testing.T) {
+	t.Parallel() // it waits for the memory first
 	data := apitest.Generate(10, result.MaxRun)
 	server := apitest.Serve(t, apitest.Options{Data: data, Memory: flow.MaxBuffer / 4})
 	if got := get(t, server); got.StatusCode != http.StatusTooManyRequests {

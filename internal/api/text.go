@@ -33,6 +33,7 @@ const (
 	fastBytes      = 8 << 20
 	fastPeriod     = 250 * time.Millisecond
 	maxCrew        = 6
+	shiftLength    = time.Second
 	fastBuffer     = flow.MaxBuffer
 	fastRecords    = 128 << 10
 	fastSamples    = 28_000 // whose text fits in fastBuffer
@@ -105,8 +106,11 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 	return nil
 }
 
-// runCrew formats on as many cores as the server can spare, until the reader slows down.
+// runCrew formats on as many cores as the server can spare, until the reader slows
+// down or the shift ends, which gives other readers their chance at the formatters.
 func (t *textExport) runCrew() {
+	shift, dismiss := context.WithTimeout(t.ctx, shiftLength)
+	defer dismiss()
 	var crew sync.WaitGroup
 	defer crew.Wait()
 	need := formatterBytes + t.longLines.Bytes()
@@ -123,7 +127,10 @@ func (t *textExport) runCrew() {
 		}
 		crew.Go(func() {
 			f := t.newFormatter(fastBuffer, result.Size{Samples: fastSamples, Bytes: fastRecords})
-			for f.step() && f.keepsUp(memory) {
+			for shift.Err() == nil {
+				if !f.step() || !f.keepsUp(memory) {
+					dismiss()
+				}
 			}
 			f.buffer.Release()
 			memory.Release()

@@ -18,7 +18,7 @@ func TestDays(t *testing.T) {
 	now := time.Date(2027, 1, 4, 23, 30, 0, 0, time.UTC)
 	for _, c := range []struct {
 		day, zone, start string
-		hours            time.Duration
+		hours            int64
 	}{
 		{"yesterday", "", "2027-01-03T00:00:00Z", 24},
 		{"yesterday", "Europe/Oslo", "2027-01-03T23:00:00Z", 24},
@@ -30,7 +30,7 @@ func TestDays(t *testing.T) {
 		{"2027-01-03", "Pacific/Kiritimati", "2027-01-02T10:00:00Z", 24},
 	} {
 		start, end, err := (&rangeFlags{day: c.day, zone: c.zone}).resolve(now)
-		if got := time.UnixMilli(start).UTC().Format(time.RFC3339Nano); err != nil || got != c.start || end-start+1 != (c.hours*time.Hour).Milliseconds() {
+		if got := time.UnixMilli(start).UTC().Format(time.RFC3339Nano); err != nil || got != c.start || end-start+1 != c.hours*time.Hour.Milliseconds() {
 			t.Errorf("%s in %s has %d ms from %s; %v", c.day, c.zone, end-start+1, got, err)
 		}
 	}
@@ -69,7 +69,7 @@ func TestExportUsage(t *testing.T) {
 		"--plan p":                      "either --parts",
 		"--plan p --part 0":             "holds the query",
 		"--server localhost:80":         "http://HOST:PORT",
-		"--paralel 2":                   "unknown flag",
+		"--threads 2":                   "unknown flag",
 		"stray":                         "stray",
 	} {
 		status, _, _, err := exportWith(t, server.URL, append([]string{"--match", "m", "--day", "today"}, strings.Fields(args)...)...)

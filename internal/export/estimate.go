@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/fetch"
 	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/series"
 )
 
 // An estimate cuts the result into equal ranges, and encodes the start of each.
@@ -18,8 +19,12 @@ import (
 const (
 	probes       = 48
 	probesAtOnce = 4
+	// rangeSeries is the least that a range should have, to fill a block. Fewer ranges are probed further.
+	rangeSeries  = 1000
 	probeSamples = 100_000
-	probeBytes   = 16 << 20
+	// bytesPerSample ends a probe of series that are nearly all labels.
+	bytesPerSample = 8
+	batchBytes     = 16 << 20
 )
 
 // An Estimate is the size that an export will have, roughly.
@@ -43,12 +48,17 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 	}
 
 	job.Query.Shards = survey.Shards
-	found := make([]Estimate, probes)
+	found := make([]Estimate, min(max(survey.Series/rangeSeries, 1), probes))
+	var borders []series.Key
+	for i := 1; i < len(found); i++ {
+		borders = append(borders, survey.Borders[i*probes/len(found)-1])
+	}
+	samples := int64(max(format.batch.Samples, probeSamples) * probes / len(found))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(probesAtOnce)
 	for i := range found {
 		group.Go(func() (err error) {
-			found[i], err = probe(ctx, job.Client.Open(keyRange(job.Query, survey.Borders, i), nil, i), format)
+			found[i], err = probe(ctx, job.Client.Open(keyRange(job.Query, borders, i), nil, i), format, samples)
 			return err
 		})
 	}
@@ -72,8 +82,8 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 	}, nil
 }
 
-// probe measures the first whole series of source, as many as fill one of the format's blocks.
-func probe(ctx context.Context, source *fetch.Stream, format format) (found Estimate, err error) {
+// probe measures the first whole series of source, until they have enough samples.
+func probe(ctx context.Context, source *fetch.Stream, format format, enough int64) (found Estimate, err error) {
 	defer source.Close()
 	count := func(block []byte) error {
 		found.Bytes += int64(len(block))
@@ -81,7 +91,6 @@ func probe(ctx context.Context, source *fetch.Stream, format format) (found Esti
 	}
 	var (
 		encode     = format.newEncoder(count)
-		enough     = int64(max(format.batch.Samples, probeSamples))
 		batcher    = result.Batcher{Frames: source}
 		state      result.State
 		run, batch []byte
@@ -97,13 +106,13 @@ func probe(ctx context.Context, source *fetch.Stream, format format) (found Esti
 			return found, err
 		}
 		totals := state.Tally.Totals()
-		if totals.Series > found.Series && (found.Samples >= enough || found.WireBytes >= probeBytes) {
+		if totals.Series > found.Series && (found.Samples >= enough || found.WireBytes >= enough*bytesPerSample) {
 			more = false
 		} else {
 			found.Series, found.Samples, found.WireBytes = totals.Series, totals.Samples, found.WireBytes+int64(len(run))
 			batch = append(batch, run...)
 		}
-		if !more || len(batch) >= probeBytes {
+		if !more || len(batch) >= batchBytes {
 			last, err := encode(batch)
 			if err != nil {
 				return found, err

@@ -82,7 +82,9 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	case err != nil && ctx.Err() != nil:
 		err = fault.New(fault.Cancelled, "%v", context.Cause(ctx))
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
-		err = fmt.Errorf("the disk is full: %w; make room, then run the same command with --resume", err)
+		if err = fmt.Errorf("the disk is full: %w", err); !job.streams() {
+			err = fmt.Errorf("%w; make room, then run the same command with --resume", err)
+		}
 	}
 	return trailer, err
 }

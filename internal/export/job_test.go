@@ -104,7 +104,7 @@ func interrupt(t *testing.T, options apitest.Options, name string, parallel int)
 	t.Helper()
 	var slow atomic.Bool
 	slow.Store(true)
-	options.FrameBytes, options.OnFrame = 4000, func(ctx context.Context, _ int) error {
+	options.FrameBytes, options.OnFrame = 4000, func(context.Context, int) error {
 		if slow.Load() {
 			time.Sleep(10 * time.Millisecond)
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/files/pagecache"
 	"kestrelgrid.example/sluice/internal/files/parquet"
 	"kestrelgrid.example/sluice/internal/files/table"
 )
@@ -101,7 +102,10 @@ func (s *fileSink) due(busy bool) bool { return !busy && time.Since(s.marked) >=
 func (s *fileSink) mark() func() (stored, error) {
 	s.marked = time.Now()
 	now := s.written
-	return func() (stored, error) { return now, s.file.Sync() }
+	return func() (stored, error) {
+		defer pagecache.Release(s.file)
+		return now, s.file.Sync()
+	}
 }
 
 func (s *fileSink) close() { _ = s.file.Close() } // what counts has been synced

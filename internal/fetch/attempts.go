@@ -27,10 +27,10 @@ const (
 type attempts struct {
 	client   *Client
 	index    int
-	failures int       // since the last success
-	since    time.Time // when the present kind of failure began
-	code     fault.Code
-	notified time.Time
+	failures int // since the last success
+	// failing is when they began, and refused when a server last said that it lacks memory.
+	failing, refused time.Time
+	notified         time.Time
 }
 
 // newAttempts starts at the offset-th server after the one that answered last.
@@ -47,7 +47,7 @@ func (a *attempts) succeeded() {
 	if a.failures > 0 {
 		a.client.preferred.Store(int64(a.index))
 	}
-	a.failures, a.code = 0, ""
+	a.failures = 0
 }
 
 // failed waits until the next attempt is due, or returns the error that ends the request.
@@ -57,20 +57,21 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	}
 	failure, config, from := fault.From(err), a.client.config, a.server()
 	round := a.failures / len(config.Servers)
-	patience, pause := config.RetryFor, min(minPause<<min(round, 8), maxPause)
+	if a.failures == 0 {
+		a.failing, a.refused = time.Now(), time.Now()
+	}
+	since, patience, pause := a.refused, config.RetryFor, min(minPause<<min(round, 8), maxPause)
 	switch {
 	case failure.Code == fault.MemoryBudget:
-		patience, pause = budgetPatience, budgetPause+rand.N(budgetPause)
+		a.refused = time.Now()
+		since, patience, pause = a.failing, budgetPatience, budgetPause+rand.N(budgetPause)
 	case failure.Code != fault.Unavailable:
 		return err
 	case !a.client.answered.Load():
 		patience = min(patience, firstContact)
 	}
-	if failure.Code != a.code {
-		a.code, a.since = failure.Code, time.Now()
-	}
 	a.index, a.failures = a.index+1, a.failures+1
-	if waited := time.Since(a.since); waited >= patience && a.failures >= len(config.Servers) {
+	if waited := time.Since(since); waited >= patience && a.failures >= len(config.Servers) {
 		return fault.New(failure.Code, "%s: %v (gave up after %v)", from, failure, waited.Round(time.Second))
 	}
 

@@ -68,7 +68,10 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
 	r.period.began = time.Now()
-	r.readers.Go(func() { r.read(answer.Body) })
+	r.readers.Go(func() {
+		defer answer.Body.Close()
+		r.read(answer.Body)
+	})
 	return r, nil
 }
 
@@ -120,13 +123,13 @@ func (r *response) pace(bytes int, waited time.Duration) {
 func (r *response) join() {
 	request := Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}})
 	if answer, err := r.watchdog.send(r.ctx, r.client, r.server, request); err == nil {
+		defer answer.Body.Close()
 		r.read(answer.Body)
 	}
 }
 
 // read delivers one connection's frames. If it breaks, a frame may be lost, so the whole response fails.
-func (r *response) read(body io.ReadCloser) {
-	defer body.Close()
+func (r *response) read(body io.Reader) {
 	if err := native.ReadPreamble(body); err != nil {
 		r.cancel(readError(err))
 		return

@@ -145,7 +145,7 @@ func TestAFrozenServerIsLeft(t *testing.T) {
 func TestAnIdleServerSendsHeartbeats(t *testing.T) {
 	data := apitest.Generate(100, 1440)
 	beats := make(chan struct{}, 1000)
-	server := apitest.Serve(t, apitest.Options{Data: data, OnFrame: func(ctx context.Context, n int) error {
+	server := apitest.Serve(t, apitest.Options{Data: data, OnFrame: func(_ context.Context, n int) error {
 		for i := 0; i < 10 && (n == 0 || n == 2); i++ {
 			<-beats
 		}

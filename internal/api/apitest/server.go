@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -61,8 +62,14 @@ func Serve(t testing.TB, options Options) *Server {
 		Topology: &topology.Topology{Cluster: cmp.Or(options.Cluster, "test"), Shards: Shards},
 		Ledger:   s.Ledger, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 	}, s.open)
-	if s.Server = httptest.NewUnstartedServer(mux); options.Wrap != nil {
-		s.Config.Handler = options.Wrap(mux)
+	var handlers sync.WaitGroup // Close does not wait for one whose connection was hijacked
+	s.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handlers.Add(1)
+		defer handlers.Done()
+		mux.ServeHTTP(w, r)
+	}))
+	if options.Wrap != nil {
+		s.Config.Handler = options.Wrap(s.Config.Handler)
 	}
 	if s.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError); options.TLS {
 		s.StartTLS()
@@ -72,6 +79,7 @@ func Serve(t testing.TB, options Options) *Server {
 	t.Cleanup(func() {
 		s.CloseClientConnections()
 		s.Close()
+		handlers.Wait()
 		if held, reserved := s.held.Load(), s.Ledger.Reserved(); held != 0 || reserved != 0 {
 			t.Errorf("the server still holds %d queries and frames, and %d bytes", held, reserved)
 		}

@@ -125,8 +125,8 @@ func TestResumeAfterKillsAtAnyMoment(t *testing.T) {
 	j := newJob(t, 4000)
 	for i, name := range []string{"out.parquet", "out.arrow", "out.csv.zst", "out.ndjson", "out.native"} {
 		t.Run(name, func(t *testing.T) {
-			dir := t.TempDir()
-			out := filepath.Join(dir, name)
+			t.Parallel()
+			out := filepath.Join(t.TempDir(), name)
 			args := j.args("--out", out, "--resume", "--parallel", fmt.Sprint(1+i%2*2))
 			kills := 0
 			// Each run lives a little longer than the last, until one gets to the end.

@@ -62,13 +62,14 @@ func (r *reader) finish() (status int, tail []byte, lastLine string) {
 
 func TestAFailureNeverLooksLikeSuccess(t *testing.T) {
 	curl := e2e.Tool(t, "curl")
+	t.Setenv("GOMAXPROCS", "2") // eight clients at once, with little read ahead to drain
 	for code, victims := range map[fault.Code][]string{
 		fault.ShardUnavailable: {"storage-1-a", "storage-1-c"},
 		fault.Unavailable:      {"root-0"},
 	} {
 		t.Run(string(code), func(t *testing.T) {
 			// The export is far too large to end before the fault.
-			c := e2e.Up(t, "--shards", "2", "--leaves", "2", "--mids", "1", "--memory", "256MiB", "--synthetic-series", "100000000")
+			c := e2e.Up(t, "--shards", "2", "--leaves", "2", "--mids", "1", "--memory", "128MiB", "--synthetic-series", "100000000", "--synthetic-values", "noise")
 			j := job{Cluster: c, query: []string{"--match", `{source="synthetic"}`, "--day", "2027-01-03", "--shard-wait", "500ms", "--retry-for", "500ms"}}
 			readers := map[string]*reader{}
 			for _, format := range []string{"arrow", "csv", "ndjson", "native"} {
