@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"math"
 
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/series"
@@ -32,7 +31,7 @@ const (
 	flagBits = iota
 )
 
-func (c change) append(dst []byte) []byte {
+func (c *change) append(dst []byte) []byte {
 	header := uint64(c.id) << flagBits
 	if c.retire {
 		header |= flagRetire
@@ -43,18 +42,19 @@ func (c change) append(dst []byte) []byte {
 	return c.run.Append(binary.AppendUvarint(dst, header))
 }
 
-func cutChange(record []byte) (c change, rest []byte, err error) {
+// cut sets c to the record's first change, and returns the others.
+func (c *change) cut(record []byte) (rest []byte, err error) {
 	header, n := binary.Uvarint(record)
 	if n <= 0 {
-		return c, nil, batch.ErrMalformed
+		return nil, batch.ErrMalformed
 	}
-	c.id, c.retire = head.ID(header>>flagBits), header&flagRetire != 0
+	c.id, c.key, c.retire = head.ID(header>>flagBits), nil, header&flagRetire != 0
 	if header&flagNew != 0 {
 		c.key, c.run, rest, err = batch.Cut(record[n:])
 	} else {
 		c.run, rest, err = batch.CutRun(record[n:])
 	}
-	return c, rest, err
+	return rest, err
 }
 
 // A head is sealed before its log would take more than a second or two to
@@ -64,7 +64,7 @@ const (
 	plainSampleCost = 12
 )
 
-func (h *fresh) insert(s *head.Series, run batch.Run, summary chunk.Summary) error {
+func (h *fresh) insert(s *head.Series, run batch.Run, summary *chunk.Summary) error {
 	if run.Encoded {
 		h.replayCost += int64(summary.Count) + 16*plainSampleCost
 	} else {
@@ -76,13 +76,11 @@ func (h *fresh) insert(s *head.Series, run batch.Run, summary chunk.Summary) err
 // A replayer rebuilds a head from its log.
 type replayer struct {
 	*fresh
-	decoder          batch.Decoder
-	delta            digest.Timeline
-	minTime, maxTime int64
+	tally
 }
 
 func newReplayer(number int64) *replayer {
-	return &replayer{fresh: &fresh{Head: head.New(), number: number}, minTime: math.MaxInt64, maxTime: math.MinInt64}
+	return &replayer{fresh: &fresh{Head: head.New(), number: number}}
 }
 
 func (s *Store) replay(number int64) (_ *fresh, err error) {
@@ -94,36 +92,46 @@ func (s *Store) replay(number int64) (_ *fresh, err error) {
 	return r.fresh, nil
 }
 
-func (r *replayer) apply(record []byte) error {
-	for len(record) > 0 {
-		c, rest, err := cutChange(record)
-		if err != nil {
-			return err
+func (r *replayer) apply(record []byte) (err error) {
+	var (
+		changes [head.WarmSeries]change
+		targets [head.WarmSeries]*head.Series
+	)
+	for r.reset(); len(record) > 0; {
+		n := 0
+		for ; n < len(changes) && len(record) > 0; n++ {
+			c := &changes[n]
+			if record, err = c.cut(record); err != nil {
+				return err
+			}
+			if c.key != nil {
+				r.Create(c.key, digest.Hash(c.key))
+			}
+			if targets[n] = r.Series(c.id); targets[n] == nil {
+				return batch.ErrMalformed
+			}
 		}
-		samples, err := r.decoder.Decode(c.run)
-		if err != nil {
-			return err
-		}
-		if record = rest; c.key != nil {
-			r.Create(c.key, digest.Hash(c.key))
-		}
-		s := r.Series(c.id)
-		if s == nil {
-			return batch.ErrMalformed
-		}
-		if c.retire {
-			r.delta.Remove(digest.WeightOf(s.Hash()), samples)
-			r.overrides = true
-			continue
-		}
-		summary := samples.Summarize()
-		r.delta.Add(digest.WeightOf(s.Hash()), samples)
-		r.minTime, r.maxTime = min(r.minTime, summary.MinTime), max(r.maxTime, summary.MaxTime)
-		if err := r.insert(s, c.run, summary); err != nil {
-			return err
+		r.WarmTails(targets[:n])
+		for i := range n {
+			if err := r.redo(targets[i], &changes[i]); err != nil {
+				return err
+			}
 		}
 	}
 	r.Publish(&r.delta, r.minTime, r.maxTime)
-	r.delta.Reset()
 	return nil
+}
+
+func (r *replayer) redo(s *head.Series, c *change) error {
+	if c.retire {
+		samples, err := r.decoder.Decode(c.run)
+		r.delta.Remove(digest.WeightOf(s.Hash()), samples)
+		r.overrides = true
+		return err
+	}
+	var summary chunk.Summary
+	if err := r.count(c.run, s.Hash(), &summary); err != nil {
+		return err
+	}
+	return r.insert(s, c.run, &summary)
 }

@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 
-	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/store/batch"
-	"kestrelgrid.example/sluice/internal/store/digest"
 	"kestrelgrid.example/sluice/internal/store/disk"
 	"kestrelgrid.example/sluice/internal/store/head"
 	"kestrelgrid.example/sluice/internal/store/wal"
@@ -99,56 +96,6 @@ func (s *Store) write(ctx context.Context, data []byte, mode writeMode) (Result,
 		}
 	}
 	return result, s.err()
-}
-
-// A portion is the part of a batch that is stored in one turn at the lock.
-// Decoding and hashing are done beforehand, on the caller's own goroutine.
-type portion struct {
-	entries          []entry
-	minTime, maxTime int64
-	// delta starts as the digests of all entries, and loses what is not stored.
-	delta   digest.Timeline
-	decoder batch.Decoder
-}
-
-type entry struct {
-	key     series.Key
-	hash    uint64
-	run     batch.Run
-	summary chunk.Summary
-}
-
-const maxPortionEntries = 1024
-
-func (p *portion) reset() {
-	clear(p.entries)
-	p.entries, p.minTime, p.maxTime = p.entries[:0], math.MaxInt64, math.MinInt64
-	p.delta.Reset()
-}
-
-// fill takes about limit bytes from data, and returns the rest.
-func (p *portion) fill(data []byte, mode writeMode, limit int64) ([]byte, error) {
-	p.reset()
-	// Digests count as well: one small chunk may touch every minute of a day.
-	size := func() int64 { return p.delta.Bytes() - int64(len(data)) }
-	for start := size(); len(data) > 0 && size()-start < limit && len(p.entries) < maxPortionEntries; {
-		key, run, rest, err := mode.cut(data)
-		if err != nil {
-			return nil, err
-		}
-		if data = rest; key == nil {
-			continue
-		}
-		samples, err := p.decoder.Decode(run)
-		if err != nil {
-			return nil, err
-		}
-		e := entry{key, digest.Hash(key), run, samples.Summarize()}
-		p.delta.Add(digest.WeightOf(e.hash), samples)
-		p.entries = append(p.entries, e)
-		p.minTime, p.maxTime = min(p.minTime, e.summary.MinTime), max(p.maxTime, e.summary.MaxTime)
-	}
-	return data, nil
 }
 
 // admit stores p in the active head, which it returns with the status of its log.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/store/batch"
@@ -38,12 +39,19 @@ func (w *writer) store(v *view, p *portion, replace bool, result *Result, filter
 	w.turn = turn{v.active(), v.horizon, replace, result, &p.delta, math.MaxInt64, math.MinInt64}
 	w.record = w.record[:0]
 	w.finder.prepare(v.layers, p.minTime, p.maxTime, filterBytes)
-	for i := range p.entries {
-		if err == nil {
-			err = w.storeEntry(&p.entries[i])
+	for entries := range slices.Chunk(p.entries, head.WarmSeries) {
+		var hashes [head.WarmSeries]uint64
+		for i := range entries {
+			hashes[i] = entries[i].hash
 		}
-		if err != nil {
-			w.drop(&p.entries[i])
+		w.active.WarmHashes(hashes[:len(entries)])
+		for i := range entries {
+			if err == nil {
+				err = w.storeEntry(&entries[i])
+			}
+			if err != nil {
+				w.drop(&entries[i])
+			}
 		}
 	}
 	if len(w.record) > 0 {
@@ -104,7 +112,8 @@ func (w *writer) storeEntry(e *entry) error {
 		return err
 	}
 	_, id = w.active.Find(e.key, e.hash)
-	w.record = change{id: id, retire: true, run: w.encoder.Run(w.retired)}.append(w.record)
+	c := change{id: id, retire: true, run: w.encoder.Run(w.retired)}
+	w.record = c.append(w.record)
 	w.delta.Remove(weight, w.retired)
 	w.active.overrides = true
 	w.active.replayCost += plainSampleCost * int64(w.retired.Len())
@@ -157,7 +166,7 @@ func (w *writer) insert(s *head.Series, id head.ID, e *entry) error {
 	}
 	w.record = c.append(w.record)
 	w.minTime, w.maxTime = min(w.minTime, e.summary.MinTime), max(w.maxTime, e.summary.MaxTime)
-	if err := w.active.insert(s, e.run, e.summary); err != nil {
+	if err := w.active.insert(s, e.run, &e.summary); err != nil {
 		// The head could not decode a chunk of its own, so memory and log now differ.
 		return errors.Join(ErrCorrupt, err)
 	}

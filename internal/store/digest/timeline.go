@@ -17,6 +17,7 @@ type Timeline struct {
 
 	last      *page // nearly every sample falls on the same page as the one before
 	lastStart int64
+	lastWidth uint64 // 0 while there is no such page
 }
 
 // Bytes returns the memory that l holds.
@@ -32,14 +33,27 @@ func (l *Timeline) Remove(w Weight, s chunk.Samples) { l.add(-uint64(w), -1, s) 
 func (l *Timeline) add(factor uint64, count int64, s chunk.Samples) {
 	values := s.Values[:len(s.Times)]
 	for i, t := range s.Times {
-		if l.last == nil || uint64(t-l.lastStart) >= uint64(pageWidth) {
-			l.lastStart = Floor(t, pageWidth)
-			l.last = l.page(l.lastStart)
-		}
-		cell := &l.last[uint32(t-l.lastStart)/uint32(Minute)%pageMinutes]
+		cell := l.cell(t)
 		cell.Count += count
 		cell.Sum += factor * term(t, values[i])
 	}
+}
+
+// AddSample adds one sample.
+func (l *Timeline) AddSample(w Weight, t int64, v float64) {
+	l.cell(t).Add(Digest{1, uint64(w) * term(t, v)})
+}
+
+func (l *Timeline) cell(t int64) *Digest {
+	if uint64(t-l.lastStart) >= l.lastWidth {
+		l.turnTo(t)
+	}
+	return &l.last[uint64(t-l.lastStart)/uint64(Minute)%pageMinutes]
+}
+
+func (l *Timeline) turnTo(t int64) {
+	l.lastStart, l.lastWidth = Floor(t, pageWidth), uint64(pageWidth)
+	l.last = l.page(l.lastStart)
 }
 
 // Reset empties l, and keeps its pages if they are few.

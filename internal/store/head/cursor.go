@@ -7,11 +7,8 @@ import (
 	"kestrelgrid.example/sluice/internal/store/piece"
 )
 
-// The order is locked for one stretch at a time.
-const (
-	stretchVisits     = 8192
-	stretchCandidates = 256
-)
+// stretchVisits bounds how long a cursor locks the order.
+const stretchVisits = 4096
 
 // A Cursor is a piece.Cursor over a head. It sees at least the samples that were
 // there when it was made. The zero value is ready for Focus.
@@ -20,13 +17,17 @@ type Cursor struct {
 	filter selector.Filter
 	sieve  sieve
 
-	stretch  []*Series // what passed the sieve, and the last series visited
-	next     int
-	series   *Series
-	selected bool
+	stretch    []*Series // what passed the sieve, and the last series visited
+	candidates int       // the most in a stretch
+	next       int
+	series     *Series
+	selected   bool
+	warmth     int
 
 	encoded []byte // the picked fragment, or nil if that is in plain
 	plain   chunk.Samples
+	times   [maxTail]int64
+	values  [maxTail]float64
 }
 
 // Cursor returns a cursor over the series that filter picks.
@@ -67,14 +68,17 @@ func (c *Cursor) Next() error {
 // fetch reads the stretch that starts at from's key, without from itself.
 func (c *Cursor) fetch(from *Series) {
 	c.stretch, c.next = c.stretch[:0], 0
+	// Stretches start short, since many scans are closed after a few series.
+	c.candidates = min(2*c.candidates+4, WarmSeries)
 	visits := 0
 	c.head.order.ascend(from, func(it item) bool {
 		visits++
 		if it.series != from && (visits == stretchVisits || c.sieve.passes(it.signature)) {
 			c.stretch = append(c.stretch, it.series)
 		}
-		return visits < stretchVisits && len(c.stretch) < stretchCandidates
+		return visits < stretchVisits && len(c.stretch) < c.candidates
 	})
+	c.warmth += warmKeys(c.stretch)
 }
 
 // advance moves to the stretch's next selected series, or else to its last.
@@ -97,19 +101,22 @@ func (c *Cursor) At(t int64) (chunk.Summary, error) {
 		c.encoded = f.encoded
 		return f.Summary, nil
 	}
-	if t > s.MaxTime() {
+	// The tail is short and cold, so reading all of it in order beats a search.
+	tail := s.tail
+	if n := len(tail); n == 0 || tail[0].time < t && tail[n-1].time < t {
 		return chunk.Summary{}, nil
 	}
-	i, _ := s.searchTail(t)
-	border := chunk.WindowStart(s.tail[i].time) + chunk.Window
-	c.encoded = nil
-	c.plain.Reset()
-	for _, sample := range s.tail[i:] {
-		if sample.time >= border {
-			break
-		}
-		c.plain.Append(sample.time, sample.value)
+	for tail[0].time < t {
+		tail = tail[1:]
 	}
+	for border := chunk.WindowStart(tail[0].time) + chunk.Window; tail[len(tail)-1].time >= border; {
+		tail = tail[:len(tail)-1]
+	}
+	times, values := c.times[:len(tail)], c.values[:len(tail)]
+	for i, sample := range tail {
+		times[i], values[i] = sample.time, sample.value
+	}
+	c.encoded, c.plain = nil, chunk.Samples{Times: times, Values: values}
 	return c.plain.Summarize(), nil
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 // A Head has one writer at a time, which alone may call Find, Create, Series,
-// Insert and Publish. Cursors and the other methods may run beside it.
+// Insert, Publish and the Warm methods. Cursors and the other methods may run beside it.
 type Head struct {
 	// table is a hash table with linear probing. A slot is the upper half of a
 	// key's hash, and the series' ID plus one. It takes a third of the memory of
@@ -26,6 +26,7 @@ type Head struct {
 	created []*Series
 	grown   int64 // bytes not yet published
 	folder  folder
+	warmth  int
 
 	order order
 	bytes atomic.Int64
@@ -120,8 +121,8 @@ func (h *Head) keep(key series.Key) series.Key {
 }
 
 // Insert adds a run to a series, where it replaces samples of the same time.
-// The summary is that of the run, which must be one that decodes.
-func (h *Head) Insert(s *Series, run batch.Run, summary chunk.Summary) error {
+// The run must be one that decodes. Its summary needs the sums only if it is encoded.
+func (h *Head) Insert(s *Series, run batch.Run, summary *chunk.Summary) error {
 	s.mu.Lock()
 	before := s.bytes()
 	err := h.folder.insert(s, run, summary)

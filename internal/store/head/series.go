@@ -97,9 +97,13 @@ type folder struct {
 	encoded             []byte
 }
 
-func (w *folder) insert(s *Series, run batch.Run, summary chunk.Summary) error {
+func (w *folder) insert(s *Series, run batch.Run, summary *chunk.Summary) error {
+	if t, v, ok := run.Single(); ok && t > s.MaxTime() && len(s.tail) < maxTail-1 {
+		s.tail = append(withRoom(s.tail), sample{t, v})
+		return nil
+	}
 	if run.Encoded || summary.MinTime <= s.foldedUntil() {
-		return w.insertFragment(s, run, summary)
+		return w.insertFragment(s, run, *summary)
 	}
 	samples, err := w.runs.Decode(run)
 	if err != nil {
@@ -107,7 +111,7 @@ func (w *folder) insert(s *Series, run batch.Run, summary chunk.Summary) error {
 	}
 	for i, t := range samples.Times {
 		if next := (sample{t, samples.Values[i]}); t > s.MaxTime() {
-			s.tail = append(s.tail, next)
+			s.tail = append(withRoom(s.tail), next)
 		} else if at, found := s.searchTail(t); found {
 			s.tail[at] = next
 		} else {
@@ -118,6 +122,15 @@ func (w *folder) insert(s *Series, run batch.Run, summary chunk.Summary) error {
 		return nil
 	}
 	return w.foldTail(s)
+}
+
+// withRoom grows a full tail. All series of a head tend to outgrow theirs in the
+// same minute, so the steps are few (1, 4, 16, 40, 64) to leave the collector less.
+func withRoom(tail []sample) []sample {
+	if n := len(tail); n == cap(tail) {
+		return append(make([]sample, 0, n+min(max(3*n, 1), 24)), tail...)
+	}
+	return tail
 }
 
 func (w *folder) insertFragment(s *Series, run batch.Run, summary chunk.Summary) error {
