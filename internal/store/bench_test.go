@@ -165,7 +165,7 @@ func (f *fleet) scans(b *testing.B, day int64) {
 		{"device", `{device="ied-0000077"}`, stream.Samples},
 	} {
 		req.Content = kind.content
-		filter, best := must(selector.Compile(must(selector.Parse(kind.match)))), math.Inf(1)
+		filter, best := compile(kind.match), math.Inf(1)
 		for range 5 {
 			start := time.Now()
 			records, _ := drain(must(f.store.Scan(req, filter)))
@@ -175,7 +175,7 @@ func (f *fleet) scans(b *testing.B, day int64) {
 	}
 	const reopens = 1000
 	req.Content = stream.Samples
-	filter, start := must(selector.Compile(must(selector.Parse(`{plan="p07"}`)))), time.Now()
+	filter, start := compile(`{plan="p07"}`), time.Now()
 	for i := range reopens {
 		req.After.Key = f.keys[i*7919%len(f.keys)]
 		source := must(f.store.Scan(req, filter))

@@ -1,11 +1,20 @@
 package store
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/store/batch"
 	"kestrelgrid.example/sluice/internal/store/digest"
 	"kestrelgrid.example/sluice/internal/stream"
 )
@@ -36,6 +45,66 @@ func openStore(t testing.TB, opts Options) *Store {
 	return s
 }
 
+// newDisk returns a file system with an empty store.
+func newDisk(t testing.TB) *vfs.MemFS {
+	fs := vfs.NewCrashableMem()
+	check(t, Format(fs, testDir, testID, nil))
+	return fs
+}
+
+func numbered(i int) series.Key {
+	return must(series.KeyFromMap(map[string]string{"__name__": "m", "id": fmt.Sprintf("%07d", i)}))
+}
+
+// run returns count samples of one value, step apart.
+func run(start, step int64, count int, value float64) (s chunk.Samples) {
+	for i := range int64(count) {
+		s.Append(start+i*step, value)
+	}
+	return s
+}
+
+func encode(key series.Key, s chunk.Samples) []byte { return new(batch.Encoder).Append(nil, key, s) }
+
+// put writes samples, and enters them in m if that succeeds.
+func put(s *Store, m model, key series.Key, samples chunk.Samples) error {
+	_, err := s.Write(context.Background(), encode(key, samples))
+	if err == nil {
+		m.write(key, samples, false, s.Horizon(), new(Result))
+	}
+	return err
+}
+
+// contents reads the whole store.
+func contents(s *Store) (model, error) {
+	source, err := s.Scan(everything(s), selector.Filter{nil})
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	var decoder chunk.Decoder
+	for m := (model{}); ; {
+		r, err := source.Next()
+		if errors.Is(err, io.EOF) {
+			return m, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if r.Kind() == stream.Piece {
+			m.write(r.Key(), must(decoder.Decode(r.Chunk())), false, series.MinTime, new(Result))
+		}
+	}
+}
+
+func compile(selectors ...string) selector.Filter {
+	return must(selector.Compile(must(selector.Parse(selectors...))))
+}
+
+// intercept calls before ahead of every operation on fs, which fails if that does.
+func intercept(fs vfs.FS, before func(errorfs.Op) error) vfs.FS {
+	return errorfs.Wrap(fs, errorfs.InjectorFunc(before))
+}
+
 func sameLines(t testing.TB, got, want []string) {
 	t.Helper()
 	for i := range max(len(got), len(want)) {
@@ -62,5 +131,19 @@ func holds(t testing.TB, s *Store, m model) {
 		if check(t, err); !slices.Equal(cells, m.cells(s.Horizon(), series.MaxTime, width)) {
 			t.Fatalf("wrong digests of width %d", width)
 		}
+	}
+}
+
+// allRecords returns the whole store as Import takes it.
+func allRecords(t testing.TB, s *Store) (records []byte) {
+	source := must(s.Scan(everything(s), selector.Filter{nil}))
+	defer source.Close()
+	for {
+		r, err := source.Next()
+		if errors.Is(err, io.EOF) {
+			return records
+		}
+		check(t, err)
+		records = append(records, r...)
 	}
 }

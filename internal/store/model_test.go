@@ -176,7 +176,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 	h := &history{T: t, rng: rand.New(rand.NewPCG(seed, 0)), fs: vfs.NewCrashableMem(), model: model{}, horizon: series.MinTime}
 	h.memory, h.days = pick(h, int64(4<<10), 32<<10, 256<<10, 16<<20), pick(h, int64(1), 3, 150)
 	padding := pick(h, 0, 0, 0, 300, 7000)
-	for range pick(h, 2, 12, 300) {
+	for range pick(h, 2, 12, 300, 1000) {
 		labels := []series.Label{{Name: "__name__", Value: pick(h, "a", "ab", "b")}}
 		for _, name := range []string{"Zone", "id", "job", "job2"} {
 			value := pick(h, "", "", "x", "xy", "y", "\x00", "\x01x", fmt.Sprint(h.rng.IntN(50)), strings.Repeat("p", padding))
@@ -201,7 +201,7 @@ func (h *history) write() {
 		want    Result
 	)
 	replace := h.rng.IntN(5) == 0
-	for range pick(h, 1, 3, 25) {
+	for range pick(h, 1, 3, 25, len(h.keys)/20+1) {
 		var s chunk.Samples
 		key, t, step := pick(h, h.keys...), h.time(), pick(h, int64(1), 60_000, 1800_000, 20*3600_000)
 		count := pick(h, 1, 1, 1, 1, 2, 7, 15, 15, 16, 70)
@@ -254,7 +254,7 @@ func (h *history) scan() {
 			texts = append(texts, fmt.Sprintf("{__name__%s,%s%s%q}", pick(h, `="a"`, `=~"a.*"`, `=~".+"`, `=~"ab|b"`, `!=""`),
 				pick(h, "id", "job", "Zone", "none"), pick(h, "=", "!=", "=~", "!~"), pick(h, "", "x", "\x00", "x|y", "x|", "x.*", ".*", "[0-9]+", "(?i)X.*")))
 		}
-		filter = must(selector.Compile(must(selector.Parse(texts...))))
+		filter = compile(texts...)
 	}
 	source, err := h.store.Scan(req, filter)
 	if req.Start < h.horizon && req.Content <= stream.Digests {

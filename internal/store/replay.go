@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/series"
@@ -85,10 +86,27 @@ func newReplayer(number int64) *replayer {
 
 func (s *Store) replay(number int64) (_ *fresh, err error) {
 	r := newReplayer(number)
-	if r.log, err = wal.Open(s.fs, s.logPath(number), r.apply); err != nil {
+	// Sorting the series takes as long as the rest, so it runs beside it.
+	var sorter sync.WaitGroup
+	applied := make(chan struct{}, 1)
+	sorter.Go(func() {
+		for range applied {
+			r.Sort()
+		}
+	})
+	r.log, err = wal.Open(s.fs, s.logPath(number), func(record []byte) error {
+		err := r.apply(record)
+		select {
+		case applied <- struct{}{}:
+		default:
+		}
+		return err
+	})
+	close(applied)
+	sorter.Wait()
+	if err != nil {
 		return nil, err
 	}
-	r.Sort()
 	return r.fresh, nil
 }
 

@@ -17,8 +17,8 @@ const ScanBytes = 2 << 20
 // result. The unit is about a tenth of a microsecond.
 const (
 	maxEffort     = 1 << 15
-	emptyEffort   = 16  // a selected series with nothing in the range
-	stretchEffort = 512 // the series that a cursor passed over before it stopped at an unselected one
+	emptyEffort   = 16   // a selected series with nothing in the range
+	stretchEffort = 4096 // the series that a cursor passed over before it stopped at an unselected one
 )
 
 // Scan streams the series that filter picks. It shows every write that returned

@@ -16,6 +16,7 @@ import (
 type Cursor struct {
 	segment   *Segment
 	selection *Selection
+	tested    int
 	group     *group
 	index     tree.Cursor
 
@@ -32,9 +33,6 @@ type Cursor struct {
 // It holds Info.CursorBytes, and readAhead bytes of chunks.
 func (s *Segment) Cursor(selection *Selection, readAhead int64) *Cursor {
 	c := &Cursor{segment: s, selection: selection, chunks: chunkReader{file: s.file, maxAhead: readAhead}}
-	if selection != nil {
-		c.group = &group{last: -1}
-	}
 	c.index.Reset(s.file, s.Index)
 	return c
 }
@@ -69,25 +67,49 @@ func (c *Cursor) Next() error {
 	return c.advance(c.index.Ordinal() + 1)
 }
 
+// directTests is how many keys a new cursor tests itself before it turns to the
+// postings. A scan for a slow reader is often closed before that would pay.
+const directTests = 128
+
 // advance moves to the first selected series from ordinal on, or else to the last of its group.
 func (c *Cursor) advance(ordinal int64) error {
-	if c.key, c.selected = nil, true; ordinal >= c.segment.Index.Entries {
-		return nil
-	}
-	if g := c.group; g != nil {
-		if ordinal < g.first || ordinal > g.last {
-			if err := c.selection.evaluate(c.segment, ordinal, g); err != nil {
-				return err
-			}
+	for ; ordinal < c.segment.Index.Entries; ordinal++ {
+		if c.selection == nil {
+			return c.enter(ordinal, true)
 		}
-		ordinal = g.first + g.selected.next(ordinal-g.first)
-		ordinal, c.selected = min(ordinal, g.last), ordinal <= g.last
+		if c.tested >= directTests {
+			return c.advanceInGroup(ordinal)
+		}
+		if err := c.enter(ordinal, true); err != nil {
+			return err
+		}
+		c.tested++
+		if c.selected = c.selection.filter.Matches(c.key); c.selected || !c.entry.last() {
+			return nil
+		}
 	}
+	c.key = nil
+	return nil
+}
+
+func (c *Cursor) advanceInGroup(ordinal int64) error {
+	if c.group == nil {
+		c.group = &group{last: -1}
+	}
+	g := c.group
+	if ordinal < g.first || ordinal > g.last {
+		if err := c.selection.evaluate(c.segment, ordinal, g); err != nil {
+			return err
+		}
+	}
+	ordinal = g.first + g.selected.next(ordinal-g.first)
+	return c.enter(min(ordinal, g.last), ordinal <= g.last)
+}
+
+func (c *Cursor) enter(ordinal int64, selected bool) error {
 	if err := c.load(c.index.Goto(ordinal)); err != nil {
 		return err
 	}
-	// Exclusion clears only the bit of a series' first entry.
-	c.selected = c.selected && c.entry.first()
 	c.buf = c.index.AppendKey(c.buf[:0])
 	n := len(c.buf) - timeSuffixBytes
 	if c.entry.last() {
@@ -96,13 +118,13 @@ func (c *Cursor) advance(ordinal int64) error {
 	if n <= 0 {
 		return c.malformed()
 	}
-	c.key, c.from = c.buf[:n], math.MinInt64
+	// Exclusion clears only the bit of a series' first entry.
+	c.key, c.selected, c.from = c.buf[:n], selected && c.entry.first(), math.MinInt64
 	return nil
 }
 
 // seekEntry moves to the series' entry for time t.
 func (c *Cursor) seekEntry(t int64) error {
-
 	ordinal := c.index.Ordinal()
 	c.buf, c.from = appendTime(append(c.buf[:len(c.key)], 0), min(t, series.MaxTime+1)), t
 	if err := c.load(c.index.Seek(c.buf)); err != nil {

@@ -15,6 +15,7 @@ import (
 
 // A Selection evaluates a filter on postings. The cursors of one goroutine share it.
 type Selection struct {
+	filter    selector.Filter
 	selectors [][]condition
 
 	segment     *Segment
@@ -34,7 +35,7 @@ type condition struct {
 
 // NewSelection prepares filter. It returns nil if that picks every series.
 func NewSelection(filter selector.Filter) *Selection {
-	s := new(Selection)
+	s := &Selection{filter: filter}
 	for _, matchers := range filter {
 		if len(matchers) == 0 {
 			return nil
@@ -135,6 +136,10 @@ func (s *Selection) list(c condition) error {
 	}
 	if c.values != nil {
 		return nil
+	}
+	if c.Type == labels.MatchRegexp && !c.excludes {
+		s.target = series.AppendField(s.target, c.Prefix())
+		s.target = s.target[:len(s.target)-1] // without the field's end
 	}
 	found, err := s.read(s.postings.Seek(s.target), s.target)
 	for ; found; found, err = s.read(s.postings.Next(), s.target) {
