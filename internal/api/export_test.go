@@ -281,6 +281,7 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		{"match[]", `{a=~"` + strings.Repeat("x{1000}", 10) + `"}`, "counted repeats"},
 		{"match[]", "{a=~ # why\n`" + strings.Repeat("(xy){500}", 10) + "`}", "counted repeats"},
 		{"match[]", "{a=~`" + strings.Repeat(`\pL`, 100) + "`}", "Unicode classes"},
+		{"match[]", "{a=~`(?i)" + strings.Repeat(`[B-\x{1e900}]`, 100) + "`}", "Unicode classes"},
 		{"match[]", "{" + strings.Repeat(`a="b",`, 5000) + "}", "matchers"},
 		{"match[]", strings.Repeat("a", 200_000), "selectors take"},
 		{"other", strings.Repeat("a", 1<<20), "parameters take"},

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"regexp"
 	"regexp/syntax"
 	"strings"
 
@@ -19,7 +20,8 @@ const (
 	// MaxRegexpGrowth limits how many instructions counted repeats, as in x{100},
 	// add to a request's regular expressions.
 	MaxRegexpGrowth = 4096
-	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes.
+	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes,
+	// and wide ranges that ignore case, each of which takes milliseconds to fold.
 	MaxUnicodeClasses = 32
 	// MaxSteps limits the points of one series. It is three years of seconds.
 	MaxSteps = 100_000_000
@@ -98,7 +100,7 @@ func checkMatchers(matchers int, patterns []string) error {
 	}
 	classes, growth := 0, 0
 	for _, pattern := range patterns {
-		if classes += strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`); classes > MaxUnicodeClasses {
+		if classes += unicodeClasses(pattern); classes > MaxUnicodeClasses {
 			return badRequest(`the regular expressions have more than %d Unicode classes such as \pL`, MaxUnicodeClasses)
 		}
 		tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL)
@@ -111,6 +113,20 @@ func checkMatchers(matchers int, patterns []string) error {
 		}
 	}
 	return nil
+}
+
+var (
+	ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)
+	wideRange   = regexp.MustCompile(`-(\\x\{|[^\x00-\x{7FF}])`)
+)
+
+// unicodeClasses counts, without parsing, at least the classes that MaxUnicodeClasses is about.
+func unicodeClasses(pattern string) int {
+	classes := strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`)
+	if ignoresCase.MatchString(pattern) {
+		classes += len(wideRange.FindAllStringIndex(pattern, MaxUnicodeClasses+1))
+	}
+	return classes
 }
 
 // regexpSize estimates re's instructions as it is written, and with its counted repeats spelled out.
