@@ -44,6 +44,9 @@ type fleet struct {
 	keys  []series.Key
 	dir   string
 	store *Store
+
+	mu      sync.Mutex
+	slowest time.Duration // of all writes
 }
 
 func newFleet(b *testing.B, count int) *fleet {
@@ -108,7 +111,11 @@ func (f *fleet) write(minute, count, perBatch int) {
 					}
 					data = encoder.Append(data, f.keys[i], s)
 				}
+				start := time.Now()
 				must(f.store.Write(context.Background(), data))
+				f.mu.Lock()
+				f.slowest = max(f.slowest, time.Since(start))
+				f.mu.Unlock()
 			}
 		})
 	}
@@ -253,6 +260,7 @@ func BenchmarkMemory(b *testing.B) {
 	rate(b, "write", len(f.keys)**benchMinutes, func() { f.live(0, *benchMinutes) })
 	cancel()
 	wg.Wait()
+	b.ReportMetric(f.slowest.Seconds(), "slowest-write-s")
 }
 
 func BenchmarkRefill(b *testing.B) {
@@ -271,15 +279,16 @@ func BenchmarkRefill(b *testing.B) {
 		}
 		source := must(from.store.Scan(everything(from.store), selector.Filter{nil}))
 		defer source.Close()
-		for err := error(nil); !errors.Is(err, io.EOF); {
-			frame := make([]byte, 0, 2<<20)
-			for r := stream.Record(nil); err == nil && cap(frame)-len(frame) > stream.MaxRecordBytes; frame = append(frame, r...) {
-				if r, err = source.Next(); !errors.Is(err, io.EOF) {
-					check(b, err)
-				}
+		var frame []byte
+		r, err := source.Next()
+		for ; !errors.Is(err, io.EOF); r, err = source.Next() {
+			if len(frame)+len(must(r, err)) > cap(frame) {
+				frames <- frame
+				frame = make([]byte, 0, 2<<20)
 			}
-			frames <- frame
+			frame = append(frame, r...)
 		}
+		frames <- frame
 		close(frames)
 		wg.Wait()
 		check(b, to.store.Sync(b.Context()))

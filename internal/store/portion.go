@@ -23,7 +23,11 @@ type entry struct {
 	summary chunk.Summary
 }
 
-const maxPortionEntries = 1024
+const (
+	maxPortionEntries = 1024
+	// maxPortions is how many writes decode at once. More would only queue for the lock.
+	maxPortions = 4
+)
 
 func (p *portion) reset() {
 	clear(p.entries)

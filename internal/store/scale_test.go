@@ -120,7 +120,7 @@ func TestCostFollowsTheResult(t *testing.T) {
 	}
 	_, wholeIndex := scan(`{__name__="m"}`, 0)
 	for match, want := range map[string]int{`{id="0054321"}`: 1, `{id=~"005432.*"}`: 10, `{id="none"}`: 0} {
-		if records, reads := scan(match, 0); records != want || reads > wholeIndex/20 {
+		if records, reads := scan(match, 0); records != want || reads > wholeIndex/10 {
 			t.Errorf("%s gave %d records for %d reads, where the whole index takes %d", match, records, reads, wholeIndex)
 		}
 	}

@@ -63,7 +63,7 @@ func (b budget) heads() int64    { return int64(b) * 72 / 100 } // at which writ
 func (b budget) filters() int64  { return int64(b) * 10 / 100 }
 func (b budget) job() int64      { return int64(b) * 5 / 100 } // each of one seal and two merges
 func (b budget) unsynced() int64 { return min(int64(b)/100, 8<<20) }
-func (b budget) portion() int64  { return min(max(int64(b)/200, 1<<10), 256<<10) }
+func (b budget) portion() int64  { return min(max(int64(b)/400, 1<<10), 256<<10) }
 
 // A Store is an open disk. It is safe for concurrent use.
 type Store struct {
@@ -72,8 +72,8 @@ type Store struct {
 	opts     Options
 	budget   budget
 	dirLock  io.Closer
-	numbers  atomic.Int64 // the last one given to a file
-	portions sync.Pool
+	numbers  atomic.Int64  // the last one given to a file
+	portions chan *portion // those not in use; nil until first used
 
 	// Locks are taken in this order: writing, committing, mu.
 	writing    disk.Gate
@@ -96,9 +96,11 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	s := &Store{
 		folder: folder{opts.FS, dir}, id: id, opts: opts, budget: budget(cmp.Or(opts.Memory, 256<<20)),
-		writing: disk.NewGate(), committing: disk.NewGate(),
+		writing: disk.NewGate(), committing: disk.NewGate(), portions: make(chan *portion, maxPortions),
 	}
-	s.portions.New = func() any { return new(portion) }
+	for range maxPortions {
+		s.portions <- nil
+	}
 	paths, formatted, err := s.list()
 	if err != nil {
 		return nil, err

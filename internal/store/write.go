@@ -71,16 +71,9 @@ func cutPiece(records []byte) (series.Key, batch.Run, []byte, error) {
 }
 
 func (s *Store) write(ctx context.Context, data []byte, mode writeMode) (Result, error) {
-	p := s.portions.Get().(*portion)
-	defer s.portions.Put(p)
-	defer p.reset()
 	var result Result
 	for len(data) > 0 {
-		var err error
-		if data, err = p.fill(data, mode, s.budget.portion()); err != nil {
-			return Result{}, err
-		}
-		h, log, err := s.admit(ctx, p, mode.replace, &result)
+		h, log, err := s.writePortion(ctx, &data, mode, &result)
 		if h != nil {
 			h.Sort()
 		}
@@ -96,6 +89,27 @@ func (s *Store) write(ctx context.Context, data []byte, mode writeMode) (Result,
 		}
 	}
 	return result, s.err()
+}
+
+// writePortion takes a portion off data and admits it.
+func (s *Store) writePortion(ctx context.Context, data *[]byte, mode writeMode, result *Result) (_ *fresh, _ wal.Status, err error) {
+	var p *portion
+	select {
+	case p = <-s.portions:
+	case <-ctx.Done():
+		return nil, wal.Status{}, context.Cause(ctx)
+	}
+	if p == nil {
+		p = new(portion)
+	}
+	defer func() {
+		p.reset()
+		s.portions <- p
+	}()
+	if *data, err = p.fill(*data, mode, s.budget.portion()); err != nil {
+		return nil, wal.Status{}, err
+	}
+	return s.admit(ctx, p, mode.replace, result)
 }
 
 // admit stores p in the active head, which it returns with the status of its log.

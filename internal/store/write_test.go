@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/store/batch"
@@ -156,6 +157,29 @@ func TestDigestsBindSamplesToKeysAndTellNaNsApart(t *testing.T) {
 			t.Errorf("%v has the digest of another sample", sample)
 		}
 		sums = append(sums, cell)
+	}
+}
+
+func TestASmallBatchMayReplaceMuch(t *testing.T) {
+	fs := newDisk(t)
+	s := openStore(t, Options{FS: fs, Memory: 1 << 30})
+	var noisy, constant []byte
+	for i := range maxPortionEntries {
+		samples := run(0, 1, chunk.MaxSamples, 1)
+		constant = append(constant, encode(numbered(i), samples)...)
+		for j := range samples.Values {
+			samples.Values[j] = math.Float64frombits(series.Mix(uint64(j + 1)))
+		}
+		noisy = append(noisy, encode(numbered(i), samples)...)
+	}
+	must(s.Write(t.Context(), noisy))
+	result := must(s.Overwrite(t.Context(), constant))
+	if result.Conflicting != maxPortionEntries*chunk.MaxSamples || len(result.Conflicts) != MaxConflicts {
+		t.Errorf("%d conflicts, %d of them listed", result.Conflicting, len(result.Conflicts))
+	}
+	crashed := openStore(t, Options{FS: fs.CrashClone(vfs.CrashCloneCfg{}), Memory: 1 << 30})
+	if result := must(crashed.Write(t.Context(), constant)); result.Added+result.Conflicting > 0 {
+		t.Errorf("after a crash, %d samples are missing and %d are old", result.Added, result.Conflicting)
 	}
 }
 

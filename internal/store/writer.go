@@ -37,7 +37,6 @@ type turn struct {
 
 func (w *writer) store(v *view, p *portion, replace bool, result *Result, filterBytes int64) (err error) {
 	w.turn = turn{v.active(), v.horizon, replace, result, &p.delta, math.MaxInt64, math.MinInt64}
-	w.record = w.record[:0]
 	w.finder.prepare(v.layers, p.minTime, p.maxTime, filterBytes)
 	for entries := range slices.Chunk(p.entries, head.WarmSeries) {
 		var hashes [head.WarmSeries]uint64
@@ -53,9 +52,11 @@ func (w *writer) store(v *view, p *portion, replace bool, result *Result, filter
 				w.drop(&entries[i])
 			}
 		}
-	}
-	if len(w.record) > 0 {
-		w.active.log.Append(w.record)
+		// Even at their largest, so few entries stay below wal.MaxRecordBytes.
+		if len(w.record) > 0 {
+			w.active.log.Append(w.record)
+			w.record = w.record[:0]
+		}
 	}
 	w.active.Publish(w.delta, w.minTime, w.maxTime)
 	// An idle writer must not keep sealed heads alive.

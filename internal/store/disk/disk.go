@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -106,7 +107,8 @@ func Replace(fs vfs.FS, dir, name string, data []byte) error {
 	if err != nil {
 		return WriteError(err)
 	}
-	if _, err = f.Write(data); err == nil {
+	// A vfs.File may change what it is given to write, and the caller may try again.
+	if _, err = f.Write(bytes.Clone(data)); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {

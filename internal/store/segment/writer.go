@@ -78,6 +78,7 @@ func Create(fs vfs.FS, path string, maxSeries, memory int64) (*Writer, error) {
 }
 
 // Add appends a fragment. Fragments must come in order of key and time.
+// It may change the bytes of encoded.
 func (w *Writer) Add(key series.Key, summary chunk.Summary, encoded []byte) error {
 	switch {
 	case !bytes.Equal(key, w.key):

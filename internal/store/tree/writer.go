@@ -6,7 +6,7 @@ import "math/bits"
 // is small because a scattered read pays for a whole page.
 const pageBytes = 4 << 10
 
-// A Sink appends blocks to a file. It keeps its own errors.
+// A Sink appends blocks to a file. It keeps its own errors, and may change data.
 type Sink interface{ Append(data []byte) Block }
 
 // A Writer builds a tree from entries in rising order. Its pages may be
@@ -78,7 +78,8 @@ func (w *Writer) promote(level int) {
 }
 
 func (w *Writer) flush(d *draft) Block {
-	out, data := append(w.page[:0], d.first[:d.prefix]...), d.data
+	out, data := w.page[:0], d.data
+	out = append(out, d.first[:d.prefix]...)
 	for _, e := range d.entries {
 		out = append(append(out, d.first[d.prefix:e.shared]...), data[:e.rest+e.value]...)
 		data = data[e.rest+e.value:]
@@ -97,14 +98,16 @@ func (w *Writer) flush(d *draft) Block {
 // Finish writes the pages that are left.
 func (w *Writer) Finish() Root {
 	root := Root{Entries: w.entries}
-	for level := 0; level < len(w.levels); level++ {
-		if level < len(w.levels)-1 {
-			w.promote(level)
-		} else {
-			root.Block = w.flush(w.levels[level])
-		}
-		root.Height++
-		root.CursorBytes += uint32(w.levels[level].largest * 9 / 8)
+	if w.entries == 0 {
+		return root
+	}
+	top := 0
+	for ; top < len(w.levels)-1; top++ { // promoting may add a level
+		w.promote(top)
+	}
+	root.Block, root.Height = w.flush(w.levels[top]), uint32(len(w.levels))
+	for _, d := range w.levels {
+		root.CursorBytes += uint32(d.largest * 9 / 8) // as disk.File.Fetch rounds up
 	}
 	return root
 }
