@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"sync"
@@ -140,7 +141,8 @@ func (r *Replica) greet(ctx context.Context, peers ...int) (answers greetings, _
 // reconcile runs job against the given peers, as they were when they answered.
 func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, peers []int, answers greetings, view *quorum.View) (disputed int64, _ error) {
 	job.Self, job.Store, job.Horizon = r.self, d.Store, d.Horizon()
-	job.PageBytes, job.Progress = r.cfg.pageBytes, &r.progress
+	job.Size, job.Progress = reconcile.SizeFor(r.cfg.Ledger.Limit(flow.Request)), &r.progress
+	job.PageBytes = cmp.Or(r.cfg.pageBytes, job.PageBytes)
 	empty := true
 	for _, peer := range peers {
 		g := answers[peer]
@@ -158,7 +160,7 @@ func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, pe
 	}
 	wait, cancel := context.WithTimeout(ctx, heartbeat)
 	defer cancel()
-	memory, err := r.cfg.Ledger.Await(wait, flow.Request, reconcile.Bytes(job.PageBytes))
+	memory, err := r.cfg.Ledger.Await(wait, flow.Request, job.Bytes())
 	if err != nil {
 		return 0, err
 	}

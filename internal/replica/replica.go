@@ -68,7 +68,6 @@ type Replica struct {
 // up in the background. An empty or absent disk is refilled from the peers.
 func Open(cfg Config) (*Replica, error) {
 	cfg.fs = cmp.Or(cfg.fs, vfs.Default)
-	cfg.pageBytes = cmp.Or(cfg.pageBytes, int(min(cfg.Ledger.Limit(flow.Request)/48, reconcile.MaxPageBytes)))
 	if cfg.random == nil {
 		cfg.random = rand.Uint64
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -49,13 +50,17 @@ type shard struct {
 	options
 }
 
+// smallestLedger is that of a storage node with 64 MiB.
+const smallestLedger = 12 << 20
+
 type options struct {
-	seed       uint64
-	repair     time.Duration
-	retention  time.Duration
-	storeBytes int64
-	pageBytes  int
-	verbose    bool
+	seed        uint64
+	repair      time.Duration
+	retention   time.Duration
+	storeBytes  int64
+	pageBytes   int
+	ledgerBytes int64
+	verbose     bool
 }
 
 type machine struct {
@@ -103,7 +108,7 @@ func newShard(t *testing.T, o options) *shard {
 }
 
 func (s *shard) newLedger() *flow.Ledger {
-	s.ledgers = append(s.ledgers, flow.NewLedger(64<<20))
+	s.ledgers = append(s.ledgers, flow.NewLedger(cmp.Or(s.ledgerBytes, smallestLedger)))
 	return s.ledgers[len(s.ledgers)-1]
 }
 

@@ -102,9 +102,10 @@ func simulate(t *testing.T, seed uint64, verbose bool) *schedule {
 	}
 	o := options{
 		seed: seed, verbose: verbose,
-		repair:     pick(random, 0, time.Second, DefaultRepairInterval),
-		storeBytes: pick[int64](random, 4<<10, 1<<20),
-		pageBytes:  pick(random, 1, 200, 16<<10),
+		repair:      pick(random, 0, time.Second, DefaultRepairInterval),
+		storeBytes:  pick[int64](random, 4<<10, 1<<20),
+		ledgerBytes: pick[int64](random, smallestLedger, 64<<20),
+		pageBytes:   pick(random, 1, 200, 16<<10),
 	}
 	inShard(t, o, func(shard *shard) {
 		defer func() {

@@ -8,6 +8,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -56,38 +57,67 @@ type Job struct {
 	// says later may then not be true of the other.
 	Alike bool
 
-	PageBytes int
-	Progress  *Progress
+	Size
+	Progress *Progress
 
 	disputed atomic.Int64
 }
 
-// Bytes returns the most memory that a job with the given page size holds: two
-// pages from each replica, and the batches on their way to the store.
-func Bytes(pageBytes int) int64 {
-	return ServeBytes(pageBytes) + int64((2*quorum.Size+maxFlushes+3)*(pageBytes+pageSlack))
+// A Size says how much a job does at once.
+type Size struct {
+	PageBytes int
+	// Merges is how many runs are merged together. Each asks for one page at a time,
+	// so a second keeps the network busy while a peer reads its disk.
+	Merges int
+}
+
+// SizeFor returns a Size that leaves room, in the given memory, to serve peers and writes.
+func SizeFor(memory int64) Size {
+	return Size{PageBytes: int(min(memory/128, MaxPageBytes)), Merges: int(min(2, 1+memory/(32<<20)))}
+}
+
+// Bytes returns the most memory that a job holds. Each merge has two pages from
+// each replica, and batches on their way to the store.
+func (s Size) Bytes() int64 {
+	return int64(s.Merges) * (ServeBytes(s.PageBytes) + int64((2*quorum.Size+maxFlushes+3)*(s.PageBytes+pageSlack)))
 }
 
 // Run does the job. It returns the number of samples for which a peer is left
 // with another value than the store. What it stored may not be on disk yet.
-func (j *Job) Run(ctx context.Context) (disputed int64, err error) {
+func (j *Job) Run(ctx context.Context) (disputed int64, _ error) {
 	j.Sources[j.Self] = Local{j.Store}
+	merges, ctx := errgroup.WithContext(ctx)
+	merges.SetLimit(j.Merges)
+	err := j.search(ctx, func(r run) {
+		merges.Go(func() error { return j.reconcileRun(ctx, r) })
+	})
+	err = cmp.Or(merges.Wait(), err)
+	return j.disputed.Load(), err
+}
+
+// search finds the runs of minutes in which the store may lack something.
+func (j *Job) search(ctx context.Context, found func(run)) error {
+	wanted := func(c Cell) bool { return j.differs(c) && (j.Wanted == nil || j.Wanted(c)) }
 	for rest := (wire.Span{Start: j.Horizon, End: series.MaxTime}); rest.Start <= rest.End; {
 		days, end, err := j.cells(ctx, rest, digest.Day)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		for _, day := range days {
 			if !j.differs(day) {
 				continue
 			}
-			if err := j.reconcileDay(ctx, day); err != nil {
-				return 0, err
+			minutes, _, err := j.cells(ctx, wire.Span{Start: day.Start, End: day.Start + digest.Day - 1}, digest.Minute)
+			if err != nil {
+				return err
+			}
+			for _, r := range runs(minutes, wanted) {
+				found(r)
 			}
 		}
 		rest.Start = end + 1
 	}
-	return j.disputed.Load(), nil
+	return nil
 }
 
 // cells returns the cells of span that are not empty everywhere, up to the time end.
@@ -122,20 +152,6 @@ func (j *Job) cells(ctx context.Context, span wire.Span, width int64) (_ []Cell,
 // differs reports whether some peer holds anything in c that the store may not.
 func (j *Job) differs(c Cell) bool {
 	return slices.ContainsFunc(c.Digests[:], func(d digest.Digest) bool { return d.Count > 0 && d != c.Digests[j.Self] })
-}
-
-func (j *Job) reconcileDay(ctx context.Context, day Cell) error {
-	minutes, _, err := j.cells(ctx, wire.Span{Start: day.Start, End: day.Start + digest.Day - 1}, digest.Minute)
-	if err != nil {
-		return err
-	}
-	wanted := func(c Cell) bool { return j.differs(c) && (j.Wanted == nil || j.Wanted(c)) }
-	for _, run := range runs(minutes, wanted) {
-		if err := j.reconcileRun(ctx, run); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // askAll asks the sources that are not nil, all at once.

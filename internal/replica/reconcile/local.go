@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"unsafe"
 
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/replica/wire"
@@ -26,7 +27,7 @@ const (
 )
 
 // ServeBytes is the most memory that Local holds to give an answer of the given size.
-func ServeBytes(answer int) int64 { return int64(2*store.ScanBytes + answer + pageSlack) }
+func ServeBytes(answer int) int64 { return int64(store.ScanBytes + 2*(answer+pageSlack)) }
 
 // Local is the Source of a store in this process.
 type Local struct{ Store *store.Store }
@@ -72,31 +73,45 @@ func (l Local) Read(ctx context.Context, req wire.ReadRequest) (wire.Page, error
 		page.Next = r.Position().Clone()
 		return errPageFull
 	}
-	scan := stream.Request{Start: req.Span.Start, End: req.Span.End, After: series.Cursor{Key: req.AfterKey, Time: req.AfterTime}}
-	visit := add
+	whole := stream.Request{Start: req.Span.Start, End: req.Span.End, After: series.Cursor{Key: req.AfterKey, Time: req.AfterTime}}
+	scans := []stream.Request{whole}
 	if len(req.Buckets) > 0 {
-		// Walk the index, and fetch only the wanted series.
-		seen := 0
-		scan.Content = stream.Digests
-		visit = func(r stream.Record) error {
-			if b := bucket(digest.Hash(r.Key()), 8*len(req.Buckets)); req.Buckets[b/8]>>(b%8)&1 == 1 {
-				first, last := r.First().Time, r.Position().Time
-				one := stream.Request{Start: first, End: last, After: series.Cursor{Key: r.Key(), Time: first - 1}, Through: r.Key()}
-				if err := l.scan(ctx, one, add); err != nil {
-					return err
-				}
-			}
-			if seen++; seen < pageRecords {
-				return nil
-			}
-			page.Next = r.Position().Clone()
-			return errPageFull
+		var err error
+		if scans, page.Next, err = l.pick(ctx, whole, req.Buckets, req.Bytes); err != nil {
+			return wire.Page{}, err
 		}
 	}
-	if err := l.scan(ctx, scan, visit); err != nil && !errors.Is(err, errPageFull) {
-		return wire.Page{}, err
+	for _, scan := range scans {
+		if err := l.scan(ctx, scan, add); errors.Is(err, errPageFull) {
+			break
+		} else if err != nil {
+			return wire.Page{}, err
+		}
 	}
 	return page, nil
+}
+
+// pick walks the index for about a page of the pieces in the wanted buckets. It
+// returns a scan for each, and where it stopped if that was not the end.
+func (l Local) pick(ctx context.Context, walk stream.Request, buckets []byte, pageBytes int) (scans []stream.Request, next series.Cursor, _ error) {
+	seen := 0
+	walk.Content = stream.Digests
+	err := l.scan(ctx, walk, func(r stream.Record) error {
+		if b := bucket(digest.Hash(r.Key()), 8*len(buckets)); buckets[b/8]>>(b%8)&1 == 1 {
+			key, s := slices.Clone(r.Key()), r.Summary()
+			scans = append(scans, stream.Request{Start: s.MinTime, End: s.MaxTime, After: series.Cursor{Key: key, Time: s.MinTime - 1}, Through: key})
+			pageBytes -= int(unsafe.Sizeof(walk)) + len(key) + s.Count
+		}
+		if seen++; seen < pageRecords && pageBytes > 0 {
+			return nil
+		}
+		next = r.Position().Clone()
+		return errPageFull
+	})
+	if errors.Is(err, errPageFull) {
+		err = nil
+	}
+	return scans, next, err
 }
 
 // scan visits the pieces or digests of every series.

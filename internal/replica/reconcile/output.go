@@ -14,7 +14,7 @@ import (
 )
 
 // maxFlushes is how many batches the store works on while the merge goes on.
-const maxFlushes = 3
+const maxFlushes = 2
 
 // An output gathers a merge's changes into batches, and stores them in the background.
 type output struct {
@@ -24,13 +24,14 @@ type output struct {
 	encoder batch.Encoder
 
 	pieces, added, replaced []byte
+	spare                   chan []byte
 }
 
 // newOutput also returns a context that ends when the store fails.
 func newOutput(ctx context.Context, job *Job) (*output, context.Context) {
 	flushes, ctx := errgroup.WithContext(ctx)
 	flushes.SetLimit(maxFlushes)
-	return &output{ctx: ctx, job: job, flushes: flushes}, ctx
+	return &output{ctx: ctx, job: job, flushes: flushes, spare: make(chan []byte, maxFlushes)}, ctx
 }
 
 // copy stores a whole piece, of which the store had nothing.
@@ -58,10 +59,20 @@ func (o *output) flush(buffer *[]byte, size int, save func(context.Context, []by
 	if len(full) < size {
 		return
 	}
-	if *buffer = nil; size > 1 {
-		*buffer = make([]byte, 0, cap(full))
+	o.flushes.Go(func() error {
+		defer func() {
+			select {
+			case o.spare <- full[:0]:
+			default:
+			}
+		}()
+		return save(o.ctx, full)
+	})
+	select {
+	case *buffer = <-o.spare:
+	default:
+		*buffer = nil
 	}
-	o.flushes.Go(func() error { return save(o.ctx, full) })
 }
 
 func (o *output) importPieces(ctx context.Context, pieces []byte) error {

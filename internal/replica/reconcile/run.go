@@ -71,7 +71,8 @@ func (j *Job) reconcileRun(ctx context.Context, r run) error {
 		}
 	}
 	if peers := quorum.Peers(j.Self); j.Alike && r.same(peers[0], peers[1]) {
-		sources[peers[1]], m.twin[peers[1]] = nil, peers[0]
+		turn := r[0].Start / digest.Day & 1 // the peers share the work
+		sources[peers[1-turn]], m.twin[peers[1-turn]] = nil, peers[turn]
 	}
 	req := wire.ReadRequest{Span: r.span(), Bytes: j.PageBytes}
 	// A sample takes a byte or more, so below this one page holds about everything.
