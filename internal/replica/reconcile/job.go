@@ -69,17 +69,23 @@ type Size struct {
 	// Merges is how many runs are merged together. Each asks for one page at a time,
 	// so a second keeps the network busy while a peer reads its disk.
 	Merges int
+	// Flushes is how many batches of each merge the store works on while it goes on.
+	Flushes int
 }
 
 // SizeFor returns a Size that leaves room, in the given memory, to serve peers and writes.
 func SizeFor(memory int64) Size {
-	return Size{PageBytes: int(min(memory/128, MaxPageBytes)), Merges: int(min(2, 1+memory/(32<<20)))}
+	return Size{
+		PageBytes: int(min(memory/128, MaxPageBytes)),
+		Merges:    int(min(2, 1+memory/(32<<20))),
+		Flushes:   int(min(8, 2+memory/(64<<20))),
+	}
 }
 
 // Bytes returns the most memory that a job holds. Each merge has two pages from
 // each replica, and batches on their way to the store.
 func (s Size) Bytes() int64 {
-	return int64(s.Merges) * (ServeBytes(s.PageBytes) + int64((2*quorum.Size+maxFlushes+3)*(s.PageBytes+pageSlack)))
+	return int64(s.Merges) * (ServeBytes(s.PageBytes) + int64((2*quorum.Size+s.Flushes+3)*(s.PageBytes+pageSlack)))
 }
 
 // Run does the job. It returns the number of samples for which a peer is left

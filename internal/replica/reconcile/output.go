@@ -13,9 +13,6 @@ import (
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
-// maxFlushes is how many batches the store works on while the merge goes on.
-const maxFlushes = 2
-
 // An output gathers a merge's changes into batches, and stores them in the background.
 type output struct {
 	ctx     context.Context
@@ -30,8 +27,8 @@ type output struct {
 // newOutput also returns a context that ends when the store fails.
 func newOutput(ctx context.Context, job *Job) (*output, context.Context) {
 	flushes, ctx := errgroup.WithContext(ctx)
-	flushes.SetLimit(maxFlushes)
-	return &output{ctx: ctx, job: job, flushes: flushes, spare: make(chan []byte, maxFlushes)}, ctx
+	flushes.SetLimit(job.Flushes)
+	return &output{ctx: ctx, job: job, flushes: flushes, spare: make(chan []byte, job.Flushes)}, ctx
 }
 
 // copy stores a whole piece, of which the store had nothing.
