@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// grace is the least that a hurried read waits, so that bytes that have already
-// arrived are never turned away.
+// grace is the least that a hurried read waits, so that a request that is
+// arriving is not cut short.
 const grace = 50 * time.Millisecond
 
 // A conn is a socket that holds a slot. It lies below TLS, so a handshake counts
@@ -24,6 +24,9 @@ type conn struct {
 	hasSlot, hasLargeHead bool
 	served, capped        bool
 	headBytes             int
+	// expired marks a client that used up its patience in the backlog. It gets no
+	// grace unless it has sent something, or such a backlog would take long to clear.
+	expired bool
 
 	mu       sync.Mutex
 	owes     bool      // the server waits for a request's head
@@ -34,9 +37,8 @@ type conn struct {
 }
 
 func newConn(g *Gate, socket *net.TCPConn) *conn {
-	// Time in the backlog counts, or a backlog full of silent clients would take
-	// many times the patience to clear.
-	return &conn{TCPConn: socket, gate: g, hasSlot: true, turn: time.Now().Add(-age(socket))}
+	waited := age(socket)
+	return &conn{TCPConn: socket, gate: g, hasSlot: true, turn: time.Now().Add(-waited), expired: waited > patience}
 }
 
 // enter follows net/http from state to state.
@@ -129,7 +131,11 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	c.mu.Unlock()
 
-	n, err := c.TCPConn.Read(p)
+	n, err := 0, os.ErrDeadlineExceeded
+	if !c.expired || pending(c.TCPConn) {
+		n, err = c.TCPConn.Read(p)
+	}
+	c.expired = false
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -137,7 +143,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.turn = time.Now()
 	}
 	c.headBytes += n
-	if c.hurried && c.headBytes == 0 && !c.served && c.gate.cfg.TLS == nil && errors.Is(err, os.ErrDeadlineExceeded) {
+	if c.headBytes == 0 && !c.served && c.gate.cfg.TLS == nil && errors.Is(err, os.ErrDeadlineExceeded) {
 		c.turnAway()
 		c.served = true
 	}
@@ -157,7 +163,7 @@ func (c *conn) Write(p []byte) (int, error) {
 // turnAway leaves an answer for the request that never came. It is a 503, which
 // readers and writers both retry.
 func (c *conn) turnAway() {
-	const body = `{"error":{"code":"memory_budget","message":"the server is full, and no request came on this connection; retry"}}` + "\n"
+	const body = `{"error":{"code":"memory_budget","message":"no request came on this connection in time; retry"}}` + "\n"
 	_, _ = fmt.Fprintf(c.TCPConn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"+
 		"Retry-After: 1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 }

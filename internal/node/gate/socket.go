@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"errors"
 	"net"
 	"time"
 
@@ -65,6 +66,15 @@ func (c *conn) slowDown() {
 
 func (c *conn) limitQueue(bytes int) {
 	control(c.TCPConn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+// pending reports whether a read would return at once.
+func pending(socket *net.TCPConn) (ok bool) {
+	control(socket, func(fd int) {
+		_, _, err := unix.Recvfrom(fd, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		ok = !errors.Is(err, unix.EAGAIN)
+	})
+	return ok
 }
 
 // control runs f on a socket's descriptor, unless the socket is closed.
