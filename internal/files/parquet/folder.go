@@ -7,20 +7,18 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 
-	"kestrelgrid.example/sluice/internal/files/pagecache"
+	"kestrelgrid.example/sluice/internal/files/direct"
 	"kestrelgrid.example/sluice/internal/files/table"
 )
 
 const (
 	partBytes = 256 << 20
 	// partGroups bounds the footer of a part whose row groups are all small.
-	partGroups   = 2048
-	releaseBytes = 16 << 20
+	partGroups = 2048
 
 	// Extension ends the name of every part.
 	Extension = ".parquet"
@@ -98,9 +96,7 @@ func (f *Folder) Cut() (finish func() (table.File, error)) {
 // Abort drops the current part.
 func (f *Folder) Abort() {
 	if f.part != nil {
-		// The next OpenFolder removes the part if this fails.
-		_ = f.part.close()
-		_ = os.Remove(f.part.file.Name())
+		_ = f.part.file.Discard() // the next OpenFolder removes the part if this fails
 		f.part = nil
 	}
 }
@@ -109,7 +105,7 @@ func (f *Folder) begin() error {
 	if f.part != nil {
 		return nil
 	}
-	file, err := os.Create(filepath.Join(f.dir, fmt.Sprintf("%s%05d%s", f.prefix, f.next, Extension)))
+	file, err := direct.Create(filepath.Join(f.dir, fmt.Sprintf("%s%05d%s", f.prefix, f.next, Extension)))
 	if err != nil {
 		return err
 	}
@@ -124,12 +120,9 @@ func (f *Folder) begin() error {
 
 // A part is a Parquet file that still lacks its footer.
 type part struct {
-	file     *os.File
+	file     *direct.File
 	size     int64
 	metadata format.FileMetaData
-
-	released  int64      // the size at the last release of its cached pages
-	releasing sync.Mutex // held while one runs
 }
 
 func (p *part) add(group format.RowGroup, pages []byte) error {
@@ -149,32 +142,13 @@ func (p *part) add(group format.RowGroup, pages []byte) error {
 }
 
 func (p *part) write(data []byte) error {
-	n, err := p.file.Write(data)
-	// Writing is the export's one serial step, so the release runs beside it.
-	if p.size += int64(n); p.size-p.released >= releaseBytes && p.releasing.TryLock() {
-		p.released = p.size
-		go func() {
-			defer p.releasing.Unlock()
-			pagecache.Release(p.file)
-		}()
-	}
-	return err
+	p.size += int64(len(data))
+	return p.file.Append(data)
 }
 
 func (p *part) finish() (table.File, error) {
-	err := p.write(append(appendFooter(nil, &p.metadata), Magic...))
-	if err == nil {
-		err = p.file.Sync()
+	if err := p.write(append(appendFooter(nil, &p.metadata), Magic...)); err != nil {
+		return table.File{}, errors.Join(err, p.file.Discard())
 	}
-	if p.released > 0 {
-		pagecache.Release(p.file)
-	}
-	file := table.File{Name: filepath.Base(p.file.Name()), Bytes: p.size, Rows: p.metadata.NumRows}
-	return file, errors.Join(err, p.close())
-}
-
-func (p *part) close() error {
-	p.releasing.Lock()
-	defer p.releasing.Unlock()
-	return p.file.Close()
+	return table.File{Name: filepath.Base(p.file.Name()), Bytes: p.size, Rows: p.metadata.NumRows}, p.file.Commit()
 }

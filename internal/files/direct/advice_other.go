@@ -1,0 +1,9 @@
+//go:build !linux
+
+package direct
+
+import "os"
+
+func preferHugePages([]byte) {}
+
+func bypassCache(*os.File, bool) {}

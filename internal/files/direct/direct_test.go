@@ -1,0 +1,47 @@
+package direct
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestEverySizeIsWrittenWhole(t *testing.T) {
+	data := make([]byte, 3*bufferBytes+1)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	for _, size := range []int{0, 1, bufferBytes - 1, bufferBytes, len(data)} {
+		for _, step := range []int{700_001, len(data)} {
+			path := filepath.Join(t.TempDir(), "file")
+			f, err := Create(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for part := range slices.Chunk(data[:size], step) {
+				err = errors.Join(err, f.Append(part))
+			}
+			err = errors.Join(err, f.Commit())
+			if got, _ := os.ReadFile(path); err != nil || !bytes.Equal(got, data[:size]) {
+				t.Errorf("%d bytes in steps of %d come back as %d, or changed: %v", size, step, len(got), err)
+			}
+		}
+	}
+}
+
+func TestFailedWriteFailsTheCommit(t *testing.T) {
+	f, err := Create(filepath.Join(t.TempDir(), "file"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Only the write in the background finds no file.
+	good := f.file
+	f.file = nil
+	_ = f.Append(make([]byte, bufferBytes))
+	_ = f.writing.Wait()
+	if f.file = good; !errors.Is(f.Commit(), os.ErrInvalid) {
+		t.Error("the file is committed with a hole")
+	}
+}
