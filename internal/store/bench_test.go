@@ -7,7 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,7 +29,7 @@ import (
 var (
 	benchSeries  = flag.Int("series", 100_000, "series in a benchmark's store")
 	benchMinutes = flag.Int("minutes", dayMinutes, "minutes that a benchmark writes one at a time")
-	benchMemory  = flag.Int64("memory", 920, "a benchmark store's memory, in MiB")
+	benchMemory  = flag.Int64("memory", 852, "a benchmark store's memory in MiB; the default is that of a 2 GiB node")
 )
 
 const (
@@ -199,26 +200,24 @@ func (f *fleet) restart(b *testing.B) {
 	b.ReportMetric(time.Since(start).Seconds(), "open-s")
 }
 
-// watchHeap reports the largest live heap from now until the benchmark's end.
+// watchHeap reports the largest growth of the live heap until stop is called.
 func watchHeap(b *testing.B) (stop func()) {
 	var (
-		base, now runtime.MemStats
-		peak      uint64
-		wg        sync.WaitGroup
+		base, peak = liveHeap(), int64(0)
+		percent    = debug.SetGCPercent(20)
+		wg         sync.WaitGroup
 	)
-	runtime.GC()
-	runtime.ReadMemStats(&base)
 	ctx, cancel := context.WithCancel(b.Context())
 	wg.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-			runtime.GC()
-			runtime.ReadMemStats(&now)
-			peak = max(peak, now.HeapAlloc-min(base.HeapAlloc, now.HeapAlloc))
+		for live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			metrics.Read(live)
+			peak = max(peak, int64(live[0].Value.Uint64())-base)
 		}
 	})
 	return func() {
 		cancel()
 		wg.Wait()
+		debug.SetGCPercent(percent)
 		b.ReportMetric(float64(peak>>20), "peak-heap-MiB")
 	}
 }

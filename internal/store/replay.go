@@ -78,6 +78,7 @@ func (h *fresh) insert(s *head.Series, run batch.Run, summary *chunk.Summary) er
 type replayer struct {
 	*fresh
 	tally
+	hashes []uint64 // by ID
 }
 
 func newReplayer(number int64) *replayer {
@@ -123,7 +124,9 @@ func (r *replayer) apply(record []byte) (err error) {
 				return err
 			}
 			if c.key != nil {
-				r.Create(c.key, digest.Hash(c.key))
+				hash := digest.Hash(c.key)
+				r.Create(c.key, hash)
+				r.hashes = append(r.hashes, hash)
 			}
 			if targets[n] = r.Series(c.id); targets[n] == nil {
 				return batch.ErrMalformed
@@ -143,12 +146,12 @@ func (r *replayer) apply(record []byte) (err error) {
 func (r *replayer) redo(s *head.Series, c *change) error {
 	if c.retire {
 		samples, err := r.decoder.Decode(c.run)
-		r.delta.Remove(digest.WeightOf(s.Hash()), samples)
+		r.delta.Remove(digest.WeightOf(r.hashes[c.id]), samples)
 		r.overrides = true
 		return err
 	}
 	var summary chunk.Summary
-	if err := r.count(c.run, s.Hash(), &summary); err != nil {
+	if err := r.count(c.run, r.hashes[c.id], &summary); err != nil {
 		return err
 	}
 	return r.insert(s, c.run, &summary)

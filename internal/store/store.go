@@ -58,12 +58,20 @@ type Options struct {
 // A budget divides Options.Memory.
 type budget int64
 
-func (b budget) head() int64     { return int64(b) * 55 / 100 } // at which a head is sealed
-func (b budget) heads() int64    { return int64(b) * 72 / 100 } // at which writers wait for that
-func (b budget) filters() int64  { return int64(b) * 10 / 100 }
-func (b budget) job() int64      { return int64(b) * 5 / 100 } // each of one seal and two merges
-func (b budget) unsynced() int64 { return min(int64(b)/100, 8<<20) }
+// job is what each seal or merge holds, and filters what the writer keeps of segments' filters.
+func (b budget) job() int64     { return min(int64(b)/20, 16<<20) }
+func (b budget) filters() int64 { return min(int64(b)/10, 32<<20) }
+
+// unsynced and portion bound the bytes that wait for the log and for the writer.
+func (b budget) unsynced() int64 { return min(int64(b)/100, 4<<20) }
 func (b budget) portion() int64  { return min(max(int64(b)/400, 1<<10), 256<<10) }
+
+// heads is the rest, at which writers wait for a seal.
+func (b budget) heads() int64 { return int64(b) - (1+maxMerges)*b.job() - b.filters() - 4*b.unsynced() }
+
+// head is the size at which a head is sealed. Every head pays anew for the keys
+// of its series, so it is most of heads, and not half.
+func (b budget) head() int64 { return b.heads() - min(b.heads()/4, 80<<20) }
 
 // A Store is an open disk. It is safe for concurrent use.
 type Store struct {

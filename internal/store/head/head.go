@@ -42,7 +42,7 @@ type ID uint32
 
 const (
 	pageSeries  = 128
-	seriesBytes = 72 + 16 + 48 // a Series, its slots, and its place in the order
+	seriesBytes = 64 + 16 + 48 // a Series, its slots, and its place in the order
 )
 
 // New returns an empty head.
@@ -91,7 +91,7 @@ func (h *Head) Create(key series.Key, hash uint64) (*Series, ID) {
 	}
 	h.enter(hash>>32<<32 | uint64(id+1))
 	s := h.Series(id)
-	s.key, s.hash = h.keep(key), hash
+	s.key = h.keep(key)
 	h.created = append(h.created, s)
 	h.grown += seriesBytes + int64(len(key))
 	return s, id

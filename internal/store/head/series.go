@@ -15,10 +15,10 @@ import (
 	"kestrelgrid.example/sluice/internal/store/piece"
 )
 
-// A Series is encoded fragments in time order, and after them a short tail of plain samples.
+// A Series is encoded fragments in time order, and after them a short tail of plain
+// samples. It fills one cache line.
 type Series struct {
-	key  series.Key
-	hash uint64
+	key series.Key
 
 	mu     sync.Mutex // the writer needs it only to change what follows
 	tail   []sample
@@ -42,9 +42,6 @@ type fragment struct {
 
 // maxTail is the length at which a tail is encoded. Every scan encodes the tail anew.
 const maxTail = 64
-
-// Hash returns the digest.Hash of the series' key.
-func (s *Series) Hash() uint64 { return s.hash }
 
 // MaxTime returns the time of the newest sample. It is for the writer.
 func (s *Series) MaxTime() int64 {
