@@ -71,7 +71,7 @@ func newFormat(name, compression string, labelColumns []string) (format, error) 
 		f.header, f.newEncoder = []byte(native.Preamble), newNativeEncoder
 		f.footer = func(t result.Trailer) []byte { return native.AppendFrame(nil, native.End, 0, t.Line()) }
 	case "ndjson":
-		f.batch, f.footer = result.Size{Samples: 32 << 10, Bytes: 256 << 10}, result.Trailer.Line
+		f.batch, f.footer = result.Size{Samples: 96 << 10, Bytes: 1 << 20}, result.Trailer.Line
 		f.newEncoder = func(emit emitter) encoder { return ndjson.NewEncoder(make([]byte, 4<<20), emit).Encode }
 	case "csv":
 		f.header = csv.Header(columns)

@@ -132,13 +132,7 @@ func (e *Encoder) decode(piece stream.Record) (err error) {
 	return err
 }
 
-func (e *Encoder) timestamps(s chunk.Samples) {
-	text := e.text
-	for _, t := range s.Times {
-		text = number.AppendInt(append(text, ','), t)
-	}
-	e.text = text
-}
+func (e *Encoder) timestamps(s chunk.Samples) { e.text = number.AppendTimes(e.text, s.Times) }
 
 func (e *Encoder) values(s chunk.Samples) {
 	text := e.text

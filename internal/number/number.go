@@ -24,6 +24,28 @@ func AppendInt(dst []byte, i int64) []byte {
 	return dst[:len(dst)+putUint(room(dst), 0, uint64(i))]
 }
 
+// AppendTimes appends each of times in decimal, after a comma. Their leading digits
+// change once in 27 hours, so those are worked out only then.
+func AppendTimes(dst []byte, times []int64) []byte {
+	dst = slices.Grow(dst, len(times)*MaxBytes)
+	text, n := dst[:cap(dst)], len(dst)
+	for len(times) > 0 {
+		if times[0] < 1e8 || times[0] >= 1e15 {
+			n, times = len(AppendInt(append(text[:n], ','), times[0])), times[1:]
+			continue
+		}
+		lead := [MaxBytes]byte{','}
+		width, base := putUint(&lead, 1, uint64(times[0]/1e8)), times[0]/1e8*1e8
+		word := binary.LittleEndian.Uint64(lead[:])
+		for ; len(times) > 0 && uint64(times[0]-base) < 1e8; times = times[1:] {
+			binary.LittleEndian.PutUint64(text[n:], word)
+			binary.LittleEndian.PutUint64(text[n+width:], eightDigits(uint32(times[0]-base))|zeros)
+			n += width + 8
+		}
+	}
+	return text[:n]
+}
+
 // AppendFloat appends the shortest decimal that parses to v's bits, as a JSON
 // number. Values that are not finite become NaN, +Inf and -Inf.
 func AppendFloat(dst []byte, v float64) []byte {

@@ -52,6 +52,15 @@ func FuzzNumbers(f *testing.F) {
 	f.Add(1.0, int64(1e16))
 	f.Fuzz(func(t *testing.T, v float64, i int64) {
 		checkFloat(t, v)
+		for _, first := range []int64{i, i % 1e15, i % 1e9, i % 1e15 / 1e8 * 1e8} {
+			times, want := []int64{first - 1, first, first + 99_999_999, first + 1e8, -first}, "x"
+			for _, t := range times {
+				want += "," + strconv.FormatInt(t, 10)
+			}
+			if got := string(AppendTimes([]byte("x"), times)); got != want {
+				t.Fatalf("got %s, want %s", got, want)
+			}
+		}
 		if got := string(AppendInt(nil, i)); got != strconv.FormatInt(i, 10) {
 			t.Fatalf("%d is written as %s", i, got)
 		}
