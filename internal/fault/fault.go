@@ -32,6 +32,8 @@ type Error struct {
 	Shards []int `json:"shards,omitempty"`
 	// NeededBytes is the reservation that did not fit, for MemoryBudget.
 	NeededBytes int64 `json:"needed_bytes,omitempty"`
+	// LimitBytes is the most that could be free. If more is needed, waiting won't help.
+	LimitBytes int64 `json:"limit_bytes,omitempty"`
 	// Node is where the failure began, if that was not the node that reports it.
 	Node string `json:"node,omitempty"`
 }

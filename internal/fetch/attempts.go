@@ -62,6 +62,8 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	}
 	since, patience, pause := a.refused, config.RetryFor, min(minPause<<min(round, 8), maxPause)
 	switch {
+	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes:
+		return err
 	case failure.Code == fault.MemoryBudget:
 		a.refused = time.Now()
 		since, patience, pause = a.failing, budgetPatience, budgetPause+rand.N(budgetPause)

@@ -332,6 +332,10 @@ func TestFailuresThatAreFinal(t *testing.T) {
 		fault.ShardUnavailable: func(w http.ResponseWriter, _ *http.Request) {
 			api.WriteError(w, fault.New(fault.ShardUnavailable, "no quorum"))
 		},
+		fault.MemoryBudget: func(w http.ResponseWriter, _ *http.Request) {
+			_, err := flow.NewLedger(100).Reserve(flow.Floor, 1000)
+			api.WriteError(w, err)
+		},
 		fault.Unavailable: func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
 	} {
 		server := httptest.NewServer(handler)

@@ -141,7 +141,7 @@ func (l *Ledger) free(class Class) int64 {
 func (l *Ledger) refusal(class Class, bytes int64) *fault.Error {
 	err := fault.New(fault.MemoryBudget, "the request needs %d bytes of memory and %d of %d are free; retry later, or raise the server's memory",
 		bytes, max(0, l.free(class)), l.Limit(class))
-	err.NeededBytes = bytes
+	err.NeededBytes, err.LimitBytes = bytes, l.Limit(class)
 	return err
 }
 
