@@ -32,7 +32,7 @@ const (
 const (
 	fastBytes      = 8 << 20
 	fastPeriod     = 250 * time.Millisecond
-	maxCrew        = 6
+	maxCrew        = 12
 	shiftLength    = time.Second
 	fastBuffer     = flow.MaxBuffer
 	fastRecords    = 128 << 10
