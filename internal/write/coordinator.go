@@ -86,7 +86,7 @@ func (c *Coordinator) write(ctx context.Context, batch []Series, settle bool) (_
 		return Result{}, err
 	}
 	defer memory.Release()
-	p, err := newPlan(batch, c.oldest(), memory)
+	p, err := newPlan(batch, c.cfg.Topology.Shards, c.oldest(), memory)
 	if err != nil {
 		return Result{}, err
 	}
@@ -96,12 +96,12 @@ func (c *Coordinator) write(ctx context.Context, batch []Series, settle bool) (_
 		return Result{}, err
 	}
 
-	turn := c.order.enter(p)
-	defer c.order.leave(turn)
-	if err := turn.wait(ctx); err != nil {
+	leave, err := c.order.await(ctx, p)
+	defer leave()
+	if err != nil {
 		return Result{}, err
 	}
-	if err := c.deliverAll(ctx, p, parts); err != nil {
+	if err := c.deliverAll(ctx, parts); err != nil {
 		return Result{}, err
 	}
 	result := p.finish()
@@ -119,9 +119,9 @@ func (c *Coordinator) oldest() int64 {
 }
 
 // deliverAll starts no more parts once one has failed, but lets the others finish.
-func (c *Coordinator) deliverAll(ctx context.Context, plan *plan, parts []*part) error {
+func (c *Coordinator) deliverAll(ctx context.Context, parts []*part) error {
 	if len(parts) == 1 {
-		return c.deliver(ctx, plan, parts[0])
+		return c.deliver(ctx, parts[0])
 	}
 	group, failed := errgroup.WithContext(ctx)
 	group.SetLimit(maxDeliveries)
@@ -130,7 +130,7 @@ func (c *Coordinator) deliverAll(ctx context.Context, plan *plan, parts []*part)
 			if err := failed.Err(); err != nil {
 				return err
 			}
-			return c.deliver(ctx, plan, p)
+			return c.deliver(ctx, p)
 		})
 	}
 	return group.Wait()

@@ -28,14 +28,14 @@ func (d *delivery) correct(ctx context.Context, disputes []outcome) {
 				continue
 			}
 			if o.series != last {
-				entries, last = append(entries, Series{Key: d.part.entries[o.series].Key}), o.series
+				entries, last = append(entries, Series{Key: d.part.series(o.series).Key}), o.series
 			}
 			entries[len(entries)-1].Append(o.time, math.Float64frombits(o.winner.Bits))
 		}
 		if len(entries) == 0 {
 			continue
 		}
-		request := d.encode(wire.AppendView(nil, d.tally.voters.View()), entries)
+		request := d.encode(wire.AppendView(nil, d.tally.voters.View()), len(entries), func(i int) Series { return entries[i] })
 		calls.Go(func() {
 			if _, err := d.cfg.Network.Call(ctx, node, wire.Correct, request); err != nil {
 				d.cfg.Log.Debug("a replica was not corrected", "replica", node.Name, "error", err)

@@ -31,7 +31,6 @@ const (
 // A delivery takes one part to its shard's replicas, until every sample's fate is known.
 type delivery struct {
 	*Coordinator
-	plan    *plan
 	part    *part
 	nodes   [quorum.Size]*topology.Node
 	began   time.Time
@@ -54,10 +53,10 @@ type reply struct {
 	err     error
 }
 
-func (c *Coordinator) deliver(ctx context.Context, plan *plan, part *part) error {
+func (c *Coordinator) deliver(ctx context.Context, part *part) error {
 	d := &delivery{
-		Coordinator: c, plan: plan, part: part, nodes: c.cfg.Topology.Replicas(part.shard), began: time.Now(),
-		request: c.encode(wire.AppendWriteHeader(nil, fewConflicts), part.entries),
+		Coordinator: c, part: part, nodes: c.cfg.Topology.Replicas(part.shard), began: time.Now(),
+		request: c.encode(wire.AppendWriteHeader(nil, fewConflicts), len(part.spans), part.series),
 		room:    fewConflicts, memory: c.cfg.Ledger.Empty(flow.Request),
 		replies: make(chan reply, quorum.Size),
 	}
@@ -162,7 +161,7 @@ func (d *delivery) conclude(ctx context.Context) (done bool, _ error) {
 	for i := range disputes {
 		o := &disputes[i]
 		// An operator's word decides, once a third replica has had time to speak.
-		if waiting, _ := d.count(); o.verdict == quorum.Unknown && d.plan.settle && (waiting == 0 || time.Since(d.began) > patience) {
+		if waiting, _ := d.count(); o.verdict == quorum.Unknown && d.part.plan.settle && (waiting == 0 || time.Since(d.began) > patience) {
 			if !d.tally.voters.MaySettle(o.votes, o.own) {
 				return false, fault.New(fault.BadRequest, "the replicas hold %v; settle on one of those values", o.votes)
 			}
@@ -181,7 +180,7 @@ func (d *delivery) conclude(ctx context.Context) (done bool, _ error) {
 	if tied {
 		return false, nil // the winner is saved only once two replicas acknowledge it
 	}
-	d.plan.record(d.part, disputes)
+	d.part.plan.record(d.part, disputes)
 	return true, nil
 }
 
@@ -198,7 +197,7 @@ func (d *delivery) failure() error {
 	}
 	problem := "no two replicas acknowledged the write together"
 	if o := d.open; o != nil {
-		problem = fmt.Sprintf("its replicas disagree on %.300s at %d", d.part.entries[o.series].Key.String(), o.time)
+		problem = fmt.Sprintf("its replicas disagree on %.300s at %d", d.part.series(o.series).Key.String(), o.time)
 		if d.tally.voters.Unanimous() {
 			causes = append(causes, "which value was saved cannot be known; see `sluice settle`")
 		}

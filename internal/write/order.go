@@ -11,66 +11,43 @@ import (
 // reach the replicas in one order. Safety does not depend on it. It keeps racing
 // writers from splitting the vote, which a shard with a dead replica could not undo.
 type order struct {
-	mu sync.Mutex
-	// latest holds, by the hash of its key, the last running write to each series.
-	latest map[uint64]*turn
+	mu      sync.Mutex
+	running []*turn
 }
 
 type turn struct {
-	plan  *plan
-	after []<-chan struct{}
-	done  chan struct{}
+	index            index
+	minTime, maxTime int64
+	done             chan struct{}
 }
 
-func (o *order) enter(p *plan) *turn {
-	t := &turn{plan: p, done: make(chan struct{})}
+// await returns when it is p's turn, or when writes that are stuck have had long
+// enough. Whatever the error, the caller must end the turn with leave.
+func (o *order) await(ctx context.Context, p *plan) (leave func(), _ error) {
+	t := &turn{p.index, p.minTime, p.maxTime, make(chan struct{})}
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.latest == nil {
-		o.latest = make(map[uint64]*turn, len(p.entries))
+	earlier := slices.Clone(o.running)
+	o.running = append(o.running, t)
+	o.mu.Unlock()
+	leave = func() {
+		close(t.done)
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.running = slices.DeleteFunc(o.running, func(other *turn) bool { return other == t })
 	}
-	for i := range p.entries {
-		hash := p.entries[i].hash
-		if earlier := o.latest[hash]; earlier != nil && earlier != t && earlier.overlaps(p) && !slices.Contains(t.after, earlier.done) {
-			t.after = append(t.after, earlier.done)
+
+	deadline := time.Now().Add(patience)
+	for _, other := range earlier {
+		if other.minTime > t.maxTime || t.minTime > other.maxTime || !t.index.intersects(&other.index) {
+			continue
 		}
-		o.latest[hash] = t
-	}
-	return t
-}
-
-func (t *turn) overlaps(p *plan) bool {
-	return t.plan.minTime <= p.maxTime && p.minTime <= t.plan.maxTime
-}
-
-// wait returns when it is t's turn, or when writes that are stuck have had long enough.
-func (t *turn) wait(ctx context.Context) error {
-	if len(t.after) == 0 {
-		return nil
-	}
-	timeout := time.After(patience)
-	for _, earlier := range t.after {
 		select {
-		case <-earlier:
-		case <-timeout:
-			return nil
+		case <-other.done:
+		case <-time.After(time.Until(deadline)):
+			return leave, nil
 		case <-ctx.Done():
-			return ctx.Err()
+			return leave, ctx.Err()
 		}
 	}
-	return nil
-}
-
-func (o *order) leave(t *turn) {
-	close(t.done)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for i := range t.plan.entries {
-		if hash := t.plan.entries[i].hash; o.latest[hash] == t {
-			delete(o.latest, hash)
-		}
-	}
-	if len(o.latest) == 0 {
-		o.latest = nil // a map never shrinks
-	}
+	return leave, nil
 }

@@ -16,10 +16,20 @@ const (
 
 // A part is what one call carries to the replicas of one shard.
 type part struct {
+	plan    *plan
 	shard   int
-	entries []Series // each with another key
+	spans   []span // each of another entry
 	samples int
 	bytes   int // bounds the encoded size
+}
+
+// A span is some of an entry's samples.
+type span struct{ entry, from, to int32 }
+
+func (p *part) series(i int) Series {
+	s := p.spans[i]
+	e := &p.plan.entries[s.entry]
+	return Series{e.Key, e.Slice(int(s.from), int(s.to))}
 }
 
 // runBytes bounds the encoded size of a run of samples within one chunk border.
@@ -28,22 +38,21 @@ func runBytes(key []byte, samples int) int { return len(key) + 8 + 20*samples }
 // split deals the plan's samples to parts.
 func (p *plan) split(shards int) []*part {
 	var parts []*part
-	open := make(map[int]*part, min(shards, len(p.entries)))
-	for _, e := range p.entries {
-		shard := e.Key.Shard(shards)
-		to := open[shard]
-		for from, end := 0, 0; end < e.Len(); {
-			run, _ := e.Slice(end, e.Len()).Cut()
-			size := runBytes(e.Key, run.Len())
+	open := make([]*part, shards)
+	for i := range p.entries {
+		e := &p.entries[i]
+		for at := 0; at < e.Len(); {
+			run, _ := e.Slice(at, e.Len()).Cut()
+			to, size := open[e.shard], runBytes(e.Key, run.Len())
 			if to == nil || to.bytes+size > partBytes || to.samples+run.Len() > partSamples {
-				to = &part{shard: shard}
-				open[shard], parts, from = to, append(parts, to), end
+				to = &part{plan: p, shard: e.shard}
+				open[e.shard], parts = to, append(parts, to)
 			}
-			if from == end {
-				to.entries = append(to.entries, Series{Key: e.Key})
+			if at == 0 || len(to.spans) == 0 {
+				to.spans = append(to.spans, span{entry: int32(i), from: int32(at)})
 			}
-			end += run.Len()
-			to.entries[len(to.entries)-1].Samples = e.Slice(from, end)
+			at += run.Len()
+			to.spans[len(to.spans)-1].to = int32(at)
 			to.samples += run.Len()
 			to.bytes += size
 		}
@@ -54,7 +63,7 @@ func (p *plan) split(shards int) []*part {
 // holds reports whether each conflict names a sample of the part.
 func (p *part) holds(conflicts []wire.Conflict) bool {
 	return !slices.ContainsFunc(conflicts, func(c wire.Conflict) bool {
-		return c.Series >= len(p.entries) || !voteAt(p.entries[c.Series].Samples, c.Time).Held
+		return c.Series >= len(p.spans) || !voteAt(p.series(c.Series).Samples, c.Time).Held
 	})
 }
 
@@ -63,16 +72,17 @@ type encoder struct {
 	scratch []byte
 }
 
-// encode returns header followed by a batch. The result has no spare capacity,
+// encode returns header followed by a batch of count series. The result has no spare capacity,
 // since it may wait in the backlog.
-func (c *Coordinator) encode(header []byte, entries []Series) []byte {
+func (c *Coordinator) encode(header []byte, count int, series func(int) Series) []byte {
 	e, ok := c.encoders.Get().(*encoder)
 	if !ok {
 		e = new(encoder)
 	}
 	defer c.encoders.Put(e)
 	e.scratch = append(e.scratch[:0], header...)
-	for _, s := range entries {
+	for i := range count {
+		s := series(i)
 		e.scratch = e.Append(e.scratch, s.Key, s.Samples)
 	}
 	return slices.Clone(e.scratch)

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -19,7 +20,7 @@ import (
 
 // What a plan holds for each series, and for each sample that it must sort.
 const (
-	seriesBytes   = 384
+	seriesBytes   = 256
 	unsortedBytes = 80
 )
 
@@ -28,7 +29,7 @@ func planBytes(batch []Series) int64 { return int64(len(batch)) * seriesBytes }
 // An entry is a series that appears once in its plan, with samples in rising order.
 type entry struct {
 	Series
-	hash uint64
+	shard int
 }
 
 type sample struct {
@@ -51,6 +52,7 @@ type position struct {
 // A plan is a write in the form that replicas take.
 type plan struct {
 	entries          []entry
+	index            index
 	repeats          []repeats
 	minTime, maxTime int64
 
@@ -66,10 +68,10 @@ type plan struct {
 
 // newPlan sorts batch and refuses what can never be saved. Series that are already
 // in order, which is nearly all, share batch's memory.
-func newPlan(batch []Series, oldest int64, memory *flow.Reservation) (*plan, error) {
+func newPlan(batch []Series, shards int, oldest int64, memory *flow.Reservation) (*plan, error) {
 	p := &plan{entries: make([]entry, 0, len(batch)), oldest: max(oldest, series.MinTime), minTime: math.MaxInt64, maxTime: math.MinInt64}
 	p.saved = map[position]quorum.Vote{}
-	first := make(map[string]int, len(batch))
+	p.index = newIndex(len(batch))
 	later := map[int][]chunk.Samples{}
 	for _, s := range batch {
 		p.total += s.Len()
@@ -79,13 +81,14 @@ func newPlan(batch []Series, oldest int64, memory *flow.Reservation) (*plan, err
 			}
 			continue
 		}
-		name := borrow(s.Key)
-		if i, seen := first[name]; seen {
+		hash := xxhash.Sum64(s.Key)
+		i, slot := p.index.find(hash, func(i int) bool { return bytes.Equal(p.entries[i].Key, s.Key) })
+		if i >= 0 {
 			later[i] = append(later[i], s.Samples)
 			continue
 		}
-		first[name] = len(p.entries)
-		p.entries = append(p.entries, entry{s, xxhash.Sum64(s.Key)})
+		p.index.add(hash, slot)
+		p.entries = append(p.entries, entry{s, s.Key.Shard(shards)})
 	}
 	for i := range p.entries {
 		e := &p.entries[i]
@@ -191,7 +194,7 @@ func (p *plan) record(from *part, disputes []outcome) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, o := range disputes {
-		key := from.entries[o.series].Key
+		key := from.series(o.series).Key
 		p.refuseUnlessSaved(key, sample{o.time, o.own.Bits}, o.winner)
 		if at := (position{borrow(key), o.time}); p.saved[at].Held {
 			p.saved[at] = o.winner

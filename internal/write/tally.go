@@ -47,7 +47,7 @@ func (t *tally) disputes(p *part) []outcome {
 		if first == nil {
 			return outcomes
 		}
-		o := outcome{series: first.Series, time: first.Time, own: voteAt(p.entries[first.Series].Samples, first.Time)}
+		o := outcome{series: first.Series, time: first.Time, own: voteAt(p.series(first.Series).Samples, first.Time)}
 		for i, conflicts := range rest {
 			if len(conflicts) > 0 && compareConflicts(conflicts[0], *first) == 0 {
 				o.votes[i], rest[i] = quorum.For(conflicts[0].Held), conflicts[1:]
