@@ -100,6 +100,9 @@ func readList[T any](body io.Reader, yield func(T) bool) error {
 			err = decoder.Decode(new(json.RawMessage))
 		}
 	}
+	if err == nil {
+		err = expect(decoder, '}')
+	}
 	switch {
 	case failure != nil:
 		return failure
