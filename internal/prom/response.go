@@ -145,6 +145,9 @@ func (r *response) makeRoom(n int) error {
 			"ask for less, or accept STREAMED_XOR_CHUNKS, which has no limit", humanize.IBytes(uint64(r.limit)))
 	}
 	size := max(need, min(2*need, r.limit))
+	if need > flushBytes/4 { // so that ordinary series need no more memory once the status is sent
+		size = max(size, 2*flushBytes)
+	}
 	if err := r.memory.Resize(int64(cap(r.buffer) + size)); err != nil {
 		return err
 	}

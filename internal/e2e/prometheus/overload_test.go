@@ -13,6 +13,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+
 	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/e2e"
@@ -87,4 +90,51 @@ func TestTheSmallestServerSurvivesOverload(t *testing.T) {
 	cluster.AwaitIdle()
 	usage, _ := cluster.Usage("root-0")
 	t.Logf("%d requests were sent again; the root's memory: %+v", retries.Load(), usage)
+}
+
+// More readers than a 64 MiB server has room for. Each is answered whole, or refused at the start.
+func TestTheSmallestServerSurvivesManyReads(t *testing.T) {
+	t.Parallel()
+	cluster, _ := up(t, "--synthetic-series", "100000")
+	read := func(form prompb.ReadRequest_ResponseType) (status int, size int64, err error) {
+		query := &prompb.Query{StartTimestampMs: 0, EndTimestampMs: 24*hour - 1, Matchers: []*prompb.LabelMatcher{{Name: "plan", Value: "p07"}}}
+		if form == prompb.ReadRequest_SAMPLES {
+			query.EndTimestampMs = 2 * hour
+		}
+		request, _ := (&prompb.ReadRequest{Queries: []*prompb.Query{query}, AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{form}}).Marshal()
+		response, err := http.Post(cluster.URL+"/api/v1/read", "application/x-protobuf", bytes.NewReader(snappy.Encode(nil, request)))
+		if err != nil {
+			return 0, 0, err
+		}
+		defer response.Body.Close()
+		size, err = io.Copy(io.Discard, response.Body)
+		return response.StatusCode, size, err
+	}
+
+	forms := []prompb.ReadRequest_ResponseType{prompb.ReadRequest_SAMPLES, prompb.ReadRequest_STREAMED_XOR_CHUNKS}
+	sizes := make([]int64, len(forms))
+	for i, form := range forms {
+		status, size, err := read(form)
+		if sizes[i] = size; status != http.StatusOK || err != nil || size < 1<<20 {
+			t.Fatalf("alone, %v got %d with %d bytes, %v", form, status, size, err)
+		}
+	}
+	var readers sync.WaitGroup
+	var answered atomic.Int64
+	for i := range 60 {
+		readers.Go(func() {
+			switch status, size, err := read(forms[i%2]); {
+			case err == nil && status == http.StatusOK && size == sizes[i%2]:
+				answered.Add(1)
+			case err != nil || status != http.StatusTooManyRequests:
+				t.Errorf("%v got %d with %d of %d bytes, %v", forms[i%2], status, size, sizes[i%2], err)
+			}
+		})
+	}
+	readers.Wait()
+	if t.Logf("%d reads were answered", answered.Load()); answered.Load() == 0 {
+		t.Error("every read was refused")
+	}
+	cluster.RequireAlive()
+	cluster.AwaitIdle()
 }
