@@ -1,0 +1,60 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/check/record"
+	"kestrelgrid.example/sluice/internal/check/wire"
+)
+
+// A contest is a sample whose deciding vote is away or lost. The manual allows an error that names it, after a race.
+type contest struct {
+	labels string // as the error spells them
+	series *record.Series
+	slot   int
+}
+
+// contestIn returns the contest that a failure names, if rival values were indeed sent for that sample.
+func (c *checker) contestIn(failure *wire.Failure) *contest {
+	if failure == nil {
+		return nil
+	}
+	named := regexp.MustCompile(`(\{.*\bid="(\d+)".*raced="yes".*\}) at (-?\d+)\b`).FindStringSubmatch(failure.Message)
+	if named == nil {
+		return nil
+	}
+	i := slices.IndexFunc(c.plan.raced, func(s *record.Series) bool { return s.Labels.Get("id") == named[2] })
+	time, err := strconv.ParseInt(named[3], 10, 64)
+	if i < 0 || err != nil {
+		return nil
+	}
+	s := c.plan.raced[i]
+	if slot, found := slices.BinarySearch(s.Times, time); found && s.Raced(slot) {
+		return &contest{named[1], s, slot}
+	}
+	return nil
+}
+
+// settle plays the operator, who chooses a value that no answer has ruled out. No write may be awaiting its answer.
+func (c *checker) settle(ctx context.Context, server string, k *contest) {
+	for _, rival := range k.series.Eligible(k.slot) {
+		parts := []record.Part{{Series: k.series, Rival: rival, Slots: []int{k.slot}}}
+		sample := c.record.Send(parts)[0].Samples[0]
+		value := fmt.Sprint(math.Float64frombits(sample.Bits))
+		if sample.Bits == wire.Stale {
+			value = "stale"
+		}
+		output, err := c.command(ctx, "settle", "--server", server, "--series", k.labels, fmt.Sprint("--timestamp=", sample.Time), "--value="+value).CombinedOutput()
+		c.history.Info("settle", "series", k.labels, "timestamp", sample.Time, "value", value, "output", string(output), "error", err)
+		if err == nil {
+			c.record.Answer(parts, 0)
+			c.tally.Count("samples settled", 1)
+			return
+		}
+	}
+}
