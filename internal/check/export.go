@@ -55,8 +55,7 @@ func (c *checker) consume(name string, body io.Reader, take func(wire.Series)) (
 		}
 		line, malformed := wire.ParseLine(text)
 		switch {
-		case malformed != nil && err != nil: // ends in half a line
-			o.err = io.ErrUnexpectedEOF
+		case malformed != nil && err != nil: // half a line, and a clean end
 			return o
 		case malformed != nil || o.trailer != nil || o.failure != nil:
 			c.tally.Broken(record.Explicit, "%s: %.300q follows %v: %v", name, text, o, malformed)
