@@ -14,7 +14,6 @@ import (
 
 // A contest is a sample whose deciding vote is away or lost. The manual allows an error that names it, after a race.
 type contest struct {
-	labels string // as the error spells them
 	series *record.Series
 	slot   int
 }
@@ -24,24 +23,28 @@ func (c *checker) contestIn(failure *wire.Failure) *contest {
 	if failure == nil {
 		return nil
 	}
-	named := regexp.MustCompile(`(\{.*\bid="(\d+)".*raced="yes".*\}) at (-?\d+)\b`).FindStringSubmatch(failure.Message)
+	named := regexp.MustCompile(`\bid="(\d+)".* at (-?\d+)\b`).FindStringSubmatch(failure.Message)
 	if named == nil {
 		return nil
 	}
-	i := slices.IndexFunc(c.plan.raced, func(s *record.Series) bool { return s.Labels.Get("id") == named[2] })
-	time, err := strconv.ParseInt(named[3], 10, 64)
+	i := slices.IndexFunc(c.plan.raced, func(s *record.Series) bool { return s.Labels.Get("id") == named[1] })
+	time, err := strconv.ParseInt(named[2], 10, 64)
 	if i < 0 || err != nil {
 		return nil
 	}
 	s := c.plan.raced[i]
 	if slot, found := slices.BinarySearch(s.Times, time); found && s.Raced(slot) {
-		return &contest{named[1], s, slot}
+		return &contest{s, slot}
 	}
 	return nil
 }
 
 // settle plays the operator, who chooses a value that no answer has ruled out. No write may be awaiting its answer.
 func (c *checker) settle(ctx context.Context, server string, k *contest) {
+	var labels wire.Selector
+	for _, label := range k.series.Labels {
+		labels = append(labels, wire.Is(label.Name, label.Value))
+	}
 	for _, rival := range k.series.Eligible(k.slot) {
 		parts := []record.Part{{Series: k.series, Rival: rival, Slots: []int{k.slot}}}
 		sample := c.record.Send(parts)[0].Samples[0]
@@ -49,8 +52,8 @@ func (c *checker) settle(ctx context.Context, server string, k *contest) {
 		if sample.Bits == wire.Stale {
 			value = "stale"
 		}
-		output, err := c.command(ctx, "settle", "--server", server, "--series", k.labels, fmt.Sprint("--timestamp=", sample.Time), "--value="+value).CombinedOutput()
-		c.history.Info("settle", "series", k.labels, "timestamp", sample.Time, "value", value, "output", string(output), "error", err)
+		output, err := c.command(ctx, "settle", "--server", server, "--series", labels.String(), fmt.Sprint("--timestamp=", sample.Time), "--value="+value).CombinedOutput()
+		c.history.Info("settle", "series", k.series.Labels, "timestamp", sample.Time, "value", value, "output", string(output), "error", err)
 		if err == nil {
 			c.record.Answer(parts, 0)
 			c.tally.Count("samples settled", 1)

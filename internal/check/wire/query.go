@@ -29,7 +29,7 @@ func (m Matcher) String() string {
 	case m.Not:
 		operator = "!="
 	}
-	return m.Name + operator + strconv.Quote(strings.Join(m.Values, "|"))
+	return strconv.Quote(m.Name) + operator + strconv.Quote(strings.Join(m.Values, "|"))
 }
 
 // A Selector picks the series that satisfy all its matchers.
