@@ -23,7 +23,12 @@ const minRetry, maxRetry = 50 * time.Millisecond, 2 * time.Second
 var errChanged = errors.New("a peer restarted or went away during catch-up; trying again")
 
 // A blocked error says that no rule lets the replica recover. An operator may override it.
-type blocked struct{ reason string }
+type blocked struct {
+	reason string
+	// absent says which peers did not answer. An override gives up those, and no
+	// other that happens to miss a greeting afterwards.
+	absent [quorum.Size]bool
+}
 
 func (b blocked) Error() string { return b.reason }
 
@@ -50,7 +55,7 @@ func (r *Replica) recover(ctx context.Context) error {
 	c := &recovery{Replica: r, answers: answers, start: r.standing.Load()}
 	var obstacle quorum.Obstacle
 	c.plan, obstacle = c.makePlan()
-	if (obstacle != quorum.None || c.plan.ReadOnly) && r.override.Load() {
+	if accepted := r.override.Load(); (obstacle != quorum.None || c.plan.ReadOnly) && accepted != nil && accepted.absent == c.absent() {
 		c.override = true
 		c.plan, obstacle = c.makePlan()
 	}
@@ -62,6 +67,17 @@ func (r *Replica) recover(ctx context.Context) error {
 	default:
 		return c.rejoin(ctx)
 	}
+}
+
+func (c *recovery) absent() (absent [quorum.Size]bool) {
+	for _, peer := range quorum.Peers(c.self) {
+		absent[peer] = c.answers[peer] == nil
+	}
+	return absent
+}
+
+func (c *recovery) block(format string, args ...any) error {
+	return blocked{fmt.Sprintf(format, args...), c.absent()}
 }
 
 func (c *recovery) makePlan() (quorum.Plan, quorum.Obstacle) {
@@ -114,7 +130,7 @@ func (c *recovery) rejoin(ctx context.Context) error {
 	if err := c.enter(voting, disputed); err != nil {
 		return err
 	}
-	c.Replica.override.Store(false)
+	c.Replica.override.Store(nil)
 	c.report.wait(nil)
 	c.cfg.Log.Info("caught up", "incarnation", begun.View[c.self].Count(), "copied_samples", c.copied())
 	if c.start.Lost || len(c.plan.Register) == 1 {
@@ -149,7 +165,7 @@ func (c *recovery) catchUpFenced(ctx context.Context) error {
 		}
 	}
 	other := c.nodes[quorum.Third(c.self, c.plan.Copy[0])]
-	return blocked{fmt.Sprintf("fenced; answers reads, and votes once %s is back", other.Name)}
+	return c.block("fenced; answers reads, and votes once %s is back", other.Name)
 }
 
 func (c *recovery) copy(ctx context.Context) (disputed int64, _ error) {
@@ -203,9 +219,9 @@ func (c *recovery) explain(obstacle quorum.Obstacle) error {
 		}
 	}
 	if obstacle == quorum.TwoLost {
-		return blocked{fmt.Sprintf("%s have empty or old disks, so saved writes may be lost; restore one, or see `sluice override`", c.names(lost))}
+		return c.block("%s have empty or old disks, so saved writes may be lost; restore one, or see `sluice override`", c.names(lost))
 	}
-	return blocked{fmt.Sprintf("waits for %s, which may hold the only copy of a saved write; if that is gone for good, see `sluice override`", strings.Join(away, " and "))}
+	return c.block("waits for %s, which may hold the only copy of a saved write; if that is gone for good, see `sluice override`", strings.Join(away, " and "))
 }
 
 func (r *Replica) names(replicas []int) string {
@@ -221,10 +237,10 @@ func (r *Replica) names(replicas []int) string {
 func (r *Replica) takeOverride(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
 	reply := wire.OverrideReply{Waiting: r.waiting()}
 	peers := quorum.Peers(r.self)
-	reachable := slices.ContainsFunc(peers[:], func(peer int) bool { return r.contacts.get(peer).misses == 0 })
-	if reply.Taken = r.report.blocked() && reachable; reply.Taken {
+	wait, ok := r.report.blocked()
+	if reply.Taken = ok && (!wait.absent[peers[0]] || !wait.absent[peers[1]]); reply.Taken {
 		r.cfg.Log.Warn("an operator overrides the wait", "through", from.Name, "wait", reply.Waiting)
-		r.override.Store(true)
+		r.override.Store(&wait)
 		r.rouse()
 	}
 	return reply, nil

@@ -57,7 +57,8 @@ type Replica struct {
 	contacts contacts
 	progress reconcile.Progress
 	report   report
-	override atomic.Bool
+	// override is the wait that an operator has overridden, if any.
+	override atomic.Pointer[blocked]
 
 	wake chan struct{}
 	stop context.CancelFunc

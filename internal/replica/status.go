@@ -36,10 +36,11 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := r.standing.Load()
 	status := Status{
-		Ready: s.readable(), Voting: s.voting(), Waiting: r.waiting(), Blocked: r.report.blocked(),
+		Ready: s.readable(), Voting: s.voting(), Waiting: r.waiting(),
 		Incarnation: s.View[r.self].Count(), Covering: s.Covering(),
 		CopiedSamples: r.copied(), DiskBytes: s.disk.Stats().DiskBytes,
 	}
+	_, status.Blocked = r.report.blocked()
 	for _, peer := range quorum.Peers(r.self) {
 		if s.View[peer].Fenced() {
 			status.Fenced = r.nodes[peer].Name
@@ -81,7 +82,11 @@ type report struct {
 	before, missing int64
 }
 
-func (p *report) noteWrite(err error) { p.full.Store(errors.Is(err, store.ErrFull)) }
+func (p *report) noteWrite(err error) {
+	if full := errors.Is(err, store.ErrFull); full || err == nil {
+		p.full.Store(full)
+	}
+}
 
 // wait records how an attempt ended, and reports whether that is new.
 func (p *report) wait(err error) (changed bool) {
@@ -98,11 +103,10 @@ func (p *report) copying(from string, before, missing int64) {
 	p.err, p.from, p.before, p.missing = nil, from, before, missing
 }
 
-func (p *report) blocked() bool {
+func (p *report) blocked() (blocked, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	_, ok := errors.AsType[blocked](p.err)
-	return ok
+	return errors.AsType[blocked](p.err)
 }
 
 func (p *report) describe(added int64) string {

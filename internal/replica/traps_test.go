@@ -195,6 +195,21 @@ func TestTwoBlankDisksNeedTheOverride(t *testing.T) {
 	})
 }
 
+func TestAnOverrideDoesNotGiveUpAPeerThatWasThere(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.wipe(A, B)
+		s.start(A, B)
+		s.requireBlocked(A, "empty or old disks")
+		heal := s.isolate(C)
+		s.overrideA()
+		s.requireBlocked(A, "waits for storage-0-c")
+		heal()
+		s.awaitVoting(A, B)
+		s.expect(x, vote(1), vote(1), vote(1))
+	})
+}
+
 func TestWriterCorrectsTheThirdBeforeItRefuses(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.plant(x.with(1), A, B)
