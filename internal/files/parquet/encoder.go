@@ -16,6 +16,9 @@ const (
 	pageSamples = 16 << 10
 	// longRun is the number of timestamps that are worth a page of their own.
 	longRun = 256
+	// blockBytes holds a row group of values that don't compress. Buffers get that
+	// size at once: pages cost nothing until used, and growing by steps would use many.
+	blockBytes = 9 * BlockSamples
 )
 
 // An Encoder makes blocks of one row group. It works by the run of samples and
@@ -41,6 +44,7 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 	for i, element := range newSchema(labelColumns)[1:] {
 		e.columns[i].init(element)
 	}
+	e.values.data.stored = make([]byte, 0, blockBytes)
 	return e
 }
 
@@ -87,6 +91,9 @@ func (e *Encoder) Flush(dst []byte) []byte {
 		e.promoted[i].end()
 	}
 
+	if e.runs.Rows() > BlockSamples/2 && cap(dst) < blockBytes {
+		dst = append(make([]byte, 0, blockBytes), dst...)
+	}
 	group, start := format.RowGroup{NumRows: int64(e.runs.Rows())}, len(dst)
 	for _, c := range e.columns {
 		var metadata format.ColumnMetaData
