@@ -77,8 +77,12 @@ func (s *Store) write(ctx context.Context, data []byte, mode writeMode) (Result,
 		if h != nil {
 			h.Sort()
 		}
-		// Syncing the whole log, and not only what was added, covers the values met.
-		if err == nil && (len(data) == 0 && !mode.deferSync || log.Unsynced > s.budget.unsynced()) {
+		switch {
+		case err != nil:
+		case len(data) > 0 || mode.deferSync:
+			err = h.log.Drain(ctx, s.budget.unsynced())
+		default:
+			// Syncing the whole log, and not only what was added, covers the values met.
 			err = h.log.Sync(ctx, log.Size)
 		}
 		if err != nil {

@@ -17,7 +17,6 @@ type Timeline struct {
 
 	last      *page // nearly every sample falls on the same page as the one before
 	lastStart int64
-	lastWidth uint64 // 0 while there is no such page
 }
 
 // Bytes returns the memory that l holds.
@@ -32,28 +31,30 @@ func (l *Timeline) Remove(w Weight, s chunk.Samples) { l.add(-uint64(w), -1, s) 
 
 func (l *Timeline) add(factor uint64, count int64, s chunk.Samples) {
 	values := s.Values[:len(s.Times)]
-	for i, t := range s.Times {
-		cell := l.cell(t)
-		cell.Count += count
-		cell.Sum += factor * term(t, values[i])
+	for i := 0; i < len(values); {
+		p, start := l.pageAt(s.Times[i])
+		for ; i < len(values) && s.Times[i]-start < pageWidth; i++ {
+			cell := p.cell(s.Times[i] - start)
+			cell.Count += count
+			cell.Sum += factor * term(s.Times[i], values[i])
+		}
 	}
 }
 
 // AddSample adds one sample.
 func (l *Timeline) AddSample(w Weight, t int64, v float64) {
-	l.cell(t).Add(Digest{1, uint64(w) * term(t, v)})
+	p, start := l.pageAt(t)
+	p.cell(t - start).Add(Digest{1, uint64(w) * term(t, v)})
 }
 
-func (l *Timeline) cell(t int64) *Digest {
-	if uint64(t-l.lastStart) >= l.lastWidth {
-		l.turnTo(t)
+func (p *page) cell(offset int64) *Digest { return &p[uint32(offset)/uint32(Minute)%pageMinutes] }
+
+func (l *Timeline) pageAt(t int64) (p *page, start int64) {
+	if l.last == nil || t < l.lastStart || t-l.lastStart >= pageWidth {
+		l.lastStart = Floor(t, pageWidth)
+		l.last = l.page(l.lastStart)
 	}
-	return &l.last[uint64(t-l.lastStart)/uint64(Minute)%pageMinutes]
-}
-
-func (l *Timeline) turnTo(t int64) {
-	l.lastStart, l.lastWidth = Floor(t, pageWidth), uint64(pageWidth)
-	l.last = l.page(l.lastStart)
+	return l.last, l.lastStart
 }
 
 // Reset empties l, and keeps its pages if they are few.

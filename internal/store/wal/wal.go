@@ -36,7 +36,8 @@ type Log struct {
 	spare    []byte   // under flushing
 
 	mu          sync.Mutex
-	pending     []byte // appended, and not being written
+	pending     []byte        // appended, and not being written
+	taken       chan struct{} // closed when pending is taken to be written
 	synced, end int64
 	failed      bool
 }
@@ -125,7 +126,7 @@ func resume(file vfs.File, end, torn int64) (*Log, error) {
 	if err != nil {
 		return nil, disk.WriteError(errors.Join(err, file.Close()))
 	}
-	return &Log{flushing: disk.NewGate(), file: file, synced: end, end: end}, nil
+	return &Log{flushing: disk.NewGate(), file: file, taken: make(chan struct{}), synced: end, end: end}, nil
 }
 
 type zeros struct{}
@@ -176,6 +177,29 @@ func (l *Log) Sync(ctx context.Context, size int64) error {
 	if err := l.flushing.Enter(ctx); err != nil {
 		return err
 	}
+	return l.flush(size)
+}
+
+// Drain returns when at most limit bytes wait in memory, apart from those being written.
+func (l *Log) Drain(ctx context.Context, limit int64) error {
+	l.mu.Lock()
+	waiting, size, taken := int64(len(l.pending)), l.end, l.taken
+	l.mu.Unlock()
+	if waiting <= limit {
+		return nil
+	}
+	select {
+	case l.flushing <- struct{}{}:
+		return l.flush(size)
+	case <-taken:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// flush is Sync for a caller that holds l.flushing, which it gives back.
+func (l *Log) flush(size int64) error {
 	defer l.flushing.Unlock()
 	l.mu.Lock()
 	data, at := l.pending, l.synced
@@ -183,7 +207,8 @@ func (l *Log) Sync(ctx context.Context, size int64) error {
 		l.mu.Unlock()
 		return nil
 	}
-	l.pending = l.spare[:0]
+	close(l.taken)
+	l.pending, l.taken = l.spare[:0], make(chan struct{})
 	l.mu.Unlock()
 
 	err := l.write(data, at)
