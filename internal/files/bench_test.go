@@ -69,6 +69,9 @@ func encodeAll(tb testing.TB, e encoder, stretches [][]stream.Record, block *[]b
 }
 
 func TestParquetOfTheNightlyExportIsCompact(t *testing.T) {
+	if testing.Short() {
+		t.Skip("encodes 25 million samples")
+	}
 	size, samples := encodeAll(t, parquet.NewEncoder(nil), nightly(t, false), new([]byte))
 	if perSample := float64(size) / float64(samples); perSample > 3.2 {
 		t.Errorf("%.2f bytes a sample, want at most 3.2", perSample)

@@ -30,8 +30,13 @@ func mustFail(t *testing.T, err error, cause string) {
 }
 
 func TestEveryBitComesBack(t *testing.T) {
+	// Each shape is a number of series, and the most samples in one.
+	shapes := [][2]int{{0, 1}, {1, 1}, {2000, 3}, {60, 6000}, {60, 6000}, {200, 600}, {3, 150_000}}
+	if testing.Short() {
+		shapes = shapes[:4]
+	}
 	for _, format := range tableFormats() {
-		for seed, shape := range [][2]int{{0, 1}, {1, 1}, {2000, 3}, {60, 6000}, {60, 6000}, {200, 600}, {3, 150_000}} {
+		for seed, shape := range shapes {
 			t.Run(fmt.Sprint(format, seed), func(t *testing.T) {
 				t.Parallel()
 				f := awkward(t, uint64(seed), shape[0], shape[1])
