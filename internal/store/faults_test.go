@@ -47,6 +47,8 @@ func keeps(t *testing.T, s *Store, saved []int, steps int) {
 }
 
 func TestPowerLossBeforeEveryOperation(t *testing.T) {
+	large(t)
+	t.Parallel()
 	const steps = 40
 	type image struct {
 		fs    vfs.FS
@@ -86,7 +88,7 @@ func TestPowerLossBeforeEveryOperation(t *testing.T) {
 
 func TestFailingDiskLosesNothingAcknowledged(t *testing.T) {
 	const steps = 80
-	for seed := range uint64(*seeds) {
+	for seed := range seeds() {
 		var (
 			mu      sync.Mutex
 			percent int
@@ -172,6 +174,8 @@ func readAll(s *Store, m model) (lines []string, err error) {
 }
 
 func TestDamageNeverGivesAWrongAnswer(t *testing.T) {
+	large(t)
+	t.Parallel()
 	fs, m := newDisk(t), model{}
 	s := openStore(t, Options{FS: fs, Memory: 64 << 10})
 	for i := range 400 {

@@ -45,6 +45,13 @@ func openStore(t testing.TB, opts Options) *Store {
 	return s
 }
 
+// large marks a test that takes too long for the race detector, which runs with -short.
+func large(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too large for -short")
+	}
+}
+
 // newDisk returns a file system with an empty store.
 func newDisk(t testing.TB) *vfs.MemFS {
 	fs := vfs.NewCrashableMem()

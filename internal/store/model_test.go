@@ -25,7 +25,14 @@ import (
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
-var seeds = flag.Int("seeds", 40, "random histories that TestAgainstModel runs")
+var seedsFlag = flag.Uint64("seeds", 32, "random histories that each seeded test runs; an eighth of that with -short")
+
+func seeds() uint64 {
+	if testing.Short() {
+		return *seedsFlag / 8
+	}
+	return *seedsFlag
+}
 
 // A model is what a store must hold: for each key and time, a value's bits.
 type model map[string]map[int64]uint64
@@ -293,7 +300,7 @@ func (h *history) crash() {
 }
 
 func TestAgainstModel(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range seeds() {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(t, seed)

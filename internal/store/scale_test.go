@@ -37,6 +37,7 @@ func padded(i, size int) series.Key {
 }
 
 func TestMemoryIsBounded(t *testing.T) {
+	large(t)
 	const memory = 16 << 20
 	for _, c := range []struct {
 		name             string
@@ -105,6 +106,8 @@ func fill(t *testing.T, s *Store, count int, day int64, key func(int) series.Key
 }
 
 func TestCostFollowsTheResult(t *testing.T) {
+	large(t)
+	t.Parallel()
 	var reads atomic.Int64
 	s := openStore(t, Options{Memory: 32 << 20, FS: intercept(newDisk(t), func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt {
@@ -130,6 +133,8 @@ func TestCostFollowsTheResult(t *testing.T) {
 }
 
 func TestALongFruitlessScanReportsProgress(t *testing.T) {
+	large(t)
+	t.Parallel()
 	for _, memory := range []int64{1 << 20, 1 << 30} { // sealed, and fresh
 		s := openStore(t, Options{FS: newDisk(t), Memory: memory})
 		fill(t, s, 40_000, 0, numbered)
@@ -146,6 +151,8 @@ func TestALongFruitlessScanReportsProgress(t *testing.T) {
 }
 
 func TestLabelValuesBeyondOnePass(t *testing.T) {
+	large(t)
+	t.Parallel()
 	const count = 6000
 	s, m := openStore(t, Options{FS: newDisk(t), Memory: 2 << 20}), model{}
 	// The values run against the order of their series.
@@ -163,6 +170,8 @@ func TestLabelValuesBeyondOnePass(t *testing.T) {
 }
 
 func TestSegmentsStayFewOverAYear(t *testing.T) {
+	large(t)
+	t.Parallel()
 	s := openStore(t, Options{FS: newDisk(t), Memory: 16 << 10})
 	for day := range int64(365) {
 		fill(t, s, 200, day, numbered)

@@ -66,12 +66,17 @@ func (b budget) filters() int64 { return min(int64(b)/10, 32<<20) }
 func (b budget) unsynced() int64 { return min(int64(b)/100, 4<<20) }
 func (b budget) portion() int64  { return min(max(int64(b)/400, 1<<10), 256<<10) }
 
+// reading is for the cursors of the jobs and the writer, which grow with the length of keys.
+func (b budget) reading() int64 { return min(int64(b)/6, (1+maxMerges)*ScanBytes) }
+
 // heads is the rest, at which writers wait for a seal.
-func (b budget) heads() int64 { return int64(b) - (1+maxMerges)*b.job() - b.filters() - 4*b.unsynced() }
+func (b budget) heads() int64 {
+	return int64(b) - (1+maxMerges)*b.job() - b.reading() - b.filters() - 4*b.unsynced()
+}
 
 // head is the size at which a head is sealed. Every head pays anew for the keys
 // of its series, so it is most of heads, and not half.
-func (b budget) head() int64 { return b.heads() - min(b.heads()/4, 80<<20) }
+func (b budget) head() int64 { return b.heads() - min(b.heads()/4, 72<<20) }
 
 // A Store is an open disk. It is safe for concurrent use.
 type Store struct {

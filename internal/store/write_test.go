@@ -161,6 +161,8 @@ func TestDigestsBindSamplesToKeysAndTellNaNsApart(t *testing.T) {
 }
 
 func TestASmallBatchMayReplaceMuch(t *testing.T) {
+	large(t)
+	t.Parallel()
 	fs := newDisk(t)
 	s := openStore(t, Options{FS: fs, Memory: 1 << 30})
 	var noisy, constant []byte

@@ -93,7 +93,7 @@ func (h *Head) Create(key series.Key, hash uint64) (*Series, ID) {
 	s := h.Series(id)
 	s.key = h.keep(key)
 	h.created = append(h.created, s)
-	h.grown += seriesBytes + int64(len(key))
+	h.grown += seriesBytes + int64(cap(s.key))
 	return s, id
 }
 

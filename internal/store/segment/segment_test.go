@@ -25,7 +25,10 @@ func check(t testing.TB, err error) {
 }
 
 func TestPostingsAgreeWithTheFilter(t *testing.T) {
-	const count = 3 * groupSpan / 2
+	count := 3 * groupSpan / 2
+	if testing.Short() {
+		count = 4000
+	}
 	keys := make([]series.Key, count)
 	for i := range keys {
 		noise := series.Mix(uint64(i))
@@ -37,7 +40,7 @@ func TestPostingsAgreeWithTheFilter(t *testing.T) {
 	}
 	for _, memory := range []int64{1 << 16, 1 << 30} { // many groups, and full ones
 		fs := vfs.NewMem()
-		w, err := Create(fs, "s", count, memory)
+		w, err := Create(fs, "s", int64(count), memory)
 		check(t, err)
 		for i, key := range keys {
 			for at := range int64(1 + i%500/499*3*maxFragments) {
