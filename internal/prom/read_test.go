@@ -140,6 +140,7 @@ func TestBothFormsCarryEveryBit(t *testing.T) {
 }
 
 func TestASeriesBeyondTheFrameLimit(t *testing.T) {
+	t.Parallel()
 	f, samples := newFixture(t), minutes(1_500_000, 0)
 	f.hold(keyOf(0), samples)
 	f.readAll(sampled, 1).expect(t, 400, "exceeds this server's limit of 6.2 MiB")

@@ -52,7 +52,11 @@ func writeBody(count, samples int) (body []byte, totals series.Totals) {
 }
 
 func TestWritesOfEveryShapeArriveWhole(t *testing.T) {
-	for _, shape := range [][2]int{{0, 0}, {1, 1}, {2000, 1}, {200_000, 1}, {100, 1440}, {1, 600_000}} {
+	shapes := [][2]int{{0, 0}, {1, 1}, {2000, 1}, {100, 1440}}
+	if !testing.Short() { // near the size limit
+		shapes = append(shapes, [2]int{200_000, 1}, [2]int{1, 600_000})
+	}
+	for _, shape := range shapes {
 		for _, lengthKnown := range []bool{true, false} {
 			f := newFixture(t)
 			var got series.Tally
@@ -191,6 +195,9 @@ func TestOverloadLeavesRoomToFinish(t *testing.T) {
 		body, _ := writeBody(4000, 1)
 		var senders sync.WaitGroup
 		statuses := make([]int, 500)
+		if testing.Short() {
+			statuses = statuses[:120]
+		}
 		for i := range statuses {
 			senders.Go(func() { statuses[i] = f.serve(body) })
 		}

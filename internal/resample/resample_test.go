@@ -209,21 +209,28 @@ func requireSame(t *testing.T, what string, got, want []point) {
 	t.Fatalf("%s: %d points, want %d; point %d is %v, want %v", what, len(got), len(want), i, got[i:min(i+1, len(got))], want[i:min(i+1, len(want))])
 }
 
+func seeds(full uint64) uint64 {
+	if testing.Short() {
+		return full / 10
+	}
+	return full
+}
+
 func TestPointsEqualPromQL(t *testing.T) {
 	total := 0
-	for seed := range uint64(2100) {
+	for seed := range seeds(2100) {
 		d, req, r := randomCase(seed)
 		want := d.promQL(t, req)
 		requireSame(t, fmt.Sprint("seed ", seed), d.points(t, req, pick(r, 1, 2, 7, chunk.MaxSamples)), want)
 		total += len(want)
 	}
-	if total < 100_000 {
+	if total < 50*int(seeds(2100)) {
 		t.Errorf("only %d points were compared", total)
 	}
 }
 
 func TestResumingGivesTheRest(t *testing.T) {
-	for seed := range uint64(700) {
+	for seed := range seeds(700) {
 		d, req, r := randomCase(seed)
 		all := d.points(t, req, chunk.MaxSamples)
 		for range 6 {
