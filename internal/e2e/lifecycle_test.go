@@ -38,10 +38,13 @@ func requireReferenceExport(t *testing.T, url string, environment ...string) {
 func requireGone(t *testing.T, nodes []cluster.Node) {
 	t.Helper()
 	for _, n := range nodes {
-		state, _ := exec.Command("ps", "-o", "stat=", "-p", fmt.Sprint(n.PID)).Output()
-		if len(state) > 0 && state[0] != 'Z' {
-			t.Errorf("%s still has a process, in the state %s", n.Name, state)
-		}
+		e2e.Eventually(t, func() error {
+			state, _ := exec.Command(e2e.Tool(t, "ps"), "-o", "stat=", "-p", fmt.Sprint(n.PID)).Output() // it fails if there is no such process
+			if len(state) > 0 && state[0] != 'Z' {
+				return fmt.Errorf("%s still has a process, in the state %s", n.Name, state)
+			}
+			return nil
+		})
 		if n.Cgroup != "" && n.Cgroup.Parent().Exists() {
 			t.Errorf("the cgroup %s is still there", n.Cgroup.Parent())
 		}
