@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -25,10 +26,11 @@ type nativeExport struct {
 	ended    bool
 	afterEnd parcel
 
-	joining   sync.Mutex
-	joined    int // native.MaxStripes once no more may
-	stripes   sync.WaitGroup
-	stripeErr error // the first with which a joined stripe ended
+	joining      sync.Mutex
+	joined, keep int // connections, and how many of them the client wants
+	closed       bool
+	stripes      sync.WaitGroup
+	stripeErr    error // the first with which a joined stripe ended
 }
 
 // A parcel is a frame that a stripe has taken. Its kind is 0 if there is none left.
@@ -59,13 +61,13 @@ func (e *export) sendNative() error {
 	err := n.carry(e.out, []byte(native.Preamble), first, heartbeats)
 
 	n.joining.Lock()
-	n.joined = native.MaxStripes
+	n.closed = true
 	n.joining.Unlock()
 	n.stripes.Wait()
 	return cmp.Or(err, n.stripeErr)
 }
 
-// serveStripe joins a connection to a running export. Only its client knows the id.
+// serveStripe joins a connection to a running export, or retires some. Only its client knows the id.
 func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) {
 	form, err := ReadForm(w, r, s.Ledger)
 	if err != nil {
@@ -75,6 +77,13 @@ func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) {
 	form.Release()
 	running, _ := s.striped.Load(form.Get("id"))
 	n, ok := running.(*nativeExport)
+	if keep, err := strconv.Atoi(form.Get("keep")); ok && err == nil {
+		n.joining.Lock()
+		defer n.joining.Unlock()
+		n.keep = keep
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
 	if !ok || !n.join() {
 		WriteError(w, badRequest("no export with that id can be joined"))
 		return
@@ -104,11 +113,22 @@ func errStripeLost() error {
 func (n *nativeExport) join() bool {
 	n.joining.Lock()
 	defer n.joining.Unlock()
-	if n.joined == native.MaxStripes {
+	if n.closed || n.joined == native.MaxStripes {
 		return false
 	}
-	n.joined++
+	n.joined, n.keep = n.joined+1, native.MaxStripes
 	n.stripes.Add(1)
+	return true
+}
+
+// retire reports whether a joined stripe is one too many, and then counts it out.
+func (n *nativeExport) retire() bool {
+	n.joining.Lock()
+	defer n.joining.Unlock()
+	if n.joined <= n.keep {
+		return false
+	}
+	n.joined--
 	return true
 }
 
@@ -126,6 +146,9 @@ func (n *nativeExport) carry(out *Writer, prefix []byte, p parcel, heartbeats *p
 		}
 		if p.kind == native.End {
 			return p.failure
+		}
+		if out != n.out && n.retire() {
+			return nil
 		}
 		heartbeats.during(func() { p = n.take() })
 	}

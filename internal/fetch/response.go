@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
@@ -13,14 +14,8 @@ import (
 	"kestrelgrid.example/sluice/internal/result"
 )
 
-const (
-	// reorderFrames is how far ahead of the next frame the stripes may read.
-	reorderFrames = 32
-	// Each time that stripeBytes have come within stripePeriod, and the client has spent
-	// a third of that time waiting for them, the number of connections doubles.
-	stripeBytes  = 8 << 20
-	stripePeriod = 4 * time.Second
-)
+// reorderFrames is how far ahead of the next frame the stripes may read.
+const reorderFrames = 32
 
 // A response is one server's answer to an export, over one or more connections.
 // Each connection carries rising frame numbers, so the one with the next frame is
@@ -34,25 +29,20 @@ type response struct {
 	watchdog          watchdog
 	readers           sync.WaitGroup
 
-	// These belong to the caller of next.
-	stripes int
-	period  struct {
-		began  time.Time
-		waited time.Duration
-		bytes  int
-	}
+	pacer pacer // belongs to the caller of next
 
 	mu              sync.Mutex
 	arrived, passed sync.Cond
 	sequence        uint64 // of the next frame
+	newest          uint64 // the highest that any stripe has seen
 	window          [reorderFrames]native.Frame
 }
 
 func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*response, error) {
-	r := &response{client: attempts.client, server: attempts.server(), stripes: 1}
+	r := &response{client: attempts.client, server: attempts.server()}
 	r.arrived.L, r.passed.L = &r.mu, &r.mu
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
-	go r.watchdog.watch(r.ctx, attempts.silenceLimit(), r.cancel)
+	go r.watchdog.watch(r.ctx, attempts.silenceLimit(), r.cancel, always)
 	context.AfterFunc(r.ctx, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -67,7 +57,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 		return nil, err
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
-	r.period.began = time.Now()
+	r.pacer = pacer{stripes: 1, began: time.Now()}
 	r.readers.Go(func() {
 		defer answer.Body.Close()
 		r.read(answer.Body)
@@ -105,18 +95,35 @@ func (r *response) close() {
 	r.readers.Wait()
 }
 
-// pace adds stripes to a result that has proved large and fast.
+// pace adds or retires stripes, as the pacer wishes.
 func (r *response) pace(bytes int, waited time.Duration) {
-	p := &r.period
-	if p.bytes, p.waited = p.bytes+bytes, p.waited+waited; p.bytes < stripeBytes {
-		return
+	had := r.pacer.stripes
+	want := r.pacer.observe(time.Now(), bytes, waited)
+	if had == 1 && want > 1 {
+		// Asking again is quicker than TCP's back-off, even from the same server.
+		go r.watchdog.watch(r.ctx, stuckSilence, r.cancel, r.overtaken)
 	}
-	if took := time.Since(p.began); took < stripePeriod && p.waited > took/3 && r.stripeID != "" {
-		for target := min(2*r.stripes, native.MaxStripes); r.stripes < target; r.stripes++ {
-			r.readers.Go(r.join)
-		}
+	for range want - had {
+		r.readers.Go(r.join)
 	}
-	p.began, p.waited, p.bytes = time.Now(), 0, 0
+	if want < had {
+		r.readers.Go(func() { r.retire(want) })
+	}
+}
+
+// overtaken reports whether another connection has got past the next frame, so that the server is not the cause of a wait.
+func (r *response) overtaken() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.newest > r.sequence
+}
+
+// retire asks the server to end all but some stripes. Only it can do so without losing a frame.
+func (r *response) retire(keep int) {
+	request := Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}, "keep": {strconv.Itoa(keep)}})
+	if answer, err := r.client.send(r.ctx, r.server, request); err == nil {
+		answer.Body.Close()
+	}
 }
 
 // join adds a connection. If the server or a load balancer refuses it, there is one stripe fewer.
@@ -137,7 +144,7 @@ func (r *response) read(body io.Reader) {
 	for r.ctx.Err() == nil {
 		frame, err := native.ReadFrame(body)
 		if errors.Is(err, io.EOF) {
-			return // the End frame is on another stripe
+			return // the stripe is retired, or the End frame is on another
 		}
 		if err != nil {
 			r.cancel(readError(err))
@@ -170,6 +177,7 @@ func (r *response) deliver(frame native.Frame) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.newest = max(r.newest, frame.Sequence)
 	for frame.Sequence > r.sequence+lead && r.ctx.Err() == nil {
 		r.passed.Wait()
 	}

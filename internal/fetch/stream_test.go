@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"encoding/pem"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httptrace"
 	"net/textproto"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -181,7 +183,7 @@ func TestAWatchdogCountsOnlySilentWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w watchdog
 		ctx, cancel := context.WithCancelCause(t.Context())
-		go w.watch(ctx, spareSilence, cancel)
+		go w.watch(ctx, spareSilence, cancel, always)
 		for range 50 {
 			time.Sleep(native.HeartbeatInterval)
 			w.signs.Add(1)
@@ -222,6 +224,55 @@ func TestStripes(t *testing.T) {
 			t.Errorf("%d bytes came on stripes, of %d queries", striped.Load(), server.Opened.Load())
 		}
 	})
+	t.Run("retired", func(t *testing.T) {
+		// The tree holds back most of the result until the stripes have joined and been retired.
+		var joined, left sync.WaitGroup
+		joined.Add(3)
+		left.Add(3)
+		server := apitest.Serve(t, apitest.Options{Data: data[:1000], OnFrame: func(_ context.Context, n int) error {
+			if n == 5 {
+				joined.Wait()
+			}
+			return nil
+		}})
+		client, _ := New(Config{Servers: []string{server.URL}})
+		r, err := openResponse(t.Context(), client.newAttempts(0), everything().values())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.close()
+		var stripes []*http.Response
+		for range 3 {
+			answer, err := client.send(r.ctx, server.URL, Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer answer.Body.Close()
+			stripes = append(stripes, answer)
+		}
+		r.retire(1)
+		var carried atomic.Int64
+		for _, answer := range stripes {
+			joined.Done()
+			r.readers.Go(func() {
+				defer left.Done()
+				body, _ := io.ReadAll(answer.Body)
+				carried.Add(int64(len(body)))
+				r.read(bytes.NewReader(body))
+			})
+		}
+		var state result.State
+		frame, err := r.next()
+		for ; err == nil && frame.Kind == native.Records; frame, err = r.next() {
+			if err := state.Add(frame.Records.Bytes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		// Each stripe may have been waiting for one more frame.
+		if left.Wait(); err != nil || state.Trailer().Totals != data[:1000].Totals() || carried.Load() > 3*80_000 {
+			t.Errorf("got %+v, %v; retired stripes carried %d bytes", state.Trailer(), err, carried.Load())
+		}
+	})
 	t.Run("refused", func(t *testing.T) {
 		var refused atomic.Bool
 		server := serve(t, func(next http.Handler) http.Handler {
@@ -249,8 +300,9 @@ func TestStripes(t *testing.T) {
 				}
 				return nil
 			}))
-			if requireWhole(t, data, server.URL, server.URL); !struck.Load() || server.Opened.Load() < 2 {
-				t.Errorf("struck: %v; %d queries", struck.Load(), server.Opened.Load())
+			notices := requireWhole(t, data, server.URL)
+			if !struck.Load() || server.Opened.Load() < 2 || hang && !strings.Contains(notices[0], stuckSilence.String()) {
+				t.Errorf("struck: %v; %d queries; %q", struck.Load(), server.Opened.Load(), notices)
 			}
 		})
 	}

@@ -18,6 +18,8 @@ import (
 const (
 	spareSilence = 4 * native.HeartbeatInterval
 	maxSilence   = 10 * time.Second
+	// stuckSilence is for one stripe, while others have later frames.
+	stuckSilence = 500 * time.Millisecond
 )
 
 // A watchdog ends an attempt whose server is silent while the client waits for it.
@@ -37,8 +39,10 @@ func (a *attempts) silenceLimit() time.Duration {
 	return min(spareSilence<<min(a.failures/servers, 8), maxSilence)
 }
 
-// watch runs until ctx ends.
-func (w *watchdog) watch(ctx context.Context, limit time.Duration, cancel context.CancelCauseFunc) {
+func always() bool { return true }
+
+// watch runs until ctx ends. Silence counts only while suspect says so.
+func (w *watchdog) watch(ctx context.Context, limit time.Duration, cancel context.CancelCauseFunc, suspect func() bool) {
 	const ticks = 8
 	ticker := time.NewTicker(limit / ticks)
 	defer ticker.Stop()
@@ -48,7 +52,7 @@ func (w *watchdog) watch(ctx context.Context, limit time.Duration, cancel contex
 		case <-ctx.Done():
 			return
 		}
-		if signs := w.signs.Load(); signs != seen || w.busy.Load() {
+		if signs := w.signs.Load(); signs != seen || w.busy.Load() || !suspect() {
 			seen, quiet = signs, -1
 		}
 	}
