@@ -1,0 +1,27 @@
+# Borders for parallel exports, and estimates
+
+`--parallel` and `--part` need key ranges with about equal shares, on labels that are heavily skewed, without reading anything twice.
+
+| Option | Verdict |
+|---|---|
+| Cut by label values | One value can hold most of the series. |
+| Split by shard | Balanced for free, but the parts are not ranges of the order, so their checksums don't join. |
+| Many small ranges, handed out as clients finish | Each range opens a stream on every node, and machines would need a coordinator. |
+| **Quantiles of a sample of the keys** | Series are placed by hash, so a few shards are a uniform sample. |
+
+A survey lists one key in 32 of up to eight shards, and asks again more densely if that gives under 500 keys a part. The root keeps 1 MiB of them
+at most. On a busy machine it took 58 ms for shards with 83,000 generated matches each, and 100 to 120 ms for 250,000: the listing still visits
+every match. In the test, four parts of 300,000 skewed series are each within 10% of their share, with a tenth of the series written after the plan.
+
+Borders affect only balance. Any keys at all cut the order into ranges that join exactly, so the one thing that must hold is that all clients use the
+same ones. Hence a plan file, made once, that also fixes the query: `--day yesterday` on eight machines around midnight would not.
+
+## Estimates
+
+The first estimator fetched 640 single series from all over the order. It put Parquet at 6.6 bytes a sample, where the export took 3.05: a real row
+group holds neighbours, which are alike and share a dictionary. It now encodes one block from the start of each of 48 equal ranges, and gave 3.08.
+
+## One file from several ranges
+
+Ranges cannot be written into one file side by side, as their sizes are unknown. Each gets a file of its own, and they are appended to the first
+at the end, one checkpoint each, so the disk never holds the export twice. Parquet needs none of this, which is one more reason to prefer it.
