@@ -1,7 +1,6 @@
 package node
 
 import (
-	"os"
 	"runtime/debug"
 	"sync"
 
@@ -30,24 +29,22 @@ func divide(self *topology.Node) budget {
 	return b
 }
 
-// gcPercent lets a heap triple, and reach 8 MiB at least, between collections.
-const gcPercent = 200
-
 // A heapLimit keeps Go's memory limit at what sockets leave of the budget.
 // The collector can't see the kernel's memory, and would fill its place with garbage.
 type heapLimit struct {
 	mu            sync.Mutex
 	room, applied int64
 	step          int64 // setting the limit stops the world, so it moves in steps
+	// ballast is never touched, so it takes no memory. It counts as live, which gives
+	// a tiny heap that much more room between collections. A higher GOGC would do
+	// so too, but multiplies the large heaps as well.
+	ballast []byte
 }
 
-// tuneRuntime fits the process's garbage collector to a budget. GOGC replaces its
-// pace, and GOMEMLIMIT can lower its limit.
-func tuneRuntime(b budget) *heapLimit {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
+// limitHeap fits the process's garbage collector to a budget. GOMEMLIMIT can lower the limit.
+func limitHeap(b budget) *heapLimit {
 	h := &heapLimit{room: min(b.runtime, debug.SetMemoryLimit(-1)), step: b.runtime / 100}
+	h.ballast = make([]byte, min(4<<20, b.runtime/64))
 	h.displace(0)
 	return h
 }
