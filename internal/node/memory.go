@@ -35,16 +35,11 @@ type heapLimit struct {
 	mu            sync.Mutex
 	room, applied int64
 	step          int64 // setting the limit stops the world, so it moves in steps
-	// ballast is never touched, so it takes no memory. It counts as live, which gives
-	// a tiny heap that much more room between collections. A higher GOGC would do
-	// so too, but multiplies the large heaps as well.
-	ballast []byte
 }
 
 // limitHeap fits the process's garbage collector to a budget. GOMEMLIMIT can lower the limit.
 func limitHeap(b budget) *heapLimit {
 	h := &heapLimit{room: min(b.runtime, debug.SetMemoryLimit(-1)), step: b.runtime / 100}
-	h.ballast = make([]byte, min(4<<20, b.runtime/64))
 	h.displace(0)
 	return h
 }
