@@ -46,7 +46,7 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 
 	fmt.Fprintf(&text, "Cluster %s, as %s sees it\n%s\n", printable(c.Cluster), printable(c.Server), c.headline())
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
-	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "SENT", "MEMORY", "SERVER", "CLIENT", "QUERY"), c.queryRows())
+	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER", "CLIENT", "QUERY"), c.queryRows())
 	if c.MoreQueries > 0 {
 		fmt.Fprintf(&text, "  and %d younger ones\n", c.MoreQueries)
 	}

@@ -52,12 +52,13 @@ function renderAttention(cluster) {
     element("tr", "", element("td", "", what), element("td", bad ? "bad" : "", state), element("td", "text", why));
   const lost = cluster.degraded_shards.filter((s) => !s.quorum);
   const explained = (n) => n.state !== "ready" && lost.some((s) => s.shard === n.shard);
+  const ready = new Set(cluster.nodes.filter((n) => n.state === "ready").map((n) => n.name));
   const rows = [
     ...lost.map((s) => row(`shard ${s.shard}`, "no quorum", true, s.waits_for.join("\n"))),
     ...cluster.nodes
       .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
       .map((n) => row(n.name, n.state, n.state === "unreachable", n.reason ?? "")),
-    ...cluster.suspects.map((s) => row(s.node, `suspected by ${s.by}`, false, s.reason)),
+    ...cluster.suspects.filter((s) => ready.has(s.node)).map((s) => row(s.node, `suspected by ${s.by}`, false, s.reason)),
   ];
   $("#attention").hidden = rows.length === 0;
   $("#attention tbody").replaceChildren(...rows);
