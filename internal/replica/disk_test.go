@@ -74,6 +74,24 @@ func TestCatchUpCostsWhatDiffers(t *testing.T) {
 	})
 }
 
+func TestCatchUpFindsAFewSeriesAmongMoreThanOnePageWalks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow with the race detector")
+	}
+	const count = 60_000
+	inShard(t, options{storeBytes: 64 << 20, ledgerBytes: 256 << 20}, func(s *shard) {
+		s.save(minutely(count, 0, 1)...)
+		s.crash(A)
+		s.save(point{"s0000", 1}.with(1), point{"s9999", 1}.with(1), point{"s9999b", 1}.with(1)) // first and last by key
+		s.start(A)
+		s.awaitVoting(A)
+		if fetched := s.fetched(A); fetched > 10<<10 {
+			t.Errorf("three samples cost %d bytes", fetched)
+		}
+		s.requireEqual(count + 3)
+	})
+}
+
 // Series with more samples a day than a chunk holds are cut differently once one is missing.
 func TestCatchUpMergesPiecesThatAreCutDifferently(t *testing.T) {
 	inShard(t, options{storeBytes: 1 << 20, pageBytes: 4 << 10}, func(s *shard) {
@@ -272,12 +290,11 @@ func TestAFullDiskRefusesWritesAndGoesOnReading(t *testing.T) {
 }
 
 func TestRetentionIsNeverSilent(t *testing.T) {
-	const day = 24 * time.Hour
-	inShard(t, options{retention: 2 * day, repair: time.Hour}, func(s *shard) {
-		early := point{"x", time.Now().UnixMilli()}
+	inShard(t, options{retention: 5 * time.Minute, repair: time.Minute}, func(s *shard) {
+		early := point{"x", chunk.WindowStart(time.Now().UnixMilli()) - 1} // simulated time begins at a midnight
 		s.save(early.with(1))
 		old := s.backup(A)
-		time.Sleep(4 * day)
+		time.Sleep(30 * time.Minute)
 		late := point{"x", time.Now().UnixMilli()}
 		s.save(late.with(1))
 		if result, err := s.writers[0].Write(s.t.Context(), []write.Series{early.with(1)}); err != nil || !strings.Contains(result.String(), "retention") {

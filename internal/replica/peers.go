@@ -35,10 +35,6 @@ func (r *Replica) handlePeers() {
 			}
 			return json.Marshal(cells)
 		})
-	serve(r, wire.Buckets, func(req wire.BucketsRequest) (wire.Pin, int) { return req.Pin, 8 * req.Count },
-		func(ctx context.Context, local reconcile.Local, req wire.BucketsRequest) ([]byte, error) {
-			return local.Buckets(ctx, req)
-		})
 	serve(r, wire.Read, func(req wire.ReadRequest) (wire.Pin, int) { return req.Pin, req.Bytes },
 		func(ctx context.Context, local reconcile.Local, req wire.ReadRequest) ([]byte, error) {
 			page, err := local.Read(ctx, req)

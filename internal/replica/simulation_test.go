@@ -28,6 +28,13 @@ var (
 	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
 )
 
+func scheduleCount() uint64 {
+	if testing.Short() {
+		return 10
+	}
+	return uint64(*schedules)
+}
+
 // TestSimulation takes one shard through random faults, within the promise: any
 // number of crashes and cuts, and one bad disk at a time.
 func TestSimulation(t *testing.T) {
@@ -35,10 +42,11 @@ func TestSimulation(t *testing.T) {
 		simulate(t, *replay, true)
 		return
 	}
+	count := scheduleCount()
 	var mu sync.Mutex
 	total := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
-		for seed := *firstSeed; seed < *firstSeed+uint64(*schedules); seed++ {
+		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				seen := simulate(t, seed, false).seen
@@ -53,14 +61,14 @@ func TestSimulation(t *testing.T) {
 	t.Log(total)
 	// A simulation in which nothing happens would pass.
 	for _, event := range []string{"saved", "refused", "failed", "wipe", "old disk", "covering", "two of three ready"} {
-		if total[event] == 0 && *schedules >= 100 {
+		if total[event] == 0 && count >= 100 {
 			t.Errorf("no schedule had %q", event)
 		}
 	}
 }
 
 func TestSimulationReplays(t *testing.T) {
-	for seed := range uint64(*schedules / 10) {
+	for seed := range scheduleCount() / 10 {
 		first, again := simulate(t, *firstSeed+seed, false).trace, simulate(t, *firstSeed+seed, false).trace
 		same := 0
 		for same < min(len(first), len(again)) && first[same] == again[same] {

@@ -197,7 +197,7 @@ func (d *delivery) failure() error {
 	}
 	problem := "no two replicas acknowledged the write together"
 	if o := d.open; o != nil {
-		problem = fmt.Sprintf("its replicas disagree on %.300s at %d", d.part.series(o.series).Key.String(), o.time)
+		problem = fmt.Sprintf("its replicas disagree on %s at %d", d.part.series(o.series).Key.String(), o.time)
 		if d.tally.voters.Unanimous() {
 			causes = append(causes, "which value was saved cannot be known; see `sluice settle`")
 		}

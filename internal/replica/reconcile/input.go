@@ -47,7 +47,7 @@ func fetch(ctx context.Context, group *sync.WaitGroup, source Source, req wire.R
 				close(pages) // which alone means that nothing is missing
 				return
 			}
-			req.AfterKey, req.AfterTime = page.Next.Key, page.Next.Time
+			req = req.After(page)
 		}
 	})
 	return &input{pages: pages}

@@ -22,8 +22,8 @@ const (
 	MaxPageBytes = 1 << 20
 	// pageSlack is what a page may take beyond its size: a record and a cursor.
 	pageSlack = stream.MaxRecordBytes + series.MaxKeyBytes + 16
-	// pageRecords ends a page that few records match, so that no call runs long.
-	pageRecords = 100_000
+	// pageRecords ends a walk over the index, so that no call runs long.
+	pageRecords = 50_000
 )
 
 // ServeBytes is the most memory that Local holds to give an answer of the given size.
@@ -41,27 +41,16 @@ func (l Local) Cells(_ context.Context, req wire.DigestsRequest) ([]digest.Cell,
 	return cells[:min(len(cells), wire.MaxCells)], err
 }
 
-// Buckets implements Source.
-func (l Local) Buckets(ctx context.Context, req wire.BucketsRequest) ([]byte, error) {
-	if req.Count < 1 || req.Count > wire.MaxBuckets {
-		return nil, fault.New(fault.BadRequest, "%d buckets; the limit is %d", req.Count, wire.MaxBuckets)
-	}
-	sums := make([]byte, 8*req.Count)
-	err := l.scan(ctx, stream.Request{Start: req.Span.Start, End: req.Span.End, Content: stream.Digests}, func(r stream.Record) error {
-		hash := digest.Hash(r.Key())
-		sum := sums[8*bucket(hash, req.Count):]
-		binary.LittleEndian.PutUint64(sum, binary.LittleEndian.Uint64(sum)+digest.WeightOf(hash).Run(r.Summary()).Sum)
-		return nil
-	})
-	return sums, err
-}
-
 func bucket(hash uint64, count int) int { return int(hash >> 32 % uint64(count)) }
 
 var errPageFull = errors.New("the page is full")
 
 // Read implements Source.
 func (l Local) Read(ctx context.Context, req wire.ReadRequest) (wire.Page, error) {
+	whole := stream.Request{Start: req.Span.Start, End: req.Span.End, After: series.Cursor{Key: req.AfterKey, Time: req.AfterTime}}
+	if req.Sums {
+		return l.sums(ctx, whole, req.Bytes/8)
+	}
 	var page wire.Page
 	add := func(r stream.Record) error {
 		if len(page.Records) > req.Bytes/64 {
@@ -73,7 +62,6 @@ func (l Local) Read(ctx context.Context, req wire.ReadRequest) (wire.Page, error
 		page.Next = r.Position().Clone()
 		return errPageFull
 	}
-	whole := stream.Request{Start: req.Span.Start, End: req.Span.End, After: series.Cursor{Key: req.AfterKey, Time: req.AfterTime}}
 	scans := []stream.Request{whole}
 	if len(req.Buckets) > 0 {
 		var err error
@@ -91,18 +79,40 @@ func (l Local) Read(ctx context.Context, req wire.ReadRequest) (wire.Page, error
 	return page, nil
 }
 
-// pick walks the index for about a page of the pieces in the wanted buckets. It
-// returns a scan for each, and where it stopped if that was not the end.
-func (l Local) pick(ctx context.Context, walk stream.Request, buckets []byte, pageBytes int) (scans []stream.Request, next series.Cursor, _ error) {
-	seen := 0
-	walk.Content = stream.Digests
-	err := l.scan(ctx, walk, func(r stream.Record) error {
+func (l Local) sums(ctx context.Context, req stream.Request, buckets int) (page wire.Page, err error) {
+	if buckets < 1 {
+		return page, fault.New(fault.BadRequest, "sums need a bucket")
+	}
+	page.Records = make([]byte, 8*buckets)
+	page.Next, err = l.walk(ctx, req, func(r stream.Record) bool {
+		hash := digest.Hash(r.Key())
+		sum := page.Records[8*bucket(hash, buckets):]
+		binary.LittleEndian.PutUint64(sum, binary.LittleEndian.Uint64(sum)+digest.WeightOf(hash).Run(r.Summary()).Sum)
+		return true
+	})
+	return page, err
+}
+
+// pick returns a scan for each of about a page of the pieces in the wanted buckets.
+func (l Local) pick(ctx context.Context, req stream.Request, buckets []byte, pageBytes int) (scans []stream.Request, next series.Cursor, err error) {
+	next, err = l.walk(ctx, req, func(r stream.Record) bool {
 		if b := bucket(digest.Hash(r.Key()), 8*len(buckets)); buckets[b/8]>>(b%8)&1 == 1 {
 			key, s := slices.Clone(r.Key()), r.Summary()
 			scans = append(scans, stream.Request{Start: s.MinTime, End: s.MaxTime, After: series.Cursor{Key: key, Time: s.MinTime - 1}, Through: key})
-			pageBytes -= int(unsafe.Sizeof(walk)) + len(key) + s.Count
+			pageBytes -= int(unsafe.Sizeof(req)) + len(key) + s.Count
 		}
-		if seen++; seen < pageRecords && pageBytes > 0 {
+		return pageBytes > 0
+	})
+	return scans, next, err
+}
+
+// walk visits pieces' summaries, which mostly needs only the index, until visit
+// has had enough or for pageRecords. It returns where it stopped, unless at the end.
+func (l Local) walk(ctx context.Context, req stream.Request, visit func(stream.Record) (more bool)) (next series.Cursor, _ error) {
+	seen := 0
+	req.Content = stream.Digests
+	err := l.scan(ctx, req, func(r stream.Record) error {
+		if seen++; visit(r) && seen < pageRecords {
 			return nil
 		}
 		next = r.Position().Clone()
@@ -111,7 +121,7 @@ func (l Local) pick(ctx context.Context, walk stream.Request, buckets []byte, pa
 	if errors.Is(err, errPageFull) {
 		err = nil
 	}
-	return scans, next, err
+	return next, err
 }
 
 // scan visits the pieces or digests of every series.

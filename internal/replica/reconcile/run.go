@@ -1,8 +1,9 @@
 package reconcile
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -88,17 +89,16 @@ func (j *Job) reconcileRun(ctx context.Context, r run) error {
 // differingBuckets returns a bit for each bucket of series, set if a peer differs
 // from the store there. It returns nil if so many differ that reading all is quicker.
 func (j *Job) differingBuckets(ctx context.Context, sources [quorum.Size]Source, span wire.Span) ([]byte, error) {
-	count := min(wire.MaxBuckets, max(64, 1<<bits.Len(uint(j.PageBytes/32))))
-	sums, err := askAll(ctx, sources, func(ctx context.Context, s Source) ([]byte, error) {
-		return s.Buckets(ctx, wire.BucketsRequest{Span: span, Count: count})
+	count := max(64, 1<<bits.Len(uint(j.PageBytes/64)))
+	sums, err := askAll(ctx, sources, func(ctx context.Context, s Source) ([]uint64, error) {
+		return sumsOf(ctx, s, span, count)
 	})
 	if err != nil {
 		return nil, err
 	}
 	set, differing := make([]byte, count/8), 0
 	for b := range count {
-		own := sums[j.Self][8*b:][:8]
-		if slices.ContainsFunc(sums[:], func(peer []byte) bool { return peer != nil && !bytes.Equal(peer[8*b:][:8], own) }) {
+		if slices.ContainsFunc(sums[:], func(peer []uint64) bool { return peer != nil && peer[b] != sums[j.Self][b] }) {
 			set[b/8] |= 1 << (b % 8)
 			differing++
 		}
@@ -107,4 +107,25 @@ func (j *Job) differingBuckets(ctx context.Context, sources [quorum.Size]Source,
 		return nil, nil
 	}
 	return set, nil
+}
+
+// sumsOf adds up a replica's digests of span by bucket.
+func sumsOf(ctx context.Context, source Source, span wire.Span, buckets int) ([]uint64, error) {
+	sums := make([]uint64, buckets)
+	for req := (wire.ReadRequest{Span: span, Bytes: 8 * buckets, Sums: true}); ; {
+		page, err := source.Read(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		if len(page.Records) != req.Bytes {
+			return nil, fmt.Errorf("a replica sent %d bytes for %d buckets", len(page.Records), buckets)
+		}
+		for b := range sums {
+			sums[b] += binary.LittleEndian.Uint64(page.Records[8*b:])
+		}
+		if page.Next.IsZero() {
+			return sums, nil
+		}
+		req = req.After(page)
+	}
 }

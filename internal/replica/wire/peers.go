@@ -46,18 +46,7 @@ type DigestsRequest struct {
 // MaxCells is more than the minutes of a day.
 const MaxCells = 2048
 
-// A BucketsRequest asks for a span's digest sums by the series' hashes, in Count
-// buckets, to find the series that differ. Count is at most MaxBuckets.
-type BucketsRequest struct {
-	Pin   Pin  `json:"pin"`
-	Span  Span `json:"span"`
-	Count int  `json:"count"`
-}
-
-// MaxBuckets makes a reply of 512 KiB.
-const MaxBuckets = 1 << 16
-
-// A ReadRequest asks for the next Page of a span's pieces.
+// A ReadRequest asks for the next Page of a span.
 type ReadRequest struct {
 	Pin       Pin    `json:"pin"`
 	Span      Span   `json:"span"`
@@ -67,9 +56,18 @@ type ReadRequest struct {
 	Buckets []byte `json:"buckets,omitempty"`
 	// Bytes is the size at which the page ends, after the record that passes it.
 	Bytes int `json:"bytes"`
+	// Sums asks, in place of the pieces, for the sums of their digests by bucket of
+	// series. It fills Bytes with 8 for each bucket.
+	Sums bool `json:"sums,omitempty"`
 }
 
-// A Page is a run of Piece records, and where the next page begins.
+// After returns the request for the page that follows page.
+func (r ReadRequest) After(page Page) ReadRequest {
+	r.AfterKey, r.AfterTime = page.Next.Key, page.Next.Time
+	return r
+}
+
+// A Page is a run of Piece records or of sums, and where the next page begins.
 type Page struct {
 	Records []byte
 	Next    series.Cursor // zero after the last page

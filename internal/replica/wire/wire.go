@@ -18,7 +18,6 @@ const (
 	Correct  = "replica.correct"  // AppendView and a batch → nothing
 	Hello    = "replica.hello"    // Greeting → Greeting
 	Digests  = "replica.digests"  // DigestsRequest → []digest.Cell
-	Buckets  = "replica.buckets"  // BucketsRequest → 8 bytes a bucket
 	Read     = "replica.read"     // ReadRequest → Page
 	Peek     = "replica.peek"     // PeekRequest → quorum.Vote
 	Override = "replica.override" // nothing → OverrideReply
