@@ -151,12 +151,14 @@ func TestCancelFindsTheServer(t *testing.T) {
 }
 
 func TestText(t *testing.T) {
-	c := newFakeCluster(800, 400, 40, 1)
-	c.trouble()
 	var out strings.Builder
-	if err := c.services["root-0"].Survey(t.Context()).WriteText(&out, false); err != nil {
-		t.Fatal(err)
-	}
+	synctest.Test(t, func(t *testing.T) { // so that ages are exact
+		c := newFakeCluster(800, 400, 40, 1)
+		c.trouble()
+		if err := c.services["root-0"].Survey(t.Context()).WriteText(&out, false); err != nil {
+			t.Fatal(err)
+		}
+	})
 	text := strings.Join(strings.Fields(out.String()), " ")
 	for _, want := range []string{
 		"storage 2397/2400. Shards with a quorum: 799/800.",

@@ -39,11 +39,11 @@ func TestStatusAndCancel(t *testing.T) {
 		t.Errorf("the export shows as %+v", running)
 	}
 	e2e.Run(t, "cancel", "--server", leaf, running.ID).Succeeded()
+	c.AwaitIdle() // although the client still reads nothing
 	if last, err := finish(); err == nil || strings.Contains(last, "trailer") {
 		t.Errorf("the cancelled export ended with %.100s, %v", last, err)
 	}
 	c.Sluice("cancel", "no-such-id").Exited(1, "no running query")
-	c.AwaitIdle()
 
 	c.Kill("storage-0-a")
 	c.Pause("storage-0-b")
