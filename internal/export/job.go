@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,6 +49,8 @@ type Job struct {
 	Resume bool
 	// Progress, if set, is called after each batch. Calls do not overlap.
 	Progress func(Progress)
+
+	partInterval time.Duration // replaces defaultPartInterval in tests
 }
 
 // Progress counts what is verified and written, by earlier runs too.

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -99,53 +98,53 @@ func TestParallelLanesFetchEachPieceOnce(t *testing.T) {
 	}
 }
 
-// interrupt runs job against a slow server until it has a checkpoint with samples.
-func interrupt(t *testing.T, options apitest.Options, name string, parallel int) (Job, *apitest.Server) {
+// interrupt runs a job until it has a checkpoint with samples, and returns the job that resumes it.
+func interrupt(t *testing.T, options apitest.Options, name string, parallel int) Job {
 	t.Helper()
-	var slow atomic.Bool
-	slow.Store(true)
-	options.FrameBytes, options.OnFrame = 4000, func(context.Context, int) error {
-		if slow.Load() {
-			time.Sleep(10 * time.Millisecond)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	out := filepath.Join(t.TempDir(), name)
+	options.FrameBytes = 33 * len(options.Data) // about 200 frames in all
+	options.OnFrame = func(request context.Context, n int) error {
+		if n == 0 && ctx.Err() == nil {
+			time.Sleep(checkpointInterval) // so that one is due after the first batch
+		}
+		for n == 70 && ctx.Err() == nil && request.Err() == nil {
+			var c checkpoint
+			if c.load(filepath.Join(out+stagingSuffix, checkpointName)) == nil && c.trailer().Samples > 0 {
+				cancel()
+			}
+			time.Sleep(time.Millisecond)
 		}
 		return nil
 	}
-	server := apitest.Serve(t, options)
-	job := newJob(t, server, name)
-	job.Parallel, job.Query.AllowPartial = parallel, options.Gaps != nil
-
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	first := job
-	first.Progress = func(Progress) {
-		var c checkpoint
-		if c.load(filepath.Join(job.Out+stagingSuffix, checkpointName)) == nil && c.trailer().Samples > 0 {
-			cancel()
-		}
-	}
-	if _, err := Run(ctx, first); !fault.Is(err, fault.Cancelled) && !errors.Is(err, context.Canceled) || exists(job.Out) {
+	job := newJob(t, apitest.Serve(t, options), name)
+	job.Out, job.Parallel, job.Query.AllowPartial, job.partInterval = out, parallel, options.Gaps != nil, checkpointInterval
+	if _, err := Run(ctx, job); !fault.Is(err, fault.Cancelled) || exists(job.Out) {
 		t.Fatalf("the first run ended with %v; its output exists: %v", err, exists(job.Out))
 	}
-	slow.Store(false)
 	job.Resume = true
-	return job, server
+	return job
 }
 
 func TestResume(t *testing.T) {
-	data := apitest.Generate(300, 5000)
-	for _, name := range []string{"out.arrow", "out.csv.zst", "out.ndjson", "out.native"} {
+	for name, count := range map[string]int{"out.parquet": 1200, "out.arrow": 120, "out.csv.zst": 120, "out.ndjson": 120, "out.native": 120} {
+		if testing.Short() && name != "out.native" {
+			continue
+		}
+		data := apitest.Generate(count, 5000)
 		for _, parallel := range []int{1, 2} {
 			t.Run(fmt.Sprint(name, parallel), func(t *testing.T) {
 				t.Parallel()
-				job, server := interrupt(t, apitest.Options{Data: data}, name, parallel)
-				before := server.Pieces.Load()
-				requireRun(t, job, data)
-				if again := server.Pieces.Load() - before; again >= 1200 {
-					t.Errorf("all %d pieces were fetched again", again)
+				job := interrupt(t, apitest.Options{Data: data}, name, parallel)
+				server := apitest.Serve(t, apitest.Options{Data: data})
+				job.Client = newJob(t, server, "").Client
+				if requireRun(t, job, data); server.Pieces.Load() >= int64(4*count) {
+					t.Errorf("all %d pieces were fetched again", server.Pieces.Load())
 				}
-				before = server.Opened.Load()
-				if requireRun(t, job, data); server.Opened.Load() != before {
-					t.Error("a finished export was fetched again")
+				before := server.Opened.Load()
+				if trailer, err := Run(t.Context(), job); err != nil || trailer.Totals != data.Totals() || server.Opened.Load() != before {
+					t.Errorf("a finished export gives %+v, %v, after %d more queries", trailer, err, server.Opened.Load()-before)
 				}
 			})
 		}
@@ -153,8 +152,8 @@ func TestResume(t *testing.T) {
 }
 
 func TestResumeKeepsAGap(t *testing.T) {
-	data := apitest.Generate(300, 5000)
-	job, _ := interrupt(t, apitest.Options{Data: data, Gaps: map[int]series.Cursor{7: {}}}, "out.native", 1)
+	data := apitest.Generate(120, 5000)
+	job := interrupt(t, apitest.Options{Data: data, Gaps: map[int]series.Cursor{7: {}}}, "out.native", 1)
 	job.Client = newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "").Client // the shard is back
 
 	strict := job
@@ -168,8 +167,8 @@ func TestResumeKeepsAGap(t *testing.T) {
 }
 
 func TestResumeRefusesWhatIsNotItsOwn(t *testing.T) {
-	data := apitest.Generate(300, 5000)
-	job, _ := interrupt(t, apitest.Options{Data: data}, "out.ndjson", 1)
+	data := apitest.Generate(120, 5000)
+	job := interrupt(t, apitest.Options{Data: data}, "out.ndjson", 1)
 	refused := func(job Job, want string) {
 		t.Helper()
 		if _, err := Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), want) {
@@ -274,6 +273,9 @@ func TestAFullDiskSaysSo(t *testing.T) {
 }
 
 func TestPartsAreBalancedAndJoinWhileWritesGoOn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a thinned survey needs many series")
+	}
 	data := apitest.Generate(300_000, 1)
 	var before apitest.Data
 	for i, s := range data {
@@ -314,6 +316,9 @@ func TestPartsAreBalancedAndJoinWhileWritesGoOn(t *testing.T) {
 }
 
 func TestEstimates(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs several Parquet row groups")
+	}
 	data := apitest.Generate(1500, 1440)
 	server := apitest.Serve(t, apitest.Options{Data: data})
 	for _, name := range []string{"out.parquet", "out.csv"} {

@@ -110,20 +110,21 @@ func (s *fileSink) mark() func() (stored, error) {
 
 func (s *fileSink) close() { _ = s.file.Close() } // what counts has been synced
 
-// partInterval ends a part early in a slow export, which would else lose much work in a crash.
-const partInterval = 30 * time.Second
+// defaultPartInterval ends a part early in a slow export, which would else lose much work in a crash.
+const defaultPartInterval = 30 * time.Second
 
 // A folderSink writes Parquet parts. Only a closed part can be gone on from.
 type folderSink struct {
-	folder *parquet.Folder
-	parts  []table.File
-	marked time.Time
+	folder   *parquet.Folder
+	parts    []table.File
+	interval time.Duration
+	marked   time.Time
 }
 
 func (s *folderSink) write(block []byte) error { return s.folder.Write(block) }
 func (s *folderSink) close()                   { s.folder.Abort() }
 
-func (s *folderSink) due(bool) bool { return s.folder.Full() || time.Since(s.marked) >= partInterval }
+func (s *folderSink) due(bool) bool { return s.folder.Full() || time.Since(s.marked) >= s.interval }
 
 func (s *folderSink) mark() func() (stored, error) {
 	s.marked = time.Now()

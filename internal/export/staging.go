@@ -37,6 +37,8 @@ type staging struct {
 	out, dir string
 	lock     *flock.Flock
 	finished bool
+
+	partInterval time.Duration
 }
 
 // finishedBefore returns the trailer of an export that --resume finds complete.
@@ -72,7 +74,7 @@ func openStaging(job Job, format format, c *checkpoint) (destination, error) {
 	if target, err := filepath.EvalSymlinks(out); err == nil { // as a shell does, write to where a link leads
 		out = target
 	}
-	s := &staging{format: format, out: out, dir: out + stagingSuffix}
+	s := &staging{format: format, out: out, dir: out + stagingSuffix, partInterval: cmp.Or(job.partInterval, defaultPartInterval)}
 	if entries, _ := os.ReadDir(s.dir); len(entries) > 0 && !exists(s.path(lockName)) {
 		return nil, fault.New(fault.BadRequest, "%s is in the way, and is not an unfinished export", s.dir)
 	}
@@ -89,7 +91,7 @@ func openStaging(job Job, format format, c *checkpoint) (destination, error) {
 			err = job.mayResume(s.dir, c.Spec, c.trailer())
 		}
 		for i, lane := range c.Lanes {
-			if err == nil && !c.Sealed && lane.Stored.Bytes > 0 {
+			if err == nil && lane.Stored.Bytes > 0 && !s.renamed(c) {
 				err = copyStored(io.Discard, s.lanePath(i), lane.Stored)
 			}
 		}
@@ -151,7 +153,7 @@ func (s *staging) lanePath(lane int) string {
 func (s *staging) open(lane int, was stored) (sink, error) {
 	if s.format.folder {
 		folder, err := parquet.OpenFolder(s.path(dataName), s.format.columns, fmt.Sprintf("%02d-", lane), was.Parts)
-		return &folderSink{folder, was.Parts, time.Now()}, err
+		return &folderSink{folder, was.Parts, s.partInterval, time.Now()}, err
 	}
 	file, err := openFileSink(s.lanePath(lane), was)
 	if err == nil && lane == 0 && was.Bytes == 0 {
@@ -252,9 +254,12 @@ func (s *staging) sealFolder(c *checkpoint) error {
 	return c.manifest(c.parts()).Save(files.ManifestPath(dir))
 }
 
+// renamed reports whether an earlier run gave the output its final name.
+func (s *staging) renamed(c *checkpoint) bool { return c.Sealed && !exists(s.path(dataName)) }
+
 // publish gives the sealed output its final name. Whatever has that name has its manifest too.
 func (s *staging) publish(c *checkpoint) error {
-	if !exists(s.path(dataName)) { // an earlier run got past the rename
+	if s.renamed(c) {
 		_, err := os.Stat(files.ManifestPath(s.out))
 		return err
 	}

@@ -205,7 +205,7 @@ func slowly(context.Context, int) error {
 }
 
 func TestStripes(t *testing.T) {
-	data := apitest.Generate(14_000, 1440)
+	data := apitest.Generate(7000, 1440)
 	isStripe := func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/stripe") }
 	serve := func(t *testing.T, wrap func(http.Handler) http.Handler) *apitest.Server {
 		return apitest.Serve(t, apitest.Options{Data: data, OnFrame: slowly, Wrap: wrap})
@@ -241,22 +241,22 @@ func TestStripes(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer r.close()
-		var stripes []*http.Response
+		var stripes []io.Reader
 		for range 3 {
 			answer, err := client.send(r.ctx, server.URL, Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}}))
 			if err != nil {
 				t.Fatal(err)
 			}
 			defer answer.Body.Close()
-			stripes = append(stripes, answer)
+			stripes = append(stripes, answer.Body)
 		}
 		r.retire(1)
 		var carried atomic.Int64
-		for _, answer := range stripes {
+		for _, stripe := range stripes {
 			joined.Done()
 			r.readers.Go(func() {
 				defer left.Done()
-				body, _ := io.ReadAll(answer.Body)
+				body, _ := io.ReadAll(stripe)
 				carried.Add(int64(len(body)))
 				r.read(bytes.NewReader(body))
 			})

@@ -103,17 +103,22 @@ func TestChunksDoNotLeakPastTheRange(t *testing.T) {
 // A job is an export of generated series, and the trailer that it must have.
 type job struct {
 	*e2e.Cluster
-	query []string
-	want  string
+	data, query []string
+	want        string
 }
 
 // newJob starts a cluster whose export is several times what its windows and sockets can hold.
 func newJob(t *testing.T, count int, flags ...string) job {
 	t.Helper()
-	data := []string{"--synthetic-series", fmt.Sprint(count), "--synthetic-values", "noise"}
-	j := job{query: []string{"--match", `{source="synthetic"}`, "--start", "1798934400", "--end", "1799020799"}}
-	j.Cluster = e2e.Up(t, slices.Concat([]string{"--shards", "2", "--leaves", "2", "--mids", "1", "--memory", "64MiB"}, data, flags)...)
-	j.want = strings.TrimSpace(e2e.Run(t, slices.Concat([]string{"reference", "--seed", "1"}, data, j.query)...).Succeeded().Stdout)
+	j := job{data: []string{"--synthetic-series", fmt.Sprint(count), "--synthetic-values", "noise"}}
+	j.Cluster = e2e.Up(t, slices.Concat([]string{"--shards", "2", "--leaves", "2", "--mids", "1", "--memory", "64MiB"}, j.data, flags)...)
+	return j.matching(t, `{source="synthetic"}`)
+}
+
+func (j job) matching(t *testing.T, selector string) job {
+	t.Helper()
+	j.query = []string{"--match", selector, "--start", "1798934400", "--end", "1799020799"}
+	j.want = strings.TrimSpace(e2e.Run(t, slices.Concat([]string{"reference", "--seed", "1"}, j.data, j.query)...).Succeeded().Stdout)
 	return j
 }
 
@@ -122,12 +127,17 @@ func (j job) args(more ...string) []string {
 }
 
 func TestResumeAfterKillsAtAnyMoment(t *testing.T) {
-	j := newJob(t, 4000)
-	for i, name := range []string{"out.parquet", "out.arrow", "out.csv.zst", "out.ndjson", "out.native"} {
-		t.Run(name, func(t *testing.T) {
+	j := newJob(t, 20_000)
+	// Each takes about as long to write and read back.
+	for _, c := range []struct{ name, plans, parallel string }{
+		{"out.parquet", "p[01].", "2"}, {"out.arrow", "p0[0-4]", "3"}, {"out.csv.zst", "p0[01]", "1"},
+		{"out.ndjson", "p0[0-4]", "1"}, {"out.native", "p..", "3"},
+	} {
+		j := j.matching(t, `{plan=~"`+c.plans+`"}`)
+		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			out := filepath.Join(t.TempDir(), name)
-			args := j.args("--out", out, "--resume", "--parallel", fmt.Sprint(1+i%2*2))
+			out := filepath.Join(t.TempDir(), c.name)
+			args := j.args("--out", out, "--resume", "--parallel", c.parallel)
 			kills := 0
 			// Each run lives a little longer than the last, until one gets to the end.
 			for life := 10 * time.Millisecond; ; life += life / 3 {
