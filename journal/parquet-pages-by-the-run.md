@@ -12,9 +12,10 @@ time includes 2.2 to 3.0 ns for decoding the chunks. Other work ran beside it, s
 |---|---|---|---|---|
 | parquet-go 0.34's `GenericWriter`, with dictionaries, delta timestamps and Snappy | 3.22 | 57 to 62 | 9.03 | 59 |
 | Own pages, with the library's Snappy on values | 3.04 | 14.9 | 8.45 | 8.8 to 9.1 |
-| **Own pages, with Snappy that looks only at the value before** | **3.01** | **8.8 to 10.8** | **8.45** | **10.0 to 12.2** |
+| Own pages, with Snappy that looks only at the value before | 3.01 | 8.8 to 10.8 | 8.45 | 10.0 to 12.2 |
+| **The same, one store a counter, and skipping through noise** (one run) | **3.02** | **8.1** | **8.45** | **6.5** |
 
-The first row is commit a82da90, "Encode CSV, Arrow and Parquet in independent blocks"; 93c319c, "Write Parquet's pages by the run, and read every table back", took it out.
+The first row is commit a82da90, "Encode CSV, Arrow and Parquet in independent blocks"; 93c319c, "Write Parquet's pages by the run, and read every table back", took it out. The benchmark is younger, and was run with that commit's `encoder.go`.
 It is three times as fast as the earlier experiment suggested, with five columns and a newer library, but still costs more than twice the rest of the export.
 A row writer hashes the labels of every row, and a series has 1,440 rows with the same ones.
 
@@ -26,7 +27,7 @@ The library still does the delta and bit packing, the Thrift, and all reading, s
   seldom mixes kinds. Choosing by the series would suit mixed groups better, but readers are only promised this one way of falling back.
 - **No byte-stream-split.** In the earlier experiment it took full floats from 8.28 to 6.93 bytes, but as far as we know Spark's vectorised reader lacks it, and the size is met without it. Spark itself was not at hand to test.
 - **Snappy by hand for plain values.** A counter's double differs from the one before in two or three bytes. Saying just that is as small as what the general search finds, and saves
-  about 5 ns on the mix. On noise it loses 1 to 3 ns, since the search soon gives up there.
+  about 5 ns on the mix. On noise it lost 1 to 3 ns until it learnt to give up as the search does.
 - **A page of timestamps for each long series.** Delta blocks share a minimum, so the step back to the next series' midnight would widen 128 deltas to 27 bits: 0.3 bytes a sample, by calculation.
 - **No bounds for `value` beside a NaN.** DuckDB sorts NaN highest, so a maximum that ignored it could hide rows.
 
