@@ -14,7 +14,7 @@ import (
 
 // An attempt is an input's stream from one node.
 type attempt struct {
-	engine *Engine
+	run    *run
 	node   *topology.Node
 	id     uint64
 	tier   int
@@ -23,6 +23,7 @@ type attempt struct {
 	window *flow.Window
 
 	delivered bool
+	onTrial   bool // it was opened because another node seemed slow
 	vigil     vigil
 }
 
@@ -37,9 +38,10 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &attempt{engine: r.Engine, node: node, id: r.newStreamID(), tier: in.route.tier, shards: in.rest.Shards, window: window}
+	a := &attempt{run: r, node: node, id: r.newStreamID(), tier: in.route.tier, shards: in.rest.Shards, window: window}
 	order := feed.Order{Request: in.rest, Tier: a.tier, Lineage: append(slices.Clip(r.order.Lineage), a.id)}
 	a.stream = r.cfg.Network.Open(node, order.Encode(), grant)
+	r.attempts[a] = struct{}{}
 	return a, nil
 }
 
@@ -68,6 +70,14 @@ func (a *attempt) watch() transport.Pulse {
 	return pulse
 }
 
+// probeAll starts the clock on every child. Nodes fail together, by the machine,
+// and the run would otherwise wait out each one's silence in turn.
+func (r *run) probeAll() {
+	for a := range r.attempts {
+		a.stream.Probe()
+	}
+}
+
 func (a *attempt) isOn(node *topology.Node) bool { return a != nil && a.node == node }
 
 // ready is nil for no attempt, so that a select ignores it.
@@ -86,6 +96,7 @@ const cancelWait = 250 * time.Millisecond
 // and the nodes below it are told directly.
 func (a *attempt) close() {
 	a.window.Close()
+	delete(a.run.attempts, a)
 	heard, ended := a.stream.Pulse().Heard, a.stream.Close()
 	if isClosed(ended) {
 		return
@@ -95,11 +106,11 @@ func (a *attempt) close() {
 			return
 		}
 		if a.stream.Pulse().Heard == heard {
-			a.engine.blame(a.node, silent, "it does not answer")
+			a.run.blame(a.node, silent, "it does not answer")
 		}
-		a.engine.abandon(a.id, a.tier, a.shards)
+		a.run.abandon(a.id, a.tier, a.shards)
 		if <-ended; a.stream.Pulse().Heard != heard {
-			a.engine.suspects.heardFrom(a.node)
+			a.run.suspects.heardFrom(a.node)
 		}
 	})
 }

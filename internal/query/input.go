@@ -43,7 +43,7 @@ type input struct {
 
 func (r *run) newInput(req stream.Request, route route) *input {
 	req.After = req.After.Clone()
-	return &input{run: r, route: route, rest: req, pace: newPace()}
+	return &input{run: r, route: route, rest: req, pace: newPace(route.tier)}
 }
 
 // start opens the stream ahead of the first read. If it cannot, that read deals with it.

@@ -35,6 +35,8 @@ type run struct {
 	account *flow.Account
 	timer   *time.Timer
 	inputs  int // that divide the account's share
+	// attempts holds every open stream from below.
+	attempts map[*attempt]struct{}
 	// rotation varies, from one query to the next, which replica sends the data.
 	rotation int
 	// gaveUp says that some input has already been waited for in vain.
@@ -46,7 +48,7 @@ func (e *Engine) run(ctx context.Context, order feed.Order, out feed.Outlet, acc
 	defer account.Close()
 	r := &run{
 		Engine: e, ctx: ctx, order: order, out: out, account: account,
-		pump: feed.NewPump(ctx, out, account, parking), timer: time.NewTimer(time.Hour),
+		pump: feed.NewPump(ctx, out, account, parking), timer: time.NewTimer(time.Hour), attempts: make(map[*attempt]struct{}),
 	}
 	r.timer.Stop()
 	if len(order.Lineage) > 0 {

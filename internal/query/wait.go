@@ -43,11 +43,15 @@ func (in *input) refill() error {
 }
 
 func (in *input) take(a *attempt, frame transport.Frame, err error, now time.Time) {
-	in.accept(a, frame.Buffer, err)
-	if in.pace.since.IsZero() {
-		in.pace.since, in.pace.starved = now, 0
+	switch {
+	case a.delivered:
+	case a.onTrial && in.current != nil && in.current != a:
+		in.pace.restart(in.current.node, now)
+	default:
+		in.pace.restart(nil, now)
 	}
-	in.pace.starved -= frame.Starved
+	in.accept(a, frame.Buffer, err)
+	in.pace.own -= frame.Starved
 	in.reviewPace(now)
 }
 
@@ -70,7 +74,6 @@ type wait struct {
 	spare *attempt
 	// headStart counts the ticks left in which only the spare may win.
 	headStart int
-	onTrial   bool
 	raced     bool // for being stuck
 
 	// tried lists this round's nodes. Once all have failed, a new round starts at retryAt.
@@ -123,7 +126,8 @@ func (w *wait) end() {
 func (w *wait) account(now time.Time) {
 	waited := now.Sub(w.accounted)
 	w.accounted = now
-	w.pace.starved += waited
+	w.pace.waited += waited
+	w.pace.own += waited
 	w.input.run.pump.Starved(waited, now)
 }
 
@@ -136,7 +140,9 @@ func (w *wait) poll(now time.Time) (done bool, err error) {
 		frame, err := a.poll()
 		switch {
 		case frame.Buffer != nil || errors.Is(err, io.EOF):
-			w.win(a, now)
+			if a == w.spare {
+				w.spare = nil
+			}
 			w.take(a, frame, err, now)
 			return true, nil
 		case err != nil:
@@ -146,18 +152,6 @@ func (w *wait) poll(now time.Time) (done bool, err error) {
 		}
 	}
 	return false, nil
-}
-
-func (w *wait) win(a *attempt, now time.Time) {
-	switch {
-	case a == w.spare && w.onTrial:
-		w.pace.beginTrial(w.current.node, now)
-	case !a.delivered: // the old node's record says nothing about this one
-		w.pace = pace{tolerated: w.pace.tolerated}
-	}
-	if a == w.spare {
-		w.spare = nil
-	}
 }
 
 // lose closes a failed attempt. It returns the error if no other node would do better.
@@ -180,7 +174,7 @@ func (w *wait) lose(a *attempt, err *fault.Error) error {
 		w.began = ended
 	}
 	w.drop()
-	w.current, w.spare, w.onTrial = w.spare, nil, false
+	w.current, w.spare = w.spare, nil
 	// A refusal is not a death. It ends a new query at once, and slows a running one.
 	if nodesFault || err.Code == fault.Cancelled || err.Code == fault.MemoryBudget && r.pump.Started() {
 		return nil
@@ -229,7 +223,7 @@ func (w *wait) tick(now time.Time) error {
 	pulse := a.watch()
 	r.out.WaitsFor(cmp.Or(pulse.WaitsFor, a.node.Name))
 	if w.account(now); pulse.WaitsFor != "" {
-		w.pace.starved = 0 // the fault lies further down
+		w.pace.own = 0 // the fault lies further down
 	}
 	w.reviewPace(now)
 
@@ -245,6 +239,7 @@ func (w *wait) tick(now time.Time) error {
 		if w.hasNext(now) && (certain || r.budget.silence.Allow()) {
 			node, _ := w.next()
 			w.race(node)
+			r.probeAll()
 		}
 	case a.vigil.stuck(a.tier) && !w.raced:
 		if node, _ := w.next(); node != nil && r.budget.suspicion.Allow() {
@@ -292,8 +287,9 @@ func (w *wait) considerTrial() {
 		return
 	}
 	if node, rank := w.next(); node != nil && rank == healthy && w.input.run.budget.suspicion.Allow() {
-		w.race(node)
-		w.headStart, w.onTrial = headStartTicks, w.spare != nil
+		if w.race(node); w.spare != nil {
+			w.headStart, w.spare.onTrial = headStartTicks, true
+		}
 	}
 }
 
@@ -307,7 +303,7 @@ func (w *wait) dropSpare() {
 	if w.spare != nil {
 		w.spare.close()
 	}
-	w.spare, w.onTrial, w.headStart = nil, false, 0
+	w.spare, w.headStart = nil, 0
 }
 
 // giveUp returns the error for an input that no node will serve.

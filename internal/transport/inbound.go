@@ -38,6 +38,7 @@ type Inbound struct {
 	needFrame uint32
 	needBytes int
 	probedAt  time.Time // zero unless a probe is unanswered
+	heardThen uint64    // the link's count at probedAt
 	waitsFor  string
 }
 
@@ -97,7 +98,7 @@ func (in *Inbound) Probe() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.probedAt.IsZero() {
-		in.probedAt = time.Now()
+		in.probedAt, in.heardThen = time.Now(), in.link.heard.Load()
 		in.link.send(kindProbe, in.id, 0, 0)
 	}
 }
@@ -106,6 +107,8 @@ func (in *Inbound) Probe() {
 type Pulse struct {
 	// Heard counts all messages from that node. It stands still if the node does.
 	Heard uint64
+	// Unanswered is how long ago a probe or a handshake began, if nothing has been heard since.
+	Unanswered time.Duration
 	// RoundTrip is the shortest one seen, or zero until the node has been reached.
 	RoundTrip time.Duration
 	// WaitsFor is the descendant that the sender last said it was waiting for.
@@ -118,7 +121,13 @@ type Pulse struct {
 func (in *Inbound) Pulse() Pulse {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return Pulse{in.link.heard.Load(), time.Duration(in.link.roundTrip.Load()), in.waitsFor, in.endedAt}
+	p := Pulse{Heard: in.link.heard.Load(), RoundTrip: time.Duration(in.link.roundTrip.Load()), WaitsFor: in.waitsFor, EndedAt: in.endedAt}
+	if p.RoundTrip == 0 {
+		p.Unanswered = time.Since(in.link.began)
+	} else if !in.probedAt.IsZero() && p.Heard == in.heardThen {
+		p.Unanswered = time.Since(in.probedAt)
+	}
+	return p
 }
 
 // Close drops the stream and its frames. The channel closes once the sender

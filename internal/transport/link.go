@@ -31,6 +31,7 @@ type link struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	outbox  *outbox
+	began   time.Time
 
 	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
 	roundTrip atomic.Int64  // the shortest seen
@@ -43,7 +44,7 @@ type link struct {
 }
 
 func newLink(n *Network, peer *topology.Node, token string, forget func()) *link {
-	l := &link{network: n, peer: peer, token: token, forget: forget, outbox: newOutbox(), exchanges: make(map[uint64]exchange)}
+	l := &link{network: n, peer: peer, token: token, forget: forget, outbox: newOutbox(), began: time.Now(), exchanges: make(map[uint64]exchange)}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	return l
 }
