@@ -162,7 +162,7 @@ func (a *arbiter) decide(t int64, votes ballot) (uint64, error) {
 	}
 	bits, known := votes.winner()
 	if !known {
-		return 0, fault.New(fault.Internal, "the value of %.200s at %d is contested: a replica lost it and the others disagree; choose one with `sluice settle`", a.key, t)
+		return 0, fault.New(fault.Internal, "the value of %s at %d is contested: a replica lost it and the others disagree; choose one with `sluice settle`", a.key, t)
 	}
 	return bits, nil
 }

@@ -198,9 +198,9 @@ func writeHello(conn net.Conn, payload []byte) error {
 	return err
 }
 
-// readHello may buffer: each side waits for the other before it says more.
+// readHello must not read ahead: on a connection that joins a link, frames follow at once.
 func readHello(conn net.Conn) ([]byte, error) {
-	r := newReader(conn)
+	r := reader{in: conn}
 	h, err := r.header()
 	if err != nil {
 		return nil, err

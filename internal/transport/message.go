@@ -18,7 +18,9 @@ const (
 	// MaxCallBytes limits a call's request, and its reply.
 	MaxCallBytes = 16 << 20
 	// maxNoteBytes limits whatever arrives without credit or a reservation.
-	maxNoteBytes = 64 << 10
+	maxNoteBytes = 512 << 10
+	// maxErrorText lets an error quote the largest series, and fit a note once escaped.
+	maxErrorText = 64 << 10
 )
 
 // kind says what a message is. The comments give its two arguments and its payload.
@@ -94,10 +96,11 @@ func (m *message) appendHead(dst []byte) []byte {
 // A reader takes messages off one connection. After each header the caller
 // reads or skips the payload, so it decides what memory the payload may use.
 type reader struct {
-	in  *bufio.Reader
+	in  io.Reader
 	raw [headerBytes]byte
 }
 
+// newReader buffers enough to take small messages in one system call.
 func newReader(r io.Reader) *reader { return &reader{in: bufio.NewReaderSize(r, 1<<10)} }
 
 func (r *reader) header() (header, error) {
@@ -139,7 +142,10 @@ func (r *reader) payload(h header) ([]byte, error) {
 }
 
 func (r *reader) skip(h header) error {
-	_, err := r.in.Discard(h.length)
+	if h.length == 0 {
+		return nil
+	}
+	_, err := io.CopyN(io.Discard, r.in, int64(h.length))
 	return err
 }
 
@@ -152,7 +158,7 @@ func encodeError(err error, node string) []byte {
 	if e.Node == "" {
 		e.Node = node
 	}
-	e.Message = e.Message[:min(len(e.Message), 4<<10)]
+	e.Message = e.Message[:min(len(e.Message), maxErrorText)]
 	e.Shards = e.Shards[:min(len(e.Shards), 4<<10)]
 	encoded, _ := json.Marshal(e) // strings and numbers always marshal
 	return encoded

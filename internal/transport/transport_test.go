@@ -98,6 +98,14 @@ func TestStripedFramesArriveInOrder(t *testing.T) {
 	}
 }
 
+func TestAHelloLeavesWhatFollowsIt(t *testing.T) {
+	hello := message{header: header{kind: kindHello}}
+	played := bytes.NewReader(append(hello.appendHead(nil), "frames"...))
+	if _, err := readHello(tape{Reader: played}); err != nil || played.Len() != len("frames") {
+		t.Errorf("%d bytes are left, %v", played.Len(), err)
+	}
+}
+
 func TestAFrameWithoutCreditBreaksTheLink(t *testing.T) {
 	root, storage := pair(t)
 	storage.HandleStreams(func(_ context.Context, out *Outbound, _ []byte) error {
