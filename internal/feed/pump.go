@@ -33,7 +33,7 @@ const (
 	// queueDepth is the number of frames being filled or written at once.
 	queueDepth = 4
 	// maxDelay is how long a record may wait for others to fill its frame.
-	maxDelay = 25 * time.Millisecond
+	maxDelay = 40 * time.Millisecond
 )
 
 // A Pump moves one stream's records from a source to an outlet. It runs on one

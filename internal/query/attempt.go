@@ -64,9 +64,8 @@ func (a *attempt) poll() (transport.Frame, error) {
 // watch counts a tick of waiting for a.
 func (a *attempt) watch() transport.Pulse {
 	pulse := a.stream.Pulse()
-	if a.vigil.observe(pulse) {
-		a.stream.Probe()
-	}
+	a.vigil.observe(pulse)
+	a.stream.Probe()
 	return pulse
 }
 

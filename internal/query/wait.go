@@ -23,7 +23,7 @@ const (
 	minSilentWait = time.Second
 	minStuckWait  = time.Minute
 	// headStartTicks is how long a node on trial is ignored, so that its spare can win.
-	headStartTicks = 5
+	headStartTicks = 3
 )
 
 // refill gets the input's next frame, or its end.

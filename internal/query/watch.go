@@ -13,16 +13,14 @@ import (
 // stream unless a spare delivers first.
 
 const (
-	// tick is the pulse of a wait. Waits are measured in ticks and not by the
+	// tick is how often a child that holds up the merge is probed. Waits are measured in ticks and not by the
 	// clock, so that a server that was itself paused blames nobody.
-	tick = 20 * time.Millisecond
-	// probeTicks pass between probes of a child that holds up the merge.
-	probeTicks = 2
+	tick = 40 * time.Millisecond
 	// silentTicks, plus two round trips, pass before an unanswered probe means silence.
-	silentTicks = 4
+	silentTicks = 2
 	// stuckTicks for each tier pass before a child that answers but sends nothing
 	// is raced. So the parent nearest to a fault acts first.
-	stuckTicks = 25
+	stuckTicks = 12
 )
 
 // A vigil watches one attempt during one wait.
@@ -32,8 +30,8 @@ type vigil struct {
 	heard uint64
 }
 
-// observe counts a tick, and reports whether a probe is due.
-func (v *vigil) observe(pulse transport.Pulse) (probe bool) {
+// observe counts a tick.
+func (v *vigil) observe(pulse transport.Pulse) {
 	v.ticks++
 	switch {
 	case v.ticks == 1:
@@ -44,7 +42,6 @@ func (v *vigil) observe(pulse transport.Pulse) (probe bool) {
 		v.quiet = 0
 	}
 	v.heard = pulse.Heard
-	return v.ticks%probeTicks == 1
 }
 
 // silentFor returns how many times over the node has been quiet for too long.
