@@ -1,0 +1,116 @@
+package query
+
+import (
+	"math"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/topology"
+)
+
+const (
+	pacePeriod = 100 * time.Millisecond
+	// slowPeriods in a row make a node worth a trial of another. If it says that
+	// the fault lies further down, it gets as many again for each tier there.
+	slowPeriods = 2
+)
+
+// A pace finds a node that is merely slow. Some input always sets the merge's
+// pace, so that alone proves nothing. The test is to try a spare, and the rate
+// that a fruitless trial failed to beat is not questioned again until it halves.
+type pace struct {
+	tier int
+	// The period so far.
+	since   time.Time // zero until the first frame
+	records int
+	waited  time.Duration
+	own     time.Duration // the part of waited that the node did not spend waiting itself
+
+	// Rates are in records a second.
+	best, tolerated float64
+	lag             lag
+	trial           *trial
+}
+
+// A lag is a run of periods in which an input held up the merge.
+type lag struct {
+	periods int
+	// rate and ownShare are means. A node with a small share is waiting too,
+	// perhaps only because its own link is slow.
+	rate, ownShare float64
+}
+
+// A trial is a spare's first periods, after it replaced a node that seemed slow.
+type trial struct {
+	replaced *topology.Node
+	lag      lag
+	periods  int
+}
+
+// A verdict is the outcome of a trial.
+type verdict int
+
+const (
+	undecided verdict = iota
+	spareIsFaster
+	spareIsSlower
+)
+
+func newPace(tier int) pace { return pace{tier: tier, tolerated: math.Inf(1)} }
+
+// isSlow reports whether a spare should be tried.
+func (p *pace) isSlow() bool {
+	if p.lag.ownShare > 1./3 {
+		return p.lag.periods >= slowPeriods
+	}
+	return p.lag.periods >= slowPeriods*(1+p.tier)
+}
+
+// restart begins the measurements for another node. If that is on trial, replaced is the slow one.
+func (p *pace) restart(replaced *topology.Node, now time.Time) {
+	p.trial = nil
+	if replaced != nil {
+		p.trial = &trial{replaced: replaced, lag: p.lag}
+	}
+	p.since, p.records, p.waited, p.own, p.lag = now, 0, 0, 0, lag{}
+}
+
+// review ends the period if it is over. With a verdict it returns the node that was replaced.
+func (p *pace) review(now time.Time) (verdict, *topology.Node) {
+	elapsed := now.Sub(p.since)
+	if p.since.IsZero() || elapsed < pacePeriod {
+		return undecided, nil
+	}
+	rate := float64(p.records) / elapsed.Seconds()
+	share, ownShare := float64(p.waited)/float64(elapsed), float64(p.own)/float64(elapsed)
+	p.since, p.records, p.waited, p.own = now, 0, 0, 0
+	switch {
+	case p.trial != nil:
+		return p.judge(rate)
+	case ownShare > 1./3 && rate < p.tolerated, share > 1./2 && rate < p.best/4:
+		l := &p.lag
+		l.periods++
+		l.rate += (rate - l.rate) / float64(l.periods)
+		l.ownShare += (ownShare - l.ownShare) / float64(l.periods)
+	default:
+		p.lag, p.best, p.tolerated = lag{}, max(p.best, rate), max(p.tolerated, rate/3)
+	}
+	return undecided, nil
+}
+
+func (p *pace) judge(rate float64) (verdict, *topology.Node) {
+	t := p.trial
+	if t.periods++; t.periods < 2 { // the first goes into filling windows
+		return undecided, nil
+	}
+	// The spare may be on the same slow machine, so a rate far below the best
+	// halves the best, and it takes a few trials to give up on it.
+	p.trial, p.best, p.tolerated = nil, max(p.best/2, rate), max(t.lag.rate/2, rate/3)
+	switch {
+	case rate > 3*t.lag.rate && t.lag.ownShare > 3./4: // with a lesser share, others may have held the rate down
+		return spareIsFaster, t.replaced
+	case rate < t.lag.rate:
+		return spareIsSlower, t.replaced
+	default:
+		return undecided, nil
+	}
+}
