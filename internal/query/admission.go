@@ -81,6 +81,14 @@ func (e *Engine) register(r *Result) error {
 func (e *Engine) admit(r *Result) error {
 	ledger := e.cfg.Ledger
 	need := e.floor(r.order) + clientFloor + r.who.Overhead
+	if flow.IsBrief(r.ctx) {
+		if done, err := e.runIfSmall(r, need); done {
+			return err
+		}
+		refusal := fault.New(fault.MemoryBudget, "the query needs %d bytes of memory, and only small ones fit now; retry later, or raise the server's memory", need)
+		refusal.NeededBytes = need
+		return refusal
+	}
 	floor, err := ledger.Reserve(flow.Floor, need)
 	if err != nil {
 		if done, err := e.runIfSmall(r, need); done {

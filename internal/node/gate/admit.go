@@ -2,12 +2,14 @@ package gate
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/flow"
 )
 
@@ -28,11 +30,14 @@ const (
 // A request may keep its slot while fewer than so many sixteenths are kept.
 const (
 	readShare = 10
-	// smallReadShare is for readers that find the ledger's floors full. Only a
-	// small query is served then, so these slots are soon free again.
+	// smallReadShare is for readers that find the ledger's floors full. They may
+	// run only a small query, so these slots are soon free again.
 	smallReadShare = 11
 	writeShare     = 13
 )
+
+// smallReadTime stops a client that never reads its small result from keeping such a slot.
+const smallReadTime = 10 * time.Second
 
 // maxDiscard is more than any body that a node accepts.
 const maxDiscard = 256 << 20
@@ -58,6 +63,12 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	}
 
 	leave, err := g.admit(lane, c, headCost(r))
+	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupy(smallReadShare) {
+		ctx, cancel := context.WithTimeoutCause(flow.Briefly(r.Context()), smallReadTime,
+			fault.New(fault.MemoryBudget, "the server is full, and gives a small query %v to be read; retry later", smallReadTime))
+		defer cancel()
+		leave, err, r = g.vacate, nil, r.WithContext(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -86,15 +97,11 @@ func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
 	if lane == Write {
 		class, share = flow.Request, writeShare
 	}
-	fitsSlot := head <= 3*smallHead
-	if fitsSlot && g.occupy(share) {
+	if head <= slotHeadCost && g.occupy(share) {
 		return g.vacate, nil
 	}
 	reservation, err := g.cfg.Ledger.Reserve(class, g.connBytes+head)
 	if err != nil {
-		if fitsSlot && g.occupy(smallReadShare) {
-			return g.vacate, nil
-		}
 		return nil, err
 	}
 	c.releaseSlot()
@@ -133,6 +140,9 @@ func (g *Gate) vacate() {
 	defer g.mu.Unlock()
 	g.serving--
 }
+
+// slotHeadCost is the headCost that a slot covers.
+const slotHeadCost = 3 * smallHead
 
 // headCost estimates what r's line and headers hold once they are parsed.
 func headCost(r *http.Request) int64 {
