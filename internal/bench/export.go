@@ -64,6 +64,8 @@ func (e Export) Run(ctx context.Context, r *Rig) (Figures, error) {
 	f.add("cores_busy", (used.totalCPU()+run.cpu.Seconds())/run.wall.Seconds())
 	f.addMemory(used)
 	f.add("switches", after[switchesMetric]-before[switchesMetric])
+	// Two replicas must read each sample. The rest is fetches, and work that a switch threw away.
+	f.add("extra_reads_percent", 100*((after[readsMetric]-before[readsMetric])/(2*samples)-1))
 	f.add("first_series_ms", run.Stats.FirstSeriesSeconds*1e3)
 	f.add("million_samples_per_second", samples/1e6/run.wall.Seconds())
 	f.add("wall_seconds", run.wall.Seconds())

@@ -12,7 +12,10 @@ import (
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
-const switchesMetric = "sluice_input_switches_total"
+const (
+	switchesMetric = "sluice_input_switches_total"
+	readsMetric    = "sluice_samples_read_total"
+)
 
 func roles() []topology.Role {
 	return []topology.Role{topology.Storage, topology.Leaf, topology.Mid, topology.Root}

@@ -85,7 +85,8 @@ type launch struct {
 // what the caller's shell had open, such as a lock that a node must not keep.
 const launchScript = `trap '' HUP
 if [ -n "$1" ]; then echo 0 >"$1" || exit; fi
-shift
+if [ "$2" != 0 ] && [ -w /proc/self/timerslack_ns ]; then echo "$2" >/proc/self/timerslack_ns; fi
+shift 2
 exec nice -n "$@" 4>&- 5>&- 6>&- 7>&- 8>&- 9>&-`
 
 // start starts a process that outlives the caller, and returns its pid.
@@ -108,7 +109,7 @@ func (l launch) start() (int, error) {
 	if l.cgroup != "" {
 		joinFile = l.cgroup.JoinFile()
 	}
-	cmd := exec.Command("/bin/sh", "-c", launchScript, "sh", joinFile, strconv.Itoa(l.schedule.nice))
+	cmd := exec.Command("/bin/sh", "-c", launchScript, "sh", joinFile, fmt.Sprint(l.schedule.slack.Nanoseconds()), strconv.Itoa(l.schedule.nice))
 	cmd.Args = append(cmd.Args, l.argv...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{lock}
 	if l.schedule.procs > 0 {

@@ -1,6 +1,10 @@
 package cluster
 
-import "kestrelgrid.example/sluice/internal/topology"
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/topology"
+)
 
 // A schedule is a node's share of its machine's processors.
 type schedule struct {
@@ -8,6 +12,10 @@ type schedule struct {
 	procs int
 	// nice is added to the process's niceness.
 	nice int
+	// slack is how late Linux may fire the process's timers. Each time that a Go
+	// process wakes, its monitor thread polls every 20 µs for a while, which in a
+	// crowd costs a fifth of all CPU.
+	slack time.Duration
 }
 
 // scheduleFor returns the schedule of a node on a machine with the given load.
@@ -21,11 +29,11 @@ func scheduleFor(role topology.Role, nodes, cores int) schedule {
 	}
 	switch role {
 	case topology.Storage:
-		return schedule{procs: 1, nice: 15}
+		return schedule{procs: 1, nice: 15, slack: time.Millisecond}
 	case topology.Leaf:
-		return schedule{procs: 1, nice: 7}
+		return schedule{procs: 1, nice: 7, slack: time.Millisecond}
 	case topology.Mid:
-		return schedule{procs: 2}
+		return schedule{procs: 1, slack: time.Millisecond}
 	default:
 		return schedule{}
 	}

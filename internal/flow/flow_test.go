@@ -58,7 +58,7 @@ func TestAWindowNeverOverdrawsOrDeadlocks(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		ledger := flow.NewLedger(1 << (18 + r.IntN(12)))
 		account, now := flow.NewAccount(ledger.Empty(flow.Floor)), time.Unix(0, 0)
-		window, grant, err := flow.NewWindow(account, flow.WindowLimits{Floor: 4 << 10 << r.IntN(3), Max: 16 << 20, Horizon: time.Second, Siblings: 2}, now)
+		window, grant, err := flow.NewWindow(account, flow.WindowLimits{Floor: 4 << 10 << r.IntN(3), Max: 16 << 20, MaxFrame: flow.MaxBuffer, Horizon: time.Second, Siblings: 2}, now)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -15,6 +15,7 @@ type Grant struct {
 // WindowLimits bound a Window.
 type WindowLimits struct {
 	Floor, Max int
+	MaxFrame   int
 	// Horizon is how much of the consumer's time the window should cover.
 	Horizon time.Duration
 	// Siblings is the number of windows that divide the account's fair share.
@@ -89,7 +90,7 @@ func (w *Window) resize(target int) Grant {
 	// At most half the window, so that the sender has credit for a whole frame
 	// whenever the receiver has run dry with no grant due.
 	target = min(target, w.size)
-	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, 8<<10))), MaxBuffer)
+	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, 8<<10))), w.limits.MaxFrame)
 	grant := Grant{Bytes: w.size - w.outstanding, Frame: w.frame}
 	w.outstanding, w.consumed = w.size, 0
 	return grant

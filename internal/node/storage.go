@@ -1,6 +1,8 @@
 package node
 
 import (
+	"github.com/prometheus/client_golang/prometheus"
+
 	"kestrelgrid.example/sluice/internal/replica"
 	"kestrelgrid.example/sluice/internal/status"
 	"kestrelgrid.example/sluice/internal/storage"
@@ -31,7 +33,11 @@ func newStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}
-	return &storageNode{r, storage.NewServer(cfg)}, nil
+	server := storage.NewServer(cfg)
+	n.metrics.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "sluice_samples_read_total", Help: "Samples read for queries, as data or for a digest."},
+		func() float64 { return float64(server.Samples()) }))
+	return &storageNode{r, server}, nil
 }
 
 func (s *storageNode) health() (status.State, string) {

@@ -30,7 +30,7 @@ type attempt struct {
 // open asks node for the rest of the input.
 func (in *input) open(node *topology.Node) (*attempt, error) {
 	r := in.run
-	limits := flow.WindowLimits{Floor: windowFloor, Max: windowMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
+	limits := flow.WindowLimits{Floor: windowFloor, Max: windowMax, MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
 	if in.rest.Content == stream.Digests {
 		limits.Floor = digestFloor
 	}

@@ -15,6 +15,7 @@ import (
 // inside it, so it needs to cover little time.
 const (
 	clientFloor   = 32 << 10
+	clientMax     = 16 << 20
 	clientHorizon = 100 * time.Millisecond
 	// clientParking is how long a client may stall before the tree below is released.
 	clientParking = 10 * time.Second
@@ -47,7 +48,7 @@ func newDelivery(ctx context.Context, e *Engine, order feed.Order, floor *flow.R
 	ctx, d.cancel = context.WithCancel(ctx)
 	// The account was made to cover both of these.
 	_ = d.account.Require(int(overhead))
-	limits := flow.WindowLimits{Floor: clientFloor, Max: windowMax, Horizon: clientHorizon, Siblings: 8}
+	limits := flow.WindowLimits{Floor: clientFloor, Max: clientMax, MaxFrame: flow.MaxBuffer, Horizon: clientHorizon, Siblings: 8}
 	window, grant, _ := flow.NewWindow(d.account, limits, time.Now())
 	d.window, d.credit = window, flow.NewCredit(grant)
 

@@ -17,9 +17,11 @@ import (
 const (
 	windowFloor = 16 << 10
 	digestFloor = 4 << 10
-	windowMax   = 16 << 20
+	windowMax   = 8 << 20
+	// Larger frames save next to nothing, and each size fills a pool of its own.
+	frameMax = 256 << 10
 	// windowHorizon outlasts a switch, so one below is rarely felt above.
-	windowHorizon = time.Second
+	windowHorizon = 500 * time.Millisecond
 	// runBytes covers a run's stack, and the state of its inputs is inputBytes each.
 	runBytes   = 16 << 10
 	inputBytes = 1 << 10

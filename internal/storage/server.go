@@ -5,6 +5,7 @@ package storage
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
@@ -33,7 +34,8 @@ type Config struct {
 // A Server answers the leaves.
 type Server struct {
 	*feed.Server
-	cfg Config
+	cfg     Config
+	samples atomic.Int64
 }
 
 // scanWait is how long a stream queues for a scan's memory. Scans without credit
@@ -46,6 +48,9 @@ func NewServer(cfg Config) *Server {
 	s.Server = feed.NewServer(cfg.Network, s.serve)
 	return s
 }
+
+// Samples counts the samples read for queries, as data or for a digest, whether or not they were used.
+func (s *Server) Samples() int64 { return s.samples.Load() }
 
 func (s *Server) serve(ctx context.Context, order feed.Order, out feed.Outlet) error {
 	if order.Tier != 0 {
@@ -83,12 +88,14 @@ func (s *Server) open(ctx context.Context, req stream.Request, filter selector.F
 	if s.cfg.Generator != nil {
 		source = merge.New(source, s.cfg.Generator.Scan(req, filter))
 	}
-	return &scan{Source: source, req: req, memory: memory}, nil
+	return &scan{Source: source, server: s, req: req, memory: memory}, nil
 }
 
 // A scan is an open source with its memory.
 type scan struct {
 	stream.Source
+	server   *Server
+	samples  int
 	req      stream.Request
 	memory   *flow.Reservation
 	skipped  int
@@ -99,8 +106,11 @@ type scan struct {
 func (s *scan) Next() (stream.Record, error) {
 	for {
 		record, err := s.Source.Next()
-		if err != nil || record.Kind() != stream.Name || s.req.Keeps(record.Key()) {
-			return record, err
+		if err != nil {
+			return nil, err
+		}
+		if s.samples += record.Summary().Count; record.Kind() != stream.Name || s.req.Keeps(record.Key()) {
+			return record, nil
 		}
 		if s.skipped++; s.skipped%4096 == 0 {
 			s.progress = stream.AppendProgress(s.progress[:0], record.Key())
@@ -112,4 +122,5 @@ func (s *scan) Next() (stream.Record, error) {
 func (s *scan) Close() {
 	s.Source.Close()
 	s.memory.Release()
+	s.server.samples.Add(int64(s.samples))
 }

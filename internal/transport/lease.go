@@ -14,7 +14,10 @@ const (
 	leaseTicks = 4
 )
 
-var errSilent = errors.New("no answer for 8 s")
+var (
+	errSilent = errors.New("no answer for 8 s")
+	errIdle   = errors.New("the link was idle")
+)
 
 type lease struct {
 	timer  *time.Timer // nil while the link is idle
@@ -42,10 +45,11 @@ func (l *link) checkLease() {
 	if heard := l.heard.Load(); heard != s.heard {
 		s.heard, s.silent = heard, 0
 	}
-	silent := s.silent
+	silent, idle := s.silent, len(l.exchanges) == 0
+	wide := l.stripes.count > 0
 	// A silent peer stays under watch although its exchanges were given up: after
 	// a partition, a new connection works long before TCP retries the old one.
-	if l.ctx.Err() != nil || len(l.exchanges) == 0 && silent == 0 {
+	if l.ctx.Err() != nil || idle && silent == 0 {
 		s.timer = nil
 	} else {
 		s.timer.Reset(leaseTick)
@@ -55,6 +59,8 @@ func (l *link) checkLease() {
 	switch {
 	case silent >= leaseTicks:
 		l.fail(errSilent)
+	case idle && wide: // the next stream dials a single connection
+		l.fail(errIdle)
 	case silent > 0:
 		l.send(kindPing, 0, 0, 0)
 	}
