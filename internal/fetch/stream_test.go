@@ -225,12 +225,12 @@ func TestStripes(t *testing.T) {
 		}
 	})
 	t.Run("retired", func(t *testing.T) {
-		// The tree holds back most of the result until the stripes have joined and been retired.
+		// The tree holds back all but the first frame until the stripes have joined and been retired.
 		var joined, left sync.WaitGroup
 		joined.Add(3)
 		left.Add(3)
 		server := apitest.Serve(t, apitest.Options{Data: data[:1000], OnFrame: func(_ context.Context, n int) error {
-			if n == 5 {
+			if n == 1 {
 				joined.Wait()
 			}
 			return nil
