@@ -30,8 +30,12 @@ leave a frozen one in half a second.
 | Probe `/-/ready` during a silence | Says nothing about this connection. |
 | **`102 Processing` until the status, and heartbeat frames after it** | Only for clients that ask, since Python's `http.client` takes a 102 for the answer. |
 
-The client counts ticks and not time, so its own pauses don't count. A heartbeat bears the next frame's number and is held back until the
-frames before it have come, or a healthy stripe would hide a dead one.
+The client counts ticks and not time, so its own pauses don't count. A heartbeat bears the next frame's number and counts only if the
+frames before it have come, or a healthy stripe would hide a dead one. At first the client held such a heartbeat back, which deadlocked about 40% of
+exports on a saturated machine: a heartbeat can fire between the numbering of a frame and its write, and so precede it on the same connection.
+
+A stripe that is silent behind later frames ends the response even with one root, since asking again beats TCP's back-off. A root that was merely
+descheduled looks the same, so the client first needs an answer from it on another connection.
 
 Longest pause with a second root, over 20 faults each on a small tree and a busy machine (`go test ./internal/e2e/exports -run RootFailover -v -root-faults 20`):
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/http"
 	"net/url"
 	"strconv"
 	"sync"
@@ -42,7 +43,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	r := &response{client: attempts.client, server: attempts.server()}
 	r.arrived.L, r.passed.L = &r.mu, &r.mu
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
-	go r.watchdog.watch(r.ctx, attempts.silenceLimit(), r.cancel, always)
+	go r.watchdog.watch(r.ctx, attempts.silenceLimit(), r.cancel)
 	context.AfterFunc(r.ctx, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -100,8 +101,7 @@ func (r *response) pace(bytes int, waited time.Duration) {
 	had := r.pacer.stripes
 	want := r.pacer.observe(time.Now(), bytes, waited)
 	if had == 1 && want > 1 {
-		// Asking again is quicker than TCP's back-off, even from the same server.
-		go r.watchdog.watch(r.ctx, stuckSilence, r.cancel, r.overtaken)
+		go r.watchStripes()
 	}
 	for range want - had {
 		r.readers.Go(r.join)
@@ -111,7 +111,37 @@ func (r *response) pace(bytes int, waited time.Duration) {
 	}
 }
 
-// overtaken reports whether another connection has got past the next frame, so that the server is not the cause of a wait.
+// watchStripes ends the response if one connection holds up the rest, since asking
+// again is quicker than TCP's back-off. An answer on a further connection shows
+// that the cause is not a pause of the server, or of the client.
+func (r *response) watchStripes() {
+	for {
+		signs, silent := r.watchdog.awaitSilence(r.ctx, stuckSilence)
+		if !silent {
+			return
+		}
+		if !r.overtaken() || !r.serverAnswers() {
+			continue
+		}
+		select {
+		case <-time.After(stuckGrace):
+		case <-r.ctx.Done():
+		}
+		if r.watchdog.signs.Load() == signs {
+			r.cancel(fault.New(fault.Unavailable, "one of the export's connections is stuck"))
+		}
+	}
+}
+
+func (r *response) serverAnswers() bool {
+	answer, err := r.client.send(r.ctx, r.server, Request{Method: http.MethodGet, Path: "/-/ready"})
+	if err == nil {
+		answer.Body.Close()
+	}
+	return !fault.Is(err, fault.Unavailable)
+}
+
+// overtaken reports whether some connection has got past the next frame.
 func (r *response) overtaken() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -169,19 +199,21 @@ func (r *response) end(frame native.Frame, body io.Reader) {
 }
 
 func (r *response) deliver(frame native.Frame) {
-	// A heartbeat is held back until the frames before it have come. So a stripe
-	// that went silent with a frame on it silences the others, and is noticed.
-	lead := uint64(reorderFrames - 1)
-	if frame.Kind == native.Heartbeat {
-		lead = 0
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.newest = max(r.newest, frame.Sequence)
-	for frame.Sequence > r.sequence+lead && r.ctx.Err() == nil {
+	if frame.Kind == native.Heartbeat {
+		// One that lies beyond a missing frame must not hide a stripe that went silent
+		// with it. Nor may it wait: that frame can be next on this very connection.
+		if frame.Sequence <= r.sequence {
+			r.watchdog.signs.Add(1)
+		}
+		return
+	}
+	for frame.Sequence >= r.sequence+reorderFrames && r.ctx.Err() == nil {
 		r.passed.Wait()
 	}
-	if frame.Kind == native.Heartbeat || r.ctx.Err() != nil {
+	if r.ctx.Err() != nil {
 		return
 	}
 	slot := &r.window[frame.Sequence%reorderFrames]

@@ -183,7 +183,7 @@ func TestAWatchdogCountsOnlySilentWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var w watchdog
 		ctx, cancel := context.WithCancelCause(t.Context())
-		go w.watch(ctx, spareSilence, cancel, always)
+		go w.watch(ctx, spareSilence, cancel)
 		for range 50 {
 			time.Sleep(native.HeartbeatInterval)
 			w.signs.Add(1)
@@ -301,7 +301,7 @@ func TestStripes(t *testing.T) {
 				return nil
 			}))
 			notices := requireWhole(t, data, server.URL)
-			if !struck.Load() || server.Opened.Load() < 2 || hang && !strings.Contains(notices[0], stuckSilence.String()) {
+			if !struck.Load() || server.Opened.Load() < 2 || hang && !strings.Contains(notices[0], "stuck") {
 				t.Errorf("struck: %v; %d queries; %q", struck.Load(), server.Opened.Load(), notices)
 			}
 		})
@@ -422,5 +422,76 @@ func TestTLSAndToken(t *testing.T) {
 		if _, notices, err := drain(t, config, everything()); !fault.Is(err, fault.Unauthorized) || len(notices) > 0 {
 			t.Errorf("got %v after %q", err, notices)
 		}
+	}
+}
+
+// script serves one export whose first connection carries what play sends.
+func script(t *testing.T, play func(send func(kind native.Kind, sequence uint64))) *response {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = io.WriteString(w, native.Preamble)
+		play(func(kind native.Kind, sequence uint64) {
+			_, _ = w.Write(native.AppendFrame(nil, kind, sequence, nil))
+			_ = http.NewResponseController(w).Flush()
+		})
+	}))
+	t.Cleanup(server.Close)
+	client, _ := New(Config{Servers: []string{server.URL}})
+	r, err := openResponse(t.Context(), client.newAttempts(0), everything().values())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(r.close)
+	return r
+}
+
+// A heartbeat can fire between the numbering of a frame and its write, on the same connection.
+func TestAHeartbeatMayPrecedeTheFrameBeforeIt(t *testing.T) {
+	r := script(t, func(send func(native.Kind, uint64)) {
+		send(native.Heartbeat, 1)
+		send(native.Records, 0)
+	})
+	if frame, err := r.next(); err != nil || frame.Kind != native.Records {
+		t.Errorf("got %+v, %v", frame, err)
+	}
+}
+
+func TestHeartbeatsBeyondAMissingFrameAreNoSignOfLife(t *testing.T) {
+	r := script(t, func(send func(native.Kind, uint64)) {
+		send(native.Heartbeat, 0)
+		for range 100 {
+			send(native.Heartbeat, 1)
+		}
+	})
+	if r.readers.Wait(); r.watchdog.signs.Load() != 2 || !r.overtaken() { // the connection, and the first heartbeat
+		t.Errorf("%d signs of life", r.watchdog.signs.Load())
+	}
+}
+
+// The server stops altogether with its frames out of order, for longer than a stuck stripe is given.
+func TestAPausedServerIsNoStuckStripe(t *testing.T) {
+	var requests atomic.Int64
+	pinged, awake := make(chan struct{}), make(chan struct{})
+	r := script(t, func(send func(native.Kind, uint64)) {
+		if requests.Add(1) > 1 {
+			close(pinged)
+			<-t.Context().Done()
+			return
+		}
+		send(native.Records, 1)
+		<-awake
+		send(native.Records, 0)
+	})
+	go r.watchStripes()
+	go func() {
+		select {
+		case <-pinged:
+			time.Sleep(3 * stuckGrace)
+		case <-r.ctx.Done():
+		}
+		close(awake)
+	}()
+	if frame, err := r.next(); err != nil || frame.Sequence != 0 {
+		t.Errorf("got %+v, %v", frame, err)
 	}
 }

@@ -37,7 +37,7 @@ func (c *Client) post(ctx context.Context, attempts *attempts, request Request) 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var watchdog watchdog
-	go watchdog.watch(ctx, attempts.silenceLimit(), cancel, always)
+	go watchdog.watch(ctx, attempts.silenceLimit(), cancel)
 	response, err := watchdog.send(ctx, c, attempts.server(), request)
 	if err != nil {
 		return nil, err

@@ -18,8 +18,10 @@ import (
 const (
 	spareSilence = 4 * native.HeartbeatInterval
 	maxSilence   = 10 * time.Second
-	// stuckSilence is for one stripe, while others have later frames.
-	stuckSilence = 500 * time.Millisecond
+	// A stripe is stuck if others have later frames, it is silent for stuckSilence, and
+	// it stays so for stuckGrace after the server has answered on another connection.
+	stuckSilence = 300 * time.Millisecond
+	stuckGrace   = 250 * time.Millisecond
 )
 
 // A watchdog ends an attempt whose server is silent while the client waits for it.
@@ -39,24 +41,30 @@ func (a *attempts) silenceLimit() time.Duration {
 	return min(spareSilence<<min(a.failures/servers, 8), maxSilence)
 }
 
-func always() bool { return true }
+// watch runs until ctx ends.
+func (w *watchdog) watch(ctx context.Context, limit time.Duration, cancel context.CancelCauseFunc) {
+	if _, silent := w.awaitSilence(ctx, limit); silent {
+		cancel(silence(limit))
+	}
+}
 
-// watch runs until ctx ends. Silence counts only while suspect says so.
-func (w *watchdog) watch(ctx context.Context, limit time.Duration, cancel context.CancelCauseFunc, suspect func() bool) {
+// awaitSilence returns the count of signs once it has stood still for limit, or false if ctx ends.
+func (w *watchdog) awaitSilence(ctx context.Context, limit time.Duration) (signs int64, silent bool) {
 	const ticks = 8
 	ticker := time.NewTicker(limit / ticks)
 	defer ticker.Stop()
-	for seen, quiet := int64(0), 0; quiet < ticks; quiet++ {
+	signs = w.signs.Load()
+	for quiet := 0; quiet < ticks; quiet++ {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
-			return
+			return 0, false
 		}
-		if signs := w.signs.Load(); signs != seen || w.busy.Load() || !suspect() {
-			seen, quiet = signs, -1
+		if now := w.signs.Load(); now != signs || w.busy.Load() {
+			signs, quiet = now, -1
 		}
 	}
-	cancel(silence(limit))
+	return signs, true
 }
 
 // send is Client.send for a request that has heartbeats before its status.
@@ -84,7 +92,10 @@ func (b watchedBody) Read(p []byte) (int, error) {
 	// net/http fills all of p from a chunk before it returns, which takes long on a slow link.
 	const mostAtOnce = 128 << 10
 	n, err := b.ReadCloser.Read(p[:min(len(p), mostAtOnce)])
-	b.watchdog.signs.Add(1)
+	// A frame's header alone may be a heartbeat, which counts only if deliver says so.
+	if len(p) > native.HeaderBytes {
+		b.watchdog.signs.Add(1)
+	}
 	return n, err
 }
 
