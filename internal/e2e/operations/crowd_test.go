@@ -43,7 +43,7 @@ type crowd struct {
 }
 
 func (size crowdSize) run(t *testing.T) {
-	const count = "40" // 1.2 MB, more than the sockets' buffers take
+	const count = "200" // more than the sockets' buffers take, and than a small query may have
 	c := e2e.Up(t, "--shards", "2", "--leaves", "2", "--mids", "1", "--synthetic-series", count, "--memory", fmt.Sprint(size.memory))
 	crowd := &crowd{
 		url: c.URL, trailer: reference(t, count), write: writeBody(t, "crowd", 20_000), readOn: make(chan struct{}),
