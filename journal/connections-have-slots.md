@@ -15,8 +15,8 @@ sends 10,000 clients at once: 80% readers that stall, 10% more with 100 KiB of h
 
 | Root | Readers served | Writes saved | All answered after | Peak by the cgroup |
 |---|---|---|---|---|
-| 64 MiB | 60 | 16 | 5.2 s | 44 MiB |
-| 2 GiB | 2,579 | 629 | 4.5 s | 1,494 MiB |
+| 64 MiB | 58 | 20 | 5.3 s | 40 MiB |
+| 2 GiB | 2,524 | 462 | 2.7 s | 1,398 MiB |
 
 The first version priced a socket at 128 KiB and kept Go's limit fixed. The cgroup showed about 160 KiB each, 419 MiB in all, so a heap that grew to its limit would have passed
 the cap. The limit now falls as connections draw on the ledger.
