@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelgrid.example/sluice/internal/series"
 )
 
@@ -28,16 +30,20 @@ type Crowd struct {
 	Export bool
 }
 
-// arrivalTime is how long the crowd gets to be served or refused, before anything is measured.
-const arrivalTime = 3 * time.Second
+const (
+	// arrivalTime is how long the crowd gets to be served or refused, before anything is measured.
+	arrivalTime   = 3 * time.Second
+	probePatience = 10 * time.Second
+)
 
 // Run measures once.
 func (c Crowd) Run(ctx context.Context, r *Rig) (Figures, error) {
 	var f Figures
-	if _, err := r.timeQueries(ctx, 1, 0); err != nil { // makes the links between the nodes
+	if _, err := r.timeQueries(ctx, pace{count: 1}); err != nil { // makes the links between the nodes
 		return nil, err
 	}
-	if err := c.probe(ctx, r, &f, "idle"); err != nil {
+	writes := newSmallWrites()
+	if err := c.probe(ctx, r, &f, "idle", writes); err != nil {
 		return nil, err
 	}
 	alone, err := c.fullSpeed(ctx, r)
@@ -50,7 +56,7 @@ func (c Crowd) Run(ctx context.Context, r *Rig) (Figures, error) {
 	sleep(ctx, arrivalTime)
 	rates := startRates(readers)
 	cpuBefore, began := usage{cpu: r.cpuSeconds()}, time.Now()
-	err = c.probe(ctx, r, &f, "crowd")
+	err = c.probe(ctx, r, &f, "crowd", writes)
 	f.add("crowd_cores", (usage{cpu: r.cpuSeconds()}.totalCPU()-cpuBefore.totalCPU())/time.Since(began).Seconds())
 	f.addRates("client", rates())
 	if err == nil && c.Export {
@@ -67,21 +73,39 @@ func (c Crowd) Run(ctx context.Context, r *Rig) (Figures, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f, r.checkReaders(&f, readers)
+	err = errors.Join(r.checkReaders(&f, readers), writes.readBack(ctx, r))
+	return f, err
 }
 
-// probe times small queries and small writes, side by side.
-func (c Crowd) probe(ctx context.Context, r *Rig, f *Figures, name string) error {
-	var queries, writes []time.Duration
-	var queryErr, writeErr error
-	pause := c.Duration / time.Duration(c.Probes)
-	var wg sync.WaitGroup
-	wg.Go(func() { queries, queryErr = r.timeQueries(ctx, c.Probes, pause) })
-	wg.Go(func() { writes, writeErr = r.timeWrites(ctx, c.Probes, pause) })
-	wg.Wait()
-	f.addSpread(name+"_query", queries)
-	f.addSpread(name+"_write", writes)
-	return errors.Join(queryErr, writeErr)
+// probe times small queries and small writes, side by side. One that is still
+// waiting, or being refused, well after the time is up counts as unanswered.
+func (c Crowd) probe(ctx context.Context, r *Rig, f *Figures, name string, writes *smallWrites) error {
+	p := pace{count: c.Probes, pause: c.Duration / time.Duration(c.Probes), limit: 2 * c.Duration}
+	timed, cancel := context.WithTimeout(ctx, p.limit+probePatience)
+	defer cancel()
+	var queryFigures, writeFigures Figures
+	record := func(f *Figures, kind string, times []time.Duration, err error) error {
+		unanswered := 0.0
+		if errors.Is(err, context.DeadlineExceeded) {
+			unanswered, err = 1, nil
+		}
+		f.add(name+kind+"_answered", float64(len(times)))
+		f.add(name+kind+"_unanswered", unanswered)
+		f.addSpread(name+kind, times)
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error {
+		times, err := r.timeQueries(timed, p)
+		return record(&queryFigures, "_query", times, err)
+	})
+	group.Go(func() error {
+		times, err := writes.time(timed, r, p)
+		return record(&writeFigures, "_write", times, err)
+	})
+	err := group.Wait()
+	*f = slices.Concat(*f, queryFigures, writeFigures)
+	return err
 }
 
 func (c Crowd) fullSpeed(ctx context.Context, r *Rig) (time.Duration, error) {
@@ -188,14 +212,18 @@ func (f *Figures) addRates(name string, rates []float64) {
 // checkReaders requires that each client was refused outright, or got a correct start of the export.
 func (r *Rig) checkReaders(f *Figures, readers []*slowReader) error {
 	var longest, refused int64
+	var failures []error
 	for _, reader := range readers {
 		if reader.err != nil {
-			return fmt.Errorf("a slow client was neither served nor refused: %w", reader.err)
+			failures = append(failures, reader.err)
 		}
 		if reader.refused.Load() {
 			refused++
 		}
 		longest = max(longest, reader.totals.Series)
+	}
+	if len(failures) > 0 {
+		return fmt.Errorf("%d slow clients were neither served nor refused (%d were refused); the first: %w", len(failures), refused, failures[0])
 	}
 	f.add("clients_served", float64(int64(len(readers))-refused))
 	f.add("clients_refused", float64(refused))

@@ -2,9 +2,12 @@ package bench
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"strconv"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/chunk"
@@ -22,12 +25,12 @@ type Small struct {
 // Run measures once.
 func (s Small) Run(ctx context.Context, r *Rig) (Figures, error) {
 	var f Figures
-	first, err := r.timeQueries(ctx, 1, 0)
+	first, err := r.timeQueries(ctx, pace{count: 1})
 	if err != nil {
 		return nil, err
 	}
 	f.add("first_query_ms", milliseconds(first[0]))
-	queries, err := r.timeQueries(ctx, s.Requests, 0)
+	queries, err := r.timeQueries(ctx, pace{count: s.Requests})
 	if err != nil {
 		return nil, err
 	}
@@ -43,66 +46,104 @@ func (s Small) Run(ctx context.Context, r *Rig) (Figures, error) {
 	return f, ctx.Err()
 }
 
-// timeQueries times queries for a day of ten series, picked at random, one after the other.
-func (r *Rig) timeQueries(ctx context.Context, count int, pause time.Duration) ([]time.Duration, error) {
+// A pace is a number of requests that go one after the other.
+type pace struct {
+	count int
+	pause time.Duration
+	// limit, if it is set, is the time after which no more start, so that a struggling cluster still gives figures.
+	limit time.Duration
+}
+
+// requests yields each request's number when it is due.
+func (p pace) requests(ctx context.Context) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		began := time.Now()
+		for i := range p.count {
+			if !yield(i) || p.limit > 0 && time.Since(began) > p.limit {
+				return
+			}
+			sleep(ctx, p.pause)
+		}
+	}
+}
+
+// timeQueries times queries for a day of ten series, picked at random. After a failure, it returns the times up to it.
+func (r *Rig) timeQueries(ctx context.Context, p pace) (times []time.Duration, err error) {
 	if r.data.size == 0 {
 		return nil, errors.New("there are no series to ask for; give --synthetic-series or --stored-series")
 	}
-	times, c := make([]time.Duration, count), r.data.cursor()
-	for i := range times {
+	c := r.data.cursor()
+	for range p.requests(ctx) {
 		match, want := c.tenSeries(r.random.Int64N(r.data.size))
 		began := time.Now()
 		response, err := r.client.Do(ctx, exportRequest(r.query(match), "native"))
 		if err != nil {
-			return nil, err
+			return times, err
 		}
 		got, err := tallyResponse(response.Body, "native")
-		times[i] = time.Since(began)
+		took := time.Since(began)
 		response.Body.Close()
 		if !errors.Is(err, io.EOF) {
-			return nil, fmt.Errorf("%s: %w", match, err)
+			return times, fmt.Errorf("%s: %w", match, err)
 		}
 		if err := check(match, got, want); err != nil {
-			return nil, err
+			return times, err
 		}
-		sleep(ctx, pause)
+		times = append(times, took)
 	}
 	return times, nil
 }
 
-// timeWrites times writes of one sample to each of ten series, one after the other, and reads them back.
-func (r *Rig) timeWrites(ctx context.Context, count int, pause time.Duration) ([]time.Duration, error) {
-	name := fmt.Sprintf("bench_probe_%d", time.Now().UnixNano())
-	keys := make([]series.Key, 10)
-	for i := range keys {
-		var err error
-		if keys[i], err = series.KeyFromMap(map[string]string{"__name__": name, "n": fmt.Sprint(i)}); err != nil {
-			return nil, err
+// smallWrites are writes of one sample to each of ten new series.
+type smallWrites struct {
+	name  string
+	keys  []series.Key
+	saved chunk.Samples
+}
+
+func newSmallWrites() *smallWrites {
+	w := &smallWrites{name: "bench_probe_" + rand.Text()}
+	for i := range 10 {
+		var key series.Key
+		for _, field := range []string{"__name__", w.name, "n", strconv.Itoa(i)} {
+			key = series.AppendField(key, field)
 		}
+		w.keys = append(w.keys, key)
 	}
-	var all chunk.Samples
-	times := make([]time.Duration, count)
-	for i := range times {
-		all.Append(r.data.start+int64(i), float64(i))
+	return w
+}
+
+// time times writes. After a failure, it returns the times up to it.
+func (w *smallWrites) time(ctx context.Context, r *Rig, p pace) (times []time.Duration, err error) {
+	for range p.requests(ctx) {
+		t, value := r.data.start+int64(w.saved.Len()), float64(w.saved.Len())
 		var encoder writeproto.Encoder
-		for _, key := range keys {
-			encoder.Add(key, all.Slice(i, i+1))
+		for _, key := range w.keys {
+			encoder.Add(key, chunk.Samples{Times: []int64{t}, Values: []float64{value}})
 		}
 		body, began := encoder.AppendBody(nil), time.Now()
 		if err := post(ctx, r.client, body); err != nil {
-			return nil, err
+			return times, err
 		}
-		times[i] = time.Since(began)
-		sleep(ctx, pause)
+		times = append(times, time.Since(began))
+		w.saved.Append(t, value)
 	}
+	return times, nil
+}
 
+// readBack checks that every acknowledged write is there.
+func (w *smallWrites) readBack(ctx context.Context, r *Rig) error {
+	count := int64(w.saved.Len())
+	if count == 0 {
+		return nil
+	}
 	var want series.Totals
-	for _, key := range keys {
-		want.Add(key.Hash(), int64(count), all.Summarize().Sum)
+	for _, key := range w.keys {
+		want.Add(key.Hash(), count, w.saved.Summarize().Sum)
 	}
-	got, err := r.export(ctx, fetch.Query{Match: []string{name}, Start: r.data.start, End: r.data.end}, nil)
+	got, err := r.export(ctx, fetch.Query{Match: []string{w.name}, Start: r.data.start, End: r.data.start + count - 1}, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return times, check("the export of the small writes", got.Totals, want)
+	return check("the export of the small writes", got.Totals, want)
 }
