@@ -86,7 +86,7 @@ func (c Crowd) probe(ctx context.Context, r *Rig, f *Figures, name string, write
 	var queryFigures, writeFigures Figures
 	record := func(f *Figures, kind string, times []time.Duration, err error) error {
 		unanswered := 0.0
-		if errors.Is(err, context.DeadlineExceeded) {
+		if err != nil && errors.Is(timed.Err(), context.DeadlineExceeded) && !errors.Is(err, errWrongAnswer) {
 			unanswered, err = 1, nil
 		}
 		f.add(name+kind+"_answered", float64(len(times)))

@@ -144,7 +144,7 @@ func (r *Rig) checkExport(ctx context.Context, got result.Trailer) error {
 		r.expected = &want
 	}
 	if got.Partial() {
-		return fmt.Errorf("WRONG ANSWER: the export lacks %d shards", len(got.Missing))
+		return fmt.Errorf("%w: the export lacks %d shards", errWrongAnswer, len(got.Missing))
 	}
 	return check("the export", got.Totals, *r.expected)
 }

@@ -179,11 +179,13 @@ func (r *Rig) query(match ...string) fetch.Query {
 	return fetch.Query{Match: match, Start: r.data.start, End: r.data.end}
 }
 
+var errWrongAnswer = errors.New("WRONG ANSWER")
+
 // check returns an error unless got is what was expected.
 func check(what string, got, want series.Totals) error {
 	if got != want {
-		return fmt.Errorf("WRONG ANSWER: %s has %d series, %d samples and checksum %016x, but the reference has %d, %d and %016x",
-			what, got.Series, got.Samples, got.Checksum, want.Series, want.Samples, want.Checksum)
+		return fmt.Errorf("%w: %s has %d series, %d samples and checksum %016x, but the reference has %d, %d and %016x",
+			errWrongAnswer, what, got.Series, got.Samples, got.Checksum, want.Series, want.Samples, want.Checksum)
 	}
 	return nil
 }
