@@ -293,3 +293,17 @@ func BenchmarkRefill(b *testing.B) {
 		check(b, to.store.Sync(b.Context()))
 	})
 }
+
+func BenchmarkLabelValues(b *testing.B) {
+	f := newFleet(b, 0)
+	for i := range *benchSeries {
+		f.keys = append(f.keys, padded(i, 288))
+	}
+	f.live(0, 1)
+	f.store.jobs.running.Wait()
+	b.ResetTimer()
+	req := stream.Request{End: series.MaxTime, Content: stream.LabelValues, Label: "text"}
+	if records, _ := drain(must(f.store.Scan(req, selector.Filter{nil}))); records != len(f.keys) {
+		b.Fatalf("%d values", records)
+	}
+}

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"slices"
 
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/store/segment"
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
@@ -16,12 +16,13 @@ const keysPerProgress = 1 << 14
 
 // A labelScan lists label names or values. Series do not come in that order, so
 // each pass over them keeps the least fields that fit in memory, and the next
-// pass starts after those.
+// pass starts after those. Postings let a pass skip the sealed series whose
+// values it would not keep.
 type labelScan struct {
 	store  *Store
 	req    stream.Request // its After moves up with each record
 	filter selector.Filter
-	label  series.Key // req.Label as a field
+	values segment.ValueRange // those of req.Label that this pass can still keep
 
 	pass   stream.Source // nil between passes
 	least  leastFields
@@ -30,7 +31,8 @@ type labelScan struct {
 }
 
 func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (stream.Source, error) {
-	l := &labelScan{store: s, req: req, filter: filter, label: series.AppendField(nil, req.Label)}
+	l := &labelScan{store: s, req: req, filter: filter}
+	l.values.Label = series.AppendField(nil, req.Label)
 	if err := l.startPass(); err != nil {
 		return nil, err
 	}
@@ -38,9 +40,16 @@ func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (stream.
 }
 
 func (l *labelScan) startPass() (err error) {
-	l.least.reset()
-	l.next = 0
-	l.pass, err = l.store.Scan(stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}, l.filter)
+	var values *segment.ValueRange
+	if l.req.Content == stream.LabelValues {
+		values = &l.values
+		values.From, values.Before = l.req.After.Key, nil // After does not move during a pass
+	}
+	l.pass, err = newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}, l.filter, values)
+	if err == nil {
+		l.least.reset()
+		l.next = 0
+	}
 	return err
 }
 
@@ -48,14 +57,14 @@ func (l *labelScan) startPass() (err error) {
 func (l *labelScan) Next() (stream.Record, error) {
 	if l.pass == nil && l.next == len(l.least.fields) && l.least.overflowed() {
 		if err := l.startPass(); err != nil {
-			l.pass = failedSource{err}
+			return nil, err
 		}
 	}
 	if l.pass != nil {
 		if done, err := l.collect(); err != nil {
 			return nil, err
 		} else if !done {
-			l.record = stream.AppendProgress(l.record[:0], l.req.After.Key)
+			l.record = stream.AppendProgress(l.record[:0], l.listed())
 			return l.record, nil
 		}
 	}
@@ -66,6 +75,14 @@ func (l *labelScan) Next() (stream.Record, error) {
 	l.req.After.Set(l.record.Position())
 	l.next++
 	return l.record, nil
+}
+
+// listed returns a field up to which nothing more will come. It may be empty.
+func (l *labelScan) listed() series.Key {
+	if l.req.After.Time != series.EndOfSeries {
+		return nil
+	}
+	return l.req.After.Key
 }
 
 // collect goes on with the pass for a while, and reports whether it has ended.
@@ -86,7 +103,7 @@ func (l *labelScan) collect() (done bool, err error) {
 			value, key = cutField(key)
 			if l.req.Content == stream.LabelNames {
 				l.offer(name)
-			} else if bytes.Equal(name, l.label) {
+			} else if bytes.Equal(name, l.values.Label) {
 				l.offer(value)
 				break
 			}
@@ -99,6 +116,7 @@ func (l *labelScan) offer(field series.Key) {
 	position := series.Cursor{Key: field, Time: series.EndOfSeries}
 	if !l.req.After.Covers(position) && (len(l.req.Through) == 0 || bytes.Compare(field, l.req.Through) <= 0) {
 		l.least.add(field)
+		l.values.Before = l.least.cutoff
 	}
 }
 
@@ -110,11 +128,6 @@ func (l *labelScan) Close() {
 	}
 }
 
-type failedSource struct{ err error }
-
-func (f failedSource) Next() (stream.Record, error) { return nil, f.err }
-func (failedSource) Close()                         {}
-
 // cutField splits off the first field, still encoded.
 func cutField(key series.Key) (field, rest series.Key) {
 	n := bytes.IndexByte(key, 0) + 1
@@ -122,57 +135,4 @@ func cutField(key series.Key) (field, rest series.Key) {
 		return key, nil
 	}
 	return key[:n], key[n:]
-}
-
-// leastFields keeps the least of the distinct fields that it is given.
-type leastFields struct {
-	text, spare []byte
-	fields      []span
-	sorted      int        // this many of fields are in order, and distinct
-	cutoff      series.Key // this field and all greater ones did not fit
-}
-
-type span struct{ start, end uint32 }
-
-// keptFieldBytes is what a pass lists at most. Up to half as much again waits to be sorted in.
-const keptFieldBytes = 256 << 10
-
-func (f *leastFields) reset() {
-	f.text, f.fields, f.sorted, f.cutoff = f.text[:0], f.fields[:0], 0, f.cutoff[:0]
-}
-
-func (f *leastFields) overflowed() bool    { return len(f.cutoff) > 0 }
-func (f *leastFields) at(i int) series.Key { return f.of(f.fields[i]) }
-func (f *leastFields) of(s span) []byte    { return f.text[s.start:s.end] }
-func (f *leastFields) bytes() int          { return len(f.text) + 8*len(f.fields) }
-
-func (f *leastFields) add(field series.Key) {
-	if f.overflowed() && bytes.Compare(field, f.cutoff) >= 0 || len(f.fields) > 0 && bytes.Equal(f.at(len(f.fields)-1), field) {
-		return
-	}
-	if _, known := slices.BinarySearchFunc(f.fields[:f.sorted], field, func(s span, field series.Key) int {
-		return bytes.Compare(f.of(s), field)
-	}); known {
-		return
-	}
-	f.fields = append(f.fields, span{uint32(len(f.text)), uint32(len(f.text) + len(field))})
-	f.text = append(f.text, field...)
-	if f.bytes() > keptFieldBytes*3/2 || len(f.fields) > 2*f.sorted+64 {
-		f.compact()
-	}
-}
-
-func (f *leastFields) compact() {
-	slices.SortFunc(f.fields, func(a, b span) int { return bytes.Compare(f.of(a), f.of(b)) })
-	f.fields = slices.CompactFunc(f.fields, func(a, b span) bool { return bytes.Equal(f.of(a), f.of(b)) })
-	text := f.spare[:0]
-	for i, s := range f.fields {
-		if len(text)+8*i > keptFieldBytes {
-			f.fields, f.cutoff = f.fields[:i], append(f.cutoff[:0], f.of(s)...)
-			break
-		}
-		f.fields[i] = span{uint32(len(text)), uint32(len(text)) + s.end - s.start}
-		text = append(text, f.of(s)...)
-	}
-	f.text, f.spare, f.sorted = text, f.text, len(f.fields)
 }

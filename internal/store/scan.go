@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/store/piece"
+	"kestrelgrid.example/sluice/internal/store/segment"
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
@@ -33,7 +34,11 @@ func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source,
 	if req.Content == stream.LabelNames || req.Content == stream.LabelValues {
 		return newLabelScan(s, req, filter)
 	}
-	sc := &scan{store: s, req: req, filter: filter}
+	return newScan(s, req, filter, nil)
+}
+
+func newScan(s *Store, req stream.Request, filter selector.Filter, values *segment.ValueRange) (stream.Source, error) {
+	sc := &scan{store: s, req: req, filter: filter, values: values}
 	if err := sc.open(); err != nil {
 		sc.Close()
 		return nil, s.notice(err)
@@ -47,6 +52,7 @@ type scan struct {
 	store  *Store
 	req    stream.Request
 	filter selector.Filter
+	values *segment.ValueRange
 	view   *view
 	union  piece.Union
 
@@ -73,7 +79,7 @@ func (s *scan) open() (err error) {
 		after = s.record.Position()
 	}
 	s.from, s.finished = s.req.Start, false
-	if err := s.union.Seek(s.view.within(s.req.Start, s.req.End).cursors(s.filter), after.Key); err != nil {
+	if err := s.union.Seek(s.view.within(s.req.Start, s.req.End).cursors(s.filter, s.values), after.Key); err != nil {
 		return err
 	}
 	if !after.IsZero() && bytes.Equal(s.union.Key(), after.Key) {

@@ -157,10 +157,11 @@ func (l layers) within(start, end int64) (some layers) {
 const readAheadBytes = 384 << 10
 
 // cursors returns a cursor for each layer, over the series that filter picks.
-func (l layers) cursors(filter selector.Filter) []piece.Cursor {
+// They may leave out those outside values.
+func (l layers) cursors(filter selector.Filter, values *segment.ValueRange) []piece.Cursor {
 	var cursors []piece.Cursor
 	if n := int64(len(l.segments)); n > 0 {
-		selection := segment.NewSelection(filter)
+		selection := segment.NewSelection(filter, values)
 		for _, layer := range l.segments {
 			cursors = append(cursors, layer.Cursor(selection, readAheadBytes/max(n, 3)))
 		}

@@ -17,6 +17,7 @@ import (
 type Selection struct {
 	filter    selector.Filter
 	selectors [][]condition
+	values    *ValueRange
 
 	segment     *Segment
 	postings    tree.Cursor
@@ -33,11 +34,16 @@ type condition struct {
 	values []string
 }
 
-// NewSelection prepares filter. It returns nil if that picks every series.
-func NewSelection(filter selector.Filter) *Selection {
-	s := &Selection{filter: filter}
+// A ValueRange lets cursors pass over the series whose label has no value from
+// From up to, but without, Before. All three are encoded as fields of a key. An
+// empty Before is no bound. The range may shrink while cursors use it.
+type ValueRange struct{ Label, From, Before series.Key }
+
+// NewSelection prepares filter, and values if not nil. It returns nil if they pick every series.
+func NewSelection(filter selector.Filter, values *ValueRange) *Selection {
+	s := &Selection{filter: filter, values: values}
 	for _, matchers := range filter {
-		if len(matchers) == 0 {
+		if len(matchers) == 0 && values == nil {
 			return nil
 		}
 		var exact, searched []condition
@@ -92,7 +98,28 @@ func (s *Selection) evaluate(segment *Segment, ordinal int64, g *group) error {
 			g.selected[i] |= word
 		}
 	}
-	return nil
+	if s.values == nil {
+		return nil
+	}
+	err = s.listRange(s.values)
+	for i, word := range &s.listed {
+		g.selected[i] &= word
+	}
+	return err
+}
+
+// listRange sets s.listed to the series with a value in r.
+func (s *Selection) listRange(r *ValueRange) error {
+	s.listed = bitmap{}
+	s.target = append(append(s.target[:groupNameBytes], r.Label...), r.From...)
+	label := s.target[:groupNameBytes+len(r.Label)]
+	found, err := s.read(s.postings.Seek(s.target), label)
+	for ; found && (len(r.Before) == 0 || bytes.Compare(s.key[len(label):], r.Before) < 0); found, err = s.read(s.postings.Next(), label) {
+		if !s.listed.addList(s.postings.Value()) {
+			return s.malformed()
+		}
+	}
+	return err
 }
 
 // meet sets s.met to the series that meet all conditions.
