@@ -26,5 +26,6 @@ We had expected the cache misses to be everything. Passing a one-sample run thro
 A head has no postings: lists for 1.9 million series would take memory that the samples need, and be rebuilt for every head. Each series has a 128-bit Bloom filter of its labels beside it in
 the sorted order, which an equality tests in a few nanoseconds.
 
-Half of the memory for each of two heads seemed natural, and was wrong. 1.9 million keys filled such a head before their second minute, so every sample paid for its key: 0.2 million samples a second.
-The active head now takes most of the memory, and writers wait if the next one fills before the seal ends: 0.6 million.
+A head was first sealed at 55% of the store's memory. 1.9 million keys filled that before their second minute, so every sample paid for its key. The active head now takes 80%, and
+writers wait, for up to 6 s under a flood, if the next one fills before the seal ends. Side by side on a loaded machine, `BenchmarkMemory` took 0.17 million samples a second with a head that the keys
+fill (`-memory 640`), and 0.48 million with the default. The real load is 0.03 million.
