@@ -61,6 +61,7 @@ type checker struct {
 	plan           plan
 	record         *record.Record
 	began          time.Time
+	ending         atomic.Bool // the round's faults are over, and slow readers hurry
 	tolerable      atomic.Bool // the current faults are such that the tree must route around them
 }
 
@@ -148,13 +149,15 @@ func (c *checker) rounds(ctx context.Context) error {
 func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, storm lab.Storm) error {
 	c.tolerable.Store(c.lab != nil && !storm.Beyond)
 	load, stop := context.WithCancel(ctx)
+	defer stop()
+	calm, endPauses := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	for _, p := range clients {
 		own := fork(r)
 		running.Go(func() {
-			for load.Err() == nil {
+			for calm.Err() == nil {
 				p.client(load, own)
-				lab.Sleep(load, time.Duration(own.ExpFloat64()*float64(p.pause)))
+				lab.Sleep(calm, time.Duration(own.ExpFloat64()*float64(p.pause)))
 			}
 		})
 	}
@@ -164,11 +167,18 @@ func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, stor
 	} else {
 		lab.Sleep(ctx, storm.Length)
 	}
-	stop()
-	if running.Wait(); err != nil {
+	endPauses()
+	if err != nil {
+		stop()
+		running.Wait()
 		return err
 	}
+	c.ending.Store(true)
+	hang := time.AfterFunc(c.cfg.Patience, stop)
+	running.Wait()
+	c.tally.Require(record.Recovers, hang.Stop(), "at %v, a request still hung %v after the last fault", time.Now(), c.cfg.Patience)
 	c.tolerable.Store(false)
+	c.ending.Store(false)
 	if err := c.readAll(ctx, fork(r)); err != nil {
 		return err
 	}

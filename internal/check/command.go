@@ -117,7 +117,7 @@ func (c *checker) pipedExport(ctx context.Context, r *rand.Rand) {
 		flags = append(flags, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 3})))
 	}
 	c.audited("piped", "all roots", q, func(name string, take func(wire.Series)) (printed outcome) {
-		said := c.runExport(ctx, r, flags, func(stdout io.Reader) { printed = c.consume(name, throttled{ctx, stdout, 16 << 20}, take) })
+		said := c.runExport(ctx, r, flags, func(stdout io.Reader) { printed = c.consume(name, throttled{ctx, stdout, 16 << 20, &c.ending}, take) })
 		if ctx.Err() == nil {
 			agree := said.trailer == nil && printed.trailer == nil || said.trailer != nil && printed.trailer != nil && said.trailer.Totals == printed.trailer.Totals
 			c.tally.Require(record.Explicit, agree, "%s: standard error says %v, but standard output %v", name, said, printed)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/check/lab"
@@ -77,7 +78,7 @@ func (c *checker) fetch(ctx context.Context, name, server string, q wire.Query, 
 		return outcome{err: err}
 	}
 	defer response.Body.Close()
-	o := c.consume(name, throttled{ctx, response.Body, rate}, take)
+	o := c.consume(name, throttled{ctx, response.Body, rate, &c.ending}, take)
 	visible := o.err != nil || o.trailer != nil
 	if response.StatusCode != http.StatusOK {
 		statuses := map[string]int{"memory_budget": 429, "internal": 500, "shard_unavailable": 503, "unavailable": 503}
@@ -91,14 +92,15 @@ func (c *checker) fetch(ctx context.Context, name, server string, q wire.Query, 
 }
 
 type throttled struct {
-	ctx  context.Context
-	body io.Reader
-	rate int
+	ctx   context.Context
+	body  io.Reader
+	rate  int
+	hurry *atomic.Bool
 }
 
 func (t throttled) Read(p []byte) (int, error) {
 	n, err := t.body.Read(p)
-	if t.rate > 0 {
+	if t.rate > 0 && !t.hurry.Load() {
 		lab.Sleep(t.ctx, time.Duration(n)*time.Second/time.Duration(t.rate))
 	}
 	return n, err

@@ -82,7 +82,7 @@ func (c *checker) fastExport(ctx context.Context, r *rand.Rand) {
 }
 
 func (c *checker) slowExport(ctx context.Context, r *rand.Rand) {
-	c.exportWhole(ctx, r, "slow", c.largeQuery(r), pick(r, []int{1 << 20, 4 << 20, 8 << 20}))
+	c.exportWhole(ctx, r, "slow", c.largeQuery(r), pick(r, []int{64 << 10, 1 << 20, 4 << 20, 4 << 20, 8 << 20, 8 << 20}))
 }
 
 // cancelledExport hangs up at any stage, and sometimes goes on from there.

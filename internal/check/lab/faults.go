@@ -102,6 +102,21 @@ func (n *node) copyDisk() error {
 	return os.CopyFS(n.oldDisk(), os.DirFS(n.DataDir))
 }
 
+// mislay starts several replicas of a shard on empty disks, and later gives them their own back. Meanwhile the shard
+// must refuse to answer, which the exports of the round show.
+func (s strike) mislay(ctx context.Context) error {
+	aside := func(n *node) string { return n.DataDir + ".aside" }
+	length := s.length
+	s.length = 0
+	if err := s.restart(ctx, syscall.SIGKILL, func(n *node) error { return os.Rename(n.DataDir, aside(n)) }); err != nil {
+		return err
+	}
+	Sleep(ctx, time.Second+length)
+	return s.restart(ctx, syscall.SIGKILL, func(n *node) error {
+		return errors.Join(os.RemoveAll(n.DataDir), os.Rename(aside(n), n.DataDir))
+	})
+}
+
 // damage flips a bit in about half of a node's files, and lets it serve from them. The disk is then replaced, because
 // damage that nobody has read yet would make the shard's next bad disk its second.
 func (s strike) damage(ctx context.Context) error {

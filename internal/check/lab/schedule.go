@@ -46,6 +46,7 @@ func storageFaults(beyond bool) []kind {
 			kind{"kill two", 2, strike.kill},
 			kind{"kill all three", 3, strike.kill},
 			kind{"terminate two", 2, strike.terminate},
+			kind{"two empty disks, then their own", 2, strike.mislay},
 			kind{"pause two", 2, strike.pause},
 			kind{"cut off two", 2, network(held, true, true)},
 			kind{"reset two", 2, network(broken, true, true)})
@@ -66,7 +67,7 @@ func queryFaults(beyond bool) []kind {
 // A Storm is a period of faults.
 type Storm struct {
 	Length time.Duration
-	Beyond bool // faults may take a quorum or a whole tier; a shard still has one bad disk at most
+	Beyond bool // faults may take a quorum or a whole tier; no disk is lost for good but one a shard
 	Fence  bool // one shard loses a replica for long enough to fence it
 }
 
