@@ -134,7 +134,7 @@ func (c *checker) rounds(ctx context.Context) error {
 	clients := c.clients()
 	c.began = time.Now()
 	for round := 0; round < 2 || time.Since(c.began) < c.cfg.Duration; round++ {
-		storm := lab.Storm{Length: c.cfg.Round, Beyond: round%2 == 1, Fence: round%4 == 3 && c.cfg.Round >= 30*time.Second}
+		storm := lab.Storm{Length: c.cfg.Round, Beyond: round%2 == 1, Fence: round%2 == 1 && c.cfg.Round >= 30*time.Second}
 		c.history.Info("round", "number", round, "storm", storm)
 		if err := c.round(ctx, fork(r), clients, storm); err != nil {
 			return err
@@ -206,6 +206,7 @@ func (c *checker) clients() []paced {
 		{c.smallQuery, 50 * ms}, {c.smallQuery, 100 * ms},
 		{c.fastExport, 2000 * ms}, {c.slowExport, 100 * ms}, {c.slowExport, 100 * ms}, {c.slowExport, 100 * ms},
 		{c.cancelledExport, 500 * ms}, {c.pipedExport, 500 * ms}, {c.bulkExport, 3000 * ms},
+		{c.partialExport, 100 * ms}, {c.partialBulkExport, 1000 * ms}, {c.remoteRead, 1000 * ms},
 	}
 }
 

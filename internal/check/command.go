@@ -16,6 +16,8 @@ import (
 	"kestrelgrid.example/sluice/internal/check/wire"
 )
 
+const bulkRange = 4 * 24 * hour
+
 func (c *checker) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.cfg.Program, args...)
 	cmd.Env = append(os.Environ(), "SLUICE_TOKEN="+c.cfg.Token, "SLUICE_CA_FILE="+c.cfg.CAFile)
@@ -131,10 +133,9 @@ func (c *checker) pipedExport(ctx context.Context, r *rand.Rand) {
 // It may kill the client on the way, and resume from the files.
 func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
 	q := c.generated()
-	q.Start = q.End - 4*24*hour
+	q.Start = q.End - bulkRange
 	format, out := pick(r, []string{"none", "none", "native", "parquet"}), filepath.Join(c.cfg.Dir, "bulk", "export")
 	flags := append(q.Flags(), "--format="+format, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 4})))
-	discard := func(stdout io.Reader) { _, _ = io.Copy(io.Discard, stdout) }
 	if format != "none" {
 		defer os.RemoveAll(filepath.Dir(out))
 		flags = append(flags, "--out", out, "--resume")
@@ -157,3 +158,33 @@ func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
 		}
 	}
 }
+
+// partialBulkExport loses shards in the middle of long series, and requires that the gaps hold just the samples that are lacking.
+func (c *checker) partialBulkExport(ctx context.Context, r *rand.Rand) {
+	if c.tolerable.Load() {
+		return
+	}
+	q := c.generated()
+	q.Start = q.End - bulkRange
+	flags := append(q.Flags(), "--format=none", "--allow-partial", "--shard-wait=50ms")
+	o := c.runExport(ctx, r, flags, discard)
+	if o.kind() != "partial" {
+		return
+	}
+	samples := o.trailer.Samples
+	for _, gap := range o.trailer.Missing {
+		c.countGap(gap)
+		rest := q
+		rest.Shard, rest.From = &gap.Shard, gap.Position
+		fetched := c.runExport(ctx, r, append(rest.Flags(), "--format=none"), discard)
+		if fetched.trailer == nil {
+			return
+		}
+		samples += fetched.trailer.Samples
+	}
+	if want, err := c.reference(ctx, q); ctx.Err() == nil {
+		c.tally.Require(record.Gaps, samples == want.Samples, "sluice export %q gave %v, and %d samples with its gaps, but the reference %+v, %v", flags, o, samples, want, err)
+	}
+}
+
+func discard(stdout io.Reader) { _, _ = io.Copy(io.Discard, stdout) }

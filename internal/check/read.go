@@ -67,6 +67,7 @@ func (c *checker) exportWhole(ctx context.Context, r *rand.Rand, purpose string,
 			continue
 		}
 		for _, gap := range o.trailer.Missing {
+			c.countGap(gap)
 			rest := q
 			if rest.Partial, rest.ShardWait, rest.Shard = false, 0, &gap.Shard; gap.After != nil {
 				rest.From = gap.Position
@@ -74,6 +75,26 @@ func (c *checker) exportWhole(ctx context.Context, r *rand.Rand, purpose string,
 			c.exportWhole(ctx, r, "gap", rest, 0)
 		}
 		return
+	}
+}
+
+func (c *checker) countGap(gap wire.Gap) {
+	switch {
+	case gap.AfterTime != nil:
+		c.tally.Count("gaps from inside a series", 1)
+	case gap.After != nil:
+		c.tally.Count("gaps from between two series", 1)
+	default:
+		c.tally.Count("gaps from the start", 1)
+	}
+}
+
+// partialExport gives up on a shard at once, so that even a short loss of its quorum makes a gap.
+func (c *checker) partialExport(ctx context.Context, r *rand.Rand) {
+	if !c.tolerable.Load() {
+		q := c.largeQuery(r)
+		q.Partial, q.ShardWait = true, 50*time.Millisecond
+		c.exportWhole(ctx, r, "partial", q, 16<<20)
 	}
 }
 

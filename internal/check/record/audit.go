@@ -84,10 +84,15 @@ func (a *Audit) Cut() {
 	}
 }
 
+// Whole ends a response that claims to be complete, in a format without trailers.
+func (a *Audit) Whole() {
+	a.judgeRest()
+	a.judgeCoverage(nil)
+}
+
 // End takes the trailer.
 func (a *Audit) End(trailer wire.Trailer) {
-	a.closeSeries(a.query.End)
-	a.skipWhile(func(*Series) bool { return true })
+	a.judgeRest()
 	a.tally.Require(Trailed, trailer.Totals == a.digest.Totals(), "%s: the trailer says %+v, but the lines make %+v", a.name, trailer.Totals, a.digest.Totals())
 	if trailer.Status != "complete" || len(trailer.Missing) > 0 {
 		a.tally.Require(Gaps, a.query.Partial && trailer.Status == "partial" && len(trailer.Missing) > 0,
@@ -97,6 +102,11 @@ func (a *Audit) End(trailer wire.Trailer) {
 		a.tally.Checked(1, Resumed)
 	}
 	a.judgeCoverage(trailer.Missing)
+}
+
+func (a *Audit) judgeRest() {
+	a.closeSeries(a.query.End)
+	a.skipWhile(func(*Series) bool { return true })
 }
 
 // skipWhile judges the series that the response has left out.

@@ -20,16 +20,19 @@ type Matcher struct {
 func Is(name string, values ...string) Matcher { return Matcher{Name: name, Values: values} }
 
 func (m Matcher) String() string {
-	operator := "="
+	return strconv.Quote(m.Name) + m.operator() + strconv.Quote(strings.Join(m.Values, "|"))
+}
+
+func (m Matcher) operator() string {
 	switch several := len(m.Values) > 1; {
 	case several && m.Not:
-		operator = "!~"
+		return "!~"
 	case several:
-		operator = "=~"
+		return "=~"
 	case m.Not:
-		operator = "!="
+		return "!="
 	}
-	return strconv.Quote(m.Name) + operator + strconv.Quote(strings.Join(m.Values, "|"))
+	return "="
 }
 
 // A Selector picks the series that satisfy all its matchers.
