@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
-	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,34 +56,53 @@ func (l *Lab) awaitReady(ctx context.Context, nodes ...*node) error {
 	return err
 }
 
+// Work is what a node's gauges say that it holds.
+type Work struct {
+	Node, Role        string
+	Streams, Reserved float64
+}
+
+// metric returns NaN if the text lacks it.
+func metric(text, name string) float64 {
+	_, rest, _ := strings.Cut(text, "\n"+name+" ")
+	number, _, _ := strings.Cut(rest, "\n")
+	value, err := strconv.ParseFloat(number, 64)
+	if err != nil {
+		return math.NaN()
+	}
+	return value
+}
+
 // Busy returns the nodes that hold a stream or reserved memory whenever they are asked, up to and including once after
 // the limit. A single idle answer clears a node, since repair reserves memory now and then.
-func (l *Lab) Busy(ctx context.Context, limit time.Duration) []string {
-	var (
-		gauges   = regexp.MustCompile(`(?m)^sluice_(?:streams_open|memory_reserved_bytes) (.*)$`)
-		deadline = time.Now().Add(limit)
-		polls    sync.WaitGroup
-		mu       sync.Mutex
-		busy     []string
-	)
-	for _, n := range l.nodes {
+func (l *Lab) Busy(ctx context.Context, limit time.Duration) []Work {
+	deadline, held := time.Now().Add(limit), make([]Work, len(l.nodes))
+	var polls sync.WaitGroup
+	for i, n := range l.nodes {
 		polls.Go(func() {
 			for ; ctx.Err() == nil; Sleep(ctx, 50*time.Millisecond) {
 				late := !time.Now().Before(deadline)
 				text, _ := n.get(ctx, "/metrics")
-				found := gauges.FindAllStringSubmatch(text, -1)
-				if len(found) == 2 && found[0][1] == "0" && found[1][1] == "0" {
+				work := Work{n.Name, n.Role, metric(text, "sluice_streams_open"), metric(text, "sluice_memory_reserved_bytes")}
+				if work.Streams == 0 && work.Reserved == 0 {
 					return
 				}
 				if late {
-					mu.Lock()
-					defer mu.Unlock()
-					busy = append(busy, fmt.Sprintf("%s %q", n.Name, gauges.FindAllString(text, -1)))
+					held[i] = work
 					return
 				}
 			}
 		})
 	}
 	polls.Wait()
-	return busy
+	return slices.DeleteFunc(held, func(w Work) bool { return w.Node == "" })
+}
+
+// Repaired returns the bytes that replicas have fetched from each other since they started.
+func (l *Lab) Repaired(ctx context.Context) (bytes float64) {
+	for _, n := range l.having("storage") {
+		text, _ := n.get(ctx, "/metrics")
+		bytes += metric(text, "sluice_replica_fetched_bytes_total")
+	}
+	return bytes
 }
