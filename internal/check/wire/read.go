@@ -38,11 +38,12 @@ func ReadRequest(q Query) (http.Header, []byte, error) {
 func ReadFrames(body io.Reader, take func(Series)) error {
 	for frames := bufio.NewReader(body); ; {
 		size, err := binary.ReadUvarint(frames)
-		if errors.Is(err, io.EOF) {
+		switch {
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err != nil {
+		case err != nil:
 			return err
-		} else if size > maxFrameBytes {
+		case size > maxFrameBytes:
 			return fmt.Errorf("a frame has %d bytes", size)
 		}
 		frame := make([]byte, crc32.Size+size)

@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"bytes"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/check/wire"
@@ -41,6 +42,17 @@ func TestOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+func FuzzReadFrames(f *testing.F) {
+	f.Add([]byte{0, 0, 0, 0, 0})
+	f.Add([]byte{2, 0, 0, 0, 0, 'n', 'o'})
+	f.Fuzz(func(t *testing.T, stream []byte) {
+		whole := func(b []byte) bool { return wire.ReadFrames(bytes.NewReader(b), func(wire.Series) {}) == nil }
+		if len(stream) > 0 && whole(stream) && whole(stream[:len(stream)-1]) {
+			t.Errorf("%q passes as whole without its last byte", stream)
+		}
+	})
 }
 
 func FuzzParseLine(f *testing.F) {
