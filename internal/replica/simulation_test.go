@@ -15,11 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/replica/quorum"
-	"kestrelgrid.example/sluice/internal/series"
-	"kestrelgrid.example/sluice/internal/write"
 )
 
 var (
@@ -86,6 +83,7 @@ type schedule struct {
 	*shard
 	random  *rand.Rand
 	began   time.Time
+	roving  bool    // whether the moves are those of rove, not storm
 	racing  float64 // how often a write goes for a point that was written before
 	backups [quorum.Size][]*vfs.MemFS
 	bad     int // the replica whose disk is empty or old, or -1
@@ -105,7 +103,7 @@ type schedule struct {
 func simulate(t *testing.T, seed uint64, verbose bool) *schedule {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &schedule{
-		random: random, racing: pick(random, 0, 0.2, 0.6), bad: -1, seen: map[string]int{},
+		random: random, roving: seed%3 == 0, racing: pick(random, 0, 0.2, 0.6, 0.95), bad: -1, seen: map[string]int{},
 		sent: map[point][]quorum.Vote{}, saved: map[point]quorum.Vote{}, refused: map[point][]quorum.Vote{},
 	}
 	o := options{
@@ -123,8 +121,12 @@ func simulate(t *testing.T, seed uint64, verbose bool) *schedule {
 		}()
 		s.shard, s.began = shard, time.Now()
 		s.setMaxDelay(pick(random, time.Millisecond, 30*time.Millisecond, 800*time.Millisecond))
+		move := s.storm
+		if s.roving {
+			move = s.rove
+		}
 		for step := 0; step < 120 && !s.t.Failed(); step++ {
-			s.step()
+			move()
 			time.Sleep(s.pause())
 			s.check()
 		}
@@ -146,127 +148,6 @@ func (s *schedule) note(event string, details ...any) {
 	if s.verbose {
 		s.t.Log(s.trace[len(s.trace)-1])
 	}
-}
-
-// pause is mostly of the order of a message, and sometimes long enough for a fence.
-func (s *schedule) pause() time.Duration {
-	if s.random.IntN(25) == 0 {
-		return logUniform(s.random, 30*time.Second, time.Minute)
-	}
-	return logUniform(s.random, 50*time.Microsecond, 20*s.maxDelay)
-}
-
-func (s *schedule) step() {
-	i := s.random.IntN(quorum.Size)
-	m := s.machines[i]
-	switch n := s.random.IntN(100); {
-	case n < 44:
-		s.write()
-	case n < 62:
-		if s.live(i) == nil {
-			s.note("start", m.node.Name)
-			s.crash(i)
-			s.start(i)
-		}
-	case n < 64:
-		s.note("stop", m.node.Name)
-		s.stop(i)
-	case n < 66:
-		s.note("crash", m.node.Name)
-		s.crash(i)
-	case n < 68:
-		s.note("crash in the next fsync", m.node.Name)
-		m.doom.Store(s.live(i) != nil)
-	case n < 69:
-		s.note("restart all")
-		s.crash(A, B, C)
-		s.start(A, B, C)
-	case n < 74:
-		s.backups[i] = append(s.backups[i], s.backup(i))
-	case n < 82:
-		s.spoil(i)
-	case n < 89:
-		s.cut(i)
-	case len(s.heals) > 0:
-		s.note("heal")
-		s.heals[0]()
-		s.heals = s.heals[1:]
-	}
-}
-
-// spoil gives a replica an empty or old disk, unless another one has that now.
-func (s *schedule) spoil(i int) {
-	if s.bad >= 0 && s.bad != i {
-		return
-	}
-	s.bad = i
-	if old := s.backups[i]; len(old) > 0 && s.random.IntN(2) == 0 {
-		s.note("old disk", s.machines[i].node.Name)
-		s.restore(i, pick(s.random, old...))
-	} else {
-		s.note("wipe", s.machines[i].node.Name)
-		s.wipe(i)
-	}
-	if s.random.IntN(4) > 0 {
-		s.start(i)
-	}
-}
-
-// cut loses or holds back the messages of a replica: all, or those to or from one other node.
-func (s *schedule) cut(i int) {
-	node, other := s.machines[i].node, pick(s.random, s.topology.Nodes...)
-	hold, shape := s.random.IntN(2) == 0, s.random.IntN(4)
-	s.note("cut", node.Name, other.Name, hold, shape)
-	s.heals = append(s.heals, s.impose(hold, func(r route) bool {
-		to, from := r.from == other && r.to == node, r.from == node && r.to == other
-		return [...]bool{to, from, to || from, r.from == node || r.to == node}[shape]
-	}))
-}
-
-// write sends a few samples, and at times another writer sends rivals at once.
-func (s *schedule) write() {
-	var points []point
-	for range 1 + s.random.IntN(3) {
-		p := point{pick(s.random, "x", "y", "z"), chunk.Window - 900_000 + int64(len(s.points))*15_000}
-		if len(s.points) > 0 && s.random.Float64() < s.racing {
-			p = s.points[max(0, len(s.points)-1-int(s.random.ExpFloat64()*8))]
-		} else {
-			s.points = append(s.points, p)
-		}
-		if !slices.Contains(points, p) {
-			points = append(points, p)
-		}
-	}
-	first := s.random.IntN(2)
-	s.send(s.writers[first], points)
-	if s.random.Float64() < s.racing/2 {
-		time.Sleep(time.Microsecond)
-		s.send(s.writers[1-first], points)
-	}
-}
-
-func (s *schedule) send(writer *write.Coordinator, points []point) {
-	var batch []write.Series
-	s.mu.Lock()
-	for _, p := range points {
-		value := pick(s.random, 1, 2, math.Float64frombits(series.PlainNaN), math.Float64frombits(series.StaleNaN))
-		batch = append(batch, p.with(value))
-		if !slices.Contains(s.sent[p], vote(value)) {
-			s.sent[p] = append(s.sent[p], vote(value))
-		}
-	}
-	s.mu.Unlock()
-	s.writes.Go(func() {
-		result, err := writer.Write(s.t.Context(), batch)
-		if err != nil {
-			s.note("failed", points)
-			return
-		}
-		for i, p := range points {
-			refused := slices.ContainsFunc(result.Refusals, func(r write.Refusal) bool { return r.Time == p.time })
-			s.answered(p, vote(batch[i].Values[0]), refused)
-		}
-	})
 }
 
 func (s *schedule) answered(p point, v quorum.Vote, refused bool) {
