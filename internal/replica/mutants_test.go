@@ -18,7 +18,7 @@ var mutants = flag.Bool("mutants", false, "run the simulation on broken copies o
 // TestSimulationCatchesMutants shows that the simulation can fail. Each mutant is
 // compiled from an overlay, so the product has no switch for any of them.
 //
-//	go test ./internal/replica -run Mutants -v -mutants -schedules 3000 -timeout 1h
+//	go test ./internal/replica -run Mutants -v -mutants -schedules 1000 -timeout 1h
 func TestSimulationCatchesMutants(t *testing.T) {
 	// Each is a file, and pairs of its text and what replaces it.
 	for name, m := range map[string][]string{

@@ -1,0 +1,27 @@
+# Catching up by what differs
+
+Every start catches up, so its cost is the cost of a restart. It must follow what the replica missed, not what it stores.
+
+| Option | Why not |
+|---|---|
+| Replay the peers' logs from a position | An old or empty disk has no position to trust, and logs would have to be kept for a dead peer. |
+| Hints kept by the writers | Query servers are stateless, and die with their hints. |
+| Copy the peers' files | Costs everything, and cannot merge two peers that each hold half of what was saved. |
+| Digests by day alone | A missed minute would copy the whole day: 1.9 GB for 700,000 series. |
+
+So digests are kept by day and by minute, and a missed minute of 700,000 series fetches 115 MB. Where few samples differ among many,
+one more pass sums the index by buckets of series, and only those series are fetched. One merge serves catch-up, fencing and repair; they
+differ only in the rule for the value to keep. Where both peers' digests agree, one speaks for both, which halves a refill's traffic.
+
+What went wrong on the way (432 million samples, on a busy machine):
+
+- A refill ran at 62 to 75 million samples a second with the receiver on 1.5 cores. The guess was the round trip for each page, but merging
+  two days at once changed nothing on one day's data. Goroutine samples showed the merge waiting for the store's log. Eight batches in
+  the store at once, not two, gave 97 to 119.
+- The bucket sums were one call for a whole day, with a timeout of five minutes. One schedule in 10,000 lost that call, and repair and fencing
+  stood still. They are now paged like everything else.
+- Under live writes the current minute always differs, by the writes on their way. Repair reads a minute only once its three digests have
+  stood still for a round, and only once for those digests, so a contested sample does not cause a pass every round.
+
+An idle replica has one timer. A peer's greeting counts as an answer, and carries the digest of the whole store, so repair costs an idle
+shard no call of its own. 180 idle storage processes used 0.02 cores, which makes 0.27 for 2,400.
