@@ -18,6 +18,10 @@ So the disk lists the incarnations that it began, and a peer that knows another 
 The third row keeps a rolling restart under racing writers from leaving samples to an operator. The first also detects two old disks,
 not only two empty ones. Incarnation numbers carry a random tag, so that two disks which picked the same count are told apart.
 
+At first any unknown incarnation counted as proof. Two schedules in 10,000 showed a false alarm: a process began an incarnation and lost
+its disk, and its greeting arrived after its successor had caught up. The successor took its good disk for old, and with another replica
+wiped the shard waited for an operator. Peers now also store which incarnations got as far as voting, and only those count.
+
 A write to a contested sample gets 503, not 400: it may be the very value that was saved, and "refused" would then be false.
 
 A correction is a decision taken earlier, somewhere else. If a replica has restarted since, it may have copied the vote that the correction

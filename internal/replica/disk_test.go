@@ -335,7 +335,7 @@ func FuzzMeta(f *testing.F) {
 		if err != nil {
 			return
 		}
-		state = state.Learn(A, state.View).Begin(A, 1)
+		state = state.Learn(A, state).Begin(A, 1)
 		if again, err := parseMeta(encodeMeta(state)); err != nil || again.View != state.View {
 			t.Fatalf("%+v came back as %+v, %v", state, again, err)
 		}

@@ -84,7 +84,7 @@ func (r *Replica) hello(from *topology.Node, g wire.Greeting) (wire.Greeting, er
 		return wire.Greeting{}, fault.New(fault.BadRequest, "%s is not a peer of %s", from.Name, r.cfg.Self.Name)
 	}
 	before := r.standing.Load()
-	s, err := r.learn(g.State.View)
+	s, err := r.learn(g.State)
 	if err != nil {
 		return wire.Greeting{}, err
 	}
@@ -124,13 +124,13 @@ func (r *Replica) greet(ctx context.Context, peers ...int) (answers greetings, _
 		})
 	}
 	calls.Wait()
-	var view quorum.View
+	var known quorum.State
 	for _, g := range answers {
 		if g != nil {
-			view = view.Join(g.State.View)
+			known.View, known.Joined = known.View.Join(g.State.View), known.Joined.Join(g.State.Joined)
 		}
 	}
-	_, err = r.learn(view)
+	_, err = r.learn(known)
 	return answers, err
 }
 

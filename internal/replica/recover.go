@@ -122,6 +122,12 @@ func (c *recovery) rejoin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if _, err := c.update(func(s *standing) error {
+		s.Joined[c.self] = max(s.Joined[c.self], begun.View[c.self])
+		return nil
+	}); err != nil {
+		return err
+	}
 	// A peer that restarted meanwhile may have forgotten the registration before the
 	// other one had it. If both are the same still, there was a moment when both knew.
 	if err := c.greetAgain(ctx); err != nil {

@@ -66,14 +66,14 @@ func (r *Replica) update(change func(*standing) error) (*standing, error) {
 	return &next, nil
 }
 
-// learn takes in a view. A replica that finds itself fenced or superseded stops voting.
-func (r *Replica) learn(view quorum.View) (*standing, error) {
-	if s := r.standing.Load(); s.View.Includes(view) && s.Learn(r.self, view).Lost == s.Lost {
+// learn takes in what a peer knows. A replica that finds itself fenced or superseded stops voting.
+func (r *Replica) learn(peer quorum.State) (*standing, error) {
+	if s := r.standing.Load(); s.View.Includes(peer.View) && s.Joined.Includes(peer.Joined) && s.Learn(r.self, peer).Lost == s.Lost {
 		return s, s.disk.damage()
 	}
 	return r.update(func(s *standing) error {
 		before := s.State
-		s.State = before.Learn(r.self, view)
+		s.State = before.Learn(r.self, peer)
 		if s.Lost != before.Lost {
 			r.cfg.Log.Warn("the disk is older than the peers remember this replica")
 			s.session, s.phase = r.cfg.random(), recovering

@@ -81,7 +81,7 @@ func (r *Replica) fence(ctx context.Context, peer int) error {
 		r.cfg.Log.Warn("fencing a peer that has been away too long", "peer", r.nodes[peer].Name)
 		view := s.View
 		view[peer] = view[peer].Fence()
-		if _, err := r.learn(view); err != nil {
+		if _, err := r.learn(quorum.State{View: view}); err != nil {
 			return err
 		}
 	}

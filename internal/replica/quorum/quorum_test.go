@@ -53,13 +53,16 @@ func TestLearnFindsOldDisks(t *testing.T) {
 	s = s.Begin(0, 4)
 	attempt := s.View
 	s = s.Begin(0, 6)
-	for _, view := range []View{{}, confirmed, attempt, s.View, {s.View[0].Fence()}} {
-		if s.Learn(0, view).Lost {
+	for _, view := range []View{{}, confirmed, attempt, s.View} {
+		if s.Learn(0, State{Joined: view}).Lost {
 			t.Errorf("its own incarnation %x makes the disk old", view[0])
 		}
 	}
-	if other := confirmed[0].Next(8); !s.Learn(0, View{other}).Lost {
+	if other := confirmed[0].Next(8); !s.Learn(0, State{Joined: View{other}}).Lost {
 		t.Error("another disk's incarnation, below the latest attempt, went unnoticed")
+	}
+	if s.Learn(0, State{View: View{s.View[0].Next(0)}}).Lost {
+		t.Error("an incarnation that never voted makes the disk old")
 	}
 	for range 100 {
 		s = s.Begin(0, 0)

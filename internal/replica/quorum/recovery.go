@@ -8,6 +8,9 @@ const maxAttempts = 32
 // State is what a replica keeps on disk beside its samples.
 type State struct {
 	View View `json:"view"`
+	// Joined is the latest incarnation of each replica that may have voted. View
+	// also has those that a replica only began, perhaps from a disk that is gone.
+	Joined View `json:"joined"`
 	// Own lists the incarnation in which this disk was last caught up, and then
 	// those that it has begun since.
 	Own []Epoch `json:"own"`
@@ -24,13 +27,13 @@ type State struct {
 // NewState returns the state of a disk in a new cluster, or of a blank one in an old cluster.
 func NewState(lost bool) State { return State{Own: []Epoch{0}, Lost: lost} }
 
-// Learn returns the state of replica self once it has heard view. An incarnation
-// of itself that the disk does not remember proves that the disk is old.
-func (s State) Learn(self int, view View) State {
-	if e := view[self].Incarnation(); e > s.Own[0] && !slices.Contains(s.Own, e) {
+// Learn returns the state of replica self once it has heard a peer's. If it may have
+// voted in an incarnation that the disk does not remember, the disk is old.
+func (s State) Learn(self int, peer State) State {
+	if e := peer.Joined[self]; e > s.Own[0] && !slices.Contains(s.Own, e) {
 		s.Lost, s.Clean, s.Covers = true, false, 0
 	}
-	s.View = s.View.Join(view)
+	s.View, s.Joined = s.View.Join(peer.View), s.Joined.Join(peer.Joined)
 	return s
 }
 
