@@ -29,3 +29,8 @@ Two more things came out of the same proof:
   same processes: then there was a moment when both knew.
 - **Fencers that differ on a sample must not vouch for each other.** If A holds 1 and B holds 2, C may have saved either. Marking both
   contested would destroy a saved value with no disk lost, so the fence stays uncovered until C returns or an operator settles it.
+
+The proof missed one, which a schedule in 10,000 found. Two acknowledgements counted together unless one knew a *later* incarnation of
+the other. But two fencers may break a tie between them, which overwrites a vote. A slow writer still held the acknowledgement of that
+vote, the fenced replica rejoined with the same value, and a second value was "saved". The two must now know exactly the same
+incarnations of each other (`TestAVoteFromBeforeARejoinDoesNotCount`).

@@ -29,7 +29,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"no fsync": {"../store/wal/wal.go",
 			"if err := l.file.SyncData(); err != nil {", "if err := error(nil); err != nil {"},
 		"no incarnations in acknowledgements": {"quorum/ballot.go",
-			" && v[j].View[i] <= v[i].View[i] && v[i].View[j] <= v[j].View[j]", ""},
+			" && v[i].View[i] == v[j].View[i] && v[i].View[j] == v[j].View[j]", ""},
 		"a copy is a vote": {"quorum/recovery.go",
 			"return Contested()", "return a"},
 		"an old disk is trusted": {"quorum/recovery.go",

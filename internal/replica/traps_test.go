@@ -257,6 +257,38 @@ func TestALateCorrectionIsVoid(t *testing.T) {
 	})
 }
 
+// A writer holds B's vote for 2. A tie then replaces it by 1, which is saved, and
+// the fenced C rejoins with a 2 of its own. B's old vote and C's are no quorum.
+func TestAVoteFromBeforeARejoinDoesNotCount(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		heal := s.isolate(C)
+		s.awaitFence()
+		s.plant(x.with(1), A)
+		s.plant(x.with(2), C)
+		slow := s.topology.Tier(1)[1]
+		s.impose(true, func(r route) bool { return r.from == slow && r.to == s.machines[A].node })
+		heal()
+		hush := s.impose(false, func(r route) bool { return r.method == wire.Hello })
+		release := s.catch(true, wire.Write, C)
+		done := make(chan write.Result)
+		go func() {
+			result, _ := s.writers[1].Write(s.t.Context(), []write.Series{x.with(2)})
+			done <- result
+		}()
+		time.Sleep(10 * time.Millisecond)
+		s.expect(x, vote(1), vote(2), vote(2))
+		s.save(x.with(1))
+		hush()
+		s.stop(C)
+		s.start(C)
+		s.awaitVoting(C)
+		release()
+		if result := <-done; result.Saved > 0 {
+			t.Error("a second value was saved")
+		}
+	})
+}
+
 func TestARestartWaitsForAPeerThatIsNotFenced(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		old := s.backup(A)

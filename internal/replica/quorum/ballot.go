@@ -22,10 +22,11 @@ type Voter struct {
 // Voters holds a Voter for each replica.
 type Voters [Size]Voter
 
-// Agree reports whether the votes of replicas i and j count together: neither
-// knows that the other has since restarted or been fenced.
+// Agree reports whether the votes of replicas i and j count together: each was
+// cast in the incarnation that the other knew. If one knows a later one, the other's
+// vote may be forgotten; if an earlier one, its own may have been overwritten since.
 func (v *Voters) Agree(i, j int) bool {
-	return v[i].Present && v[j].Present && v[j].View[i] <= v[i].View[i] && v[i].View[j] <= v[j].View[j]
+	return v[i].Present && v[j].Present && v[i].View[i] == v[j].View[i] && v[i].View[j] == v[j].View[j]
 }
 
 // Quorate reports whether some two replicas agree.

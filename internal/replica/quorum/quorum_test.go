@@ -29,17 +29,18 @@ func TestDecide(t *testing.T) {
 		winner  Vote
 		verdict Verdict
 	}{
-		"two of three":           {all, Votes{For(2), For(1), For(2)}, For(2), Saved},
-		"one vote":               {all, Votes{For(2)}, nothing, Unknown},
-		"three values":           {all, Votes{For(3), For(1), For(2)}, For(1), Tied},
-		"a lost vote":            {all, Votes{For(3), For(1), Contested()}, nothing, Unknown},
-		"two lost votes":         {all, Votes{Contested(), For(1), Contested()}, nothing, Unknown},
-		"the third is silent":    {Voters{in(steady), in(steady)}, Votes{For(1), For(2)}, nothing, Unknown},
-		"a voter has restarted":  {Voters{in(steady), in(View{second, first, first})}, Votes{For(1), For(1)}, nothing, Unknown},
-		"the third has":          {Voters{in(steady), in(View{first, first, second})}, Votes{For(1), For(1)}, For(1), Saved},
-		"a voter is fenced":      {Voters{in(fenced), {}, in(steady)}, Votes{For(1), nothing, For(1)}, nothing, Unknown},
-		"both fencers cover":     {Voters{covering, covering}, Votes{For(2), For(1)}, For(1), Tied},
-		"only one fencer covers": {Voters{covering, in(fenced)}, Votes{For(2), For(1)}, nothing, Unknown},
+		"two of three":                {all, Votes{For(2), For(1), For(2)}, For(2), Saved},
+		"one vote":                    {all, Votes{For(2)}, nothing, Unknown},
+		"three values":                {all, Votes{For(3), For(1), For(2)}, For(1), Tied},
+		"a lost vote":                 {all, Votes{For(3), For(1), Contested()}, nothing, Unknown},
+		"two lost votes":              {all, Votes{Contested(), For(1), Contested()}, nothing, Unknown},
+		"the third is silent":         {Voters{in(steady), in(steady)}, Votes{For(1), For(2)}, nothing, Unknown},
+		"a voter has restarted":       {Voters{in(steady), in(View{second, first, first})}, Votes{For(1), For(1)}, nothing, Unknown},
+		"a vote from before a rejoin": {Voters{in(fenced), {}, in(View{first, first, second})}, Votes{For(1), nothing, For(1)}, nothing, Unknown},
+		"the third has":               {Voters{in(steady), in(View{first, first, second})}, Votes{For(1), For(1)}, For(1), Saved},
+		"a voter is fenced":           {Voters{in(fenced), {}, in(steady)}, Votes{For(1), nothing, For(1)}, nothing, Unknown},
+		"both fencers cover":          {Voters{covering, covering}, Votes{For(2), For(1)}, For(1), Tied},
+		"only one fencer covers":      {Voters{covering, in(fenced)}, Votes{For(2), For(1)}, nothing, Unknown},
 	} {
 		if winner, verdict := test.voters.Decide(test.votes); winner != test.winner || verdict != test.verdict {
 			t.Errorf("%s: got %v and verdict %d", name, winner, verdict)
