@@ -159,6 +159,9 @@ func (in *Inbound) receive(h header, r *reader) error {
 	defer in.mu.Unlock()
 	switch h.kind {
 	case kindEnd:
+		if in.outcome != nil { // another connection has broken the link, and may have taken frames with it
+			return nil
+		}
 		in.last = h.a
 		if len(payload) == 0 {
 			in.end(io.EOF)

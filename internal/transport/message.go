@@ -130,7 +130,7 @@ func (r *reader) fill(h header, dst []byte) error {
 	if _, err := io.ReadFull(r.in, dst); err != nil {
 		return err
 	}
-	if crc32.Update(crc32.Checksum(r.raw[:headerBytes-4], castagnoli), castagnoli, dst) != h.crc {
+	if crc32.Update(r.headerCRC(), castagnoli, dst) != h.crc {
 		return errChecksum
 	}
 	return nil
@@ -141,13 +141,27 @@ func (r *reader) payload(h header) ([]byte, error) {
 	return payload, r.fill(h, payload)
 }
 
+// skip checks what it drops, since damage to the header may be why nobody wants it.
 func (r *reader) skip(h header) error {
-	if h.length == 0 {
-		return nil
+	crc := r.headerCRC()
+	if h.length > 0 {
+		scratch := flow.NewBuffer(min(h.length, smallPayload))
+		defer scratch.Release()
+		for rest := h.length; rest > 0; rest -= smallPayload {
+			part := scratch.Bytes[:min(rest, smallPayload)]
+			if _, err := io.ReadFull(r.in, part); err != nil {
+				return err
+			}
+			crc = crc32.Update(crc, castagnoli, part)
+		}
 	}
-	_, err := io.CopyN(io.Discard, r.in, int64(h.length))
-	return err
+	if crc != h.crc {
+		return errChecksum
+	}
+	return nil
 }
+
+func (r *reader) headerCRC() uint32 { return crc32.Checksum(r.raw[:headerBytes-4], castagnoli) }
 
 // encodeError gives err its wire form, naming node as the origin unless it has one.
 func encodeError(err error, node string) []byte {

@@ -163,3 +163,31 @@ func FuzzLink(f *testing.F) {
 		}
 	})
 }
+
+// A frame whose id is damaged belongs to no stream. Skipping it would leave its own waiting for ever.
+func TestADamagedIDBreaksTheLink(t *testing.T) {
+	m := message{header: header{kind: kindData, id: 1}, prefix: "records"}
+	played := m.appendHead(nil)
+	played[5] ^= 4
+	n := newTestNetwork(t, small(), "root-0")
+	l := newLink(n, n.cfg.Self, "", func() {})
+	l.serve(tape{Reader: bytes.NewReader(played)}, true)
+	if cause := context.Cause(l.ctx); !strings.Contains(cause.Error(), errChecksum.Error()) {
+		t.Errorf("the link ended with %v", cause)
+	}
+}
+
+// One connection delivers a stream's end just after another has broken the link, with a frame on it.
+func TestAnEndDoesNotHideABrokenLink(t *testing.T) {
+	in := &Inbound{ready: make(chan struct{}, 1), ended: make(chan struct{})}
+	end := message{header: header{kind: kindEnd, a: 1}}
+	r := newReader(bytes.NewReader(end.appendHead(nil)))
+	h, _ := r.header()
+	in.broken(errClosed)
+	if err := in.receive(h, r); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := in.Poll(); !errors.Is(err, errClosed) {
+		t.Errorf("got %v", err)
+	}
+}
