@@ -4,20 +4,20 @@ package flow
 // admitted with, and what it has borrowed to go faster. One goroutine uses it
 // at a time.
 type Account struct {
-	floor, growth      *Reservation
-	admitted, required int64
+	floor, stretch, growth *Reservation
+	required               int64
 }
 
 // NewAccount opens an account that owns floor.
 func NewAccount(floor *Reservation) *Account {
-	return &Account{floor: floor, growth: floor.ledger.Empty(Growth), admitted: floor.bytes}
+	return &Account{floor: floor, stretch: floor.ledger.Empty(Stretch), growth: floor.ledger.Empty(Growth)}
 }
 
 // Require takes memory without which the stream cannot advance, or gives it
 // back if bytes is negative. It fails only beyond the admitted floor, which it
 // takes an unusually large record to pass.
 func (a *Account) Require(bytes int) error {
-	if err := a.floor.Resize(max(a.admitted, a.required+int64(bytes))); err != nil {
+	if err := a.stretch.Resize(max(0, a.required+int64(bytes)-a.floor.bytes)); err != nil {
 		return err
 	}
 	a.required += int64(bytes)
@@ -40,10 +40,11 @@ func (a *Account) FairShare() int { return int(2 * a.growth.ledger.Free(Growth))
 func (a *Account) Borrowed() int64 { return a.growth.bytes }
 
 // Bytes returns all that the account holds.
-func (a *Account) Bytes() int64 { return a.floor.bytes + a.growth.bytes }
+func (a *Account) Bytes() int64 { return a.floor.bytes + a.stretch.bytes + a.growth.bytes }
 
 // Close releases everything.
 func (a *Account) Close() {
 	a.floor.Release()
+	a.stretch.Release()
 	a.growth.Release()
 }

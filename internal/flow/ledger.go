@@ -17,6 +17,9 @@ type Class int
 const (
 	// Floor is the least with which a query can always advance.
 	Floor Class = iota
+	// Stretch is what an admitted query needs beyond its floor, for an unusually
+	// large record. It reaches into room that admission leaves free.
+	Stretch
 	// Growth is what fast readers' windows hold beyond their floors.
 	Growth
 	// Request is short-lived work: write bodies, calls between nodes, small queries.
@@ -25,11 +28,12 @@ const (
 )
 
 // shares holds each class's limit, in percent of the ledger.
-var shares = [classes]int64{Floor: 80, Growth: 25, Request: 75}
+var shares = [classes]int64{Floor: 80, Stretch: 80, Growth: 25, Request: 75}
 
-// Limits on Floor and Growth together, which may be held for hours.
+// Limits on Floor, Stretch and Growth together, which may be held for hours.
 const (
 	streamShare  = 88
+	stretchShare = 92
 	growthCutoff = 70 // beyond this, only floors are granted
 )
 
@@ -63,7 +67,7 @@ func (l *Ledger) Limit(class Class) int64 { return l.capacity * shares[class] / 
 func (l *Ledger) Reserved() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.used[Floor] + l.used[Growth] + l.used[Request]
+	return l.streams() + l.used[Request]
 }
 
 // Free returns the bytes that class could still reserve.
@@ -125,12 +129,16 @@ func (l *Ledger) admit() {
 	})
 }
 
+func (l *Ledger) streams() int64 { return l.used[Floor] + l.used[Stretch] + l.used[Growth] }
+
 func (l *Ledger) free(class Class) int64 {
-	streams := l.used[Floor] + l.used[Growth]
+	streams := l.streams()
 	free := min(l.Limit(class)-l.used[class], l.capacity-streams-l.used[Request])
 	switch class {
 	case Floor:
 		return min(free, l.capacity*streamShare/100-streams)
+	case Stretch:
+		return min(free, l.capacity*stretchShare/100-streams)
 	case Growth: // a luxury, which gives way as floors fill the ledger
 		return min(free, l.capacity*growthCutoff/100-streams)
 	default:

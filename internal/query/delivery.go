@@ -32,7 +32,7 @@ type delivery struct {
 	account *flow.Account // the window's and the handler's; the run has its own
 	window  *flow.Window
 	frames  []*flow.Buffer
-	need    int
+	need    int   // the size of a next frame that is larger than the window wants
 	outcome error // io.EOF if the run ended whole
 	// replayed says that frames is a whole small result, outside the window.
 	replayed bool
@@ -94,7 +94,6 @@ func (d *delivery) poll() (*flow.Buffer, error) {
 		if err != nil {
 			return nil, err
 		}
-		d.need = 0
 		d.credit.Add(grant)
 	}
 	return nil, d.outcome
@@ -110,6 +109,9 @@ func (d *delivery) done(frame *flow.Buffer) {
 		if grant, due := d.window.Consume(cap(frame.Bytes), false, time.Now()); due {
 			d.credit.Add(grant)
 		}
+	}
+	if d.need > 0 { // that frame may need the whole window, so poll must grant this part too
+		flow.Signal(d.ready)
 	}
 	frame.Release()
 }
@@ -151,7 +153,7 @@ func (o rootOutlet) Send(frame *flow.Buffer, _ time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.progress.add(frame.Bytes)
-	o.frames, o.runBytes = append(o.frames, frame), o.runAccount.Bytes()
+	o.frames, o.need, o.runBytes = append(o.frames, frame), 0, o.runAccount.Bytes()
 	flow.Signal(o.ready)
 }
 

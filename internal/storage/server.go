@@ -56,13 +56,14 @@ func (s *Server) serve(ctx context.Context, order feed.Order, out feed.Outlet) e
 	if order.Tier != 0 {
 		return fault.New(fault.Unavailable, "a storage node cannot do a query server's job")
 	}
-	floor, err := s.cfg.Ledger.Reserve(flow.Floor, feed.PumpFloor)
+	cost := selector.Cost(order.Selectors)
+	floor, err := s.cfg.Ledger.Reserve(flow.Floor, feed.PumpFloor+cost)
 	if err != nil {
 		return err
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()
-	if err := account.Require(int(selector.Cost(order.Selectors))); err != nil {
+	if err := account.Require(int(cost)); err != nil {
 		return err
 	}
 	filter, err := selector.Compile(order.Selectors)
