@@ -30,7 +30,9 @@ type setup struct {
 	ledgers map[string]int64
 	// oddCuts makes the replicas cut their pieces at different places.
 	oddCuts bool
-	seed    uint64
+	// work, if set, is how long a replica takes to read a record.
+	work func(node string) time.Duration
+	seed uint64
 }
 
 type cluster struct {
@@ -107,7 +109,11 @@ func (c *cluster) start(name string) {
 		p.storage = storage.NewServer(storage.Config{
 			Network: p.network, Ledger: p.ledger, Log: log,
 			Scan: func(req stream.Request, filter selector.Filter) (stream.Source, error) {
-				return newScan(c.data.replicas[node.Shard][node.Replica], req, filter, cut), nil
+				s := newScan(c.data.replicas[node.Shard][node.Replica], req, filter, cut)
+				if c.work != nil {
+					return labour{s, c.work(name)}, nil
+				}
+				return s, nil
 			},
 		})
 	} else {
@@ -117,6 +123,17 @@ func (c *cluster) start(name string) {
 		})
 	}
 	c.running[name], c.processes = p, append(c.processes, p)
+}
+
+// A labour is a scan that takes time.
+type labour struct {
+	stream.Source
+	each time.Duration
+}
+
+func (l labour) Next() (stream.Record, error) {
+	time.Sleep(l.each)
+	return l.Source.Next()
 }
 
 func (c *cluster) dial(from, to string) (net.Conn, error) {

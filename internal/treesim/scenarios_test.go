@@ -1,8 +1,11 @@
 package treesim
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +16,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/stream"
@@ -143,6 +147,35 @@ func TestASlowNodeIsReplaced(t *testing.T) {
 				}
 				recovered()
 			}
+		})
+	}
+}
+
+// A link as slow as the one above passes for silent. A replica with a slow disk or
+// a busy core answers every probe at once, and only its pace gives it away.
+func TestASlowDiskIsReplaced(t *testing.T) {
+	t.Parallel()
+	const work = time.Millisecond
+	s := plain(10000, 1, 1)
+	s.rate = 100e6
+	var healthy time.Duration
+	for _, victim := range []string{"none", "storage-0-a", "storage-0-b", "storage-0-c"} { // with one seed: the data, the witness and the spare
+		s.work = func(node string) time.Duration {
+			if node == victim {
+				return 10 * work
+			}
+			return work
+		}
+		t.Run(victim, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				began := time.Now()
+				startCluster(t, s).mustRead(everything(), nil)
+				took := time.Since(began)
+				healthy = cmp.Or(healthy, took)
+				if t.Logf("took %v", took); took > healthy*11/10 {
+					t.Errorf("at a tenth of its speed: %v, against %v", took, healthy)
+				}
+			})
 		})
 	}
 }
@@ -296,6 +329,31 @@ func TestAWitnessNeverConfirmsItself(t *testing.T) {
 	}
 }
 
+// While a long series is fetched from a third replica, nothing keeps the data from
+// moving to the witness's node. The two must part again before they confirm anything.
+func TestTheDataMovesOntoTheWitness(t *testing.T) {
+	r, s := rand.New(rand.NewPCG(1, 1)), plain(300, 1, 1)
+	s.data.add(stored{keyOf(300, ""), 0, randomSamples(r, 300_000)}, func(i int) (int, float64, bool) { return i, 0, false })
+	for lacking := range 3 {
+		s.data.add(stored{keyOf(301+lacking, ""), 0, randomSamples(r, 10)}, func(int) (int, float64, bool) { return lacking, 0, false })
+	}
+	// Which replica gets which job is the leaf's choice, so try every casting.
+	for cast := range 9 {
+		scenario(t, fmt.Sprint(cast), s, func(_ *testing.T, c *cluster) {
+			late, lost := c.topology.Replicas(0)[cast/3].Name, c.topology.Replicas(0)[cast%3].Name
+			restart := kill(c, late)
+			c.mustRead(everything(), func(frames int) {
+				if frames == 1 {
+					restart()
+					time.Sleep(3 * time.Second) // until it is no longer a suspect
+				} else if c.process("root-0").engine.Stats().Fetches > 0 {
+					c.kill(lost)
+				}
+			})
+		})
+	}
+}
+
 // sample is a one-sample series whose replicas hold the given values, with NaN for none.
 func sample(values [3]float64) setup {
 	s := plain(0, 1, 1)
@@ -397,4 +455,47 @@ func TestASmallQueryPassesAFullRoot(t *testing.T) {
 			t.Errorf("a cancelled query that was queued gave %v", err)
 		}
 	})
+}
+
+// Remote read and striped exports ask for the next frame before they give the last one back.
+func TestALargeRecordFollowsAFrameThatIsStillHeld(t *testing.T) {
+	r, s := rand.New(rand.NewPCG(1, 1)), plain(1, 1, 1)
+	s.data.add(stored{keyOf(1, strings.Repeat("x", 16<<10)), 0, randomSamples(r, 10)}, nil)
+	scenario(t, "16 KiB of labels", s, func(t *testing.T, c *cluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		result, err := c.process("root-0").engine.Open(ctx, everything(), query.Client{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer result.Close()
+		for {
+			frame, err := result.Next(ctx)
+			if errors.Is(err, io.EOF) {
+				return
+			} else if err != nil {
+				t.Fatal(err)
+			}
+			time.AfterFunc(time.Second, func() { result.Done(frame) })
+		}
+	})
+}
+
+// An admitted export must not fail because others have taken the remaining floors since.
+func TestLargeRecordsPassAFullServer(t *testing.T) {
+	r, s := rand.New(rand.NewPCG(1, 1)), plain(2000, 4, 2, 1)
+	for i := range 8 {
+		s.data.add(stored{keyOf(2000+i, strings.Repeat("x", 16<<10)), i % 4, randomSamples(r, 10)}, nil)
+	}
+	s.ledger = 12 << 20
+	for _, name := range []string{"root-0", "leaf-0"} {
+		scenario(t, name, s, func(_ *testing.T, c *cluster) {
+			ledger := c.process(name).ledger
+			others := ledger.Empty(flow.Floor)
+			defer others.Release()
+			c.mustRead(everything(), func(int) {
+				_ = others.Resize(others.Bytes() + ledger.Free(flow.Floor)) // if the run took some meanwhile, the next call succeeds
+			})
+		})
+	}
 }

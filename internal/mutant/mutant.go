@@ -1,0 +1,60 @@
+// Package mutant shows that a test can fail, by running it on broken code. The
+// code is compiled from an overlay, so the product has no switch for any fault.
+package mutant
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A Mutant is a source file with some passages replaced.
+type Mutant struct{ file, source string }
+
+// New takes pairs of a passage and what replaces it. It fails t unless each is in
+// file exactly once, which is quick, and keeps a mutant from outliving its code.
+func New(t *testing.T, file string, edits ...string) Mutant {
+	t.Helper()
+	source, err := os.ReadFile(file)
+	for edit := range slices.Chunk(edits, 2) {
+		if strings.Count(string(source), edit[0]) != 1 {
+			t.Fatalf("%s must hold %q once: %v", file, edit[0], err)
+		}
+	}
+	return Mutant{file, strings.NewReplacer(edits...).Replace(string(source))}
+}
+
+// Failures runs one of the calling package's tests on the mutant, with the given
+// flags. For each subtest that fails with symptom, it returns the line that holds
+// it. It fails t if there is none.
+func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (failures []string) {
+	t.Helper()
+	original, err := filepath.Abs(m.file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	broken, overlay := filepath.Join(t.TempDir(), "mutant.go"), filepath.Join(t.TempDir(), "overlay.json")
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: broken}}) // strings always marshal
+	for path, content := range map[string]string{broken: m.source, overlay: string(replace)} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-run", "^" + test + "$", "."}, flags...)
+	out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput() // it is meant to fail
+	symptomLine := regexp.MustCompile(".*" + regexp.QuoteMeta(symptom) + ".*")
+	for _, failure := range strings.Split(string(out), "--- FAIL: "+test+"/")[1:] {
+		if line := symptomLine.FindString(failure); line != "" {
+			failures = append(failures, strings.TrimSpace(line))
+		}
+	}
+	if len(failures) == 0 {
+		t.Fatalf("no part of %s failed with %q:\n%.2000s", test, symptom, out)
+	}
+	return failures
+}
