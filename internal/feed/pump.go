@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -188,6 +189,8 @@ func (p *Pump) flush() {
 	p.parking.sent += int64(len(p.frame.Bytes))
 	p.out.Send(p.frame, p.starved)
 	p.frame, p.last, p.starved, p.begun, p.started = nil, nil, 0, time.Now(), true
+	// With one processor, the frame would otherwise wait until the whole queue is full.
+	runtime.Gosched()
 }
 
 // Starved is how a source says that it has waited for another node, and may wait more.
