@@ -48,7 +48,7 @@ func Create(fs vfs.FS, path string) (*Log, error) {
 	if err != nil {
 		return nil, disk.WriteError(err)
 	}
-	return resume(file, markBytes, 0)
+	return resume(file, extent{markBytes, markBytes, markBytes})
 }
 
 // Open passes each record to replay, in order, and returns the log, ready for more.
@@ -58,7 +58,7 @@ func Open(fs vfs.FS, path string, replay func(record []byte) error) (*Log, error
 	if err != nil {
 		return nil, err
 	}
-	end, err := read(in, replay)
+	found, err := read(in, replay)
 	if err = errors.Join(err, in.Close()); err != nil {
 		return nil, err
 	}
@@ -66,25 +66,27 @@ func Open(fs vfs.FS, path string, replay func(record []byte) error) (*Log, error
 	if err != nil {
 		return nil, err
 	}
-	return resume(file, end, in.Size-end)
+	return resume(file, found)
 }
 
-// read returns the end of the last good record.
-func read(in *disk.File, replay func(record []byte) error) (int64, error) {
+// An extent is a log's mark, the end of its last good record, and its file's size.
+type extent struct{ durable, end, size int64 }
+
+func read(in *disk.File, replay func(record []byte) error) (extent, error) {
 	r := bufio.NewReaderSize(in, int(min(in.Size, 256<<10)))
 	buf := make([]byte, markBytes)
 	if _, err := io.ReadFull(r, buf); err != nil {
-		return 0, disk.ReadError(in.Path, err)
+		return extent{}, disk.ReadError(in.Path, err)
 	}
 	mark, ok := disk.Unseal(buf)
 	if !ok {
-		return 0, disk.Corrupt(in.Path, "wrong checksum in the header")
+		return extent{}, disk.Corrupt(in.Path, "wrong checksum in the header")
 	}
 	durable, at := int64(le.Uint64(mark)), int64(markBytes)
 	for in.Size-at > frameBytes {
 		var frame [frameBytes]byte
 		if _, err := io.ReadFull(r, frame[:]); err != nil {
-			return 0, disk.ReadError(in.Path, err)
+			return extent{}, disk.ReadError(in.Path, err)
 		}
 		size := int64(le.Uint32(frame[:]))
 		if size == 0 || size > min(in.Size-at-frameBytes, MaxRecordBytes) {
@@ -92,28 +94,32 @@ func read(in *disk.File, replay func(record []byte) error) (int64, error) {
 		}
 		buf = slices.Grow(buf[:0], int(size))[:size]
 		if _, err := io.ReadFull(r, buf); err != nil {
-			return 0, disk.ReadError(in.Path, err)
+			return extent{}, disk.ReadError(in.Path, err)
 		}
 		if checksum(at, buf) != le.Uint32(frame[4:]) {
 			break
 		}
 		if err := replay(buf); err != nil {
-			return 0, disk.Corrupt(in.Path, "the record at %d: %v", at, err)
+			return extent{}, disk.Corrupt(in.Path, "the record at %d: %v", at, err)
 		}
 		at += frameBytes + size
 	}
 	if at < durable {
-		return 0, disk.Corrupt(in.Path, "only %d of its %d bytes are intact", at, durable)
+		return extent{}, disk.Corrupt(in.Path, "only %d of its %d bytes are intact", at, durable)
 	}
-	return at, nil
+	return extent{max(durable, markBytes), at, in.Size}, nil
 }
 
 // checksum binds a record to its place, so that it cannot pass for another.
 func checksum(at int64, record []byte) uint32 { return disk.Checksum(record) ^ uint32(at) }
 
 // resume erases a torn end, in which later records might otherwise come to life again.
-func resume(file vfs.File, end, torn int64) (*Log, error) {
-	_, err := io.CopyN(io.NewOffsetWriter(file, end), zeros{}, torn)
+// It also writes the records beyond the mark anew: if the last process's sync failed,
+// the kernel may still show them, and yet never write them.
+func resume(file vfs.File, e extent) (*Log, error) {
+	end := e.end
+	tail := io.MultiReader(io.NewSectionReader(file, e.durable, end-e.durable), zeros{})
+	_, err := io.CopyN(io.NewOffsetWriter(file, e.durable), tail, e.size-e.durable)
 	if err == nil && end > markBytes {
 		err = file.SyncData()
 	}

@@ -63,6 +63,41 @@ func TestTellsDamageFromATornEnd(t *testing.T) {
 	}
 }
 
+// A forgetful file system is Linux after a failed sync. Reads show what that sync
+// dropped, but it reaches the disk only if it is written again.
+type forgetful struct {
+	vfs.FS
+	disk []byte
+}
+
+type forgetfulFile struct {
+	vfs.File
+	disk []byte
+}
+
+func (fs forgetful) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	return forgetfulFile{file, fs.disk}, err
+}
+
+func (f forgetfulFile) WriteAt(p []byte, at int64) (int, error) {
+	copy(f.disk[at:], p)
+	return f.File.WriteAt(p, at)
+}
+
+func TestWhatIsReplayedIsDurableAfterAFailedSync(t *testing.T) {
+	_, one, _ := extend(t, nil, "first")
+	_, two, _ := extend(t, one, "second")
+	fs := forgetful{vfs.NewMem(), slices.Concat(one, make([]byte, len(two)-len(one)))}
+	check(t, disk.Replace(fs, "", "log", slices.Concat(one, two[len(one):])))
+	l, err := Open(fs, "log", func([]byte) error { return nil })
+	check(t, err)
+	check(t, l.Close())
+	if found, _, err := extend(t, fs.disk); err != nil || !slices.Equal(found, []string{"first", "second"}) {
+		t.Errorf("after a power loss, found %q: %v", found, err)
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	_, data, _ := extend(f, nil, "first", "second")
 	f.Add(data)
