@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/url"
 	"time"
@@ -43,7 +44,12 @@ func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*For
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(BodyLimit)) // a closed connection fails the read
 	r.Body = http.MaxBytesReader(w, r.Body, body)
-	if err := r.ParseForm(); err != nil {
+	if err = r.ParseForm(); err == nil {
+		// That leaves any other kind of body unread. net/http would then miss a
+		// hang-up, and wait for the body without a deadline at the first write.
+		_, err = io.Copy(io.Discard, r.Body)
+	}
+	if err != nil {
 		memory.Release()
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			return nil, badRequest("the parameters take more than the limit of %d bytes", MaxFormBytes)

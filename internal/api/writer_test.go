@@ -88,16 +88,18 @@ func TestACancelledQueryDoesNotWaitForItsReader(t *testing.T) {
 }
 
 func TestAnUnfinishedRequestIsDropped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		ledger := flow.NewLedger(1 << 20)
-		request := "POST / HTTP/1.1\r\nHost: h\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: 100\r\n\r\nstart="
-		took := converse(t, request, func(net.Conn) {}, func(w http.ResponseWriter, r *http.Request) {
-			if _, err := ReadForm(w, r, ledger); !fault.Is(err, fault.BadRequest) {
-				t.Errorf("got %v", err)
+	for _, contentType := range []string{"application/x-www-form-urlencoded", "application/json"} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger := flow.NewLedger(1 << 20)
+			request := "POST / HTTP/1.1\r\nHost: h\r\nContent-Type: " + contentType + "\r\nContent-Length: 100\r\n\r\nstart="
+			took := converse(t, request, func(net.Conn) {}, func(w http.ResponseWriter, r *http.Request) {
+				if _, err := ReadForm(w, r, ledger); !fault.Is(err, fault.BadRequest) {
+					t.Errorf("%s: got %v", contentType, err)
+				}
+			})
+			if took != BodyLimit || ledger.Reserved() != 0 {
+				t.Errorf("%s: after %v, %d bytes are reserved", contentType, took, ledger.Reserved())
 			}
 		})
-		if took != BodyLimit || ledger.Reserved() != 0 {
-			t.Errorf("after %v, %d bytes are reserved", took, ledger.Reserved())
-		}
-	})
+	}
 }
