@@ -39,6 +39,7 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 	e := &Encoder{labelColumns: labelColumns, promoted: make([]runColumn, len(labelColumns))}
 	e.columns = []*column{&e.labels.column, &e.times.column, &e.values.column, &e.stale.column, &e.ids.column}
 	for i := range e.promoted {
+		e.promoted[i].known = make(map[string]uint32)
 		e.columns = append(e.columns, &e.promoted[i].column)
 	}
 	for i, element := range newSchema(labelColumns)[1:] {

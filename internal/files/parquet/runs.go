@@ -17,7 +17,9 @@ type runColumn struct {
 	column
 	entries []byte // in the plain encoding
 	count   int
-	last    []byte // the newest entry's text
+	// known, if set, numbers the texts of a column in which they may recur. Arrow
+	// reads wrong rows as categories from a dictionary that holds a text twice.
+	known map[string]uint32
 
 	indices, present runLengths
 	nulls            int64
@@ -40,19 +42,28 @@ func (c *runColumn) addText(text []byte, rows int) {
 		c.nulls += int64(rows)
 		return
 	}
-	if c.count == 0 || !bytes.Equal(text, c.last) {
-		c.entries = append(le.AppendUint32(c.entries, uint32(len(text))), text...)
-		c.last = c.entries[len(c.entries)-len(text):]
-		if c.count == 0 || bytes.Compare(text, c.low) < 0 {
-			c.low = c.last
-		}
-		if c.count == 0 || bytes.Compare(text, c.high) > 0 {
-			c.high = c.last
-		}
-		c.count++
+	index, found := c.known[string(text)]
+	if !found {
+		index = c.addEntry(text)
 	}
-	c.indices.add(uint32(c.count-1), rows)
+	c.indices.add(index, rows)
 	c.present.add(1, rows)
+}
+
+func (c *runColumn) addEntry(text []byte) (index uint32) {
+	c.entries = append(le.AppendUint32(c.entries, uint32(len(text))), text...)
+	entry := c.entries[len(c.entries)-len(text):]
+	if c.count == 0 || bytes.Compare(text, c.low) < 0 {
+		c.low = entry
+	}
+	if c.count == 0 || bytes.Compare(text, c.high) > 0 {
+		c.high = entry
+	}
+	index, c.count = uint32(c.count), c.count+1
+	if c.known != nil {
+		c.known[string(text)] = index
+	}
+	return index
 }
 
 func (c *runColumn) end() {
@@ -75,7 +86,8 @@ func (c *runColumn) end() {
 		c.addPage(format.RLEDictionary, c.present.rows(), page, appendLiteral)
 	}
 	c.scratch = page
-	*c = runColumn{column: c.column, entries: c.entries[:0], indices: c.indices[:0], present: c.present[:0]}
+	clear(c.known)
+	*c = runColumn{column: c.column, known: c.known, entries: c.entries[:0], indices: c.indices[:0], present: c.present[:0]}
 }
 
 // runLengths is a sequence in Parquet's run-length encoding. The library's encoder

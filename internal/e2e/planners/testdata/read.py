@@ -36,6 +36,10 @@ elif kind == "csv":
     )
 else:
     table = pa.parquet.read_table(path, page_checksum_verification=True)
+    # Read as categories, a dictionary that holds a text twice gives wrong rows.
+    categories = pa.parquet.read_table(path, read_dictionary=["labels", "feeder"])
+    for name in ["labels", "feeder"]:
+        assert categories[name].to_pylist() == table[name].to_pylist(), name
 
 assert table.column_names == ["labels", "timestamp", "value", "stale", "series_id", "feeder"], table.schema
 assert table["timestamp"].type.tz and table["value"].type == pa.float64(), table.schema
