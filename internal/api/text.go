@@ -76,11 +76,9 @@ func (e *export) sendText() error {
 	}
 
 	line, err := e.ending(t.end)
-	if err != nil && e.out.Written() == 0 {
+	// A line that could not be finished in time stays without its newline, so that every line that has one is JSON.
+	if err != nil && (e.out.Written() == 0 || t.midLine) {
 		return err
-	}
-	if t.midLine {
-		line = append([]byte("\n"), line...)
 	}
 	return cmp.Or(err, e.write(e.out, line))
 }
@@ -147,6 +145,7 @@ type formatter struct {
 	encoder *ndjson.Encoder
 	batch   []byte
 	turn    *ordered.Turn
+	sending bool          // it has the turn, and has used it
 	took    time.Duration // the last batch, with all its waiting
 }
 
@@ -164,7 +163,7 @@ func (f *formatter) step() bool {
 	}
 	rest, err := f.encoder.Encode(f.batch)
 	if err == nil {
-		err = f.turn.Finish(f.ctx, func() error { return f.send(rest) })
+		err = f.turn.Finish(f.patience(), func() error { return f.send(rest) })
 	}
 	if err != nil {
 		f.cancel(err) // which frees the lock, if another waits for the tree with it
@@ -184,16 +183,26 @@ func (f *formatter) take() bool {
 		f.batch, f.end = f.batcher.Next(f.ctx, f.batch, f.size)
 	}
 	if f.end == nil {
-		f.turn = f.line.Take()
+		f.turn, f.sending = f.line.Take(), false
 	}
 	return f.end == nil
 }
 
 func (f *formatter) emit(text []byte) error {
-	if err := f.turn.Wait(f.ctx); err != nil {
+	if err := f.turn.Wait(f.patience()); err != nil {
 		return err
 	}
+	f.sending = true
 	return f.send(text)
+}
+
+// patience lets a batch that is partly sent go on after a cancellation, for as
+// long as the writer allows, so that the error can follow a whole line.
+func (f *formatter) patience() context.Context {
+	if f.sending {
+		return context.WithoutCancel(f.ctx)
+	}
+	return f.ctx
 }
 
 func (t *textExport) send(text []byte) error {
