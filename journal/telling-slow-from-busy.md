@@ -1,0 +1,28 @@
+# Telling a slow node from a busy one
+
+## The problem
+
+A replica at a tenth of its speed answers every probe and still sets the pace of the whole export. But some input always sets the pace: on
+a small tree, a healthy data replica is waited for 90% of the time.
+
+## Options
+
+- **Compare siblings.** A leaf with one shard has none, and the witness does different work.
+- **A fixed rate.** Rates range over three orders of magnitude with the selector, the cache and the machine.
+- **Try the spare.** It needs no model of what is normal, and at a leaf it costs about one frame. Chosen.
+
+An input that held up the merge for a third of two periods of 100 ms gets a trial. The rate that a fruitless trial failed to beat is not
+questioned again until it halves, so a bottleneck that is merely natural costs one trial. A spare that is slower gives the stream back.
+
+Each frame says how long its sender waited for its own inputs, so a parent can tell a slow leaf from a leaf with a slow replica.
+
+## Wrong guesses
+
+- **"A node that is waiting is innocent."** On real machines, one was limited to 80 Mbit/s. Its leaves truthfully reported that they waited
+  for storage, tried every replica, and were never replaced: throughput fell from 300 MB/s to 2, 38 and 93 in the following 2 s intervals. Now a
+  subtree that falls to a quarter of its best rate gets a trial too, after two more periods for each tier below it. The dip became 14, 32, 153.
+- **"A spare that is three times as fast proves the fault."** Not if the whole merge was held up by another input meanwhile. A node is now
+  blamed only if it was waited for three quarters of the time.
+- **"False alarms cost one frame."** On a saturated machine they cost 6.2% of all reads. With one processor, the goroutine that writes
+  frames did not run until four were queued. So a node could be descheduled holding 5 ms of finished work, look silent, and have it all thrown
+  away. Yielding after each frame brought that to 0.6%.
