@@ -30,7 +30,14 @@ Two more things came out of the same proof:
 - **Fencers that differ on a sample must not vouch for each other.** If A holds 1 and B holds 2, C may have saved either. Marking both
   contested would destroy a saved value with no disk lost, so the fence stays uncovered until C returns or an operator settles it.
 
-The proof missed one, which a schedule in 10,000 found. Two acknowledgements counted together unless one knew a *later* incarnation of
-the other. But two fencers may break a tie between them, which overwrites a vote. A slow writer still held the acknowledgement of that
-vote, the fenced replica rejoined with the same value, and a second value was "saved". The two must now know exactly the same
-incarnations of each other (`TestAVoteFromBeforeARejoinDoesNotCount`).
+The proof was wrong about one thing. Once both fencers hold everything, a sample on which they differ cannot have been saved, so at first
+they broke such a tie between them. The simulation found two ways in which that showed or saved a second value, in 30,000 schedules:
+
+- A slow writer still held the acknowledgement of the overwritten vote, and the fenced replica rejoined with the same value. Requiring
+  two votes to name exactly the same incarnations fixed that (commit "Count two votes together only under the same incarnations").
+- A backup from the same incarnation, which nobody can tell from a current disk, brought the overwritten vote back. A reader of that
+  replica and the fenced one then showed it.
+
+Patching the second would leave a third, after the fence is lifted. So the rule is gone (`TestFencersDoNotBreakATieAlone`): a vote is
+overwritten only if the other two outvote it, or in a tie of three that an old disk would only repeat. The price is that writers racing
+through different servers while a replica is down leave a sample undecided until it returns or an operator settles it.

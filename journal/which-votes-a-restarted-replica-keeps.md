@@ -25,7 +25,7 @@ wiped the shard waited for an operator. Peers now also store which incarnations 
 A write to a contested sample gets 503, not 400: it may be the very value that was saved, and "refused" would then be false.
 
 A correction is a decision taken earlier, somewhere else. If a replica has restarted since, it may have copied the vote that the correction
-would now replace, and a client may have been told that this value is saved (`TestALateCorrectionIsVoid`). So each correction carries the
+would now replace, and an operator may have settled on it (`TestALateCorrectionIsVoid`). So each correction carries the
 incarnations under which it was decided, and is void on a replica that knows later ones.
 
 At first an operator could settle on any value. One schedule in 3,000 showed why not: the replicas held 2, contested and 1, and while a

@@ -36,7 +36,7 @@ func (r *Replica) repair(ctx context.Context, log *minuteLog) error {
 	voters[r.self] = s.voter()
 	for i, g := range answers {
 		if answers[i] = votingUnder(s.View, g); answers[i] != nil {
-			voters[i] = quorum.Voter{Present: true, Covering: g.State.Covering()}
+			voters[i] = quorum.Voter{Present: true}
 		}
 	}
 	log.begin(r.self, voters)

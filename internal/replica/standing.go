@@ -45,7 +45,7 @@ func (s *standing) voting() bool   { return s.phase == voting && s.disk.damage()
 func (s *standing) readable() bool { return s.phase != recovering && s.disk.damage() == nil }
 
 func (s *standing) voter() quorum.Voter {
-	return quorum.Voter{Present: true, View: s.View, Covering: s.Covering()}
+	return quorum.Voter{Present: true, View: s.View}
 }
 
 // update applies change to a copy of the standing, saves it and publishes it.

@@ -236,56 +236,41 @@ func TestThreeValuesEndInTheLowest(t *testing.T) {
 	})
 }
 
-// A tie is broken for 1. Before that reaches B, A is wiped, and 2 gets saved.
+// A tie is broken for 1. Before that reaches B and C, A is wiped and copies their votes.
 func TestALateCorrectionIsVoid(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
-		s.crash(C)
-		s.awaitFence()
-		s.plant(x.with(1), A)
-		s.plant(x.with(2), B)
-		release := s.catch(true, wire.Correct, B)
+		for i, value := range []float64{1, 2, 3} {
+			s.plant(x.with(value), i)
+		}
+		release := s.impose(true, func(r route) bool { return r.method == wire.Correct })
 		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{x.with(1)}); err == nil {
 			t.Fatal("a value that one replica holds was saved")
 		}
 		s.wipe(A)
 		s.start(A)
 		s.awaitVoting(A)
-		s.save(x.with(2))
 		release()
 		time.Sleep(time.Second)
-		s.expect(x, vote(2), vote(2), nothing)
+		s.expect(x, quorum.Contested(), vote(2), vote(3))
 	})
 }
 
-// A writer holds B's vote for 2. A tie then replaces it by 1, which is saved, and
-// the fenced C rejoins with a 2 of its own. B's old vote and C's are no quorum.
-func TestAVoteFromBeforeARejoinDoesNotCount(t *testing.T) {
-	inShard(t, options{}, func(s *shard) {
+// If A and B broke their tie alone, 1 would be saved. A backup of B would bring its 2
+// back unnoticed, and a reader of B and C would show it.
+func TestFencersDoNotBreakATieAlone(t *testing.T) {
+	inShard(t, options{repair: time.Second}, func(s *shard) {
 		heal := s.isolate(C)
 		s.awaitFence()
 		s.plant(x.with(1), A)
-		s.plant(x.with(2), C)
-		slow := s.topology.Tier(1)[1]
-		s.impose(true, func(r route) bool { return r.from == slow && r.to == s.machines[A].node })
-		heal()
-		hush := s.impose(false, func(r route) bool { return r.method == wire.Hello })
-		release := s.catch(true, wire.Write, C)
-		done := make(chan write.Result)
-		go func() {
-			result, _ := s.writers[1].Write(s.t.Context(), []write.Series{x.with(2)})
-			done <- result
-		}()
-		time.Sleep(10 * time.Millisecond)
-		s.expect(x, vote(1), vote(2), vote(2))
-		s.save(x.with(1))
-		hush()
-		s.stop(C)
-		s.start(C)
-		s.awaitVoting(C)
-		release()
-		if result := <-done; result.Saved > 0 {
-			t.Error("a second value was saved")
+		s.plant(x.with(2), B)
+		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{x.with(1)}); !fault.Is(err, fault.ShardUnavailable) {
+			t.Fatalf("a write to a split sample: %v", err)
 		}
+		time.Sleep(time.Minute)
+		s.expect(x, vote(1), vote(2), nothing)
+		heal()
+		time.Sleep(time.Minute)
+		s.expect(x, vote(1), vote(1), vote(1))
 	})
 }
 

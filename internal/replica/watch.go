@@ -115,7 +115,7 @@ func (r *Replica) pull(ctx context.Context, s *standing, answers greetings, want
 	var peers []int
 	for i, g := range answers {
 		if g != nil {
-			voters[i], peers = quorum.Voter{Present: true, View: s.View, Covering: g.State.Covering()}, append(peers, i)
+			voters[i], peers = quorum.Voter{Present: true, View: s.View}, append(peers, i)
 		}
 	}
 	voters[r.self] = s.voter()

@@ -14,17 +14,13 @@ type Voter struct {
 	// Present says that the replica answered, and was caught up.
 	Present bool
 	View    View
-	// Covering says that a peer is fenced, and that this replica holds every
-	// value that was ever saved.
-	Covering bool
 }
 
 // Voters holds a Voter for each replica.
 type Voters [Size]Voter
 
 // Agree reports whether the votes of replicas i and j count together: each was
-// cast in the incarnation that the other knew. If one knows a later one, the other's
-// vote may be forgotten; if an earlier one, its own may have been overwritten since.
+// cast in the incarnation that the other knew. A vote from an earlier one may be forgotten.
 func (v *Voters) Agree(i, j int) bool {
 	return v[i].Present && v[j].Present && v[i].View[i] == v[j].View[i] && v[i].View[j] == v[j].View[j]
 }
@@ -83,7 +79,8 @@ const (
 )
 
 // Decide judges the votes on one sample. A tie goes to the lowest bits, as it
-// does for readers.
+// does for readers. It takes all three votes even while a replica is fenced: an old
+// disk may bring back an overwritten vote, and must then lead to the same tie.
 func (v *Voters) Decide(votes Votes) (winner Vote, _ Verdict) {
 	for i := range Size {
 		j := (i + 1) % Size
@@ -93,13 +90,6 @@ func (v *Voters) Decide(votes Votes) (winner Vote, _ Verdict) {
 	}
 	if v.Unanimous() && votes[0].IsValue() && votes[1].IsValue() && votes[2].IsValue() {
 		return For(min(votes[0].Bits, votes[1].Bits, votes[2].Bits)), Tied
-	}
-	for i := range Size {
-		// Two replicas that each hold all that was saved differ only on what was not.
-		j := (i + 1) % Size
-		if v[i].Covering && v[j].Covering && v.Agree(i, j) && v[i].View == v[j].View && votes[i].IsValue() && votes[j].IsValue() {
-			return For(min(votes[i].Bits, votes[j].Bits)), Tied
-		}
 	}
 	return Vote{}, Unknown
 }

@@ -21,7 +21,6 @@ func TestEpochsAreOrdered(t *testing.T) {
 
 func TestDecide(t *testing.T) {
 	in := func(view View) Voter { return Voter{Present: true, View: view} }
-	covering := Voter{Present: true, View: fenced, Covering: true}
 	all := Voters{in(steady), in(steady), in(steady)}
 	for name, test := range map[string]struct {
 		voters  Voters
@@ -39,8 +38,7 @@ func TestDecide(t *testing.T) {
 		"a vote from before a rejoin": {Voters{in(fenced), {}, in(View{first, first, second})}, Votes{For(1), nothing, For(1)}, nothing, Unknown},
 		"the third has":               {Voters{in(steady), in(View{first, first, second})}, Votes{For(1), For(1)}, For(1), Saved},
 		"a voter is fenced":           {Voters{in(fenced), {}, in(steady)}, Votes{For(1), nothing, For(1)}, nothing, Unknown},
-		"both fencers cover":          {Voters{covering, covering}, Votes{For(2), For(1)}, For(1), Tied},
-		"only one fencer covers":      {Voters{covering, in(fenced)}, Votes{For(2), For(1)}, nothing, Unknown},
+		"the third is fenced":         {Voters{in(fenced), in(fenced)}, Votes{For(2), For(1)}, nothing, Unknown},
 	} {
 		if winner, verdict := test.voters.Decide(test.votes); winner != test.winner || verdict != test.verdict {
 			t.Errorf("%s: got %v and verdict %d", name, winner, verdict)

@@ -12,7 +12,7 @@ const (
 	WriteHeaderBytes = 4
 	ConflictBytes    = 4 + 8 + 8
 	viewBytes        = quorum.Size * 8
-	ackHeaderBytes   = viewBytes + 1 + 4
+	ackHeaderBytes   = viewBytes + 4
 )
 
 var le = binary.LittleEndian
@@ -68,7 +68,7 @@ type Ack struct {
 
 // Append appends the encoded Ack to dst.
 func (a Ack) Append(dst []byte) []byte {
-	dst = appendBool(AppendView(dst, a.Voter.View), a.Voter.Covering)
+	dst = AppendView(dst, a.Voter.View)
 	dst = le.AppendUint32(dst, uint32(a.Omitted))
 	for _, c := range a.Conflicts {
 		dst = le.AppendUint64(le.AppendUint64(le.AppendUint32(dst, uint32(c.Series)), uint64(c.Time)), c.Held)
@@ -78,23 +78,16 @@ func (a Ack) Append(dst []byte) []byte {
 
 // ParseAck reads what Ack.Append wrote.
 func ParseAck(src []byte) (Ack, error) {
-	if len(src) < ackHeaderBytes || (len(src)-ackHeaderBytes)%ConflictBytes != 0 || src[viewBytes] > 1 {
+	if len(src) < ackHeaderBytes || (len(src)-ackHeaderBytes)%ConflictBytes != 0 {
 		return Ack{}, malformed("acknowledgement")
 	}
 	view, src, err := CutView(src)
 	if err != nil {
 		return Ack{}, err
 	}
-	ack := Ack{Voter: quorum.Voter{Present: true, View: view, Covering: src[0] == 1}, Omitted: int(le.Uint32(src[1:]))}
-	for src = src[5:]; len(src) > 0; src = src[ConflictBytes:] {
+	ack := Ack{Voter: quorum.Voter{Present: true, View: view}, Omitted: int(le.Uint32(src))}
+	for src = src[4:]; len(src) > 0; src = src[ConflictBytes:] {
 		ack.Conflicts = append(ack.Conflicts, Conflict{int(le.Uint32(src)), int64(le.Uint64(src[4:])), le.Uint64(src[12:])})
 	}
 	return ack, nil
-}
-
-func appendBool(dst []byte, b bool) []byte {
-	if b {
-		return append(dst, 1)
-	}
-	return append(dst, 0)
 }
