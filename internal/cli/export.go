@@ -252,6 +252,6 @@ func (c *exportCommand) writePlan(cmd *cobra.Command) error {
 	if err := plan.Save(c.plan); err != nil {
 		return err
 	}
-	cmd.PrintErrf("%s has parts 0 to %d, of about %s series each.\n", c.plan, c.parts-1, humanize.Comma(plan.Series/int64(c.parts)))
+	cmd.PrintErrf("%s has parts 0 to %d, with about %s series in all.\n", c.plan, c.parts-1, humanize.Comma(plan.Series))
 	return nil
 }

@@ -47,22 +47,9 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 		return Estimate{}, err
 	}
 
-	job.Query.Shards = survey.Shards
-	found := make([]Estimate, min(max(survey.Series/rangeSeries, 1), probes))
-	var borders []series.Key
-	for i := 1; i < len(found); i++ {
-		borders = append(borders, survey.Borders[i*probes/len(found)-1])
-	}
-	samples := int64(max(format.batch.Samples, probeSamples) * probes / len(found))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(probesAtOnce)
-	for i := range found {
-		group.Go(func() (err error) {
-			found[i], err = probe(ctx, job.Client.Open(keyRange(job.Query, borders, i), nil, i), format, samples)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	samples := int64(max(format.batch.Samples, probeSamples) * probes / rangesToProbe(survey))
+	found, err := probeRanges(ctx, job.Client, job.Query, survey, format, samples)
+	if err != nil {
 		return Estimate{}, err
 	}
 
@@ -80,6 +67,30 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 		Bytes:     scale(func(e Estimate) int64 { return e.Bytes }),
 		WireBytes: scale(func(e Estimate) int64 { return e.WireBytes }),
 	}, nil
+}
+
+// rangesToProbe is the number of a survey's parts, or fewer if they are small.
+func rangesToProbe(survey result.Survey) int {
+	return int(min(max(survey.Series/rangeSeries, 1), int64(len(survey.Borders)+1)))
+}
+
+// probeRanges probes rangesToProbe ranges with equal numbers of series, on the survey's shards.
+func probeRanges(ctx context.Context, client *fetch.Client, query fetch.Query, survey result.Survey, format format, samples int64) ([]Estimate, error) {
+	query.Shards = survey.Shards
+	found := make([]Estimate, rangesToProbe(survey))
+	var borders []series.Key
+	for i := 1; i < len(found); i++ {
+		borders = append(borders, survey.Borders[i*(len(survey.Borders)+1)/len(found)-1])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(probesAtOnce)
+	for i := range found {
+		group.Go(func() (err error) {
+			found[i], err = probe(ctx, client.Open(keyRange(query, borders, i), nil, i), format, samples)
+			return err
+		})
+	}
+	return found, group.Wait()
 }
 
 // probe measures the first whole series of source, until they have enough samples.

@@ -315,6 +315,36 @@ func TestPartsAreBalancedAndJoinWhileWritesGoOn(t *testing.T) {
 	}
 }
 
+func TestPartsAreBalancedByBytes(t *testing.T) {
+	data := apitest.Generate(40_000, 100)
+	light := len(data) * 3 / 4
+	for i := range data[:light] {
+		data[i].Samples = data[i].Between(apitest.Start, apitest.Start)
+	}
+	server := apitest.Serve(t, apitest.Options{Data: data})
+	job := newJob(t, server, "plan.json")
+	plan, err := NewPlan(t.Context(), job.Client, job.Query, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sizes []int64
+	for i := range plan.Parts() {
+		job := newJob(t, server, "part.native")
+		job.Query, _ = plan.Part(i)
+		if _, err := Run(t.Context(), job); err != nil {
+			t.Fatal(err)
+		}
+		file, err := os.Stat(job.Out)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sizes = append(sizes, file.Size())
+	}
+	if slices.Max(sizes) > slices.Min(sizes)*5/4 {
+		t.Errorf("the parts have %d bytes", sizes)
+	}
+}
+
 func TestEstimates(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it needs several Parquet row groups")

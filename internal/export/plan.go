@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/fetch"
 	"kestrelgrid.example/sluice/internal/files"
@@ -11,7 +12,12 @@ import (
 	"kestrelgrid.example/sluice/internal/series"
 )
 
-const planVersion = 1
+const (
+	planVersion = 1
+	// Parts are put together from slices, which are weighed by their first weighSamples.
+	slicesPerPart = 64
+	weighSamples  = 16_000
+)
 
 // A Plan cuts one job into key ranges, for several clients. Its borders are chosen
 // once, so the parts meet exactly, whatever is written afterwards.
@@ -23,10 +29,54 @@ type Plan struct {
 	Borders []series.Key `json:"borders"`
 }
 
-// NewPlan cuts query into parts with about the same number of series.
+// NewPlan cuts query into parts of about the same number of bytes, since each is
+// bound by its client's link. Equal numbers of series would not do: the order
+// begins with the metric's name, and one metric can take 30 times the bytes of another.
 func NewPlan(ctx context.Context, client *fetch.Client, query fetch.Query, parts int) (Plan, error) {
-	survey, err := client.Survey(ctx, query, parts)
-	return Plan{survey.Cluster, describe(query), survey.Series, survey.Borders}, err
+	survey, err := client.Survey(ctx, query, max(parts, min(parts*slicesPerPart, result.MaxParts)))
+	if err != nil {
+		return Plan{}, err
+	}
+	weights, err := weighSlices(ctx, client, query, survey)
+	if err != nil {
+		return Plan{}, err
+	}
+	return Plan{survey.Cluster, describe(query), survey.Series, balance(survey.Borders, weights, parts)}, nil
+}
+
+// weighSlices returns the bytes of a typical series in each of a survey's parts.
+func weighSlices(ctx context.Context, client *fetch.Client, query fetch.Query, survey result.Survey) ([]int64, error) {
+	weights := slices.Repeat([]int64{1}, len(survey.Borders)+1)
+	if rangesToProbe(survey) == 1 {
+		return weights, nil
+	}
+	found, err := probeRanges(ctx, client, query, survey, format{newEncoder: newVerifier}, weighSamples)
+	if err != nil {
+		return nil, err
+	}
+	for i := range weights {
+		if e := found[i*len(found)/len(weights)]; e.Series > 0 {
+			weights[i] = e.WireBytes / e.Series
+		}
+	}
+	return weights, nil
+}
+
+// balance picks, from the borders between slices, those that give parts of equal weight.
+func balance(between []series.Key, weights []int64, parts int) []series.Key {
+	var total int64
+	for _, w := range weights {
+		total += w
+	}
+	borders, last, weight := make([]series.Key, parts-1), 0, weights[0]
+	for i := range borders {
+		// A slice goes to the part that its middle lies in.
+		for share := total * int64(i+1) / int64(parts); last+1 < len(between) && weight+weights[last+1]/2 < share; last++ {
+			weight += weights[last+1]
+		}
+		borders[i] = between[last]
+	}
+	return borders
 }
 
 // LoadPlan reads what Save wrote.
