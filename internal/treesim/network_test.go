@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,7 @@ type fabric struct {
 	latency time.Duration
 	rate    float64 // bytes a second on each connection
 	pipes   map[*pipe]struct{}
+	writes  atomic.Int64
 
 	frozen map[string]int // by node: neither reads nor writes
 	deaf   map[string]int // by node: what is sent to it is held up
@@ -123,6 +125,7 @@ func (c conn) Write(b []byte) (int, error) {
 	if c.in.readClosed {
 		return 0, errClosed
 	}
+	c.out.writes.Add(1)
 	for segment := range slices.Chunk(b, 32<<10) {
 		c.out.write(segment)
 	}

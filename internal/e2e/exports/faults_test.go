@@ -207,3 +207,21 @@ func TestAnExportWaitsForItsOnlyRoot(t *testing.T) {
 		t.Errorf("got %s, want %s", &r.stderr, j.want)
 	}
 }
+
+func TestFourTiersOutliveALossInEach(t *testing.T) {
+	data := []string{"--synthetic-series", "40000", "--synthetic-values", "noise"}
+	shape := []string{"--shards", "4", "--leaves", "4", "--mids", "4", "--upper-mids", "2", "--memory", "64MiB"}
+	j := job{Cluster: e2e.Up(t, slices.Concat(shape, data)...), data: data}.matching(t, `{source="synthetic"}`)
+	t.Setenv("GOMAXPROCS", "2") // little read ahead, so that the faults come in mid-export
+	r := begin(t, e2e.Command(t, j.args("--format", "native")...))
+	j.Kill("mid3-0")
+	j.Pause("mid-1")
+	j.Kill("leaf-1")
+	j.Pause("storage-1-b")
+	if status, _, trailer := r.finish(); status != 0 || trailer != j.want {
+		t.Errorf("got status %d and %s, want %s", status, trailer, j.want)
+	}
+	if j.Metric("root-0", "sluice_input_switches_total") == 0 {
+		t.Error("the root never moved a stream")
+	}
+}
