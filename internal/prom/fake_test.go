@@ -36,6 +36,8 @@ type fixture struct {
 	// Every query gets these records, and then ending.
 	records []stream.Record
 	ending  error
+	// queries ends when an operator cancels them.
+	queries context.Context
 
 	mu       sync.Mutex
 	requests []stream.Request
@@ -53,7 +55,7 @@ func newFixture(t testing.TB) *fixture {
 
 // newIdleFixture is newFixture without a socket.
 func newIdleFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, mux: http.NewServeMux(), ending: io.EOF}
+	f := &fixture{t: t, mux: http.NewServeMux(), ending: io.EOF, queries: context.Background()}
 	cfg := Config{Topology: new(topology.Topology), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
 	f.server = newServer(cfg, f.openScripted, saveNothing)
 	f.register(f.mux)
@@ -122,7 +124,8 @@ func (r *scriptedResult) Done(frame *flow.Buffer) {
 	<-r.window
 }
 
-func (r *scriptedResult) Close() { r.fixture.held.Add(-1) }
+func (r *scriptedResult) Context() context.Context { return r.fixture.queries }
+func (r *scriptedResult) Close()                   { r.fixture.held.Add(-1) }
 
 // hold adds a series to what queries get.
 func (f *fixture) hold(key series.Key, samples chunk.Samples) {

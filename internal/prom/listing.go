@@ -115,6 +115,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 		return err
 	}
 	defer result.Close()
+	defer l.out.Interrupt(result.Context())()
 	form.Release()
 	return l.copy(r.Context(), result)
 }

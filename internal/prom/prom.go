@@ -43,6 +43,8 @@ func Register(mux *http.ServeMux, cfg Config) {
 type frames interface {
 	Next(context.Context) (*flow.Buffer, error)
 	Done(*flow.Buffer)
+	// Context ends when the query is cancelled.
+	Context() context.Context
 	Close()
 }
 

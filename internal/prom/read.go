@@ -48,7 +48,7 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *api.Writer
 		if err := response.beginQuery(i); err != nil {
 			return err
 		}
-		if err := s.answer(reader.request.Context(), reader.request.RemoteAddr, q, response); err != nil {
+		if err := s.answer(reader.request.Context(), reader.request.RemoteAddr, q, response, out); err != nil {
 			return err
 		}
 		if err := response.endQuery(); err != nil {
@@ -89,7 +89,7 @@ func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (requ
 }
 
 // answer adds one query's series to the response.
-func (s *server) answer(ctx context.Context, address string, q readproto.Query, response *response) error {
+func (s *server) answer(ctx context.Context, address string, q readproto.Query, response *response, out *api.Writer) error {
 	req := s.request([]selector.Selector{q.Selector}, q.Start, q.End)
 	if req.Start > req.End {
 		return nil
@@ -99,5 +99,6 @@ func (s *server) answer(ctx context.Context, address string, q readproto.Query, 
 		return err
 	}
 	defer result.Close()
+	defer out.Interrupt(result.Context())()
 	return transcode(ctx, result, response, s.ledger)
 }
