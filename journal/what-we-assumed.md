@@ -18,7 +18,7 @@ DuckDB, and used a small cluster as the public interface describes it. Each faul
 | Nothing arrives on a broken link. | One connection can deliver a stream's end just after another broke, which replaced the error by a wait for the lost frame. | `TestAnEndDoesNotHideABrokenLink` |
 
 For large records there were two options. Floors for the largest record would make each window 128 KiB instead of 16,
-and admit about an eighth as many queries. We took the other: admitted queries may stretch to 92% of the ledger, where
+and admit far fewer queries. We took the other: admitted queries may stretch to 92% of the ledger, where
 admission stops at 80% for floors and 88% with the windows' growth. That is room and not a proof. If very many
 queries meet large records at once, some still end with `memory_budget`, and `sluice export` goes on from there.
 
@@ -46,7 +46,7 @@ in an input or a pump, were caught as the tests stood: by 1, 16, 11 and 25 of 30
 - **A witness that confirms itself.** Inputs already avoid each other's nodes, so the check in `quorum.go` matters only
   when the data moves during a fetch from the third replica. `TestTheDataMovesOntoTheWitness` arranges that.
 - **No trial of a spare for a slow node.** `TestASlowNodeIsReplaced` passed without it, because a link at a tenth of its
-  speed passes for a silent one. `TestASlowDiskIsReplaced` has a replica that answers probes at once. It costs 3% of
+  speed passes for a silent or stuck one. `TestASlowDiskIsReplaced` has a replica that answers probes at once. It costs 3% of
   the time with the trial, and ten times the time without.
 
 ## Known, and left

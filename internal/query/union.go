@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/chunk"
@@ -128,10 +129,8 @@ func (b *ballot) isUnanimous() bool { return !b.contested && (b.n == 1 || b.bits
 func (b *ballot) winner() (bits uint64, known bool) {
 	lowest := b.bits[0]
 	for i, vote := range b.bits[:b.n] {
-		for _, other := range b.bits[:i] {
-			if vote == other {
-				return vote, true
-			}
+		if slices.Contains(b.bits[:i], vote) {
+			return vote, true
 		}
 		lowest = min(lowest, vote)
 	}

@@ -12,7 +12,7 @@ var mutants = flag.Bool("mutants", false, "run the simulation on broken copies o
 
 // TestSimulationCatchesMutants shows that the simulation can fail.
 //
-//	go test ./internal/treesim -run Mutants -v -mutants
+//	go test ./internal/treesim -run Mutants -v -mutants -schedules 1000
 func TestSimulationCatchesMutants(t *testing.T) {
 	const (
 		inputMoves = "in.rest.After.Set(in.last.Position())"

@@ -151,8 +151,8 @@ func TestASlowNodeIsReplaced(t *testing.T) {
 	}
 }
 
-// A link as slow as the one above passes for silent. A replica with a slow disk or
-// a busy core answers every probe at once, and only its pace gives it away.
+// A link as slow as the one above passes for silent or stuck. A replica with a slow
+// disk or a busy core answers every probe at once, and only its pace gives it away.
 func TestASlowDiskIsReplaced(t *testing.T) {
 	t.Parallel()
 	const work = time.Millisecond
@@ -359,7 +359,7 @@ func sample(values [3]float64) setup {
 	s := plain(0, 1, 1)
 	for r, v := range values {
 		one := stored{key: keyOf(0, "")}
-		if v == v || math.Float64bits(v) == series.ContestedNaN { //nolint:staticcheck,gocritic // false for NaN
+		if v == v || math.Float64bits(v) == series.ContestedNaN { //nolint:gocritic // false for NaN
 			one.Append(1000, v)
 		}
 		s.data.replicas[0][r] = []stored{one}
