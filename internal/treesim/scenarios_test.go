@@ -359,7 +359,7 @@ func sample(values [3]float64) setup {
 	s := plain(0, 1, 1)
 	for r, v := range values {
 		one := stored{key: keyOf(0, "")}
-		if v == v || math.Float64bits(v) == series.ContestedNaN { //nolint:gocritic // false for NaN
+		if !math.IsNaN(v) || math.Float64bits(v) == series.ContestedNaN {
 			one.Append(1000, v)
 		}
 		s.data.replicas[0][r] = []stored{one}
