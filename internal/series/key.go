@@ -77,12 +77,8 @@ func AppendField[T string | []byte](k Key, text T) Key {
 // CutField returns the text of k's first field, and the fields after it.
 // The text shares k's memory unless it had to be unescaped.
 func (k Key) CutField() (text []byte, rest Key) {
-	end := bytes.IndexByte(k, terminator)
-	if end < 0 {
-		return k, nil
-	}
-	text, rest = k[:end], k[end+1:]
-	if bytes.IndexByte(text, escape) < 0 {
+	text, rest, whole := bytes.Cut(k, []byte{terminator})
+	if !whole || bytes.IndexByte(text, escape) < 0 {
 		return text, rest
 	}
 	plain := make([]byte, 0, len(text))
