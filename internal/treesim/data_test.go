@@ -81,6 +81,14 @@ func randomSamples(r *rand.Rand, n int) (s chunk.Samples) {
 	return s
 }
 
+// noise returns samples that take 8 bytes each, which is the cheapest way to fill frames.
+func noise(r *rand.Rand, n int) (s chunk.Samples) {
+	for i := range int64(n) {
+		s.Append(i*60_000, math.Float64frombits(r.Uint64()>>2))
+	}
+	return s
+}
+
 // randomDataset has long series, large keys, and replicas that lack samples or hold refused ones.
 func randomDataset(r *rand.Rand, shards int) *dataset {
 	d := newDataset(shards)

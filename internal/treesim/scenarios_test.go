@@ -27,7 +27,7 @@ import (
 func plain(n, shards int, tiers ...int) setup {
 	r, d := rand.New(rand.NewPCG(1, 1)), newDataset(shards)
 	for i := range n {
-		d.add(stored{keyOf(i, ""), r.IntN(shards), randomSamples(r, 300)}, nil)
+		d.add(stored{keyOf(i, ""), r.IntN(shards), noise(r, 128)}, nil)
 	}
 	return setup{shape: topology.Shape{Shards: shards, Tiers: tiers}, data: d, latency: 200 * time.Microsecond, rate: 1e6, ledger: 1 << 30}
 }
