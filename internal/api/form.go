@@ -78,7 +78,11 @@ func (f *Form) Selectors() ([]selector.Selector, error) {
 		return nil, err
 	}
 	defer func() { _ = f.memory.Resize(held) }() // shrinking cannot fail
-	if err := checkSelectorTexts(texts); err != nil {
+	grown, err := checkSelectorTexts(texts)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.memory.Resize(held + cost + grown.Bytes); err != nil {
 		return nil, err
 	}
 	return selector.Parse(texts...)

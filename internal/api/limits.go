@@ -2,10 +2,8 @@ package api
 
 import (
 	"regexp"
-	"regexp/syntax"
 	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
@@ -20,6 +18,8 @@ const (
 	// MaxRegexpGrowth limits how many instructions counted repeats, as in x{100},
 	// add to a request's regular expressions.
 	MaxRegexpGrowth = 4096
+	// MaxRegexpBytes limits what they grow by in all when compiled, which every storage node must hold.
+	MaxRegexpBytes = 2 << 20
 	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes,
 	// and wide ranges that ignore case, each of which takes milliseconds to fold.
 	MaxUnicodeClasses = 32
@@ -31,23 +31,20 @@ const (
 // without compiling them.
 func CheckSelectors(selectors []selector.Selector) error {
 	var size, matchers int
-	var patterns []string
 	for _, s := range selectors {
 		for _, m := range s {
 			size, matchers = size+len(m.Name)+len(m.Value), matchers+1
-			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
-				patterns = append(patterns, m.Value)
-			}
 		}
 	}
 	if err := checkSize(len(selectors), size); err != nil {
 		return err
 	}
-	return checkMatchers(matchers, patterns)
+	_, err := checkMatchers(matchers, selector.Patterns(selectors))
+	return err
 }
 
-// parseCost bounds the memory that parsing texts takes. The PromQL parser
-// compiles every regular expression that it meets.
+// parseCost bounds the memory that parsing texts takes, but for their Expansion.
+// The PromQL parser compiles every regular expression that it meets.
 func parseCost(texts []string) (int64, error) {
 	size, patterns := 0, 0
 	for _, text := range texts {
@@ -61,7 +58,7 @@ func parseCost(texts []string) (int64, error) {
 
 // checkSelectorTexts applies the limits before the parser compiles anything.
 // It leaves mistakes of syntax to the parser, which explains them better.
-func checkSelectorTexts(texts []string) error {
+func checkSelectorTexts(texts []string) (selector.Expansion, error) {
 	var matchers int
 	var patterns []string
 	for _, text := range texts {
@@ -94,25 +91,23 @@ func checkSize(selectors, size int) error {
 	return nil
 }
 
-func checkMatchers(matchers int, patterns []string) error {
+func checkMatchers(matchers int, patterns []string) (grown selector.Expansion, err error) {
 	if matchers > MaxMatchers {
-		return badRequest("the selectors have %d matchers; the limit is %d", matchers, MaxMatchers)
+		return grown, badRequest("the selectors have %d matchers; the limit is %d", matchers, MaxMatchers)
 	}
-	classes, growth := 0, 0
+	classes := 0
 	for _, pattern := range patterns {
 		if classes += unicodeClasses(pattern); classes > MaxUnicodeClasses {
-			return badRequest(`the regular expressions have more than %d Unicode classes such as \pL`, MaxUnicodeClasses)
-		}
-		tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL)
-		if err != nil {
-			return badRequest("regular expression %.200q: %.200v", pattern, err)
-		}
-		written, expanded := regexpSize(tree)
-		if growth += expanded - written; growth > MaxRegexpGrowth {
-			return badRequest("counted repeats such as x{1000} add more than %d instructions to the regular expressions; use + or *", MaxRegexpGrowth)
+			return grown, badRequest(`the regular expressions have more than %d Unicode classes such as \pL`, MaxUnicodeClasses)
 		}
 	}
-	return nil
+	switch grown, err = selector.Expand(patterns); {
+	case grown.Instructions > MaxRegexpGrowth:
+		err = badRequest("counted repeats such as x{1000} add more than %d instructions to the regular expressions; use + or *", MaxRegexpGrowth)
+	case grown.Bytes > MaxRegexpBytes:
+		err = badRequest(`the regular expressions would grow by %d bytes when compiled; the limit is %d. Use + or * for counted repeats of large classes, as in \pL{200}`, grown.Bytes, MaxRegexpBytes)
+	}
+	return grown, err
 }
 
 var (
@@ -127,21 +122,4 @@ func unicodeClasses(pattern string) int {
 		classes += len(wideRange.FindAllStringIndex(pattern, MaxUnicodeClasses+1))
 	}
 	return classes
-}
-
-// regexpSize estimates re's instructions as it is written, and with its counted repeats spelled out.
-func regexpSize(re *syntax.Regexp) (written, expanded int) {
-	written = 1
-	if re.Op == syntax.OpLiteral {
-		written = len(re.Rune)
-	}
-	expanded = written
-	for _, sub := range re.Sub {
-		w, e := regexpSize(sub)
-		written, expanded = written+w, expanded+e
-	}
-	if re.Op == syntax.OpRepeat {
-		expanded *= max(re.Min, re.Max, 1)
-	}
-	return written, expanded
 }

@@ -147,8 +147,12 @@ func (l *Ledger) free(class Class) int64 {
 }
 
 func (l *Ledger) refusal(class Class, bytes int64) *fault.Error {
-	err := fault.New(fault.MemoryBudget, "the request needs %d bytes of memory and %d of %d are free; retry later, or raise the server's memory",
-		bytes, max(0, l.free(class)), l.Limit(class))
+	remedy := "retry later"
+	if bytes > l.Limit(class) {
+		remedy = "ask for less"
+	}
+	err := fault.New(fault.MemoryBudget, "the request needs %d bytes of memory and %d of %d are free; %s, or raise the server's memory",
+		bytes, max(0, l.free(class)), l.Limit(class), remedy)
 	err.NeededBytes, err.LimitBytes = bytes, l.Limit(class)
 	return err
 }

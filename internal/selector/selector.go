@@ -46,20 +46,6 @@ func Parse(texts ...string) ([]Selector, error) {
 	return selectors, nil
 }
 
-// Cost bounds the memory that Compile's result holds, without compiling.
-func Cost(selectors []Selector) int64 {
-	var cost int64
-	for _, s := range selectors {
-		for _, m := range s {
-			cost += 128 + int64(len(m.Name)+len(m.Value))
-			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
-				cost += 4<<10 + 128*int64(len(m.Value))
-			}
-		}
-	}
-	return cost
-}
-
 // A Filter is a compiled list of selectors. It picks the series that any of them
 // picks. A selector with no matchers picks every series.
 type Filter [][]*labels.Matcher

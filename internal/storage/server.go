@@ -56,22 +56,39 @@ func (s *Server) serve(ctx context.Context, order feed.Order, out feed.Outlet) e
 	if order.Tier != 0 {
 		return fault.New(fault.Unavailable, "a storage node cannot do a query server's job")
 	}
-	cost := selector.Cost(order.Selectors)
-	floor, err := s.cfg.Ledger.Reserve(flow.Floor, feed.PumpFloor+cost)
+	account, err := s.admit(order.Selectors)
 	if err != nil {
 		return err
 	}
-	account := flow.NewAccount(floor)
 	defer account.Close()
-	if err := account.Require(int(cost)); err != nil {
-		return err
-	}
 	filter, err := selector.Compile(order.Selectors)
 	if err != nil {
 		return err
 	}
 	pump := feed.NewPump(ctx, out, account, feed.Parking{After: time.Second, Eager: true})
 	return pump.Run(order.Request, func(rest stream.Request) (stream.Source, error) { return s.open(ctx, rest, filter) })
+}
+
+// admit returns a stream's account, from which its compiled selectors are already paid.
+func (s *Server) admit(selectors []selector.Selector) (*flow.Account, error) {
+	cost := selector.Cost(selectors)
+	floor, err := s.cfg.Ledger.Reserve(flow.Floor, feed.PumpFloor+cost)
+	if err != nil {
+		return nil, err
+	}
+	account := flow.NewAccount(floor)
+	grown, err := selector.Expand(selector.Patterns(selectors))
+	if err == nil {
+		err = floor.Resize(floor.Bytes() + grown.Bytes)
+	}
+	if err == nil {
+		err = account.Require(int(cost + grown.Bytes))
+	}
+	if err != nil {
+		account.Close()
+		return nil, err
+	}
+	return account, nil
 }
 
 func (s *Server) open(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
