@@ -12,7 +12,7 @@ a small tree, a healthy data replica is waited for 90% of the time.
 - **Try the spare.** It needs no model of what is normal, and at a leaf it costs about one frame. Chosen.
 
 An input that held up the merge for a third of two periods of 100 ms gets a trial. The rate that a fruitless trial failed to beat is not
-questioned again until it halves, so a bottleneck that is merely natural costs one trial. A spare that is slower gives the stream back.
+questioned again until it drops by a third (by two thirds for a subtree, whose trial costs more), so a bottleneck that is merely natural costs one trial. A spare that is slower gives the stream back.
 
 Each frame says how long its sender waited for its own inputs, so a parent can tell a slow leaf from a leaf with a slow replica.
 
@@ -23,6 +23,8 @@ Each frame says how long its sender waited for its own inputs, so a parent can t
   subtree that falls to a quarter of its best rate gets a trial too, after two more periods for each tier below it. The dip became 14, 32, 153.
 - **"A spare that is three times as fast proves the fault."** Not if the whole merge was held up by another input meanwhile. A node is now
   blamed only if it was waited for three quarters of the time.
+- **"A replica that is not in use is harmless."** The fetches for differing series went to whichever replica ranked first, so a slow spare
+  cost 18 ms once in 500 series and was never on trial. Fetches now go to the witness.
 - **"False alarms cost one frame."** On a saturated machine they cost 6.2% of all reads. With one processor, the goroutine that writes
   frames did not run until four were queued. So a node could be descheduled holding 5 ms of finished work, look silent, and have it all thrown
   away. Yielding after each frame brought that to 0.6%.

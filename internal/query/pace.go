@@ -16,7 +16,7 @@ const (
 
 // A pace finds a node that is merely slow. Some input always sets the merge's
 // pace, so that alone proves nothing. The test is to try a spare, and the rate
-// that a fruitless trial failed to beat is not questioned again until it halves.
+// that a fruitless trial failed to beat is not questioned again until it drops.
 type pace struct {
 	tier int
 	// The period so far.
@@ -53,9 +53,19 @@ const (
 	undecided verdict = iota
 	spareIsFaster
 	spareIsSlower
+	spareIsSlow // so much so that it is the one to blame
 )
 
 func newPace(tier int) pace { return pace{tier: tier, tolerated: math.Inf(1)} }
+
+// margin is how far the rate must drop for another trial. Trying a replica costs
+// a frame, and trying a subtree costs all its windows.
+func (p *pace) margin() float64 {
+	if p.tier == 0 {
+		return 2. / 3
+	}
+	return 1. / 3
+}
 
 // isSlow reports whether a spare should be tried.
 func (p *pace) isSlow() bool {
@@ -85,29 +95,33 @@ func (p *pace) review(now time.Time) (verdict, *topology.Node) {
 	p.since, p.records, p.waited, p.own = now, 0, 0, 0
 	switch {
 	case p.trial != nil:
-		return p.judge(rate)
+		return p.judge(rate, ownShare)
 	case ownShare > 1./3 && rate < p.tolerated, share > 1./2 && rate < p.best/4:
 		l := &p.lag
 		l.periods++
 		l.rate += (rate - l.rate) / float64(l.periods)
 		l.ownShare += (ownShare - l.ownShare) / float64(l.periods)
 	default:
-		p.lag, p.best, p.tolerated = lag{}, max(p.best, rate), max(p.tolerated, rate/3)
+		p.lag, p.best, p.tolerated = lag{}, max(p.best, rate), max(p.tolerated, rate*p.margin())
 	}
 	return undecided, nil
 }
 
-func (p *pace) judge(rate float64) (verdict, *topology.Node) {
+func (p *pace) judge(rate, ownShare float64) (verdict, *topology.Node) {
 	t := p.trial
-	if t.periods++; t.periods < 2 { // the first goes into filling windows
+	// The first period goes into filling windows, which for a replica is quickly done.
+	muchSlower := rate < t.lag.rate/3 && ownShare > 3./4
+	if t.periods++; t.periods < 2 && (p.tier > 0 || !muchSlower) {
 		return undecided, nil
 	}
 	// The spare may be on the same slow machine, so a rate far below the best
 	// halves the best, and it takes a few trials to give up on it.
-	p.trial, p.best, p.tolerated = nil, max(p.best/2, rate), max(t.lag.rate/2, rate/3)
+	p.trial, p.best, p.tolerated = nil, max(p.best/2, rate), max(t.lag.rate, rate)*p.margin()
 	switch {
 	case rate > 3*t.lag.rate && t.lag.ownShare > 3./4: // with a lesser share, others may have held the rate down
 		return spareIsFaster, t.replaced
+	case muchSlower:
+		return spareIsSlow, t.replaced
 	case rate < t.lag.rate:
 		return spareIsSlower, t.replaced
 	default:

@@ -59,7 +59,7 @@ func (q *quorum) openWitness() {
 	if req.Content == stream.Samples && !q.discord.frequent {
 		req.Content = stream.Digests
 	}
-	q.witness = q.pair(req)
+	q.witness = q.pair(req, q.route)
 }
 
 // openFetch reads a second replica's samples up to the end of one series.
@@ -69,7 +69,8 @@ func (q *quorum) openFetch(through series.Key) {
 	if q.fetch != nil {
 		q.fetch.Close()
 	}
-	q.fetch = q.pair(req)
+	// The witness has shown that it keeps up, which the spare has not.
+	q.fetch = q.pair(req, q.route.preferring(q.witness.server()))
 	q.run.fetches.Add(1)
 }
 
@@ -80,8 +81,8 @@ func (q *quorum) rest() stream.Request {
 }
 
 // pair opens the data input's counterpart.
-func (q *quorum) pair(req stream.Request) *input {
-	second := q.run.newInput(req, q.route)
+func (q *quorum) pair(req stream.Request, route route) *input {
+	second := q.run.newInput(req, route)
 	second.rivals, q.data.rivals = []*input{q.data}, []*input{second}
 	second.start()
 	return second

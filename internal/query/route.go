@@ -36,8 +36,15 @@ func (e *Engine) subtreeRoute(tier, shard int) route {
 
 func (e *Engine) replicaRoute(shard, rotation int) route {
 	replicas := e.cfg.Topology.Replicas(shard)
-	first := (shard + rotation) % len(replicas)
-	return route{shard: shard, nodes: slices.Concat(replicas[first:], replicas[:first])}
+	return route{shard: shard, nodes: replicas[:]}.preferring(replicas[(shard+rotation)%len(replicas)])
+}
+
+// preferring returns r with node as its default.
+func (r route) preferring(node *topology.Node) route {
+	if first := slices.Index(r.nodes, node); first > 0 {
+		r.nodes = slices.Concat(r.nodes[first:], r.nodes[:first])
+	}
+	return r
 }
 
 func (r route) String() string {

@@ -59,6 +59,9 @@ func (in *input) reviewPace(now time.Time) {
 	switch verdict, replaced := in.pace.review(now); verdict {
 	case spareIsFaster:
 		in.run.blame(replaced, slow, "it is slow")
+	case spareIsSlow:
+		in.run.blame(in.node, slow, "it is slow")
+		in.returnTo = replaced
 	case spareIsSlower:
 		in.returnTo = replaced
 	case undecided:
