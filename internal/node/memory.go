@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"runtime/debug"
 	"sync"
 
@@ -17,10 +18,16 @@ type budget struct {
 	// runtime limits all memory that Go manages, most of the above included. Beyond
 	// it lie sockets' buffers, page tables and the program's code.
 	runtime int64
+	// cores is the most that the node uses. Each has caches of its own, and makes
+	// garbage while the collector runs, which the runtime's limit does not hold back.
+	cores int
 }
+
+const bytesPerCore = 16 << 20
 
 func divide(self *topology.Node) budget {
 	b := budget{ledger: flow.Capacity(self.Memory), connections: self.Memory * 15 / 100, runtime: self.Memory*85/100 - 6<<20}
+	b.cores = int(self.Memory / bytesPerCore)
 	if self.Role == topology.Storage {
 		b.store = b.ledger * 6 / 10
 		b.ledger -= b.store
@@ -37,8 +44,11 @@ type heapLimit struct {
 	step          int64 // setting the limit stops the world, so it moves in steps
 }
 
-// limitHeap fits the process's garbage collector to a budget. GOMEMLIMIT can lower the limit.
-func limitHeap(b budget) *heapLimit {
+// fitRuntime fits the process's cores and garbage collector to a budget. GOMAXPROCS and GOMEMLIMIT can lower them.
+func fitRuntime(b budget) *heapLimit {
+	if b.cores < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(b.cores)
+	}
 	h := &heapLimit{room: min(b.runtime, debug.SetMemoryLimit(-1)), step: b.runtime / 100}
 	h.displace(0)
 	return h

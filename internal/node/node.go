@@ -67,7 +67,7 @@ type node struct {
 	draining atomic.Bool
 }
 
-// Run serves until ctx ends, and then drains. It sets the memory limit of the whole process.
+// Run serves until ctx ends, and then drains. It limits the memory and cores of the whole process.
 func Run(ctx context.Context, cfg Config) error {
 	n := &node{Config: cfg, mux: http.NewServeMux(), metrics: prometheus.NewRegistry()}
 	n.guard.TrustedNetwork = cfg.TrustedNetwork
@@ -87,7 +87,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	budget := divide(cfg.Self)
 	n.ledger = flow.NewLedger(budget.ledger)
-	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS, Displace: limitHeap(budget).displace})
+	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS, Displace: fitRuntime(budget).displace})
 	defer n.gate.Close()
 	n.network = transport.NewNetwork(transport.Config{Topology: cfg.Topology, Self: cfg.Self, Ledger: n.ledger, TLS: peerTLS, Log: cfg.Log})
 	defer n.network.Close()
