@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/cgroup"
 	"kestrelgrid.example/sluice/internal/e2e"
 	"kestrelgrid.example/sluice/internal/prom/writeproto"
+	"kestrelgrid.example/sluice/internal/topology"
 )
 
 var fullCrowd = flag.Bool("full-crowd", false, "send 10,000 clients at once, to a 2 GiB root too")
@@ -49,7 +49,7 @@ func (size crowdSize) run(t *testing.T) {
 		url: c.URL, trailer: reference(t, count), write: writeBody(t, "crowd", 20_000), readOn: make(chan struct{}),
 		client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}, Timeout: 2 * e2e.Patience},
 	}
-	peak := watchMemory(c.Node("root-0").Cgroup)
+	peaks := c.WatchMemory()
 
 	began, outcomes := time.Now(), make(chan string, size.clients)
 	crowd.answered.Add(size.clients)
@@ -82,7 +82,7 @@ func (size crowdSize) run(t *testing.T) {
 	for range size.clients {
 		tally[<-outcomes]++
 	}
-	held := peak()
+	held := peaks()[topology.Root]
 	t.Logf("%v; probes done after %v, all answered after %v; the root's peak was %d MiB: %+v", tally, probed, answered, held.Held()>>20, held)
 	if good := tally["served"] + tally["refused"] + tally["saved"] + tally["send again"]; good != size.clients || tally["served"] < size.served {
 		t.Errorf("want every client served or refused, and %d served", size.served)
@@ -133,23 +133,4 @@ func (c *crowd) visit(i int) string {
 	default:
 		return fmt.Sprintf("status %d: %.90s", status, last)
 	}
-}
-
-// watchMemory samples a cgroup until the returned function asks for its peak.
-func watchMemory(group cgroup.Group) func() cgroup.Usage {
-	result := make(chan cgroup.Usage)
-	go func() {
-		var peak cgroup.Usage
-		for tick := time.Tick(10 * time.Millisecond); ; {
-			select {
-			case result <- peak:
-				return
-			case <-tick:
-				if usage, err := group.Usage(); group != "" && err == nil && usage.Held() > peak.Held() {
-					peak = usage
-				}
-			}
-		}
-	}()
-	return func() cgroup.Usage { return <-result }
 }
