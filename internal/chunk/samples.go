@@ -57,6 +57,14 @@ func (s Samples) Cut() (first, rest Samples) {
 	return s.Slice(0, n), s.Slice(n, s.Len())
 }
 
+// Spacing returns the step between times, if there are several and it is the same throughout.
+func Spacing(times []int64) (step int64, even bool) {
+	if len(times) < 2 || runLen(times) < len(times) {
+		return 0, false
+	}
+	return times[1] - times[0], true
+}
+
 // A Summary describes a run of samples well enough to tell whether two replicas
 // hold the same run.
 type Summary struct {

@@ -1,12 +1,10 @@
 package parquet
 
 import (
-	"bytes"
 	"cmp"
 	"hash/crc32"
 	"slices"
 
-	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -21,9 +19,6 @@ type column struct {
 
 	scratch    []byte // free for building a page
 	compressed []byte
-	header     format.PageHeader
-	headerText bytes.Buffer
-	thrift     *thrift.Encoder
 }
 
 type pages struct {
@@ -34,38 +29,26 @@ type pages struct {
 // A compressor appends page to dst in Snappy's block format.
 type compressor func(dst, page []byte) []byte
 
-func (c *column) init(element format.SchemaElement) {
-	c.element = element
-	c.thrift = thrift.NewEncoder(new(thrift.CompactProtocol).NewWriter(&c.headerText))
-}
-
 func (c *column) addPage(encoding format.Encoding, rows int, page []byte, compress compressor) {
-	c.header = format.PageHeader{Type: format.DataPage, DataPageHeader: thrift.New(format.DataPageHeader{
-		NumValues: int32(rows), Encoding: encoding, DefinitionLevelEncoding: format.RLE, RepetitionLevelEncoding: format.RLE,
-		Statistics: format.Statistics{NullCount: c.statistics.NullCount}, // a column with nulls has one page
-	})}
 	c.rows += int64(rows)
-	c.store(&c.data, encoding, page, compress)
+	// A column with nulls has one page.
+	c.store(&c.data, pageHeader{kind: format.DataPage, encoding: encoding, values: rows, nulls: c.statistics.NullCount}, page, compress)
 }
 
 func (c *column) setDictionary(entries int, page []byte, compress compressor) {
-	c.header = format.PageHeader{Type: format.DictionaryPage, DictionaryPageHeader: thrift.New(format.DictionaryPageHeader{
-		NumValues: int32(entries), Encoding: format.Plain,
-	})}
-	c.store(&c.dictionary, format.Plain, page, compress)
+	c.store(&c.dictionary, pageHeader{kind: format.DictionaryPage, encoding: format.Plain, values: entries}, page, compress)
 }
 
-func (c *column) store(to *pages, encoding format.Encoding, page []byte, compress compressor) {
-	if !slices.Contains(c.encodings, encoding) {
-		c.encodings = append(c.encodings, encoding)
+func (c *column) store(to *pages, header pageHeader, page []byte, compress compressor) {
+	if !slices.Contains(c.encodings, header.encoding) {
+		c.encodings = append(c.encodings, header.encoding)
 	}
 	c.compressed = compress(c.compressed[:0], page)
-	c.header.UncompressedPageSize, c.header.CompressedPageSize = int32(len(page)), int32(len(c.compressed))
-	c.header.CRC = int32(crc32.ChecksumIEEE(c.compressed))
-	c.headerText.Reset()
-	must(c.thrift.Encode(&c.header))
-	to.stored = append(append(to.stored, c.headerText.Bytes()...), c.compressed...)
-	to.uncompressed += c.headerText.Len() + len(page)
+	header.uncompressed, header.compressed, header.crc = len(page), len(c.compressed), crc32.ChecksumIEEE(c.compressed)
+	start := len(to.stored)
+	to.stored = header.append(to.stored)
+	to.uncompressed += len(to.stored) - start + len(page)
+	to.stored = append(to.stored, c.compressed...)
 }
 
 // flush appends the pages to the block that begins at dst[start], and empties c.

@@ -43,7 +43,7 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 		e.columns = append(e.columns, &e.promoted[i].column)
 	}
 	for i, element := range newSchema(labelColumns)[1:] {
-		e.columns[i].init(element)
+		e.columns[i].element = element
 	}
 	e.values.data.stored = make([]byte, 0, blockBytes)
 	return e
@@ -134,9 +134,13 @@ func (c *timeColumn) endPage() {
 }
 
 func (c *timeColumn) encode(times []int64) {
-	var err error
-	c.scratch, err = new(delta.BinaryPackedEncoding).EncodeInt64(c.scratch, times)
-	must(err)
+	if step, even := chunk.Spacing(times); even {
+		c.scratch = appendEvenDeltas(c.scratch[:0], times[0], step, len(times))
+	} else {
+		var err error
+		c.scratch, err = new(delta.BinaryPackedEncoding).EncodeInt64(c.scratch, times)
+		must(err)
+	}
 	c.addPage(format.DeltaBinaryPacked, len(times), c.scratch, appendLiteral)
 }
 
