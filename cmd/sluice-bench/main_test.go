@@ -59,8 +59,13 @@ func TestCompare(t *testing.T) {
 	e2e.Tool(t, "victoria-metrics")
 	e2e.Tool(t, "prometheus")
 	figures, err := run(t, "compare --shards 1 --leaves 1 --mids 0 --stored-series 100 --parallel 2")
-	if err != nil || figures["sluice_to_victoria_metrics_ratio"] <= 0 || figures["sluice_to_prometheus_ratio"] <= 0 {
+	if err != nil || figures["sluice_to_victoria_metrics_ratio"] <= 0 || figures["sluice_to_prometheus_ratio"] <= 0 ||
+		figures["sluice_remote_read_million_samples_per_second"] <= 0 {
 		t.Errorf("got %v, %v", figures, err)
+	}
+	figures, err = run(t, "compare --shards 1 --leaves 1 --mids 0 --stored-series 100 --format ndjson")
+	if err != nil || figures["sluice_http_million_samples_per_second"] <= 0 {
+		t.Errorf("ndjson gave %v, %v", figures, err)
 	}
 }
 

@@ -1,10 +1,13 @@
 package bench
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -17,6 +20,8 @@ import (
 
 	"kestrelgrid.example/sluice/internal/cluster"
 	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/series"
 )
 
 // Compare times the export of the same stored day from Sluice and from each peer that is on PATH.
@@ -55,6 +60,9 @@ func (c *Compare) Run(ctx context.Context, r *Rig) (Figures, error) {
 	samples := run.trailer.Samples
 	f.add("samples", float64(samples))
 	f.add("sluice_million_samples_per_second", float64(samples)/1e6/run.wall.Seconds())
+	if err := c.addPlainHTTP(ctx, &f, r, run.trailer.Totals); err != nil {
+		return nil, err
+	}
 	for _, p := range c.peers {
 		began := time.Now()
 		got, err := c.read(ctx, p, r.data)
@@ -70,6 +78,52 @@ func (c *Compare) Run(ctx context.Context, r *Rig) (Figures, error) {
 		f.add("sluice_to_"+name+"_ratio", wall.Seconds()/run.wall.Seconds())
 	}
 	return f, nil
+}
+
+// addPlainHTTP times Sluice's answer to one request from an outside client, which is read as a peer's is.
+func (c *Compare) addPlainHTTP(ctx context.Context, f *Figures, r *Rig, want series.Totals) error {
+	var name string
+	var request fetch.Request
+	var count func(io.Reader) (int64, error)
+	switch c.Format {
+	case "none":
+		name, request, count = "sluice_remote_read", remoteRead(r.data, ""), countChunkFrames
+	case "ndjson":
+		name, request = "sluice_http", exportRequest(fetch.Query{Match: r.Match, Start: r.data.start, End: r.data.end}, "ndjson")
+		count = func(body io.Reader) (int64, error) { return countOwnLines(body, want) }
+	default:
+		return nil
+	}
+	began := time.Now()
+	response, err := r.client.Do(ctx, request)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	defer response.Body.Close()
+	got, err := count(response.Body)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	if got != want.Samples {
+		return fmt.Errorf("%w: %s returned %d samples of %d", errWrongAnswer, name, got, want.Samples)
+	}
+	f.add(name+"_million_samples_per_second", float64(got)/1e6/time.Since(began).Seconds())
+	return nil
+}
+
+// countOwnLines counts the timestamps in Sluice's ndjson, and checks its trailer.
+func countOwnLines(body io.Reader, want series.Totals) (int64, error) {
+	var trailer result.Trailer
+	samples, err := countMessages(body, bufio.ScanLines, func(line []byte) (_ int64, err error) {
+		_, rest, isSeries := bytes.Cut(line, []byte(`,"timestamps":[`))
+		if !isSeries {
+			trailer, err = result.ParseEnding(line)
+			return 0, err
+		}
+		times, _, _ := bytes.Cut(rest, []byte("]"))
+		return 1 + int64(bytes.Count(times, []byte(","))), nil
+	})
+	return samples, cmp.Or(err, check("the trailer", trailer.Totals, want))
 }
 
 // read counts a peer's samples. Parallel requests share out the values of the label "plan".
