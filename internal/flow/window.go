@@ -50,6 +50,15 @@ func NewWindow(account *Account, limits WindowLimits, now time.Time) (*Window, G
 // Inherit makes w grow at once to the size of the window that it replaces.
 func (w *Window) Inherit(old *Window) { w.recent = old.recent }
 
+// Begin notes that the consumer starts on a frame of the given buffer size. If that
+// fills a window at its floor, the next could not be on its way, so it grants room for one more.
+func (w *Window) Begin(bytes int) (Grant, bool) {
+	if bytes <= w.size/2 || w.size >= 2*w.limits.Floor || w.share() < 2*w.limits.Floor {
+		return Grant{}, false
+	}
+	return w.resize(2 * w.limits.Floor), true
+}
+
 // Consume frees a frame of the given buffer size. It returns a grant once a
 // frame's worth has come free. A consumer that had to wait for data is starved.
 func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
@@ -65,9 +74,10 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 	if starved { // a window of one frame would cost a round trip for each
 		target = max(target, 2*w.limits.Floor)
 	}
-	share := w.limits.Floor + w.account.FairShare()/w.limits.Siblings
-	return w.resize(max(w.limits.Floor, min(target, w.limits.Max, share))), true
+	return w.resize(max(w.limits.Floor, min(target, w.limits.Max, w.share()))), true
 }
+
+func (w *Window) share() int { return w.limits.Floor + w.account.FairShare()/w.limits.Siblings }
 
 // Fit raises the floor to a frame that the sender cannot split, and grants all that is free.
 func (w *Window) Fit(frame int) (Grant, error) {

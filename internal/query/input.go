@@ -152,6 +152,9 @@ func (in *input) accept(a *attempt, frame *flow.Buffer, err error) {
 		return
 	}
 	in.frame, in.unread = frame, frame.Bytes
+	if grant, due := a.window.Begin(cap(frame.Bytes)); due {
+		a.stream.Grant(grant)
+	}
 }
 
 // drop closes the current attempt.

@@ -499,3 +499,21 @@ func TestLargeRecordsPassAFullServer(t *testing.T) {
 		})
 	}
 }
+
+// A merge needs an input's next record as soon as it has passed on the last. If
+// that one filled the window, every input in turn would cost a round trip.
+func TestLargeRecordsDoNotCostARoundTripEach(t *testing.T) {
+	const shards = 200
+	r, d := rand.New(rand.NewPCG(1, 1)), newDataset(shards)
+	for i := range 20 * shards {
+		d.add(stored{keyOf(i, strings.Repeat("x", 9000)), r.IntN(shards), randomSamples(r, 1)}, nil)
+	}
+	s := setup{shape: topology.Shape{Shards: shards, Tiers: []int{100, 10, 1}}, data: d, latency: 10 * time.Millisecond, rate: 200e6, ledger: 1 << 30}
+	scenario(t, "20 ms", s, func(t *testing.T, c *cluster) {
+		began := time.Now()
+		c.mustRead(everything(), nil)
+		if trips := time.Since(began) / (2 * s.latency); trips > shards/2 {
+			t.Errorf("%d shards took %d round trips", shards, trips)
+		}
+	})
+}
