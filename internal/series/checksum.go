@@ -2,6 +2,7 @@ package series
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
@@ -49,15 +50,16 @@ func (k Key) Hash() uint64 {
 		}
 		return xxhash.Sum64(text)
 	}
-	text = append(text, k...)
-	for rest := text; len(rest) > 0; {
-		end := bytes.IndexByte(rest, terminator)
-		if end < 0 {
-			break
-		}
-		rest[end], rest = 0xFF, rest[end+1:]
+	// The root and the client hash every key of an export on one goroutine, so the
+	// terminators, which are the zero bytes, are replaced eight bytes at a time.
+	const word, lowBits = 8, 0x7F7F7F7F7F7F7F7F
+	text = append(append(text, k...), make([]byte, word-1)...)
+	for rest := text; len(rest) >= word; rest = rest[word:] {
+		w := binary.LittleEndian.Uint64(rest)
+		zeros := ^((w&lowBits + lowBits) | w | lowBits) >> 7 // 1 in each byte that is 0
+		binary.LittleEndian.PutUint64(rest, w|zeros*0xFF)
 	}
-	return xxhash.Sum64(text)
+	return xxhash.Sum64(text[:len(k)])
 }
 
 // Totals are the counts and the checksum of a run of whole series.
