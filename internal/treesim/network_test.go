@@ -62,12 +62,16 @@ type packet struct {
 
 var errClosed = errors.New("connection closed")
 
+func (p *pipe) timeFor(bytes int) time.Duration {
+	return time.Duration(float64(bytes) / p.rate * max(1, p.slow[p.from]) * float64(time.Second))
+}
+
 func (p *pipe) write(b []byte) {
 	now := time.Now()
 	if p.busyUntil.Before(now) {
 		p.busyUntil = now
 	}
-	p.busyUntil = p.busyUntil.Add(time.Duration(float64(len(b)) / p.rate * max(1, p.slow[p.from]) * float64(time.Second)))
+	p.busyUntil = p.busyUntil.Add(p.timeFor(len(b)))
 	b = bytes.Clone(b)
 	if p.corrupt[p.from] && len(b) > 100 {
 		b[len(b)/2] ^= 4
@@ -128,6 +132,13 @@ func (c conn) Write(b []byte) (int, error) {
 	c.out.writes.Add(1)
 	for segment := range slices.Chunk(b, 32<<10) {
 		c.out.write(segment)
+	}
+	// As on a link's socket, only so much may wait unsent. The rest stays where the sender can reorder it.
+	const unsentBytes = 256 << 10
+	if wait := time.Until(c.out.busyUntil) - c.out.timeFor(unsentBytes); wait > 0 {
+		c.out.mu.Unlock()
+		time.Sleep(wait)
+		c.out.mu.Lock()
 	}
 	return len(b), nil
 }

@@ -106,13 +106,16 @@ func TestOnlyTheSlowNodeIsBlamed(t *testing.T) {
 	s := plain(10000, 10, 3, 1, 1)
 	scenario(t, "frozen", s, func(t *testing.T, c *cluster) {
 		var victim string
-		c.mustRead(everything(), func(frames int) {
+		first := c.mustRead(everything(), func(frames int) {
 			if frames == 10 {
 				victim = c.busy(topology.Storage)[0]
 				thaw := freeze(c, victim)
 				time.AfterFunc(5*time.Second, func() { slowBy(1e6)(c, victim); thaw() })
 			}
 		})
+		if first.longestPause > 250*time.Millisecond {
+			t.Errorf("the client saw a pause of %v", first.longestPause)
+		}
 		if got := c.suspects(); !slices.Equal(got, []string{victim}) {
 			t.Errorf("suspects are %v, want only %s", got, victim)
 		}
