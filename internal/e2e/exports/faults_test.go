@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/cluster"
 	"kestrelgrid.example/sluice/internal/e2e"
 	"kestrelgrid.example/sluice/internal/export"
 	"kestrelgrid.example/sluice/internal/fault"
@@ -105,6 +106,31 @@ func TestAFailureNeverLooksLikeSuccess(t *testing.T) {
 				t.Error("the folder has its final name")
 			}
 		})
+	}
+}
+
+// Each of these would keep the storage nodes busy for longer than the test waits.
+func TestWorkEndsWithItsClient(t *testing.T) {
+	c := e2e.Up(t, "--shards", "2", "--leaves", "2", "--mids", "1", "--synthetic-series", "100000000000")
+	for name, query := range map[string]string{
+		"mid-stream": "--day 2027-01-03",
+		// No generated series has a sample in the first second of a minute.
+		"in a scan that matches nothing": "--start 1798934400 --end 1798934400.001",
+	} {
+		cmd := e2e.Command(t, strings.Fields(`export --format none --match {source="synthetic"} --server `+c.URL+" "+query)...)
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		e2e.Eventually(t, func() error {
+			if c.Metric("leaf-0", cluster.StreamsMetric) == 0 || c.Metric("leaf-1", cluster.StreamsMetric) == 0 {
+				return errors.New("the export has not begun")
+			}
+			return nil
+		})
+		if _ = cmd.Process.Kill(); cmd.Wait() == nil {
+			t.Errorf("%s: the export ended before its client left", name)
+		}
+		c.AwaitIdle()
 	}
 }
 

@@ -64,3 +64,24 @@ func TestReopenedFolderKeepsOnlyClosedParts(t *testing.T) {
 		t.Error("a damaged part is gone on from")
 	}
 }
+
+// DuckDB advises files of 100 MB to 10 GB. Each is also a checkpoint, so they stay near the lower end.
+func TestPartsAreModerate(t *testing.T) {
+	var noise chunk.Samples
+	for i := range uint64(BlockSamples) {
+		noise.Append(int64(i), float64(series.Mix(i)))
+	}
+	e := NewEncoder(nil)
+	e.Add(series.Key("a\x00b\x00"), noise)
+	block := e.Flush(nil)
+	folder, err := OpenFolder(t.TempDir(), nil, "00-", nil)
+	for size := 0; err == nil && !folder.Full() && size < 1e9; size += len(block) {
+		err = folder.Write(block)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if file, err := folder.Cut()(); err != nil || file.Bytes < 100e6 || file.Bytes > 500e6 {
+		t.Errorf("a full part is %+v, %v", file, err)
+	}
+}

@@ -43,6 +43,8 @@ else:
 
 assert table.column_names == ["labels", "timestamp", "value", "stale", "series_id", "feeder"], table.schema
 assert table["timestamp"].type.tz and table["value"].type == pa.float64(), table.schema
+if tool == "pyarrow" and kind != "csv":  # Spark refuses nanoseconds and unsigned integers
+    assert table["timestamp"].type == pa.timestamp("ms", "UTC") and table["series_id"].type == pa.int64(), table.schema
 table = table.set_column(1, "timestamp", table["timestamp"].cast(pa.timestamp("ms", "UTC")).cast(pa.int64()))
 for labels, time, value, stale, series_id, feeder in zip(*(column.to_pylist() for column in table.columns)):
     bits = "NaN" if math.isnan(value) else struct.pack(">d", value).hex()
