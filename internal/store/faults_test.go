@@ -210,8 +210,9 @@ func TestDamageNeverGivesAWrongAnswer(t *testing.T) {
 				}
 				check(t, s.Close())
 			}
-			// Only a segment has parts that these reads may pass by.
-			if !errors.Is(err, ErrCorrupt) && (err != nil || !strings.HasSuffix(path, segmentSuffix)) {
+			// Only a segment has parts that these reads may pass by, and none may be missing.
+			mayPass := strings.HasSuffix(path, segmentSuffix) && len(version) == len(data)
+			if !errors.Is(err, ErrCorrupt) && (err != nil || !mayPass) {
 				t.Fatalf("version %d of %s gave %v", i, path, err)
 			}
 		}

@@ -122,9 +122,15 @@ func TestCostFollowsTheResult(t *testing.T) {
 		return records, reads.Load()
 	}
 	_, wholeIndex := scan(`{__name__="m"}`, 0)
-	for match, want := range map[string]int{`{id="0054321"}`: 1, `{id=~"005432.*"}`: 10, `{id="none"}`: 0} {
-		if records, reads := scan(match, 0); records != want || reads > wholeIndex/10 {
-			t.Errorf("%s gave %d records for %d reads, where the whole index takes %d", match, records, reads, wholeIndex)
+	// Any selector costs a few reads for each group of postings, and a store this small has
+	// small groups. Beyond that, a series may cost one read, and its prefix none.
+	_, groups := scan(`{id="none"}`, 0)
+	if groups > wholeIndex/10 {
+		t.Errorf("finding nothing takes %d reads, where the whole index takes %d", groups, wholeIndex)
+	}
+	for match, want := range map[string]int{`{id="0054321"}`: 1, `{id=~"005432.*"}`: 10, `{id=~"none.*"}`: 0} {
+		if records, reads := scan(match, 0); records != want || reads > groups+int64(want) {
+			t.Errorf("%s gave %d records for %d reads, where finding nothing takes %d", match, records, reads, groups)
 		}
 	}
 	if records, reads := scan(`{id=~".+"}`, 1); records != 0 || reads != 0 {

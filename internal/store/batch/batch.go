@@ -77,11 +77,6 @@ func Cut(batch []byte) (key series.Key, run Run, rest []byte, err error) {
 	return series.Key(batch[n : n+int(size)]), run, rest, err
 }
 
-// AppendChunk appends an entry to dst, given its encoded chunk.
-func AppendChunk(dst []byte, key series.Key, encoded []byte) []byte {
-	return Run{true, encoded}.Append(AppendKey(dst, key))
-}
-
 // An Encoder builds batches. The zero value is ready.
 type Encoder struct {
 	chunks chunk.Encoder
