@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/chunk"
@@ -60,7 +59,7 @@ type MissingShard struct {
 }
 
 // IsStale reports whether v is Prometheus's staleness marker, which is one of the NaNs.
-func IsStale(v float64) bool { return math.Float64bits(v) == series.StaleNaN }
+func IsStale(v float64) bool { return series.IsStale(v) }
 
 // Export passes the samples that query selects to visit, in order of labels and
 // then of time, each exactly once and only after it has been verified. A series

@@ -142,14 +142,14 @@ func (e *Encoder) values(s chunk.Samples) {
 			continue
 		}
 		text = append(number.AppendFloat(append(text, `,"`...), v), '"')
-		e.stale = e.stale || math.Float64bits(v) == series.StaleNaN
+		e.stale = e.stale || series.IsStale(v)
 	}
 	e.text = text
 }
 
 func (e *Encoder) staleTimestamps(s chunk.Samples) {
 	for i, v := range s.Values {
-		if math.Float64bits(v) == series.StaleNaN {
+		if series.IsStale(v) {
 			e.text = number.AppendInt(append(e.text, ','), s.Times[i])
 		}
 	}

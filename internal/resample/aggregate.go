@@ -42,11 +42,9 @@ type aggregate struct {
 	overflowed bool
 }
 
-func isStale(v float64) bool { return math.Float64bits(v) == series.StaleNaN }
-
 // add takes the next sample. Like a range selector, it ignores staleness markers.
 func (a *aggregate) add(op operation, v float64) {
-	if isStale(v) {
+	if series.IsStale(v) {
 		return
 	}
 	a.count++

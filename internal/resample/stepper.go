@@ -2,6 +2,7 @@ package resample
 
 import (
 	"kestrelgrid.example/sluice/internal/chunk"
+	"kestrelgrid.example/sluice/internal/series"
 )
 
 // A stepper computes one series' points, a chunk at a time. One sample may stand
@@ -35,7 +36,7 @@ func (s *stepper) take(samples chunk.Samples) int {
 				return i
 			}
 			s.newest, s.newestUntil = values[i], t+lookBack
-			if isStale(s.newest) {
+			if series.IsStale(s.newest) {
 				s.newestUntil = t
 			}
 		}

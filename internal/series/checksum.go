@@ -19,6 +19,9 @@ const (
 	ContestedNaN uint64 = 0x7FF000C0_47E57ED0
 )
 
+// IsStale reports whether v is a staleness marker.
+func IsStale(v float64) bool { return math.Float64bits(v) == StaleNaN }
+
 const golden = 0x9E3779B97F4A7C15
 
 // Mix scrambles x. It is SplitMix64's finaliser.

@@ -109,7 +109,7 @@ func (e *Encoder) appendBatch(dst []byte, metadata arrow.Metadata) []byte {
 	rows := e.runs.Rows()
 	e.stale = zeroBits(e.stale, rows)
 	for row, v := range e.samples.Values {
-		if table.IsStale(v) {
+		if series.IsStale(v) {
 			bitutil.SetBit(e.stale, row)
 		}
 	}

@@ -85,7 +85,7 @@ func (e *Encoder) Flush(dst []byte) []byte {
 		for end := row + r.rows; row < end; row++ {
 			dst = append(e.clock.append(append(dst, before...), e.samples.Times[row]), ',')
 			v := e.samples.Values[row]
-			if dst = appendValue(dst, v); table.IsStale(v) {
+			if dst = appendValue(dst, v); series.IsStale(v) {
 				dst = append(dst, ",true,"...)
 			} else {
 				dst = append(dst, ",false,"...)

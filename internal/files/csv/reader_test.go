@@ -42,7 +42,7 @@ func read(text string, d Dialect) (samples []string, err error) {
 		}
 		for i, t := range s.Times {
 			value := fmt.Sprint(s.Values[i])
-			if table.IsStale(s.Values[i]) {
+			if series.IsStale(s.Values[i]) {
 				value = "stale"
 			}
 			samples = append(samples, fmt.Sprint(key, " ", time.UnixMilli(t).UTC().Format(time.RFC3339Nano), " ", value))

@@ -62,7 +62,7 @@ func (e *Encoder) Add(key series.Key, s chunk.Samples) {
 		return
 	}
 	for _, v := range s.Values {
-		e.stale.add(table.IsStale(v), 1)
+		e.stale.add(series.IsStale(v), 1)
 	}
 }
 

@@ -65,9 +65,6 @@ func (c Columns) Names() []string {
 // signed because some readers refuse unsigned integers.
 func ID(key series.Key) int64 { return int64(key.Hash()) }
 
-// IsStale reports whether v is a staleness marker.
-func IsStale(v float64) bool { return math.Float64bits(v) == series.StaleNaN }
-
 // MarkStale returns the sample's value, given the value of a row that is flagged stale.
 func MarkStale(v float64) (float64, error) {
 	if !math.IsNaN(v) {
