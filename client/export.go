@@ -129,7 +129,7 @@ func (q Query) request() (fetch.Query, error) {
 		if err != nil {
 			return request, fmt.Errorf("the position to start after: %w", err)
 		}
-		request.After = series.Cursor{Key: key, Time: *cmp.Or(q.After.Timestamp, new(series.EndOfSeries))}
+		request.After = series.After(key, q.After.Timestamp)
 	}
 	return request, nil
 }
@@ -139,10 +139,7 @@ func newTrailer(t result.Trailer) Trailer {
 	for _, gap := range t.Missing {
 		missing := MissingShard{Shard: gap.Shard}
 		if !gap.After.IsZero() {
-			missing.After.Labels = gap.After.Key.Map()
-			if gap.After.Time != series.EndOfSeries {
-				missing.After.Timestamp = &gap.After.Time
-			}
+			missing.After = Position{Labels: gap.After.Key.Map(), Timestamp: gap.After.AfterTime()}
 		}
 		trailer.MissingShards = append(trailer.MissingShards, missing)
 	}

@@ -43,14 +43,10 @@ type spec struct {
 func (j Job) spec() spec { return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns} }
 
 func describe(q fetch.Query) files.Query {
-	described := files.Query{
+	return files.Query{
 		Match: q.Match, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
-		Shards: q.Shards, After: q.After.Key, Through: q.Through,
+		Shards: q.Shards, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
 	}
-	if !q.After.IsZero() && q.After.Time != series.EndOfSeries {
-		described.AfterTime = &q.After.Time
-	}
-	return described
 }
 
 func (s spec) String() string {

@@ -161,7 +161,7 @@ func (r *run) divide(ctx context.Context) error {
 // always make up exactly the query, even if a border lies outside it.
 func keyRange(query fetch.Query, borders []series.Key, i int) fetch.Query {
 	if i > 0 {
-		if after := (series.Cursor{Key: borders[i-1], Time: series.EndOfSeries}); after.Covers(query.After) {
+		if after := series.After(borders[i-1], nil); after.Covers(query.After) {
 			query.After = after
 		}
 	}

@@ -109,10 +109,7 @@ func (p Plan) Part(i int) (fetch.Query, error) {
 	q := p.Query
 	query := fetch.Query{
 		Match: q.Match, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
-		Shards: q.Shards, Through: q.Through, Cluster: p.Cluster,
-	}
-	if len(q.After) > 0 {
-		query.After = series.Cursor{Key: q.After, Time: series.EndOfSeries}
+		Shards: q.Shards, After: series.After(q.After, nil), Through: q.Through, Cluster: p.Cluster,
 	}
 	return keyRange(query, p.Borders, i), nil
 }

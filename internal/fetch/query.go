@@ -37,7 +37,7 @@ func (q Query) values() url.Values {
 	set("allow_partial", q.AllowPartial, "true")
 	set("shards", len(q.Shards) > 0, list(q.Shards))
 	set("after", !q.After.IsZero(), string(q.After.Key.AppendJSON(nil)))
-	set("after_time", !q.After.IsZero() && q.After.Time != series.EndOfSeries, strconv.FormatInt(q.After.Time, 10))
+	set("after_time", q.After.AfterTime() != nil, strconv.FormatInt(q.After.Time, 10))
 	set("through", len(q.Through) > 0, string(q.Through.AppendJSON(nil)))
 	set("cluster", q.Cluster != "", q.Cluster)
 	if q.ShardWait != nil {

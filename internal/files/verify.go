@@ -2,7 +2,6 @@ package files
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -126,7 +125,7 @@ func (q *Query) check(s *span) error {
 	case s.first.IsZero():
 	case s.minTime < q.Start || s.maxTime > q.End:
 		return fmt.Errorf("its samples run from %s to %s, outside the manifest's range of time", formatTime(s.minTime), formatTime(s.maxTime))
-	case (series.Cursor{Key: q.After, Time: *cmp.Or(q.AfterTime, new(series.EndOfSeries))}).Covers(s.first):
+	case series.After(q.After, q.AfterTime).Covers(s.first):
 		return fmt.Errorf("%v lies before the manifest's range of keys", s.first.Key)
 	case len(q.Through) > 0 && bytes.Compare(s.last.Key, q.Through) > 0:
 		return fmt.Errorf("%v lies after the manifest's range of keys", s.last.Key)

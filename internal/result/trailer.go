@@ -129,11 +129,7 @@ type missingJSON struct {
 
 // MarshalJSON writes the shard with its after and, inside a series, its after_time.
 func (m MissingShard) MarshalJSON() ([]byte, error) {
-	j := missingJSON{Shard: m.Shard, After: m.After.Key}
-	if !m.After.IsZero() && m.After.Time != series.EndOfSeries {
-		j.AfterTime = &m.After.Time
-	}
-	return json.Marshal(j)
+	return json.Marshal(missingJSON{m.Shard, m.After.Key, m.After.AfterTime()})
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.
@@ -142,9 +138,6 @@ func (m *MissingShard) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &j); err != nil {
 		return err
 	}
-	*m = MissingShard{Shard: j.Shard}
-	if len(j.After) > 0 {
-		m.After = series.Cursor{Key: j.After, Time: *cmp.Or(j.AfterTime, new(series.EndOfSeries))}
-	}
+	*m = MissingShard{j.Shard, series.After(j.After, j.AfterTime)}
 	return nil
 }

@@ -22,6 +22,23 @@ type Cursor struct {
 	Time int64
 }
 
+// After returns the cursor that users give as after and after_time: at the end of
+// a series unless there is a time, and the zero Cursor without a series.
+func After(key Key, time *int64) Cursor {
+	if len(key) == 0 {
+		return Cursor{}
+	}
+	return Cursor{key, *cmp.Or(time, new(EndOfSeries))}
+}
+
+// AfterTime returns c's time if c lies inside a series, and otherwise nil. It undoes After.
+func (c Cursor) AfterTime() *int64 {
+	if c.IsZero() || c.Time == EndOfSeries {
+		return nil
+	}
+	return &c.Time
+}
+
 // IsZero reports whether c lies before every series.
 func (c Cursor) IsZero() bool { return len(c.Key) == 0 }
 
