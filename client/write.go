@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"fmt"
-	"net/http"
 
 	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/fetch"
 	"kestrelgrid.example/sluice/internal/prom/writeproto"
 	"kestrelgrid.example/sluice/internal/series"
 )
@@ -53,12 +51,9 @@ func (c *Client) flush(ctx context.Context, encoder *writeproto.Encoder) error {
 	if encoder.Size() == 0 {
 		return nil
 	}
-	request := fetch.Request{Method: http.MethodPost, Path: writeproto.Path, Header: http.Header{}, Body: encoder.AppendBody(nil)}
-	writeproto.SetHeaders(request.Header)
-	encoder.Reset()
-	response, err := c.conn.Do(ctx, request)
-	if err != nil {
+	defer encoder.Reset()
+	if err := c.conn.Write(ctx, encoder.AppendBody(nil)); err != nil {
 		return publicError(err)
 	}
-	return response.Body.Close()
+	return nil
 }

@@ -2,9 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
-	"io"
-	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,7 +62,7 @@ func (l load) eachWriter(ctx context.Context, do func(ctx context.Context, write
 // send encodes the load as it goes, and writes it through the clients.
 func (l load) send(ctx context.Context, clients []*fetch.Client) error {
 	return l.encode(ctx, func(ctx context.Context, writer int, body []byte) error {
-		return post(ctx, clients[writer%len(clients)], body)
+		return clients[writer%len(clients)].Write(ctx, body)
 	})
 }
 
@@ -79,24 +76,11 @@ func (l load) prepare(ctx context.Context, clients []*fetch.Client) (send func(c
 	return func(ctx context.Context) error {
 		return l.eachWriter(ctx, func(ctx context.Context, writer int) error {
 			for _, body := range bodies[writer] {
-				if err := post(ctx, clients[writer%len(clients)], body); err != nil {
+				if err := clients[writer%len(clients)].Write(ctx, body); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}, err
-}
-
-// post sends one remote write request, and sends it again for as long as the server asks.
-func post(ctx context.Context, client *fetch.Client, body []byte) error {
-	header := make(http.Header)
-	writeproto.SetHeaders(header)
-	response, err := client.Do(ctx, fetch.Request{Method: http.MethodPost, Path: writeproto.Path, Header: header, Body: body})
-	if err != nil {
-		return fmt.Errorf("remote write: %w", err)
-	}
-	defer response.Body.Close()
-	_, err = io.Copy(io.Discard, response.Body)
-	return err
 }

@@ -122,7 +122,7 @@ func (w *smallWrites) time(ctx context.Context, r *Rig, p pace) (times []time.Du
 			encoder.Add(key, chunk.Samples{Times: []int64{t}, Values: []float64{value}})
 		}
 		body, began := encoder.AppendBody(nil), time.Now()
-		if err := post(ctx, r.client, body); err != nil {
+		if err := r.client.Write(ctx, body); err != nil {
 			return times, err
 		}
 		times = append(times, time.Since(began))

@@ -51,7 +51,7 @@ func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
 	reader := newBodyReader(w, r)
 	err := s.write(reader, &tally)
 
-	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(tally.saved))
+	w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
 	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
 	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
 	status := writeStatus(err)

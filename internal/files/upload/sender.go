@@ -3,7 +3,6 @@ package upload
 import (
 	"context"
 	"errors"
-	"net/http"
 	"strconv"
 	"sync/atomic"
 
@@ -14,8 +13,6 @@ import (
 	"kestrelgrid.example/sluice/internal/prom/writeproto"
 	"kestrelgrid.example/sluice/internal/series"
 )
-
-const writtenHeader = "X-Prometheus-Remote-Write-Samples-Written"
 
 // errStopped ends the reading after a request has failed. finish has the cause.
 var errStopped = errors.New("a request failed")
@@ -86,15 +83,11 @@ func (s *sender) finish(report *Report) error {
 // post sends one request, again while the cluster asks for that. It returns how
 // many samples were saved, and whether it is known that the rest were not.
 func post(ctx context.Context, cluster *fetch.Client, request *writeproto.Encoder) (saved int64, known bool, err error) {
-	header := make(http.Header)
-	writeproto.SetHeaders(header)
-	response, err := cluster.Do(ctx, fetch.Request{Method: http.MethodPost, Path: writeproto.Path, Header: header, Body: request.AppendBody(nil)})
-	if err == nil {
-		response.Body.Close()
+	if err = cluster.Write(ctx, request.AppendBody(nil)); err == nil {
 		return int64(request.Samples()), true, nil
 	}
 	if refusal, ok := errors.AsType[*fetch.StatusError](err); ok && refusal.Status/100 == 4 {
-		saved, _ = strconv.ParseInt(refusal.Header.Get(writtenHeader), 10, 64) // without it, nothing was looked at
+		saved, _ = strconv.ParseInt(refusal.Header.Get(writeproto.WrittenHeader), 10, 64) // without it, nothing was looked at
 		return saved, true, err
 	}
 	return 0, false, err

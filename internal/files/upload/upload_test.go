@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/prom/writeproto"
 )
 
 // rows returns a CSV file that takes several requests.
@@ -68,7 +69,7 @@ func TestOverloadIsRetried(t *testing.T) {
 
 func TestRefusalCountsWhatWasSaved(t *testing.T) {
 	report, _, err := run(t, rows(10), false, func(_ int64, w http.ResponseWriter) {
-		w.Header().Set(writtenHeader, "9")
+		w.Header().Set(writeproto.WrittenHeader, "9")
 		http.Error(w, "another value is saved", http.StatusBadRequest)
 	})
 	if err == nil || !strings.Contains(err.Error(), "another value is saved") || report != (Report{Saved: 9}) {

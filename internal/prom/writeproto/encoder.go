@@ -16,6 +16,9 @@ import (
 // Path is where a query server takes remote write.
 const Path = "/api/v1/write"
 
+// WrittenHeader says in a response how many samples were saved.
+const WrittenHeader = "X-Prometheus-Remote-Write-Samples-Written"
+
 // FullBytes is a good Size at which to send a request: it is large enough to be
 // efficient, and a server with the smallest budget takes several at once.
 const FullBytes = 1 << 20
