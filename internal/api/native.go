@@ -179,12 +179,10 @@ func (n *nativeExport) take() parcel {
 
 // onlyProgress reports whether a frame holds nothing for the client, and so is no reason to send the status.
 func onlyProgress(records []byte) bool {
-	for len(records) > 0 {
-		record, rest, err := stream.Cut(records)
+	for record, err := range stream.All(records) {
 		if err != nil || record.Kind() != stream.Progress {
 			return false
 		}
-		records = rest
 	}
 	return true
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/resample"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/stream"
 	"kestrelgrid.example/sluice/internal/topology"
@@ -28,7 +29,7 @@ func (f *Form) exportRequest(cluster *topology.Topology) (stream.Request, error)
 		}
 	}
 	var err error
-	if req.Shards, err = f.shardsToRead(cluster.Shards); err != nil {
+	if req.Shards, err = f.shardsToRead(cluster); err != nil {
 		return req, err
 	}
 	if req.Selectors, err = f.Selectors(); err == nil && len(req.Selectors) == 0 {
@@ -72,14 +73,11 @@ func (f *Form) readStep(req *stream.Request) error {
 
 // CheckAgg reports why agg, which may be empty, cannot be used with step.
 func CheckAgg(agg string, step int64) error {
-	switch agg {
-	case "":
-	case "min", "max", "avg", "sum", "count", "last":
-		if step == 0 {
-			return badRequest("agg needs a step")
-		}
-	default:
+	switch {
+	case !resample.Knows(stream.Agg(agg)):
 		return badRequest("agg is %.64q, and not min, max, avg, sum, count or last", agg)
+	case agg != "" && step == 0:
+		return badRequest("agg needs a step")
 	}
 	return nil
 }
@@ -134,17 +132,17 @@ func (f *Form) readPatience(req *stream.Request) (err error) {
 	return nil
 }
 
-func (f *Form) shardsToRead(total int) ([]int, error) {
-	shards, err := f.shardList("shards", total)
+func (f *Form) shardsToRead(cluster *topology.Topology) ([]int, error) {
+	shards, err := f.shardList("shards", cluster.Shards)
 	if err != nil {
 		return nil, err
 	}
-	skip, err := f.shardList("skip_shards", total)
+	skip, err := f.shardList("skip_shards", cluster.Shards)
 	if err != nil || skip == nil {
 		return shards, err
 	}
 	if shards == nil {
-		shards = allShards(total)
+		shards = cluster.AllShards()
 	}
 	return slices.DeleteFunc(shards, func(shard int) bool {
 		_, found := slices.BinarySearch(skip, shard)
@@ -167,12 +165,4 @@ func (f *Form) shardList(name string, total int) ([]int, error) {
 		}
 	}
 	return shards, nil
-}
-
-func allShards(total int) []int {
-	shards := make([]int, total)
-	for i := range shards {
-		shards[i] = i
-	}
-	return shards
 }

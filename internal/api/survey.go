@@ -62,7 +62,7 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) {
 func (s *server) survey(ctx context.Context, req stream.Request, who query.Client, parts int) (result.Survey, error) {
 	all := req.Shards
 	if all == nil {
-		all = allShards(s.Topology.Shards)
+		all = s.Topology.AllShards()
 	}
 	req.Content, req.Step, req.Agg = stream.Keys, 0, ""
 	if req.AllowPartial { // then the other shards will do as a sample
@@ -127,12 +127,11 @@ type keySample struct {
 }
 
 func (k *keySample) addAll(records []byte) error {
-	for len(records) > 0 {
-		record, rest, err := stream.Cut(records)
+	for record, err := range stream.All(records) {
 		if err != nil {
 			return err
 		}
-		if records = rest; record.Kind() == stream.Name {
+		if record.Kind() == stream.Name {
 			k.add(record.Key())
 		} else if record.Kind() == stream.Gap {
 			k.gaps++

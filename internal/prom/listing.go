@@ -199,12 +199,11 @@ func (l *list) copy(ctx context.Context, result frames) error {
 }
 
 func (l *list) add(records []byte) error {
-	for len(records) > 0 {
-		record, rest, err := stream.Cut(records)
+	for record, err := range stream.All(records) {
 		if err != nil {
 			return err
 		}
-		if records = rest; record.Kind() != stream.Name {
+		if record.Kind() != stream.Name {
 			continue
 		}
 		if l.truncated = l.limit > 0 && l.count == l.limit; l.truncated {

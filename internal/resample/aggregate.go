@@ -31,6 +31,12 @@ func operationOf(agg stream.Agg) (op operation, known bool) {
 	return 0, false
 }
 
+// Knows reports whether agg is empty, or names an aggregation.
+func Knows(agg stream.Agg) bool {
+	_, known := operationOf(agg)
+	return known
+}
+
 // An aggregate combines the samples of one step. It does the same floating-point
 // operations in the same order as PromQL's *_over_time, so the bits agree.
 type aggregate struct {

@@ -22,12 +22,11 @@ type State struct {
 // their headers.
 func (s *State) Add(records []byte) error {
 	position := s.Position
-	for len(records) > 0 {
-		record, rest, err := stream.Cut(records)
+	for record, err := range stream.All(records) {
 		if err != nil {
 			return err
 		}
-		switch records = rest; record.Kind() {
+		switch record.Kind() {
 		case stream.Piece:
 			if position.Covers(record.First()) {
 				return fmt.Errorf("series %.200v at %d is out of order: it follows %.200v at %d",
@@ -81,12 +80,11 @@ func (d *Decoder) Decode(piece stream.Record) (chunk.Samples, error) {
 
 // Each decodes every piece among records, and passes it to visit.
 func (d *Decoder) Each(records []byte, visit func(series.Key, chunk.Samples) error) error {
-	for len(records) > 0 {
-		record, rest, err := stream.Cut(records)
+	for record, err := range stream.All(records) {
 		if err != nil {
 			return err
 		}
-		if records = rest; record.Kind() != stream.Piece {
+		if record.Kind() != stream.Piece {
 			continue
 		}
 		samples, err := d.Decode(record)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"iter"
 
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/series"
@@ -109,6 +110,18 @@ func Cut(records []byte) (first Record, rest []byte, err error) {
 		return nil, nil, errMalformed
 	}
 	return r[:size], records[size:], nil
+}
+
+// All yields each of a run of records. A malformed one ends it, with an error.
+func All(records []byte) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for rest := records; len(rest) > 0; {
+			record, after, err := Cut(rest)
+			if rest = after; !yield(record, err) {
+				return
+			}
+		}
+	}
 }
 
 // Kind returns what r is.

@@ -114,3 +114,12 @@ func (t *Topology) index() {
 		t.tiers[n.Tier-1] = append(t.tiers[n.Tier-1], n)
 	}
 }
+
+// AllShards returns the number of every shard, in order.
+func (t *Topology) AllShards() []int {
+	shards := make([]int, t.Shards)
+	for i := range shards {
+		shards[i] = i
+	}
+	return shards
+}
