@@ -74,6 +74,22 @@ func AppendField[T string | []byte](k Key, text T) Key {
 	return append(append(k, text[from:]...), terminator)
 }
 
+// CutEncodedField splits off k's first field, as it is encoded.
+func (k Key) CutEncodedField() (field, rest Key) {
+	n := bytes.IndexByte(k, terminator) + 1
+	if n == 0 {
+		return k, nil
+	}
+	return k[:n], k[n:]
+}
+
+// CutLabel splits off k's first label, which is itself a key.
+func (k Key) CutLabel() (label, rest Key) {
+	_, rest = k.CutEncodedField()
+	_, rest = rest.CutEncodedField()
+	return k[:len(k)-len(rest)], rest
+}
+
 // CutField returns the text of k's first field, and the fields after it.
 // The text shares k's memory unless it had to be unescaped.
 func (k Key) CutField() (text []byte, rest Key) {

@@ -99,8 +99,8 @@ func (l *labelScan) collect() (done bool, err error) {
 		}
 		for key := r.Key(); len(key) > 0; {
 			var name, value series.Key
-			name, key = cutField(key)
-			value, key = cutField(key)
+			name, key = key.CutEncodedField()
+			value, key = key.CutEncodedField()
 			if l.req.Content == stream.LabelNames {
 				l.offer(name)
 			} else if bytes.Equal(name, l.values.Label) {
@@ -126,13 +126,4 @@ func (l *labelScan) Close() {
 		l.pass.Close()
 		l.pass = nil
 	}
-}
-
-// cutField splits off the first field, still encoded.
-func cutField(key series.Key) (field, rest series.Key) {
-	n := bytes.IndexByte(key, 0) + 1
-	if n == 0 {
-		return key, nil
-	}
-	return key[:n], key[n:]
 }

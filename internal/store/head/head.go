@@ -25,7 +25,7 @@ type Head struct {
 	keys    []byte // room for more keys
 	created []*Series
 	grown   int64 // bytes not yet published
-	folder  folder
+	packer  packer
 	warmth  int
 
 	order order
@@ -125,7 +125,7 @@ func (h *Head) keep(key series.Key) series.Key {
 func (h *Head) Insert(s *Series, run batch.Run, summary *chunk.Summary) error {
 	s.mu.Lock()
 	before := s.bytes()
-	err := h.folder.insert(s, run, summary)
+	err := h.packer.insert(s, run, summary)
 	h.grown += s.bytes() - before
 	s.mu.Unlock()
 	return err

@@ -86,15 +86,15 @@ func (f *folded) replace(i, j int, summary chunk.Summary, encoded []byte) {
 	f.fragments = slices.Replace(f.fragments, i, j, fragment{summary, encoded})
 }
 
-// A folder is the writer's scratch memory for turning samples into fragments.
-type folder struct {
+// A packer is the writer's scratch memory for turning samples into fragments.
+type packer struct {
 	runs                batch.Decoder
 	codec               piece.Codec
 	tail, merged, spare chunk.Samples
 	encoded             []byte
 }
 
-func (w *folder) insert(s *Series, run batch.Run, summary *chunk.Summary) error {
+func (w *packer) insert(s *Series, run batch.Run, summary *chunk.Summary) error {
 	if t, v, ok := run.Single(); ok && t > s.MaxTime() && len(s.tail) < maxTail-1 {
 		s.tail = append(withRoom(s.tail), sample{t, v})
 		return nil
@@ -130,7 +130,7 @@ func withRoom(tail []sample) []sample {
 	return tail
 }
 
-func (w *folder) insertFragment(s *Series, run batch.Run, summary chunk.Summary) error {
+func (w *packer) insertFragment(s *Series, run batch.Run, summary chunk.Summary) error {
 	if err := w.foldTail(s); err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (w *folder) insertFragment(s *Series, run batch.Run, summary chunk.Summary)
 	return w.fold(f, samples)
 }
 
-func (w *folder) foldTail(s *Series) error {
+func (w *packer) foldTail(s *Series) error {
 	if s.folded == nil {
 		s.folded = new(folded)
 	}
@@ -174,7 +174,7 @@ func (f *folded) joinFrom(i int, t int64, count int) int {
 }
 
 // fold decodes only the fragments that samples fall into or are joined to.
-func (w *folder) fold(f *folded, samples chunk.Samples) error {
+func (w *packer) fold(f *folded, samples chunk.Samples) error {
 	for samples.Len() > 0 {
 		part, _ := samples.Cut()
 		t := part.Times[0]

@@ -1,7 +1,6 @@
 package head
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -18,12 +17,11 @@ type signature [2]uint64
 
 func signatureOf(key series.Key) (s signature) {
 	for len(key) > 0 {
-		name := bytes.IndexByte(key, 0) + 1
-		end := max(name+bytes.IndexByte(key[name:], 0)+1, 1)
-		hash := xxhash.Sum64(key[:end])
+		label, rest := key.CutLabel()
+		hash := xxhash.Sum64(label)
 		s[0] |= 1<<(hash&63) | 1<<(hash>>6&63)
 		s[1] |= 1<<(hash>>12&63) | 1<<(hash>>18&63)
-		key = key[end:]
+		key = rest
 	}
 	return s
 }

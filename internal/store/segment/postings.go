@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -119,11 +118,7 @@ func (w *postingsWriter) add(key series.Key, ordinal int64) {
 
 // find returns the posting of key's first label.
 func (w *postingsWriter) find(key series.Key) *posting {
-	name := bytes.IndexByte(key, 0) + 1
-	label := key[:name+bytes.IndexByte(key[name:], 0)+1]
-	if len(label) == 0 { // only in a malformed key
-		label = key
-	}
+	label, _ := key.CutLabel()
 	p := w.byLabel[string(label)]
 	if p == nil {
 		p = &posting{label: string(label)}
