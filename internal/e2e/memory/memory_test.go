@@ -184,7 +184,7 @@ func floodOfWrites(ctx context.Context, r *rig) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(written)
-		return r.write(groupCtx, f, 8<<20, 32)
+		return r.write(groupCtx, f, 9<<20, 32)
 	})
 	for range 3 {
 		group.Go(func() error {
