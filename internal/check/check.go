@@ -93,7 +93,7 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 }
 
 func newHTTPClient(caFile string) (*http.Client, error) {
-	transport := &http.Transport{MaxIdleConnsPerHost: 4}
+	transport := &http.Transport{MaxIdleConnsPerHost: 4, IdleConnTimeout: 3 * time.Second} // before a server closes an unused one
 	if caFile != "" {
 		pem, err := os.ReadFile(caFile)
 		if err != nil {

@@ -18,12 +18,12 @@ type contest struct {
 	slot   int
 }
 
-// contestIn returns the contest that a failure names, if rival values were indeed sent for that sample.
+// contestIn returns the contest that a failure names in full, if rival values were indeed sent for that sample.
 func (c *checker) contestIn(failure *wire.Failure) *contest {
 	if failure == nil {
 		return nil
 	}
-	named := regexp.MustCompile(`\bid="(\d+)".* at (-?\d+)\b`).FindStringSubmatch(failure.Message)
+	named := regexp.MustCompile(`\bid="(\d+)".*"\} at (-?\d+)\b`).FindStringSubmatch(failure.Message)
 	if named == nil {
 		return nil
 	}
