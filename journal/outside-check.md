@@ -1,0 +1,37 @@
+# Judging responses as they stream, through relays
+
+**Problem.** The product's tests share its encoders, label order and checksum, so a mistake there would agree with itself. A check from outside
+has to judge billions of samples in bounded memory, and cut links between processes on one machine.
+
+## The record
+
+| Option | |
+|---|---|
+| Log every sample, and judge afterwards | Thirteen runs read 2.8 billion samples; at 16 bytes each that is 45 GB. |
+| Compare checksums only | Cannot allow for writes in doubt, and names no sample. |
+| **Lay out all samples first, and judge while reading** | 32 bytes a sample that may be written. Requests are logged without their samples. |
+
+A gap is named only in the trailer, so the audit keeps the first absent and the last shown time of each series until then.
+
+## Partitions
+
+Packet filters need root and Linux. Instead each node has a topology file of its own, in which its peers are relays in the checker. The
+price is that a relay's kernel acknowledges what it holds back, so TCP's own timeouts are not tested.
+
+## What it found
+
+In 75 minutes with 5,671 faults, no sample was lost, doubled, changed or invented. Two faults were found and fixed:
+
+- The error for a contested sample cut long labels short, so it could not be settled from the error.
+- A draining root could end an ndjson export with half a line before the error.
+
+Refilling one long series is slow: a million samples 15 s apart took 1.7 s of the replica's CPU.
+
+To see that real losses show, all three disks of a shard were rolled back by 3 s under the checker. It reported 4,907 series that lacked saved samples,
+counted over all responses.
+
+## Wrong guesses
+
+- Cancelling all clients at the end of a round would have hidden a request that hangs. They now must finish.
+- Two storage nodes without streams once held memory a second after a cancellation. Repair shares that gauge, and was the likely cause,
+  but the run had not recorded it. The probe now does, and is made again only if repair fetched data meanwhile and nothing else is busy.
