@@ -153,7 +153,7 @@ type arbiter struct {
 func (a *arbiter) decide(t int64, votes ballot) (uint64, error) {
 	if err := a.seek(t); err != nil {
 		cause := *fault.From(err)
-		cause.Message = fmt.Sprintf("two replicas differ on %.200s at %d: %s", a.key, t, cause.Message)
+		cause.Message = fmt.Sprintf("two replicas differ on %s at %d: %s", a.key, t, cause.Message)
 		return 0, &cause
 	}
 	if at := a.samples.Between(t, t); at.Len() > 0 {
