@@ -34,7 +34,7 @@ const (
 	// queueDepth is the number of frames being filled or written at once.
 	queueDepth = 4
 	// maxDelay is how long a record may wait for others to fill its frame.
-	maxDelay = 40 * time.Millisecond
+	maxDelay = 80 * time.Millisecond
 )
 
 // A Pump moves one stream's records from a source to an outlet. It runs on one
@@ -200,6 +200,9 @@ func (p *Pump) Starved(waited time.Duration, now time.Time) {
 		p.flush()
 	}
 }
+
+// Stalled is how a source says that its wait has become long. It sends what is at hand.
+func (p *Pump) Stalled() { p.flush() }
 
 // Started reports whether anything has been sent.
 func (p *Pump) Started() bool { return p.started }

@@ -217,6 +217,7 @@ func (w *wait) next() (*topology.Node, rank) {
 // tick looks after attempts that have neither delivered nor failed.
 func (w *wait) tick(now time.Time) error {
 	r, a := w.input.run, w.current
+	r.pump.Stalled()
 	w.headStart--
 	w.named = true
 	if a == nil {
