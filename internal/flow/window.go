@@ -32,7 +32,6 @@ type Window struct {
 
 	size        int // reserved: limits.Floor is required, the rest borrowed
 	outstanding int // granted, and not yet consumed
-	aim         int // the size that it is shrinking to, if less
 	frame       int
 	consumed    int     // since the last grant
 	recent      float64 // bytes consumed, decaying over the horizon
@@ -60,13 +59,12 @@ func (w *Window) Begin(bytes int) (Grant, bool) {
 	return w.resize(2 * w.limits.Floor), true
 }
 
-// Consume frees a frame of the given buffer size. Each grant wakes the sender, so
-// it returns one only when a few frames' worth, or half the window, has come free.
-// A consumer that had to wait for data is starved.
+// Consume frees a frame of the given buffer size. It returns a grant once a
+// frame's worth has come free. A consumer that had to wait for data is starved.
 func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 	w.outstanding -= bytes
 	w.consumed += bytes
-	if w.consumed < min(4*w.frame, w.aim/2) {
+	if w.consumed < w.frame {
 		return Grant{}, false
 	}
 	decay := math.Exp(-float64(now.Sub(w.granted)) / float64(w.limits.Horizon))
@@ -101,8 +99,8 @@ func (w *Window) resize(target int) Grant {
 	}
 	// At most half the window, so that the sender has credit for a whole frame
 	// whenever the receiver has run dry with no grant due.
-	w.aim = min(target, w.size)
-	w.frame = min(floorPowerOfTwo(max(w.aim/4, min(w.aim/2, 8<<10))), w.limits.MaxFrame)
+	target = min(target, w.size)
+	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, 8<<10))), w.limits.MaxFrame)
 	grant := Grant{Bytes: w.size - w.outstanding, Frame: w.frame}
 	w.outstanding, w.consumed = w.size, 0
 	return grant
