@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"runtime"
-	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/flow"
@@ -162,16 +161,10 @@ func (p *Pump) append(record stream.Record) {
 	at := len(p.frame.Bytes)
 	p.frame.Bytes = append(p.frame.Bytes, record...)
 	if record.Kind() == stream.Gap {
-		p.rest.Shards = Without(p.rest.Shards, record.Shard())
+		p.rest.DropShard(record.Shard())
 	} else {
 		p.last = p.frame.Bytes[at:]
 	}
-}
-
-// Without returns a copy of shards that lacks one. Once a shard has a gap it
-// stays out of its stream, so that the gap is exactly what a client has missed.
-func Without(shards []int, shard int) []int {
-	return slices.DeleteFunc(slices.Clone(shards), func(s int) bool { return s == shard })
 }
 
 // advanceCursor catches rest up with the frame being filled. Doing that for each record would cost a copy of its key.

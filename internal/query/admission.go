@@ -41,10 +41,7 @@ type Client struct {
 func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
 	t := e.cfg.Topology
 	if req.Shards == nil {
-		req.Shards = make([]int, t.Shards)
-		for shard := range req.Shards {
-			req.Shards[shard] = shard
-		}
+		req.Shards = t.AllShards()
 	}
 	order := feed.Order{Request: req, Tier: t.Height(), Lineage: []uint64{e.newStreamID()}}
 	if err := e.check(order); err != nil {
@@ -129,7 +126,9 @@ func (e *Engine) runIfSmall(r *Result, need int64) (done bool, err error) {
 			return true, nil
 		}
 		if err != nil {
-			break
+			d.close()
+			// Running out of time only shows that the query is not small.
+			return ctx.Err() == nil, err
 		}
 		kept := &flow.Buffer{Bytes: slices.Clone(frame.Bytes)}
 		frames, size = append(frames, kept), size+len(kept.Bytes)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/feed"
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/stream"
@@ -83,7 +82,7 @@ func (in *input) peek() (stream.Record, error) {
 		return nil, fault.New(fault.Internal, "from %s: %v", in.node.Name, err)
 	}
 	if record.Kind() == stream.Gap {
-		in.rest.Shards = feed.Without(in.rest.Shards, record.Shard())
+		in.rest.DropShard(record.Shard())
 	} else {
 		in.last = record
 	}

@@ -2,11 +2,9 @@ package query
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/stream"
@@ -207,35 +205,5 @@ func (q *quorum) Close() {
 		if in != nil {
 			in.Close()
 		}
-	}
-}
-
-// An optionalShard ends a shard that has lost its quorum with a gap, not an error.
-type optionalShard struct {
-	stream.Source
-	shard  int
-	cursor series.Cursor
-	missed bool
-}
-
-func (s *optionalShard) Next() (stream.Record, error) {
-	if s.missed {
-		return nil, io.EOF
-	}
-	record, err := s.Source.Next()
-	switch {
-	case err == nil && len(record.Key()) > 0 && !s.cursor.Covers(record.Position()):
-		s.cursor.Set(record.Position())
-	case err != nil && !errors.Is(err, io.EOF) && fault.Is(err, fault.ShardUnavailable):
-		s.Source.Close()
-		s.missed = true
-		return stream.AppendGap(nil, s.shard, s.cursor), nil
-	}
-	return record, err
-}
-
-func (s *optionalShard) Close() {
-	if !s.missed {
-		s.Source.Close()
 	}
 }

@@ -21,21 +21,19 @@ const (
 
 // QueryStatus describes a client's query.
 type QueryStatus struct { //nolint:revive // Status would read as the engine's
-	ID        string    `json:"id"`
-	Client    string    `json:"client"`
-	Purpose   string    `json:"purpose"`
-	Selectors []string  `json:"selectors"`
-	Start     int64     `json:"start"`
-	End       int64     `json:"end"`
-	Started   time.Time `json:"started"`
+	ID        string
+	Client    string
+	Purpose   string
+	Selectors []string
+	Started   time.Time
 
-	Series      int64  `json:"series"`
-	Samples     int64  `json:"samples"`
-	Bytes       int64  `json:"bytes"`
-	Position    string `json:"position"`
-	MemoryBytes int64  `json:"memory_bytes"`
+	Series      int64
+	Samples     int64
+	Bytes       int64
+	Position    string
+	MemoryBytes int64
 	// WaitsFor is WaitsForClient, WaitsForBudget, a node or a quorum, or empty while the query moves.
-	WaitsFor string `json:"waits_for"`
+	WaitsFor string
 }
 
 // Queries describes the clients' queries, oldest first.
@@ -54,7 +52,7 @@ func (e *Engine) Queries() []QueryStatus {
 func (r *Result) status() QueryStatus {
 	s := QueryStatus{
 		ID: r.id, Client: r.who.Address, Purpose: r.who.Purpose, Started: r.started,
-		Start: r.order.Start, End: r.order.End, WaitsFor: WaitsForBudget,
+		WaitsFor: WaitsForBudget,
 	}
 	for _, sel := range r.order.Selectors {
 		s.Selectors = append(s.Selectors, describe(sel))
@@ -93,9 +91,8 @@ type progress struct {
 func (p *progress) add(frame []byte) {
 	p.bytes += int64(len(frame))
 	key := p.key
-	for len(frame) > 0 {
-		var record stream.Record
-		if record, frame, _ = stream.Cut(frame); record == nil || record.Kind() == stream.Gap {
+	for record, err := range stream.All(frame) {
+		if err != nil || record.Kind() == stream.Gap {
 			continue
 		}
 		if record.Kind() != stream.Progress && !bytes.Equal(record.Key(), key) {

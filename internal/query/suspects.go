@@ -11,9 +11,9 @@ import (
 
 // A Suspect is a node that new streams avoid for a while.
 type Suspect struct {
-	Node   string    `json:"node"`
-	Reason string    `json:"reason"`
-	Until  time.Time `json:"until"`
+	Node   string
+	Reason string
+	until  time.Time
 	rank   rank
 }
 
@@ -36,7 +36,7 @@ func (s *suspects) blame(node *topology.Node, rank rank, reason string) bool {
 		s.nodes = make(map[*topology.Node]Suspect)
 	}
 	now, old := time.Now(), s.nodes[node]
-	known := now.Before(old.Until)
+	known := now.Before(old.until)
 	if !known || rank >= old.rank {
 		s.nodes[node] = Suspect{node.Name, reason, now.Add(memory), rank}
 	}
@@ -55,7 +55,7 @@ func (s *suspects) heardFrom(node *topology.Node) {
 func (s *suspects) rank(node *topology.Node) rank {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if suspect, ok := s.nodes[node]; ok && time.Now().Before(suspect.Until) {
+	if suspect, ok := s.nodes[node]; ok && time.Now().Before(suspect.until) {
 		return suspect.rank
 	}
 	return healthy
@@ -73,7 +73,7 @@ func (e *Engine) Suspects() []Suspect {
 	defer e.suspects.mu.Unlock()
 	var current []Suspect
 	for _, suspect := range e.suspects.nodes {
-		if time.Now().Before(suspect.Until) {
+		if time.Now().Before(suspect.until) {
 			current = append(current, suspect)
 		}
 	}

@@ -41,7 +41,7 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 			continue
 		}
 		var err error
-		if sides[i], err = decode(&u.decoders[i], record); err != nil {
+		if sides[i], err = record.Samples(&u.decoders[i]); err != nil {
 			return nil, err
 		}
 		key, to = record.Key(), min(to, record.Position().Time)
@@ -62,15 +62,6 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	}
 	q.united = flow.NewBuffer(size)
 	return stream.AppendPiece(q.united.Bytes, key, u.samples.Summarize(), u.encoded), nil
-}
-
-// decode checks the samples against their summary, since a new summary would hide any damage.
-func decode(d *chunk.Decoder, record stream.Record) (chunk.Samples, error) {
-	samples, err := d.Decode(record.Chunk())
-	if err != nil || samples.Summarize() != record.Summary() {
-		return chunk.Samples{}, fault.New(fault.Internal, "a replica sent a damaged piece of %.200s", record.Key())
-	}
-	return samples, nil
 }
 
 // merge fills u.samples with up to a chunk of the union of a and b.
@@ -126,6 +117,7 @@ func (b *ballot) cast(v float64) {
 func (b *ballot) isUnanimous() bool { return !b.contested && (b.n == 1 || b.bits[0] == b.bits[1]) }
 
 // winner is about all three. A saved value is on two of them, unless one forgot it.
+// This is the reader's half of the rule by which replicas repair each other (replica/quorum).
 func (b *ballot) winner() (bits uint64, known bool) {
 	lowest := b.bits[0]
 	for i, vote := range b.bits[:b.n] {
@@ -182,7 +174,7 @@ func (a *arbiter) seek(t int64) error {
 			a.samples, a.reaches = chunk.Samples{}, math.MaxInt64
 			break
 		}
-		if a.samples, err = decode(a.decoder, record); err != nil {
+		if a.samples, err = record.Samples(a.decoder); err != nil {
 			return err
 		}
 		a.reaches = record.Position().Time

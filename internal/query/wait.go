@@ -39,7 +39,7 @@ func (in *input) refill() error {
 	now := time.Now()
 	w := wait{input: in, began: now, accounted: now}
 	defer w.end()
-	return w.run()
+	return w.loop()
 }
 
 func (in *input) take(a *attempt, frame transport.Frame, err error, now time.Time) {
@@ -87,8 +87,8 @@ type wait struct {
 	named    bool // WaitsFor was set
 }
 
-func (w *wait) run() error {
-	r := w.input.run
+func (w *wait) loop() error {
+	r := w.run
 	r.timer.Reset(tick)
 	for first := true; ; first = false {
 		now := time.Now()
@@ -117,7 +117,7 @@ func (w *wait) run() error {
 }
 
 func (w *wait) end() {
-	r := w.input.run
+	r := w.run
 	r.timer.Stop()
 	w.dropSpare()
 	if w.named {
@@ -131,7 +131,7 @@ func (w *wait) account(now time.Time) {
 	w.accounted = now
 	w.pace.waited += waited
 	w.pace.own += waited
-	w.input.run.pump.Starved(waited, now)
+	w.run.pump.Starved(waited, now)
 }
 
 // poll reports whether either attempt has delivered, and deals with those that failed.
@@ -159,7 +159,7 @@ func (w *wait) poll(now time.Time) (done bool, err error) {
 
 // lose closes a failed attempt. It returns the error if no other node would do better.
 func (w *wait) lose(a *attempt, err *fault.Error) error {
-	r := w.input.run
+	r := w.run
 	if w.failures == nil {
 		w.failures = make(map[*topology.Node]*fault.Error)
 	}
@@ -195,7 +195,7 @@ func (w *wait) replace(now time.Time) error {
 		w.current = a
 		return err
 	}
-	if now.Sub(w.began) >= w.input.run.order.ShardWait {
+	if now.Sub(w.began) >= w.run.order.ShardWait {
 		return w.giveUp(now)
 	}
 	w.newRound(now)
@@ -209,14 +209,14 @@ func (w *wait) newRound(now time.Time) {
 
 // next returns the best node that is not in use and has not been tried in this round.
 func (w *wait) next() (*topology.Node, rank) {
-	return w.route.best(&w.input.run.suspects, func(node *topology.Node) bool {
+	return w.route.best(&w.run.suspects, func(node *topology.Node) bool {
 		return w.current.isOn(node) || w.spare.isOn(node) || w.isRivals(node) || slices.Contains(w.tried, node)
 	})
 }
 
 // tick looks after attempts that have neither delivered nor failed.
 func (w *wait) tick(now time.Time) error {
-	r, a := w.input.run, w.current
+	r, a := w.run, w.current
 	r.pump.Stalled()
 	w.headStart--
 	w.named = true
@@ -290,7 +290,7 @@ func (w *wait) considerTrial() {
 	if !w.pace.isSlow() {
 		return
 	}
-	if node, rank := w.next(); node != nil && rank == healthy && w.input.run.budget.suspicion.Allow() {
+	if node, rank := w.next(); node != nil && rank == healthy && w.run.budget.suspicion.Allow() {
 		if w.race(node); w.spare != nil {
 			w.headStart, w.spare.onTrial = headStartTicks, true
 		}
@@ -300,7 +300,7 @@ func (w *wait) considerTrial() {
 // race opens a spare, memory permitting.
 func (w *wait) race(node *topology.Node) {
 	w.spare, _ = w.open(node)
-	w.input.run.races.Add(1)
+	w.run.races.Add(1)
 }
 
 func (w *wait) dropSpare() {
@@ -312,7 +312,7 @@ func (w *wait) dropSpare() {
 
 // giveUp returns the error for an input that no node will serve.
 func (w *wait) giveUp(now time.Time) error {
-	w.input.run.gaveUp = true
+	w.run.gaveUp = true
 	var causes []string
 	for _, node := range w.route.nodes {
 		err := w.failures[node]

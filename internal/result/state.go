@@ -68,14 +68,10 @@ type Decoder struct{ chunks chunk.Decoder }
 
 // Decode returns a piece's samples, which are valid until the next call.
 func (d *Decoder) Decode(piece stream.Record) (chunk.Samples, error) {
-	samples, err := d.chunks.Decode(piece.Chunk())
-	if err != nil {
-		return chunk.Samples{}, fmt.Errorf("series %.200v: %w", piece.Key(), err)
+	if piece.Contested() {
+		return chunk.Samples{}, fmt.Errorf("series %.200v: a contested value has reached the result", piece.Key())
 	}
-	if want := piece.Summary(); samples.Len() == 0 || want.Contested || samples.Summarize() != want {
-		return chunk.Samples{}, fmt.Errorf("series %.200v: the samples from %d to %d do not match their checksum", piece.Key(), want.MinTime, want.MaxTime)
-	}
-	return samples, nil
+	return piece.Samples(&d.chunks)
 }
 
 // Each decodes every piece among records, and passes it to visit.

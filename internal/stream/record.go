@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 
 	"kestrelgrid.example/sluice/internal/chunk"
@@ -132,6 +133,19 @@ func (r Record) Key() series.Key { return series.Key(r[HeaderBytes:r.keyEnd()]) 
 
 // Chunk returns a Piece's encoded samples.
 func (r Record) Chunk() []byte { return r[r.keyEnd():] }
+
+// Samples decodes a Piece, and checks it against its summary. The samples are
+// valid until d is used again.
+func (r Record) Samples(d *chunk.Decoder) (chunk.Samples, error) {
+	samples, err := d.Decode(r.Chunk())
+	if err != nil {
+		return chunk.Samples{}, fmt.Errorf("series %.200v: %w", r.Key(), err)
+	}
+	if want := r.Summary(); samples.Len() == 0 || samples.Summarize() != want {
+		return chunk.Samples{}, fmt.Errorf("series %.200v: the samples from %d to %d do not match their checksum", r.Key(), want.MinTime, want.MaxTime)
+	}
+	return samples, nil
+}
 
 // Shard returns the shard that a Gap names.
 func (r Record) Shard() int { return int(le.Uint32(r[r.keyEnd():])) }

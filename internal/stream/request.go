@@ -3,6 +3,7 @@
 package stream
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -67,6 +68,12 @@ type Request struct {
 // independent of the series' shard.
 func (r *Request) Keeps(key series.Key) bool {
 	return r.Thin <= 1 || xxhash.Sum64(key)>>32%uint64(r.Thin) == 0
+}
+
+// DropShard takes a shard with a gap out of the rest of its stream, so that the
+// gap is exactly what a client has missed. Copies of r keep their list.
+func (r *Request) DropShard(shard int) {
+	r.Shards = slices.DeleteFunc(slices.Clone(r.Shards), func(s int) bool { return s == shard })
 }
 
 // DefaultShardWait is the ShardWait of a client that names none.
