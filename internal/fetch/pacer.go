@@ -19,9 +19,6 @@ const (
 	trialTime  = 500 * time.Millisecond
 	// firstRest is the wait after a trial that failed. It doubles with each.
 	firstRest = 4 * time.Second
-	// A wait of stallTime, about TCP's least timeout, suggests that the link overflows.
-	// Without this way back, trials that pass by chance would only ever add stripes.
-	stallTime = 180 * time.Millisecond
 )
 
 // A pacer decides how many connections a response should use. Too few leave the
@@ -40,9 +37,6 @@ type pacer struct {
 
 // observe notes a frame for which the client has waited, and returns the number of connections to use.
 func (p *pacer) observe(now time.Time, bytes int, waited time.Duration) int {
-	if waited >= stallTime && p.stripes > stripeStep {
-		p.measureFrom(now.Add(p.stepBack()))
-	}
 	if now.Before(p.began) {
 		return p.stripes
 	}
@@ -56,7 +50,8 @@ func (p *pacer) observe(now time.Time, bytes int, waited time.Duration) int {
 	starved := took < fastTime && p.waited > took/3
 	switch before := p.onTrial; {
 	case rate < before*worthwhile:
-		pause = p.stepBack()
+		p.stripes, p.onTrial, p.rest = p.stripes-stripeStep, 0, max(2*p.rest, firstRest)
+		pause = p.rest
 	case !starved || p.stripes == native.MaxStripes:
 		p.onTrial = 0
 	case p.stripes == 1: // the first few do no harm, and need no trial
@@ -64,14 +59,6 @@ func (p *pacer) observe(now time.Time, bytes int, waited time.Duration) int {
 	default:
 		p.stripes, p.onTrial, pause = p.stripes+stripeStep, rate, settleTime
 	}
-	p.measureFrom(now.Add(pause))
+	p.began, p.bytes, p.waited = now.Add(pause), 0, 0
 	return p.stripes
 }
-
-// stepBack gives up the last stripes, and returns how long to do without them.
-func (p *pacer) stepBack() time.Duration {
-	p.stripes, p.onTrial, p.rest = p.stripes-stripeStep, 0, max(2*p.rest, firstRest)
-	return p.rest
-}
-
-func (p *pacer) measureFrom(t time.Time) { p.began, p.bytes, p.waited = t, 0, 0 }
