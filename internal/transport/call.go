@@ -30,6 +30,7 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 		return nil, fault.New(fault.Internal, "a %s request of %d bytes is over the limit of %d", method, len(request), MaxCallBytes)
 	}
 	l := n.linkTo(to, true)
+	defer n.release(l)
 	id, c := l.newID(), make(pendingCall, 1)
 	l.add(id, c)
 	defer l.remove(id)

@@ -28,6 +28,7 @@ type link struct {
 	peer    *topology.Node
 	token   string
 	forget  func() // removes the link from its network, under the network's lock
+	callers int    // calls under way from this side, under the network's lock
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	outbox  *outbox

@@ -7,8 +7,11 @@ import (
 	"io"
 	"net"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
@@ -190,4 +193,44 @@ func TestAnEndDoesNotHideABrokenLink(t *testing.T) {
 	if _, _, err := in.Poll(); !errors.Is(err, errClosed) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestIdleLinksStayWithinTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		topo := topology.New(topology.Shape{Shards: 100, Tiers: []int{1}})
+		root, peers, slow := newTestNetwork(t, topo, "root-0"), map[string]*Network{}, topo.Replicas(0)[0]
+		root.cfg.Dial = func(_ context.Context, to *topology.Node) (net.Conn, error) {
+			near, far := net.Pipe()
+			go peers[to.Name].Accept(far)
+			return near, nil
+		}
+		for _, node := range topo.Nodes[1:] {
+			peers[node.Name] = newTestNetwork(t, topo, node.Name)
+			peers[node.Name].Handle("sleep", func(context.Context, *topology.Node, []byte) ([]byte, error) {
+				if node == slow {
+					time.Sleep(time.Second)
+				}
+				return nil, nil
+			})
+		}
+		var calls sync.WaitGroup
+		for _, node := range slices.Repeat(topo.Nodes[1:], 2) {
+			calls.Go(func() {
+				if _, err := root.Call(t.Context(), node, "sleep", nil); err != nil {
+					t.Errorf("%s: %v", node.Name, err)
+				}
+			})
+			synctest.Wait()
+		}
+		calls.Wait()
+		open := 0
+		for _, peer := range peers {
+			peer.mu.Lock()
+			open += len(peer.accepted)
+			peer.mu.Unlock()
+		}
+		if want := topology.MinMemory / linkShare / linkBytes; open != want {
+			t.Errorf("%d links are open, want %d", open, want)
+		}
+	})
 }
