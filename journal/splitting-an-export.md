@@ -16,6 +16,20 @@ every match. In the test, four parts of 300,000 skewed series are each within 10
 Borders affect only balance. Any keys at all cut the order into ranges that join exactly, so the one thing that must hold is that all clients use the
 same ones. Hence a plan file, made once, that also fixes the query: `--day yesterday` on eight machines around midnight would not.
 
+## Bytes, not series
+
+We had assumed that equal numbers of series make equal parts. On separate machines, eight such parts of the nightly export had 4.3 to 24.5 GB
+and took 15 to 60 s: the order begins with the metric's name, and full floats take many times the bytes of a breaker's state.
+
+| Option | Verdict |
+|---|---|
+| Stream the sampled series whole, and weigh them at the root | A year of 8,000 series is gigabytes. |
+| Sizes in the key listing | Storage would have to read or generate every listed series, and the wire would change. |
+| **Cut 64 slices a part, and fetch the start of each** | The estimator's probe does that already, and its cost is bounded. The plan takes 2.7 s, not 0.1 s. |
+
+The parts now have 8.3 to 9.5 GB, and 0.9 to 6.8 million series. `--parallel` still cuts by series, so that it starts at once: its ranges share one link and one
+client's cores.
+
 ## Estimates
 
 The first estimator fetched 640 single series from all over the order. It put Parquet at 6.6 bytes a sample, where the export took 3.05: a real row
