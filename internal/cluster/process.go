@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -113,7 +114,7 @@ func (l launch) start() (int, error) {
 	cmd.Args = append(cmd.Args, l.argv...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{lock}
 	if l.schedule.procs > 0 {
-		cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(l.schedule.procs))
+		cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(min(l.schedule.procs, runtime.GOMAXPROCS(0))))
 	}
 	// A process group keeps the terminal's Ctrl-C away. A session would too, but
 	// Linux shares the processors between sessions first, which undoes niceness.

@@ -18,14 +18,20 @@ type schedule struct {
 	slack time.Duration
 }
 
+// leastProcs lets a node read, merge and write at the same time, outside a crowd.
+const leastProcs = 4
+
 // scheduleFor returns the schedule of a node on a machine with the given load.
+//
+// Nodes that each spread over all the cores wake threads that have little to do, so
+// each gets twice its share. A root also formats text, and keeps them all.
 //
 // In a crowd, the nodes themselves fill the cores, and more threads in each only
 // cost wake-ups and process ids. The few servers that all the data passes through
 // must then not queue for a core behind the thousands that feed them.
 func scheduleFor(role topology.Role, nodes, cores int) schedule {
-	if crowded := nodes > max(4*cores, 32); !crowded {
-		return schedule{}
+	if crowded := nodes > max(4*cores, 32); !crowded && role != topology.Root {
+		return schedule{procs: max(leastProcs, 2*cores/nodes)}
 	}
 	switch role {
 	case topology.Storage:
