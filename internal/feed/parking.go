@@ -16,6 +16,8 @@ type Parking struct {
 	// Eager parks at once for a reader that takes small frames, which will not be
 	// back soon. It suits sources that are cheap to open.
 	Eager bool
+	// Allowance is what the source may borrow however slow its reader is.
+	Allowance int64
 }
 
 const (
@@ -48,7 +50,7 @@ func (p *Pump) awaitRoom(n int) (int, error) {
 		var review <-chan time.Time
 		if p.source != nil {
 			stalled := credit.Bytes < max(least, credit.Frame)
-			switch patience := p.patience(time.Since(began), stalled && credit.Frame <= 2*smallFrame); {
+			switch patience := p.patience(time.Since(began), stalled && credit.Frame <= PumpFloor); {
 			case patience <= 0:
 				p.closeSource()
 				p.borrow(queued)
@@ -70,7 +72,7 @@ func (p *Pump) patience(waited time.Duration, slowReader bool) time.Duration {
 	if k.Eager && slowReader {
 		return 0
 	}
-	patience, borrowed := forever, p.account.Borrowed()
+	patience, borrowed := forever, p.account.Borrowed()-k.Allowance
 	if k.After > 0 {
 		patience = k.After - waited
 	}

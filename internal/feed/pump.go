@@ -27,9 +27,8 @@ type Outlet interface {
 type Opener func(stream.Request) (stream.Source, error)
 
 const (
-	// PumpFloor is the memory that a pump requires: two small frames.
-	PumpFloor  = 2 * smallFrame
-	smallFrame = 8 << 10
+	// PumpFloor is the memory that a pump requires: one frame of a steady slow stream.
+	PumpFloor = flow.SteadyWindow / 2
 	// queueDepth is the number of frames being filled or written at once.
 	queueDepth = 4
 	// maxDelay is how long a record may wait for others to fill its frame.
@@ -233,12 +232,12 @@ func (p *Pump) require(bytes int) error {
 
 // afford borrows for a queue of frames of the wanted size, and returns the size that it got.
 func (p *Pump) afford(wanted, queued int) int {
-	for ; wanted > smallFrame; wanted /= 2 {
+	for ; wanted > PumpFloor; wanted /= 2 {
 		if p.borrow(max(queueDepth*wanted, queued)) {
 			return wanted
 		}
 	}
-	p.borrow(queued)
+	p.borrow(max(queued, 2*wanted))
 	return wanted
 }
 

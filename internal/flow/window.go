@@ -12,6 +12,11 @@ type Grant struct {
 	Frame int // the frame size that the receiver wants from now on
 }
 
+// SteadyWindow is the size to which even a slow reader's window grows, memory
+// permitting, as its stream proves long. A frame costs much the same at any
+// small size, so this is what makes slow readers cheap.
+const SteadyWindow = 64 << 10
+
 // WindowLimits bound a Window.
 type WindowLimits struct {
 	Floor, Max int
@@ -25,7 +30,7 @@ type WindowLimits struct {
 // A Window is the receiver's half of flow control. It grants only credit that
 // its account has reserved, and its size follows what the consumer took within
 // the last horizon: so it doubles each round trip for a fast reader, and stays
-// at its floor for a slow one or a small result.
+// small for a slow one or a small result.
 type Window struct {
 	account *Account
 	limits  WindowLimits
@@ -33,7 +38,8 @@ type Window struct {
 	size        int // reserved: limits.Floor is required, the rest borrowed
 	outstanding int // granted, and not yet consumed
 	frame       int
-	consumed    int     // since the last grant
+	consumed    int // since the last grant
+	total       int
 	recent      float64 // bytes consumed, decaying over the horizon
 	granted     time.Time
 }
@@ -48,7 +54,7 @@ func NewWindow(account *Account, limits WindowLimits, now time.Time) (*Window, G
 }
 
 // Inherit makes w grow at once to the size of the window that it replaces.
-func (w *Window) Inherit(old *Window) { w.recent = old.recent }
+func (w *Window) Inherit(old *Window) { w.recent, w.total = old.recent, old.total }
 
 // Begin notes that the consumer starts on a frame of the given buffer size. If that
 // fills a window at its floor, the next could not be on its way, so it grants room for one more.
@@ -70,7 +76,9 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 	decay := math.Exp(-float64(now.Sub(w.granted)) / float64(w.limits.Horizon))
 	w.recent, w.granted = w.recent*decay+float64(w.consumed), now
 
-	target := int(w.recent)
+	w.total += w.consumed
+
+	target := max(int(w.recent), min(w.total/4, SteadyWindow))
 	if starved { // a window of one frame would cost a round trip for each
 		target = max(target, 2*w.limits.Floor)
 	}
@@ -100,7 +108,7 @@ func (w *Window) resize(target int) Grant {
 	// At most half the window, so that the sender has credit for a whole frame
 	// whenever the receiver has run dry with no grant due.
 	target = min(target, w.size)
-	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, 8<<10))), w.limits.MaxFrame)
+	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, SteadyWindow/2))), w.limits.MaxFrame)
 	grant := Grant{Bytes: w.size - w.outstanding, Frame: w.frame}
 	w.outstanding, w.consumed = w.size, 0
 	return grant

@@ -14,7 +14,7 @@ import (
 // The window between the root's merge and its client's handler. No network lies
 // inside it, so it needs to cover little time.
 const (
-	clientFloor   = 32 << 10
+	clientFloor   = flow.SteadyWindow
 	clientMax     = 16 << 20
 	clientHorizon = 100 * time.Millisecond
 	// clientParking is how long a client may stall before the tree below is released.

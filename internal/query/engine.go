@@ -41,6 +41,8 @@ type Engine struct {
 	// trials limits the queries that are let in on the chance that they are small.
 	trials chan struct{}
 
+	waiting atomic.Int64 // runs that wait for an input
+
 	switches, races, fetches, refusals atomic.Int64
 
 	mu       sync.Mutex

@@ -48,6 +48,7 @@ type run struct {
 // run serves order to out, and closes account.
 func (e *Engine) run(ctx context.Context, order feed.Order, out feed.Outlet, account *flow.Account, parking feed.Parking) error {
 	defer account.Close()
+	parking.Allowance = int64(2 * e.children(order.Tier, order.Shards) * flow.SteadyWindow)
 	r := &run{
 		Engine: e, ctx: ctx, order: order, out: out, account: account,
 		pump: feed.NewPump(ctx, out, account, parking), timer: time.NewTimer(time.Hour), attempts: make(map[*attempt]struct{}),

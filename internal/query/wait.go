@@ -34,7 +34,7 @@ func (in *input) refill() error {
 			in.take(a, frame, nil, time.Now())
 			return nil
 		}
-		in.starved, a.vigil = a.delivered, vigil{}
+		in.starved, a.vigil = a.delivered, vigil{heard: a.stream.Pulse().Heard}
 	}
 	now := time.Now()
 	w := wait{input: in, began: now, accounted: now}
@@ -89,6 +89,7 @@ type wait struct {
 
 func (w *wait) loop() error {
 	r := w.run
+	r.waiting.Add(1)
 	r.timer.Reset(tick)
 	for first := true; ; first = false {
 		now := time.Now()
@@ -109,7 +110,7 @@ func (w *wait) loop() error {
 			if err := w.tick(time.Now()); err != nil {
 				return err
 			}
-			r.timer.Reset(tick)
+			r.timer.Reset(w.nextTick())
 		case <-r.ctx.Done():
 			return context.Cause(r.ctx)
 		}
@@ -118,11 +119,21 @@ func (w *wait) loop() error {
 
 func (w *wait) end() {
 	r := w.run
+	r.waiting.Add(-1)
 	r.timer.Stop()
 	w.dropSpare()
 	if w.named {
 		r.out.WaitsFor("")
 	}
+}
+
+// nextTick spaces the ticks out when the node is alive and many streams wait here.
+// That is overload, and their ticks and probes would otherwise add to it.
+func (w *wait) nextTick() time.Duration {
+	if w.current == nil || w.spare != nil || w.current.vigil.quiet > 0 {
+		return tick
+	}
+	return tick * time.Duration(min(1+w.run.waiting.Load()/crowdWaits, maxTickStretch))
 }
 
 // account books the time waited so far.

@@ -21,6 +21,9 @@ const (
 	// stuckTicks for each tier pass before a child that answers but sends nothing
 	// is raced. So the parent nearest to a fault acts first.
 	stuckTicks = 12
+	// Each crowdWaits waiting streams lengthen a tick by one more, up to maxTickStretch.
+	crowdWaits     = 16
+	maxTickStretch = 16
 )
 
 // A vigil watches one attempt during one wait.
@@ -34,12 +37,12 @@ type vigil struct {
 func (v *vigil) observe(pulse transport.Pulse) {
 	v.ticks++
 	switch {
+	case pulse.Heard != v.heard:
+		v.quiet = 0
 	case v.ticks == 1:
 		v.quiet = 1 + int(pulse.Unanswered/tick)
-	case pulse.Heard == v.heard:
-		v.quiet++
 	default:
-		v.quiet = 0
+		v.quiet++
 	}
 	v.heard = pulse.Heard
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -102,6 +103,7 @@ func (o *outbox) drain(ctx context.Context, conn net.Conn, first bool) error {
 		if batch = o.take(batch[:0], first); len(batch) == 0 {
 			select {
 			case <-wakeFirst:
+				runtime.Gosched() // so that other streams can add their small messages to the batch
 			case <-o.wakeAny:
 			case <-ctx.Done():
 				return context.Cause(ctx)

@@ -55,7 +55,7 @@ func runSchedule(t *testing.T, seed uint64) (outcome string) {
 		req.AllowPartial, req.ShardWait = r.IntN(3) > 0, time.Duration(r.IntN(3000))*time.Millisecond
 	}
 
-	t.Logf("%+v, %d series, harsh %v, step %d %s, content %d", c.shape, len(c.data.saved), harsh, req.Step, req.Agg, req.Content)
+	t.Logf("%+v, %d series, harsh %v, step %d %s, content %d, after %.60s %d", c.shape, len(c.data.saved), harsh, req.Step, req.Agg, req.Content, req.After.Key, req.After.Time)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	var faults sync.WaitGroup
