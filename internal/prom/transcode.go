@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"runtime"
 	"sync"
@@ -156,13 +155,10 @@ func (j *job) encode(form readproto.ResponseType) error {
 		if record.Kind() != stream.Piece {
 			continue // progress; there are no gaps, since a read never allows them
 		}
-		samples, err := j.decoder.Decode(record.Chunk())
-		if err != nil {
-			return fmt.Errorf("series %.200s: %w", record.Key(), err)
-		}
 		// The protocol has no checksum for its client to check, so the check from disk ends here.
-		if samples.Summarize() != record.Summary() {
-			return fmt.Errorf("series %.200s: the samples do not match their checksum", record.Key())
+		samples, err := record.Samples(&j.decoder)
+		if err != nil {
+			return err
 		}
 		start := len(out)
 		out = protofield.AppendLabels(append(out, 0, 0, 0, 0), record.Key())

@@ -89,11 +89,6 @@ func (in *input) decode() (err error) {
 	if in.samples.Len() > 0 {
 		return nil
 	}
-	if in.samples, err = in.decoder.Decode(in.piece.Chunk()); err != nil {
-		return err
-	}
-	if in.samples.Summarize() != in.piece.Summary() {
-		return fmt.Errorf("a piece of %.300s does not match its summary", in.piece.Key().String())
-	}
-	return nil
+	in.samples, err = in.piece.Samples(&in.decoder)
+	return err
 }
