@@ -1,7 +1,7 @@
 // Package memory_test puts loads that have crashed other systems on real processes,
 // each capped at 64 MiB. Even the small sizes are more than a node could hold whole.
 //
-// At full size: go test ./internal/e2e/memory -v -full
+// At full size: go test ./internal/e2e/memory -v -full -parallel 2 -timeout 30m
 package memory_test
 
 import (
