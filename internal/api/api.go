@@ -41,6 +41,17 @@ type Source interface {
 // An Opener starts a query.
 type Opener func(context.Context, stream.Request, query.Client) (Source, error)
 
+// EngineOpener returns the Opener of a real query server.
+func EngineOpener(engine *query.Engine) Opener {
+	return func(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+		source, err := engine.Open(ctx, req, who)
+		if err != nil {
+			return nil, err // and not a Source that holds nil
+		}
+		return source, nil
+	}
+}
+
 type server struct {
 	Config
 	open    Opener
@@ -53,13 +64,7 @@ type server struct {
 
 // Register adds /api/v1/export, and the paths below it, to mux.
 func Register(mux *http.ServeMux, config Config) {
-	RegisterOpener(mux, config, func(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
-		source, err := config.Engine.Open(ctx, req, who)
-		if err != nil {
-			return nil, err
-		}
-		return source, nil
-	})
+	RegisterOpener(mux, config, EngineOpener(config.Engine))
 }
 
 // RegisterOpener is Register with open in place of config.Engine.

@@ -17,6 +17,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrelgrid.example/sluice/internal/api"
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/query"
@@ -79,7 +80,7 @@ func saveNothing(_ context.Context, batch []write.Series) (result write.Result, 
 	return result, nil
 }
 
-func (f *fixture) openScripted(_ context.Context, req stream.Request, _ query.Client) (frames, error) {
+func (f *fixture) openScripted(_ context.Context, req stream.Request, _ query.Client) (api.Source, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.requests = append(f.requests, req)
@@ -190,3 +191,5 @@ func minutes(n, seed int) (s chunk.Samples) {
 	}
 	return s
 }
+
+func (*scriptedResult) ID() string { return "scripted" }

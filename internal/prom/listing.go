@@ -177,7 +177,7 @@ type list struct {
 	truncated bool
 }
 
-func (l *list) copy(ctx context.Context, result frames) error {
+func (l *list) copy(ctx context.Context, result api.Source) error {
 	buffer := flow.NewBuffer(listBytes)
 	defer buffer.Release()
 	l.text = buffer.Bytes

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kestrelgrid.example/sluice/internal/api"
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/prom/writeproto"
 	"kestrelgrid.example/sluice/internal/query"
@@ -33,29 +34,14 @@ type Config struct {
 
 // Register adds the endpoints to mux.
 func Register(mux *http.ServeMux, cfg Config) {
-	open := func(ctx context.Context, req stream.Request, who query.Client) (frames, error) {
-		return cfg.Engine.Open(ctx, req, who)
-	}
-	newServer(cfg, open, cfg.Coordinator.Write).register(mux)
+	newServer(cfg, api.EngineOpener(cfg.Engine), cfg.Coordinator.Write).register(mux)
 }
 
-// frames is the part of a query.Result that the endpoints use.
-type frames interface {
-	Next(context.Context) (*flow.Buffer, error)
-	Done(*flow.Buffer)
-	// Context ends when the query is cancelled.
-	Context() context.Context
-	Close()
-}
-
-// The cluster, as the endpoints see it.
-type (
-	openFunc func(context.Context, stream.Request, query.Client) (frames, error)
-	saveFunc func(context.Context, []write.Series) (write.Result, error)
-)
+// A saveFunc is Coordinator.Write, except in tests.
+type saveFunc func(context.Context, []write.Series) (write.Result, error)
 
 type server struct {
-	open      openFunc
+	open      api.Opener
 	save      saveFunc
 	ledger    *flow.Ledger
 	shards    int
@@ -67,7 +53,7 @@ type server struct {
 	batches batchPool
 }
 
-func newServer(cfg Config, open openFunc, save saveFunc) *server {
+func newServer(cfg Config, open api.Opener, save saveFunc) *server {
 	return &server{
 		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, retention: cfg.Topology.Retention, log: cfg.Log,
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{

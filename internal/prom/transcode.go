@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/api"
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/prom/protofield"
@@ -40,14 +41,14 @@ type job struct {
 // A transcoder turns a result into a response on several cores. One goroutine
 // deals out the result's frames as jobs, and another collects them in order.
 type transcoder struct {
-	result frames
+	result api.Source
 	form   readproto.ResponseType
 	idle   chan *job
 	queue  chan *job // started jobs, in the result's order
 }
 
 // transcode adds all of result to response. The caller has reserved one job.
-func transcode(ctx context.Context, result frames, response *response, ledger *flow.Ledger) error {
+func transcode(ctx context.Context, result api.Source, response *response, ledger *flow.Ledger) error {
 	t := &transcoder{result, response.form, make(chan *job, maxJobs), make(chan *job, maxJobs)}
 	t.idle <- newJob()
 	extraJobs := ledger.Empty(flow.Growth)
