@@ -28,7 +28,7 @@ Two more things came out of the same proof:
   Both have answered, yet A does not know. So a recovery ends with a second greeting, and begins again unless both peers are still the
   same processes: then there was a moment when both knew.
 - **Fencers that differ on a sample must not vouch for each other.** If A holds 1 and B holds 2, C may have saved either. Marking both
-  contested would destroy a saved value with no disk lost, so the fence stays uncovered until C returns or an operator settles it.
+  contested would destroy a saved value with no disk lost, so the fence stays uncovered until C returns.
 
 The proof was wrong about one thing. Once both fencers hold everything, a sample on which they differ cannot have been saved, so at first
 they broke such a tie between them. The simulation found two ways in which that showed or saved a second value, in 30,000 schedules:
@@ -40,4 +40,4 @@ they broke such a tie between them. The simulation found two ways in which that 
 
 Patching the second would leave a third, after the fence is lifted. So the rule is gone (`TestFencersDoNotBreakATieAlone`): a vote is
 overwritten only if the other two outvote it, or in a tie of three that an old disk would only repeat. The price is that writers racing
-through different servers while a replica is down leave a sample undecided until it returns or an operator settles it.
+through different servers while a replica is down leave a sample undecided until it returns (see [settling](settling-casts-the-lost-vote.md)).

@@ -27,7 +27,3 @@ A write to a contested sample gets 503, not 400: it may be the very value that w
 A correction is a decision taken earlier, somewhere else. If a replica has restarted since, it may have copied the vote that the correction
 would now replace, and an operator may have settled on it (`TestALateCorrectionIsVoid`). So each correction carries the
 incarnations under which it was decided, and is void on a replica that knows later ones.
-
-At first an operator could settle on any value. One schedule in 3,000 showed why not: the replicas held 2, contested and 1, and while a
-third value was replacing them one by one, repair read three different values, called it a tie, and overwrote the settlement with the
-lowest. Comparing before overwriting would not help, since the tie has seen the new value too. Settling now may not bring in a third value.

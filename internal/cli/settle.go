@@ -25,7 +25,8 @@ func newSettleCommand() *cobra.Command {
 		Long: `If writers sent different values for one series and time, and a replica that held
 the deciding vote is lost, nobody can know which value was saved. Exports then fail
 and name the sample. Without --value, this shows what each replica holds. With it,
-it saves that one of their values. It refuses to change a value that two replicas hold.`,
+it saves that one of their values. It refuses to change a value that two replicas hold.
+All three must be ready: wait for one that is away, or start it on an empty disk.`,
 		Example: `  sluice settle --server http://127.0.0.1:40100 --series 'grid_volts{feeder="f1"}' --timestamp 1767225600000 --value 230.4`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -16,7 +16,7 @@ import (
 )
 
 // The folders in a node's data folder. A damaged store is set aside, not deleted,
-// until the peers prove able to replace it.
+// until the peers have replaced it, or its space is needed for that.
 const (
 	storeDir   = "store"
 	damagedDir = "damaged"
@@ -64,6 +64,7 @@ func format(fs vfs.FS, t *topology.Topology, node *topology.Node, lost bool) err
 type disk struct {
 	*store.Store
 	damaged  atomic.Pointer[fault.Error]
+	filled   atomic.Bool // whether it has run out of space since it was opened
 	onDamage func(error)
 	close    func() error
 }
@@ -84,7 +85,10 @@ func (d *disk) check(err error) error {
 			d.onDamage(err)
 		}
 		return d.damage()
-	case errors.Is(err, store.ErrFull), errors.Is(err, store.ErrClosed):
+	case errors.Is(err, store.ErrFull):
+		d.filled.Store(true)
+		fallthrough
+	case errors.Is(err, store.ErrClosed):
 		return fault.New(fault.Unavailable, "%v", err)
 	}
 	return err

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,6 +150,21 @@ func TestCatchUpSaysHowFarItIsAndAnswersNothing(t *testing.T) {
 	})
 }
 
+// countExchanges counts greetings from now on, and two that cross on their way as one.
+func (s *shard) countExchanges() *atomic.Int64 {
+	var count atomic.Int64
+	arrived := map[route]time.Time{}
+	s.impose(false, func(r route) bool {
+		if r.method == wire.Hello {
+			if arrived[r] = time.Now(); time.Since(arrived[route{r.to, r.from, r.method}]) > s.maxDelay {
+				count.Add(1)
+			}
+		}
+		return false
+	})
+	return &count
+}
+
 func TestRepairIsHeldOffAndLeavesEqualReplicasAlone(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.plant(x.with(1), A, B)
@@ -160,7 +176,12 @@ func TestRepairIsHeldOffAndLeavesEqualReplicasAlone(t *testing.T) {
 		time.Sleep(4 * DefaultRepairInterval)
 		s.expect(x, vote(1), vote(1), vote(1))
 		hellos, others := s.count(wire.Hello), s.count(wire.Digests)+s.count(wire.Read)
+		exchanges := s.countExchanges()
 		time.Sleep(100 * heartbeat)
+		// A pair that has exchanged greetings rests for a heartbeat, and for less than two.
+		if n := exchanges.Load(); n > 3*101 || n < 3*50 {
+			t.Errorf("in 100 idle rounds, three pairs had %d exchanges", n)
+		}
 		if hellos, others = s.count(wire.Hello)-hellos, s.count(wire.Digests)+s.count(wire.Read)-others; hellos > 400 || others > 0 {
 			t.Errorf("in 100 idle rounds, three pairs exchanged %d greetings and %d other calls", hellos, others)
 		}
@@ -264,6 +285,62 @@ func TestCatchUpFromADamagedPeerDoesNotEndShort(t *testing.T) {
 	})
 }
 
+// B's damage comes to light only when A refills from it. What A set aside may
+// then be the only other copy.
+func TestADamagedStoreIsKeptUntilItIsReplaced(t *testing.T) {
+	inShard(t, options{storeBytes: 64 << 10}, func(s *shard) {
+		s.save(minutely(100, 0, 1440)...)
+		s.damageLargestFile(A)
+		s.damageLargestFile(B)
+		if _, err := readAll(s.machines[A].replica, 0); err == nil {
+			t.Fatal("a scan of a damaged disk succeeded")
+		}
+		s.requireBlocked(A, "empty or old disks")
+		for _, i := range []int{A, B} {
+			if _, err := s.machines[i].disk.Stat("/data/" + damagedDir); err != nil {
+				t.Errorf("%c: %v", 'A'+i, err)
+			}
+		}
+	})
+}
+
+func TestADamagedStoreMakesRoomForTheRefill(t *testing.T) {
+	inShard(t, options{storeBytes: 64 << 10}, func(s *shard) {
+		s.save(minutely(100, 0, 1440)...)
+		s.damageLargestFile(A)
+		release := s.catch(true, wire.Digests, B)
+		if _, err := readAll(s.machines[A].replica, 0); err == nil {
+			t.Fatal("a scan of a damaged disk succeeded")
+		}
+		time.Sleep(time.Second)
+		s.machines[A].full.Store(true)
+		release()
+		s.await("deleted", func() bool {
+			_, err := s.machines[A].disk.Stat("/data/" + damagedDir)
+			return err != nil
+		})
+		s.machines[A].full.Store(false)
+		s.awaitVoting(A)
+		s.requireEqual(100 * 1440)
+	})
+}
+
+func TestARestartWaitsForAPeerWhoseDiskIsFull(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.machines[A].full.Store(true)
+		s.crash(B)
+		s.start(B)
+		time.Sleep(time.Minute)
+		if status := s.status(B); status.Voting || !strings.Contains(status.Waiting, "storage-0-a") || !strings.Contains(status.Waiting, "full") {
+			t.Errorf("B is %+v", status)
+		}
+		s.machines[A].full.Store(false)
+		s.awaitVoting(A, B, C)
+		s.requireEqual(1)
+	})
+}
+
 func TestAFullDiskRefusesWritesAndGoesOnReading(t *testing.T) {
 	inShard(t, options{repair: time.Second, storeBytes: 1 << 20}, func(s *shard) {
 		s.save(x.with(1))
@@ -309,6 +386,34 @@ func TestRetentionIsNeverSilent(t *testing.T) {
 			}
 			s.requireEqual(1)
 		}
+	})
+}
+
+// B's clock is ahead, and it deletes a day between its greeting and the copy. If A
+// took that for an empty day, A and C would show it without the saved sample.
+func TestADayThatExpiresDuringCatchUpIsNotTakenForEmpty(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.plant(x.with(1), A, B)
+		s.wipe(A)
+		release := s.catch(true, wire.Digests, B)
+		s.start(A)
+		time.Sleep(time.Second)
+		s.must(s.machines[B].replica.standing.Load().disk.Expire(digest.Day))
+		release()
+		s.awaitVoting(A)
+		if held, err := readAll(s.machines[A].replica, 0); !fault.Is(err, fault.BadRequest) {
+			t.Errorf("a scan of the deleted day gave %v, %v", held, err)
+		}
+	})
+}
+
+func TestCatchUpReachesBothEndsOfTime(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(point{"x", series.MinTime}.with(1), point{"x", -1}.with(2), point{"x", series.MaxTime}.with(3))
+		s.wipe(A)
+		s.start(A)
+		s.awaitVoting(A)
+		s.requireEqual(3)
 	})
 }
 

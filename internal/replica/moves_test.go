@@ -109,6 +109,40 @@ func (s *schedule) stray(i int) {
 	}
 }
 
+// operate settles a sample that some replicas differ on. The operator has heard every
+// answer and contradicts none, but is free to choose where nothing was confirmed.
+func (s *schedule) operate() {
+	held := [quorum.Size]map[point]quorum.Vote{s.holdings(A), s.holdings(B), s.holdings(C)}
+	open := slices.DeleteFunc(slices.Clone(s.points), func(p point) bool {
+		votes := slices.DeleteFunc([]quorum.Vote{held[A][p], held[B][p], held[C][p]}, func(v quorum.Vote) bool { return !v.Held })
+		return len(slices.Compact(votes)) < 2
+	})
+	if len(open) == 0 {
+		return
+	}
+	s.writes.Wait()
+	p := pick(s.random, open...)
+	choice := s.saved[p]
+	if !choice.Held {
+		choice = pick(s.random, s.eligible(p, s.sent[p])...)
+	}
+	if err := s.settle(p, math.Float64frombits(choice.Bits)); err != nil {
+		s.note("not settled", p, choice)
+		return
+	}
+	s.note("settled", p)
+	s.answered(p, choice, false)
+}
+
+// eligible returns those of the values that have not been refused for p.
+func (s *schedule) eligible(p point, values []quorum.Vote) []quorum.Vote {
+	left := slices.DeleteFunc(slices.Clone(values), func(v quorum.Vote) bool { return slices.Contains(s.refused[p], v) })
+	if len(left) == 0 {
+		s.t.Fatalf("broken promise: all of %v were refused for %v", values, p)
+	}
+	return left
+}
+
 // spoil gives a replica an empty or old disk, unless another one has that now.
 func (s *schedule) spoil(i int) {
 	if s.bad >= 0 && s.bad != i {

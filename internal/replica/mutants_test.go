@@ -28,6 +28,8 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			"return Contested()", "return a"},
 		"an old disk is trusted": {"quorum/recovery.go",
 			"case own.Held && memory != Nothing,", "case own.Held,"},
+		"a fence excuses for ever": {"quorum/recovery.go",
+			" && fence > joined[self]", ""},
 		"a fence without a sync": {"watch.go",
 			"r.pull(ctx, s, answers, nil)", "r.pull(ctx, s, greetings{}, nil)"},
 		"a rejoin through one fencer": {"recover.go",

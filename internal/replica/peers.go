@@ -76,6 +76,9 @@ func (s *standing) fits(pin wire.Pin) error {
 	if pin.Session != s.session || pin.View != nil && (*pin.View != s.View || !s.voting()) {
 		return fault.New(fault.Unavailable, "a replica has restarted since the copy began")
 	}
+	if s.disk.Horizon() > pin.Horizon {
+		return fault.New(fault.Unavailable, "retention has deleted a day since the copy began")
+	}
 	return s.disk.damage()
 }
 
@@ -95,11 +98,12 @@ func (r *Replica) hello(from *topology.Node, g wire.Greeting) (wire.Greeting, er
 }
 
 func (r *Replica) greeting(s *standing) (wire.Greeting, error) {
-	g := wire.Greeting{Session: s.session, State: s.State, Voting: s.voting(), Away: r.contacts.away(time.Now()), Horizon: s.disk.Horizon()}
+	g := wire.Greeting{Session: s.session, State: s.State, Voting: s.voting(), Away: r.contacts.away(time.Now())}
 	days, err := s.disk.Digests(series.MinTime, series.MaxTime, digest.Day)
 	for _, day := range days {
 		g.Digest.Add(day.Digest)
 	}
+	g.Horizon = s.disk.Horizon() // after the digests, so that it accounts for any day that they lack
 	return g, s.disk.check(err)
 }
 
@@ -142,8 +146,11 @@ func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, pe
 	empty := true
 	for _, peer := range peers {
 		g := answers[peer]
-		job.Sources[peer] = reconcile.Remote{Network: r.cfg.Network, Node: r.nodes[peer], Pin: wire.Pin{Session: g.Session, View: view}}
 		job.Horizon, empty = max(job.Horizon, g.Horizon), empty && g.Digest.Count == 0
+	}
+	for _, peer := range peers {
+		pin := wire.Pin{Session: answers[peer].Session, Horizon: job.Horizon, View: view}
+		job.Sources[peer] = reconcile.Remote{Network: r.cfg.Network, Node: r.nodes[peer], Pin: pin}
 	}
 	// What the peers have let expire cannot be copied, and must not pass for absent.
 	if job.Horizon > d.Horizon() {

@@ -115,10 +115,12 @@ func (c *recovery) rejoin(ctx context.Context) error {
 	}
 	if c.override {
 		c.cfg.Log.Warn("recovering by an operator's override; saved writes may be lost")
-	} else if err := c.cfg.fs.RemoveAll(c.path(damagedDir)); err != nil {
-		return err
 	}
 	disputed, err := c.copy(ctx)
+	// A damaged store outlasts the copy if there is room: a peer may find damage of its own.
+	if !c.override && (err == nil || c.start.disk.filled.Load()) {
+		err = errors.Join(err, c.cfg.fs.RemoveAll(c.path(damagedDir)))
+	}
 	if err != nil {
 		return err
 	}
@@ -187,7 +189,7 @@ func (c *recovery) copy(ctx context.Context) (disputed int64, _ error) {
 	d := c.start.disk
 	return c.reconcile(ctx, d, &reconcile.Job{
 		Alike: true,
-		Keep:  func(votes quorum.Votes) quorum.Vote { return quorum.Recover(c.self, c.start.memory(), votes) },
+		Keep:  func(votes quorum.Votes) quorum.Vote { return c.plan.Recover(c.self, c.start.memory(), votes) },
 		Overwrite: func(ctx context.Context, batch []byte) error {
 			_, err := d.Overwrite(ctx, batch)
 			return err

@@ -35,8 +35,17 @@ func scheduleCount() uint64 {
 // TestSimulation takes one shard through random faults, within the promise: any
 // number of crashes and cuts, and one bad disk at a time.
 func TestSimulation(t *testing.T) {
+	simulateAll(t, false, "saved", "refused", "failed", "wipe", "old disk", "covering", "two of three ready")
+}
+
+// TestOperatorSimulation adds an operator, who settles samples in the midst of the faults.
+func TestOperatorSimulation(t *testing.T) {
+	simulateAll(t, true, "settled", "not settled", "wipe", "old disk")
+}
+
+func simulateAll(t *testing.T, operator bool, expected ...string) {
 	if *replay != 0 {
-		simulate(t, *replay, true)
+		simulate(t, *replay, operator, true)
 		return
 	}
 	count := scheduleCount()
@@ -46,7 +55,7 @@ func TestSimulation(t *testing.T) {
 		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				seen := simulate(t, seed, false).seen
+				seen := simulate(t, seed, operator, false).seen
 				mu.Lock()
 				defer mu.Unlock()
 				for event, n := range seen {
@@ -57,7 +66,7 @@ func TestSimulation(t *testing.T) {
 	})
 	t.Log(total)
 	// A simulation in which nothing happens would pass.
-	for _, event := range []string{"saved", "refused", "failed", "wipe", "old disk", "covering", "two of three ready"} {
+	for _, event := range expected {
 		if total[event] == 0 && count >= 100 {
 			t.Errorf("no schedule had %q", event)
 		}
@@ -66,7 +75,7 @@ func TestSimulation(t *testing.T) {
 
 func TestSimulationReplays(t *testing.T) {
 	for seed := range scheduleCount() / 10 {
-		first, again := simulate(t, *firstSeed+seed, false).trace, simulate(t, *firstSeed+seed, false).trace
+		first, again := simulate(t, *firstSeed+seed, false, false).trace, simulate(t, *firstSeed+seed, false, false).trace
 		same := 0
 		for same < min(len(first), len(again)) && first[same] == again[same] {
 			same++
@@ -100,11 +109,14 @@ type schedule struct {
 	trace   []string
 }
 
-func simulate(t *testing.T, seed uint64, verbose bool) *schedule {
+func simulate(t *testing.T, seed uint64, operator, verbose bool) *schedule {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &schedule{
 		random: random, roving: seed%3 == 0, racing: pick(random, 0, 0.2, 0.6, 0.95), bad: -1, seen: map[string]int{},
 		sent: map[point][]quorum.Vote{}, saved: map[point]quorum.Vote{}, refused: map[point][]quorum.Vote{},
+	}
+	if operator {
+		s.racing = max(s.racing, 0.6)
 	}
 	o := options{
 		seed: seed, verbose: verbose,
@@ -116,7 +128,8 @@ func simulate(t *testing.T, seed uint64, verbose bool) *schedule {
 	inShard(t, o, func(shard *shard) {
 		defer func() {
 			if s.writes.Wait(); shard.t.Failed() {
-				shard.t.Logf("replay with: go test ./internal/replica -run 'TestSimulation$' -v -seed %d", seed)
+				test, _, _ := strings.Cut(t.Name(), "/")
+				shard.t.Logf("replay with: go test ./internal/replica -run '%s$' -v -seed %d", test, seed)
 			}
 		}()
 		s.shard, s.began = shard, time.Now()
@@ -129,6 +142,9 @@ func simulate(t *testing.T, seed uint64, verbose bool) *schedule {
 			move()
 			time.Sleep(s.pause())
 			s.check()
+			if operator && random.IntN(4) == 0 {
+				s.operate()
+			}
 		}
 		if !s.t.Failed() {
 			s.finish()
@@ -254,17 +270,16 @@ func (s *schedule) finish() {
 			s.t.Errorf("broken promise: the saved %v is contested, though no disk was lost", p)
 		}
 		if !saved.Held {
-			saved = s.sent[p][slices.IndexFunc(s.sent[p], func(v quorum.Vote) bool { return !slices.Contains(s.refused[p], v) })]
+			saved = s.eligible(p, s.sent[p])[0]
+			values := slices.DeleteFunc([]quorum.Vote{held[A][p], held[B][p], held[C][p]}, func(v quorum.Vote) bool { return !v.IsValue() })
+			if len(values) == 2 && !slices.Contains(values, saved) {
+				if err := s.settle(p, math.Float64frombits(saved.Bits)); !fault.Is(err, fault.BadRequest) {
+					s.t.Errorf("settling %v on a third value: %v", p, err)
+				}
+				saved = s.eligible(p, values)[0]
+			}
 		}
-		settle := func() error {
-			return s.writers[0].Settle(s.t.Context(), p.key(), p.time, math.Float64frombits(saved.Bits))
-		}
-		err := settle()
-		if votes := s.votes(p); fault.Is(err, fault.BadRequest) && !s.saved[p].Held && !slices.Contains(votes[:], saved) {
-			saved = votes[slices.IndexFunc(votes[:], quorum.Vote.IsValue)] // it would have been a third value
-			err = settle()
-		}
-		s.must(err)
+		s.must(s.settle(p, math.Float64frombits(saved.Bits)))
 		s.saved[p] = saved
 	}
 	time.Sleep(10 * s.repair)

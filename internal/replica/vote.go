@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"math"
@@ -23,6 +24,7 @@ import (
 func (r *Replica) handleVotes() {
 	r.cfg.Network.Handle(wire.Write, r.write)
 	r.cfg.Network.Handle(wire.Correct, r.correct)
+	r.cfg.Network.Handle(wire.Settle, r.settle)
 	wire.HandleJSON(r.cfg.Network, wire.Peek, r.peek)
 	wire.HandleJSON(r.cfg.Network, wire.Override, r.takeOverride)
 }
@@ -86,9 +88,31 @@ func (r *Replica) correct(ctx context.Context, _ *topology.Node, request []byte)
 	return nil, r.overwrite(ctx, view, samples)
 }
 
-// overwrite replaces votes, by a decision that was taken under view. If a replica
-// has started since, it may have copied the old votes, and the decision is void.
+func (r *Replica) settle(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
+	var req wire.SettleRequest
+	if err := json.Unmarshal(request, &req); err != nil {
+		return nil, fault.New(fault.BadRequest, "%s: %v", wire.Settle, err)
+	}
+	return []byte("{}"), r.under(req.View, func(d *disk) error {
+		if own, err := r.peek(from, req.PeekRequest); err != nil || own != quorum.Contested() {
+			return err
+		}
+		sample := chunk.Samples{Times: []int64{req.Time}, Values: []float64{math.Float64frombits(req.Bits)}}
+		_, err := d.Overwrite(ctx, new(batch.Encoder).Append(nil, req.Key, sample))
+		return err
+	})
+}
+
 func (r *Replica) overwrite(ctx context.Context, view quorum.View, samples []byte) error {
+	return r.under(view, func(d *disk) error {
+		_, err := d.Overwrite(ctx, samples)
+		return err
+	})
+}
+
+// under replaces votes, one caller at a time, by a decision that was taken under view.
+// If a replica has started since, it may have copied the old votes, and the decision is void.
+func (r *Replica) under(view quorum.View, replace func(*disk) error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s := r.standing.Load()
@@ -98,8 +122,7 @@ func (r *Replica) overwrite(ctx context.Context, view quorum.View, samples []byt
 	if !view.Includes(s.View) {
 		return fault.New(fault.Unavailable, "a replica has restarted since the correction was decided")
 	}
-	_, err := s.disk.Overwrite(ctx, samples)
-	return s.disk.check(err)
+	return s.disk.check(replace(s.disk))
 }
 
 func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (quorum.Vote, error) {

@@ -66,7 +66,7 @@ func (c *Coordinator) Write(ctx context.Context, batch []Series) (Result, error)
 }
 
 // Settle makes value the saved value of one sample on which the replicas disagree,
-// on an operator's word. It never replaces a value that is known to be saved.
+// on an operator's word. It needs all three, and never replaces a value that two hold.
 func (c *Coordinator) Settle(ctx context.Context, key series.Key, t int64, value float64) error {
 	result, err := c.write(ctx, []Series{{key, chunk.Samples{Times: []int64{t}, Values: []float64{value}}}}, true)
 	if err == nil && result.Refused > 0 {

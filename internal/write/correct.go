@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/replica/quorum"
 	"kestrelgrid.example/sluice/internal/replica/wire"
 )
 
@@ -42,4 +44,27 @@ func (d *delivery) correct(ctx context.Context, disputes []outcome) {
 			}
 		})
 	}
+}
+
+// settle casts the operator's value in place of the contested votes, after which the
+// majority decides as ever. It never replaces a value: an old disk could bring that back.
+func (d *delivery) settle(ctx context.Context, o *outcome) error {
+	if !o.votes.Admit(o.own) {
+		return fault.New(fault.BadRequest, "the replicas hold %v; settle on one of those values", o.votes)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	request := wire.SettleRequest{
+		PeekRequest: wire.PeekRequest{Key: d.part.series(o.series).Key, Time: o.time},
+		Bits:        o.own.Bits, View: d.tally.voters.View(),
+	}
+	for replica, node := range d.nodes {
+		if o.votes[replica] != quorum.Contested() {
+			continue
+		}
+		if _, err := wire.CallJSON[struct{}](ctx, d.cfg.Network, node, wire.Settle, request); err != nil {
+			return fault.New(fault.ShardUnavailable, "%s has not confirmed the settlement: %s", node.Name, fault.From(err).Message)
+		}
+	}
+	return nil
 }

@@ -160,12 +160,8 @@ func (d *delivery) conclude(ctx context.Context) (done bool, _ error) {
 	disputes, tied := d.tally.disputes(d.part), false
 	for i := range disputes {
 		o := &disputes[i]
-		// An operator's word decides, once a third replica has had time to speak.
-		if waiting, _ := d.count(); o.verdict == quorum.Unknown && d.part.plan.settle && (waiting == 0 || time.Since(d.began) > patience) {
-			if !d.tally.voters.MaySettle(o.votes, o.own) {
-				return false, fault.New(fault.BadRequest, "the replicas hold %v; settle on one of those values", o.votes)
-			}
-			o.winner, o.verdict = o.own, quorum.Tied
+		if o.verdict == quorum.Unknown && d.part.plan.settle && d.tally.voters.Unanimous() {
+			return false, d.settle(ctx, o)
 		}
 		if o.verdict == quorum.Unknown {
 			d.open = o
@@ -200,6 +196,8 @@ func (d *delivery) failure() error {
 		problem = fmt.Sprintf("its replicas disagree on %s at %d", d.part.series(o.series).Key.String(), o.time)
 		if d.tally.voters.Unanimous() {
 			causes = append(causes, "which value was saved cannot be known; see `sluice settle`")
+		} else if d.part.plan.settle {
+			causes = append(causes, "settling takes all three replicas; if one is gone for good, start it on an empty disk")
 		}
 	}
 	err := fault.New(fault.ShardUnavailable, "shard %d: %s", d.part.shard, strings.Join(append([]string{problem}, causes...), "; "))

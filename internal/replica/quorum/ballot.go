@@ -94,20 +94,16 @@ func (v *Voters) Decide(votes Votes) (winner Vote, _ Verdict) {
 	return Vote{}, Unknown
 }
 
-// MaySettle reports whether an operator may make choice the winner of a sample that
-// the votes do not decide. The replicas take it one by one, so a third value must
-// not be brought in: somebody would see three, and break that tie another way.
-func (v *Voters) MaySettle(votes Votes, choice Vote) bool {
-	var others int
-	for i, vote := range votes {
-		if vote == choice {
-			return true
-		}
-		if vote.IsValue() || !v[i].Present {
-			others++
+// Admit reports whether an operator's choice can win by taking the place of the
+// contested votes. A third value cannot: it would only make a tie.
+func (votes Votes) Admit(choice Vote) bool {
+	support := 0
+	for _, v := range votes {
+		if v == choice || v == Contested() {
+			support++
 		}
 	}
-	return others < 2
+	return support >= 2
 }
 
 // Repair returns what the caught-up replica self should hold.

@@ -71,6 +71,17 @@ func TestLearnFindsOldDisks(t *testing.T) {
 	}
 }
 
+func TestManyFailedAttemptsDoNotMakeADiskOld(t *testing.T) {
+	s := NewState(false).Begin(0, 2).CaughtUp(0).Begin(0, 4)
+	s.Joined = s.View // and its last greeting then went unanswered
+	for range 100 {
+		s = s.Begin(0, 0)
+	}
+	if s.Learn(0, State{Joined: s.Joined}).Lost {
+		t.Error("it has forgotten its own incarnation")
+	}
+}
+
 func TestPlanRecovery(t *testing.T) {
 	sound, lost := &State{View: steady}, &State{View: steady, Lost: true}
 	covering, lifted := &State{View: fenced, Covers: fenced[2]}, &State{View: View{first, first, second}}
@@ -87,6 +98,8 @@ func TestPlanRecovery(t *testing.T) {
 		"two lost":                {states: [Size]*State{lost, lost, sound}, obstacle: TwoLost},
 		"two lost, overridden":    {states: [Size]*State{lost, lost, sound}, override: true, plan: Plan{Register: both, Copy: both}},
 		"two lost, one fenced":    {states: [Size]*State{lost, covering, lost}, plan: Plan{Register: justB, Copy: justB}},
+		"covered by both":         {self: 2, states: [Size]*State{covering, covering, lost}, plan: Plan{Register: []int{0, 1}, Copy: []int{0, 1}, Excused: true}},
+		"covered by one":          {self: 2, states: [Size]*State{covering, {View: fenced}, lost}, plan: Plan{Register: []int{0, 1}, Copy: []int{0, 1}}},
 		"a peer away":             {states: [Size]*State{sound, sound}, obstacle: PeerAway},
 		"fenced, not yet covered": {states: [Size]*State{sound, {View: fenced}}, obstacle: PeerAway},
 		"fenced and covered":      {states: [Size]*State{lost, covering}, plan: Plan{Register: justB, Copy: justB}},

@@ -40,8 +40,12 @@ func (s State) Learn(self int, peer State) State {
 // Begin returns the state with a new incarnation of self, later than all it knows.
 func (s State) Begin(self int, tag uint32) State {
 	s.View[self], s.Clean = s.View[self].Next(tag), false
-	recent := s.Own[max(1, len(s.Own)-maxAttempts):]
-	s.Own = slices.Concat(s.Own[:1], recent, []Epoch{s.View[self]})
+	s.Own = append(slices.Clone(s.Own), s.View[self])
+	if attempts := s.Own[1:]; len(attempts) > maxAttempts {
+		// Peers will name the one that joined, so that is not the one to forget.
+		oldest := 1 + slices.IndexFunc(attempts, func(e Epoch) bool { return e != s.Joined[self] })
+		s.Own = slices.Delete(s.Own, oldest, oldest+1)
+	}
 	return s
 }
 
@@ -63,6 +67,9 @@ type Plan struct {
 	Copy []int
 	// ReadOnly says that it stays fenced: it answers reads and does not vote.
 	ReadOnly bool
+	// Excused says that both peers covered a fence on it, and that it has not voted
+	// since. So where they differ nothing is saved, and it has no vote to lose.
+	Excused bool
 }
 
 // An Obstacle is why a replica cannot recover.
@@ -82,12 +89,12 @@ const (
 // views. With override, an operator accepts the loss of what they do not hold.
 func PlanRecovery(self int, states [Size]*State, override bool) (Plan, Obstacle) {
 	var present, sound []int
-	var view View
+	var view, joined View
 	for i, s := range states {
 		if s == nil {
 			continue
 		}
-		view = view.Join(s.View)
+		view, joined = view.Join(s.View), joined.Join(s.Joined)
 		if i != self {
 			present = append(present, i)
 			if !s.Lost {
@@ -97,7 +104,9 @@ func PlanRecovery(self int, states [Size]*State, override bool) (Plan, Obstacle)
 	}
 	// The rule for all times. It survives one bad disk, known or not.
 	if len(present) == 2 && (len(sound) == 2 || !states[self].Lost) {
-		return Plan{Register: present, Copy: sound}, None
+		fence := states[present[0]].Covers
+		excused := fence.Fenced() && fence == states[present[1]].Covers && fence > joined[self]
+		return Plan{Register: present, Copy: sound, Excused: excused}, None
 	}
 	covers := func(peer, fenced int) bool { return view[fenced].Fenced() && states[peer].Covers == view[fenced] }
 	for _, peer := range sound {
@@ -136,13 +145,14 @@ const (
 // Recover returns what the recovering replica self should hold, given the votes
 // of itself and of the peers that it copies from. A copy is not a vote: where
 // the peers differ, it may have voted for either, and must not tip the scale.
-func Recover(self int, memory Memory, votes Votes) Vote {
+func (p Plan) Recover(self int, memory Memory, votes Votes) Vote {
 	own, peers := votes[self], Peers(self)
 	a, b := votes[peers[0]], votes[peers[1]]
 	switch {
 	case own.Held && memory != Nothing, !a.Held && !b.Held:
 		return own
-	case memory == All:
+	case memory == All, p.Excused && a.IsValue() && b.IsValue():
+		votes[self] = Vote{}
 		return votes.lowest()
 	case !b.Held:
 		return a

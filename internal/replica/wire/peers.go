@@ -25,6 +25,8 @@ type Greeting struct {
 // no longer fits, since what it says could not be put together with what it said.
 type Pin struct {
 	Session uint64 `json:"session"`
+	// Horizon is where the copy begins. Days that expire later must not pass for empty.
+	Horizon int64 `json:"horizon"`
 	// View, if set, must be the peer's whole view, and the peer must be voting.
 	View *quorum.View `json:"view,omitempty"`
 }
@@ -94,6 +96,15 @@ func ParsePage(src []byte) (Page, error) {
 type PeekRequest struct {
 	Key  series.Key `json:"key"`
 	Time int64      `json:"time"`
+}
+
+// A SettleRequest casts, on an operator's word, the vote that a replica has lost.
+// A replica whose vote is not contested keeps it.
+type SettleRequest struct {
+	PeekRequest
+	Bits uint64 `json:"bits"`
+	// View is what the replicas knew when the votes were read.
+	View quorum.View `json:"view"`
 }
 
 // An OverrideReply says whether a replica was waiting, and so took the override.

@@ -16,6 +16,7 @@ import (
 const (
 	Write    = "replica.write"    // AppendWriteHeader and a batch → Ack
 	Correct  = "replica.correct"  // AppendView and a batch → nothing
+	Settle   = "replica.settle"   // SettleRequest → nothing
 	Hello    = "replica.hello"    // Greeting → Greeting
 	Digests  = "replica.digests"  // DigestsRequest → []digest.Cell
 	Read     = "replica.read"     // ReadRequest → Page
