@@ -138,7 +138,8 @@ func (r *Replica) greet(ctx context.Context, peers ...int) (answers greetings, _
 	return answers, err
 }
 
-// reconcile runs job against the given peers, as they were when they answered.
+// reconcile runs job against the given peers, as they were when they answered. All
+// that it relied on in d is then durable.
 func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, peers []int, answers greetings, view *quorum.View) (disputed int64, _ error) {
 	job.Self, job.Store, job.Horizon = r.self, d.Store, d.Horizon()
 	job.Size, job.Progress = reconcile.SizeFor(r.cfg.Ledger.Limit(flow.Request)), &r.progress
@@ -168,6 +169,9 @@ func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, pe
 		return 0, err
 	}
 	defer memory.Release()
-	disputed, err = job.Run(ctx)
+	if disputed, err = job.Run(ctx); err == nil {
+		// What the store was found to hold may be a write whose fsync is still pending.
+		err = d.Sync(ctx)
+	}
 	return disputed, d.check(err)
 }

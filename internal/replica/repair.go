@@ -40,11 +40,10 @@ func (r *Replica) repair(ctx context.Context, log *minuteLog) error {
 		}
 	}
 	log.begin(r.self, voters)
-	if _, err := r.pull(ctx, s, answers, log.wanted); err != nil {
+	if _, err = r.pull(ctx, s, answers, log.wanted); err != nil {
 		*log = minuteLog{}
-		return err
 	}
-	return s.disk.check(s.disk.Sync(ctx))
+	return err
 }
 
 func votingUnder(view quorum.View, g *wire.Greeting) *wire.Greeting {

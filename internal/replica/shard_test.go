@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -70,6 +71,8 @@ type machine struct {
 	starts  uint64
 
 	full atomic.Bool
+	// stalled, while it is open, holds up every fsync of the log.
+	stalled atomic.Pointer[chan struct{}]
 	// doom makes the next fsync a power cut, and remains is then what survives it.
 	doom    atomic.Bool
 	remains atomic.Pointer[vfs.MemFS]
@@ -160,6 +163,9 @@ func (s *shard) diskFaults(m *machine) func(errorfs.Op) error {
 	return func(op errorfs.Op) error {
 		switch op.Kind {
 		case errorfs.OpFileSync, errorfs.OpFileSyncData:
+			if stalled := m.stalled.Load(); stalled != nil && strings.HasSuffix(op.Path, ".log") {
+				<-*stalled
+			}
 			if m.doom.CompareAndSwap(true, false) {
 				s.plug(m.node, nil)
 				m.remains.Store(disk.CrashClone(vfs.CrashCloneCfg{}))

@@ -333,6 +333,31 @@ func TestEitherFencerRecoversFromTheOther(t *testing.T) {
 	})
 }
 
+// x is saved on B and C, and A shows it while its own fsync is still pending. If A
+// vouched for that and lost power, a wiped B would recover from it without x.
+func TestAFencerVouchesOnlyForWhatIsOnItsDisk(t *testing.T) {
+	inShard(t, options{storeBytes: 1 << 20}, func(s *shard) {
+		s.save(y.with(1))
+		stalled := make(chan struct{})
+		s.machines[A].stalled.Store(&stalled)
+		s.save(x.with(1))
+		s.crash(C)
+		time.Sleep(time.Minute)
+		remains := s.backup(A)
+		close(stalled)
+		s.restore(A, remains)
+		s.wipe(B)
+		s.start(A, B)
+		time.Sleep(time.Minute)
+		if s.status(A).Ready && s.status(B).Ready {
+			s.expect(x, vote(1), vote(1), nothing)
+		}
+		s.start(C)
+		s.awaitVoting(A, B, C)
+		s.expect(x, vote(1), vote(1), vote(1))
+	})
+}
+
 func TestFencersThatDisagreeDoNotCover(t *testing.T) {
 	inShard(t, options{repair: time.Second}, func(s *shard) {
 		s.plant(x.with(2), A, C) // saved
