@@ -26,7 +26,7 @@ func (c *Credit) Changed() <-chan struct{} { return c.changed }
 func (c *Credit) State() (available Grant, queued int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return Grant{c.bytes, c.frame}, c.queued
+	return Grant{Bytes: c.bytes, Frame: c.frame}, c.queued
 }
 
 // Add takes in a grant.

@@ -10,6 +10,8 @@ import (
 type Grant struct {
 	Bytes int // more credit, counted in buffer sizes
 	Frame int // the frame size that the receiver wants from now on
+	// Leeway is how long the grant can wait for others without being missed.
+	Leeway time.Duration
 }
 
 // SteadyWindow is the size to which even a slow reader's window grows, memory
@@ -73,7 +75,8 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 	if w.consumed < w.frame {
 		return Grant{}, false
 	}
-	decay := math.Exp(-float64(now.Sub(w.granted)) / float64(w.limits.Horizon))
+	interval, spare := now.Sub(w.granted), w.outstanding >= w.frame
+	decay := math.Exp(-float64(interval) / float64(w.limits.Horizon))
 	w.recent, w.granted = w.recent*decay+float64(w.consumed), now
 
 	w.total += w.consumed
@@ -82,7 +85,11 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 	if starved { // a window of one frame would cost a round trip for each
 		target = max(target, 2*w.limits.Floor)
 	}
-	return w.resize(max(w.limits.Floor, min(target, w.limits.Max, w.share()))), true
+	grant := w.resize(max(w.limits.Floor, min(target, w.limits.Max, w.share())))
+	if spare { // the frame still to come lasts about as long as this one did
+		grant.Leeway = interval / 8
+	}
+	return grant, true
 }
 
 func (w *Window) share() int { return w.limits.Floor + w.account.FairShare()/w.limits.Siblings }

@@ -82,14 +82,26 @@ func (in *Inbound) Need() (bytes int) {
 	return bytes
 }
 
-// Grant sends credit.
+// The range of delays for which a grant is held back.
+const (
+	minLeeway = 5 * time.Millisecond
+	maxLeeway = 100 * time.Millisecond
+)
+
+// Grant sends credit. Slow streams on one link send theirs together, so that the
+// peer wakes once for them all, and answers with one write.
 func (in *Inbound) Grant(g flow.Grant) {
 	in.mu.Lock()
 	in.credit += g.Bytes
 	over := in.outcome != nil
 	in.mu.Unlock()
-	if !over {
-		in.link.send(kindCredit, in.id, g.Bytes, g.Frame)
+	m := message{header: header{kind: kindCredit, id: in.id, a: uint32(g.Bytes), b: uint32(g.Frame)}}
+	switch {
+	case over:
+	case g.Leeway >= minLeeway && in.link.isShared():
+		in.link.outbox.putWithin(m, min(g.Leeway, maxLeeway))
+	default:
+		in.link.outbox.put(m)
 	}
 }
 

@@ -144,6 +144,13 @@ func (l *link) add(id uint64, e exchange) {
 	}
 }
 
+// isShared reports whether l has so many exchanges that waiting for company pays.
+func (l *link) isShared() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.exchanges) > 8
+}
+
 func (l *link) remove(id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/flow"
 )
@@ -27,10 +28,16 @@ type outbox struct {
 	urgent []message
 	// bulk travels on whichever connection is free.
 	bulk []message
+	// due is when the held messages among urgent must leave. It is zero if there are none.
+	due   time.Time
+	timer *time.Timer
 }
 
 func newOutbox() *outbox {
-	return &outbox{wakeFirst: make(chan struct{}, 1), wakeAny: make(chan struct{}, 1)}
+	o := &outbox{wakeFirst: make(chan struct{}, 1), wakeAny: make(chan struct{}, 1)}
+	o.timer = time.AfterFunc(time.Hour, func() { flow.Signal(o.wakeFirst) })
+	o.timer.Stop()
+	return o
 }
 
 func (o *outbox) put(m message) {
@@ -45,6 +52,20 @@ func (o *outbox) put(m message) {
 	default:
 		o.bulk = append(o.bulk, m)
 		flow.Signal(o.wakeAny)
+	}
+}
+
+// putWithin queues a small message that leaves with the next one, or after delay.
+func (o *outbox) putWithin(m message, delay time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return
+	}
+	o.urgent = append(o.urgent, m)
+	if due := time.Now().Add(delay); o.due.IsZero() || due.Before(o.due) {
+		o.due = due
+		o.timer.Reset(delay)
 	}
 }
 
@@ -82,6 +103,10 @@ func (o *outbox) take(dst []message, first bool) []message {
 		}
 		dst = append(dst, o.urgent[:n]...)
 		o.urgent = slices.Delete(o.urgent, 0, n)
+		if !o.due.IsZero() {
+			o.due = time.Time{}
+			o.timer.Stop()
+		}
 	}
 	if len(o.bulk) > 0 {
 		dst = append(dst, o.bulk[0])
