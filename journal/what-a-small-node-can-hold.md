@@ -16,6 +16,9 @@ Both grow with the number of cores: each has its own caches and pooled buffers, 
 | Collect before each large allocation | Not built. It would cover write bodies, and not the garbage of parsing selectors. |
 | A smaller ledger | Not built. It would lower every limit, on machines with few cores too. |
 
+At full size, all loads together killed no node in two runs on a busy machine. The root peaked at 53 and 54 MiB. A storage node peaked at 48 MiB in one run,
+and at 63 in the other. That peak is not explained: in the run that was traced, no heap passed 36 MB.
+
 ## A regular expression costs what it compiles to
 
 A selector was charged 128 bytes for each byte of its expressions. Measuring the heap showed that short ones can be the costliest:
