@@ -41,3 +41,7 @@ they broke such a tie between them. The simulation found two ways in which that 
 Patching the second would leave a third, after the fence is lifted. So the rule is gone (`TestFencersDoNotBreakATieAlone`): a vote is
 overwritten only if the other two outvote it, or in a tie of three that an old disk would only repeat. The price is that writers racing
 through different servers while a replica is down leave a sample undecided until it returns (see [settling](settling-casts-the-lost-vote.md)).
+
+A later reading found a third gap. A store shows a write before its fsync ends, so a fencer could find its digests equal to its partner's,
+record the cover, and lose the sample in a power cut (`TestAFencerVouchesOnlyForWhatIsOnItsDisk`). Every comparison now ends with an fsync.
+The simulation's fsyncs took no time, so 200,000 schedules had missed it. In `TestHarshSimulation` they stall, and 8 of 300 find it.

@@ -8,7 +8,7 @@ At first `sluice settle` overwrote every replica that differed with the operator
   tie for it (`TestAnOldDiskDoesNotUndoASettlement`). C might also have held the 1, saved.
 - **A late call.** A try that had timed out arrived after a second one with the other value, and replaced it (`TestALateSettlementIsVoid`).
 
-The simulation missed the last two because its operator came only after all faults had ended. `TestOperatorSimulation` settles among them.
+The simulation missed the last two because its operator came only after all faults had ended. `TestHarshSimulation` settles among them.
 
 | Option | |
 |---|---|
@@ -26,7 +26,7 @@ same in both histories. A writer that sends 1 again proves nothing about the wri
 backup taken just before the vote.
 
 One case was knowable and is now decided. Once A and B have both covered a fence on C, they agree on all that C helped to save, so a later
-split holds no saved value. C breaks it on any disk, unless it has voted since (the mutant "a fence excuses for ever").
+split holds no saved value. C breaks it on any disk, unless it has voted since (`TestAFencedReplicaBreaksTiesOnAnyDisk`).
 
 Two ways to do more were not built:
 

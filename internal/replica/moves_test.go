@@ -96,7 +96,7 @@ func (s *schedule) rove() {
 // stray is a write that reaches one replica only, whose disk is then backed up. At
 // times that disk is lost at once, and the backup alone remembers the write.
 func (s *schedule) stray(i int) {
-	if !s.status(i).Voting {
+	if !s.status(i).Voting || s.machines[i].stalled.Load() != nil {
 		return
 	}
 	p := s.newPoint()
@@ -107,6 +107,37 @@ func (s *schedule) stray(i int) {
 		s.spoil(i)
 		s.start(i)
 	}
+}
+
+// harass makes the moves that only harsh schedules have.
+func (s *schedule) harass() {
+	i := s.random.IntN(quorum.Size)
+	switch m, n := s.machines[i], s.random.IntN(100); {
+	case n < 25:
+		s.operate()
+	case n < 33 && s.live(i) != nil:
+		s.note("stall", m.node.Name)
+		m.stall()
+		s.write()
+		if s.roving && n < 29 { // long enough for a fence, and then the power fails
+			time.Sleep(2 * s.maxDelay)
+			s.heals = append(s.heals, s.isolate(quorum.Peers(i)[s.random.IntN(2)]))
+			time.Sleep(fenceAfter + 2*heartbeat)
+			s.crashStalled(i)
+		}
+	case n < 45 && m.stalled.Load() != nil:
+		s.crashStalled(i)
+	case n < 75:
+		m.resume()
+	}
+}
+
+// crashStalled loses what a replica has shown and not synced, and a peer's disk with it.
+func (s *schedule) crashStalled(i int) {
+	s.note("crash while stalled", s.machines[i].node.Name)
+	s.crash(i)
+	s.spoil(quorum.Peers(i)[s.random.IntN(2)])
+	s.start(i)
 }
 
 // operate settles a sample that some replicas differ on. The operator has heard every

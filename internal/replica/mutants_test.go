@@ -28,8 +28,8 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			"return Contested()", "return a"},
 		"an old disk is trusted": {"quorum/recovery.go",
 			"case own.Held && memory != Nothing,", "case own.Held,"},
-		"a fence excuses for ever": {"quorum/recovery.go",
-			" && fence > joined[self]", ""},
+		"a cover before the fsync": {"peers.go",
+			"err = d.Sync(ctx)", ""},
 		"a fence without a sync": {"watch.go",
 			"r.pull(ctx, s, answers, nil)", "r.pull(ctx, s, greetings{}, nil)"},
 		"a rejoin through one fencer": {"recover.go",
@@ -41,7 +41,11 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			failures := planted.Failures(t, "TestSimulation", "broken promise", "-schedules", fmt.Sprint(*schedules))
+			test := "TestSimulation"
+			if name == "a cover before the fsync" {
+				test = "TestHarshSimulation" // whose fsyncs stall
+			}
+			failures := planted.Failures(t, test, "broken promise", "-schedules", fmt.Sprint(*schedules))
 			t.Logf("%d of %d schedules fail, for instance: %s", len(failures), *schedules, failures[0])
 		})
 	}

@@ -8,7 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/replica/quorum"
 	"kestrelgrid.example/sluice/internal/replica/reconcile"
 	"kestrelgrid.example/sluice/internal/replica/wire"
+	storedisk "kestrelgrid.example/sluice/internal/store/disk"
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
@@ -51,7 +51,7 @@ type Replica struct {
 	nodes [quorum.Size]*topology.Node
 
 	// mu is held to change the standing, and to do what is safe only while it stays.
-	mu       sync.Mutex
+	mu       storedisk.Gate
 	standing atomic.Pointer[standing]
 
 	contacts contacts
@@ -77,7 +77,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{
 		cfg: cfg, self: cfg.Self.Replica, nodes: cfg.Topology.Replicas(cfg.Self.Shard),
-		wake: make(chan struct{}, 1), done: make(chan struct{}),
+		mu: storedisk.NewGate(), wake: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	r.contacts.reset(time.Now())
 	if err := r.mount(); err != nil {

@@ -70,8 +70,7 @@ type machine struct {
 	replica *Replica // nil while it is down
 	starts  uint64
 
-	full atomic.Bool
-	// stalled, while it is open, holds up every fsync of the log.
+	full    atomic.Bool
 	stalled atomic.Pointer[chan struct{}]
 	// doom makes the next fsync a power cut, and remains is then what survives it.
 	doom    atomic.Bool
@@ -192,14 +191,28 @@ func (s *shard) crash(replicas ...int) {
 		m.doom.Store(false)
 		m.disk = s.backup(i)
 		m.remains.Store(nil)
+		m.resume()
 		_ = m.replica.Close() // on a disk that nobody will see again
 		m.replica = nil
+	}
+}
+
+// stall holds up the fsyncs of the log, until resume or a crash.
+func (m *machine) stall() {
+	stalled := make(chan struct{})
+	m.stalled.CompareAndSwap(nil, &stalled)
+}
+
+func (m *machine) resume() {
+	if stalled := m.stalled.Swap(nil); stalled != nil {
+		close(*stalled)
 	}
 }
 
 // stop ends a replica in good order.
 func (s *shard) stop(replica int) {
 	if r := s.live(replica); r != nil {
+		s.machines[replica].resume()
 		synctest.Wait()
 		s.must(r.Close())
 	}

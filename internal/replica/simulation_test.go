@@ -38,14 +38,14 @@ func TestSimulation(t *testing.T) {
 	simulateAll(t, false, "saved", "refused", "failed", "wipe", "old disk", "covering", "two of three ready")
 }
 
-// TestOperatorSimulation adds an operator, who settles samples in the midst of the faults.
-func TestOperatorSimulation(t *testing.T) {
-	simulateAll(t, true, "settled", "not settled", "wipe", "old disk")
+// TestHarshSimulation adds fsyncs that stall, and an operator who settles samples in the midst of the faults.
+func TestHarshSimulation(t *testing.T) {
+	simulateAll(t, true, "settled", "not settled", "stall", "wipe", "old disk")
 }
 
-func simulateAll(t *testing.T, operator bool, expected ...string) {
+func simulateAll(t *testing.T, harsh bool, expected ...string) {
 	if *replay != 0 {
-		simulate(t, *replay, operator, true)
+		simulate(t, *replay, harsh, true)
 		return
 	}
 	count := scheduleCount()
@@ -55,7 +55,7 @@ func simulateAll(t *testing.T, operator bool, expected ...string) {
 		for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				seen := simulate(t, seed, operator, false).seen
+				seen := simulate(t, seed, harsh, false).seen
 				mu.Lock()
 				defer mu.Unlock()
 				for event, n := range seen {
@@ -109,13 +109,13 @@ type schedule struct {
 	trace   []string
 }
 
-func simulate(t *testing.T, seed uint64, operator, verbose bool) *schedule {
+func simulate(t *testing.T, seed uint64, harsh, verbose bool) *schedule {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &schedule{
 		random: random, roving: seed%3 == 0, racing: pick(random, 0, 0.2, 0.6, 0.95), bad: -1, seen: map[string]int{},
 		sent: map[point][]quorum.Vote{}, saved: map[point]quorum.Vote{}, refused: map[point][]quorum.Vote{},
 	}
-	if operator {
+	if harsh && seed%2 == 0 {
 		s.racing = max(s.racing, 0.6)
 	}
 	o := options{
@@ -142,8 +142,8 @@ func simulate(t *testing.T, seed uint64, operator, verbose bool) *schedule {
 			move()
 			time.Sleep(s.pause())
 			s.check()
-			if operator && random.IntN(4) == 0 {
-				s.operate()
+			if harsh {
+				s.harass()
 			}
 		}
 		if !s.t.Failed() {
@@ -246,6 +246,8 @@ func (s *schedule) finish() {
 	}
 	s.setMaxDelay(time.Millisecond)
 	for i, m := range s.machines {
+		m.resume()
+		synctest.Wait()
 		if m.doom.Store(false); s.live(i) == nil {
 			s.crash(i)
 			s.start(i)

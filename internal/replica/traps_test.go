@@ -338,14 +338,11 @@ func TestEitherFencerRecoversFromTheOther(t *testing.T) {
 func TestAFencerVouchesOnlyForWhatIsOnItsDisk(t *testing.T) {
 	inShard(t, options{storeBytes: 1 << 20}, func(s *shard) {
 		s.save(y.with(1))
-		stalled := make(chan struct{})
-		s.machines[A].stalled.Store(&stalled)
+		s.machines[A].stall()
 		s.save(x.with(1))
 		s.crash(C)
 		time.Sleep(time.Minute)
-		remains := s.backup(A)
-		close(stalled)
-		s.restore(A, remains)
+		s.crash(A)
 		s.wipe(B)
 		s.start(A, B)
 		time.Sleep(time.Minute)
