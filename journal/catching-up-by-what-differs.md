@@ -20,6 +20,8 @@ What went wrong on the way (432 million samples, on a busy machine):
   the store at once, not two, gave 97 to 119.
 - The bucket sums were one call for a whole day, with a timeout of five minutes. One schedule in 10,000 lost that call, and repair and fencing
   stood still. They are now paged like everything else.
+- One series of a million samples over 174 days took 0.81 s to refill, most of it in JSON for the digests of its minutes. With binary digests,
+  and none by the minute for a day that is nearly all missing, it takes 0.23 s; a start with nothing to copy takes 0.16.
 - Under live writes the current minute always differs, by the writes on their way. Repair reads a minute only once its three digests have
   stood still for a round, and only once for those digests, so a contested sample does not cause a pass every round.
 

@@ -30,10 +30,7 @@ func (r *Replica) handlePeers() {
 	serve(r, wire.Digests, func(req wire.DigestsRequest) (wire.Pin, int) { return req.Pin, 0 },
 		func(ctx context.Context, local reconcile.Local, req wire.DigestsRequest) ([]byte, error) {
 			cells, err := local.Cells(ctx, req)
-			if err != nil {
-				return nil, err
-			}
-			return json.Marshal(cells)
+			return wire.AppendCells(nil, cells), err
 		})
 	serve(r, wire.Read, func(req wire.ReadRequest) (wire.Pin, int) { return req.Pin, req.Bytes },
 		func(ctx context.Context, local reconcile.Local, req wire.ReadRequest) ([]byte, error) {

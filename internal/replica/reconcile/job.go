@@ -25,8 +25,8 @@ import (
 
 // A Cell is a day or a minute, with each replica's digest of it.
 type Cell struct {
-	Start   int64
-	Digests [quorum.Size]digest.Digest
+	Start, Width int64
+	Digests      [quorum.Size]digest.Digest
 }
 
 // Progress counts what jobs have done. It may be read while one runs.
@@ -113,7 +113,12 @@ func (j *Job) search(ctx context.Context, found func(run)) error {
 			if !j.differs(day) {
 				continue
 			}
-			minutes, _, err := j.cells(ctx, wire.Span{Start: day.Start, End: day.Start + digest.Day - 1}, digest.Minute)
+			// Where nearly all of a day is missing, its minutes could save little.
+			if whole := (run{day}); j.Wanted == nil && whole.count(j.Self)*sparse < whole.most() {
+				found(whole)
+				continue
+			}
+			minutes, _, err := j.cells(ctx, run{day}.span(), digest.Minute)
 			if err != nil {
 				return err
 			}
@@ -142,7 +147,7 @@ func (j *Job) cells(ctx context.Context, span wire.Span, width int64) (_ []Cell,
 		}
 		for _, c := range list {
 			cell := byStart[c.Start]
-			cell.Start, cell.Digests[i] = c.Start, c.Digest
+			cell.Start, cell.Width, cell.Digests[i] = c.Start, width, c.Digest
 			byStart[c.Start] = cell
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	sparse = 8
 )
 
-// A run is a stretch of one day's minutes that is reconciled in one pass over its series.
+// A run is a day, or a stretch of its minutes, that is reconciled in one pass over its series.
 type run []Cell
 
 // runs returns a few runs that hold every wanted minute.
@@ -47,7 +47,8 @@ func runs(minutes []Cell, wanted func(Cell) bool) []run {
 }
 
 func (r run) span() wire.Span {
-	return wire.Span{Start: r[0].Start, End: r[len(r)-1].Start + digest.Minute - 1}
+	last := r[len(r)-1]
+	return wire.Span{Start: r[0].Start, End: last.Start + last.Width - 1}
 }
 
 // count returns how many samples a replica holds.
@@ -58,6 +59,9 @@ func (r run) count(replica int) (n int64) {
 	return n
 }
 
+// most returns how many samples the fullest replica holds.
+func (r run) most() int64 { return max(r.count(0), r.count(1), r.count(2)) }
+
 func (r run) same(i, j int) bool {
 	return !slices.ContainsFunc(r, func(c Cell) bool { return c.Digests[i] != c.Digests[j] })
 }
@@ -65,9 +69,8 @@ func (r run) same(i, j int) bool {
 func (j *Job) reconcileRun(ctx context.Context, r run) error {
 	m := merge{job: j, twin: [quorum.Size]int{0, 1, 2}}
 	sources := j.Sources
-	var most int64
 	for i := range sources {
-		if most = max(most, r.count(i)); r.count(i) == 0 {
+		if r.count(i) == 0 {
 			sources[i] = nil
 		}
 	}
@@ -77,7 +80,7 @@ func (j *Job) reconcileRun(ctx context.Context, r run) error {
 	}
 	req := wire.ReadRequest{Span: r.span(), Bytes: j.PageBytes}
 	// A sample takes a byte or more, so below this one page holds about everything.
-	if own := r.count(j.Self); own > int64(j.PageBytes/128) && (most-own)*sparse < most {
+	if own, most := r.count(j.Self), r.most(); own > int64(j.PageBytes/128) && (most-own)*sparse < most {
 		var err error
 		if req.Buckets, err = j.differingBuckets(ctx, sources, req.Span); err != nil {
 			return err

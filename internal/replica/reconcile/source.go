@@ -29,23 +29,30 @@ type Remote struct {
 
 // Cells implements Source.
 func (r Remote) Cells(ctx context.Context, req wire.DigestsRequest) ([]digest.Cell, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
 	req.Pin = r.Pin
-	return wire.CallJSON[[]digest.Cell](ctx, r.Network, r.Node, wire.Digests, req)
+	encoded, err := r.call(ctx, wire.Digests, req)
+	if err != nil {
+		return nil, err
+	}
+	return wire.ParseCells(encoded)
 }
 
 // Read implements Source.
 func (r Remote) Read(ctx context.Context, req wire.ReadRequest) (wire.Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
 	req.Pin = r.Pin
-	encoded, err := json.Marshal(req)
+	encoded, err := r.call(ctx, wire.Read, req)
 	if err != nil {
 		return wire.Page{}, err
 	}
-	if encoded, err = r.Network.Call(ctx, r.Node, wire.Read, encoded); err != nil {
-		return wire.Page{}, err
-	}
 	return wire.ParsePage(encoded)
+}
+
+func (r Remote) call(ctx context.Context, method string, req any) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	encoded, err := json.Marshal(req)
+	if err != nil {
+		return nil, err
+	}
+	return r.Network.Call(ctx, r.Node, method, encoded)
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"kestrelgrid.example/sluice/internal/replica/quorum"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/store/digest"
@@ -47,6 +49,28 @@ type DigestsRequest struct {
 
 // MaxCells is more than the minutes of a day.
 const MaxCells = 2048
+
+const cellBytes = 3 * 8
+
+// AppendCells appends the answer to a DigestsRequest to dst.
+func AppendCells(dst []byte, cells []digest.Cell) []byte {
+	for _, c := range cells {
+		dst = le.AppendUint64(le.AppendUint64(le.AppendUint64(dst, uint64(c.Start)), uint64(c.Count)), c.Sum)
+	}
+	return dst
+}
+
+// ParseCells reads what AppendCells wrote.
+func ParseCells(src []byte) ([]digest.Cell, error) {
+	if len(src)%cellBytes != 0 || len(src) > MaxCells*cellBytes {
+		return nil, malformed("list of digests")
+	}
+	cells := make([]digest.Cell, 0, len(src)/cellBytes)
+	for c := range slices.Chunk(src, cellBytes) {
+		cells = append(cells, digest.Cell{Start: int64(le.Uint64(c)), Digest: digest.Digest{Count: int64(le.Uint64(c[8:])), Sum: le.Uint64(c[16:])}})
+	}
+	return cells, nil
+}
 
 // A ReadRequest asks for the next Page of a span.
 type ReadRequest struct {

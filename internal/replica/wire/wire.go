@@ -18,7 +18,7 @@ const (
 	Correct  = "replica.correct"  // AppendView and a batch → nothing
 	Settle   = "replica.settle"   // SettleRequest → nothing
 	Hello    = "replica.hello"    // Greeting → Greeting
-	Digests  = "replica.digests"  // DigestsRequest → []digest.Cell
+	Digests  = "replica.digests"  // DigestsRequest → AppendCells
 	Read     = "replica.read"     // ReadRequest → Page
 	Peek     = "replica.peek"     // PeekRequest → quorum.Vote
 	Override = "replica.override" // nothing → OverrideReply

@@ -6,6 +6,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/replica/quorum"
 	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/store/digest"
 )
 
 func FuzzAck(f *testing.F) {
@@ -39,6 +40,16 @@ func FuzzHeaders(f *testing.F) {
 		}
 		if room, rest, err := CutWriteHeader(encoded); err == nil && !bytes.Equal(append(AppendWriteHeader(nil, room), rest...), encoded) {
 			t.Fatalf("%x reads as room for %d", encoded, room)
+		}
+	})
+}
+
+func FuzzCells(f *testing.F) {
+	f.Add(AppendCells(nil, []digest.Cell{{Start: -1, Digest: digest.Digest{Count: 2, Sum: 3}}, {}}))
+	f.Add([]byte("short"))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if cells, err := ParseCells(encoded); err == nil && !bytes.Equal(AppendCells(nil, cells), encoded) {
+			t.Fatalf("%x came back as %v", encoded, cells)
 		}
 	})
 }
