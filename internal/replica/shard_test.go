@@ -206,6 +206,7 @@ func (m *machine) stall() {
 func (m *machine) resume() {
 	if stalled := m.stalled.Swap(nil); stalled != nil {
 		close(*stalled)
+		synctest.Wait() // for all that was held up
 	}
 }
 

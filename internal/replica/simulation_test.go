@@ -247,7 +247,6 @@ func (s *schedule) finish() {
 	s.setMaxDelay(time.Millisecond)
 	for i, m := range s.machines {
 		m.resume()
-		synctest.Wait()
 		if m.doom.Store(false); s.live(i) == nil {
 			s.crash(i)
 			s.start(i)
