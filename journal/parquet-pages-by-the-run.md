@@ -19,7 +19,7 @@ The first row is commit a82da90, "Encode CSV, Arrow and Parquet in independent b
 It is three times as fast as the earlier experiment suggested, with five columns and a newer library, but still costs more than twice the rest of the export.
 A row writer hashes the labels of every row, and a series has 1,440 rows with the same ones.
 
-The library still does the delta and bit packing, the Thrift, and all reading, so `verify` checks our pages with code that did not write them.
+The library still does the bit packing, uneven timestamps, the footer, and all reading, so `verify` checks our pages with code that did not write them.
 
 ## Choices inside
 
@@ -36,3 +36,12 @@ The library still does the delta and bit packing, the Thrift, and all reading, s
 One binary runs as 2,841 processes. Linked alone into an empty server, parquet-go adds 3.5 MB of binary, 124 KB of heap at start and 1.6 ms; arrow-go's `ipc` adds 5.2 MB, 33 KB and 1.5 ms
 (`GODEBUG=inittrace=1`). In the real binary, where they share dependencies, both together take about 1.5 ms and 128 KB: 4 CPU-seconds and 360 MB for the whole tree.
 That did not justify writing readers of our own.
+
+## A page for each series has a price
+
+On an idle machine, 3 million series took 1.64 times as long as Parquet on disk as to nowhere (8.8 and 9.1 s against 5.4 and 5.5), with 26 of 32 cores busy. So CPU still counted. In the client's profile,
+the library's delta encoder and the reflection in its Thrift encoder stood out, both because each series has a page of timestamps. The delta encoder also pads its last block with zeros,
+which makes that block some 40 bits wide.
+
+"Write Parquet's page headers and even timestamps directly" does those two by hand, in 60 lines that are tested against the library. The client went from 19.3 to 17.1 ns a sample, the files from 3.02 to 2.93 bytes, and the ratio
+to 1.52. The largest item left is the dictionary's look-ups, at a sixth of the encoder.

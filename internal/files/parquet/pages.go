@@ -8,7 +8,7 @@ import (
 )
 
 // Each long series has a page of timestamps to itself. At that rate the library's
-// general encoders for the two things in this file cost a fifth of the writing.
+// general encoders for the two things in this file cost a tenth of the writing.
 
 // A pageHeader is the fields of a format.PageHeader that the Encoder uses.
 type pageHeader struct {
