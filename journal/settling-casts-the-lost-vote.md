@@ -20,7 +20,7 @@ The price is that settling takes all three replicas. One that is gone for good i
 
 ## When a sample is contested
 
-Under racing writers, wipes and crashes, `sluice check` met a contested sample every 10 to 20 s. The state is always the same: A holds 1,
+Under racing writers, wipes and crashes, `sluice-check` leaves contested samples: 42 in a run with 177 faults. They begin in one state: A holds 1,
 B holds 2, and C returns with no vote. If C may have forgotten one, either value may have had its 204, and the three disks look the
 same in both histories. A writer that sends 1 again proves nothing about the writer of 2. Even an intact disk after a crash looks like a
 backup taken just before the vote.
@@ -34,3 +34,5 @@ Two ways to do more were not built:
 |---|---|
 | While a replica is down, write to the other two in turn, so that they cannot split | Two fsyncs in a row for every write, and a dead replica must not slow writes. |
 | Record with each sample the incarnations under which it came | Bytes on every sample. It would decide only the splits that arise during C's catch-up. |
+
+With these rules, seeds 700,000 to 899,999 pass both simulations.
