@@ -22,7 +22,7 @@ TLS, disks, writes or limit on CPU, and takes 30 s on 8 cores. One query covers 
 | Topology: file, heap, time to parse | 0.4 MiB, 0.6 MiB, 8 ms | 4.3 MiB, 6.2 MiB, 49 ms | about the same |
 
 So no node's share of a query grows, except the root's, and a fourth tier cures that. It costs a hop, and one more silence to wait out when a machine
-that served several tiers is lost. A 2 GiB root has room for the least memory of about 200 whole-fleet queries on three tiers, and over 3,000 on four.
+that served several tiers is lost. A 2 GiB root has room for about 170 such readers on three tiers, and 2,600 on four.
 **Add the fourth tier for crowds of slow readers or for small roots; for a few exports, three will do.**
 
 ## Measured on 2,400 nodes, and multiplied

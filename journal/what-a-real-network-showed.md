@@ -19,10 +19,13 @@ Loopback had hidden it. In a simulation of 200 shards at 20 ms, 36 MB took 4.6 s
 ## Lost packets on the client's connections
 
 With twelve connections, the root sent up to a fifth of its bytes twice: they overflow the link. When a packet is lost twice, TCP's back-off pauses the export for about 0.7 s.
-That, and not the faults that we caused, was behind the longest pauses.
+If it stays stuck, the client asks again. Every pause above 1 s came in a run where that happened, with or without a fault.
 
 We tried giving up four connections after each wait of 180 ms (the commit "Try giving up stripes after a stall"). Over eight parts each, on the same machines, the mean of the
 longest pauses fell from 0.45 to 0.39 s, but the mean time rose from 27 to 32 s, since four connections at times carried only 125 MB/s. We kept the rate.
+
+The opposite, keeping all twelve without a trial, gave a mean of 31 s against 33 s over 16 parts each, and pauses of 0.51 against 0.60 s. That is within the noise of these links, so
+nothing changed; but the trials have yet to show that they pay. Not tried: sending a stuck connection's frame again on another, which would spare the client from asking again.
 
 ## A wrong guess: TLS's small writes
 
