@@ -20,8 +20,7 @@ const (
 	Samples Content = iota
 	// Digests asks a replica for the pieces' summaries alone, as Digest records.
 	Digests
-	// Keys asks for a Name record for each series with a sample in the range that
-	// After does not cover.
+	// Keys asks for a Name record for each series with a sample in the range.
 	Keys
 	// LabelNames asks for a Name record for each label name of the selected
 	// series. Its key is that one field (series.AppendField).

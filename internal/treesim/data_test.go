@@ -163,7 +163,9 @@ func (s *scan) Next() (stream.Record, error) {
 				s.samples = chunk.Samples{}
 				continue
 			}
-			s.samples = s.samples.Between(s.req.After.Time+1, s.req.End)
+			if s.req.Content != stream.Keys { // a Name lies at the end of its series
+				s.samples = s.samples.Between(s.req.After.Time+1, s.req.End)
+			}
 		}
 		switch {
 		case !s.filter.Matches(next.key) || s.samples.Len() == 0:

@@ -162,7 +162,7 @@ func pointsOf(s stored, req stream.Request, filter selector.Filter) (points []po
 	}
 	for i, t := range s.Times {
 		switch {
-		case t < req.Start || t > req.End || req.After.Covers(series.Cursor{Key: s.key, Time: t}):
+		case t < req.Start || t > req.End:
 		case req.Content == stream.Keys:
 			return []point{{Cursor: series.Cursor{Key: s.key, Time: series.EndOfSeries}}}
 		default:

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -166,7 +167,7 @@ func broadExpressions(ctx context.Context, r *rig) error {
 	// A short expression may compile to megabytes. Many at once must wait their turn.
 	const costly = `[\pL0]{0,50}`
 	want, crowd := f.trailer(regexp.MustCompile("^"+costly+"$").MatchString), *r
-	crowd.shared = true
+	crowd.shared, crowd.served = true, new(atomic.Pointer[time.Time])
 	var group errgroup.Group
 	for range 40 {
 		group.Go(func() error {

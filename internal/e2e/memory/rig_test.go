@@ -3,13 +3,14 @@ package memory_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,8 +39,8 @@ type rig struct {
 	generated string
 	// shared says that other loads run too, so a query may be told to come again.
 	shared bool
-	// served holds, by path, when a request last succeeded.
-	served *sync.Map
+	// served, in a crowd of equal requests, is when one of them last succeeded.
+	served *atomic.Pointer[time.Time]
 }
 
 func newRig(t *testing.T) *rig {
@@ -47,7 +48,7 @@ func newRig(t *testing.T) *rig {
 	c := e2e.Up(t, append(data, "--shards", "2", "--leaves", "2", "--mids", "1",
 		"--memory", fmt.Sprint(memoryCap), "--storage-memory", fmt.Sprint(memoryCap))...)
 	reference := append([]string{"reference", "--match", generated, "--start", fmt.Sprint(dayStart), "--end", fmt.Sprint(dayEnd)}, data...)
-	return &rig{Cluster: c, t: t, served: new(sync.Map), peaks: c.WatchMemory(), generated: e2e.Run(t, reference...).Succeeded().Stdout}
+	return &rig{Cluster: c, t: t, peaks: c.WatchMemory(), generated: e2e.Run(t, reference...).Succeeded().Stdout}
 }
 
 // report logs the peaks since the last report, and checks them against the cap.
@@ -145,9 +146,10 @@ func (r *rig) save(ctx context.Context, body []byte) error {
 	return response.Body.Close()
 }
 
-// post returns a response of success. It asks again for as long as the status is comeAgain and
-// others get through: a refused client keeps no place in a queue, so one may be unlucky for long.
+// post returns a response of success. It asks again while the status is comeAgain, for a limited time.
+// A crowd shares that limit: a refused client keeps no place in a queue, so one of many may be unlucky for long.
 func (r *rig) post(ctx context.Context, path, contentType string, body []byte, comeAgain int) (*http.Response, error) {
+	served := cmp.Or(r.served, new(atomic.Pointer[time.Time]))
 	for progress := time.Now(); ; time.Sleep(50 * time.Millisecond) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.URL+path, bytes.NewReader(body))
 		if err != nil {
@@ -157,11 +159,11 @@ func (r *rig) post(ctx context.Context, path, contentType string, body []byte, c
 		request.Header.Set("Accept-Encoding", "identity")
 		response, err := r.HTTP.Do(request)
 		if err != nil || response.StatusCode/100 == 2 {
-			r.served.Store(path, time.Now())
+			served.Store(new(time.Now()))
 			return response, err
 		}
-		if last, ok := r.served.Load(path); ok && last.(time.Time).After(progress) {
-			progress = last.(time.Time)
+		if last := served.Load(); last != nil && last.After(progress) {
+			progress = *last
 		}
 		text, _ := io.ReadAll(response.Body)
 		if response.Body.Close(); response.StatusCode != comeAgain || time.Since(progress) > e2e.Patience {

@@ -85,6 +85,7 @@ func TestManyFailedAttemptsDoNotMakeADiskOld(t *testing.T) {
 func TestPlanRecovery(t *testing.T) {
 	sound, lost := &State{View: steady}, &State{View: steady, Lost: true}
 	covering, lifted := &State{View: fenced, Covers: fenced[2]}, &State{View: View{first, first, second}}
+	stale := &State{View: lifted.View, Joined: lifted.View, Covers: fenced[2]}
 	both, justB := []int{1, 2}, []int{1}
 	for name, test := range map[string]struct {
 		self     int
@@ -99,6 +100,7 @@ func TestPlanRecovery(t *testing.T) {
 		"two lost, overridden":    {states: [Size]*State{lost, lost, sound}, override: true, plan: Plan{Register: both, Copy: both}},
 		"two lost, one fenced":    {states: [Size]*State{lost, covering, lost}, plan: Plan{Register: justB, Copy: justB}},
 		"covered by both":         {self: 2, states: [Size]*State{covering, covering, lost}, plan: Plan{Register: []int{0, 1}, Copy: []int{0, 1}, Excused: true}},
+		"covered, voted since":    {self: 2, states: [Size]*State{covering, stale, lost}, plan: Plan{Register: []int{0, 1}, Copy: []int{0, 1}}},
 		"covered by one":          {self: 2, states: [Size]*State{covering, {View: fenced}, lost}, plan: Plan{Register: []int{0, 1}, Copy: []int{0, 1}}},
 		"a peer away":             {states: [Size]*State{sound, sound}, obstacle: PeerAway},
 		"fenced, not yet covered": {states: [Size]*State{sound, {View: fenced}}, obstacle: PeerAway},
