@@ -77,7 +77,9 @@ type wait struct {
 	spare *attempt
 	// headStart counts the ticks left in which only the spare may win.
 	headStart int
-	raced     bool // for being stuck
+	// hailed tells, for each spare that was asked, whether it has answered.
+	hailed map[*topology.Node]func() bool
+	raced  bool // for being stuck
 
 	// tried lists this round's nodes. Once all have failed, a new round starts at retryAt.
 	tried    []*topology.Node
@@ -220,9 +222,28 @@ func (w *wait) newRound(now time.Time) {
 
 // next returns the best node that is not in use and has not been tried in this round.
 func (w *wait) next() (*topology.Node, rank) {
-	return w.route.best(&w.run.suspects, func(node *topology.Node) bool {
+	taken := func(node *topology.Node) bool {
 		return w.current.isOn(node) || w.spare.isOn(node) || w.isRivals(node) || slices.Contains(w.tried, node)
-	})
+	}
+	unheard := func(node *topology.Node) bool { return taken(node) || w.hailed[node] == nil || !w.hailed[node]() }
+	if node, rank := w.route.best(&w.run.suspects, unheard); node != nil {
+		return node, rank
+	}
+	return w.route.best(&w.run.suspects, taken)
+}
+
+// hailSpares asks a subtree's spares for a sign of life before one is needed, so
+// that several frozen servers do not cost a timeout each.
+func (w *wait) hailSpares() {
+	if w.hailed != nil || w.route.tier == 0 {
+		return
+	}
+	w.hailed = make(map[*topology.Node]func() bool)
+	for _, node := range w.route.nodes {
+		if node != w.route.self && node != w.current.node {
+			w.hailed[node] = w.run.cfg.Network.Hail(node)
+		}
+	}
 }
 
 // tick looks after attempts that have neither delivered nor failed.
@@ -242,6 +263,9 @@ func (w *wait) tick(now time.Time) error {
 	}
 	w.reviewPace(now)
 
+	if a.vigil.quiet > 1 {
+		w.hailSpares()
+	}
 	silentFor := a.vigil.silentFor(pulse)
 	if s := w.spare; s != nil && s.vigil.silentFor(s.watch()) > 0 && w.hasNext(now) {
 		w.tried = append(w.tried, s.node)

@@ -3,6 +3,8 @@ package transport
 import (
 	"errors"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/topology"
 )
 
 // A link with open exchanges is broken after leaseTicks ticks of silence, which
@@ -29,6 +31,15 @@ func (s *lease) stop() {
 	if s.timer != nil {
 		s.timer.Stop()
 	}
+}
+
+// Hail pings a node over the link that streams use, and returns a function that
+// reports whether it has been heard from since.
+func (n *Network) Hail(node *topology.Node) (answered func() bool) {
+	l := n.linkTo(node, false)
+	heard := l.heard.Load()
+	l.send(kindPing, 0, 0, 0)
+	return func() bool { return l.heard.Load() != heard }
 }
 
 // renewLease starts watching the peer, unless that is under way. It needs l.mu.

@@ -520,3 +520,19 @@ func TestLargeRecordsDoNotCostARoundTripEach(t *testing.T) {
 		}
 	})
 }
+
+func TestFrozenSparesDoNotCostATimeoutEach(t *testing.T) {
+	s := plain(4000, 1, 4, 1)
+	scenario(t, "three of four leaves", s, func(t *testing.T, c *cluster) {
+		got := c.mustRead(everything(), func(frames int) {
+			if frames == 10 {
+				for _, leaf := range c.topology.Tier(1)[:3] {
+					t.Cleanup(freeze(c, leaf.Name))
+				}
+			}
+		})
+		if got.longestPause > 250*time.Millisecond {
+			t.Errorf("the client saw a pause of %v", got.longestPause)
+		}
+	})
+}
