@@ -12,6 +12,8 @@ const (
 	// slowPeriods in a row make a node worth a trial of another. If it says that
 	// the fault lies further down, it gets as many again for each tier there.
 	slowPeriods = 2
+	// lastingPeriods make even a suspect worth a trial.
+	lastingPeriods = 6
 )
 
 // A pace finds a node that is merely slow. Some input always sets the merge's

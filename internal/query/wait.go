@@ -325,7 +325,10 @@ func (w *wait) considerTrial() {
 	if !w.pace.isSlow() {
 		return
 	}
-	if node, rank := w.next(); node != nil && rank == healthy && w.run.budget.suspicion.Allow() {
+	// A spare that was slow earlier may be the only one, and may have recovered.
+	node, rank := w.next()
+	worthTrying := rank == healthy || rank <= slow && w.pace.lag.periods >= lastingPeriods
+	if node != nil && worthTrying && w.run.budget.suspicion.Allow() {
 		if w.race(node); w.spare != nil {
 			w.headStart, w.spare.onTrial = headStartTicks, true
 		}
