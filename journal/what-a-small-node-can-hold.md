@@ -16,8 +16,11 @@ Both grow with the number of cores: each has its own caches and pooled buffers, 
 | Collect before each large allocation | Not built. It would cover write bodies, and not the garbage of parsing selectors. |
 | A smaller ledger | Not built. It would lower every limit, on machines with few cores too. |
 
-At full size, all loads together killed no node in two runs on a busy machine. The root peaked at 53 and 54 MiB. A storage node peaked at 48 MiB in one run,
-and at 63 in the other. That peak is not explained: in the run that was traced, no heap passed 36 MB.
+At full size, all loads together killed no node in three runs on a busy machine. The root peaked at 53 to 56 MiB, and a storage node at 48, 55 and 63.
+The 63 is not explained: in the run that was traced, no heap passed 36 MB.
+
+Only the last run passed, because overload is not fair. A refused client keeps no place in a queue, so one of 40 costly queries, or of 32 writers of 9 MiB,
+can be refused for over two minutes while its like get through. The test gives each of those two crowds one limit of time, and every other request its own.
 
 ## A regular expression costs what it compiles to
 

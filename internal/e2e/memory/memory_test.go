@@ -185,7 +185,11 @@ func floodOfWrites(ctx context.Context, r *rig) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(written)
-		return r.write(groupCtx, f, 9<<20, 32)
+		crowd := *r
+		if r.shared { // alone, each writer must get its turn in time
+			crowd.served = new(atomic.Pointer[time.Time])
+		}
+		return crowd.write(groupCtx, f, 9<<20, 32)
 	})
 	for range 3 {
 		group.Go(func() error {
