@@ -30,6 +30,6 @@ buffers of 8 MiB. Single files still release pages, since their checkpoints fall
 | Direct | light to middling | 3.4, 2.1, 2.1 | 4.0, 4.0, 4.2 | 28 |
 | Direct, and buffers at full size from the start | heavy | 7.4, 4.5, 5.2 | 6.8, 6.4, 7.2 | 24 |
 
-So with cores to spare the ratio was about 1.9 at this size, and 1.3 when the cores were the limit; [a longer export and cheaper pages](parquet-pages-by-the-run.md#a-page-for-each-series-has-a-price) later met the aim of 1.6. A trace of one 4.2 s run had 2.1 s in copying and waiting for the disk, and about 1 s
+So with cores to spare the ratio was about 1.9 at this size, and 1.3 when the cores were the limit; [a longer export and cheaper pages](parquet-pages-by-the-run.md#a-page-for-each-series-has-a-price) later reached 1.52. Then `none` itself got faster, from 804 to 983 million samples a second, and Parquet did not, so the ratio is 2.0 again. A trace of one 4.2 s run had 2.1 s in copying and waiting for the disk, and about 1 s
 in first touches of the workers' buffers, which the last row removes in part and which a longer export spreads. The result comes sorted by name, so the disk's work is bunched: counters and
 full floats, a third of the samples, hold two thirds of the bytes and run at the disk's 3.4 GB/s while cores idle. Fewer bytes for them (byte-stream-split) is the next thing to try.

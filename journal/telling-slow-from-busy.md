@@ -25,6 +25,8 @@ Each frame says how long its sender waited for its own inputs, so a parent can t
   blamed only if it was waited for three quarters of the time.
 - **"A replica that is not in use is harmless."** The fetches for differing series went to whichever replica ranked first, so a slow spare
   cost 18 ms once in 500 series and was never on trial. Fetches now go to the witness.
+- **"Never try a suspect."** One run in five took twice as long. Our reading is that its slow replica's only spare had been slow in the run before, and was still remembered.
+  A lag of 0.6 s now earns even a suspect a trial, and the worst of six runs then cost 25%.
 - **"False alarms cost one frame."** On a saturated machine they cost 6.2% of all reads. With one processor, the goroutine that writes
   frames did not run until four were queued. So a node could be descheduled holding 5 ms of finished work, look silent, and have it all thrown
   away. Yielding after each frame brought that to 0.6%.

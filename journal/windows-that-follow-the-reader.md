@@ -33,6 +33,9 @@ with huge labels can be refused in mid-stream on a full server, which the client
 
 Credit is counted in buffer sizes (powers of two), not in bytes sent, because that is what a frame occupies.
 
+Idle buffers first went into a `sync.Pool`. It keeps one of each size for each processor, out of the others' reach, so on 32 cores a root's peak crept from 68 MiB
+to 100 when the export was ten times as long. One shared stack of weak pointers for each size gave 49 and 51, and the collector can still take them back.
+
 ## Sharing
 
 Dividing the pool by the number of queries would give a fast export a fifty-first beside fifty slow ones that want nothing. Instead a query
