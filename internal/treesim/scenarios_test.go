@@ -336,7 +336,7 @@ func TestAWitnessNeverConfirmsItself(t *testing.T) {
 // moving to the witness's node. The two must part again before they confirm anything.
 func TestTheDataMovesOntoTheWitness(t *testing.T) {
 	r, s := rand.New(rand.NewPCG(1, 1)), plain(300, 1, 1)
-	s.data.add(stored{keyOf(300, ""), 0, randomSamples(r, 300_000)}, func(i int) (int, float64, bool) { return i, 0, false })
+	s.data.add(stored{keyOf(300, ""), 0, noise(r, 300_000)}, func(i int) (int, float64, bool) { return i, 0, false })
 	for lacking := range 3 {
 		s.data.add(stored{keyOf(301+lacking, ""), 0, randomSamples(r, 10)}, func(int) (int, float64, bool) { return lacking, 0, false })
 	}
@@ -350,6 +350,21 @@ func TestTheDataMovesOntoTheWitness(t *testing.T) {
 					restart()
 					time.Sleep(3 * time.Second) // until it is no longer a suspect
 				} else if c.process("root-0").engine.Stats().Fetches > 0 {
+					c.kill(lost)
+				}
+			})
+		})
+		// A fetch prefers the witness, and leaves it only if that stalls for a moment.
+		scenario(t, fmt.Sprint(cast, " with a stall"), s, func(_ *testing.T, c *cluster) {
+			stalled, lost := c.topology.Replicas(0)[cast/3].Name, c.topology.Replicas(0)[cast%3].Name
+			switches := int64(-1) // when the stall began
+			c.mustRead(everything(), func(int) {
+				switch stats := c.process("root-0").engine.Stats(); {
+				case stats.Fetches == 0:
+				case switches < 0:
+					switches = stats.Switches
+					time.AfterFunc(time.Second, freeze(c, stalled))
+				case stats.Switches > switches:
 					c.kill(lost)
 				}
 			})
