@@ -13,8 +13,8 @@ type schedule struct {
 	// nice is added to the process's niceness.
 	nice int
 	// slack is how late Linux may fire the process's timers. Each time that a Go
-	// process wakes, its monitor thread polls every 20 µs for a while, which in a
-	// crowd costs a fifth of all CPU.
+	// process wakes, its monitor thread polls every 20 µs for a while, which adds
+	// up in a crowd.
 	slack time.Duration
 }
 
