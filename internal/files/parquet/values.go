@@ -11,9 +11,6 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
-// splitSamples is where a page of split values ends, so that it is built within the processor's cache.
-const splitSamples = 4 << 10
-
 // A valueColumn begins each row group with a dictionary, which suits gauges and
 // states, and goes on with split values if they turn out not to repeat. Series
 // come sorted by name, so a row group seldom mixes kinds.
@@ -51,7 +48,7 @@ func (c *valueColumn) addPart(values []float64) {
 		return
 	}
 	c.observe(values)
-	if c.pending = append(c.pending, values...); len(c.pending) >= splitSamples {
+	if c.pending = append(c.pending, values...); len(c.pending) >= pageSamples {
 		c.endPage()
 	}
 }
@@ -88,7 +85,7 @@ func (c *valueColumn) endPage() {
 		var err error
 		c.scratch, err = new(bytestreamsplit.Encoding).EncodeDouble(c.scratch, c.pending)
 		must(err)
-		c.addPage(format.ByteStreamSplit, len(c.pending), c.scratch, appendSnappyRuns)
+		c.addPage(format.ByteStreamSplit, len(c.pending), c.scratch, appendSnappy)
 	}
 	c.indices, c.pending = c.indices[:0], c.pending[:0]
 }
