@@ -1,7 +1,6 @@
 package parquet
 
 import (
-	"github.com/parquet-go/parquet-go/encoding/delta"
 	"github.com/parquet-go/parquet-go/format"
 
 	"kestrelgrid.example/sluice/internal/chunk"
@@ -134,13 +133,7 @@ func (c *timeColumn) endPage() {
 }
 
 func (c *timeColumn) encode(times []int64) {
-	if step, even := chunk.Spacing(times); even {
-		c.scratch = appendEvenDeltas(c.scratch[:0], times[0], step, len(times))
-	} else {
-		var err error
-		c.scratch, err = new(delta.BinaryPackedEncoding).EncodeInt64(c.scratch, times)
-		must(err)
-	}
+	c.scratch = appendDeltas(c.scratch[:0], times)
 	c.addPage(format.DeltaBinaryPacked, len(times), c.scratch, appendLiteral)
 }
 

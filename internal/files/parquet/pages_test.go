@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -31,14 +32,19 @@ func TestPageHeadersAreTheLibrarys(t *testing.T) {
 	}
 }
 
-func TestTheLibraryReadsEvenDeltas(t *testing.T) {
-	const first, step = -90_000, 60_000
-	var want []int64
-	for count := 1; count < 400; count++ {
-		want = append(want, first+step*int64(len(want)))
-		got, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, appendEvenDeltas(nil, first, step, count))
-		if err != nil || !slices.Equal(got, want) {
-			t.Fatalf("%d integers come back as %v (%v)", count, got, err)
+func TestTheLibraryReadsDeltas(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for name, step := range map[string]func() int64{
+		"even":     func() int64 { return 60_000 },
+		"jittered": func() int64 { return 60_000 + r.Int64N(100) },
+		"gaps":     func() int64 { return 60_000 * (1 + r.Int64N(100)/99*77) },
+		"any":      func() int64 { return int64(r.Uint64()) >> r.IntN(64) },
+	} {
+		for want := []int64{-90_000}; len(want) < 2*evenBlockDeltas+3; want = append(want, want[len(want)-1]+step()) {
+			got, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, appendDeltas(nil, want))
+			if err != nil || !slices.Equal(got, want) {
+				t.Fatalf("%s: %d integers come back as %v (%v)", name, len(want), got, err)
+			}
 		}
 	}
 }
