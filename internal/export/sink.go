@@ -122,7 +122,7 @@ type folderSink struct {
 }
 
 func (s *folderSink) write(block []byte) error { return s.folder.Write(block) }
-func (s *folderSink) close()                   { s.folder.Abort() }
+func (s *folderSink) close()                   { s.folder.Close() }
 
 func (s *folderSink) due(bool) bool { return s.folder.Full() || time.Since(s.marked) >= s.interval }
 

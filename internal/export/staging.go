@@ -240,6 +240,7 @@ func (s *staging) sealFolder(c *checkpoint) error {
 		if err != nil {
 			return err
 		}
+		defer folder.Close()
 		part, err := folder.Cut()()
 		if err != nil {
 			return err

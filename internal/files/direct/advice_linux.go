@@ -11,10 +11,4 @@ import (
 // preferHugePages lets a write go out as a few large requests, which doubles its speed.
 func preferHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
-func bypassCache(file *os.File, on bool) {
-	flags := 0
-	if on {
-		flags = unix.O_DIRECT
-	}
-	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags)
-}
+func bypassCache(file *os.File) { _, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) }

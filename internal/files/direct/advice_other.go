@@ -6,4 +6,4 @@ import "os"
 
 func preferHugePages([]byte) {}
 
-func bypassCache(*os.File, bool) {}
+func bypassCache(*os.File) {}

@@ -6,38 +6,69 @@
 package direct
 
 import (
+	"context"
 	"errors"
 	"os"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-// bufferBytes is a multiple of every block size, and of a huge page.
-const bufferBytes = 8 << 20
+const (
+	// bufferBytes is a multiple of blockBytes, and of a huge page.
+	bufferBytes = 8 << 20
+	// buffers keep the disk busy while the writer waits for a core.
+	buffers = 4
+	// blockBytes is a multiple of every disk's block.
+	blockBytes = 64 << 10
+)
 
-// A File fills one buffer while another goes to the disk. So a failed write is
-// reported by a later call. One goroutine uses a File at a time.
+// A Queue is the buffers through which files, one after another, go to the disk.
+// While some are on their way, another is filled.
+type Queue struct {
+	memory []byte // mapped, which aligns it
+	free   chan []byte
+}
+
+// NewQueue returns a Queue, whose buffers cost nothing until they are used.
+func NewQueue() (*Queue, error) {
+	memory, err := unix.Mmap(-1, 0, buffers*bufferBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return nil, err
+	}
+	preferHugePages(memory)
+	q := &Queue{memory, make(chan []byte, buffers)}
+	for buffer := range slices.Chunk(memory, bufferBytes) {
+		q.free <- buffer[:0]
+	}
+	return q, nil
+}
+
+// Close frees q, once all its files are committed or discarded.
+func (q *Queue) Close() { _ = unix.Munmap(q.memory) } // fails only if called twice
+
+// A File is written in the background, so a failed write is reported by a later
+// call. One goroutine uses a File at a time.
 type File struct {
-	file           *os.File
-	memory         []byte // mapped, which aligns it
-	filling, spare []byte
-	writing        errgroup.Group // of spare
+	file    *os.File
+	queue   *Queue
+	filling []byte
+	sent    int64 // the bytes before filling
+	writing *errgroup.Group
+	failure context.Context
 }
 
 // Create creates or empties a file.
-func Create(path string) (*File, error) {
+func (q *Queue) Create(path string) (*File, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	memory, err := unix.Mmap(-1, 0, 2*bufferBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	preferHugePages(memory)
-	bypassCache(file, true)
-	return &File{file: file, memory: memory, filling: memory[:0:bufferBytes], spare: memory[bufferBytes:]}, nil
+	bypassCache(file)
+	f := &File{file: file, queue: q}
+	f.writing, f.failure = errgroup.WithContext(context.Background())
+	return f, nil
 }
 
 // Name returns the path given to Create.
@@ -46,43 +77,48 @@ func (f *File) Name() string { return f.file.Name() }
 // Append adds data to the file.
 func (f *File) Append(data []byte) error {
 	for len(data) > 0 {
+		if f.filling == nil {
+			f.filling = <-f.queue.free
+		}
 		n := min(len(data), bufferBytes-len(f.filling))
-		if f.filling, data = append(f.filling, data[:n]...), data[n:]; len(f.filling) < bufferBytes {
-			break
+		if f.filling, data = append(f.filling, data[:n]...), data[n:]; len(f.filling) == bufferBytes {
+			f.send()
 		}
-		if err := f.writing.Wait(); err != nil {
-			return err
-		}
-		f.filling, f.spare = f.spare[:0], f.filling
-		f.writing.Go(func() error {
-			_, err := f.file.Write(f.spare)
-			return err
-		})
 	}
-	return nil
+	return context.Cause(f.failure)
+}
+
+// send starts writing the buffer that is being filled, in whole blocks.
+func (f *File) send() {
+	buffer, at := f.filling, f.sent
+	f.filling, f.sent = nil, at+int64(len(buffer))
+	f.writing.Go(func() error {
+		defer func() { f.queue.free <- buffer[:0] }()
+		_, err := f.file.WriteAt(buffer[:(len(buffer)+blockBytes-1)/blockBytes*blockBytes], at)
+		return err
+	})
 }
 
 // Commit makes all that was appended durable, and closes f.
 func (f *File) Commit() error {
+	if f.filling != nil {
+		f.send()
+	}
 	err := f.writing.Wait()
 	if err == nil {
-		bypassCache(f.file, false) // the rest is no whole number of blocks
-		_, err = f.file.Write(f.filling)
+		err = f.file.Truncate(f.sent)
 	}
 	if err == nil {
 		err = f.file.Sync()
 	}
-	return errors.Join(err, f.close())
+	return errors.Join(err, f.file.Close())
 }
 
 // Discard closes f and removes its file.
 func (f *File) Discard() error {
 	_ = f.writing.Wait() // what it failed to write is not wanted
-	return errors.Join(f.close(), os.Remove(f.Name()))
-}
-
-func (f *File) close() error {
-	memory := f.memory
-	f.memory, f.filling, f.spare = nil, nil, nil
-	return errors.Join(f.file.Close(), unix.Munmap(memory))
+	if f.filling != nil {
+		f.queue.free <- f.filling[:0]
+	}
+	return errors.Join(f.file.Close(), os.Remove(f.Name()))
 }

@@ -10,13 +10,23 @@ import (
 	"testing"
 )
 
+func newQueue(t *testing.T) *Queue {
+	queue, err := NewQueue()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(queue.Close)
+	return queue
+}
+
 func TestEverySizeIsWrittenWhole(t *testing.T) {
-	data := make([]byte, 3*bufferBytes+1)
+	data := make([]byte, (buffers+1)*bufferBytes+1)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	queue := newQueue(t)
 	for _, size := range []int{0, 1, bufferBytes - 1, bufferBytes, len(data)} {
 		for _, step := range []int{700_001, len(data)} {
 			path := filepath.Join(t.TempDir(), "file")
-			f, err := Create(path)
+			f, err := queue.Create(path)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -32,7 +42,7 @@ func TestEverySizeIsWrittenWhole(t *testing.T) {
 }
 
 func TestFailedWriteFailsTheCommit(t *testing.T) {
-	f, err := Create(filepath.Join(t.TempDir(), "file"))
+	f, err := newQueue(t).Create(filepath.Join(t.TempDir(), "file"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -43,5 +53,16 @@ func TestFailedWriteFailsTheCommit(t *testing.T) {
 	_ = f.writing.Wait()
 	if f.file = good; !errors.Is(f.Commit(), os.ErrInvalid) {
 		t.Error("the file is committed with a hole")
+	}
+}
+
+func TestDiscardedFilesGiveTheirBuffersBack(t *testing.T) {
+	queue := newQueue(t)
+	f, err := queue.Create(filepath.Join(t.TempDir(), "file"))
+	if err == nil {
+		err = errors.Join(f.Append(make([]byte, bufferBytes+1)), f.Discard())
+	}
+	if err != nil || len(queue.free) != buffers {
+		t.Errorf("%d of %d buffers are free: %v", len(queue.free), buffers, err)
 	}
 }

@@ -29,6 +29,7 @@ const (
 type Folder struct {
 	dir, prefix string
 	schema      []format.SchemaElement
+	queue       *direct.Queue
 	next        int   // the number of the next part to begin
 	part        *part // nil between parts
 }
@@ -52,6 +53,9 @@ func OpenFolder(dir string, columns table.Columns, prefix string, closed []table
 		if !kept && strings.HasPrefix(name, f.prefix) && strings.HasSuffix(name, Extension) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
 		}
+	}
+	if err == nil {
+		f.queue, err = direct.NewQueue()
 	}
 	return f, err
 }
@@ -93,19 +97,20 @@ func (f *Folder) Cut() (finish func() (table.File, error)) {
 	return finish
 }
 
-// Abort drops the current part.
-func (f *Folder) Abort() {
+// Close drops the current part. Those that were cut must be finished by now.
+func (f *Folder) Close() {
 	if f.part != nil {
 		_ = f.part.file.Discard() // the next OpenFolder removes the part if this fails
 		f.part = nil
 	}
+	f.queue.Close()
 }
 
 func (f *Folder) begin() error {
 	if f.part != nil {
 		return nil
 	}
-	file, err := direct.Create(filepath.Join(f.dir, fmt.Sprintf("%s%05d%s", f.prefix, f.next, Extension)))
+	file, err := f.queue.Create(filepath.Join(f.dir, fmt.Sprintf("%s%05d%s", f.prefix, f.next, Extension)))
 	if err != nil {
 		return err
 	}
