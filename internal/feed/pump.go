@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/quiet"
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
@@ -136,6 +137,7 @@ func (p *Pump) progress(record stream.Record) error {
 	if p.ctx.Err() != nil {
 		return context.Cause(p.ctx)
 	}
+	quiet.Attend() // or a long scan could keep its cancellation from being read
 	if time.Since(p.begun) < maxDelay {
 		return nil
 	}

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/quiet"
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
@@ -111,25 +112,26 @@ func (l *link) acceptCall(h header, r *reader) error {
 	handler := n.methods[string(method)]
 	n.mu.Unlock()
 	if handler == nil {
-		l.reply(h.id, nil, fault.New(fault.Unavailable, "nothing serves %.64q here", method), memory.Release)
+		l.reply(h.id, nil, fault.New(fault.Unavailable, "nothing serves %.64q here", method), memory)
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	l.add(h.id, servedCall(cancel))
 	go func() {
 		defer cancel(nil)
+		quiet.Rouse() // the handler may compute for long
 		answer, err := handler(ctx, l.peer, request)
 		l.remove(h.id)
-		l.reply(h.id, answer, err, memory.Release)
+		l.reply(h.id, answer, err, memory)
 	}()
 	return nil
 }
 
-func (l *link) reply(id uint64, answer []byte, err error, done func()) {
+func (l *link) reply(id uint64, answer []byte, err error, memory *flow.Reservation) {
 	if err == nil && len(answer) > MaxCallBytes {
 		err = fault.New(fault.Internal, "a reply of %d bytes is over the limit of %d", len(answer), MaxCallBytes)
 	}
-	m := message{header: header{kind: kindReply, id: id}, payload: answer, done: done}
+	m := message{header: header{kind: kindReply, id: id}, payload: answer, memory: memory}
 	if err != nil {
 		m.a, m.payload = 1, encodeError(err, l.network.cfg.Self.Name)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/quiet"
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
@@ -60,8 +61,9 @@ func (l *link) connect() {
 }
 
 // serve runs one of l's connections until the link breaks.
-func (l *link) serve(conn net.Conn, first bool) {
-	limitUnsent(conn)
+func (l *link) serve(socket net.Conn, first bool) {
+	limitUnsent(socket)
+	conn := quiet.Wrap(socket)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	go func() { l.fail(l.outbox.drain(l.ctx, conn, first)) }()
 	r := newReader(&earshot{conn: conn, heard: &l.heard})

@@ -71,13 +71,20 @@ type message struct {
 	header
 	prefix  string // goes before payload
 	payload []byte
-	// done, if set, runs once the message has been written or dropped.
-	done func()
+
+	// These, if set, are given back once the message has been written or dropped.
+	memory *flow.Reservation
+	frame  *flow.Buffer
+	credit *flow.Credit // which paid for frame
 }
 
 func (m *message) finish() {
-	if m.done != nil {
-		m.done()
+	if m.memory != nil {
+		m.memory.Release()
+	}
+	if m.frame != nil {
+		m.credit.Sent(m.frame)
+		m.frame.Release()
 	}
 }
 

@@ -39,11 +39,7 @@ func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 	out.credit.Spend(frame)
 	out.link.outbox.put(message{
 		header:  header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))},
-		payload: frame.Bytes,
-		done: func() {
-			out.credit.Sent(frame)
-			frame.Release()
-		},
+		payload: frame.Bytes, frame: frame, credit: out.credit,
 	})
 	out.frames++
 }

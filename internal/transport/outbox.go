@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/quiet"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 )
 
 // An outbox queues a link's messages. Its size needs no limit of its own: each
-// payload is paid for by its sender's reservation until its done has run.
+// payload is paid for by its sender's reservation until it is finished.
 type outbox struct {
 	wakeFirst, wakeAny chan struct{}
 
@@ -118,12 +119,13 @@ func (o *outbox) take(dst []message, first bool) []message {
 }
 
 // drain writes messages to conn until that fails or ctx ends.
-func (o *outbox) drain(ctx context.Context, conn net.Conn, first bool) error {
+func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first bool) error {
 	var wakeFirst <-chan struct{}
 	if first {
 		wakeFirst = o.wakeFirst
 	}
 	var batch []message
+	w := writer{conn: conn}
 	for {
 		if batch = o.take(batch[:0], first); len(batch) == 0 {
 			select {
@@ -135,7 +137,7 @@ func (o *outbox) drain(ctx context.Context, conn net.Conn, first bool) error {
 			}
 			continue
 		}
-		err := write(conn, batch)
+		err := w.write(batch)
 		for i := range batch {
 			batch[i].finish()
 		}
@@ -146,8 +148,15 @@ func (o *outbox) drain(ctx context.Context, conn net.Conn, first bool) error {
 	}
 }
 
+// A writer puts messages on one connection.
+type writer struct {
+	conn  quiet.Conn
+	parts net.Buffers
+	space [4][]byte // for parts
+}
+
 // write sends a batch in one system call, copying only its small payloads.
-func write(conn net.Conn, batch []message) error {
+func (w *writer) write(batch []message) error {
 	size := 0
 	for i := range batch {
 		size += headerBytes + len(batch[i].prefix)
@@ -158,7 +167,7 @@ func write(conn net.Conn, batch []message) error {
 	scratch := flow.NewBuffer(size)
 	defer scratch.Release()
 
-	parts, rest := make(net.Buffers, 0, 2), scratch.Bytes
+	parts, rest := w.space[:0], scratch.Bytes
 	for i := range batch {
 		m := &batch[i]
 		if rest = m.appendHead(rest); len(m.payload) <= smallPayload {
@@ -170,6 +179,7 @@ func write(conn net.Conn, batch []message) error {
 	if len(rest) > 0 {
 		parts = append(parts, rest)
 	}
-	_, err := parts.WriteTo(conn)
-	return err
+	defer clear(w.space[:])
+	w.parts = parts
+	return w.conn.WriteBuffers(&w.parts)
 }

@@ -1,0 +1,127 @@
+package quiet
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Rouse wakes the monitor, which stays awake until the process is idle.
+func Rouse() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
+
+// Wrap returns a quiet form of conn, if it is a bare socket.
+func Wrap(conn net.Conn) Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return ordinary{conn}
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return ordinary{conn} // whose first use reports it
+	}
+	s := &socket{Conn: conn, raw: raw}
+	s.in.try, s.out.try = s.in.read, s.out.write
+	return s
+}
+
+// A socket keeps each direction's arguments and results in itself, since a
+// closure for each call would be garbage for each message.
+type socket struct {
+	net.Conn
+	raw syscall.RawConn
+	in  reading
+	out writing
+}
+
+type reading struct {
+	try    func(fd uintptr) bool
+	dst    []byte
+	n      int
+	errno  syscall.Errno
+	waited bool
+}
+
+func (s *socket) Read(dst []byte) (int, error) {
+	if len(dst) == 0 {
+		return 0, nil
+	}
+	r := &s.in
+	r.dst, r.waited = dst, false
+	err := s.raw.Read(r.try)
+	switch r.dst = nil; {
+	case err != nil:
+		return 0, err
+	case r.errno != 0:
+		return 0, os.NewSyscallError("read", r.errno)
+	case r.n == 0:
+		return 0, io.EOF
+	}
+	return r.n, nil
+}
+
+func (r *reading) read(fd uintptr) (done bool) {
+	if r.waited {
+		notePoll()
+	}
+	r.n, r.errno = transfer(unix.SYS_READ, fd, unsafe.Pointer(&r.dst[0]), len(r.dst))
+	r.waited = r.errno == unix.EAGAIN
+	return !r.waited
+}
+
+type writing struct {
+	try    func(fd uintptr) bool
+	rest   net.Buffers
+	errno  syscall.Errno
+	vector [4]unix.Iovec
+}
+
+func (s *socket) WriteBuffers(parts *net.Buffers) error {
+	Attend()
+	w := &s.out
+	w.rest, w.errno = *parts, 0
+	err := s.raw.Write(w.try)
+	w.rest = nil
+	clear(w.vector[:])
+	if err == nil && w.errno != 0 {
+		return os.NewSyscallError("writev", w.errno)
+	}
+	return err
+}
+
+func (w *writing) write(fd uintptr) (done bool) {
+	for len(w.rest) > 0 {
+		vector := w.vector[:min(len(w.rest), len(w.vector))]
+		for i := range vector {
+			vector[i].Base = &w.rest[i][0]
+			vector[i].SetLen(len(w.rest[i]))
+		}
+		n, errno := transfer(unix.SYS_WRITEV, fd, unsafe.Pointer(&vector[0]), len(vector))
+		if w.errno = errno; errno != 0 {
+			return errno != unix.EAGAIN
+		}
+		w.advance(n)
+	}
+	return true
+}
+
+func (w *writing) advance(n int) {
+	for len(w.rest) > 0 && n >= len(w.rest[0]) {
+		n, w.rest = n-len(w.rest[0]), w.rest[1:]
+	}
+	if n > 0 {
+		w.rest[0] = w.rest[0][n:]
+	}
+}
+
+// transfer makes a call that takes a descriptor and an array.
+func transfer(call, fd uintptr, array unsafe.Pointer, length int) (int, syscall.Errno) {
+	for {
+		if n, _, errno := unix.RawSyscall(call, fd, uintptr(array), uintptr(length)); errno != unix.EINTR {
+			return int(n), errno
+		}
+	}
+}
