@@ -19,6 +19,9 @@ type Grant struct {
 // small size, so this is what makes slow readers cheap.
 const SteadyWindow = 64 << 10
 
+// maxBurst keeps the credit that is held back small beside what a long link has in flight.
+const maxBurst = 1 << 20
+
 // WindowLimits bound a Window.
 type WindowLimits struct {
 	Floor, Max int
@@ -68,11 +71,11 @@ func (w *Window) Begin(bytes int) (Grant, bool) {
 }
 
 // Consume frees a frame of the given buffer size. It returns a grant once a
-// frame's worth has come free. A consumer that had to wait for data is starved.
+// burst's worth has come free. A consumer that had to wait for data is starved.
 func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 	w.outstanding -= bytes
 	w.consumed += bytes
-	if w.consumed < w.frame {
+	if w.consumed < w.burst() {
 		return Grant{}, false
 	}
 	interval, spare := now.Sub(w.granted), w.outstanding >= w.frame
@@ -90,6 +93,15 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 		grant.Leeway = interval / 8
 	}
 	return grant, true
+}
+
+// burst returns how much is granted at once. Each grant wakes the sender, which costs
+// more than a frame does. But a window that is still growing needs every grant early.
+func (w *Window) burst() int {
+	if w.total < 2*w.size {
+		return w.frame
+	}
+	return max(w.frame, min(w.size/3, maxBurst))
 }
 
 func (w *Window) share() int { return w.limits.Floor + w.account.FairShare()/w.limits.Siblings }
