@@ -95,10 +95,11 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 	return grant, true
 }
 
-// burst returns how much is granted at once. Each grant wakes the sender, which costs
-// more than a frame does. But a window that is still growing needs every grant early.
+// burst returns how much is granted at once. Each grant wakes the sender, so once
+// frames can grow no more, they go in bursts. A window that is still growing needs
+// every grant early.
 func (w *Window) burst() int {
-	if w.total < 2*w.size {
+	if w.frame < w.limits.MaxFrame || w.total < 2*w.size {
 		return w.frame
 	}
 	return max(w.frame, min(w.size/3, maxBurst))

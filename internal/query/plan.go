@@ -18,8 +18,8 @@ const (
 	windowFloor = 16 << 10
 	digestFloor = 4 << 10
 	windowMax   = 8 << 20
-	// Larger frames save next to nothing, and each size fills a pool of its own.
-	frameMax = 256 << 10
+	// Larger frames save nothing once they go in bursts, and each size fills a pool of its own.
+	frameMax = 128 << 10
 	// windowHorizon outlasts a switch, so one below is rarely felt above.
 	windowHorizon = 500 * time.Millisecond
 	// runBytes covers a run's stack, and the state of its inputs is inputBytes each.
