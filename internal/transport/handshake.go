@@ -36,6 +36,8 @@ type hello struct {
 	// Token names the link, so that further connections can join it.
 	Token string
 	Join  bool
+	// Calls says that the link is for calls, and not for streams.
+	Calls bool
 }
 
 type identity struct {
@@ -70,7 +72,7 @@ func (l *link) dial(join bool) (net.Conn, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 
 	began := time.Now()
-	greeting, _ := json.Marshal(hello{n.cfg.Self.Name, n.identify(l.peer), l.token, join}) // plain fields always marshal
+	greeting, _ := json.Marshal(hello{n.cfg.Self.Name, n.identify(l.peer), l.token, join, l.calls}) // plain fields always marshal
 	var refusal []byte
 	if err = writeHello(conn, greeting); err == nil {
 		refusal, err = readHello(conn)
@@ -188,6 +190,12 @@ func (n *Network) admit(h hello) (*link, error) {
 		peer = &topology.Node{Name: h.From}
 	}
 	l = newLink(n, peer, h.Token, func() { delete(n.accepted, h.Token) })
+	if h.Calls && len(n.accepted) >= n.keptLinks() {
+		if err := l.rent(); err != nil {
+			return nil, err
+		}
+		l.send(kindRented, 0, 0, 0)
+	}
 	n.accepted[h.Token] = l
 	return l, nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/quiet"
 	"kestrelgrid.example/sluice/internal/topology"
 )
@@ -28,12 +29,17 @@ type link struct {
 	network *Network
 	peer    *topology.Node
 	token   string
-	forget  func() // removes the link from its network, under the network's lock
-	callers int    // calls under way from this side, under the network's lock
+	calls   bool              // it was dialled from here, for calls
+	memory  *flow.Reservation // nil unless this side rents it
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	outbox  *outbox
 	began   time.Time
+
+	// These belong to the network's lock.
+	forget  func() // removes the link from its network
+	callers int    // calls under way from this side
+	rented  bool   // by either side
 
 	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
 	roundTrip atomic.Int64  // the shortest seen
@@ -101,6 +107,9 @@ func (l *link) dispatch(h header, r *reader) error {
 	switch h.kind {
 	case kindPing:
 		l.send(kindPong, 0, 0, 0)
+		return r.skip(h)
+	case kindRented:
+		l.rentedByPeer()
 		return r.skip(h)
 	case kindOpen:
 		return l.acceptStream(h, r)
@@ -176,6 +185,9 @@ func (l *link) fail(cause error) {
 	l.mu.Unlock()
 
 	l.outbox.close()
+	if l.memory != nil {
+		l.memory.Release()
+	}
 	for _, e := range exchanges {
 		e.broken(err)
 	}

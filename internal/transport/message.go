@@ -45,6 +45,7 @@ const (
 	kindNeed   // sequence number, size of that frame
 	kindStatus // the node waited for, or nothing
 	kindReply  // 1 if it failed; the reply or the error
+	kindRented
 )
 
 // A header precedes each payload: kind, length, exchange id, two arguments, and

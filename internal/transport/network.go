@@ -79,12 +79,6 @@ func (n *Network) linkTo(peer *topology.Node, calls bool) *link {
 	return l
 }
 
-func (n *Network) release(l *link) {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	l.callers--
-}
-
 // connect makes a new link. It needs n.mu.
 func (n *Network) connect(peer *topology.Node, r route) (l *link) {
 	l = newLink(n, peer, newToken(), func() {
@@ -92,36 +86,20 @@ func (n *Network) connect(peer *topology.Node, r route) (l *link) {
 			delete(n.dialled, r)
 		}
 	})
+	l.calls = r.calls
 	if n.closed {
 		l.cancel(errClosed)
 		return l
 	}
-	n.closeIdle()
+	if !n.closeIdle() && r.calls {
+		if err := l.rent(); err != nil {
+			l.cancel(err)
+			return l
+		}
+	}
 	n.dialled[r] = l
 	go l.connect()
 	return l
-}
-
-// Links lie outside the ledger, and writes dial one to every storage node. So
-// idle ones are kept only within a share of the node's memory.
-const (
-	linkBytes = 40 << 10 // with TLS and two goroutines
-	linkShare = 16
-)
-
-// closeIdle makes room for a link. It picks at random, since writes go round the
-// shards, and the oldest link is the one needed next. It needs n.mu.
-func (n *Network) closeIdle() {
-	limit := int(max(n.cfg.Self.Memory, topology.MinMemory) / linkShare / linkBytes)
-	for r, l := range n.dialled {
-		if len(n.dialled) < limit {
-			return
-		}
-		if r.calls && l.callers == 0 {
-			delete(n.dialled, r)
-			go l.fail(errIdle)
-		}
-	}
 }
 
 var errClosed = fault.New(fault.Unavailable, "the node is shutting down")
