@@ -2,6 +2,7 @@ package selector
 
 import (
 	"regexp/syntax"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -57,6 +58,9 @@ const (
 // Expand measures regular expressions without compiling them.
 func Expand(patterns []string) (total Expansion, _ error) {
 	for _, pattern := range patterns {
+		if isList(pattern) {
+			continue
+		}
 		tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL)
 		if err != nil {
 			return total, fault.New(fault.BadRequest, "regular expression %.200q: %.200v", pattern, err)
@@ -75,6 +79,12 @@ func Expand(patterns []string) (total Expansion, _ error) {
 		}
 	}
 	return total, nil
+}
+
+// isList reports whether pattern only lists names, as a dashboard's variable does.
+// Prometheus compiles nothing for those, and parsing one would be a tenth of a small query's work.
+func isList(pattern string) bool {
+	return utf8.ValidString(pattern) && !strings.ContainsAny(pattern, `\.+*?()[]{}^$`)
 }
 
 // A shape counts the parts of an expression, with counted repeats spelled out unless it says written.
