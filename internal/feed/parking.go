@@ -32,6 +32,7 @@ type parking struct {
 	Parking
 	reviewed time.Time
 	sent     int64 // since then
+	timer    *time.Timer
 }
 
 // awaitRoom waits until room has an answer.
@@ -55,7 +56,8 @@ func (p *Pump) awaitRoom(n int) (int, error) {
 				p.closeSource()
 				p.borrow(queued)
 			case patience < forever:
-				review = time.After(patience)
+				p.parking.timer.Reset(patience)
+				review = p.parking.timer.C
 			}
 		}
 		if err := p.wait(review); err != nil {

@@ -36,6 +36,13 @@ const (
 	maxDelay = 80 * time.Millisecond
 )
 
+// KeyBytes returns what keeping a cursor at record costs beyond a stream's floor,
+// which covers usual keys. Each holder of a cursor has at most two copies.
+func KeyBytes(record stream.Record) int {
+	const usual = 512
+	return 2 * max(0, len(record.Key())-usual)
+}
+
 // A Pump moves one stream's records from a source to an outlet. It runs on one
 // goroutine, which is also the one on which the source calls back.
 type Pump struct {
@@ -48,6 +55,7 @@ type Pump struct {
 	rest   stream.Request
 	source stream.Source // nil while parked
 
+	keyBytes           int // memory for rest
 	required, borrowed int // memory for frames
 	frame              *flow.Buffer
 	last               stream.Record // frame's last record that moves the cursor
@@ -59,12 +67,12 @@ type Pump struct {
 // NewPump returns a pump whose frames and source draw on account.
 func NewPump(ctx context.Context, out Outlet, account *flow.Account, policy Parking) *Pump {
 	now := time.Now()
-	return &Pump{ctx: ctx, out: out, account: account, parking: parking{Parking: policy, reviewed: now}, begun: now}
+	return &Pump{ctx: ctx, out: out, account: account, parking: parking{Parking: policy, reviewed: now, timer: time.NewTimer(forever)}, begun: now}
 }
 
 // Run sends all of req, and returns nil only if it did.
 func (p *Pump) Run(req stream.Request, open Opener) error {
-	if err := p.require(PumpFloor); err != nil {
+	if err := p.account.Raise(&p.required, PumpFloor); err != nil {
 		return err
 	}
 	p.rest = req
@@ -112,6 +120,9 @@ func (p *Pump) run(open Opener) error {
 }
 
 func (p *Pump) put(record stream.Record) error {
+	if err := p.account.Raise(&p.keyBytes, KeyBytes(record)); err != nil {
+		return err
+	}
 	if !p.fits(record) {
 		p.flush()
 		size, err := p.room(len(record))
@@ -209,7 +220,7 @@ func (p *Pump) room(n int) (int, error) {
 	}
 	credit, queued := p.out.Credit().State()
 	least := flow.BufferSize(n)
-	if err := p.require(least); err != nil {
+	if err := p.account.Raise(&p.required, least); err != nil {
 		return 0, err
 	}
 	if credit.Bytes < max(least, credit.Frame) {
@@ -220,16 +231,6 @@ func (p *Pump) room(n int) (int, error) {
 		return 0, nil
 	}
 	return size, nil
-}
-
-func (p *Pump) require(bytes int) error {
-	if more := bytes - p.required; more > 0 {
-		if err := p.account.Require(more); err != nil {
-			return err
-		}
-		p.required = bytes
-	}
-	return nil
 }
 
 // afford borrows for a queue of frames of the wanted size, and returns the size that it got.

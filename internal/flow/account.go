@@ -24,6 +24,18 @@ func (a *Account) Require(bytes int) error {
 	return nil
 }
 
+// Raise requires enough to bring *held, which the caller has required so far, up to bytes.
+func (a *Account) Raise(held *int, bytes int) error {
+	if bytes <= *held {
+		return nil
+	}
+	err := a.Require(bytes - *held)
+	if err == nil {
+		*held = bytes
+	}
+	return err
+}
+
 // Return gives back what Require took.
 func (a *Account) Return(bytes int) { _ = a.Require(-bytes) }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/feed"
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/stream"
@@ -19,7 +20,8 @@ type input struct {
 	run   *run
 	route route
 	// rest asks for what follows the frames consumed so far.
-	rest stream.Request
+	rest     stream.Request
+	keyBytes int // required for its cursor
 	// rivals are inputs whose nodes this one must not choose.
 	rivals []*input
 
@@ -80,6 +82,9 @@ func (in *input) peek() (stream.Record, error) {
 	record, unread, err := stream.Cut(in.unread)
 	if err != nil {
 		return nil, fault.New(fault.Internal, "from %s: %v", in.node.Name, err)
+	}
+	if err := in.run.account.Raise(&in.keyBytes, feed.KeyBytes(record)); err != nil {
+		return nil, err
 	}
 	if record.Kind() == stream.Gap {
 		in.rest.DropShard(record.Shard())
@@ -172,6 +177,7 @@ func (in *input) Close() {
 	if in.frame != nil {
 		in.frame.Release()
 	}
-	in.frame, in.unread, in.head, in.last = nil, nil, nil, nil
+	in.run.account.Return(in.keyBytes)
+	in.frame, in.unread, in.head, in.last, in.keyBytes = nil, nil, nil, nil, 0
 	in.drop()
 }
