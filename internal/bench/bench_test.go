@@ -43,8 +43,12 @@ func TestExpectedAnswersAgreeWithTheReference(t *testing.T) {
 	if want, err = data.totals(t.Context(), plan); err != nil || want.Samples != original.Samples || want.Checksum == original.Checksum {
 		t.Errorf("a written copy has the totals %+v, %v, and the original %+v", want, err, original)
 	}
-	if got := data.prefixes(filter, want.Series); got[want.Series] != want || got[1].Series != 1 {
-		t.Errorf("prefixes run from %+v to %+v, want %+v last", got[1], got[want.Series], want)
+	prefixes := data.prefixes(filter, want.Series)
+	if got := prefixes.of(want.Series, dayMinutes); got != want {
+		t.Errorf("the longest prefix is %+v, want %+v", got, want)
+	}
+	if got := prefixes.of(1, 7); got.Series != 1 || got.Samples != 7 {
+		t.Errorf("a prefix of seven samples is %+v", got)
 	}
 }
 

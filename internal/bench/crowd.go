@@ -126,7 +126,7 @@ func (c Crowd) gather(ctx context.Context, r *Rig) (readers []*slowReader, leave
 	for range c.Clients {
 		reader := &slowReader{ctx: ctx, rate: c.Rate}
 		readers = append(readers, reader)
-		wg.Go(func() { reader.totals, reader.err = reader.fetch(r, c.Format) })
+		wg.Go(func() { reader.tally, reader.err = reader.fetch(r, c.Format) })
 	}
 	return readers, func() { cancel(); wg.Wait() }
 }
@@ -141,34 +141,34 @@ type slowReader struct {
 
 	bytes   atomic.Int64
 	refused atomic.Bool
-	totals  series.Totals
+	tally   series.Tally
 	err     error
 }
 
 // fetch reads until the crowd leaves. It makes one request, so that no refusal is hidden by a retry.
-func (s *slowReader) fetch(r *Rig, format string) (series.Totals, error) {
+func (s *slowReader) fetch(r *Rig, format string) (series.Tally, error) {
 	response, err := r.once(s.ctx, exportRequest(r.query(r.Match...), format))
 	if err != nil {
-		return series.Totals{}, err
+		return series.Tally{}, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusTooManyRequests {
 		s.refused.Store(true)
-		return series.Totals{}, nil
+		return series.Tally{}, nil
 	}
 	if response.StatusCode != http.StatusOK {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
-		return series.Totals{}, fmt.Errorf("%s: %s", response.Status, reason)
+		return series.Tally{}, fmt.Errorf("%s: %s", response.Status, reason)
 	}
 	s.body, s.due = response.Body, time.Now()
-	totals, err := tallyResponse(s, format)
+	tally, err := tallyResponse(s, format)
 	switch {
 	case errors.Is(err, io.EOF):
-		return totals, errors.New("a slow client reached the end of the export; give more series")
+		return tally, errors.New("a slow client reached the end of the export; give more series")
 	case s.left:
-		return totals, nil
+		return tally, nil
 	default:
-		return totals, err
+		return tally, err
 	}
 }
 
@@ -220,7 +220,7 @@ func (r *Rig) checkReaders(f *Figures, readers []*slowReader) error {
 		if reader.refused.Load() {
 			refused++
 		}
-		longest = max(longest, reader.totals.Series)
+		longest = max(longest, reader.tally.Totals().Series)
 	}
 	if len(failures) > 0 {
 		return fmt.Errorf("%d slow clients were neither served nor refused (%d were refused); the first: %w", len(failures), refused, failures[0])
@@ -234,8 +234,8 @@ func (r *Rig) checkReaders(f *Figures, readers []*slowReader) error {
 	}
 	prefixes := r.data.prefixes(filter, longest)
 	for _, reader := range readers {
-		want := prefixes[min(reader.totals.Series, int64(len(prefixes)-1))]
-		if err := check("a slow client's start of the export", reader.totals, want); err != nil {
+		got := reader.tally.Totals()
+		if err := check("a slow client's start of the export", got, prefixes.of(got.Series, reader.tally.Count)); err != nil {
 			return err
 		}
 	}

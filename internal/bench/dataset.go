@@ -108,17 +108,41 @@ func (d *dataset) totals(ctx context.Context, match []string) (series.Totals, er
 // all returns the selector of every series.
 func (d *dataset) all() []string { return []string{fmt.Sprintf("{source=%q}", d.source)} }
 
-// prefixes returns the totals of the first 0, 1, 2, ... series of an export, up to count of them.
-func (d *dataset) prefixes(filter selector.Filter, count int64) []series.Totals {
+// prefixes are the starts of an export.
+type prefixes struct {
+	cursor  *cursor
+	numbers []int64         // of its first series
+	before  []series.Totals // of the series before each
+}
+
+// prefixes covers up to count series.
+func (d *dataset) prefixes(filter selector.Filter, count int64) prefixes {
 	var running series.Totals
-	prefixes, c := []series.Totals{running}, d.cursor()
+	p := prefixes{cursor: d.cursor()}
 	for n := int64(0); n < d.size && running.Series < count; n++ {
-		if filter.Matches(c.key(n)) {
-			c.add(&running, n)
-			prefixes = append(prefixes[:running.Series], running)
+		if !filter.Matches(p.cursor.key(n)) {
+			continue
+		}
+		before := running
+		if p.cursor.add(&running, n); running != before {
+			p.numbers, p.before = append(p.numbers, n), append(p.before, before)
 		}
 	}
-	return prefixes
+	return p
+}
+
+// of returns the totals of the first count series, with only so many samples of the last.
+// A series on which replicas differ comes in several pieces, and a client can leave between them.
+func (p prefixes) of(count, lastSamples int64) series.Totals {
+	last := min(int(count), len(p.numbers)) - 1
+	if last < 0 {
+		return series.Totals{}
+	}
+	c, totals := p.cursor, p.before[last]
+	samples := c.samples(p.numbers[last], c.start, c.end)
+	samples = samples.Slice(0, min(samples.Len(), int(lastSamples)))
+	totals.Add(c.key(p.numbers[last]).Hash(), int64(samples.Len()), samples.Summarize().Sum)
+	return totals
 }
 
 // tenSeries returns a selector for one signal of ten devices, from the given

@@ -33,8 +33,8 @@ func exportRequest(q fetch.Query, format string) fetch.Request {
 func moment(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }
 
 // tallyResponse decodes a response until it ends, with io.EOF, or fails. It returns
-// the totals of the series that came, each of which is one piece of one day.
-func tallyResponse(body io.Reader, format string) (series.Totals, error) {
+// the tally of what came, which after a failure may end inside a series.
+func tallyResponse(body io.Reader, format string) (series.Tally, error) {
 	var reader interface {
 		Next() (series.Key, chunk.Samples, error)
 		Trailer() result.Trailer
@@ -53,7 +53,7 @@ func tallyResponse(body io.Reader, format string) (series.Totals, error) {
 			}
 		}
 		if err != nil {
-			return tally.Totals(), err
+			return tally, err
 		}
 		tally.Add(key, samples.Len(), samples.Summarize().Sum)
 	}

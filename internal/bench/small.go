@@ -86,7 +86,7 @@ func (r *Rig) timeQueries(ctx context.Context, p pace) (times []time.Duration, e
 		if !errors.Is(err, io.EOF) {
 			return times, fmt.Errorf("%s: %w", match, err)
 		}
-		if err := check(match, got, want); err != nil {
+		if err := check(match, got.Totals(), want); err != nil {
 			return times, err
 		}
 		times = append(times, took)
