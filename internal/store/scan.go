@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"io"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
@@ -39,7 +40,10 @@ func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source,
 
 func newScan(s *Store, req stream.Request, filter selector.Filter, values *segment.ValueRange) (stream.Source, error) {
 	sc := &scan{store: s, req: req, filter: filter, values: values}
-	if err := sc.open(); err != nil {
+	sc.mu.Lock()
+	s.scans.Store(sc, nil)
+	err := sc.open()
+	if sc.mu.Unlock(); err != nil {
 		sc.Close()
 		return nil, s.notice(err)
 	}
@@ -53,8 +57,10 @@ type scan struct {
 	req    stream.Request
 	filter selector.Filter
 	values *segment.ValueRange
-	view   *view
-	union  piece.Union
+
+	mu    sync.Mutex // against unpinScans
+	view  *view
+	union piece.Union
 
 	from     int64 // where the current series goes on
 	finished bool  // with the current series
@@ -95,6 +101,8 @@ func (s *scan) open() (err error) {
 
 // Next implements stream.Source.
 func (s *scan) Next() (stream.Record, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.err == nil {
 		s.err = s.store.err()
 	}
@@ -168,13 +176,29 @@ func (s *scan) read(key series.Key) (found bool, err error) {
 
 // Close implements stream.Source.
 func (s *scan) Close() {
+	s.store.scans.Delete(s)
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.release()
-	s.union, s.err = piece.Union{}, ErrClosed
+	s.err = ErrClosed
+}
+
+// unpinScans takes an old view from the scans that wait for their readers. Each
+// could otherwise keep another sealed head in memory.
+func (s *Store) unpinScans() {
+	for key := range s.scans.Range {
+		sc := key.(*scan)
+		sc.mu.Lock()
+		if sc.view != s.view.Load() {
+			sc.release()
+		}
+		sc.mu.Unlock()
+	}
 }
 
 func (s *scan) release() {
 	if s.view != nil {
 		s.view.release()
-		s.view = nil
+		s.view, s.union = nil, piece.Union{}
 	}
 }

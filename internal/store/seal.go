@@ -30,6 +30,7 @@ func (s *Store) replace(inputs layers) error {
 			v.heads = slices.Delete(v.heads, 0, len(inputs.heads))
 		})
 	}
+	s.unpinScans()
 	unused := inputs
 	if err != nil {
 		unused = layers{segments: outputs}

@@ -97,6 +97,7 @@ type Store struct {
 	life   context.Context      // ends, with the cause, when the store closes or finds damage
 	end    context.CancelCauseFunc
 	closed sync.Once
+	scans  sync.Map // the open ones, as keys
 
 	mu     sync.Mutex
 	jobs   jobs
