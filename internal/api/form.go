@@ -1,7 +1,9 @@
 package api
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -19,12 +21,28 @@ const (
 
 	// formCopies is how many copies of the parameters parsing them makes.
 	formCopies = 4
+	// formWait is how long reading or parsing large parameters queues for memory.
+	formWait = 3 * time.Second
 )
 
 // A Form is a request's parameters, with the memory that reading them takes.
 type Form struct {
 	url.Values
-	memory *flow.Reservation
+	request *http.Request
+	ledger  *flow.Ledger
+	memory  *flow.Reservation
+}
+
+// reserve takes memory for a step of reading f. Ordinary parameters need little, and pass the queue.
+func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
+	if bytes <= f.ledger.Limit(flow.Request)/50 {
+		if memory, err := f.ledger.Reserve(flow.Request, bytes); err == nil {
+			return memory, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(f.request.Context(), formWait)
+	defer cancel()
+	return f.ledger.Await(ctx, flow.Request, bytes)
 }
 
 // ReadForm reads r's parameters from its URL and its body. The caller releases the Form.
@@ -36,8 +54,9 @@ func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*For
 	if body < 0 {
 		body = MaxFormBytes
 	}
-	memory, err := ledger.Reserve(flow.Request, formCopies*(body+int64(len(r.URL.RawQuery))))
-	if err != nil {
+	f := &Form{request: r, ledger: ledger}
+	var err error
+	if f.memory, err = f.reserve(formCopies * (body + int64(len(r.URL.RawQuery)))); err != nil {
 		return nil, err
 	}
 
@@ -50,14 +69,17 @@ func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*For
 		_, err = io.Copy(io.Discard, r.Body)
 	}
 	if err != nil {
-		memory.Release()
+		f.Release()
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			return nil, badRequest("the parameters take more than the limit of %d bytes", MaxFormBytes)
 		}
 		return nil, badRequest("reading the parameters: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
-	return &Form{r.Form, memory}, nil
+	f.Values = r.Form
+	// Times are left out, since a dashboard's move on.
+	ledger.Identify(r.Context(), fmt.Append(nil, r.URL.Path, f.Values["match[]"], f.Get("format"), f.Get("after")))
+	return f, nil
 }
 
 // Bytes returns the memory that f holds. A handler that outlives Release counts it as its own.
@@ -73,18 +95,18 @@ func (f *Form) Selectors() ([]selector.Selector, error) {
 	if err != nil {
 		return nil, err
 	}
-	held := f.memory.Bytes()
-	if err := f.memory.Resize(held + cost); err != nil {
-		return nil, err
-	}
-	defer func() { _ = f.memory.Resize(held) }() // shrinking cannot fail
-	grown, err := checkSelectorTexts(texts)
+	memory, err := f.reserve(cost)
 	if err != nil {
 		return nil, err
 	}
-	if err := f.memory.Resize(held + cost + grown.Bytes); err != nil {
+	grown, err := checkSelectorTexts(texts)
+	if memory.Release(); err != nil {
 		return nil, err
 	}
+	if memory, err = f.reserve(cost + grown.Bytes); err != nil {
+		return nil, err
+	}
+	defer memory.Release()
 	return selector.Parse(texts...)
 }
 

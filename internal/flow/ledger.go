@@ -3,9 +3,8 @@
 package flow
 
 import (
-	"context"
-	"slices"
 	"sync"
+	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/fault"
 )
@@ -22,13 +21,30 @@ const (
 	Stretch
 	// Growth is what fast readers' windows hold beyond their floors.
 	Growth
-	// Request is short-lived work: write bodies, calls between nodes, small queries.
+	// Request is short-lived work: parameters, calls between nodes, scans, small queries.
 	Request
+	// Body is a client's body that is read ahead of its request's turn.
+	Body
+	// Write is all that a write of ordinary size needs.
+	Write
+	// Bulk is the same for a large write. It queues apart, so that it holds up no ordinary one.
+	Bulk
+	// Remote is other nodes' memory, which this process rations for them. It takes none here.
+	Remote
 	classes
 )
 
-// shares holds each class's limit, in percent of the ledger.
-var shares = [classes]int64{Floor: 80, Stretch: 80, Growth: 25, Request: 75}
+// shares holds percentages of the ledger. A class may never pass its limit. Beyond
+// what it is assured, it leaves to other classes what their queues wait for.
+var shares = [classes]struct{ limit, assured int64 }{
+	Floor:   {80, 40},
+	Stretch: {80, 80},
+	Growth:  {25, 0},
+	Request: {75, 40},
+	Body:    {15, 10},
+	Write:   {40, 25},
+	Bulk:    {65, 0},
+}
 
 // Limits on Floor, Stretch and Growth together, which may be held for hours.
 const (
@@ -40,44 +56,58 @@ const (
 // A Ledger hands out a process's memory. Whoever holds memory for a request
 // reserves it here first.
 type Ledger struct {
-	capacity int64
+	capacity, remote int64
+	arrivals         atomic.Uint64
 
 	mu      sync.Mutex
 	used    [classes]int64
 	waiting []*waiter
-}
-
-type waiter struct {
-	class    Class
-	bytes    int64
-	admitted chan struct{}
+	// wanted is what the first in each class's queue needs, if other classes hold it.
+	wanted  [classes]int64
+	refused refused
 }
 
 // NewLedger returns a ledger that hands out at most capacity bytes.
 func NewLedger(capacity int64) *Ledger { return &Ledger{capacity: capacity} }
+
+// Ration sets the limit of Remote, before the ledger is used.
+func (l *Ledger) Ration(bytes int64) { l.remote = bytes }
 
 // Capacity returns the part of a process's budget that its ledger may hand out.
 // The rest is for the runtime, idle connections and garbage not yet collected.
 func Capacity(budget int64) int64 { return (budget - 20<<20) * 7 / 10 }
 
 // Limit returns the most that class can ever hold.
-func (l *Ledger) Limit(class Class) int64 { return l.capacity * shares[class] / 100 }
+func (l *Ledger) Limit(class Class) int64 {
+	if class == Remote {
+		return l.remote
+	}
+	return l.capacity * shares[class].limit / 100
+}
 
 // Reserved returns the bytes that are reserved now.
 func (l *Ledger) Reserved() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.streams() + l.used[Request]
+	return l.capacity - l.spare()
+}
+
+// Unpinned returns the bytes that waiting can free: all but what queries cannot do without.
+func (l *Ledger) Unpinned() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.capacity - l.used[Floor] - l.used[Stretch]
 }
 
 // Free returns the bytes that class could still reserve.
 func (l *Ledger) Free(class Class) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return max(0, l.free(class))
+	return max(0, l.freeForNew(class))
 }
 
-// Reserve takes bytes at once, or fails with fault.MemoryBudget.
+// Reserve takes bytes at once, or fails with fault.MemoryBudget. It passes its
+// class's queue, so it is for what is small, or has had its turn elsewhere.
 func (l *Ledger) Reserve(class Class, bytes int64) (*Reservation, error) {
 	r := l.Empty(class)
 	if err := r.Resize(bytes); err != nil {
@@ -89,51 +119,28 @@ func (l *Ledger) Reserve(class Class, bytes int64) (*Reservation, error) {
 // Empty returns a reservation of no bytes, to be resized later.
 func (l *Ledger) Empty(class Class) *Reservation { return &Reservation{ledger: l, class: class} }
 
-// Await is Reserve, but queues until ctx ends. To rule out deadlock, the caller
-// must bound the wait or hold no other reservation.
-func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservation, error) {
-	if bytes > l.Limit(class) {
-		return l.Reserve(class, bytes)
-	}
-	w := &waiter{class, bytes, make(chan struct{})}
-	l.mu.Lock()
-	l.waiting = append(l.waiting, w)
-	l.admit()
-	l.mu.Unlock()
-
-	select {
-	case <-w.admitted:
-	case <-ctx.Done():
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if i := slices.Index(l.waiting, w); i >= 0 {
-			l.waiting = slices.Delete(l.waiting, i, i+1)
-			l.admit()
-			return nil, l.refusal(class, bytes)
-		}
-	}
-	return &Reservation{l, class, bytes}, nil
-}
-
-// admit serves each class's waiters in order of arrival.
-func (l *Ledger) admit() {
-	var blocked [classes]bool
-	l.waiting = slices.DeleteFunc(l.waiting, func(w *waiter) bool {
-		if blocked[w.class] || w.bytes > l.free(w.class) {
-			blocked[w.class] = true
-			return false
-		}
-		l.used[w.class] += w.bytes
-		close(w.admitted)
-		return true
-	})
-}
-
 func (l *Ledger) streams() int64 { return l.used[Floor] + l.used[Stretch] + l.used[Growth] }
+
+// spare returns the bytes that no class holds.
+func (l *Ledger) spare() int64 {
+	return l.capacity - l.streams() - l.used[Request] - l.used[Body] - l.used[Write] - l.used[Bulk]
+}
+
+// freeForNew is free, less what the class must leave to the queues of others.
+func (l *Ledger) freeForNew(class Class) int64 {
+	if class == Remote {
+		return l.free(class)
+	}
+	unwanted := l.spare() + l.wanted[class]
+	for _, bytes := range l.wanted {
+		unwanted -= bytes
+	}
+	return min(l.free(class), max(unwanted, l.capacity*shares[class].assured/100-l.used[class]))
+}
 
 func (l *Ledger) free(class Class) int64 {
 	streams := l.streams()
-	free := min(l.Limit(class)-l.used[class], l.capacity-streams-l.used[Request])
+	free := min(l.Limit(class)-l.used[class], l.spare())
 	switch class {
 	case Floor:
 		return min(free, l.capacity*streamShare/100-streams)
@@ -141,18 +148,25 @@ func (l *Ledger) free(class Class) int64 {
 		return min(free, l.capacity*stretchShare/100-streams)
 	case Growth: // a luxury, which gives way as floors fill the ledger
 		return min(free, l.capacity*growthCutoff/100-streams)
+	case Remote:
+		return l.remote - l.used[class]
 	default:
 		return free
 	}
 }
 
 func (l *Ledger) refusal(class Class, bytes int64) *fault.Error {
-	remedy := "retry later"
+	free, remedy, whose := max(0, l.free(class)), "retry later", "the server's"
 	if bytes > l.Limit(class) {
 		remedy = "ask for less"
+	} else if bytes <= free {
+		remedy = "earlier requests wait for them, so retry later"
 	}
-	err := fault.New(fault.MemoryBudget, "the request needs %d bytes of memory and %d of %d are free; %s, or raise the server's memory",
-		bytes, max(0, l.free(class)), l.Limit(class), remedy)
+	if class == Remote {
+		whose = "the storage nodes'"
+	}
+	err := fault.New(fault.MemoryBudget, "the request needs %d bytes of memory and %d of %d are free; %s, or raise %s memory",
+		bytes, free, l.Limit(class), remedy, whose)
 	err.NeededBytes, err.LimitBytes = bytes, l.Limit(class)
 	return err
 }
@@ -175,8 +189,14 @@ func (r *Reservation) Resize(bytes int64) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if more > 0 && more > l.free(r.class) {
-		return l.refusal(r.class, more)
+	if more > 0 {
+		free := l.free(r.class) // what has begun may finish, whoever waits
+		if r.bytes == 0 || r.class == Growth {
+			free = l.freeForNew(r.class)
+		}
+		if more > free {
+			return l.refusal(r.class, more)
+		}
 	}
 	l.used[r.class] += more
 	r.bytes = bytes

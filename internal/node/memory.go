@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -34,6 +35,18 @@ func divide(self *topology.Node) budget {
 		b.connections /= 3 // only probes and links come
 	}
 	return b
+}
+
+// selectorRation returns how much of a storage node's memory one query server lets
+// its clients' selectors take. It leaves the smallest node room to scan and to save.
+func selectorRation(t *topology.Topology) int64 {
+	least := int64(math.MaxInt64)
+	for shard := range t.Shards {
+		for _, replica := range t.Replicas(shard) {
+			least = min(least, divide(replica).ledger)
+		}
+	}
+	return least * 4 / 10
 }
 
 // A heapLimit keeps Go's memory limit at what sockets leave of the budget.

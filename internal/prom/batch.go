@@ -36,8 +36,8 @@ func (s *server) batchSize(version writeproto.Version, messageBytes int) int {
 	if version == writeproto.V2 {
 		messageBytes *= 3 // its labels are references
 	}
-	size := minBatchSize
-	for size < min(messageBytes, maxBatchSize) && int64(2*size) <= s.ledger.Limit(flow.Request)/20 {
+	size, most := minBatchSize, min(s.ledger.Limit(flow.Request)/20, s.ledger.Unpinned()/16)
+	for size < min(messageBytes, maxBatchSize) && int64(2*size) <= most {
 		size *= 2
 	}
 	return size
@@ -48,7 +48,7 @@ func batchBytes(size int) int64 {
 	return int64(size + size/sizePerSample*16 + size/sizePerSeries*int(unsafe.Sizeof(write.Series{})) + decoderBytes)
 }
 
-// savingBytes estimates what the coordinator reserves to save a full batch: its
+// savingBytes estimates what the coordinator needs to save a full batch: its
 // plan, an encoded copy, and the calls to the shards that it writes to at once.
 func (s *server) savingBytes(size int) int64 { return int64(4*size + min(s.shards, 64)*40<<10) }
 

@@ -13,16 +13,20 @@ import (
 
 	"kestrelgrid.example/sluice/internal/api"
 	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/flow"
 )
 
 const (
 	// bodySilence is how long a body may pause. All of it must come within api.BodyLimit.
 	bodySilence = 10 * time.Second
 
+	// memoryWait is how long a request queues before it is told to come again. It keeps its place.
+	memoryWait = 5 * time.Second
+
 	// firstBodyBytes is what a request holds before any of its body has come.
 	firstBodyBytes = 4 << 10
-	// smallBodyBytes is more than an ordinary write's body.
-	smallBodyBytes = 256 << 10
+	// smallBodyBytes is a body that its connection pays for: the socket's buffer could hold it whole.
+	smallBodyBytes = 128 << 10
 )
 
 func tooLarge(what string, limit int) error {
@@ -58,52 +62,87 @@ func (b *bodyReader) Read(p []byte) (int, error) {
 // error in place of the refusal, and sends the same request for ever.
 func (b *bodyReader) discard() { _, _ = io.Copy(io.Discard, b) }
 
-// A compressed is a whole body in Snappy's block format.
+// A compressed is a body in Snappy's block format, or its beginning.
 type compressed struct {
 	block
+	ledger *flow.Ledger
+	reader *bodyReader
+	// most bounds the body's length. The block of a whole body has a byte more, to read the end.
+	most       int
+	whole      bool
 	decodedLen int
+	waited     time.Duration // for memory
 }
 
-// receive reads a body that takes at most limit bytes, before and after decompression.
-func (s *server) receive(reader *bodyReader, limit int) (*compressed, error) {
+// begin reads enough of a body to know what it will need, which is at most limit
+// bytes when decompressed.
+func (s *server) begin(reader *bodyReader, limit int) (*compressed, error) {
 	if encoding := reader.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "snappy" {
 		return nil, reject(http.StatusUnsupportedMediaType, "the Content-Encoding is %.64q; only snappy is supported", encoding)
 	}
-	body := new(compressed)
-	err := s.fill(&body.block, reader, min(limit, int(s.largeBodies.limit)>>20<<20))
-	if err == nil {
-		if body.decodedLen, err = s2.DecodedLen(body.bytes); err != nil {
-			err = notSnappy(err)
-		} else if body.decodedLen > limit {
-			err = tooLarge("the decompressed body", limit)
-		}
+	c := &compressed{ledger: s.ledger, reader: reader, most: min(limit, int(s.ledger.Limit(flow.Request)/3)>>20<<20)}
+	if announced := reader.request.ContentLength; announced > int64(c.most) {
+		return nil, tooLarge("the body", c.most)
+	} else if announced >= 0 {
+		c.most = int(announced)
 	}
-	if err != nil {
-		body.release()
+	if err := c.measure(limit); err != nil {
+		c.release()
 		return nil, err
 	}
-	return body, nil
+	s.ledger.Identify(reader.request.Context(), c.bytes)
+	return c, nil
 }
 
-func (s *server) fill(body *block, reader *bodyReader, limit int) error {
-	most := limit + 1 // the extra byte leaves room to read the end, or an excess
-	if announced := reader.request.ContentLength; announced > int64(limit) {
-		return tooLarge("the body", limit)
-	} else if announced >= 0 {
-		most = int(announced) + 1
+func (c *compressed) measure(limit int) (err error) {
+	if err = c.fill(firstBodyBytes); err != nil {
+		return err
 	}
-	for {
-		if len(body.bytes) == cap(body.bytes) {
-			if err := s.grow(reader.request.Context(), body, most); err != nil {
-				return err
-			}
+	if c.decodedLen, err = s2.DecodedLen(c.bytes); err != nil {
+		return notSnappy(err)
+	} else if c.decodedLen > limit {
+		return tooLarge("the decompressed body", limit)
+	}
+	if c.reader.request.ContentLength < 0 {
+		c.most = min(c.most, c.decodedLen+c.decodedLen/6+firstBodyBytes) // no encoder makes more
+	}
+	return nil
+}
+
+// await queues for memory. The time does not count against the sender.
+func (c *compressed) await(class flow.Class, bytes int64) (*flow.Reservation, error) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(c.reader.request.Context(), memoryWait-c.waited)
+	defer cancel()
+	memory, err := c.ledger.Await(ctx, class, bytes)
+	c.waited += time.Since(began)
+	c.reader.deadline = c.reader.deadline.Add(time.Since(began))
+	return memory, err
+}
+
+// readAhead reads the rest, so that a slow sender does not hold the far larger memory of its turn.
+func (c *compressed) readAhead() (err error) {
+	if size := blockSize(c.most + 1); size > smallBodyBytes && !c.whole {
+		if c.memory, err = c.await(flow.Body, size); err != nil {
+			return err
 		}
-		n, err := reader.Read(body.bytes[len(body.bytes):cap(body.bytes)])
-		body.bytes = body.bytes[:len(body.bytes)+n]
+	}
+	return c.fill(c.most + 1)
+}
+
+// fill reads until the body has size bytes, or ends.
+func (c *compressed) fill(size int) error {
+	if c.whole {
+		return nil
+	}
+	for c.grow(size); len(c.bytes) < size; {
+		n, err := c.reader.Read(c.bytes[len(c.bytes):size])
+		c.bytes = c.bytes[:len(c.bytes)+n]
 		switch {
-		case len(body.bytes) == most:
-			return tooLarge("the body", limit)
+		case len(c.bytes) > c.most:
+			return tooLarge("the body", c.most)
 		case errors.Is(err, io.EOF):
+			c.whole = true
 			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return fault.New(fault.Unavailable, "the body must arrive within %v and pause for less than %v", api.BodyLimit, bodySilence)
@@ -111,45 +150,33 @@ func (s *server) fill(body *block, reader *bodyReader, limit int) error {
 			return fault.New(fault.Unavailable, "reading the body: %v", err)
 		}
 	}
-}
-
-// grow moves a full body, which will take most bytes at most, to a larger block.
-//
-// A body doubles as its bytes come, so announcing a length pins nothing. But
-// bodies that waited to double could fill their allowance and all wait for each
-// other. So where there is no room, a body waits once, elsewhere, for its full size.
-func (s *server) grow(ctx context.Context, body *block, most int) error {
-	size, from := min(2*len(body.bytes), most), s.growingBodies
-	if size == 0 {
-		size, from = min(firstBodyBytes, most), s.newBodies
-	}
-	g, ok := from.tryTake(blockSize(size))
-	if !ok {
-		if size, from = most, s.smallBodies; size > smallBodyBytes {
-			from = s.largeBodies
-		}
-		var err error
-		if g, err = from.take(ctx, blockSize(size), 0); err != nil {
-			return err
-		}
-	}
-	larger := newBlock(size, g)
-	larger.bytes = append(larger.bytes, body.bytes...)
-	body.release()
-	*body = larger
 	return nil
 }
 
-// decompress releases c and returns its content, in a block that takes over g.
-func (c *compressed) decompress(g grant) (block, error) {
+// decompress waits for the request's turn, and returns the body's content. The
+// block's surplus is work bytes, or as many as class allows. It releases c.
+func (c *compressed) decompress(class flow.Class, work int64) (block, error) {
 	defer c.release()
-	message := newBlock(c.decodedLen, g)
-	var err error
-	if message.bytes, err = s2.Decode(message.bytes, c.bytes); err != nil {
-		message.release()
-		return block{}, notSnappy(err)
+	if class == flow.Bulk { // its body is too large to wait with, but gone before the work begins
+		work = max(work, blockSize(c.most+1))
+	} else if err := c.readAhead(); err != nil {
+		return block{}, err
 	}
-	return message, nil
+	memory, err := c.await(class, min(blockSize(c.decodedLen)+work, c.ledger.Limit(class)))
+	if err != nil {
+		return block{}, err
+	}
+	message := block{memory: memory}
+	if err = c.fill(c.most + 1); err == nil {
+		message.grow(c.decodedLen)
+		if message.bytes, err = s2.Decode(message.bytes, c.bytes); err != nil {
+			err = notSnappy(err)
+		}
+	}
+	if err != nil {
+		message.release()
+	}
+	return message, err
 }
 
 func notSnappy(err error) error {

@@ -64,16 +64,11 @@ func newIdleFixture(t testing.TB) *fixture {
 		if reserved, held := f.ledger.Reserved(), f.held.Load(); reserved != 0 || held != 0 {
 			t.Errorf("%d bytes are still reserved, and %d results or frames held", reserved, held)
 		}
-		for _, a := range []*allowance{f.newBodies, f.growingBodies, f.smallBodies, f.largeBodies, f.decoding} {
-			if !a.free.TryAcquire(a.limit) {
-				t.Error("an allowance was not given back")
-			}
-		}
 	})
 	return f
 }
 
-func saveNothing(_ context.Context, batch []write.Series) (result write.Result, _ error) {
+func saveNothing(_ context.Context, batch []write.Series, _ int64) (result write.Result, _ error) {
 	for _, s := range batch {
 		result.Saved += s.Len()
 	}

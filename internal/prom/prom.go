@@ -34,11 +34,11 @@ type Config struct {
 
 // Register adds the endpoints to mux.
 func Register(mux *http.ServeMux, cfg Config) {
-	newServer(cfg, api.EngineOpener(cfg.Engine), cfg.Coordinator.Write).register(mux)
+	newServer(cfg, api.EngineOpener(cfg.Engine), cfg.Coordinator.WritePrepaid).register(mux)
 }
 
-// A saveFunc is Coordinator.Write, except in tests.
-type saveFunc func(context.Context, []write.Series) (write.Result, error)
+// A saveFunc is Coordinator.WritePrepaid, except in tests.
+type saveFunc func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error)
 
 type server struct {
 	open      api.Opener
@@ -48,9 +48,7 @@ type server struct {
 	retention time.Duration
 	log       *slog.Logger
 	requests  *prometheus.CounterVec
-
-	allowances
-	batches batchPool
+	batches   batchPool
 }
 
 func newServer(cfg Config, open api.Opener, save saveFunc) *server {
@@ -60,7 +58,6 @@ func newServer(cfg Config, open api.Opener, save saveFunc) *server {
 			Name: "sluice_prometheus_requests_total",
 			Help: "Requests to the Prometheus endpoints, by the status that they earned. A response that was cut counts with its failure's status.",
 		}, []string{"endpoint", "code"}),
-		allowances: newAllowances(cfg.Ledger),
 	}
 }
 

@@ -60,16 +60,12 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *api.Writer
 
 // readRequest reads and checks a request, and reserves its decoded form in memory.
 func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (request readproto.Request, err error) {
-	body, err := s.receive(reader, maxReadRequestBytes)
+	body, err := s.begin(reader, maxReadRequestBytes)
 	if err != nil {
 		return request, err
 	}
 	defer body.release()
-	g, err := s.decoding.take(reader.request.Context(), blockSize(body.decodedLen), 0)
-	if err != nil {
-		return request, err
-	}
-	message, err := body.decompress(g)
+	message, err := body.decompress(flow.Request, 0)
 	if err != nil {
 		return request, err
 	}

@@ -18,6 +18,8 @@ const (
 	maxWriteBytes = 128 << 20
 	// bytesPerSymbol sets the limit on a 2.0 request's symbols from that on its size.
 	bytesPerSymbol = 32
+	// ordinaryBytes is the largest request that is not bulk. Small budgets lower it.
+	ordinaryBytes = 8 << 20
 	// shownRefusals is how many reasons a response gives.
 	shownRefusals = 10
 )
@@ -84,18 +86,23 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 		return reject(http.StatusUnsupportedMediaType, "%v", err)
 	}
 	limit := min(maxWriteBytes, int(s.ledger.Limit(flow.Request)/2)>>20<<20)
-	body, err := s.receive(reader, limit)
+	body, err := s.begin(reader, limit)
 	if err != nil {
 		return err
 	}
 	defer body.release()
 
-	size := s.batchSize(version, body.decodedLen)
-	g, err := s.decoding.take(ctx, blockSize(body.decodedLen)+batchBytes(size), s.savingBytes(size))
-	if err != nil {
-		return err
+	// A turn covers all that the write will need.
+	size, maxSymbols := s.batchSize(version, body.decodedLen), limit/bytesPerSymbol
+	decoding := batchBytes(size)
+	if version == writeproto.V2 {
+		decoding += writeproto.SymbolBytes * int64(min(maxSymbols, body.decodedLen/2))
 	}
-	message, err := body.decompress(g)
+	class := flow.Bulk
+	if int64(max(body.most, body.decodedLen)) <= min(ordinaryBytes, s.ledger.Limit(flow.Write)/6) {
+		class = flow.Write
+	}
+	message, err := body.decompress(class, decoding+s.savingBytes(size))
 	if err != nil {
 		return err
 	}
@@ -105,22 +112,19 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 	if err != nil {
 		return fault.New(fault.BadRequest, "%v", err)
 	}
-	if most := limit / bytesPerSymbol; request.Symbols > most {
-		return reject(http.StatusRequestEntityTooLarge, "the request has %d symbols; this server's limit is %d; send smaller requests", request.Symbols, most)
-	}
-	if err := g.memory.Resize(g.memory.Bytes() + writeproto.SymbolBytes*int64(request.Symbols)); err != nil {
-		return err
+	if request.Symbols > maxSymbols {
+		return reject(http.StatusRequestEntityTooLarge, "the request has %d symbols; this server's limit is %d; send smaller requests", request.Symbols, maxSymbols)
 	}
 	b := s.batches.get(size)
 	defer s.batches.put(b)
-	if err := s.saveAll(ctx, writeproto.NewDecoder(request), b, tally); err != nil {
+	if err := s.saveAll(ctx, writeproto.NewDecoder(request), b, message.surplus()-decoding, tally); err != nil {
 		return fault.New(fault.Unavailable, "%v", err)
 	}
 	return tally.err()
 }
 
 // saveAll writes all that decoder gives, one batch after the other.
-func (s *server) saveAll(ctx context.Context, decoder *writeproto.Decoder, b *batch, tally *receipt) error {
+func (s *server) saveAll(ctx context.Context, decoder *writeproto.Decoder, b *batch, prepaid int64, tally *receipt) error {
 	for last := false; !last; {
 		last = b.fill(decoder, tally)
 		if len(b.series) == 0 {
@@ -129,7 +133,7 @@ func (s *server) saveAll(ctx context.Context, decoder *writeproto.Decoder, b *ba
 			}
 			continue
 		}
-		result, err := s.save(ctx, b.series)
+		result, err := s.save(ctx, b.series, prepaid)
 		if err != nil {
 			return err
 		}

@@ -60,11 +60,11 @@ func TestWritesOfEveryShapeArriveWhole(t *testing.T) {
 		for _, lengthKnown := range []bool{true, false} {
 			f := newFixture(t)
 			var got series.Tally
-			f.save = func(ctx context.Context, batch []write.Series) (write.Result, error) {
+			f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
 				for _, s := range batch {
 					got.Add(s.Key, s.Len(), s.Summarize().Sum)
 				}
-				return saveNothing(ctx, batch)
+				return saveNothing(ctx, batch, 0)
 			}
 			body, want := writeBody(shape[0], shape[1])
 			var reader io.Reader = bytes.NewReader(body)
@@ -89,6 +89,7 @@ func TestWriteRefusals(t *testing.T) {
 	_ = framer.Close()
 	noise := make([]byte, 8<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	binary.PutUvarint(noise, 8<<20)
 
 	f.post(good, "Content-Type", "application/json").expect(t, 415, "application/json")
 	f.post(good, "Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request").expect(t, 415, "v3")
@@ -106,7 +107,7 @@ func TestWriteRefusals(t *testing.T) {
 
 func TestValidPartsAreSaved(t *testing.T) {
 	f := newFixture(t)
-	f.save = func(_ context.Context, batch []write.Series) (write.Result, error) {
+	f.save = func(_ context.Context, batch []write.Series, _ int64) (write.Result, error) {
 		return write.Result{Saved: len(batch) - 1, Refused: 1, Refusals: []write.Refusal{{Key: batch[0].Key, Reason: "a conflict"}}}, nil
 	}
 	var request prompb.WriteRequest
@@ -128,7 +129,7 @@ func TestEveryFailureToSaveAsksForTheRequestAgain(t *testing.T) {
 	body, _ := writeBody(1, 1)
 	for _, code := range []fault.Code{fault.MemoryBudget, fault.ShardUnavailable, fault.Internal, fault.BadRequest} {
 		f := newFixture(t)
-		f.save = func(context.Context, []write.Series) (write.Result, error) {
+		f.save = func(context.Context, []write.Series, int64) (write.Result, error) {
 			return write.Result{}, fault.New(code, "the cause")
 		}
 		r := f.post(body)
@@ -146,11 +147,11 @@ func TestSymbolsExpandWithinTheReservation(t *testing.T) {
 		request.Timeseries = append(request.Timeseries, writev2.TimeSeries{LabelsRefs: []uint32{1, 2, 3, uint32(4 + i)}, Samples: make([]writev2.Sample, 1)})
 	}
 	f := newFixture(t)
-	f.save = func(ctx context.Context, batch []write.Series) (write.Result, error) {
+	f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
 		if held, reserved := int64(len(batch)*30000), f.ledger.Reserved(); held > reserved {
 			t.Errorf("a batch holds %d bytes, and %d are reserved", held, reserved)
 		}
-		return saveNothing(ctx, batch)
+		return saveNothing(ctx, batch, 0)
 	}
 	r := f.post(pack(t, &request), "Content-Type", typeV2)
 	if r.expect(t, 204, ""); r.header.Get(samplesWritten) != strconv.Itoa(count) {
@@ -169,7 +170,7 @@ func TestAFullLedgerGives503(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
 		body, _ := writeBody(2000, 1)
-		others, _ := f.ledger.Reserve(flow.Request, f.ledger.Limit(flow.Request)-100<<10)
+		others, _ := f.ledger.Reserve(flow.Write, f.ledger.Limit(flow.Write)-100<<10)
 		if status := f.serve(body); status != 503 {
 			t.Errorf("got %d", status)
 		}
@@ -183,14 +184,12 @@ func TestAFullLedgerGives503(t *testing.T) {
 func TestOverloadLeavesRoomToFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
-		f.save = func(ctx context.Context, batch []write.Series) (write.Result, error) {
-			memory, err := f.ledger.Reserve(flow.Request, int64(len(batch))*500)
-			if err != nil {
-				return write.Result{}, err
+		f.save = func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
+			if prepaid < int64(len(batch))*500 {
+				t.Errorf("%d series have %d bytes to be saved with", len(batch), prepaid)
 			}
-			defer memory.Release()
 			time.Sleep(10 * time.Millisecond)
-			return saveNothing(ctx, batch)
+			return saveNothing(ctx, batch, 0)
 		}
 		body, _ := writeBody(4000, 1)
 		var senders sync.WaitGroup
@@ -204,6 +203,52 @@ func TestOverloadLeavesRoomToFinish(t *testing.T) {
 		senders.Wait()
 		if i := slices.IndexFunc(statuses, func(status int) bool { return status != 204 }); i >= 0 {
 			t.Errorf("request %d got %d", i, statuses[i])
+		}
+	})
+}
+
+// Far more large writes than the queue has places, each of which is refused many times.
+func TestLargeWritesAreSavedInOrderAndSmallOnesPassThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writers, saveTime = 40, time.Second
+		f := newIdleFixture(t)
+		var saved []int64
+		f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
+			if first := batch[0].Times[0]; first < writers {
+				saved = append(saved, first)
+				time.Sleep(saveTime)
+			}
+			return saveNothing(ctx, batch, 0)
+		}
+		var senders sync.WaitGroup
+		for i := range int64(writers) {
+			body := pack(t, &prompb.WriteRequest{
+				Timeseries: []prompb.TimeSeries{{Labels: []prompb.Label{{Name: "a", Value: "b"}}, Samples: []prompb.Sample{{Timestamp: i}}}},
+				Metadata:   []prompb.MetricMetadata{{Help: strings.Repeat("x", 9<<20)}},
+			})
+			senders.Go(func() {
+				for status := 0; status != 204; {
+					began := time.Now()
+					request := httptest.NewRequestWithContext(f.ledger.Arrive(t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(body))
+					recorder := httptest.NewRecorder()
+					f.mux.ServeHTTP(recorder, request)
+					if status = recorder.Code; time.Since(began) > memoryWait+saveTime {
+						t.Errorf("a %d took %v", status, time.Since(began))
+					}
+					time.Sleep(time.Duration(writers-i) * 997 * time.Microsecond) // the latest try hardest
+				}
+			})
+			time.Sleep(3 * time.Millisecond)
+		}
+		small, _ := writeBody(2000, 1)
+		for range 10 {
+			if began := time.Now(); f.serve(small) != 204 || time.Since(began) > 0 {
+				t.Error("an ordinary write was held up")
+			}
+			time.Sleep(saveTime)
+		}
+		if senders.Wait(); len(saved) != writers || !slices.IsSorted(saved) {
+			t.Errorf("saved in the order %v", saved)
 		}
 	})
 }
@@ -229,11 +274,13 @@ func TestUnfinishedBodiesPinLittleAndAreDropped(t *testing.T) {
 		web := &http.Server{Handler: f.mux}
 		go func() { _ = web.Serve(listener) }()
 		defer web.Close()
+		start := make([]byte, 6<<20)
+		binary.PutUvarint(start, 9<<20)
 		begin := func(sent int) net.Conn {
 			near, far := net.Pipe()
 			listener.accepted <- far
 			go func() { _, _ = io.Copy(io.Discard, near) }()
-			go fmt.Fprintf(near, "POST %s HTTP/1.1\r\nHost: sluice\r\nContent-Length: 7000000\r\n\r\n%s", writeproto.Path, make([]byte, sent))
+			go fmt.Fprintf(near, "POST %s HTTP/1.1\r\nHost: sluice\r\nContent-Length: 7000000\r\n\r\n%s", writeproto.Path, start[:sent])
 			t.Cleanup(func() { near.Close() })
 			return near
 		}
@@ -241,25 +288,30 @@ func TestUnfinishedBodiesPinLittleAndAreDropped(t *testing.T) {
 			begin(100)
 		}
 		synctest.Wait()
-		if reserved := f.ledger.Reserved(); reserved != 500*firstBodyBytes {
+		if reserved := f.ledger.Reserved(); reserved != 0 {
 			t.Errorf("500 stalled bodies hold %d bytes", reserved)
 		}
 		for range 5 {
 			begin(6 << 20)
 		}
-		trickle := begin(100)
 		synctest.Wait()
 		body, _ := writeBody(2000, 1)
 		if start := time.Now(); f.serve(body) != 204 || time.Since(start) > 0 {
 			t.Error("an ordinary write was held up")
 		}
 
+		time.Sleep(bodySilence + time.Second)
+		if reserved := f.ledger.Reserved(); reserved != 0 {
+			t.Errorf("%d bytes are reserved after the silence", reserved)
+		}
+
+		trickle := begin(2 * firstBodyBytes)
 		for range api.BodyLimit/time.Second - 1 {
 			time.Sleep(time.Second)
 			_, _ = trickle.Write([]byte{0})
 		}
-		if reserved := f.ledger.Reserved(); reserved != firstBodyBytes {
-			t.Errorf("%d bytes are reserved when only the trickling body should be left", reserved)
+		if f.ledger.Reserved() == 0 {
+			t.Error("a trickling body was dropped before the time limit")
 		}
 		time.Sleep(2 * time.Second)
 		if reserved := f.ledger.Reserved(); reserved != 0 {

@@ -12,11 +12,12 @@ import (
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/feed"
 	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
 const (
-	// queueTime is how long a query waits for its floor before it is refused.
+	// queueTime is how long a query waits for memory before it is refused. It keeps its place.
 	queueTime = 3 * time.Second
 
 	// When long exports hold all the floors, up to smallQueries at a time may
@@ -24,6 +25,11 @@ const (
 	smallQueries = 2
 	smallBytes   = 256 << 10
 	smallTime    = time.Second
+	// trialWait is how long a query waits for its try. Large ones end theirs quickly.
+	trialWait = 250 * time.Millisecond
+
+	// Selectors are cheap if the storage nodes' ration takes this many of them.
+	cheapSelectors = 64
 )
 
 // A Client is whoever a query runs for.
@@ -76,6 +82,11 @@ func (e *Engine) register(r *Result) error {
 }
 
 func (e *Engine) admit(r *Result) error {
+	queueing, cancel := context.WithTimeout(r.ctx, queueTime)
+	defer cancel()
+	if err := e.ration(queueing, r); err != nil {
+		return err
+	}
 	ledger := e.cfg.Ledger
 	need := e.floor(r.order) + clientFloor + r.who.Overhead
 	if flow.IsBrief(r.ctx) {
@@ -86,19 +97,49 @@ func (e *Engine) admit(r *Result) error {
 		refusal.NeededBytes = need
 		return refusal
 	}
-	floor, err := ledger.Reserve(flow.Floor, need)
-	if err != nil {
-		if done, err := e.runIfSmall(r, need); done {
+	floor, ok := ledger.TryAwait(r.ctx, flow.Floor, need)
+	if !ok {
+		done, err := e.runIfSmall(r, need)
+		if done {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(r.ctx, queueTime)
-		defer cancel()
-		if floor, err = ledger.Await(ctx, flow.Floor, need); err != nil {
+		if floor, err = ledger.Await(queueing, flow.Floor, need); err != nil {
 			return err
 		}
 	}
 	r.start(floor)
 	return nil
+}
+
+// ration makes a query with costly selectors wait until the storage nodes have room
+// to compile them. They refuse at once and in no order, so the queue must be here.
+func (e *Engine) ration(ctx context.Context, r *Result) error {
+	ledger, patterns := e.cfg.Ledger, selector.Patterns(r.order.Selectors)
+	limit, cost := ledger.Limit(flow.Remote), selector.Cost(r.order.Selectors)
+	if limit == 0 || len(patterns) == 0 {
+		return nil
+	}
+	if cost < limit {
+		measuring, err := ledger.Reserve(flow.Request, cost)
+		if err != nil {
+			if measuring, err = ledger.Await(ctx, flow.Request, cost); err != nil {
+				return err
+			}
+		}
+		grown, err := selector.Expand(patterns)
+		if measuring.Release(); err != nil {
+			return err
+		}
+		cost += grown.Bytes
+	}
+	if cost <= limit/cheapSelectors {
+		return nil
+	}
+	turn, err := ledger.Await(ctx, flow.Remote, min(cost, limit)) // more than the ration runs alone
+	if err == nil {
+		context.AfterFunc(r.ctx, turn.Release)
+	}
+	return err
 }
 
 // runIfSmall runs a query to its end on the memory kept for short requests, so
@@ -107,8 +148,10 @@ func (e *Engine) runIfSmall(r *Result, need int64) (done bool, err error) {
 	select {
 	case e.trials <- struct{}{}:
 		defer func() { <-e.trials }()
-	default:
+	case <-time.After(trialWait):
 		return false, nil
+	case <-r.ctx.Done():
+		return true, context.Cause(r.ctx)
 	}
 	floor, err := e.cfg.Ledger.Reserve(flow.Request, need+smallBytes)
 	if err != nil {

@@ -62,37 +62,43 @@ func (c *Coordinator) Close() {
 // an error, samples may or may not be saved, and the caller should send them
 // again. Write neither changes batch nor keeps it.
 func (c *Coordinator) Write(ctx context.Context, batch []Series) (Result, error) {
-	return c.write(ctx, batch, false)
+	return c.write(ctx, batch, 0, false)
+}
+
+// WritePrepaid is Write for a caller that has reserved prepaid bytes for it. Only
+// a write that needs more can then fail for this server's memory.
+func (c *Coordinator) WritePrepaid(ctx context.Context, batch []Series, prepaid int64) (Result, error) {
+	return c.write(ctx, batch, prepaid, false)
 }
 
 // Settle makes value the saved value of one sample on which the replicas disagree,
 // on an operator's word. It needs all three, and never replaces a value that two hold.
 func (c *Coordinator) Settle(ctx context.Context, key series.Key, t int64, value float64) error {
-	result, err := c.write(ctx, []Series{{key, chunk.Samples{Times: []int64{t}, Values: []float64{value}}}}, true)
+	result, err := c.write(ctx, []Series{{key, chunk.Samples{Times: []int64{t}, Values: []float64{value}}}}, 0, true)
 	if err == nil && result.Refused > 0 {
 		return fault.New(fault.BadRequest, "%v", result.Refusals[0])
 	}
 	return err
 }
 
-func (c *Coordinator) write(ctx context.Context, batch []Series, settle bool) (_ Result, err error) {
+func (c *Coordinator) write(ctx context.Context, batch []Series, prepaid int64, settle bool) (_ Result, err error) {
 	defer func() {
 		if err != nil {
 			c.failures.Inc()
 		}
 	}()
-	memory, err := c.cfg.Ledger.Reserve(flow.Request, planBytes(batch))
-	if err != nil {
+	memory := &tab{prepaid, c.cfg.Ledger.Empty(flow.Request)}
+	defer memory.beyond.Release()
+	if err := memory.charge(planBytes(batch)); err != nil {
 		return Result{}, err
 	}
-	defer memory.Release()
 	p, err := newPlan(batch, c.cfg.Topology.Shards, c.oldest(), memory)
 	if err != nil {
 		return Result{}, err
 	}
 	p.settle = settle
 	parts := p.split(c.cfg.Topology.Shards)
-	if err := grow(memory, deliveryBytes(parts)); err != nil {
+	if err := memory.charge(deliveryBytes(parts)); err != nil {
 		return Result{}, err
 	}
 
@@ -144,6 +150,18 @@ func deliveryBytes(parts []*part) int64 {
 		total, largest = total+size, max(largest, size)
 	}
 	return min(total, maxDeliveries*largest)
+}
+
+// A tab is one write's memory: first what its caller has reserved, and then the ledger's.
+type tab struct {
+	prepaid int64 // what is left of it
+	beyond  *flow.Reservation
+}
+
+func (t *tab) charge(bytes int64) error {
+	covered := min(bytes, t.prepaid)
+	t.prepaid -= covered
+	return grow(t.beyond, bytes-covered)
 }
 
 func grow(memory *flow.Reservation, bytes int64) error { return memory.Resize(memory.Bytes() + bytes) }

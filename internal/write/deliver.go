@@ -82,7 +82,7 @@ func (c *Coordinator) deliver(ctx context.Context, part *part) error {
 		waiting, answered := d.count()
 		hopeful := waiting > 0 && waiting+answered >= 2
 		switch elapsed := time.Since(d.began); {
-		case d.open != nil && waiting == 0 && d.tally.voters.Unanimous(), !hopeful && elapsed > patience, elapsed >= callTimeout:
+		case d.open != nil && waiting == 0 && d.tally.voters.Unanimous(), !hopeful && elapsed > patience && !d.onlyBusy(), elapsed >= callTimeout:
 			return d.failure()
 		case !hopeful:
 			retry = time.After(pause)
@@ -104,6 +104,20 @@ func (d *delivery) count() (waiting, answered int) {
 		}
 	}
 	return waiting, answered
+}
+
+// onlyBusy reports whether two replicas have acknowledged or only lack memory. They
+// cannot queue a call, so it waits here, and the write does not lose its turn.
+func (d *delivery) onlyBusy() bool {
+	busy, acknowledged := 0, 0
+	for i, err := range d.errs {
+		if fault.Is(err, fault.MemoryBudget) {
+			busy++
+		} else if d.tally.voters[i].Present {
+			acknowledged++
+		}
+	}
+	return busy > 0 && busy+acknowledged >= 2
 }
 
 // send asks the replicas that have not acknowledged. If two have, and that decided

@@ -12,7 +12,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/replica/quorum"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/synthetic"
@@ -68,7 +67,7 @@ type plan struct {
 
 // newPlan sorts batch and refuses what can never be saved. Series that are already
 // in order, which is nearly all, share batch's memory.
-func newPlan(batch []Series, shards int, oldest int64, memory *flow.Reservation) (*plan, error) {
+func newPlan(batch []Series, shards int, oldest int64, memory *tab) (*plan, error) {
 	p := &plan{entries: make([]entry, 0, len(batch)), oldest: max(oldest, series.MinTime), minTime: math.MaxInt64, maxTime: math.MinInt64}
 	p.saved = map[position]quorum.Vote{}
 	p.index = newIndex(len(batch))
@@ -117,12 +116,12 @@ func (p *plan) tidy(s chunk.Samples) bool {
 }
 
 // sort replaces e's samples by a tidy copy of them and of those that came later.
-func (p *plan) sort(e *entry, later []chunk.Samples, memory *flow.Reservation) error {
+func (p *plan) sort(e *entry, later []chunk.Samples, memory *tab) error {
 	count := e.Len()
 	for _, run := range later {
 		count += run.Len()
 	}
-	if err := grow(memory, int64(count)*unsortedBytes); err != nil {
+	if err := memory.charge(int64(count) * unsortedBytes); err != nil {
 		return err
 	}
 	all := p.screen(make([]sample, 0, count), e.Key, e.Samples)

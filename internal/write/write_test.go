@@ -223,6 +223,44 @@ func TestOverloadIsRefusedAtOnce(t *testing.T) {
 	})
 }
 
+func TestAPrepaidWriteNeedsNothingOfAFullLedger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplicas(t, 2, 0)
+		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 2<<20); err != nil {
+			t.Error(err)
+		}
+		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 600<<10); !fault.Is(err, fault.MemoryBudget) {
+			t.Errorf("with too little paid, got %v", err)
+		}
+	})
+}
+
+// busyReplicas have no memory for calls until some time.
+type busyReplicas struct {
+	*replicas
+	until time.Time
+}
+
+func (b busyReplicas) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
+	if time.Now().Before(b.until) {
+		return nil, fault.New(fault.MemoryBudget, "full")
+	}
+	return b.replicas.Call(ctx, to, method, request)
+}
+
+func TestAWriteWaitsForReplicasThatAreOnlyBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReplicas(t, 2, flow.Capacity(64<<20))
+		r.cfg.Network = busyReplicas{r, time.Now().Add(callTimeout * 3 / 2)}
+		if _, err := r.Write(t.Context(), grid(10, 1, 0, 1, 1)); !fault.Is(err, fault.ShardUnavailable) {
+			t.Errorf("the first write got %v", err)
+		}
+		if _, err := r.Write(t.Context(), grid(10, 1, 0, 1, 1)); err != nil {
+			t.Errorf("the second write got %v", err)
+		}
+	})
+}
+
 func TestAWriteToManyShardsFitsASmallServer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReplicas(t, 800, flow.Capacity(64<<20))

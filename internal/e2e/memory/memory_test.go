@@ -14,7 +14,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,9 +55,7 @@ func TestEachLoadAlone(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
-			if err := load(t.Context(), r); err != nil {
-				t.Error(err)
-			}
+			r.run(name, load)
 			r.report("to the end")
 			r.RequireAlive()
 			r.AwaitIdle()
@@ -71,11 +68,7 @@ func TestAllLoadsTogether(t *testing.T) {
 	r.shared = true
 	var running sync.WaitGroup
 	for name, load := range loads() {
-		running.Go(func() {
-			if err := load(t.Context(), r); err != nil {
-				t.Errorf("%s: %v", name, err)
-			}
-		})
+		running.Go(func() { r.run(name, load) })
 	}
 	running.Wait()
 	r.report("all together")
@@ -167,7 +160,7 @@ func broadExpressions(ctx context.Context, r *rig) error {
 	// A short expression may compile to megabytes. Many at once must wait their turn.
 	const costly = `[\pL0]{0,50}`
 	want, crowd := f.trailer(regexp.MustCompile("^"+costly+"$").MatchString), *r
-	crowd.shared, crowd.served = true, new(atomic.Pointer[time.Time])
+	crowd.shared = true
 	var group errgroup.Group
 	for range 40 {
 		group.Go(func() error {
@@ -185,11 +178,7 @@ func floodOfWrites(ctx context.Context, r *rig) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		defer close(written)
-		crowd := *r
-		if r.shared { // alone, each writer must get its turn in time
-			crowd.served = new(atomic.Pointer[time.Time])
-		}
-		return crowd.write(groupCtx, f, 9<<20, 32)
+		return r.write(groupCtx, f, 9<<20, 32)
 	})
 	for range 3 {
 		group.Go(func() error {

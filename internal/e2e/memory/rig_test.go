@@ -3,14 +3,13 @@ package memory_test
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,8 +38,33 @@ type rig struct {
 	generated string
 	// shared says that other loads run too, so a query may be told to come again.
 	shared bool
-	// served, in a crowd of equal requests, is when one of them last succeeded.
-	served *atomic.Pointer[time.Time]
+	// waits belongs to one load.
+	waits *waits
+}
+
+// waits is how long a load's requests took to be answered with success, refusals included.
+type waits struct {
+	mu                 sync.Mutex
+	longest            time.Duration
+	requests, refusals int
+}
+
+func (w *waits) add(waited time.Duration, refusals int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.longest, w.requests, w.refusals = max(w.longest, waited), w.requests+1, w.refusals+refusals
+}
+
+// run puts a load on the cluster, and logs its longest wait.
+func (r *rig) run(name string, load load) {
+	own := *r
+	own.waits = new(waits)
+	began := time.Now()
+	if err := load(r.t.Context(), &own); err != nil {
+		r.t.Errorf("%s: %v", name, err)
+	}
+	r.t.Logf("%s: took %.0f s; %d requests, %d refusals, the longest wait %.1f s",
+		name, time.Since(began).Seconds(), own.waits.requests, own.waits.refusals, own.waits.longest.Seconds())
 }
 
 func newRig(t *testing.T) *rig {
@@ -147,10 +171,8 @@ func (r *rig) save(ctx context.Context, body []byte) error {
 }
 
 // post returns a response of success. It asks again while the status is comeAgain, for a limited time.
-// A crowd shares that limit: a refused client keeps no place in a queue, so one of many may be unlucky for long.
 func (r *rig) post(ctx context.Context, path, contentType string, body []byte, comeAgain int) (*http.Response, error) {
-	served := cmp.Or(r.served, new(atomic.Pointer[time.Time]))
-	for progress := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+	for began, refusals := time.Now(), 0; ; refusals++ {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, r.URL+path, bytes.NewReader(body))
 		if err != nil {
 			return nil, err
@@ -159,16 +181,14 @@ func (r *rig) post(ctx context.Context, path, contentType string, body []byte, c
 		request.Header.Set("Accept-Encoding", "identity")
 		response, err := r.HTTP.Do(request)
 		if err != nil || response.StatusCode/100 == 2 {
-			served.Store(new(time.Now()))
+			r.waits.add(time.Since(began), refusals)
 			return response, err
 		}
-		if last := served.Load(); last != nil && last.After(progress) {
-			progress = *last
-		}
 		text, _ := io.ReadAll(response.Body)
-		if response.Body.Close(); response.StatusCode != comeAgain || time.Since(progress) > e2e.Patience {
+		if response.Body.Close(); response.StatusCode != comeAgain || time.Since(began) > e2e.Patience {
 			return nil, fmt.Errorf("%s: %s: %.500s", path, response.Status, text)
 		}
+		time.Sleep(50 * time.Millisecond)
 	}
 }
 

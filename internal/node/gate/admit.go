@@ -62,6 +62,8 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		return nil
 	}
 
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	r = r.WithContext(g.cfg.Ledger.Arrive(r.Context(), host))
 	leave, err := g.admit(lane, c, headCost(r))
 	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupy(smallReadShare) {
 		ctx, cancel := context.WithTimeoutCause(flow.Briefly(r.Context()), smallReadTime,
@@ -79,10 +81,11 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	c.releaseLargeHead()
 	if lane == Write && (r.ContentLength < 0 || r.ContentLength > socketBytes) {
 		// A capped buffer would hold a distant writer to a few MB/s. While memory is
-		// plentiful, the kernel may take as much as the whole body.
+		// plentiful, the kernel may take as much as the whole body. A write that queues
+		// cannot give that back, so it must be a small part.
 		body := g.cfg.Ledger.Empty(flow.Growth)
 		defer body.Release()
-		if r.ContentLength < 0 || body.Resize(r.ContentLength) != nil {
+		if r.ContentLength < 0 || r.ContentLength > g.cfg.Ledger.Free(flow.Growth)/4 || body.Resize(r.ContentLength) != nil {
 			c.capBuffers()
 		}
 	}

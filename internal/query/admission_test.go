@@ -1,0 +1,48 @@
+package query
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/selector"
+)
+
+func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := &Engine{cfg: Config{Ledger: flow.NewLedger(30 << 20)}}
+		e.cfg.Ledger.Ration(512 << 10)
+		// run admits a query that lasts a second, and returns how long it waited.
+		run := func(match string) (time.Duration, error) {
+			r, began := new(Result), time.Now()
+			r.order.Selectors, _ = selector.Parse(match)
+			r.ctx, r.cancel = context.WithCancelCause(t.Context())
+			queueing, cancel := context.WithTimeout(r.ctx, queueTime)
+			defer cancel()
+			err := e.ration(queueing, r)
+			time.AfterFunc(time.Second, func() { r.cancel(nil) })
+			return time.Since(began), err
+		}
+		for i := range 5 {
+			go func() {
+				waited, err := run("volts{id=~`[\\pL0]{0,50}`}")
+				if i < 4 && (err != nil || waited.Round(time.Second) != time.Duration(i)*time.Second) {
+					t.Errorf("query %d waited %v: %v", i, waited, err)
+				} else if i == 4 && !fault.Is(err, fault.MemoryBudget) {
+					t.Errorf("the last query got %v", err)
+				}
+			}()
+			time.Sleep(time.Millisecond)
+		}
+		if waited, err := run(`{id=~"a.*"}`); waited > 0 || err != nil {
+			t.Errorf("a cheap query waited %v: %v", waited, err)
+		}
+		time.Sleep(time.Minute)
+		if free := e.cfg.Ledger.Free(flow.Remote); free != 512<<10 {
+			t.Errorf("%d bytes of the ration are free at the end", free)
+		}
+	})
+}
