@@ -24,21 +24,25 @@ type budget struct {
 	cores int
 }
 
-const bytesPerCore = 16 << 20
+const (
+	bytesPerCore = 16 << 20
+	// repairBytes lets the smallest storage node repair beside the costliest queries that it is sent.
+	repairBytes = 3 << 20
+)
 
 func divide(self *topology.Node) budget {
 	b := budget{ledger: flow.Capacity(self.Memory), connections: self.Memory * 15 / 100, runtime: self.Memory*85/100 - 6<<20}
 	b.cores = int(self.Memory / bytesPerCore)
 	if self.Role == topology.Storage {
 		b.store = b.ledger * 6 / 10
-		b.ledger -= b.store
+		b.ledger += repairBytes - b.store
 		b.connections /= 3 // only probes and links come
 	}
 	return b
 }
 
 // selectorRation returns how much of a storage node's memory one query server lets
-// its clients' selectors take. It leaves the smallest node room to scan and to save.
+// its clients' selectors take. It leaves the smallest node room to scan, save and repair.
 func selectorRation(t *topology.Topology) int64 {
 	least := int64(math.MaxInt64)
 	for shard := range t.Shards {
@@ -46,7 +50,7 @@ func selectorRation(t *topology.Topology) int64 {
 			least = min(least, divide(replica).ledger)
 		}
 	}
-	return least * 4 / 10
+	return least / 3
 }
 
 // A heapLimit keeps Go's memory limit at what sockets leave of the budget.

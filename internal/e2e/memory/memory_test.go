@@ -66,14 +66,51 @@ func TestEachLoadAlone(t *testing.T) {
 func TestAllLoadsTogether(t *testing.T) {
 	r := newRig(t)
 	r.shared = true
+	if err := smallWrite(t.Context(), r); err != nil {
+		t.Fatal(err)
+	}
 	var running sync.WaitGroup
 	for name, load := range loads() {
 		running.Go(func() { r.run(name, load) })
 	}
+	var beside sync.WaitGroup
+	ended := make(chan struct{})
+	for name, small := range map[string]load{"small writes": smallWrite, "small queries": smallQuery} {
+		beside.Go(func() { r.run(name, repeated(small, ended)) })
+	}
 	running.Wait()
+	close(ended)
+	beside.Wait()
 	r.report("all together")
 	r.RequireAlive()
 	r.AwaitIdle()
+}
+
+var dashboard = family{name: "dashboard", series: 10, samples: 60}
+
+func smallWrite(ctx context.Context, r *rig) error {
+	return r.write(ctx, dashboard, writeproto.FullBytes, 1)
+}
+
+func smallQuery(ctx context.Context, r *rig) error {
+	_, err := r.export(ctx, dashboard.name, dashboard.trailer(nil))
+	return err
+}
+
+// repeated runs a load five times a second, until ended is closed.
+func repeated(once load, ended <-chan struct{}) load {
+	return func(ctx context.Context, r *rig) error {
+		for {
+			if err := once(ctx, r); err != nil {
+				return err
+			}
+			select {
+			case <-ended:
+				return nil
+			case <-time.After(200 * time.Millisecond):
+			}
+		}
+	}
 }
 
 // roundTrip writes f and exports it.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -44,15 +45,24 @@ type rig struct {
 
 // waits is how long a load's requests took to be answered with success, refusals included.
 type waits struct {
-	mu                 sync.Mutex
-	longest            time.Duration
-	requests, refusals int
+	mu       sync.Mutex
+	times    []time.Duration
+	refusals int
 }
 
 func (w *waits) add(waited time.Duration, refusals int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.longest, w.requests, w.refusals = max(w.longest, waited), w.requests+1, w.refusals+refusals
+	w.times, w.refusals = append(w.times, waited), w.refusals+refusals
+}
+
+func (w *waits) String() string {
+	if len(w.times) == 0 {
+		return "no request succeeded"
+	}
+	slices.Sort(w.times)
+	at := func(percent int) time.Duration { return w.times[(len(w.times)-1)*percent/100].Round(time.Millisecond) }
+	return fmt.Sprintf("%d requests, %d refusals; waits: median %v, 99%% %v, longest %v", len(w.times), w.refusals, at(50), at(99), at(100))
 }
 
 // run puts a load on the cluster, and logs its longest wait.
@@ -63,8 +73,7 @@ func (r *rig) run(name string, load load) {
 	if err := load(r.t.Context(), &own); err != nil {
 		r.t.Errorf("%s: %v", name, err)
 	}
-	r.t.Logf("%s: took %.0f s; %d requests, %d refusals, the longest wait %.1f s",
-		name, time.Since(began).Seconds(), own.waits.requests, own.waits.refusals, own.waits.longest.Seconds())
+	r.t.Logf("%s: %.0f s, %v", name, time.Since(began).Seconds(), own.waits)
 }
 
 func newRig(t *testing.T) *rig {
@@ -72,7 +81,7 @@ func newRig(t *testing.T) *rig {
 	c := e2e.Up(t, append(data, "--shards", "2", "--leaves", "2", "--mids", "1",
 		"--memory", fmt.Sprint(memoryCap), "--storage-memory", fmt.Sprint(memoryCap))...)
 	reference := append([]string{"reference", "--match", generated, "--start", fmt.Sprint(dayStart), "--end", fmt.Sprint(dayEnd)}, data...)
-	return &rig{Cluster: c, t: t, peaks: c.WatchMemory(), generated: e2e.Run(t, reference...).Succeeded().Stdout}
+	return &rig{Cluster: c, t: t, waits: new(waits), peaks: c.WatchMemory(), generated: e2e.Run(t, reference...).Succeeded().Stdout}
 }
 
 // report logs the peaks since the last report, and checks them against the cap.
