@@ -121,7 +121,14 @@ func TestCostFollowsTheResult(t *testing.T) {
 		records, _ = drain(must(s.Scan(stream.Request{Start: day * chunk.Window, End: series.MaxTime, Content: stream.Digests}, compile(match))))
 		return records, reads.Load()
 	}
-	_, wholeIndex := scan(`{__name__="m"}`, 0)
+	reads.Store(0)
+	for _, layer := range s.view.Load().segments {
+		c := layer.Cursor(nil, 0) // which reads a page at a time
+		for check(t, c.Seek(nil)); c.Key() != nil; {
+			check(t, c.Next())
+		}
+	}
+	wholeIndex := reads.Load()
 	// Any selector costs a few reads for each group of postings, and a store this small has
 	// small groups. Beyond that, a series may cost one read, and its prefix none.
 	_, groups := scan(`{id="none"}`, 0)

@@ -73,8 +73,8 @@ type File struct {
 }
 
 // Open opens a file that must exist.
-func Open(fs vfs.FS, path string) (*File, error) {
-	f, err := fs.Open(path)
+func Open(fs vfs.FS, path string, opts ...vfs.OpenOption) (*File, error) {
+	f, err := fs.Open(path, opts...)
 	if err != nil {
 		return nil, ReadError(path, err)
 	}
@@ -90,13 +90,19 @@ func (f *File) Fetch(buf []byte, offset int64, size int) ([]byte, error) {
 	if offset < 0 || size < 0 || int64(size) > f.Size-offset {
 		return nil, Corrupt(f.Path, "%d bytes at %d lie outside the file", size, offset)
 	}
-	if cap(buf) < size {
-		buf = make([]byte, size, size+size/8)
-	}
-	if n, err := f.ReadAt(buf[:size], offset); n < size {
+	buf = Resize(buf, size)
+	if n, err := f.ReadAt(buf, offset); n < size {
 		return nil, ReadError(f.Path, err)
 	}
-	return buf[:size], nil
+	return buf, nil
+}
+
+// Resize returns size bytes of any content, in buf if it is large enough.
+func Resize(buf []byte, size int) []byte {
+	if cap(buf) < size {
+		return make([]byte, size, size+size/8)
+	}
+	return buf[:size]
 }
 
 // Replace durably gives the file name in dir new contents. If it fails with

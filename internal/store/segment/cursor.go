@@ -26,14 +26,18 @@ type Cursor struct {
 	entry    entry
 	from     int64 // no earlier entry of the series ends at or after this time
 	picked   *fragment
-	chunks   chunkReader
+	chunks   tree.Reader
+
+	readFrom, readTo int64 // the times of the chunks read so far
+	prefetched       int64 // the last ordinal that prefetch has dealt with
 }
 
 // Cursor returns a cursor over the selected series, or all if selection is nil.
-// It holds Info.CursorBytes, and readAhead bytes of chunks.
+// It holds Info.CursorBytes, and readAhead bytes of the index and the chunks.
 func (s *Segment) Cursor(selection *Selection, readAhead int64) *Cursor {
-	c := &Cursor{segment: s, selection: selection, chunks: chunkReader{file: s.file, maxAhead: readAhead}}
-	c.index.Reset(s.file, s.Index)
+	c := &Cursor{segment: s, selection: selection, readFrom: math.MaxInt64, readTo: math.MinInt64}
+	c.chunks = tree.NewReader(s.file, s.bulk, readAhead*3/4)
+	c.index.Reset(s.file, s.Index, readAhead/4)
 	return c
 }
 
@@ -64,7 +68,13 @@ func (c *Cursor) Next() error {
 			return err
 		}
 	}
-	return c.advance(c.index.Ordinal() + 1)
+	next := c.index.Ordinal() + 1
+	if next > c.prefetched && (c.index.Cold() || c.chunks.Cold()) {
+		if err := c.prefetch(next); err != nil {
+			return err
+		}
+	}
+	return c.advance(next)
 }
 
 // directTests is how many keys a new cursor tests itself before it turns to the
@@ -102,7 +112,7 @@ func (c *Cursor) advanceInGroup(ordinal int64) error {
 			return err
 		}
 	}
-	ordinal = g.first + g.selected.next(ordinal-g.first)
+	ordinal = g.next(ordinal)
 	return c.enter(min(ordinal, g.last), ordinal <= g.last)
 }
 
@@ -165,12 +175,16 @@ func (c *Cursor) At(t int64) (chunk.Summary, error) {
 
 // AppendEncoded implements piece.Cursor.
 func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
-	return c.chunks.append(dst, c.picked.block())
+	block, summary := c.picked.block(), c.picked.summary()
+	c.readFrom, c.readTo = min(c.readFrom, summary.MinTime), max(c.readTo, summary.MaxTime)
+	dst = slices.Grow(dst, int(block.Size))
+	data, err := c.chunks.Read(block, dst[len(dst):])
+	return dst[:len(dst)+len(data)], err
 }
 
 // Samples implements piece.Cursor.
 func (c *Cursor) Samples(codec *piece.Codec) (s chunk.Samples, err error) {
-	if codec.Buffer, err = c.chunks.append(codec.Buffer[:0], c.picked.block()); err != nil {
+	if codec.Buffer, err = c.AppendEncoded(codec.Buffer[:0], codec); err != nil {
 		return s, err
 	}
 	if s, err = codec.Decode(codec.Buffer); err != nil {
@@ -180,41 +194,3 @@ func (c *Cursor) Samples(codec *piece.Codec) (s chunk.Samples, err error) {
 }
 
 func (c *Cursor) malformed() error { return disk.Corrupt(c.segment.file.Path, "malformed index") }
-
-// A chunkReader reads ahead for as long as reads follow one another closely.
-type chunkReader struct {
-	file            *disk.File
-	buf             []byte
-	offset          int64 // of buf
-	end             int64 // of the last chunk read
-	ahead, maxAhead int64
-}
-
-// nearBytes is the gap that costs about as much to read over as another system call.
-const nearBytes = 8 << 10
-
-func (r *chunkReader) append(dst []byte, b tree.Block) (_ []byte, err error) {
-	at, size := b.Offset-r.offset, int64(b.Size)
-	if gap := b.Offset - r.end; gap < 0 || gap > nearBytes {
-		r.ahead = 0
-	} else {
-		r.ahead = min(r.ahead+(gap+size)/2, r.maxAhead, r.file.Size-b.Offset)
-	}
-	r.end = b.Offset + size
-	if at < 0 || at+size > int64(len(r.buf)) {
-		if r.ahead < 2*size {
-			dst = slices.Grow(dst, int(size))
-			data, err := b.Read(r.file, dst[len(dst):])
-			return dst[:len(dst)+len(data)], err
-		}
-		if r.ahead > int64(cap(r.buf)) {
-			r.buf = make([]byte, min(4*r.ahead, r.maxAhead))
-		}
-		if r.buf, err = r.file.Fetch(r.buf, b.Offset, int(r.ahead)); err != nil {
-			return nil, err
-		}
-		r.offset, at = b.Offset, 0
-	}
-	data := r.buf[at : at+size]
-	return append(dst, data...), b.Check(r.file, data)
-}

@@ -9,6 +9,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,16 +43,22 @@ func (i *Info) CursorBytes() int { return int(i.Index.CursorBytes) + i.LongestKe
 // A Segment is an open file. It is safe for concurrent use.
 type Segment struct {
 	Info
-	file *disk.File
+	// The kernel reads ahead on bulk alone. If it did so on file, it would take
+	// scattered reads for sequential ones, and fetch most of the segment.
+	file, bulk *disk.File
 }
 
 // Open opens the file that info describes.
 func Open(fs vfs.FS, path string, info Info) (*Segment, error) {
-	file, err := disk.Open(fs, path)
+	file, err := disk.Open(fs, path, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
 	}
-	s := &Segment{info, file}
+	bulk, err := disk.Open(fs, path)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	s := &Segment{info, file, bulk}
 	if file.Size != info.Size {
 		s.Close()
 		return nil, disk.Corrupt(path, "it has %d bytes, not %d", file.Size, info.Size)
@@ -60,7 +67,7 @@ func Open(fs vfs.FS, path string, info Info) (*Segment, error) {
 }
 
 // Close closes the file. Nothing can be lost by then, so there is no error.
-func (s *Segment) Close() { _ = s.file.Close() }
+func (s *Segment) Close() { _, _ = s.file.Close(), s.bulk.Close() }
 
 // appendTime appends t so that bytes order as times do.
 func appendTime(dst []byte, t int64) []byte { return be.AppendUint64(dst, uint64(t)^1<<63) }
@@ -83,7 +90,7 @@ type CellReader struct {
 // Cells returns a reader of the segment's digests.
 func (s *Segment) Cells() *CellReader {
 	r := &CellReader{segment: s}
-	r.cursor.Reset(s.file, s.Digests)
+	r.cursor.Reset(s.file, s.Digests, 0)
 	return r
 }
 

@@ -1,9 +1,11 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/prometheus/model/labels"
@@ -116,4 +118,63 @@ func FuzzEntries(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A slowDisk takes its time over every read, and notes those that were not announced.
+type slowDisk struct {
+	vfs.File
+	announced []bool // by byte
+	waits     int
+}
+
+func (d *slowDisk) Prefetch(offset, length int64) error {
+	for i := range length {
+		d.announced[offset+i] = true
+	}
+	return nil
+}
+
+func (d *slowDisk) ReadAt(p []byte, offset int64) (int, error) {
+	if !d.announced[offset] {
+		d.waits++
+	}
+	time.Sleep(100 * time.Microsecond)
+	return d.File.ReadAt(p, offset)
+}
+
+func TestAColdScatteredScanAnnouncesItsReads(t *testing.T) {
+	const count, share, days = 10_000, 20, 3
+	content := func(i, day int) []byte { return fmt.Appendf(nil, "%0500d", i*days+day) }
+	fs := vfs.NewMem()
+	w, err := Create(fs, "s", count, 16<<20)
+	check(t, err)
+	for i := range count {
+		key, err := series.KeyFromMap(map[string]string{"a": fmt.Sprintf("%06d", i), "b": fmt.Sprint(i % share)})
+		check(t, err)
+		for day := range days {
+			check(t, w.Add(key, chunk.Summary{Count: 1, MinTime: int64(day), MaxTime: int64(day)}, content(i, day)))
+		}
+	}
+	info, err := w.Finish()
+	check(t, err)
+	s, err := Open(fs, "s", info)
+	check(t, err)
+	defer s.Close()
+	slow := &slowDisk{File: s.file.File, announced: make([]bool, info.Size)}
+	s.file.File = slow
+
+	c := s.Cursor(NewSelection(selector.Filter{{labels.MustNewMatcher(labels.MatchEqual, "b", "0")}}, nil), 0)
+	check(t, c.Seek(nil))
+	for i := 0; i < count; i += share {
+		_, err := c.At(1)
+		check(t, err)
+		got, err := c.AppendEncoded(nil, nil)
+		if check(t, err); !bytes.Equal(got, content(i, 1)) {
+			t.Fatalf("series %d has the chunk %s", i, bytes.TrimLeft(got, "0"))
+		}
+		check(t, c.Next())
+	}
+	if slow.waits > count/share/10 {
+		t.Errorf("%d series took %d reads that were not announced", count/share, slow.waits)
+	}
 }

@@ -71,11 +71,14 @@ type group struct {
 	selected    bitmap
 }
 
+// next returns the first selected ordinal from the given one on, or one beyond last.
+func (g *group) next(ordinal int64) int64 { return g.first + g.selected.next(ordinal-g.first) }
+
 // evaluate fills g for the group of the series with the given ordinal.
 func (s *Selection) evaluate(segment *Segment, ordinal int64, g *group) error {
 	if s.segment != segment {
 		s.segment = segment
-		s.postings.Reset(segment.file, segment.Postings)
+		s.postings.Reset(segment.file, segment.Postings, 0)
 	}
 	s.target = be.AppendUint64(s.target[:0], uint64(ordinal))
 	found, err := s.read(s.postings.Seek(s.target), nil)

@@ -67,13 +67,15 @@ func Create(fs vfs.FS, path string, maxSeries, memory int64) (*Writer, error) {
 	if err != nil {
 		return nil, disk.WriteError(err)
 	}
+	bufferBytes := int(min(memory/16, 256<<10))
 	w := &Writer{
-		out:    output{file: file, buffer: bufio.NewWriterSize(file, int(min(memory/8, 256<<10)))},
+		out:    output{file: file, buffer: bufio.NewWriterSize(file, bufferBytes)},
 		info:   Info{MinTime: math.MaxInt64, MaxTime: math.MinInt64},
 		filter: newFilter(maxSeries, memory/2),
 	}
-	w.index, w.digests = tree.NewWriter(&w.out), tree.NewWriter(&w.out)
-	w.postings = postingsWriter{tree: tree.NewWriter(&w.out), maxBytes: memory * 3 / 8, byLabel: make(map[string]*posting)}
+	// Only the index grows between the chunks; the other trees' leaves come in runs anyway.
+	w.index, w.digests = tree.NewWriter(&w.out, bufferBytes), tree.NewWriter(&w.out, 0)
+	w.postings = postingsWriter{tree: tree.NewWriter(&w.out, 0), maxBytes: memory * 3 / 8, byLabel: make(map[string]*posting)}
 	return w, nil
 }
 

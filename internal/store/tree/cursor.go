@@ -2,7 +2,6 @@ package tree
 
 import (
 	"slices"
-	"sort"
 
 	"kestrelgrid.example/sluice/internal/store/disk"
 )
@@ -15,14 +14,17 @@ type Cursor struct {
 	file          *disk.File
 	root          Root
 	path          []page // from the leaf up
+	leaves        Reader
 	ordinal       int64
 	suffix, value []byte
 }
 
-// Reset points c at a tree, and keeps its buffers.
-func (c *Cursor) Reset(file *disk.File, root Root) {
+// Reset points c at a tree, and keeps its pages' buffers. It will hold
+// Root.CursorBytes, and readAhead bytes of leaves.
+func (c *Cursor) Reset(file *disk.File, root Root, readAhead int64) {
 	height := int(min(max(root.Height, 1), maxHeight))
 	c.file, c.root, c.ordinal = file, root, root.Entries
+	c.leaves = NewReader(file, nil, readAhead)
 	c.path = slices.Grow(c.path[:0], height)[:height]
 	for i := range c.path {
 		c.path[i] = page{data: c.path[i].data}
@@ -31,6 +33,9 @@ func (c *Cursor) Reset(file *disk.File, root Root) {
 
 // Valid reports whether c is at an entry, and not past the last.
 func (c *Cursor) Valid() bool { return c.ordinal < c.root.Entries }
+
+// Cold reports whether reads of leaves are waiting for the disk.
+func (c *Cursor) Cold() bool { return c.leaves.Cold() }
 
 // Ordinal returns the number of entries before c.
 func (c *Cursor) Ordinal() int64 { return c.ordinal }
@@ -51,7 +56,30 @@ func (c *Cursor) Goto(ordinal int64) error {
 	if c.ordinal = ordinal; !c.Valid() {
 		return nil
 	}
-	level := 0
+	leaf := &c.path[0]
+	if !leaf.holds(ordinal) {
+		if err := c.reach(0, ordinal); err != nil {
+			return err
+		}
+	}
+	c.suffix, c.value = leaf.entry(int(ordinal - leaf.first))
+	return nil
+}
+
+// Locate returns the leaf that holds an entry, without reading it or moving c.
+func (c *Cursor) Locate(ordinal int64) (Block, error) {
+	if len(c.path) == 1 {
+		return c.root.Block, nil
+	}
+	if err := c.reach(1, ordinal); err != nil {
+		return Block{}, err
+	}
+	return c.path[1].childBlock(c.path[1].childFor(ordinal)), nil
+}
+
+// reach loads the page of the given level that holds ordinal.
+func (c *Cursor) reach(target int, ordinal int64) error {
+	level := target
 	for level < len(c.path) && !c.path[level].holds(ordinal) {
 		level++
 	}
@@ -61,18 +89,14 @@ func (c *Cursor) Goto(ordinal int64) error {
 			return err
 		}
 	}
-	for ; level > 0; level-- {
-		p := &c.path[level]
-		i := sort.Search(p.len()-1, func(i int) bool { return p.childFirst(i+1) > ordinal })
-		if err := c.descend(level, i); err != nil {
+	for ; level > target; level-- {
+		if err := c.descend(level, c.path[level].childFor(ordinal)); err != nil {
 			return err
 		}
 	}
-	leaf := &c.path[0]
-	if !leaf.holds(ordinal) {
+	if !c.path[target].holds(ordinal) {
 		return disk.Corrupt(c.file.Path, "entry %d is missing", ordinal)
 	}
-	c.suffix, c.value = leaf.entry(int(ordinal - leaf.first))
 	return nil
 }
 
@@ -103,7 +127,7 @@ func (c *Cursor) load(level int, block Block, first, end int64) error {
 	if p.block == block && p.first < p.end {
 		return nil
 	}
-	data, err := block.Read(c.file, p.data)
+	data, err := c.read(level, block, p.data)
 	*p = page{block: block, data: data, first: first, end: end}
 	if err == nil && (first < 0 || !p.parse(level > 0)) {
 		err = disk.Corrupt(c.file.Path, "malformed page at %d", block.Offset)
@@ -112,4 +136,11 @@ func (c *Cursor) load(level int, block Block, first, end int64) error {
 		*p = page{}
 	}
 	return err
+}
+
+func (c *Cursor) read(level int, block Block, buf []byte) ([]byte, error) {
+	if level == 0 {
+		return c.leaves.Read(block, buf)
+	}
+	return block.Read(c.file, buf)
 }

@@ -1,6 +1,6 @@
 // Package tree reads and writes immutable B+trees inside a file. An entry can
-// be found by its key or by its ordinal, and neither writing nor reading holds
-// more than a page for each level.
+// be found by its key or by its ordinal, and writing or reading holds a page
+// for each level and a buffer of the caller's choosing.
 package tree
 
 import (
@@ -135,6 +135,11 @@ func (p *page) childFirst(i int) int64 {
 	}
 	_, value := p.entry(i)
 	return int64(le.Uint64(value[blockBytes:]))
+}
+
+// childFor returns the child below which ordinal lies.
+func (p *page) childFor(ordinal int64) int {
+	return sort.Search(p.len()-1, func(i int) bool { return p.childFirst(i+1) > ordinal })
 }
 
 func (p *page) holds(ordinal int64) bool { return p.first <= ordinal && ordinal < p.end }

@@ -24,7 +24,7 @@ func (b *buffer) Append(data []byte) Block {
 
 func (b *buffer) cursor(root Root) *Cursor {
 	c := new(Cursor)
-	c.Reset(&disk.File{File: vfs.NewMemFile(*b), Path: "tree", Size: int64(len(*b))}, root)
+	c.Reset(&disk.File{File: vfs.NewMemFile(*b), Path: "tree", Size: int64(len(*b))}, root, 32<<10)
 	return c
 }
 
@@ -40,7 +40,7 @@ func TestFindsByKeyAndOrdinal(t *testing.T) {
 		}
 		slices.SortFunc(keys, bytes.Compare)
 		var file buffer
-		w := NewWriter(&file)
+		w := NewWriter(&file, 100<<10)
 		for i, key := range keys {
 			w.Add(key, fmt.Append(nil, i))
 		}
@@ -61,6 +61,14 @@ func TestFindsByKeyAndOrdinal(t *testing.T) {
 			at(c.Seek(key), i)
 			at(c.Next(), i+1)
 			i = rng.IntN(shape.count + 1)
+			if i < shape.count {
+				before := c.Ordinal()
+				leaf, err := c.Locate(int64(i))
+				at(err, int(before))
+				if at(c.Goto(int64(i)), i); leaf != c.path[0].block {
+					t.Fatalf("%v: entry %d is in %v, not %v", shape, i, c.path[0].block, leaf)
+				}
+			}
 			at(c.Goto(int64(i)), i)
 		}
 	}
@@ -69,7 +77,7 @@ func TestFindsByKeyAndOrdinal(t *testing.T) {
 // FuzzPage reads pages whose checksum is right, whatever they hold.
 func FuzzPage(f *testing.F) {
 	var file buffer
-	w := NewWriter(&file)
+	w := NewWriter(&file, 0)
 	w.Add([]byte("ka"), make([]byte, childBytes))
 	w.Add([]byte("kb"), make([]byte, childBytes))
 	w.Finish()

@@ -1,6 +1,9 @@
 package tree
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // pageBytes is the size to which a page is filled, not counting its prefix. It
 // is small because a scattered read pays for a whole page.
@@ -10,13 +13,23 @@ const pageBytes = 4 << 10
 type Sink interface{ Append(data []byte) Block }
 
 // A Writer builds a tree from entries in rising order. Its pages may be
-// interleaved with anything else in the file.
+// interleaved with anything else in the file. It writes leaves in clusters, so
+// that a walk over the tree can read many at once and nothing else with them.
 type Writer struct {
 	sink     Sink
 	levels   []*draft
 	entries  int64
 	previous []byte // the last key added
 	page     []byte
+
+	clusterBytes int
+	cluster      []heldLeaf
+	held         []byte // the bound and the page of each leaf in cluster
+}
+
+type heldLeaf struct {
+	boundBytes, pageBytes int
+	ordinal               int64
 }
 
 // A draft is a page being filled. It holds keys as differences from the first,
@@ -34,8 +47,10 @@ type draft struct {
 
 type draftEntry struct{ shared, rest, value int }
 
-// NewWriter returns a writer of an empty tree.
-func NewWriter(sink Sink) *Writer { return &Writer{sink: sink} }
+// NewWriter returns a writer of an empty tree, which holds back up to clusterBytes of leaves.
+func NewWriter(sink Sink, clusterBytes int) *Writer {
+	return &Writer{sink: sink, clusterBytes: clusterBytes}
+}
 
 // Len returns the number of entries added.
 func (w *Writer) Len() int64 { return w.entries }
@@ -70,14 +85,40 @@ func (w *Writer) add(level int, key, value []byte, ordinal int64) {
 	d.data = append(append(d.data, key[shared:]...), value...)
 }
 
-// promote writes a level's page, and enters it in its parent.
+// promote ends a level's page.
 func (w *Writer) promote(level int) {
-	var child [childBytes]byte
 	d := w.levels[level]
-	w.add(level+1, d.bound, le.AppendUint64(w.flush(d).append(child[:0]), uint64(d.ordinal)), d.ordinal)
+	size := len(d.bound) + d.fullSize - (len(d.entries)-1)*d.prefix + trailerBytes
+	if level == 0 && len(w.held)+size > w.clusterBytes {
+		w.release()
+	}
+	page := w.encode(d)
+	if level > 0 || size > w.clusterBytes {
+		w.write(level, d.bound, page, d.ordinal)
+		return
+	}
+	w.held = append(append(slices.Grow(w.held, w.clusterBytes-len(w.held)), d.bound...), page...)
+	w.cluster = append(w.cluster, heldLeaf{len(d.bound), len(page), d.ordinal})
 }
 
-func (w *Writer) flush(d *draft) Block {
+// release writes the leaves that were held back.
+func (w *Writer) release() {
+	rest := w.held
+	for _, leaf := range w.cluster {
+		w.write(0, rest[:leaf.boundBytes], rest[leaf.boundBytes:][:leaf.pageBytes], leaf.ordinal)
+		rest = rest[leaf.boundBytes+leaf.pageBytes:]
+	}
+	w.cluster, w.held = w.cluster[:0], w.held[:0]
+}
+
+// write appends a page to the file, and enters it in its parent.
+func (w *Writer) write(level int, bound, page []byte, ordinal int64) {
+	var child [childBytes]byte
+	w.add(level+1, bound, le.AppendUint64(w.sink.Append(page).append(child[:0]), uint64(ordinal)), ordinal)
+}
+
+// encode empties d into a page, which is valid until the next call.
+func (w *Writer) encode(d *draft) []byte {
 	out, data := w.page[:0], d.data
 	out = append(out, d.first[:d.prefix]...)
 	for _, e := range d.entries {
@@ -92,7 +133,7 @@ func (w *Writer) flush(d *draft) Block {
 	}
 	w.page = le.AppendUint16(le.AppendUint16(out, uint16(d.prefix)), uint16(len(d.entries)))
 	d.entries, d.data, d.fullSize, d.largest = d.entries[:0], d.data[:0], 0, max(d.largest, len(w.page))
-	return w.sink.Append(w.page)
+	return w.page
 }
 
 // Finish writes the pages that are left.
@@ -102,12 +143,13 @@ func (w *Writer) Finish() Root {
 		return root
 	}
 	top := 0
-	for ; top < len(w.levels)-1; top++ { // promoting may add a level
+	for w.release(); top < len(w.levels)-1; top++ { // promoting may add a level
 		w.promote(top)
+		w.release()
 	}
-	root.Block, root.Height = w.flush(w.levels[top]), uint32(len(w.levels))
+	root.Block, root.Height = w.sink.Append(w.encode(w.levels[top])), uint32(len(w.levels))
 	for _, d := range w.levels {
-		root.CursorBytes += uint32(d.largest * 9 / 8) // as disk.File.Fetch rounds up
+		root.CursorBytes += uint32(d.largest * 9 / 8) // as disk.Resize rounds up
 	}
 	return root
 }
