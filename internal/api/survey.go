@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/result"
 	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/store/piece"
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
@@ -22,9 +23,10 @@ import (
 // shards are a uniform sample of a result, however skewed its labels are.
 const (
 	firstShards = 8
-	firstThin   = 32
-	// keysPerPart makes a part's size good to about 3%.
-	keysPerPart = 1000
+	// firstThin is the sample that the store lists without visiting the other series.
+	firstThin = piece.SampleThin
+	// keysPerPart makes a part's size good to about 5%.
+	keysPerPart = 500
 	// sampleBytes bounds the keys that a survey keeps.
 	sampleBytes = 1 << 20
 )
@@ -68,7 +70,7 @@ func (s *server) survey(ctx context.Context, req stream.Request, who query.Clien
 	if req.AllowPartial { // then the other shards will do as a sample
 		req.ShardWait = min(req.ShardWait, time.Second)
 	}
-	wanted := min(max(parts, 4), 32) * keysPerPart
+	wanted := min(max(parts, 4), 64) * keysPerPart
 	shards, thin := min(firstShards, len(all)), firstThin
 	for {
 		req.Shards, req.Thin = spread(all, shards), thin

@@ -95,7 +95,9 @@ func (m model) records(req stream.Request, filter selector.Filter) (lines []stri
 				fields[string(series.AppendField(nil, value))] = true
 			}
 		case req.Content == stream.Keys:
-			fields[text] = true
+			if req.Keeps(key) {
+				fields[text] = true
+			}
 		case inRange(key):
 			if bytes.Equal(key, req.After.Key) {
 				s = s.Between(req.After.Time+1, req.End)

@@ -18,6 +18,7 @@ import (
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/store/batch"
+	"kestrelgrid.example/sluice/internal/store/piece"
 	"kestrelgrid.example/sluice/internal/stream"
 )
 
@@ -142,6 +143,25 @@ func TestCostFollowsTheResult(t *testing.T) {
 	}
 	if records, reads := scan(`{id=~".+"}`, 1); records != 0 || reads != 0 {
 		t.Errorf("an empty day gave %d records for %d reads", records, reads)
+	}
+}
+
+func TestAThinnedListingIsExact(t *testing.T) {
+	t.Parallel()
+	const count = 5000
+	m := model{}
+	for i := range count {
+		m.write(numbered(i), run(0, 1, 1, 0), false, 0, new(Result))
+	}
+	for _, memory := range []int64{1 << 20, 1 << 30} { // mostly sealed, and fresh
+		s := openStore(t, Options{FS: newDisk(t), Memory: memory})
+		fill(t, s, count, 0, numbered)
+		for _, thin := range []int{0, 5, piece.SampleThin / 2, piece.SampleThin, 3 * piece.SampleThin} {
+			for _, filter := range []selector.Filter{{nil}, compile(`{__name__="m",id=~".*[37]"}`)} {
+				req := stream.Request{End: 1, Content: stream.Keys, Thin: thin}
+				sameLines(t, must(describe(must(s.Scan(req, filter)), nil)), m.records(req, filter))
+			}
+		}
 	}
 }
 

@@ -85,7 +85,8 @@ func (s *scan) open() (err error) {
 		after = s.record.Position()
 	}
 	s.from, s.finished = s.req.Start, false
-	if err := s.union.Seek(s.view.within(s.req.Start, s.req.End).cursors(s.filter, s.values), after.Key); err != nil {
+	cursors := s.view.within(s.req.Start, s.req.End).cursors(s.filter, s.values, piece.WithinSample(&s.req))
+	if err := s.union.Seek(cursors, after.Key); err != nil {
 		return err
 	}
 	if !after.IsZero() && bytes.Equal(s.union.Key(), after.Key) {

@@ -110,7 +110,7 @@ func (s *Store) writeSegment(inputs layers, start, end int64, days []digest.Cell
 
 func (s *Store) copySamples(w *segment.Writer, inputs layers, start, end int64) error {
 	var u piece.Union
-	err := u.Seek(inputs.cursors(selector.Filter{nil}, nil), nil)
+	err := u.Seek(inputs.cursors(selector.Filter{nil}, nil, false), nil)
 	for ; err == nil && u.Key() != nil; err = u.Next() {
 		for from, last := start, false; !last; {
 			p, err := u.Piece(from, end, piece.Compact)

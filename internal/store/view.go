@@ -157,17 +157,17 @@ func (l layers) within(start, end int64) (some layers) {
 const readAheadBytes = 384 << 10
 
 // cursors returns a cursor for each layer, over the series that filter picks.
-// They may leave out those outside values.
-func (l layers) cursors(filter selector.Filter, values *segment.ValueRange) []piece.Cursor {
+// They may leave out those outside values and, if sampled, those without the piece.SampleLabel.
+func (l layers) cursors(filter selector.Filter, values *segment.ValueRange, sampled bool) []piece.Cursor {
 	var cursors []piece.Cursor
 	if n := int64(len(l.segments)); n > 0 {
-		selection := segment.NewSelection(filter, values)
+		selection := segment.NewSelection(filter, values, sampled)
 		for _, layer := range l.segments {
 			cursors = append(cursors, layer.Cursor(selection, readAheadBytes/max(n, 3)))
 		}
 	}
 	for _, h := range l.heads {
-		cursors = append(cursors, h.Cursor(filter))
+		cursors = append(cursors, h.Cursor(filter, sampled))
 	}
 	return cursors
 }

@@ -30,9 +30,10 @@ type Cursor struct {
 	values  [maxTail]float64
 }
 
-// Cursor returns a cursor over the series that filter picks.
-func (h *Head) Cursor(filter selector.Filter) *Cursor {
-	return &Cursor{head: h, filter: filter, sieve: newSieve(filter)}
+// Cursor returns a cursor over the series that filter picks. If sampled, it may
+// leave out those without the piece.SampleLabel.
+func (h *Head) Cursor(filter selector.Filter, sampled bool) *Cursor {
+	return &Cursor{head: h, filter: filter, sieve: newSieve(filter, sampled)}
 }
 
 // Focus puts the cursor on one series, to read its fragments.

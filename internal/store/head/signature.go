@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/store/piece"
 )
 
 // A signature is a Bloom filter of one series' labels. It stands in for postings,
@@ -15,7 +16,15 @@ import (
 // head: most series are ruled out without a look at their keys.
 type signature [2]uint64
 
-func signatureOf(key series.Key) (s signature) {
+func signatureOf(key series.Key) signature {
+	if piece.InSample(key) {
+		return signature{}.with(key).with(series.Key(piece.SampleLabel))
+	}
+	return signature{}.with(key)
+}
+
+// with adds the labels in key.
+func (s signature) with(key series.Key) signature {
 	for len(key) > 0 {
 		label, rest := key.CutLabel()
 		hash := xxhash.Sum64(label)
@@ -35,10 +44,16 @@ type sieve []signature
 // maxAlternatives is the size at which a sieve costs as much as the filter itself.
 const maxAlternatives = 64
 
-func newSieve(filter selector.Filter) sieve {
-	var all sieve
+func newSieve(filter selector.Filter, sampled bool) sieve {
+	var (
+		all  sieve
+		base signature
+	)
+	if sampled {
+		base = base.with(series.Key(piece.SampleLabel))
+	}
 	for _, matchers := range filter {
-		alternatives := sieve{{}}
+		alternatives := sieve{base}
 		for _, m := range matchers {
 			values := m.SetMatches()
 			if m.Type == labels.MatchEqual {
@@ -58,9 +73,9 @@ func newSieve(filter selector.Filter) sieve {
 func (s sieve) require(name string, values []string) sieve {
 	var narrowed sieve
 	for _, value := range values {
-		label := signatureOf(series.AppendField(series.AppendField(nil, name), value))
+		label := series.AppendField(series.AppendField(nil, name), value)
 		for _, other := range s {
-			narrowed = append(narrowed, signature{label[0] | other[0], label[1] | other[1]})
+			narrowed = append(narrowed, other.with(label))
 		}
 	}
 	return narrowed

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/store/piece"
 	"kestrelgrid.example/sluice/internal/store/tree"
 )
 
@@ -46,6 +47,12 @@ func (b *bitmap) addList(list []byte) bool {
 		list = list[n+m:]
 	}
 	return true
+}
+
+func (b *bitmap) intersect(other *bitmap) {
+	for i, word := range other {
+		b[i] &= word
+	}
 }
 
 // next returns the first member from i on, or groupSpan.
@@ -99,21 +106,28 @@ func (w *postingsWriter) add(key series.Key, ordinal int64) {
 	}
 	w.last = ordinal
 	at := int32(ordinal - w.first)
+	if piece.InSample(key) {
+		w.enter(w.find(series.Key(piece.SampleLabel)), at)
+	}
 	for i := 0; len(key) > 0; i++ {
 		if i == len(w.previous) {
 			w.previous = append(w.previous, w.find(key))
 		} else if label := w.previous[i].label; len(key) < len(label) || string(key[:len(label)]) != label {
 			w.previous[i] = w.find(key)
 		}
-		p := w.previous[i]
-		if p.end != at {
-			p.closeRun()
-			p.start = at
-			w.bytes += 4
-		}
-		p.end = at + 1
-		key = key[len(p.label):]
+		w.enter(w.previous[i], at)
+		key = key[len(w.previous[i].label):]
 	}
+}
+
+// enter adds the group's series with the given number to p.
+func (w *postingsWriter) enter(p *posting, at int32) {
+	if p.end != at {
+		p.closeRun()
+		p.start = at
+		w.bytes += 4
+	}
+	p.end = at + 1
 }
 
 // find returns the posting of key's first label.

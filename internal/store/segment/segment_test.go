@@ -67,7 +67,7 @@ func TestPostingsAgreeWithTheFilter(t *testing.T) {
 }
 
 func selects(t *testing.T, s *Segment, keys []series.Key, filter selector.Filter) {
-	c := s.Cursor(NewSelection(filter, nil), 0)
+	c := s.Cursor(NewSelection(filter, nil, false), 0)
 	check(t, c.Seek(nil))
 	for _, key := range keys {
 		here := string(c.Key()) == string(key)
@@ -104,7 +104,7 @@ func FuzzEntries(f *testing.F) {
 		defer s.Close()
 
 		_, cellsErr := s.Cells().AppendCells(nil, digest.Minute, 0, 0)
-		groupErr := NewSelection(selector.Filter{{labels.MustNewMatcher(labels.MatchEqual, "a", "b")}}, nil).evaluate(s, 0, new(group))
+		groupErr := NewSelection(selector.Filter{{labels.MustNewMatcher(labels.MatchEqual, "a", "b")}}, nil, true).evaluate(s, 0, new(group))
 		c := s.Cursor(nil, 1<<10)
 		if err = c.Seek(nil); err == nil {
 			var picked chunk.Summary
@@ -163,7 +163,7 @@ func TestAColdScatteredScanAnnouncesItsReads(t *testing.T) {
 	slow := &slowDisk{File: s.file.File, announced: make([]bool, info.Size)}
 	s.file.File = slow
 
-	c := s.Cursor(NewSelection(selector.Filter{{labels.MustNewMatcher(labels.MatchEqual, "b", "0")}}, nil), 0)
+	c := s.Cursor(NewSelection(selector.Filter{{labels.MustNewMatcher(labels.MatchEqual, "b", "0")}}, nil, false), 0)
 	check(t, c.Seek(nil))
 	for i := 0; i < count; i += share {
 		_, err := c.At(1)

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/store/disk"
+	"kestrelgrid.example/sluice/internal/store/piece"
 	"kestrelgrid.example/sluice/internal/store/tree"
 )
 
@@ -18,6 +19,7 @@ type Selection struct {
 	filter    selector.Filter
 	selectors [][]condition
 	values    *ValueRange
+	sampled   bool
 
 	segment     *Segment
 	postings    tree.Cursor
@@ -39,11 +41,12 @@ type condition struct {
 // empty Before is no bound. The range may shrink while cursors use it.
 type ValueRange struct{ Label, From, Before series.Key }
 
-// NewSelection prepares filter, and values if not nil. It returns nil if they pick every series.
-func NewSelection(filter selector.Filter, values *ValueRange) *Selection {
-	s := &Selection{filter: filter, values: values}
+// NewSelection prepares filter, and values if not nil. If sampled, cursors may also pass
+// over the series without the piece.SampleLabel. It returns nil if every series is picked.
+func NewSelection(filter selector.Filter, values *ValueRange, sampled bool) *Selection {
+	s := &Selection{filter: filter, values: values, sampled: sampled}
 	for _, matchers := range filter {
-		if len(matchers) == 0 && values == nil {
+		if len(matchers) == 0 && values == nil && !sampled {
 			return nil
 		}
 		var exact, searched []condition
@@ -101,14 +104,31 @@ func (s *Selection) evaluate(segment *Segment, ordinal int64, g *group) error {
 			g.selected[i] |= word
 		}
 	}
+	if s.sampled {
+		if err := s.keepSample(g); err != nil {
+			return err
+		}
+	}
 	if s.values == nil {
 		return nil
 	}
 	err = s.listRange(s.values)
-	for i, word := range &s.listed {
-		g.selected[i] &= word
-	}
+	g.selected.intersect(&s.listed)
 	return err
+}
+
+// keepSample narrows g to its sample. A group need not list one, and then stays as it is.
+func (s *Selection) keepSample(g *group) error {
+	s.target = append(s.target[:groupNameBytes], piece.SampleLabel...)
+	found, err := s.read(s.postings.Seek(s.target), s.target)
+	if !found {
+		return err
+	}
+	if s.listed = (bitmap{}); !s.listed.addList(s.postings.Value()) {
+		return s.malformed()
+	}
+	g.selected.intersect(&s.listed)
+	return nil
 }
 
 // listRange sets s.listed to the series with a value in r.
