@@ -109,13 +109,14 @@ func (j *Job) search(ctx context.Context, found func(run)) error {
 		if err != nil {
 			return err
 		}
+		var missing []Cell
 		for _, day := range days {
 			if !j.differs(day) {
 				continue
 			}
 			// Where nearly all of a day is missing, its minutes could save little.
 			if whole := (run{day}); j.Wanted == nil && whole.count(j.Self)*sparse < whole.most() {
-				found(whole)
+				missing = append(missing, day)
 				continue
 			}
 			minutes, _, err := j.cells(ctx, run{day}.span(), digest.Minute)
@@ -125,6 +126,9 @@ func (j *Job) search(ctx context.Context, found func(run)) error {
 			for _, r := range runs(minutes, wanted) {
 				found(r)
 			}
+		}
+		for _, r := range joinDays(missing) {
+			found(r)
 		}
 		rest.Start = end + 1
 	}

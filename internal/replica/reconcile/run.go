@@ -18,9 +18,12 @@ const (
 	// sparse is how many times more must be the same than differs for a search by
 	// buckets to pay for its extra pass.
 	sparse = 8
+	// A day of at most thinDay samples takes less time to copy than to ask for, so
+	// up to maxDays of them make one run. The number is odd, for the peers to take turns.
+	thinDay, maxDays = 16 << 10, 31
 )
 
-// A run is a day, or a stretch of its minutes, that is reconciled in one pass over its series.
+// A run is a stretch of days, or of one day's minutes, that is reconciled in one pass over its series.
 type run []Cell
 
 // runs returns a few runs that hold every wanted minute.
@@ -42,6 +45,19 @@ func runs(minutes []Cell, wanted func(Cell) bool) []run {
 	}
 	if len(all) > maxRuns {
 		return []run{minutes[first : last+1]}
+	}
+	return all
+}
+
+// joinDays returns runs of exactly the given days.
+func joinDays(days []Cell) (all []run) {
+	thin := func(day Cell) bool { return run{day}.most() <= thinDay }
+	for len(days) > 0 {
+		n := 1
+		for n < min(len(days), maxDays) && thin(days[0]) && thin(days[n]) && days[n].Start == days[n-1].Start+digest.Day {
+			n++
+		}
+		all, days = append(all, days[:n]), days[n:]
 	}
 	return all
 }

@@ -5,22 +5,31 @@ import "kestrelgrid.example/sluice/internal/chunk"
 const (
 	pageMinutes = 32 // divides a day
 	pageWidth   = pageMinutes * Minute
-	pageBytes   = pageMinutes*16 + 96 // with its share of both maps
+	dayPages    = Day / pageWidth
+	pageBytes   = pageMinutes * 16
+	dayBytes    = dayPages*8 + 96 // with its share of the map
 )
 
 type page [pageMinutes]Digest
 
+type day struct {
+	pages [dayPages]*page
+	// total is their sum, if summed. Every greeting of a peer asks for that of each day.
+	total  Digest
+	summed bool
+}
+
 // A Timeline is a Source in memory. The zero value is empty.
 type Timeline struct {
-	pages map[int64]*page
-	days  map[int64]struct{} // those with a page
+	days  map[int64]*day
+	bytes int64
 
 	last      *page // nearly every sample falls on the same page as the one before
 	lastStart int64
 }
 
 // Bytes returns the memory that l holds.
-func (l *Timeline) Bytes() int64 { return int64(len(l.pages)) * pageBytes }
+func (l *Timeline) Bytes() int64 { return l.bytes }
 
 // Add adds samples of one series.
 func (l *Timeline) Add(w Weight, s chunk.Samples) { l.add(uint64(w), 1, s) }
@@ -52,75 +61,110 @@ func (p *page) cell(offset int64) *Digest { return &p[uint32(offset)/uint32(Minu
 func (l *Timeline) pageAt(t int64) (p *page, start int64) {
 	if l.last == nil || t < l.lastStart || t-l.lastStart >= pageWidth {
 		l.lastStart = Floor(t, pageWidth)
-		l.last = l.page(l.lastStart)
+		midnight := Floor(t, Day)
+		l.last = l.page(l.changeDay(midnight), (t-midnight)/pageWidth)
 	}
 	return l.last, l.lastStart
 }
 
 // Reset empties l, and keeps its pages if they are few.
 func (l *Timeline) Reset() {
-	if len(l.pages) > 2*int(Day/pageWidth) {
+	if l.last = nil; l.bytes > 2*(dayBytes+dayPages*pageBytes) {
 		*l = Timeline{}
 	}
-	for _, p := range l.pages {
-		*p = page{}
+	for _, d := range l.days {
+		for _, p := range &d.pages {
+			if p != nil {
+				*p = page{}
+			}
+		}
+		d.summed = false
 	}
 }
 
 // Merge adds all of other.
 func (l *Timeline) Merge(other *Timeline) {
-	for start, from := range other.pages {
-		if *from == (page{}) {
-			continue
-		}
-		to := l.page(start)
-		for i := range from {
-			to[i].Add(from[i])
+	for midnight, d := range other.days {
+		for i, from := range &d.pages {
+			if from == nil || *from == (page{}) {
+				continue
+			}
+			to := l.page(l.changeDay(midnight), int64(i))
+			for minute := range from {
+				to[minute].Add(from[minute])
+			}
 		}
 	}
 }
 
-func (l *Timeline) page(start int64) *page {
-	p := l.pages[start]
-	if p == nil {
-		if l.pages == nil {
-			l.pages, l.days = make(map[int64]*page), make(map[int64]struct{})
+// changeDay returns a day whose pages are about to change.
+func (l *Timeline) changeDay(midnight int64) *day {
+	d := l.days[midnight]
+	if d == nil {
+		if l.days == nil {
+			l.days = make(map[int64]*day)
 		}
-		p = new(page)
-		l.pages[start], l.days[Floor(start, Day)] = p, struct{}{}
+		d = new(day)
+		l.days[midnight], l.bytes = d, l.bytes+dayBytes
 	}
-	return p
+	d.summed = false
+	return d
 }
 
-// AppendCells implements Source.
+func (l *Timeline) page(d *day, i int64) *page {
+	if d.pages[i] == nil {
+		d.pages[i], l.bytes = new(page), l.bytes+pageBytes
+	}
+	return d.pages[i]
+}
+
+// AppendCells implements Source. Like the other methods, it changes l.
 func (l *Timeline) AppendCells(dst []Cell, width, start, end int64) ([]Cell, error) {
-	if day := Floor(start, Day); end < day+Day {
-		return l.appendDay(dst, day, width, start, end), nil
+	l.last = nil // so that the next change goes through changeDay
+	if midnight := Floor(start, Day); end < midnight+Day {
+		return l.days[midnight].appendCells(dst, midnight, width, start, end), nil
 	}
-	for day := range l.days {
-		if day+Day > start && day <= end {
-			dst = l.appendDay(dst, day, width, start, end)
+	for midnight, d := range l.days {
+		if midnight+Day > start && midnight <= end {
+			dst = d.appendCells(dst, midnight, width, start, end)
 		}
 	}
 	return dst, nil
 }
 
-func (l *Timeline) appendDay(dst []Cell, day, width, start, end int64) []Cell {
-	whole := Cell{Start: day}
-	for at := day; at < day+Day; at += pageWidth {
-		p := l.pages[at]
-		if p == nil {
-			continue
+// appendCells accepts a nil day.
+func (d *day) appendCells(dst []Cell, midnight, width, start, end int64) []Cell {
+	if d == nil {
+		return dst
+	}
+	add := func(t int64, digest Digest) {
+		if digest != (Digest{}) && start <= t && t <= end {
+			dst = append(dst, Cell{t, digest})
 		}
-		for i, d := range p {
-			whole.Add(d)
-			if t := at + int64(i)*Minute; width == Minute && d != (Digest{}) && start <= t && t <= end {
-				dst = append(dst, Cell{t, d})
+	}
+	if width == Minute {
+		for offset, digest := range d.minutes {
+			add(midnight+offset, digest)
+		}
+		return dst
+	}
+	if !d.summed {
+		d.total, d.summed = Digest{}, true
+		for _, digest := range d.minutes {
+			d.total.Add(digest)
+		}
+	}
+	add(midnight, d.total)
+	return dst
+}
+
+// minutes yields the minutes that have a page, by their time since midnight.
+func (d *day) minutes(yield func(int64, Digest) bool) {
+	for i, p := range &d.pages {
+		for minute := 0; p != nil && minute < pageMinutes; minute++ {
+			if !yield(int64(i)*pageWidth+int64(minute)*Minute, p[minute]) {
+				return
 			}
 		}
 	}
-	if width == Day && whole.Digest != (Digest{}) && start <= day && day <= end {
-		dst = append(dst, whole)
-	}
-	return dst
 }
