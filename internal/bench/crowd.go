@@ -31,8 +31,9 @@ type Crowd struct {
 }
 
 const (
-	// arrivalTime is how long the crowd gets to be served or refused, before anything is measured.
+	// arrivalTime is how long the crowd gets to be served or refused, before its rates are measured.
 	arrivalTime   = 3 * time.Second
+	arrivalProbes = 30
 	probePatience = 10 * time.Second
 )
 
@@ -53,7 +54,14 @@ func (c Crowd) Run(ctx context.Context, r *Rig) (Figures, error) {
 
 	meter := r.startMeter(ctx)
 	readers, leave := c.gather(ctx, r)
-	sleep(ctx, arrivalTime)
+	arrival := Crowd{Duration: arrivalTime, Probes: arrivalProbes}
+	arriving := time.Now()
+	if err := arrival.probe(ctx, r, &f, "arrival", writes); err != nil {
+		leave()
+		meter.stop()
+		return nil, err
+	}
+	sleep(ctx, arrivalTime-time.Since(arriving))
 	rates := startRates(readers)
 	cpuBefore, began := usage{cpu: r.cpuSeconds()}, time.Now()
 	err = c.probe(ctx, r, &f, "crowd", writes)
@@ -139,14 +147,16 @@ type slowReader struct {
 	due  time.Time // when the bytes read so far have been paid for
 	left bool      // the last read failed because the crowd was leaving
 
-	bytes   atomic.Int64
-	refused atomic.Bool
-	tally   series.Tally
-	err     error
+	bytes     atomic.Int64
+	firstByte time.Duration
+	refused   atomic.Bool
+	tally     series.Tally
+	err       error
 }
 
 // fetch reads until the crowd leaves. It makes one request, so that no refusal is hidden by a retry.
 func (s *slowReader) fetch(r *Rig, format string) (series.Tally, error) {
+	began := time.Now()
 	response, err := r.once(s.ctx, exportRequest(r.query(r.Match...), format))
 	if err != nil {
 		return series.Tally{}, err
@@ -160,7 +170,7 @@ func (s *slowReader) fetch(r *Rig, format string) (series.Tally, error) {
 		reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
 		return series.Tally{}, fmt.Errorf("%s: %s", response.Status, reason)
 	}
-	s.body, s.due = response.Body, time.Now()
+	s.body, s.due, s.firstByte = response.Body, time.Now(), time.Since(began)
 	tally, err := tallyResponse(s, format)
 	switch {
 	case errors.Is(err, io.EOF):
@@ -212,6 +222,7 @@ func (f *Figures) addRates(name string, rates []float64) {
 // checkReaders requires that each client was refused outright, or got a correct start of the export.
 func (r *Rig) checkReaders(f *Figures, readers []*slowReader) error {
 	var longest, refused int64
+	var lastStart time.Duration
 	var failures []error
 	for _, reader := range readers {
 		if reader.err != nil {
@@ -220,11 +231,12 @@ func (r *Rig) checkReaders(f *Figures, readers []*slowReader) error {
 		if reader.refused.Load() {
 			refused++
 		}
-		longest = max(longest, reader.tally.Totals().Series)
+		longest, lastStart = max(longest, reader.tally.Totals().Series), max(lastStart, reader.firstByte)
 	}
 	if len(failures) > 0 {
 		return fmt.Errorf("%d slow clients were neither served nor refused (%d were refused); the first: %w", len(failures), refused, failures[0])
 	}
+	f.add("client_last_start_ms", milliseconds(lastStart))
 	f.add("clients_served", float64(int64(len(readers))-refused))
 	f.add("clients_refused", float64(refused))
 

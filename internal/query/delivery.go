@@ -56,7 +56,7 @@ func newDelivery(ctx context.Context, e *Engine, order feed.Order, floor *flow.R
 	d.runBytes = account.Bytes()
 	go func() {
 		defer close(d.finished)
-		err := e.run(ctx, order, rootOutlet{d, account}, account, feed.Parking{After: clientParking})
+		err := d.run(ctx, e, order, account)
 		if err == nil {
 			err = io.EOF
 		}
@@ -66,6 +66,18 @@ func newDelivery(ctx context.Context, e *Engine, order feed.Order, floor *flow.R
 		flow.Signal(d.ready)
 	}()
 	return d
+}
+
+func (d *delivery) run(ctx context.Context, e *Engine, order feed.Order, account *flow.Account) (err error) {
+	out := &rootOutlet{delivery: d, runAccount: account}
+	out.WaitsFor(WaitsForTurn)
+	if out.turn, err = e.starts.await(ctx); err != nil {
+		account.Close()
+		return err
+	}
+	defer out.turn.end(false)
+	out.WaitsFor("")
+	return e.run(ctx, order, out, account, feed.Parking{After: clientParking})
 }
 
 func (d *delivery) next(ctx context.Context) (*flow.Buffer, error) {
@@ -136,11 +148,16 @@ func (d *delivery) close() {
 type rootOutlet struct {
 	*delivery
 	runAccount *flow.Account
+	turn       *turn
+	sent       int // frames
 }
 
-func (o rootOutlet) Credit() *flow.Credit { return o.credit }
+func (o *rootOutlet) Credit() *flow.Credit { return o.credit }
 
-func (o rootOutlet) Send(frame *flow.Buffer, _ time.Duration) {
+func (o *rootOutlet) Send(frame *flow.Buffer, _ time.Duration) {
+	if o.sent++; o.sent == 2 {
+		o.turn.end(true)
+	}
 	// Credit pays for what the frame holds, not for what it could have held.
 	if flow.BufferSize(len(frame.Bytes)) < cap(frame.Bytes) {
 		fitted := flow.NewBuffer(len(frame.Bytes))
@@ -157,14 +174,14 @@ func (o rootOutlet) Send(frame *flow.Buffer, _ time.Duration) {
 	flow.Signal(o.ready)
 }
 
-func (o rootOutlet) Need(bytes int) {
+func (o *rootOutlet) Need(bytes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.need = bytes
 	flow.Signal(o.ready)
 }
 
-func (o rootOutlet) WaitsFor(node string) {
+func (o *rootOutlet) WaitsFor(node string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.waitsFor = node

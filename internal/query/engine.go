@@ -38,6 +38,7 @@ type Engine struct {
 	subtrees *feed.Server
 	suspects suspects
 	budget   switchBudget
+	starts   *starts
 	// trials limits the queries that are let in on the chance that they are small.
 	trials chan struct{}
 
@@ -56,7 +57,7 @@ func NewEngine(cfg Config) *Engine {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	e := &Engine{cfg: cfg, budget: newSwitchBudget(), trials: make(chan struct{}, smallQueries), results: make(map[string]*Result)}
+	e := &Engine{cfg: cfg, budget: newSwitchBudget(), starts: newStarts(cfg.Topology), trials: make(chan struct{}, smallQueries), results: make(map[string]*Result)}
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	return e

@@ -17,6 +17,7 @@ import (
 const (
 	WaitsForClient = "client"
 	WaitsForBudget = "budget"
+	WaitsForTurn   = "turn"
 )
 
 // QueryStatus describes a client's query.
@@ -32,7 +33,7 @@ type QueryStatus struct { //nolint:revive // Status would read as the engine's
 	Bytes       int64
 	Position    string
 	MemoryBytes int64
-	// WaitsFor is WaitsForClient, WaitsForBudget, a node or a quorum, or empty while the query moves.
+	// WaitsFor is one of those constants, a node or a quorum, or empty while the query moves.
 	WaitsFor string
 }
 

@@ -51,7 +51,7 @@ type Query struct {
 	Position string `json:"position,omitempty"`
 	// MemoryBytes is what the query holds on Server.
 	MemoryBytes int64 `json:"memory_bytes"`
-	// WaitsFor is "client", "budget", a node's name, a shard's quorum, or empty while data flows.
+	// WaitsFor is "client", "budget", "turn", a node's name, a shard's quorum, or empty while data flows.
 	WaitsFor string `json:"waits_for,omitempty"`
 }
 
