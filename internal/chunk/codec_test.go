@@ -178,7 +178,9 @@ func TestFormatIsStable(t *testing.T) {
 
 func TestDecodeRefusesDamage(t *testing.T) {
 	good, _ := hex.DecodeString(example)
-	scaled := func(times ...int64) []byte { return new(Encoder).AppendScaled(nil, times, times, 0) }
+	scaled := func(times ...int64) []byte {
+		return new(Encoder).AppendScaled(nil, &Scaled{Times: times, Integers: times})
+	}
 	bad := map[string][]byte{
 		"trailing byte":   append(slices.Clone(good), 0),
 		"later version":   append([]byte{Version + 1}, good[1:]...),
@@ -229,7 +231,7 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !rising(s.Times, false) {
+		if !rising(s.Times) {
 			t.Fatalf("times %v", s.Times)
 		}
 		roundTrip(t, new(Encoder), new(Decoder), s)

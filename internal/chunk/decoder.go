@@ -19,26 +19,50 @@ var ErrMalformed = errors.New("malformed chunk")
 // about 26 KiB, and then allocates nothing.
 type Decoder struct {
 	samples Samples
+	summary Summary
 	padded  []byte
 
+	wanted  goal
+	last    int64  // the time of the last sample so far
 	src     []byte // the rest of the chunk
 	problem string // the first one found; later reads return zeros
 }
+
+// A goal says what a Decoder's caller wants.
+type goal struct{ samples, summary bool }
 
 // Decode returns the samples in src, which need not be trusted. It holds a chunk,
 // or several in time order with MaxSamples samples in all. The samples are valid
 // until the next call.
 func (d *Decoder) Decode(src []byte) (Samples, error) {
-	d.src, d.problem = src, ""
+	err := d.read(src, goal{samples: true})
+	return d.samples, err
+}
+
+// DecodeAndSummarize is Decode and then Samples.Summarize, in less time.
+func (d *Decoder) DecodeAndSummarize(src []byte) (Samples, Summary, error) {
+	err := d.read(src, goal{samples: true, summary: true})
+	return d.samples, d.summary, err
+}
+
+// Summarize is DecodeAndSummarize for a caller that has no use for the samples.
+func (d *Decoder) Summarize(src []byte) (Summary, error) {
+	err := d.read(src, goal{summary: true})
+	return d.summary, err
+}
+
+func (d *Decoder) read(src []byte, wanted goal) error {
+	d.src, d.wanted, d.problem, d.summary = src, wanted, "", Summary{}
 	d.samples.Reset()
 	d.readChunk()
 	for len(d.src) > 0 {
 		d.readChunk()
 	}
 	if d.problem != "" {
-		return Samples{}, fmt.Errorf("%w: %s", ErrMalformed, d.problem)
+		d.samples.Reset()
+		return fmt.Errorf("%w: %s", ErrMalformed, d.problem)
 	}
-	return d.samples, nil
+	return nil
 }
 
 func (d *Decoder) readChunk() {
@@ -58,21 +82,48 @@ func (d *Decoder) readSamples(count int, scale Scale) {
 	at := d.samples.Len()
 	d.samples = Samples{resize(d.samples.Times, at+count), resize(d.samples.Values, at+count)}
 	times, values := d.samples.Times[at:], d.samples.Values[at:]
-	if even := d.readColumn(times); !rising(times, even) || at > 0 && times[0] <= d.samples.Times[at-1] {
+	s := Scaled{Integers: unsafecast.Slice[int64](values)[:count], Scale: scale}
+	if !d.readEvenTimes(&s) {
+		d.readColumn(times)
+		if s.Times = times; !rising(times) {
+			d.fail("times do not rise")
+		}
+	}
+	if at > 0 && s.Time(0) <= d.last {
 		d.fail("times do not rise")
 	}
-	integers := unsafecast.Slice[int64](values)
-	d.readColumn(integers)
-	scale.Floats(integers)
-	d.readExceptions(values)
+	d.last = s.Time(count - 1)
+
+	d.readColumn(s.Integers)
+	if size := d.uvarint(); size > 0 || !d.wanted.summary {
+		d.readExceptions(scale.Floats(s.Integers), size)
+		s.Scale = FloatBits
+	}
+	if d.wanted.summary {
+		d.summary.join(s.Summarize())
+	}
+	if d.wanted.samples {
+		s.ListTimes(times)
+	}
 }
 
-// rising reports whether times rise strictly. If they are evenly spaced, by too
-// little to wrap around twice, their ends tell.
-func rising(times []int64, even bool) bool {
-	if even && len(times) > 1 && uint64(times[1]-times[0]) < math.MaxInt64/MaxSamples {
-		return times[0] < times[len(times)-1]
+// readEvenTimes reads a column if it is one run that rises without wrapping around.
+func (d *Decoder) readEvenTimes(s *Scaled) bool {
+	column := d.src
+	if len(column) < 2 || column[0] != noUnit || column[1] != 0 {
+		return false
 	}
+	d.src = column[2:]
+	start, step, n := d.varint(), d.varint(), d.uvarint()
+	s.First, s.Step = start+step, step
+	if n == uint64(s.Len()) && step > 0 && step < math.MaxInt64/MaxSamples && s.First <= s.Time(s.Len()-1) {
+		return true
+	}
+	d.src = column
+	return false
+}
+
+func rising(times []int64) bool {
 	previous := times[0]
 	for _, t := range times[1:] {
 		if t <= previous {
@@ -83,8 +134,7 @@ func rising(times []int64, even bool) bool {
 	return true
 }
 
-// readColumn fills x, and reports whether it was a single run.
-func (d *Decoder) readColumn(x []int64) (even bool) {
+func (d *Decoder) readColumn(x []int64) {
 	var origin, previous int64
 	unit := int64(d.uvarint())
 	if unit != noUnit {
@@ -98,9 +148,9 @@ func (d *Decoder) readColumn(x []int64) (even bool) {
 			n := d.uvarint()
 			if n == 0 || n > uint64(len(rest)) {
 				d.fail("run length out of range")
-				return false
+				return
 			}
-			block, even = rest[:n], int(n) == len(x)
+			block = rest[:n]
 			fillRun(block, start, step)
 		case tag&deltaBit == 0:
 			d.unpack(block, uint(tag))
@@ -116,7 +166,6 @@ func (d *Decoder) readColumn(x []int64) (even bool) {
 			x[i] = origin + unit*x[i]
 		}
 	}
-	return even
 }
 
 func (d *Decoder) unpack(x []int64, width uint) {
@@ -136,8 +185,7 @@ func (d *Decoder) unpack(x []int64, width uint) {
 	bitpack.Unpack(x, packed, width)
 }
 
-func (d *Decoder) readExceptions(values []float64) {
-	size := d.uvarint()
+func (d *Decoder) readExceptions(values []float64, size uint64) {
 	if size > uint64(len(d.src)) {
 		d.fail("cut short")
 		return

@@ -39,14 +39,12 @@ func (e *Encoder) Append(dst []byte, s Samples) []byte {
 }
 
 // AppendScaled is Append for a caller that has the values as integers already.
-func (e *Encoder) AppendScaled(dst []byte, times, integers []int64, scale Scale) []byte {
-	return e.append(dst, times, integers, scale, nil)
-}
-
-// AppendEven is AppendScaled for times that are known to lie step apart.
-func (e *Encoder) AppendEven(dst []byte, first, step int64, integers []int64, scale Scale) []byte {
-	dst = appendRun(append(appendPreamble(dst, scale, len(integers)), noUnit), first-step, step, len(integers))
-	return e.appendValues(dst, integers, nil)
+func (e *Encoder) AppendScaled(dst []byte, s *Scaled) []byte {
+	if s.Times != nil {
+		return e.append(dst, s.Times, s.Integers, s.Scale, nil)
+	}
+	dst = appendRun(append(appendPreamble(dst, s.Scale, s.Len()), noUnit), s.First-s.Step, s.Step, s.Len())
+	return e.appendValues(dst, s.Integers, nil)
 }
 
 func (e *Encoder) append(dst []byte, times, integers []int64, scale Scale, exceptions []byte) []byte {

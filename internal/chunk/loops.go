@@ -33,6 +33,10 @@ func fitRange(low, high int64) fit { return fit{low, uint(bits.Len64(uint64(high
 // fitLine returns the range of x[i] - i×slope.
 func fitLine(x []int64, slope int64) fit {
 	i, line, low, high := 0, int64(0), x[0], x[0]
+	for ; slope == 0 && i < len(x)-3; i += 4 {
+		a, b, c, d := x[i], x[i+1], x[i+2], x[i+3]
+		low, high = min(low, min(min(a, b), min(c, d))), max(high, max(max(a, b), max(c, d)))
+	}
 	for ; i < len(x)-3; i, line = i+4, line+4*slope {
 		a, b, c, d := x[i]-line, x[i+1]-line-slope, x[i+2]-line-2*slope, x[i+3]-line-3*slope
 		low, high = min(low, min(min(a, b), min(c, d))), max(high, max(max(a, b), max(c, d)))
@@ -59,6 +63,9 @@ func fitDeltas(x []int64) fit {
 // subtractLine sets residuals[i] to x[i] - (line + i×slope).
 func subtractLine(residuals, x []int64, line, slope int64) {
 	i, r := 0, residuals[:len(x)]
+	for ; slope == 0 && i < len(x)-3; i += 4 {
+		r[i], r[i+1], r[i+2], r[i+3] = x[i]-line, x[i+1]-line, x[i+2]-line, x[i+3]-line
+	}
 	for ; i < len(x)-3; i, line = i+4, line+4*slope {
 		r[i], r[i+1], r[i+2], r[i+3] = x[i]-line, x[i+1]-line-slope, x[i+2]-line-2*slope, x[i+3]-line-3*slope
 	}
@@ -94,6 +101,12 @@ func fillRun(x []int64, v, step int64) {
 // addLine adds v + (i+1)×step to x[i].
 func addLine(x []int64, v, step int64) {
 	i := 0
+	for ; step == 0 && i < len(x)-3; i += 4 {
+		x[i] += v
+		x[i+1] += v
+		x[i+2] += v
+		x[i+3] += v
+	}
 	for ; i < len(x)-3; i, v = i+4, v+4*step {
 		x[i] += v + step
 		x[i+1] += v + 2*step
@@ -108,7 +121,15 @@ func addLine(x []int64, v, step int64) {
 
 // addDeltas replaces x by the running total, from v, of x[i] + step.
 func addDeltas(x []int64, v, step int64) {
-	for i := range x {
+	i := 0
+	for ; i < len(x)-3; i += 4 {
+		a := v + (x[i] + step)
+		b := a + (x[i+1] + step)
+		c := b + (x[i+2] + step)
+		v = c + (x[i+3] + step)
+		x[i], x[i+1], x[i+2], x[i+3] = a, b, c, v
+	}
+	for ; i < len(x); i++ {
 		v += x[i] + step
 		x[i] = v
 	}

@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"github.com/parquet-go/bitpack/unsafecast"
-
-	"kestrelgrid.example/sluice/internal/series"
 )
 
 // Replicas must cut a series into chunks at the same places, so that equal data
@@ -80,34 +78,15 @@ type Summary struct {
 
 // Summarize describes s, which must not be empty.
 func (s Samples) Summarize() Summary {
-	summary := Summary{Count: s.Len(), MinTime: s.Times[0], MaxTime: s.Times[s.Len()-1]}
-	// Loading the values as integers saves a slow move between register files.
-	values := unsafecast.Slice[uint64](s.Values)
-	sum, done := sumNumbers(s.Times, values)
-	for i := done; i < len(s.Times); i++ {
-		t, bits := s.Times[i], values[i]
-		if isNaN(bits) {
-			summary.NaNSum += series.Term(t, bits)
-			summary.Contested = summary.Contested || bits == series.ContestedNaN
-			bits = series.PlainNaN
-		}
-		sum += series.Term(t, bits)
-	}
-	summary.Sum = sum
-	return summary
+	scaled := Scaled{Times: s.Times, Integers: unsafecast.Slice[int64](s.Values)[:s.Len()], Scale: FloatBits}
+	return scaled.Summarize()
 }
 
-// sumNumbers adds up terms four at a time, until it meets a NaN or fewer are left.
-func sumNumbers(times []int64, values []uint64) (sum uint64, done int) {
-	values = values[:len(times)]
-	for i := 0; i < len(times)-3; i += 4 {
-		a, b, c, d := values[i], values[i+1], values[i+2], values[i+3]
-		if isNaN(a) || isNaN(b) || isNaN(c) || isNaN(d) {
-			return sum, i
-		}
-		sum += series.Term(times[i], a) + series.Term(times[i+1], b) + series.Term(times[i+2], c) + series.Term(times[i+3], d)
+// join appends the run that follows s, which may be empty.
+func (s *Summary) join(next Summary) {
+	if s.Count == 0 {
+		s.MinTime = next.MinTime
 	}
-	return sum, len(times) &^ 3
+	s.Count, s.MaxTime = s.Count+next.Count, next.MaxTime
+	s.Sum, s.NaNSum, s.Contested = s.Sum+next.Sum, s.NaNSum+next.NaNSum, s.Contested || next.Contested
 }
-
-func isNaN(bits uint64) bool { return bits<<1 > 0x7FF<<53 }

@@ -106,9 +106,7 @@ func newFormat(name, compression string, labelColumns []string) (format, error) 
 
 func newVerifier(emitter) encoder {
 	var decoder result.Decoder
-	return func(records []byte) ([]byte, error) {
-		return nil, decoder.Each(records, func(series.Key, chunk.Samples) error { return nil })
-	}
+	return func(records []byte) ([]byte, error) { return nil, decoder.Verify(records) }
 }
 
 func newNativeEncoder(emitter) encoder {

@@ -32,7 +32,10 @@ func Mix(x uint64) uint64 {
 }
 
 // Term is what the value with the given bits, at time t, adds to its series' sum.
-func Term(t int64, bits uint64) uint64 { return Mix(bits ^ uint64(t)*golden) }
+func Term(t int64, bits uint64) uint64 { return Mix(bits ^ Salt(t)) }
+
+// Salt is a time's part in a Term. The salt of a sum is the sum of the salts.
+func Salt(t int64) uint64 { return uint64(t) * golden }
 
 // Bits returns the bits with which v enters a checksum.
 func Bits(v float64) uint64 {

@@ -36,7 +36,7 @@ func BenchmarkExport(b *testing.B) {
 		var decoder chunk.Decoder
 		run("verify", func(b *testing.B) {
 			for _, r := range pieces {
-				if s, err := decoder.Decode(r.Chunk()); err != nil || s.Summarize() != r.Summary() {
+				if summary, err := decoder.Summarize(r.Chunk()); err != nil || summary != r.Summary() {
 					b.Fatal("wrong samples", err)
 				}
 			}

@@ -60,8 +60,8 @@ func (g *Generator) Scan(req stream.Request, filter selector.Filter) stream.Sour
 }
 
 // fill is Fleet.fillRange with this replica's holes.
-func (g *Generator) fill(d *Day, s Series, start, end int64) {
-	g.fleet.fillRange(d, s, start, end, g.hole(s, chunk.WindowStart(start)/DayMillis))
+func (g *Generator) fill(d *Day, s Series, start, end int64) chunk.Scaled {
+	return g.fleet.fillRange(d, s, start, end, g.hole(s, chunk.WindowStart(start)/DayMillis))
 }
 
 // hole returns the minutes of a day that this replica lacks, as if it had missed
@@ -84,7 +84,7 @@ func (g *Generator) hasSample(s Series, start, end int64) bool {
 	const stride = batch * minuteMillis // divides a day
 	for start <= end {
 		next := start - (start%stride+stride)%stride + stride
-		if g.fill(&space.day, s, start, min(end, next-1)); len(space.day.Times) > 0 {
+		if samples := g.fill(&space.day, s, start, min(end, next-1)); samples.Len() > 0 {
 			return true
 		}
 		start = next

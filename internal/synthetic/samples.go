@@ -21,7 +21,6 @@ type Day struct {
 	Decimals int
 	Bits     bool
 
-	even            bool // Times lie exactly a minute apart
 	times, integers [dayMinutes]int64
 }
 
@@ -29,50 +28,42 @@ type Day struct {
 type span struct{ from, to int }
 
 // Fill computes the samples that s has on a day.
-func (f *Fleet) Fill(d *Day, s Series, day int64) { f.fill(d, s, day, span{0, dayMinutes}, span{}) }
+func (f *Fleet) Fill(d *Day, s Series, day int64) {
+	samples := f.fill(d, s, day, span{0, dayMinutes}, span{})
+	samples.ListTimes(d.times[:])
+	d.Times, d.Integers, d.Decimals, d.Bits = samples.Times, samples.Integers, s.signal.decimals, samples.Scale == chunk.FloatBits
+}
 
 // AppendSamples appends s's samples from start to end, both inclusive, to dst. It uses d as scratch.
 func (f *Fleet) AppendSamples(dst chunk.Samples, d *Day, s Series, start, end int64) chunk.Samples {
 	for ; start <= end; start = chunk.WindowStart(start) + DayMillis {
-		f.fillRange(d, s, start, end, span{})
-		dst.Times = append(dst.Times, d.Times...)
-		dst.Values = append(dst.Values, d.scale().Floats(d.Integers)...)
+		samples := f.fillRange(d, s, start, end, span{})
+		samples.ListTimes(d.times[:])
+		dst.Times = append(dst.Times, samples.Times...)
+		dst.Values = append(dst.Values, samples.Scale.Floats(samples.Integers)...)
 	}
 	return dst
 }
 
-func (d *Day) scale() chunk.Scale {
-	if d.Bits {
-		return chunk.FloatBits
-	}
-	return chunk.Scale(d.Decimals)
-}
-
-// appendChunk appends the chunk of d's samples to dst.
-func (d *Day) appendChunk(dst []byte, e *chunk.Encoder) []byte {
-	if d.even {
-		return e.AppendEven(dst, d.Times[0], minuteMillis, d.Integers, d.scale())
-	}
-	return e.AppendScaled(dst, d.Times, d.Integers, d.scale())
-}
-
 // fillRange computes the samples from start to end, or to the end of start's day if that is sooner.
-func (f *Fleet) fillRange(d *Day, s Series, start, end int64, hole span) {
+func (f *Fleet) fillRange(d *Day, s Series, start, end int64, hole span) chunk.Scaled {
 	midnight := chunk.WindowStart(start)
 	first, last := start-midnight, min(end-midnight, DayMillis-1)
-	f.fill(d, s, midnight/DayMillis, span{int(first / minuteMillis), int(last/minuteMillis) + 1}, hole)
-	if len(d.Times) > 0 && d.Times[0] < start {
-		d.Times, d.Integers = d.Times[1:], d.Integers[1:]
+	samples := f.fill(d, s, midnight/DayMillis, span{int(first / minuteMillis), int(last/minuteMillis) + 1}, hole)
+	if n := samples.Len(); n > 0 && samples.Time(0) < start {
+		samples.Keep(1, n)
 	}
-	if n := len(d.Times) - 1; n >= 0 && d.Times[n] > end {
-		d.Times, d.Integers = d.Times[:n], d.Integers[:n]
+	if n := samples.Len(); n > 0 && samples.Time(n-1) > end {
+		samples.Keep(0, n-1)
 	}
+	return samples
 }
 
-// fill computes the samples of some minutes, except those of a hole.
-func (f *Fleet) fill(d *Day, s Series, day int64, minutes, hole span) {
+// fill computes the samples of some minutes, except those of a hole, in d's space.
+func (f *Fleet) fill(d *Day, s Series, day int64, minutes, hole span) chunk.Scaled {
 	from, to := minutes.from/batch*batch, (minutes.to+batch-1)/batch*batch
-	steady := f.fillTimes(d.times[from:to], s.device, day, from)
+	samples := chunk.Scaled{Integers: d.integers[from:to], Scale: chunk.Scale(s.signal.decimals)}
+	f.fillTimes(&samples, d.times[from:to], s.device, day, from)
 
 	traits := f.diceOf(s)
 	today := traits.at(day)
@@ -80,22 +71,29 @@ func (f *Fleet) fill(d *Day, s Series, day int64, minutes, hole span) {
 	if today.below(50) == 0 {
 		gap = randomSpan(&today)
 	}
-	d.Decimals, d.Bits = s.signal.decimals, f.noise || s.signal.behaviour == precise
-	if x := d.integers[from:to]; s.signal.behaviour == status && !d.Bits {
-		fillStates(x, from, s.signal.base, today)
+	asBits := f.noise || s.signal.behaviour == precise
+	if asBits {
+		samples.Scale = chunk.FloatBits
+	}
+	if s.signal.behaviour == status && !asBits {
+		fillStates(samples.Integers, from, s.signal.base, today)
 	} else {
-		w := f.waveOf(s.signal, d.Bits, traits, day)
-		w.fill(x, from, today)
+		w := f.waveOf(s.signal, asBits, traits, day)
+		w.fill(samples.Integers, from, today)
 	}
 
-	if hole.from < gap.from {
-		gap, hole = hole, gap
+	end := minutes.to
+	if gap != (span{}) || hole != (span{}) {
+		if hole.from < gap.from {
+			gap, hole = hole, gap
+		}
+		samples.ListTimes(d.times[from:to])
+		end = d.keep(minutes.from, span{minutes.from, min(gap.from, minutes.to)})
+		end = d.keep(end, span{max(minutes.from, gap.to), min(hole.from, minutes.to)})
+		end = d.keep(end, span{max(minutes.from, gap.to, hole.to), minutes.to})
 	}
-	end := d.keep(minutes.from, span{minutes.from, min(gap.from, minutes.to)})
-	end = d.keep(end, span{max(minutes.from, gap.to), min(hole.from, minutes.to)})
-	end = d.keep(end, span{max(minutes.from, gap.to, hole.to), minutes.to})
-	d.Times, d.Integers = d.times[minutes.from:end], d.integers[minutes.from:end]
-	d.even = steady && end == minutes.to
+	samples.Keep(minutes.from-from, end-from)
+	return samples
 }
 
 // keep moves the samples of some minutes down to index at, and returns where they end.
@@ -119,19 +117,16 @@ func (f *Fleet) diceOf(s Series) dice {
 	return f.seriesDice.at(s.device).at(int64(s.section.index<<3 | s.signal.phase))
 }
 
-// fillTimes computes the times from a minute on. A device reports at its own
+// fillTimes sets the times of s from a minute on. A device reports at its own
 // moment of the minute, and one in five has a clock that jitters by ±50 ms.
-func (f *Fleet) fillTimes(x []int64, device, day int64, minute int) (steady bool) {
+func (f *Fleet) fillTimes(s *chunk.Scaled, space []int64, device, day int64, minute int) {
 	clock := f.deviceDice.at(device).at(0)
 	first := day*DayMillis + 1000 + clock.below(58_000)
 	if clock.below(5) == 0 {
 		w := wave{curve: f.load.level[:], level: first - 50, slope: minuteMillis, noise: 101}
-		w.fill(x, minute, clock.at(day))
-		return false
+		w.fill(space, minute, clock.at(day))
+		s.Times = space
+		return
 	}
-	t := first + int64(minute)*minuteMillis
-	for i := 0; i < len(x)-3; i, t = i+4, t+4*minuteMillis {
-		x[i], x[i+1], x[i+2], x[i+3] = t, t+minuteMillis, t+2*minuteMillis, t+3*minuteMillis
-	}
-	return true
+	s.First, s.Step = first+int64(minute)*minuteMillis, minuteMillis
 }

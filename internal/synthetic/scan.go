@@ -79,17 +79,16 @@ func (s *seriesScan) compute() bool {
 	}
 	space := s.g.scratch.Get().(*scratch)
 	defer s.g.scratch.Put(space)
-	day := &space.day
-	s.g.fill(day, s.series, s.from, s.req.End)
+	samples := s.g.fill(&space.day, s.series, s.from, s.req.End)
 	s.from = chunk.WindowStart(s.from) + chunk.Window
-	if len(day.Times) == 0 {
+	if samples.Len() == 0 {
 		return false
 	}
 	if s.req.Content == stream.Samples {
-		space.encoded = day.appendChunk(space.encoded[:0], &space.encoder)
+		space.encoded = space.encoder.AppendScaled(space.encoded[:0], &samples)
 	}
 	// This overwrites the integers, so it comes last.
-	summary := chunk.Samples{Times: day.Times, Values: day.scale().Floats(day.Integers)}.Summarize()
+	summary := samples.Summarize()
 	if s.req.Content == stream.Samples {
 		s.record = stream.AppendPiece(s.record[:0], s.key, summary, space.encoded)
 	} else {

@@ -69,40 +69,49 @@ func (f *Fleet) waveOf(s *signal, asBits bool, traits dice, day int64) wave {
 // fill computes whole batches from a minute on. Within a batch the curve is taken
 // as straight, and the noise is the successive digits of one random fraction.
 func (w *wave) fill(x []int64, minute int, noise dice) {
-	// Each batch first gets its start and step, since one loop for all would run out of registers.
+	// One loop for both would run out of registers.
 	batches := unsafecast.Slice[[batch]int64](x)
+	fillNoise(batches, uint64(w.noise|1), noise+dice(minute/batch)*weyl)
 	curve, swing, slope := w.curve[minute:], w.swing, batch*w.slope
 	line := w.level + int64(minute)*w.slope
 	start := line + swing*int64(curve[0])>>point
 	for i := range batches {
 		line += slope
 		end := line + swing*int64(curve[i*batch+batch])>>point
-		batches[i][0], batches[i][1], start = start, (end-start)>>batchBits, end
+		x, step := &batches[i], (end-start)>>batchBits
+		x[0] += start
+		x[1] += start + step
+		start += 2 * step
+		x[2] += start
+		x[3] += start + step
+		start += 2 * step
+		x[4] += start
+		x[5] += start + step
+		start += 2 * step
+		x[6] += start
+		x[7] += start + step
+		start = end
 	}
-	addNoise(batches, uint64(w.noise|1), noise+dice(minute/batch)*weyl)
 }
 
-func addNoise(batches [][batch]int64, base uint64, noise dice) {
+func fillNoise(batches [][batch]int64, base uint64, noise dice) {
 	for i := range batches {
-		x := &batches[i]
-		v, step, fraction := x[0], x[1], noise.next()
-		x[0], fraction = addDigit(v, fraction, base)
-		x[1], fraction = addDigit(v+step, fraction, base)
-		x[2], fraction = addDigit(v+2*step, fraction, base)
-		x[3], fraction = addDigit(v+3*step, fraction, base)
-		v += 4 * step
-		x[4], fraction = addDigit(v, fraction, base)
-		x[5], fraction = addDigit(v+step, fraction, base)
-		x[6], fraction = addDigit(v+2*step, fraction, base)
-		x[7], _ = addDigit(v+3*step, fraction, base)
+		x, fraction := &batches[i], noise.next()
+		x[0], fraction = cutDigit(fraction, base)
+		x[1], fraction = cutDigit(fraction, base)
+		x[2], fraction = cutDigit(fraction, base)
+		x[3], fraction = cutDigit(fraction, base)
+		x[4], fraction = cutDigit(fraction, base)
+		x[5], fraction = cutDigit(fraction, base)
+		x[6], fraction = cutDigit(fraction, base)
+		x[7], _ = cutDigit(fraction, base)
 	}
 }
 
-// addDigit adds a fraction's first digit to v, and returns the rest of the
-// fraction. The base is odd, so the digits never run out.
-func addDigit(v int64, fraction, base uint64) (sum int64, rest uint64) {
-	digit, rest := bits.Mul64(fraction, base)
-	return v + int64(digit), rest
+// cutDigit splits off a fraction's first digit. The base is odd, so the digits never run out.
+func cutDigit(fraction, base uint64) (digit int64, rest uint64) {
+	high, rest := bits.Mul64(fraction, base)
+	return int64(high), rest
 }
 
 // fillStates computes a status from a minute on. Each state holds for up to 1,000 minutes.
