@@ -44,7 +44,8 @@ func (r *replay) Next(context.Context) (frame *flow.Buffer, err error) {
 
 // serveReplay serves a day of generated series through the real handlers.
 func serveReplay(b *testing.B) (url string, samples int) {
-	day := stream.Request{End: 24*60*60*1000 - 1, Selectors: []selector.Selector{{}}}
+	const midnight = 1798934400000 // 2027-01-03
+	day := stream.Request{Start: midnight, End: midnight + synthetic.DayMillis - 1, Selectors: []selector.Selector{{}}}
 	source := synthetic.New(topology.Synthetic{Series: 200_000, Seed: 1}, 1, 0, 0).Scan(day, selector.Filter{{}})
 	defer source.Close()
 	frames := []*flow.Buffer{flow.NewBuffer(flow.MaxBuffer)}

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/files/arrow"
 	"kestrelgrid.example/sluice/internal/files/csv"
 	"kestrelgrid.example/sluice/internal/files/parquet"
+	"kestrelgrid.example/sluice/internal/ndjson"
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/stream"
@@ -102,6 +103,25 @@ func BenchmarkEncode(b *testing.B) {
 				b.ReportMetric(float64(size)/float64(samples), "B/sample")
 			})
 		}
+	}
+}
+
+func BenchmarkNDJSON(b *testing.B) {
+	for _, data := range []string{"mix", "noise"} {
+		var batch []byte
+		var samples, size int
+		for _, record := range slices.Concat(nightly(b, data == "noise")...) {
+			batch, samples = append(batch, record...), samples+record.Summary().Count
+		}
+		e := ndjson.NewEncoder(make([]byte, 1<<20), func(text []byte) error { size += len(text); return nil })
+		b.Run(data, func(b *testing.B) {
+			for size = 0; b.Loop(); {
+				_, err := e.Encode(batch)
+				check(b, err)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*samples), "ns/sample")
+			b.ReportMetric(float64(size)/float64(b.N*samples), "B/sample")
+		})
 	}
 }
 

@@ -3,7 +3,6 @@ package ndjson
 
 import (
 	"bytes"
-	"math"
 
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/number"
@@ -135,16 +134,15 @@ func (e *Encoder) decode(piece stream.Record) (err error) {
 func (e *Encoder) timestamps(s chunk.Samples) { e.text = number.AppendTimes(e.text, s.Times) }
 
 func (e *Encoder) values(s chunk.Samples) {
-	text := e.text
-	for _, v := range s.Values {
-		if math.Abs(v) <= math.MaxFloat64 {
-			text = number.AppendFloat(append(text, ','), v)
-			continue
+	for rest := s.Values; ; rest = rest[1:] {
+		var finite int
+		e.text, finite = number.AppendFloats(e.text, rest)
+		if rest = rest[finite:]; len(rest) == 0 {
+			return
 		}
-		text = append(number.AppendFloat(append(text, `,"`...), v), '"')
-		e.stale = e.stale || series.IsStale(v)
+		e.text = append(number.AppendFloat(append(e.text, `,"`...), rest[0]), '"')
+		e.stale = e.stale || series.IsStale(rest[0])
 	}
-	e.text = text
 }
 
 func (e *Encoder) staleTimestamps(s chunk.Samples) {

@@ -13,7 +13,10 @@ import (
 // MaxBytes is the most that one call appends, or writes to beyond what it appends.
 const MaxBytes = 32
 
-const zeros = 0x3030303030303030 // "00000000"
+const (
+	zeros        = 0x3030303030303030 // "00000000"
+	negativeZero = 1 << 63
+)
 
 // AppendInt appends i in decimal.
 func AppendInt(dst []byte, i int64) []byte {
@@ -36,14 +39,26 @@ func AppendTimes(dst []byte, times []int64) []byte {
 		}
 		lead := [MaxBytes]byte{','}
 		width, base := putUint(&lead, 1, uint64(times[0]/1e8)), times[0]/1e8*1e8
-		word := binary.LittleEndian.Uint64(lead[:])
-		for ; len(times) > 0 && uint64(times[0]-base) < 1e8; times = times[1:] {
-			binary.LittleEndian.PutUint64(text[n:], word)
-			binary.LittleEndian.PutUint64(text[n+width:], eightDigits(uint32(times[0]-base))|zeros)
-			n += width + 8
-		}
+		var done int
+		n, done = putTimes(text, n, times, base, binary.LittleEndian.Uint64(lead[:]), width)
+		times = times[done:]
 	}
 	return text[:n]
+}
+
+// putTimes writes times at text[n] for as long as they share base, whose leading
+// digits are the first width bytes of lead. It returns where they end, and how many it did.
+func putTimes(text []byte, n int, times []int64, base int64, lead uint64, width int) (end, done int) {
+	for i, t := range times {
+		if uint64(t-base) >= 1e8 {
+			return n, i
+		}
+		out := (*[MaxBytes]byte)(text[n : n+MaxBytes])
+		binary.LittleEndian.PutUint64(out[:], lead)
+		binary.LittleEndian.PutUint64(out[width&15:], eightDigits(uint32(t-base))|zeros)
+		n += width + 8
+	}
+	return n, len(times)
 }
 
 // AppendFloat appends the shortest decimal that parses to v's bits, as a JSON
@@ -65,7 +80,7 @@ func AppendFloat(dst []byte, v float64) []byte {
 	default:
 		return appendLong(dst, v)
 	}
-	if math.Float64bits(v) == 1<<63 {
+	if math.Float64bits(v) == negativeZero {
 		return append(dst, "-0.0"...) // many parsers read -0 as an integer, and lose its sign
 	}
 

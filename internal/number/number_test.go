@@ -17,6 +17,13 @@ func checkFloat(t *testing.T, v float64) {
 	if got != want || len(got) >= MaxBytes {
 		t.Fatalf("%b is written as %s, want %s", v, got, want)
 	}
+	wantList, wantDone := "x,-1.5,"+want+",7", 3
+	if v-v != 0 {
+		wantList, wantDone = "x,-1.5", 1
+	}
+	if list, done := AppendFloats([]byte("x"), []float64{-1.5, v, 7}); string(list) != wantList || done != wantDone {
+		t.Fatalf("%b is listed as %s, with %d done, want %s", v, list, done, wantList)
+	}
 	var back float64
 	if err := json.Unmarshal([]byte(got), &back); v-v == 0 && (err != nil || math.Float64bits(back) != math.Float64bits(v)) {
 		t.Fatalf("%b is written as %s, which reads as %b, %v", v, got, back, err)
@@ -45,7 +52,7 @@ func TestEveryGroupOfFourDigits(t *testing.T) {
 }
 
 func FuzzNumbers(f *testing.F) {
-	for _, v := range []float64{0, math.Copysign(0, -1), 1e-6, 1e-7, 0.1, 230.41, 999999999.999999, 1e9, 1e9 + 0.5, 1e15 - 1, 1e15, 1e21, 5e-324, -math.MaxFloat64, math.NaN(), math.Inf(1), math.Inf(-1)} {
+	for _, v := range []float64{0, math.Copysign(0, -1), 1e-6, 1e-7, 0.1, 230.41, 999999999.999999, 1e9, 1e9 + 0.5, 999999999999.999, 1e12, 1e15 - 1, 1e15, 1e21, 5e-324, -math.MaxFloat64, math.NaN(), math.Inf(1), math.Inf(-1)} {
 		f.Add(v, int64(math.Float64bits(v)))
 	}
 	f.Add(1.0, int64(1e16-1))

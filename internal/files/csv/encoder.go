@@ -2,7 +2,6 @@
 package csv
 
 import (
-	"bytes"
 	"math"
 	"strconv"
 	"strings"
@@ -118,8 +117,8 @@ func appendValue(dst []byte, v float64) []byte {
 	if math.IsInf(v, 1) {
 		return append(dst, "Inf"...) // a spreadsheet would take +Inf for a formula
 	}
-	start := len(dst)
-	if dst = number.AppendFloat(dst, v); v == math.Trunc(v) && !bytes.ContainsAny(dst[start:], ".eI") {
+	// Larger numbers have an exponent, and negative zero has a fraction.
+	if dst = number.AppendFloat(dst, v); math.Abs(v) < 1e15 && v == float64(int64(v)) && (v != 0 || !math.Signbit(v)) {
 		dst = append(dst, ".0"...)
 	}
 	return dst
