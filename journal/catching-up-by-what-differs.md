@@ -27,3 +27,18 @@ What went wrong on the way (432 million samples, on a busy machine):
 
 An idle replica has one timer. A peer's greeting counts as an answer, and carries the digest of the whole store, so repair costs an idle
 shard no call of its own. 180 idle storage processes used 0.02 cores, which makes 0.27 for 2,400.
+
+## Few series over many days
+
+Such a store refilled twenty times as slowly as a usual one. We expected the calls, one for each day. Joining up to 31 thin days in a run gained only a third for one series, and lost
+a sixth for ten. The profile then showed the head's digests: a map lookup for each 32 minutes, and every greeting adding up all minutes again. They are now kept by day, with each day's sum.
+Million samples a second, from the start of an empty replica until it is ready; medians of three on 8 cores:
+
+| Series × days | Before | Digests by day | And joined days |
+|---|---|---|---|
+| 1 × 3,000 | 6.0 | 10.0 | **18.2** |
+| 3 × 3,000 | 18.1 | 27.4 | **37.4** |
+| 10 × 1,000 | 45.9 | 55.8 | **57.9** |
+| 100 × 300 | 103 | 112 | **119** |
+
+Reusing a batch's pages of digests gained nothing that we could measure. What is left follows the minutes, not the samples: each has a digest of 16 bytes, and with one series nothing shares it.

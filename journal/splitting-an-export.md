@@ -9,12 +9,27 @@
 | Many small ranges, handed out as clients finish | Each range opens a stream on every node, and machines would need a coordinator. |
 | **Quantiles of a sample of the keys** | Series are placed by hash, so a few shards are a uniform sample. |
 
-A survey lists one key in 32 of up to eight shards, and asks again more densely if that gives under 500 keys a part. The root keeps 1 MiB of them
-at most. On a busy machine it took 58 ms for shards with 83,000 generated matches each, and 100 to 120 ms for 250,000: the listing still visits
+A survey lists one key in 64 of up to eight shards, and asks again more densely if that gives under 250 keys a part. The root keeps 1 MiB of them
+at most. On a busy machine, with one key in 32, it took 58 ms for shards with 83,000 generated matches each, and 100 to 120 ms for 250,000: the generator visits
 every match. In the test, four parts of 300,000 skewed series are each within 10% of their share, with a tenth of the series written after the plan.
 
 Borders affect only balance. Any keys at all cut the order into ranges that join exactly, so the one thing that must hold is that all clients use the
 same ones. Hence a plan file, made once, that also fixes the query: `--day yesterday` on eight machines around midnight would not.
+
+## A sample that the store already knows
+
+The store too used to visit every match, which was a tenth of an export with `--parallel`. Picking by position in the index would be cheaper, but replicas have
+different segments and must confirm each other's listing. So the sample stays a matter of the key's hash, and its series get a hidden label, in the postings and in a head's signatures.
+
+On 8 cores with 2 shards, for ten parts, timed with the start of `curl` (about 5 ms). Builds took turns, for 15 surveys or more each:
+
+| Stored series | Before, ms | After | Storage's CPU before, ms | After |
+|---|---|---|---|---|
+| 500,000 | 45 (42 to 48) | 20 (19 to 22) | 140 | 38 |
+| 1,000,000 | 84 (77 to 91) | 33 (30 to 44) | 277 | 76 |
+
+Going from one key in 32 to one in 64 saved the store next to nothing, against our guess: at either rate it reads much of the index, and that is what is left. It halves the keys
+that the tree carries. A still thinner sample would send more surveys into a second, unaided round.
 
 ## Bytes, not series
 
