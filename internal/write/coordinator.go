@@ -65,8 +65,8 @@ func (c *Coordinator) Write(ctx context.Context, batch []Series) (Result, error)
 	return c.write(ctx, batch, 0, false)
 }
 
-// WritePrepaid is Write for a caller that has reserved prepaid bytes for it. Only
-// a write that needs more can then fail for this server's memory.
+// WritePrepaid is Write for a caller that has reserved prepaid bytes for it. Such
+// a write has had its turn, so if it needs more it waits, where Write fails at once.
 func (c *Coordinator) WritePrepaid(ctx context.Context, batch []Series, prepaid int64) (Result, error) {
 	return c.write(ctx, batch, prepaid, false)
 }
@@ -87,8 +87,8 @@ func (c *Coordinator) write(ctx context.Context, batch []Series, prepaid int64, 
 			c.failures.Inc()
 		}
 	}()
-	memory := &tab{prepaid, c.cfg.Ledger.Empty(flow.Request)}
-	defer memory.beyond.Release()
+	memory := &tab{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid}
+	defer memory.close()
 	if err := memory.charge(planBytes(batch)); err != nil {
 		return Result{}, err
 	}
@@ -150,18 +150,6 @@ func deliveryBytes(parts []*part) int64 {
 		total, largest = total+size, max(largest, size)
 	}
 	return min(total, maxDeliveries*largest)
-}
-
-// A tab is one write's memory: first what its caller has reserved, and then the ledger's.
-type tab struct {
-	prepaid int64 // what is left of it
-	beyond  *flow.Reservation
-}
-
-func (t *tab) charge(bytes int64) error {
-	covered := min(bytes, t.prepaid)
-	t.prepaid -= covered
-	return grow(t.beyond, bytes-covered)
 }
 
 func grow(memory *flow.Reservation, bytes int64) error { return memory.Resize(memory.Bytes() + bytes) }

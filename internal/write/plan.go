@@ -17,10 +17,11 @@ import (
 	"kestrelgrid.example/sluice/internal/synthetic"
 )
 
-// What a plan holds for each series, and for each sample that it must sort.
+// What a plan holds for each series, for each sample that it must sort, and for each that repeats a time.
 const (
 	seriesBytes   = 256
-	unsortedBytes = 80
+	unsortedBytes = 32
+	repeatBytes   = 48
 )
 
 func planBytes(batch []Series) int64 { return int64(len(batch)) * seriesBytes }
@@ -129,6 +130,15 @@ func (p *plan) sort(e *entry, later []chunk.Samples, memory *tab) error {
 		all = p.screen(all, e.Key, run)
 	}
 	slices.SortStableFunc(all, func(a, b sample) int { return cmp.Compare(a.time, b.time) })
+	repeatCount := 0
+	for i := 1; i < len(all); i++ {
+		if all[i].time == all[i-1].time {
+			repeatCount++
+		}
+	}
+	if err := memory.charge(int64(repeatCount) * repeatBytes); err != nil {
+		return err
+	}
 
 	e.Samples = chunk.Samples{Times: make([]int64, 0, len(all)), Values: make([]float64, 0, len(all))}
 	repeated := all[:0]

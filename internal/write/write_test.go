@@ -223,14 +223,19 @@ func TestOverloadIsRefusedAtOnce(t *testing.T) {
 	})
 }
 
-func TestAPrepaidWriteNeedsNothingOfAFullLedger(t *testing.T) {
+func TestAPrepaidWriteWaitsOnlyForWhatItLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newReplicas(t, 2, 0)
+		r := newReplicas(t, 2, flow.Capacity(64<<20))
+		others, _ := r.ledger.Reserve(flow.Request, r.ledger.Limit(flow.Request))
 		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 2<<20); err != nil {
 			t.Error(err)
 		}
+		time.AfterFunc(patience*3/2, others.Release)
 		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 600<<10); !fault.Is(err, fault.MemoryBudget) {
 			t.Errorf("with too little paid, got %v", err)
+		}
+		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 600<<10); err != nil {
+			t.Errorf("with memory freed in time, got %v", err)
 		}
 	})
 }
