@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -78,7 +77,7 @@ func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*For
 	_ = control.SetReadDeadline(time.Time{})
 	f.Values = r.Form
 	// Times are left out, since a dashboard's move on.
-	ledger.Identify(r.Context(), fmt.Append(nil, r.URL.Path, f.Values["match[]"], f.Get("format"), f.Get("after")))
+	ledger.Identify(r.Context(), append([]string{r.URL.Path, f.Get("format"), f.Get("after")}, f.Values["match[]"]...)...)
 	return f, nil
 }
 

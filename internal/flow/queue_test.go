@@ -30,7 +30,7 @@ func inOffice(t *testing.T, test func(o *office)) {
 // ask has a client wait for up to a second. Calling leave cancels it.
 func (o *office) ask(name string, class flow.Class, bytes int64) (leave func()) {
 	ctx, leave := context.WithTimeout(o.Arrive(o.t.Context(), "host"), time.Second)
-	o.Identify(ctx, []byte(name))
+	o.Identify(ctx, name)
 	go func() {
 		memory, err := o.Await(ctx, class, bytes)
 		o.mu.Lock()

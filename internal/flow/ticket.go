@@ -33,12 +33,18 @@ var fingerprintSeed = maphash.MakeSeed()
 
 // Identify tells ctx's request from others by some of its content. If Await has
 // lately refused the same from the same host, the request takes that one's place.
-func (l *Ledger) Identify(ctx context.Context, content []byte) {
+func (l *Ledger) Identify(ctx context.Context, content ...string) {
 	t := ticketOf(ctx)
 	if t == nil {
 		return
 	}
-	t.identified, t.fingerprint = true, maphash.String(fingerprintSeed, t.host)^maphash.Bytes(fingerprintSeed, content)
+	var hash maphash.Hash
+	hash.SetSeed(fingerprintSeed)
+	hash.WriteString(t.host)
+	for _, part := range content {
+		hash.WriteString(part)
+	}
+	t.identified, t.fingerprint = true, hash.Sum64()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.refused.recall(t)

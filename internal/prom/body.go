@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -90,7 +91,7 @@ func (s *server) begin(reader *bodyReader, limit int) (*compressed, error) {
 		c.release()
 		return nil, err
 	}
-	s.ledger.Identify(reader.request.Context(), c.bytes)
+	s.ledger.Identify(reader.request.Context(), string(c.bytes))
 	return c, nil
 }
 
@@ -165,6 +166,10 @@ func (c *compressed) decompress(class flow.Class, work int64) (block, error) {
 	memory, err := c.await(class, min(blockSize(c.decodedLen)+work, c.ledger.Limit(class)))
 	if err != nil {
 		return block{}, err
+	}
+	if memory.Bytes() > c.ledger.Limit(flow.Bulk)/2 {
+		// The collector cannot hold back one huge allocation, which would come on top of the last one's garbage.
+		runtime.GC()
 	}
 	message := block{memory: memory}
 	if err = c.fill(c.most + 1); err == nil {

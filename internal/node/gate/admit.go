@@ -75,6 +75,8 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		return err
 	}
 	defer leave()
+	g.cfg.Displace(kernelBytes)
+	defer g.cfg.Displace(-kernelBytes)
 	if !c.hasSlot {
 		w.Header().Set("Connection", "close")
 	}
@@ -108,11 +110,7 @@ func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
 		return nil, err
 	}
 	c.releaseSlot()
-	g.cfg.Displace(kernelBytes)
-	return func() {
-		g.cfg.Displace(-kernelBytes)
-		reservation.Release()
-	}, nil
+	return reservation.Release, nil
 }
 
 // Discard reads what is left of r's body. Closing a socket with unread bytes

@@ -57,8 +57,8 @@ type Config struct {
 	Ledger *flow.Ledger
 	// TLS is nil for plain HTTP.
 	TLS *tls.Config
-	// Displace, if set, is told of each change in the ledger's bytes that the kernel
-	// holds, for connections beyond the slots. The heap must shrink by as much.
+	// Displace, if set, is told of each change in what the kernel may hold for
+	// requests for data. The heap must shrink by as much.
 	Displace func(bytes int64)
 }
 

@@ -130,8 +130,8 @@ func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 	}
 	clients.Go(func() { f.post(t, "/write", nil) })
 	await(t, "a write is admitted beside the readers", func() bool { return f.running.Load() == room+1 })
-	if got := f.displaced.Load(); got != borrowed*kernelBytes {
-		t.Errorf("the heap was told to make room for %d bytes, want %d", got, borrowed*kernelBytes)
+	if got := f.displaced.Load(); got != (room+1)*kernelBytes {
+		t.Errorf("the heap was told to make room for %d bytes, want %d", got, (room+1)*kernelBytes)
 	}
 	for range 2 * testSlots { // links hold no slot
 		if got, err := f.dial(t, "GET /link HTTP/1.1\r\nHost: x\r\n\r\n").ReadString('\n'); got != "*net.TCPConn\n" {
