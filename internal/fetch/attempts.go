@@ -2,11 +2,13 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
+	"kestrelgrid.example/sluice/internal/prom/writeproto"
 )
 
 const (
@@ -64,7 +66,7 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	switch {
 	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes:
 		return err
-	case failure.Code == fault.MemoryBudget:
+	case failure.Code == fault.MemoryBudget || isQueuedWrite(err):
 		a.refused = time.Now()
 		since, patience, pause = a.failing, budgetPatience, budgetPause+rand.N(budgetPause)
 	case failure.Code != fault.Unavailable:
@@ -93,6 +95,12 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	case <-ctx.Done():
 		return fault.New(fault.Cancelled, "%v", context.Cause(ctx))
 	}
+}
+
+// isQueuedWrite reports whether a write was refused for memory, which remote write can only say with a 503.
+func isQueuedWrite(err error) bool {
+	refusal, ok := errors.AsType[*StatusError](err)
+	return ok && refusal.Header.Get(writeproto.WrittenHeader) != "" && refusal.Header.Get("Retry-After") != ""
 }
 
 func silence(limit time.Duration) error {

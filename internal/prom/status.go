@@ -35,7 +35,7 @@ func statusOf(err error) int {
 // conclude records how a request ended, and tells an overloaded server's clients when to return.
 func (s *server) conclude(w http.ResponseWriter, r *http.Request, endpoint string, status int, err error) {
 	s.requests.WithLabelValues(endpoint, strconv.Itoa(status)).Inc()
-	if status == http.StatusTooManyRequests {
+	if fault.Is(err, fault.MemoryBudget) {
 		w.Header().Set("Retry-After", "1")
 	}
 	if status == http.StatusInternalServerError {

@@ -232,8 +232,8 @@ func TestLargeWritesAreSavedInOrderAndSmallOnesPassThem(t *testing.T) {
 					request := httptest.NewRequestWithContext(f.ledger.Arrive(t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(body))
 					recorder := httptest.NewRecorder()
 					f.mux.ServeHTTP(recorder, request)
-					if status = recorder.Code; time.Since(began) > memoryWait+saveTime {
-						t.Errorf("a %d took %v", status, time.Since(began))
+					if status = recorder.Code; time.Since(began) > memoryWait+saveTime || status != 204 && recorder.Header().Get("Retry-After") == "" {
+						t.Errorf("a %d took %v, with %v", status, time.Since(began), recorder.Header())
 					}
 					time.Sleep(time.Duration(writers-i) * 997 * time.Microsecond) // the latest try hardest
 				}
