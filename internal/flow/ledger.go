@@ -92,13 +92,6 @@ func (l *Ledger) Reserved() int64 {
 	return l.capacity - l.spare()
 }
 
-// Used returns the bytes that class holds.
-func (l *Ledger) Used(class Class) int64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.used[class]
-}
-
 // Unpinned returns the bytes that waiting can free: all but what queries cannot do without.
 func (l *Ledger) Unpinned() int64 {
 	l.mu.Lock()

@@ -90,7 +90,6 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Self.Role != topology.Storage {
 		n.ledger.Ration(selectorRation(cfg.Topology))
 	}
-	paceCollector(n.ledger)
 	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS, Displace: fitRuntime(budget).displace})
 	defer n.gate.Close()
 	n.network = transport.NewNetwork(transport.Config{Topology: cfg.Topology, Self: cfg.Self, Ledger: n.ledger, TLS: peerTLS, Log: cfg.Log})
