@@ -32,7 +32,7 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 	r := in.run
 	limits := flow.WindowLimits{Floor: windowFloor, Max: windowMax, MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
 	if in.rest.Content == stream.Digests {
-		limits.Floor = digestFloor
+		limits.Floor, limits.Max = digestFloor, digestMax
 	}
 	window, grant, err := flow.NewWindow(r.account, limits, time.Now())
 	if err != nil {

@@ -92,7 +92,7 @@ func (in *input) peek() (stream.Record, error) {
 		in.last = record
 	}
 	in.head, in.unread = record, unread
-	in.pace.records++
+	in.pace.count(record)
 	return record, nil
 }
 

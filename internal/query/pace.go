@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/stream"
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
@@ -22,12 +23,12 @@ const (
 type pace struct {
 	tier int
 	// The period so far.
-	since   time.Time // zero until the first frame
-	records int
-	waited  time.Duration
-	own     time.Duration // the part of waited that the node did not spend waiting itself
+	since  time.Time // zero until the first frame
+	work   int
+	waited time.Duration
+	own    time.Duration // the part of waited that the node did not spend waiting itself
 
-	// Rates are in records a second.
+	// Rates are in work a second.
 	best, tolerated float64
 	lag             lag
 	trial           *trial
@@ -60,6 +61,13 @@ const (
 
 func newPace(tier int) pace { return pace{tier: tier, tolerated: math.Inf(1)} }
 
+// count weighs a record by about what it costs to make and move. Counted alike, a
+// stretch of series that do not compress would look like a node slowing down.
+func (p *pace) count(record stream.Record) {
+	const recordBytes = 2 << 10
+	p.work += recordBytes + len(record)
+}
+
 // margin is how far the rate must drop for another trial. Trying a replica costs
 // a frame, and trying a subtree costs all its windows.
 func (p *pace) margin() float64 {
@@ -83,7 +91,7 @@ func (p *pace) restart(replaced *topology.Node, now time.Time) {
 	if replaced != nil {
 		p.trial = &trial{replaced: replaced, lag: p.lag}
 	}
-	p.since, p.records, p.waited, p.own, p.lag = now, 0, 0, 0, lag{}
+	p.since, p.work, p.waited, p.own, p.lag = now, 0, 0, 0, lag{}
 }
 
 // review ends the period if it is over. With a verdict it returns the node that was replaced.
@@ -92,9 +100,9 @@ func (p *pace) review(now time.Time) (verdict, *topology.Node) {
 	if p.since.IsZero() || elapsed < pacePeriod {
 		return undecided, nil
 	}
-	rate := float64(p.records) / elapsed.Seconds()
+	rate := float64(p.work) / elapsed.Seconds()
 	share, ownShare := float64(p.waited)/float64(elapsed), float64(p.own)/float64(elapsed)
-	p.since, p.records, p.waited, p.own = now, 0, 0, 0
+	p.since, p.work, p.waited, p.own = now, 0, 0, 0
 	switch {
 	case p.trial != nil:
 		return p.judge(rate, ownShare)

@@ -18,6 +18,7 @@ const (
 	windowFloor = 16 << 10
 	digestFloor = 4 << 10
 	windowMax   = 8 << 20
+	digestMax   = 2 << 20
 	// Larger frames save nothing once they go in bursts, and each size fills a pool of its own.
 	frameMax = 128 << 10
 	// windowHorizon outlasts a switch, so one below is rarely felt above.

@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"io"
+	"runtime"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/flow"
@@ -69,8 +70,14 @@ func (q *quorum) openFetch(through series.Key) {
 	}
 	// The witness has shown that it keeps up, which the spare has not.
 	q.fetch = q.pair(req, q.route.preferring(q.witness.server()))
-	q.run.fetches.Add(1)
+	if q.run.fetches.Add(1)%fetchesPerCollection == 0 {
+		go runtime.GC()
+	}
 }
+
+// Fetches are the only garbage of a running export, a kilobyte each. Left to Go, they would
+// gather until they matched the windows, and a long export would take twice the memory of a short one.
+const fetchesPerCollection = 1024
 
 func (q *quorum) rest() stream.Request {
 	req := q.req

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/quiet"
+	"kestrelgrid.example/sluice/internal/socket"
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
@@ -43,6 +44,7 @@ type link struct {
 
 	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
 	roundTrip atomic.Int64  // the shortest seen
+	near      atomic.Bool   // its path is short
 
 	mu        sync.Mutex
 	exchanges map[uint64]exchange
@@ -66,10 +68,20 @@ func (l *link) connect() {
 	l.serve(conn, true)
 }
 
+const (
+	// unsentBytes waits in the kernel, where an urgent message cannot overtake it.
+	unsentBytes = 256 << 10
+	// nearBytes is the receive buffer on a short path. Linux would grow it until it held whole windows a second time.
+	nearBytes = 1 << 20
+)
+
 // serve runs one of l's connections until the link breaks.
-func (l *link) serve(socket net.Conn, first bool) {
-	limitUnsent(socket)
-	conn := quiet.Wrap(socket)
+func (l *link) serve(plain net.Conn, first bool) {
+	if socket.LimitUnsent(plain, unsentBytes); socket.IsNear(plain) {
+		socket.LimitReceived(plain, nearBytes)
+		l.near.Store(true)
+	}
+	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	go func() { l.fail(l.outbox.drain(l.ctx, conn, first)) }()
 	r := newReader(&earshot{conn: conn, heard: &l.heard})

@@ -9,6 +9,8 @@ const (
 	stripeRate   = 64 << 20 // bytes a second
 	stripeSample = 16 << 20 // bytes between decisions
 	maxStripes   = 7
+	// nearStripes is enough where no latency has to be covered, only one core's speed.
+	nearStripes = 1
 )
 
 type stripes struct {
@@ -20,7 +22,7 @@ type stripes struct {
 // widen counts a received frame, and dials when that is due. It needs l.mu.
 func (l *link) widen(bytes int) {
 	s := &l.stripes
-	if s.bytes += bytes; s.bytes < stripeSample || s.count == maxStripes {
+	if s.bytes += bytes; s.bytes < stripeSample || s.count == maxStripes || s.count >= nearStripes && l.near.Load() {
 		return
 	}
 	rate := float64(s.bytes) / time.Since(s.since).Seconds()

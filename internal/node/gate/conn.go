@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/socket"
 )
 
 // grace is the least that a hurried read waits, so that a request that is
@@ -36,9 +38,9 @@ type conn struct {
 	queue    sendQueue
 }
 
-func newConn(g *Gate, socket *net.TCPConn) *conn {
-	waited := age(socket)
-	return &conn{TCPConn: socket, gate: g, hasSlot: true, turn: time.Now().Add(-waited), expired: waited > patience}
+func newConn(g *Gate, tcp *net.TCPConn) *conn {
+	waited := socket.Age(tcp)
+	return &conn{TCPConn: tcp, gate: g, hasSlot: true, turn: time.Now().Add(-waited), expired: waited > patience}
 }
 
 // enter follows net/http from state to state.
@@ -132,7 +134,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.mu.Unlock()
 
 	n, err := 0, os.ErrDeadlineExceeded
-	if !c.expired || pending(c.TCPConn) {
+	if !c.expired || socket.Pending(c) {
 		n, err = c.TCPConn.Read(p)
 	}
 	c.expired = false

@@ -1,11 +1,9 @@
 package gate
 
 import (
-	"errors"
-	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"kestrelgrid.example/sluice/internal/socket"
 )
 
 // A reader is fast while it takes paceBytes within paceTime. A few such readers
@@ -15,6 +13,7 @@ const (
 	paceBytes      = 8 << 20
 	paceTime       = 500 * time.Millisecond
 	fastQueueBytes = 1 << 20
+	nearQueueBytes = 256 << 10 // on a short path
 	// The kernel passes the mark by up to one 64 KiB segment.
 	slowQueueBytes = socketBytes - 64<<10
 )
@@ -26,14 +25,12 @@ type sendQueue struct {
 	since time.Time
 }
 
-// capBuffers stops the kernel from growing a client's buffers to megabytes. For
-// sending, it limits only the bytes that wait: those in flight are as many as the
-// path needs, where SO_SNDBUF would cap the rate.
+// capBuffers stops the kernel from growing a client's buffers to megabytes.
 func (c *conn) capBuffers() {
 	if !c.capped {
 		c.capped = true
-		_ = c.SetReadBuffer(socketBytes / 2) // Linux doubles it
-		c.limitQueue(slowQueueBytes)
+		socket.LimitReceived(c, socketBytes)
+		socket.LimitUnsent(c, slowQueueBytes)
 	}
 }
 
@@ -49,7 +46,11 @@ func (c *conn) pace(n int) {
 		select {
 		case c.gate.fastQueues <- struct{}{}:
 			q.fast = true
-			c.limitQueue(fastQueueBytes)
+			if socket.IsNear(c) {
+				socket.LimitUnsent(c, nearQueueBytes)
+			} else {
+				socket.LimitUnsent(c, fastQueueBytes)
+			}
 		default:
 		}
 	}
@@ -58,28 +59,8 @@ func (c *conn) pace(n int) {
 
 func (c *conn) slowDown() {
 	if c.queue.fast {
-		c.limitQueue(slowQueueBytes)
+		socket.LimitUnsent(c, slowQueueBytes)
 		<-c.gate.fastQueues
 	}
 	c.queue = sendQueue{since: time.Now()}
-}
-
-func (c *conn) limitQueue(bytes int) {
-	control(c.TCPConn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
-}
-
-// pending reports whether a read would return at once.
-func pending(socket *net.TCPConn) (ok bool) {
-	control(socket, func(fd int) {
-		_, _, err := unix.Recvfrom(fd, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
-		ok = !errors.Is(err, unix.EAGAIN)
-	})
-	return ok
-}
-
-// control runs f on a socket's descriptor, unless the socket is closed.
-func control(socket *net.TCPConn, f func(fd int)) {
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
-	}
 }

@@ -1,0 +1,50 @@
+// Package socket caps what the kernel holds for a connection, which counts against
+// the process's memory. Its functions do nothing to a closed or a simulated one.
+package socket
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// LimitUnsent caps the bytes that wait to be sent. Those in flight stay as many as
+// the path needs, where SO_SNDBUF would cap the rate.
+func LimitUnsent(conn net.Conn, bytes int) {
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+// LimitReceived caps the bytes that wait to be read, and with them the rate on a long path.
+func LimitReceived(conn net.Conn, bytes int) {
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bytes/2) }) // Linux doubles it
+}
+
+// IsNear reports whether the path is so short that a small buffer keeps it full.
+func IsNear(conn net.Conn) bool {
+	roundTrip, known := shortestRoundTrip(conn)
+	return known && roundTrip < 500*time.Microsecond
+}
+
+// Pending reports whether a read would return at once.
+func Pending(conn net.Conn) (ok bool) {
+	control(conn, func(fd int) {
+		_, _, err := unix.Recvfrom(fd, make([]byte, 1), unix.MSG_PEEK|unix.MSG_DONTWAIT)
+		ok = !errors.Is(err, unix.EAGAIN)
+	})
+	return ok
+}
+
+// control runs f on the descriptor below conn and its TLS, if there is one.
+func control(conn net.Conn, f func(fd int)) {
+	switch c := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		control(c.NetConn(), f)
+	case syscall.Conn:
+		if raw, err := c.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { f(int(fd)) })
+		}
+	}
+}
