@@ -34,7 +34,7 @@ const (
 	fastPeriod     = 250 * time.Millisecond
 	maxCrew        = 12
 	shiftLength    = time.Second
-	fastBuffer     = flow.MaxBuffer
+	fastBuffer     = 1 << 20
 	fastRecords    = 128 << 10
 	fastSamples    = 28_000 // whose text fits in fastBuffer
 	formatterBytes = decoderBytes + fastBuffer + 2*fastRecords
@@ -64,8 +64,9 @@ func (e *export) sendText() error {
 	}()
 	e.setHeaders(e.response, ndjson.ContentType)
 
-	solo := t.newFormatter(slowBuffer, result.Size{Samples: result.MaxRun, Bytes: slowRecords})
-	defer solo.buffer.Release()
+	buffer := flow.NewBuffer(slowBuffer)
+	defer buffer.Release()
+	solo := t.newFormatter(buffer.Bytes, result.Size{Samples: result.MaxRun, Bytes: slowRecords})
 	for since, sent := time.Now(), int64(0); solo.step(); {
 		if e.out.Written()-sent >= fastBytes {
 			if time.Since(since) < fastPeriod {
@@ -111,7 +112,8 @@ func (t *textExport) runCrew() {
 	defer dismiss()
 	var crew sync.WaitGroup
 	defer crew.Wait()
-	need := formatterBytes + t.longLines.Bytes()
+	scale := t.crewScale()
+	need := int64(scale*formatterBytes) + t.longLines.Bytes()
 	for range min(maxCrew, runtime.GOMAXPROCS(0)) {
 		memory, err := t.Ledger.Reserve(flow.Growth, need)
 		if err != nil {
@@ -124,24 +126,31 @@ func (t *textExport) runCrew() {
 			return
 		}
 		crew.Go(func() {
-			f := t.newFormatter(fastBuffer, result.Size{Samples: fastSamples, Bytes: fastRecords})
+			f := t.newFormatter(make([]byte, scale*fastBuffer), result.Size{Samples: scale * fastSamples, Bytes: scale * fastRecords})
 			for shift.Err() == nil {
-				if !f.step() || !f.keepsUp(memory) {
+				if !f.step() || !f.keepsUp(memory, scale) {
 					dismiss()
 				}
 			}
-			f.buffer.Release()
 			memory.Release()
 			<-t.formatters
 		})
 	}
 }
 
+// crewScale doubles the crew's batches, if all formatters then still fit in their
+// half of the Growth pool. Writes follow one another, and each has a fixed cost.
+func (t *textExport) crewScale() int {
+	if int64(cap(t.formatters))*2*formatterBytes <= t.Ledger.Limit(flow.Growth)/2 {
+		return 2
+	}
+	return 1
+}
+
 // A formatter takes one batch at a time, and writes its text when its turn has come.
 type formatter struct {
 	*textExport
 	size    result.Size
-	buffer  *flow.Buffer
 	encoder *ndjson.Encoder
 	batch   []byte
 	turn    *ordered.Turn
@@ -149,9 +158,9 @@ type formatter struct {
 	took    time.Duration // the last batch, with all its waiting
 }
 
-func (t *textExport) newFormatter(buffer int, size result.Size) *formatter {
-	f := &formatter{textExport: t, size: size, buffer: flow.NewBuffer(buffer)}
-	f.encoder = ndjson.NewEncoder(f.buffer.Bytes, f.emit)
+func (t *textExport) newFormatter(buffer []byte, size result.Size) *formatter {
+	f := &formatter{textExport: t, size: size}
+	f.encoder = ndjson.NewEncoder(buffer, f.emit)
 	return f
 }
 
@@ -214,7 +223,7 @@ func (t *textExport) send(text []byte) error {
 }
 
 // keepsUp reports whether a member of the crew is still worth its memory.
-func (f *formatter) keepsUp(memory *flow.Reservation) bool {
-	need := max(memory.Bytes(), formatterBytes+int64(cap(f.batch)))
+func (f *formatter) keepsUp(memory *flow.Reservation, scale int) bool {
+	need := max(memory.Bytes(), int64(scale*formatterBytes+cap(f.batch)))
 	return f.took < fastPeriod && memory.Resize(need) == nil
 }
