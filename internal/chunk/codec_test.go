@@ -24,6 +24,19 @@ func everyMinute(i int) int64 { return 1767225600000 + int64(i)*60000 }
 
 func sameBits(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }
 
+// summarizePlainly is Summarize by its definition.
+func summarizePlainly(s Samples) Summary {
+	want := Summary{Count: s.Len(), MinTime: s.Times[0], MaxTime: s.Times[s.Len()-1]}
+	for i, v := range s.Values {
+		want.Sum += series.Term(s.Times[i], series.Bits(v))
+		if bits := math.Float64bits(v); math.IsNaN(v) {
+			want.NaNSum += series.Term(s.Times[i], bits)
+			want.Contested = want.Contested || bits == series.ContestedNaN
+		}
+	}
+	return want
+}
+
 // roundTrip checks s through e and d, and returns its chunk's size.
 func roundTrip(t testing.TB, e *Encoder, d *Decoder, s Samples) int {
 	t.Helper()
@@ -38,6 +51,13 @@ func roundTrip(t testing.TB, e *Encoder, d *Decoder, s Samples) int {
 	got, err := d.Decode(slices.Clip(encoded))
 	if err != nil || !slices.Equal(got.Times, s.Times) || !slices.EqualFunc(got.Values, s.Values, sameBits) {
 		t.Fatalf("got %v, %v\nwant %v", got, err, s)
+	}
+	want := summarizePlainly(s)
+	if got, summary, err := d.DecodeAndSummarize(encoded); err != nil || summary != want || !slices.Equal(got.Times, s.Times) || !slices.EqualFunc(got.Values, s.Values, sameBits) {
+		t.Fatalf("got %v, %+v, %v\nwant %v, %+v", got, summary, err, s, want)
+	}
+	if summary, err := d.Summarize(encoded); err != nil || summary != want || s.Summarize() != want {
+		t.Fatalf("got %+v and %+v, %v, want %+v", summary, s.Summarize(), err, want)
 	}
 	return len(encoded)
 }
@@ -74,6 +94,17 @@ func TestRoundTripOfRandomChunks(t *testing.T) {
 	}
 }
 
+func TestRoundTripOfEveryShortLength(t *testing.T) {
+	jittered := func(i int) int64 { return everyMinute(i) + int64(i*i%7) }
+	for n := 1; n < 4*lead; n++ {
+		for _, time := range []func(int) int64{everyMinute, jittered} {
+			for _, divisor := range []float64{1, 100, 1e9, 7, 0} {
+				roundTrip(t, new(Encoder), new(Decoder), build(n, time, func(i int) float64 { return float64(i*i%97-40) / divisor }))
+			}
+		}
+	}
+}
+
 func TestRoundTripOfExtremeTimes(t *testing.T) {
 	for _, times := range [][]int64{{math.MinInt64}, {math.MinInt64, math.MaxInt64}, {math.MinInt64, 0, math.MaxInt64}, {math.MinInt64, -1 << 62, 0, 1 << 62}, {0, 1, math.MaxInt64}} {
 		roundTrip(t, new(Encoder), new(Decoder), Samples{times, make([]float64, len(times))})
@@ -90,6 +121,9 @@ func TestJoinedChunksDecodeAsOne(t *testing.T) {
 		got, err := new(Decoder).Decode(joined)
 		if err != nil || !slices.Equal(got.Times, want.Times) || !slices.EqualFunc(got.Values, want.Values, sameBits) {
 			t.Errorf("chunks of %d: got %v, %v", size, got, err)
+		}
+		if got, err := new(Decoder).Summarize(joined); err != nil || got != summarizePlainly(want) {
+			t.Errorf("chunks of %d: got %+v, %v", size, got, err)
 		}
 	}
 }
@@ -200,6 +234,9 @@ func TestDecodeRefusesDamage(t *testing.T) {
 	for name, encoded := range bad {
 		if s, err := new(Decoder).Decode(encoded); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: got %v, %v", name, s, err)
+		}
+		if s, err := new(Decoder).Summarize(encoded); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: got %+v, %v", name, s, err)
 		}
 	}
 }

@@ -55,3 +55,24 @@ func FuzzEnding(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryBitOfAChunkIsChecked(t *testing.T) {
+	var samples chunk.Samples
+	for i := range int64(40) {
+		samples.Append(i*60_000, float64(i*i%97)/10)
+	}
+	encoded := new(chunk.Encoder).Append(nil, samples)
+	var d Decoder
+	for bit := -1; bit < 8*len(encoded); bit++ {
+		damaged := bytes.Clone(encoded)
+		if bit >= 0 {
+			damaged[bit/8] ^= 1 << (bit % 8)
+		}
+		record := stream.AppendPiece(nil, key("a"), samples.Summarize(), damaged)
+		got, err := new(chunk.Decoder).Decode(damaged)
+		sound := err == nil && slices.Equal(got.Times, samples.Times) && slices.Equal(got.Values, samples.Values)
+		if _, err := d.Decode(record); (err == nil) != sound || (d.Verify(record) == nil) != sound {
+			t.Errorf("bit %d: sound is %v, but Decode gives %v and Verify %v", bit, sound, err, d.Verify(record))
+		}
+	}
+}

@@ -10,12 +10,19 @@ import (
 )
 
 // BenchmarkExport measures each stage of an export on one shard's share of a
-// plan, about 2,000 series of a day.
+// plan, about 2,000 series of a day, or of 20 minutes.
 func BenchmarkExport(b *testing.B) {
-	for _, data := range []string{"mix", "noise"} {
+	for _, data := range []string{"mix", "noise", "short"} {
 		g := synthetic.New(topology.Synthetic{Series: 80e6, Seed: 1, Noise: data == "noise"}, 800, 3, 0)
 		filter := compile(b, `{plan="p07"}`)
-		pieces, _ := scan(b, g, wholeDay(stream.Samples), filter)
+		request := func(content stream.Content) stream.Request {
+			req := wholeDay(content)
+			if data == "short" {
+				req.End = req.Start + 20*60_000 - 1
+			}
+			return req
+		}
+		pieces, _ := scan(b, g, request(stream.Samples), filter)
 		var samples, size float64
 		var decoded []chunk.Samples
 		for _, r := range pieces {
@@ -31,8 +38,8 @@ func BenchmarkExport(b *testing.B) {
 				b.ReportMetric(size/samples, "B/sample")
 			})
 		}
-		run("pieces", func(*testing.B) { drain(g.Scan(wholeDay(stream.Samples), filter)) })
-		run("digests", func(*testing.B) { drain(g.Scan(wholeDay(stream.Digests), filter)) })
+		run("pieces", func(*testing.B) { drain(g.Scan(request(stream.Samples), filter)) })
+		run("digests", func(*testing.B) { drain(g.Scan(request(stream.Digests), filter)) })
 		var decoder chunk.Decoder
 		run("verify", func(b *testing.B) {
 			for _, r := range pieces {
