@@ -157,12 +157,3 @@ probing:
 	}
 	return best
 }
-
-// GuessDivisor returns the least power of ten that seems to make values whole, or
-// 1 if there is none. There must be some values.
-func GuessDivisor(values []float64) float64 {
-	if scale := guessScale(values); scale != FloatBits {
-		return scale.divisor()
-	}
-	return 1
-}

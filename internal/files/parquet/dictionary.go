@@ -1,71 +1,63 @@
 package parquet
 
 import (
-	"math"
 	"slices"
 
 	"github.com/parquet-go/bitpack/unsafecast"
-
-	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/series"
 )
 
 const (
 	maxEntries = 48 << 10
 	// trialEntries is how large a dictionary gets before it must have had repeats.
 	trialEntries = 4 << 10
-	slotCount    = 1 << 17
+	slotBits     = 17
+	slotCount    = 1 << slotBits
 )
 
 // A dictionary numbers values by their bits, in the order of their first use.
-//
-// A value's first slot is its decimal digits, so the values of a gauge lie side by
-// side and never collide. Any others find their slot by a hash.
 type dictionary struct {
 	entries [1 << 16]uint64
 	size    int
-	// slots holds indices of entries. An empty slot is 0, so the first entry is found
-	// at any of them. They never fill, since the user gives up at maxEntries.
+	// slots is a hash table of indices, with linear probing. An empty slot is 0, so the
+	// first entry is found at any of them. It never fills, since the user gives up at maxEntries.
 	slots [slotCount]uint16
-	shift float64 // the power of ten that makes the first values whole
 }
 
 func (d *dictionary) values() []float64 { return unsafecast.Slice[float64](d.entries[:d.size]) }
 
 // appendIndices takes from 1 to trialEntries values.
 func (d *dictionary) appendIndices(dst []int32, values []float64) []int32 {
+	words := unsafecast.Slice[uint64](values)
 	if d.size == 0 {
-		d.entries[0], d.size, d.shift = math.Float64bits(values[0]), 1, chunk.GuessDivisor(values)
+		d.entries[0], d.size = words[0], 1
 	}
 	start := len(dst)
 	dst = slices.Grow(dst, len(values))[:start+len(values)]
 	indices := dst[start:]
 	for row := 0; ; row++ {
-		if row += d.findFirst(indices[row:], values[row:]); row == len(values) {
+		if row += d.findFirst(indices[row:], words[row:]); row == len(values) {
 			return dst
 		}
-		indices[row] = d.findOrAdd(values[row])
+		indices[row] = d.findOrAdd(words[row])
 	}
 }
 
 // findFirst fills in indices for as long as values are in their first slots, and
 // returns how many were. It calls nothing, so that its loop stays in registers.
-func (d *dictionary) findFirst(indices []int32, values []float64) (found int) {
-	words, shift := unsafecast.Slice[uint64](values)[:len(values)], d.shift
-	indices = indices[:len(values)]
-	for row, v := range values {
-		i := d.slots[firstSlot(v, shift)]
-		if d.entries[i] != words[row] {
+func (d *dictionary) findFirst(indices []int32, words []uint64) (found int) {
+	indices = indices[:len(words)]
+	for row, word := range words {
+		i := d.slots[firstSlot(word)]
+		if d.entries[i] != word {
 			return row
 		}
 		indices[row] = int32(i)
 	}
-	return len(values)
+	return len(words)
 }
 
-func (d *dictionary) findOrAdd(v float64) int32 {
-	word := math.Float64bits(v)
-	for slot, stride := firstSlot(v, d.shift), series.Mix(word)|1; ; slot = (slot + stride) % slotCount {
+func (d *dictionary) findOrAdd(word uint64) int32 {
+	for slot := firstSlot(word); ; slot = (slot + 1) % slotCount {
 		switch i := d.slots[slot]; {
 		case d.entries[i] == word:
 			return int32(i)
@@ -77,10 +69,7 @@ func (d *dictionary) findOrAdd(v float64) int32 {
 	}
 }
 
-// firstSlot rounds by pushing the fraction out of the mantissa.
-func firstSlot(v, shift float64) uint64 {
-	return math.Float64bits(float64(v*shift)+3<<51) % slotCount
-}
+func firstSlot(word uint64) uint64 { return (word ^ word>>32) * 0x9E3779B97F4A7C15 >> (64 - slotBits) }
 
 // pays reports whether d is worth going on with after this many rows.
 func (d *dictionary) pays(rows int) bool {

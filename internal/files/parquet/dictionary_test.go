@@ -11,7 +11,7 @@ func TestDictionaryNumbersEachValueOnce(t *testing.T) {
 	odd := []float64{0, math.Copysign(0, -1), math.NaN(), math.Inf(1), math.MaxFloat64, 5e-324}
 	kinds := []func() float64{
 		func() float64 { return float64(r.IntN(9000)-500) / 100 },
-		func() float64 { return float64(r.IntN(9000) * slotCount) }, // all want one slot
+		func() float64 { return float64(r.IntN(9000) * slotCount) },
 		func() float64 { return float64(r.IntN(9000)) / 7e6 },
 		func() float64 { return odd[r.IntN(len(odd))] },
 	}

@@ -30,6 +30,28 @@ func FuzzSnappy(f *testing.F) {
 	})
 }
 
+func TestValuesThatOutgrowTheDictionaryStayCompact(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		value func(i uint64) float64
+		most  float64
+	}{
+		{"a counter", func(i uint64) float64 { return float64(1e11 + 400*i + series.Mix(i)%300) }, 3.5},
+		{"noise", func(i uint64) float64 { return 1 + float64(series.Mix(i)>>16)/(1<<52) }, 6.5},
+		{"noise that is held", func(i uint64) float64 { return float64(series.Mix(i / 5)) }, 3},
+	} {
+		var s chunk.Samples
+		for i := range uint64(BlockSamples) {
+			s.Append(int64(i), c.value(i))
+		}
+		e := NewEncoder(nil)
+		e.Add(series.Key("a\x00b\x00"), s)
+		if size := float64(len(e.Flush(nil))) / BlockSamples; size > c.most {
+			t.Errorf("%s takes %.2f bytes a sample, want at most %v", c.name, size, c.most)
+		}
+	}
+}
+
 func TestReopenedFolderKeepsOnlyClosedParts(t *testing.T) {
 	dir, e := t.TempDir(), NewEncoder(nil)
 	e.Add(series.Key("a\x00b\x00"), chunk.Samples{Times: []int64{1}, Values: []float64{1}})

@@ -23,7 +23,7 @@ type valueColumn struct {
 	indices []int32   // of the page being filled, while the dictionary is in use
 	pending []float64 // likewise, afterwards
 	packed  []byte
-	isSplit bool
+	gaveUp  bool // on the dictionary
 
 	bounds bounds[float64]
 	sawNaN bool
@@ -37,13 +37,13 @@ func (c *valueColumn) add(values []float64) {
 
 // addPart takes few enough values that the dictionary can't overflow.
 func (c *valueColumn) addPart(values []float64) {
-	if !c.isSplit {
+	if !c.gaveUp {
 		before := c.known.size
 		c.indices = c.known.appendIndices(c.indices, values)
 		c.observe(c.known.values()[before:])
 		if giveUp := !c.known.pays(int(c.rows) + len(c.indices)); giveUp || len(c.indices) >= pageSamples {
 			c.endPage()
-			c.isSplit = giveUp
+			c.gaveUp = giveUp
 		}
 		return
 	}
@@ -82,12 +82,28 @@ func (c *valueColumn) endPage() {
 		c.addPage(format.RLEDictionary, len(c.indices), c.scratch, appendLiteral)
 	}
 	if len(c.pending) > 0 {
+		kind, encode := format.ByteStreamSplit, new(bytestreamsplit.Encoding).EncodeDouble
+		if mostlyHeld(c.pending) {
+			kind, encode = format.Plain, new(plain.Encoding).EncodeDouble
+		}
 		var err error
-		c.scratch, err = new(bytestreamsplit.Encoding).EncodeDouble(c.scratch, c.pending)
+		c.scratch, err = encode(c.scratch, c.pending)
 		must(err)
-		c.addPage(format.ByteStreamSplit, len(c.pending), c.scratch, appendSnappy)
+		c.addPage(kind, len(c.pending), c.scratch, appendSnappy)
 	}
 	c.indices, c.pending = c.indices[:0], c.pending[:0]
+}
+
+// mostlyHeld guesses whether most values repeat the one before. Splitting would cut each such repeat in eight.
+func mostlyHeld(values []float64) bool {
+	const stride = 61
+	held := 0
+	for i := 1; i < len(values); i += stride {
+		if values[i] == values[i-1] {
+			held++
+		}
+	}
+	return 2*held*stride > len(values)
 }
 
 func (c *valueColumn) end() {
@@ -106,7 +122,7 @@ func (c *valueColumn) end() {
 		c.statistics = c.bounds.statistics(func(v float64) []byte { return appendPlain(nil, []float64{v}) })
 	}
 	c.known.reset()
-	c.isSplit, c.sawNaN, c.bounds = false, false, bounds[float64]{}
+	c.gaveUp, c.sawNaN, c.bounds = false, false, bounds[float64]{}
 }
 
 func appendPlain(dst []byte, values []float64) []byte {
