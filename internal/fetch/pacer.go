@@ -25,6 +25,7 @@ const (
 // link idle; too many overflow it, and the lost packets stall the stream.
 type pacer struct {
 	stripes int
+	near    bool // the path is short, so the first few connections fill it
 	// onTrial is the rate before the last stripes were added, until they are judged.
 	onTrial float64
 	rest    time.Duration
@@ -52,7 +53,7 @@ func (p *pacer) observe(now time.Time, bytes int, waited time.Duration) int {
 	case rate < before*worthwhile:
 		p.stripes, p.onTrial, p.rest = p.stripes-stripeStep, 0, max(2*p.rest, firstRest)
 		pause = p.rest
-	case !starved || p.stripes == native.MaxStripes:
+	case !starved || p.stripes == native.MaxStripes || p.near && p.stripes > 1:
 		p.onTrial = 0
 	case p.stripes == 1: // the first few do no harm, and need no trial
 		p.stripes, pause = stripeStep, settleTime

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/native"
 	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/socket"
 )
 
 // reorderFrames is how far ahead of the next frame the stripes may read.
@@ -52,13 +54,14 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	})
 
 	values.Set("format", "native")
-	answer, err := r.watchdog.send(r.ctx, r.client, r.server, Form("/api/v1/export", values))
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { r.pacer.near = socket.IsNear(got.Conn) }}
+	answer, err := r.watchdog.send(httptrace.WithClientTrace(r.ctx, trace), r.client, r.server, Form("/api/v1/export", values))
 	if err != nil {
 		r.cancel(err)
 		return nil, err
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
-	r.pacer = pacer{stripes: 1, began: time.Now()}
+	r.pacer.stripes, r.pacer.began = 1, time.Now()
 	r.readers.Go(func() {
 		defer answer.Body.Close()
 		r.read(answer.Body)

@@ -30,9 +30,9 @@ type attempt struct {
 // open asks node for the rest of the input.
 func (in *input) open(node *topology.Node) (*attempt, error) {
 	r := in.run
-	limits := flow.WindowLimits{Floor: windowFloor, Max: windowMax, MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
+	limits := flow.WindowLimits{Floor: windowFloor, Max: r.windowLimit(in.rest.Shards), MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
 	if in.rest.Content == stream.Digests {
-		limits.Floor, limits.Max = digestFloor, digestMax
+		limits.Floor, limits.Max = digestFloor, limits.Max/digestShare
 	}
 	window, grant, err := flow.NewWindow(r.account, limits, time.Now())
 	if err != nil {

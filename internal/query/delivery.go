@@ -15,7 +15,7 @@ import (
 // inside it, so it needs to cover little time.
 const (
 	clientFloor   = flow.SteadyWindow
-	clientMax     = 16 << 20
+	clientMax     = 8 << 20
 	clientHorizon = 100 * time.Millisecond
 	// clientParking is how long a client may stall before the tree below is released.
 	clientParking = 10 * time.Second

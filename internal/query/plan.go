@@ -17,8 +17,10 @@ import (
 const (
 	windowFloor = 16 << 10
 	digestFloor = 4 << 10
-	windowMax   = 8 << 20
-	digestMax   = 2 << 20
+	// A tier's windows divide tierWindows by their shards, within these bounds.
+	tierWindows          = 768 << 20
+	windowMin, windowMax = 1 << 20, 8 << 20
+	digestShare          = 4
 	// Larger frames save nothing once they go in bursts, and each size fills a pool of its own.
 	frameMax = 128 << 10
 	// windowHorizon outlasts a switch, so one below is rarely felt above.
@@ -27,6 +29,12 @@ const (
 	runBytes   = 16 << 10
 	inputBytes = 1 << 10
 )
+
+// windowLimit returns the most that the window of an input with these shards may hold.
+// In a wide tree each carries a small part of the stream, and needs no more for its bursts.
+func (e *Engine) windowLimit(shards []int) int {
+	return min(max(tierWindows/e.cfg.Topology.Shards*max(len(shards), 1), windowMin), windowMax)
+}
 
 // A run is one stream being served: its inputs share one goroutine and one account.
 type run struct {
