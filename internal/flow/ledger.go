@@ -35,7 +35,7 @@ const (
 )
 
 // shares holds percentages of the ledger. A class may never pass its limit. Beyond
-// what it is assured, it leaves to other classes what their queues wait for.
+// what it is assured, its queue leaves to those of other classes what they waited for first.
 var shares = [classes]struct{ limit, assured int64 }{
 	Floor:   {80, 40},
 	Stretch: {80, 80},
@@ -103,11 +103,11 @@ func (l *Ledger) Unpinned() int64 {
 func (l *Ledger) Free(class Class) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return max(0, l.freeForNew(class))
+	return max(0, l.free(class))
 }
 
-// Reserve takes bytes at once, or fails with fault.MemoryBudget. It passes its
-// class's queue, so it is for what is small, or has had its turn elsewhere.
+// Reserve takes bytes at once, or fails with fault.MemoryBudget. It passes the
+// queues, so it is for what is small, or has had its turn elsewhere.
 func (l *Ledger) Reserve(class Class, bytes int64) (*Reservation, error) {
 	r := l.Empty(class)
 	if err := r.Resize(bytes); err != nil {
@@ -126,16 +126,13 @@ func (l *Ledger) spare() int64 {
 	return l.capacity - l.streams() - l.used[Request] - l.used[Body] - l.used[Write] - l.used[Bulk]
 }
 
-// freeForNew is free, less what the class must leave to the queues of others.
-func (l *Ledger) freeForNew(class Class) int64 {
-	if class == Remote {
-		return l.free(class)
-	}
-	unwanted := l.spare() + l.wanted[class]
+// unclaimed is what class may take without delaying the queues of others, or is assured of.
+func (l *Ledger) unclaimed(class Class) int64 {
+	spare := l.spare() + l.wanted[class]
 	for _, bytes := range l.wanted {
-		unwanted -= bytes
+		spare -= bytes
 	}
-	return min(l.free(class), max(unwanted, l.capacity*shares[class].assured/100-l.used[class]))
+	return max(spare, l.capacity*shares[class].assured/100-l.used[class])
 }
 
 func (l *Ledger) free(class Class) int64 {
@@ -146,8 +143,8 @@ func (l *Ledger) free(class Class) int64 {
 		return min(free, l.capacity*streamShare/100-streams)
 	case Stretch:
 		return min(free, l.capacity*stretchShare/100-streams)
-	case Growth: // a luxury, which gives way as floors fill the ledger
-		return min(free, l.capacity*growthCutoff/100-streams)
+	case Growth: // a luxury, which gives way to queues, and as floors fill the ledger
+		return min(free, l.capacity*growthCutoff/100-streams, l.unclaimed(Growth))
 	case Remote:
 		return l.remote - l.used[class]
 	default:
@@ -189,14 +186,8 @@ func (r *Reservation) Resize(bytes int64) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if more > 0 {
-		free := l.free(r.class) // what has begun may finish, whoever waits
-		if r.bytes == 0 || r.class == Growth {
-			free = l.freeForNew(r.class)
-		}
-		if more > free {
-			return l.refusal(r.class, more)
-		}
+	if more > 0 && more > l.free(r.class) {
+		return l.refusal(r.class, more)
 	}
 	l.used[r.class] += more
 	r.bytes = bytes

@@ -160,7 +160,10 @@ func (l *Ledger) admit() {
 }
 
 func (l *Ledger) fits(w *waiter) bool {
-	free := l.freeForNew(w.class)
+	if w.class == Remote {
+		return w.bytes <= l.free(Remote)
+	}
+	free := min(l.free(w.class), l.unclaimed(w.class))
 	if l.used[w.class] > 0 {
 		switch kept := l.capacity * headroom / 100; w.class {
 		case Request:

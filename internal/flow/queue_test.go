@@ -149,6 +149,11 @@ func TestOtherClassesGiveWayToAQueueButKeepTheirShare(t *testing.T) {
 		o.ask("query", flow.Floor, 100)
 		o.ask("another export", flow.Floor, 100)
 		o.expect("export write query")
+		if subtree, err := o.Reserve(flow.Floor, 10); err != nil {
+			t.Errorf("a stream that was admitted on another server got %v", err)
+		} else {
+			subtree.Release()
+		}
 		o.finish("write")
 		o.finish("query")
 		o.expect("another export")
