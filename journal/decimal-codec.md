@@ -53,5 +53,32 @@ Nanoseconds a sample on one core of an AMD EPYC, loops alone, best of 15:
 - Defining the format by multiplication, as ALP does, would spare `divideQuickly` its range check. It was not built:
   a division is what every other language can repeat from one line of the specification.
 
+## Dividing beside the sum
+
+Converting and summing were still half of the client's CPU. Fusing had failed because each term waited for its own division. If the loop divides the sample 16 places ahead of the one that it sums, nothing waits,
+and the divider works while the multiplier does. Loops alone, on a faster EPYC than above:
+
+| converting and summing | ns |
+|---|---|
+| two loops | 1.44 |
+| one loop, each term after its own division | 1.9 |
+| two loops, with even times' share of the hash added and not multiplied | 1.26 |
+| **one loop that divides ahead, with even times** | **1.03** |
+| the same with `divideQuickly`'s multiplications | 1.07 |
+
+Even times are also no longer listed unless the caller wants them, neither by the decoder nor by the generator. Decimals skip the test for NaN, and level blocks skip their slope. The format did not change.
+These are medians of `go test ./internal/synthetic -bench Export`, in ns a sample, before and after:
+
+| data | decode and sum | generate, sum and pack | generate and sum |
+|---|---|---|---|
+| mix | 2.23, 1.83 | 3.78, 3.33 | 2.33, 1.91 |
+| noise | 2.47, 2.23 | 3.91, 3.64 | 2.03, 1.84 |
+| series of 20 samples | 7.3, 7.4 | 24.6, 25.1 | 17.4, 16.8 |
+| mix, 32 copies at once on an older machine | 5.2, 4.1 | 9.3, 8.0 | 5.8, 4.7 |
+
+Half of what is left of decoding is the checksum itself, at 20 instructions a sample with its division. Choosing series and making their keys is about 4% of the generator, and was left alone.
+
+## Checks
+
 `go test ./internal/synthetic -bench Export` measures the stages together. The tests of this package and the pinned checksums
-of `internal/reference` also pass on arm64, where the compiler fuses multiplications and additions (run under QEMU).
+of `internal/reference` also passed on arm64, where the compiler fuses multiplications and additions (run under QEMU, before the loops above).

@@ -19,15 +19,13 @@ The first row is commit a82da90, "Encode CSV, Arrow and Parquet in independent b
 It is three times as fast as the earlier experiment suggested, with five columns and a newer library, but still costs more than twice the rest of the export.
 A row writer hashes the labels of every row, and a series has 1,440 rows with the same ones.
 
-The library still does the bit packing, uneven timestamps, the footer, and all reading, so `verify` checks our pages with code that did not write them.
+The libraries still do the bit packing, the compression, the footer, and all reading, so `verify` checks our pages with code that did not write them.
 
 ## Choices inside
 
-- **Values start with a dictionary, and a row group turns plain for good** at 48K entries, or when the first 4K show almost no repeats. Series are sorted by name, so a group
+- **Values start with a dictionary, and a row group leaves it for good** at 48K entries, or when the first 4K show almost no repeats. Series are sorted by name, so a group
   seldom mixes kinds. Choosing by the series would suit mixed groups better, but readers are only promised this one way of falling back.
-- **No byte-stream-split.** In the earlier experiment it took full floats from 8.28 to 6.93 bytes, but as far as we know Spark's vectorised reader lacks it, and the size is met without it. Spark itself was not at hand to test.
-- **Snappy by hand for plain values.** A counter's double differs from the one before in two or three bytes. Saying just that is as small as what the general search finds, and saves
-  about 5 ns on the mix. On noise it lost 1 to 3 ns until it learnt to give up as the search does.
+- **After the dictionary, values are split by byte.** At first they were plain, with a Snappy of our own that looked only at the value before. [Fewer bytes](#fewer-bytes) has the change.
 - **A page of timestamps for each long series.** Delta blocks share a minimum, so the step back to the next series' midnight would widen 128 deltas to 27 bits: 0.3 bytes a sample, by calculation.
 - **No bounds for `value` beside a NaN.** DuckDB sorts NaN highest, so a maximum that ignored it could hide rows.
 
@@ -44,4 +42,28 @@ the library's delta encoder and the reflection in its Thrift encoder stood out, 
 which makes that block some 40 bits wide.
 
 "Write Parquet's page headers and even timestamps directly" does those two by hand, in 60 lines that are tested against the library. The client went from 19.3 to 17.1 ns a sample, the files from 3.02 to 2.93 bytes, and the ratio
-to 1.52. The largest item left is the dictionary's look-ups, at a sixth of the encoder.
+to 1.52.
+
+## Fewer bytes
+
+Counters and full floats [ran at the speed of the disk](parquet-past-the-page-cache.md). Byte-stream-split puts the bytes that they keep side by side. We had left it out because, as far as we know,
+Spark's vectorised reader lacks it. That is still the price, and Spark was not at hand to test. DuckDB 1.5 and pyarrow 25 read the new files to the same values, and no more slowly.
+
+The method is that of the first table, on a faster machine. Times are the best of three or more.
+
+| Values after the dictionary | mix: bytes | ns | noise: bytes | ns |
+|---|---|---|---|---|
+| Plain, own Snappy | 2.93 | 4.4 | 8.36 | 4.4 |
+| Split, own Snappy that finds repeated words | 2.45 | 4.0 | 7.45 | 4.9 |
+| Split, the library's Snappy | 2.31 | 4.5 | 7.16 | 5.5 |
+| **The same, and all timestamps packed directly** | **2.24** | **4.3** | **7.09** | **5.6** |
+
+The second row is "Split the bytes of Parquet values that don't repeat". The library's Snappy costs more CPU, but these pages wait for the disk, and it is less code.
+
+Other shapes of data, 400,000 jittered samples of each, showed two mistakes in that commit:
+
+- **Wrong guess: a dictionary without hashing.** It found a decimal's slot by its digits, which never collide. But a hash in the same tight loop was as fast on the mix (4.0 ns against 4.3), and
+  twice as fast on ratios, on multiples of 4,096, and after a first series of zeros. "Hash Parquet's dictionary again, and keep held values plain" took it out.
+- **Floats that hold for about four samples** grew from 4.08 to 5.27 bytes, since splitting cuts each repeat in eight. A page in which most values repeat now stays plain, and takes 3.95.
+
+A counter with two decimals went from 8.9 to 6.2 bytes. Series of 20 samples take 5.2, as before.
