@@ -23,10 +23,11 @@ const (
 type pace struct {
 	tier int
 	// The period so far.
-	since  time.Time // zero until the first frame
-	work   int
-	waited time.Duration
-	own    time.Duration // the part of waited that the node did not spend waiting itself
+	since   time.Time // zero until the first frame
+	work    int
+	carried uint64 // the link's count at since
+	waited  time.Duration
+	own     time.Duration // the part of waited that the node did not spend waiting itself
 
 	// Rates are in work a second.
 	best, tolerated float64
@@ -40,6 +41,8 @@ type lag struct {
 	// rate and ownShare are means. A node with a small share is waiting too,
 	// perhaps only because its own link is slow.
 	rate, ownShare float64
+	// linkRate is the mean of all the bytes that came from the node, a second.
+	linkRate float64
 }
 
 // A trial is a spare's first periods, after it replaced a node that seemed slow.
@@ -86,30 +89,32 @@ func (p *pace) isSlow() bool {
 }
 
 // restart begins the measurements for another node. If that is on trial, replaced is the slow one.
-func (p *pace) restart(replaced *topology.Node, now time.Time) {
+func (p *pace) restart(replaced *topology.Node, now time.Time, carried uint64) {
 	p.trial = nil
 	if replaced != nil {
 		p.trial = &trial{replaced: replaced, lag: p.lag}
 	}
-	p.since, p.work, p.waited, p.own, p.lag = now, 0, 0, 0, lag{}
+	p.since, p.carried, p.work, p.waited, p.own, p.lag = now, carried, 0, 0, 0, lag{}
 }
 
 // review ends the period if it is over. With a verdict it returns the node that was replaced.
-func (p *pace) review(now time.Time) (verdict, *topology.Node) {
+func (p *pace) review(now time.Time, carried uint64) (verdict, *topology.Node) {
 	elapsed := now.Sub(p.since)
 	if p.since.IsZero() || elapsed < pacePeriod {
 		return undecided, nil
 	}
 	rate := float64(p.work) / elapsed.Seconds()
 	share, ownShare := float64(p.waited)/float64(elapsed), float64(p.own)/float64(elapsed)
-	p.since, p.work, p.waited, p.own = now, 0, 0, 0
+	linkRate := float64(carried-p.carried) / elapsed.Seconds()
+	p.since, p.carried, p.work, p.waited, p.own = now, carried, 0, 0, 0
 	switch {
 	case p.trial != nil:
-		return p.judge(rate, ownShare)
+		return p.judge(rate, linkRate, ownShare)
 	case ownShare > 1./3 && rate < p.tolerated, share > 1./2 && rate < p.best/4:
 		l := &p.lag
 		l.periods++
 		l.rate += (rate - l.rate) / float64(l.periods)
+		l.linkRate += (linkRate - l.linkRate) / float64(l.periods)
 		l.ownShare += (ownShare - l.ownShare) / float64(l.periods)
 	default:
 		p.lag, p.best, p.tolerated = lag{}, max(p.best, rate), max(p.tolerated, rate*p.margin())
@@ -117,7 +122,7 @@ func (p *pace) review(now time.Time) (verdict, *topology.Node) {
 	return undecided, nil
 }
 
-func (p *pace) judge(rate, ownShare float64) (verdict, *topology.Node) {
+func (p *pace) judge(rate, linkRate, ownShare float64) (verdict, *topology.Node) {
 	t := p.trial
 	// The first period goes into filling windows, which for a replica is quickly done.
 	muchSlower := rate < t.lag.rate/3 && ownShare > 3./4
@@ -127,10 +132,12 @@ func (p *pace) judge(rate, ownShare float64) (verdict, *topology.Node) {
 	// The spare may be on the same slow machine, so a rate far below the best
 	// halves the best, and it takes a few trials to give up on it.
 	p.trial, p.best, p.tolerated = nil, max(p.best/2, rate), max(t.lag.rate, rate)*p.margin()
+	// A node is not to blame if its link was busy with other streams, or with one that
+	// was just dropped. With a lesser share of the waiting, others may have held the rate down.
 	switch {
-	case rate > 3*t.lag.rate && t.lag.ownShare > 3./4: // with a lesser share, others may have held the rate down
+	case rate > 3*t.lag.rate && linkRate > 2*t.lag.linkRate && t.lag.ownShare > 3./4:
 		return spareIsFaster, t.replaced
-	case muchSlower:
+	case muchSlower && linkRate < t.lag.linkRate/2:
 		return spareIsSlow, t.replaced
 	case rate < t.lag.rate:
 		return spareIsSlower, t.replaced

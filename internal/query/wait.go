@@ -46,17 +46,17 @@ func (in *input) take(a *attempt, frame transport.Frame, err error, now time.Tim
 	switch {
 	case a.delivered:
 	case a.onTrial && in.current != nil && in.current != a:
-		in.pace.restart(in.current.node, now)
+		in.pace.restart(in.current.node, now, a.stream.Carried())
 	default:
-		in.pace.restart(nil, now)
+		in.pace.restart(nil, now, a.stream.Carried())
 	}
 	in.accept(a, frame.Buffer, err)
 	in.pace.own -= frame.Starved
-	in.reviewPace(now)
+	in.reviewPace(a, now)
 }
 
-func (in *input) reviewPace(now time.Time) {
-	switch verdict, replaced := in.pace.review(now); verdict {
+func (in *input) reviewPace(a *attempt, now time.Time) {
+	switch verdict, replaced := in.pace.review(now, a.stream.Carried()); verdict {
 	case spareIsFaster:
 		in.run.blame(replaced, slow, "it is slow")
 	case spareIsSlow:
@@ -261,7 +261,7 @@ func (w *wait) tick(now time.Time) error {
 	if w.account(now); pulse.WaitsFor != "" {
 		w.pace.own = 0 // the fault lies further down
 	}
-	w.reviewPace(now)
+	w.reviewPace(a, now)
 
 	if a.vigil.quiet > 1 {
 		w.hailSpares()

@@ -142,6 +142,9 @@ func (in *Inbound) Pulse() Pulse {
 	return p
 }
 
+// Carried counts the bytes that have come over the stream's link, for any stream.
+func (in *Inbound) Carried() uint64 { return in.link.carried.Load() }
+
 // Close drops the stream and its frames. The channel closes once the sender
 // has let go of it too, or the link has broken.
 func (in *Inbound) Close() <-chan struct{} {

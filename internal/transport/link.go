@@ -43,6 +43,7 @@ type link struct {
 	rented  bool   // by either side
 
 	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
+	carried   atomic.Uint64 // bytes received
 	roundTrip atomic.Int64  // the shortest seen
 	near      atomic.Bool   // its path is short
 
@@ -84,7 +85,7 @@ func (l *link) serve(plain net.Conn, first bool) {
 	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	go func() { l.fail(l.outbox.drain(l.ctx, conn, first)) }()
-	r := newReader(&earshot{conn: conn, heard: &l.heard})
+	r := newReader(&earshot{conn: conn, link: l})
 	for {
 		h, err := r.header()
 		if err == nil {
@@ -102,15 +103,16 @@ func (l *link) serve(plain net.Conn, first bool) {
 // taken for a silent one. A trickle of bytes still is.
 type earshot struct {
 	conn  net.Conn
-	heard *atomic.Uint64
+	link  *link
 	bytes int
 }
 
 func (e *earshot) Read(b []byte) (int, error) {
 	n, err := e.conn.Read(b)
+	e.link.carried.Add(uint64(n))
 	if e.bytes += n; e.bytes >= smallPayload {
 		e.bytes = 0
-		e.heard.Add(1)
+		e.link.heard.Add(1)
 	}
 	return n, err
 }
