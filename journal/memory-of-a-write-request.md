@@ -22,16 +22,18 @@ shared machine.
 
 ## Receiving
 
-Reserving the announced length lets a few silent senders take everything. So the buffer starts at 4 KiB and doubles as
-bytes come.
+Reserving the announced length lets a few silent senders take everything. So the first design began with 4 KiB and doubled the buffer as bytes came.
 
-The first version let a body wait for the memory to double. A test with 500 senders at once failed with 503s: half-read
-bodies filled their allowance, each waited for another to finish, and they timed out together. The first guess was that the
-coordinator had too little room. That estimate was indeed too low and was raised, but the test failed as before.
+Letting a body wait for the memory to double failed with 500 senders at once: half-read bodies filled their allowance, each waited for another to finish, and they timed out together.
+The first guess was that the coordinator had too little room. That estimate was indeed too low and was raised, but the test failed as before. The cure was a chain of five allowances,
+in which a request waited only for a later stage than any it held. It never deadlocked, but it was [unfair](overload-in-order-of-arrival.md).
 
-Now a body doubles only if that needs no wait. Otherwise it waits once, in another allowance, for its full size. A
-request waits only for a later stage than any it holds, so there is no circle. The same test then found one more: a
-buffer of exactly the announced length had to grow to read the end of the body. It has a spare byte now.
+Snappy's first bytes give the decompressed size, so now a request reads 4 KiB and then knows all that it will need.
 
-Large bodies wait apart from ordinary ones. Stalled large bodies can still hold up other large ones until they are
-dropped, after 10 s of silence or 30 s in all.
+| Body | Is read | So a sender that stalls holds up |
+|---|---|---|
+| Under 128 KiB | At once. Its connection has paid for as much in the kernel. | Nobody. |
+| Of an ordinary write | Before its turn, from a class of its own. | Other such bodies, if enough stall to fill the class. |
+| Of a large write | In its turn. | Other large writes. |
+
+A stalled body is dropped after 10 s of silence, or 30 s in all. A buffer of exactly the announced length would have to grow to read the end of the body, so it has a spare byte.
