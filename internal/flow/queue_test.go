@@ -46,6 +46,8 @@ func (o *office) ask(name string, class flow.Class, bytes int64) (leave func()) 
 
 func (o *office) finish(name string) {
 	synctest.Wait()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.held[name].Release()
 }
 
@@ -53,6 +55,8 @@ func (o *office) finish(name string) {
 func (o *office) expect(want string) {
 	o.t.Helper()
 	synctest.Wait()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if got := strings.Join(o.events, " "); got != want {
 		o.t.Fatalf("got %q, want %q", got, want)
 	}
