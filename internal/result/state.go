@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/series"
 	"kestrelgrid.example/sluice/internal/stream"
 )
@@ -60,65 +59,4 @@ func (s *State) Clone() State {
 	clone := *s
 	clone.Position, clone.Tally.Key = s.Position.Clone(), bytes.Clone(s.Tally.Key)
 	return clone
-}
-
-// A Decoder decodes pieces and checks their samples against the sums that were
-// computed when they were stored. Its zero value is ready.
-type Decoder struct{ chunks chunk.Decoder }
-
-// Decode returns a piece's samples, which are valid until the next call.
-func (d *Decoder) Decode(piece stream.Record) (chunk.Samples, error) {
-	samples, summary, err := d.chunks.DecodeAndSummarize(piece.Chunk())
-	if err := check(piece, summary, err); err != nil {
-		return chunk.Samples{}, err
-	}
-	return samples, nil
-}
-
-// Verify decodes and checks every piece among records, and keeps nothing.
-func (d *Decoder) Verify(records []byte) error {
-	for record, err := range stream.All(records) {
-		if err == nil && record.Kind() == stream.Piece {
-			var summary chunk.Summary
-			summary, err = d.chunks.Summarize(record.Chunk())
-			err = check(record, summary, err)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// check judges the outcome of decoding a piece.
-func check(piece stream.Record, got chunk.Summary, err error) error {
-	switch want := piece.Summary(); {
-	case want.Contested:
-		return fmt.Errorf("series %.200v: a contested value has reached the result", piece.Key())
-	case err != nil:
-		return fmt.Errorf("series %.200v: %w", piece.Key(), err)
-	case got != want:
-		return fmt.Errorf("series %.200v: the samples from %d to %d do not match their checksum", piece.Key(), want.MinTime, want.MaxTime)
-	}
-	return nil
-}
-
-// Each decodes every piece among records, and passes it to visit.
-func (d *Decoder) Each(records []byte, visit func(series.Key, chunk.Samples) error) error {
-	for record, err := range stream.All(records) {
-		if err != nil {
-			return err
-		}
-		if record.Kind() != stream.Piece {
-			continue
-		}
-		samples, err := d.Decode(record)
-		if err != nil {
-			return err
-		}
-		if err := visit(record.Key(), samples); err != nil {
-			return err
-		}
-	}
-	return nil
 }

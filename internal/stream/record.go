@@ -137,14 +137,25 @@ func (r Record) Chunk() []byte { return r[r.keyEnd():] }
 // Samples decodes a Piece, and checks it against its summary. The samples are
 // valid until d is used again.
 func (r Record) Samples(d *chunk.Decoder) (chunk.Samples, error) {
-	samples, err := d.Decode(r.Chunk())
-	if err != nil {
-		return chunk.Samples{}, fmt.Errorf("series %.200v: %w", r.Key(), err)
-	}
-	if want := r.Summary(); samples.Len() == 0 || samples.Summarize() != want {
-		return chunk.Samples{}, fmt.Errorf("series %.200v: the samples from %d to %d do not match their checksum", r.Key(), want.MinTime, want.MaxTime)
+	samples, summary, err := d.DecodeAndSummarize(r.Chunk())
+	if err := r.check(summary, err); err != nil {
+		return chunk.Samples{}, err
 	}
 	return samples, nil
+}
+
+// Verify is Samples for a caller that has no use for them.
+func (r Record) Verify(d *chunk.Decoder) error { return r.check(d.Summarize(r.Chunk())) }
+
+// check judges the outcome of decoding r.
+func (r Record) check(got chunk.Summary, err error) error {
+	if err != nil {
+		return fmt.Errorf("series %.200v: %w", r.Key(), err)
+	}
+	if want := r.Summary(); got != want {
+		return fmt.Errorf("series %.200v: the samples from %d to %d do not match their checksum", r.Key(), want.MinTime, want.MaxTime)
+	}
+	return nil
 }
 
 // Shard returns the shard that a Gap names.
