@@ -264,12 +264,22 @@ func FuzzDecode(f *testing.F) {
 		f.Add(new(Encoder).Append(nil, build(n, everyMinute, func(i int) float64 { return float64(i * i * 8) })))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		s, err := new(Decoder).Decode(slices.Clip(encoded))
+		encoded = slices.Clip(encoded)
+		s, err := new(Decoder).Decode(encoded)
+		fused, summary, fusedErr := new(Decoder).DecodeAndSummarize(encoded)
+		alone, aloneErr := new(Decoder).Summarize(encoded)
+		if (fusedErr == nil) != (err == nil) || (aloneErr == nil) != (err == nil) {
+			t.Fatalf("the three ways to decode give %v, %v and %v", err, fusedErr, aloneErr)
+		}
 		if err != nil {
 			return
 		}
 		if !rising(s.Times) {
 			t.Fatalf("times %v", s.Times)
+		}
+		// These bytes may be none that the encoder would write, so roundTrip does not cover them.
+		if want := summarizePlainly(s); summary != want || alone != want || !slices.Equal(fused.Times, s.Times) || !slices.EqualFunc(fused.Values, s.Values, sameBits) {
+			t.Fatalf("got %v, %+v and %+v\nwant %v, %+v", fused, summary, alone, s, want)
 		}
 		roundTrip(t, new(Encoder), new(Decoder), s)
 	})
