@@ -29,7 +29,7 @@ func newBacklog(ledger *flow.Ledger) *backlog {
 func (b *backlog) add(to *topology.Node, bytes int64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.byNode[to]+bytes > b.nodeLimit || b.memory.Bytes()+bytes > b.limit || grow(b.memory, bytes) != nil {
+	if b.byNode[to]+bytes > b.nodeLimit || b.memory.Bytes()+bytes > b.limit || b.memory.Resize(b.memory.Bytes()+bytes) != nil {
 		return false
 	}
 	b.byNode[to] += bytes
@@ -40,5 +40,5 @@ func (b *backlog) remove(to *topology.Node, bytes int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.byNode[to] -= bytes
-	_ = grow(b.memory, -bytes) // shrinking cannot fail
+	_ = b.memory.Resize(b.memory.Bytes() - bytes) // shrinking cannot fail
 }

@@ -151,5 +151,3 @@ func deliveryBytes(parts []*part) int64 {
 	}
 	return min(total, maxDeliveries*largest)
 }
-
-func grow(memory *flow.Reservation, bytes int64) error { return memory.Resize(memory.Bytes() + bytes) }
