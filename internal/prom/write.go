@@ -117,10 +117,14 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 	}
 	b := s.batches.get(size)
 	defer s.batches.put(b)
-	if err := s.saveAll(ctx, writeproto.NewDecoder(request), b, message.surplus()-decoding, tally); err != nil {
+	switch err := s.saveAll(ctx, writeproto.NewDecoder(request), b, message.surplus()-decoding, tally); {
+	case err == nil:
+		return tally.err()
+	case fault.Is(err, fault.MemoryBudget):
+		return err
+	default: // whatever its code, the sender must not drop the samples
 		return fault.New(fault.Unavailable, "%v", err)
 	}
-	return tally.err()
 }
 
 // saveAll writes all that decoder gives, one batch after the other.

@@ -133,8 +133,8 @@ func TestEveryFailureToSaveAsksForTheRequestAgain(t *testing.T) {
 			return write.Result{}, fault.New(code, "the cause")
 		}
 		r := f.post(body)
-		if r.expect(t, 503, "the cause"); r.header.Get(samplesWritten) != "0" {
-			t.Errorf("headers: %v", r.header)
+		if r.expect(t, 503, "the cause"); r.header.Get(samplesWritten) != "0" || (r.header.Get("Retry-After") != "") != (code == fault.MemoryBudget) {
+			t.Errorf("%s has the headers %v", code, r.header)
 		}
 	}
 }
@@ -268,7 +268,7 @@ func (l pipeListener) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-func TestUnfinishedBodiesPinLittleAndAreDropped(t *testing.T) {
+func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, listener := newIdleFixture(t), pipeListener{accepted: make(chan net.Conn)}
 		web := &http.Server{Handler: f.mux}
@@ -295,9 +295,16 @@ func TestUnfinishedBodiesPinLittleAndAreDropped(t *testing.T) {
 			begin(6 << 20)
 		}
 		synctest.Wait()
-		body, _ := writeBody(2000, 1)
-		if start := time.Now(); f.serve(body) != 204 || time.Since(start) > 0 {
+		small, _ := writeBody(2000, 1)
+		readAhead, _ := writeBody(20_000, 1)
+		if len(readAhead) <= smallBodyBytes {
+			t.Fatalf("a body of %d bytes needs no memory to arrive", len(readAhead))
+		}
+		if start := time.Now(); f.serve(small) != 204 || f.serve(readAhead) != 204 || time.Since(start) > 0 {
 			t.Error("an ordinary write was held up")
+		}
+		if free := f.ledger.Free(flow.Floor); free < f.ledger.Limit(flow.Floor)/4 {
+			t.Errorf("stalled large bodies leave %d bytes to queries", free)
 		}
 
 		time.Sleep(bodySilence + time.Second)
