@@ -46,8 +46,8 @@ to 1.52.
 
 ## Fewer bytes
 
-Counters and full floats [ran at the speed of the disk](parquet-past-the-page-cache.md). Byte-stream-split puts the bytes that they keep side by side. We had left it out because, as far as we know,
-Spark's vectorised reader lacks it. That is still the price, and Spark was not at hand to test. DuckDB 1.5 and pyarrow 25 read the new files to the same values, and no more slowly.
+Counters and full floats [ran at the speed of the disk](parquet-past-the-page-cache.md). Byte-stream-split puts the bytes that they keep side by side. We had left it out for
+[Spark's sake](#spark). DuckDB 1.5 and pyarrow 25 read the new files to the same values, and no more slowly.
 
 The method is that of the first table, on a faster machine. Times are the best of three or more.
 
@@ -67,3 +67,16 @@ Other shapes of data, 400,000 jittered samples of each, showed two mistakes in t
 - **Floats that hold for about four samples** grew from 4.08 to 5.27 bytes, since splitting cuts each repeat in eight. A page in which most values repeat now stays plain, and takes 3.95.
 
 A counter with two decimals went from 8.9 to 6.2 bytes. Series of 20 samples take 5.2, as before.
+
+## Spark
+
+Spark 4.1.2, as installed, read an export of one gauge and failed on the `value` column of a mixed one: its vectorised reader lacks byte-stream-split. Spark's source has had it since 2026 (SPARK-56894),
+but we ran no later release. With that reader turned off, 4.1.2 gave the same figures as pyarrow. Polars 1.44 read every time and value to the bit.
+
+| `BenchmarkEncode`, worst of three | mix: bytes | ns | noise: bytes | ns |
+|---|---|---|---|---|
+| Split | 2.24 | 4.3 | 7.09 | 5.9 |
+| Plain, the library's Snappy | 2.89 | 5.8 | 8.29 | 4.8 |
+
+Going back to plain would charge every user those bytes, where the disk is the limit. A setting in Spark alone would fall on whoever reads the files, who may not run the export.
+So splitting stays the default, and `--plain-values` turns it off.

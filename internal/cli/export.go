@@ -62,6 +62,7 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.StringVar(&job.Out, "out", "", "`path` of the file, or of the folder for parquet (default: standard output)")
 	flags.StringVar(&job.Compression, "compression", "", "gzip, zstd or none, for ndjson and csv (default: by --out's extension, .gz or .zst)")
 	flags.StringSliceVar(&job.LabelColumns, "label-columns", nil, "`labels` that get a column each in parquet, arrow and csv")
+	flags.BoolVar(&job.PlainValues, "plain-values", false, "write larger parquet without BYTE_STREAM_SPLIT, for Spark 4.1 and earlier")
 	flags.BoolVar(&job.Resume, "resume", false, "go on from what an earlier run of the same command left, if anything")
 	flags.IntVar(&job.Parallel, "parallel", 1, "split the export into this many key ranges, spread over the servers")
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false, "leave out shards that have no quorum, and name them in the trailer")

@@ -59,6 +59,7 @@ func TestExportUsage(t *testing.T) {
 		"--resume":                      "--out",
 		"--out x.arrow.gz":              "ndjson and csv",
 		"--compression rar":             "not gzip",
+		"--plain-values":                "goes with parquet",
 		"--label-columns a":             "goes with",
 		"--out x --label-columns value": "--label-columns",
 		"--agg max":                     "needs a step",

@@ -38,9 +38,12 @@ type spec struct {
 	Compression  string      `json:"compression,omitempty"`
 	Query        files.Query `json:"query"`
 	LabelColumns []string    `json:"label_columns,omitempty"`
+	PlainValues  bool        `json:"plain_values,omitempty"`
 }
 
-func (j Job) spec() spec { return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns} }
+func (j Job) spec() spec {
+	return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns, j.PlainValues}
+}
 
 func describe(q fetch.Query) files.Query {
 	return files.Query{
@@ -86,7 +89,7 @@ func (c *checkpoint) parts() (parts []table.File) {
 func (c *checkpoint) manifest(content []table.File) files.Manifest {
 	return files.Manifest{
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
-		LabelColumns: c.Spec.LabelColumns, Trailer: c.trailer(), Files: content,
+		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 	}
 }
 

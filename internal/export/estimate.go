@@ -38,7 +38,7 @@ type Estimate struct {
 
 // EstimateSize counts a sample of the job's series, and encodes some of them.
 func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
-	format, err := newFormat(job.Format, job.Compression, job.LabelColumns)
+	format, err := newFormat(job)
 	if err != nil {
 		return Estimate{}, err
 	}

@@ -58,8 +58,9 @@ type format struct {
 	folder  bool
 }
 
-func newFormat(name, compression string, labelColumns []string) (format, error) {
-	columns, err := table.NewColumns(labelColumns)
+func newFormat(job Job) (format, error) {
+	name, compression := job.Format, job.Compression
+	columns, err := table.NewColumns(job.LabelColumns)
 	if err != nil {
 		return format{}, fmt.Errorf("--label-columns: %w", err)
 	}
@@ -84,15 +85,21 @@ func newFormat(name, compression string, labelColumns []string) (format, error) 
 			return arrow.Footer(columns, text)
 		}
 	case "parquet":
+		newEncoder := parquet.NewEncoder
+		if job.PlainValues {
+			newEncoder = parquet.NewPlainEncoder
+		}
 		f.folder = true
-		f.setRows(parquet.BlockSamples, func() rows { return parquet.NewEncoder(columns) })
+		f.setRows(parquet.BlockSamples, func() rows { return newEncoder(columns) })
 	default:
 		return f, fmt.Errorf("--format is %q, and not one of %s", name, strings.Join(Formats(), ", "))
 	}
 
 	switch {
-	case len(labelColumns) > 0 && name != "parquet" && name != "arrow" && name != "csv":
+	case len(job.LabelColumns) > 0 && name != "parquet" && name != "arrow" && name != "csv":
 		return f, errors.New("--label-columns goes with parquet, arrow and csv")
+	case job.PlainValues && name != "parquet":
+		return f, errors.New("--plain-values goes with parquet")
 	case compression == "":
 	case compression != "gzip" && compression != "zstd":
 		return f, fmt.Errorf("--compression is %q, and not gzip, zstd or none", compression)

@@ -39,6 +39,8 @@ type Job struct {
 	// Format is one of Formats, and Compression is empty, gzip or zstd.
 	Format, Compression string
 	LabelColumns        []string
+	// PlainValues makes Parquet larger, for readers that lack BYTE_STREAM_SPLIT.
+	PlainValues bool
 	// Out is a path. Empty and "-" mean Stdout.
 	Out    string
 	Stdout io.Writer
@@ -99,7 +101,7 @@ func (j Job) Check() error {
 }
 
 func (j Job) check() (format, error) {
-	f, err := newFormat(j.Format, j.Compression, j.LabelColumns)
+	f, err := newFormat(j)
 	switch {
 	case err != nil:
 	case j.Parallel < 0 || j.Parallel > MaxParallel:

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"kestrelgrid.example/sluice/internal/api/apitest"
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/fetch"
@@ -79,6 +81,37 @@ func TestEveryFormatReadsBack(t *testing.T) {
 			job.Parallel = 5
 			requireRun(t, job, data) // which also replaces the first
 		})
+	}
+}
+
+func TestPlainValuesAreNeverSplit(t *testing.T) {
+	data := apitest.Generate(1, 20_000)
+	for i := range data[0].Values {
+		data[0].Values[i] = math.Sqrt(float64(i))
+	}
+	job := newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "out.parquet")
+	for _, job.PlainValues = range []bool{false, true} {
+		requireRun(t, job, data)
+		parts, _ := filepath.Glob(filepath.Join(job.Out, "*.parquet"))
+		content, err := os.ReadFile(parts[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		part, err := parquet.OpenFile(bytes.NewReader(content), int64(len(content)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		values, _ := part.Schema().Lookup("value")
+		encodings := part.Metadata().RowGroups[0].Columns[values.ColumnIndex].MetaData.Encoding
+		if slices.Contains(encodings, parquet.ByteStreamSplit.Encoding()) == job.PlainValues {
+			t.Errorf("PlainValues is %v, and the encodings are %v", job.PlainValues, encodings)
+		}
+	}
+	job.Resume = true
+	requireRun(t, job, data)
+	job.PlainValues = false
+	if _, err := Run(t.Context(), job); !fault.Is(err, fault.BadRequest) {
+		t.Errorf("resuming with other encodings gave %v", err)
 	}
 }
 

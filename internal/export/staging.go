@@ -52,7 +52,7 @@ func (j Job) finishedBefore() (trailer result.Trailer, done bool, err error) {
 		return trailer, false, nil
 	}
 	if err == nil {
-		err = j.mayResume(out, spec{m.Format, m.Compression, m.Query, m.LabelColumns}, m.Trailer)
+		err = j.mayResume(out, spec{m.Format, m.Compression, m.Query, m.LabelColumns, m.PlainValues}, m.Trailer)
 	}
 	if err != nil {
 		return trailer, false, err

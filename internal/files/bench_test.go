@@ -92,7 +92,7 @@ func BenchmarkEncode(b *testing.B) {
 		for _, format := range []struct {
 			name string
 			encoder
-		}{{"none", discard{}}, {"parquet", parquet.NewEncoder(nil)}, {"arrow", arrow.NewEncoder(nil)}, {"csv", csv.NewEncoder(nil)}} {
+		}{{"none", discard{}}, {"parquet", parquet.NewEncoder(nil)}, {"plain-parquet", parquet.NewPlainEncoder(nil)}, {"arrow", arrow.NewEncoder(nil)}, {"csv", csv.NewEncoder(nil)}} {
 			b.Run(data+"/"+format.name, func(b *testing.B) {
 				var block []byte
 				var size, samples int

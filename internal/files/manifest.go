@@ -27,6 +27,7 @@ type Manifest struct {
 	Compression  string         `json:"compression,omitempty"`
 	Query        Query          `json:"query"`
 	LabelColumns []string       `json:"label_columns,omitempty"`
+	PlainValues  bool           `json:"plain_values,omitempty"`
 	Trailer      result.Trailer `json:"trailer"`
 	Files        []table.File   `json:"files"`
 }

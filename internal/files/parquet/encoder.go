@@ -48,6 +48,13 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 	return e
 }
 
+// NewPlainEncoder is NewEncoder without BYTE_STREAM_SPLIT, which some readers lack. Its blocks are larger.
+func NewPlainEncoder(labelColumns table.Columns) *Encoder {
+	e := NewEncoder(labelColumns)
+	e.values.plain = true
+	return e
+}
+
 // Add appends samples of a series to the block.
 func (e *Encoder) Add(key series.Key, s chunk.Samples) {
 	if s.Len() == 0 {

@@ -21,7 +21,6 @@ func FuzzSnappy(f *testing.F) {
 	f.Add([]byte{})
 	f.Add(append(bytes.Repeat([]byte("no eight repeat"), 80), make([]byte, 800)...))
 	f.Fuzz(func(t *testing.T, page []byte) {
-		page = page[:len(page)&^7]
 		for _, compress := range []compressor{appendSnappy, appendLiteral} {
 			if got, err := snappy.DecodeStrict(nil, compress([]byte("x"), page)[1:]); err != nil || !bytes.Equal(got, page) {
 				t.Fatalf("%x comes back as %x, %v", page, got, err)

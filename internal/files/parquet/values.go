@@ -24,6 +24,7 @@ type valueColumn struct {
 	pending []float64 // likewise, afterwards
 	packed  []byte
 	gaveUp  bool // on the dictionary
+	plain   bool // values are never split
 
 	bounds bounds[float64]
 	sawNaN bool
@@ -83,7 +84,7 @@ func (c *valueColumn) endPage() {
 	}
 	if len(c.pending) > 0 {
 		kind, encode := format.ByteStreamSplit, new(bytestreamsplit.Encoding).EncodeDouble
-		if mostlyHeld(c.pending) {
+		if c.plain || mostlyHeld(c.pending) {
 			kind, encode = format.Plain, new(plain.Encoding).EncodeDouble
 		}
 		var err error
