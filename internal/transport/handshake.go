@@ -162,7 +162,9 @@ func (n *Network) Accept(conn net.Conn) {
 	_ = writeHello(conn, encodeError(refusal, "")) // a broken connection shows at the first read
 	timeout.Stop()
 	if refusal != nil {
-		n.cfg.Log.Warn("refused a link", "from", h.From, "error", refusal)
+		if !fault.Is(refusal, fault.MemoryBudget) { // writers ask again many times a second
+			n.cfg.Log.Warn("refused a link", "from", h.From, "error", refusal)
+		}
 		_ = conn.Close()
 		return
 	}

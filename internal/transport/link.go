@@ -184,6 +184,9 @@ func (l *link) remove(id uint64) {
 
 func (l *link) fail(cause error) {
 	err := &fault.Error{Code: fault.Unavailable, Node: l.peer.Name, Message: fmt.Sprintf("unreachable: %v", cause)}
+	if fault.Is(cause, fault.MemoryBudget) { // the peer could not rent the link, and is only busy
+		err.Code, err.Message = fault.MemoryBudget, cause.Error()
+	}
 	l.mu.Lock()
 	if l.ctx.Err() != nil {
 		l.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/topology"
 )
 
@@ -42,7 +43,12 @@ func TestLinksBeyondTheShareAreRentedAndThenClosed(t *testing.T) {
 					if direction == "accepted" {
 						from, to = networks[node.Name], hub.cfg.Self
 					}
-					calls.Go(func() { _, _ = from.Call(t.Context(), to, "wait", nil) }) // some are refused
+					calls.Go(func() {
+						// A writer waits for a replica that is busy, and not for one that is unreachable.
+						if _, err := from.Call(t.Context(), to, "wait", nil); err != nil && !fault.Is(err, fault.MemoryBudget) {
+							t.Errorf("a call beyond the ledger got %v", err)
+						}
+					})
 				}
 				synctest.Wait()
 				rented, reserved := links()-hub.keptLinks(), hub.cfg.Ledger.Reserved()
