@@ -15,9 +15,9 @@ func Age(conn net.Conn) time.Duration {
 	return 0
 }
 
-// shortestRoundTrip is the kernel's figure, which no busy process lengthens.
+// shortestRoundTrip is the kernel's figure, which no busy process lengthens. It is zero where it is not kept.
 func shortestRoundTrip(conn net.Conn) (_ time.Duration, known bool) {
-	if info := tcpInfo(conn); info != nil {
+	if info := tcpInfo(conn); info != nil && info.Min_rtt > 0 {
 		return time.Duration(info.Min_rtt) * time.Microsecond, true
 	}
 	return 0, false
