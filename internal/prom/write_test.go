@@ -10,10 +10,12 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -184,11 +186,18 @@ func TestAFullLedgerGives503(t *testing.T) {
 func TestOverloadLeavesRoomToFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
+		var promised atomic.Int64
 		f.save = func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
 			if prepaid < int64(len(batch))*500 {
 				t.Errorf("%d series have %d bytes to be saved with", len(batch), prepaid)
 			}
-			time.Sleep(10 * time.Millisecond)
+			promised.Add(prepaid)
+			defer promised.Add(-prepaid)
+			time.Sleep(time.Millisecond) // until all have come that will
+			if promised, reserved := promised.Load(), f.ledger.Reserved(); promised > reserved {
+				t.Errorf("writes were told of %d bytes, and %d are reserved", promised, reserved)
+			}
+			time.Sleep(9 * time.Millisecond)
 			return saveNothing(ctx, batch, 0)
 		}
 		body, _ := writeBody(4000, 1)
@@ -253,6 +262,33 @@ func TestLargeWritesAreSavedInOrderAndSmallOnesPassThem(t *testing.T) {
 	})
 }
 
+// Bodies of ordinary size are reserved whole once they have begun, so enough of them can hold up their like.
+func TestStalledOrdinaryBodiesHoldUpOnlyTheirLike(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		small, _ := writeBody(2000, 1)
+		readAhead, _ := writeBody(20_000, 1)
+		stalled, end := io.Pipe()
+		var senders sync.WaitGroup
+		for range 2 * f.ledger.Limit(flow.Body) / int64(len(readAhead)) {
+			request := httptest.NewRequest(http.MethodPost, writeproto.Path, io.MultiReader(bytes.NewReader(readAhead[:2*firstBodyBytes]), stalled))
+			request.ContentLength = int64(len(readAhead))
+			senders.Go(func() { f.mux.ServeHTTP(httptest.NewRecorder(), request) })
+		}
+		synctest.Wait()
+		if reserved := f.ledger.Reserved(); reserved == 0 || reserved > f.ledger.Limit(flow.Body) {
+			t.Errorf("they hold %d bytes, and their class has %d", reserved, f.ledger.Limit(flow.Body))
+		}
+		if start := time.Now(); f.serve(small) != 204 || time.Since(start) > 0 {
+			t.Error("a small write was held up")
+		}
+		end.CloseWithError(os.ErrDeadlineExceeded)
+		if senders.Wait(); f.serve(readAhead) != 204 {
+			t.Error("their like is still held up once they are dropped")
+		}
+	})
+}
+
 // A pipeListener lets a real http.Server run on a fake clock.
 type pipeListener struct {
 	net.Listener
@@ -313,12 +349,14 @@ func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
 		}
 
 		trickle := begin(2 * firstBodyBytes)
+		synctest.Wait()
+		turn := f.ledger.Reserved()
 		for range api.BodyLimit/time.Second - 1 {
 			time.Sleep(time.Second)
 			_, _ = trickle.Write([]byte{0})
 		}
-		if f.ledger.Reserved() == 0 {
-			t.Error("a trickling body was dropped before the time limit")
+		if reserved := f.ledger.Reserved(); reserved == 0 || reserved != turn {
+			t.Errorf("a trickling body began with %d bytes, and has %d just before the time limit", turn, reserved)
 		}
 		time.Sleep(2 * time.Second)
 		if reserved := f.ledger.Reserved(); reserved != 0 {

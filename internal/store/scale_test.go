@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/chunk"
 	"kestrelgrid.example/sluice/internal/selector"
@@ -106,16 +105,32 @@ func fill(t *testing.T, s *Store, count int, day int64, key func(int) series.Key
 	s.jobs.running.Wait()
 }
 
+// A meteredFS counts reads, and one that reads ahead once for each page in it.
+type meteredFS struct {
+	vfs.FS
+	reads *atomic.Int64
+}
+
+func (fs meteredFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, opts...)
+	return meteredFile{file, fs.reads}, err
+}
+
+type meteredFile struct {
+	vfs.File
+	reads *atomic.Int64
+}
+
+func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.reads.Add(int64(max(1, len(p)/(4<<10))))
+	return f.File.ReadAt(p, offset)
+}
+
 func TestCostFollowsTheResult(t *testing.T) {
 	large(t)
 	t.Parallel()
 	var reads atomic.Int64
-	s := openStore(t, Options{Memory: 32 << 20, FS: intercept(newDisk(t), func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt {
-			reads.Add(1)
-		}
-		return nil
-	})})
+	s := openStore(t, Options{Memory: 32 << 20, FS: meteredFS{newDisk(t), &reads}})
 	fill(t, s, 200_000, 0, numbered)
 	scan := func(match string, day int64) (records int, _ int64) {
 		reads.Store(0)
