@@ -16,6 +16,7 @@ DuckDB, and used a small cluster as the public interface describes it. Each faul
 | An admitted query can always advance. | Not past a record larger than its window, once others had taken every floor. See below. | `TestLargeRecordsPassAFullServer` |
 | Every message is checked by its CRC. | Not one that was skipped, and a damaged id is a reason to skip. Its stream waited for it until a spare won. | `TestADamagedIDBreaksTheLink` |
 | Nothing arrives on a broken link. | One connection can deliver a stream's end just after another broke, which replaced the error by a wait for the lost frame. | `TestAnEndDoesNotHideABrokenLink` |
+| A link that fails has an unreachable peer. | The peer may only lack the memory to rent it. A write then gave up after 2 s, where it waits 10 s for a replica that is busy. | `TestLinksBeyondTheShareAreRentedAndThenClosed` |
 
 For large records there were two options. Floors for the largest record would make each window 128 KiB instead of 16,
 and admit far fewer queries. We took the other: admitted queries may stretch to 92% of the ledger, where
@@ -32,6 +33,8 @@ queries meet large records at once, some still end with `memory_budget`, and `sl
 | `vfs` | `SyncData` is `fdatasync`, and `Create` makes a new file and never truncates an old one. Neither makes a name durable: the store syncs the folder after a new log or segment and before the manifest names it, and again after the manifest's rename. |
 | Export files | `renameio` syncs the file but not its folder. Checkpoints and the final rename sync the folder themselves. |
 | Parquet and Arrow | Page checksums verify in pyarrow. A row group with a NaN has no bounds for its values, and a bound of zero covers both zeros. Arrow's dictionaries were already free of repeats. |
+| Parquet's encoders | The library's split values, with and without AVX-512, its bit packing and its runs equal the format's definition, bit for bit, over a range of lengths and every width that we use. |
+| Lists of names | Prometheus compiles nothing for alternatives that `regexp.QuoteMeta` leaves alone, which is the test in `isList`. |
 | `net/http` | It clears the read deadline when it starts to watch for a hang-up, so `ReadTimeout` does not end a long export. It clears the write deadline after each response, and both on a hijack. `ErrAbortHandler` leaves out the final chunk: `curl` exits with 18. TLS offers HTTP/1.1 alone. |
 | Go's memory limit | It counts only what the runtime maps, so sockets' buffers are taken off it. A negative argument reads the limit, which is how `GOMEMLIMIT` can lower it. |
 | cgroup v1 | On a running node the limit, the limit with swap and the one for TCP buffers all equal the budget, and `down` removes the group, with a paused node too. |
@@ -49,9 +52,13 @@ in an input or a pump, were caught as the tests stood: by 1, 16, 11 and 25 of 30
   speed passes for a silent or stuck one. `TestASlowDiskIsReplaced` has a replica that answers probes at once. It costs 3% of
   the time with the trial, and ten times the time without.
 
+`TestCostFollowsTheResult` counted reads, and read-ahead made one read stand for many pages. A cursor that ignored the
+postings then seemed to read 36% of the index. The test now counts pages, and finds 107%.
+
 ## Known, and left
 
-- Cursors hold a copy of their key, for which an input reserves 1 KiB. Larger keys come with a larger window, which is
-  reserved, so the copies are a bounded share of the ledger's slack.
+- Linux cuts `SO_RCVBUF` down to `net.core.rmem_max` without an error. Links on a short path ask for a buffer of 1 MiB, and the
+  measurements had it, since that limit was 4 MiB. Where it is the common 208 KiB they get 416 KiB. We have not measured that.
+- Evenly spaced timestamps go into Parquet miniblocks of 512 values, which the format allows. cuDF took at most 64 until mid-2026.
 - When an ancestor cancels past a frozen server, frames already queued for that server stay in memory, unreserved,
   until the link's lease ends some 8 s later.
