@@ -16,6 +16,7 @@ type Cursor struct {
 	head   *Head
 	filter selector.Filter
 	sieve  sieve
+	span   piece.Span
 
 	stretch    []*Series // what passed the sieve, and the last series visited
 	candidates int       // the most in a stretch
@@ -33,7 +34,7 @@ type Cursor struct {
 // Cursor returns a cursor over the series that filter picks. If sampled, it may
 // leave out those without the piece.SampleLabel.
 func (h *Head) Cursor(filter selector.Filter, sampled bool) *Cursor {
-	return &Cursor{head: h, filter: filter, sieve: newSieve(filter, sampled)}
+	return &Cursor{head: h, filter: filter, sieve: newSieve(filter, sampled), span: piece.SpanOf(filter)}
 }
 
 // Focus puts the cursor on one series, to read its fragments.
@@ -89,6 +90,14 @@ func (c *Cursor) advance() {
 		c.series = c.stretch[c.next]
 		c.selected = c.filter.Matches(c.series.key)
 		c.next++
+	}
+	switch {
+	case c.selected || c.series == nil:
+	case c.span.Behind(c.series.key):
+		c.series = nil
+	case c.span.Ahead(c.series.key):
+		c.fetch(&Series{key: c.span.From})
+		c.advance()
 	}
 }
 

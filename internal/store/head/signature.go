@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/series"
@@ -55,12 +54,7 @@ func newSieve(filter selector.Filter, sampled bool) sieve {
 	for _, matchers := range filter {
 		alternatives := sieve{base}
 		for _, m := range matchers {
-			values := m.SetMatches()
-			if m.Type == labels.MatchEqual {
-				values = []string{m.Value}
-			}
-			positive := m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp
-			if positive && !m.Matches("") && len(values) > 0 && len(values)*len(alternatives) <= maxAlternatives {
+			if values := piece.Required(m); values != nil && len(values)*len(alternatives) <= maxAlternatives {
 				alternatives = alternatives.require(m.Name, values)
 			}
 		}

@@ -94,8 +94,11 @@ func (c *Cursor) advance(ordinal int64) error {
 			return err
 		}
 		c.tested++
-		if c.selected = c.selection.filter.Matches(c.key); c.selected || !c.entry.last() {
+		if c.selected = c.selection.filter.Matches(c.key); c.selected {
 			return nil
+		}
+		if left, err := c.keepToSpan(); left || !c.entry.last() {
+			return err
 		}
 	}
 	c.key = nil
@@ -113,7 +116,30 @@ func (c *Cursor) advanceInGroup(ordinal int64) error {
 		}
 	}
 	ordinal = g.next(ordinal)
-	return c.enter(min(ordinal, g.last), ordinal <= g.last)
+	err := c.enter(min(ordinal, g.last), ordinal <= g.last)
+	if err == nil && !c.selected {
+		_, err = c.keepToSpan()
+	}
+	return err
+}
+
+// keepToSpan leaves an unselected series for the selection's span, or for the end if that is behind.
+func (c *Cursor) keepToSpan() (left bool, err error) {
+	span, ordinal := c.selection.span, c.index.Ordinal()
+	if span.Behind(c.key) {
+		c.key = nil
+		return true, nil
+	}
+	if !span.Ahead(c.key) {
+		return false, nil
+	}
+	if err := c.index.Seek(span.From); err != nil {
+		return true, err
+	}
+	if c.index.Ordinal() <= ordinal {
+		return true, c.malformed()
+	}
+	return true, c.advance(c.index.Ordinal())
 }
 
 func (c *Cursor) enter(ordinal int64, selected bool) error {

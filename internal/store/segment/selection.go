@@ -17,6 +17,7 @@ import (
 // A Selection evaluates a filter on postings. The cursors of one goroutine share it.
 type Selection struct {
 	filter    selector.Filter
+	span      piece.Span
 	selectors [][]condition
 	values    *ValueRange
 	sampled   bool
@@ -44,7 +45,7 @@ type ValueRange struct{ Label, From, Before series.Key }
 // NewSelection prepares filter, and values if not nil. If sampled, cursors may also pass
 // over the series without the piece.SampleLabel. It returns nil if every series is picked.
 func NewSelection(filter selector.Filter, values *ValueRange, sampled bool) *Selection {
-	s := &Selection{filter: filter, values: values, sampled: sampled}
+	s := &Selection{filter: filter, span: piece.SpanOf(filter), values: values, sampled: sampled}
 	for _, matchers := range filter {
 		if len(matchers) == 0 && values == nil && !sampled {
 			return nil
