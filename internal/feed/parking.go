@@ -18,6 +18,9 @@ type Parking struct {
 	Eager bool
 	// Allowance is what the source may borrow however slow its reader is.
 	Allowance int64
+	// Turn, if set, is for a source whose memory others queue for. It returns when the
+	// source's turn ends if they do already, or else a channel that tells when they begin to.
+	Turn func() (end time.Time, crowded <-chan struct{})
 }
 
 const (
@@ -48,10 +51,20 @@ func (p *Pump) awaitRoom(n int) (int, error) {
 			p.out.Need(least)
 			asked = true
 		}
-		var review <-chan time.Time
+		var (
+			review  <-chan time.Time
+			crowded <-chan struct{}
+		)
 		if p.source != nil {
 			stalled := credit.Bytes < max(least, credit.Frame)
-			switch patience := p.patience(time.Since(began), stalled && credit.Frame <= PumpFloor); {
+			patience := p.patience(time.Since(began), stalled && credit.Frame <= PumpFloor)
+			if p.parking.Turn != nil {
+				var end time.Time
+				if end, crowded = p.parking.Turn(); crowded == nil {
+					patience = min(patience, time.Until(end))
+				}
+			}
+			switch {
 			case patience <= 0:
 				p.closeSource()
 				p.borrow(queued)
@@ -60,8 +73,12 @@ func (p *Pump) awaitRoom(n int) (int, error) {
 				review = p.parking.timer.C
 			}
 		}
-		if err := p.wait(review); err != nil {
-			return 0, err
+		select {
+		case <-p.out.Credit().Changed():
+		case <-review:
+		case <-crowded:
+		case <-p.ctx.Done():
+			return 0, context.Cause(p.ctx)
 		}
 	}
 }

@@ -27,7 +27,8 @@ const (
 	Body
 	// Write is all that a write of ordinary size needs.
 	Write
-	// Bulk is the same for a large write. It queues apart, so that it holds up no ordinary one.
+	// Bulk is the same for a large write, and on a storage node for long scans and
+	// repair. It queues apart, so that it holds up no ordinary write or new query.
 	Bulk
 	// Remote is other nodes' memory, which this process rations for them. It takes none here.
 	Remote
@@ -58,6 +59,7 @@ const (
 type Ledger struct {
 	capacity, remote int64
 	arrivals         atomic.Uint64
+	crowded          atomic.Value // a chan struct{}, replaced under mu
 
 	mu      sync.Mutex
 	used    [classes]int64
@@ -68,7 +70,11 @@ type Ledger struct {
 }
 
 // NewLedger returns a ledger that hands out at most capacity bytes.
-func NewLedger(capacity int64) *Ledger { return &Ledger{capacity: capacity} }
+func NewLedger(capacity int64) *Ledger {
+	l := &Ledger{capacity: capacity}
+	l.crowded.Store(make(chan struct{}))
+	return l
+}
 
 // Ration sets the limit of Remote, before the ledger is used.
 func (l *Ledger) Ration(bytes int64) { l.remote = bytes }
@@ -132,7 +138,12 @@ func (l *Ledger) unclaimed(class Class) int64 {
 	for _, bytes := range l.wanted {
 		spare -= bytes
 	}
-	return max(spare, l.capacity*shares[class].assured/100-l.used[class])
+	return max(spare, l.assured(class))
+}
+
+// assured returns what is left of the share that class is assured of.
+func (l *Ledger) assured(class Class) int64 {
+	return l.capacity*shares[class].assured/100 - l.used[class]
 }
 
 func (l *Ledger) free(class Class) int64 {

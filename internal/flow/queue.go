@@ -136,9 +136,17 @@ func (l *Ledger) shed(class Class) {
 // fit holds up the rest of that class, and what it lacks is kept from other classes.
 func (l *Ledger) admit() {
 	l.wanted = [classes]int64{}
+	// Short work within its assured share does not wait for a whole queue of earlier long work.
+	urgent := l.first(Request)
+	if urgent != nil && urgent.bytes <= l.assured(Request) {
+		l.wanted[Request] = urgent.bytes
+	}
 	held := l.used
 	var blocked [classes]bool
 	l.waiting = slices.DeleteFunc(l.waiting, func(w *waiter) bool {
+		if w == urgent {
+			l.wanted[Request] = 0
+		}
 		if blocked[w.class] {
 			return false
 		}
@@ -157,6 +165,25 @@ func (l *Ledger) admit() {
 		}
 		return true
 	})
+	switch was, is := l.IsCrowded(), len(l.waiting) > 0; {
+	case is && !was:
+		close(l.crowded.Load().(chan struct{}))
+	case was && !is:
+		l.crowded.Store(make(chan struct{}))
+	}
+}
+
+// Crowded returns a channel that is closed as soon as a claim waits in any queue.
+func (l *Ledger) Crowded() <-chan struct{} { return l.crowded.Load().(chan struct{}) }
+
+// IsCrowded reports whether a claim waits. It takes no lock.
+func (l *Ledger) IsCrowded() bool {
+	select {
+	case <-l.Crowded():
+		return true
+	default:
+		return false
+	}
 }
 
 func (l *Ledger) fits(w *waiter) bool {

@@ -51,7 +51,7 @@ func serve[Request any](r *Replica, method string, terms func(Request) (wire.Pin
 		if size < 0 || size > reconcile.MaxPageBytes {
 			return nil, fault.New(fault.BadRequest, "%s asks for %d bytes; the limit is %d", from.Name, size, reconcile.MaxPageBytes)
 		}
-		memory, err := r.cfg.Ledger.Await(ctx, flow.Request, reconcile.ServeBytes(size))
+		memory, err := r.cfg.Ledger.Await(ctx, flow.Bulk, reconcile.ServeBytes(size))
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +161,7 @@ func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, pe
 	}
 	wait, cancel := context.WithTimeout(ctx, heartbeat)
 	defer cancel()
-	memory, err := r.cfg.Ledger.Await(wait, flow.Request, job.Bytes())
+	memory, err := r.cfg.Ledger.Await(wait, flow.Bulk, job.Bytes())
 	if err != nil {
 		return 0, err
 	}

@@ -11,7 +11,6 @@ import (
 	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/feed"
 	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/merge"
 	"kestrelgrid.example/sluice/internal/selector"
 	"kestrelgrid.example/sluice/internal/stream"
 	"kestrelgrid.example/sluice/internal/synthetic"
@@ -38,10 +37,6 @@ type Server struct {
 	samples atomic.Int64
 }
 
-// scanWait is how long a stream queues for a scan's memory. Scans without credit
-// are closed, so the queue moves quickly.
-const scanWait = 5 * time.Second
-
 // NewServer starts serving streams on cfg.Network.
 func NewServer(cfg Config) *Server {
 	s := &Server{cfg: cfg}
@@ -65,8 +60,12 @@ func (s *Server) serve(ctx context.Context, order feed.Order, out feed.Outlet) e
 	if err != nil {
 		return err
 	}
-	pump := feed.NewPump(ctx, out, account, feed.Parking{After: time.Second, Eager: true})
-	return pump.Run(order.Request, func(rest stream.Request) (stream.Source, error) { return s.open(ctx, rest, filter) })
+	sc := &scan{ctx: ctx, server: s, filter: filter}
+	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{After: time.Second, Eager: true, Turn: sc.turn})
+	return sc.pump.Run(order.Request, func(rest stream.Request) (stream.Source, error) {
+		sc.req = rest
+		return sc, sc.open()
+	})
 }
 
 // admit returns a stream's account, from which its compiled selectors are already paid.
@@ -89,56 +88,4 @@ func (s *Server) admit(selectors []selector.Selector) (*flow.Account, error) {
 		return nil, err
 	}
 	return account, nil
-}
-
-func (s *Server) open(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
-	ctx, cancel := context.WithTimeout(ctx, scanWait)
-	defer cancel()
-	memory, err := s.cfg.Ledger.Await(ctx, flow.Request, s.cfg.ScanBytes+synthetic.ScanBytes)
-	if err != nil {
-		return nil, err
-	}
-	source, err := s.cfg.Scan(req, filter)
-	if err != nil {
-		memory.Release()
-		return nil, err
-	}
-	if s.cfg.Generator != nil {
-		source = merge.New(source, s.cfg.Generator.Scan(req, filter))
-	}
-	return &scan{Source: source, server: s, req: req, memory: memory}, nil
-}
-
-// A scan is an open source with its memory.
-type scan struct {
-	stream.Source
-	server   *Server
-	samples  int
-	req      stream.Request
-	memory   *flow.Reservation
-	skipped  int
-	progress stream.Record
-}
-
-// Next thins a listing, if the request asks for that.
-func (s *scan) Next() (stream.Record, error) {
-	for {
-		record, err := s.Source.Next()
-		if err != nil {
-			return nil, err
-		}
-		if s.samples += record.Summary().Count; record.Kind() != stream.Name || s.req.Keeps(record.Key()) {
-			return record, nil
-		}
-		if s.skipped++; s.skipped%4096 == 0 {
-			s.progress = stream.AppendProgress(s.progress[:0], record.Key())
-			return s.progress, nil
-		}
-	}
-}
-
-func (s *scan) Close() {
-	s.Source.Close()
-	s.memory.Release()
-	s.server.samples.Add(int64(s.samples))
 }

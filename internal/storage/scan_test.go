@@ -1,0 +1,178 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/feed"
+	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/selector"
+	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/stream"
+)
+
+// A node has the ledger of a storage node of 64 MiB, and a store in which series n
+// is named by its number. A request reads the series below its End, and gets those from its Start on.
+type node struct {
+	Server
+	seek  time.Duration
+	opens atomic.Int64
+}
+
+const recordTime = time.Millisecond
+
+func newNode(seek time.Duration) *node {
+	n := &node{seek: seek}
+	n.cfg = Config{Ledger: flow.NewLedger(16 << 20), ScanBytes: 2 << 20, Scan: n.scan}
+	return n
+}
+
+func keyOf(n int64) series.Key { return fmt.Appendf(nil, "%07d", n) }
+
+type numbers struct {
+	req    stream.Request
+	next   int64
+	record stream.Record
+}
+
+func (n *node) scan(req stream.Request, _ selector.Filter) (stream.Source, error) {
+	n.opens.Add(1)
+	time.Sleep(n.seek)
+	s := &numbers{req: req}
+	if _, err := fmt.Sscanf(string(req.After.Key), "%d", &s.next); err == nil {
+		s.next++
+	}
+	return s, nil
+}
+
+func (s *numbers) Next() (stream.Record, error) {
+	if s.next >= s.req.End {
+		return nil, io.EOF
+	}
+	time.Sleep(recordTime)
+	if s.next < s.req.Start {
+		s.record = stream.AppendProgress(s.record[:0], keyOf(s.next))
+	} else {
+		s.record = stream.AppendName(s.record[:0], keyOf(s.next))
+	}
+	s.next++
+	return s.record, nil
+}
+
+func (s *numbers) Close() { clear(s.record) }
+
+// A reader checks that it gets each series once. Its credit never changes.
+type reader struct {
+	t      *testing.T
+	credit *flow.Credit
+	next   int64
+}
+
+const frameBytes = 2 * feed.PumpFloor // more than a slow reader's, whose scan would be parked anyway
+
+func (r *reader) Credit() *flow.Credit { return r.credit }
+func (*reader) Need(int)               {}
+func (*reader) WaitsFor(string)        {}
+
+func (r *reader) Send(frame *flow.Buffer, _ time.Duration) {
+	for rest := frame.Bytes; len(rest) > 0; {
+		record, after, err := stream.Cut(rest)
+		if rest = after; err != nil {
+			r.t.Error(err)
+		} else if record.Kind() == stream.Name {
+			if string(record.Key()) != string(keyOf(r.next)) {
+				r.t.Errorf("got series %s, want %d", []byte(record.Key()), r.next)
+			}
+			r.next++
+		}
+	}
+	frame.Release()
+}
+
+func (n *node) read(ctx context.Context, t *testing.T, from, to int64, credit int) {
+	r := &reader{t: t, credit: flow.NewCredit(flow.Grant{Bytes: credit, Frame: frameBytes}), next: from}
+	err := n.serve(ctx, feed.Order{Request: stream.Request{Start: from, End: to, Content: stream.Keys}}, r)
+	if ctx.Err() == nil && (err != nil || r.next != to) {
+		t.Errorf("the stream ended at %d of %d: %v", r.next, to, err)
+	}
+}
+
+// timeSmallQueries returns the longest that any of a run of one-series queries takes.
+func (n *node) timeSmallQueries(t *testing.T) (longest time.Duration) {
+	for range 20 {
+		began := time.Now()
+		n.read(t.Context(), t, 0, 1, frameBytes)
+		longest = max(longest, time.Since(began))
+		time.Sleep(7 * time.Millisecond)
+	}
+	return longest
+}
+
+func TestLongScansDoNotHoldUpANewQuery(t *testing.T) {
+	const count, length = 100, 2000
+	for name, long := range map[string]struct {
+		from   int64
+		credit int
+	}{
+		"they are read quickly": {0, frameBytes},
+		"they find little":      {length - 1, frameBytes},
+		"they have no credit":   {0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n := newNode(time.Millisecond)
+				idle := n.timeSmallQueries(t)
+				ctx, leave := context.WithCancel(t.Context())
+				defer leave()
+				var scans sync.WaitGroup
+				for range count {
+					scans.Go(func() { n.read(ctx, t, long.from, length, long.credit) })
+				}
+				time.Sleep(count * minTurn) // each has had its first turn
+				if busy := n.timeSmallQueries(t); busy > idle+minTurn {
+					t.Errorf("a small query took %v beside the scans, and %v without", busy, idle)
+				}
+				if long.credit == 0 {
+					leave()
+				}
+				if scans.Wait(); n.cfg.Ledger.Reserved() != 0 {
+					t.Errorf("%d bytes are still reserved", n.cfg.Ledger.Reserved())
+				}
+			})
+		})
+	}
+}
+
+func TestScansThatFitAreNeverInterrupted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(time.Millisecond)
+		var scans sync.WaitGroup
+		for range 4 {
+			scans.Go(func() { n.read(t.Context(), t, 0, 2000, frameBytes) })
+		}
+		if scans.Wait(); n.opens.Load() != 4 {
+			t.Errorf("4 scans were opened %d times", n.opens.Load())
+		}
+	})
+}
+
+func TestTurnsOutlastASlowStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count, length = 8, 5000
+		n := newNode(100 * time.Millisecond)
+		var scans sync.WaitGroup
+		for range count {
+			scans.Go(func() { n.read(t.Context(), t, 0, length, frameBytes) })
+		}
+		scans.Wait()
+		if seeking, reading := time.Duration(n.opens.Load())*n.seek, count*length*recordTime; seeking > reading*2/5 {
+			t.Errorf("the scans took %v to open, and %v to read", seeking, reading)
+		}
+	})
+}
