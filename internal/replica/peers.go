@@ -139,7 +139,7 @@ func (r *Replica) greet(ctx context.Context, peers ...int) (answers greetings, _
 // that it relied on in d is then durable.
 func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, peers []int, answers greetings, view *quorum.View) (disputed int64, _ error) {
 	job.Self, job.Store, job.Horizon = r.self, d.Store, d.Horizon()
-	job.Size, job.Progress = reconcile.SizeFor(r.cfg.Ledger.Limit(flow.Request)), &r.progress
+	job.Size, job.Progress = reconcile.SizeFor(r.cfg.Ledger.Limit(flow.Bulk)), &r.progress
 	job.PageBytes = cmp.Or(r.cfg.pageBytes, job.PageBytes)
 	empty := true
 	for _, peer := range peers {

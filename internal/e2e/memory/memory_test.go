@@ -76,7 +76,7 @@ func TestAllLoadsTogether(t *testing.T) {
 	var beside sync.WaitGroup
 	ended := make(chan struct{})
 	for name, small := range map[string]load{"small writes": smallWrite, "small queries": smallQuery} {
-		beside.Go(func() { r.run(name, repeated(small, ended)) })
+		beside.Go(func() { r.run(name, repeated(name, small, ended)) })
 	}
 	running.Wait()
 	close(ended)
@@ -97,15 +97,18 @@ func smallQuery(ctx context.Context, r *rig) error {
 	return err
 }
 
-// repeated runs a load five times a second, until ended is closed.
-func repeated(once load, ended <-chan struct{}) load {
+// repeated runs a load five times a second, until ended is closed, and logs how long it took to its end.
+func repeated(name string, once load, ended <-chan struct{}) load {
 	return func(ctx context.Context, r *rig) error {
-		for {
+		for whole := new(waits); ; {
+			began := time.Now()
 			if err := once(ctx, r); err != nil {
 				return err
 			}
+			whole.add(time.Since(began), 0)
 			select {
 			case <-ended:
+				r.t.Logf("%s, each to its end: %s", name, whole.quantiles())
 				return nil
 			case <-time.After(200 * time.Millisecond):
 			}

@@ -60,9 +60,13 @@ func (w *waits) String() string {
 	if len(w.times) == 0 {
 		return "no request succeeded"
 	}
+	return fmt.Sprintf("%d requests, %d refusals; waits: %s", len(w.times), w.refusals, w.quantiles())
+}
+
+func (w *waits) quantiles() string {
 	slices.Sort(w.times)
 	at := func(percent int) time.Duration { return w.times[(len(w.times)-1)*percent/100].Round(time.Millisecond) }
-	return fmt.Sprintf("%d requests, %d refusals; waits: median %v, 99%% %v, longest %v", len(w.times), w.refusals, at(50), at(99), at(100))
+	return fmt.Sprintf("median %v, 99%% %v, longest %v", at(50), at(99), at(100))
 }
 
 // run puts a load on the cluster, and logs its longest wait.

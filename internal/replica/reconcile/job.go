@@ -73,12 +73,12 @@ type Size struct {
 	Flushes int
 }
 
-// SizeFor returns a Size that leaves room, in the given memory, to serve peers and writes.
+// SizeFor returns a Size that leaves room, in the given memory, to serve a peer and a long scan.
 func SizeFor(memory int64) Size {
 	return Size{
 		PageBytes: int(min(memory/128, MaxPageBytes)),
-		Merges:    int(min(2, 1+memory/(32<<20))),
-		Flushes:   int(min(8, 2+memory/(64<<20))),
+		Merges:    int(min(2, 1+memory/(28<<20))),
+		Flushes:   int(min(8, 2+memory/(56<<20))),
 	}
 }
 
