@@ -136,9 +136,10 @@ func (l *Ledger) shed(class Class) {
 // fit holds up the rest of that class, and what it lacks is kept from other classes.
 func (l *Ledger) admit() {
 	l.wanted = [classes]int64{}
-	// Short work within its assured share does not wait for a whole queue of earlier long work.
+	// Short work within its assured share does not wait for a whole queue of earlier
+	// long work, unless that would leave none of the long work running.
 	urgent := l.first(Request)
-	if urgent != nil && urgent.bytes <= l.assured(Request) {
+	if urgent != nil && l.used[Bulk] > 0 && urgent.bytes <= l.assured(Request) {
 		l.wanted[Request] = urgent.bytes
 	}
 	held := l.used

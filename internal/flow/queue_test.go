@@ -186,3 +186,19 @@ func TestQueuesLeaveRoomForThoseThatCannotWait(t *testing.T) {
 		}
 	})
 }
+
+func TestShortWorkPassesLongWorkButNeverStopsIt(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.ask("exports", flow.Floor, 450)
+		for _, name := range []string{"a", "b", "c", "d"} {
+			o.ask(name, flow.Bulk, 200)
+		}
+		o.ask("short", flow.Request, 200)
+		o.ask("another", flow.Request, 200)
+		o.expect("exports a b")
+		o.finish("a")
+		o.expect("short")
+		o.finish("b")
+		o.expect("c")
+	})
+}
