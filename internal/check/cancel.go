@@ -47,8 +47,7 @@ func (c *checker) requireIdle(ctx context.Context) bool {
 
 // cancelCrowd starts readers of all speeds and hangs up. It reports whether they had caused work, and who kept it too long.
 func (c *checker) cancelCrowd(ctx context.Context, r *rand.Rand) (working bool, busy []lab.Work) {
-	q := c.generated()
-	q.Start -= 365 * 24 * hour
+	q := c.endless()
 	reading, hangUp := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	for _, rate := range []int{1, 1, 1 << 20, 1 << 20, 0} {

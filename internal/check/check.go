@@ -130,6 +130,9 @@ func (c *checker) rounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.cfg.Token != "" {
+		c.checkTokens(ctx)
+	}
 	c.record = record.New(c.tally, slices.Concat(generated, c.plan.plain, c.plan.raced))
 	clients := c.clients()
 	c.began = time.Now()
@@ -207,6 +210,7 @@ func (c *checker) clients() []paced {
 		{c.fastExport, 2000 * ms}, {c.slowExport, 100 * ms}, {c.slowExport, 100 * ms}, {c.slowExport, 100 * ms},
 		{c.cancelledExport, 500 * ms}, {c.pipedExport, 500 * ms}, {c.bulkExport, 3000 * ms},
 		{c.partialExport, 100 * ms}, {c.partialBulkExport, 1000 * ms}, {c.remoteRead, 1000 * ms},
+		{c.listSeries, 1000 * ms},
 	}
 }
 

@@ -23,6 +23,13 @@ func (c *checker) generated() wire.Query {
 	return wire.Query{Match: []wire.Selector{selector}, Start: c.now - 6*hour, End: c.now + 6*hour}
 }
 
+// endless returns a query that no reader of a run gets to the end of.
+func (c *checker) endless() wire.Query {
+	q := c.generated()
+	q.Start -= 365 * 24 * hour
+	return q
+}
+
 func unraced() wire.Matcher { return wire.Matcher{Name: "raced", Values: []string{"yes"}, Not: true} }
 
 // largeQuery returns a query for a good part of the record.
@@ -48,7 +55,7 @@ func (c *checker) largeQuery(r *rand.Rand) wire.Query {
 }
 
 func resample(r *rand.Rand, q *wire.Query) {
-	q.Step, q.Agg = pick(r, []int64{45_000, minute, 7 * minute, hour}), pick(r, []string{"", "", "min", "max", "count", "last"})
+	q.Step, q.Agg = pick(r, []int64{45_000, minute, 7 * minute, hour}), pick(r, []string{"", "", "min", "max", "count", "last", "sum", "avg"})
 	if r.IntN(2) == 0 { // on the samples' own grid, where the edges of windows matter
 		q.Start = q.Start / minute * minute
 		q.End = max(q.End, q.Start)

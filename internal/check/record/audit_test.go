@@ -86,12 +86,12 @@ func (s *scene) lose(shard int, after int64) {
 	}
 }
 
-// count asks for the number of a's samples in the windows from 10 and 30.
-func (s *scene) count(counts ...float64) {
-	s.query.Start, s.query.End, s.query.Step, s.query.Agg, s.query.Through = 10, 35, 20, "count", named("a")
+// points asks for an aggregate of a's samples in the windows from 10 and 30.
+func (s *scene) points(agg string, values ...float64) {
+	s.query.Start, s.query.End, s.query.Step, s.query.Agg, s.query.Through = 10, 35, 20, agg, named("a")
 	s.lines = []wire.Series{{Labels: named("a")}}
-	for i, n := range counts {
-		s.show(0, int64(10+20*i), math.Float64bits(n))
+	for i, v := range values {
+		s.show(0, int64(10+20*i), math.Float64bits(v))
 	}
 }
 
@@ -105,7 +105,9 @@ func TestPlantedFaults(t *testing.T) {
 		{"unanswered sample shown", func(s *scene) { s.show(0, 40, value(3, 0)) }, ""},
 		{"cut inside a series", func(s *scene) { s.drop(1, 2); s.lines, s.cut = s.lines[:2], true }, ""},
 		{"gap named exactly", func(s *scene) { s.lose(0, 10) }, ""},
-		{"right points", func(s *scene) { s.count(2, 1) }, ""},
+		{"right points", func(s *scene) { s.points("count", 2, 1) }, ""},
+		{"right sums", func(s *scene) { s.points("sum", 1, 2) }, ""},
+		{"right means", func(s *scene) { s.points("avg", 0.5, 2) }, ""},
 
 		{"dropped sample", func(s *scene) { s.drop(1, 1) }, record.Kept},
 		{"dropped last sample", func(s *scene) { s.drop(2, 2) }, record.Kept},
@@ -141,8 +143,10 @@ func TestPlantedFaults(t *testing.T) {
 		{"gap named too early", func(s *scene) { s.lose(0, 9) }, record.Gaps},
 		{"gap without opting in", func(s *scene) { s.lose(0, 10); s.query.Partial = false }, record.Gaps},
 		{"resumed too early", func(s *scene) { s.query.From = wire.Position{After: named("a"), AfterTime: new(int64(10))} }, record.Resumed},
-		{"wrong point", func(s *scene) { s.count(2, 2) }, record.Resampled},
-		{"dropped point", func(s *scene) { s.count(2) }, record.Resampled},
+		{"wrong point", func(s *scene) { s.points("count", 2, 2) }, record.Resampled},
+		{"sum off by a bit", func(s *scene) { s.points("sum", math.Nextafter(1, 2), 2) }, record.Resampled},
+		{"mean off by a bit", func(s *scene) { s.points("avg", math.Nextafter(0.5, 1), 2) }, record.Resampled},
+		{"dropped point", func(s *scene) { s.points("count", 2) }, record.Resampled},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			s := newScene()

@@ -3,6 +3,8 @@ package record
 import (
 	"math"
 
+	"github.com/prometheus/prometheus/util/kahansum"
+
 	"kestrelgrid.example/sluice/internal/check/wire"
 )
 
@@ -56,7 +58,7 @@ func (s *Series) values(dst []uint64, first, last int64, by Tick) ([]uint64, boo
 	return dst, true
 }
 
-// point returns the point that a window of values gives, if any. It knows min, max, count and last, and the look-back.
+// point returns the point that a window of values gives, if any. Without agg, the window is the look-back.
 func point(agg string, window []uint64) (bits uint64, due bool) {
 	if agg == "" {
 		if len(window) == 0 {
@@ -64,18 +66,66 @@ func point(agg string, window []uint64) (bits uint64, due bool) {
 		}
 		return window[len(window)-1], window[len(window)-1] != wire.Stale
 	}
-	var result, count float64
+	values := make([]float64, 0, len(window))
 	for _, b := range window {
-		if b == wire.Stale {
-			continue
+		if b != wire.Stale {
+			values = append(values, math.Float64frombits(b))
 		}
-		v := math.Float64frombits(b)
-		if count++; count == 1 || agg == "last" || math.IsNaN(result) || agg == "min" && v < result || agg == "max" && v > result {
+	}
+	if len(values) == 0 {
+		return 0, false
+	}
+	result := aggregate(agg, values)
+	if math.IsNaN(result) { // ndjson has no payloads
+		return wire.NaN, true
+	}
+	return math.Float64bits(result), true
+}
+
+func aggregate(agg string, values []float64) float64 {
+	switch agg {
+	case "count":
+		return float64(len(values))
+	case "last":
+		return values[len(values)-1]
+	case "sum":
+		return sum(values)
+	case "avg":
+		return mean(values)
+	}
+	result := values[0]
+	for _, v := range values {
+		if math.IsNaN(result) || agg == "min" && v < result || agg == "max" && v > result {
 			result = v
 		}
 	}
-	if agg == "count" {
-		result = count
+	return result
+}
+
+// sum rounds as Prometheus's sum_over_time does.
+func sum(values []float64) float64 {
+	var total, lost float64
+	for _, v := range values {
+		total, lost = kahansum.Inc(v, total, lost)
 	}
-	return math.Float64bits(result), count > 0
+	return total + lost
+}
+
+// mean rounds as avg_over_time does, which divides the sum unless that overflows.
+func mean(values []float64) float64 {
+	total, lost, n := values[0], 0.0, 1
+	for ; n < len(values); n++ {
+		nextTotal, nextLost := kahansum.Inc(values[n], total, lost)
+		if math.IsInf(nextTotal, 0) {
+			break
+		}
+		total, lost = nextTotal, nextLost
+	}
+	running, lost := total/float64(n), lost/float64(n)
+	for _, v := range values[n:] {
+		n++
+		weight := float64(n-1) / float64(n)
+		running, lost = kahansum.Inc(v/float64(n), weight*running, weight*lost)
+	}
+	return running + lost
 }

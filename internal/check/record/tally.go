@@ -30,13 +30,15 @@ const (
 	Recovers  Promise = "nodes and exports recover once faults end"
 	Budget    Promise = "no node crashes or passes its memory cap"
 	Freed     Promise = "cancellation frees every tier in time"
+	Listed    Promise = "a listing has every saved series, once and in order"
+	Guarded   Promise = "a request without a valid token is refused"
 )
 
 // Promises lists them all.
 func Promises() []Promise {
 	return []Promise{
 		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Trailed,
-		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed,
+		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Listed, Guarded,
 	}
 }
 
