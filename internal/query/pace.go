@@ -10,11 +10,13 @@ import (
 
 const (
 	pacePeriod = 100 * time.Millisecond
-	// slowPeriods in a row make a node worth a trial of another. If it says that
-	// the fault lies further down, it gets as many again for each tier there.
+	// slowPeriods in a row make a node worth a trial of another. It gets one more for each
+	// tier below it, whose own trials cause dips, and as many again if it says that the fault lies there.
 	slowPeriods = 2
 	// lastingPeriods make even a suspect worth a trial.
 	lastingPeriods = 6
+	// noiseMargin is how near two periods' rates are when nothing has changed.
+	noiseMargin = 0.9
 )
 
 // A pace finds a node that is merely slow. Some input always sets the merge's
@@ -83,7 +85,7 @@ func (p *pace) margin() float64 {
 // isSlow reports whether a spare should be tried.
 func (p *pace) isSlow() bool {
 	if p.lag.ownShare > 1./3 {
-		return p.lag.periods >= slowPeriods
+		return p.lag.periods >= slowPeriods+p.tier
 	}
 	return p.lag.periods >= slowPeriods*(1+p.tier)
 }
@@ -126,7 +128,12 @@ func (p *pace) judge(rate, linkRate, ownShare float64) (verdict, *topology.Node)
 	t := p.trial
 	// The first period goes into filling windows, which for a replica is quickly done.
 	muchSlower := rate < t.lag.rate/3 && ownShare > 3./4
+	slower := rate < t.lag.rate*noiseMargin
 	if t.periods++; t.periods < 2 && (p.tier > 0 || !muchSlower) {
+		return undecided, nil
+	}
+	// A new subtree tries out its own children first, and going back would start that anew.
+	if slower && !muchSlower && t.periods < 2+p.tier*lastingPeriods {
 		return undecided, nil
 	}
 	// The spare may be on the same slow machine, so a rate far below the best
@@ -139,7 +146,7 @@ func (p *pace) judge(rate, linkRate, ownShare float64) (verdict, *topology.Node)
 		return spareIsFaster, t.replaced
 	case muchSlower && linkRate < t.lag.linkRate/2:
 		return spareIsSlow, t.replaced
-	case rate < t.lag.rate:
+	case slower:
 		return spareIsSlower, t.replaced
 	default:
 		return undecided, nil
