@@ -36,6 +36,7 @@ queries meet large records at once, some still end with `memory_budget`, and `sl
 | Parquet's encoders | The library's split values, with and without AVX-512, its bit packing and its runs equal the format's definition, bit for bit, over a range of lengths and every width that we use. |
 | Lists of names | Prometheus compiles nothing for alternatives that `regexp.QuoteMeta` leaves alone, which is the test in `isList`. |
 | `net/http` | It clears the read deadline when it starts to watch for a hang-up, so `ReadTimeout` does not end a long export. It clears the write deadline after each response, and both on a hijack. `ErrAbortHandler` leaves out the final chunk: `curl` exits with 18. TLS offers HTTP/1.1 alone. |
+| Raw system calls | They leave Go's monitor asleep, but a busy node still reads a cancellation. With one processor a node, exports, listings, surveys and fruitless scans of a head all stopped within 0.1 s of the hang-up. |
 | Go's memory limit | It counts only what the runtime maps, so sockets' buffers are taken off it. A negative argument reads the limit, which is how `GOMEMLIMIT` can lower it. |
 | cgroup v1 | On a running node the limit, the limit with swap and the one for TCP buffers all equal the budget, and `down` removes the group, with a paused node too. |
 | cgroup v2 | Read, not run: the machine had v1. A group with processes cannot hand the memory controller down, and the code steps aside or says what to do. |
