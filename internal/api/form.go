@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/flow"
@@ -76,9 +78,18 @@ func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*For
 	}
 	_ = control.SetReadDeadline(time.Time{})
 	f.Values = r.Form
-	// Times are left out, since a dashboard's move on.
-	ledger.Identify(r.Context(), append([]string{r.URL.Path, f.Get("format"), f.Get("after")}, f.Values["match[]"]...)...)
+	ledger.Identify(r.Context(), f.content()...)
 	return f, nil
+}
+
+// content returns all that tells f's request from another. With any parameter
+// left out, a newcomer that differed only there would take a refused request's place.
+func (f *Form) content() []string {
+	content := []string{f.request.URL.Path}
+	for _, name := range slices.Sorted(maps.Keys(f.Values)) {
+		content = append(append(content, name), f.Values[name]...)
+	}
+	return content
 }
 
 // Bytes returns the memory that f holds. A handler that outlives Release counts it as its own.
