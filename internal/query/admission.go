@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/fault"
@@ -97,18 +98,35 @@ func (e *Engine) admit(r *Result) error {
 		refusal.NeededBytes = need
 		return refusal
 	}
-	floor, ok := ledger.TryAwait(r.ctx, flow.Floor, need)
-	if !ok {
-		done, err := e.runIfSmall(r, need)
-		if done {
-			return err
-		}
-		if floor, err = ledger.Await(queueing, flow.Floor, need); err != nil {
-			return err
-		}
+	if floor, ok := ledger.TryAwait(r.ctx, flow.Floor, need); ok {
+		r.start(floor)
+		return nil
 	}
-	r.start(floor)
-	return nil
+	return e.queue(queueing, r, need)
+}
+
+// queue waits for r's floor, and meanwhile tries r as a small query. If the try
+// came first, later queries would take whatever was freed during it.
+func (e *Engine) queue(ctx context.Context, r *Result, need int64) error {
+	ctx, leave := context.WithCancel(ctx)
+	defer leave()
+	var (
+		waiting sync.WaitGroup
+		floor   *flow.Reservation
+		refusal error
+	)
+	waiting.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Floor, need) })
+	if done, err := e.runIfSmall(r, need); done {
+		leave()
+		if waiting.Wait(); refusal == nil {
+			floor.Release()
+		}
+		return err
+	}
+	if waiting.Wait(); refusal == nil {
+		r.start(floor)
+	}
+	return refusal
 }
 
 // ration makes a query with costly selectors wait until the storage nodes have room
