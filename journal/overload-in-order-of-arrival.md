@@ -38,6 +38,17 @@ Ordinary and large writes are two classes, and not one queue in which small ones
 - A list of 5,000 names was refused for 68 s. A background repair (5.5 MB), its selector (5.2) and its scan (2.1) passed a storage node's ledger by 1%, and the selector held what the repair's
   peers needed. Storage ledgers have 3 MiB more.
 
+`sluice-check` then showed from outside that refused queries lost their places. The tests had asked the ledger, and not a whole server.
+
+| What was wrong | Now |
+|---|---|
+| A query was known without its times, so that a dashboard's refresh would inherit a place. So did a newcomer with the same selector, and the retry went to the back. | All parameters count. A refresh is a new request. |
+| A query stood in no queue during its try as a small one, for up to 1.25 s. Later ones took what was freed meanwhile. | It queues during the try. |
+| An `ndjson` export was admitted, and then refused the memory of its first long line, after one or more waits of 10 s. Its retry again asked in two steps, and later ones got in between. | Those waits share 3 s. The place records the need, and the retry claims a full line's 2.5 MiB with its floor, or an eighth of all floors if that is less. |
+| A retry used up its place, and only a refusal by a queue gave it back. | Any answer with `Retry-After` does, once the request has been read. |
+
+One limit remains. When stalled readers hold all connection slots and all floors, a waiter cannot pay for its connection, so there is no queue.
+
 ## Results
 
 `go test ./internal/e2e/memory -v -full -run Together`, one run each, on a machine whose disk and cores were shared with other work. The longest wait of any request, refusals included, in seconds:

@@ -36,6 +36,8 @@ type export struct {
 
 	format, match string
 	req           stream.Request
+	// lineBytes is admitted with a request that was refused before for its long lines.
+	lineBytes int64
 }
 
 func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
@@ -83,7 +85,8 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	who := query.Client{Address: r.RemoteAddr, Overhead: form.Bytes() + 2*typicalKeyBytes}
 	switch format := cmp.Or(form.Get("format"), "ndjson"); format {
 	case "ndjson":
-		e.format, send, who.Overhead = format, e.sendText, who.Overhead+textBytes
+		e.lineBytes = e.Ledger.Foreseen(e.ctx)
+		e.format, send, who.Overhead = format, e.sendText, who.Overhead+textBytes+e.lineBytes
 	case "native":
 		e.format, send = format, e.sendNative
 	default:

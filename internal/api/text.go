@@ -23,8 +23,13 @@ const (
 	shortLine    = 12 << 10
 	textBytes    = decoderBytes + slowBuffer + 3*(slowRecords+shortLine)
 
-	// longLineWait bounds the wait for that memory, since the export holds some already.
-	longLineWait = 10 * time.Second
+	// longLineWait bounds each wait for that memory, since the export holds some already.
+	// Before the first byte a refusal loses nothing, so all waits together get firstLineWait.
+	longLineWait  = 10 * time.Second
+	firstLineWait = 3 * time.Second
+	// A line takes lineCopies of its records. Random values at uneven times take 10 bytes each.
+	lineCopies    = 4
+	fullLineBytes = lineCopies * 10 * result.MaxRun
 )
 
 // A reader that takes fastBytes within fastPeriod gets a crew of formatters, and
@@ -48,8 +53,9 @@ type textExport struct {
 	mu        sync.Mutex
 	batcher   result.Batcher
 	line      ordered.Line
-	longLines *flow.Reservation
-	end       error // what ended the batches
+	longLines *flow.Reservation // beyond lineBytes
+	refuseAt  time.Time         // the end of firstLineWait, once it has begun
+	end       error             // what ended the batches
 
 	// midLine belongs to whoever has the turn. It says that a line is only partly sent.
 	midLine bool
@@ -90,11 +96,17 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 	if runBytes <= shortLine && len(key) <= shortLine/4 {
 		return nil
 	}
-	need := int64(4*runBytes + 6*len(key))
+	need := int64(lineCopies*runBytes+6*len(key)) - t.lineBytes
 	if need <= t.longLines.Bytes() || t.longLines.Resize(need+need/4) == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, longLineWait)
+	deadline := time.Now().Add(longLineWait)
+	if t.sent.Load() == 0 {
+		t.refuseAt = cmp.Or(t.refuseAt, time.Now().Add(firstLineWait))
+		deadline = t.refuseAt
+		t.Ledger.Foresee(ctx, min(fullLineBytes, t.Ledger.Limit(flow.Floor)/8))
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	more, err := t.Ledger.Await(ctx, flow.Floor, need)
 	if err != nil {
@@ -113,7 +125,7 @@ func (t *textExport) runCrew() {
 	var crew sync.WaitGroup
 	defer crew.Wait()
 	scale := t.crewScale()
-	need := int64(scale*formatterBytes) + t.longLines.Bytes()
+	need := int64(scale*formatterBytes) + t.lineBytes + t.longLines.Bytes()
 	for range min(maxCrew, runtime.GOMAXPROCS(0)) {
 		memory, err := t.Ledger.Reserve(flow.Growth, need)
 		if err != nil {

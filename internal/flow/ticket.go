@@ -14,6 +14,10 @@ type ticket struct {
 	host        string
 	identified  bool
 	fingerprint uint64
+
+	// These are guarded by the ledger's lock.
+	kept     bool
+	foreseen int64
 }
 
 type ticketKey struct{}
@@ -31,8 +35,8 @@ func (l *Ledger) Arrive(ctx context.Context, host string) context.Context {
 
 var fingerprintSeed = maphash.MakeSeed()
 
-// Identify tells ctx's request from others by some of its content. If Await has
-// lately refused the same from the same host, the request takes that one's place.
+// Identify tells ctx's request from others by some of its content. If the same
+// from the same host has lately been refused, the request takes that one's place.
 func (l *Ledger) Identify(ctx context.Context, content ...string) {
 	t := ticketOf(ctx)
 	if t == nil {
@@ -50,24 +54,62 @@ func (l *Ledger) Identify(ctx context.Context, content ...string) {
 	l.refused.recall(t)
 }
 
+// KeepPlace is for a request that is told to come again. Await does the same for those that it refuses.
+func (l *Ledger) KeepPlace(ctx context.Context) {
+	if t := ticketOf(ctx); t != nil && t.identified {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.refused.remember(t)
+	}
+}
+
+// Foresee notes with a request's place that it needs bytes more than it was admitted with.
+// Were it to ask for them separately again, later requests would be admitted in between.
+func (l *Ledger) Foresee(ctx context.Context, bytes int64) {
+	if t := ticketOf(ctx); t != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		t.foreseen = bytes
+	}
+}
+
+// Foreseen returns what Foresee noted before the request was refused.
+func (l *Ledger) Foreseen(ctx context.Context) int64 {
+	t := ticketOf(ctx)
+	if t == nil {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return t.foreseen
+}
+
 // A place is kept for at least placeTime, unless more than maxRefused clients are away.
 const (
 	placeTime  = 30 * time.Second
 	maxRefused = 4096
 )
 
-// refused holds the arrivals of refused requests by fingerprint, in two generations.
+// refused holds the places of refused requests by fingerprint, in two generations.
 type refused struct {
-	recent, older map[uint64][]uint64
+	recent, older map[uint64][]place
 	count         int // of recent
 	since         time.Time
 }
 
+type place struct {
+	arrival  uint64
+	foreseen int64
+}
+
 func (r *refused) remember(t *ticket) {
-	if r.age(); r.recent == nil {
-		r.recent = map[uint64][]uint64{}
+	if t.kept {
+		return
 	}
-	r.recent[t.fingerprint] = append(r.recent[t.fingerprint], t.arrival)
+	if r.age(); r.recent == nil {
+		r.recent = map[uint64][]place{}
+	}
+	t.kept, r.recent[t.fingerprint] = true, append(r.recent[t.fingerprint], place{t.arrival, t.foreseen})
 	r.count++
 }
 
@@ -81,9 +123,9 @@ func (r *refused) recall(t *ticket) {
 		}
 		r.count--
 	}
-	arrivals := from[t.fingerprint]
-	t.arrival, from[t.fingerprint] = arrivals[0], arrivals[1:]
-	if len(arrivals) == 1 {
+	places := from[t.fingerprint]
+	t.arrival, t.foreseen, from[t.fingerprint] = places[0].arrival, places[0].foreseen, places[1:]
+	if len(places) == 1 {
 		delete(from, t.fingerprint)
 	}
 }

@@ -92,6 +92,9 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		}
 	}
 	next.ServeHTTP(w, r)
+	if w.Header().Get("Retry-After") != "" { // whichever step or tier refused it
+		g.cfg.Ledger.KeepPlace(r.Context())
+	}
 	Discard(w, r)
 	return nil
 }

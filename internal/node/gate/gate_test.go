@@ -45,6 +45,12 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 		case "/read", "/write":
 			f.running.Add(1)
 			<-released
+		case "/twice": // is refused outside any queue, unless it comes with its place
+			if f.ledger.Identify(r.Context()); f.ledger.Foreseen(r.Context()) == 0 {
+				f.ledger.Foresee(r.Context(), 1)
+				w.Header().Set("Retry-After", "1")
+				w.WriteHeader(http.StatusTooManyRequests)
+			}
 		case "/link":
 			socket, _, _ := http.NewResponseController(w).Hijack()
 			t.Cleanup(func() { _ = socket.Close() })
@@ -58,7 +64,7 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 			}
 		}
 	})
-	lanes := map[string]Lane{"/read": Read, "/bulk": Read, "/write": Write, "/link": Link}
+	lanes := map[string]Lane{"/read": Read, "/bulk": Read, "/twice": Read, "/write": Write, "/link": Link}
 	server := f.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := f.Enter(lanes[r.URL.Path], w, r, routes); err != nil {
 			w.Header().Set("Connection", "close")
