@@ -47,7 +47,8 @@ Ordinary and large writes are two classes, and not one queue in which small ones
 | An `ndjson` export was admitted, and then refused the memory of its first long line, after one or more waits of 10 s. Its retry again asked in two steps, and later ones got in between. | Those waits share 3 s. The place records the need, and the retry claims a full line's 2.5 MiB with its floor, or an eighth of all floors if that is less. |
 | A retry used up its place, and only a refusal by a queue gave it back. | Any answer with `Retry-After` does, once the request has been read. |
 
-One limit remains. When stalled readers hold all connection slots and all floors, a waiter cannot pay for its connection, so there is no queue.
+Two limits remain. An export that has not yet met its long line is admitted without it, and can lose that memory once to one admitted beside it.
+Claiming a full line for every retry would multiply what a refused `ndjson` export waits for. And when stalled readers hold all connection slots and all floors, a waiter cannot pay for its connection, so there is no queue.
 
 ## Results
 
