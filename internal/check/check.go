@@ -145,7 +145,10 @@ func (c *checker) rounds(ctx context.Context) error {
 		progress := Report{Tally: c.tally}
 		c.cfg.Log.Info("round over", "number", round, "faults", progress.Faults(), "violations", progress.Violations())
 	}
-	return nil
+	if c.lab != nil {
+		c.checkOverload(ctx)
+	}
+	return ctx.Err()
 }
 
 // round runs all clients during a storm, and then looks at the cluster at rest.

@@ -30,6 +30,7 @@ const (
 	Recovers  Promise = "nodes and exports recover once faults end"
 	Budget    Promise = "no node crashes or passes its memory cap"
 	Freed     Promise = "cancellation frees every tier in time"
+	Fair      Promise = "a refused query keeps its place"
 	Listed    Promise = "a listing has every saved series, once and in order"
 	Guarded   Promise = "a request without a valid token is refused"
 )
@@ -38,7 +39,7 @@ const (
 func Promises() []Promise {
 	return []Promise{
 		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Trailed,
-		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Listed, Guarded,
+		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Guarded,
 	}
 }
 
