@@ -15,6 +15,8 @@ import (
 const (
 	// scanWait is how long a stream queues for a scan's memory.
 	scanWait = 5 * time.Second
+	// apartWait is how long a stream that has had a turn first queues with the long work.
+	apartWait = 500 * time.Millisecond
 	// While others queue, a scan keeps its memory for minTurn, or for turnPerStart
 	// times as long as it took to get going, which it will have to spend again.
 	minTurn      = 10 * time.Millisecond
@@ -41,15 +43,27 @@ type scan struct {
 	progress         stream.Record
 }
 
-// open waits for a turn. A stream that has had one queues apart, so as not to hold up new ones.
-func (s *scan) open() error {
-	cfg, class := &s.server.cfg, flow.Request
+// awaitTurn queues a stream that has had a turn apart, so as not to hold up new ones.
+// Repair can keep that queue still for seconds, so the stream does not stay in it for long.
+func (s *scan) awaitTurn() (*flow.Reservation, error) {
 	if s.held >= minTurn {
-		class = flow.Bulk
+		if memory, err := s.await(flow.Bulk, apartWait); err == nil {
+			return memory, nil
+		}
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, scanWait)
+	return s.await(flow.Request, scanWait)
+}
+
+func (s *scan) await(class flow.Class, limit time.Duration) (*flow.Reservation, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, limit)
 	defer cancel()
-	memory, err := cfg.Ledger.Await(ctx, class, cfg.ScanBytes+synthetic.ScanBytes)
+	return s.server.cfg.Ledger.Await(ctx, class, s.server.cfg.ScanBytes+synthetic.ScanBytes)
+}
+
+// open starts a turn.
+func (s *scan) open() error {
+	cfg := &s.server.cfg
+	memory, err := s.awaitTurn()
 	if err != nil {
 		return err
 	}

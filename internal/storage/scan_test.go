@@ -176,3 +176,15 @@ func TestTurnsOutlastASlowStart(t *testing.T) {
 		}
 	})
 }
+
+func TestAScanThatGaveWayIsNotLeftBehindRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(time.Millisecond)
+		repair := must(n.cfg.Ledger.Reserve(flow.Bulk, 9<<20))
+		var others sync.WaitGroup
+		others.Go(func() { must(n.cfg.Ledger.Await(t.Context(), flow.Bulk, 3<<20)) })
+		n.read(t.Context(), t, 0, 100, frameBytes)
+		repair.Release()
+		others.Wait()
+	})
+}
