@@ -209,8 +209,8 @@ func (p *Pump) Starved(waited time.Duration, now time.Time) {
 // Stalled is how a source says that its wait has become long. It sends what is at hand.
 func (p *Pump) Stalled() { p.flush() }
 
-// Started reports whether anything has been sent.
-func (p *Pump) Started() bool { return p.started }
+// Started reports whether anything has been sent, or is in a frame, which even a failure sends.
+func (p *Pump) Started() bool { return p.started || p.frame != nil }
 
 // room returns the size of the next frame, which holds at least n bytes, or zero
 // if there is no credit or no memory for it yet.
