@@ -32,7 +32,10 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 	r := in.run
 	limits := flow.WindowLimits{Floor: windowFloor, Max: r.windowLimit(in.rest.Shards), MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
 	if in.rest.Content == stream.Digests {
-		limits.Floor, limits.Max = digestFloor, limits.Max/digestShare
+		limits.Floor = digestFloor
+	}
+	if in.second {
+		limits.Max /= secondShare
 	}
 	window, grant, err := flow.NewWindow(r.account, limits, time.Now())
 	if err != nil {

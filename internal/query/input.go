@@ -24,6 +24,7 @@ type input struct {
 	keyBytes int // required for its cursor
 	// rivals are inputs whose nodes this one must not choose.
 	rivals []*input
+	second bool // it confirms a shard's data
 
 	current *attempt // nil if none is open
 	// node sent the records at hand, or the end of the stream.

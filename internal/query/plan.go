@@ -20,7 +20,9 @@ const (
 	// A tier's windows divide tierWindows by their shards, within these bounds.
 	tierWindows          = 768 << 20
 	windowMin, windowMax = 1 << 20, 8 << 20
-	digestShare          = 4
+	// secondShare divides the window of a shard's second replica. It holds for samples as for
+	// digests, so that a leaf's memory does not depend on how its replicas differ.
+	secondShare = 4
 	// Larger frames save nothing once they go in bursts, and each size fills a pool of its own.
 	frameMax = 128 << 10
 	// windowHorizon outlasts a switch, so one below is rarely felt above.

@@ -77,7 +77,7 @@ func (q *quorum) openFetch(through series.Key) {
 
 // Fetches are the only garbage of a running export, a kilobyte each. Left to Go, they would
 // gather until they matched the windows, and a long export would take twice the memory of a short one.
-const fetchesPerCollection = 1024
+const fetchesPerCollection = 256
 
 func (q *quorum) rest() stream.Request {
 	req := q.req
@@ -89,6 +89,7 @@ func (q *quorum) rest() stream.Request {
 func (q *quorum) pair(req stream.Request, route route) *input {
 	second := q.run.newInput(req, route)
 	second.rivals, q.data.rivals = []*input{q.data}, []*input{second}
+	second.second = true
 	second.start()
 	return second
 }

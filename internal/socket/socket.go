@@ -17,6 +17,11 @@ func LimitUnsent(conn net.Conn, bytes int) {
 	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 }
 
+// LimitSent caps those in flight too, and with them the rate on a long path.
+func LimitSent(conn net.Conn, bytes int) {
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bytes/2) }) // Linux doubles it
+}
+
 // LimitReceived caps the bytes that wait to be read, and with them the rate on a long path.
 func LimitReceived(conn net.Conn, bytes int) {
 	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bytes/2) }) // Linux doubles it

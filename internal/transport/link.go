@@ -72,14 +72,15 @@ func (l *link) connect() {
 const (
 	// unsentBytes waits in the kernel, where an urgent message cannot overtake it.
 	unsentBytes = 256 << 10
-	// nearBytes is the receive buffer on a short path. Linux would grow it until it held whole windows a second time.
-	nearBytes = 1 << 20
+	// nearBytes is each of a socket's buffers on a short path. Linux would grow them until they held whole windows a second time.
+	nearBytes = 512 << 10
 )
 
 // serve runs one of l's connections until the link breaks.
 func (l *link) serve(plain net.Conn, first bool) {
 	if socket.LimitUnsent(plain, unsentBytes); socket.IsNear(plain) {
 		socket.LimitReceived(plain, nearBytes)
+		socket.LimitSent(plain, nearBytes)
 		l.near.Store(true)
 	}
 	conn := quiet.Wrap(plain)

@@ -48,6 +48,7 @@ func (c *conn) pace(n int) {
 			q.fast = true
 			if socket.IsNear(c) {
 				socket.LimitUnsent(c, nearQueueBytes)
+				socket.LimitSent(c, 2*nearQueueBytes)
 			} else {
 				socket.LimitUnsent(c, fastQueueBytes)
 			}
