@@ -45,9 +45,10 @@ Ordinary and large writes are two classes, and not one queue in which small ones
 | A query was known without its times, so that a dashboard's refresh would inherit a place. So did a newcomer with the same selector, and the retry went to the back. | All parameters count. A refresh is a new request. |
 | A query stood in no queue during its try as a small one, for up to 1.25 s. Later ones took what was freed meanwhile. | It queues during the try. |
 | An `ndjson` export was admitted, and then refused the memory of its first long line, after one or more waits of 10 s. Its retry again asked in two steps, and later ones got in between. | Those waits share 3 s. The place records the need, and the retry claims a full line's 2.5 MiB with its floor, or an eighth of all floors if that is less. |
+| With that mended, a retry that had been refused only its floor was admitted beside newcomers, and they all grew their lines piece by piece. | A retry that must wait for a line claims a full one, and gives back the excess after its first line. |
 | A retry used up its place, and only a refusal by a queue gave it back. | Any answer with `Retry-After` does, once the request has been read. |
 
-Two limits remain. An export that has not yet met its long line is admitted without it, and can lose that memory once to one admitted beside it.
+Two limits remain. An export that has not yet met its long line is admitted without it, so one admitted beside it can still be quicker to take memory that is free.
 Claiming a full line for every retry would multiply what a refused `ndjson` export waits for. And when stalled readers hold all connection slots and all floors, a waiter cannot pay for its connection, so there is no queue.
 
 ## Results

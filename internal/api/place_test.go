@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/api"
 	"kestrelgrid.example/sluice/internal/api/apitest"
+	"kestrelgrid.example/sluice/internal/fault"
 	"kestrelgrid.example/sluice/internal/flow"
 	"kestrelgrid.example/sluice/internal/result"
 )
@@ -44,9 +46,8 @@ func TestARequestForOtherTimesTakesNobodysPlace(t *testing.T) {
 	})
 }
 
-func TestARetryIsAdmittedOnlyWithTheLineThatItLacked(t *testing.T) {
-	t.Parallel() // it waits for the memory first
-	data := apitest.Generate(10, result.MaxRun)
+// serveWithPlaces gives every request a place, and keeps it.
+func serveWithPlaces(t *testing.T, data apitest.Data) *apitest.Server {
 	var server *apitest.Server
 	server = apitest.Serve(t, apitest.Options{Data: data, Wrap: func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -55,6 +56,13 @@ func TestARetryIsAdmittedOnlyWithTheLineThatItLacked(t *testing.T) {
 			server.Ledger.KeepPlace(ctx)
 		})
 	}})
+	return server
+}
+
+func TestARetryIsAdmittedOnlyWithTheLineThatItLacked(t *testing.T) {
+	t.Parallel() // it waits for the memory first
+	data := apitest.Generate(10, result.MaxRun)
+	server := serveWithPlaces(t, data)
 	others, _ := server.Ledger.Reserve(flow.Floor, server.Ledger.Limit(flow.Floor)-250<<10)
 	for range 2 {
 		if got := get(t, server); got.StatusCode != http.StatusTooManyRequests || server.Opened.Load() != 1 {
@@ -63,4 +71,19 @@ func TestARetryIsAdmittedOnlyWithTheLineThatItLacked(t *testing.T) {
 	}
 	others.Release()
 	get(t, server).require(t, data)
+}
+
+func TestARetryThatLacksMemoryForALineQueuesForAllOfIt(t *testing.T) {
+	t.Parallel() // it waits for the memory first
+	server := serveWithPlaces(t, apitest.Generate(10, result.MaxRun))
+	others, _ := server.Ledger.Reserve(flow.Floor, server.Ledger.Limit(flow.Floor)-50<<10)
+	defer others.Release()
+	if got := get(t, server); got.StatusCode != http.StatusTooManyRequests || server.Opened.Load() != 0 {
+		t.Fatalf("got %s, and %d queries were admitted", got.Status, server.Opened.Load())
+	}
+	_ = others.Resize(others.Bytes() - 200<<10)
+	var refusal struct{ Error fault.Error }
+	if err := json.Unmarshal(get(t, server).body, &refusal); err != nil || server.Opened.Load() != 1 || refusal.Error.NeededBytes < 2<<20 {
+		t.Errorf("%d queries were admitted, and the refusal is %+v, %v", server.Opened.Load(), refusal, err)
+	}
 }

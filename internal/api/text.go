@@ -54,6 +54,7 @@ type textExport struct {
 	batcher   result.Batcher
 	line      ordered.Line
 	longLines *flow.Reservation // beyond lineBytes
+	longest   int64             // what of that the lines so far have needed
 	refuseAt  time.Time         // the end of firstLineWait, once it has begun
 	end       error             // what ended the batches
 
@@ -97,6 +98,10 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 		return nil
 	}
 	need := int64(lineCopies*runBytes+6*len(key)) - t.lineBytes
+	t.longest = max(t.longest, need)
+	if keep := t.longest + t.longest/4; keep < t.longLines.Bytes() && t.sent.Load() > 0 {
+		_ = t.longLines.Resize(keep) // a retry claimed a full line; shrinking cannot fail
+	}
 	if need <= t.longLines.Bytes() || t.longLines.Resize(need+need/4) == nil {
 		return nil
 	}
@@ -104,7 +109,10 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 	if t.sent.Load() == 0 {
 		t.refuseAt = cmp.Or(t.refuseAt, time.Now().Add(firstLineWait))
 		deadline = t.refuseAt
-		t.Ledger.Foresee(ctx, min(fullLineBytes, t.Ledger.Limit(flow.Floor)/8))
+		full := min(fullLineBytes, t.Ledger.Limit(flow.Floor)/8)
+		if t.Ledger.Foresee(ctx, full); flow.IsRetry(ctx) {
+			need = max(need, full-t.lineBytes) // piece by piece, it would share what is freed with later ones
+		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

@@ -14,6 +14,7 @@ type ticket struct {
 	host        string
 	identified  bool
 	fingerprint uint64
+	returned    bool // it has taken a kept place
 
 	// These are guarded by the ledger's lock.
 	kept     bool
@@ -52,6 +53,12 @@ func (l *Ledger) Identify(ctx context.Context, content ...string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.refused.recall(t)
+}
+
+// IsRetry reports whether Identify gave ctx's request the place of a refused one.
+func IsRetry(ctx context.Context) bool {
+	t := ticketOf(ctx)
+	return t != nil && t.returned
 }
 
 // KeepPlace is for a request that is told to come again. Await does the same for those that it refuses.
@@ -124,7 +131,8 @@ func (r *refused) recall(t *ticket) {
 		r.count--
 	}
 	places := from[t.fingerprint]
-	t.arrival, t.foreseen, from[t.fingerprint] = places[0].arrival, places[0].foreseen, places[1:]
+	t.arrival, t.foreseen, t.returned = places[0].arrival, places[0].foreseen, true
+	from[t.fingerprint] = places[1:]
 	if len(places) == 1 {
 		delete(from, t.fingerprint)
 	}
