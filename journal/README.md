@@ -11,6 +11,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [A witness, or two data streams](witness-or-two-streams.md)
 - [Windows that follow the reader](windows-that-follow-the-reader.md)
 - [Slow readers in crowds](slow-readers-in-crowds.md)
+- [Pacing the starts of queries](pacing-starts.md)
+- [A long export in the memory of a short one](flat-memory.md)
 - [Resampling like PromQL](resampling-like-promql.md)
 
 ## Samples and storage
@@ -21,6 +23,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Logging what was accepted, and a head without postings](logging-what-was-accepted.md)
 - [Joining fragments without decoding them](joining-fragments.md)
 - [Digests by the minute](digests-by-the-minute.md)
+- [Reading a cold disk](reading-a-cold-disk.md)
+- [Sorting new series](sorting-new-series.md)
 
 ## Writes and recovery
 
@@ -46,6 +50,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 - [Running nodes without a supervisor](running-nodes-without-a-supervisor.md)
 - [Connections have slots](connections-have-slots.md)
+- [Renting links](renting-links.md)
+- [Overload in order of arrival](overload-in-order-of-arrival.md)
 - [What a small node can hold](what-a-small-node-can-hold.md)
 - [The collector stays at its default pace](collector-at-its-default-pace.md)
 - [One switch for security](one-switch-for-security.md)
@@ -55,6 +61,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 - [The baseline](baseline.md)
 - [2,841 processes on 32 cores](a-crowded-machine.md)
+- [Quiet sockets, and credit in bursts](quiet-sockets-and-bursts.md)
 - [A small cluster on one machine](a-small-cluster-on-one-machine.md)
 - [What a real network showed](what-a-real-network-showed.md)
 - [A fleet ten times as large](a-fleet-ten-times-as-large.md)

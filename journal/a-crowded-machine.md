@@ -35,7 +35,7 @@ Busy cores are slower cores: the same code costs about a third more when all are
 ## What failed
 
 - **The gain did not carry over.** At full size on 32 cores, the finished commit took 65.6 s against the baseline's 67.0, and 46.4 ns a sample against 48.0. Storage gained 2 ns, and the
-  query tiers nothing. So the single runs on 8 cores overstated timer slack, or the smaller frames gave its gain back; the two were not timed apart at full size. That is the next experiment.
+  query tiers nothing. So the single runs on 8 cores overstated timer slack, or the smaller frames gave its gain back; the two were not timed apart at full size. [The next round](quiet-sockets-and-bursts.md) built both of the cures that this one had dropped.
 - **Credit in bursts** (four frames or half the window), to halve the wake-ups. It slowed the growth of windows and made traffic lumpier. Three simulations failed: a small
   query beside fifty exports took up to 13.5 ms against 9.6, healthy nodes were blamed, and large records cost 115 round trips against a limit of 100. It is in
   "Grant credit in bursts, and fill frames for longer", and was taken out in the next commit.

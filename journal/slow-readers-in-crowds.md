@@ -21,7 +21,6 @@ One run each, on a machine that other work shared, so the rates show a direction
 - **Growing windows at once was a wrong guess.** 64 KiB from the start would prefetch 77 MB for each query on the full tree. At half of what a stream has
   consumed, filling them still took about as much work as the readers got in the first 15 s. It is now a quarter.
 
-## What is left
+## What came later
 
-Opening a query costs each of 2,040 nodes a few hundred microseconds, about 0.7 CPU-seconds in all. So 200 queries that start together hold a 32-core machine
-for 4 s, and a write that arrives then waits as long. Letting the root open only a few bulk queries at a time would spare the write, but it cannot tell them from small ones in advance.
+Rates of 0.9 MB/s for all 1,000 came only with [quiet sockets](quiet-sockets-and-bursts.md). The crowd's arrival, which held a machine for 4 s, is now [paced](pacing-starts.md).

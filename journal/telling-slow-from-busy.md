@@ -30,3 +30,20 @@ Each frame says how long its sender waited for its own inputs, so a parent can t
 - **"False alarms cost one frame."** On a saturated machine they cost 6.2% of all reads. With one processor, the goroutine that writes
   frames did not run until four were queued. So a node could be descheduled holding 5 ms of finished work, look silent, and have it all thrown
   away. Yielding after each frame brought that to 0.6%.
+- **"A node that sends little is slow."** After a trial, the dropped stream's frames could clog a link for long enough that a healthy node was avoided for 30 s, in one simulated run of 300.
+  Blame now needs the whole link to have been slow, and 3,000 runs had none.
+
+## Trials that set off trials
+
+One simulated run in a hundred lost over 10% to a slow leaf, and the trace showed that the slow leaf was gone within 0.2 s. The rest went to healthy nodes. A replica's trial made a dip, the mid took that for a slow leaf,
+the new leaf began with a trial of its own, the mid found it slower and went back, and the old leaf began anew. The table has the time against a healthy run: the median and the worst of 100 to 480 runs.
+
+| Rule | Slow replica | Slow leaf | Slow mid |
+|---|---|---|---|
+| Before | 1.025, 1.10 | 1.036, 1.12 | 1.048, 1.11 |
+| A subtree's trial lasts until it has caught up, for up to 0.6 s a tier | | 1.023, 1.06 | |
+| And a spare within 10% is kept | 1.017, 1.11 | 1.023, 1.06 | 1.10, 1.11 |
+| **And a parent waits one period more for each tier below** | 1.009, 1.02 | 1.015, 1.10 | 1.056, 1.07 |
+| And fruitless trials make the next wait longer | 1.009, 1.02 | 1.015, 1.07 | 1.056, 1.11 |
+
+The last row added a rule for no clear gain. Smoothing the rate over two periods did nothing either. No run of about 950 with the chosen rules passed 1.10.

@@ -24,6 +24,7 @@ Measured on 8 cores with 200 shards, 4 million series. Rows in one group ran on 
 
 Chosen: 0.5 s and 256 KiB. Frames of 1 MiB save up to a tenth of the tiers' CPU, but each size class fills a pool of its own as windows
 grow and shrink, which doubled the memory, and they doubled the false switches. Small queries are the same in all rows, since they never leave the floor.
+With [credit in bursts](quiet-sockets-and-bursts.md), frames later shrank to 128 KiB.
 
 ## The floor
 

@@ -109,11 +109,10 @@ func (p *Pump) patience(waited time.Duration, slowReader bool) time.Duration {
 	return patience
 }
 
-// wait returns when the credit has changed, or on timeout.
-func (p *Pump) wait(timeout <-chan time.Time) error {
+// wait returns when the credit has changed.
+func (p *Pump) wait() error {
 	select {
 	case <-p.out.Credit().Changed():
-	case <-timeout:
 	case <-p.ctx.Done():
 		return context.Cause(p.ctx)
 	}

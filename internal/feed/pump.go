@@ -85,7 +85,7 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 		if _, queued := p.out.Credit().State(); queued == 0 {
 			break
 		}
-		err = p.wait(nil)
+		err = p.wait()
 	}
 	return err
 }
