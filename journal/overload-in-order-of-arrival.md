@@ -65,8 +65,8 @@ Claiming a full line for every retry would multiply what a refused `ndjson` expo
 | A small write (median) | 3.4 (0.006) | 0.6 (0.002) | 1.1 (0.002) |
 | A small query (median) | 6.4 (0.43) | 3.5 (0.30) | 9.8 (0.26) |
 
-The costly queries wait for all before them, since only a few fit at a time. A small query is not quick here, and often takes 2 s or more to its end. Storage nodes were seen to refuse it a scan's memory,
-which other scans and repair held. It probably also waits for the disk, since the cap leaves little page cache.
+The costly queries wait for all before them, since only a few fit at a time. A small query was not quick here, and often took 2 s or more to its end. Storage nodes were seen to refuse it a scan's memory,
+which other scans and repair held. Both waits fell once [scans took turns](scans-take-turns.md).
 
 Writes did not get measurably slower. `sluice-bench write` on 4 shared cores, before and after in turn, in millions of samples a second:
 

@@ -50,7 +50,7 @@ An export of 200,000 one-sample series, and then one of 2 million. Four runs wer
 | 200,000, at rest | 15 to 20 | 10 to 14 | 21 to 22 | 2 to 7 ms |
 | 2 million, at rest | 15 to 18 | 10 to 13 | 26 to 28 | Mostly 4 to 13 ms, at times 40 to 105 |
 
-We put the larger store's slow starts down to merges that still run, and to a page cache that the cap keeps small, but did not show it.
+We put the larger store's slow starts down to merges that still run, and to a page cache that the cap keeps small, but did not show it. Most of the delay went when scans began to [seek to their metrics](scans-take-turns.md).
 
 ## A regular expression costs what it compiles to
 
