@@ -25,6 +25,9 @@ In 75 minutes with 5,671 faults, no sample was lost, doubled, changed or invente
 - The error for a contested sample cut long labels short, so it could not be settled from the error.
 - A draining root could end an ndjson export with half a line before the error.
 
+Later, in 283 minutes with 29,852 faults on one machine, the same held. But the new probe of overload showed that a refused query lost its place in the queue, in 31 of 32 contests:
+when it had a regular expression, and when it waited for the memory of a long ndjson line. After the fix it kept it in 12 of 12.
+
 Refilling one long series is slow: a million samples 15 s apart took 1.7 s of the replica's CPU.
 
 To see that real losses show, all three disks of a shard were rolled back by 3 s under the checker. It reported 4,907 series that lacked saved samples,
@@ -32,6 +35,8 @@ counted over all responses.
 
 ## Wrong guesses
 
+- The overload probe first used only plain exports, and on most servers never saw a contest. Stalled readers use up the connections first, which leaves room for
+  one waiter at most. Queries with a long regular expression fill a server with two to five, so the probe now uses both.
 - Cancelling all clients at the end of a round would have hidden a request that hangs. They now must finish.
 - Two storage nodes without streams once held memory a second after a cancellation. Repair shares that gauge, and was the likely cause,
   but the run had not recorded it. The probe now does, and is made again only if repair fetched data meanwhile and nothing else is busy.
