@@ -38,7 +38,6 @@ type input struct {
 	frame   *flow.Buffer
 	starved bool   // while waiting for frame
 	unread  []byte // of frame
-	ahead   readAhead
 	head    stream.Record
 	last    stream.Record // frame's last record that moves the cursor
 	ended   bool
@@ -81,7 +80,6 @@ func (in *input) peek() (stream.Record, error) {
 			return nil, err
 		}
 	}
-	in.ahead.cover(in.unread)
 	record, unread, err := stream.Cut(in.unread)
 	if err != nil {
 		return nil, fault.New(fault.Internal, "from %s: %v", in.node.Name, err)
@@ -158,7 +156,7 @@ func (in *input) accept(a *attempt, frame *flow.Buffer, err error) {
 		in.drop()
 		return
 	}
-	in.frame, in.unread, in.ahead.cold = frame, frame.Bytes, len(frame.Bytes)
+	in.frame, in.unread = frame, frame.Bytes
 	if grant, due := a.window.Begin(cap(frame.Bytes)); due {
 		a.stream.Grant(grant)
 	}
