@@ -52,6 +52,7 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 - [Connections have slots](connections-have-slots.md)
 - [Renting links](renting-links.md)
 - [Overload in order of arrival](overload-in-order-of-arrival.md)
+- [Scans take turns](scans-take-turns.md)
 - [What a small node can hold](what-a-small-node-can-hold.md)
 - [The collector stays at its default pace](collector-at-its-default-pace.md)
 - [One switch for security](one-switch-for-security.md)

@@ -13,8 +13,8 @@ On half the tree, a write that came then waited 2.2 to 2.9 s, and a ten-series q
 | A fixed number of starts at a time | A small query would stand behind the whole crowd, and a real fleet, where starts cost each machine little, would be slowed for nothing. |
 | **Turns, sized by the storage nodes on the fullest machine** | Chosen. |
 
-Enough turns to keep that machine busy are always in use, and a burst may take eight times as many. A query that proves small passes its turn on. One that proves large does so only if the machine would otherwise idle.
-With one storage node a machine that is 2,048 turns, so a real fleet never waits. A turn lasts 1 s at most, or a query that waits for a dead shard would hold up the rest.
+Enough turns to keep that machine busy are always in use, and a burst may take four times as many. A query that proves small passes its turn on. One that proves large does so only if the machine would otherwise idle.
+With one storage node a machine that is 8,192 turns, so a real fleet never waits. A turn lasts 1 s at most, or a query that waits for a dead shard would hold up the rest.
 
 ## Result
 
@@ -27,3 +27,6 @@ Half the tree, with 200 clients arriving at once:
 | The last client starts after | 3.6 s | 5.2 to 5.9 s |
 
 The price is the last row. For an export that takes hours at 1 MB/s, two seconds are nothing.
+
+Those runs had one turn in use at a time, which we took to be enough for 1,200 nodes. On the full tree it was not: a start is a chain of round trips, so half the cores idled, the last of 200 clients
+began after 9 to 13 s, and it averaged 0.73 to 0.93 MB/s. With three turns it began after 5.3 s and got its full rate, and a write during the arrival took 0.16 s at worst.

@@ -11,9 +11,9 @@ import (
 
 const (
 	// A machine is kept busy by starting streams on so many of its storage nodes.
-	startsPerMachine = 2048
+	startsPerMachine = 8192
 	// startBurst times as many queries as that allows may start together.
-	startBurst = 8
+	startBurst = 4
 	// startTime ends a turn whose query waits for something other than cores.
 	startTime = time.Second
 )
