@@ -52,3 +52,5 @@ Hashing a key eight bytes at a time took it from 140 to 60 ns. The root does tha
 
 Beating the peer's ten requests by its earlier figure takes 0.62 s, a fifth less CPU than now. A server with one input could pass frames on uncopied, but by the profile that is 2%, and only in trees as
 thin as this one. The rest is the price of the tiers.
+
+[Quiet sockets](quiet-sockets-and-bursts.md), a fused decode and sum, and a survey of 20 ms later found that fifth: `--parallel 10` took 0.56 s against the peer's 0.62.

@@ -30,3 +30,6 @@ The price is the last row. For an export that takes hours at 1 MB/s, two seconds
 
 Those runs had one turn in use at a time, which we took to be enough for 1,200 nodes. On the full tree it was not: a start is a chain of round trips, so half the cores idled, the last of 200 clients
 began after 9 to 13 s, and it averaged 0.73 to 0.93 MB/s. With three turns it began after 5.3 s and got its full rate, and a write during the arrival took 0.16 s at worst.
+
+What is left is the steady state of 200 `native` readers: a small query's 99th percentile is 2.4 to 2.7 times its idle one, with 13 of 32 cores busy. Our guess, not confirmed, is that it meets bursts of the crowd's
+240,000 streams, since it must wake every node.

@@ -30,6 +30,7 @@ CPU is in ns a sample, over all roles and the client. Most rows are one or two r
 The frames' CRC-32C runs at 32 GB/s and XXH3 at 120, on hot data. By calculation a swap saves 1.5%, so it was not built.
 
 At full size, three runs each in turn on an older EPYC, these and the [smaller windows](flat-memory.md) took the export from 62.3 s (61.9 to 73.9) to 45.8 (44.9 to 51.9), and the tiers and the client from 20.4 ns to 14.3.
+Two later rounds against the baseline commit gave ratios of 0.60 and 0.79, mostly because the baseline's own time ranged from 53 to 77 s.
 
 ## Raw calls without losing preemption
 
