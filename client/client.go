@@ -9,8 +9,8 @@ import (
 	"errors"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // Config says which servers a Client talks to, and how.

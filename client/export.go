@@ -8,10 +8,10 @@ import (
 	"io"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/fetch"
-	"kestrelgrid.example/sluice/internal/result"
-	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // A Query selects what to export.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/client"
-	"kestrelgrid.example/sluice/internal/api/apitest"
-	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 func connect(t *testing.T, options apitest.Options) (*client.Client, client.Query) {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // A Search picks the series to list, or whose labels to list.

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/client"
-	"kestrelgrid.example/sluice/internal/cluster"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
 // serverURL is the root of the real cluster that the examples use.

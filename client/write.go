@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/prom/writeproto"
-	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // A Series is a run of samples with the same labels.

@@ -5,7 +5,7 @@ small scale (`TestFourTiersOutliveALossInEach`). The rest is simulation and arit
 
 ## Simulated
 
-`go test ./internal/treesim -run Scale -v -scale` runs the real engine and transport on a simulated clock and network, with 2 ms a round trip. It has no
+`go test ./internal/dev/treesim -run Scale -v -scale` runs the real engine and transport on a simulated clock and network, with 2 ms a round trip. It has no
 TLS, disks, writes or limit on CPU, and takes 30 s on 8 cores. One query covers every shard.
 
 | | Today | Three tiers | Four tiers |

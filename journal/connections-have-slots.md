@@ -10,7 +10,7 @@ has already cost two goroutines, a head of up to 128 KiB, and 128 KiB of unread 
 | Put every connection on the ledger | A refusal needs memory just when there is none, and an idle node would show reserved bytes. |
 | **Slots, of which long requests may keep only a part** | The other slots turn over in microseconds. The backlog, which is not charged to the process, is the queue. |
 
-Past their part, requests pay from the ledger, so the slots never refuse what the ledger could hold. `go test ./internal/e2e/operations -run Crowd -full-crowd -v`
+Past their part, requests pay from the ledger, so the slots never refuse what the ledger could hold. `go test ./internal/dev/e2e/operations -run Crowd -full-crowd -v`
 sends 10,000 clients at once: 80% readers that stall, 10% more with 100 KiB of headers, and 10% writers. Nobody was reset or left waiting. One run, on a loaded machine:
 
 | Root | Readers served | Writes saved | All answered after | Peak by the cgroup |

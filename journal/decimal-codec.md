@@ -16,7 +16,7 @@ can't be imported. The format is in [docs/chunk-format.md](../docs/chunk-format.
 ## What real data added
 
 That experiment had only clean decimals and full floats. These sizes are of 1,440 samples, times included,
-from `go test ./internal/chunk -run Sizes -v`:
+from `go test ./internal/model/chunk -run Sizes -v`:
 
 | data | what handles it | bytes |
 |---|---|---|
@@ -67,7 +67,7 @@ and the divider works while the multiplier does. Loops alone, on a faster EPYC t
 | the same with `divideQuickly`'s multiplications | 1.07 |
 
 Even times are also no longer listed unless the caller wants them, neither by the decoder nor by the generator. Decimals skip the test for NaN, and level blocks skip their slope. The format did not change.
-These are medians of `go test ./internal/synthetic -bench Export`, in ns a sample, before and after:
+These are medians of `go test ./internal/storage/synthetic -bench Export`, in ns a sample, before and after:
 
 | data | decode and sum | generate, sum and pack | generate and sum |
 |---|---|---|---|
@@ -80,5 +80,5 @@ Half of what is left of decoding is the checksum itself, at 20 instructions a sa
 
 ## Checks
 
-`go test ./internal/synthetic -bench Export` measures the stages together. The tests of this package and the pinned checksums
-of `internal/reference` also passed on arm64, where the compiler fuses multiplications and additions (run under QEMU, before the loops above).
+`go test ./internal/storage/synthetic -bench Export` measures the stages together. The tests of this package and the pinned checksums
+of `internal/storage/reference` also passed on arm64, where the compiler fuses multiplications and additions (run under QEMU, before the loops above).

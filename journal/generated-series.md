@@ -25,7 +25,7 @@ expression that is an automaton over the digits; using only its literal prefix w
 negation to a full scan. An expression whose automaton would be too large falls back to testing each device.
 
 The selectors and the shard's share take turns to skip ahead. On one of 800 shards, samples included
-(`go test ./internal/synthetic -bench Select`):
+(`go test ./internal/storage/synthetic -bench Select`):
 
 | selector | µs |
 |---|---|

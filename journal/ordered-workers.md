@@ -3,7 +3,7 @@
 One export must reach over a billion samples a second, and a core decodes and checks a quarter of that. Text is ten times dearer. So the
 client, and the root for ndjson, need many cores for one ordered output.
 
-**Chosen: workers that take turns** (`internal/ordered`). A worker takes the next batch and a turn under one lock, encodes into its own
+**Chosen: workers that take turns** (`internal/base/ordered`). A worker takes the next batch and a turn under one lock, encodes into its own
 buffer, and writes when its turn comes. Nothing queues, so memory is the number of workers times a buffer. A batch whose text is larger than
 the buffer, such as CSV with 16 KiB labels, simply waits for its turn and streams. One worker with a 64 KiB buffer is the root's mode for
 slow readers, on the same code. The state after any turn is a checkpoint.
@@ -11,7 +11,7 @@ slow readers, on the same code. The state after any turn is a checkpoint.
 **Not built: a reader, a pool and a writer with queues between.** Each output would have to be whole before it is queued, so the largest
 batch would set the memory.
 
-All figures are from `go test ./internal/export -run '^$' -bench RootToUser`, on a shared and busy 32-core machine, so only the
+All figures are from `go test ./internal/transfer/export -run '^$' -bench RootToUser`, on a shared and busy 32-core machine, so only the
 ratios mean much.
 
 | Change | Before | After |
@@ -46,5 +46,5 @@ would have cost every slow reader megabytes.
 A timestamp and a two-decimal value take 62 to 83 ns with `strconv`. A value is tried as a whole number of millionths, which one division proves
 exact. With digits from multiplications inside a word (the commit "Add the trailer type and fast exact number formatting") the pair took 35 to
 40 ns; with a table of four digits, 24 to 27 ns. For ndjson, a loop that calls nothing takes whole runs of values with up to three decimals, from tables of three digits that hold their own lengths. With a like
-loop for times, the mix went from 17.9 to 12.8 ns a sample, decoding included (`go test ./internal/files -bench NDJSON`), and noise stayed at 58. Full-precision floats still go to `strconv`. Negative zero is written `-0.0`, since Python and others read
+loop for times, the mix went from 17.9 to 12.8 ns a sample, decoding included (`go test ./internal/format/files -bench NDJSON`), and noise stayed at 58. Full-precision floats still go to `strconv`. Negative zero is written `-0.0`, since Python and others read
 `-0` as an integer.

@@ -1,6 +1,6 @@
 # Overload in order of arrival
 
-With all six loads of `internal/e2e/memory` on nodes of 64 MiB, one of 32 writers of 9 MiB, or one of 40 costly queries, could be refused for over two minutes while
+With all six loads of `internal/dev/e2e/memory` on nodes of 64 MiB, one of 32 writers of 9 MiB, or one of 40 costly queries, could be refused for over two minutes while
 its like got through. The test had been loosened to give each crowd one limit of time. Even so, a run on 6 cores took 490 s and failed: an ordinary write never got in.
 
 ## The causes
@@ -53,7 +53,7 @@ Claiming a full line for every retry would multiply what a refused `ndjson` expo
 
 ## Results
 
-`go test ./internal/e2e/memory -v -full -run Together`, one run each, on a machine whose disk and cores were shared with other work. The longest wait of any request, refusals included, in seconds:
+`go test ./internal/dev/e2e/memory -v -full -run Together`, one run each, on a machine whose disk and cores were shared with other work. The longest wait of any request, refusals included, in seconds:
 
 | Load | 2 cores | 6 cores | 16 cores |
 |---|---|---|---|

@@ -5,7 +5,7 @@ tree spends some 22 ns of CPU a sample, which leaves about 8 ns for encoding. An
 
 ## Both sides
 
-Method: `go test ./internal/files -bench Encode -cpu 1`, on 40 stretches of the nightly export (25 million samples), on one core of a shared virtual AMD EPYC. The
+Method: `go test ./internal/format/files -bench Encode -cpu 1`, on 40 stretches of the nightly export (25 million samples), on one core of a shared virtual AMD EPYC. The
 time includes 2.2 to 3.0 ns for decoding the chunks. Other work ran beside it, so ranges are given.
 
 | Writer | mix: bytes | ns | noise: bytes | ns |

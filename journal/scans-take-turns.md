@@ -1,6 +1,6 @@
 # Scans take turns
 
-With all loads of `internal/e2e/memory` on nodes of 64 MiB, a ten-series query, read in two formats, took over a second at the median and up to 34 s. [Fair queues](overload-in-order-of-arrival.md) had not helped it.
+With all loads of `internal/dev/e2e/memory` on nodes of 64 MiB, a ten-series query, read in two formats, took over a second at the median and up to 34 s. [Fair queues](overload-in-order-of-arrival.md) had not helped it.
 
 | Cause | Now |
 |---|---|
@@ -26,7 +26,7 @@ At first a scan that had had a turn stayed in the queue with repair. Exports the
 
 ## Results
 
-`go test ./internal/e2e/memory -v -full -run Together`, on a machine whose disk and cores were shared with other work. Each figure is one run, in seconds:
+`go test ./internal/dev/e2e/memory -v -full -run Together`, on a machine whose disk and cores were shared with other work. Each figure is one run, in seconds:
 
 | | 8 cores, before | 8 cores, after | 2 cores, before | 2 cores, after |
 |---|---|---|---|---|

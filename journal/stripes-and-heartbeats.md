@@ -37,7 +37,7 @@ exports on a saturated machine: a heartbeat can fire between the numbering of a 
 A stripe that is silent behind later frames ends the response even with one root, since asking again beats TCP's back-off. A root that was merely
 descheduled looks the same, so the client first needs an answer from it on another connection.
 
-Longest pause with a second root, over 20 faults each on a small tree and a busy machine (`go test ./internal/e2e/exports -run RootFailover -v -root-faults 20`):
+Longest pause with a second root, over 20 faults each on a small tree and a busy machine (`go test ./internal/dev/e2e/exports -run RootFailover -v -root-faults 20`):
 
 | Fault | Median | Worst |
 |---|---|---|

@@ -1,6 +1,6 @@
 # What a small node can hold
 
-The ledger is only as good as its estimates, and Go's memory limit is soft. `internal/e2e/memory` puts six loads on nodes capped at 64 MiB,
+The ledger is only as good as its estimates, and Go's memory limit is soft. `internal/dev/e2e/memory` puts six loads on nodes capped at 64 MiB,
 alone and then all together. It found several ways to pass the cap, and that [overload was unfair](overload-in-order-of-arrival.md).
 
 ## One core for each 16 MiB

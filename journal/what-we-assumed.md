@@ -44,7 +44,7 @@ queries meet large records at once, some still end with `memory_budget`, and `sl
 
 ## Tests that could not fail
 
-`go test ./internal/treesim -run Mutants -v -mutants` plants six faults. The four that move a cursor by a millisecond,
+`go test ./internal/dev/treesim -run Mutants -v -mutants` plants six faults. The four that move a cursor by a millisecond,
 in an input or a pump, were caught as the tests stood: by 1, 16, 11 and 25 of 300 schedules. The other two were not.
 
 - **A witness that confirms itself.** Inputs already avoid each other's nodes, so the check in `quorum.go` matters only

@@ -15,8 +15,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/bench"
-	"kestrelgrid.example/sluice/internal/cluster"
+	"kestrelgrid.example/sluice/internal/dev/bench"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
 func main() {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/e2e"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func TestMain(m *testing.M) { e2e.Main(m) }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/bench"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/dev/bench"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func (r *runner) export() *cobra.Command {

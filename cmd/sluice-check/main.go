@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/check"
+	"kestrelgrid.example/sluice/internal/dev/check"
 )
 
 func main() {

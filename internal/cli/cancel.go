@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/fetch"
-	"kestrelgrid.example/sluice/internal/status"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 func newCancelCommand() *cobra.Command {

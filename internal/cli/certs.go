@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/auth"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/link/auth"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func newCertsCommand() *cobra.Command {

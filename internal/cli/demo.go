@@ -15,12 +15,12 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/cluster"
-	"kestrelgrid.example/sluice/internal/export"
-	"kestrelgrid.example/sluice/internal/fetch"
-	"kestrelgrid.example/sluice/internal/reference"
-	"kestrelgrid.example/sluice/internal/result"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/reference"
+	"kestrelgrid.example/sluice/internal/transfer/export"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 const (

@@ -3,7 +3,7 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/cluster"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
 func newDownCommand() *cobra.Command {

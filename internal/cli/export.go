@@ -11,14 +11,14 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/api"
-	"kestrelgrid.example/sluice/internal/export"
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/fetch"
-	"kestrelgrid.example/sluice/internal/result"
-	"kestrelgrid.example/sluice/internal/selector"
-	"kestrelgrid.example/sluice/internal/series"
-	"kestrelgrid.example/sluice/internal/stream"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/transfer/export"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 type exportCommand struct {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/api/apitest"
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/result"
-	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 func TestDays(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/client"
-	"kestrelgrid.example/sluice/internal/api"
-	"kestrelgrid.example/sluice/internal/fetch"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // serverFlags are the flags of every command that talks to a cluster.

@@ -9,7 +9,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/files/upload"
+	"kestrelgrid.example/sluice/internal/transfer/upload"
 )
 
 const maxImportRequests = 256

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/cluster"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func newInitCommand() *cobra.Command {

@@ -13,8 +13,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
-	"kestrelgrid.example/sluice/internal/export"
-	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/transfer/export"
 )
 
 // A meter follows an export on standard error: notices, timings, and on a terminal a progress bar.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/node"
-	"kestrelgrid.example/sluice/internal/topology"
 )
 
 func newStorageCommand() *cobra.Command {

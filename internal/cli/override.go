@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/fetch"
-	"kestrelgrid.example/sluice/internal/replica/admin"
+	"kestrelgrid.example/sluice/internal/httpapi/admin"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 func newOverrideCommand() *cobra.Command {

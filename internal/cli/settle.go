@@ -8,9 +8,9 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/replica/admin"
-	"kestrelgrid.example/sluice/internal/replica/quorum"
-	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/httpapi/admin"
+	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 func newSettleCommand() *cobra.Command {

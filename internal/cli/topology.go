@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/cluster"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
 func newTopologyCommand() *cobra.Command {

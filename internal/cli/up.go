@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/cluster"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func newUpCommand() *cobra.Command {

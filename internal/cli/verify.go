@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/files"
-	"kestrelgrid.example/sluice/internal/files/csv"
-	"kestrelgrid.example/sluice/internal/result"
+	"kestrelgrid.example/sluice/internal/format/csv"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/result"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 	"runtime/debug"
 	"sync"
 
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A budget is a node's memory, by use. What it leaves of the whole is for the

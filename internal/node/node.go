@@ -14,12 +14,12 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kestrelgrid.example/sluice/internal/auth"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/node/gate"
-	"kestrelgrid.example/sluice/internal/status"
-	"kestrelgrid.example/sluice/internal/topology"
-	"kestrelgrid.example/sluice/internal/transport"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/httpapi/gate"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/link/auth"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // DefaultDrainTimeout is how long running exports get after SIGTERM.

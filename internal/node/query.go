@@ -3,11 +3,11 @@ package node
 import (
 	"strings"
 
-	"kestrelgrid.example/sluice/internal/api"
-	"kestrelgrid.example/sluice/internal/prom"
+	"kestrelgrid.example/sluice/internal/httpapi/admin"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/prom"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/query"
-	"kestrelgrid.example/sluice/internal/replica/admin"
-	"kestrelgrid.example/sluice/internal/status"
 	"kestrelgrid.example/sluice/internal/write"
 )
 

@@ -9,12 +9,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"kestrelgrid.example/sluice/internal/api"
-	"kestrelgrid.example/sluice/internal/auth"
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/node/gate"
-	"kestrelgrid.example/sluice/internal/status"
-	"kestrelgrid.example/sluice/internal/transport"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/gate"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/link/auth"
+	"kestrelgrid.example/sluice/internal/link/transport"
 )
 
 const (

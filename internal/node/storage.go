@@ -3,11 +3,11 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kestrelgrid.example/sluice/internal/replica"
-	"kestrelgrid.example/sluice/internal/status"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/storage"
-	"kestrelgrid.example/sluice/internal/store"
-	"kestrelgrid.example/sluice/internal/synthetic"
+	"kestrelgrid.example/sluice/internal/storage/replica"
+	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 
 // A storageNode holds one replica of one shard.

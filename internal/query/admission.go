@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/feed"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/selector"
-	"kestrelgrid.example/sluice/internal/stream"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/selector"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/selector"
 )
 
 func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {

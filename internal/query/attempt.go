@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/feed"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/stream"
-	"kestrelgrid.example/sluice/internal/topology"
-	"kestrelgrid.example/sluice/internal/transport"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // An attempt is an input's stream from one node.

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/feed"
-	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
 )
 
 // The window between the root's merge and its client's handler. No network lies

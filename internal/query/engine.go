@@ -14,11 +14,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/feed"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/topology"
-	"kestrelgrid.example/sluice/internal/transport"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // Config is what an Engine needs.

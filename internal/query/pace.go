@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/stream"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (

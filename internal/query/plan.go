@@ -5,12 +5,12 @@ import (
 	"iter"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/feed"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/merge"
-	"kestrelgrid.example/sluice/internal/resample"
-	"kestrelgrid.example/sluice/internal/selector"
-	"kestrelgrid.example/sluice/internal/stream"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/merge"
+	"kestrelgrid.example/sluice/internal/model/resample"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // The sizes of an input's window.

@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/series"
-	"kestrelgrid.example/sluice/internal/stream"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // quorumFloor covers the data window, the witness's, a fetch's, and a united piece.

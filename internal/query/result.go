@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/feed"
-	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
 )
 
 // A Result is a client's query, from its admission to its end.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // spareServers is how many of its neighbours may stand in for a query server.

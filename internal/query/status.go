@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/selector"
-	"kestrelgrid.example/sluice/internal/series"
-	"kestrelgrid.example/sluice/internal/stream"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // What a query can wait for, beside a node.

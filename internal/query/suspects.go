@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A Suspect is a node that new streams avoid for a while.

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"sync"
 
-	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/series"
-	"kestrelgrid.example/sluice/internal/stream"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // unionBytes is the size of a union in use.

@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kestrelgrid.example/sluice/internal/transport"
+	"kestrelgrid.example/sluice/internal/link/transport"
 )
 
 // This file decides when a child is silent or stuck, and pace.go when it is slow.

@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/feed"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/merge"
-	"kestrelgrid.example/sluice/internal/selector"
-	"kestrelgrid.example/sluice/internal/stream"
-	"kestrelgrid.example/sluice/internal/synthetic"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/merge"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 
 const (

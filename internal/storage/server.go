@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/feed"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/selector"
-	"kestrelgrid.example/sluice/internal/stream"
-	"kestrelgrid.example/sluice/internal/synthetic"
-	"kestrelgrid.example/sluice/internal/transport"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 
 // Config is what a Server needs.

@@ -3,8 +3,8 @@ package write
 import (
 	"sync"
 
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // maxBacklog is the most that waits for one replica, however large the server.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"kestrelgrid.example/sluice/internal/replica/wire"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A call is one Write on its way to one replica.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/replica/quorum"
-	"kestrelgrid.example/sluice/internal/replica/wire"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/quorum"
 )
 
 // correctionWait is how long an answer waits for a replica to be corrected.

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/replica/quorum"
-	"kestrelgrid.example/sluice/internal/replica/wire"
-	"kestrelgrid.example/sluice/internal/topology"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (

@@ -3,8 +3,8 @@ package write
 import (
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/replica/wire"
-	"kestrelgrid.example/sluice/internal/store/batch"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/batch"
 )
 
 // A shard's share of a write is split at these limits. They bound what a small

@@ -11,10 +11,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/replica/quorum"
-	"kestrelgrid.example/sluice/internal/series"
-	"kestrelgrid.example/sluice/internal/synthetic"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 
 // What a plan holds for each series, for each sample that it must sort, and for each that repeats a time.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"strings"
 
-	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/series"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // Series is samples to write to one series. They may come in any order and repeat.

@@ -3,7 +3,7 @@ package write
 import (
 	"context"
 
-	"kestrelgrid.example/sluice/internal/flow"
+	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
 // A tab is one write's memory: first what its caller has reserved, and then the ledger's.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/replica/quorum"
-	"kestrelgrid.example/sluice/internal/replica/wire"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/quorum"
 )
 
 // An outcome is the state of one sample for which some replica holds another value.

@@ -12,14 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/chunk"
-	"kestrelgrid.example/sluice/internal/fault"
-	"kestrelgrid.example/sluice/internal/flow"
-	"kestrelgrid.example/sluice/internal/replica/wire"
-	"kestrelgrid.example/sluice/internal/series"
-	"kestrelgrid.example/sluice/internal/store/batch"
-	"kestrelgrid.example/sluice/internal/topology"
-	"kestrelgrid.example/sluice/internal/transport"
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // replicas is a network of storage nodes that never restart. Package replica tests

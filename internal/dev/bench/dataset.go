@@ -1,0 +1,168 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/reference"
+	"kestrelgrid.example/sluice/internal/storage/synthetic"
+)
+
+// The values of the label "source". A constant label does not change the order of series.
+const (
+	generatedSource = "synthetic"
+	storedSource    = "written"
+)
+
+const (
+	minute     = int64(time.Minute / time.Millisecond)
+	dayMinutes = 24 * 60
+)
+
+// A dataset is the series of a benchmark, numbered in key order. Stored series
+// have the generator's labels and values too, but for their source.
+type dataset struct {
+	config     topology.Synthetic
+	fleet      *synthetic.Fleet
+	size       int64
+	source     string
+	start, end int64 // the measured day, both inclusive
+	// holes is the share of the series that lack an hour of that day.
+	holes float64
+}
+
+func newDataset(cfg topology.Synthetic, source string, day time.Time, minutes int64) *dataset {
+	start := day.UnixMilli()
+	return &dataset{config: cfg, fleet: synthetic.NewFleet(cfg), size: cfg.Series, source: source, start: start, end: start + minutes*minute - 1}
+}
+
+const holeMinutes = 60
+
+// withHoles returns d without an hour in a share of its series.
+func (d dataset) withHoles(share float64) *dataset {
+	d.holes = share
+	return &d
+}
+
+// hole returns the hour that a series lacks, if it lacks one.
+func (d *dataset) hole(number int64) (from, to int64, ok bool) {
+	dice := series.Mix(uint64(number) + 1)
+	from = d.start + int64(dice%uint64(d.end+1-d.start))
+	return from, min(from+holeMinutes*minute-1, d.end), float64(dice>>11)/(1<<53) < d.holes
+}
+
+// A cursor computes series of a dataset. What it returns is valid until its next call of the same kind.
+type cursor struct {
+	*dataset
+	day           synthetic.Day
+	keyBuffer     series.Key
+	samplesBuffer chunk.Samples
+}
+
+func (d *dataset) cursor() *cursor { return &cursor{dataset: d} }
+
+func (c *cursor) key(number int64) series.Key {
+	s, key := c.fleet.Series(number), c.keyBuffer[:0]
+	for label := range synthetic.Labels {
+		key = series.AppendField(key, label.String())
+		if label.String() == "source" {
+			key = series.AppendField(key, c.source)
+		} else {
+			key = append(c.fleet.AppendValue(key, s, label), 0)
+		}
+	}
+	c.keyBuffer = key
+	return key
+}
+
+func (c *cursor) samples(number, start, end int64) chunk.Samples {
+	c.samplesBuffer.Reset()
+	s := c.fleet.Series(number)
+	if from, to, ok := c.hole(number); ok {
+		c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, s, start, min(end, from-1))
+		start = max(start, to+1)
+	}
+	c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, s, start, end)
+	return c.samplesBuffer
+}
+
+// add counts the measured day of a series.
+func (c *cursor) add(totals *series.Totals, number int64) {
+	if s := c.samples(number, c.start, c.end); s.Len() > 0 {
+		totals.Add(c.key(number).Hash(), int64(s.Len()), s.Summarize().Sum)
+	}
+}
+
+// totals returns what an export of the measured day must give.
+func (d *dataset) totals(ctx context.Context, match []string) (series.Totals, error) {
+	return reference.CopyTotals(ctx, d.config, d.source, match, d.start, d.end)
+}
+
+// all returns the selector of every series.
+func (d *dataset) all() []string { return []string{fmt.Sprintf("{source=%q}", d.source)} }
+
+// prefixes are the starts of an export.
+type prefixes struct {
+	cursor  *cursor
+	numbers []int64         // of its first series
+	before  []series.Totals // of the series before each
+}
+
+// prefixes covers up to count series.
+func (d *dataset) prefixes(filter selector.Filter, count int64) prefixes {
+	var running series.Totals
+	p := prefixes{cursor: d.cursor()}
+	for n := int64(0); n < d.size && running.Series < count; n++ {
+		if !filter.Matches(p.cursor.key(n)) {
+			continue
+		}
+		before := running
+		if p.cursor.add(&running, n); running != before {
+			p.numbers, p.before = append(p.numbers, n), append(p.before, before)
+		}
+	}
+	return p
+}
+
+// of returns the totals of the first count series, with only so many samples of the last.
+// A series on which replicas differ comes in several pieces, and a client can leave between them.
+func (p prefixes) of(count, lastSamples int64) series.Totals {
+	last := min(int(count), len(p.numbers)) - 1
+	if last < 0 {
+		return series.Totals{}
+	}
+	c, totals := p.cursor, p.before[last]
+	samples := c.samples(p.numbers[last], c.start, c.end)
+	samples = samples.Slice(0, min(samples.Len(), int(lastSamples)))
+	totals.Add(c.key(p.numbers[last]).Hash(), int64(samples.Len()), samples.Summarize().Sum)
+	return totals
+}
+
+// tenSeries returns a selector for one signal of ten devices, from the given
+// series on, and its totals. At the end of a metric it finds fewer.
+func (c *cursor) tenSeries(from int64) (match string, totals series.Totals) {
+	name, phase := bytes.Clone(c.key(from).Get("__name__")), bytes.Clone(c.key(from).Get("phase"))
+	var devices []string
+	for n := from; n < c.size && len(devices) < 10 && bytes.Equal(c.key(n).Get("__name__"), name); n++ {
+		if key := c.key(n); bytes.Equal(key.Get("phase"), phase) {
+			devices = append(devices, string(key.Get("device")))
+			c.add(&totals, n)
+		}
+	}
+	return fmt.Sprintf("%s{source=%q,phase=%q,device=~%q}", name, c.source, phase, strings.Join(devices, "|")), totals
+}
+
+func compile(match []string) (selector.Filter, error) {
+	selectors, err := selector.Parse(match...)
+	if err != nil {
+		return nil, err
+	}
+	return selector.Compile(selectors)
+}

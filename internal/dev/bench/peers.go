@@ -1,0 +1,196 @@
+package bench
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+// A peer is another system that takes remote write, and its ways to export.
+type peer struct {
+	program string
+	args    func(dir, address string) []string
+	// loadMinutes is how far a series may run ahead of the others while it is loaded.
+	loadMinutes int64
+	// compact lists the endpoints that put loaded data into its best form.
+	compact []string
+	formats map[string]peerFormat
+}
+
+type peerFormat struct {
+	// request asks for the dataset's day: all of it, or the plans that a regular expression picks.
+	request func(data *dataset, plans string) fetch.Request
+	count   func(io.Reader) (samples int64, err error)
+}
+
+// victoriaMetrics is the single-node server as Debian 12 packages it, version 1.79.
+func victoriaMetrics() peer {
+	at := func(path, columns string) func(*dataset, string) fetch.Request {
+		return func(data *dataset, plans string) fetch.Request {
+			match := fmt.Sprintf("{source=%q}", data.source)
+			if plans != "" {
+				match = fmt.Sprintf("{plan=~%q}", plans)
+			}
+			values := url.Values{"match[]": {match}, "start": {moment(data.start)}, "end": {moment(data.end)}}
+			if columns != "" {
+				values.Set("format", columns)
+			}
+			return fetch.Form(path, values)
+		}
+	}
+	const columns = "__name__,device,feeder,phase,plan,region,source,vendor,__timestamp__:unix_ms,__value__"
+	return peer{
+		program: "victoria-metrics",
+		args: func(dir, address string) []string {
+			return []string{"-storageDataPath", dir, "-httpListenAddr", address, "-retentionPeriod", "100y", "-search.maxConcurrentRequests", "64"}
+		},
+		loadMinutes: dayMinutes,
+		compact:     []string{"/internal/force_flush", "/internal/force_merge"},
+		formats: map[string]peerFormat{
+			"none":   {at("/api/v1/export/native", ""), countNativeBlocks},
+			"ndjson": {at("/api/v1/export", ""), countJSONLines},
+			"csv":    {at("/api/v1/export/csv", columns), countLines},
+		},
+	}
+}
+
+func prometheus() peer {
+	return peer{
+		program: "prometheus",
+		args: func(dir, address string) []string {
+			return []string{
+				"--storage.tsdb.path", dir, "--web.listen-address", address, "--config.file", os.DevNull,
+				"--web.enable-remote-write-receiver", "--storage.tsdb.retention.time", "100y",
+				"--storage.remote.read-sample-limit", "0", "--storage.remote.read-concurrent-limit", "64",
+			}
+		},
+		loadMinutes: 30, // it refuses samples that are an hour behind its newest
+		formats:     map[string]peerFormat{"none": {remoteRead, countChunkFrames}},
+	}
+}
+
+func remoteRead(data *dataset, plans string) fetch.Request {
+	matcher := &prompb.LabelMatcher{Name: "source", Value: data.source}
+	if plans != "" {
+		matcher = &prompb.LabelMatcher{Type: prompb.LabelMatcher_RE, Name: "plan", Value: plans}
+	}
+	message, _ := (&prompb.ReadRequest{ // a message without unknown fields always marshals
+		Queries:               []*prompb.Query{{StartTimestampMs: data.start, EndTimestampMs: data.end, Matchers: []*prompb.LabelMatcher{matcher}}},
+		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS},
+	}).Marshal()
+	return fetch.Request{Method: http.MethodPost, Path: "/api/v1/read", Body: snappy.Encode(nil, message)}
+}
+
+// maxPeerMessage bounds one line, block or frame of a peer's response.
+const maxPeerMessage = 4 << 20
+
+var errPeerFormat = errors.New("the response is not in the expected format")
+
+// countMessages adds up count over the messages that split cuts a response into.
+func countMessages(body io.Reader, split bufio.SplitFunc, count func([]byte) (int64, error)) (total int64, err error) {
+	scanner := bufio.NewScanner(body)
+	scanner.Buffer(make([]byte, maxPeerMessage), maxPeerMessage)
+	scanner.Split(split)
+	for scanner.Scan() {
+		n, err := count(scanner.Bytes())
+		if err != nil {
+			return 0, err
+		}
+		total += n
+	}
+	return total, scanner.Err()
+}
+
+// prefixed splits messages that follow a header, which gives its own size and the message's.
+func prefixed(header func([]byte) (size int, message uint64)) bufio.SplitFunc {
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		if size, message := header(data); size > 0 && size <= len(data) && message <= uint64(len(data)-size) {
+			return size + int(message), data[size:][:message], nil
+		}
+		if atEOF && len(data) > 0 {
+			return 0, nil, io.ErrUnexpectedEOF
+		}
+		return 0, nil, nil
+	}
+}
+
+func countLines(body io.Reader) (int64, error) {
+	return countMessages(body, bufio.ScanLines, func([]byte) (int64, error) { return 1, nil })
+}
+
+// countJSONLines counts the elements of the last array of each line, its timestamps.
+func countJSONLines(body io.Reader) (int64, error) {
+	return countMessages(body, bufio.ScanLines, func(line []byte) (int64, error) {
+		_, times, ok := bytes.Cut(line, []byte(`],"timestamps":[`))
+		if !ok {
+			return 0, errPeerFormat
+		}
+		return 1 + int64(bytes.Count(times, []byte(","))), nil
+	})
+}
+
+// countNativeBlocks reads a time range, and then names and blocks by turns. A
+// block starts with three varints: its first time, its first value, and its count.
+func countNativeBlocks(body io.Reader) (int64, error) {
+	if _, err := io.CopyN(io.Discard, body, 16); err != nil {
+		return 0, err
+	}
+	split := prefixed(func(data []byte) (int, uint64) {
+		if len(data) < 4 {
+			return 0, 0
+		}
+		return 4, uint64(binary.BigEndian.Uint32(data))
+	})
+	isName := false
+	return countMessages(body, split, func(block []byte) (int64, error) {
+		if isName = !isName; isName {
+			return 0, nil
+		}
+		var field uint64
+		for range 3 {
+			var size int
+			if field, size = binary.Uvarint(block); size <= 0 {
+				return 0, errPeerFormat
+			}
+			block = block[size:]
+		}
+		return int64(uint32(field)), nil
+	})
+}
+
+// countChunkFrames reads frames of a length, a CRC and a message. Each chunk in them starts with its count.
+func countChunkFrames(body io.Reader) (int64, error) {
+	split := prefixed(func(data []byte) (int, uint64) {
+		length, size := binary.Uvarint(data)
+		if size <= 0 {
+			return 0, 0
+		}
+		return size + 4, length
+	})
+	return countMessages(body, split, func(message []byte) (samples int64, err error) {
+		var frame prompb.ChunkedReadResponse
+		if err := frame.Unmarshal(message); err != nil {
+			return 0, err
+		}
+		for _, s := range frame.ChunkedSeries {
+			for _, c := range s.Chunks {
+				if len(c.Data) < 2 {
+					return 0, errPeerFormat
+				}
+				samples += int64(binary.BigEndian.Uint16(c.Data))
+			}
+		}
+		return samples, nil
+	})
+}

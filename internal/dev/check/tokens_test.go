@@ -1,0 +1,38 @@
+package check
+
+import (
+	"log/slog"
+	"net/http"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/check/record"
+)
+
+// A laxServer refuses strangers on all routes but this one.
+type laxServer string
+
+func (open laxServer) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == string(open) {
+		return &http.Response{StatusCode: http.StatusBadRequest, Body: http.NoBody}, nil
+	}
+	return &http.Response{StatusCode: http.StatusUnauthorized, Body: http.NoBody}, nil
+}
+
+func checkerOf(server http.RoundTripper) *checker {
+	silent := slog.New(slog.DiscardHandler)
+	return &checker{
+		cfg: Config{Patience: time.Minute, Token: "secret"}, servers: []string{"http://root"},
+		http: &http.Client{Transport: server}, history: silent, tally: record.NewTally(silent),
+	}
+}
+
+func TestUnguardedRoute(t *testing.T) {
+	for _, open := range []laxServer{"", "/api/v1/write"} {
+		c := checkerOf(open)
+		c.checkTokens(t.Context())
+		if v := c.tally.Verdict(record.Guarded); v.Checks == 0 || (v.Violations > 0) != (open != "") {
+			t.Errorf("with the open route %q, the verdict is %+v", open, v)
+		}
+	}
+}

@@ -1,0 +1,246 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/base/cgroup"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
+)
+
+// A Cluster is a set of real processes that is stopped when its test ends.
+// A method that fails ends the test, so call them from the test's goroutine.
+type Cluster struct {
+	Dir string
+	// URL is the first root's.
+	URL string
+	// HTTP trusts the cluster's certificates, if it has any.
+	HTTP *http.Client
+
+	t testing.TB
+}
+
+// Up starts a new cluster with the given flags of `sluice up`, and waits until it is ready.
+func Up(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	c := New(t)
+	c.Up(flags...)
+	return c
+}
+
+// New returns a folder for a cluster, without starting one.
+func New(t testing.TB) *Cluster {
+	t.Helper()
+	c := &Cluster{Dir: t.TempDir(), t: t}
+	dismiss, err := cluster.DownOnExit(c.Dir, Program(t))
+	c.check(err)
+	t.Cleanup(func() {
+		defer dismiss()
+		if _, err := os.Stat(c.TopologyFile()); err != nil {
+			return
+		}
+		if t.Failed() {
+			c.printLogs()
+		}
+		if out := Finish(t, exec.Command(Program(t), "down", "--dir", c.Dir)); out.Status != 0 {
+			t.Errorf("stopping the cluster: %s", out.Stderr)
+		}
+	})
+	return c
+}
+
+// Up starts the cluster, or starts it again after Down.
+func (c *Cluster) Up(flags ...string) {
+	c.t.Helper()
+	Run(c.t, append([]string{"up", "--dir", c.Dir, "--wait", Patience.String()}, flags...)...).Succeeded()
+	state := c.State()
+	client, err := state.HTTPClient()
+	c.check(err)
+	c.URL, c.HTTP = state.URL, client
+}
+
+// Down stops every node, and keeps the data.
+func (c *Cluster) Down() {
+	c.t.Helper()
+	Run(c.t, "down", "--dir", c.Dir).Succeeded()
+}
+
+// Sluice runs a command that takes --server against the first root.
+func (c *Cluster) Sluice(command string, args ...string) Outcome {
+	c.t.Helper()
+	return Run(c.t, append([]string{command, "--server", c.URL}, args...)...)
+}
+
+// TopologyFile returns the path of the cluster's topology.
+func (c *Cluster) TopologyFile() string { return filepath.Join(c.Dir, cluster.TopologyFile) }
+
+// State returns the present cluster.json.
+func (c *Cluster) State() *cluster.State {
+	c.t.Helper()
+	state, err := cluster.ReadState(c.Dir)
+	c.check(err)
+	return state
+}
+
+// Node returns a node's present entry in cluster.json.
+func (c *Cluster) Node(name string) cluster.Node {
+	c.t.Helper()
+	node := c.State().Node(name)
+	if node == nil {
+		c.t.Fatalf("the cluster has no node %s", name)
+	}
+	return *node
+}
+
+// Signal sends a signal to a running node.
+func (c *Cluster) Signal(name string, sig syscall.Signal) {
+	c.t.Helper()
+	c.check(cluster.Signal(c.Dir, name, sig))
+}
+
+// Kill crashes a node, and waits until it is gone.
+func (c *Cluster) Kill(name string) { c.t.Helper(); c.end(name, syscall.SIGKILL) }
+
+// Stop asks a node to drain, and waits until it is gone.
+func (c *Cluster) Stop(name string) { c.t.Helper(); c.end(name, syscall.SIGTERM) }
+
+// Pause freezes a node, with its connections open.
+func (c *Cluster) Pause(name string) { c.t.Helper(); c.Signal(name, syscall.SIGSTOP) }
+
+// Resume undoes Pause.
+func (c *Cluster) Resume(name string) { c.t.Helper(); c.Signal(name, syscall.SIGCONT) }
+
+func (c *Cluster) end(name string, sig syscall.Signal) {
+	c.t.Helper()
+	c.Signal(name, sig)
+	Eventually(c.t, func() error {
+		if cluster.Running(c.Dir, name) {
+			return fmt.Errorf("%s outlives the signal %q", name, sig)
+		}
+		return nil
+	})
+}
+
+// Start starts a stopped node. It then listens, but may not be ready.
+func (c *Cluster) Start(name string) {
+	c.t.Helper()
+	Run(c.t, "start", "--dir", c.Dir, name).Succeeded()
+}
+
+// Restart crashes a node, starts it, and waits until it is ready.
+func (c *Cluster) Restart(name string) {
+	c.t.Helper()
+	c.Kill(name)
+	c.Start(name)
+	c.AwaitReady(name)
+}
+
+// Wipe deletes the data of a stopped storage node.
+func (c *Cluster) Wipe(name string) {
+	c.t.Helper()
+	if cluster.Running(c.Dir, name) {
+		c.t.Fatalf("%s must be stopped before it is wiped", name)
+	}
+	c.check(os.RemoveAll(c.Node(name).DataDir))
+}
+
+// AwaitReady waits until the named nodes are ready, or all nodes if none is named.
+func (c *Cluster) AwaitReady(names ...string) {
+	c.t.Helper()
+	state := c.State()
+	state.Nodes = c.nodes(names)
+	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
+	defer cancel()
+	c.check(state.AwaitReady(ctx, c.Dir))
+}
+
+// AwaitIdle waits until the named nodes, or all nodes, have no open stream and no reserved memory.
+func (c *Cluster) AwaitIdle(names ...string) {
+	c.t.Helper()
+	for _, n := range c.nodes(names) {
+		Eventually(c.t, func() error { return n.Idle(c.t.Context(), c.HTTP) })
+	}
+}
+
+func (c *Cluster) nodes(names []string) []cluster.Node {
+	c.t.Helper()
+	if len(names) == 0 {
+		return c.State().Nodes
+	}
+	var nodes []cluster.Node
+	for _, name := range names {
+		nodes = append(nodes, c.Node(name))
+	}
+	return nodes
+}
+
+// Metric returns a node's gauge or counter, summed over its labels.
+func (c *Cluster) Metric(name, metric string) float64 {
+	c.t.Helper()
+	metrics, err := c.Node(name).Metrics(c.t.Context(), c.HTTP)
+	c.check(err)
+	value, ok := metrics[metric]
+	if !ok {
+		c.t.Fatalf("%s has no metric %s", name, metric)
+	}
+	return value
+}
+
+// Usage returns a node's memory by its cgroup's figures, and false if the OS gave it no cgroup.
+func (c *Cluster) Usage(name string) (cgroup.Usage, bool) {
+	c.t.Helper()
+	group := c.Node(name).Cgroup
+	if group == "" {
+		return cgroup.Usage{}, false
+	}
+	usage, err := group.Usage()
+	c.check(err)
+	return usage, true
+}
+
+// RequireAlive ends the test if any node is not running, or was ever killed at its memory cap.
+func (c *Cluster) RequireAlive() {
+	c.t.Helper()
+	for _, n := range c.State().Nodes {
+		if usage, _ := c.Usage(n.Name); usage.OOMKills > 0 {
+			c.t.Fatalf("%s was killed at its memory cap", n.Name)
+		}
+		if !cluster.Running(c.Dir, n.Name) {
+			c.t.Fatalf("%s is not running", n.Name)
+		}
+	}
+}
+
+// Log returns all that a node has logged.
+func (c *Cluster) Log(name string) string {
+	c.t.Helper()
+	text, err := os.ReadFile(c.Node(name).Log)
+	c.check(err)
+	return string(text)
+}
+
+func (c *Cluster) printLogs() {
+	state, err := cluster.ReadState(c.Dir)
+	if err != nil {
+		return
+	}
+	for _, n := range state.Nodes {
+		text, _ := os.ReadFile(n.Log)
+		lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+		c.t.Logf("%s's log ends with:\n%s", n.Name, strings.Join(lines[max(0, len(lines)-5):], "\n"))
+	}
+}
+
+func (c *Cluster) check(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}

@@ -1,0 +1,9 @@
+package e2e_test
+
+import (
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+func TestMain(m *testing.M) { e2e.Main(m) }

@@ -1,0 +1,159 @@
+// Package e2e tests the sluice binary from outside, as real processes.
+// Its harness serves the tests of other packages too:
+//
+//	func TestMain(m *testing.M) { e2e.Main(m) }
+//
+//	func TestSomething(t *testing.T) {
+//		t.Parallel()
+//		c := e2e.Up(t, "--shards", "2")
+//		c.Kill("leaf-0")
+//		out := c.Sluice("export", "--match", "up", "--day", "2027-01-03", "--format", "none").Succeeded()
+//	}
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	// The binary is built from this package, so a change there must void cached test results.
+	_ "kestrelgrid.example/sluice/internal/cli"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
+)
+
+// programVariable names a binary to test, such as one from a release archive. Main sets it if it is empty.
+const programVariable = "SLUICE_TEST_PROGRAM"
+
+// Patience is how long the harness waits for anything. It is there to end a hang, not to judge speed.
+const Patience = 2 * time.Minute
+
+// Main builds the binary once, and runs a package's tests. Call it from TestMain.
+func Main(m *testing.M) {
+	if err := runTests(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runTests(m *testing.M) error {
+	// Each test is some twenty processes. The command line, parsed later, can still say otherwise.
+	if err := flag.Set("test.parallel", strconv.Itoa(min(max(runtime.NumCPU()/2, 2), 6))); err != nil {
+		return err
+	}
+	if os.Getenv(programVariable) == "" {
+		dir, err := os.MkdirTemp("", "sluice-e2e-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		program, err := cluster.Build(context.Background(), dir)
+		if err != nil {
+			return err
+		}
+		if err := os.Setenv(programVariable, program); err != nil {
+			return err
+		}
+	}
+	m.Run()
+	return nil
+}
+
+// Program returns the path of the sluice binary.
+func Program(t testing.TB) string {
+	t.Helper()
+	program := os.Getenv(programVariable)
+	if program == "" {
+		t.Fatal("this package's TestMain must call e2e.Main")
+	}
+	return program
+}
+
+// Tool returns the path of an outside program. Without it, the test is skipped, or fails in CI.
+func Tool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skipf("%s is not on PATH", name)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// Command returns a sluice command that is not started yet, and that is killed when the test ends.
+func Command(t testing.TB, args ...string) *exec.Cmd {
+	t.Helper()
+	return exec.CommandContext(t.Context(), Program(t), args...)
+}
+
+// Run runs a sluice command to its end.
+func Run(t testing.TB, args ...string) Outcome {
+	t.Helper()
+	return Finish(t, Command(t, args...))
+}
+
+// Finish runs a prepared command to its end.
+func Finish(t testing.TB, cmd *exec.Cmd) Outcome {
+	t.Helper()
+	var stdout, stderr bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	if err := cmd.Run(); cmd.ProcessState == nil {
+		fmt.Fprintln(&stderr, err)
+	}
+	return Outcome{t: t, args: cmd.Args[1:], Status: cmd.ProcessState.ExitCode(), Stdout: stdout.String(), Stderr: stderr.String()}
+}
+
+// An Outcome is what a command left behind.
+type Outcome struct {
+	Status         int
+	Stdout, Stderr string
+
+	t    testing.TB
+	args []string
+}
+
+// Succeeded ends the test unless the exit status is 0.
+func (o Outcome) Succeeded() Outcome {
+	o.t.Helper()
+	return o.Exited(0)
+}
+
+// Exited ends the test unless the command had the exit status, and said all the phrases on standard error.
+func (o Outcome) Exited(status int, phrases ...string) Outcome {
+	o.t.Helper()
+	if o.Status != status {
+		o.t.Fatalf("sluice %q exited with %d, want %d:\n%s", o.args, o.Status, status, o.Stderr)
+	}
+	for _, phrase := range phrases {
+		if !strings.Contains(o.Stderr, phrase) {
+			o.t.Fatalf("sluice %q did not say %q:\n%s", o.args, phrase, o.Stderr)
+		}
+	}
+	return o
+}
+
+// LastLine returns the last line of standard error, which for an export is its trailer or error.
+func (o Outcome) LastLine() string {
+	text := strings.TrimSpace(o.Stderr)
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}
+
+// Eventually waits until check returns nil, and ends the test with its last error if that outlasts Patience.
+func Eventually(t testing.TB, check func() error) {
+	t.Helper()
+	deadline := time.Now().Add(Patience)
+	for err := check(); err != nil; err = check() {
+		if time.Now().After(deadline) {
+			t.Fatalf("after %v: %v", Patience, err)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+}

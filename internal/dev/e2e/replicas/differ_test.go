@@ -1,0 +1,141 @@
+package replicas_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+// of returns a series with the given pairs of milliseconds and value.
+func of(name string, pairs ...float64) prompb.TimeSeries {
+	s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: name}}}
+	for i := 0; i < len(pairs); i += 2 {
+		s.Samples = append(s.Samples, prompb.Sample{Timestamp: int64(pairs[i]), Value: pairs[i+1]})
+	}
+	return s
+}
+
+func mustSave(t *testing.T, url string, batch ...prompb.TimeSeries) {
+	t.Helper()
+	if err := save(t.Context(), url, batch...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func upOneShard(t *testing.T) *e2e.Cluster {
+	return e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "1", "--hold-repair")
+}
+
+// requireLacks proves that a test has really made the replicas differ.
+func requireLacks(tb testing.TB, c *e2e.Cluster, replica rune, labels []prompb.Label, time int64) {
+	tb.Helper()
+	var pairs []string
+	for _, l := range labels {
+		pairs = append(pairs, fmt.Sprintf("%s=%q", l.Name, l.Value))
+	}
+	out := c.Sluice("settle", "--series", "{"+strings.Join(pairs, ",")+"}", "--timestamp", fmt.Sprint(time)).Succeeded().Stdout
+	if !strings.Contains(out, fmt.Sprintf("-%c: nothing", replica)) || strings.Count(out, "nothing") != 1 {
+		tb.Fatalf("replica %c alone should lack %s at %d:\n%s", replica, pairs, time, out)
+	}
+}
+
+func TestReplicasThatDifferGiveOneAnswer(t *testing.T) {
+	t.Parallel()
+	for _, down := range []string{"none", "storage-0-a", "storage-0-b", "storage-0-c"} {
+		t.Run("down="+down, func(t *testing.T) {
+			t.Parallel()
+			c := upOneShard(t)
+			for replica, missed := range map[rune][]prompb.TimeSeries{
+				'a': {of("merged", 3*minute, 3, 6*minute, 6), of("rolled", 3000, 9), of("cut", 3000, 3)},
+				'b': {of("merged", 1*minute, 1, 4*minute, 4), of("rolled", 1000, 5), of("cut", 1000, 1, 3000, 3)},
+				'c': {of("merged", 2*minute, 2, 5*minute, 5), of("rolled", 2000, 7), of("cut", 1000, 1, 2000, 2)},
+			} {
+				without(c, storage(1, replica), func(url string) { mustSave(t, url, missed...) })
+				requireLacks(t, c, replica, missed[0].Labels, missed[0].Samples[0].Timestamp)
+			}
+			cut := of("cut", 1000, 1, 2000, 2, 3000, 3) // each replica now has it, from other writes
+			mustSave(t, c.URL, cut)
+			if down != "none" {
+				c.Kill(down)
+			}
+
+			merged := of("merged", 1*minute, 1, 2*minute, 2, 3*minute, 3, 4*minute, 4, 5*minute, 5, 6*minute, 6)
+			query := []string{"--match", "merged", "--match", "cut", "--start", "0", "--end", "600", "--format"}
+			want := reference(termOf(merged), termOf(cut))
+			requireExport(t, c, want, append(query, "none")...)
+			for _, format := range []string{"ndjson", "native", "csv", "arrow", "parquet"} {
+				out := filepath.Join(t.TempDir(), "out."+format)
+				requireExport(t, c, want, append(query, format, "--out", out)...)
+				e2e.Run(t, "verify", out).Succeeded()
+			}
+			for agg, value := range map[string]float64{"count": 3, "sum": 21, "max": 9} {
+				requireExport(t, c, reference(termOf(of("rolled", 0, value))),
+					"--match", "rolled", "--start", "0", "--end", "9", "--step", "10", "--agg", agg, "--format", "none")
+			}
+		})
+	}
+}
+
+func TestTwoReplicasDownIsAnErrorThatNamesTheShard(t *testing.T) {
+	t.Parallel()
+	c := upOneShard(t)
+	mustSave(t, c.URL, of("up", 1000, 1))
+	c.Kill("storage-0-a")
+	c.Kill("storage-0-c")
+	response, err := c.HTTP.PostForm(c.URL+"/api/v1/export", url.Values{"match[]": {"up"}, "start": {"0"}, "end": {"9"}, "shard_wait": {"0.2"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(body), `"shards":[0]`) {
+		t.Errorf("an export: %d %s", response.StatusCode, body)
+	}
+	if status, text, err := post(t.Context(), c.URL, of("up", 2000, 1)); status != http.StatusServiceUnavailable || !strings.Contains(text, "shard 0") {
+		t.Errorf("a write: %d %s, %v", status, text, err)
+	}
+}
+
+// At full size: go test ./internal/dev/e2e/replicas -run MissedWrites -v -series 200000
+func TestMissedWritesAreExportedThroughSmallServers(t *testing.T) {
+	t.Parallel()
+	const shards = 4
+	c := e2e.Up(t, "--shards", "4", "--leaves", "4", "--mids", "2", "--memory", "128MiB", "--hold-repair")
+	// In a fifth of the series each replica misses an hour of its own, one of them across midnight.
+	missing := func(n, m int) rune {
+		if hour := (m + 30) / 60; n%5 == 0 && hour >= 11 && hour <= 13 {
+			return 'a' + rune(hour-11)
+		}
+		return 0
+	}
+	began := time.Now()
+	writeGrid(t, c.URL, dayMinutes, func(n, m int) bool { return missing(n, m) == 0 })
+	for _, replica := range "abc" {
+		without(c, storage(shards, replica), func(url string) {
+			writeGrid(t, url, dayMinutes, func(n, m int) bool { return missing(n, m) == replica })
+		})
+	}
+	for i, replica := range "abc" {
+		requireLacks(t, c, replica, gridLabels(0), gridSample(0, (11+i)*60).Timestamp)
+	}
+	t.Logf("written in %v", time.Since(began))
+
+	want := gridReference(dayMinutes)
+	began = time.Now()
+	requireGrid(t, c, want)
+	t.Logf("exported %+v in %v", want, time.Since(began))
+	for _, name := range []string{"root-0", "mid-0", "leaf-1"} {
+		if usage, ok := c.Usage(name); ok {
+			t.Logf("%s: %+v", name, usage)
+		}
+	}
+	c.RequireAlive()
+}

@@ -1,0 +1,246 @@
+package treesim
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query"
+	"kestrelgrid.example/sluice/internal/storage"
+)
+
+// A setup is everything that makes a simulated cluster.
+type setup struct {
+	shape   topology.Shape
+	data    *dataset
+	latency time.Duration
+	rate    float64
+	// ledger is each node's capacity, unless ledgers names another.
+	ledger  int64
+	ledgers map[string]int64
+	// oddCuts makes the replicas cut their pieces at different places.
+	oddCuts bool
+	// work, if set, is how long a replica takes to read a record.
+	work func(node string) time.Duration
+	seed uint64
+}
+
+type cluster struct {
+	setup
+	t        *testing.T
+	topology *topology.Topology
+	fabric   *fabric
+
+	mu        sync.Mutex
+	running   map[string]*process
+	processes []*process // the dead too
+}
+
+// A process is one life of a node.
+type process struct {
+	node    *topology.Node
+	ledger  *flow.Ledger
+	network *transport.Network
+	engine  *query.Engine
+	storage *storage.Server
+}
+
+func (p *process) streams() int {
+	if p.engine != nil {
+		return p.engine.Streams()
+	}
+	return p.storage.Streams()
+}
+
+// startCluster must run inside a synctest bubble.
+func startCluster(t *testing.T, s setup) *cluster {
+	c := &cluster{setup: s, t: t, topology: topology.New(s.shape), fabric: newFabric(s.latency, s.rate), running: map[string]*process{}}
+	for _, node := range c.topology.Nodes {
+		c.start(node.Name)
+	}
+	t.Cleanup(func() {
+		for _, node := range c.topology.Nodes {
+			c.kill(node.Name)
+		}
+		time.Sleep(time.Minute) // for timers and handshakes to run out
+		for _, p := range c.processes {
+			if reserved, streams := p.ledger.Reserved(), p.streams(); reserved != 0 || streams != 0 {
+				t.Errorf("%s leaked %d bytes and %d streams", p.node.Name, reserved, streams)
+			}
+		}
+	})
+	return c
+}
+
+func (c *cluster) start(name string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running[name] != nil {
+		return
+	}
+	node, capacity := c.topology.Node(name), c.ledger
+	if special, ok := c.ledgers[name]; ok {
+		capacity = special
+	}
+	log := slog.New(slog.DiscardHandler)
+	if *replay != 0 {
+		log = slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
+	}
+	p := &process{node: node, ledger: flow.NewLedger(capacity)}
+	p.network = transport.NewNetwork(transport.Config{
+		Topology: c.topology, Self: node, Ledger: p.ledger, Log: log,
+		Dial: func(_ context.Context, to *topology.Node) (net.Conn, error) { return c.dial(name, to.Name) },
+	})
+	if node.Role == topology.Storage {
+		cut := chunk.MaxSamples
+		if c.oddCuts {
+			cut = []int{chunk.MaxSamples, 500, 333}[node.Replica]
+		}
+		p.storage = storage.NewServer(storage.Config{
+			Network: p.network, Ledger: p.ledger, Log: log,
+			Scan: func(req stream.Request, filter selector.Filter) (stream.Source, error) {
+				s := newScan(c.data.replicas[node.Shard][node.Replica], req, filter, cut)
+				if c.work != nil {
+					return labour{s, c.work(name)}, nil
+				}
+				return s, nil
+			},
+		})
+	} else {
+		p.engine = query.NewEngine(query.Config{
+			Topology: c.topology, Self: node, Network: p.network, Ledger: p.ledger, Log: log,
+			Seed: c.seed<<16 + uint64(len(c.processes)) + 1,
+		})
+	}
+	c.running[name], c.processes = p, append(c.processes, p)
+}
+
+// A labour is a scan that takes time.
+type labour struct {
+	stream.Source
+	each time.Duration
+}
+
+func (l labour) Next() (stream.Record, error) {
+	time.Sleep(l.each)
+	return l.Source.Next()
+}
+
+func (c *cluster) dial(from, to string) (net.Conn, error) {
+	time.Sleep(2 * c.latency)
+	p := c.process(to)
+	if p == nil {
+		return nil, errors.New("connection refused")
+	}
+	dialler, listener := c.fabric.connect(from, to)
+	go p.network.Accept(listener)
+	return dialler, nil
+}
+
+// process returns nil for a node that is down.
+func (c *cluster) process(name string) *process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.running[name]
+}
+
+func (c *cluster) kill(name string) {
+	c.mu.Lock()
+	p := c.running[name]
+	delete(c.running, name)
+	c.mu.Unlock()
+	if p != nil {
+		p.network.Close()
+		if p.engine != nil {
+			p.engine.Close()
+		}
+	}
+}
+
+// A mishap begins on a node, and returns what ends it.
+type mishap func(c *cluster, name string) (end func())
+
+func kill(c *cluster, name string) func() {
+	c.kill(name)
+	return func() { c.start(name) }
+}
+
+func drain(c *cluster, name string) func() {
+	if p := c.process(name); p != nil && p.engine != nil {
+		p.engine.Drain()
+	} else if p != nil {
+		p.storage.Drain()
+	}
+	return func() { kill(c, name)() }
+}
+
+func (c *cluster) hold(name string, counts ...map[string]int) func() {
+	add := func(n int) {
+		c.fabric.change(func() {
+			for _, count := range counts {
+				count[name] += n
+			}
+		})
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+func freeze(c *cluster, name string) func() { return c.hold(name, c.fabric.frozen) }
+func deafen(c *cluster, name string) func() { return c.hold(name, c.fabric.deaf) }
+func mute(c *cluster, name string) func()   { return c.hold(name, c.fabric.mute) }
+func cutOff(c *cluster, name string) func() { return c.hold(name, c.fabric.deaf, c.fabric.mute) }
+
+// vanish is a machine's loss: the process is gone, and nobody is told.
+func vanish(c *cluster, name string) func() {
+	reconnect, restart := cutOff(c, name), kill(c, name)
+	return func() { reconnect(); restart() }
+}
+
+func slowBy(factor float64) mishap {
+	return func(c *cluster, name string) func() {
+		c.fabric.change(func() { c.fabric.slow[name] = factor })
+		return func() { c.fabric.change(func() { delete(c.fabric.slow, name) }) }
+	}
+}
+
+func corrupt(c *cluster, name string) func() {
+	c.fabric.change(func() { c.fabric.corrupt[name] = true })
+	return func() { c.fabric.change(func() { delete(c.fabric.corrupt, name) }) }
+}
+
+// busy returns the running nodes that have an open stream, by role.
+func (c *cluster) busy(role topology.Role) (names []string) {
+	for _, node := range c.topology.Nodes {
+		if p := c.process(node.Name); p != nil && node.Role == role && p.streams() > 0 {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// requireIdle checks that every running node, but for the excused, holds nothing.
+func (c *cluster) requireIdle(excused ...string) {
+	c.t.Helper()
+nodes:
+	for _, node := range c.topology.Nodes {
+		for _, name := range excused {
+			if name == node.Name {
+				continue nodes
+			}
+		}
+		if p := c.process(node.Name); p != nil && (p.streams() > 0 || p.ledger.Reserved() > 0) {
+			c.t.Errorf("%s still has %d streams and %d bytes", node.Name, p.streams(), p.ledger.Reserved())
+		}
+	}
+}

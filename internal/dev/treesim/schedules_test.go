@@ -1,0 +1,166 @@
+package treesim
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+var (
+	schedules = flag.Int("schedules", 300, "number of fault schedules")
+	replay    = flag.Uint64("seed", 0, "run only this schedule, with the nodes' logs")
+)
+
+// TestSchedules runs random queries on random trees under random faults. Every
+// outcome must be the reference, the reference less the gaps that it names, or an
+// explicit error after a right beginning. The last two need a shard without a quorum.
+func TestSchedules(t *testing.T) {
+	var mu sync.Mutex
+	outcomes := map[string]int{}
+	t.Cleanup(func() { t.Log(outcomes) })
+	for seed := uint64(1); seed <= max(uint64(*schedules), *replay); seed++ {
+		if *replay != 0 && seed != *replay {
+			continue
+		}
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				outcome := runSchedule(t, seed)
+				mu.Lock()
+				defer mu.Unlock()
+				outcomes[outcome]++
+			})
+		})
+	}
+}
+
+func runSchedule(t *testing.T, seed uint64) (outcome string) {
+	r := rand.New(rand.NewPCG(seed, 1))
+	c := startCluster(t, randomSetup(r, seed))
+	req := randomRequest(r, c.data)
+	harsh := r.IntN(3) == 0
+	if harsh {
+		req.AllowPartial, req.ShardWait = r.IntN(3) > 0, time.Duration(r.IntN(3000))*time.Millisecond
+	}
+
+	t.Logf("%+v, %d series, harsh %v, step %d %s, content %d, after %.60s %d", c.shape, len(c.data.saved), harsh, req.Step, req.Agg, req.Content, req.After.Key, req.After.Time)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	var faults sync.WaitGroup
+	for range r.IntN(4) {
+		own := rand.New(rand.NewPCG(r.Uint64(), 2))
+		faults.Go(func() { c.torment(ctx, own, harsh) })
+	}
+	stallAt, stall, dawdle := r.IntN(40), time.Duration(r.IntN(30))*time.Second, time.Duration(r.IntN(3)*r.IntN(20))*time.Millisecond
+	got, err := c.read(ctx, req, func(frames int) {
+		if time.Sleep(dawdle); frames == stallAt {
+			time.Sleep(stall)
+		}
+	})
+	cancel()
+	faults.Wait()
+
+	if wrong := got.check(c.data.expect(req), err == nil); wrong != nil {
+		t.Errorf("wrong answer: %v (the query ended with %v)", wrong, err)
+	}
+	// A conflict takes all three replicas to settle, so it too may have to wait for one.
+	if err != nil && (!harsh || !fault.Is(err, fault.ShardUnavailable)) {
+		t.Errorf("the query failed: %v", err)
+	}
+	if len(got.gaps) > 0 && !req.AllowPartial {
+		t.Errorf("gaps %v that nobody allowed", got.gaps)
+	}
+	time.Sleep(11 * time.Second) // a lease
+	c.requireIdle()
+	switch {
+	case err != nil:
+		return "error"
+	case len(got.gaps) > 0:
+		return "partial"
+	default:
+		return "complete"
+	}
+}
+
+func randomSetup(r *rand.Rand, seed uint64) setup {
+	shape := topology.Shape{Shards: 1 + r.IntN(6)}
+	for range r.IntN(4) {
+		shape.Tiers = append(shape.Tiers, 1+r.IntN(4))
+	}
+	shape.Tiers = append(shape.Tiers, 1+r.IntN(2))
+	return setup{
+		shape: shape, data: randomDataset(r, shape.Shards), seed: seed, oddCuts: r.IntN(4) == 0,
+		latency: time.Duration(50+r.IntN(5000)) * time.Microsecond, rate: float64(1+r.IntN(8)) * 1e6,
+		// The smallest leaves nothing for windows to grow into.
+		ledger: []int64{12 << 20, 30 << 20, 1 << 30}[r.IntN(3)],
+	}
+}
+
+func randomRequest(r *rand.Rand, d *dataset) stream.Request {
+	req := everything()
+	if r.IntN(3) == 0 {
+		req.Selectors = []selector.Selector{{{Name: "odd", Value: "1"}}}
+	}
+	switch r.IntN(8) {
+	case 0:
+		req.Content = stream.Keys
+	case 1:
+		req.Start, req.End = 0, 2*chunk.Window
+		req.Step, req.Agg = 20000+r.Int64N(500000), []stream.Agg{"", "sum", "count"}[r.IntN(3)]
+	case 2:
+		req.Start = r.Int64N(chunk.Window)
+		req.End = req.Start + r.Int64N(chunk.Window)
+	}
+	if n := len(d.saved); n > 0 && r.IntN(4) == 0 {
+		s := d.saved[r.IntN(n)/2]
+		req.After = series.Cursor{Key: s.key, Time: s.Times[r.IntN(s.Len())]}
+		req.Through = d.saved[n-1-r.IntN(n)/2].key
+	}
+	return req
+}
+
+// torment afflicts one node after another. Unless it is harsh, it keeps to one
+// replica of each shard, spares the roots all but death, and ends within the shard wait.
+func (c *cluster) torment(ctx context.Context, r *rand.Rand, harsh bool) {
+	pause := func(longest time.Duration) bool {
+		select {
+		case <-time.After(time.Duration(r.Int64N(int64(longest)))):
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	mishaps := []mishap{kill, drain, freeze, deafen, mute, cutOff, vanish, slowBy(10), slowBy(50), corrupt}
+	for i := 0; i < 8 && pause(150*time.Millisecond); i++ {
+		node, afflict := c.topology.Nodes[r.IntN(len(c.topology.Nodes))], mishaps[r.IntN(len(mishaps))]
+		victims, longest := []string{node.Name}, []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 5 * time.Second}[r.IntN(3)]
+		switch replicas := c.topology.Replicas(node.Shard); {
+		case node.Role == topology.Root:
+			afflict = kill
+		case node.Role == topology.Storage && harsh:
+			victims, longest = append(victims, replicas[(node.Replica+1)%3].Name), 4*longest
+		case node.Role == topology.Storage:
+			victims[0] = replicas[(int(c.seed)+node.Shard)%3].Name
+		}
+		var ends []func()
+		for _, name := range victims {
+			ends = append(ends, afflict(c, name))
+		}
+		pause(longest)
+		for _, end := range ends {
+			end()
+		}
+	}
+}

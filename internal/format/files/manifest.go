@@ -1,0 +1,106 @@
+// Package files reads exports back, whatever their format, and proves them whole.
+package files
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+const (
+	manifestVersion = 1
+	// folderManifest starts with an underscore, so that Spark and pyarrow pass over it.
+	folderManifest = "_manifest.json"
+	manifestSuffix = ".manifest.json"
+)
+
+// A Manifest says what an export was asked for, and what it must hold.
+type Manifest struct {
+	Version      int            `json:"version"` // set by Save
+	Format       string         `json:"format"`
+	Compression  string         `json:"compression,omitempty"`
+	Query        Query          `json:"query"`
+	LabelColumns []string       `json:"label_columns,omitempty"`
+	PlainValues  bool           `json:"plain_values,omitempty"`
+	Trailer      result.Trailer `json:"trailer"`
+	Files        []table.File   `json:"files"`
+}
+
+// A Query is what an export was asked for. Times are in milliseconds.
+type Query struct {
+	Match  []string `json:"match"`
+	Start  int64    `json:"start_ms"`
+	End    int64    `json:"end_ms"` // inclusive
+	Step   int64    `json:"step_ms,omitempty"`
+	Agg    string   `json:"agg,omitempty"`
+	Shards []int    `json:"shards,omitempty"`
+	// After and Through bound one part of a job that was split by key: it holds the
+	// series after the first, up to and with the second. Empty means no bound.
+	After   series.Key `json:"after,omitempty"`
+	Through series.Key `json:"through,omitempty"`
+	// AfterTime is set if the export begins inside the series After, after this time.
+	AfterTime *int64 `json:"after_time,omitempty"`
+}
+
+// ManifestPath returns where the manifest of the export at path lies: inside a
+// folder, or beside a file.
+func ManifestPath(path string) string {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return filepath.Join(path, folderManifest)
+	}
+	return path + manifestSuffix
+}
+
+// Save writes m to path, whole or not at all.
+func (m Manifest) Save(path string) error {
+	m.Version = manifestVersion
+	text, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	file, err := os.Create(path + ".tmp")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(text, '\n'))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return os.Rename(file.Name(), path)
+}
+
+// LoadManifest reads what Save wrote.
+func LoadManifest(path string) (*Manifest, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	m, err := parseManifest(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}
+
+func parseManifest(text []byte) (*Manifest, error) {
+	var outline struct {
+		Version int
+		Trailer *json.RawMessage
+	}
+	switch err := json.Unmarshal(text, &outline); {
+	case err != nil:
+		return nil, err
+	case outline.Version != manifestVersion:
+		return nil, fmt.Errorf("the manifest is in version %d, and this program reads version %d", outline.Version, manifestVersion)
+	case outline.Trailer == nil:
+		return nil, errors.New("the manifest has no trailer")
+	}
+	m := new(Manifest)
+	return m, json.Unmarshal(text, m)
+}

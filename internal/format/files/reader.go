@@ -1,0 +1,208 @@
+package files
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+
+	"kestrelgrid.example/sluice/internal/format/arrow"
+	"kestrelgrid.example/sluice/internal/format/csv"
+	"kestrelgrid.example/sluice/internal/format/native"
+	"kestrelgrid.example/sluice/internal/format/ndjson"
+	"kestrelgrid.example/sluice/internal/format/parquet"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+const (
+	gzipMagic      = "\x1f\x8b"
+	zstdMagic      = "\x28\xb5\x2f\xfd"
+	arrowFileMagic = "ARROW1\x00\x00" // a stream follows it
+	byteOrderMark  = "\ufeff"
+
+	sniffBytes    = 64
+	maxZstdWindow = 128 << 20
+)
+
+// runs is what each format's reader does. Next returns the next samples of one
+// series, which are valid until the next call, and io.EOF at the end.
+type runs interface {
+	Next() (series.Key, chunk.Samples, error)
+}
+
+// A Reader reads an export in any format, or a CSV file, as one stream of samples.
+// The content decides the format, and not the name.
+type Reader struct {
+	runs
+	// Name is the path, for messages.
+	Name string
+	// Manifest is nil if there is none.
+	Manifest *Manifest
+
+	// exported says that the input began as an export, so that it is not whole without a trailer.
+	exported bool
+	dir      string
+	closers  []io.Closer
+}
+
+// Open opens a file or a folder of Parquet files, and its manifest.
+func Open(path string, dialect csv.Dialect) (*Reader, error) {
+	r := &Reader{Name: path, dir: filepath.Dir(ManifestPath(path))}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	r.closers = append(r.closers, file)
+	if err := r.open(file, dialect); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
+// NewReader reads a stream, in any format but Parquet.
+func NewReader(name string, stream io.Reader, dialect csv.Dialect) (*Reader, error) {
+	r := &Reader{Name: name}
+	if err := r.openStream(stream, dialect); err != nil {
+		r.Close()
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return r, nil
+}
+
+// Close closes what Open opened.
+func (r *Reader) Close() {
+	for _, closer := range r.closers {
+		closer.Close()
+	}
+}
+
+func (r *Reader) open(file *os.File, dialect csv.Dialect) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if r.Manifest, err = LoadManifest(ManifestPath(r.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if info.IsDir() {
+		names, err := file.Readdirnames(0)
+		r.exported = true
+		r.openParquet(partPaths(r.Name, names))
+		return err
+	}
+	var head [len(parquet.Magic)]byte
+	if _, err := file.ReadAt(head[:], 0); err == nil && string(head[:]) == parquet.Magic {
+		r.openParquet([]string{r.Name})
+		return nil
+	}
+	return r.openStream(file, dialect)
+}
+
+func (r *Reader) openParquet(paths []string) {
+	parts := &parts{paths: paths}
+	r.runs, r.closers = parts, append(r.closers, parts)
+}
+
+func (r *Reader) openStream(stream io.Reader, dialect csv.Dialect) error {
+	in, head, err := peek(stream)
+	if err != nil {
+		return err
+	}
+	if plain, err := decompress(in, head); err != nil {
+		return err
+	} else if plain != nil {
+		r.closers = append(r.closers, plain)
+		if in, head, err = peek(plain); err != nil {
+			return err
+		}
+	}
+	skip := func(prefix string) io.Reader {
+		if strings.HasPrefix(head, prefix) {
+			_, _ = in.Discard(len(prefix)) // it has been peeked at
+		}
+		return in
+	}
+	switch {
+	case strings.HasPrefix(head, parquet.Magic):
+		return errors.New("a Parquet file can't be read from a pipe, or compressed as a whole")
+	case strings.HasPrefix(head, native.Magic):
+		r.runs, r.exported = native.NewReader(in), true
+	case regexp.MustCompile(`^\x{feff}?\s*\{\s*"`).MatchString(head):
+		r.runs, r.exported = ndjson.NewReader(skip(byteOrderMark)), true
+	case strings.HasPrefix(head, arrow.Magic) || strings.HasPrefix(head, arrowFileMagic):
+		batches, err := arrow.NewReader(skip(arrowFileMagic))
+		if err != nil {
+			return err
+		}
+		r.runs, r.exported = batches, batches.Exported()
+	default:
+		r.runs, err = csv.NewReader(in, dialect)
+	}
+	return err
+}
+
+func peek(stream io.Reader) (*bufio.Reader, string, error) {
+	in := bufio.NewReaderSize(stream, 256<<10)
+	head, err := in.Peek(sniffBytes)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return in, string(head), err
+}
+
+// decompress returns nil if the stream is not compressed.
+func decompress(stream io.Reader, head string) (io.ReadCloser, error) {
+	switch {
+	case strings.HasPrefix(head, gzipMagic):
+		return gzip.NewReader(stream)
+	case strings.HasPrefix(head, zstdMagic):
+		decoder, err := zstd.NewReader(stream, zstd.WithDecoderMaxWindow(maxZstdWindow))
+		if err != nil {
+			return nil, err
+		}
+		return decoder.IOReadCloser(), nil
+	}
+	return nil, nil
+}
+
+// Exported reports whether the input claims to be an export, which can be verified.
+func (r *Reader) Exported() bool { return r.exported || r.Manifest != nil }
+
+// CSV returns the reader of a CSV input, or nil.
+func (r *Reader) CSV() *csv.Reader {
+	rows, _ := r.runs.(*csv.Reader)
+	return rows
+}
+
+// trailer returns what the input says that it holds, once Next has returned io.EOF.
+func (r *Reader) trailer() (trailer result.Trailer, err error) {
+	switch runs := r.runs.(type) {
+	case interface{ Trailer() result.Trailer }:
+		trailer = runs.Trailer()
+	case *arrow.Reader:
+		if runs.Trailer() == "" {
+			return trailer, errors.New("the stream has no trailer: it was cut short, or written by another program")
+		}
+		if err := trailer.UnmarshalJSON([]byte(runs.Trailer())); err != nil {
+			return trailer, fmt.Errorf("reading the trailer: %w", err)
+		}
+	default:
+		return r.Manifest.Trailer, nil // checkFiles has made sure that there is one
+	}
+	if r.Manifest != nil && !bytes.Equal(trailer.Line(), r.Manifest.Trailer.Line()) {
+		return trailer, fmt.Errorf("its trailer is not the one in %s, which may belong to another export", ManifestPath(r.Name))
+	}
+	return trailer, nil
+}

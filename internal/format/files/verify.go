@@ -1,0 +1,186 @@
+package files
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/format/arrow"
+	"kestrelgrid.example/sluice/internal/format/csv"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A Verified export holds exactly what its trailer says, in order.
+type Verified struct {
+	Name    string
+	Trailer result.Trailer
+	// Query is nil for an export without a manifest.
+	Query *Query
+}
+
+// VerifyAll verifies the exports at paths on all cores. A row group of Parquet is
+// read by one core, and so is a whole file of any other format.
+func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
+	cores := make(cores, runtime.GOMAXPROCS(0))
+	verified, errs := make([]Verified, len(paths)), make([]error, len(paths))
+	var exports errgroup.Group // without a context, so that every bad export is named
+	exports.SetLimit(cap(cores))
+	for i, path := range paths {
+		exports.Go(func() error {
+			var r *Reader
+			if r, errs[i] = Open(path, csv.Dialect{}); errs[i] == nil {
+				defer r.Close()
+				verified[i], errs[i] = r.verify(func(s *span) error { return r.sumUp(ctx, cores, s) })
+			}
+			return nil
+		})
+	}
+	_ = exports.Wait() // the errors are in errs
+	return verified, errors.Join(errs...)
+}
+
+// Verify reads r to its end, and shows each run to visit, if that is not nil.
+// Runs are in order when they are shown, but are known to be right only at the end.
+func (r *Reader) Verify(ctx context.Context, visit Visitor) (Verified, error) {
+	return r.verify(func(s *span) error { return s.read(ctx, r, visit) })
+}
+
+// Visit is Verify without any check.
+func (r *Reader) Visit(ctx context.Context, visit Visitor) error {
+	if err := each(ctx, r, visit); err != nil {
+		return fmt.Errorf("%s: %w", r.Name, err)
+	}
+	return nil
+}
+
+func (r *Reader) verify(sumUp func(*span) error) (v Verified, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%s: %w", r.Name, err)
+		}
+	}()
+	var s span
+	if err := r.checkFiles(); err != nil {
+		return v, err
+	}
+	if err := sumUp(&s); err != nil {
+		return v, err
+	}
+	v.Name = r.Name
+	if v.Trailer, err = r.trailer(); err != nil {
+		return v, err
+	}
+	if got, want := s.totals(), v.Trailer.Totals; got != want {
+		return v, fmt.Errorf("it holds %d series and %d samples with the checksum %016x, but its trailer says %d, %d and %016x",
+			got.Series, got.Samples, got.Checksum, want.Series, want.Samples, want.Checksum)
+	}
+	if r.Manifest == nil {
+		return v, nil
+	}
+	v.Query = &r.Manifest.Query
+	return v, v.Query.check(&s)
+}
+
+// checkFiles finds what is wrong without reading a sample. A file that the
+// manifest doesn't list is wrong too, since other programs would read it.
+func (r *Reader) checkFiles() error {
+	parts, isParquet := r.runs.(*parts)
+	_, isArrow := r.runs.(*arrow.Reader)
+	switch {
+	case r.Manifest == nil && (isArrow || !isParquet && r.CSV() == nil):
+		return nil // the trailer is inside
+	case r.Manifest == nil && isParquet && r.exported:
+		return fmt.Errorf("there is no %s: the export was not finished, or the folder is not an export", folderManifest)
+	case r.Manifest == nil && isParquet:
+		return errors.New("one Parquet file has no trailer; name the folder of its export")
+	case r.Manifest == nil:
+		return fmt.Errorf("a CSV file's trailer lies beside it, and there is no %s", filepath.Base(r.Name)+manifestSuffix)
+	case !isParquet:
+		return nil // it may have been renamed or compressed since
+	}
+	for _, path := range parts.paths {
+		if !slices.ContainsFunc(r.Manifest.Files, func(f table.File) bool { return f.Name == filepath.Base(path) }) {
+			return fmt.Errorf("%s is not in the manifest", filepath.Base(path))
+		}
+	}
+	for _, file := range r.Manifest.Files {
+		if err := file.Check(r.dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// check reports samples that q did not ask for.
+func (q *Query) check(s *span) error {
+	switch {
+	case s.first.IsZero():
+	case s.minTime < q.Start || s.maxTime > q.End:
+		return fmt.Errorf("its samples run from %s to %s, outside the manifest's range of time", formatTime(s.minTime), formatTime(s.maxTime))
+	case series.After(q.After, q.AfterTime).Covers(s.first):
+		return fmt.Errorf("%v lies before the manifest's range of keys", s.first.Key)
+	case len(q.Through) > 0 && bytes.Compare(s.last.Key, q.Through) > 0:
+		return fmt.Errorf("%v lies after the manifest's range of keys", s.last.Key)
+	}
+	return nil
+}
+
+// cores has a place for each stretch that is being read.
+type cores chan struct{}
+
+func (c cores) run(work func() error) error {
+	c <- struct{}{}
+	defer func() { <-c }()
+	return work()
+}
+
+func (r *Reader) sumUp(ctx context.Context, cores cores, whole *span) error {
+	parts, isParquet := r.runs.(*parts)
+	if !isParquet {
+		return cores.run(func() error { return whole.read(ctx, r, nil) })
+	}
+	for _, path := range parts.paths {
+		if err := sumUpPart(ctx, cores, path, whole); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sumUpPart(ctx context.Context, cores cores, path string, whole *span) error {
+	part, err := openPart(path)
+	if err != nil {
+		return err
+	}
+	defer part.file.Close()
+	spans := make([]span, part.RowGroups())
+	groups, ctx := errgroup.WithContext(ctx)
+	groups.SetLimit(cap(cores))
+	for i := range spans {
+		groups.Go(func() error {
+			group := part.RowGroup(i)
+			defer group.Close()
+			if err := cores.run(func() error { return spans[i].read(ctx, group, nil) }); err != nil {
+				return part.errorIn(i, err)
+			}
+			return nil
+		})
+	}
+	if err := groups.Wait(); err != nil {
+		return err
+	}
+	for i := range spans {
+		if err := whole.join(&spans[i]); err != nil {
+			return part.errorIn(i, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+// Package native is the public binary form of a result, on the wire and in files:
+// the tree's own records in checked frames. docs/formats.md specifies it.
+package native
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
+
+const (
+	// Magic begins every stream and file. The version follows it, as one byte.
+	Magic = "\x89SLUICE"
+	// Preamble is Magic and the version that this package reads and writes.
+	Preamble = Magic + "\x01"
+	// ContentType is the format's media type.
+	ContentType = "application/vnd.sluice.native"
+
+	// HeartbeatInterval is how often an idle stream shows that its server lives.
+	HeartbeatInterval = 100 * time.Millisecond
+	// MaxStripes is how many connections one stream may use.
+	MaxStripes = 12
+)
+
+// The HTTP headers that go with a native stream.
+const (
+	// HeartbeatHeader, on a request, asks for "102 Processing" as a heartbeat until the status is known.
+	HeartbeatHeader = "Sluice-Heartbeat"
+	// StripeHeader, on a response, holds the id with which more connections can join it.
+	StripeHeader = "Sluice-Stripe"
+	// ClusterHeader, on a response, names the cluster.
+	ClusterHeader = "Sluice-Cluster"
+)
+
+// Kind says what a frame holds.
+type Kind uint32
+
+const (
+	// Records holds whole stream records.
+	Records Kind = iota + 1
+	// Heartbeat is empty. It bears the number of the next frame, and takes none itself.
+	Heartbeat
+	// End holds the trailer or the error, as a line of JSON. It is the last frame.
+	End
+)
+
+const (
+	// HeaderBytes is the size of a frame without its payload.
+	HeaderBytes = 20
+	atLength    = 4
+	atSequence  = 8
+	atCRC       = 16
+
+	maxRecordsBytes = flow.MaxBuffer
+	maxEndBytes     = 64 << 20
+)
+
+var (
+	le         = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+	// ErrForeign means that the data begins with another preamble.
+	ErrForeign = errors.New("the data is not in Sluice's native format")
+	// ErrDamaged means that bytes were changed on their way.
+	ErrDamaged = errors.New("a frame is damaged")
+)
+
+// AppendHeader appends the header that goes before payload.
+func AppendHeader(dst []byte, kind Kind, sequence uint64, payload []byte) []byte {
+	start := len(dst)
+	dst = le.AppendUint32(dst, uint32(kind))
+	dst = le.AppendUint32(dst, uint32(len(payload)))
+	dst = le.AppendUint64(dst, sequence)
+	return le.AppendUint32(dst, checksum(dst[start:], payload))
+}
+
+// AppendFrame appends a whole frame.
+func AppendFrame(dst []byte, kind Kind, sequence uint64, payload []byte) []byte {
+	return append(AppendHeader(dst, kind, sequence, payload), payload...)
+}
+
+func checksum(header, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(header, castagnoli), castagnoli, payload)
+}
+
+// A Frame is a frame that has been read and checked.
+type Frame struct {
+	Kind     Kind
+	Sequence uint64
+	// Records is the payload of that kind. The frame's holder releases it.
+	Records *flow.Buffer
+	// Ending is the payload of an End frame, for result.ParseEnding.
+	Ending []byte
+}
+
+// ReadPreamble reads the start of a stream.
+func ReadPreamble(r io.Reader) error {
+	var preamble [len(Preamble)]byte
+	if _, err := io.ReadFull(r, preamble[:]); err != nil {
+		return cut(err)
+	}
+	if string(preamble[:len(Magic)]) != Magic {
+		return ErrForeign
+	}
+	if string(preamble[:]) != Preamble {
+		return fmt.Errorf("%w: it is in version %d, and this program reads version %d", ErrForeign, preamble[len(Magic)], Preamble[len(Magic)])
+	}
+	return nil
+}
+
+// ReadFrame reads the next frame. It returns io.EOF only between two frames.
+func ReadFrame(r io.Reader) (Frame, error) {
+	var header [HeaderBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return Frame{}, err
+	}
+	frame := Frame{Kind: Kind(le.Uint32(header[:])), Sequence: le.Uint64(header[atSequence:])}
+	var payload []byte
+	switch length := le.Uint32(header[atLength:]); {
+	case frame.Kind == Records && length <= maxRecordsBytes:
+		frame.Records = flow.NewBuffer(int(length))
+		frame.Records.Bytes = frame.Records.Bytes[:length]
+		payload = frame.Records.Bytes
+	case frame.Kind == End && length <= maxEndBytes:
+		frame.Ending = make([]byte, length)
+		payload = frame.Ending
+	case frame.Kind != Heartbeat || length != 0:
+		return Frame{}, fmt.Errorf("%w: it claims kind %d and %d bytes", ErrDamaged, frame.Kind, length)
+	}
+	if _, err := io.ReadFull(r, payload); err != nil {
+		return Frame{}, cut(err)
+	}
+	if checksum(header[:atCRC], payload) != le.Uint32(header[atCRC:]) {
+		return Frame{}, fmt.Errorf("%w: its CRC does not match", ErrDamaged)
+	}
+	return frame, nil
+}
+
+func cut(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}

@@ -1,0 +1,173 @@
+package parquet
+
+import (
+	"github.com/parquet-go/parquet-go/format"
+
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+const (
+	// BlockSamples is the number of samples that makes a good row group.
+	BlockSamples = 1 << 20
+	// pageSamples is where a page of samples ends.
+	pageSamples = 16 << 10
+	// longRun is the number of timestamps that are worth a page of their own.
+	longRun = 256
+	// blockBytes holds a row group of values that don't compress. Buffers get that
+	// size at once: pages cost nothing until used, and growing by steps would use many.
+	blockBytes = 9 * BlockSamples
+)
+
+// An Encoder makes blocks of one row group. It works by the run of samples and
+// not by the row: only timestamps and values cost anything for each sample.
+type Encoder struct {
+	labelColumns table.Columns
+	runs         table.Runs
+	times        timeColumn
+	values       valueColumn
+	stale        staleColumn
+	labels, ids  runColumn
+	promoted     []runColumn
+	columns      []*column // all of the above, in the schema's order
+}
+
+// NewEncoder returns an Encoder for one goroutine.
+func NewEncoder(labelColumns table.Columns) *Encoder {
+	e := &Encoder{labelColumns: labelColumns, promoted: make([]runColumn, len(labelColumns))}
+	e.columns = []*column{&e.labels.column, &e.times.column, &e.values.column, &e.stale.column, &e.ids.column}
+	for i := range e.promoted {
+		e.promoted[i].known = make(map[string]uint32)
+		e.columns = append(e.columns, &e.promoted[i].column)
+	}
+	for i, element := range newSchema(labelColumns)[1:] {
+		e.columns[i].element = element
+	}
+	e.values.data.stored = make([]byte, 0, blockBytes)
+	return e
+}
+
+// NewPlainEncoder is NewEncoder without BYTE_STREAM_SPLIT, which some readers lack. Its blocks are larger.
+func NewPlainEncoder(labelColumns table.Columns) *Encoder {
+	e := NewEncoder(labelColumns)
+	e.values.plain = true
+	return e
+}
+
+// Add appends samples of a series to the block.
+func (e *Encoder) Add(key series.Key, s chunk.Samples) {
+	if s.Len() == 0 {
+		return
+	}
+	e.runs.Add(key, s.Len())
+	e.times.add(s.Times)
+	e.values.add(s.Values)
+	if !e.values.sawNaN {
+		e.stale.add(false, s.Len())
+		return
+	}
+	for _, v := range s.Values {
+		e.stale.add(series.IsStale(v), 1)
+	}
+}
+
+// Full reports whether the block must be flushed before more is added.
+func (e *Encoder) Full() bool { return e.runs.Full(BlockSamples) }
+
+// Flush appends the block to dst, and begins the next.
+func (e *Encoder) Flush(dst []byte) []byte {
+	if e.runs.Rows() == 0 {
+		return dst
+	}
+	var scratch []byte
+	for key, rows := range e.runs.All() {
+		scratch = key.AppendJSON(scratch[:0])
+		e.labels.addText(scratch, rows)
+		e.ids.addInt(table.ID(key), rows)
+		for i, label := range e.labelColumns {
+			e.promoted[i].addText(key.Get(label), rows)
+		}
+	}
+	e.times.end()
+	e.values.end()
+	e.stale.end()
+	e.labels.end()
+	e.ids.end()
+	for i := range e.promoted {
+		e.promoted[i].end()
+	}
+
+	if e.runs.Rows() > BlockSamples/2 && cap(dst) < blockBytes {
+		dst = append(make([]byte, 0, blockBytes), dst...)
+	}
+	group, start := format.RowGroup{NumRows: int64(e.runs.Rows())}, len(dst)
+	for _, c := range e.columns {
+		var metadata format.ColumnMetaData
+		dst, metadata = c.flush(dst, start)
+		group.Columns = append(group.Columns, format.ColumnChunk{MetaData: metadata})
+		group.TotalByteSize += metadata.TotalUncompressedSize
+		group.TotalCompressedSize += metadata.TotalCompressedSize
+	}
+	e.runs.Reset()
+	return appendFooter(dst, &group)
+}
+
+// A timeColumn holds differences between timestamps. A long run gets its own
+// page: the step back in time to the next series would widen 128 differences.
+type timeColumn struct {
+	column
+	pending []int64
+	bounds  bounds[int64]
+}
+
+func (c *timeColumn) add(times []int64) {
+	c.bounds.add(times[0])
+	c.bounds.add(times[len(times)-1])
+	if len(times) >= longRun {
+		c.endPage()
+		c.encode(times)
+	} else if c.pending = append(c.pending, times...); len(c.pending) >= pageSamples {
+		c.endPage()
+	}
+}
+
+func (c *timeColumn) endPage() {
+	if len(c.pending) > 0 {
+		c.encode(c.pending)
+		c.pending = c.pending[:0]
+	}
+}
+
+func (c *timeColumn) encode(times []int64) {
+	c.scratch = appendDeltas(c.scratch[:0], times)
+	c.addPage(format.DeltaBinaryPacked, len(times), c.scratch, appendLiteral)
+}
+
+func (c *timeColumn) end() {
+	c.endPage()
+	c.statistics, c.bounds = c.bounds.statistics(plainInt), bounds[int64]{}
+}
+
+// A staleColumn holds runs of booleans.
+type staleColumn struct {
+	column
+	runs   runLengths
+	bounds bounds[int64]
+}
+
+func (c *staleColumn) add(stale bool, rows int) {
+	bit := uint32(0)
+	if stale {
+		bit = 1
+	}
+	c.runs.add(bit, rows)
+	c.bounds.add(int64(bit))
+}
+
+func (c *staleColumn) end() {
+	c.scratch = c.runs.appendSized(c.scratch[:0])
+	c.addPage(format.RLE, c.runs.rows(), c.scratch, appendLiteral)
+	c.statistics = c.bounds.statistics(func(bit int64) []byte { return []byte{byte(bit)} })
+	c.runs, c.bounds = c.runs[:0], bounds[int64]{}
+}

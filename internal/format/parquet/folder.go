@@ -1,0 +1,159 @@
+package parquet
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"kestrelgrid.example/sluice/internal/base/direct"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+const (
+	partBytes = 256 << 20
+	// partGroups bounds the footer of a part whose row groups are all small.
+	partGroups = 2048
+
+	// Extension ends the name of every part.
+	Extension = ".parquet"
+)
+
+// A Folder writes blocks into numbered part files. One goroutine uses it at a
+// time, but several Folders with different prefixes may share a directory.
+type Folder struct {
+	dir, prefix string
+	schema      []format.SchemaElement
+	queue       *direct.Queue
+	next        int   // the number of the next part to begin
+	part        *part // nil between parts
+}
+
+// OpenFolder goes on after the parts that an earlier run has closed, and removes
+// what else that run left.
+func OpenFolder(dir string, columns table.Columns, prefix string, closed []table.File) (*Folder, error) {
+	f := &Folder{dir: dir, prefix: "part-" + prefix, schema: newSchema(columns), next: len(closed)}
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return nil, err
+	}
+	for _, file := range closed {
+		if err := file.Check(dir); err != nil {
+			return nil, err
+		}
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		name := entry.Name()
+		kept := slices.ContainsFunc(closed, func(file table.File) bool { return file.Name == name })
+		if !kept && strings.HasPrefix(name, f.prefix) && strings.HasSuffix(name, Extension) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
+		}
+	}
+	if err == nil {
+		f.queue, err = direct.NewQueue()
+	}
+	return f, err
+}
+
+// Write appends one block of an Encoder to the current part.
+func (f *Folder) Write(block []byte) error {
+	if len(block) == 0 {
+		return nil
+	}
+	if err := f.begin(); err != nil {
+		return err
+	}
+	end := len(block) - 4
+	start := end - int(le.Uint32(block[end:]))
+	var group format.RowGroup
+	// The metadata will point into the bytes that it is read from.
+	if err := thrift.Unmarshal(new(thrift.CompactProtocol), slices.Clone(block[start:end]), &group); err != nil {
+		return err
+	}
+	return f.part.add(group, block[:start])
+}
+
+// Full reports whether the current part is large enough to be cut.
+func (f *Folder) Full() bool {
+	return f.part != nil && (f.part.size >= partBytes || len(f.part.metadata.RowGroups) >= partGroups)
+}
+
+// Empty reports whether nothing was written since the last Cut.
+func (f *Folder) Empty() bool { return f.part == nil }
+
+// Cut ends the current part. If there is none, it makes one without rows, which
+// gives readers the schema of an empty export. The part is whole once finish has
+// returned, which may be called on another goroutine.
+func (f *Folder) Cut() (finish func() (table.File, error)) {
+	if err := f.begin(); err != nil {
+		return func() (table.File, error) { return table.File{}, err }
+	}
+	finish, f.part = f.part.finish, nil
+	return finish
+}
+
+// Close drops the current part. Those that were cut must be finished by now.
+func (f *Folder) Close() {
+	if f.part != nil {
+		_ = f.part.file.Discard() // the next OpenFolder removes the part if this fails
+		f.part = nil
+	}
+	f.queue.Close()
+}
+
+func (f *Folder) begin() error {
+	if f.part != nil {
+		return nil
+	}
+	file, err := f.queue.Create(filepath.Join(f.dir, fmt.Sprintf("%s%05d%s", f.prefix, f.next, Extension)))
+	if err != nil {
+		return err
+	}
+	f.next++
+	f.part = &part{file: file, metadata: format.FileMetaData{
+		Version: 2, Schema: f.schema, CreatedBy: "sluice version 1.0.0",
+		KeyValueMetadata: []format.KeyValue{{Key: table.VersionKey, Value: table.Version}},
+		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(f.schema)-1),
+	}}
+	return f.part.write([]byte(Magic))
+}
+
+// A part is a Parquet file that still lacks its footer.
+type part struct {
+	file     *direct.File
+	size     int64
+	metadata format.FileMetaData
+}
+
+func (p *part) add(group format.RowGroup, pages []byte) error {
+	group.FileOffset, group.Ordinal = p.size, int16(len(p.metadata.RowGroups))
+	offset := p.size
+	for i := range group.Columns {
+		column := &group.Columns[i].MetaData
+		if slices.Contains(column.Encoding, format.RLEDictionary) {
+			column.DictionaryPageOffset = offset
+		}
+		column.DataPageOffset += p.size
+		offset += column.TotalCompressedSize
+	}
+	p.metadata.RowGroups = append(p.metadata.RowGroups, group)
+	p.metadata.NumRows += group.NumRows
+	return p.write(pages)
+}
+
+func (p *part) write(data []byte) error {
+	p.size += int64(len(data))
+	return p.file.Append(data)
+}
+
+func (p *part) finish() (table.File, error) {
+	if err := p.write(append(appendFooter(nil, &p.metadata), Magic...)); err != nil {
+		return table.File{}, errors.Join(err, p.file.Discard())
+	}
+	return table.File{Name: filepath.Base(p.file.Name()), Bytes: p.size, Rows: p.metadata.NumRows}, p.file.Commit()
+}

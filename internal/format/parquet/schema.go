@@ -1,0 +1,64 @@
+// Package parquet writes and reads exports as folders of Parquet files.
+//
+// Workers encode row groups on their own, as blocks that don't depend on where
+// they will lie. A Folder strings the blocks together into part files.
+package parquet
+
+import (
+	"encoding/binary"
+
+	"github.com/parquet-go/parquet-go/deprecated"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+// Magic starts and ends every file.
+const Magic = "PAR1"
+
+var le = binary.LittleEndian
+
+// newSchema returns the root, and then the columns in order.
+func newSchema(columns table.Columns) []format.SchemaElement {
+	leaf := func(name string, kind format.Type) format.SchemaElement {
+		return format.SchemaElement{Name: name, Type: thrift.New(kind), RepetitionType: thrift.New(format.Required)}
+	}
+	text := func(name string, repetition format.FieldRepetitionType) format.SchemaElement {
+		e := leaf(name, format.ByteArray)
+		e.RepetitionType, e.ConvertedType = thrift.New(repetition), thrift.New(deprecated.UTF8)
+		e.LogicalType.Value = &format.StringType{}
+		return e
+	}
+	timestamp := leaf(table.Timestamp, format.Int64)
+	timestamp.ConvertedType = thrift.New(deprecated.TimestampMillis)
+	timestamp.LogicalType.Value = &format.TimestampType{IsAdjustedToUTC: true, Unit: format.TimeUnit{Value: &format.MilliSeconds{}}}
+
+	schema := []format.SchemaElement{
+		{Name: "sample", NumChildren: thrift.New(int32(len(columns.Names())))},
+		text(table.Labels, format.Required),
+		timestamp,
+		leaf(table.Value, format.Double),
+		leaf(table.Stale, format.Boolean),
+		leaf(table.SeriesID, format.Int64),
+	}
+	for _, label := range columns {
+		schema = append(schema, text(label, format.Optional))
+	}
+	return schema
+}
+
+// appendFooter appends metadata and its length. A file ends that way, and so does
+// a block, whose metadata is its row group with offsets from the block's start.
+func appendFooter(dst []byte, metadata any) []byte {
+	encoded, err := thrift.Marshal(new(thrift.CompactProtocol), metadata)
+	must(err)
+	return le.AppendUint32(append(dst, encoded...), uint32(len(encoded)))
+}
+
+// must is for encoding our own values to memory, which fails only through a bug.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

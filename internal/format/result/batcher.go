@@ -1,0 +1,146 @@
+package result
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// MaxRun is the length of a run: a series is cut into runs after every MaxRun
+// samples, and nowhere else. In ndjson a run is a line.
+const MaxRun = 65536
+
+// Frames yields a result as frames of whole records, ending with io.EOF.
+type Frames interface {
+	Next(ctx context.Context) (*flow.Buffer, error)
+	// Done gives a frame back.
+	Done(*flow.Buffer)
+}
+
+// A Size bounds a batch. A batch ends with the run that reaches either figure.
+type Size struct{ Samples, Bytes int }
+
+// A Batcher regroups frames into batches of whole runs, which can be encoded
+// independently, and whose text does not depend on how series were chunked.
+// It holds one frame and one unfinished run.
+type Batcher struct {
+	Frames Frames
+	// Eager ends a batch early where filling it would mean waiting for a frame.
+	Eager bool
+	// Reserve, if set, is called before a run grows to runBytes, and may refuse it.
+	Reserve func(ctx context.Context, key series.Key, runBytes int) error
+
+	frame   *flow.Buffer
+	unread  []byte     // the rest of frame
+	carry   []byte     // the unfinished run, between two batches
+	key     series.Key // the series of the unfinished run
+	samples int        // and its length
+	err     error      // what ended the frames
+}
+
+// batch is a batch being filled. Its records up to whole are finished runs.
+type batch struct {
+	records        []byte
+	whole, samples int
+}
+
+// Next returns the next batch, in dst's memory if that suffices. It holds Piece
+// and Gap records. A failure is reported after the runs that were finished before it.
+func (b *Batcher) Next(ctx context.Context, dst []byte, size Size) ([]byte, error) {
+	out := batch{records: append(dst[:0], b.carry...)}
+	for b.err == nil && out.samples < size.Samples && out.whole < size.Bytes {
+		if len(b.unread) > 0 {
+			b.err = b.take(ctx, &out)
+			continue
+		}
+		b.Close()
+		if b.Eager && out.whole > 0 {
+			break
+		}
+		if b.frame, b.err = b.Frames.Next(ctx); b.err == nil {
+			b.unread = b.frame.Bytes
+		} else if errors.Is(b.err, io.EOF) {
+			b.endRun(&out)
+		}
+	}
+	b.carry = append(b.carry[:0], out.records[out.whole:]...)
+	if out.whole == 0 {
+		return out.records[:0], b.err
+	}
+	return out.records[:out.whole], nil
+}
+
+// Close gives back the frame that b holds.
+func (b *Batcher) Close() {
+	if b.frame != nil {
+		b.Frames.Done(b.frame)
+	}
+	b.frame, b.unread = nil, nil
+}
+
+// take moves one record from the frame to out.
+func (b *Batcher) take(ctx context.Context, out *batch) error {
+	record, rest, err := stream.Cut(b.unread)
+	if err != nil {
+		return err
+	}
+	b.unread = rest
+	switch record.Kind() {
+	case stream.Gap:
+		out.records = append(out.records, record...)
+		return nil
+	case stream.Piece:
+		return b.takePiece(ctx, out, record)
+	default:
+		if bytes.Compare(b.key, record.Key()) <= 0 {
+			b.endRun(out)
+		}
+		return nil
+	}
+}
+
+func (b *Batcher) takePiece(ctx context.Context, out *batch, piece stream.Record) error {
+	if !bytes.Equal(b.key, piece.Key()) {
+		b.endRun(out)
+		b.key = append(b.key[:0], piece.Key()...)
+	}
+	if b.Reserve != nil {
+		if err := b.Reserve(ctx, b.key, len(out.records)-out.whole+len(piece)); err != nil {
+			return err
+		}
+	}
+	count, room := piece.Summary().Count, MaxRun-b.samples
+	if count <= room {
+		out.records = append(out.records, piece...)
+		if b.samples += count; count == room {
+			b.endRun(out)
+		}
+		return nil
+	}
+
+	// One piece in 43 or more lies across the end of a run, so splitting need not be fast.
+	var decoder Decoder
+	var encoder chunk.Encoder
+	samples, err := decoder.Decode(piece)
+	if err != nil {
+		return err
+	}
+	head, tail := samples.Slice(0, room), samples.Slice(room, count)
+	out.records = stream.AppendPiece(out.records, b.key, head.Summarize(), encoder.Append(nil, head))
+	b.samples = MaxRun
+	b.endRun(out)
+	out.records = stream.AppendPiece(out.records, b.key, tail.Summarize(), encoder.Append(nil, tail))
+	b.samples = tail.Len()
+	return nil
+}
+
+func (b *Batcher) endRun(out *batch) {
+	out.whole, out.samples = len(out.records), out.samples+b.samples
+	b.samples = 0
+}

@@ -1,0 +1,35 @@
+package result
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// MaxParts limits the key ranges that one Survey cuts a result into.
+const MaxParts = 1024
+
+// A Survey describes a result from a sample of its series.
+type Survey struct {
+	Cluster string `json:"cluster"`
+	// Series is an estimate, unless Exact is set.
+	Series int64 `json:"series"`
+	Exact  bool  `json:"exact"`
+	// Borders holds the last series of each part but the last. They are series
+	// of the result, unless it is empty, and repeat if it has too few.
+	Borders []series.Key `json:"borders"`
+	// Shards lists the shards that were sampled.
+	Shards []int `json:"shards"`
+}
+
+// CheckBorders reports why borders do not cut a result into that many parts.
+func CheckBorders(borders []series.Key, parts int) error {
+	empty := slices.ContainsFunc(borders, func(k series.Key) bool { return len(k) == 0 })
+	sorted := slices.IsSortedFunc(borders, func(a, b series.Key) int { return bytes.Compare(a, b) })
+	if len(borders) != parts-1 || empty || !sorted {
+		return fmt.Errorf("the borders are not %d series in order", parts-1)
+	}
+	return nil
+}

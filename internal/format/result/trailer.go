@@ -1,0 +1,143 @@
+// Package result follows an export's records on their way to the user: it checks
+// them, groups them into batches, and sums them up in a trailer.
+package result
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A Trailer ends every result that did not fail.
+type Trailer struct {
+	series.Totals
+	// Missing lists the shards that are not whole, in rising order.
+	Missing []MissingShard
+}
+
+// A MissingShard is a shard whose data is whole only up to After.
+type MissingShard struct {
+	Shard int
+	After series.Cursor
+}
+
+// Partial reports whether any shard is missing.
+func (t Trailer) Partial() bool { return len(t.Missing) > 0 }
+
+// Status returns "complete" or "partial".
+func (t Trailer) Status() string {
+	if t.Partial() {
+		return "partial"
+	}
+	return "complete"
+}
+
+// Join appends the result that follows t. The two must meet between two series.
+func (t *Trailer) Join(next Trailer) {
+	t.Totals.Join(next.Totals)
+	for _, gap := range next.Missing {
+		t.Missing = withGap(t.Missing, gap)
+	}
+}
+
+// withGap returns missing with gap in it, unless that shard has an earlier one.
+// It does not change missing, which copies of a Trailer or a State share.
+func withGap(missing []MissingShard, gap MissingShard) []MissingShard {
+	i, found := slices.BinarySearchFunc(missing, gap.Shard, func(m MissingShard, shard int) int { return cmp.Compare(m.Shard, shard) })
+	if !found {
+		return slices.Concat(missing[:i], []MissingShard{gap}, missing[i:])
+	}
+	if missing[i].After.Compare(gap.After) <= 0 {
+		return missing
+	}
+	return slices.Concat(missing[:i], []MissingShard{gap}, missing[i+1:])
+}
+
+// Line returns {"trailer":{...}} and a newline.
+func (t Trailer) Line() []byte { return line("trailer", t) }
+
+// ErrorLine returns {"error":{...}} and a newline.
+func ErrorLine(err error) []byte { return line("error", fault.From(err)) }
+
+func line(name string, value any) []byte {
+	text, _ := json.Marshal(map[string]any{name: value}) // trailers and faults always marshal
+	return append(text, '\n')
+}
+
+// An Ending is the last line of a result, decoded. One of its fields is set.
+type Ending struct {
+	Trailer *Trailer     `json:"trailer"`
+	Error   *fault.Error `json:"error"`
+}
+
+// ParseEnding reads what Line or ErrorLine wrote. The latter gives its *fault.Error.
+func ParseEnding(text []byte) (Trailer, error) {
+	var ending Ending
+	switch err := json.Unmarshal(text, &ending); {
+	case err != nil:
+		return Trailer{}, fmt.Errorf("reading the trailer: %w", err)
+	case ending.Error != nil:
+		return Trailer{}, ending.Error
+	case ending.Trailer == nil:
+		return Trailer{}, fmt.Errorf("%.80q is neither a trailer nor an error", text)
+	}
+	return *ending.Trailer, nil
+}
+
+type trailerJSON struct {
+	Status   string         `json:"status"`
+	Series   int64          `json:"series"`
+	Samples  int64          `json:"samples"`
+	Checksum string         `json:"checksum"`
+	Missing  []MissingShard `json:"missing_shards"`
+}
+
+// MarshalJSON writes the public form of a trailer.
+func (t Trailer) MarshalJSON() ([]byte, error) {
+	missing := append([]MissingShard{}, t.Missing...) // [] and not null
+	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, fmt.Sprintf("%016x", t.Checksum), missing})
+}
+
+// UnmarshalJSON reads what MarshalJSON writes.
+func (t *Trailer) UnmarshalJSON(data []byte) error {
+	var j trailerJSON
+	if err := json.Unmarshal(data, &j); err != nil {
+		return err
+	}
+	checksum, err := strconv.ParseUint(j.Checksum, 16, 64)
+	if err != nil {
+		return fmt.Errorf("the checksum %.40q is not 16 hex digits", j.Checksum)
+	}
+	*t = Trailer{Totals: series.Totals{Series: j.Series, Samples: j.Samples, Checksum: checksum}}
+	t.Missing = append(t.Missing, j.Missing...)
+	if j.Status != t.Status() {
+		return fmt.Errorf("the status is %.40q, but %d shards are missing", j.Status, len(t.Missing))
+	}
+	return nil
+}
+
+type missingJSON struct {
+	Shard     int        `json:"shard"`
+	After     series.Key `json:"after"`
+	AfterTime *int64     `json:"after_time,omitempty"`
+}
+
+// MarshalJSON writes the shard with its after and, inside a series, its after_time.
+func (m MissingShard) MarshalJSON() ([]byte, error) {
+	return json.Marshal(missingJSON{m.Shard, m.After.Key, m.After.AfterTime()})
+}
+
+// UnmarshalJSON reads what MarshalJSON writes.
+func (m *MissingShard) UnmarshalJSON(data []byte) error {
+	var j missingJSON
+	if err := json.Unmarshal(data, &j); err != nil {
+		return err
+	}
+	*m = MissingShard{j.Shard, series.After(j.After, j.AfterTime)}
+	return nil
+}

@@ -1,0 +1,94 @@
+// Package table holds what Parquet, Arrow and CSV exports have in common: a row
+// a sample, under one set of columns.
+package table
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// The columns of every table, in order. Label columns follow them.
+const (
+	Labels    = "labels"    // all labels, as a JSON object
+	Timestamp = "timestamp" // UTC, to the millisecond
+	Value     = "value"
+	Stale     = "stale"     // whether the value is a staleness marker
+	SeriesID  = "series_id" // see ID
+)
+
+// A file's metadata holds the version of these columns' meaning under VersionKey.
+const (
+	VersionKey = "sluice.version"
+	Version    = "1"
+)
+
+// MaxLabelColumns is the most labels that can have a column of their own.
+const MaxLabelColumns = 64
+
+// Columns lists the labels that get a column of their own.
+type Columns []string
+
+// NewColumns checks that the labels can be columns. SQL engines ignore the case
+// of column names, so names must differ in more than that.
+func NewColumns(labels []string) (Columns, error) {
+	if len(labels) > MaxLabelColumns {
+		return nil, fmt.Errorf("%d label columns; the limit is %d", len(labels), MaxLabelColumns)
+	}
+	taken := Columns(nil).Names()
+	for _, label := range labels {
+		if label == "" || !utf8.ValidString(label) || strings.ContainsAny(label, "\r\n") {
+			return nil, fmt.Errorf("label column %q is not a label name on one line", label)
+		}
+		if i := slices.IndexFunc(taken, func(name string) bool { return strings.EqualFold(name, label) }); i >= 0 {
+			return nil, fmt.Errorf("label column %q collides with the column %q, since column names ignore case; "+
+				"leave it out, and read it from the %s column", label, taken[i], Labels)
+		}
+		taken = append(taken, label)
+	}
+	return slices.Clone(labels), nil
+}
+
+// Names returns the names of all columns, in order.
+func (c Columns) Names() []string {
+	return append([]string{Labels, Timestamp, Value, Stale, SeriesID}, c...)
+}
+
+// ID returns the series' identifier, which is the same in every export. It is
+// signed because some readers refuse unsigned integers.
+func ID(key series.Key) int64 { return int64(key.Hash()) }
+
+// MarkStale returns the sample's value, given the value of a row that is flagged stale.
+func MarkStale(v float64) (float64, error) {
+	if !math.IsNaN(v) {
+		return 0, errors.New("a row that is marked stale must have the value NaN")
+	}
+	return math.Float64frombits(series.StaleNaN), nil
+}
+
+// A File is one finished file of an export.
+type File struct {
+	Name  string `json:"name"`
+	Bytes int64  `json:"bytes"`
+	Rows  int64  `json:"rows"`
+}
+
+// Check reports whether f lies in dir, at its size.
+func (f File) Check(dir string) error {
+	if !filepath.IsLocal(f.Name) {
+		return fmt.Errorf("%q is not a file of the export", f.Name)
+	}
+	path := filepath.Join(dir, f.Name)
+	info, err := os.Stat(path)
+	if err == nil && info.Size() != f.Bytes {
+		err = fmt.Errorf("%s has %d bytes, but was written with %d", path, info.Size(), f.Bytes)
+	}
+	return err
+}

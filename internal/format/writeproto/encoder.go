@@ -1,0 +1,64 @@
+// Package writeproto encodes and decodes the requests of Prometheus remote write.
+package writeproto
+
+import (
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"kestrelgrid.example/sluice/internal/format/protofield"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// Path is where a query server takes remote write.
+const Path = "/api/v1/write"
+
+// WrittenHeader says in a response how many samples were saved.
+const WrittenHeader = "X-Prometheus-Remote-Write-Samples-Written"
+
+// FullBytes is a good Size at which to send a request: it is large enough to be
+// efficient, and a server with the smallest budget takes several at once.
+const FullBytes = 1 << 20
+
+// An Encoder builds a remote write 1.0 request that keeps every bit of every
+// value. The zero Encoder is an empty request.
+type Encoder struct {
+	message []byte
+	entry   []byte
+	samples int
+}
+
+// Add appends samples, in any order, of one series. A series may be added many times.
+func (e *Encoder) Add(key series.Key, samples chunk.Samples) {
+	entry := protofield.AppendLabels(e.entry[:0], key)
+	for i, t := range samples.Times {
+		entry = protofield.AppendSample(entry, t, math.Float64bits(samples.Values[i]))
+	}
+	e.message = protofield.AppendBytes(e.message, v1Series, entry)
+	e.entry, e.samples = entry, e.samples+samples.Len()
+}
+
+// Size returns the request's size before compression.
+func (e *Encoder) Size() int { return len(e.message) }
+
+// Samples returns the number of samples in the request.
+func (e *Encoder) Samples() int { return e.samples }
+
+// AppendBody appends the compressed request to dst.
+func (e *Encoder) AppendBody(dst []byte) []byte {
+	dst = slices.Grow(dst, s2.MaxEncodedLen(len(e.message)))
+	return dst[:len(dst)+len(s2.EncodeSnappy(dst[len(dst):cap(dst)], e.message))]
+}
+
+// Reset empties the request and keeps its memory.
+func (e *Encoder) Reset() { e.message, e.samples = e.message[:0], 0 }
+
+// SetHeaders sets the headers that go with an Encoder's body.
+func SetHeaders(h http.Header) {
+	h.Set("Content-Encoding", "snappy")
+	h.Set("Content-Type", "application/x-protobuf")
+	h.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
+}

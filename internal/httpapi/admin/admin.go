@@ -1,0 +1,165 @@
+// Package admin serves an operator's two ways to overrule a shard's replicas:
+// ending a wait for a peer, and settling a sample. It runs on query servers.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// The routes. Each takes and gives JSON.
+const (
+	OverridePath = "/api/v1/admin/override"
+	SettlePath   = "/api/v1/admin/settle"
+)
+
+const (
+	maxBodyBytes = 1 << 20
+	// Replicas are asked maxCalls at a time, and those that are gone must not take long.
+	maxCalls    = 256
+	callTimeout = 3 * time.Second
+)
+
+// Config is what the routes need.
+type Config struct {
+	Topology    *topology.Topology
+	Network     wire.Network
+	Coordinator *write.Coordinator
+	Log         *slog.Logger
+}
+
+// Register adds the routes to mux. The caller keeps all but administrators out.
+func Register(mux *http.ServeMux, cfg Config) {
+	mux.Handle("POST "+OverridePath, handle(cfg.override))
+	mux.Handle("POST "+SettlePath, handle(cfg.settle))
+}
+
+func handle[Request, Reply any](do func(context.Context, Request) (Reply, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var request Request
+		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
+		body.DisallowUnknownFields()
+		if err := body.Decode(&request); err != nil {
+			api.WriteError(w, fault.New(fault.BadRequest, "the body: %v", err))
+			return
+		}
+		reply, err := do(r.Context(), request)
+		if err != nil {
+			api.WriteError(w, err)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(reply) // fails only if the client is gone
+	}
+}
+
+// An OverrideRequest names the shards whose blocked replicas are to recover from
+// the peers that answer.
+type OverrideRequest struct {
+	Shards []int `json:"shards,omitempty"`
+	All    bool  `json:"all,omitempty"`
+}
+
+// An Overridden is a replica that was waiting, and whether the override reached it.
+type Overridden struct {
+	Node string `json:"node"`
+	wire.OverrideReply
+}
+
+func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridden, error) {
+	if req.All == (len(req.Shards) > 0) {
+		return nil, fault.New(fault.BadRequest, `give either "shards" or "all"`)
+	}
+	if i := slices.IndexFunc(req.Shards, func(s int) bool { return s < 0 || s >= cfg.Topology.Shards }); i >= 0 {
+		return nil, fault.New(fault.BadRequest, "there is no shard %d; the last is %d", req.Shards[i], cfg.Topology.Shards-1)
+	}
+	var nodes []*topology.Node
+	for shard := range cfg.Topology.Shards {
+		if replicas := cfg.Topology.Replicas(shard); req.All || slices.Contains(req.Shards, shard) {
+			nodes = append(nodes, replicas[:]...)
+		}
+	}
+	cfg.Log.Warn("an operator overrides the waits of shards", "shards", len(nodes)/topology.Replicas)
+	replies, errs := askEach[wire.OverrideReply](ctx, cfg.Network, nodes, wire.Override, struct{}{})
+	waiting := []Overridden{}
+	for i, reply := range replies {
+		if errs[i] != nil {
+			reply.Waiting = fault.From(errs[i]).Message
+		}
+		if reply.Waiting != "" {
+			waiting = append(waiting, Overridden{nodes[i].Name, reply})
+		}
+	}
+	return waiting, nil
+}
+
+// A SettleRequest names a sample. With a value, given as IEEE 754 bits so that
+// every NaN can be named, it settles the sample; without, it only looks.
+type SettleRequest struct {
+	Series series.Key `json:"series"`
+	Time   *int64     `json:"time"`
+	Bits   *uint64    `json:"bits,omitempty,string"`
+}
+
+// A Holding is what one replica holds for a sample.
+type Holding struct {
+	Node  string  `json:"node"`
+	Bits  *uint64 `json:"bits,omitempty,string"`
+	Error string  `json:"error,omitempty"`
+}
+
+func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, error) {
+	if len(req.Series) == 0 || req.Time == nil {
+		return nil, fault.New(fault.BadRequest, `"series" and "time" are needed`)
+	}
+	if req.Bits != nil {
+		value := math.Float64frombits(*req.Bits)
+		if err := cfg.Coordinator.Settle(ctx, req.Series, *req.Time, value); err != nil {
+			return nil, err
+		}
+		cfg.Log.Warn("an operator has settled a sample", "series", req.Series.String(), "sample_time", *req.Time, "bits", *req.Bits)
+	}
+	nodes := cfg.Topology.Replicas(req.Series.Shard(cfg.Topology.Shards))
+	votes, errs := askEach[quorum.Vote](ctx, cfg.Network, nodes[:], wire.Peek, wire.PeekRequest{Key: req.Series, Time: *req.Time})
+	holdings := make([]Holding, len(nodes))
+	for i, vote := range votes {
+		holdings[i].Node = nodes[i].Name
+		if errs[i] != nil {
+			holdings[i].Error = fault.From(errs[i]).Message
+		} else if vote.Held {
+			holdings[i].Bits = &vote.Bits
+		}
+	}
+	return holdings, nil
+}
+
+func askEach[Reply any](ctx context.Context, network wire.Network, nodes []*topology.Node, method string, request any) ([]Reply, []error) {
+	replies, errs := make([]Reply, len(nodes)), make([]error, len(nodes))
+	var calls errgroup.Group
+	calls.SetLimit(maxCalls)
+	for i, node := range nodes {
+		calls.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, callTimeout)
+			defer cancel()
+			replies[i], errs[i] = wire.CallJSON[Reply](ctx, network, node, method, request)
+			return nil
+		})
+	}
+	_ = calls.Wait() // each call keeps its own error
+	return replies, errs
+}

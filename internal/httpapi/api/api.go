@@ -1,0 +1,110 @@
+// Package api serves exports over HTTP, and holds what all of a query server's
+// endpoints share: parameters and their limits, error responses, and a writer
+// that drops stalled readers.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// Config is what the export endpoints need.
+type Config struct {
+	Engine   *query.Engine
+	Topology *topology.Topology
+	Ledger   *flow.Ledger
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+}
+
+// A Source is a running query: a *query.Result, except in tests.
+type Source interface {
+	result.Frames
+	ID() string
+	// Context ends when the query is cancelled.
+	Context() context.Context
+	Close()
+}
+
+// An Opener starts a query.
+type Opener func(context.Context, stream.Request, query.Client) (Source, error)
+
+// EngineOpener returns the Opener of a real query server.
+func EngineOpener(engine *query.Engine) Opener {
+	return func(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+		source, err := engine.Open(ctx, req, who)
+		if err != nil {
+			return nil, err // and not a Source that holds nil
+		}
+		return source, nil
+	}
+}
+
+type server struct {
+	Config
+	open    Opener
+	metrics metrics
+	// formatters counts the extra goroutines that format text, for all exports together.
+	formatters chan struct{}
+	// striped maps an id to the *nativeExport that connections may join with it.
+	striped sync.Map
+}
+
+// Register adds /api/v1/export, and the paths below it, to mux.
+func Register(mux *http.ServeMux, config Config) {
+	RegisterOpener(mux, config, EngineOpener(config.Engine))
+}
+
+// RegisterOpener is Register with open in place of config.Engine.
+func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
+	// More would find no core, and stalled readers could use them to hold the Growth pool.
+	formatters := min(2*int64(runtime.GOMAXPROCS(0)), config.Ledger.Limit(flow.Growth)/2/formatterBytes)
+	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics), formatters: make(chan struct{}, formatters)}
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
+		mux.HandleFunc(method+" /api/v1/export/survey", s.serveSurvey)
+	}
+	mux.HandleFunc("POST /api/v1/export/stripe", s.serveStripe)
+}
+
+type metrics struct {
+	exports        *prometheus.CounterVec
+	samples, bytes prometheus.Counter
+	seconds        prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	factory := promauto.With(registerer)
+	m := metrics{
+		exports: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "sluice_exports_total", Help: "Exports that have ended, by outcome: complete, partial, or an error's code.",
+		}, []string{"outcome"}),
+		samples: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sluice_export_samples_total", Help: "Samples that exports have taken from the tree.",
+		}),
+		bytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "sluice_export_bytes_total", Help: "Bytes that exports have sent to their clients.",
+		}),
+		seconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "sluice_export_duration_seconds", Help: "How long exports took.",
+			Buckets: prometheus.ExponentialBuckets(0.01, 4, 11),
+		}),
+	}
+	// An alert on a counter's increase misses its first event unless it starts at 0.
+	for _, outcome := range []string{"complete", "partial", "shard_unavailable", "memory_budget", "internal"} {
+		m.exports.WithLabelValues(outcome)
+	}
+	return m
+}

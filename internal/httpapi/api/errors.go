@@ -1,0 +1,46 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+)
+
+// statusClientClosed is the status that Prometheus gives a cancelled request.
+const statusClientClosed = 499
+
+// Status returns the HTTP status for a failure.
+func Status(code fault.Code) int {
+	switch code {
+	case fault.BadRequest:
+		return http.StatusBadRequest
+	case fault.Unauthorized:
+		return http.StatusUnauthorized
+	case fault.MemoryBudget:
+		return http.StatusTooManyRequests
+	case fault.ShardUnavailable, fault.Unavailable:
+		return http.StatusServiceUnavailable
+	case fault.Cancelled:
+		return statusClientClosed
+	default:
+		return http.StatusInternalServerError
+	}
+}
+
+// WriteError answers with err's status and the body {"error":{...}}.
+// Nothing may have been written to w before.
+func WriteError(w http.ResponseWriter, err error) {
+	failure := fault.From(err)
+	if failure.Code == fault.MemoryBudget || failure.Code == fault.Unavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(Status(failure.Code))
+	_ = json.NewEncoder(w).Encode(map[string]any{"error": failure}) // fails only if the client is gone
+}
+
+func badRequest(format string, args ...any) error {
+	return fault.New(fault.BadRequest, format, args...)
+}

@@ -1,0 +1,196 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/native"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// An export is one request's way from the engine's result to the response.
+// It is a result.Frames that keeps the trailer.
+type export struct {
+	*server
+	response http.ResponseWriter
+	out      *Writer
+	pulse    *pulse
+	// ctx ends with the request, or when the query is cancelled.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	source Source // nil if the request was refused
+	state  result.State
+	sent   atomic.Int64
+
+	format, match string
+	req           stream.Request
+	// lineBytes is admitted with a request that was refused before for its long lines.
+	lineBytes int64
+}
+
+func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
+	began := time.Now()
+	e := &export{server: s, response: w, out: NewWriter(w), pulse: newPulse(w, r)}
+	e.ctx, e.cancel = context.WithCancelCause(r.Context())
+	defer e.cancel(nil)
+
+	err := e.run(r)
+	e.summarize(r, time.Since(began), err)
+	switch {
+	case err == nil:
+	case e.out.Written() == 0:
+		WriteError(w, err)
+	default:
+		e.out.Abort()
+	}
+}
+
+func (e *export) run(r *http.Request) error {
+	send, err := e.admit(r)
+	if err != nil {
+		return err
+	}
+	defer e.source.Close()
+	queryCtx := e.source.Context()
+	defer context.AfterFunc(queryCtx, func() { e.cancel(context.Cause(queryCtx)) })()
+	defer e.out.Interrupt(e.ctx)()
+	return send()
+}
+
+// admit opens the request's query, and returns the function that sends its format.
+func (e *export) admit(r *http.Request) (send func() error, err error) {
+	if r.Method == http.MethodHead {
+		return nil, badRequest("use GET or POST")
+	}
+	form, err := ReadForm(e.response, r, e.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	defer form.Release()
+	e.match = fmt.Sprintf("%.200q", form.Values["match[]"][:min(len(form.Values["match[]"]), 4)])
+
+	// The state keeps two keys, and the request its parameters.
+	who := query.Client{Address: r.RemoteAddr, Overhead: form.Bytes() + 2*typicalKeyBytes}
+	switch format := cmp.Or(form.Get("format"), "ndjson"); format {
+	case "ndjson":
+		e.lineBytes = e.Ledger.Foreseen(e.ctx)
+		e.format, send, who.Overhead = format, e.sendText, who.Overhead+textBytes+e.lineBytes
+	case "native":
+		e.format, send = format, e.sendNative
+	default:
+		return nil, badRequest("format is %.64q, and not ndjson or native; sluice export writes the others", format)
+	}
+	who.Purpose = "export " + e.format
+	if e.req, err = form.exportRequest(e.Topology); err != nil {
+		return nil, err
+	}
+	e.pulse.during(func() { e.source, err = e.open(e.ctx, e.req, who) })
+	return send, e.explain(err)
+}
+
+// typicalKeyBytes is the largest label set that every deployment must allow.
+const typicalKeyBytes = series.MaxLabelBytes / 2
+
+// Next returns the next frame, or io.EOF. Calls must not overlap.
+func (e *export) Next(ctx context.Context) (*flow.Buffer, error) {
+	frame, err := e.source.Next(ctx)
+	if err == io.EOF { //nolint:errorlint // an error that merely wraps io.EOF is a failure
+		return nil, io.EOF
+	}
+	if err != nil {
+		return nil, fault.From(e.explain(err))
+	}
+	before := e.samples()
+	if err := e.state.Add(frame.Bytes); err != nil {
+		e.source.Done(frame)
+		return nil, err
+	}
+	e.metrics.samples.Add(float64(e.samples() - before))
+	return frame, nil
+}
+
+// Done gives a frame back.
+func (e *export) Done(frame *flow.Buffer) { e.source.Done(frame) }
+
+func (e *export) samples() int64 { return e.state.Tally.Closed.Samples + e.state.Tally.Count }
+
+// ending returns the result's last line, given what ended its frames, and the failure if there is one.
+func (e *export) ending(err error) ([]byte, error) {
+	if errors.Is(err, io.EOF) {
+		return e.state.Trailer().Line(), nil
+	}
+	err = e.explain(err)
+	return result.ErrorLine(err), err
+}
+
+// explain replaces the symptom of a cancellation by its cause.
+func (e *export) explain(err error) error {
+	if errors.Is(err, context.Canceled) && e.ctx.Err() != nil {
+		return context.Cause(e.ctx)
+	}
+	return err
+}
+
+func (e *export) setHeaders(w http.ResponseWriter, contentType string) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set(native.ClusterHeader, e.Topology.Cluster)
+}
+
+// write sends parts to one of the export's connections.
+func (e *export) write(out *Writer, parts ...[]byte) error {
+	var err error
+	for _, part := range parts {
+		if err == nil {
+			var n int
+			n, err = out.Write(part)
+			e.sent.Add(int64(n))
+			e.metrics.bytes.Add(float64(n))
+		}
+	}
+	if err == nil {
+		err = out.Flush()
+	}
+	switch {
+	case err == nil:
+		return nil
+	case out.Stalled(err):
+		return fault.New(fault.Cancelled, "the client stopped reading for %v", StallLimit)
+	case e.ctx.Err() != nil:
+		return context.Cause(e.ctx)
+	default:
+		return fault.New(fault.Cancelled, "the client left: %v", err)
+	}
+}
+
+// summarize logs and counts an export that has ended.
+func (e *export) summarize(r *http.Request, took time.Duration, err error) {
+	trailer := e.state.Trailer()
+	outcome, detail := trailer.Status(), []any{"checksum", fmt.Sprintf("%016x", trailer.Checksum), "missing_shards", len(trailer.Missing)}
+	if err != nil {
+		outcome, detail = string(fault.From(err).Code), []any{"error", err.Error()}
+	}
+	if e.source != nil {
+		detail = append(detail, "id", e.source.ID())
+	}
+	e.metrics.exports.WithLabelValues(outcome).Inc()
+	e.metrics.seconds.Observe(took.Seconds())
+	e.Log.Info("export", append([]any{
+		"outcome", outcome, "client", r.RemoteAddr, "format", e.format, "match", e.match,
+		"start", time.UnixMilli(e.req.Start).UTC(), "end", time.UnixMilli(e.req.End).UTC(),
+		"series", trailer.Series, "samples", trailer.Samples, "bytes", e.sent.Load(), "seconds", took.Seconds(),
+	}, detail...)...)
+}

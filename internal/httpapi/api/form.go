@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/selector"
+)
+
+const (
+	// MaxFormBytes limits a request's parameters, as they are encoded.
+	MaxFormBytes = 1 << 20
+	// BodyLimit is how long a client may take to send a request's body.
+	BodyLimit = 30 * time.Second
+
+	// formCopies is how many copies of the parameters parsing them makes.
+	formCopies = 4
+	// formWait is how long reading or parsing large parameters queues for memory.
+	formWait = 3 * time.Second
+)
+
+// A Form is a request's parameters, with the memory that reading them takes.
+type Form struct {
+	url.Values
+	request *http.Request
+	ledger  *flow.Ledger
+	memory  *flow.Reservation
+}
+
+// reserve takes memory for a step of reading f. Ordinary parameters need little, and pass the queue.
+func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
+	if bytes <= f.ledger.Limit(flow.Request)/50 {
+		if memory, err := f.ledger.Reserve(flow.Request, bytes); err == nil {
+			return memory, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(f.request.Context(), formWait)
+	defer cancel()
+	return f.ledger.Await(ctx, flow.Request, bytes)
+}
+
+// ReadForm reads r's parameters from its URL and its body. The caller releases the Form.
+func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
+	body := r.ContentLength
+	if size := max(body, 0) + int64(len(r.URL.RawQuery)); size > MaxFormBytes {
+		return nil, badRequest("the parameters take %d bytes; the limit is %d", size, MaxFormBytes)
+	}
+	if body < 0 {
+		body = MaxFormBytes
+	}
+	f := &Form{request: r, ledger: ledger}
+	var err error
+	if f.memory, err = f.reserve(formCopies * (body + int64(len(r.URL.RawQuery)))); err != nil {
+		return nil, err
+	}
+
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(BodyLimit)) // a closed connection fails the read
+	r.Body = http.MaxBytesReader(w, r.Body, body)
+	if err = r.ParseForm(); err == nil {
+		// That leaves any other kind of body unread. net/http would then miss a
+		// hang-up, and wait for the body without a deadline at the first write.
+		_, err = io.Copy(io.Discard, r.Body)
+	}
+	if err != nil {
+		f.Release()
+		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return nil, badRequest("the parameters take more than the limit of %d bytes", MaxFormBytes)
+		}
+		return nil, badRequest("reading the parameters: %v", err)
+	}
+	_ = control.SetReadDeadline(time.Time{})
+	f.Values = r.Form
+	ledger.Identify(r.Context(), f.content()...)
+	return f, nil
+}
+
+// content returns all that tells f's request from another. With any parameter
+// left out, a newcomer that differed only there would take a refused request's place.
+func (f *Form) content() []string {
+	content := []string{f.request.URL.Path}
+	for _, name := range slices.Sorted(maps.Keys(f.Values)) {
+		content = append(append(content, name), f.Values[name]...)
+	}
+	return content
+}
+
+// Bytes returns the memory that f holds. A handler that outlives Release counts it as its own.
+func (f *Form) Bytes() int64 { return f.memory.Bytes() }
+
+// Release gives f's reservation back. It may be called again.
+func (f *Form) Release() { f.memory.Release() }
+
+// Selectors parses the match[] parameters, of which there may be none.
+func (f *Form) Selectors() ([]selector.Selector, error) {
+	texts := f.Values["match[]"]
+	cost, err := parseCost(texts)
+	if err != nil {
+		return nil, err
+	}
+	memory, err := f.reserve(cost)
+	if err != nil {
+		return nil, err
+	}
+	grown, err := checkSelectorTexts(texts)
+	if memory.Release(); err != nil {
+		return nil, err
+	}
+	if memory, err = f.reserve(cost + grown.Bytes); err != nil {
+		return nil, err
+	}
+	defer memory.Release()
+	return selector.Parse(texts...)
+}
+
+// Time returns the named parameter in Unix milliseconds, or otherwise if it is absent.
+func (f *Form) Time(name string, otherwise int64) (int64, error) {
+	if f.Get(name) == "" {
+		return otherwise, nil
+	}
+	t, err := ParseTime(f.Get(name))
+	if err != nil {
+		return 0, badRequest("%s: %v", name, err)
+	}
+	return t, nil
+}

@@ -1,0 +1,125 @@
+package api
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+)
+
+// Limits on one request.
+const (
+	MaxSelectors     = 1000
+	MaxMatchers      = 4000
+	MaxSelectorBytes = 128 << 10 // all selectors together
+	// MaxRegexpGrowth limits how many instructions counted repeats, as in x{100},
+	// add to a request's regular expressions.
+	MaxRegexpGrowth = 4096
+	// MaxRegexpBytes limits what they grow by in all when compiled, which every storage node must hold.
+	MaxRegexpBytes = 2 << 20
+	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes,
+	// and wide ranges that ignore case, each of which takes milliseconds to fold.
+	MaxUnicodeClasses = 32
+	// MaxSteps limits the points of one series. It is three years of seconds.
+	MaxSteps = 100_000_000
+)
+
+// CheckSelectors applies the limits to selectors that did not come as text,
+// without compiling them.
+func CheckSelectors(selectors []selector.Selector) error {
+	var size, matchers int
+	for _, s := range selectors {
+		for _, m := range s {
+			size, matchers = size+len(m.Name)+len(m.Value), matchers+1
+		}
+	}
+	if err := checkSize(len(selectors), size); err != nil {
+		return err
+	}
+	_, err := checkMatchers(matchers, selector.Patterns(selectors))
+	return err
+}
+
+// parseCost bounds the memory that parsing texts takes, but for their Expansion.
+// The PromQL parser compiles every regular expression that it meets.
+func parseCost(texts []string) (int64, error) {
+	size, patterns := 0, 0
+	for _, text := range texts {
+		size, patterns = size+len(text), patterns+strings.Count(text, "~")
+	}
+	if patterns == 0 {
+		return 16 * int64(size), checkSize(len(texts), size)
+	}
+	return 256<<10 + 4<<10*int64(min(patterns, MaxMatchers)) + 128*int64(size), checkSize(len(texts), size)
+}
+
+// checkSelectorTexts applies the limits before the parser compiles anything.
+// It leaves mistakes of syntax to the parser, which explains them better.
+func checkSelectorTexts(texts []string) (selector.Expansion, error) {
+	var matchers int
+	var patterns []string
+	for _, text := range texts {
+		lexer := parser.Lex(text)
+		var previous, item parser.Item
+		for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
+			if item.Typ == parser.COMMENT {
+				continue
+			}
+			if item.Typ == parser.STRING {
+				matchers++
+				if previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX {
+					pattern, _ := strutil.Unquote(item.Val)
+					patterns = append(patterns, pattern)
+				}
+			}
+			previous = item
+		}
+	}
+	return checkMatchers(matchers, patterns)
+}
+
+func checkSize(selectors, size int) error {
+	if selectors > MaxSelectors {
+		return badRequest("the request has %d selectors; the limit is %d", selectors, MaxSelectors)
+	}
+	if size > MaxSelectorBytes {
+		return badRequest("the selectors take %d bytes; the limit is %d", size, MaxSelectorBytes)
+	}
+	return nil
+}
+
+func checkMatchers(matchers int, patterns []string) (grown selector.Expansion, err error) {
+	if matchers > MaxMatchers {
+		return grown, badRequest("the selectors have %d matchers; the limit is %d", matchers, MaxMatchers)
+	}
+	classes := 0
+	for _, pattern := range patterns {
+		if classes += unicodeClasses(pattern); classes > MaxUnicodeClasses {
+			return grown, badRequest(`the regular expressions have more than %d Unicode classes such as \pL`, MaxUnicodeClasses)
+		}
+	}
+	switch grown, err = selector.Expand(patterns); {
+	case grown.Instructions > MaxRegexpGrowth:
+		err = badRequest("counted repeats such as x{1000} add more than %d instructions to the regular expressions; use + or *", MaxRegexpGrowth)
+	case grown.Bytes > MaxRegexpBytes:
+		err = badRequest(`the regular expressions would grow by %d bytes when compiled; the limit is %d. Use + or * for counted repeats of large classes, as in \pL{200}`, grown.Bytes, MaxRegexpBytes)
+	}
+	return grown, err
+}
+
+var (
+	ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)
+	wideRange   = regexp.MustCompile(`-(\\x\{|[^\x00-\x{7FF}])`)
+)
+
+// unicodeClasses counts, without parsing, at least the classes that MaxUnicodeClasses is about.
+func unicodeClasses(pattern string) int {
+	classes := strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`)
+	if ignoresCase.MatchString(pattern) {
+		classes += len(wideRange.FindAllStringIndex(pattern, MaxUnicodeClasses+1))
+	}
+	return classes
+}

@@ -1,0 +1,168 @@
+package api
+
+import (
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/resample"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// MaxShardWait limits shard_wait.
+const MaxShardWait = time.Hour
+
+// exportRequest reads an export's parameters. Its Shards is empty but not nil
+// if they leave no shard to read.
+func (f *Form) exportRequest(cluster *topology.Topology) (stream.Request, error) {
+	var req stream.Request
+	if id := f.Get("cluster"); id != "" && id != cluster.Cluster {
+		return req, badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
+	}
+	for _, read := range []func(*stream.Request) error{f.readRange, f.readStep, f.readKeyRange, f.readPatience} {
+		if err := read(&req); err != nil {
+			return req, err
+		}
+	}
+	var err error
+	if req.Shards, err = f.shardsToRead(cluster); err != nil {
+		return req, err
+	}
+	if req.Selectors, err = f.Selectors(); err == nil && len(req.Selectors) == 0 {
+		err = badRequest("match[] is missing: give one or more selectors")
+	}
+	return req, err
+}
+
+func (f *Form) readRange(req *stream.Request) (err error) {
+	if f.Get("start") == "" || f.Get("end") == "" {
+		return badRequest("start and end are both needed, in RFC 3339 or Unix seconds")
+	}
+	if req.Start, err = f.Time("start", 0); err != nil {
+		return err
+	}
+	if req.End, err = f.Time("end", 0); err == nil && req.End < req.Start {
+		err = badRequest("end lies before start")
+	}
+	return err
+}
+
+func (f *Form) readStep(req *stream.Request) error {
+	if text := f.Get("step"); text != "" {
+		step, err := ParseDuration(text)
+		if err != nil {
+			return badRequest("step: %v", err)
+		}
+		if req.Step = step.Milliseconds(); req.Step == 0 {
+			return badRequest("step must be 1ms or more")
+		}
+		if steps := (req.End-req.Start)/req.Step + 1; steps > MaxSteps {
+			return badRequest("the range has %d steps; the limit is %d", steps, MaxSteps)
+		}
+	}
+	req.Agg = stream.Agg(f.Get("agg"))
+	if err := CheckAgg(string(req.Agg), req.Step); err != nil {
+		return badRequest("%v", err)
+	}
+	return nil
+}
+
+// CheckAgg reports why agg, which may be empty, cannot be used with step.
+func CheckAgg(agg string, step int64) error {
+	switch {
+	case !resample.Knows(stream.Agg(agg)):
+		return badRequest("agg is %.64q, and not min, max, avg, sum, count or last", agg)
+	case agg != "" && step == 0:
+		return badRequest("agg needs a step")
+	}
+	return nil
+}
+
+func (f *Form) readKeyRange(req *stream.Request) (err error) {
+	if req.Through, err = f.key("through"); err != nil {
+		return err
+	}
+	if req.After.Key, err = f.key("after"); err != nil {
+		return err
+	}
+	switch text := f.Get("after_time"); {
+	case text != "" && req.After.IsZero():
+		return badRequest("after_time needs after")
+	case text != "":
+		if req.After.Time, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return badRequest("after_time: %.64q is not Unix milliseconds", text)
+		}
+		if req.After.Time = max(req.After.Time, series.MinTime-1); req.After.Time > series.MaxTime {
+			req.After.Time = series.EndOfSeries
+		}
+	case !req.After.IsZero():
+		req.After.Time = series.EndOfSeries
+	}
+	return nil
+}
+
+func (f *Form) key(name string) (key series.Key, err error) {
+	if text := f.Get(name); text != "" {
+		if err := json.Unmarshal([]byte(text), &key); err != nil {
+			return nil, badRequest(`%s must be a JSON object of labels, such as {"__name__":"up"}: %v`, name, err)
+		}
+	}
+	return key, nil
+}
+
+func (f *Form) readPatience(req *stream.Request) (err error) {
+	if text := f.Get("allow_partial"); text != "" {
+		if req.AllowPartial, err = strconv.ParseBool(text); err != nil {
+			return badRequest("allow_partial is %.64q, and not true or false", text)
+		}
+	}
+	req.ShardWait = stream.DefaultShardWait
+	if text := f.Get("shard_wait"); text != "" {
+		if req.ShardWait, err = ParseDuration(text); err != nil {
+			return badRequest("shard_wait: %v", err)
+		}
+		if req.ShardWait > MaxShardWait {
+			return badRequest("shard_wait is %v; the limit is %v", req.ShardWait, MaxShardWait)
+		}
+	}
+	return nil
+}
+
+func (f *Form) shardsToRead(cluster *topology.Topology) ([]int, error) {
+	shards, err := f.shardList("shards", cluster.Shards)
+	if err != nil {
+		return nil, err
+	}
+	skip, err := f.shardList("skip_shards", cluster.Shards)
+	if err != nil || skip == nil {
+		return shards, err
+	}
+	if shards == nil {
+		shards = cluster.AllShards()
+	}
+	return slices.DeleteFunc(shards, func(shard int) bool {
+		_, found := slices.BinarySearch(skip, shard)
+		return found
+	}), nil
+}
+
+// shardList reads a parameter that may repeat and may hold commas.
+func (f *Form) shardList(name string, total int) ([]int, error) {
+	var shards []int
+	for _, list := range f.Values[name] {
+		for text := range strings.SplitSeq(list, ",") {
+			shard, err := strconv.Atoi(strings.TrimSpace(text))
+			if err != nil || shard < 0 || shard >= total {
+				return nil, badRequest("%s: %.64q is not a shard from 0 to %d", name, text, total-1)
+			}
+			if i, found := slices.BinarySearch(shards, shard); !found {
+				shards = slices.Insert(shards, i, shard)
+			}
+		}
+	}
+	return shards, nil
+}

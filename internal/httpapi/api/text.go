@@ -1,0 +1,249 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/ordered"
+	"kestrelgrid.example/sluice/internal/format/ndjson"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// What an ndjson export holds at any speed: a decoder, a buffer of text, and three
+// buffers of records. It reserves more when it meets a line of over shortLine bytes of records.
+const (
+	decoderBytes = 48 << 10
+	slowBuffer   = 64 << 10
+	slowRecords  = 8 << 10
+	shortLine    = 12 << 10
+	textBytes    = decoderBytes + slowBuffer + 3*(slowRecords+shortLine)
+
+	// longLineWait bounds each wait for that memory, since the export holds some already.
+	// Before the first byte a refusal loses nothing, so all waits together get firstLineWait.
+	longLineWait  = 10 * time.Second
+	firstLineWait = 3 * time.Second
+	// A line takes lineCopies of its records. Random values at uneven times take 10 bytes each.
+	lineCopies    = 4
+	fullLineBytes = lineCopies * 10 * result.MaxRun
+)
+
+// A reader that takes fastBytes within fastPeriod gets a crew of formatters, and
+// keeps it until one batch takes longer than that.
+const (
+	fastBytes      = 8 << 20
+	fastPeriod     = 250 * time.Millisecond
+	maxCrew        = 12
+	shiftLength    = time.Second
+	fastBuffer     = 1 << 20
+	fastRecords    = 128 << 10
+	fastSamples    = 28_000 // whose text fits in fastBuffer
+	formatterBytes = decoderBytes + fastBuffer + 2*fastRecords
+)
+
+// A textExport sends ndjson. Formatting costs several times what the socket does,
+// so for a fast reader several formatters take batches in turn.
+type textExport struct {
+	*export
+
+	mu        sync.Mutex
+	batcher   result.Batcher
+	line      ordered.Line
+	longLines *flow.Reservation // beyond lineBytes
+	longest   int64             // what of that the lines so far have needed
+	refuseAt  time.Time         // the end of firstLineWait, once it has begun
+	end       error             // what ended the batches
+
+	// midLine belongs to whoever has the turn. It says that a line is only partly sent.
+	midLine bool
+}
+
+func (e *export) sendText() error {
+	t := &textExport{export: e, longLines: e.Ledger.Empty(flow.Floor)}
+	t.batcher = result.Batcher{Frames: e, Eager: true, Reserve: t.reserveLine}
+	defer func() {
+		t.batcher.Close()
+		t.longLines.Release()
+	}()
+	e.setHeaders(e.response, ndjson.ContentType)
+
+	buffer := flow.NewBuffer(slowBuffer)
+	defer buffer.Release()
+	solo := t.newFormatter(buffer.Bytes, result.Size{Samples: result.MaxRun, Bytes: slowRecords})
+	for since, sent := time.Now(), int64(0); solo.step(); {
+		if e.out.Written()-sent >= fastBytes {
+			if time.Since(since) < fastPeriod {
+				t.runCrew()
+			}
+			since, sent = time.Now(), e.out.Written()
+		}
+	}
+
+	line, err := e.ending(t.end)
+	// A line that could not be finished in time stays without its newline, so that every line that has one is JSON.
+	if err != nil && (e.out.Written() == 0 || t.midLine) {
+		return err
+	}
+	return cmp.Or(err, e.write(e.out, line))
+}
+
+// reserveLine makes room for a long line in the batcher's two buffers and a
+// formatter's one, and for its labels as JSON.
+func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes int) error {
+	if runBytes <= shortLine && len(key) <= shortLine/4 {
+		return nil
+	}
+	need := int64(lineCopies*runBytes+6*len(key)) - t.lineBytes
+	t.longest = max(t.longest, need)
+	if keep := t.longest + t.longest/4; keep < t.longLines.Bytes() && t.sent.Load() > 0 {
+		_ = t.longLines.Resize(keep) // a retry claimed a full line; shrinking cannot fail
+	}
+	if need <= t.longLines.Bytes() || t.longLines.Resize(need+need/4) == nil {
+		return nil
+	}
+	deadline := time.Now().Add(longLineWait)
+	if t.sent.Load() == 0 {
+		t.refuseAt = cmp.Or(t.refuseAt, time.Now().Add(firstLineWait))
+		deadline = t.refuseAt
+		full := min(fullLineBytes, t.Ledger.Limit(flow.Floor)/8)
+		if t.Ledger.Foresee(ctx, full); flow.IsRetry(ctx) {
+			need = max(need, full-t.lineBytes) // piece by piece, it would share what is freed with later ones
+		}
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	more, err := t.Ledger.Await(ctx, flow.Floor, need)
+	if err != nil {
+		return err
+	}
+	t.longLines.Release()
+	t.longLines = more
+	return nil
+}
+
+// runCrew formats on as many cores as the server can spare, until the reader slows
+// down or the shift ends, which gives other readers their chance at the formatters.
+func (t *textExport) runCrew() {
+	shift, dismiss := context.WithTimeout(t.ctx, shiftLength)
+	defer dismiss()
+	var crew sync.WaitGroup
+	defer crew.Wait()
+	scale := t.crewScale()
+	need := int64(scale*formatterBytes) + t.lineBytes + t.longLines.Bytes()
+	for range min(maxCrew, runtime.GOMAXPROCS(0)) {
+		memory, err := t.Ledger.Reserve(flow.Growth, need)
+		if err != nil {
+			return
+		}
+		select {
+		case t.formatters <- struct{}{}:
+		default:
+			memory.Release()
+			return
+		}
+		crew.Go(func() {
+			f := t.newFormatter(make([]byte, scale*fastBuffer), result.Size{Samples: scale * fastSamples, Bytes: scale * fastRecords})
+			for shift.Err() == nil {
+				if !f.step() || !f.keepsUp(memory, scale) {
+					dismiss()
+				}
+			}
+			memory.Release()
+			<-t.formatters
+		})
+	}
+}
+
+// crewScale doubles the crew's batches, if all formatters then still fit in their
+// half of the Growth pool. Writes follow one another, and each has a fixed cost.
+func (t *textExport) crewScale() int {
+	if int64(cap(t.formatters))*2*formatterBytes <= t.Ledger.Limit(flow.Growth)/2 {
+		return 2
+	}
+	return 1
+}
+
+// A formatter takes one batch at a time, and writes its text when its turn has come.
+type formatter struct {
+	*textExport
+	size    result.Size
+	encoder *ndjson.Encoder
+	batch   []byte
+	turn    *ordered.Turn
+	sending bool          // it has the turn, and has used it
+	took    time.Duration // the last batch, with all its waiting
+}
+
+func (t *textExport) newFormatter(buffer []byte, size result.Size) *formatter {
+	f := &formatter{textExport: t, size: size}
+	f.encoder = ndjson.NewEncoder(buffer, f.emit)
+	return f
+}
+
+// step sends one batch, and reports whether there may be more.
+func (f *formatter) step() bool {
+	began := time.Now()
+	if !f.take() {
+		return false
+	}
+	rest, err := f.encoder.Encode(f.batch)
+	if err == nil {
+		err = f.turn.Finish(f.patience(), func() error { return f.send(rest) })
+	}
+	if err != nil {
+		f.cancel(err) // which frees the lock, if another waits for the tree with it
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.end = context.Cause(f.ctx)
+		return false
+	}
+	f.took = time.Since(began)
+	return true
+}
+
+func (f *formatter) take() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.end == nil {
+		f.batch, f.end = f.batcher.Next(f.ctx, f.batch, f.size)
+	}
+	if f.end == nil {
+		f.turn, f.sending = f.line.Take(), false
+	}
+	return f.end == nil
+}
+
+func (f *formatter) emit(text []byte) error {
+	if err := f.turn.Wait(f.patience()); err != nil {
+		return err
+	}
+	f.sending = true
+	return f.send(text)
+}
+
+// patience lets a batch that is partly sent go on after a cancellation, for as
+// long as the writer allows, so that the error can follow a whole line.
+func (f *formatter) patience() context.Context {
+	if f.sending {
+		return context.WithoutCancel(f.ctx)
+	}
+	return f.ctx
+}
+
+func (t *textExport) send(text []byte) error {
+	if len(text) == 0 {
+		return nil
+	}
+	t.midLine = text[len(text)-1] != '\n'
+	return t.write(t.out, text)
+}
+
+// keepsUp reports whether a member of the crew is still worth its memory.
+func (f *formatter) keepsUp(memory *flow.Reservation, scale int) bool {
+	need := max(memory.Bytes(), int64(scale*formatterBytes+cap(f.batch)))
+	return f.took < fastPeriod && memory.Resize(need) == nil
+}

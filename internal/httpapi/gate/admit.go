@@ -1,0 +1,172 @@
+package gate
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
+
+// A Lane is a kind of request, as far as its connection is concerned.
+type Lane int
+
+const (
+	// Brief requests, such as probes, keep the slot that they came by.
+	Brief Lane = iota
+	// Read requests may last for hours.
+	Read
+	// Write requests have slots that readers can't fill.
+	Write
+	// Link requests take their connection out of the gate.
+	Link
+)
+
+// A request may keep its slot while fewer than so many sixteenths are kept.
+const (
+	readShare = 10
+	// smallReadShare is for readers that find the ledger's floors full. They may
+	// run only a small query, so these slots are soon free again.
+	smallReadShare = 11
+	writeShare     = 13
+)
+
+// smallReadTime stops a client that never reads its small result from keeping such a slot.
+const smallReadTime = 10 * time.Second
+
+// maxDiscard is more than any body that a node accepts.
+const maxDiscard = 256 << 20
+
+// Enter serves r with next, if there is memory for its connection and headers.
+// Otherwise it returns fault.MemoryBudget, which the caller is to send.
+func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next http.Handler) error {
+	c := r.Context().Value(connKey{}).(*conn)
+	if lane == Link {
+		next.ServeHTTP(linkWriter{w}, r)
+		return nil
+	}
+	if lane != Write {
+		c.capBuffers()
+	}
+	if g.Open() > g.Slots()*7/8 {
+		w.Header().Set("Connection", "close") // better than to drop it while a request is under way
+	}
+	if lane == Brief {
+		_ = c.SetWriteDeadline(time.Now().Add(briefTimeout))
+		next.ServeHTTP(w, r)
+		return nil
+	}
+
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	r = r.WithContext(g.cfg.Ledger.Arrive(r.Context(), host))
+	leave, err := g.admit(lane, c, headCost(r))
+	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupy(smallReadShare) {
+		ctx, cancel := context.WithTimeoutCause(flow.Briefly(r.Context()), smallReadTime,
+			fault.New(fault.MemoryBudget, "the server is full, and gives a small query %v to be read; retry later", smallReadTime))
+		defer cancel()
+		leave, err, r = g.vacate, nil, r.WithContext(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	defer leave()
+	g.cfg.Displace(kernelBytes)
+	defer g.cfg.Displace(-kernelBytes)
+	if !c.hasSlot {
+		w.Header().Set("Connection", "close")
+	}
+	c.releaseLargeHead()
+	if lane == Write && (r.ContentLength < 0 || r.ContentLength > socketBytes) {
+		// A capped buffer would hold a distant writer to a few MB/s. While memory is
+		// plentiful, the kernel may take as much as the whole body. A write that queues
+		// cannot give that back, so it must be a small part.
+		body := g.cfg.Ledger.Empty(flow.Growth)
+		defer body.Release()
+		if r.ContentLength < 0 || r.ContentLength > g.cfg.Ledger.Free(flow.Growth)/4 || body.Resize(r.ContentLength) != nil {
+			c.capBuffers()
+		}
+	}
+	next.ServeHTTP(w, r)
+	if w.Header().Get("Retry-After") != "" { // whichever step or tier refused it
+		g.cfg.Ledger.KeepPlace(r.Context())
+	}
+	Discard(w, r)
+	return nil
+}
+
+// admit finds memory for a request's connection: its slot, or else the ledger.
+func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
+	class, share := flow.Floor, readShare
+	if lane == Write {
+		class, share = flow.Request, writeShare
+	}
+	if head <= slotHeadCost && g.occupy(share) {
+		return g.vacate, nil
+	}
+	reservation, err := g.cfg.Ledger.Reserve(class, g.connBytes+head)
+	if err != nil {
+		return nil, err
+	}
+	c.releaseSlot()
+	return reservation.Release, nil
+}
+
+// Discard reads what is left of r's body. Closing a socket with unread bytes
+// resets it, and a client that is still sending would never see the answer.
+func Discard(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength == 0 || r.Header.Get("Expect") != "" {
+		return
+	}
+	controller := http.NewResponseController(w)
+	_ = controller.SetReadDeadline(time.Now().Add(patience))
+	if _, err := io.CopyN(io.Discard, r.Body, maxDiscard); errors.Is(err, io.EOF) {
+		_ = controller.SetReadDeadline(time.Time{}) // net/http watches for a hang-up now
+	}
+}
+
+func (g *Gate) occupy(share int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.serving >= g.Slots()*share/16 {
+		return false
+	}
+	g.serving++
+	return true
+}
+
+func (g *Gate) vacate() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.serving--
+}
+
+// slotHeadCost is the headCost that a slot covers.
+const slotHeadCost = 3 * smallHead
+
+// headCost estimates what r's line and headers hold once they are parsed.
+func headCost(r *http.Request) int64 {
+	const perHeader = 100
+	cost := 3 * len(r.RequestURI) // as sent, unescaped, and decoded by the handler
+	for name, values := range r.Header {
+		for _, value := range values {
+			cost += perHeader + len(name) + len(value)
+		}
+	}
+	return int64(cost)
+}
+
+// A linkWriter hands a link the bare socket, on which vectored writes work.
+type linkWriter struct{ http.ResponseWriter }
+
+func (w linkWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	socket, buffered, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if c, ok := socket.(*conn); ok {
+		socket = c.TCPConn
+	}
+	return socket, buffered, err
+}

@@ -1,0 +1,171 @@
+package gate
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/socket"
+)
+
+// grace is the least that a hurried read waits, so that a request that is
+// arriving is not cut short.
+const grace = 50 * time.Millisecond
+
+// A conn is a socket that holds a slot. It lies below TLS, so a handshake counts
+// as part of the first request.
+type conn struct {
+	*net.TCPConn
+	gate *Gate
+
+	// These belong to the goroutine that serves the connection.
+	hasSlot, hasLargeHead bool
+	served, capped        bool
+	headBytes             int
+	// expired marks a client that used up its patience in the backlog. It gets no
+	// grace unless it has sent something, or such a backlog would take long to clear.
+	expired bool
+
+	mu       sync.Mutex
+	owes     bool      // the server waits for a request's head
+	hurried  bool      // and gives up once the client has used up its patience
+	turn     time.Time // since when the client could have sent it
+	deadline time.Time // for reads, as net/http set it
+	queue    sendQueue
+}
+
+func newConn(g *Gate, tcp *net.TCPConn) *conn {
+	waited := socket.Age(tcp)
+	return &conn{TCPConn: tcp, gate: g, hasSlot: true, turn: time.Now().Add(-waited), expired: waited > patience}
+}
+
+// enter follows net/http from state to state.
+func (c *conn) enter(state http.ConnState) {
+	owes := state == http.StateNew || state == http.StateIdle
+	if !owes {
+		c.gate.watch(c, false)
+	}
+	c.mu.Lock()
+	if c.hurried {
+		_ = c.TCPConn.SetReadDeadline(c.deadline)
+	}
+	c.owes, c.hurried = owes, false
+	c.slowDown()
+	if state == http.StateIdle {
+		c.turn, c.headBytes, c.served = time.Now(), 0, true
+	}
+	c.mu.Unlock()
+	if owes {
+		c.gate.watch(c, true)
+	}
+
+	if state != http.StateActive {
+		c.releaseLargeHead()
+	}
+	if state == http.StateClosed || state == http.StateHijacked {
+		c.releaseSlot()
+	}
+}
+
+func (c *conn) releaseSlot() {
+	if c.hasSlot {
+		c.hasSlot = false
+		<-c.gate.slots
+	}
+}
+
+func (c *conn) releaseLargeHead() {
+	if c.hasLargeHead {
+		c.hasLargeHead = false
+		<-c.gate.largeHeads
+	}
+}
+
+func (c *conn) hurry() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hurried = true
+	_ = c.applyDeadline()
+}
+
+func (c *conn) applyDeadline() error {
+	deadline := c.deadline
+	if c.hurried {
+		early := time.Now().Add(max(grace, patience-time.Since(c.turn)))
+		if deadline.IsZero() || early.Before(deadline) {
+			deadline = early
+		}
+	}
+	return c.TCPConn.SetReadDeadline(deadline)
+}
+
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.deadline = t
+	return c.applyDeadline()
+}
+
+func (c *conn) SetDeadline(t time.Time) error {
+	return errors.Join(c.SetReadDeadline(t), c.SetWriteDeadline(t))
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	c.mu.Lock()
+	owes := c.owes
+	c.mu.Unlock()
+	if !owes {
+		return c.TCPConn.Read(p)
+	}
+
+	if c.headBytes >= smallHead && !c.hasLargeHead {
+		if c.hasLargeHead = c.gate.acquire(c.gate.largeHeads); !c.hasLargeHead {
+			return 0, net.ErrClosed
+		}
+	}
+	c.mu.Lock()
+	if c.hurried {
+		_ = c.applyDeadline() // a new grace
+	}
+	c.mu.Unlock()
+
+	n, err := 0, os.ErrDeadlineExceeded
+	if !c.expired || socket.Pending(c) {
+		n, err = c.TCPConn.Read(p)
+	}
+	c.expired = false
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.headBytes == 0 && n > 0 && c.served {
+		c.turn = time.Now()
+	}
+	c.headBytes += n
+	if c.headBytes == 0 && !c.served && c.gate.cfg.TLS == nil && errors.Is(err, os.ErrDeadlineExceeded) {
+		c.turnAway()
+		c.served = true
+	}
+	return n, err
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.mu.Lock()
+	if c.owes {
+		c.turn = time.Now() // this is the server's part of a handshake
+	}
+	c.pace(len(p))
+	c.mu.Unlock()
+	return c.TCPConn.Write(p)
+}
+
+// turnAway leaves an answer for the request that never came. It is a 503, which
+// readers and writers both retry.
+func (c *conn) turnAway() {
+	const body = `{"error":{"code":"memory_budget","message":"no request came on this connection in time; retry"}}` + "\n"
+	_, _ = fmt.Fprintf(c.TCPConn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"+
+		"Retry-After: 1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+}

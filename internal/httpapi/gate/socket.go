@@ -1,0 +1,67 @@
+package gate
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/socket"
+)
+
+// A reader is fast while it takes paceBytes within paceTime. A few such readers
+// may have fastQueueBytes waiting in the kernel, which keeps a long path full
+// between the server's wake-ups.
+const (
+	paceBytes      = 8 << 20
+	paceTime       = 500 * time.Millisecond
+	fastQueueBytes = 1 << 20
+	nearQueueBytes = 256 << 10 // on a short path
+	// The kernel passes the mark by up to one 64 KiB segment.
+	slowQueueBytes = socketBytes - 64<<10
+)
+
+// A sendQueue is the state of a socket's send buffer.
+type sendQueue struct {
+	fast  bool
+	bytes int // written since the pace was last judged
+	since time.Time
+}
+
+// capBuffers stops the kernel from growing a client's buffers to megabytes.
+func (c *conn) capBuffers() {
+	if !c.capped {
+		c.capped = true
+		socket.LimitReceived(c, socketBytes)
+		socket.LimitUnsent(c, slowQueueBytes)
+	}
+}
+
+// pace notes that n bytes are being written. The caller holds c.mu.
+func (c *conn) pace(n int) {
+	q := &c.queue
+	if q.bytes += n; q.bytes < paceBytes || !c.capped {
+		return
+	}
+	if time.Since(q.since) > paceTime {
+		c.slowDown()
+	} else if !q.fast {
+		select {
+		case c.gate.fastQueues <- struct{}{}:
+			q.fast = true
+			if socket.IsNear(c) {
+				socket.LimitUnsent(c, nearQueueBytes)
+				socket.LimitSent(c, 2*nearQueueBytes)
+			} else {
+				socket.LimitUnsent(c, fastQueueBytes)
+			}
+		default:
+		}
+	}
+	q.bytes, q.since = 0, time.Now()
+}
+
+func (c *conn) slowDown() {
+	if c.queue.fast {
+		socket.LimitUnsent(c, slowQueueBytes)
+		<-c.gate.fastQueues
+	}
+	c.queue = sendQueue{since: time.Now()}
+}

@@ -1,0 +1,235 @@
+package prom
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+const (
+	listFlushBytes = 32 << 10
+	// listBytes is a list's buffer: JSON may spell each byte of a label in six.
+	listBytes = flow.MaxBuffer / 4
+
+	// Prometheus's clients send these for "no bound".
+	beginningOfTime = "-292273086-05-16T16:47:06Z"
+	endOfTime       = "292277025-08-18T07:12:54.999999999Z"
+)
+
+// An outcome is the part of Prometheus's JSON envelope that is not its data.
+// It is sent after the data, because only then is it known.
+type outcome struct {
+	Status    string   `json:"status"`
+	Warnings  []string `json:"warnings,omitempty"`
+	ErrorType string   `json:"errorType,omitempty"`
+	Error     string   `json:"error,omitempty"`
+	// Fault is the failure as Sluice's own clients read it.
+	Fault *fault.Error `json:"fault,omitempty"`
+}
+
+func outcomeOf(err error, truncated bool) outcome {
+	switch {
+	case err != nil:
+		failure := fault.From(err)
+		return outcome{Status: "error", ErrorType: errorType(failure.Code), Error: failure.Error(), Fault: failure}
+	case truncated:
+		return outcome{Status: "success", Warnings: []string{"results truncated due to limit"}}
+	default:
+		return outcome{Status: "success"}
+	}
+}
+
+func errorType(code fault.Code) string {
+	switch code {
+	case fault.BadRequest:
+		return "bad_data"
+	case fault.MemoryBudget, fault.ShardUnavailable, fault.Unavailable:
+		return "unavailable"
+	case fault.Cancelled:
+		return "canceled"
+	default:
+		return "internal"
+	}
+}
+
+// listing returns the handler of an endpoint that lists names.
+func (s *server) listing(endpoint string, content stream.Content) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		l := &list{out: api.NewWriter(w), content: content}
+		err := s.list(w, r, l)
+		s.conclude(w, r, endpoint, statusOf(err), err)
+
+		ending, _ := json.Marshal(outcomeOf(err, l.truncated)) // it holds only text and numbers
+		if l.out.Written() == 0 {
+			w.WriteHeader(statusOf(err))
+			if err != nil {
+				_, _ = l.out.Write(ending) // fails only if the client is gone
+				return
+			}
+			_, _ = io.WriteString(l.out, listOpening)
+		}
+		_, _ = l.out.Write(append([]byte("],"), ending[1:]...))
+		if err != nil {
+			l.out.Abort()
+		}
+	}
+}
+
+func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
+	form, err := api.ReadForm(w, r, s.ledger)
+	if err != nil {
+		return err
+	}
+	defer form.Release()
+	req, err := s.listRequest(form, l.content, r.PathValue("name"))
+	if err != nil {
+		return err
+	}
+	if text := form.Get("limit"); text != "" {
+		if l.limit, err = strconv.Atoi(text); err != nil || l.limit < 0 {
+			return fault.New(fault.BadRequest, "limit: %.64q is not a whole number of 0 or more", text)
+		}
+	}
+	if req.Start > req.End {
+		return nil
+	}
+	result, err := s.open(r.Context(), req, query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes()})
+	if err != nil {
+		return err
+	}
+	defer result.Close()
+	defer l.out.Interrupt(result.Context())()
+	form.Release()
+	return l.copy(r.Context(), result)
+}
+
+func (s *server) listRequest(form *api.Form, content stream.Content, label string) (req stream.Request, err error) {
+	selectors, err := form.Selectors()
+	if err != nil {
+		return req, err
+	}
+	if len(selectors) == 0 {
+		if content == stream.Keys {
+			return req, fault.New(fault.BadRequest, "no match[] parameter provided")
+		}
+		selectors = []selector.Selector{{}}
+	}
+	start, err := listTime(form, "start", series.MinTime)
+	if err != nil {
+		return req, err
+	}
+	end, err := listTime(form, "end", series.MaxTime)
+	if err != nil {
+		return req, err
+	}
+	if end < start {
+		return req, fault.New(fault.BadRequest, "end lies before start")
+	}
+	if strings.HasPrefix(label, "U__") { // Prometheus's way to put any name into a path
+		label = model.UnescapeName(label, model.ValueEncodingEscaping)
+	}
+	if !utf8.ValidString(label) || len(label) > series.MaxLabelBytes {
+		return req, fault.New(fault.BadRequest, "invalid label name %.64q", label)
+	}
+	req = s.request(selectors, start, end)
+	req.Content, req.Label = content, label
+	return req, nil
+}
+
+func listTime(form *api.Form, name string, otherwise int64) (int64, error) {
+	switch form.Get(name) {
+	case beginningOfTime:
+		return series.MinTime, nil
+	case endOfTime:
+		return series.MaxTime, nil
+	default:
+		return form.Time(name, otherwise)
+	}
+}
+
+const listOpening = `{"data":[`
+
+// A list writes the envelope's data, up to its closing bracket.
+type list struct {
+	out     *api.Writer
+	content stream.Content
+	limit   int // 0 means none
+
+	text      []byte // not sent yet
+	count     int
+	truncated bool
+}
+
+func (l *list) copy(ctx context.Context, result api.Source) error {
+	buffer := flow.NewBuffer(listBytes)
+	defer buffer.Release()
+	l.text = buffer.Bytes
+	l.text = append(l.text, listOpening...)
+	for !l.truncated {
+		frame, err := result.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		err = l.add(frame.Bytes)
+		result.Done(frame)
+		if err != nil {
+			return err
+		}
+	}
+	return l.flush()
+}
+
+func (l *list) add(records []byte) error {
+	for record, err := range stream.All(records) {
+		if err != nil {
+			return err
+		}
+		if record.Kind() != stream.Name {
+			continue
+		}
+		if l.truncated = l.limit > 0 && l.count == l.limit; l.truncated {
+			return nil
+		}
+		if l.count++; l.count > 1 {
+			l.text = append(l.text, ',')
+		}
+		if l.content == stream.Keys {
+			l.text = record.Key().AppendJSON(l.text)
+		} else {
+			text, _ := record.Key().CutField()
+			quoted, _ := json.Marshal(string(text)) // a string always marshals
+			l.text = append(l.text, quoted...)
+		}
+		if len(l.text) >= listFlushBytes {
+			if err := l.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *list) flush() error {
+	_, err := l.out.Write(l.text)
+	l.text = l.text[:0]
+	return clientGone(err)
+}

@@ -1,0 +1,83 @@
+// Package prom serves Prometheus's protocols: remote write, remote read, and the
+// lists of series, label names and label values.
+package prom
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// Config is what the endpoints need.
+type Config struct {
+	Engine      *query.Engine
+	Coordinator *write.Coordinator
+	Topology    *topology.Topology
+	Ledger      *flow.Ledger
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// Register adds the endpoints to mux.
+func Register(mux *http.ServeMux, cfg Config) {
+	newServer(cfg, api.EngineOpener(cfg.Engine), cfg.Coordinator.WritePrepaid).register(mux)
+}
+
+// A saveFunc is Coordinator.WritePrepaid, except in tests.
+type saveFunc func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error)
+
+type server struct {
+	open      api.Opener
+	save      saveFunc
+	ledger    *flow.Ledger
+	shards    int
+	retention time.Duration
+	log       *slog.Logger
+	requests  *prometheus.CounterVec
+	batches   batchPool
+}
+
+func newServer(cfg Config, open api.Opener, save saveFunc) *server {
+	return &server{
+		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, retention: cfg.Topology.Retention, log: cfg.Log,
+		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "sluice_prometheus_requests_total",
+			Help: "Requests to the Prometheus endpoints, by the status that they earned. A response that was cut counts with its failure's status.",
+		}, []string{"endpoint", "code"}),
+	}
+}
+
+func (s *server) register(mux *http.ServeMux) {
+	mux.HandleFunc("POST "+writeproto.Path, s.serveWrite)
+	mux.HandleFunc("POST /api/v1/read", s.serveRead)
+	for _, method := range []string{"GET ", "POST "} {
+		mux.HandleFunc(method+"/api/v1/series", s.listing("series", stream.Keys))
+		mux.HandleFunc(method+"/api/v1/labels", s.listing("labels", stream.LabelNames))
+		mux.HandleFunc(method+"/api/v1/label/{name}/values", s.listing("label_values", stream.LabelValues))
+	}
+}
+
+// request returns the request for the part of a range that the cluster keeps. If
+// there is none, Start lies after End. Prometheus's clients ask for all time as a
+// matter of course, and have no use for an error about retention.
+func (s *server) request(selectors []selector.Selector, start, end int64) stream.Request {
+	oldest := series.MinTime
+	if s.retention > 0 {
+		oldest = time.Now().Add(-s.retention).UnixMilli()
+	}
+	return stream.Request{Selectors: selectors, Start: max(start, oldest), End: min(end, series.MaxTime), ShardWait: stream.DefaultShardWait}
+}

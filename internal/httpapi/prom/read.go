@@ -1,0 +1,100 @@
+package prom
+
+import (
+	"context"
+	"net/http"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/readproto"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// maxReadRequestBytes limits a decompressed read request.
+const maxReadRequestBytes = 1 << 20
+
+func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
+	reader, out := newBodyReader(w, r), api.NewWriter(w)
+	err := s.read(w, reader, out)
+	status := statusOf(err)
+	s.conclude(w, r, "read", status, err)
+	switch {
+	case err == nil:
+	case out.Written() == 0:
+		reader.discard()
+		w.Header().Del("Content-Encoding")
+		http.Error(w, err.Error(), status)
+	default:
+		_, _ = out.Write(readproto.AppendBrokenFrame(nil, err)) // the connection is cut either way
+		out.Abort()
+	}
+}
+
+func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *api.Writer) error {
+	// The reader sets the pace from here on, so the memory is not of the short-lived class.
+	memory := s.ledger.Empty(flow.Floor)
+	defer memory.Release()
+	request, err := s.readRequest(reader, memory)
+	if err != nil {
+		return err
+	}
+	response := newResponse(request.Response, out, s.ledger)
+	defer response.release()
+	response.setHeaders(w.Header())
+
+	for i, q := range request.Queries {
+		if err := response.beginQuery(i); err != nil {
+			return err
+		}
+		if err := s.answer(reader.request.Context(), reader.request.RemoteAddr, q, response, out); err != nil {
+			return err
+		}
+		if err := response.endQuery(); err != nil {
+			return err
+		}
+	}
+	return response.finish()
+}
+
+// readRequest reads and checks a request, and reserves its decoded form in memory.
+func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (request readproto.Request, err error) {
+	body, err := s.begin(reader, maxReadRequestBytes)
+	if err != nil {
+		return request, err
+	}
+	defer body.release()
+	message, err := body.decompress(flow.Request, 0)
+	if err != nil {
+		return request, err
+	}
+	defer message.release()
+
+	if err := memory.Resize(readproto.RequestBytes + int64(len(message.bytes))); err != nil {
+		return request, err
+	}
+	if request, err = readproto.Decode(message.bytes); err != nil {
+		return request, fault.New(fault.BadRequest, "%v", err)
+	}
+	selectors := make([]selector.Selector, len(request.Queries))
+	for i, q := range request.Queries {
+		selectors[i] = q.Selector
+	}
+	return request, api.CheckSelectors(selectors)
+}
+
+// answer adds one query's series to the response.
+func (s *server) answer(ctx context.Context, address string, q readproto.Query, response *response, out *api.Writer) error {
+	req := s.request([]selector.Selector{q.Selector}, q.Start, q.End)
+	if req.Start > req.End {
+		return nil
+	}
+	result, err := s.open(ctx, req, query.Client{Address: address, Purpose: "remote read", Overhead: jobBytes})
+	if err != nil {
+		return err
+	}
+	defer result.Close()
+	defer out.Interrupt(result.Context())()
+	return transcode(ctx, result, response, s.ledger)
+}

@@ -1,0 +1,150 @@
+package prom
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+)
+
+const (
+	// maxWriteBytes limits a decompressed request. Small budgets lower it.
+	maxWriteBytes = 128 << 20
+	// bytesPerSymbol sets the limit on a 2.0 request's symbols from that on its size.
+	bytesPerSymbol = 32
+	// ordinaryBytes is the largest request that is not bulk. Small budgets lower it.
+	ordinaryBytes = 8 << 20
+	// shownRefusals is how many reasons a response gives.
+	shownRefusals = 10
+)
+
+// A receipt is what has become of a write request so far.
+type receipt struct {
+	saved    int
+	refusals int
+	reasons  []string
+}
+
+func (r *receipt) refuse(reason error) {
+	if r.refusals++; r.refusals <= shownRefusals {
+		r.reasons = append(r.reasons, reason.Error())
+	}
+}
+
+// err returns the answer to a request that was worked through: nil if all was saved.
+func (r *receipt) err() error {
+	if r.refusals == 0 {
+		return nil
+	}
+	if more := r.refusals - len(r.reasons); more > 0 {
+		r.reasons = append(r.reasons, fmt.Sprintf("and %d more", more))
+	}
+	return fault.New(fault.BadRequest, "%d samples were saved, and the rest refused:\n%s", r.saved, strings.Join(r.reasons, "\n"))
+}
+
+func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
+	var tally receipt
+	reader := newBodyReader(w, r)
+	err := s.write(reader, &tally)
+
+	w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
+	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
+	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	status := writeStatus(err)
+	s.conclude(w, r, "write", status, err)
+	if err == nil {
+		w.WriteHeader(status)
+		return
+	}
+	reader.discard()
+	http.Error(w, err.Error(), status)
+}
+
+// writeStatus gives 503 to all that may work the next time. Prometheus drops its
+// samples on any 4xx, and by default even on 429.
+func writeStatus(err error) int {
+	switch status := statusOf(err); status {
+	case http.StatusOK:
+		return http.StatusNoContent
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType:
+		return status
+	default:
+		return http.StatusServiceUnavailable
+	}
+}
+
+func (s *server) write(reader *bodyReader, tally *receipt) error {
+	ctx := reader.request.Context()
+	version, err := writeproto.VersionOf(reader.request.Header.Get("Content-Type"))
+	if err != nil {
+		return reject(http.StatusUnsupportedMediaType, "%v", err)
+	}
+	limit := min(maxWriteBytes, int(s.ledger.Limit(flow.Request)/2)>>20<<20)
+	body, err := s.begin(reader, limit)
+	if err != nil {
+		return err
+	}
+	defer body.release()
+
+	// A turn covers all that the write will need.
+	size, maxSymbols := s.batchSize(version, body.decodedLen), limit/bytesPerSymbol
+	decoding := batchBytes(size)
+	if version == writeproto.V2 {
+		decoding += writeproto.SymbolBytes * int64(min(maxSymbols, body.decodedLen/2))
+	}
+	class := flow.Bulk
+	if int64(max(body.most, body.decodedLen)) <= min(ordinaryBytes, s.ledger.Limit(flow.Write)/6) {
+		class = flow.Write
+	}
+	message, err := body.decompress(class, decoding+s.savingBytes(size))
+	if err != nil {
+		return err
+	}
+	defer message.release()
+
+	request, err := writeproto.Survey(version, message.bytes)
+	if err != nil {
+		return fault.New(fault.BadRequest, "%v", err)
+	}
+	if request.Symbols > maxSymbols {
+		return reject(http.StatusRequestEntityTooLarge, "the request has %d symbols; this server's limit is %d; send smaller requests", request.Symbols, maxSymbols)
+	}
+	b := s.batches.get(size)
+	defer s.batches.put(b)
+	switch err := s.saveAll(ctx, writeproto.NewDecoder(request), b, message.surplus()-decoding, tally); {
+	case err == nil:
+		return tally.err()
+	case fault.Is(err, fault.MemoryBudget):
+		return err
+	default: // whatever its code, the sender must not drop the samples
+		return fault.New(fault.Unavailable, "%v", err)
+	}
+}
+
+// saveAll writes all that decoder gives, one batch after the other.
+func (s *server) saveAll(ctx context.Context, decoder *writeproto.Decoder, b *batch, prepaid int64, tally *receipt) error {
+	for last := false; !last; {
+		last = b.fill(decoder, tally)
+		if len(b.series) == 0 {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			continue
+		}
+		result, err := s.save(ctx, b.series, prepaid)
+		if err != nil {
+			return err
+		}
+		tally.saved += result.Saved
+		if result.Refused > 0 {
+			tally.refuse(errors.New(result.String()))
+		}
+	}
+	return nil
+}

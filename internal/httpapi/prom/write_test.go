@@ -1,0 +1,376 @@
+package prom
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+const (
+	typeV2         = "application/x-protobuf;proto=io.prometheus.write.v2.Request"
+	samplesWritten = "X-Prometheus-Remote-Write-Samples-Written"
+)
+
+func (f *fixture) post(body []byte, header ...string) reply {
+	f.t.Helper()
+	return f.do(http.MethodPost, writeproto.Path, bytes.NewReader(body), header...)
+}
+
+// writeBody returns a request, and the totals of its samples.
+func writeBody(count, samples int) (body []byte, totals series.Totals) {
+	var encoder writeproto.Encoder
+	for i := range count {
+		s := minutes(samples, i)
+		encoder.Add(keyOf(i), s)
+		totals.Add(keyOf(i).Hash(), int64(samples), s.Summarize().Sum)
+	}
+	return encoder.AppendBody(nil), totals
+}
+
+func TestWritesOfEveryShapeArriveWhole(t *testing.T) {
+	shapes := [][2]int{{0, 0}, {1, 1}, {2000, 1}, {100, 1440}}
+	if !testing.Short() { // near the size limit
+		shapes = append(shapes, [2]int{200_000, 1}, [2]int{1, 600_000})
+	}
+	for _, shape := range shapes {
+		for _, lengthKnown := range []bool{true, false} {
+			f := newFixture(t)
+			var got series.Tally
+			f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
+				for _, s := range batch {
+					got.Add(s.Key, s.Len(), s.Summarize().Sum)
+				}
+				return saveNothing(ctx, batch, 0)
+			}
+			body, want := writeBody(shape[0], shape[1])
+			var reader io.Reader = bytes.NewReader(body)
+			if !lengthKnown {
+				reader = io.MultiReader(reader)
+			}
+			r := f.do(http.MethodPost, writeproto.Path, reader)
+			r.expect(t, http.StatusNoContent, "")
+			if got.Totals() != want || r.header.Get(samplesWritten) != fmt.Sprint(want.Samples) {
+				t.Errorf("%v: saved %+v and reported %s, want %+v", shape, got.Totals(), r.header.Get(samplesWritten), want)
+			}
+		}
+	}
+}
+
+func TestWriteRefusals(t *testing.T) {
+	f := newFixture(t)
+	good, _ := writeBody(1, 1)
+	var framed bytes.Buffer
+	framer := snappy.NewBufferedWriter(&framed)
+	_, _ = framer.Write([]byte("text"))
+	_ = framer.Close()
+	noise := make([]byte, 8<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	binary.PutUvarint(noise, 8<<20)
+
+	f.post(good, "Content-Type", "application/json").expect(t, 415, "application/json")
+	f.post(good, "Content-Type", "application/x-protobuf;proto=io.prometheus.write.v3.Request").expect(t, 415, "v3")
+	f.post(good, "Content-Encoding", "zstd").expect(t, 415, "zstd")
+	f.post(good, "Content-Type", typeV2).expect(t, 400, "other remote write version")
+	f.post(nil).expect(t, 400, "Snappy")
+	f.post(framed.Bytes()).expect(t, 400, "Snappy's block format")
+	f.post(good[:len(good)-3]).expect(t, 400, "Snappy")
+	f.post(snappy.Encode(nil, []byte{0x0A, 0x7F})).expect(t, 400, "malformed")
+	f.post(binary.AppendUvarint(nil, 1<<31)).expect(t, 413, "decompressed body exceeds this server's limit of 11 MiB")
+	f.post(noise).expect(t, 413, "limit of 7.0 MiB")
+	f.do(http.MethodPost, writeproto.Path, io.MultiReader(bytes.NewReader(noise))).expect(t, 413, "limit of 7.0 MiB")
+	f.post(pack(t, &writev2.Request{Symbols: make([]string, 1e6)}), "Content-Type", typeV2).expect(t, 413, "1000000 symbols")
+}
+
+func TestValidPartsAreSaved(t *testing.T) {
+	f := newFixture(t)
+	f.save = func(_ context.Context, batch []write.Series, _ int64) (write.Result, error) {
+		return write.Result{Saved: len(batch) - 1, Refused: 1, Refusals: []write.Refusal{{Key: batch[0].Key, Reason: "a conflict"}}}, nil
+	}
+	var request prompb.WriteRequest
+	for i := range 1000 {
+		name := []string{"", "a"}[i%2]
+		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: []prompb.Label{{Name: name, Value: strconv.Itoa(i)}}, Samples: make([]prompb.Sample, 1)})
+	}
+	r := f.post(pack(t, &request))
+	r.expect(t, 400, `series 1 {""="0"}: a label name is empty`)
+	r.expect(t, 400, "and 491 more")
+	if got := r.header.Get(samplesWritten); got != "499" {
+		t.Errorf("%s samples are reported, want 499", got)
+	}
+	good, _ := writeBody(2, 1)
+	f.post(good).expect(t, 400, "a conflict")
+}
+
+func TestEveryFailureToSaveAsksForTheRequestAgain(t *testing.T) {
+	body, _ := writeBody(1, 1)
+	for _, code := range []fault.Code{fault.MemoryBudget, fault.ShardUnavailable, fault.Internal, fault.BadRequest} {
+		f := newFixture(t)
+		f.save = func(context.Context, []write.Series, int64) (write.Result, error) {
+			return write.Result{}, fault.New(code, "the cause")
+		}
+		r := f.post(body)
+		if r.expect(t, 503, "the cause"); r.header.Get(samplesWritten) != "0" || (r.header.Get("Retry-After") != "") != (code == fault.MemoryBudget) {
+			t.Errorf("%s has the headers %v", code, r.header)
+		}
+	}
+}
+
+func TestSymbolsExpandWithinTheReservation(t *testing.T) {
+	const count = 4000 // of 30 KB each: twice the whole budget
+	request := writev2.Request{Symbols: []string{"", "a", strings.Repeat("x", 30000), "id"}}
+	for i := range count {
+		request.Symbols = append(request.Symbols, strconv.Itoa(i))
+		request.Timeseries = append(request.Timeseries, writev2.TimeSeries{LabelsRefs: []uint32{1, 2, 3, uint32(4 + i)}, Samples: make([]writev2.Sample, 1)})
+	}
+	f := newFixture(t)
+	f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
+		if held, reserved := int64(len(batch)*30000), f.ledger.Reserved(); held > reserved {
+			t.Errorf("a batch holds %d bytes, and %d are reserved", held, reserved)
+		}
+		return saveNothing(ctx, batch, 0)
+	}
+	r := f.post(pack(t, &request), "Content-Type", typeV2)
+	if r.expect(t, 204, ""); r.header.Get(samplesWritten) != strconv.Itoa(count) {
+		t.Errorf("headers: %v", r.header)
+	}
+}
+
+// serve runs a write without a socket.
+func (f *fixture) serve(body []byte) int {
+	recorder := httptest.NewRecorder()
+	f.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, writeproto.Path, bytes.NewReader(body)))
+	return recorder.Code
+}
+
+func TestAFullLedgerGives503(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		body, _ := writeBody(2000, 1)
+		others, _ := f.ledger.Reserve(flow.Write, f.ledger.Limit(flow.Write)-100<<10)
+		if status := f.serve(body); status != 503 {
+			t.Errorf("got %d", status)
+		}
+		time.AfterFunc(memoryWait/2, others.Release)
+		if status := f.serve(body); status != 204 {
+			t.Errorf("got %d after the memory was freed", status)
+		}
+	})
+}
+
+func TestOverloadLeavesRoomToFinish(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		var promised atomic.Int64
+		f.save = func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
+			if prepaid < int64(len(batch))*500 {
+				t.Errorf("%d series have %d bytes to be saved with", len(batch), prepaid)
+			}
+			promised.Add(prepaid)
+			defer promised.Add(-prepaid)
+			time.Sleep(time.Millisecond) // until all have come that will
+			if promised, reserved := promised.Load(), f.ledger.Reserved(); promised > reserved {
+				t.Errorf("writes were told of %d bytes, and %d are reserved", promised, reserved)
+			}
+			time.Sleep(9 * time.Millisecond)
+			return saveNothing(ctx, batch, 0)
+		}
+		body, _ := writeBody(4000, 1)
+		var senders sync.WaitGroup
+		statuses := make([]int, 500)
+		if testing.Short() {
+			statuses = statuses[:120]
+		}
+		for i := range statuses {
+			senders.Go(func() { statuses[i] = f.serve(body) })
+		}
+		senders.Wait()
+		if i := slices.IndexFunc(statuses, func(status int) bool { return status != 204 }); i >= 0 {
+			t.Errorf("request %d got %d", i, statuses[i])
+		}
+	})
+}
+
+// Far more large writes than the queue has places, each of which is refused many times.
+func TestLargeWritesAreSavedInOrderAndSmallOnesPassThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const writers, saveTime = 40, time.Second
+		f := newIdleFixture(t)
+		var saved []int64
+		f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
+			if first := batch[0].Times[0]; first < writers {
+				saved = append(saved, first)
+				time.Sleep(saveTime)
+			}
+			return saveNothing(ctx, batch, 0)
+		}
+		var senders sync.WaitGroup
+		for i := range int64(writers) {
+			body := pack(t, &prompb.WriteRequest{
+				Timeseries: []prompb.TimeSeries{{Labels: []prompb.Label{{Name: "a", Value: "b"}}, Samples: []prompb.Sample{{Timestamp: i}}}},
+				Metadata:   []prompb.MetricMetadata{{Help: strings.Repeat("x", 9<<20)}},
+			})
+			senders.Go(func() {
+				for status := 0; status != 204; {
+					began := time.Now()
+					request := httptest.NewRequestWithContext(f.ledger.Arrive(t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(body))
+					recorder := httptest.NewRecorder()
+					f.mux.ServeHTTP(recorder, request)
+					if status = recorder.Code; time.Since(began) > memoryWait+saveTime || status != 204 && recorder.Header().Get("Retry-After") == "" {
+						t.Errorf("a %d took %v, with %v", status, time.Since(began), recorder.Header())
+					}
+					time.Sleep(time.Duration(writers-i) * 997 * time.Microsecond) // the latest try hardest
+				}
+			})
+			time.Sleep(3 * time.Millisecond)
+		}
+		small, _ := writeBody(2000, 1)
+		for range 10 {
+			if began := time.Now(); f.serve(small) != 204 || time.Since(began) > 0 {
+				t.Error("an ordinary write was held up")
+			}
+			time.Sleep(saveTime)
+		}
+		if senders.Wait(); len(saved) != writers || !slices.IsSorted(saved) {
+			t.Errorf("saved in the order %v", saved)
+		}
+	})
+}
+
+// Bodies of ordinary size are reserved whole once they have begun, so enough of them can hold up their like.
+func TestStalledOrdinaryBodiesHoldUpOnlyTheirLike(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		small, _ := writeBody(2000, 1)
+		readAhead, _ := writeBody(20_000, 1)
+		stalled, end := io.Pipe()
+		var senders sync.WaitGroup
+		for range 2 * f.ledger.Limit(flow.Body) / int64(len(readAhead)) {
+			request := httptest.NewRequest(http.MethodPost, writeproto.Path, io.MultiReader(bytes.NewReader(readAhead[:2*firstBodyBytes]), stalled))
+			request.ContentLength = int64(len(readAhead))
+			senders.Go(func() { f.mux.ServeHTTP(httptest.NewRecorder(), request) })
+		}
+		synctest.Wait()
+		if reserved := f.ledger.Reserved(); reserved == 0 || reserved > f.ledger.Limit(flow.Body) {
+			t.Errorf("they hold %d bytes, and their class has %d", reserved, f.ledger.Limit(flow.Body))
+		}
+		if start := time.Now(); f.serve(small) != 204 || time.Since(start) > 0 {
+			t.Error("a small write was held up")
+		}
+		end.CloseWithError(os.ErrDeadlineExceeded)
+		if senders.Wait(); f.serve(readAhead) != 204 {
+			t.Error("their like is still held up once they are dropped")
+		}
+	})
+}
+
+// A pipeListener lets a real http.Server run on a fake clock.
+type pipeListener struct {
+	net.Listener
+	accepted chan net.Conn
+}
+
+func (l pipeListener) Close() error { close(l.accepted); return nil }
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	if conn, ok := <-l.accepted; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, listener := newIdleFixture(t), pipeListener{accepted: make(chan net.Conn)}
+		web := &http.Server{Handler: f.mux}
+		go func() { _ = web.Serve(listener) }()
+		defer web.Close()
+		start := make([]byte, 6<<20)
+		binary.PutUvarint(start, 9<<20)
+		begin := func(sent int) net.Conn {
+			near, far := net.Pipe()
+			listener.accepted <- far
+			go func() { _, _ = io.Copy(io.Discard, near) }()
+			go fmt.Fprintf(near, "POST %s HTTP/1.1\r\nHost: sluice\r\nContent-Length: 7000000\r\n\r\n%s", writeproto.Path, start[:sent])
+			t.Cleanup(func() { near.Close() })
+			return near
+		}
+		for range 500 {
+			begin(100)
+		}
+		synctest.Wait()
+		if reserved := f.ledger.Reserved(); reserved != 0 {
+			t.Errorf("500 stalled bodies hold %d bytes", reserved)
+		}
+		for range 5 {
+			begin(6 << 20)
+		}
+		synctest.Wait()
+		small, _ := writeBody(2000, 1)
+		readAhead, _ := writeBody(20_000, 1)
+		if len(readAhead) <= smallBodyBytes {
+			t.Fatalf("a body of %d bytes needs no memory to arrive", len(readAhead))
+		}
+		if start := time.Now(); f.serve(small) != 204 || f.serve(readAhead) != 204 || time.Since(start) > 0 {
+			t.Error("an ordinary write was held up")
+		}
+		if free := f.ledger.Free(flow.Floor); free < f.ledger.Limit(flow.Floor)/4 {
+			t.Errorf("stalled large bodies leave %d bytes to queries", free)
+		}
+
+		time.Sleep(bodySilence + time.Second)
+		if reserved := f.ledger.Reserved(); reserved != 0 {
+			t.Errorf("%d bytes are reserved after the silence", reserved)
+		}
+
+		trickle := begin(2 * firstBodyBytes)
+		synctest.Wait()
+		turn := f.ledger.Reserved()
+		for range api.BodyLimit/time.Second - 1 {
+			time.Sleep(time.Second)
+			_, _ = trickle.Write([]byte{0})
+		}
+		if reserved := f.ledger.Reserved(); reserved == 0 || reserved != turn {
+			t.Errorf("a trickling body began with %d bytes, and has %d just before the time limit", turn, reserved)
+		}
+		time.Sleep(2 * time.Second)
+		if reserved := f.ledger.Reserved(); reserved != 0 {
+			t.Errorf("%d bytes are reserved after the time limit", reserved)
+		}
+	})
+}
+
+func FuzzWriteBody(f *testing.F) {
+	body, _ := writeBody(3, 3)
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if status := newIdleFixture(t).serve(body); status != 204 && status != 400 && status != 413 {
+			t.Errorf("got %d", status)
+		}
+	})
+}

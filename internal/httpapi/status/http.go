@@ -1,0 +1,81 @@
+package status
+
+import (
+	"embed"
+	"encoding/json"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+)
+
+// The routes of a query server.
+const (
+	Path = "/api/v1/status"
+	// CancelPath takes a POST with the parameter id.
+	CancelPath = "/api/v1/admin/cancel"
+	// AssetsPath holds the page's script and style. The page itself is at /.
+	AssetsPath = "/page/"
+)
+
+// sendLimit is how long a client may take to read a survey.
+const sendLimit = 15 * time.Second
+
+//go:embed page
+var page embed.FS
+
+// Cancelled is the answer to a request to CancelPath.
+type Cancelled struct {
+	ID     string `json:"id"`
+	Server string `json:"server"`
+}
+
+// Register adds the page and its API to a query server's routes.
+func (s *Service) Register(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+Path, s.serveSurvey)
+	mux.HandleFunc("POST "+CancelPath, s.serveCancel)
+	mux.HandleFunc("GET "+AssetsPath+"{file}", func(w http.ResponseWriter, r *http.Request) { servePage(w, r, r.PathValue("file")) })
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { servePage(w, r, "status.html") })
+	mux.Handle("GET /status", http.RedirectHandler("/", http.StatusFound))
+}
+
+// servePage serves the page's code, which holds no data: its script fetches that
+// with the operator's token.
+func servePage(w http.ResponseWriter, r *http.Request, file string) {
+	w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	http.ServeFileFS(w, r, page, "page/"+file)
+}
+
+func (s *Service) serveSurvey(w http.ResponseWriter, r *http.Request) {
+	select {
+	case s.surveys <- struct{}{}:
+		defer func() { <-s.surveys }()
+		writeJSON(w, s.Survey(r.Context()))
+	case <-time.After(sendLimit):
+		api.WriteError(w, fault.New(fault.MemoryBudget, "too many clients ask for the status at once; retry later"))
+	case <-r.Context().Done():
+	}
+}
+
+func (s *Service) serveCancel(w http.ResponseWriter, r *http.Request) {
+	id := r.URL.Query().Get("id")
+	if id == "" {
+		api.WriteError(w, fault.New(fault.BadRequest, "the URL needs the parameter id"))
+		return
+	}
+	server, err := s.Cancel(r.Context(), id)
+	if err != nil {
+		api.WriteError(w, err)
+		return
+	}
+	writeJSON(w, Cancelled{ID: id, Server: server})
+}
+
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendLimit))
+	_ = json.NewEncoder(w).Encode(value) // fails only if the client has left
+}

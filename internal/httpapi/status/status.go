@@ -1,0 +1,155 @@
+// Package status shows operators the state of a cluster, and cancels queries.
+// It gathers reports through the tree, and serves them as JSON, text and a page.
+package status
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A State is what a node can do now.
+type State string
+
+// The states of a node.
+const (
+	Ready       State = "ready"
+	CatchingUp  State = "catching up"
+	Draining    State = "draining"
+	Unreachable State = "unreachable"
+)
+
+// A Node is the state of one process.
+type Node struct {
+	Name string        `json:"name"`
+	Role topology.Role `json:"role"`
+	// Parent is the server above this one in the default tree.
+	Parent string `json:"parent,omitempty"`
+	Shard  *int   `json:"shard,omitempty"`
+	State  State  `json:"state"`
+	// Reason says what the node waits for. A ready node may have one too.
+	Reason        string `json:"reason,omitempty"`
+	Streams       int    `json:"streams"`
+	ReservedBytes int64  `json:"reserved_bytes"`
+	BudgetBytes   int64  `json:"budget_bytes"`
+}
+
+// A Query is a client's running or queued request.
+type Query struct {
+	ID        string    `json:"id"`
+	Server    string    `json:"server"`
+	Client    string    `json:"client"`
+	Purpose   string    `json:"purpose"`
+	Selectors string    `json:"selectors"`
+	Started   time.Time `json:"started"`
+	// The result so far, and the last series in it.
+	Series   int64  `json:"series"`
+	Samples  int64  `json:"samples"`
+	Bytes    int64  `json:"bytes"`
+	Position string `json:"position,omitempty"`
+	// MemoryBytes is what the query holds on Server.
+	MemoryBytes int64 `json:"memory_bytes"`
+	// WaitsFor is "client", "budget", "turn", a node's name, a shard's quorum, or empty while data flows.
+	WaitsFor string `json:"waits_for,omitempty"`
+}
+
+// A Suspect is a node that a query server routes around.
+type Suspect struct {
+	Node   string `json:"node"`
+	By     string `json:"by"`
+	Reason string `json:"reason"`
+}
+
+// A Report is what one node knows about itself.
+type Report struct {
+	Node     Node      `json:"node"`
+	Queries  []Query   `json:"queries,omitempty"`
+	Suspects []Suspect `json:"suspects,omitempty"`
+	// MoreQueries counts the queries beyond maxQueries.
+	MoreQueries int `json:"more_queries,omitempty"`
+	// Cancelled says that the node ran the query that the survey was to cancel.
+	Cancelled bool `json:"cancelled,omitempty"`
+}
+
+// A Shard is a shard that lacks at least one of its replicas.
+type Shard struct {
+	Shard  int  `json:"shard"`
+	Quorum bool `json:"quorum"`
+	// WaitsFor has a line for each replica that is not ready.
+	WaitsFor []string `json:"waits_for"`
+}
+
+// A Cluster is the state of all nodes, as one query server gathered it.
+type Cluster struct {
+	Cluster     string    `json:"cluster"`
+	Server      string    `json:"server"`
+	Time        time.Time `json:"time"`
+	Shards      int       `json:"shards"`
+	Degraded    []Shard   `json:"degraded_shards"`
+	Suspects    []Suspect `json:"suspects"`
+	Queries     []Query   `json:"queries"`
+	MoreQueries int       `json:"more_queries,omitempty"`
+	Nodes       []Node    `json:"nodes"`
+}
+
+// summarise joins the reports, in the topology's order.
+func summarise(t *topology.Topology, server *topology.Node, reports []Report) *Cluster {
+	c := &Cluster{
+		Cluster: t.Cluster, Server: server.Name, Time: time.Now(), Shards: t.Shards,
+		Degraded: []Shard{}, Suspects: []Suspect{}, Queries: []Query{},
+	}
+	byName := make(map[string]Node, len(reports))
+	for _, r := range reports {
+		byName[r.Node.Name] = r.Node
+		c.Suspects = append(c.Suspects, r.Suspects...)
+		c.Queries = append(c.Queries, r.Queries...)
+		c.MoreQueries += r.MoreQueries
+	}
+	slices.SortStableFunc(c.Queries, oldestFirst)
+	slices.SortStableFunc(c.Suspects, func(a, b Suspect) int { return cmp.Compare(a.Node, b.Node) })
+
+	for _, n := range t.Nodes {
+		node := byName[n.Name]
+		node.Name, node.Role, node.BudgetBytes = n.Name, n.Role, n.Memory
+		node.State = cmp.Or(node.State, Unreachable)
+		if n.Role == topology.Storage {
+			node.Shard = &n.Shard
+		}
+		byName[n.Name] = node
+	}
+	for _, n := range t.Nodes {
+		for _, child := range children(t, n) {
+			node := byName[child.Name]
+			node.Parent = n.Name
+			byName[child.Name] = node
+		}
+	}
+	for _, n := range t.Nodes {
+		c.Nodes = append(c.Nodes, byName[n.Name])
+	}
+
+	for shard := range t.Shards {
+		var waits []string
+		for _, replica := range t.Replicas(shard) {
+			if node := byName[replica.Name]; node.State != Ready {
+				waits = append(waits, node.Name+" is "+node.Describe())
+			}
+		}
+		if len(waits) > 0 {
+			c.Degraded = append(c.Degraded, Shard{Shard: shard, Quorum: len(waits) == 1, WaitsFor: waits})
+		}
+	}
+	return c
+}
+
+func oldestFirst(a, b Query) int { return a.Started.Compare(b.Started) }
+
+// Describe returns the node's state and its reason.
+func (n Node) Describe() string {
+	if n.Reason == "" {
+		return string(n.State)
+	}
+	return string(n.State) + ": " + n.Reason
+}

@@ -1,0 +1,175 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A fakeCluster runs a Service for every node of a topology, in this process.
+type fakeCluster struct {
+	services map[string]*Service
+	handlers map[string]transport.CallHandler
+	frozen   map[string]bool
+	dead     map[string]bool
+
+	mu      sync.Mutex
+	reports map[string]Report
+	peers   map[string]map[string]bool // whom each node has called
+}
+
+type fakeNetwork struct {
+	*fakeCluster
+	self *topology.Node
+}
+
+func (n fakeNetwork) Handle(_ string, h transport.CallHandler) { n.handlers[n.self.Name] = h }
+
+func (n fakeNetwork) Call(ctx context.Context, to *topology.Node, _ string, request []byte) ([]byte, error) {
+	n.mu.Lock()
+	n.peers[n.self.Name][to.Name] = true
+	n.mu.Unlock()
+	if n.frozen[to.Name] {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if n.dead[to.Name] {
+		return nil, fault.New(fault.Unavailable, "connection refused")
+	}
+	return n.handlers[to.Name](ctx, n.self, request)
+}
+
+func newFakeCluster(shards int, tiers ...int) *fakeCluster {
+	t := topology.New(topology.Shape{Shards: shards, Tiers: tiers})
+	c := &fakeCluster{
+		services: map[string]*Service{}, handlers: map[string]transport.CallHandler{}, frozen: map[string]bool{}, dead: map[string]bool{},
+		reports: map[string]Report{}, peers: map[string]map[string]bool{},
+	}
+	for _, n := range t.Nodes {
+		n.Memory = 2 << 30
+		c.reports[n.Name], c.peers[n.Name] = Report{Node: Node{State: Ready}}, map[string]bool{}
+		c.services[n.Name] = New(Config{
+			Topology: t, Self: n, Network: fakeNetwork{c, n},
+			Report: func() Report {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				r := c.reports[n.Name]
+				r.Queries, r.Suspects = slices.Clone(r.Queries), slices.Clone(r.Suspects)
+				return r
+			},
+			Cancel: func(id string) bool {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				r := c.reports[n.Name]
+				before := len(r.Queries)
+				r.Queries = slices.DeleteFunc(r.Queries, func(q Query) bool { return q.ID == id })
+				c.reports[n.Name] = r
+				return len(r.Queries) < before
+			},
+		})
+	}
+	return c
+}
+
+const hostileText = "{feeder=\"</td><img src=x onerror=alert(1)>\x1b[2J\t\n\"}"
+
+// trouble gives shard 2 no quorum, shard 0 a dead replica, and root-0 two queries.
+func (c *fakeCluster) trouble() {
+	c.dead["storage-2-a"], c.dead["storage-0-c"] = true, true
+	c.reports["storage-2-b"] = Report{Node: Node{State: CatchingUp, Reason: "waits for storage-2-a"}}
+	c.reports["leaf-1"] = Report{Node: Node{State: Ready}, Suspects: []Suspect{{Node: "storage-1-b", Reason: "slow"}}}
+	c.reports["root-0"] = Report{Node: Node{State: Ready, Streams: 2, ReservedBytes: 3 << 20}, Queries: []Query{
+		{ID: "q2", Purpose: "export", Selectors: hostileText, Started: time.Now(), WaitsFor: "client"},
+		{ID: "q1", Purpose: "export", Selectors: `{plan="p07"}`, Started: time.Now().Add(-time.Minute), Series: 1234567, WaitsFor: "storage-2-b"},
+	}}
+}
+
+func TestSurveyReachesEveryNodeOfAnyShape(t *testing.T) {
+	for _, shape := range [][]int{{1, 1}, {4, 4, 2, 1}, {2, 5, 3, 2}, {7, 2, 3, 4}, {9, 5, 3, 2, 1}} {
+		for server, s := range newFakeCluster(shape[0], shape[1:]...).services {
+			if strings.HasPrefix(server, "storage") {
+				continue
+			}
+			for _, n := range s.Survey(t.Context()).Nodes {
+				if n.State != Ready || (n.Parent == "") != (n.Role == topology.Root) {
+					t.Errorf("shape %v, asked at %s: %+v", shape, server, n)
+				}
+			}
+		}
+	}
+}
+
+func TestFrozenNodesCostOneLimitATier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(800, 400, 40, 1)
+		for _, name := range []string{"mid-3", "mid-9", "leaf-30", "leaf-31", "leaf-200", "storage-60-a", "storage-60-b", "storage-700-c"} {
+			c.frozen[name] = true
+		}
+		start := time.Now()
+		cluster := c.services["root-0"].Survey(t.Context())
+		if took := time.Since(start); took != 3*answerLimit {
+			t.Errorf("took %v on the simulated clock, want %v", took, 3*answerLimit)
+		}
+		for _, n := range cluster.Nodes {
+			if (n.State == Unreachable) != c.frozen[n.Name] {
+				t.Errorf("%s is %s", n.Name, n.Describe())
+			}
+		}
+		const want = "[{60 false [storage-60-a is unreachable: no answer within 1.5s storage-60-b is unreachable: no answer within 1.5s]}" +
+			" {700 true [storage-700-c is unreachable: no answer within 1.5s]}]"
+		if got := fmt.Sprint(cluster.Degraded); got != want {
+			t.Errorf("degraded shards: %s", got)
+		}
+		if got := len(c.peers["root-0"]); got != 40+2*10+2*6 {
+			t.Errorf("the root called %d nodes, want only its children and those of frozen servers", got)
+		}
+	})
+}
+
+func TestCancelFindsTheServer(t *testing.T) {
+	c := newFakeCluster(4, 4, 2, 1)
+	c.trouble()
+	c.dead["mid-0"] = true
+	if server, err := c.services["leaf-3"].Cancel(t.Context(), "q1"); server != "root-0" || err != nil {
+		t.Errorf("got %q, %v", server, err)
+	}
+	if _, err := c.services["leaf-3"].Cancel(t.Context(), "q1"); !fault.Is(err, fault.BadRequest) || !strings.Contains(err.Error(), "1 query servers that did not answer") {
+		t.Errorf("cancelling it again: %v", err)
+	}
+	if left := c.reports["root-0"].Queries; len(left) != 1 || left[0].ID != "q2" {
+		t.Errorf("left running: %v", left)
+	}
+}
+
+func TestText(t *testing.T) {
+	var out strings.Builder
+	synctest.Test(t, func(t *testing.T) { // so that ages are exact
+		c := newFakeCluster(800, 400, 40, 1)
+		c.trouble()
+		if err := c.services["root-0"].Survey(t.Context()).WriteText(&out, false); err != nil {
+			t.Fatal(err)
+		}
+	})
+	text := strings.Join(strings.Fields(out.String()), " ")
+	for _, want := range []string{
+		"storage 2397/2400. Shards with a quorum: 799/800.",
+		"2 storage-2-a is unreachable: connection refused; storage-2-b is catching up: waits for storage-2-a",
+		"QUERY q1 storage-2-b 1m0s 1,234,567", "q2 client", "storage-1-b leaf-1 slow", "Nodes that need attention: 3",
+	} {
+		if !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, &out)
+		}
+	}
+	if lines := strings.Count(out.String(), "\n"); lines != 21 || strings.ContainsAny(out.String(), "\x1b\t") {
+		t.Errorf("want 21 lines without control characters, got %d:\n%s", lines, &out)
+	}
+}

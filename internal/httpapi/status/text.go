@@ -1,0 +1,127 @@
+package status
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// maxRows keeps the text of a large cluster readable.
+const maxRows = 40
+
+// WriteText prints c for a terminal. Unless all is set, it cuts long tables and
+// leaves out the healthy nodes of a large cluster.
+func (c *Cluster) WriteText(w io.Writer, all bool) error {
+	var text bytes.Buffer
+	section := func(title, columns string, rows [][]string) {
+		if len(rows) == 0 {
+			fmt.Fprintf(&text, "\n%s: none\n", title)
+			return
+		}
+		fmt.Fprintf(&text, "\n%s: %d\n", title, len(rows))
+		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "  "+columns)
+		for i, row := range rows {
+			if i == maxRows && !all {
+				fmt.Fprintf(table, "  and %d more, which --all shows\n", len(rows)-i)
+				break
+			}
+			for _, cell := range row[:len(row)-1] {
+				fmt.Fprintf(table, "  %s\t", printable(cell))
+			}
+			fmt.Fprintf(table, "  %s\n", printable(row[len(row)-1]))
+		}
+		_ = table.Flush() // a buffer takes everything
+	}
+
+	fmt.Fprintf(&text, "Cluster %s, as %s sees it\n%s\n", printable(c.Cluster), printable(c.Server), c.headline())
+	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
+	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER", "CLIENT", "QUERY"), c.queryRows())
+	if c.MoreQueries > 0 {
+		fmt.Fprintf(&text, "  and %d younger ones\n", c.MoreQueries)
+	}
+	section("Suspects", columns("NODE", "SUSPECTED BY", "REASON"), c.suspectRows())
+	title, nodes := "Nodes", c.Nodes
+	if len(nodes) > maxRows && !all {
+		title = "Nodes that need attention"
+		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Ready && n.Reason == "" })
+	}
+	section(title, columns("NAME", "STREAMS", "RESERVED", "BUDGET", "STATE"), nodeRows(nodes))
+	_, err := text.WriteTo(w)
+	return err
+}
+
+func columns(names ...string) string { return strings.Join(names, "\t  ") }
+
+func (c *Cluster) headline() string {
+	ready, total := map[topology.Role]int{}, map[topology.Role]int{}
+	for _, n := range c.Nodes {
+		total[n.Role]++
+		if n.State == Ready {
+			ready[n.Role]++
+		}
+	}
+	var parts []string
+	for _, role := range []topology.Role{topology.Root, topology.Mid, topology.Leaf, topology.Storage} {
+		if total[role] > 0 {
+			parts = append(parts, fmt.Sprintf("%s %d/%d", role, ready[role], total[role]))
+		}
+	}
+	return fmt.Sprintf("Ready: %s. Shards with a quorum: %d/%d.", strings.Join(parts, ", "), c.Shards-len(c.shardRows()), c.Shards)
+}
+
+func (c *Cluster) shardRows() (rows [][]string) {
+	for _, s := range c.Degraded {
+		if !s.Quorum {
+			rows = append(rows, []string{fmt.Sprint(s.Shard), strings.Join(s.WaitsFor, "; ")})
+		}
+	}
+	return rows
+}
+
+func (c *Cluster) queryRows() (rows [][]string) {
+	for _, q := range c.Queries {
+		rows = append(rows, []string{
+			q.ID, cmp.Or(q.WaitsFor, "-"), c.Time.Sub(q.Started).Round(time.Second).String(),
+			humanize.Comma(q.Series), humanize.Comma(q.Samples), size(q.Bytes), size(q.MemoryBytes),
+			q.Server, q.Client, q.Purpose + " " + clip(q.Selectors, 80),
+		})
+	}
+	return rows
+}
+
+func (c *Cluster) suspectRows() (rows [][]string) {
+	for _, s := range c.Suspects {
+		rows = append(rows, []string{s.Node, s.By, s.Reason})
+	}
+	return rows
+}
+
+func nodeRows(nodes []Node) (rows [][]string) {
+	for _, n := range nodes {
+		rows = append(rows, []string{n.Name, fmt.Sprint(n.Streams), size(n.ReservedBytes), size(n.BudgetBytes), n.Describe()})
+	}
+	return rows
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+
+// printable keeps users' text from steering the terminal or breaking a table.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return unicode.ReplacementChar
+		}
+		return r
+	}, text)
+}

@@ -1,0 +1,142 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/auth"
+)
+
+// ErrNotReady means that a node runs, but did not become ready in time.
+var ErrNotReady = errors.New("not ready")
+
+const (
+	listenPatience = 5 * time.Minute
+	probeTimeout   = 5 * time.Second
+)
+
+// awaitListening waits until each node accepts connections.
+func (f *folder) awaitListening(ctx context.Context, nodes []Node) error {
+	ctx, cancel := context.WithTimeout(ctx, listenPatience)
+	defer cancel()
+	dialer := net.Dialer{Timeout: probeTimeout}
+	return f.await(ctx, nodes, func(ctx context.Context, n Node) error {
+		conn, err := dialer.DialContext(ctx, "tcp", n.address())
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+}
+
+// AwaitReady waits until each node of the cluster in dir says that it is ready.
+// It fails at once if one has exited, and with ErrNotReady at ctx's deadline.
+func (s *State) AwaitReady(ctx context.Context, dir string) error {
+	client, err := s.HTTPClient()
+	if err != nil {
+		return err
+	}
+	f := &folder{path: dir}
+	return f.await(ctx, s.Nodes, func(ctx context.Context, n Node) error { return n.Ready(ctx, client) })
+}
+
+// HTTPClient returns a client for brief requests to the nodes. It keeps no connection open.
+func (s *State) HTTPClient() (*http.Client, error) {
+	transport := &http.Transport{DisableKeepAlives: true, DisableCompression: true}
+	if s.Credentials != "" {
+		var err error
+		if transport.TLSClientConfig, err = auth.ClientTLS(filepath.Join(s.Credentials, auth.CAFile)); err != nil {
+			return nil, err
+		}
+	}
+	return &http.Client{Transport: transport}, nil
+}
+
+// Ready returns nil if the node is ready, or else the reason.
+func (n Node) Ready(ctx context.Context, client *http.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	body, err := n.get(ctx, client, "/-/ready")
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
+// get returns the body of a successful answer.
+func (n Node) get(ctx context.Context, client *http.Client, path string) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
+		return nil, fmt.Errorf("%s: %s", resp.Status, strings.TrimSpace(string(reason)))
+	}
+	return resp.Body, nil
+}
+
+// await probes the nodes in turn. While one fails, it also looks for any node
+// that has exited, since that may be the very thing that the first waits for.
+func (f *folder) await(ctx context.Context, nodes []Node, probe func(context.Context, Node) error) error {
+	var lastSweep time.Time
+	for _, n := range nodes {
+		var reason, exit error
+		done := poll(ctx, func() bool {
+			err := probe(ctx, n)
+			if err == nil {
+				return true
+			}
+			if ctx.Err() == nil || reason == nil {
+				reason = err
+			}
+			suspects := []Node{n}
+			if time.Since(lastSweep) > time.Second {
+				suspects, lastSweep = nodes, time.Now()
+			}
+			exit = f.firstExit(suspects)
+			return exit != nil
+		})
+		switch {
+		case exit != nil:
+			return exit
+		case done:
+		case errors.Is(ctx.Err(), context.DeadlineExceeded):
+			return fmt.Errorf("%s is %w: %w", n.Name, ErrNotReady, reason)
+		default:
+			return ctx.Err()
+		}
+	}
+	return f.firstExit(nodes)
+}
+
+// firstExit returns an error that explains the first node that is not running, or nil.
+func (f *folder) firstExit(nodes []Node) error {
+	for _, n := range nodes {
+		pid, err := f.pidFile(n.Name).holder()
+		if err != nil {
+			return err
+		}
+		if pid != 0 {
+			continue
+		}
+		how := "exited"
+		if usage, err := n.Cgroup.Usage(); err == nil && usage.OOMKills > 0 {
+			how = "exited, and has been killed at its memory cap"
+		}
+		return fmt.Errorf("%s %s; %s ends with:\n%s", n.Name, how, n.Log, lastWords(n.Log))
+	}
+	return nil
+}

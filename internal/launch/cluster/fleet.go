@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A Fleet is a set of machines to spread a cluster over.
+type Fleet struct {
+	Hosts []string
+	// RootHosts, if there are any, run the roots and nothing else.
+	RootHosts []string
+	// BasePort is the first port on each machine; its nodes count up from there.
+	BasePort int
+	// DataDir holds a folder for each storage node, on every machine.
+	DataDir string
+}
+
+// Plan returns the topology of a new cluster on the fleet.
+//
+// It deals the nodes out to the machines in turn. So every tier is spread evenly,
+// and a shard's replicas, which are neighbours in the list, land on different machines.
+func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
+	if err := errors.Join(spec.Validate(), f.validate()); err != nil {
+		return nil, err
+	}
+	t := spec.newTopology()
+	dealt, roots := 0, 0
+	placed := make(map[string]int)
+	for _, n := range t.Nodes {
+		var host string
+		if n.Role == topology.Root && len(f.RootHosts) > 0 {
+			host = f.RootHosts[roots%len(f.RootHosts)]
+			roots++
+		} else {
+			host = f.Hosts[dealt%len(f.Hosts)]
+			dealt++
+		}
+		port := f.BasePort + placed[host]
+		if port > math.MaxUint16 {
+			return nil, fmt.Errorf("the ports from %d up are too few for the nodes on %s", f.BasePort, host)
+		}
+		placed[host]++
+		n.Address = net.JoinHostPort(host, strconv.Itoa(port))
+		if n.Role == topology.Storage {
+			n.DataDir = filepath.Join(f.DataDir, n.Name)
+		}
+	}
+	return t, t.Validate()
+}
+
+func (f Fleet) validate() error {
+	switch {
+	case len(f.Hosts) < topology.Replicas:
+		return fmt.Errorf("keeping a shard's replicas apart takes %d machines, and %d are given", topology.Replicas, len(f.Hosts))
+	case f.BasePort < 1:
+		return errors.New("the base port must be 1 or more")
+	case !filepath.IsAbs(f.DataDir):
+		return fmt.Errorf("the data folder %q must be an absolute path", f.DataDir)
+	}
+	seen := make(map[string]bool)
+	for _, host := range slices.Concat(f.Hosts, f.RootHosts) {
+		if _, _, err := net.SplitHostPort(host); err == nil || host == "" {
+			return fmt.Errorf("machine %q must be a host name or an IP address, without a port", host)
+		}
+		if seen[host] {
+			return fmt.Errorf("machine %s is listed twice", host)
+		}
+		seen[host] = true
+	}
+	return nil
+}

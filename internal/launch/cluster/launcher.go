@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"syscall"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A launcher starts nodes of the cluster in a folder.
+type launcher struct {
+	folder   *folder
+	topology *topology.Topology
+	state    *State
+	program  string
+	warn     func(error)
+}
+
+// Start starts one stopped node again, and returns once it listens. It never formats a disk.
+func Start(ctx context.Context, dir, program, name string, warn func(error)) (Node, error) {
+	f, err := openFolder(ctx, dir)
+	if err != nil {
+		return Node{}, err
+	}
+	defer f.close()
+	l := &launcher{folder: f, program: program, warn: warn}
+	if l.topology, err = topology.Load(f.file(TopologyFile)); err != nil {
+		return Node{}, err
+	}
+	if l.state, err = ReadState(f.path); err != nil {
+		return Node{}, err
+	}
+	node := l.state.Node(name)
+	if node == nil || l.topology.Node(name) == nil {
+		return Node{}, fmt.Errorf("the cluster in %s has no node %q; %s lists them", f.path, name, stateFile)
+	}
+	if pid, err := f.pidFile(name).awaitExit(ctx, exitGrace); err != nil {
+		return Node{}, err
+	} else if pid != 0 {
+		return Node{}, fmt.Errorf("%s is already running, with pid %d", name, pid)
+	}
+	if err := l.launch(ctx, []*Node{node}); err != nil {
+		return Node{}, err
+	}
+	f.close() // other nodes may start while this one does
+	return *node, f.awaitListening(ctx, []Node{*node})
+}
+
+// launch starts a process for each node, and records them in cluster.json.
+func (l *launcher) launch(ctx context.Context, nodes []*Node) error {
+	// All ports come first: a process that is being forked holds a copy of any probe.
+	if err := forEach(ctx, nodes, l.requireFreePort); err != nil {
+		return err
+	}
+	if err := l.createCgroups(ctx, nodes); err != nil {
+		l.warn(fmt.Errorf("running without memory caps: %w", err))
+	}
+	if err := forEach(ctx, nodes, l.startProcess); err != nil {
+		return err
+	}
+	return l.state.save(l.folder.path)
+}
+
+func (l *launcher) requireFreePort(ctx context.Context, node *Node) error {
+	// A process that was just killed may close its socket after its pid file.
+	ctx, cancel := context.WithTimeout(ctx, exitGrace)
+	defer cancel()
+	var err error
+	poll(ctx, func() bool {
+		err = probeAddress(node.address())
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return fmt.Errorf("%s cannot start: its address %s is already in use by another program", node.Name, node.address())
+	} else if err != nil {
+		return fmt.Errorf("%s cannot start on this machine: %w", node.Name, err)
+	}
+	return nil
+}
+
+func (l *launcher) startProcess(_ context.Context, node *Node) error {
+	command := "query"
+	if node.Role == topology.Storage {
+		command = "storage"
+	}
+	argv := []string{l.program, command, "--topology", l.folder.file(TopologyFile), "--name", node.Name}
+	if l.state.Credentials != "" {
+		argv = append(argv, "--credentials", l.state.Credentials)
+	}
+	pid, err := launch{
+		argv:     append(argv, l.state.NodeFlags...),
+		schedule: scheduleFor(node.Role, len(l.state.Nodes), runtime.NumCPU()),
+		cgroup:   node.Cgroup,
+		pidFile:  l.folder.pidFile(node.Name),
+		log:      node.Log,
+	}.start()
+	if err != nil {
+		return fmt.Errorf("starting %s: %w", node.Name, err)
+	}
+	node.PID = pid
+	return nil
+}

@@ -1,0 +1,46 @@
+package cluster
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A schedule is a node's share of its machine's processors.
+type schedule struct {
+	// procs is GOMAXPROCS. Zero leaves it to the runtime, which uses every core.
+	procs int
+	// nice is added to the process's niceness.
+	nice int
+	// slack is how late Linux may fire the process's timers. Each time that a Go
+	// process wakes, its monitor thread polls every 20 µs for a while, which adds
+	// up in a crowd.
+	slack time.Duration
+}
+
+// leastProcs lets a node read, merge and write at the same time, outside a crowd.
+const leastProcs = 4
+
+// scheduleFor returns the schedule of a node on a machine with the given load.
+//
+// Nodes that each spread over all the cores wake threads that have little to do, so
+// each gets twice its share. A root also formats text, and keeps them all.
+//
+// In a crowd, the nodes themselves fill the cores, and more threads in each only
+// cost wake-ups and process ids. The few servers that all the data passes through
+// must then not queue for a core behind the thousands that feed them.
+func scheduleFor(role topology.Role, nodes, cores int) schedule {
+	if crowded := nodes > max(4*cores, 32); !crowded && role != topology.Root {
+		return schedule{procs: max(leastProcs, 2*cores/nodes)}
+	}
+	switch role {
+	case topology.Storage:
+		return schedule{procs: 1, nice: 15, slack: time.Millisecond}
+	case topology.Leaf:
+		return schedule{procs: 1, nice: 7, slack: time.Millisecond}
+	case topology.Mid:
+		return schedule{procs: 1, slack: time.Millisecond}
+	default:
+		return schedule{}
+	}
+}

@@ -1,0 +1,184 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
+	"github.com/spf13/pflag"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// maxTierServers catches a slip of the finger before it fills memory.
+const maxTierServers = 1 << 16
+
+// A Spec is what a user chooses about a cluster.
+type Spec struct {
+	Shards int
+	// The query servers of each tier. A tier below the roots may be left out.
+	Leaves, Mids, UpperMids, Roots int
+	// The budget of each query server, and of each storage node.
+	Memory, StorageMemory int64
+	Synthetic             topology.Synthetic
+	Retention             time.Duration
+	HoldRepair            bool
+}
+
+// DefaultSpec returns a small cluster with three tiers.
+func DefaultSpec() Spec {
+	return Spec{
+		Shards: 4, Leaves: 4, Mids: 2, Roots: 1,
+		Memory: 2 << 30, StorageMemory: 2 << 30,
+		Synthetic: topology.Synthetic{Seed: 1},
+	}
+}
+
+// Flags returns the flags that set s, with its present values as their defaults.
+func (s *Spec) Flags() *pflag.FlagSet {
+	f := pflag.NewFlagSet("cluster", pflag.ContinueOnError)
+	f.SortFlags = false
+	f.IntVar(&s.Shards, "shards", s.Shards, "number of shards, each on 3 storage nodes")
+	f.IntVar(&s.Leaves, "leaves", s.Leaves, "number of leaf servers")
+	f.IntVar(&s.Mids, "mids", s.Mids, "number of mid-tier servers")
+	f.IntVar(&s.UpperMids, "upper-mids", s.UpperMids, "number of servers in a fourth tier, between the mids and the roots")
+	f.IntVar(&s.Roots, "roots", s.Roots, "number of root servers")
+	f.Var((*sizeValue)(&s.Memory), "memory", "each query server's budget and cap, 64MiB or more")
+	f.Var((*sizeValue)(&s.StorageMemory), "storage-memory", "each storage node's budget and cap, 64MiB or more")
+	f.Int64Var(&s.Synthetic.Series, "synthetic-series", s.Synthetic.Series, "number of generated series to serve beside the written ones")
+	f.Var((*noiseValue)(&s.Synthetic.Noise), "synthetic-values", "generated values: mix, or noise, which does not compress")
+	f.Uint64Var(&s.Synthetic.Seed, "seed", s.Synthetic.Seed, "seed of the generated series")
+	f.Var((*model.Duration)(&s.Retention), "retention", "delete samples older than this, such as 90d; 0 keeps all")
+	f.BoolVar(&s.HoldRepair, "hold-repair", s.HoldRepair, "turn background repair off, for tests")
+	return f
+}
+
+// Agreeing returns a check that an existing cluster contradicts none of the flags that were given.
+func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
+	return func(existing Spec) error {
+		var errs []error
+		existing.Flags().VisitAll(func(has *pflag.Flag) {
+			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
+				errs = append(errs, SpecError{fmt.Errorf("--%s %v contradicts the existing cluster, which has %v", f.Name, f.Value, has.Value)})
+			}
+		})
+		return errors.Join(errs...)
+	}
+}
+
+// A SpecError says what is wrong with a Spec, in terms of its flags.
+type SpecError struct{ error }
+
+// Validate returns nil or a SpecError.
+func (s *Spec) Validate() error {
+	if err := s.firstMistake(); err != nil {
+		return SpecError{err}
+	}
+	return nil
+}
+
+func (s *Spec) firstMistake() error {
+	tiers := s.tiers()
+	switch {
+	case s.Shards < 1 || s.Shards > topology.MaxShards:
+		return fmt.Errorf("--shards must be from 1 to %d", topology.MaxShards)
+	case slices.Min(tiers) < 0 || slices.Max(tiers) > maxTierServers:
+		return fmt.Errorf("--leaves, --mids, --upper-mids and --roots must be from 0 to %d", maxTierServers)
+	case s.Roots == 0:
+		return errors.New("--roots must be 1 or more")
+	case s.Mids > 0 && s.Leaves == 0:
+		return errors.New("mids need leaves below them; for roots alone, add --mids 0")
+	case s.UpperMids > 0 && s.Mids == 0:
+		return errors.New("--upper-mids needs --mids below them")
+	case s.Memory < topology.MinMemory:
+		return fmt.Errorf("--memory must be %v or more", sizeValue(topology.MinMemory))
+	case s.StorageMemory < topology.MinMemory:
+		return fmt.Errorf("--storage-memory must be %v or more", sizeValue(topology.MinMemory))
+	case s.Synthetic.Series < 0 || s.Synthetic.Series > topology.MaxSyntheticSeries:
+		return fmt.Errorf("--synthetic-series must be from 0 to %d", topology.MaxSyntheticSeries)
+	}
+	return nil
+}
+
+func (s *Spec) tiers() []int { return []int{s.Leaves, s.Mids, s.UpperMids, s.Roots} }
+
+// newTopology returns a cluster's topology, still without addresses and folders.
+func (s *Spec) newTopology() *topology.Topology {
+	tiers := slices.DeleteFunc(s.tiers(), func(servers int) bool { return servers == 0 })
+	t := topology.New(topology.Shape{Shards: s.Shards, Tiers: tiers})
+	t.Synthetic, t.Retention, t.HoldRepair = s.Synthetic, s.Retention, s.HoldRepair
+	for _, n := range t.Nodes {
+		n.Memory = s.Memory
+		if n.Role == topology.Storage {
+			n.Memory = s.StorageMemory
+		}
+	}
+	return t
+}
+
+// SpecOf returns the choices that t was made from.
+func SpecOf(t *topology.Topology) Spec {
+	roots := t.Tier(t.Height())
+	s := Spec{
+		Shards: t.Shards, Roots: len(roots),
+		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory,
+		Synthetic: t.Synthetic, Retention: t.Retention, HoldRepair: t.HoldRepair,
+	}
+	for i, servers := range []*int{&s.Leaves, &s.Mids, &s.UpperMids} {
+		if tier := i + 1; tier < t.Height() {
+			*servers = len(t.Tier(tier))
+		}
+	}
+	return s
+}
+
+// A sizeValue is a flag that holds a number of bytes.
+type sizeValue int64
+
+func (sizeValue) Type() string { return "size" }
+
+// String is exact, so that two sizes are equal if their texts are.
+func (v sizeValue) String() string {
+	switch {
+	case v%humanize.GiByte == 0:
+		return fmt.Sprintf("%dGiB", v/humanize.GiByte)
+	case v%humanize.MiByte == 0:
+		return fmt.Sprintf("%dMiB", v/humanize.MiByte)
+	default:
+		return strconv.FormatInt(int64(v), 10)
+	}
+}
+
+func (v *sizeValue) Set(text string) error {
+	bytes, err := humanize.ParseBytes(text)
+	if err != nil || bytes > math.MaxInt64 {
+		return errors.New("want a size such as 512MiB or 2GiB")
+	}
+	*v = sizeValue(bytes)
+	return nil
+}
+
+// A noiseValue is a flag that names the kind of generated values.
+type noiseValue bool
+
+func (noiseValue) Type() string { return "kind" }
+
+func (v noiseValue) String() string {
+	if v {
+		return "noise"
+	}
+	return "mix"
+}
+
+func (v *noiseValue) Set(text string) error {
+	if text != "mix" && text != "noise" {
+		return errors.New("want mix or noise")
+	}
+	*v = text == "noise"
+	return nil
+}

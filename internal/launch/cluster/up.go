@@ -1,0 +1,223 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/auth"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// Options say what Up starts.
+type Options struct {
+	Dir string
+	// Program is the sluice binary.
+	Program string
+
+	// Spec is the loopback cluster to make, if Dir has none yet.
+	Spec Spec
+	// Accept, if it is set, may refuse the cluster that Dir has already.
+	Accept func(existing Spec) error
+
+	// Topology and Host, if they are set, pick one machine's share of a larger cluster instead.
+	Topology *topology.Topology
+	Host     string
+
+	// Secure issues credentials into Dir, and has the nodes use them.
+	Secure bool
+	// Credentials and NodeFlags go to every node. If they are empty, the last ones stay.
+	Credentials string
+	NodeFlags   []string
+
+	// Warn hears why the nodes run without memory caps, if they do.
+	Warn func(error)
+}
+
+// Up starts the nodes, and returns once they all listen. If one cannot, it stops them all.
+func Up(ctx context.Context, opts Options) (*State, error) {
+	f, err := createFolder(ctx, opts.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer f.close()
+	if err := f.requireStopped(ctx); err != nil {
+		return nil, err
+	}
+	state, err := ReadState(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		state = &State{Version: stateVersion}
+	} else if err != nil {
+		return nil, err
+	}
+	if err := f.removeCgroups(ctx, state); err != nil {
+		return nil, err
+	}
+
+	t, err := topology.Load(f.file(TopologyFile))
+	isNew := errors.Is(err, fs.ErrNotExist)
+	switch {
+	case err != nil && !isNew:
+	case opts.Topology != nil:
+		state.Host = opts.Host
+		t, err = opts.Topology, f.adopt(opts.Topology, t, opts.Host)
+	case isNew:
+		var ports *portClaim
+		if t, ports, err = f.create(ctx, opts.Spec); err == nil {
+			defer ports.release()
+		}
+	default:
+		err = f.reopen(t, state.Host, opts.Accept)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := f.configure(state, t, opts); err != nil {
+		return nil, err
+	}
+
+	l := &launcher{folder: f, topology: t, state: state, program: opts.Program, warn: opts.Warn}
+	if err = l.launch(ctx, state.nodePointers()); err == nil {
+		err = f.awaitListening(ctx, state.Nodes)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.stop(context.WithoutCancel(ctx), state))
+	}
+	return state, nil
+}
+
+// exitGrace covers the moment between a kill and the end of the process.
+const exitGrace = time.Second
+
+func (f *folder) requireStopped(ctx context.Context) error {
+	files, err := f.pidFiles()
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		pid, err := file.awaitExit(ctx, exitGrace)
+		if err != nil {
+			return err
+		}
+		if pid != 0 {
+			return fmt.Errorf("the cluster in %s is already running (%s has pid %d); `sluice down` stops it, and `sluice start` starts one stopped node",
+				f.path, file.node(), pid)
+		}
+	}
+	return nil
+}
+
+// create makes a new cluster on loopback. The topology is written last: until then there is no cluster.
+func (f *folder) create(ctx context.Context, spec Spec) (*topology.Topology, *portClaim, error) {
+	if err := spec.Validate(); err != nil {
+		return nil, nil, err
+	}
+	t := spec.newTopology()
+	disks := f.placeDisks(t)
+	for _, disk := range disks {
+		if _, err := os.Lstat(disk); err == nil {
+			return nil, nil, fmt.Errorf("%s is there, but %s is not; put the topology back, or use another folder", disk, f.file(TopologyFile))
+		}
+	}
+	ports, err := claimPorts(len(t.Nodes))
+	if err != nil {
+		return nil, nil, err
+	}
+	for i, n := range t.Nodes {
+		n.Address = ports.addresses[i]
+	}
+	if err = FormatDisks(ctx, t, t.Nodes); err == nil {
+		err = t.Save(f.file(TopologyFile))
+	}
+	if err != nil {
+		ports.release()
+		for _, disk := range disks {
+			err = errors.Join(err, os.RemoveAll(disk))
+		}
+		return nil, nil, err
+	}
+	return t, ports, nil
+}
+
+// placeDisks puts every storage node's data in the folder, and returns the paths.
+func (f *folder) placeDisks(t *topology.Topology) []string {
+	var disks []string
+	for _, n := range t.Nodes {
+		if n.Role == topology.Storage {
+			n.DataDir = f.file(n.Name)
+			disks = append(disks, n.DataDir)
+		}
+	}
+	return disks
+}
+
+// reopen prepares the folder's own cluster for a restart.
+func (f *folder) reopen(t *topology.Topology, host string, accept func(Spec) error) error {
+	if accept != nil {
+		if err := accept(SpecOf(t)); err != nil {
+			return err
+		}
+	}
+	if host != "" {
+		return nil
+	}
+	if local, _ := NodesOn(t, loopback); len(local) < len(t.Nodes) {
+		return fmt.Errorf("%s spans machines; name this one with --topology and --host", f.file(TopologyFile))
+	}
+	// A folder that was moved or copied must use its own disks, not those of the original.
+	f.placeDisks(t)
+	return t.Save(f.file(TopologyFile))
+}
+
+// adopt copies a topology into the folder, where it may replace an earlier edition of itself.
+func (f *folder) adopt(t, earlier *topology.Topology, host string) error {
+	if _, err := NodesOn(t, host); err != nil {
+		return err
+	}
+	if earlier != nil && earlier.Fingerprint() != t.Fingerprint() {
+		return fmt.Errorf("%s belongs to another cluster (its id, shard count or generated series differ); use another folder", f.path)
+	}
+	return t.Save(f.file(TopologyFile))
+}
+
+// configure fills state with the nodes to start and their settings.
+func (f *folder) configure(state *State, t *topology.Topology, opts Options) error {
+	var err error
+	switch {
+	case opts.Secure:
+		state.Credentials = f.file(credentialsDir)
+		err = auth.Issue(state.Credentials, t, false)
+	case opts.Credentials != "":
+		state.Credentials, err = filepath.Abs(opts.Credentials)
+	}
+	if err != nil {
+		return err
+	}
+	if len(opts.NodeFlags) > 0 {
+		state.NodeFlags = opts.NodeFlags
+	}
+
+	scheme := "http://"
+	if state.Credentials != "" {
+		scheme = "https://"
+	}
+	state.URL, state.Nodes = scheme+t.Tier(t.Height())[0].Address, nil
+	for _, n := range t.Nodes {
+		if state.Host != "" && n.Host() != state.Host {
+			continue
+		}
+		node := Node{
+			Name: n.Name, Role: n.Role, URL: scheme + n.Address, DataDir: n.DataDir,
+			Log: filepath.Join(f.path, logsDir, n.Name+".log"),
+		}
+		if n.Role == topology.Storage {
+			node.Shard = &n.Shard
+		}
+		state.Nodes = append(state.Nodes, node)
+	}
+	return nil
+}

@@ -1,0 +1,151 @@
+// Package auth decides who may do what: TLS for clients, mutual TLS between
+// nodes, and tokens for reading, writing and administering.
+package auth
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// The files of a credentials folder. A machine needs CAFile, GrantsFile and its
+// own nodes' files; the authority's key and the tokens belong elsewhere.
+const (
+	CAFile     = "ca.pem"
+	GrantsFile = "grants"
+	caKeyFile  = "ca.key"
+)
+
+// NodeFile returns where a node's certificate and key lie in a credentials folder.
+func NodeFile(node string) string { return filepath.Join("nodes", node+".pem") }
+
+// TokenFile returns where Issue leaves a role's first token in a credentials folder.
+func TokenFile(role Role) string { return string(role) + ".token" }
+
+// A Role is what a token allows.
+type Role string
+
+// The roles. Administrators may read and write too.
+const (
+	Reader Role = "read"
+	Writer Role = "write"
+	Admin  Role = "admin"
+)
+
+func roles() []Role { return []Role{Reader, Writer, Admin} }
+
+// grants maps the SHA-256 of each token to its role. Nodes never hold a token,
+// and the time that a look-up takes reveals nothing about one.
+type grants map[[sha256.Size]byte]Role
+
+func parseGrants(text string) (grants, error) {
+	g := grants{}
+	for i, line := range strings.Split(text, "\n") {
+		line, _, _ = strings.Cut(line, "#")
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		hash, err := hex.DecodeString(fields[len(fields)-1])
+		if len(fields) != 2 || !slices.Contains(roles(), Role(fields[0])) || err != nil || len(hash) != sha256.Size {
+			return nil, fmt.Errorf("line %d: want read, write or admin, and then a token's SHA-256 in hex", i+1)
+		}
+		g[[sha256.Size]byte(hash)] = Role(fields[0])
+	}
+	return g, nil
+}
+
+// Credentials are what one node needs to prove who it is and to check others.
+type Credentials struct {
+	authority   *x509.CertPool
+	certificate tls.Certificate
+	peerName    string
+	grants      grants
+}
+
+// Load reads a node's credentials from a folder that Issue made.
+func Load(dir string, t *topology.Topology, node *topology.Node) (*Credentials, error) {
+	authority, err := loadAuthority(filepath.Join(dir, CAFile))
+	if err != nil {
+		return nil, err
+	}
+	c := &Credentials{authority: authority, peerName: peerName(t)}
+
+	file := filepath.Join(dir, NodeFile(node.Name))
+	if c.certificate, err = tls.LoadX509KeyPair(file, file); err != nil {
+		return nil, fmt.Errorf("load the certificate of %s: %w", node.Name, err)
+	}
+	if _, err := c.certificate.Leaf.Verify(x509.VerifyOptions{Roots: authority, DNSName: c.peerName}); err != nil {
+		return nil, fmt.Errorf("%s is no valid certificate of this cluster (`sluice certs --renew` issues one): %w", file, err)
+	}
+
+	file = filepath.Join(dir, GrantsFile)
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	if c.grants, err = parseGrants(string(text)); err != nil {
+		return nil, fmt.Errorf("%s: %w", file, err)
+	}
+	return c, nil
+}
+
+// Certificate returns the node's own certificate.
+func (c *Credentials) Certificate() *x509.Certificate { return c.certificate.Leaf }
+
+// ServerTLS returns the configuration of the node's port. Clients bring no
+// certificate, so it is the Guard that demands one of other nodes.
+func (c *Credentials) ServerTLS() *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{c.certificate},
+		ClientCAs:    c.authority,
+		ClientAuth:   tls.VerifyClientCertIfGiven,
+		NextProtos:   []string{"http/1.1"},
+	}
+}
+
+// PeerTLS returns the configuration for dialling any other node of the cluster.
+func (c *Credentials) PeerTLS() *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{c.certificate},
+		RootCAs:      c.authority,
+		ServerName:   c.peerName,
+		MinVersion:   tls.VersionTLS13,
+	}
+}
+
+// ClientTLS returns a client's configuration that trusts the authority in caFile.
+func ClientTLS(caFile string) (*tls.Config, error) {
+	authority, err := loadAuthority(caFile)
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{RootCAs: authority}, nil
+}
+
+func loadAuthority(file string) (*x509.CertPool, error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s holds no PEM certificate", file)
+	}
+	return pool, nil
+}
+
+// peerName is the name that all nodes of a cluster, and only they, have in their
+// certificates. It is never resolved.
+func peerName(t *topology.Topology) string {
+	hash := sha256.Sum256([]byte(t.Cluster))
+	return fmt.Sprintf("cluster-%x.sluice.invalid", hash[:12])
+}

@@ -1,0 +1,172 @@
+package auth
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+func newTopology() *topology.Topology {
+	t := topology.New(topology.Shape{Shards: 1, Tiers: []int{1, 1}})
+	for _, n := range t.Nodes {
+		n.Address = n.Name + ".example:7700"
+	}
+	return t
+}
+
+func issue(t *testing.T, dir string, cluster *topology.Topology) *Credentials {
+	t.Helper()
+	if err := Issue(dir, cluster, false, "metrics.example"); err != nil {
+		t.Fatal(err)
+	}
+	c, err := Load(dir, cluster, cluster.Node("root-0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func read(t *testing.T, dir, file string) string {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(dir, file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(string(text))
+}
+
+func checkAccess(t *testing.T, who string, g *Guard, r *http.Request, allowed ...Access) {
+	t.Helper()
+	for access := Administer; access <= Peer; access++ {
+		err := g.Check(r, access)
+		if want := access == Public || slices.Contains(allowed, access); want != (err == nil) || err != nil && !fault.Is(err, fault.Unauthorized) {
+			t.Errorf("%s, access %d: got %v, want allowed = %v", who, access, err, want)
+		}
+	}
+}
+
+func TestTokens(t *testing.T) {
+	dir := t.TempDir()
+	g := &Guard{Credentials: issue(t, dir, newTopology()), TrustedNetwork: true}
+	for header, allowed := range map[string][]Access{
+		"":             nil,
+		"Bearer":       nil,
+		"Bearer wrong": nil,
+		"Basic " + read(t, dir, TokenFile(Admin)):   nil,
+		"Bearer " + read(t, dir, TokenFile(Reader)): {Read},
+		"bearer " + read(t, dir, TokenFile(Writer)): {Write},
+		"Bearer " + read(t, dir, TokenFile(Admin)):  {Read, Write, Inspect, Administer},
+	} {
+		r := httptest.NewRequest(http.MethodPost, "https://127.0.0.1/", nil)
+		r.Header.Set("Authorization", header)
+		checkAccess(t, header, g, r, allowed...)
+	}
+}
+
+func TestWithoutTokens(t *testing.T) {
+	const local, remote = "127.0.0.1:5000", "192.0.2.1:5000"
+	for _, c := range []struct {
+		who, from, host, site string
+		trusted               bool
+		allowed               []Access
+	}{
+		{"a local command", local, "127.0.0.1:7700", "", false, []Access{Read, Write, Inspect, Administer, Peer}},
+		{"the status page", "[::1]:5000", "localhost:7700", "same-origin", false, []Access{Read, Write, Inspect, Administer, Peer}},
+		{"another site's form", local, "127.0.0.1:7700", "cross-site", false, nil},
+		{"a page on another port", local, "localhost:7700", "same-site", false, nil},
+		{"a name pointed at loopback", local, "other.example:7700", "same-origin", false, []Access{Peer}},
+		{"the same, trusted", local, "other.example:7700", "same-origin", true, []Access{Read, Write, Inspect, Peer}},
+		{"another machine", remote, "192.0.2.2:7700", "", true, []Access{Read, Write, Inspect, Peer}},
+	} {
+		r := httptest.NewRequest(http.MethodPost, "http://"+c.host+"/", nil)
+		r.RemoteAddr = c.from
+		r.Header.Set("Sec-Fetch-Site", c.site)
+		checkAccess(t, c.who, &Guard{TrustedNetwork: c.trusted}, r, c.allowed...)
+	}
+}
+
+func TestOnlyTheClustersNodesArePeers(t *testing.T) {
+	dir, sibling, cluster := t.TempDir(), t.TempDir(), newTopology()
+	own := issue(t, dir, cluster)
+	g := &Guard{Credentials: own}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.Check(r, Peer) != nil {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	server.TLS = own.ServerTLS()
+	server.StartTLS()
+	defer server.Close()
+
+	for _, file := range []string{CAFile, caKeyFile} {
+		if err := os.WriteFile(filepath.Join(sibling, file), []byte(read(t, dir, file)), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for who, certificates := range map[string][]tls.Certificate{
+		"own":                                 {own.certificate},
+		"none":                                nil,
+		"another authority's":                 {issue(t, t.TempDir(), cluster).certificate},
+		"this authority's, for other cluster": {issue(t, sibling, newTopology()).certificate},
+	} {
+		config := own.PeerTLS()
+		config.Certificates = certificates
+		response, err := (&http.Client{Transport: &http.Transport{TLSClientConfig: config}}).Get(server.URL)
+		if err == nil {
+			response.Body.Close()
+		}
+		if admitted := err == nil && response.StatusCode == http.StatusOK; admitted != (who == "own") {
+			t.Errorf("certificate: %s; admitted = %v, %v", who, admitted, err)
+		}
+	}
+	if _, err := Load(sibling, cluster, cluster.Node("root-0")); err == nil || !strings.Contains(err.Error(), "no valid certificate of this cluster") {
+		t.Errorf("loading another cluster's certificate: %v", err)
+	}
+}
+
+func TestIssueKeepsWhatExists(t *testing.T) {
+	dir, cluster := t.TempDir(), newTopology()
+	for _, host := range []string{"root-0.example", "metrics.example", "localhost", "127.0.0.1"} {
+		if err := issue(t, dir, cluster).Certificate().VerifyHostname(host); err != nil {
+			t.Error(err)
+		}
+	}
+	lasting := func() string { return read(t, dir, CAFile) + read(t, dir, GrantsFile) + read(t, dir, TokenFile(Admin)) }
+	before, certificate := lasting(), read(t, dir, NodeFile("leaf-0"))
+	for _, renew := range []bool{false, true} {
+		if err := Issue(dir, cluster, renew); err != nil {
+			t.Fatal(err)
+		}
+		if changed := read(t, dir, NodeFile("leaf-0")) != certificate; changed != renew || lasting() != before {
+			t.Errorf("renew = %v: certificate changed = %v, authority or tokens changed = %v", renew, changed, lasting() != before)
+		}
+	}
+	for _, secret := range []string{caKeyFile, NodeFile("leaf-0"), TokenFile(Reader)} {
+		if info, err := os.Stat(filepath.Join(dir, secret)); err != nil || info.Mode().Perm() != 0o600 {
+			t.Errorf("%s is not private: %v", secret, err)
+		}
+	}
+}
+
+func FuzzParseGrants(f *testing.F) {
+	hash := strings.Repeat("ab", 32)
+	for _, seed := range []string{"", "# note\nread " + hash + " # planners\r\n", "root " + hash, "admin ab", hash} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		g, _ := parseGrants(text)
+		for _, role := range g {
+			if !slices.Contains(roles(), role) {
+				t.Errorf("granted the role %q", role)
+			}
+		}
+	})
+}

@@ -1,0 +1,148 @@
+package auth
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+const (
+	year              = 365 * 24 * time.Hour
+	authorityLifetime = 20 * year
+	nodeLifetime      = 2 * year
+	clockSkew         = time.Hour
+)
+
+// Issue fills dir with whatever it lacks of a cluster's credentials: an
+// authority, a token for each role and a certificate for each node. With renew
+// it replaces the nodes' certificates. Query servers' certificates are also valid
+// for the aliases, such as the name of a load balancer.
+func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) error {
+	if err := os.MkdirAll(filepath.Dir(filepath.Join(dir, NodeFile(""))), 0o700); err != nil {
+		return err
+	}
+	caFile, keyFile := filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile)
+	if absent(caFile) {
+		if err := issueAuthority(caFile, keyFile); err != nil {
+			return err
+		}
+	}
+	authority, err := tls.LoadX509KeyPair(caFile, keyFile)
+	if err != nil {
+		return fmt.Errorf("load the certificate authority: %w", err)
+	}
+	if absent(filepath.Join(dir, GrantsFile)) {
+		if err := issueTokens(dir); err != nil {
+			return err
+		}
+	}
+	for _, node := range t.Nodes {
+		file := filepath.Join(dir, NodeFile(node.Name))
+		if !renew && !absent(file) {
+			continue
+		}
+		hosts := []string{peerName(t), node.Host(), "localhost", "127.0.0.1", "::1"}
+		if node.Role != topology.Storage {
+			hosts = append(hosts, aliases...)
+		}
+		if err := issueNode(file, node.Name, hosts, &authority); err != nil {
+			return fmt.Errorf("issue the certificate of %s: %w", node.Name, err)
+		}
+	}
+	return nil
+}
+
+func absent(file string) bool {
+	_, err := os.Stat(file)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func issueAuthority(caFile, keyFile string) error {
+	certificate, key, err := sign(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Sluice authority " + rand.Text()[:8]},
+		NotAfter:              time.Now().Add(authorityLifetime),
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}, nil)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(keyFile, key, 0o600); err != nil {
+		return err
+	}
+	return os.WriteFile(caFile, certificate, 0o644)
+}
+
+func issueNode(file, name string, hosts []string, authority *tls.Certificate) error {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: name},
+		NotAfter:    time.Now().Add(nodeLifetime),
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	slices.Sort(hosts)
+	for _, host := range slices.Compact(hosts) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	certificate, key, err := sign(template, authority)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, append(certificate, key...), 0o600)
+}
+
+// sign returns a new certificate and its key as PEM. Without an authority the
+// certificate signs itself.
+func sign(template *x509.Certificate, authority *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if authority == nil {
+		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore = time.Now().Add(-clockSkew)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), nil
+}
+
+func issueTokens(dir string) error {
+	text := []byte("# A role (read, write or admin) and the SHA-256 of a token, one a line.\n")
+	for _, role := range roles() {
+		token := rand.Text()
+		if err := os.WriteFile(filepath.Join(dir, TokenFile(role)), []byte(token+"\n"), 0o600); err != nil {
+			return err
+		}
+		text = fmt.Appendf(text, "%s %x\n", role, sha256.Sum256([]byte(token)))
+	}
+	return os.WriteFile(filepath.Join(dir, GrantsFile), text, 0o600)
+}

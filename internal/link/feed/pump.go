@@ -1,0 +1,262 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"io"
+	"runtime"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/quiet"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// An Outlet takes a stream's frames: a link to a parent, or the root's own client.
+type Outlet interface {
+	Credit() *flow.Credit
+	// Send takes over a frame that the credit covers.
+	Send(frame *flow.Buffer, starved time.Duration)
+	// Need asks for credit for a frame that is larger than the receiver wants.
+	Need(bytes int)
+	// WaitsFor names the node that holds the stream up, or none.
+	WaitsFor(node string)
+}
+
+// An Opener opens the source of a request. A pump calls it again, for the rest
+// of the request, after each time that it parked the source.
+type Opener func(stream.Request) (stream.Source, error)
+
+const (
+	// PumpFloor is the memory that a pump requires: one frame of a steady slow stream.
+	PumpFloor = flow.SteadyWindow / 2
+	// queueDepth is the number of frames being filled or written at once.
+	queueDepth = 4
+	// maxDelay is how long a record may wait for others to fill its frame.
+	maxDelay = 80 * time.Millisecond
+)
+
+// KeyBytes returns what keeping a cursor at record costs beyond a stream's floor,
+// which covers usual keys. Each holder of a cursor has at most two copies.
+func KeyBytes(record stream.Record) int {
+	const usual = 512
+	return 2 * max(0, len(record.Key())-usual)
+}
+
+// A Pump moves one stream's records from a source to an outlet. It runs on one
+// goroutine, which is also the one on which the source calls back.
+type Pump struct {
+	ctx     context.Context
+	out     Outlet
+	account *flow.Account
+	parking parking
+
+	// rest is what has not been put in a frame yet. It is all the state that the stream has.
+	rest   stream.Request
+	source stream.Source // nil while parked
+
+	keyBytes           int // memory for rest
+	required, borrowed int // memory for frames
+	frame              *flow.Buffer
+	last               stream.Record // frame's last record that moves the cursor
+	begun              time.Time     // of frame, or of the silence since the last one
+	starved            time.Duration
+	started            bool
+}
+
+// NewPump returns a pump whose frames and source draw on account.
+func NewPump(ctx context.Context, out Outlet, account *flow.Account, policy Parking) *Pump {
+	now := time.Now()
+	return &Pump{ctx: ctx, out: out, account: account, parking: parking{Parking: policy, reviewed: now, timer: time.NewTimer(forever)}, begun: now}
+}
+
+// Run sends all of req, and returns nil only if it did.
+func (p *Pump) Run(req stream.Request, open Opener) error {
+	if err := p.account.Raise(&p.required, PumpFloor); err != nil {
+		return err
+	}
+	p.rest = req
+	p.rest.After = req.After.Clone()
+	err := p.run(open)
+	p.closeSource()
+	p.flush() // what came before a failure is right, and need not be read again
+	for err == nil {
+		// The frames' memory stays reserved until they have left.
+		if _, queued := p.out.Credit().State(); queued == 0 {
+			break
+		}
+		err = p.wait()
+	}
+	return err
+}
+
+func (p *Pump) run(open Opener) error {
+	for {
+		if p.source == nil {
+			p.advanceCursor()
+			rest := p.rest
+			rest.After = rest.After.Clone()
+			source, err := open(rest)
+			if err != nil {
+				return err
+			}
+			p.source = source
+		}
+		record, err := p.source.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case record.Kind() == stream.Progress:
+			err = p.progress(record)
+		default:
+			err = p.put(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (p *Pump) put(record stream.Record) error {
+	if err := p.account.Raise(&p.keyBytes, KeyBytes(record)); err != nil {
+		return err
+	}
+	if !p.fits(record) {
+		p.flush()
+		size, err := p.room(len(record))
+		if size == 0 && err == nil {
+			// Waiting may park the source, which owns the record.
+			held := flow.NewBuffer(len(record))
+			defer held.Release()
+			record = append(held.Bytes, record...)
+			size, err = p.awaitRoom(len(record))
+		}
+		if err != nil {
+			return err
+		}
+		p.frame, p.begun = flow.NewBuffer(size), time.Now()
+	}
+	p.append(record)
+	return nil
+}
+
+// progress tells a parent that has heard nothing for a while how far the source
+// is. It is only a hint, so the source does not wait for credit to send it.
+func (p *Pump) progress(record stream.Record) error {
+	if p.ctx.Err() != nil {
+		return context.Cause(p.ctx)
+	}
+	quiet.Attend() // or a long scan could keep its cancellation from being read
+	if time.Since(p.begun) < maxDelay {
+		return nil
+	}
+	p.flush()
+	if len(record.Key()) == 0 || p.rest.After.Covers(record.Position()) {
+		return nil
+	}
+	size, err := p.room(len(record))
+	if size > 0 {
+		p.frame = flow.NewBuffer(len(record))
+		p.append(record)
+		p.flush()
+	}
+	return err
+}
+
+func (p *Pump) fits(record stream.Record) bool {
+	return p.frame != nil && len(record) <= cap(p.frame.Bytes)-len(p.frame.Bytes)
+}
+
+func (p *Pump) append(record stream.Record) {
+	at := len(p.frame.Bytes)
+	p.frame.Bytes = append(p.frame.Bytes, record...)
+	if record.Kind() == stream.Gap {
+		p.rest.DropShard(record.Shard())
+	} else {
+		p.last = p.frame.Bytes[at:]
+	}
+}
+
+// advanceCursor catches rest up with the frame being filled. Doing that for each record would cost a copy of its key.
+func (p *Pump) advanceCursor() {
+	if p.last != nil {
+		p.rest.After.Set(p.last.Position())
+	}
+}
+
+func (p *Pump) flush() {
+	if p.frame == nil {
+		return
+	}
+	p.advanceCursor()
+	p.parking.sent += int64(len(p.frame.Bytes))
+	p.out.Send(p.frame, p.starved)
+	p.frame, p.last, p.starved, p.begun, p.started = nil, nil, 0, time.Now(), true
+	// With one processor, the frame would otherwise wait until the whole queue is full.
+	runtime.Gosched()
+}
+
+// Starved is how a source says that it has waited for another node, and may wait more.
+func (p *Pump) Starved(waited time.Duration, now time.Time) {
+	p.starved += waited
+	if now.Sub(p.begun) >= maxDelay {
+		p.flush()
+	}
+}
+
+// Stalled is how a source says that its wait has become long. It sends what is at hand.
+func (p *Pump) Stalled() { p.flush() }
+
+// Started reports whether anything has been sent, or is in a frame, which even a failure sends.
+func (p *Pump) Started() bool { return p.started || p.frame != nil }
+
+// room returns the size of the next frame, which holds at least n bytes, or zero
+// if there is no credit or no memory for it yet.
+func (p *Pump) room(n int) (int, error) {
+	if p.ctx.Err() != nil {
+		return 0, context.Cause(p.ctx)
+	}
+	credit, queued := p.out.Credit().State()
+	least := flow.BufferSize(n)
+	if err := p.account.Raise(&p.required, least); err != nil {
+		return 0, err
+	}
+	if credit.Bytes < max(least, credit.Frame) {
+		return 0, nil
+	}
+	size := max(least, p.afford(credit.Frame, queued))
+	if queued+size > p.required+p.borrowed {
+		return 0, nil
+	}
+	return size, nil
+}
+
+// afford borrows for a queue of frames of the wanted size, and returns the size that it got.
+func (p *Pump) afford(wanted, queued int) int {
+	for ; wanted > PumpFloor; wanted /= 2 {
+		if p.borrow(max(queueDepth*wanted, queued)) {
+			return wanted
+		}
+	}
+	p.borrow(max(queued, 2*wanted))
+	return wanted
+}
+
+// borrow tries to hold total bytes for frames.
+func (p *Pump) borrow(total int) bool {
+	beyond := max(0, total-p.required)
+	if !p.account.Borrow(beyond - p.borrowed) {
+		return false
+	}
+	p.borrowed = beyond
+	return true
+}
+
+func (p *Pump) closeSource() {
+	if p.source != nil {
+		p.source.Close()
+		p.source = nil
+	}
+}

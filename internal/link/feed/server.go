@@ -1,0 +1,105 @@
+// Package feed is the sending side of every edge of the tree. It turns a source
+// of records into frames, as fast as the receiver's credit allows.
+package feed
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A Handler serves one order, usually by running a Pump.
+type Handler func(ctx context.Context, order Order, out Outlet) error
+
+// A Server serves the streams that parents open on a node.
+type Server struct {
+	handler Handler
+
+	mu       sync.Mutex
+	draining bool
+	streams  map[*served]struct{}
+}
+
+type served struct {
+	lineage []uint64
+	cancel  context.CancelCauseFunc
+}
+
+// ErrDraining sends the parents of a node that is about to stop elsewhere.
+var ErrDraining = fault.New(fault.Unavailable, "the node is draining")
+
+const abandonMethod = "feed.abandon"
+
+// NewServer starts serving the network's streams with handler.
+func NewServer(network *transport.Network, handler Handler) *Server {
+	s := &Server{handler: handler, streams: make(map[*served]struct{})}
+	network.HandleStreams(s.serve)
+	network.Handle(abandonMethod, s.abandon)
+	return s
+}
+
+func (s *Server) serve(ctx context.Context, out *transport.Outbound, request []byte) error {
+	order, err := DecodeOrder(request)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	entry := &served{order.Lineage, cancel}
+	s.mu.Lock()
+	if s.draining {
+		s.mu.Unlock()
+		return ErrDraining
+	}
+	s.streams[entry] = struct{}{}
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.streams, entry)
+	}()
+	return s.handler(ctx, order, out)
+}
+
+// Streams returns the number of open streams.
+func (s *Server) Streams() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.streams)
+}
+
+// Drain ends every stream and refuses new ones. Parents reopen them elsewhere.
+func (s *Server) Drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.draining = true
+	for entry := range s.streams {
+		entry.cancel(ErrDraining)
+	}
+}
+
+// Abandon tells a node to end every stream that descends from the one with the given id.
+func Abandon(ctx context.Context, network *transport.Network, node *topology.Node, id uint64) error {
+	_, err := network.Call(ctx, node, abandonMethod, binary.LittleEndian.AppendUint64(nil, id))
+	return err
+}
+
+func (s *Server) abandon(_ context.Context, from *topology.Node, request []byte) ([]byte, error) {
+	if len(request) != 8 {
+		return nil, fault.New(fault.Internal, "malformed stream id")
+	}
+	id := binary.LittleEndian.Uint64(request)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for entry := range s.streams {
+		if slices.Contains(entry.lineage, id) {
+			entry.cancel(fault.New(fault.Cancelled, "abandoned by %s", from.Name))
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"context"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/quiet"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// exchangeBytes is reserved beside each request, for its goroutine.
+const exchangeBytes = 8 << 10
+
+// A CallHandler answers a call. It owns request. Its context ends when the
+// caller gives up or the link breaks.
+type CallHandler func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error)
+
+// Handle registers the handler of a method. Each call runs on its own goroutine.
+func (n *Network) Handle(method string, h CallHandler) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.methods[method] = h
+}
+
+// Call runs a method on another node. Errors from there are *fault.Error, and an
+// unreachable node gives fault.Unavailable. The caller reserves memory for the
+// reply. After an error, request may still be on its way and must not change.
+func (n *Network) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
+	if len(request) > MaxCallBytes {
+		return nil, fault.New(fault.Internal, "a %s request of %d bytes is over the limit of %d", method, len(request), MaxCallBytes)
+	}
+	l := n.linkTo(to, true)
+	defer n.release(l)
+	id, c := l.newID(), make(pendingCall, 1)
+	l.add(id, c)
+	defer l.remove(id)
+	l.outbox.put(message{header: header{kind: kindCall, id: id, a: uint32(len(method))}, prefix: method, payload: request})
+	select {
+	case r := <-c:
+		return r.payload, r.err
+	case <-ctx.Done():
+		l.outbox.withdraw(id)
+		l.send(kindCancel, id, 0, 0)
+		return nil, ctx.Err()
+	}
+}
+
+type reply struct {
+	payload []byte
+	err     error
+}
+
+// A pendingCall is the caller's end. It keeps the first outcome.
+type pendingCall chan reply
+
+func (c pendingCall) receive(h header, r *reader) error {
+	if h.kind != kindReply {
+		return unexpected(h)
+	}
+	payload, err := r.payload(h)
+	switch {
+	case err != nil:
+		return err
+	case h.a != 0:
+		c.broken(decodeError(payload))
+	default:
+		c.settle(reply{payload: payload})
+	}
+	return nil
+}
+
+func (c pendingCall) broken(err error) { c.settle(reply{err: err}) }
+
+func (c pendingCall) settle(r reply) {
+	select {
+	case c <- r:
+	default:
+	}
+}
+
+// A servedCall is the handler's end.
+type servedCall context.CancelCauseFunc
+
+func (c servedCall) receive(h header, r *reader) error {
+	if h.kind != kindCancel {
+		return unexpected(h)
+	}
+	c(context.Canceled)
+	return r.skip(h)
+}
+
+func (c servedCall) broken(err error) { c(err) }
+
+func (l *link) acceptCall(h header, r *reader) error {
+	n := l.network
+	if int(h.a) > h.length {
+		return unexpected(h)
+	}
+	memory, err := n.cfg.Ledger.Reserve(flow.Request, int64(h.length+exchangeBytes))
+	if err != nil {
+		l.reply(h.id, nil, err, nil)
+		return r.skip(h)
+	}
+	payload, err := r.payload(h)
+	if err != nil {
+		memory.Release()
+		return err
+	}
+	method, request := payload[:h.a], payload[h.a:]
+	n.mu.Lock()
+	handler := n.methods[string(method)]
+	n.mu.Unlock()
+	if handler == nil {
+		l.reply(h.id, nil, fault.New(fault.Unavailable, "nothing serves %.64q here", method), memory)
+		return nil
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	l.add(h.id, servedCall(cancel))
+	go func() {
+		defer cancel(nil)
+		quiet.Rouse() // the handler may compute for long
+		answer, err := handler(ctx, l.peer, request)
+		l.remove(h.id)
+		l.reply(h.id, answer, err, memory)
+	}()
+	return nil
+}
+
+func (l *link) reply(id uint64, answer []byte, err error, memory *flow.Reservation) {
+	if err == nil && len(answer) > MaxCallBytes {
+		err = fault.New(fault.Internal, "a reply of %d bytes is over the limit of %d", len(answer), MaxCallBytes)
+	}
+	m := message{header: header{kind: kindReply, id: id}, payload: answer, memory: memory}
+	if err != nil {
+		m.a, m.payload = 1, encodeError(err, l.network.cfg.Self.Name)
+	}
+	l.outbox.put(m)
+}

@@ -1,0 +1,222 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// Path is the HTTP path at which a connection is upgraded to a link.
+const Path = "/internal/link"
+
+const (
+	protocolVersion  = 1
+	upgradeName      = "sluice"
+	handshakeTimeout = 5 * time.Second
+)
+
+// A hello opens every connection.
+type hello struct {
+	From string
+	// To is whom the dialler's topology expects here. If that file is stale,
+	// reading from this node could give a short result.
+	To identity
+	// Token names the link, so that further connections can join it.
+	Token string
+	Join  bool
+	// Calls says that the link is for calls, and not for streams.
+	Calls bool
+}
+
+type identity struct {
+	Protocol       int
+	Cluster        string
+	Shards         int
+	Synthetic      topology.Synthetic
+	Name           string
+	Shard, Replica int
+}
+
+func (n *Network) identify(node *topology.Node) identity {
+	t := n.cfg.Topology
+	return identity{protocolVersion, t.Cluster, t.Shards, t.Synthetic, node.Name, node.Shard, node.Replica}
+}
+
+func newToken() string { return rand.Text() }
+
+// dial makes one connection for l, and has the peer agree to it.
+func (l *link) dial(join bool) (net.Conn, error) {
+	n := l.network
+	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
+	defer cancel()
+	dial := n.cfg.Dial
+	if dial == nil {
+		dial = n.dialHTTP
+	}
+	conn, err := dial(ctx, l.peer)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+
+	began := time.Now()
+	greeting, _ := json.Marshal(hello{n.cfg.Self.Name, n.identify(l.peer), l.token, join, l.calls}) // plain fields always marshal
+	var refusal []byte
+	if err = writeHello(conn, greeting); err == nil {
+		refusal, err = readHello(conn)
+	}
+	if err == nil && len(refusal) > 0 {
+		err = decodeError(refusal)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	l.observeRoundTrip(time.Since(began))
+	return conn, nil
+}
+
+func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, error) {
+	// Leases do the work of TCP's keep-alive, and only while a link is in use.
+	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", to.Address)
+	if err != nil {
+		return nil, err
+	}
+	raw := conn
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	if n.cfg.TLS != nil {
+		config := n.cfg.TLS.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(to.Address) // it has just been dialled
+		}
+		conn = tls.Client(conn, config)
+	}
+	if err := upgrade(conn, to.Address); err != nil {
+		_ = raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func upgrade(conn net.Conn, host string) error {
+	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", Path, host, upgradeName); err != nil {
+		return err
+	}
+	// The peer says nothing more until it is greeted, so the buffer swallows nothing.
+	response, err := http.ReadResponse(bufio.NewReaderSize(conn, 512), nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 512))
+		return fmt.Errorf("link refused: %s: %s", response.Status, strings.TrimSpace(string(reason)))
+	}
+	return nil
+}
+
+// ServeHTTP turns a request for Path into a link. The caller authenticates it.
+func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Upgrade") != upgradeName {
+		http.Error(w, "this path is for links between nodes", http.StatusUpgradeRequired)
+		return
+	}
+	conn, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeName+"\r\n\r\n"); err != nil {
+		_ = conn.Close()
+		return
+	}
+	go n.Accept(conn) // returning frees the HTTP server's buffers
+}
+
+// Accept serves a connection that another node dialled, until it breaks.
+func (n *Network) Accept(conn net.Conn) {
+	timeout := time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() })
+	var h hello
+	greeting, err := readHello(conn)
+	if err == nil {
+		err = json.Unmarshal(greeting, &h)
+	}
+	if err != nil {
+		timeout.Stop()
+		_ = conn.Close()
+		return
+	}
+	l, refusal := n.admit(h)
+	_ = writeHello(conn, encodeError(refusal, "")) // a broken connection shows at the first read
+	timeout.Stop()
+	if refusal != nil {
+		if !fault.Is(refusal, fault.MemoryBudget) { // writers ask again many times a second
+			n.cfg.Log.Warn("refused a link", "from", h.From, "error", refusal)
+		}
+		_ = conn.Close()
+		return
+	}
+	l.serve(conn, !h.Join)
+}
+
+// admit finds or makes the link that a connection belongs to.
+func (n *Network) admit(h hello) (*link, error) {
+	if self := n.identify(n.cfg.Self); h.To != self {
+		return nil, fault.New(fault.Unavailable, "topology mismatch: %s expects %+v, but this is %+v", h.From, h.To, self)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	l := n.accepted[h.Token]
+	switch {
+	case n.closed:
+		return nil, errClosed
+	case h.Join != (l != nil):
+		return nil, errors.New("the link to join is gone")
+	case h.Join:
+		return l, nil
+	}
+	peer := n.cfg.Topology.Node(h.From)
+	if peer == nil { // a query server that was added after this node started
+		peer = &topology.Node{Name: h.From}
+	}
+	l = newLink(n, peer, h.Token, func() { delete(n.accepted, h.Token) })
+	if h.Calls && len(n.accepted) >= n.keptLinks() {
+		if err := l.rent(); err != nil {
+			return nil, err
+		}
+		l.send(kindRented, 0, 0, 0)
+	}
+	n.accepted[h.Token] = l
+	return l, nil
+}
+
+func writeHello(conn net.Conn, payload []byte) error {
+	m := message{header: header{kind: kindHello}, payload: payload}
+	_, err := conn.Write(append(m.appendHead(nil), payload...))
+	return err
+}
+
+// readHello must not read ahead: on a connection that joins a link, frames follow at once.
+func readHello(conn net.Conn) ([]byte, error) {
+	r := reader{in: conn}
+	h, err := r.header()
+	if err != nil {
+		return nil, err
+	}
+	if h.kind != kindHello {
+		return nil, errors.New("the peer does not speak Sluice's protocol")
+	}
+	return r.payload(h)
+}

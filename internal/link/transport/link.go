@@ -1,0 +1,220 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/quiet"
+	"kestrelgrid.example/sluice/internal/base/socket"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// An exchange is one end of a stream or a call.
+type exchange interface {
+	// receive reads or skips the payload of a message for this exchange. It never
+	// waits for anything else. An error breaks the link.
+	receive(h header, r *reader) error
+	// broken says that the link is gone.
+	broken(err error)
+}
+
+// A link joins a node that dialled to one that listens. It has one connection,
+// and more while it carries a lot. If any of them fails, the whole link does.
+type link struct {
+	network *Network
+	peer    *topology.Node
+	token   string
+	calls   bool              // it was dialled from here, for calls
+	memory  *flow.Reservation // nil unless this side rents it
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	outbox  *outbox
+	began   time.Time
+
+	// These belong to the network's lock.
+	forget  func() // removes the link from its network
+	callers int    // calls under way from this side
+	rented  bool   // by either side
+
+	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
+	carried   atomic.Uint64 // bytes received
+	roundTrip atomic.Int64  // the shortest seen
+	near      atomic.Bool   // its path is short
+
+	mu        sync.Mutex
+	exchanges map[uint64]exchange
+	lastID    uint64
+	lease     lease
+	stripes   stripes
+}
+
+func newLink(n *Network, peer *topology.Node, token string, forget func()) *link {
+	l := &link{network: n, peer: peer, token: token, forget: forget, outbox: newOutbox(), began: time.Now(), exchanges: make(map[uint64]exchange)}
+	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	return l
+}
+
+func (l *link) connect() {
+	conn, err := l.dial(false)
+	if err != nil {
+		l.fail(err)
+		return
+	}
+	l.serve(conn, true)
+}
+
+const (
+	// unsentBytes waits in the kernel, where an urgent message cannot overtake it.
+	unsentBytes = 256 << 10
+	// nearBytes is each of a socket's buffers on a short path. Linux would grow them until they held whole windows a second time.
+	nearBytes = 512 << 10
+)
+
+// serve runs one of l's connections until the link breaks.
+func (l *link) serve(plain net.Conn, first bool) {
+	if socket.LimitUnsent(plain, unsentBytes); socket.IsNear(plain) {
+		socket.LimitReceived(plain, nearBytes)
+		socket.LimitSent(plain, nearBytes)
+		l.near.Store(true)
+	}
+	conn := quiet.Wrap(plain)
+	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
+	go func() { l.fail(l.outbox.drain(l.ctx, conn, first)) }()
+	r := newReader(&earshot{conn: conn, link: l})
+	for {
+		h, err := r.header()
+		if err == nil {
+			err = l.dispatch(h, r)
+		}
+		if err != nil {
+			l.fail(err)
+			return
+		}
+		l.heard.Add(1)
+	}
+}
+
+// An earshot counts a long message as it comes in, so that a slow link is not
+// taken for a silent one. A trickle of bytes still is.
+type earshot struct {
+	conn  net.Conn
+	link  *link
+	bytes int
+}
+
+func (e *earshot) Read(b []byte) (int, error) {
+	n, err := e.conn.Read(b)
+	e.link.carried.Add(uint64(n))
+	if e.bytes += n; e.bytes >= smallPayload {
+		e.bytes = 0
+		e.link.heard.Add(1)
+	}
+	return n, err
+}
+
+func (l *link) dispatch(h header, r *reader) error {
+	switch h.kind {
+	case kindPing:
+		l.send(kindPong, 0, 0, 0)
+		return r.skip(h)
+	case kindRented:
+		l.rentedByPeer()
+		return r.skip(h)
+	case kindOpen:
+		return l.acceptStream(h, r)
+	case kindCall:
+		return l.acceptCall(h, r)
+	default:
+	}
+	l.mu.Lock()
+	e := l.exchanges[h.id]
+	if h.kind == kindData {
+		l.widen(h.length)
+	}
+	l.mu.Unlock()
+	if e == nil { // a pong, or a message that crossed the exchange's end
+		return r.skip(h)
+	}
+	return e.receive(h, r)
+}
+
+// send queues a message without a payload.
+func (l *link) send(k kind, id uint64, a, b int) {
+	l.outbox.put(message{header: header{kind: k, id: id, a: uint32(a), b: uint32(b)}})
+}
+
+// newID returns an id for an exchange that this side begins.
+func (l *link) newID() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lastID++
+	return l.lastID
+}
+
+func (l *link) add(id uint64, e exchange) {
+	l.mu.Lock()
+	err := context.Cause(l.ctx)
+	if err == nil {
+		l.exchanges[id] = e
+		l.renewLease()
+	}
+	l.mu.Unlock()
+	if err != nil {
+		e.broken(err)
+	}
+}
+
+// isShared reports whether l has so many exchanges that waiting for company pays.
+func (l *link) isShared() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.exchanges) > 8
+}
+
+func (l *link) remove(id uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.exchanges, id)
+}
+
+func (l *link) fail(cause error) {
+	err := &fault.Error{Code: fault.Unavailable, Node: l.peer.Name, Message: fmt.Sprintf("unreachable: %v", cause)}
+	if fault.Is(cause, fault.MemoryBudget) { // the peer could not rent the link, and is only busy
+		err.Code, err.Message = fault.MemoryBudget, cause.Error()
+	}
+	l.mu.Lock()
+	if l.ctx.Err() != nil {
+		l.mu.Unlock()
+		return
+	}
+	l.network.mu.Lock()
+	l.forget()
+	l.network.mu.Unlock()
+	l.cancel(err)
+	l.lease.stop()
+	exchanges := l.exchanges
+	l.exchanges = nil
+	l.mu.Unlock()
+
+	l.outbox.close()
+	if l.memory != nil {
+		l.memory.Release()
+	}
+	for _, e := range exchanges {
+		e.broken(err)
+	}
+}
+
+func (l *link) observeRoundTrip(d time.Duration) {
+	if known := l.roundTrip.Load(); known == 0 || int64(d) < known {
+		l.roundTrip.Store(max(1, int64(d)))
+	}
+}
+
+func unexpected(h header) error { return fmt.Errorf("unexpected message of kind %d", h.kind) }

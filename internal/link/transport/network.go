@@ -1,0 +1,116 @@
+// Package transport connects nodes. A link between two nodes carries any number
+// of exchanges: streams, which flow against credit, and calls.
+//
+// A link's reader never waits for a consumer: a stream's frames land in memory
+// that was reserved when their credit was granted, and a call that cannot be
+// reserved is skipped and refused. So exchanges cannot block each other.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// Config is what a Network needs.
+type Config struct {
+	Topology *topology.Topology
+	Self     *topology.Node
+	Ledger   *flow.Ledger
+	// TLS, if set, secures the connections that this node dials.
+	TLS *tls.Config
+	// Dial, if set, replaces TCP and HTTP. The other end goes to the peer's Accept.
+	Dial func(ctx context.Context, to *topology.Node) (net.Conn, error)
+	Log  *slog.Logger
+}
+
+// A Network is one node's links to all others, which it dials when first needed.
+type Network struct {
+	cfg Config
+
+	mu       sync.Mutex
+	closed   bool
+	dialled  map[route]*link
+	accepted map[string]*link // by token
+	methods  map[string]CallHandler
+	streams  StreamHandler
+}
+
+// Calls have a link of their own, so that a write never queues behind an export.
+type route struct {
+	peer  string
+	calls bool
+}
+
+// NewNetwork returns a network with no links.
+func NewNetwork(cfg Config) *Network {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	return &Network{
+		cfg:      cfg,
+		dialled:  make(map[route]*link),
+		accepted: make(map[string]*link),
+		methods:  make(map[string]CallHandler),
+	}
+}
+
+// linkTo returns the link for a route, which may still be connecting. The user
+// of a link for calls gives it back with release.
+func (n *Network) linkTo(peer *topology.Node, calls bool) *link {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r := route{peer.Name, calls}
+	l := n.dialled[r]
+	if l == nil {
+		l = n.connect(peer, r)
+	}
+	if calls {
+		l.callers++
+	}
+	return l
+}
+
+// connect makes a new link. It needs n.mu.
+func (n *Network) connect(peer *topology.Node, r route) (l *link) {
+	l = newLink(n, peer, newToken(), func() {
+		if n.dialled[r] == l {
+			delete(n.dialled, r)
+		}
+	})
+	l.calls = r.calls
+	if n.closed {
+		l.cancel(errClosed)
+		return l
+	}
+	if !n.closeIdle() && r.calls {
+		if err := l.rent(); err != nil {
+			l.cancel(err)
+			return l
+		}
+	}
+	n.dialled[r] = l
+	go l.connect()
+	return l
+}
+
+var errClosed = fault.New(fault.Unavailable, "the node is shutting down")
+
+// Close breaks every link, and so fails every exchange.
+func (n *Network) Close() {
+	n.mu.Lock()
+	n.closed = true
+	links := slices.AppendSeq(slices.Collect(maps.Values(n.dialled)), maps.Values(n.accepted))
+	n.mu.Unlock()
+	for _, l := range links {
+		l.fail(errClosed)
+	}
+}

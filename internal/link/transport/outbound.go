@@ -1,0 +1,132 @@
+package transport
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
+
+// A StreamHandler serves one stream, and returns nil only if it sent all of it.
+// Its context ends when the receiver cancels or the link breaks.
+type StreamHandler func(ctx context.Context, out *Outbound, request []byte) error
+
+// HandleStreams registers the handler that runs, on its own goroutine, for each stream.
+func (n *Network) HandleStreams(h StreamHandler) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.streams = h
+}
+
+// An Outbound is the sending end of a stream. Only its handler uses it.
+type Outbound struct {
+	link     *link
+	id       uint64
+	credit   *flow.Credit
+	cancel   context.CancelCauseFunc
+	frames   uint32
+	waitsFor atomic.Pointer[string]
+}
+
+// Credit returns what may be sent.
+func (out *Outbound) Credit() *flow.Credit { return out.credit }
+
+// Send queues a frame that the credit covers, and releases it once it is written.
+func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
+	out.credit.Spend(frame)
+	out.link.outbox.put(message{
+		header:  header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))},
+		payload: frame.Bytes, frame: frame, credit: out.credit,
+	})
+	out.frames++
+}
+
+// Need tells the receiver that the next frame cannot be smaller than bytes.
+func (out *Outbound) Need(bytes int) { out.link.send(kindNeed, out.id, int(out.frames), bytes) }
+
+// WaitsFor sets the answer to probes: a node's name, or nothing while working.
+func (out *Outbound) WaitsFor(node string) { out.waitsFor.Store(&node) }
+
+func (out *Outbound) receive(h header, r *reader) error {
+	if _, err := r.payload(h); err != nil {
+		return err
+	}
+	switch h.kind {
+	case kindCredit:
+		grant, err := grantOf(h)
+		if err != nil {
+			return err
+		}
+		out.credit.Add(grant)
+	case kindProbe:
+		status := message{header: header{kind: kindStatus, id: out.id}}
+		if node := out.waitsFor.Load(); node != nil {
+			status.prefix = *node
+		}
+		out.link.outbox.put(status)
+	case kindCancel:
+		out.cancel(context.Canceled)
+	default:
+		return unexpected(h)
+	}
+	return nil
+}
+
+func (out *Outbound) broken(err error) { out.cancel(err) }
+
+func grantOf(h header) (flow.Grant, error) {
+	if frame := int(h.b); frame > flow.MaxBuffer || frame != flow.BufferSize(frame) {
+		return flow.Grant{}, unexpected(h)
+	}
+	return flow.Grant{Bytes: int(h.a), Frame: int(h.b)}, nil
+}
+
+func (l *link) acceptStream(h header, r *reader) error {
+	n := l.network
+	grant, err := grantOf(h)
+	if err != nil {
+		return err
+	}
+	out := &Outbound{link: l, id: h.id, credit: flow.NewCredit(grant)}
+	n.mu.Lock()
+	handler := n.streams
+	n.mu.Unlock()
+	if handler == nil {
+		out.end(fault.New(fault.Unavailable, "nothing serves streams here"))
+		return r.skip(h)
+	}
+	memory, err := n.cfg.Ledger.Reserve(flow.Floor, int64(h.length+exchangeBytes))
+	if err != nil {
+		out.end(err)
+		return r.skip(h)
+	}
+	request, err := r.payload(h)
+	if err != nil {
+		memory.Release()
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	out.cancel = cancel
+	l.add(h.id, out)
+	go func() {
+		err := handler(ctx, out, request)
+		l.remove(h.id)
+		if ctx.Err() != nil {
+			l.outbox.withdraw(h.id)
+			err = context.Cause(ctx)
+		}
+		cancel(nil)
+		memory.Release()
+		out.end(err)
+	}()
+	return nil
+}
+
+// end sends the end record. It counts the frames, so a lost one cannot go unnoticed.
+func (out *Outbound) end(err error) {
+	payload := encodeError(err, out.link.network.cfg.Self.Name)
+	out.link.outbox.put(message{header: header{kind: kindEnd, id: out.id, a: out.frames}, payload: payload})
+}

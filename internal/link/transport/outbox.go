@@ -1,0 +1,185 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/quiet"
+)
+
+const (
+	// smallPayload is the most that is sent ahead of bulk data, copied into a batch.
+	smallPayload = 16 << 10
+	batchBytes   = 128 << 10
+)
+
+// An outbox queues a link's messages. Its size needs no limit of its own: each
+// payload is paid for by its sender's reservation until it is finished.
+type outbox struct {
+	wakeFirst, wakeAny chan struct{}
+
+	mu     sync.Mutex
+	closed bool
+	// urgent keeps its order, and travels on the link's first connection.
+	urgent []message
+	// bulk travels on whichever connection is free.
+	bulk []message
+	// due is when the held messages among urgent must leave. It is zero if there are none.
+	due   time.Time
+	timer *time.Timer
+}
+
+func newOutbox() *outbox {
+	o := &outbox{wakeFirst: make(chan struct{}, 1), wakeAny: make(chan struct{}, 1)}
+	o.timer = time.AfterFunc(time.Hour, func() { flow.Signal(o.wakeFirst) })
+	o.timer.Stop()
+	return o
+}
+
+func (o *outbox) put(m message) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.closed:
+		m.finish()
+	case len(m.payload) <= smallPayload || m.kind == kindOpen: // an open must precede its cancel
+		o.urgent = append(o.urgent, m)
+		flow.Signal(o.wakeFirst)
+	default:
+		o.bulk = append(o.bulk, m)
+		flow.Signal(o.wakeAny)
+	}
+}
+
+// putWithin queues a small message that leaves with the next one, or after delay.
+func (o *outbox) putWithin(m message, delay time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return
+	}
+	o.urgent = append(o.urgent, m)
+	if due := time.Now().Add(delay); o.due.IsZero() || due.Before(o.due) {
+		o.due = due
+		o.timer.Reset(delay)
+	}
+}
+
+// withdraw drops the payloads still queued for an exchange.
+func (o *outbox) withdraw(id uint64) {
+	drop := func(m message) bool {
+		if m.id != id || m.kind != kindData && m.kind != kindCall {
+			return false
+		}
+		m.finish()
+		return true
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.urgent, o.bulk = slices.DeleteFunc(o.urgent, drop), slices.DeleteFunc(o.bulk, drop)
+}
+
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, m := range slices.Concat(o.urgent, o.bulk) {
+		m.finish()
+	}
+	o.closed, o.urgent, o.bulk = true, nil, nil
+}
+
+// take moves the next batch to dst: urgent messages, then at most one large one.
+func (o *outbox) take(dst []message, first bool) []message {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if first {
+		n := 0
+		for size := 0; n < len(o.urgent) && size < batchBytes; n++ {
+			size += headerBytes + len(o.urgent[n].payload)
+		}
+		dst = append(dst, o.urgent[:n]...)
+		o.urgent = slices.Delete(o.urgent, 0, n)
+		if !o.due.IsZero() {
+			o.due = time.Time{}
+			o.timer.Stop()
+		}
+	}
+	if len(o.bulk) > 0 {
+		dst = append(dst, o.bulk[0])
+		if o.bulk = slices.Delete(o.bulk, 0, 1); len(o.bulk) > 0 {
+			flow.Signal(o.wakeAny)
+		}
+	}
+	return dst
+}
+
+// drain writes messages to conn until that fails or ctx ends.
+func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first bool) error {
+	var wakeFirst <-chan struct{}
+	if first {
+		wakeFirst = o.wakeFirst
+	}
+	var batch []message
+	w := writer{conn: conn}
+	for {
+		if batch = o.take(batch[:0], first); len(batch) == 0 {
+			select {
+			case <-wakeFirst:
+				runtime.Gosched() // so that other streams can add their small messages to the batch
+			case <-o.wakeAny:
+			case <-ctx.Done():
+				return context.Cause(ctx)
+			}
+			continue
+		}
+		err := w.write(batch)
+		for i := range batch {
+			batch[i].finish()
+		}
+		clear(batch)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// A writer puts messages on one connection.
+type writer struct {
+	conn  quiet.Conn
+	parts net.Buffers
+	space [4][]byte // for parts
+}
+
+// write sends a batch in one system call, copying only its small payloads.
+func (w *writer) write(batch []message) error {
+	size := 0
+	for i := range batch {
+		size += headerBytes + len(batch[i].prefix)
+		if n := len(batch[i].payload); n <= smallPayload {
+			size += n
+		}
+	}
+	scratch := flow.NewBuffer(size)
+	defer scratch.Release()
+
+	parts, rest := w.space[:0], scratch.Bytes
+	for i := range batch {
+		m := &batch[i]
+		if rest = m.appendHead(rest); len(m.payload) <= smallPayload {
+			rest = append(rest, m.payload...)
+			continue
+		}
+		parts, rest = append(parts, rest, m.payload), rest[len(rest):]
+	}
+	if len(rest) > 0 {
+		parts = append(parts, rest)
+	}
+	defer clear(w.space[:])
+	w.parts = parts
+	return w.conn.WriteBuffers(&w.parts)
+}

@@ -1,0 +1,68 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+func TestLinksBeyondTheShareAreRentedAndThenClosed(t *testing.T) {
+	for _, direction := range []string{"dialled", "accepted"} {
+		t.Run(direction, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				topo := topology.New(topology.Shape{Shards: 100, Tiers: []int{1}})
+				networks, answer := map[string]*Network{}, make(chan struct{})
+				for _, node := range topo.Nodes {
+					n := newTestNetwork(t, topo, node.Name)
+					n.cfg.Dial = func(_ context.Context, to *topology.Node) (net.Conn, error) {
+						near, far := net.Pipe()
+						go networks[to.Name].Accept(far)
+						return near, nil
+					}
+					n.Handle("wait", func(context.Context, *topology.Node, []byte) ([]byte, error) {
+						<-answer
+						return nil, nil
+					})
+					networks[node.Name] = n
+				}
+				hub := networks["root-0"]
+				links := func() int {
+					hub.mu.Lock()
+					defer hub.mu.Unlock()
+					return len(hub.dialled) + len(hub.accepted)
+				}
+
+				var calls sync.WaitGroup
+				for _, node := range topo.Nodes[1:] {
+					from, to := hub, node
+					if direction == "accepted" {
+						from, to = networks[node.Name], hub.cfg.Self
+					}
+					calls.Go(func() {
+						// A writer waits for a replica that is busy, and not for one that is unreachable.
+						if _, err := from.Call(t.Context(), to, "wait", nil); err != nil && !fault.Is(err, fault.MemoryBudget) {
+							t.Errorf("a call beyond the ledger got %v", err)
+						}
+					})
+				}
+				synctest.Wait()
+				rented, reserved := links()-hub.keptLinks(), hub.cfg.Ledger.Reserved()
+				if rented <= 0 || reserved < int64(rented*linkBytes) {
+					t.Errorf("%d links are beyond the share, and %d bytes reserved", rented, reserved)
+				}
+
+				close(answer)
+				calls.Wait()
+				synctest.Wait()
+				if open, reserved := links(), hub.cfg.Ledger.Reserved(); open > hub.keptLinks() || reserved > 0 {
+					t.Errorf("%d links are left, and %d bytes reserved", open, reserved)
+				}
+			})
+		})
+	}
+}

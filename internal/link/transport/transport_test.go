@@ -1,0 +1,236 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+func newTestNetwork(t testing.TB, topo *topology.Topology, name string) *Network {
+	n := NewNetwork(Config{Topology: topo, Self: topo.Node(name), Ledger: flow.NewLedger(4 << 20)})
+	t.Cleanup(n.Close)
+	return n
+}
+
+func small() *topology.Topology { return topology.New(topology.Shape{Shards: 2, Tiers: []int{1}}) }
+
+// pair returns a root and a storage node that listens on loopback.
+func pair(t *testing.T) (root, storage *Network) {
+	topo := small()
+	root, storage = newTestNetwork(t, topo, "root-0"), newTestNetwork(t, topo, "storage-0-a")
+	server := httptest.NewServer(storage)
+	t.Cleanup(server.Close)
+	storage.cfg.Self.Address = server.Listener.Addr().String()
+	storage.Handle("echo", func(_ context.Context, _ *topology.Node, request []byte) ([]byte, error) { return request, nil })
+	return root, storage
+}
+
+func TestACallTooLargeForTheLedgerIsRefusedAndTheLinkLives(t *testing.T) {
+	root, storage := pair(t)
+	if _, err := root.Call(t.Context(), storage.cfg.Self, "echo", make([]byte, 8<<20)); !fault.Is(err, fault.MemoryBudget) {
+		t.Errorf("got %v", err)
+	}
+	request := bytes.Repeat([]byte("ab"), 1<<19)
+	if got, err := root.Call(t.Context(), storage.cfg.Self, "echo", request); err != nil || !bytes.Equal(got, request) {
+		t.Errorf("got %d bytes, %v", len(got), err)
+	}
+}
+
+func TestAStaleTopologyIsRefused(t *testing.T) {
+	root, storage := pair(t)
+	for name, spoil := range map[string]func(*topology.Topology, *topology.Node){
+		"cluster":   func(topo *topology.Topology, _ *topology.Node) { topo.Cluster = "other" },
+		"shards":    func(topo *topology.Topology, _ *topology.Node) { topo.Shards++ },
+		"generator": func(topo *topology.Topology, _ *topology.Node) { topo.Synthetic.Seed++ },
+		"shard":     func(_ *topology.Topology, n *topology.Node) { n.Shard++ },
+		"replica":   func(_ *topology.Topology, n *topology.Node) { n.Replica++ },
+	} {
+		topo, node := *root.cfg.Topology, *storage.cfg.Self
+		spoil(&topo, &node)
+		if _, err := newTestNetwork(t, &topo, "root-0").Call(t.Context(), &node, "echo", nil); err == nil || !strings.Contains(err.Error(), "topology mismatch") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestStripedFramesArriveInOrder(t *testing.T) {
+	const frames, size = 500, 64 << 10
+	root, storage := pair(t)
+	storage.HandleStreams(func(_ context.Context, out *Outbound, _ []byte) error {
+		for i := range frames {
+			frame := flow.NewBuffer(size)
+			frame.Bytes = le.AppendUint32(frame.Bytes, uint32(i))[:size>>(i%4)] // some overtake as urgent
+			out.Send(frame, 0)
+		}
+		return nil
+	})
+	l := root.linkTo(storage.cfg.Self, false)
+	for joined := 0; joined < 3; time.Sleep(time.Millisecond) {
+		if conn, err := l.dial(true); err == nil { // refused until the first connection is up
+			joined++
+			go l.serve(conn, false)
+		}
+	}
+	in := root.Open(storage.cfg.Self, nil, flow.Grant{Bytes: frames * size, Frame: size})
+	defer in.Close()
+	for next := 0; ; {
+		frame, ok, err := in.Poll()
+		switch {
+		case errors.Is(err, io.EOF) && next == frames:
+			return
+		case err != nil || ok && le.Uint32(frame.Bytes) != uint32(next):
+			t.Fatalf("at frame %d: %v", next, err)
+		case ok:
+			next++
+		default:
+			<-in.Ready()
+		}
+	}
+}
+
+func TestAHelloLeavesWhatFollowsIt(t *testing.T) {
+	hello := message{header: header{kind: kindHello}}
+	played := bytes.NewReader(append(hello.appendHead(nil), "frames"...))
+	if _, err := readHello(tape{Reader: played}); err != nil || played.Len() != len("frames") {
+		t.Errorf("%d bytes are left, %v", played.Len(), err)
+	}
+}
+
+func TestAFrameWithoutCreditBreaksTheLink(t *testing.T) {
+	root, storage := pair(t)
+	storage.HandleStreams(func(_ context.Context, out *Outbound, _ []byte) error {
+		frame := flow.NewBuffer(2048)
+		frame.Bytes = frame.Bytes[:2048]
+		out.Send(frame, 0)
+		return nil
+	})
+	in := root.Open(storage.cfg.Self, nil, flow.Grant{Bytes: 1024, Frame: 1024})
+	<-in.Ready()
+	if _, ok, err := in.Poll(); ok || err == nil || !strings.Contains(err.Error(), "without credit") {
+		t.Errorf("got %v, %v", ok, err)
+	}
+}
+
+// A tape is a connection that plays back bytes.
+type tape struct {
+	net.Conn
+	io.Reader
+}
+
+func (t tape) Read(b []byte) (int, error) { return t.Reader.Read(b) }
+func (tape) Write(b []byte) (int, error)  { return len(b), nil }
+func (tape) Close() error                 { return nil }
+
+// FuzzLink plays bytes to both ends of a link, with their checksums mended so that they get in.
+func FuzzLink(f *testing.F) {
+	for k := kindHello; k <= kindReply; k++ {
+		m := message{header: header{kind: k, id: 1, a: 2, b: 1024}, prefix: "{}"}
+		f.Add(m.appendHead(nil))
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		var mended []byte
+		for r := newReader(bytes.NewReader(raw)); ; {
+			h, err := r.header()
+			if err != nil || h.length > len(raw) {
+				break
+			}
+			payload, _ := r.payload(h)
+			m := message{header: h, payload: payload}
+			mended = append(m.appendHead(mended), payload...)
+		}
+		for _, played := range [][]byte{raw, mended} {
+			n := newTestNetwork(t, small(), "root-0")
+			n.HandleStreams(func(ctx context.Context, _ *Outbound, _ []byte) error { <-ctx.Done(); return nil })
+			l := newLink(n, n.cfg.Self, "", func() {})
+			in := &Inbound{link: l, id: 1, ready: make(chan struct{}, 1), ended: make(chan struct{}), credit: 4096}
+			l.add(1, in)
+			l.add(2, make(pendingCall, 1))
+			l.serve(tape{Reader: bytes.NewReader(played)}, true)
+			if l.ctx.Err() == nil {
+				t.Fatal("the link outlived its connection")
+			}
+			in.Close()
+		}
+	})
+}
+
+// A frame whose id is damaged belongs to no stream. Skipping it would leave its own waiting for ever.
+func TestADamagedIDBreaksTheLink(t *testing.T) {
+	m := message{header: header{kind: kindData, id: 1}, prefix: "records"}
+	played := m.appendHead(nil)
+	played[5] ^= 4
+	n := newTestNetwork(t, small(), "root-0")
+	l := newLink(n, n.cfg.Self, "", func() {})
+	l.serve(tape{Reader: bytes.NewReader(played)}, true)
+	if cause := context.Cause(l.ctx); !strings.Contains(cause.Error(), errChecksum.Error()) {
+		t.Errorf("the link ended with %v", cause)
+	}
+}
+
+// One connection delivers a stream's end just after another has broken the link, with a frame on it.
+func TestAnEndDoesNotHideABrokenLink(t *testing.T) {
+	in := &Inbound{ready: make(chan struct{}, 1), ended: make(chan struct{})}
+	end := message{header: header{kind: kindEnd, a: 1}}
+	r := newReader(bytes.NewReader(end.appendHead(nil)))
+	h, _ := r.header()
+	in.broken(errClosed)
+	if err := in.receive(h, r); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := in.Poll(); !errors.Is(err, errClosed) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestIdleLinksStayWithinTheirShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		topo := topology.New(topology.Shape{Shards: 100, Tiers: []int{1}})
+		root, peers, slow := newTestNetwork(t, topo, "root-0"), map[string]*Network{}, topo.Replicas(0)[0]
+		root.cfg.Dial = func(_ context.Context, to *topology.Node) (net.Conn, error) {
+			near, far := net.Pipe()
+			go peers[to.Name].Accept(far)
+			return near, nil
+		}
+		for _, node := range topo.Nodes[1:] {
+			peers[node.Name] = newTestNetwork(t, topo, node.Name)
+			peers[node.Name].Handle("sleep", func(context.Context, *topology.Node, []byte) ([]byte, error) {
+				if node == slow {
+					time.Sleep(time.Second)
+				}
+				return nil, nil
+			})
+		}
+		var calls sync.WaitGroup
+		for _, node := range slices.Repeat(topo.Nodes[1:], 2) {
+			calls.Go(func() {
+				if _, err := root.Call(t.Context(), node, "sleep", nil); err != nil {
+					t.Errorf("%s: %v", node.Name, err)
+				}
+			})
+			synctest.Wait()
+		}
+		calls.Wait()
+		open := 0
+		for _, peer := range peers {
+			peer.mu.Lock()
+			open += len(peer.accepted)
+			peer.mu.Unlock()
+		}
+		if want := topology.MinMemory / linkShare / linkBytes; open != want {
+			t.Errorf("%d links are open, want %d", open, want)
+		}
+	})
+}

@@ -1,0 +1,62 @@
+// Package wire defines the calls that a replica answers, and their encodings.
+// Rare calls are JSON; those that carry samples are binary.
+package wire
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// The calls. A change of encoding needs a new name.
+const (
+	Write    = "replica.write"    // AppendWriteHeader and a batch → Ack
+	Correct  = "replica.correct"  // AppendView and a batch → nothing
+	Settle   = "replica.settle"   // SettleRequest → nothing
+	Hello    = "replica.hello"    // Greeting → Greeting
+	Digests  = "replica.digests"  // DigestsRequest → AppendCells
+	Read     = "replica.read"     // ReadRequest → Page
+	Peek     = "replica.peek"     // PeekRequest → quorum.Vote
+	Override = "replica.override" // nothing → OverrideReply
+)
+
+// A Network carries calls between nodes. Calls may be lost, delayed or reordered.
+type Network interface {
+	Handle(method string, h transport.CallHandler)
+	Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error)
+}
+
+// CallJSON makes a call whose request and reply are JSON.
+func CallJSON[Reply any](ctx context.Context, n Network, to *topology.Node, method string, request any) (Reply, error) {
+	var reply Reply
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return reply, err
+	}
+	if encoded, err = n.Call(ctx, to, method, encoded); err != nil {
+		return reply, err
+	}
+	if err := json.Unmarshal(encoded, &reply); err != nil {
+		return reply, fmt.Errorf("%s answered %s badly: %w", to.Name, method, err)
+	}
+	return reply, nil
+}
+
+// HandleJSON is the other end of CallJSON.
+func HandleJSON[Request, Reply any](n Network, method string, h func(from *topology.Node, request Request) (Reply, error)) {
+	n.Handle(method, func(_ context.Context, from *topology.Node, encoded []byte) ([]byte, error) {
+		var request Request
+		if err := json.Unmarshal(encoded, &request); err != nil {
+			return nil, fault.New(fault.BadRequest, "%s: %v", method, err)
+		}
+		reply, err := h(from, request)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(reply)
+	})
+}

@@ -1,0 +1,167 @@
+// Package merge joins sorted streams into one.
+package merge
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// A Tree merges its inputs lazily, holding one record of each. It never looks
+// inside a chunk and allocates nothing for a record.
+//
+// It is a loser tree: each inner node remembers the input that lost the match
+// there, so replacing the winner replays one path, of log2(inputs) comparisons.
+//
+// A record comes out only when every input has shown one that is not before it.
+// So the position of any record is a safe place to resume all inputs, and a
+// failed input stops the merge before anything later can pass.
+type Tree struct {
+	inputs []stream.Source
+	heads  []head
+	// losers[0] is the overall winner. Input i is the leaf len(inputs)+i.
+	losers []int
+	loaded int // inputs that have shown their first record
+	// lastName lets a name that several inputs hold come out once.
+	lastName series.Key
+	// missing gathers the shards that were without a quorum from the start.
+	missing *fault.Error
+}
+
+// A head is an input's next record, or no record at its end.
+type head struct {
+	record stream.Record
+	first  series.Cursor
+}
+
+// New returns the merge of inputs, which it owns.
+func New(inputs ...stream.Source) stream.Source {
+	if len(inputs) == 1 {
+		return inputs[0]
+	}
+	return &Tree{inputs: inputs, heads: make([]head, len(inputs))}
+}
+
+// Next returns the least record. A Gap has no place in the order and passes at once.
+func (t *Tree) Next() (stream.Record, error) {
+	if len(t.inputs) == 0 {
+		return nil, io.EOF
+	}
+	for {
+		if gap, err := t.advance(); gap != nil || err != nil {
+			return gap, err
+		}
+		record := t.heads[t.losers[0]].record
+		if record == nil {
+			return nil, io.EOF
+		}
+		if record.Kind() == stream.Name {
+			if bytes.Equal(record.Key(), t.lastName) {
+				continue
+			}
+			t.lastName = append(t.lastName[:0], record.Key()...)
+		}
+		return record, nil
+	}
+}
+
+// advance replaces the last winner, unless it meets a gap first.
+func (t *Tree) advance() (gap stream.Record, err error) {
+	if t.losers == nil {
+		return t.start()
+	}
+	winner := t.losers[0]
+	if t.heads[winner].record == nil {
+		return nil, nil
+	}
+	if gap, err := t.load(winner); gap != nil || err != nil {
+		return gap, err
+	}
+	for node := (len(t.inputs) + winner) / 2; node > 0; node /= 2 {
+		if other := t.losers[node]; t.before(other, winner) {
+			t.losers[node], winner = winner, other
+		}
+	}
+	t.losers[0] = winner
+	return nil, nil
+}
+
+// start loads every input. It goes on past a missing shard, to name them all in one error.
+func (t *Tree) start() (gap stream.Record, err error) {
+	for ; t.loaded < len(t.inputs); t.loaded++ {
+		gap, err := t.load(t.loaded)
+		switch {
+		case fault.Is(err, fault.ShardUnavailable):
+			t.noteMissing(fault.From(err))
+		case gap != nil || err != nil:
+			return gap, err
+		}
+	}
+	if t.missing != nil {
+		return nil, t.missing
+	}
+	t.losers = make([]int, len(t.inputs))
+	t.losers[0] = t.play(1)
+	return nil, nil
+}
+
+func (t *Tree) noteMissing(err *fault.Error) {
+	if t.missing == nil {
+		first := *err
+		t.missing = &first
+		return
+	}
+	t.missing.Shards = slices.Sorted(slices.Values(slices.Concat(t.missing.Shards, err.Shards)))
+}
+
+// play fills in the matches below node and returns their winner.
+func (t *Tree) play(node int) int {
+	if node >= len(t.inputs) {
+		return node - len(t.inputs)
+	}
+	winner, loser := t.play(2*node), t.play(2*node+1)
+	if t.before(loser, winner) {
+		winner, loser = loser, winner
+	}
+	t.losers[node] = loser
+	return winner
+}
+
+func (t *Tree) load(input int) (gap stream.Record, err error) {
+	record, err := t.inputs[input].Next()
+	switch {
+	case err == nil && record.Kind() == stream.Gap:
+		return record, nil
+	case err == nil:
+		t.heads[input] = head{record, record.First()}
+	case errors.Is(err, io.EOF):
+		t.heads[input] = head{}
+	default:
+		return nil, err
+	}
+	return nil, nil
+}
+
+func (t *Tree) before(i, j int) bool {
+	a, b := &t.heads[i], &t.heads[j]
+	if a.record == nil || b.record == nil {
+		return b.record == nil
+	}
+	if order := a.first.Compare(b.first); order != 0 {
+		return order < 0
+	}
+	// Progress covers the name with its key, so it must not pass that name.
+	return a.record.Kind() < b.record.Kind()
+}
+
+// Close closes every input.
+func (t *Tree) Close() {
+	for _, input := range t.inputs {
+		input.Close()
+	}
+}

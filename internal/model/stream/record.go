@@ -1,0 +1,194 @@
+package stream
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"iter"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// Kind says what a record is.
+type Kind uint8
+
+const (
+	// Piece is one chunk of a series, with its summary.
+	Piece Kind = iota + 1
+	// Digest is a Piece without its chunk.
+	Digest
+	// Name is a key alone: a series, a label name or a label value.
+	Name
+	// Progress says that nothing more will come for its key or any before it.
+	Progress
+	// Gap says that a shard is missing after its Position. It precedes every
+	// record that lies beyond that position, and does not move the stream's cursor.
+	Gap
+)
+
+// A Record is one element of a stream, in the form that it has on the wire, so
+// that the tiers can order and forward it without decoding it. It is a
+// little-endian header, the key and the body.
+type Record []byte
+
+// Offsets in the header. Everything from atCount to the end of the key is the
+// same in a Piece and in its Digest.
+const (
+	atKind      = 0  // uint8
+	atContested = 1  // uint8
+	atBodyLen   = 2  // uint16
+	atCount     = 4  // uint16
+	atKeyLen    = 6  // uint16
+	atMinTime   = 8  // int64
+	atMaxTime   = 16 // int64
+	atSum       = 24 // uint64
+	atNaNSum    = 32 // uint64
+
+	// HeaderBytes is the size of a record without its key and body.
+	HeaderBytes = 40
+	// MaxRecordBytes is the size of the largest record.
+	MaxRecordBytes = HeaderBytes + series.MaxKeyBytes + 1<<16
+)
+
+var le = binary.LittleEndian
+
+// AppendPiece appends a Piece record to dst, given its encoded chunk.
+func AppendPiece(dst []byte, key series.Key, summary chunk.Summary, encoded []byte) Record {
+	return appendRecord(dst, Piece, key, summary, encoded)
+}
+
+// AppendDigest appends a Digest record to dst.
+func AppendDigest(dst []byte, key series.Key, summary chunk.Summary) Record {
+	return appendRecord(dst, Digest, key, summary, nil)
+}
+
+// AppendName appends a Name record to dst.
+func AppendName(dst []byte, key series.Key) Record {
+	return appendRecord(dst, Name, key, instant(series.EndOfSeries), nil)
+}
+
+// AppendProgress appends a Progress record to dst.
+func AppendProgress(dst []byte, key series.Key) Record {
+	return appendRecord(dst, Progress, key, instant(series.EndOfSeries), nil)
+}
+
+// AppendGap appends a Gap record to dst. The shard's data is whole up to after.
+func AppendGap(dst []byte, shard int, after series.Cursor) Record {
+	return appendRecord(dst, Gap, after.Key, instant(after.Time), le.AppendUint32(nil, uint32(shard)))
+}
+
+func instant(t int64) chunk.Summary { return chunk.Summary{MinTime: t, MaxTime: t} }
+
+func appendRecord(dst []byte, kind Kind, key series.Key, s chunk.Summary, body []byte) Record {
+	var header [HeaderBytes]byte
+	header[atKind] = byte(kind)
+	if s.Contested {
+		header[atContested] = 1
+	}
+	le.PutUint16(header[atBodyLen:], uint16(len(body)))
+	le.PutUint16(header[atCount:], uint16(s.Count))
+	le.PutUint16(header[atKeyLen:], uint16(len(key)))
+	le.PutUint64(header[atMinTime:], uint64(s.MinTime))
+	le.PutUint64(header[atMaxTime:], uint64(s.MaxTime))
+	le.PutUint64(header[atSum:], s.Sum)
+	le.PutUint64(header[atNaNSum:], s.NaNSum)
+	return append(append(append(dst, header[:]...), key...), body...)
+}
+
+var errMalformed = errors.New("malformed record")
+
+// Cut splits the first record off a run of records.
+func Cut(records []byte) (first Record, rest []byte, err error) {
+	if len(records) < HeaderBytes {
+		return nil, nil, errMalformed
+	}
+	r := Record(records)
+	body := int(le.Uint16(r[atBodyLen:]))
+	size := r.keyEnd() + body
+	if kind := r.Kind(); size > len(records) || kind < Piece || kind > Gap || kind == Gap && body != 4 {
+		return nil, nil, errMalformed
+	}
+	return r[:size], records[size:], nil
+}
+
+// All yields each of a run of records. A malformed one ends it, with an error.
+func All(records []byte) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for rest := records; len(rest) > 0; {
+			record, after, err := Cut(rest)
+			if rest = after; !yield(record, err) {
+				return
+			}
+		}
+	}
+}
+
+// Kind returns what r is.
+func (r Record) Kind() Kind { return Kind(r[atKind]) }
+
+// Key returns r's series, sharing r's memory.
+func (r Record) Key() series.Key { return series.Key(r[HeaderBytes:r.keyEnd()]) }
+
+// Chunk returns a Piece's encoded samples.
+func (r Record) Chunk() []byte { return r[r.keyEnd():] }
+
+// Samples decodes a Piece, and checks it against its summary. The samples are
+// valid until d is used again.
+func (r Record) Samples(d *chunk.Decoder) (chunk.Samples, error) {
+	samples, summary, err := d.DecodeAndSummarize(r.Chunk())
+	if err := r.check(summary, err); err != nil {
+		return chunk.Samples{}, err
+	}
+	return samples, nil
+}
+
+// Verify is Samples for a caller that has no use for them.
+func (r Record) Verify(d *chunk.Decoder) error { return r.check(d.Summarize(r.Chunk())) }
+
+// check judges the outcome of decoding r.
+func (r Record) check(got chunk.Summary, err error) error {
+	if err != nil {
+		return fmt.Errorf("series %.200v: %w", r.Key(), err)
+	}
+	if want := r.Summary(); got != want {
+		return fmt.Errorf("series %.200v: the samples from %d to %d do not match their checksum", r.Key(), want.MinTime, want.MaxTime)
+	}
+	return nil
+}
+
+// Shard returns the shard that a Gap names.
+func (r Record) Shard() int { return int(le.Uint32(r[r.keyEnd():])) }
+
+// Summary describes the samples of a Piece or Digest.
+func (r Record) Summary() chunk.Summary {
+	return chunk.Summary{
+		Count:     int(le.Uint16(r[atCount:])),
+		MinTime:   int64(le.Uint64(r[atMinTime:])),
+		MaxTime:   int64(le.Uint64(r[atMaxTime:])),
+		Sum:       le.Uint64(r[atSum:]),
+		NaNSum:    le.Uint64(r[atNaNSum:]),
+		Contested: r.Contested(),
+	}
+}
+
+// Contested reports whether r holds a value that its replica does not know.
+func (r Record) Contested() bool { return r[atContested] != 0 }
+
+// First returns the position of r's first sample, by which records are ordered.
+func (r Record) First() series.Cursor {
+	return series.Cursor{Key: r.Key(), Time: int64(le.Uint64(r[atMinTime:]))}
+}
+
+// Position returns the cursor that covers r and nothing after it.
+func (r Record) Position() series.Cursor {
+	return series.Cursor{Key: r.Key(), Time: int64(le.Uint64(r[atMaxTime:]))}
+}
+
+// Agrees reports whether two records have the same key and summary.
+func (r Record) Agrees(other Record) bool {
+	return bytes.Equal(r[atCount:r.keyEnd()], other[atCount:other.keyEnd()])
+}
+
+func (r Record) keyEnd() int { return HeaderBytes + int(le.Uint16(r[atKeyLen:])) }

@@ -1,0 +1,93 @@
+// Package stream defines the one request that every edge of the tree uses, and
+// the records that answer it.
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// Content says which records a request wants.
+type Content uint8
+
+const (
+	// Samples asks for Piece records.
+	Samples Content = iota
+	// Digests asks a replica for the pieces' summaries alone, as Digest records.
+	Digests
+	// Keys asks for a Name record for each series with a sample in the range.
+	Keys
+	// LabelNames asks for a Name record for each label name of the selected
+	// series. Its key is that one field (series.AppendField).
+	LabelNames
+	// LabelValues is like LabelNames, for the values of Request.Label.
+	LabelValues
+)
+
+// Agg names how the samples of one step are combined: min, max, avg, sum, count
+// or last. Empty means the newest sample within the look-back, as in PromQL.
+type Agg string
+
+// A Request describes a stream. With a later After it describes the rest of that
+// stream, which is how every kind of resuming works.
+type Request struct {
+	// Selectors picks the series that any of them picks.
+	Selectors []selector.Selector
+	// Start and End bound the samples' times, both inclusive.
+	Start, End int64
+	// After is where the stream begins: it holds nothing that After covers.
+	After series.Cursor
+	// Through, if not empty, is the last series that the stream may hold.
+	Through series.Key
+
+	Content Content
+	// Label is the label whose values LabelValues lists.
+	Label string
+	// Thin, if above 1, makes Keys list only one series in Thin, as Keeps says.
+	Thin int
+
+	// The query tiers handle the fields below. Storage never sees them set.
+
+	// Shards lists the shards to read, in rising order. Nil means all.
+	Shards []int
+	// Step, in milliseconds, replaces the raw samples by points at Start + i×Step.
+	Step int64
+	Agg  Agg
+	// AllowPartial turns a shard without a quorum into a Gap record.
+	AllowPartial bool
+	// ShardWait is how long to wait for a shard's quorum.
+	ShardWait time.Duration
+}
+
+// Keeps reports whether a thinned listing holds the series. The choice is
+// independent of the series' shard.
+func (r *Request) Keeps(key series.Key) bool {
+	return r.Thin <= 1 || xxhash.Sum64(key)>>32%uint64(r.Thin) == 0
+}
+
+// DropShard takes a shard with a gap out of the rest of its stream, so that the
+// gap is exactly what a client has missed. Copies of r keep their list.
+func (r *Request) DropShard(shard int) {
+	r.Shards = slices.DeleteFunc(slices.Clone(r.Shards), func(s int) bool { return s == shard })
+}
+
+// DefaultShardWait is the ShardWait of a client that names none.
+const DefaultShardWait = 15 * time.Second
+
+// A Source yields a stream's records in order. It holds a bounded amount of
+// memory, and can be dropped and opened again after any record's Position.
+// One goroutine uses it at a time.
+type Source interface {
+	// Next returns the next record, which is valid until the next call.
+	// Only io.EOF means that the stream is whole. A source that works for more
+	// than a few milliseconds without a result returns a Progress record, which
+	// is also how its caller gets the chance to cancel it.
+	Next() (Record, error)
+	// Close frees the source without draining it.
+	Close()
+}

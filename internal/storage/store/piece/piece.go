@@ -1,0 +1,195 @@
+package piece
+
+import (
+	"math"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+)
+
+// A Form says how a piece's samples are wanted.
+type Form uint8
+
+const (
+	// Summarized wants no chunk.
+	Summarized Form = iota
+	// Joined allows the fragments' chunks end to end, which costs only a copy.
+	Joined
+	// Compact wants a single chunk.
+	Compact
+)
+
+// Past these limits, encoding a piece anew is cheaper than having it decoded in parts.
+const (
+	maxJoinedParts = 32
+	maxJoinedBytes = 32 << 10
+)
+
+// A Piece is the run of a series' samples up to a chunk border.
+type Piece struct {
+	chunk.Summary // with a Count of 0 if there is no such run
+	// Encoded is valid until the Union is used again.
+	Encoded []byte
+	// Last says that no further piece lies in the range. If false, there may still be none.
+	Last bool
+}
+
+// Piece returns the current series' first piece from start to end.
+//
+// Summaries add up and chunks can be joined, so a piece that consists of whole
+// fragments, one after the other, needs no decoding however it is spread over
+// the layers. That is what makes fresh data nearly as cheap to read as sealed data.
+func (u *Union) Piece(start, end int64, form Form) (Piece, error) {
+	limit, err := u.pick(start, end)
+	if err != nil {
+		return Piece{}, err
+	}
+	var sum chunk.Summary
+	u.encoded = u.encoded[:0]
+	for parts := 0; ; parts++ {
+		i, rival := u.earliest()
+		if i < 0 || u.picked[i].MinTime > limit || sum.Count == chunk.MaxSamples {
+			return Piece{sum, u.encoded, i < 0 || u.picked[i].MinTime > end}, nil
+		}
+		next := &u.picked[i]
+		whole := next.MinTime >= start && next.MaxTime <= limit && sum.Count+next.Count <= chunk.MaxSamples
+		apart := next.MaxTime < rival && (parts == 0 || next.MinTime > sum.MaxTime)
+		if !whole || !apart || form == Compact && parts == 1 || form == Joined && parts == maxJoinedParts {
+			return u.recode(start, end, form)
+		}
+		if form != Summarized {
+			if u.encoded, err = u.current[i].AppendEncoded(u.encoded, &u.codec); err != nil {
+				return Piece{}, err
+			}
+			if len(u.encoded) > maxJoinedBytes {
+				return u.recode(start, end, form)
+			}
+		}
+		extend(&sum, next)
+		if *next, err = u.current[i].At(sum.MaxTime + 1); err != nil {
+			return Piece{}, err
+		}
+	}
+}
+
+// pick picks each layer's fragment at start. It returns the last time that the piece there may hold.
+func (u *Union) pick(start, end int64) (limit int64, err error) {
+	u.picked, limit = u.picked[:0], end
+	for _, c := range u.current {
+		s, err := c.At(start)
+		if err != nil {
+			return 0, err
+		}
+		if u.picked = append(u.picked, s); s.Count > 0 && s.MinTime < limit {
+			limit = min(limit, chunk.WindowStart(s.MinTime)+chunk.Window-1)
+		}
+	}
+	return limit, nil
+}
+
+// earliest returns the picked fragment that starts first, or -1, and the start of the second.
+func (u *Union) earliest() (index int, rival int64) {
+	index, rival = -1, math.MaxInt64
+	first := rival
+	for i := range u.picked {
+		if s := &u.picked[i]; s.Count > 0 && s.MinTime < first {
+			index, first, rival = i, s.MinTime, first
+		} else if s.Count > 0 {
+			rival = min(rival, s.MinTime)
+		}
+	}
+	return index, rival
+}
+
+func extend(sum, next *chunk.Summary) {
+	if sum.Count == 0 {
+		sum.MinTime = next.MinTime
+	}
+	sum.Count, sum.MaxTime = sum.Count+next.Count, next.MaxTime
+	sum.Sum, sum.NaNSum = sum.Sum+next.Sum, sum.NaNSum+next.NaNSum
+	sum.Contested = sum.Contested || next.Contested
+}
+
+func (u *Union) recode(start, end int64, form Form) (Piece, error) {
+	s, err := u.Samples(start, end)
+	if err != nil || s.Len() == 0 {
+		return Piece{Last: true}, err
+	}
+	p := Piece{Summary: s.Summarize()}
+	p.Last = s.Len() < chunk.MaxSamples && end < chunk.WindowStart(p.MinTime)+chunk.Window
+	if form != Summarized {
+		u.encoded = u.codec.Append(u.encoded[:0], s)
+		p.Encoded = u.encoded
+	}
+	return p, nil
+}
+
+// Samples is Piece, decoded. The result is valid until the Union is used again.
+func (u *Union) Samples(start, end int64) (chunk.Samples, error) {
+	limit, err := u.pick(start, end)
+	if err != nil {
+		return chunk.Samples{}, err
+	}
+	u.merged.Reset()
+	for i, c := range u.current {
+		for from, s := start, u.picked[i]; s.Count > 0 && s.MinTime <= limit; {
+			part, err := c.Samples(&u.codec)
+			if err != nil {
+				return chunk.Samples{}, err
+			}
+			Overlay(&u.merged, &u.spare, part.Between(from, limit))
+			if u.merged.Len() >= chunk.MaxSamples {
+				u.merged = u.merged.Slice(0, chunk.MaxSamples)
+				limit = u.merged.Times[chunk.MaxSamples-1]
+			}
+			if from = s.MaxTime + 1; from > limit {
+				break
+			}
+			if s, err = c.At(from); err != nil {
+				return chunk.Samples{}, err
+			}
+		}
+	}
+	return u.merged, nil
+}
+
+// Has reports whether the current series has a sample from start to end.
+func (u *Union) Has(start, end int64) (bool, error) {
+	straddled := false
+	for _, c := range u.current {
+		s, err := c.At(start)
+		if err != nil {
+			return false, err
+		}
+		if s.Count > 0 && s.MinTime <= end {
+			if s.MinTime >= start || s.MaxTime <= end {
+				return true, nil
+			}
+			straddled = true
+		}
+	}
+	if !straddled {
+		return false, nil
+	}
+	s, err := u.Samples(start, end)
+	return s.Len() > 0, err
+}
+
+// Overlay adds top to base, where it replaces samples of the same time. It may
+// exchange the memory of base and spare.
+func Overlay(base, spare *chunk.Samples, top chunk.Samples) {
+	if n := base.Len(); n > 0 && top.Len() > 0 && top.Times[0] <= base.Times[n-1] {
+		*base, *spare = *spare, *base
+		base.Reset()
+		j := 0
+		for i, t := range spare.Times {
+			for ; j < top.Len() && top.Times[j] < t; j++ {
+				base.Append(top.Times[j], top.Values[j])
+			}
+			if j == top.Len() || top.Times[j] != t {
+				base.Append(t, spare.Values[i])
+			}
+		}
+		top = top.Slice(j, top.Len())
+	}
+	base.Times, base.Values = append(base.Times, top.Times...), append(base.Values, top.Values...)
+}

@@ -1,0 +1,63 @@
+package piece
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// nameField starts nearly every key. Only those with a label such as "Zone" come before.
+var nameField = series.AppendField(nil, "__name__")
+
+// A Span is where a filter's metrics lie among the keys from nameField on. It spares
+// a query the other metrics of a store. The zero value rules nothing out.
+type Span struct{ From, before series.Key }
+
+// SpanOf returns the span from the least metric that filter names to the greatest.
+func SpanOf(filter selector.Filter) Span {
+	var names []string
+	for _, matchers := range filter {
+		i := slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == "__name__" && Required(m) != nil })
+		if i < 0 {
+			return Span{}
+		}
+		names = append(names, Required(matchers[i])...)
+	}
+	if len(names) == 0 {
+		return Span{}
+	}
+	s := Span{
+		From:   series.AppendField(slices.Clone(nameField), slices.Min(names)),
+		before: series.AppendField(slices.Clone(nameField), slices.Max(names)),
+	}
+	s.before[len(s.before)-1]++ // the field's end
+	return s
+}
+
+// Required returns the values of which a series must have one to satisfy m, or nil if m is not of that kind.
+func Required(m *labels.Matcher) []string {
+	switch {
+	case m.Matches(""):
+		return nil
+	case m.Type == labels.MatchEqual:
+		return []string{m.Value}
+	case m.Type == labels.MatchRegexp && len(m.SetMatches()) > 0:
+		return m.SetMatches()
+	default:
+		return nil
+	}
+}
+
+// Ahead reports whether nothing is selected between key and From.
+func (s Span) Ahead(key series.Key) bool {
+	return bytes.Compare(key, s.From) < 0 && bytes.Compare(key, nameField) >= 0
+}
+
+// Behind reports whether nothing is selected from key on.
+func (s Span) Behind(key series.Key) bool {
+	return s.before != nil && bytes.Compare(key, s.before) >= 0
+}

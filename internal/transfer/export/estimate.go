@@ -1,0 +1,135 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+// An estimate cuts the result into equal ranges, and encodes the start of each.
+// Single series from all over would not do: neighbours are alike, and compress together.
+const (
+	probes       = 48
+	probesAtOnce = 4
+	// rangeSeries is the least that a range should have, to fill a block. Fewer ranges are probed further.
+	rangeSeries  = 1000
+	probeSamples = 100_000
+	// bytesPerSample ends a probe of series that are nearly all labels.
+	bytesPerSample = 8
+	batchBytes     = 16 << 20
+)
+
+// An Estimate is the size that an export will have, roughly.
+type Estimate struct {
+	Series  int64 `json:"series"`
+	Samples int64 `json:"samples"`
+	// Bytes is the size of the output, in the job's format.
+	Bytes     int64 `json:"bytes"`
+	WireBytes int64 `json:"wire_bytes"`
+}
+
+// EstimateSize counts a sample of the job's series, and encodes some of them.
+func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
+	format, err := newFormat(job)
+	if err != nil {
+		return Estimate{}, err
+	}
+	survey, err := job.Client.Survey(ctx, job.Query, probes)
+	if err != nil || survey.Series == 0 {
+		return Estimate{}, err
+	}
+
+	samples := int64(max(format.batch.Samples, probeSamples) * probes / rangesToProbe(survey))
+	found, err := probeRanges(ctx, job.Client, job.Query, survey, format, samples)
+	if err != nil {
+		return Estimate{}, err
+	}
+
+	found = slices.DeleteFunc(found, func(e Estimate) bool { return e.Series == 0 })
+	scale := func(figure func(Estimate) int64) int64 {
+		var total float64
+		for _, e := range found {
+			total += float64(figure(e)) / float64(e.Series) * float64(survey.Series) / float64(len(found))
+		}
+		return int64(math.Round(total))
+	}
+	return Estimate{
+		Series:    survey.Series,
+		Samples:   scale(func(e Estimate) int64 { return e.Samples }),
+		Bytes:     scale(func(e Estimate) int64 { return e.Bytes }),
+		WireBytes: scale(func(e Estimate) int64 { return e.WireBytes }),
+	}, nil
+}
+
+// rangesToProbe is the number of a survey's parts, or fewer if they are small.
+func rangesToProbe(survey result.Survey) int {
+	return int(min(max(survey.Series/rangeSeries, 1), int64(len(survey.Borders)+1)))
+}
+
+// probeRanges probes rangesToProbe ranges with equal numbers of series, on the survey's shards.
+func probeRanges(ctx context.Context, client *fetch.Client, query fetch.Query, survey result.Survey, format format, samples int64) ([]Estimate, error) {
+	query.Shards = survey.Shards
+	found := make([]Estimate, rangesToProbe(survey))
+	var borders []series.Key
+	for i := 1; i < len(found); i++ {
+		borders = append(borders, survey.Borders[i*(len(survey.Borders)+1)/len(found)-1])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(probesAtOnce)
+	for i := range found {
+		group.Go(func() (err error) {
+			found[i], err = probe(ctx, client.Open(keyRange(query, borders, i), nil, i), format, samples)
+			return err
+		})
+	}
+	return found, group.Wait()
+}
+
+// probe measures the first whole series of source, until they have enough samples.
+func probe(ctx context.Context, source *fetch.Stream, format format, enough int64) (found Estimate, err error) {
+	defer source.Close()
+	count := func(block []byte) error {
+		found.Bytes += int64(len(block))
+		return nil
+	}
+	var (
+		encode     = format.newEncoder(count)
+		batcher    = result.Batcher{Frames: source}
+		state      result.State
+		run, batch []byte
+	)
+	for more := true; more; {
+		run, err = batcher.Next(ctx, run, result.Size{Samples: 1, Bytes: 1})
+		if err == nil {
+			err = state.Add(run)
+		} else if errors.Is(err, io.EOF) {
+			more, err = false, nil
+		}
+		if err != nil {
+			return found, err
+		}
+		totals := state.Tally.Totals()
+		if totals.Series > found.Series && (found.Samples >= enough || found.WireBytes >= enough*bytesPerSample) {
+			more = false
+		} else {
+			found.Series, found.Samples, found.WireBytes = totals.Series, totals.Samples, found.WireBytes+int64(len(run))
+			batch = append(batch, run...)
+		}
+		if !more || len(batch) >= batchBytes {
+			last, err := encode(batch)
+			if err != nil {
+				return found, err
+			}
+			found.Bytes, batch = found.Bytes+int64(len(last)), batch[:0]
+		}
+	}
+	return found, nil
+}

@@ -1,0 +1,115 @@
+package export
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+const (
+	planVersion = 1
+	// Parts are put together from slices, which are weighed by their first weighSamples.
+	slicesPerPart = 64
+	weighSamples  = 16_000
+)
+
+// A Plan cuts one job into key ranges, for several clients. Its borders are chosen
+// once, so the parts meet exactly, whatever is written afterwards.
+type Plan struct {
+	Cluster string      `json:"cluster"`
+	Query   files.Query `json:"query"`
+	// Series is an estimate for all parts together.
+	Series  int64        `json:"estimated_series"`
+	Borders []series.Key `json:"borders"`
+}
+
+// NewPlan cuts query into parts of about the same number of bytes, since each is
+// bound by its client's link. Equal numbers of series would not do: the order
+// begins with the metric's name, and one metric can take 30 times the bytes of another.
+func NewPlan(ctx context.Context, client *fetch.Client, query fetch.Query, parts int) (Plan, error) {
+	survey, err := client.Survey(ctx, query, max(parts, min(parts*slicesPerPart, result.MaxParts)))
+	if err != nil {
+		return Plan{}, err
+	}
+	weights, err := weighSlices(ctx, client, query, survey)
+	if err != nil {
+		return Plan{}, err
+	}
+	return Plan{survey.Cluster, describe(query), survey.Series, balance(survey.Borders, weights, parts)}, nil
+}
+
+// weighSlices returns the bytes of a typical series in each of a survey's parts.
+func weighSlices(ctx context.Context, client *fetch.Client, query fetch.Query, survey result.Survey) ([]int64, error) {
+	weights := slices.Repeat([]int64{1}, len(survey.Borders)+1)
+	if rangesToProbe(survey) == 1 {
+		return weights, nil
+	}
+	found, err := probeRanges(ctx, client, query, survey, format{newEncoder: newVerifier}, weighSamples)
+	if err != nil {
+		return nil, err
+	}
+	for i := range weights {
+		if e := found[i*len(found)/len(weights)]; e.Series > 0 {
+			weights[i] = e.WireBytes / e.Series
+		}
+	}
+	return weights, nil
+}
+
+// balance picks, from the borders between slices, those that give parts of equal weight.
+func balance(between []series.Key, weights []int64, parts int) []series.Key {
+	var total int64
+	for _, w := range weights {
+		total += w
+	}
+	borders, last, weight := make([]series.Key, parts-1), 0, weights[0]
+	for i := range borders {
+		// A slice goes to the part that its middle lies in.
+		for share := total * int64(i+1) / int64(parts); last+1 < len(between) && weight+weights[last+1]/2 < share; last++ {
+			weight += weights[last+1]
+		}
+		borders[i] = between[last]
+	}
+	return borders
+}
+
+// LoadPlan reads what Save wrote.
+func LoadPlan(path string) (Plan, error) {
+	var p Plan
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return p, err
+	}
+	if err = openEnvelope(text, planVersion, &p); err == nil {
+		err = result.CheckBorders(p.Borders, p.Parts())
+	}
+	if err != nil {
+		return p, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
+}
+
+// Save writes p to path.
+func (p Plan) Save(path string) error { return writeEnvelope(path, planVersion, p) }
+
+// Parts returns the number of parts.
+func (p Plan) Parts() int { return len(p.Borders) + 1 }
+
+// Part returns the query of part i, from 0.
+func (p Plan) Part(i int) (fetch.Query, error) {
+	if i < 0 || i >= p.Parts() {
+		return fetch.Query{}, fmt.Errorf("the plan has parts 0 to %d", p.Parts()-1)
+	}
+	q := p.Query
+	query := fetch.Query{
+		Match: q.Match, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
+		Shards: q.Shards, After: series.After(q.After, nil), Through: q.Through, Cluster: p.Cluster,
+	}
+	return keyRange(query, p.Borders, i), nil
+}

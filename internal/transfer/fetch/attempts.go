@@ -1,0 +1,108 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+)
+
+const (
+	// DefaultRetryFor outlasts the restart of a server.
+	DefaultRetryFor = 30 * time.Second
+	// firstContact replaces it until some server has answered, since a wrong
+	// address is then the likelier cause.
+	firstContact = 5 * time.Second
+	// budgetPatience is how long a request waits for a server to have memory for it.
+	budgetPatience = 30 * time.Minute
+
+	minPause, maxPause = 50 * time.Millisecond, 500 * time.Millisecond
+	budgetPause        = time.Second
+)
+
+// attempts decides where and when one request is tried next. After a failure the
+// other servers are tried at once, and only then is there a pause.
+type attempts struct {
+	client   *Client
+	index    int
+	failures int // since the last success
+	// failing is when they began, and refused when a server last said that it lacks memory.
+	failing, refused time.Time
+	notified         time.Time
+}
+
+// newAttempts starts at the offset-th server after the one that answered last.
+func (c *Client) newAttempts(offset int) *attempts {
+	return &attempts{client: c, index: int(c.preferred.Load()) + offset}
+}
+
+func (a *attempts) server() string {
+	servers := a.client.config.Servers
+	return servers[a.index%len(servers)]
+}
+
+func (a *attempts) succeeded() {
+	if a.failures > 0 {
+		a.client.preferred.Store(int64(a.index))
+	}
+	a.failures = 0
+}
+
+// failed waits until the next attempt is due, or returns the error that ends the request.
+func (a *attempts) failed(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return fault.New(fault.Cancelled, "%v", context.Cause(ctx))
+	}
+	failure, config, from := fault.From(err), a.client.config, a.server()
+	round := a.failures / len(config.Servers)
+	if a.failures == 0 {
+		a.failing, a.refused = time.Now(), time.Now()
+	}
+	since, patience, pause := a.refused, config.RetryFor, min(minPause<<min(round, 8), maxPause)
+	switch {
+	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes:
+		return err
+	case failure.Code == fault.MemoryBudget || isQueuedWrite(err):
+		a.refused = time.Now()
+		since, patience, pause = a.failing, budgetPatience, budgetPause+rand.N(budgetPause)
+	case failure.Code != fault.Unavailable:
+		return err
+	case !a.client.answered.Load():
+		patience = min(patience, firstContact)
+	}
+	a.index, a.failures = a.index+1, a.failures+1
+	if waited := time.Since(since); waited >= patience && a.failures >= len(config.Servers) {
+		return fault.New(failure.Code, "%s: %v (gave up after %v)", from, failure, waited.Round(time.Second))
+	}
+
+	next := "trying " + a.server()
+	if a.failures%len(config.Servers) != 0 {
+		pause = 0
+	} else {
+		next = fmt.Sprintf("waiting, and retrying for up to %v", patience)
+	}
+	if a.failures == 1 || time.Since(a.notified) > 10*time.Second {
+		a.notified = time.Now()
+		config.Notify(fmt.Sprintf("%s: %s: %v; %s", from, failure.Code, failure, next))
+	}
+	select {
+	case <-time.After(pause):
+		return nil
+	case <-ctx.Done():
+		return fault.New(fault.Cancelled, "%v", context.Cause(ctx))
+	}
+}
+
+// isQueuedWrite reports whether a write was refused for memory, which remote write can only say with a 503.
+func isQueuedWrite(err error) bool {
+	refusal, ok := errors.AsType[*StatusError](err)
+	return ok && refusal.Header.Get(writeproto.WrittenHeader) != "" && refusal.Header.Get("Retry-After") != ""
+}
+
+func silence(limit time.Duration) error {
+	return fault.New(fault.Unavailable, "the server was silent for %v", limit)
+}

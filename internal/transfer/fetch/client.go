@@ -1,0 +1,214 @@
+// Package fetch is the client's side of the HTTP API. It finds a server that
+// answers, and turns any number of broken responses into one unbroken result.
+package fetch
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+)
+
+// Config says which servers a Client talks to, and how.
+type Config struct {
+	// Servers holds the URLs of query servers of one cluster. No other host is ever contacted.
+	Servers []string
+	// Token is the bearer token. The default is $SLUICE_TOKEN.
+	Token string
+	// CAFile holds the authorities to trust, in PEM. The default is $SLUICE_CA_FILE, or else the system's.
+	CAFile string
+	// RetryFor is how long to keep trying while no server answers. The default is DefaultRetryFor.
+	RetryFor time.Duration
+	// Notify, if set, is told of each wait and each change of server, from any goroutine.
+	Notify func(message string)
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	config    Config
+	transport *http.Transport
+	preferred atomic.Int64 // the server that answered last
+	answered  atomic.Bool  // some server has
+}
+
+// New checks config and returns a Client. It connects to nothing yet.
+func New(config Config) (*Client, error) {
+	if len(config.Servers) == 0 {
+		return nil, errors.New("no server is given")
+	}
+	servers := make([]string, len(config.Servers))
+	for i, server := range config.Servers {
+		u, err := url.Parse(server)
+		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.RawQuery != "" || u.User != nil {
+			return nil, fmt.Errorf("the server %q is not a URL of the form http://HOST:PORT or https://HOST:PORT", server)
+		}
+		servers[i] = strings.TrimRight(server, "/")
+	}
+	config.Servers = servers
+	config.Token = strings.TrimSpace(cmp.Or(config.Token, os.Getenv("SLUICE_TOKEN")))
+	config.CAFile = cmp.Or(config.CAFile, os.Getenv("SLUICE_CA_FILE"))
+	config.RetryFor = cmp.Or(config.RetryFor, DefaultRetryFor)
+	if config.Notify == nil {
+		config.Notify = func(string) {}
+	}
+
+	secure := &tls.Config{MinVersion: tls.VersionTLS12}
+	if config.CAFile != "" {
+		pem, err := os.ReadFile(config.CAFile)
+		if err != nil {
+			return nil, fmt.Errorf("reading the CA file: %w", err)
+		}
+		if secure.RootCAs = x509.NewCertPool(); !secure.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("the CA file %s holds no PEM certificate", config.CAFile)
+		}
+	}
+	// A bare Transport uses no proxy and follows no redirect. With a TLS
+	// configuration it also stays on HTTP/1.1, where each stripe is a connection.
+	return &Client{config: config, transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSClientConfig:     secure,
+		TLSHandshakeTimeout: 10 * time.Second,
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 16,
+		IdleConnTimeout:     30 * time.Second,
+	}}, nil
+}
+
+// Close closes c's idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// A Request is an HTTP request that is safe to send again.
+type Request struct {
+	Method, Path string
+	Header       http.Header
+	Body         []byte
+}
+
+// Form returns the request that posts values to path.
+func Form(path string, values url.Values) Request {
+	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
+	return Request{http.MethodPost, path, header, []byte(values.Encode())}
+}
+
+// answerLimit is how long Do waits for a status, from a server that sends no heartbeats.
+const answerLimit = time.Minute
+
+// Do sends request until a server accepts it or fails it for good. A status
+// other than 2xx becomes a *fault.Error. The caller closes the response's body.
+func (c *Client) Do(ctx context.Context, request Request) (*http.Response, error) {
+	for attempts := c.newAttempts(0); ; {
+		attempt, cancel := context.WithCancelCause(ctx)
+		timer := time.AfterFunc(answerLimit, func() { cancel(silence(answerLimit)) })
+		response, err := c.send(attempt, attempts.server(), request)
+		timer.Stop()
+		if err == nil {
+			attempts.succeeded()
+			response.Body = cancelOnClose{response.Body, cancel}
+			return response, nil
+		}
+		cancel(nil)
+		if err := attempts.failed(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}
+
+type cancelOnClose struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (c cancelOnClose) Close() error {
+	defer c.cancel(nil)
+	return c.ReadCloser.Close()
+}
+
+// send makes one attempt on one server.
+func (c *Client) send(ctx context.Context, server string, request Request) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, request.Method, server+request.Path, bytes.NewReader(request.Body))
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(r.Header, request.Header)
+	if c.config.Token != "" {
+		r.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	response, err := c.transport.RoundTrip(r)
+	if err != nil {
+		return nil, connectionError(err)
+	}
+	c.answered.Store(true)
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		return nil, &StatusError{statusError(response), response.StatusCode, response.Header}
+	}
+	return response, nil
+}
+
+// connectionError marks err as worth another attempt, unless it is a mistake of configuration.
+func connectionError(err error) error {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, plain := errors.AsType[tls.RecordHeaderError](err)
+	switch {
+	case untrusted:
+		return fault.New(fault.Unauthorized, "%v; name the cluster's authority with --ca-file or SLUICE_CA_FILE", err)
+	case plain:
+		return fault.New(fault.BadRequest, "the server does not speak TLS; use http:// and not https://")
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return fault.New(fault.Unavailable, "the connection was cut")
+	default:
+		return fault.New(fault.Unavailable, "%v", err)
+	}
+}
+
+// A StatusError is a server's refusal. It wraps the *fault.Error that says why.
+type StatusError struct {
+	error
+	Status int
+	Header http.Header
+}
+
+func (e *StatusError) Unwrap() error { return e.error }
+
+// statusError returns the failure that a response describes. Remote write and
+// proxies answer in plain text, so there the status decides.
+func statusError(response *http.Response) error {
+	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20)) // what came is the best account there is
+	var own struct{ Error *fault.Error }
+	if json.Unmarshal(body, &own) == nil && own.Error != nil && own.Error.Code != "" {
+		return own.Error
+	}
+	var beside struct{ Fault *fault.Error } // in Prometheus's envelope, "error" is text
+	if json.Unmarshal(body, &beside) == nil && beside.Fault != nil {
+		return beside.Fault
+	}
+	code := fault.Internal
+	switch status := response.StatusCode; {
+	case status == http.StatusUnauthorized || status == http.StatusForbidden:
+		code = fault.Unauthorized
+	case status == http.StatusTooManyRequests:
+		code = fault.MemoryBudget
+	case status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout:
+		code = fault.Unavailable
+	case status/100 == 3:
+		return fault.New(fault.BadRequest, "the server redirects to %.200q, and redirects are not followed", response.Header.Get("Location"))
+	case status/100 == 4:
+		code = fault.BadRequest
+	}
+	return fault.New(code, "%s: %.4000s", response.Status, bytes.TrimSpace(body))
+}

@@ -1,0 +1,57 @@
+package fetch
+
+import (
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A Query describes an export. Its fields mean what they do in a stream.Request.
+type Query struct {
+	Match        []string
+	Start, End   int64
+	Step         int64
+	Agg          string
+	AllowPartial bool
+	Shards       []int
+	After        series.Cursor
+	Through      series.Key
+	// ShardWait is the server's default if it is nil.
+	ShardWait *time.Duration
+	// Cluster, if set, is the id of the only cluster that may answer.
+	Cluster string
+}
+
+func (q Query) values() url.Values {
+	v := url.Values{"match[]": q.Match, "start": {seconds(q.Start)}, "end": {seconds(q.End)}}
+	set := func(name string, wanted bool, value string) {
+		if wanted {
+			v.Set(name, value)
+		}
+	}
+	set("step", q.Step != 0, seconds(q.Step))
+	set("agg", q.Agg != "", q.Agg)
+	set("allow_partial", q.AllowPartial, "true")
+	set("shards", len(q.Shards) > 0, list(q.Shards))
+	set("after", !q.After.IsZero(), string(q.After.Key.AppendJSON(nil)))
+	set("after_time", q.After.AfterTime() != nil, strconv.FormatInt(q.After.Time, 10))
+	set("through", len(q.Through) > 0, string(q.Through.AppendJSON(nil)))
+	set("cluster", q.Cluster != "", q.Cluster)
+	if q.ShardWait != nil {
+		v.Set("shard_wait", seconds(q.ShardWait.Milliseconds()))
+	}
+	return v
+}
+
+func seconds(millis int64) string { return strconv.FormatFloat(float64(millis)/1000, 'f', 3, 64) }
+
+func list(numbers []int) string {
+	texts := make([]string, len(numbers))
+	for i, n := range numbers {
+		texts[i] = strconv.Itoa(n)
+	}
+	return strings.Join(texts, ",")
+}

@@ -1,0 +1,230 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/socket"
+	"kestrelgrid.example/sluice/internal/format/native"
+	"kestrelgrid.example/sluice/internal/format/result"
+)
+
+// reorderFrames is how far ahead of the next frame the stripes may read.
+const reorderFrames = 32
+
+// A response is one server's answer to an export, over one or more connections.
+// Each connection carries rising frame numbers, so the one with the next frame is
+// never held back, and reordering needs only a fixed window.
+type response struct {
+	client            *Client
+	server            string
+	cluster, stripeID string
+	ctx               context.Context
+	cancel            context.CancelCauseFunc
+	watchdog          watchdog
+	readers           sync.WaitGroup
+
+	pacer pacer // belongs to the caller of next
+
+	mu              sync.Mutex
+	arrived, passed sync.Cond
+	sequence        uint64 // of the next frame
+	newest          uint64 // the highest that any stripe has seen
+	window          [reorderFrames]native.Frame
+}
+
+func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*response, error) {
+	r := &response{client: attempts.client, server: attempts.server()}
+	r.arrived.L, r.passed.L = &r.mu, &r.mu
+	r.ctx, r.cancel = context.WithCancelCause(ctx)
+	go r.watchdog.watch(r.ctx, attempts.silenceLimit(), r.cancel)
+	context.AfterFunc(r.ctx, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.arrived.Broadcast()
+		r.passed.Broadcast()
+	})
+
+	values.Set("format", "native")
+	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { r.pacer.near = socket.IsNear(got.Conn) }}
+	answer, err := r.watchdog.send(httptrace.WithClientTrace(r.ctx, trace), r.client, r.server, Form("/api/v1/export", values))
+	if err != nil {
+		r.cancel(err)
+		return nil, err
+	}
+	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
+	r.pacer.stripes, r.pacer.began = 1, time.Now()
+	r.readers.Go(func() {
+		defer answer.Body.Close()
+		r.read(answer.Body)
+	})
+	return r, nil
+}
+
+// next returns the next Records or End frame.
+func (r *response) next() (native.Frame, error) {
+	began := time.Now()
+	r.watchdog.signs.Add(1)
+	r.watchdog.busy.Store(false)
+	defer r.watchdog.busy.Store(true)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	slot := &r.window[r.sequence%reorderFrames]
+	for slot.Kind == 0 {
+		if r.ctx.Err() != nil {
+			return native.Frame{}, context.Cause(r.ctx)
+		}
+		r.arrived.Wait()
+	}
+	frame := *slot
+	*slot, r.sequence = native.Frame{}, r.sequence+1
+	r.passed.Broadcast()
+	if frame.Kind == native.Records {
+		r.pace(len(frame.Records.Bytes), time.Since(began))
+	}
+	return frame, nil
+}
+
+func (r *response) close() {
+	r.cancel(nil)
+	r.readers.Wait()
+}
+
+// pace adds or retires stripes, as the pacer wishes.
+func (r *response) pace(bytes int, waited time.Duration) {
+	had := r.pacer.stripes
+	want := r.pacer.observe(time.Now(), bytes, waited)
+	if had == 1 && want > 1 {
+		go r.watchStripes()
+	}
+	for range want - had {
+		r.readers.Go(r.join)
+	}
+	if want < had {
+		r.readers.Go(func() { r.retire(want) })
+	}
+}
+
+// watchStripes ends the response if one connection holds up the rest, since asking
+// again is quicker than TCP's back-off. An answer on a further connection shows
+// that the cause is not a pause of the server, or of the client.
+func (r *response) watchStripes() {
+	for {
+		signs, silent := r.watchdog.awaitSilence(r.ctx, stuckSilence)
+		if !silent {
+			return
+		}
+		if !r.overtaken() || !r.serverAnswers() {
+			continue
+		}
+		select {
+		case <-time.After(stuckGrace):
+		case <-r.ctx.Done():
+		}
+		if r.watchdog.signs.Load() == signs {
+			r.cancel(fault.New(fault.Unavailable, "one of the export's connections is stuck"))
+		}
+	}
+}
+
+func (r *response) serverAnswers() bool {
+	answer, err := r.client.send(r.ctx, r.server, Request{Method: http.MethodGet, Path: "/-/ready"})
+	if err == nil {
+		answer.Body.Close()
+	}
+	return !fault.Is(err, fault.Unavailable)
+}
+
+// overtaken reports whether some connection has got past the next frame.
+func (r *response) overtaken() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.newest > r.sequence
+}
+
+// retire asks the server to end all but some stripes. Only it can do so without losing a frame.
+func (r *response) retire(keep int) {
+	request := Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}, "keep": {strconv.Itoa(keep)}})
+	if answer, err := r.client.send(r.ctx, r.server, request); err == nil {
+		answer.Body.Close()
+	}
+}
+
+// join adds a connection. If the server or a load balancer refuses it, there is one stripe fewer.
+func (r *response) join() {
+	request := Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}})
+	if answer, err := r.watchdog.send(r.ctx, r.client, r.server, request); err == nil {
+		defer answer.Body.Close()
+		r.read(answer.Body)
+	}
+}
+
+// read delivers one connection's frames. If it breaks, a frame may be lost, so the whole response fails.
+func (r *response) read(body io.Reader) {
+	if err := native.ReadPreamble(body); err != nil {
+		r.cancel(readError(err))
+		return
+	}
+	for r.ctx.Err() == nil {
+		frame, err := native.ReadFrame(body)
+		if errors.Is(err, io.EOF) {
+			return // the stripe is retired, or the End frame is on another
+		}
+		if err != nil {
+			r.cancel(readError(err))
+			return
+		}
+		if frame.Kind == native.End {
+			r.end(frame, body)
+			return
+		}
+		r.deliver(frame)
+	}
+}
+
+func (r *response) end(frame native.Frame, body io.Reader) {
+	// An error does not wait for its turn, since it may be about a frame that was lost.
+	if _, err := result.ParseEnding(frame.Ending); err != nil {
+		r.cancel(err)
+		return
+	}
+	_, _ = body.Read(make([]byte, 1)) // reading to the end lets the connection be used again
+	r.deliver(frame)
+}
+
+func (r *response) deliver(frame native.Frame) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.newest = max(r.newest, frame.Sequence)
+	if frame.Kind == native.Heartbeat {
+		// One that lies beyond a missing frame must not hide a stripe that went silent
+		// with it. Nor may it wait: that frame can be next on this very connection.
+		if frame.Sequence <= r.sequence {
+			r.watchdog.signs.Add(1)
+		}
+		return
+	}
+	for frame.Sequence >= r.sequence+reorderFrames && r.ctx.Err() == nil {
+		r.passed.Wait()
+	}
+	if r.ctx.Err() != nil {
+		return
+	}
+	slot := &r.window[frame.Sequence%reorderFrames]
+	if frame.Sequence < r.sequence || slot.Kind != 0 {
+		r.cancel(fault.New(fault.Internal, "the server sent frame %d twice", frame.Sequence))
+		return
+	}
+	if *slot = frame; frame.Sequence == r.sequence {
+		r.arrived.Signal()
+	}
+}

@@ -1,0 +1,137 @@
+package fetch
+
+import (
+	"context"
+	"io"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/native"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// A Stream is one export's frames, as result.Frames. When a response breaks, it
+// asks for the rest, so its reader sees each record once. It checks frames, order
+// and each response's trailer; the reader checks the samples, with a result.Decoder.
+//
+// A shard with a gap stays out of later responses, even if it has come back: its
+// data then ends exactly where the trailer says.
+type Stream struct {
+	query    Query
+	attempts *attempts
+	response *response
+	state    result.State // Tally covers the present response, and the rest all of them
+	skipped  []int        // the shards that the present response leaves out
+	gaps     []byte       // Gap records that the reader has yet to see
+	err      error
+}
+
+// Open returns the stream of query, less the shards that are already missing.
+// It begins at the lane-th server, so that parallel streams spread over them.
+func (c *Client) Open(query Query, missing []result.MissingShard, lane int) *Stream {
+	state := result.State{Position: query.After.Clone(), Missing: missing}
+	return &Stream{query: query, attempts: c.newAttempts(lane), state: state}
+}
+
+// Cluster returns the id of the cluster, once Next has returned a frame or io.EOF.
+func (s *Stream) Cluster() string { return s.query.Cluster }
+
+// Next returns the next frame, or io.EOF once the result is whole. Calls must
+// not overlap, and ctx must be the same in all.
+func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
+	for s.err == nil {
+		frame, err := s.advance(ctx)
+		if err == nil {
+			return frame, nil
+		}
+		s.Close()
+		if s.err = err; err != io.EOF { //nolint:errorlint // only advance's own io.EOF means whole
+			s.err = s.attempts.failed(ctx, err)
+		}
+	}
+	return nil, s.err
+}
+
+// Done gives a frame back, from any goroutine.
+func (s *Stream) Done(frame *flow.Buffer) { frame.Release() }
+
+// Close ends the present response, which cancels its query.
+func (s *Stream) Close() {
+	if s.response != nil {
+		s.response.close()
+		s.response = nil
+	}
+}
+
+func (s *Stream) advance(ctx context.Context) (*flow.Buffer, error) {
+	if s.response == nil {
+		if err := s.reopen(ctx); err != nil {
+			return nil, err
+		}
+	}
+	frame, err := s.nextFrame()
+	if err != nil {
+		return nil, err
+	}
+	if frame.Kind == native.End {
+		return nil, s.finish(frame.Ending)
+	}
+	return frame.Records, s.state.Add(frame.Records.Bytes)
+}
+
+func (s *Stream) nextFrame() (native.Frame, error) {
+	if len(s.gaps) > 0 {
+		gap, rest, err := stream.Cut(s.gaps)
+		frame := native.Frame{Kind: native.Records, Records: flow.NewBuffer(len(gap))}
+		frame.Records.Bytes, s.gaps = append(frame.Records.Bytes, gap...), rest
+		return frame, err
+	}
+	frame, err := s.response.next()
+	if err == nil {
+		s.attempts.succeeded()
+	}
+	return frame, err
+}
+
+func (s *Stream) reopen(ctx context.Context) (err error) {
+	s.query.After, s.state.Tally = s.state.Position.Clone(), series.Tally{}
+	s.skipped, s.gaps = nil, nil
+	for _, gap := range s.state.Missing {
+		s.skipped = append(s.skipped, gap.Shard)
+		// A gap can be announced ahead of its position. The shard now stops here instead.
+		if !s.query.After.Covers(gap.After) {
+			s.gaps = stream.AppendGap(s.gaps, gap.Shard, s.query.After)
+		}
+	}
+	values := s.query.values()
+	if len(s.skipped) > 0 {
+		values.Set("skip_shards", list(s.skipped))
+	}
+	if s.response, err = openResponse(ctx, s.attempts, values); err == nil {
+		s.query.Cluster = s.response.cluster
+	}
+	return err
+}
+
+// finish compares the server's trailer with what came, and returns io.EOF if they agree.
+func (s *Stream) finish(ending []byte) error {
+	sent, err := result.ParseEnding(ending)
+	if err != nil {
+		return err
+	}
+	received := s.state.Trailer()
+	received.Missing = slices.DeleteFunc(slices.Clone(received.Missing), func(m result.MissingShard) bool {
+		return slices.Contains(s.skipped, m.Shard)
+	})
+	sameShard := func(a, b result.MissingShard) bool { return a.Shard == b.Shard }
+	if sent.Totals != received.Totals || !slices.EqualFunc(sent.Missing, received.Missing, sameShard) {
+		return fault.New(fault.Internal, "the server's trailer is %.300q, but what arrived gives %.300q", ending, received.Line())
+	}
+	if s.state.Trailer().Partial() && !s.query.AllowPartial {
+		return fault.New(fault.Internal, "the server left out shards, which was not allowed")
+	}
+	return io.EOF
+}

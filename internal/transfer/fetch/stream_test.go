@@ -1,0 +1,497 @@
+package fetch
+
+import (
+	"bytes"
+	"context"
+	"encoding/pem"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httptrace"
+	"net/textproto"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/format/native"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+func everything() Query { return Query{Match: []string{"m"}, End: series.MaxTime} }
+
+// drain reads an export to its end, and returns its trailer and the client's notices.
+func drain(t *testing.T, config Config, query Query) (trailer result.Trailer, notices []string, err error) {
+	t.Helper()
+	config.Notify = func(message string) { notices = append(notices, message) }
+	client, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	stream := client.Open(query, nil, 0)
+	defer stream.Close()
+	var state result.State
+	for {
+		frame, err := stream.Next(t.Context())
+		if errors.Is(err, io.EOF) {
+			return state.Trailer(), notices, nil
+		}
+		if err != nil {
+			return result.Trailer{}, notices, err
+		}
+		if err := state.Add(frame.Bytes); err != nil {
+			t.Fatal(err)
+		}
+		stream.Done(frame)
+	}
+}
+
+func requireWhole(t *testing.T, data apitest.Data, urls ...string) (notices []string) {
+	t.Helper()
+	trailer, notices, err := drain(t, Config{Servers: urls}, everything())
+	if err != nil || trailer.Totals != data.Totals() || trailer.Partial() {
+		t.Fatalf("got %+v, %v; want %+v", trailer, err, data.Totals())
+	}
+	return notices
+}
+
+// A tap shows each write of a response to a function, which may change or withhold it.
+type tap struct {
+	http.ResponseWriter
+	sent  int
+	write func(sent int, p []byte) []byte
+}
+
+func (t *tap) Unwrap() http.ResponseWriter { return t.ResponseWriter }
+
+func (t *tap) Write(p []byte) (int, error) {
+	passed := t.write(t.sent, p)
+	t.sent += len(p)
+	if _, err := t.ResponseWriter.Write(passed); err != nil || len(passed) == len(p) {
+		return len(p), err
+	}
+	_ = http.NewResponseController(t.ResponseWriter).Flush()
+	conn, _, err := http.NewResponseController(t.ResponseWriter).Hijack()
+	if err == nil {
+		conn.Close()
+	}
+	return 0, io.ErrClosedPipe
+}
+
+func tapping(write func(r *http.Request, sent int, p []byte) []byte) func(http.Handler) http.Handler {
+	return func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			next.ServeHTTP(&tap{ResponseWriter: w, write: func(sent int, p []byte) []byte { return write(r, sent, p) }}, r)
+		})
+	}
+}
+
+func cutAfter(limit int) func(http.Handler) http.Handler {
+	return tapping(func(_ *http.Request, sent int, p []byte) []byte { return p[:min(len(p), max(0, limit-sent))] })
+}
+
+func TestCutResponsesJoinUp(t *testing.T) {
+	data := apitest.Generate(20, 20_000) // so that most cuts fall inside a series
+	spare := apitest.Serve(t, apitest.Options{Data: data, FrameBytes: 3000, Wrap: cutAfter(90_001)})
+	first := apitest.Serve(t, apitest.Options{Data: data, FrameBytes: 1, Wrap: cutAfter(40_000)})
+	if requireWhole(t, data, first.URL, spare.URL); first.Opened.Load() < 3 || spare.Opened.Load() < 3 {
+		t.Errorf("the servers had %d and %d requests", first.Opened.Load(), spare.Opened.Load())
+	}
+	requireWhole(t, data, spare.URL)
+}
+
+func TestADamagedFrameIsFetchedAgain(t *testing.T) {
+	data := apitest.Generate(100, 1440)
+	var damaged atomic.Bool
+	server := apitest.Serve(t, apitest.Options{Data: data, Wrap: tapping(func(_ *http.Request, sent int, p []byte) []byte {
+		if sent > 100_000 && len(p) > 1000 && !damaged.Swap(true) {
+			p[500] ^= 4
+		}
+		return p
+	})})
+	if notices := requireWhole(t, data, server.URL); len(notices) != 1 || !strings.Contains(notices[0], "CRC") {
+		t.Errorf("the notices are %q", notices)
+	}
+}
+
+func TestAFrozenServerIsLeft(t *testing.T) {
+	data := apitest.Generate(100, 1440)
+	spare := apitest.Serve(t, apitest.Options{Data: data})
+	for _, limit := range []int{0, 100_000} {
+		frozen := apitest.Serve(t, apitest.Options{Data: data, Wrap: tapping(func(r *http.Request, sent int, p []byte) []byte {
+			if sent >= limit {
+				<-r.Context().Done()
+			}
+			return p
+		})})
+		if notices := requireWhole(t, data, frozen.URL, spare.URL); len(notices) == 0 || !strings.Contains(notices[0], "silent") {
+			t.Errorf("the notices are %q", notices)
+		}
+	}
+}
+
+// The tree takes as long as it takes the client to hear ten heartbeats, first before the status and then after it.
+func TestAnIdleServerSendsHeartbeats(t *testing.T) {
+	data := apitest.Generate(100, 1440)
+	beats := make(chan struct{}, 1000)
+	server := apitest.Serve(t, apitest.Options{Data: data, OnFrame: func(_ context.Context, n int) error {
+		for i := 0; i < 10 && (n == 0 || n == 2); i++ {
+			<-beats
+		}
+		return nil
+	}})
+	var interim, frames int
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+		interim++
+		beats <- struct{}{}
+		return nil
+	}})
+	client, _ := New(Config{Servers: []string{server.URL}})
+	values := everything().values()
+	values.Set("format", "native")
+	response, err := new(watchdog).send(ctx, client, server.URL, Form("/api/v1/export", values))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	for err = native.ReadPreamble(response.Body); err == nil; {
+		var frame native.Frame
+		if frame, err = native.ReadFrame(response.Body); frame.Kind == native.Heartbeat {
+			frames++
+			beats <- struct{}{}
+		}
+	}
+	if !errors.Is(err, io.EOF) || interim < 10 || interim+frames < 20 {
+		t.Errorf("%d interim responses and %d heartbeats ended with %v", interim, frames, err)
+	}
+}
+
+func TestAWatchdogCountsOnlySilentWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w watchdog
+		ctx, cancel := context.WithCancelCause(t.Context())
+		go w.watch(ctx, spareSilence, cancel)
+		for range 50 {
+			time.Sleep(native.HeartbeatInterval)
+			w.signs.Add(1)
+		}
+		w.busy.Store(true)
+		time.Sleep(time.Minute + time.Millisecond)
+		w.busy.Store(false)
+		began := time.Now()
+		if <-ctx.Done(); time.Since(began) < spareSilence*3/4 || time.Since(began) > 500*time.Millisecond {
+			t.Errorf("it barked after %v of silence", time.Since(began))
+		}
+	})
+}
+
+// slowly makes the server the bottleneck, so that the client wants stripes.
+func slowly(context.Context, int) error {
+	time.Sleep(200 * time.Microsecond)
+	return nil
+}
+
+func TestStripes(t *testing.T) {
+	data := apitest.Generate(7000, 1440)
+	isStripe := func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/stripe") }
+	serve := func(t *testing.T, wrap func(http.Handler) http.Handler) *apitest.Server {
+		return apitest.Serve(t, apitest.Options{Data: data, OnFrame: slowly, Wrap: wrap})
+	}
+
+	t.Run("share one query", func(t *testing.T) {
+		var striped atomic.Int64
+		server := serve(t, tapping(func(r *http.Request, _ int, p []byte) []byte {
+			if isStripe(r) {
+				striped.Add(int64(len(p)))
+				time.Sleep(rand.N(2 * time.Millisecond)) // so that frames overtake each other
+			}
+			return p
+		}))
+		if requireWhole(t, data, server.URL); striped.Load() < 1<<20 || server.Opened.Load() != 1 {
+			t.Errorf("%d bytes came on stripes, of %d queries", striped.Load(), server.Opened.Load())
+		}
+	})
+	t.Run("retired", func(t *testing.T) {
+		// The tree holds back all but the first frame until the stripes have joined and been retired.
+		var joined, left sync.WaitGroup
+		joined.Add(3)
+		left.Add(3)
+		server := apitest.Serve(t, apitest.Options{Data: data[:1000], OnFrame: func(_ context.Context, n int) error {
+			if n == 1 {
+				joined.Wait()
+			}
+			return nil
+		}})
+		client, _ := New(Config{Servers: []string{server.URL}})
+		r, err := openResponse(t.Context(), client.newAttempts(0), everything().values())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.close()
+		var stripes []io.Reader
+		for range 3 {
+			answer, err := client.send(r.ctx, server.URL, Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}}))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer answer.Body.Close()
+			stripes = append(stripes, answer.Body)
+		}
+		r.retire(1)
+		var carried atomic.Int64
+		for _, stripe := range stripes {
+			joined.Done()
+			r.readers.Go(func() {
+				defer left.Done()
+				body, _ := io.ReadAll(stripe)
+				carried.Add(int64(len(body)))
+				r.read(bytes.NewReader(body))
+			})
+		}
+		var state result.State
+		frame, err := r.next()
+		for ; err == nil && frame.Kind == native.Records; frame, err = r.next() {
+			if err := state.Add(frame.Records.Bytes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		// Each stripe may have been waiting for one more frame.
+		if left.Wait(); err != nil || state.Trailer().Totals != data[:1000].Totals() || carried.Load() > 3*80_000 {
+			t.Errorf("got %+v, %v; retired stripes carried %d bytes", state.Trailer(), err, carried.Load())
+		}
+	})
+	t.Run("refused", func(t *testing.T) {
+		var refused atomic.Bool
+		server := serve(t, func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if isStripe(r) {
+					refused.Store(true)
+					r.Body = io.NopCloser(strings.NewReader("id=guess"))
+				}
+				next.ServeHTTP(w, r)
+			})
+		})
+		if requireWhole(t, data, server.URL); !refused.Load() || server.Opened.Load() != 1 {
+			t.Errorf("refused: %v; %d queries", refused.Load(), server.Opened.Load())
+		}
+	})
+	for name, hang := range map[string]bool{"cut": false, "silent": true} {
+		t.Run(name, func(t *testing.T) {
+			var struck atomic.Bool
+			server := serve(t, tapping(func(r *http.Request, sent int, p []byte) []byte {
+				if !isStripe(r) || sent < 200_000 || struck.Swap(true) {
+					return p
+				}
+				if hang {
+					<-r.Context().Done()
+				}
+				return nil
+			}))
+			notices := requireWhole(t, data, server.URL)
+			if !struck.Load() || server.Opened.Load() < 2 || hang && !strings.Contains(notices[0], "stuck") {
+				t.Errorf("struck: %v; %d queries; %q", struck.Load(), server.Opened.Load(), notices)
+			}
+		})
+	}
+}
+
+// A shard goes missing, the root dies, and the shard is back for the next root.
+func TestAGapOutlivesItsResponse(t *testing.T) {
+	data := apitest.Generate(300, 1440)
+	after := series.Cursor{Key: data[20].Key, Time: series.EndOfSeries}
+	first := apitest.Serve(t, apitest.Options{Data: data, Gaps: map[int]series.Cursor{7: after}, Wrap: cutAfter(300_000)})
+	second := apitest.Serve(t, apitest.Options{Data: data})
+	query := everything()
+	query.AllowPartial = true
+	trailer, _, err := drain(t, Config{Servers: []string{first.URL, second.URL}}, query)
+	want := result.Trailer{Totals: data.Without(7, after).Totals(), Missing: []result.MissingShard{{Shard: 7, After: after}}}
+	if err != nil || string(trailer.Line()) != string(want.Line()) || second.Opened.Load() != 1 {
+		t.Errorf("got %s, %v; want %s", trailer.Line(), err, want.Line())
+	}
+}
+
+// The shard is whole in the first response, and gives nothing to the second.
+func TestAGapAfterResumingNamesWhatCame(t *testing.T) {
+	data := apitest.Generate(300, 1440)
+	first := apitest.Serve(t, apitest.Options{Data: data, Wrap: cutAfter(300_000)})
+	second := apitest.Serve(t, apitest.Options{Data: data, Gaps: map[int]series.Cursor{7: {}}})
+	query := everything()
+	query.AllowPartial = true
+	trailer, _, err := drain(t, Config{Servers: []string{first.URL, second.URL}}, query)
+	if err != nil || len(trailer.Missing) != 1 || trailer.Missing[0].After.IsZero() || trailer.Totals != data.Without(7, trailer.Missing[0].After).Totals() {
+		t.Errorf("got %s, %v", trailer.Line(), err)
+	}
+	if _, _, err := drain(t, Config{Servers: []string{second.URL}}, everything()); err == nil {
+		t.Error("a partial result passed without being allowed")
+	}
+}
+
+func TestAWrongTrailerFails(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		lie := result.Trailer{Totals: series.Totals{Series: 1, Samples: 1}}
+		_, _ = w.Write(native.AppendFrame([]byte(native.Preamble), native.End, 0, lie.Line()))
+	}))
+	defer server.Close()
+	if _, _, err := drain(t, Config{Servers: []string{server.URL}}, everything()); !fault.Is(err, fault.Internal) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnotherClusterCannotFinishAnExport(t *testing.T) {
+	data := apitest.Generate(300, 1440)
+	first := apitest.Serve(t, apitest.Options{Data: data, Wrap: cutAfter(300_000)})
+	second := apitest.Serve(t, apitest.Options{Cluster: "other"})
+	if _, _, err := drain(t, Config{Servers: []string{first.URL, second.URL}}, everything()); !fault.Is(err, fault.BadRequest) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARefusalForMemoryIsWaitedOut(t *testing.T) {
+	data := apitest.Generate(10, 10)
+	var full *flow.Reservation
+	var once sync.Once
+	server := apitest.Serve(t, apitest.Options{Data: data, Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			next.ServeHTTP(w, r)
+			once.Do(full.Release)
+		})
+	}})
+	full, _ = server.Ledger.Reserve(flow.Floor, server.Ledger.Limit(flow.Floor))
+	if notices := requireWhole(t, data, server.URL); len(notices) != 1 || !strings.Contains(notices[0], "memory_budget") {
+		t.Errorf("the notices are %q", notices)
+	}
+}
+
+func TestFailuresThatAreFinal(t *testing.T) {
+	elsewhere := apitest.Serve(t, apitest.Options{})
+	for code, handler := range map[fault.Code]http.HandlerFunc{
+		fault.BadRequest: func(w http.ResponseWriter, r *http.Request) {
+			http.Redirect(w, r, elsewhere.URL+r.URL.Path, http.StatusTemporaryRedirect)
+		},
+		fault.ShardUnavailable: func(w http.ResponseWriter, _ *http.Request) {
+			api.WriteError(w, fault.New(fault.ShardUnavailable, "no quorum"))
+		},
+		fault.MemoryBudget: func(w http.ResponseWriter, _ *http.Request) {
+			_, err := flow.NewLedger(100).Reserve(flow.Floor, 1000)
+			api.WriteError(w, err)
+		},
+		fault.Unavailable: func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
+	} {
+		server := httptest.NewServer(handler)
+		_, _, err := drain(t, Config{Servers: []string{server.URL}, RetryFor: 100 * time.Millisecond}, everything())
+		if server.Close(); !fault.Is(err, code) || elsewhere.Opened.Load() != 0 {
+			t.Errorf("got %v, want %s", err, code)
+		}
+	}
+}
+
+func TestTLSAndToken(t *testing.T) {
+	server := apitest.Serve(t, apitest.Options{TLS: true, Wrap: func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Header.Get("Authorization") != "Bearer secret" {
+				w.WriteHeader(http.StatusUnauthorized)
+				return
+			}
+			next.ServeHTTP(w, r)
+		})
+	}})
+	ca := filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("SLUICE_TOKEN", "secret")
+	t.Setenv("SLUICE_CA_FILE", "")
+	servers := []string{server.URL}
+	if _, _, err := drain(t, Config{Servers: servers, CAFile: ca}, everything()); err != nil {
+		t.Error(err)
+	}
+	for _, config := range []Config{{Servers: servers}, {Servers: servers, CAFile: ca, Token: "wrong"}} {
+		if _, notices, err := drain(t, config, everything()); !fault.Is(err, fault.Unauthorized) || len(notices) > 0 {
+			t.Errorf("got %v after %q", err, notices)
+		}
+	}
+}
+
+// script serves one export whose first connection carries what play sends.
+func script(t *testing.T, play func(send func(kind native.Kind, sequence uint64))) *response {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		_, _ = io.WriteString(w, native.Preamble)
+		play(func(kind native.Kind, sequence uint64) {
+			_, _ = w.Write(native.AppendFrame(nil, kind, sequence, nil))
+			_ = http.NewResponseController(w).Flush()
+		})
+	}))
+	t.Cleanup(server.Close)
+	client, _ := New(Config{Servers: []string{server.URL}})
+	r, err := openResponse(t.Context(), client.newAttempts(0), everything().values())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(r.close)
+	return r
+}
+
+// A heartbeat can fire between the numbering of a frame and its write, on the same connection.
+func TestAHeartbeatMayPrecedeTheFrameBeforeIt(t *testing.T) {
+	r := script(t, func(send func(native.Kind, uint64)) {
+		send(native.Heartbeat, 1)
+		send(native.Records, 0)
+	})
+	if frame, err := r.next(); err != nil || frame.Kind != native.Records {
+		t.Errorf("got %+v, %v", frame, err)
+	}
+}
+
+func TestHeartbeatsBeyondAMissingFrameAreNoSignOfLife(t *testing.T) {
+	r := script(t, func(send func(native.Kind, uint64)) {
+		send(native.Heartbeat, 0)
+		for range 100 {
+			send(native.Heartbeat, 1)
+		}
+	})
+	if r.readers.Wait(); r.watchdog.signs.Load() != 2 || !r.overtaken() { // the connection, and the first heartbeat
+		t.Errorf("%d signs of life", r.watchdog.signs.Load())
+	}
+}
+
+// The server stops altogether with its frames out of order, for longer than a stuck stripe is given.
+func TestAPausedServerIsNoStuckStripe(t *testing.T) {
+	var requests atomic.Int64
+	pinged, awake := make(chan struct{}), make(chan struct{})
+	r := script(t, func(send func(native.Kind, uint64)) {
+		if requests.Add(1) > 1 {
+			close(pinged)
+			<-t.Context().Done()
+			return
+		}
+		send(native.Records, 1)
+		<-awake
+		send(native.Records, 0)
+	})
+	go r.watchStripes()
+	go func() {
+		select {
+		case <-pinged:
+			time.Sleep(3 * stuckGrace)
+		case <-r.ctx.Done():
+		}
+		close(awake)
+	}()
+	if frame, err := r.next(); err != nil || frame.Sequence != 0 {
+		t.Errorf("got %+v, %v", frame, err)
+	}
+}

@@ -1,0 +1,19 @@
+package fetch
+
+import (
+	"context"
+	"net/http"
+
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+)
+
+// Write sends the body of a remote write request, and again for as long as the server asks.
+func (c *Client) Write(ctx context.Context, body []byte) error {
+	request := Request{Method: http.MethodPost, Path: writeproto.Path, Header: http.Header{}, Body: body}
+	writeproto.SetHeaders(request.Header)
+	response, err := c.Do(ctx, request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}

@@ -1,0 +1,94 @@
+package upload
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+// rows returns a CSV file that takes several requests.
+func rows(n int) string {
+	var text strings.Builder
+	text.WriteString("feeder,timestamp,value\n")
+	for i := range n {
+		fmt.Fprintf(&text, "%0200d,%d,%d\n", i, 1798972200+i, i)
+	}
+	return text.String()
+}
+
+// run imports text into a server that answers its nth request, from 1, with answer.
+func run(t *testing.T, text string, pipe bool, answer func(n int64, w http.ResponseWriter)) (Report, int64, error) {
+	var requests atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		answer(requests.Add(1), w)
+	}))
+	defer server.Close()
+	cluster, err := fetch.New(fetch.Config{Servers: []string{server.URL}, RetryFor: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cluster.Close()
+	path := Stdin
+	if !pipe {
+		path = filepath.Join(t.TempDir(), "in.csv")
+		if err := os.WriteFile(path, []byte(text), 0o666); err != nil {
+			t.Fatal(err)
+		}
+	}
+	report, err := Run(t.Context(), Config{
+		Cluster: cluster, Paths: []string{path}, Stdin: strings.NewReader(text), Requests: 3,
+		Note: func(string) {}, Progress: func(int64) {},
+	})
+	return report, requests.Load(), err
+}
+
+func accept(_ int64, w http.ResponseWriter) { w.WriteHeader(http.StatusNoContent) }
+
+func TestOverloadIsRetried(t *testing.T) {
+	_, needed, _ := run(t, rows(20_000), false, accept)
+	report, requests, err := run(t, rows(20_000), false, func(n int64, w http.ResponseWriter) {
+		if n == 2 {
+			http.Error(w, "busy", http.StatusServiceUnavailable)
+		}
+	})
+	if err != nil || report != (Report{Saved: 20_000}) || needed < 3 || requests != needed+1 {
+		t.Errorf("%+v, %v after %d requests, where %d are needed", report, err, requests, needed)
+	}
+}
+
+func TestRefusalCountsWhatWasSaved(t *testing.T) {
+	report, _, err := run(t, rows(10), false, func(_ int64, w http.ResponseWriter) {
+		w.Header().Set(writeproto.WrittenHeader, "9")
+		http.Error(w, "another value is saved", http.StatusBadRequest)
+	})
+	if err == nil || !strings.Contains(err.Error(), "another value is saved") || report != (Report{Saved: 9}) {
+		t.Errorf("%+v, %v", report, err)
+	}
+}
+
+func TestNoAnswerIsNotCountedAsSaved(t *testing.T) {
+	report, _, err := run(t, rows(10), false, func(_ int64, w http.ResponseWriter) { w.WriteHeader(http.StatusServiceUnavailable) })
+	if err == nil || report != (Report{Unconfirmed: 10}) {
+		t.Errorf("%+v, %v", report, err)
+	}
+}
+
+func TestBadRowStopsAFileBeforeItsStartAndAPipeAtTheRow(t *testing.T) {
+	for pipe, saved := range map[bool]int64{false: 0, true: 20_000} {
+		report, requests, err := run(t, rows(20_000)+"f,1798972200,oops\nf,1798972201,1\n", pipe, accept)
+		if err == nil || !strings.Contains(err.Error(), "line 20002") || report != (Report{Saved: saved}) || (requests > 0) != pipe {
+			t.Errorf("pipe %v: %+v, %v after %d requests", pipe, report, err, requests)
+		}
+	}
+}
