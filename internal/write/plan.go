@@ -14,7 +14,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/quorum"
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 
 // What a plan holds for each series, for each sample that it must sort, and for each that repeats a time.
@@ -75,7 +74,7 @@ func newPlan(batch []Series, shards int, oldest int64, memory *tab) (*plan, erro
 	later := map[int][]chunk.Samples{}
 	for _, s := range batch {
 		p.total += s.Len()
-		if synthetic.Reserved(s.Key) {
+		if s.Key.Generated() {
 			for i, t := range s.Times {
 				p.refuse(s.Key, sample{t, math.Float64bits(s.Values[i])}, reasonReserved)
 			}

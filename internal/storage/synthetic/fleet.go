@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -31,11 +32,10 @@ const (
 )
 
 func (l Label) String() string {
-	return [Labels]string{"__name__", "device", "feeder", "phase", "plan", "region", "source", "vendor"}[l]
+	return [Labels]string{"__name__", "device", "feeder", "phase", "plan", "region", series.GeneratedLabel, "vendor"}[l]
 }
 
 const (
-	source  = "synthetic"
 	plans   = 50
 	regions = 24
 
@@ -100,7 +100,7 @@ func NewFleet(cfg topology.Synthetic) *Fleet {
 		phaseLabel:  {list: []string{phaseA: "a", phaseAll: "all", phaseB: "b", phaseC: "c", phaseN: "n"}},
 		planLabel:   {list: numbered("p%02d", plans)},
 		regionLabel: {list: numbered("reg-%02d", regions)},
-		sourceLabel: {list: []string{source}},
+		sourceLabel: {list: []string{series.GeneratedValue}},
 		vendorLabel: {list: []string{"altair", "borealis", "corvus", "dorado", "eridan", "fornax"}},
 	}
 	return f

@@ -15,12 +15,6 @@ import (
 // ScanBytes is the most that an open scan holds, apart from its selectors.
 const ScanBytes = 32 << 10
 
-// Reserved reports whether key is marked as generated. Such a series cannot be written.
-func Reserved(key series.Key) bool {
-	// Every written series is asked, and a search is far quicker than a walk over its labels.
-	return bytes.Contains(key, []byte(source)) && string(key.Get(sourceLabel.String())) == source
-}
-
 // A Generator serves the generated series of one replica of one shard. It is
 // safe for concurrent use.
 type Generator struct {

@@ -125,7 +125,7 @@ func addPieces(t *testing.T, united map[string]map[int64]float64, pieces []strea
 	var decoder chunk.Decoder
 	for _, piece := range pieces {
 		s, err := decoder.Decode(piece.Chunk())
-		if err != nil || s.Summarize() != piece.Summary() || piece.Key().Validate() != nil || !synthetic.Reserved(piece.Key()) {
+		if err != nil || s.Summarize() != piece.Summary() || piece.Key().Validate() != nil || !piece.Key().Generated() {
 			t.Fatalf("bad piece of %v: %v", piece.Key(), err)
 		}
 		if _, rest := s.Cut(); rest.Len() > 0 {

@@ -6,7 +6,6 @@ import (
 	"maps"
 
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 
 // A relabeler turns the keys of a file into the keys to write.
@@ -29,7 +28,7 @@ func (r *relabeler) apply(key series.Key) (series.Key, error) {
 			return nil, fmt.Errorf("changing the labels of %v: %w", key, err)
 		}
 	}
-	if synthetic.Reserved(to) {
+	if to.Generated() {
 		return nil, fmt.Errorf(`%v is a generated series, and no cluster takes writes to source="synthetic"; `+
 			"to import a copy, add --label source=copy or --drop-label source", to)
 	}

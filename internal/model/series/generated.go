@@ -1,0 +1,15 @@
+package series
+
+import "bytes"
+
+// The label that marks a generated series.
+const (
+	GeneratedLabel = "source"
+	GeneratedValue = "synthetic"
+)
+
+// Generated reports whether k is marked as a generated series, which cannot be written.
+func (k Key) Generated() bool {
+	// Every written series is asked, and a search is far quicker than a walk over its labels.
+	return bytes.Contains(k, []byte(GeneratedValue)) && string(k.Get(GeneratedLabel)) == GeneratedValue
+}
