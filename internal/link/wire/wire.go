@@ -14,7 +14,6 @@ import (
 
 // The calls. A change of encoding needs a new name.
 const (
-	Write    = "replica.write"    // AppendWriteHeader and a batch → Ack
 	Correct  = "replica.correct"  // AppendView and a batch → nothing
 	Settle   = "replica.settle"   // SettleRequest → nothing
 	Hello    = "replica.hello"    // Greeting → Greeting

@@ -4,90 +4,166 @@ import (
 	"encoding/binary"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// Encoded sizes.
+// Write is the call from a query server to a shard's leader: WriteRequest → WriteReply.
+//
+// An error in place of a reply means that the outcome is unknown: the entry may be saved, now or
+// later. The exceptions are fault.BadRequest and fault.MemoryBudget, after which nothing was appended.
+const Write = "shard.write"
+
+// A Kind says what a WriteRequest asks for.
+type Kind uint8
+
 const (
-	WriteHeaderBytes = 4
-	ConflictBytes    = 4 + 8 + 8
-	viewBytes        = quorum.Size * 8
-	ackHeaderBytes   = viewBytes + 4
+	// Samples saves a batch. Where a time already has a value, that value stays.
+	Samples Kind = iota + 1
+	// Replace saves a batch over the values that are there. It is an edit.
+	Replace
+	// Delete removes what its payload, a Deletion in JSON, selects. It is an edit.
+	Delete
+	// Locate has no payload, and appends nothing. Any replica answers it at once: a leader with
+	// Leading, and the others with NotLeader. A writer sends it to the followers while its call
+	// to the leader is overdue, so a follower takes it as a reason to check that its leader lives.
+	Locate
 )
+
+// A Deletion is the payload of Delete. Both ends of its range are inclusive.
+type Deletion struct {
+	Selectors  []selector.Selector
+	Start, End int64
+}
+
+// A WriteRequest asks a shard's leader to append one entry to the log.
+type WriteRequest struct {
+	Kind Kind
+	// LastEdit is the index of the latest saved edit that the sender knows of. A leader whose
+	// log holds a later edit appends nothing. So an attempt that was delayed, or is repeated
+	// inside the cluster, cannot undo a deletion that followed its first copy.
+	LastEdit uint64
+	Payload  []byte
+}
+
+// WriteHeaderBytes is what an encoded WriteRequest holds before its payload.
+const WriteHeaderBytes = 1 + 8
+
+// Append appends the encoded request to dst. The payload comes last, so more of it may be appended.
+func (r WriteRequest) Append(dst []byte) []byte {
+	dst = append(dst, byte(r.Kind))
+	dst = le.AppendUint64(dst, r.LastEdit)
+	return append(dst, r.Payload...)
+}
+
+// ParseWriteRequest reads what WriteRequest.Append wrote. The payload shares src's memory.
+func ParseWriteRequest(src []byte) (WriteRequest, error) {
+	if len(src) < WriteHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Locate {
+		return WriteRequest{}, malformed("write")
+	}
+	return WriteRequest{Kind: Kind(src[0]), LastEdit: le.Uint64(src[1:]), Payload: src[WriteHeaderBytes:]}, nil
+}
+
+// An Outcome says what became of a WriteRequest. All but Saved promise that nothing was appended.
+type Outcome uint8
+
+const (
+	// Saved means that the entry is durable on two replicas, and applied on this one.
+	Saved Outcome = iota + 1
+	// NotLeader means that this replica does not lead. If it knows no leader, it starts an election.
+	NotLeader
+	// KeysNeeded means that the shard does not know the series of the items in Unknown.
+	KeysNeeded
+	// EditSince means that the log holds a saved edit after the request's LastEdit.
+	EditSince
+	// Busy means that the leader cannot take the entry yet, and should be asked again soon.
+	Busy
+	// Leading is a leader's answer to Locate.
+	Leading
+)
+
+// NoLeader is the Leader of a replica that knows none.
+const NoLeader = -1
+
+// A WriteReply answers a WriteRequest. Every reply sets Leader, Term and LastEdit.
+type WriteReply struct {
+	Outcome Outcome
+	// Leader is the number of the replica that leads in Term, as far as this one knows, or NoLeader.
+	Leader int
+	Term   uint64
+	// LastEdit is the index of the latest edit that this replica knows to be saved. It is never
+	// that of an unsaved one, since another leader could put a later edit at a lower index.
+	// While an edit is in its log but not yet saved, a leader makes requests wait, or answers Busy.
+	LastEdit uint64
+
+	// Unknown lists the indexes of items in rising order, for KeysNeeded.
+	Unknown []int
+	// Refusals are in the order of their items, for Saved.
+	Refusals []batch.Refusal
+	// Cutoff is the earliest time that the shard keeps, if any refusal is batch.Expired.
+	Cutoff int64
+}
+
+const (
+	replyHeaderBytes = 1 + 1 + 8 + 8 + 8 + 4
+	unknownBytes     = 4
+	refusalBytes     = 4 + 1 + 2 + 8
+)
+
+// Append appends the encoded reply to dst.
+func (r WriteReply) Append(dst []byte) []byte {
+	dst = append(dst, byte(r.Outcome), byte(int8(r.Leader)))
+	dst = le.AppendUint64(dst, r.Term)
+	dst = le.AppendUint64(dst, r.LastEdit)
+	dst = le.AppendUint64(dst, uint64(r.Cutoff))
+	dst = le.AppendUint32(dst, uint32(len(r.Unknown)))
+	for _, item := range r.Unknown {
+		dst = le.AppendUint32(dst, uint32(item))
+	}
+	for _, refusal := range r.Refusals {
+		dst = le.AppendUint32(dst, uint32(refusal.Item))
+		dst = append(dst, byte(refusal.Reason))
+		dst = le.AppendUint16(dst, uint16(refusal.Count)) // a run holds at most chunk.MaxSamples
+		dst = le.AppendUint64(dst, uint64(refusal.Time))
+	}
+	return dst
+}
+
+// ParseWriteReply reads what WriteReply.Append wrote.
+func ParseWriteReply(src []byte) (WriteReply, error) {
+	if len(src) < replyHeaderBytes {
+		return WriteReply{}, malformed("reply to a write")
+	}
+	r := WriteReply{
+		Outcome:  Outcome(src[0]),
+		Leader:   int(int8(src[1])),
+		Term:     le.Uint64(src[2:]),
+		LastEdit: le.Uint64(src[10:]),
+		Cutoff:   int64(le.Uint64(src[18:])),
+	}
+	unknown := int64(le.Uint32(src[26:]))
+	src = src[replyHeaderBytes:]
+	refusals := int64(len(src)) - unknown*unknownBytes
+	if r.Outcome < Saved || r.Outcome > Leading || r.Leader < NoLeader || r.Leader >= topology.Replicas ||
+		refusals < 0 || refusals%refusalBytes != 0 {
+		return WriteReply{}, malformed("reply to a write")
+	}
+	for range unknown {
+		r.Unknown = append(r.Unknown, int(le.Uint32(src)))
+		src = src[unknownBytes:]
+	}
+	for ; len(src) > 0; src = src[refusalBytes:] {
+		r.Refusals = append(r.Refusals, batch.Refusal{
+			Item:   int(le.Uint32(src)),
+			Reason: batch.Reason(src[4]),
+			Count:  int(le.Uint16(src[5:])),
+			Time:   int64(le.Uint64(src[7:])),
+		})
+	}
+	return r, nil
+}
 
 var le = binary.LittleEndian
 
 func malformed(what string) error { return fault.New(fault.BadRequest, "malformed %s", what) }
-
-// AppendWriteHeader begins a Write call, whose Ack may list maxConflicts conflicts.
-func AppendWriteHeader(dst []byte, maxConflicts int) []byte {
-	return le.AppendUint32(dst, uint32(maxConflicts))
-}
-
-// CutWriteHeader splits a Write call.
-func CutWriteHeader(request []byte) (maxConflicts int, batch []byte, err error) {
-	if len(request) < WriteHeaderBytes {
-		return 0, nil, malformed("write")
-	}
-	return int(le.Uint32(request)), request[WriteHeaderBytes:], nil
-}
-
-// AppendView appends view to dst.
-func AppendView(dst []byte, view quorum.View) []byte {
-	for _, epoch := range view {
-		dst = le.AppendUint64(dst, uint64(epoch))
-	}
-	return dst
-}
-
-// CutView splits a view off the front of src.
-func CutView(src []byte) (view quorum.View, rest []byte, err error) {
-	if len(src) < viewBytes {
-		return view, nil, malformed("view")
-	}
-	for i := range view {
-		view[i] = quorum.Epoch(le.Uint64(src[i*8:]))
-	}
-	return view, src[viewBytes:], nil
-}
-
-// A Conflict is a sample of a batch for which the replica holds another value.
-type Conflict struct {
-	Series int // the index in the batch
-	Time   int64
-	Held   uint64
-}
-
-// An Ack says that every sample of a batch is on the voter's disk, but for the conflicts.
-type Ack struct {
-	Voter     quorum.Voter
-	Conflicts []Conflict
-	// Omitted counts the conflicts beyond what the writer had room for.
-	Omitted int
-}
-
-// Append appends the encoded Ack to dst.
-func (a Ack) Append(dst []byte) []byte {
-	dst = AppendView(dst, a.Voter.View)
-	dst = le.AppendUint32(dst, uint32(a.Omitted))
-	for _, c := range a.Conflicts {
-		dst = le.AppendUint64(le.AppendUint64(le.AppendUint32(dst, uint32(c.Series)), uint64(c.Time)), c.Held)
-	}
-	return dst
-}
-
-// ParseAck reads what Ack.Append wrote.
-func ParseAck(src []byte) (Ack, error) {
-	if len(src) < ackHeaderBytes || (len(src)-ackHeaderBytes)%ConflictBytes != 0 {
-		return Ack{}, malformed("acknowledgement")
-	}
-	view, src, err := CutView(src)
-	if err != nil {
-		return Ack{}, err
-	}
-	ack := Ack{Voter: quorum.Voter{Present: true, View: view}, Omitted: int(le.Uint32(src))}
-	for src = src[4:]; len(src) > 0; src = src[ConflictBytes:] {
-		ack.Conflicts = append(ack.Conflicts, Conflict{int(le.Uint32(src)), int64(le.Uint64(src[4:])), le.Uint64(src[12:])})
-	}
-	return ack, nil
-}

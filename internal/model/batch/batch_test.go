@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"bytes"
 	"math"
 	"reflect"
 	"testing"
@@ -16,6 +17,11 @@ func samples(start, step int64, count int) (s chunk.Samples) {
 	return s
 }
 
+var (
+	key = series.Key("a\x00b\x00")
+	id  = series.NewHasher("cluster").ID(key)
+)
+
 func TestRoundTrip(t *testing.T) {
 	for _, want := range []chunk.Samples{
 		samples(series.MinTime, 1, 1), samples(series.MaxTime-14, 1, 15), samples(-5e8, 60_000, 20_000), samples(0, 1, 4000), samples(0, 3*chunk.Window, 20),
@@ -24,12 +30,12 @@ func TestRoundTrip(t *testing.T) {
 			got     chunk.Samples
 			decoder Decoder
 		)
-		for data := new(Encoder).Append(nil, series.Key("a\x00b\x00"), want); len(data) > 0; {
-			key, run, rest, err := Cut(data)
-			if err != nil || string(key) != "a\x00b\x00" {
-				t.Fatalf("%q: %v", key, err)
+		for data := new(Encoder).Append(nil, id, key, want); len(data) > 0; {
+			item, rest, err := Cut(data)
+			if err != nil || item.ID != id || bytes.Equal(item.Key, key) != (got.Len() == 0) {
+				t.Fatalf("after %d samples comes %+v: %v", got.Len(), item, err)
 			}
-			part, err := decoder.Decode(run)
+			part, err := decoder.Decode(item.Run)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -43,13 +49,14 @@ func TestRoundTrip(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	for _, count := range []int{1, 3, 100} {
-		f.Add(new(Encoder).Append(nil, series.Key("a\x00b\x00"), samples(1e12, 1000, count)))
+		f.Add(new(Encoder).Append(nil, id, key, samples(1e12, 1000, count)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, run, _, err := Cut(data)
+		item, _, err := Cut(data)
 		if err != nil {
 			return
 		}
+		run := item.Run
 		s, err := new(Decoder).Decode(run)
 		if time, value, ok := run.Single(); ok && (err != nil || s.Len() != 1 || s.Times[0] != time || math.Float64bits(s.Values[0]) != math.Float64bits(value)) {
 			t.Fatalf("Single and Decode disagree: %v", err)
