@@ -1,28 +1,49 @@
+// Package write takes samples and edits to the leaders of their shards. It runs on every
+// query server, and keeps nothing that must survive.
+//
+// A request of 2,000 series has two or three samples for each of 800 shards, and a call
+// and its syncs cost as much as a thousand samples. So calls are shared:
+//
+//	request ── split ──▶ a part for each shard ──▶ the shard's queue ──▶ a call to its leader
+//
+// An idle queue sends at once, and a busy one gathers the parts of many requests into one call.
+// A request is answered when its last part is saved, or when its first part fails.
 package write
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
-	"math"
 	"sync"
-	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (
-	// maxDeliveries bounds the parts of one write that are under way at once.
-	maxDeliveries = 64
-	// callBytes is the goroutine and bookkeeping of one call.
-	callBytes = 10 << 10
+	// Calls that are not full are paced, or they would use whatever CPU and syncs the cluster has.
+	// A server makes at most minCallRate of them a second, or shardCallRate for each shard if that is more.
+	minCallRate   = 2000
+	shardCallRate = 2.5
+	// probeRate bounds the repeated probes for leaders, a second. In an overloaded cluster
+	// every call is overdue, and probes must not add much to the load.
+	probeRate = 1000
+	// minCallBytes holds the largest item.
+	minCallBytes = 128 << 10
 )
+
+// Series is samples to write to one series. They may come in any order and repeat.
+type Series struct {
+	Key series.Key // must be valid
+	chunk.Samples
+}
 
 // Config is what a Coordinator needs.
 type Config struct {
@@ -32,122 +53,128 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// A Coordinator sends writes to their replicas. It is safe for concurrent use.
+// A Coordinator gathers writes by shard. It is safe for concurrent use.
 type Coordinator struct {
-	cfg      Config
-	order    order
-	backlog  *backlog
-	encoders sync.Pool
 	metrics
+	cfg    Config
+	hasher series.Hasher
+	// callBytes bounds a call's batch.
+	callBytes             int
+	queues                []*queue // by shard
+	callPacer, probePacer *rate.Limiter
+	encoders              sync.Pool // of *batch.Encoder
 
-	// Calls to a third replica outlive the writes that made them, but not the Coordinator.
-	ctx   context.Context
-	stop  context.CancelFunc
-	calls sync.WaitGroup
+	// A call serves many requests, so it ends with the Coordinator and not with any of them.
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
 }
 
 // New returns a Coordinator.
 func New(cfg Config) *Coordinator {
-	ctx, stop := context.WithCancel(context.Background())
-	return &Coordinator{cfg: cfg, backlog: newBacklog(cfg.Ledger), metrics: newMetrics(), ctx: ctx, stop: stop}
+	shards := cfg.Topology.Shards
+	c := &Coordinator{
+		metrics:    newMetrics(),
+		cfg:        cfg,
+		hasher:     series.NewHasher(cfg.Topology.Cluster),
+		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(cfg.Topology)/256))),
+		queues:     make([]*queue, shards),
+		callPacer:  rate.NewLimiter(rate.Limit(max(minCallRate, shardCallRate*float64(shards))), shards),
+		probePacer: rate.NewLimiter(probeRate, probeRate),
+	}
+	c.encoders.New = func() any { return new(batch.Encoder) }
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	for shard := range c.queues {
+		c.queues[shard] = newQueue(c, shard)
+	}
+	return c
 }
 
-// Close abandons the calls to third replicas. No Write may be running.
+// smallestBudget returns the least memory of any node, since both ends must hold a call.
+func smallestBudget(t *topology.Topology) int64 {
+	least := t.Nodes[0].Memory
+	for _, n := range t.Nodes {
+		least = min(least, n.Memory)
+	}
+	return least
+}
+
+// Close abandons the calls that no request waits for any more. No other method may be running.
 func (c *Coordinator) Close() {
 	c.stop()
-	c.calls.Wait()
+	c.workers.Wait()
 }
 
-// Write saves each sample of batch on two replicas, or refuses it for good. After
-// an error, samples may or may not be saved, and the caller should send them
-// again. Write neither changes batch nor keeps it.
-func (c *Coordinator) Write(ctx context.Context, batch []Series) (Result, error) {
-	return c.write(ctx, batch, 0, false)
+// Write saves each sample on two replicas, or refuses it for good. Of several values for one
+// series and time, the first is saved. After an error, samples may or may not be saved, and
+// the caller should send them again. Write neither changes samples nor keeps them.
+func (c *Coordinator) Write(ctx context.Context, samples []Series) (Result, error) {
+	return c.Save(ctx, wire.Samples, samples, 0)
 }
 
-// WritePrepaid is Write for a caller that has reserved prepaid bytes for it. Such
-// a write has had its turn, so if it needs more it waits, where Write fails at once.
-func (c *Coordinator) WritePrepaid(ctx context.Context, batch []Series, prepaid int64) (Result, error) {
-	return c.write(ctx, batch, prepaid, false)
+// Replace is like Write, but its values take the place of saved ones.
+func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, error) {
+	return c.Save(ctx, wire.Replace, samples, 0)
 }
 
-// Settle makes value the saved value of one sample on which the replicas disagree,
-// on an operator's word. It needs all three, and never replaces a value that two hold.
-func (c *Coordinator) Settle(ctx context.Context, key series.Key, t int64, value float64) error {
-	result, err := c.write(ctx, []Series{{key, chunk.Samples{Times: []int64{t}, Values: []float64{value}}}}, 0, true)
-	if err == nil && result.Refused > 0 {
-		return fault.New(fault.BadRequest, "%v", result.Refusals[0])
+// WritePrepaid is Save for samples.
+func (c *Coordinator) WritePrepaid(ctx context.Context, samples []Series, prepaid int64) (Result, error) {
+	return c.Save(ctx, wire.Samples, samples, prepaid)
+}
+
+// Save is Write or Replace, as kind says, for a caller that has reserved prepaid bytes for it.
+// Such a write has had its turn, so if it needs more it waits, where the others fail at once.
+func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, samples []Series, prepaid int64) (Result, error) {
+	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid}
+	defer memory.release()
+
+	r := newRequest(kind, samples)
+	err := c.split(r, memory)
+	if err == nil {
+		r.start()
+		err = r.wait(ctx)
 	}
-	return err
+	if err != nil {
+		c.failures.Inc()
+		return Result{}, err
+	}
+	c.saved.Add(float64(r.result.Saved))
+	c.refused.Add(float64(r.result.Refused))
+	return r.result, nil
 }
 
-func (c *Coordinator) write(ctx context.Context, batch []Series, prepaid int64, settle bool) (_ Result, err error) {
-	defer func() {
-		if err != nil {
-			c.failures.Inc()
+// Delete saves a deletion on every shard that it can reach. If it misses any, the error is
+// a fault.ShardUnavailable that lists them, and they may or may not have saved it.
+func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error {
+	payload, err := json.Marshal(deletion)
+	if err != nil {
+		return err
+	}
+	if len(payload) > minCallBytes {
+		return fault.New(fault.BadRequest, "the selectors take %d bytes, and a deletion's limit is %d; split it",
+			len(payload), minCallBytes)
+	}
+	requests := make([]*request, len(c.queues))
+	for shard, q := range c.queues {
+		r := newRequest(wire.Delete, nil)
+		r.parts = []part{{queue: q, request: r, data: payload}}
+		r.start()
+		requests[shard] = r
+	}
+
+	var missed []int
+	var cause error
+	for shard, r := range requests {
+		if err := r.wait(ctx); err != nil {
+			missed = append(missed, shard)
+			cause = err
 		}
-	}()
-	memory := &tab{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid}
-	defer memory.close()
-	if err := memory.charge(planBytes(batch)); err != nil {
-		return Result{}, err
 	}
-	p, err := newPlan(batch, c.cfg.Topology.Shards, c.oldest(), memory)
-	if err != nil {
-		return Result{}, err
+	if cause == nil || ctx.Err() != nil || fault.Is(cause, fault.BadRequest) {
+		return cause
 	}
-	p.settle = settle
-	parts := p.split(c.cfg.Topology.Shards)
-	if err := memory.charge(deliveryBytes(parts)); err != nil {
-		return Result{}, err
-	}
-
-	leave, err := c.order.await(ctx, p)
-	defer leave()
-	if err != nil {
-		return Result{}, err
-	}
-	if err := c.deliverAll(ctx, parts); err != nil {
-		return Result{}, err
-	}
-	result := p.finish()
-	c.saved.Add(float64(result.Saved))
-	c.refused.Add(float64(result.Refused))
-	return result, nil
-}
-
-// oldest returns the earliest time that the cluster keeps.
-func (c *Coordinator) oldest() int64 {
-	if c.cfg.Topology.Retention == 0 {
-		return math.MinInt64
-	}
-	return time.Now().Add(-c.cfg.Topology.Retention).UnixMilli()
-}
-
-// deliverAll starts no more parts once one has failed, but lets the others finish.
-func (c *Coordinator) deliverAll(ctx context.Context, parts []*part) error {
-	if len(parts) == 1 {
-		return c.deliver(ctx, parts[0])
-	}
-	group, failed := errgroup.WithContext(ctx)
-	group.SetLimit(maxDeliveries)
-	for _, p := range parts {
-		group.Go(func() error {
-			if err := failed.Err(); err != nil {
-				return err
-			}
-			return c.deliver(ctx, p)
-		})
-	}
-	return group.Wait()
-}
-
-// deliveryBytes bounds the memory of the parts that are under way at once.
-func deliveryBytes(parts []*part) int64 {
-	var total, largest int64
-	for _, p := range parts {
-		size := int64(p.bytes + (1+topology.Replicas)*callBytes)
-		total, largest = total+size, max(largest, size)
-	}
-	return min(total, maxDeliveries*largest)
+	failure := fault.New(fault.ShardUnavailable, "the deletion may have missed shards %v, so run it again: %v",
+		missed, cause)
+	failure.Shards = missed
+	return failure
 }

@@ -4,18 +4,19 @@ import "github.com/prometheus/client_golang/prometheus"
 
 // metrics makes a Coordinator a prometheus.Collector.
 type metrics struct {
-	saved, refused, failures, dropped prometheus.Counter
+	saved, refused, failures, calls, probes prometheus.Counter
 }
 
 func newMetrics() metrics {
 	counter := func(name, help string) prometheus.Counter {
-		return prometheus.NewCounter(prometheus.CounterOpts{Namespace: "sluice", Subsystem: "quorum", Name: name, Help: help})
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: "sluice_quorum_" + name, Help: help})
 	}
 	return metrics{
 		saved:    counter("saved_samples_total", "Samples saved on two replicas."),
 		refused:  counter("refused_samples_total", "Samples refused for good."),
 		failures: counter("failed_writes_total", "Writes that their client must send again."),
-		dropped:  counter("dropped_batches_total", "Batches that a slow third replica was left to get by repair."),
+		calls:    counter("calls_total", "Batches sent to shards' leaders, repeats included."),
+		probes:   counter("leader_probes_total", "Times that a replica was asked whether it leads."),
 	}
 }
 
@@ -24,7 +25,7 @@ func (m metrics) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCol
 
 // Collect implements prometheus.Collector.
 func (m metrics) Collect(ch chan<- prometheus.Metric) {
-	for _, counter := range []prometheus.Counter{m.saved, m.refused, m.failures, m.dropped} {
+	for _, counter := range []prometheus.Counter{m.saved, m.refused, m.failures, m.calls, m.probes} {
 		ch <- counter
 	}
 }

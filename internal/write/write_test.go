@@ -1,327 +1,257 @@
 package write
 
 import (
-	"bytes"
 	"context"
-	"fmt"
-	"log/slog"
+	"errors"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// replicas is a network of storage nodes that never restart. Package replica tests
-// the coordinator against real ones.
-type replicas struct {
-	*Coordinator
-	topology *topology.Topology
-	ledger   *flow.Ledger
-	// delay says how long a call takes to arrive.
-	delay func(to *topology.Node) time.Duration
-
-	mu   sync.Mutex
-	held map[*topology.Node]map[position]uint64
-}
-
-func newReplicas(tb testing.TB, shards int, memory int64) *replicas {
-	r := &replicas{
-		topology: topology.New(topology.Shape{Shards: shards, Tiers: []int{1}}), ledger: flow.NewLedger(memory),
-		held: map[*topology.Node]map[position]uint64{}, delay: func(*topology.Node) time.Duration { return time.Millisecond },
-	}
-	r.Coordinator = New(Config{r.topology, r, r.ledger, slog.New(slog.DiscardHandler)})
-	tb.Cleanup(func() {
-		if r.Close(); r.ledger.Reserved() != 0 {
-			tb.Errorf("%d bytes are still reserved", r.ledger.Reserved())
-		}
-	})
-	return r
-}
-
-func (r *replicas) Handle(string, transport.CallHandler) {}
-
-func (r *replicas) Call(ctx context.Context, to *topology.Node, method string, request []byte) (_ []byte, err error) {
-	select {
-	case <-time.After(r.delay(to)):
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	var room int
-	if method == wire.Write {
-		room, request, err = wire.CutWriteHeader(request)
-	} else {
-		_, request, err = wire.CutView(request)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.held[to] == nil {
-		r.held[to] = map[position]uint64{}
-	}
-	var ack wire.Ack
-	var decoder batch.Decoder
-	var previous series.Key
-	for place := -1; len(request) > 0 && err == nil; {
-		var key series.Key
-		var run batch.Run
-		if key, run, request, err = batch.Cut(request); err != nil {
-			return nil, err
-		}
-		if !bytes.Equal(key, previous) {
-			place, previous = place+1, key
-		}
-		if key.Shard(r.topology.Shards) != to.Shard {
-			panic("a series came to the wrong shard")
-		}
-		var samples chunk.Samples
-		samples, err = decoder.Decode(run)
-		for i, t := range samples.Times {
-			at, bits := position{string(key), t}, math.Float64bits(samples.Values[i])
-			switch held, found := r.held[to][at]; {
-			case !found || method == wire.Correct:
-				r.held[to][at] = bits
-			case held == bits:
-			case len(ack.Conflicts) < room:
-				ack.Conflicts = append(ack.Conflicts, wire.Conflict{Series: place, Time: t, Held: held})
-			default:
-				ack.Omitted++
-			}
-		}
-	}
-	return ack.Append(nil), err
-}
-
-// holding returns how many samples a replica of each shard holds, all together.
-func (r *replicas) holding(replica int) (n int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for node, held := range r.held {
-		if node.Replica == replica {
-			n += len(held)
-		}
-	}
-	return n
-}
-
-func named(name string) series.Key {
-	return series.AppendField(series.AppendField(nil, "__name__"), name)
-}
-
-// of returns a series with the given pairs of time and value.
-func of(name string, pairs ...float64) Series {
-	s := Series{Key: named(name)}
-	for i := 0; i < len(pairs); i += 2 {
-		s.Append(int64(pairs[i]), pairs[i+1])
-	}
-	return s
-}
-
-func grid(count, samples int, start, step int64, value float64) []Series {
-	batch := make([]Series, count)
-	for i := range batch {
-		batch[i].Key = named(fmt.Sprintf("%0120d", i))
-		for j := range int64(samples) {
-			batch[i].Append(start+j*step, value+float64(j%10))
-		}
-	}
-	return batch
-}
-
-func TestEverySampleIsSavedOrNamed(t *testing.T) {
-	reserved, _ := series.NewKey(series.Label{Name: "source", Value: "synthetic"})
-	for name, test := range map[string]struct {
-		before, batch  []Series
-		saved, refused int
-		names          string
-	}{
-		"nothing":               {batch: []Series{of("a")}},
-		"any order, repeated":   {batch: []Series{of("a", 3, 1, 1, 1, 3, 1), of("b", 1, 1), of("a", 2, 1, 1, 1)}, saved: 6},
-		"two values at once":    {batch: []Series{of("a", 1, 5), of("a", 1, 6)}, saved: 1, refused: 1, names: "with value 6: the value 5"},
-		"the second is saved":   {before: []Series{of("a", 1, 6)}, batch: []Series{of("a", 1, 5, 1, 6, 1, 5)}, saved: 1, refused: 2, names: "with value 5: the value 6"},
-		"minus zero is another": {before: []Series{of("a", 1, 0)}, batch: []Series{of("a", 1, math.Copysign(0, -1))}, refused: 1, names: "value -0"},
-		"generated series":      {batch: []Series{{reserved, of("", 1, 1).Samples}, of("a", 1, 1)}, saved: 1, refused: 1, names: "generated"},
-		"times out of range":    {batch: []Series{of("a", -1e15, 1, 0, 1, 1e18, 1)}, saved: 1, refused: 2, names: "milliseconds"},
-		"the reserved NaN":      {batch: []Series{of("a", 1, math.Float64frombits(series.ContestedNaN), 2, math.NaN())}, saved: 1, refused: 1, names: "reserved"},
-		"one long series":       {batch: grid(1, 3*partSamples, 0, 10, 1), saved: 3 * partSamples},
-		"a sample a day":        {batch: grid(1, 10_000, 0, chunk.Window, 1), saved: 10_000},
-		"all in conflict":       {before: grid(50, 1440, 0, 1, 1), batch: grid(51, 1440, 0, 1, 2), saved: 1440, refused: 50 * 1440, names: "and 71990 more"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				r := newReplicas(t, 3, flow.Capacity(64<<20))
-				if _, err := r.Write(t.Context(), test.before); err != nil {
-					t.Fatal(err)
-				}
-				sent := fmt.Sprint(test.batch)
-				result, err := r.Write(t.Context(), test.batch)
-				if err != nil || result.Saved != test.saved || result.Refused != test.refused || !strings.Contains(result.String(), test.names) {
-					t.Errorf("got %v, %v", result, err)
-				}
-				if fmt.Sprint(test.batch) != sent {
-					t.Error("the caller's batch was changed")
-				}
-			})
-		})
-	}
-}
-
-func TestAFrozenThirdCostsNeitherTimeNorUnboundedMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newReplicas(t, 2, flow.Capacity(64<<20))
-		r.delay = func(to *topology.Node) time.Duration {
-			return []time.Duration{time.Millisecond, 2 * time.Millisecond, 5 * time.Second}[to.Replica]
-		}
-		const writes, count = 300, 200
-		for i := range int64(writes) {
-			began := time.Now()
-			if _, err := r.Write(t.Context(), grid(count, 1, i, 1, 1)); err != nil || time.Since(began) != 2*time.Millisecond {
-				t.Fatalf("write %d took %v of simulated time: %v", i, time.Since(began), err)
-			}
-		}
-		if held := r.ledger.Reserved(); held == 0 || held > r.ledger.Limit(flow.Request)/4 {
-			t.Errorf("the backlog holds %d bytes", held)
-		}
-		time.Sleep(callTimeout)
-		if got := r.holding(2); got == 0 || got >= writes*count || r.ledger.Reserved() != 0 {
-			t.Errorf("the third got %d of %d samples, and %d bytes stay reserved", got, writes*count, r.ledger.Reserved())
-		}
-	})
-}
-
-func TestOverloadIsRefusedAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newReplicas(t, 2, flow.Capacity(64<<20))
-		r.delay = func(*topology.Node) time.Duration { return time.Hour }
-		errs := make(chan error)
-		for i := range int64(100) {
-			go func() {
-				_, err := r.Write(t.Context(), grid(2000, 1, i, 1, 1))
-				errs <- err
-			}()
-			synctest.Wait()
-		}
-		began, codes := time.Now(), map[fault.Code]int{}
-		for range 100 {
-			err := <-errs
-			if codes[fault.From(err).Code]++; fault.Is(err, fault.MemoryBudget) && time.Since(began) > 0 {
-				t.Errorf("a refusal came after %v", time.Since(began))
-			}
-		}
-		if len(codes) != 2 || codes[fault.MemoryBudget] == 0 || codes[fault.ShardUnavailable] == 0 {
-			t.Errorf("the writes ended in %v", codes)
-		}
-	})
-}
-
-func TestAPrepaidWriteWaitsOnlyForWhatItLacks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newReplicas(t, 2, flow.Capacity(64<<20))
-		others, _ := r.ledger.Reserve(flow.Request, r.ledger.Limit(flow.Request))
-		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 2<<20); err != nil {
-			t.Error(err)
-		}
-		time.AfterFunc(patience*3/2, others.Release)
-		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 600<<10); !fault.Is(err, fault.MemoryBudget) {
-			t.Errorf("with too little paid, got %v", err)
-		}
-		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 600<<10); err != nil {
-			t.Errorf("with memory freed in time, got %v", err)
-		}
-	})
-}
-
-// busyReplicas have no memory for calls until some time.
-type busyReplicas struct {
-	*replicas
-	until time.Time
-}
-
-func (b busyReplicas) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
-	if time.Now().Before(b.until) {
-		return nil, fault.New(fault.MemoryBudget, "full")
-	}
-	return b.replicas.Call(ctx, to, method, request)
-}
-
-func TestAWriteWaitsForReplicasThatAreOnlyBusy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newReplicas(t, 2, flow.Capacity(64<<20))
-		r.cfg.Network = busyReplicas{r, time.Now().Add(callTimeout * 3 / 2)}
-		if _, err := r.Write(t.Context(), grid(10, 1, 0, 1, 1)); !fault.Is(err, fault.ShardUnavailable) {
-			t.Errorf("the first write got %v", err)
-		}
-		if _, err := r.Write(t.Context(), grid(10, 1, 0, 1, 1)); err != nil {
-			t.Errorf("the second write got %v", err)
-		}
-	})
-}
-
-func TestAWriteToManyShardsFitsASmallServer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newReplicas(t, 800, flow.Capacity(64<<20))
-		if result, err := r.Write(t.Context(), grid(10_000, 1, 0, 1, 1)); err != nil || result.Saved != 10_000 {
-			t.Errorf("got %v, %v", result, err)
-		}
-	})
-}
-
-// With the third replica gone, two values that reached the others in opposite
-// orders could not be decided.
-func TestRacingWritersOfOneServerTakeTurns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newReplicas(t, 1, 64<<20)
+func TestLoneWriteLeavesAtOnce(t *testing.T) {
+	withCluster(t, 800, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
 		began := time.Now()
-		r.delay = func(to *topology.Node) time.Duration {
-			if early := time.Since(began) == 0; to.Replica == 2 {
-				return time.Hour
-			} else if early == (to.Replica == 0) {
-				return time.Millisecond
-			}
-			return 9 * time.Millisecond
+		f.mustSave(one(keyOf(1), 2, 1))
+		if took := time.Since(began); took != commitTime {
+			t.Errorf("it took %v, and the shard only %v", took, commitTime)
 		}
-		var writers sync.WaitGroup
-		for i := range 2 {
-			writers.Go(func() {
-				if result, err := r.Write(t.Context(), []Series{of("a", 1, float64(i))}); err != nil || result.Refused != i {
-					t.Errorf("writer %d: %v, %v", i, result, err)
-				}
-			})
-			time.Sleep(time.Microsecond)
-		}
-		writers.Wait()
 	})
 }
 
-type acknowledger struct{ wire.Network }
-
-func (acknowledger) Call(context.Context, *topology.Node, string, []byte) ([]byte, error) {
-	return wire.Ack{}.Append(nil), nil
+func TestRequestsShareCallsAndKeepTheirOwnRefusals(t *testing.T) {
+	const senders, each, shards = 100, 200, 50
+	withCluster(t, shards, func(f *fakeCluster) {
+		f.mustSave(scrape(0, senders*each, 1, 230.5)...)
+		var group sync.WaitGroup
+		for sender := range senders {
+			group.Go(func() {
+				// Each sender contradicts as many saved samples as its number.
+				samples := slices.Concat(scrape(sender*each, each, 2, 1), scrape(sender*each, sender, 1, 110))
+				result, err := f.Write(f.t.Context(), samples)
+				if err != nil || result.Saved != each || result.Refused != sender {
+					t.Errorf("sender %d: %v: %v", sender, result, err)
+				}
+				for _, r := range result.Refusals {
+					own := slices.ContainsFunc(samples[each:], func(s Series) bool { return slices.Equal(s.Key, r.Key) })
+					if !own || r.Time != 1 || r.Value != 110 || strings.Contains(r.String(), "230.5") {
+						t.Errorf("sender %d is told %v", sender, r)
+					}
+				}
+			})
+		}
+		group.Wait()
+		for i, s := range f.shards {
+			if s.entries > 5 {
+				t.Errorf("shard %d got %d entries from %d requests", i, s.entries, senders)
+			}
+		}
+	})
 }
 
-// BenchmarkWrite measures the coordinator alone, against replicas that answer at once.
-func BenchmarkWrite(b *testing.B) {
-	for _, shape := range []struct{ shards, series, samples int }{{2, 2000, 1}, {2, 100, 1440}, {800, 2000, 1}} {
-		b.Run(fmt.Sprintf("shards=%d/series=%d/samples=%d", shape.shards, shape.series, shape.samples), func(b *testing.B) {
-			r := newReplicas(b, shape.shards, 1<<30)
-			r.cfg.Network = acknowledger{}
-			batch := grid(shape.series, shape.samples, 0, 60_000, 1)
-			b.ReportAllocs()
-			for b.Loop() {
-				if _, err := r.Write(b.Context(), batch); err != nil {
-					b.Fatal(err)
+func TestKeysTravelOnlyForNewSeries(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(scrape(0, 1000, 1, 1)...)
+		f.shards[0].bytes = 0
+		f.mustSave(scrape(1, 1000, 2, 1)...)
+		if _, ok := f.held(keyOf(1000), 2); !ok || f.shards[0].bytes > 2*1000*liveItemBytes {
+			t.Errorf("%d bytes were sent, and the new series is saved: %v", f.shards[0].bytes, ok)
+		}
+	})
+}
+
+// Requests of any shape, larger than a call too, end as if their samples had been sent one by one.
+func TestAgainstAModel(t *testing.T) {
+	for seed := range uint64(8) {
+		withCluster(t, 3, func(f *fakeCluster) {
+			const cutoff = -chunk.Window
+			random := rand.New(rand.NewPCG(seed, 0))
+			for _, s := range f.shards {
+				s.cutoff = cutoff
+			}
+			type place struct {
+				series int
+				time   int64
+			}
+			model := map[place]float64{}
+			for range 4 {
+				var samples []Series
+				var want Result
+				for range random.IntN(5000) {
+					n := random.IntN(3000)
+					s := Series{Key: keyOf(n)}
+					for range 1 + random.IntN(2)*random.IntN(40) {
+						at, value := place{n, (random.Int64N(100) - 50) * chunk.Window / 30}, float64(random.IntN(2))
+						s.Append(at.time, value)
+						switch held, ok := model[at]; {
+						case at.time < cutoff:
+							want.Refused++
+							want.Expired++
+						case ok && held != value:
+							want.Refused++
+						default:
+							model[at] = value
+							want.Saved++
+						}
+					}
+					samples = append(samples, s)
+				}
+				got, err := f.Write(f.t.Context(), samples)
+				if err != nil || got.Saved != want.Saved || got.Refused != want.Refused ||
+					got.Expired != want.Expired || got.Expired > 0 && got.Cutoff != cutoff {
+					t.Fatalf("seed %d: got %v, want %v: %v", seed, got, want, err)
 				}
 			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*shape.series*shape.samples), "ns/sample")
+			for at, want := range model {
+				if got, ok := f.held(keyOf(at.series), at.time); !ok || got != want {
+					t.Fatalf("seed %d: %+v holds %v, want %v", seed, at, got, want)
+				}
+			}
 		})
 	}
+}
+
+func TestRefusesWhatNoShardCouldSave(t *testing.T) {
+	withCluster(t, 2, func(f *fakeCluster) {
+		mixed := one(keyOf(1), series.MaxTime+1, 1)
+		mixed.Append(5, math.Float64frombits(series.ContestedNaN))
+		mixed.Append(6, 1)
+		result, err := f.Write(f.t.Context(), []Series{mixed, one(series.Key("source\x00synthetic\x00"), 1, 1), {Key: keyOf(2)}})
+		if err != nil || result.Saved != 1 || result.Refused != 3 {
+			t.Fatalf("%v: %v", result, err)
+		}
+		for _, reason := range []string{reasonTime, reasonContested, reasonReserved} {
+			if !strings.Contains(result.String(), reason) {
+				t.Errorf("%q lacks %q", result, reason)
+			}
+		}
+	})
+}
+
+func TestFindsTheSuccessorOfAFrozenLeader(t *testing.T) {
+	const election = 400 * time.Millisecond
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
+		f.change(0, func(s *fakeShard) { s.frozen[0] = true })
+		time.AfterFunc(election, func() { f.change(0, func(s *fakeShard) { s.leader, s.term = 2, 2 }) })
+		began := time.Now()
+		f.mustSave(one(keyOf(1), 2, 1))
+		if took := time.Since(began); took > election+maxPause+2*commitTime {
+			t.Errorf("the write took %v", took)
+		}
+	})
+}
+
+// loseReply makes the next call take effect, runs then, and loses the reply.
+func (f *fakeCluster) loseReply(then func(*fakeShard)) {
+	f.intercept = func(_ context.Context, to *topology.Node, answer func() []byte) ([]byte, error) {
+		answer()
+		f.change(to.Shard, func(s *fakeShard) {
+			f.intercept = nil
+			then(s)
+		})
+		return nil, fault.New(fault.Unavailable, "the link broke")
+	}
+}
+
+func TestRetryDoesNotUndoADeletion(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
+		f.loseReply(func(*fakeShard) {})
+		f.mustSave(one(keyOf(1), 2, 1))
+
+		f.loseReply((*fakeShard).deleteAll)
+		_, err := f.Write(f.t.Context(), []Series{one(keyOf(1), 3, 1)})
+		if _, back := f.held(keyOf(1), 3); back || !fault.Is(err, fault.Unavailable) {
+			t.Errorf("the deleted sample is back: %v; the error is %v", back, err)
+		}
+
+		// An edit that came before the write is no reason to fail it.
+		f.change(0, (*fakeShard).deleteAll)
+		f.mustSave(one(keyOf(1), 3, 1))
+	})
+}
+
+func TestReplaceAndDelete(t *testing.T) {
+	withCluster(t, 4, func(f *fakeCluster) {
+		f.mustSave(scrape(0, 5000, 1, 1)...)
+		if result, err := f.Replace(f.t.Context(), scrape(0, 9000, 1, 2)); err != nil || result.Saved != 9000 {
+			t.Fatalf("%v: %v", result, err)
+		}
+		if got, _ := f.held(keyOf(7), 1); got != 2 {
+			t.Errorf("after the replacement the value is %v", got)
+		}
+
+		f.loseReply(func(*fakeShard) {})
+		f.change(2, func(s *fakeShard) { s.frozen = [3]bool{true, true, true} })
+		err := f.Delete(f.t.Context(), wire.Deletion{})
+		if !fault.Is(err, fault.ShardUnavailable) || !slices.Equal(fault.From(err).Shards, []int{2}) {
+			t.Errorf("a deletion that missed shard 2 gave %v", err)
+		}
+		for i, s := range f.shards {
+			if (len(s.values) == 0) != (i != 2) {
+				t.Errorf("shard %d has %d series", i, len(s.values))
+			}
+		}
+	})
+}
+
+func TestShardWithoutQuorumHoldsUpNoOther(t *testing.T) {
+	withCluster(t, 8, func(f *fakeCluster) {
+		f.mustSave(scrape(0, 100, 1, 1)...)
+		f.change(3, func(s *fakeShard) { s.leader, s.frozen = wire.NoLeader, [3]bool{true, true, false} })
+		timed := func(samples ...Series) (time.Duration, error) {
+			began := time.Now()
+			_, err := f.Write(f.t.Context(), samples)
+			return time.Since(began), err
+		}
+
+		var group sync.WaitGroup
+		for second := range 30 {
+			group.Go(func() {
+				limit := 2 * shedEvery
+				if second < int(patience/time.Second) {
+					limit += patience
+				}
+				took, err := timed(scrape(0, 100, 2, 1)...)
+				if took > limit || !fault.Is(err, fault.ShardUnavailable) || !strings.Contains(err.Error(), "shard 3") {
+					t.Errorf("a wide write in second %d took %v: %v", second, took, err)
+				}
+			})
+			if took, err := timed(one(f.keyIn(4), 2, 1)); err != nil || took > 2*commitTime {
+				t.Errorf("a write to another shard took %v: %v", took, err)
+			}
+			time.Sleep(time.Second)
+		}
+		group.Wait()
+
+		f.change(3, func(s *fakeShard) { s.leader, s.term = 2, 2 })
+		f.mustSave(scrape(0, 100, 2, 1)...)
+	})
+}
+
+func TestCancelledWriteLeavesTheQueue(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		var group sync.WaitGroup
+		group.Go(func() { f.mustSave(one(keyOf(1), 1, 1)) })
+		time.Sleep(time.Millisecond)
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Millisecond)
+		defer cancel()
+		_, err := f.Write(ctx, []Series{one(keyOf(2), 1, 1)})
+		group.Wait()
+		time.Sleep(time.Second)
+		if _, saved := f.held(keyOf(2), 1); saved || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("it was sent: %v; the error is %v", saved, err)
+		}
+	})
 }

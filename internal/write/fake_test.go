@@ -1,0 +1,228 @@
+package write
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A fakeCluster answers a Coordinator's calls as shards that never lose anything.
+type fakeCluster struct {
+	*Coordinator
+	t      testing.TB
+	ledger *flow.Ledger
+
+	mu     sync.Mutex
+	shards []*fakeShard
+	// intercept, if set, runs without the lock around each call that could append.
+	intercept func(ctx context.Context, to *topology.Node, answer func() []byte) ([]byte, error)
+}
+
+type fakeShard struct {
+	leader         int
+	term, lastEdit uint64
+	cutoff         int64
+	frozen         [topology.Replicas]bool
+
+	values         map[series.ID]map[int64]uint64
+	entries, bytes int
+}
+
+const commitTime = 5 * time.Millisecond
+
+// withCluster runs test on a fake clock, and checks that nothing stays reserved.
+func withCluster(t *testing.T, shards int, test func(*fakeCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeCluster(t, shards)
+		test(f)
+		f.Close()
+		if held := f.ledger.Reserved(); held != 0 {
+			t.Errorf("%d bytes stay reserved", held)
+		}
+	})
+}
+
+func newFakeCluster(t testing.TB, shards int) *fakeCluster {
+	top := topology.New(topology.Shape{Shards: shards, Tiers: []int{1}})
+	f := &fakeCluster{t: t, ledger: flow.NewLedger(1 << 30)}
+	for shard := range shards {
+		f.shards = append(f.shards, &fakeShard{
+			leader: shard % topology.Replicas, term: 1, cutoff: series.MinTime, values: map[series.ID]map[int64]uint64{},
+		})
+	}
+	f.Coordinator = New(Config{Topology: top, Network: f, Ledger: f.ledger, Log: slog.New(slog.DiscardHandler)})
+	return f
+}
+
+func (f *fakeCluster) change(shard int, do func(*fakeShard)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	do(f.shards[shard])
+}
+
+func (f *fakeCluster) Handle(string, transport.CallHandler) {}
+
+func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, encoded []byte) ([]byte, error) {
+	request, err := wire.ParseWriteRequest(encoded)
+	if err != nil || len(request.Payload) > f.callBytes {
+		f.t.Errorf("a request of %d bytes: %v", len(encoded), err)
+		return nil, fault.New(fault.BadRequest, "malformed")
+	}
+	f.mu.Lock()
+	frozen, intercept := f.shards[to.Shard].frozen[to.Replica], f.intercept
+	f.mu.Unlock()
+	if frozen {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	answer := func() []byte {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		s := f.shards[to.Shard]
+		reply := f.answer(s, to.Replica, request)
+		reply.Leader, reply.Term, reply.LastEdit, reply.Cutoff = s.leader, s.term, s.lastEdit, s.cutoff
+		return reply.Append(nil)
+	}
+	if request.Kind == wire.Locate {
+		return answer(), nil
+	}
+	if intercept != nil {
+		return intercept(ctx, to, answer)
+	}
+	time.Sleep(commitTime)
+	return answer(), nil
+}
+
+func (f *fakeCluster) answer(s *fakeShard, replica int, request wire.WriteRequest) wire.WriteReply {
+	s.bytes += len(request.Payload)
+	switch {
+	case replica != s.leader:
+		return wire.WriteReply{Outcome: wire.NotLeader}
+	case request.Kind == wire.Locate:
+		return wire.WriteReply{Outcome: wire.Leading}
+	case request.LastEdit < s.lastEdit:
+		return wire.WriteReply{Outcome: wire.EditSince}
+	case request.Kind == wire.Delete:
+		s.deleteAll()
+		return wire.WriteReply{Outcome: wire.Saved}
+	}
+	items, unknown := f.parse(s, request.Payload)
+	if len(unknown) > 0 {
+		return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}
+	}
+	s.entries++
+	if request.Kind == wire.Replace {
+		s.lastEdit++
+	}
+	reply := wire.WriteReply{Outcome: wire.Saved}
+	for i, item := range items {
+		samples, err := new(batch.Decoder).Decode(item.Run)
+		if err != nil {
+			f.t.Errorf("item %d: %v", i, err)
+		}
+		reply.Refusals = append(reply.Refusals, s.apply(i, item.ID, samples, request.Kind)...)
+	}
+	return reply
+}
+
+func (f *fakeCluster) parse(s *fakeShard, payload []byte) (items []batch.Item, unknown []int) {
+	keyed := map[series.ID]bool{}
+	for len(payload) > 0 {
+		item, rest, err := batch.Cut(payload)
+		if err != nil || len(item.Key) > 0 && f.hasher.ID(item.Key) != item.ID {
+			f.t.Errorf("item %d is wrong: %v", len(items), err)
+		}
+		keyed[item.ID] = keyed[item.ID] || len(item.Key) > 0
+		if s.values[item.ID] == nil && !keyed[item.ID] {
+			unknown = append(unknown, len(items))
+		}
+		items, payload = append(items, item), rest
+	}
+	return items, unknown
+}
+
+func (s *fakeShard) apply(item int, id series.ID, samples chunk.Samples, kind wire.Kind) (refusals []batch.Refusal) {
+	if s.values[id] == nil {
+		s.values[id] = map[int64]uint64{}
+	}
+	refuse := func(reason batch.Reason, t int64) {
+		if len(refusals) == 0 || refusals[len(refusals)-1].Reason != reason {
+			refusals = append(refusals, batch.Refusal{Item: item, Reason: reason, Time: t})
+		}
+		refusals[len(refusals)-1].Count++
+	}
+	for i, t := range samples.Times {
+		bits := math.Float64bits(samples.Values[i])
+		switch held, ok := s.values[id][t]; {
+		case t < s.cutoff:
+			refuse(batch.Expired, t)
+		case !ok || kind == wire.Replace:
+			s.values[id][t] = bits
+		case held != bits:
+			refuse(batch.Conflict, t)
+		}
+	}
+	return refusals
+}
+
+func (s *fakeShard) deleteAll() {
+	s.lastEdit++
+	clear(s.values)
+}
+
+// held returns what the cluster has for a series and time.
+func (f *fakeCluster) held(key series.Key, t int64) (value float64, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	bits, ok := f.shards[key.Shard(len(f.shards))].values[f.hasher.ID(key)][t]
+	return math.Float64frombits(bits), ok
+}
+
+// mustSave writes samples, and expects none to be refused.
+func (f *fakeCluster) mustSave(samples ...Series) {
+	f.t.Helper()
+	result, err := f.Write(f.t.Context(), samples)
+	if err != nil || result.Refused > 0 {
+		f.t.Errorf("%v: %v", result, err)
+	}
+}
+
+func keyOf(n int) series.Key {
+	return series.Key(fmt.Sprintf("__name__\x00volts\x00feeder\x00%0130d\x00", n))
+}
+
+// keyIn returns the key of some series of a shard.
+func (f *fakeCluster) keyIn(shard int) series.Key {
+	n := 0
+	for keyOf(n).Shard(len(f.shards)) != shard {
+		n++
+	}
+	return keyOf(n)
+}
+
+func one(key series.Key, t int64, value float64) Series {
+	return Series{Key: key, Samples: chunk.Samples{Times: []int64{t}, Values: []float64{value}}}
+}
+
+// scrape returns one sample for each of count series.
+func scrape(first, count int, t int64, value float64) []Series {
+	all := make([]Series, count)
+	for i := range all {
+		all[i] = one(keyOf(first+i), t, value)
+	}
+	return all
+}
