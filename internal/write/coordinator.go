@@ -3,9 +3,7 @@ package write
 import (
 	"context"
 	"log/slog"
-	"math"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -92,7 +90,7 @@ func (c *Coordinator) write(ctx context.Context, batch []Series, prepaid int64, 
 	if err := memory.charge(planBytes(batch)); err != nil {
 		return Result{}, err
 	}
-	p, err := newPlan(batch, c.cfg.Topology.Shards, c.oldest(), memory)
+	p, err := newPlan(batch, c.cfg.Topology.Shards, memory)
 	if err != nil {
 		return Result{}, err
 	}
@@ -114,14 +112,6 @@ func (c *Coordinator) write(ctx context.Context, batch []Series, prepaid int64, 
 	c.saved.Add(float64(result.Saved))
 	c.refused.Add(float64(result.Refused))
 	return result, nil
-}
-
-// oldest returns the earliest time that the cluster keeps.
-func (c *Coordinator) oldest() int64 {
-	if c.cfg.Topology.Retention == 0 {
-		return math.MinInt64
-	}
-	return time.Now().Add(-c.cfg.Topology.Retention).UnixMilli()
 }
 
 // deliverAll starts no more parts once one has failed, but lets the others finish.

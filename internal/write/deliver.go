@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -58,6 +59,7 @@ func (c *Coordinator) deliver(ctx context.Context, part *part) error {
 		Coordinator: c, part: part, nodes: c.cfg.Topology.Replicas(part.shard), began: time.Now(),
 		request: c.encode(wire.AppendWriteHeader(nil, fewConflicts), len(part.spans), part.series),
 		room:    fewConflicts, memory: c.cfg.Ledger.Empty(flow.Request),
+		tally:   tally{cutoff: series.MinTime},
 		replies: make(chan reply, quorum.Size),
 	}
 	defer d.finish()
@@ -183,14 +185,13 @@ func (d *delivery) conclude(ctx context.Context) (done bool, _ error) {
 		}
 		tied = tied || o.verdict == quorum.Tied
 	}
-	if len(disputes) == 0 {
-		return true, nil
+	if len(disputes) > 0 {
+		d.correct(ctx, disputes)
 	}
-	d.correct(ctx, disputes)
 	if tied {
 		return false, nil // the winner is saved only once two replicas acknowledge it
 	}
-	d.part.plan.record(d.part, disputes)
+	d.part.plan.record(d.part, d.tally.cutoff, disputes)
 	return true, nil
 }
 

@@ -3,7 +3,6 @@ package write
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -55,7 +54,6 @@ type plan struct {
 	repeats          []repeats
 	minTime, maxTime int64
 
-	oldest int64
 	total  int
 	settle bool
 
@@ -67,8 +65,8 @@ type plan struct {
 
 // newPlan sorts batch and refuses what can never be saved. Series that are already
 // in order, which is nearly all, share batch's memory.
-func newPlan(batch []Series, shards int, oldest int64, memory *tab) (*plan, error) {
-	p := &plan{entries: make([]entry, 0, len(batch)), oldest: max(oldest, series.MinTime), minTime: math.MaxInt64, maxTime: math.MinInt64}
+func newPlan(batch []Series, shards int, memory *tab) (*plan, error) {
+	p := &plan{entries: make([]entry, 0, len(batch)), minTime: math.MaxInt64, maxTime: math.MinInt64}
 	p.saved = map[position]quorum.Vote{}
 	p.index = newIndex(len(batch))
 	later := map[int][]chunk.Samples{}
@@ -105,7 +103,7 @@ func newPlan(batch []Series, shards int, oldest int64, memory *tab) (*plan, erro
 
 // tidy reports whether s can be sent as it is.
 func (p *plan) tidy(s chunk.Samples) bool {
-	previous := p.oldest - 1
+	previous := series.MinTime - 1
 	for i, t := range s.Times {
 		if t <= previous || math.Float64bits(s.Values[i]) == series.ContestedNaN {
 			return false
@@ -159,6 +157,8 @@ const (
 	reasonReserved  = `series with source="synthetic" are generated, and cannot be written`
 	reasonTime      = "the time is outside the years 1 to 9999; it must be in milliseconds"
 	reasonRetention = "the time is older than the cluster's retention"
+	// The writer may hold no read token, so it is not told the saved value.
+	reasonConflict  = "another value is already saved for this series and time"
 	reasonContested = "this NaN is reserved for replicas' own use"
 )
 
@@ -168,8 +168,6 @@ func (p *plan) screen(dst []sample, key series.Key, run chunk.Samples) []sample 
 		switch s := (sample{t, math.Float64bits(run.Values[i])}); {
 		case t < series.MinTime || t > series.MaxTime:
 			p.refuse(key, s, reasonTime)
-		case t < p.oldest:
-			p.refuse(key, s, reasonRetention)
 		case s.bits == series.ContestedNaN:
 			p.refuse(key, s, reasonContested)
 		default:
@@ -185,28 +183,40 @@ func (p *plan) refuse(key series.Key, s sample, reason string) {
 	}
 }
 
-// refuseUnlessSaved refuses s if another value is saved in its place.
+// refuseUnlessSaved refuses s if another value is saved in its place. No value is saved at an expired time.
 func (p *plan) refuseUnlessSaved(key series.Key, s sample, saved quorum.Vote) {
-	if s.bits == saved.Bits {
-		return
+	switch {
+	case !saved.Held:
+		p.result.Expired++
+		p.refuse(key, s, reasonRetention)
+	case s.bits != saved.Bits:
+		p.refuse(key, s, reasonConflict)
 	}
-	var reason string
-	if len(p.result.Refusals) < MaxRefusals {
-		reason = fmt.Sprintf("the value %v is already saved for this series and time", saved)
-	}
-	p.refuse(key, s, reason)
 }
 
-// record notes the disputes of a part that has been delivered.
-func (p *plan) record(from *part, disputes []outcome) {
+// record notes the fate of a delivered part's samples that lie before the shard's cutoff or are disputed.
+func (p *plan) record(from *part, cutoff int64, disputes []outcome) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, o := range disputes {
-		key := from.series(o.series).Key
-		p.refuseUnlessSaved(key, sample{o.time, o.own.Bits}, o.winner)
-		if at := (position{borrow(key), o.time}); p.saved[at].Held {
-			p.saved[at] = o.winner
+	for i := 0; i < len(from.spans) && p.minTime < cutoff; i++ {
+		s := from.series(i)
+		for j := 0; j < s.Len() && s.Times[j] < cutoff; j++ {
+			if p.result.Expired == 0 || cutoff > p.result.Cutoff {
+				p.result.Cutoff = cutoff
+			}
+			p.decide(s.Key, sample{s.Times[j], math.Float64bits(s.Values[j])}, quorum.Vote{})
 		}
+	}
+	for _, o := range disputes {
+		p.decide(from.series(o.series).Key, sample{o.time, o.own.Bits}, o.winner)
+	}
+}
+
+// decide records what is saved in the place of s, for s itself and for its repeats.
+func (p *plan) decide(key series.Key, s sample, saved quorum.Vote) {
+	p.refuseUnlessSaved(key, s, saved)
+	if at := (position{borrow(key), s.time}); p.saved[at].Held {
+		p.saved[at] = saved
 	}
 }
 

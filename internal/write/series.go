@@ -22,6 +22,10 @@ const MaxRefusals = 10
 // A Result accounts for every sample of a write: each is saved or refused for good.
 type Result struct {
 	Saved, Refused int
+	// Expired counts those of the refused that lie before their shard's retention
+	// cutoff. If there are any, Cutoff is the latest such cutoff.
+	Expired int
+	Cutoff  int64
 	// Refusals names the first few that were refused.
 	Refusals []Refusal
 }

@@ -22,11 +22,16 @@ type outcome struct {
 type tally struct {
 	voters    quorum.Voters
 	conflicts [quorum.Size][]wire.Conflict
+	// cutoff is the latest retention cutoff that any acknowledgement has named.
+	cutoff int64
 }
 
 func (t *tally) add(replica int, ack wire.Ack) {
 	slices.SortFunc(ack.Conflicts, compareConflicts)
 	t.voters[replica], t.conflicts[replica] = ack.Voter, ack.Conflicts
+	if ack.Voter.Present {
+		t.cutoff = max(t.cutoff, ack.Cutoff)
+	}
 }
 
 func compareConflicts(a, b wire.Conflict) int {
@@ -34,7 +39,7 @@ func compareConflicts(a, b wire.Conflict) int {
 }
 
 // disputes judges the samples that met a conflict anywhere, in the part's order.
-// Once the voters are quorate, all other samples are saved.
+// Once the voters are quorate, all other samples from the cutoff on are saved.
 func (t *tally) disputes(p *part) []outcome {
 	var outcomes []outcome
 	for rest := t.conflicts; ; {
@@ -56,6 +61,8 @@ func (t *tally) disputes(p *part) []outcome {
 			}
 		}
 		o.winner, o.verdict = t.voters.Decide(o.votes)
-		outcomes = append(outcomes, o)
+		if o.time >= t.cutoff {
+			outcomes = append(outcomes, o)
+		}
 	}
 }

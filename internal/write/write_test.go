@@ -146,8 +146,8 @@ func TestEverySampleIsSavedOrNamed(t *testing.T) {
 	}{
 		"nothing":               {batch: []Series{of("a")}},
 		"any order, repeated":   {batch: []Series{of("a", 3, 1, 1, 1, 3, 1), of("b", 1, 1), of("a", 2, 1, 1, 1)}, saved: 6},
-		"two values at once":    {batch: []Series{of("a", 1, 5), of("a", 1, 6)}, saved: 1, refused: 1, names: "with value 6: the value 5"},
-		"the second is saved":   {before: []Series{of("a", 1, 6)}, batch: []Series{of("a", 1, 5, 1, 6, 1, 5)}, saved: 1, refused: 2, names: "with value 5: the value 6"},
+		"two values at once":    {batch: []Series{of("a", 1, 5), of("a", 1, 6)}, saved: 1, refused: 1, names: "with value 6: another value"},
+		"the second is saved":   {before: []Series{of("a", 1, 6)}, batch: []Series{of("a", 1, 5, 1, 6, 1, 5)}, saved: 1, refused: 2, names: "with value 5: another value"},
 		"minus zero is another": {before: []Series{of("a", 1, 0)}, batch: []Series{of("a", 1, math.Copysign(0, -1))}, refused: 1, names: "value -0"},
 		"generated series":      {batch: []Series{{reserved, of("", 1, 1).Samples}, of("a", 1, 1)}, saved: 1, refused: 1, names: "generated"},
 		"times out of range":    {batch: []Series{of("a", -1e15, 1, 0, 1, 1e18, 1)}, saved: 1, refused: 2, names: "milliseconds"},

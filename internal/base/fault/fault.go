@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 )
 
 // A Code says what kind of failure an Error is.
@@ -34,6 +35,8 @@ type Error struct {
 	NeededBytes int64 `json:"needed_bytes,omitempty"`
 	// LimitBytes is the most that could be free. If more is needed, waiting won't help.
 	LimitBytes int64 `json:"limit_bytes,omitempty"`
+	// EarliestStart is the retention cutoff in milliseconds, for a BadRequest whose range begins before it.
+	EarliestStart *int64 `json:"earliest_start,omitempty"`
 	// Node is where the failure began, if that was not the node that reports it.
 	Node string `json:"node,omitempty"`
 }
@@ -48,6 +51,14 @@ func (e *Error) Error() string {
 // New returns an Error with a formatted message.
 func New(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// Expired returns the refusal of a read whose range begins before the retention cutoff.
+func Expired(cutoff int64) *Error {
+	earliest := time.UnixMilli(cutoff).UTC().Format(time.RFC3339)
+	err := New(BadRequest, "the range reaches into time that retention has deleted; the earliest start is %s", earliest)
+	err.EarliestStart = &cutoff
+	return err
 }
 
 // From returns the Error in err's chain. Any other error becomes Internal or Cancelled.

@@ -19,6 +19,14 @@ const Path = "/api/v1/write"
 // WrittenHeader says in a response how many samples were saved.
 const WrittenHeader = "X-Prometheus-Remote-Write-Samples-Written"
 
+// A response has these two headers if samples were refused because they lie before the retention cutoff.
+const (
+	// ExpiredHeader counts those samples.
+	ExpiredHeader = "X-Sluice-Samples-Expired"
+	// EarliestHeader is the cutoff, in milliseconds.
+	EarliestHeader = "X-Sluice-Earliest-Start"
+)
+
 // FullBytes is a good Size at which to send a request: it is large enough to be
 // efficient, and a server with the smallest budget takes several at once.
 const FullBytes = 1 << 20

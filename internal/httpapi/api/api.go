@@ -77,6 +77,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
 		mux.HandleFunc(method+" /api/v1/export/survey", s.serveSurvey)
 	}
 	mux.HandleFunc("POST /api/v1/export/stripe", s.serveStripe)
+	mux.HandleFunc("GET "+RetentionPath, s.serveRetention)
 }
 
 type metrics struct {

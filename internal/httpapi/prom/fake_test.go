@@ -17,6 +17,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -37,6 +38,8 @@ type fixture struct {
 	// Every query gets these records, and then ending.
 	records []stream.Record
 	ending  error
+	// cutoff, if not 0, fails the queries that start before it.
+	cutoff int64
 	// queries ends when an operator cancels them.
 	queries context.Context
 
@@ -79,6 +82,9 @@ func (f *fixture) openScripted(_ context.Context, req stream.Request, _ query.Cl
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.requests = append(f.requests, req)
+	if f.cutoff != 0 && req.Start < f.cutoff {
+		return nil, fault.Expired(f.cutoff)
+	}
 	f.held.Add(1)
 	return &scriptedResult{f, f.records, make(chan struct{}, 2)}, nil
 }

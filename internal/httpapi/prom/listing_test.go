@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
 
 	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -43,9 +42,6 @@ func TestListEnvelopes(t *testing.T) {
 	if req := f.lastRequest(); req.Content != stream.Keys || len(req.Selectors) != 2 || req.Start != 1500 || req.End != series.MaxTime {
 		t.Errorf("got %+v", req)
 	}
-
-	f.retention = time.Hour
-	f.get("/api/v1/series?match[]=a&end=100").expect(t, 200, `{"data":[],"status":"success"}`)
 }
 
 func TestListRefusals(t *testing.T) {

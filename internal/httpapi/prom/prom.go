@@ -6,7 +6,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -41,19 +40,18 @@ func Register(mux *http.ServeMux, cfg Config) {
 type saveFunc func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error)
 
 type server struct {
-	open      api.Opener
-	save      saveFunc
-	ledger    *flow.Ledger
-	shards    int
-	retention time.Duration
-	log       *slog.Logger
-	requests  *prometheus.CounterVec
-	batches   batchPool
+	open     api.Opener
+	save     saveFunc
+	ledger   *flow.Ledger
+	shards   int
+	log      *slog.Logger
+	requests *prometheus.CounterVec
+	batches  batchPool
 }
 
 func newServer(cfg Config, open api.Opener, save saveFunc) *server {
 	return &server{
-		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, retention: cfg.Topology.Retention, log: cfg.Log,
+		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, log: cfg.Log,
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",
 			Help: "Requests to the Prometheus endpoints, by the status that they earned. A response that was cut counts with its failure's status.",
@@ -71,13 +69,11 @@ func (s *server) register(mux *http.ServeMux) {
 	}
 }
 
-// request returns the request for the part of a range that the cluster keeps. If
-// there is none, Start lies after End. Prometheus's clients ask for all time as a
-// matter of course, and have no use for an error about retention.
+// request returns the request for the part of a range in which samples can lie. If
+// there is none, Start lies after End.
 func (s *server) request(selectors []selector.Selector, start, end int64) stream.Request {
-	oldest := series.MinTime
-	if s.retention > 0 {
-		oldest = time.Now().Add(-s.retention).UnixMilli()
+	return stream.Request{
+		Selectors: selectors, Start: max(start, series.MinTime), End: min(end, series.MaxTime),
+		ShardWait: stream.DefaultShardWait,
 	}
-	return stream.Request{Selectors: selectors, Start: max(start, oldest), End: min(end, series.MaxTime), ShardWait: stream.DefaultShardWait}
 }

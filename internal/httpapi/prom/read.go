@@ -90,7 +90,9 @@ func (s *server) answer(ctx context.Context, address string, q readproto.Query, 
 	if req.Start > req.End {
 		return nil
 	}
-	result, err := s.open(ctx, req, query.Client{Address: address, Purpose: "remote read", Overhead: jobBytes})
+	// Prometheus's clients ask for all time as a matter of course, and have no use for an error about retention.
+	who := query.Client{Address: address, Purpose: "remote read", Overhead: jobBytes}
+	result, _, err := s.open.Unexpired(ctx, req, who)
 	if err != nil {
 		return err
 	}

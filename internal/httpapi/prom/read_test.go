@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
@@ -197,11 +196,10 @@ func TestReadIsClampedToWhatIsKept(t *testing.T) {
 	if req := f.lastRequest(); req.Start != series.MinTime || req.End != series.MaxTime || req.AllowPartial {
 		t.Errorf("got %+v", req)
 	}
-	f.retention = time.Hour
-	oldest := time.Now().Add(-time.Hour).UnixMilli()
+	f.cutoff = 86_400_000
 	f.readAll(streamed, 1).expect(t, 200, "")
-	if req := f.lastRequest(); req.Start < oldest || req.Start > time.Now().Add(-time.Hour).UnixMilli() {
-		t.Errorf("the start is %d, want %d", req.Start, oldest)
+	if req := f.lastRequest(); req.Start != f.cutoff {
+		t.Errorf("the start is %d, want %d", req.Start, f.cutoff)
 	}
 }
 

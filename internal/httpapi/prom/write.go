@@ -26,7 +26,10 @@ const (
 
 // A receipt is what has become of a write request so far.
 type receipt struct {
-	saved    int
+	saved int
+	// expired counts the samples that lay before a retention cutoff, and cutoff is the latest of those.
+	expired  int
+	cutoff   int64
 	refusals int
 	reasons  []string
 }
@@ -56,6 +59,10 @@ func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
 	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
 	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	if tally.expired > 0 {
+		w.Header().Set(writeproto.ExpiredHeader, strconv.Itoa(tally.expired))
+		w.Header().Set(writeproto.EarliestHeader, strconv.FormatInt(tally.cutoff, 10))
+	}
 	status := writeStatus(err)
 	s.conclude(w, r, "write", status, err)
 	if err == nil {
@@ -142,6 +149,10 @@ func (s *server) saveAll(ctx context.Context, decoder *writeproto.Decoder, b *ba
 			return err
 		}
 		tally.saved += result.Saved
+		if result.Expired > 0 && (tally.expired == 0 || result.Cutoff > tally.cutoff) {
+			tally.cutoff = result.Cutoff
+		}
+		tally.expired += result.Expired
 		if result.Refused > 0 {
 			tally.refuse(errors.New(result.String()))
 		}

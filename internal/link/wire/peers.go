@@ -19,6 +19,8 @@ type Greeting struct {
 	Away [quorum.Size]bool `json:"away"`
 	// Horizon is the time before which retention has deleted the sender's samples.
 	Horizon int64 `json:"horizon"`
+	// Due is the cutoff that the sender's own clock and retention setting call for.
+	Due int64 `json:"due"`
 	// Digest describes all that it holds.
 	Digest digest.Digest `json:"digest"`
 }

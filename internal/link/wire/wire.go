@@ -14,10 +14,10 @@ import (
 
 // The calls. A change of encoding needs a new name.
 const (
-	Write    = "replica.write"    // AppendWriteHeader and a batch → Ack
+	Write    = "replica.write2"   // AppendWriteHeader and a batch → Ack
 	Correct  = "replica.correct"  // AppendView and a batch → nothing
 	Settle   = "replica.settle"   // SettleRequest → nothing
-	Hello    = "replica.hello"    // Greeting → Greeting
+	Hello    = "replica.hello2"   // Greeting → Greeting
 	Digests  = "replica.digests"  // DigestsRequest → AppendCells
 	Read     = "replica.read"     // ReadRequest → Page
 	Peek     = "replica.peek"     // PeekRequest → quorum.Vote

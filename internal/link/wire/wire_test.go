@@ -11,7 +11,7 @@ import (
 
 func FuzzAck(f *testing.F) {
 	f.Add(Ack{}.Append(nil))
-	f.Add(Ack{quorum.Voter{View: quorum.View{1, 2, 3}}, []Conflict{{1, -2, 3}}, 4}.Append(nil))
+	f.Add(Ack{quorum.Voter{View: quorum.View{1, 2, 3}}, []Conflict{{1, -2, 3}}, 4, -5}.Append(nil))
 	f.Add([]byte("short"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if ack, err := ParseAck(encoded); err == nil && !bytes.Equal(ack.Append(nil), encoded) {

@@ -12,7 +12,7 @@ const (
 	WriteHeaderBytes = 4
 	ConflictBytes    = 4 + 8 + 8
 	viewBytes        = quorum.Size * 8
-	ackHeaderBytes   = viewBytes + 4
+	ackHeaderBytes   = viewBytes + 4 + 8
 )
 
 var le = binary.LittleEndian
@@ -58,18 +58,21 @@ type Conflict struct {
 	Held   uint64
 }
 
-// An Ack says that every sample of a batch is on the voter's disk, but for the conflicts.
+// An Ack says that every sample of a batch is on the voter's disk, but for the conflicts and the expired.
 type Ack struct {
 	Voter     quorum.Voter
 	Conflicts []Conflict
 	// Omitted counts the conflicts beyond what the writer had room for.
 	Omitted int
+	// Cutoff is the replica's retention cutoff. It has not stored the samples before that.
+	Cutoff int64
 }
 
 // Append appends the encoded Ack to dst.
 func (a Ack) Append(dst []byte) []byte {
 	dst = AppendView(dst, a.Voter.View)
 	dst = le.AppendUint32(dst, uint32(a.Omitted))
+	dst = le.AppendUint64(dst, uint64(a.Cutoff))
 	for _, c := range a.Conflicts {
 		dst = le.AppendUint64(le.AppendUint64(le.AppendUint32(dst, uint32(c.Series)), uint64(c.Time)), c.Held)
 	}
@@ -86,7 +89,8 @@ func ParseAck(src []byte) (Ack, error) {
 		return Ack{}, err
 	}
 	ack := Ack{Voter: quorum.Voter{Present: true, View: view}, Omitted: int(le.Uint32(src))}
-	for src = src[4:]; len(src) > 0; src = src[ConflictBytes:] {
+	ack.Cutoff = int64(le.Uint64(src[4:]))
+	for src = src[12:]; len(src) > 0; src = src[ConflictBytes:] {
 		ack.Conflicts = append(ack.Conflicts, Conflict{int(le.Uint32(src)), int64(le.Uint64(src[4:])), le.Uint64(src[12:])})
 	}
 	return ack, nil

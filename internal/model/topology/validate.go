@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -20,6 +21,9 @@ const (
 	// MinMemory is the smallest budget of a node.
 	MinMemory = 64 << 20
 
+	// MinRetention is the shortest retention period. Whole days are deleted, so a shorter one is a typing error.
+	MinRetention = 24 * time.Hour
+
 	maxNameBytes = 63
 )
 
@@ -32,8 +36,9 @@ func (t *Topology) Validate() error {
 		return fmt.Errorf(`"shards" is %d, but must be from 1 to %d`, t.Shards, MaxShards)
 	case t.Synthetic.Series < 0 || t.Synthetic.Series > MaxSyntheticSeries:
 		return fmt.Errorf("the number of synthetic series is %d, but must be from 0 to %d", t.Synthetic.Series, MaxSyntheticSeries)
-	case t.Retention < 0:
-		return fmt.Errorf(`"retention" is %v, but must not be negative`, t.Retention)
+	case t.Retention != 0 && t.Retention < MinRetention:
+		return fmt.Errorf(`"retention" is %v, but must be at least 1d, or 0 to keep all; "m" is minutes, so write `+
+			`months as days, such as 180d`, t.Retention)
 	}
 	for i, n := range t.Nodes {
 		if n == nil || !isName(n.Name) {

@@ -128,7 +128,7 @@ func (r *Replica) mount() error {
 func (r *Replica) openDisk() (_ *standing, err error) {
 	d := &disk{onDamage: r.noteDamage}
 	d.Store, err = store.Open(r.path(storeDir), identity(r.cfg.Topology, r.cfg.Self), store.Options{
-		FS: r.cfg.fs, Memory: r.cfg.StoreBytes, Retention: r.cfg.Topology.Retention, Log: r.cfg.Log,
+		FS: r.cfg.fs, Memory: r.cfg.StoreBytes, Log: r.cfg.Log,
 		OnCorrupt: func(err error) { _ = d.check(err) },
 	})
 	if err != nil {

@@ -367,11 +367,11 @@ func TestAFullDiskRefusesWritesAndGoesOnReading(t *testing.T) {
 }
 
 func TestRetentionIsNeverSilent(t *testing.T) {
-	inShard(t, options{retention: 5 * time.Minute, repair: time.Minute}, func(s *shard) {
+	inShard(t, options{retention: 24 * time.Hour, repair: time.Minute}, func(s *shard) {
 		early := point{"x", chunk.WindowStart(time.Now().UnixMilli()) - 1} // simulated time begins at a midnight
 		s.save(early.with(1))
 		old := s.backup(A)
-		time.Sleep(30 * time.Minute)
+		time.Sleep(24*time.Hour + time.Minute)
 		late := point{"x", time.Now().UnixMilli()}
 		s.save(late.with(1))
 		if result, err := s.writers[0].Write(s.t.Context(), []write.Series{early.with(1)}); err != nil || !strings.Contains(result.String(), "retention") {

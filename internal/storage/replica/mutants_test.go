@@ -16,17 +16,17 @@ var mutants = flag.Bool("mutants", false, "run the simulation on broken copies o
 func TestSimulationCatchesMutants(t *testing.T) {
 	// Each is a file, and pairs of its text and what replaces it.
 	for name, m := range map[string][]string{
-		"no quorum": {"quorum/ballot.go",
+		"no quorum": {"../../model/quorum/ballot.go",
 			"return v.Agree(0, 1) || v.Agree(1, 2) || v.Agree(2, 0)", "return v[0].Present || v[1].Present || v[2].Present"},
 		"no catch-up": {"recover.go",
 			"}, c.plan.Copy, c.answers, nil)", "}, nil, c.answers, nil)"},
 		"no fsync": {"../store/wal/wal.go",
 			"if err := l.file.SyncData(); err != nil {", "if err := error(nil); err != nil {"},
-		"no incarnations in acknowledgements": {"quorum/ballot.go",
+		"no incarnations in acknowledgements": {"../../model/quorum/ballot.go",
 			" && v[i].View[i] == v[j].View[i] && v[i].View[j] == v[j].View[j]", ""},
-		"a copy is a vote": {"quorum/recovery.go",
+		"a copy is a vote": {"../../model/quorum/recovery.go",
 			"return Contested()", "return a"},
-		"an old disk is trusted": {"quorum/recovery.go",
+		"an old disk is trusted": {"../../model/quorum/recovery.go",
 			"case own.Held && memory != Nothing,", "case own.Held,"},
 		"a cover before the fsync": {"peers.go",
 			"err = d.Sync(ctx)", ""},

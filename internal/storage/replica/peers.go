@@ -88,6 +88,7 @@ func (r *Replica) hello(from *topology.Node, g wire.Greeting) (wire.Greeting, er
 	if err != nil {
 		return wire.Greeting{}, err
 	}
+	r.advanceCutoff(from.Replica, &g)
 	if news := r.contacts.hear(from.Replica, &g, time.Now()); news || s.View != before.View {
 		r.rouse()
 	}
@@ -96,6 +97,7 @@ func (r *Replica) hello(from *topology.Node, g wire.Greeting) (wire.Greeting, er
 
 func (r *Replica) greeting(s *standing) (wire.Greeting, error) {
 	g := wire.Greeting{Session: s.session, State: s.State, Voting: s.voting(), Away: r.contacts.away(time.Now())}
+	g.Due = r.dueCutoff()
 	days, err := s.disk.Digests(series.MinTime, series.MaxTime, digest.Day)
 	for _, day := range days {
 		g.Digest.Add(day.Digest)
@@ -126,8 +128,9 @@ func (r *Replica) greet(ctx context.Context, peers ...int) (answers greetings, _
 	}
 	calls.Wait()
 	var known quorum.State
-	for _, g := range answers {
+	for peer, g := range answers {
 		if g != nil {
+			r.advanceCutoff(peer, g)
 			known.View, known.Joined = known.View.Join(g.State.View), known.Joined.Join(g.State.Joined)
 		}
 	}
@@ -151,10 +154,8 @@ func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, pe
 		job.Sources[peer] = reconcile.Remote{Network: r.cfg.Network, Node: r.nodes[peer], Pin: pin}
 	}
 	// What the peers have let expire cannot be copied, and must not pass for absent.
-	if job.Horizon > d.Horizon() {
-		if err := d.Expire(job.Horizon); err != nil {
-			return 0, d.check(err)
-		}
+	if err := r.moveCutoff(d, job.Horizon, r.names(peers)); err != nil {
+		return 0, err
 	}
 	if empty {
 		return 0, nil

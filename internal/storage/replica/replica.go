@@ -42,6 +42,8 @@ type Config struct {
 	fs        vfs.FS
 	random    func() uint64
 	pageBytes int
+	// clockError is added to the time of day.
+	clockError time.Duration
 }
 
 // A Replica is one copy of one shard.

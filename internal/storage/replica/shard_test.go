@@ -54,14 +54,18 @@ type shard struct {
 // smallestLedger is that of a storage node with 64 MiB.
 const smallestLedger = 12 << 20
 
+const year = 365 * 24 * time.Hour
+
 type options struct {
-	seed        uint64
-	repair      time.Duration
-	retention   time.Duration
-	storeBytes  int64
-	pageBytes   int
-	ledgerBytes int64
-	verbose     bool
+	seed      uint64
+	repair    time.Duration
+	retention time.Duration
+	// misconfigured gives one replica, at most of its starts, a clock far ahead or a retention of a day.
+	misconfigured bool
+	storeBytes    int64
+	pageBytes     int
+	ledgerBytes   int64
+	verbose       bool
 }
 
 type machine struct {
@@ -146,8 +150,18 @@ func (s *shard) start(replicas ...int) {
 		random := rand.New(rand.NewPCG(s.options.seed, m.starts<<8|uint64(i)))
 		e := s.newEndpoint(m.node)
 		s.plug(m.node, e) // no message arrives before time moves on
+		own, clockError := *s.topology, time.Duration(0)
+		if s.misconfigured && uint64(i) == s.options.seed/4%quorum.Size {
+			switch m.starts % 3 {
+			case 1:
+				clockError = 100 * year
+			case 2:
+				own.Retention = topology.MinRetention
+			}
+		}
 		r, err := Open(Config{
-			Topology: s.topology, Self: m.node, Network: e, Ledger: s.newLedger(), Log: s.log.With("node", m.node.Name),
+			clockError: clockError,
+			Topology:   &own, Self: m.node, Network: e, Ledger: s.newLedger(), Log: s.log.With("node", m.node.Name),
 			StoreBytes: max(s.storeBytes, 4<<10), RepairInterval: s.repair,
 			fs: errorfs.Wrap(m.disk, errorfs.InjectorFunc(s.diskFaults(m))), random: random.Uint64, pageBytes: s.pageBytes,
 		})

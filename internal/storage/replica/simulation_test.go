@@ -125,6 +125,9 @@ func simulate(t *testing.T, seed uint64, harsh, verbose bool) *schedule {
 		ledgerBytes: pick[int64](random, smallestLedger, 64<<20),
 		pageBytes:   pick(random, 1, 200, 16<<10),
 	}
+	if seed%4 == 1 { // the samples are 30 years old
+		o.retention, o.misconfigured = 40*year, true
+	}
 	inShard(t, o, func(shard *shard) {
 		defer func() {
 			if s.writes.Wait(); shard.t.Failed() {

@@ -214,7 +214,7 @@ func TestWriterCorrectsTheThirdBeforeItRefuses(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.plant(x.with(1), A, B)
 		result, err := s.writers[0].Write(s.t.Context(), []write.Series{x.with(2), y.with(2)})
-		if err != nil || result.Saved != 1 || result.Refused != 1 || !strings.Contains(result.String(), `{__name__="x"} at 1000 with value 2: the value 1 is already saved`) {
+		if err != nil || result.Saved != 1 || result.Refused != 1 || !strings.Contains(result.String(), `{__name__="x"} at 1000 with value 2: another value is already saved`) {
 			t.Fatalf("got %v, %v", result, err)
 		}
 		s.expect(x, vote(1), vote(1), vote(1))

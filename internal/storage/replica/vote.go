@@ -47,7 +47,7 @@ func (r *Replica) write(ctx context.Context, _ *topology.Node, request []byte) (
 	if !after.voting() || after.View[r.self] != before.View[r.self] {
 		return nil, r.notReady()
 	}
-	ack := wire.Ack{Voter: after.voter()}
+	ack := wire.Ack{Voter: after.voter(), Cutoff: before.disk.Horizon()}
 	if ack.Conflicts, err = locate(result.Conflicts[:min(room, len(result.Conflicts))], samples); err != nil {
 		return nil, err
 	}

@@ -62,7 +62,7 @@ func planMerge(all []*sealed, horizon int64) []*sealed {
 	byDay := make(map[int64][]*sealed)
 	for _, layer := range idle {
 		// Rewriting drops what has expired, which may be everything.
-		if layer.MinTime < horizon && horizon-layer.MinTime > layer.MaxTime-horizon {
+		if layer.MinTime < horizon {
 			return []*sealed{layer}
 		}
 		byDay[layer.day()] = append(byDay[layer.day()], layer)

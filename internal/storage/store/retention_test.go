@@ -15,7 +15,7 @@ func TestRetentionNeverShortensAScan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const day = 24 * time.Hour
 		fs, m := newDisk(t), model{}
-		s := openStore(t, Options{FS: fs, Memory: 64 << 10, Retention: 10 * day})
+		s := openStore(t, Options{FS: fs, Memory: 64 << 10})
 		first := time.Now().Add(-10 * day)
 		for i := range 1000 {
 			check(t, put(s, m, numbered(i%100), run(first.UnixMilli()+int64(i/100)*chunk.Window, 60_000, 100, float64(i))))
@@ -26,7 +26,8 @@ func TestRetentionNeverShortensAScan(t *testing.T) {
 		defer running.Close()
 		req.After = must(running.Next()).Position().Clone()
 
-		time.Sleep(8*day + time.Hour)
+		check(t, s.Expire(first.Add(8*day+time.Hour).UnixMilli()))
+		synctest.Wait()
 		_, runningErr := running.Next()
 		check(t, s.Close())
 		s = openStore(t, Options{FS: fs})

@@ -5,6 +5,7 @@ import (
 	"io"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -76,7 +77,7 @@ func (s *scan) open() (err error) {
 	}
 	if s.req.Start < s.view.horizon {
 		if s.req.Content != stream.Keys {
-			return errExpired(s.view.horizon)
+			return fault.Expired(s.view.horizon)
 		}
 		s.req.Start = s.view.horizon
 	}

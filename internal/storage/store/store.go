@@ -5,7 +5,7 @@
 // which are merged in the background. Heads and segments are the store's layers,
 // and everything reads them through a piece.Union. docs/storage.md has the formats.
 //
-// An idle store has no goroutine, and no timer unless it has a retention period.
+// An idle store has no goroutine and no timer.
 package store
 
 import (
@@ -19,7 +19,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -48,8 +47,6 @@ type Options struct {
 	// Memory bounds what the store holds, apart from open scans and the batches
 	// of running writes. The default is 256 MiB.
 	Memory int64
-	// Retention, if positive, is the age at which whole days of samples are deleted.
-	Retention time.Duration
 	// OnCorrupt is called once, on its own goroutine, when an open store finds damage.
 	OnCorrupt func(error)
 	Log       *slog.Logger
@@ -99,9 +96,8 @@ type Store struct {
 	closed sync.Once
 	scans  sync.Map // the open ones, as keys
 
-	mu     sync.Mutex
-	jobs   jobs
-	expiry *time.Timer
+	mu   sync.Mutex
+	jobs jobs
 }
 
 // Open opens the store that Format made in dir for id.
@@ -132,7 +128,6 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	s.view.Store(v)
 	s.life, s.end = context.WithCancelCause(context.Background())
 	s.jobs.changed = make(chan struct{})
-	s.applyRetention()
 	s.startJobs()
 	return s, nil
 }
@@ -183,9 +178,6 @@ func (s *Store) Close() (err error) {
 	s.closed.Do(func() {
 		s.mu.Lock()
 		s.end(ErrClosed)
-		if s.expiry != nil {
-			s.expiry.Stop()
-		}
 		s.mu.Unlock()
 		s.jobs.running.Wait()
 		s.writing.Lock()

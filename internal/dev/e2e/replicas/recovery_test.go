@@ -120,7 +120,7 @@ func TestAContestedSampleIsNamedAndCanBeSettled(t *testing.T) {
 	}
 	c.Sluice("settle", append(sample, "--value", "230")...).Succeeded()
 	requireExport(t, c, want, query...)
-	c.Sluice("settle", append(sample, "--value", "110")...).Exited(1, "the value 230 is already saved")
+	c.Sluice("settle", append(sample, "--value", "110")...).Exited(1, "another value is already saved")
 	c.Sluice("settle", append(sample, "--value", "high")...).Exited(2, "not a number")
 }
 
