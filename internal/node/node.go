@@ -87,9 +87,6 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	budget := divide(cfg.Self)
 	n.ledger = flow.NewLedger(budget.ledger)
-	if cfg.Self.Role != topology.Storage {
-		n.ledger.Ration(selectorRation(cfg.Topology))
-	}
 	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS, Displace: fitRuntime(budget).displace})
 	defer n.gate.Close()
 	n.network = transport.NewNetwork(transport.Config{Topology: cfg.Topology, Self: cfg.Self, Ledger: n.ledger, TLS: peerTLS, Log: cfg.Log})

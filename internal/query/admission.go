@@ -50,7 +50,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	if req.Shards == nil {
 		req.Shards = t.AllShards()
 	}
-	order := feed.Order{Request: req, Tier: t.Height(), Lineage: []uint64{e.newStreamID()}}
+	order := feed.OpenRequest{Request: req, Tier: t.Height(), Lineage: []uint64{e.newStreamID()}}
 	if err := e.check(order); err != nil {
 		return nil, err
 	}
@@ -90,15 +90,7 @@ func (e *Engine) admit(r *Result) error {
 	}
 	ledger := e.cfg.Ledger
 	need := e.floor(r.order) + clientFloor + r.who.Overhead
-	if flow.IsBrief(r.ctx) {
-		if done, err := e.runIfSmall(r, need); done {
-			return err
-		}
-		refusal := fault.New(fault.MemoryBudget, "the query needs %d bytes of memory, and only small ones fit now; retry later, or raise the server's memory", need)
-		refusal.NeededBytes = need
-		return refusal
-	}
-	if floor, ok := ledger.TryAwait(r.ctx, flow.Floor, need); ok {
+	if floor, ok := ledger.TryAwait(r.ctx, flow.Pinned, need); ok {
 		r.start(floor)
 		return nil
 	}
@@ -115,7 +107,7 @@ func (e *Engine) queue(ctx context.Context, r *Result, need int64) error {
 		floor   *flow.Reservation
 		refusal error
 	)
-	waiting.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Floor, need) })
+	waiting.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Pinned, need) })
 	if done, err := e.runIfSmall(r, need); done {
 		leave()
 		if waiting.Wait(); refusal == nil {
@@ -133,14 +125,14 @@ func (e *Engine) queue(ctx context.Context, r *Result, need int64) error {
 // to compile them. They refuse at once and in no order, so the queue must be here.
 func (e *Engine) ration(ctx context.Context, r *Result) error {
 	ledger, patterns := e.cfg.Ledger, selector.Patterns(r.order.Selectors)
-	limit, cost := ledger.Limit(flow.Remote), selector.Cost(r.order.Selectors)
+	limit, cost := e.selectors.Limit(), selector.Cost(r.order.Selectors)
 	if limit == 0 || len(patterns) == 0 {
 		return nil
 	}
 	if cost < limit {
-		measuring, err := ledger.Reserve(flow.Request, cost)
+		measuring, err := ledger.Reserve(flow.Work, cost)
 		if err != nil {
-			if measuring, err = ledger.Await(ctx, flow.Request, cost); err != nil {
+			if measuring, err = ledger.Await(ctx, flow.Work, cost); err != nil {
 				return err
 			}
 		}
@@ -153,7 +145,7 @@ func (e *Engine) ration(ctx context.Context, r *Result) error {
 	if cost <= limit/cheapSelectors {
 		return nil
 	}
-	turn, err := ledger.Await(ctx, flow.Remote, min(cost, limit)) // more than the ration runs alone
+	turn, err := e.selectors.Await(ctx, cost)
 	if err == nil {
 		context.AfterFunc(r.ctx, turn.Release)
 	}
@@ -171,7 +163,7 @@ func (e *Engine) runIfSmall(r *Result, need int64) (done bool, err error) {
 	case <-r.ctx.Done():
 		return true, context.Cause(r.ctx)
 	}
-	floor, err := e.cfg.Ledger.Reserve(flow.Request, need+smallBytes)
+	floor, err := e.cfg.Ledger.Reserve(flow.Work, need+smallBytes)
 	if err != nil {
 		return false, nil
 	}

@@ -14,7 +14,7 @@ import (
 func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := &Engine{cfg: Config{Ledger: flow.NewLedger(30 << 20)}}
-		e.cfg.Ledger.Ration(512 << 10)
+		e.selectors = e.cfg.Ledger.NewQuota(512<<10, "the storage nodes'")
 		// run admits a query that lasts a second, and returns how long it waited.
 		run := func(match string) (time.Duration, error) {
 			r, began := new(Result), time.Now()
@@ -41,8 +41,8 @@ func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {
 			t.Errorf("a cheap query waited %v: %v", waited, err)
 		}
 		time.Sleep(time.Minute)
-		if free := e.cfg.Ledger.Free(flow.Remote); free != 512<<10 {
-			t.Errorf("%d bytes of the ration are free at the end", free)
+		if _, err := e.selectors.Await(t.Context(), 512<<10); err != nil {
+			t.Errorf("the quota is not all free at the end: %v", err)
 		}
 	})
 }

@@ -42,7 +42,7 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 		return nil, err
 	}
 	a := &attempt{run: r, node: node, id: r.newStreamID(), tier: in.route.tier, shards: in.rest.Shards, window: window}
-	order := feed.Order{Request: in.rest, Tier: a.tier, Lineage: append(slices.Clip(r.order.Lineage), a.id)}
+	order := feed.OpenRequest{Request: in.rest, Tier: a.tier, Lineage: append(slices.Clip(r.order.Lineage), a.id)}
 	a.stream = r.cfg.Network.Open(node, order.Encode(), grant)
 	a.vigil.heard = a.stream.Pulse().Heard
 	r.attempts[a] = struct{}{}

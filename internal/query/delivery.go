@@ -43,7 +43,7 @@ type delivery struct {
 }
 
 // newDelivery starts a run. floor covers it, clientFloor, and the handler's overhead.
-func newDelivery(ctx context.Context, e *Engine, order feed.Order, floor *flow.Reservation, overhead int64) *delivery {
+func newDelivery(ctx context.Context, e *Engine, order feed.OpenRequest, floor *flow.Reservation, overhead int64) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), account: flow.NewAccount(floor.Split(clientFloor + overhead))}
 	ctx, d.cancel = context.WithCancel(ctx)
 	// The account was made to cover both of these.
@@ -68,7 +68,7 @@ func newDelivery(ctx context.Context, e *Engine, order feed.Order, floor *flow.R
 	return d
 }
 
-func (d *delivery) run(ctx context.Context, e *Engine, order feed.Order, account *flow.Account) (err error) {
+func (d *delivery) run(ctx context.Context, e *Engine, order feed.OpenRequest, account *flow.Account) (err error) {
 	out := &rootOutlet{delivery: d, runAccount: account}
 	out.WaitsFor(WaitsForTurn)
 	if out.turn, err = e.starts.await(ctx); err != nil {

@@ -28,17 +28,20 @@ type Config struct {
 	Network  *transport.Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
+	// SelectorBytes is the memory that the clients' selectors may take on a storage node. Zero means no limit.
+	SelectorBytes int64
 	// Seed, if not zero, fixes the engine's random choices, for a simulation.
 	Seed uint64
 }
 
 // An Engine runs whole queries for clients, and subtrees for other query servers.
 type Engine struct {
-	cfg      Config
-	subtrees *feed.Server
-	suspects suspects
-	budget   switchBudget
-	starts   *starts
+	cfg       Config
+	subtrees  *feed.Server
+	suspects  suspects
+	budget    switchBudget
+	starts    *starts
+	selectors flow.Quota
 	// trials limits the queries that are let in on the chance that they are small.
 	trials chan struct{}
 
@@ -58,17 +61,18 @@ func NewEngine(cfg Config) *Engine {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	e := &Engine{cfg: cfg, budget: newSwitchBudget(), starts: newStarts(cfg.Topology), trials: make(chan struct{}, smallQueries), results: make(map[string]*Result)}
+	e.selectors = cfg.Ledger.NewQuota(cfg.SelectorBytes, "the storage nodes'")
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	return e
 }
 
 // serve runs a subtree. It never queues, so that no tier waits while another holds memory for it.
-func (e *Engine) serve(ctx context.Context, order feed.Order, out feed.Outlet) error {
+func (e *Engine) serve(ctx context.Context, order feed.OpenRequest, out feed.Outlet) error {
 	if err := e.check(order); err != nil {
 		return err
 	}
-	floor, err := e.cfg.Ledger.Reserve(flow.Floor, e.floor(order))
+	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(order))
 	if err != nil {
 		e.refusals.Add(1)
 		return err
@@ -76,7 +80,7 @@ func (e *Engine) serve(ctx context.Context, order feed.Order, out feed.Outlet) e
 	return e.run(ctx, order, out, flow.NewAccount(floor), feed.Parking{})
 }
 
-func (e *Engine) check(order feed.Order) error {
+func (e *Engine) check(order feed.OpenRequest) error {
 	t := e.cfg.Topology
 	if order.Tier < 1 || order.Tier > t.Height() {
 		return fault.New(fault.Unavailable, "there is no tier %d in this node's topology", order.Tier)

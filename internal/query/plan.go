@@ -42,7 +42,7 @@ func (e *Engine) windowLimit(shards []int) int {
 type run struct {
 	*Engine
 	ctx     context.Context
-	order   feed.Order
+	order   feed.OpenRequest
 	out     feed.Outlet
 	pump    *feed.Pump
 	account *flow.Account
@@ -57,7 +57,7 @@ type run struct {
 }
 
 // run serves order to out, and closes account.
-func (e *Engine) run(ctx context.Context, order feed.Order, out feed.Outlet, account *flow.Account, parking feed.Parking) error {
+func (e *Engine) run(ctx context.Context, order feed.OpenRequest, out feed.Outlet, account *flow.Account, parking feed.Parking) error {
 	defer account.Close()
 	parking.Allowance = int64(2 * e.children(order.Tier, order.Shards) * flow.SteadyWindow)
 	r := &run{
@@ -137,7 +137,7 @@ func (e *Engine) children(tier int, shards []int) (n int) {
 // floor is the memory with which a run can always advance: every input's least
 // window, and one more for a spare. One is enough, since a run waits for one
 // input at a time.
-func (e *Engine) floor(order feed.Order) int64 {
+func (e *Engine) floor(order feed.OpenRequest) int64 {
 	each, once := windowFloor, windowFloor
 	if order.Tier == 1 {
 		each, once = quorumFloor, once+windowFloor // a third replica's, to settle a conflict
@@ -146,7 +146,7 @@ func (e *Engine) floor(order feed.Order) int64 {
 }
 
 // overhead is what a run holds beside its windows and frames.
-func (e *Engine) overhead(order feed.Order) int {
+func (e *Engine) overhead(order feed.OpenRequest) int {
 	// Each child is sent a copy of the order, and each input keeps a cursor.
 	each := inputBytes + 2*len(order.After.Key) + len(order.Through)
 	for _, s := range order.Selectors {

@@ -13,7 +13,7 @@ import (
 type Result struct {
 	engine  *Engine
 	id      string
-	order   feed.Order
+	order   feed.OpenRequest
 	who     Client
 	started time.Time
 	ctx     context.Context

@@ -47,11 +47,11 @@ type scan struct {
 // Repair can keep that queue still for seconds, so the stream does not stay in it for long.
 func (s *scan) awaitTurn() (*flow.Reservation, error) {
 	if s.held >= minTurn {
-		if memory, err := s.await(flow.Bulk, apartWait); err == nil {
+		if memory, err := s.await(flow.Background, apartWait); err == nil {
 			return memory, nil
 		}
 	}
-	return s.await(flow.Request, scanWait)
+	return s.await(flow.Work, scanWait)
 }
 
 func (s *scan) await(class flow.Class, limit time.Duration) (*flow.Reservation, error) {

@@ -97,7 +97,7 @@ func (r *reader) Send(frame *flow.Buffer, _ time.Duration) {
 
 func (n *node) read(ctx context.Context, t *testing.T, from, to int64, credit int) {
 	r := &reader{t: t, credit: flow.NewCredit(flow.Grant{Bytes: credit, Frame: frameBytes}), next: from}
-	err := n.serve(ctx, feed.Order{Request: stream.Request{Start: from, End: to, Content: stream.Keys}}, r)
+	err := n.serve(ctx, feed.OpenRequest{Request: stream.Request{Start: from, End: to, Content: stream.Keys}}, r)
 	if ctx.Err() == nil && (err != nil || r.next != to) {
 		t.Errorf("the stream ended at %d of %d: %v", r.next, to, err)
 	}
@@ -180,9 +180,9 @@ func TestTurnsOutlastASlowStart(t *testing.T) {
 func TestAScanThatGaveWayIsNotLeftBehindRepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newNode(time.Millisecond)
-		repair := must(n.cfg.Ledger.Reserve(flow.Bulk, 9<<20))
+		repair := must(n.cfg.Ledger.Reserve(flow.Background, 9<<20))
 		var others sync.WaitGroup
-		others.Go(func() { must(n.cfg.Ledger.Await(t.Context(), flow.Bulk, 3<<20)) })
+		others.Go(func() { must(n.cfg.Ledger.Await(t.Context(), flow.Background, 3<<20)) })
 		n.read(t.Context(), t, 0, 100, frameBytes)
 		repair.Release()
 		others.Wait()

@@ -47,7 +47,7 @@ func NewServer(cfg Config) *Server {
 // Samples counts the samples read for queries, as data or for a digest, whether or not they were used.
 func (s *Server) Samples() int64 { return s.samples.Load() }
 
-func (s *Server) serve(ctx context.Context, order feed.Order, out feed.Outlet) error {
+func (s *Server) serve(ctx context.Context, order feed.OpenRequest, out feed.Outlet) error {
 	if order.Tier != 0 {
 		return fault.New(fault.Unavailable, "a storage node cannot do a query server's job")
 	}
@@ -71,7 +71,7 @@ func (s *Server) serve(ctx context.Context, order feed.Order, out feed.Outlet) e
 // admit returns a stream's account, from which its compiled selectors are already paid.
 func (s *Server) admit(selectors []selector.Selector) (*flow.Account, error) {
 	cost := selector.Cost(selectors)
-	floor, err := s.cfg.Ledger.Reserve(flow.Floor, feed.PumpFloor+cost)
+	floor, err := s.cfg.Ledger.Reserve(flow.Pinned, feed.PumpFloor+cost)
 	if err != nil {
 		return nil, err
 	}

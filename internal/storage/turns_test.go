@@ -94,14 +94,13 @@ func TestTurnsDoNotChangeAnAnswer(t *testing.T) {
 		answer := func(req stream.Request) []byte {
 			opens, req.Selectors = 0, must(selector.Parse(`{__name__=~".+"}`))
 			r := &recorder{reader: reader{t: t, credit: flow.NewCredit(flow.Grant{Bytes: frameBytes, Frame: frameBytes})}}
-			if err := server.serve(t.Context(), feed.Order{Request: req}, r); err != nil {
+			if err := server.serve(t.Context(), feed.OpenRequest{Request: req}, r); err != nil {
 				t.Fatal(err)
 			}
 			return r.records
 		}
-		// A claim on other nodes' memory crowds the ledger, and leaves room for scans.
-		server.cfg.Ledger.Ration(1)
-		must(server.cfg.Ledger.Reserve(flow.Remote, 1))
+		// A claim that passes its own class's limit crowds the ledger, and leaves room for scans.
+		must(server.cfg.Ledger.Reserve(flow.Elastic, 1))
 		for _, req := range []stream.Request{
 			{Content: stream.Samples}, {Content: stream.Digests}, {Content: stream.Keys}, {Content: stream.Keys, Thin: 3},
 			{Content: stream.LabelNames}, {Content: stream.LabelValues, Label: "id"},
@@ -109,7 +108,7 @@ func TestTurnsDoNotChangeAnAnswer(t *testing.T) {
 			req.Start, req.End = 1, 2*chunk.Window
 			want := answer(req)
 			ctx, leave := context.WithCancel(t.Context())
-			go func() { _, _ = server.cfg.Ledger.Await(ctx, flow.Remote, 1) }()
+			go func() { _, _ = server.cfg.Ledger.Await(ctx, flow.Elastic, server.cfg.Ledger.Limit(flow.Elastic)) }()
 			synctest.Wait()
 			if got := answer(req); len(want) == 0 || opens < 2 || !bytes.Equal(got, want) {
 				t.Errorf("%+v: %d turns gave %d bytes of records, and one gave %d", req, opens, len(got), len(want))

@@ -21,8 +21,8 @@ type backlog struct {
 }
 
 func newBacklog(ledger *flow.Ledger) *backlog {
-	limit := ledger.Limit(flow.Request) / 4
-	return &backlog{limit: limit, nodeLimit: min(limit/2, maxBacklog), memory: ledger.Empty(flow.Request), byNode: map[*topology.Node]int64{}}
+	limit := ledger.Limit(flow.Work) / 4
+	return &backlog{limit: limit, nodeLimit: min(limit/2, maxBacklog), memory: ledger.Empty(flow.Work), byNode: map[*topology.Node]int64{}}
 }
 
 // add reports whether there was room for a call of the given size.

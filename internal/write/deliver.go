@@ -58,7 +58,7 @@ func (c *Coordinator) deliver(ctx context.Context, part *part) error {
 	d := &delivery{
 		Coordinator: c, part: part, nodes: c.cfg.Topology.Replicas(part.shard), began: time.Now(),
 		request: c.encode(wire.AppendWriteHeader(nil, fewConflicts), len(part.spans), part.series),
-		room:    fewConflicts, memory: c.cfg.Ledger.Empty(flow.Request),
+		room:    fewConflicts, memory: c.cfg.Ledger.Empty(flow.Work),
 		tally:   tally{cutoff: series.MinTime},
 		replies: make(chan reply, quorum.Size),
 	}
@@ -158,7 +158,7 @@ func (d *delivery) makeRoom(ctx context.Context, conflicts int) error {
 	d.memory.Release()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	memory, err := d.cfg.Ledger.Await(ctx, flow.Request, int64(d.room*disputeBytes+len(d.request)))
+	memory, err := d.cfg.Ledger.Await(ctx, flow.Work, int64(d.room*disputeBytes+len(d.request)))
 	if err != nil {
 		return err
 	}

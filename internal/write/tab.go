@@ -19,11 +19,11 @@ func (t *tab) charge(bytes int64) error {
 	if bytes = min(bytes, t.spent-t.prepaid); bytes <= 0 {
 		return nil
 	}
-	memory, err := t.ledger.Reserve(flow.Request, bytes)
+	memory, err := t.ledger.Reserve(flow.Work, bytes)
 	if err != nil && t.prepaid > 0 {
 		ctx, cancel := context.WithTimeout(t.ctx, patience)
 		defer cancel()
-		memory, err = t.ledger.Await(ctx, flow.Request, bytes)
+		memory, err = t.ledger.Await(ctx, flow.Work, bytes)
 	}
 	if err == nil {
 		t.beyond = append(t.beyond, memory)

@@ -188,7 +188,7 @@ func TestAFrozenThirdCostsNeitherTimeNorUnboundedMemory(t *testing.T) {
 				t.Fatalf("write %d took %v of simulated time: %v", i, time.Since(began), err)
 			}
 		}
-		if held := r.ledger.Reserved(); held == 0 || held > r.ledger.Limit(flow.Request)/4 {
+		if held := r.ledger.Reserved(); held == 0 || held > r.ledger.Limit(flow.Work)/4 {
 			t.Errorf("the backlog holds %d bytes", held)
 		}
 		time.Sleep(callTimeout)
@@ -226,7 +226,7 @@ func TestOverloadIsRefusedAtOnce(t *testing.T) {
 func TestAPrepaidWriteWaitsOnlyForWhatItLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReplicas(t, 2, flow.Capacity(64<<20))
-		others, _ := r.ledger.Reserve(flow.Request, r.ledger.Limit(flow.Request))
+		others, _ := r.ledger.Reserve(flow.Work, r.ledger.Limit(flow.Work))
 		if _, err := r.WritePrepaid(t.Context(), grid(2000, 1, 0, 1, 1), 2<<20); err != nil {
 			t.Error(err)
 		}

@@ -1,23 +1,22 @@
 package flow
 
-// An Account is one stream's memory on one server: the floor that it was
-// admitted with, and what it has borrowed to go faster. One goroutine uses it
-// at a time.
+// An Account is one stream's memory on one server. One goroutine uses it at a time.
 type Account struct {
-	floor, stretch, growth *Reservation
-	required               int64
+	floor     *Reservation // what the stream was admitted with
+	overdraft *Reservation // what an unusually large record requires beyond that
+	elastic   *Reservation // what it has borrowed to go faster
+	required  int64
 }
 
 // NewAccount opens an account that owns floor.
 func NewAccount(floor *Reservation) *Account {
-	return &Account{floor: floor, stretch: floor.ledger.Empty(Stretch), growth: floor.ledger.Empty(Growth)}
+	overdraft := &Reservation{ledger: floor.ledger, class: Pinned, overdraft: true}
+	return &Account{floor: floor, overdraft: overdraft, elastic: floor.ledger.Empty(Elastic)}
 }
 
-// Require takes memory without which the stream cannot advance, or gives it
-// back if bytes is negative. It fails only beyond the admitted floor, which it
-// takes an unusually large record to pass.
+// Require takes memory without which the stream cannot advance. It can fail only beyond the floor.
 func (a *Account) Require(bytes int) error {
-	if err := a.stretch.Resize(max(0, a.required+int64(bytes)-a.floor.bytes)); err != nil {
+	if err := a.overdraft.Resize(max(0, a.required+int64(bytes)-a.floor.bytes)); err != nil {
 		return err
 	}
 	a.required += int64(bytes)
@@ -39,24 +38,25 @@ func (a *Account) Raise(held *int, bytes int) error {
 // Return gives back what Require took.
 func (a *Account) Return(bytes int) { _ = a.Require(-bytes) }
 
-// Borrow takes memory that only buys speed, if there is any, or gives it back
-// if bytes is negative.
-func (a *Account) Borrow(bytes int) bool { return a.growth.Resize(a.growth.bytes+int64(bytes)) == nil }
+// Borrow takes Elastic memory if there is any, or gives it back if bytes is negative.
+func (a *Account) Borrow(bytes int) bool {
+	return a.elastic.Resize(a.elastic.bytes+int64(bytes)) == nil
+}
 
 // FairShare returns how much the account should borrow at most: twice what is
 // still free. One fast reader thus gets two thirds of the pool, several converge
 // on equal shares, and a newcomer always finds some.
-func (a *Account) FairShare() int { return int(2 * a.growth.ledger.Free(Growth)) }
+func (a *Account) FairShare() int { return int(2 * a.elastic.ledger.Free(Elastic)) }
 
-// Borrowed returns the bytes held beyond the floor.
-func (a *Account) Borrowed() int64 { return a.growth.bytes }
+// Borrowed returns the account's Elastic bytes.
+func (a *Account) Borrowed() int64 { return a.elastic.bytes }
 
 // Bytes returns all that the account holds.
-func (a *Account) Bytes() int64 { return a.floor.bytes + a.stretch.bytes + a.growth.bytes }
+func (a *Account) Bytes() int64 { return a.floor.bytes + a.overdraft.bytes + a.elastic.bytes }
 
 // Close releases everything.
 func (a *Account) Close() {
 	a.floor.Release()
-	a.stretch.Release()
-	a.growth.Release()
+	a.overdraft.Release()
+	a.elastic.Release()
 }

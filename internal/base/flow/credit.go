@@ -60,3 +60,13 @@ func Signal(c chan<- struct{}) {
 	default:
 	}
 }
+
+// IsClosed reports whether a channel that never carries a value has been closed.
+func IsClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -9,100 +9,85 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// A Class is a use of memory. Each may fill only its share of the ledger, so
-// that none starves the others.
+// A Class is a use of memory. Each may fill only part of the ledger, and has a
+// queue of its own, so that none starves the others.
 type Class int
 
 const (
-	// Floor is the least with which a query can always advance.
-	Floor Class = iota
-	// Stretch is what an admitted query needs beyond its floor, for an unusually
-	// large record. It reaches into room that admission leaves free.
-	Stretch
-	// Growth is what fast readers' windows hold beyond their floors.
-	Growth
-	// Request is short-lived work: parameters, calls between nodes, scans, small queries.
-	Request
-	// Body is a client's body that is read ahead of its request's turn.
-	Body
-	// Write is all that a write of ordinary size needs.
-	Write
-	// Bulk is the same for a large write, and on a storage node for long scans and
-	// repair. It queues apart, so that it holds up no ordinary write or new query.
-	Bulk
-	// Remote is other nodes' memory, which this process rations for them. It takes none here.
-	Remote
+	// Pinned is the memory without which a query cannot advance. It may be held for hours.
+	Pinned Class = iota
+	// Elastic only buys speed, as large windows do. It shrinks when others need the room.
+	Elastic
+	// Work is held briefly: by writes, calls between nodes, new scans and interactive queries.
+	Work
+	// Background is for work that can wait: large writes, long scans and repair.
+	Background
 	classes
 )
 
-// shares holds percentages of the ledger. A class may never pass its limit. Beyond
-// what it is assured, its queue leaves to those of other classes what they waited for first.
+// shares holds percentages of the ledger. A class never passes its limit. Up to
+// its assured share it may take memory that another class's queue is waiting for.
 var shares = [classes]struct{ limit, assured int64 }{
-	Floor:   {80, 40},
-	Stretch: {80, 80},
-	Growth:  {25, 0},
-	Request: {75, 40},
-	Body:    {15, 10},
-	Write:   {40, 25},
-	Bulk:    {65, 0},
+	Pinned:     {80, 40},
+	Elastic:    {25, 0},
+	Work:       {75, 40},
+	Background: {65, 0},
 }
 
-// Limits on Floor, Stretch and Growth together, which may be held for hours.
+// Streams hold Pinned and Elastic memory for long. These percentages limit the
+// two classes together, so that some room is always left for Work.
 const (
-	streamShare  = 88
-	stretchShare = 92
-	growthCutoff = 70 // beyond this, only floors are granted
+	elasticCutoff = 70 // windows stop growing
+	pinnedCutoff  = 88 // no more queries are admitted
+	overdraftEnd  = 92 // admitted queries get no more for their large records
 )
 
 // A Ledger hands out a process's memory. Whoever holds memory for a request
 // reserves it here first.
 type Ledger struct {
-	capacity, remote int64
-	arrivals         atomic.Uint64
-	crowded          atomic.Value // a chan struct{}, replaced under mu
+	capacity    int64
+	limits      [classes]int64
+	queueLength int64
+	owner       string // of the memory, for error messages
+	places      places
+	crowded     atomic.Value // a chan struct{}, replaced under mu
 
 	mu      sync.Mutex
 	used    [classes]int64
-	waiting []*waiter
-	// wanted is what the first in each class's queue needs, if other classes hold it.
-	wanted  [classes]int64
-	refused refused
+	waiting []*waiter // in order of arrival
+	// wanted is what the head of each class's queue needs, if other classes hold it.
+	wanted [classes]int64
 }
 
 // NewLedger returns a ledger that hands out at most capacity bytes.
 func NewLedger(capacity int64) *Ledger {
-	l := &Ledger{capacity: capacity}
+	l := &Ledger{capacity: capacity, queueLength: max(minQueueLength, capacity/bytesPerWaiter), owner: "the server's"}
+	for class, share := range shares {
+		l.limits[class] = l.percent(share.limit)
+	}
 	l.crowded.Store(make(chan struct{}))
 	return l
 }
-
-// Ration sets the limit of Remote, before the ledger is used.
-func (l *Ledger) Ration(bytes int64) { l.remote = bytes }
 
 // Capacity returns the part of a process's budget that its ledger may hand out.
 // The rest is for the runtime, idle connections and garbage not yet collected.
 func Capacity(budget int64) int64 { return (budget - 20<<20) * 7 / 10 }
 
 // Limit returns the most that class can ever hold.
-func (l *Ledger) Limit(class Class) int64 {
-	if class == Remote {
-		return l.remote
-	}
-	return l.capacity * shares[class].limit / 100
-}
+func (l *Ledger) Limit(class Class) int64 { return l.limits[class] }
 
 // Reserved returns the bytes that are reserved now.
 func (l *Ledger) Reserved() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.capacity - l.spare()
+	return l.capacity - l.unused()
 }
 
-// Unpinned returns the bytes that waiting can free: all but what queries cannot do without.
+// Unpinned returns the bytes that waiting can free.
 func (l *Ledger) Unpinned() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.capacity - l.used[Floor] - l.used[Stretch]
+	return l.capacity - l.used[Pinned]
 }
 
 // Free returns the bytes that class could still reserve.
@@ -113,7 +98,7 @@ func (l *Ledger) Free(class Class) int64 {
 }
 
 // Reserve takes bytes at once, or fails with fault.MemoryBudget. It passes the
-// queues, so it is for what is small, or has had its turn elsewhere.
+// queues, so it is for what is small, or has already queued on another server.
 func (l *Ledger) Reserve(class Class, bytes int64) (*Reservation, error) {
 	r := l.Empty(class)
 	if err := r.Resize(bytes); err != nil {
@@ -125,57 +110,50 @@ func (l *Ledger) Reserve(class Class, bytes int64) (*Reservation, error) {
 // Empty returns a reservation of no bytes, to be resized later.
 func (l *Ledger) Empty(class Class) *Reservation { return &Reservation{ledger: l, class: class} }
 
-func (l *Ledger) streams() int64 { return l.used[Floor] + l.used[Stretch] + l.used[Growth] }
+func (l *Ledger) percent(n int64) int64 { return l.capacity * n / 100 }
 
-// spare returns the bytes that no class holds.
-func (l *Ledger) spare() int64 {
-	return l.capacity - l.streams() - l.used[Request] - l.used[Body] - l.used[Write] - l.used[Bulk]
+// below returns how far streams are from holding the given percentage of the ledger.
+func (l *Ledger) below(cutoff int64) int64 {
+	return l.percent(cutoff) - l.used[Pinned] - l.used[Elastic]
 }
 
-// unclaimed is what class may take without delaying the queues of others, or is assured of.
+func (l *Ledger) unused() int64 { return l.below(100) - l.used[Work] - l.used[Background] }
+
+// assured returns what is left of class's assured share.
+func (l *Ledger) assured(class Class) int64 { return l.percent(shares[class].assured) - l.used[class] }
+
+// unclaimed returns what class may take without delaying the queues of other classes.
 func (l *Ledger) unclaimed(class Class) int64 {
-	spare := l.spare() + l.wanted[class]
-	for _, bytes := range l.wanted {
-		spare -= bytes
+	bytes := l.unused() + l.wanted[class]
+	for _, wanted := range l.wanted {
+		bytes -= wanted
 	}
-	return max(spare, l.assured(class))
-}
-
-// assured returns what is left of the share that class is assured of.
-func (l *Ledger) assured(class Class) int64 {
-	return l.capacity*shares[class].assured/100 - l.used[class]
+	return max(bytes, l.assured(class))
 }
 
 func (l *Ledger) free(class Class) int64 {
-	streams := l.streams()
-	free := min(l.Limit(class)-l.used[class], l.spare())
+	free := min(l.limits[class]-l.used[class], l.unused())
 	switch class {
-	case Floor:
-		return min(free, l.capacity*streamShare/100-streams)
-	case Stretch:
-		return min(free, l.capacity*stretchShare/100-streams)
-	case Growth: // a luxury, which gives way to queues, and as floors fill the ledger
-		return min(free, l.capacity*growthCutoff/100-streams, l.unclaimed(Growth))
-	case Remote:
-		return l.remote - l.used[class]
+	case Pinned:
+		return min(free, l.below(pinnedCutoff))
+	case Elastic:
+		return min(free, l.below(elasticCutoff), l.unclaimed(Elastic))
 	default:
 		return free
 	}
 }
 
 func (l *Ledger) refusal(class Class, bytes int64) *fault.Error {
-	free, remedy, whose := max(0, l.free(class)), "retry later", "the server's"
-	if bytes > l.Limit(class) {
+	free, limit, remedy := max(0, l.free(class)), l.limits[class], "retry later"
+	if bytes > limit {
 		remedy = "ask for less"
 	} else if bytes <= free {
 		remedy = "earlier requests wait for them, so retry later"
 	}
-	if class == Remote {
-		whose = "the storage nodes'"
-	}
-	err := fault.New(fault.MemoryBudget, "the request needs %d bytes of memory and %d of %d are free; %s, or raise %s memory",
-		bytes, free, l.Limit(class), remedy, whose)
-	err.NeededBytes, err.LimitBytes = bytes, l.Limit(class)
+	err := fault.New(fault.MemoryBudget,
+		"the request needs %d bytes of memory and %d of %d are free; %s, or raise %s memory",
+		bytes, free, limit, remedy, l.owner)
+	err.NeededBytes, err.LimitBytes = bytes, limit
 	return err
 }
 
@@ -184,6 +162,8 @@ type Reservation struct {
 	ledger *Ledger
 	class  Class
 	bytes  int64
+	// overdraft lets a Pinned reservation grow into the room that admission leaves free.
+	overdraft bool
 }
 
 // Bytes returns the reservation's size.
@@ -197,7 +177,11 @@ func (r *Reservation) Resize(bytes int64) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if more > 0 && more > l.free(r.class) {
+	free := l.free(r.class)
+	if r.overdraft {
+		free = min(l.unused(), l.below(overdraftEnd))
+	}
+	if more > max(free, 0) {
 		return l.refusal(r.class, more)
 	}
 	l.used[r.class] += more
@@ -214,5 +198,5 @@ func (r *Reservation) Release() { _ = r.Resize(0) }
 // Split moves bytes of r, which must have them, into a new reservation.
 func (r *Reservation) Split(bytes int64) *Reservation {
 	r.bytes -= bytes
-	return &Reservation{r.ledger, r.class, bytes}
+	return &Reservation{ledger: r.ledger, class: r.class, bytes: bytes}
 }

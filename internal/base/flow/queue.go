@@ -8,42 +8,39 @@ import (
 )
 
 const (
-	// Each class queues one client for every bytesPerPlace of the ledger. A client
-	// that waits holds a connection, and too many would leave no room to serve any.
-	bytesPerPlace = 1 << 20
-	minPlaces     = 8
-	// absence is how long the first in a queue is waited for after its refusal. It
-	// outlasts Retry-After.
+	// A waiting client holds a connection, so each class queues only one for every bytesPerWaiter of the ledger.
+	bytesPerWaiter = 1 << 20
+	minQueueLength = 8
+	// absence is how long the head of a queue is waited for after its refusal. It outlasts Retry-After.
 	absence = 3 * time.Second
 	// headroom is the percentage of the ledger that queued requests leave to those that cannot wait.
 	headroom = 8
 )
 
-// A waiter is a claim in the ledger's queue, which is sorted by arrival.
+// A waiter is a claim in one of the ledger's queues.
 type waiter struct {
-	class   Class
-	bytes   int64
-	arrival uint64
-	ticket  *ticket // nil for a node's own work
+	class  Class
+	bytes  int64
+	ticket *Ticket
 
-	// decided is closed when the waiter leaves the queue, admitted or not.
-	decided  chan struct{}
+	decided  chan struct{} // closed when the waiter is admitted, or pushed out of a full queue
 	admitted bool
-	// absent marks the first of a class, whose client has been told to come again.
-	// Without it, a large claim would lose all that had been freed for it.
+	// absent marks the head of a queue whose client has been told to retry. It still holds the queue
+	// up, or small claims would take what had been freed for a large one each time that it was away.
 	absent bool
 }
 
-// Await reserves bytes after all claims of their class that arrived earlier. It
-// fails with fault.MemoryBudget when ctx ends, or when the queue is full of earlier
-// clients. To rule out deadlock, the caller must bound the wait or hold no other reservation.
+// Await reserves bytes after all claims of their class that arrived earlier. It fails with
+// fault.MemoryBudget when ctx ends, or when the queue is full of earlier clients. To rule
+// out deadlock, the caller must bound the wait or hold no other reservation.
 func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservation, error) {
-	if bytes > l.Limit(class) {
-		return l.Reserve(class, bytes)
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	w := l.enqueue(ctx, class, bytes)
+	ticket := l.TicketOf(ctx)
+	if bytes > l.limits[class] || class == Pinned && ticket.InteractiveOnly {
+		return nil, l.refusal(class, bytes)
+	}
+	w := l.enqueue(ticket, class, bytes)
 	if !w.admitted {
 		l.shed(class)
 		l.mu.Unlock()
@@ -54,14 +51,12 @@ func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservat
 		l.mu.Lock()
 	}
 	if w.admitted {
-		return &Reservation{l, class, bytes}, nil
+		return &Reservation{ledger: l, class: class, bytes: bytes}, nil
 	}
 
-	comesAgain := w.ticket != nil && w.ticket.identified && !errors.Is(ctx.Err(), context.Canceled)
-	if comesAgain {
-		l.refused.remember(w.ticket)
-	}
-	if w.absent = comesAgain && l.first(class) == w; w.absent {
+	willRetry := !errors.Is(ctx.Err(), context.Canceled) && ticket.KeepPlace()
+	w.absent = willRetry && l.head(class) == w
+	if w.absent {
 		time.AfterFunc(absence, func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
@@ -73,31 +68,27 @@ func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservat
 	return nil, l.refusal(class, bytes)
 }
 
-// TryAwait is Await if that needs no wait. Unlike Reserve, it passes nobody.
+// TryAwait reserves bytes if they are free and nobody waits for their class.
 func (l *Ledger) TryAwait(ctx context.Context, class Class, bytes int64) (r *Reservation, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if w := l.enqueue(ctx, class, bytes); !w.admitted {
-		l.withdraw(w)
+	if l.TicketOf(ctx).InteractiveOnly || l.head(class) != nil || !l.fits(&waiter{class: class, bytes: bytes}) {
 		return nil, false
 	}
-	return &Reservation{l, class, bytes}, true
+	l.used[class] += bytes
+	return &Reservation{ledger: l, class: class, bytes: bytes}, true
 }
 
 // enqueue puts a claim in its place, and admits it if it can.
-func (l *Ledger) enqueue(ctx context.Context, class Class, bytes int64) *waiter {
-	w := &waiter{class: class, bytes: bytes, ticket: ticketOf(ctx), decided: make(chan struct{})}
-	if w.ticket != nil {
-		w.arrival = w.ticket.arrival
-	} else {
-		w.arrival = l.arrivals.Add(1)
-	}
+func (l *Ledger) enqueue(ticket *Ticket, class Class, bytes int64) *waiter {
+	w := &waiter{class: class, bytes: bytes, ticket: ticket, decided: make(chan struct{})}
 	at := len(l.waiting)
-	for at > 0 && l.waiting[at-1].arrival >= w.arrival {
+	for at > 0 && l.waiting[at-1].ticket.arrival >= ticket.arrival {
 		at--
 	}
-	l.waiting = slices.DeleteFunc(slices.Insert(l.waiting, at, w), func(other *waiter) bool {
-		return other.absent && other.arrival == w.arrival && other.class == class
+	l.waiting = slices.Insert(l.waiting, at, w)
+	l.waiting = slices.DeleteFunc(l.waiting, func(other *waiter) bool {
+		return other.absent && other.ticket.arrival == ticket.arrival && other.class == class
 	})
 	l.admit()
 	return w
@@ -110,21 +101,21 @@ func (l *Ledger) withdraw(w *waiter) {
 	}
 }
 
-func (l *Ledger) first(class Class) *waiter {
+func (l *Ledger) head(class Class) *waiter {
 	if i := slices.IndexFunc(l.waiting, func(w *waiter) bool { return w.class == class }); i >= 0 {
 		return l.waiting[i]
 	}
 	return nil
 }
 
-// shed refuses the client for which class has no place.
+// shed refuses the latest client of a queue that is too long. A node's own work always has a place.
 func (l *Ledger) shed(class Class) {
-	places := max(minPlaces, l.capacity/bytesPerPlace)
+	var clients int64
 	for _, w := range l.waiting {
-		if w.class != class || w.ticket == nil || w.absent {
-			continue
+		if w.class == class && w.ticket.places != nil && !w.absent {
+			clients++
 		}
-		if places--; places < 0 {
+		if clients > l.queueLength {
 			l.withdraw(w)
 			close(w.decided)
 			return
@@ -132,30 +123,35 @@ func (l *Ledger) shed(class Class) {
 	}
 }
 
-// admit serves the waiters in order of arrival. The first of a class that does not
-// fit holds up the rest of that class, and what it lacks is kept from other classes.
+// admit serves the waiters in order of arrival. The first of a class that does not fit holds up
+// the rest of that class, and the bytes that it wants are kept from later claims of other classes.
+//
+// Say a ledger of 1,000 bytes has 400 Pinned. A Background claim of 650 arrives and waits,
+// since only 600 are unused. Elastic memory now stops growing, as all that is unused is wanted.
+// A Work claim of 100 still passes, because it lies within that class's assured share, but a
+// further Pinned claim waits. Once 50 more are unused, the Background claim is admitted.
 func (l *Ledger) admit() {
 	l.wanted = [classes]int64{}
-	// Short work within its assured share does not wait for a whole queue of earlier
-	// long work, unless that would leave none of the long work running.
-	urgent := l.first(Request)
-	if urgent != nil && l.used[Bulk] > 0 && urgent.bytes <= l.assured(Request) {
-		l.wanted[Request] = urgent.bytes
+	// The head of the Work queue goes before earlier Background claims, as long as some Background work runs.
+	urgent := l.head(Work)
+	if urgent != nil && l.used[Background] > 0 && urgent.bytes <= l.assured(Work) {
+		l.wanted[Work] = urgent.bytes
 	}
 	held := l.used
 	var blocked [classes]bool
 	l.waiting = slices.DeleteFunc(l.waiting, func(w *waiter) bool {
 		if w == urgent {
-			l.wanted[Request] = 0
+			l.wanted[Work] = 0
 		}
 		if blocked[w.class] {
 			return false
 		}
 		if !l.fits(w) {
-			if w.class != Remote && w.bytes <= l.Limit(w.class)-l.used[w.class] {
+			if w.bytes <= l.limits[w.class]-l.used[w.class] {
 				l.wanted[w.class] = max(l.wanted[w.class], w.bytes)
 			}
-			// If the class holds nothing, holding it up frees nothing, and the wait may be for hours.
+			// If its class holds no memory, the claim waits for other classes, perhaps for an
+			// export of hours. Smaller claims may pass it, since stopping them would not help it.
 			blocked[w.class] = held[w.class] > 0
 			return false
 		}
@@ -174,32 +170,39 @@ func (l *Ledger) admit() {
 	}
 }
 
+func (l *Ledger) fits(w *waiter) bool {
+	free := min(l.free(w.class), l.unclaimed(w.class))
+	switch {
+	case l.used[w.class] == 0: // headroom must not keep a claim out for ever
+	case w.class == Work:
+		free -= l.percent(headroom)
+	case w.class == Background:
+		free = min(free, l.unused()-l.percent(headroom))
+	}
+	return w.bytes <= free
+}
+
 // Crowded returns a channel that is closed as soon as a claim waits in any queue.
 func (l *Ledger) Crowded() <-chan struct{} { return l.crowded.Load().(chan struct{}) }
 
 // IsCrowded reports whether a claim waits. It takes no lock.
-func (l *Ledger) IsCrowded() bool {
-	select {
-	case <-l.Crowded():
-		return true
-	default:
-		return false
-	}
+func (l *Ledger) IsCrowded() bool { return IsClosed(l.Crowded()) }
+
+// A Quota limits one use of memory that the ledger does not tell apart, or does not
+// hold at all. It queues its clients as the ledger does, and reserves nothing there.
+type Quota struct{ ledger *Ledger }
+
+// NewQuota returns a quota for l's clients. Its refusals advise to raise owner's memory.
+func (l *Ledger) NewQuota(bytes int64, owner string) Quota {
+	q := NewLedger(1 << 50) // so large that only the limit of its one class binds
+	q.limits[Background], q.queueLength, q.owner = bytes, l.queueLength, owner
+	return Quota{q}
 }
 
-func (l *Ledger) fits(w *waiter) bool {
-	if w.class == Remote {
-		return w.bytes <= l.free(Remote)
-	}
-	free := min(l.free(w.class), l.unclaimed(w.class))
-	if l.used[w.class] > 0 {
-		switch kept := l.capacity * headroom / 100; w.class {
-		case Request:
-			free -= kept
-		case Write, Bulk:
-			free = min(free, l.spare()-kept)
-		default:
-		}
-	}
-	return w.bytes <= free
+// Limit returns the quota's size.
+func (q Quota) Limit() int64 { return q.ledger.Limit(Background) }
+
+// Await is like Ledger.Await. A claim for more than the whole quota gets all of it.
+func (q Quota) Await(ctx context.Context, bytes int64) (*Reservation, error) {
+	return q.ledger.Await(ctx, Background, min(bytes, q.Limit()))
 }

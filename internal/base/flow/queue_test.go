@@ -66,12 +66,12 @@ func (o *office) expect(want string) {
 func TestARefusedClientKeepsItsPlace(t *testing.T) {
 	inOffice(t, func(o *office) {
 		for _, name := range []string{"a", "b", "c"} {
-			o.ask(name, flow.Bulk, 600)
+			o.ask(name, flow.Background, 600)
 		}
 		time.Sleep(10 * time.Second)
 		o.expect("a !b !c")
 		for _, name := range []string{"d", "b", "e", "c"} {
-			o.ask(name, flow.Bulk, 600)
+			o.ask(name, flow.Background, 600)
 		}
 		for _, turn := range [][2]string{{"a", "b"}, {"b", "c"}, {"c", "d"}, {"d", "e"}} {
 			o.finish(turn[0])
@@ -82,13 +82,13 @@ func TestARefusedClientKeepsItsPlace(t *testing.T) {
 
 func TestAPlaceIsLostByLeavingOrStayingAway(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("a", flow.Bulk, 600)
-		o.ask("late", flow.Bulk, 600)
+		o.ask("a", flow.Background, 600)
+		o.ask("late", flow.Background, 600)
 		time.Sleep(2 * time.Minute)
-		o.ask("gone", flow.Bulk, 600)()
+		o.ask("gone", flow.Background, 600)()
 		o.expect("a !late !gone")
 		for _, name := range []string{"new", "gone", "late"} {
-			o.ask(name, flow.Bulk, 600)
+			o.ask(name, flow.Background, 600)
 		}
 		o.finish("a")
 		o.expect("new")
@@ -97,14 +97,14 @@ func TestAPlaceIsLostByLeavingOrStayingAway(t *testing.T) {
 
 func TestAFullQueueRefusesTheLatestAtOnce(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("a", flow.Bulk, 600)
-		o.ask("early", flow.Bulk, 600)
+		o.ask("a", flow.Background, 600)
+		o.ask("early", flow.Background, 600)
 		time.Sleep(10 * time.Second)
 		for i := range 9 {
-			o.ask(fmt.Sprint(i), flow.Bulk, 600)
+			o.ask(fmt.Sprint(i), flow.Background, 600)
 		}
 		o.expect("a !early !8")
-		o.ask("early", flow.Bulk, 600)
+		o.ask("early", flow.Background, 600)
 		o.expect("!7")
 		o.finish("a")
 		o.expect("early")
@@ -113,16 +113,16 @@ func TestAFullQueueRefusesTheLatestAtOnce(t *testing.T) {
 
 func TestALargeClaimKeepsWhatWasFreedWhileItIsAway(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("a", flow.Floor, 400)
-		o.ask("b", flow.Floor, 400)
-		o.ask("large", flow.Floor, 800)
+		o.ask("a", flow.Pinned, 400)
+		o.ask("b", flow.Pinned, 400)
+		o.ask("large", flow.Pinned, 800)
 		o.finish("a")
 		time.Sleep(1500 * time.Millisecond)
-		if _, ok := o.TryAwait(t.Context(), flow.Floor, 1); ok {
+		if _, ok := o.TryAwait(t.Context(), flow.Pinned, 1); ok {
 			t.Error("a newcomer passed the queue")
 		}
-		o.ask("small", flow.Floor, 100)
-		o.ask("large", flow.Floor, 800)
+		o.ask("small", flow.Pinned, 100)
+		o.ask("large", flow.Pinned, 800)
 		o.expect("a b !large")
 		o.finish("b")
 		o.expect("large")
@@ -131,10 +131,10 @@ func TestALargeClaimKeepsWhatWasFreedWhileItIsAway(t *testing.T) {
 
 func TestAClientThatNeverReturnsHoldsNobodyUpForLong(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("a", flow.Floor, 400)
-		o.ask("large", flow.Floor, 800)
+		o.ask("a", flow.Pinned, 400)
+		o.ask("large", flow.Pinned, 800)
 		time.Sleep(3500 * time.Millisecond)
-		o.ask("small", flow.Floor, 100)
+		o.ask("small", flow.Pinned, 100)
 		o.expect("a !large")
 		time.Sleep(600 * time.Millisecond)
 		o.expect("small")
@@ -143,17 +143,17 @@ func TestAClientThatNeverReturnsHoldsNobodyUpForLong(t *testing.T) {
 
 func TestOtherClassesGiveWayToAQueueButKeepTheirShare(t *testing.T) {
 	inOffice(t, func(o *office) {
-		windows, _ := o.Reserve(flow.Growth, 100)
-		o.ask("export", flow.Floor, 300)
-		o.ask("bulk", flow.Bulk, 650)
+		windows, _ := o.Reserve(flow.Elastic, 100)
+		o.ask("export", flow.Pinned, 300)
+		o.ask("bulk", flow.Background, 650)
 		if windows.Resize(101) == nil {
 			t.Error("a window grew into memory that a write waits for")
 		}
-		o.ask("write", flow.Write, 100)
-		o.ask("query", flow.Floor, 100)
-		o.ask("another export", flow.Floor, 100)
+		o.ask("write", flow.Work, 100)
+		o.ask("query", flow.Pinned, 100)
+		o.ask("another export", flow.Pinned, 100)
 		o.expect("export write query")
-		if subtree, err := o.Reserve(flow.Floor, 10); err != nil {
+		if subtree, err := o.Reserve(flow.Pinned, 10); err != nil {
 			t.Errorf("a stream that was admitted on another server got %v", err)
 		} else {
 			subtree.Release()
@@ -168,9 +168,9 @@ func TestOtherClassesGiveWayToAQueueButKeepTheirShare(t *testing.T) {
 
 func TestAClaimThatExportsKeepOutDoesNotCloseItsClass(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("export", flow.Floor, 600)
-		o.ask("huge", flow.Bulk, 650)
-		o.ask("large", flow.Bulk, 200)
+		o.ask("export", flow.Pinned, 600)
+		o.ask("huge", flow.Background, 650)
+		o.ask("large", flow.Background, 200)
 		o.expect("export large")
 	})
 }
@@ -178,10 +178,10 @@ func TestAClaimThatExportsKeepOutDoesNotCloseItsClass(t *testing.T) {
 func TestQueuesLeaveRoomForThoseThatCannotWait(t *testing.T) {
 	inOffice(t, func(o *office) {
 		for _, name := range []string{"a", "b", "c"} {
-			o.ask(name, flow.Request, 250)
+			o.ask(name, flow.Work, 250)
 		}
 		o.expect("a b")
-		if _, err := o.Reserve(flow.Request, 80); err != nil {
+		if _, err := o.Reserve(flow.Work, 80); err != nil {
 			t.Error(err)
 		}
 	})
@@ -189,12 +189,12 @@ func TestQueuesLeaveRoomForThoseThatCannotWait(t *testing.T) {
 
 func TestShortWorkPassesLongWorkButNeverStopsIt(t *testing.T) {
 	inOffice(t, func(o *office) {
-		o.ask("exports", flow.Floor, 450)
+		o.ask("exports", flow.Pinned, 450)
 		for _, name := range []string{"a", "b", "c", "d"} {
-			o.ask(name, flow.Bulk, 200)
+			o.ask(name, flow.Background, 200)
 		}
-		o.ask("short", flow.Request, 200)
-		o.ask("another", flow.Request, 200)
+		o.ask("short", flow.Work, 200)
+		o.ask("another", flow.Work, 200)
 		o.expect("exports a b")
 		o.finish("a")
 		o.expect("short")

@@ -97,7 +97,7 @@ type source struct {
 }
 
 func (s *Server) open(ctx context.Context, req stream.Request, who query.Client) (api.Source, error) {
-	floor, err := s.Ledger.Reserve(flow.Floor, who.Overhead)
+	floor, err := s.Ledger.Reserve(flow.Pinned, who.Overhead)
 	if err != nil {
 		return nil, err
 	}

@@ -509,10 +509,10 @@ func TestLargeRecordsPassAFullServer(t *testing.T) {
 	for _, name := range []string{"root-0", "leaf-0"} {
 		scenario(t, name, s, func(_ *testing.T, c *cluster) {
 			ledger := c.process(name).ledger
-			others := ledger.Empty(flow.Floor)
+			others := ledger.Empty(flow.Pinned)
 			defer others.Release()
 			c.mustRead(everything(), func(int) {
-				_ = others.Resize(others.Bytes() + ledger.Free(flow.Floor)) // if the run took some meanwhile, the next call succeeds
+				_ = others.Resize(others.Bytes() + ledger.Free(flow.Pinned)) // if the run took some meanwhile, the next call succeeds
 			})
 		})
 	}

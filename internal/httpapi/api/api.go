@@ -69,8 +69,8 @@ func Register(mux *http.ServeMux, config Config) {
 
 // RegisterOpener is Register with open in place of config.Engine.
 func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
-	// More would find no core, and stalled readers could use them to hold the Growth pool.
-	formatters := min(2*int64(runtime.GOMAXPROCS(0)), config.Ledger.Limit(flow.Growth)/2/formatterBytes)
+	// More would find no core, and stalled readers could use them to hold all Elastic memory.
+	formatters := min(2*int64(runtime.GOMAXPROCS(0)), config.Ledger.Limit(flow.Elastic)/2/formatterBytes)
 	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics), formatters: make(chan struct{}, formatters)}
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)

@@ -85,7 +85,7 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	who := query.Client{Address: r.RemoteAddr, Overhead: form.Bytes() + 2*typicalKeyBytes}
 	switch format := cmp.Or(form.Get("format"), "ndjson"); format {
 	case "ndjson":
-		e.lineBytes = e.Ledger.Foreseen(e.ctx)
+		e.lineBytes = e.Ledger.TicketOf(e.ctx).Extra
 		e.format, send, who.Overhead = format, e.sendText, who.Overhead+textBytes+e.lineBytes
 	case "native":
 		e.format, send = format, e.sendNative

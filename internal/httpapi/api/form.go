@@ -36,14 +36,14 @@ type Form struct {
 
 // reserve takes memory for a step of reading f. Ordinary parameters need little, and pass the queue.
 func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
-	if bytes <= f.ledger.Limit(flow.Request)/50 {
-		if memory, err := f.ledger.Reserve(flow.Request, bytes); err == nil {
+	if bytes <= f.ledger.Limit(flow.Work)/50 {
+		if memory, err := f.ledger.Reserve(flow.Work, bytes); err == nil {
 			return memory, nil
 		}
 	}
 	ctx, cancel := context.WithTimeout(f.request.Context(), formWait)
 	defer cancel()
-	return f.ledger.Await(ctx, flow.Request, bytes)
+	return f.ledger.Await(ctx, flow.Work, bytes)
 }
 
 // ReadForm reads r's parameters from its URL and its body. The caller releases the Form.

@@ -63,7 +63,7 @@ type textExport struct {
 }
 
 func (e *export) sendText() error {
-	t := &textExport{export: e, longLines: e.Ledger.Empty(flow.Floor)}
+	t := &textExport{export: e, longLines: e.Ledger.Empty(flow.Pinned)}
 	t.batcher = result.Batcher{Frames: e, Eager: true, Reserve: t.reserveLine}
 	defer func() {
 		t.batcher.Close()
@@ -109,14 +109,15 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 	if t.sent.Load() == 0 {
 		t.refuseAt = cmp.Or(t.refuseAt, time.Now().Add(firstLineWait))
 		deadline = t.refuseAt
-		full := min(fullLineBytes, t.Ledger.Limit(flow.Floor)/8)
-		if t.Ledger.Foresee(ctx, full); flow.IsRetry(ctx) {
-			need = max(need, full-t.lineBytes) // piece by piece, it would share what is freed with later ones
+		ticket := t.Ledger.TicketOf(ctx)
+		ticket.Extra = min(fullLineBytes, t.Ledger.Limit(flow.Pinned)/8)
+		if ticket.Retry {
+			need = max(need, ticket.Extra-t.lineBytes) // piece by piece, it would share what is freed with later ones
 		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	more, err := t.Ledger.Await(ctx, flow.Floor, need)
+	more, err := t.Ledger.Await(ctx, flow.Pinned, need)
 	if err != nil {
 		return err
 	}
@@ -135,7 +136,7 @@ func (t *textExport) runCrew() {
 	scale := t.crewScale()
 	need := int64(scale*formatterBytes) + t.lineBytes + t.longLines.Bytes()
 	for range min(maxCrew, runtime.GOMAXPROCS(0)) {
-		memory, err := t.Ledger.Reserve(flow.Growth, need)
+		memory, err := t.Ledger.Reserve(flow.Elastic, need)
 		if err != nil {
 			return
 		}
@@ -159,9 +160,9 @@ func (t *textExport) runCrew() {
 }
 
 // crewScale doubles the crew's batches, if all formatters then still fit in their
-// half of the Growth pool. Writes follow one another, and each has a fixed cost.
+// half of the Elastic memory. Writes follow one another, and each has a fixed cost.
 func (t *textExport) crewScale() int {
-	if int64(cap(t.formatters))*2*formatterBytes <= t.Ledger.Limit(flow.Growth)/2 {
+	if int64(cap(t.formatters))*2*formatterBytes <= t.Ledger.Limit(flow.Elastic)/2 {
 		return 2
 	}
 	return 1

@@ -66,7 +66,8 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	r = r.WithContext(g.cfg.Ledger.Arrive(r.Context(), host))
 	leave, err := g.admit(lane, c, headCost(r))
 	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupy(smallReadShare) {
-		ctx, cancel := context.WithTimeoutCause(flow.Briefly(r.Context()), smallReadTime,
+		g.cfg.Ledger.TicketOf(r.Context()).InteractiveOnly = true
+		ctx, cancel := context.WithTimeoutCause(r.Context(), smallReadTime,
 			fault.New(fault.MemoryBudget, "the server is full, and gives a small query %v to be read; retry later", smallReadTime))
 		defer cancel()
 		leave, err, r = g.vacate, nil, r.WithContext(ctx)
@@ -85,15 +86,15 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		// A capped buffer would hold a distant writer to a few MB/s. While memory is
 		// plentiful, the kernel may take as much as the whole body. A write that queues
 		// cannot give that back, so it must be a small part.
-		body := g.cfg.Ledger.Empty(flow.Growth)
+		body := g.cfg.Ledger.Empty(flow.Elastic)
 		defer body.Release()
-		if r.ContentLength < 0 || r.ContentLength > g.cfg.Ledger.Free(flow.Growth)/4 || body.Resize(r.ContentLength) != nil {
+		if r.ContentLength < 0 || r.ContentLength > g.cfg.Ledger.Free(flow.Elastic)/4 || body.Resize(r.ContentLength) != nil {
 			c.capBuffers()
 		}
 	}
 	next.ServeHTTP(w, r)
 	if w.Header().Get("Retry-After") != "" { // whichever step or tier refused it
-		g.cfg.Ledger.KeepPlace(r.Context())
+		g.cfg.Ledger.TicketOf(r.Context()).KeepPlace()
 	}
 	Discard(w, r)
 	return nil
@@ -101,9 +102,9 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 
 // admit finds memory for a request's connection: its slot, or else the ledger.
 func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
-	class, share := flow.Floor, readShare
+	class, share := flow.Pinned, readShare
 	if lane == Write {
-		class, share = flow.Request, writeShare
+		class, share = flow.Work, writeShare
 	}
 	if head <= slotHeadCost && g.occupy(share) {
 		return g.vacate, nil

@@ -46,8 +46,8 @@ func newFixture(t testing.TB, ledgerBytes int64) *fixture {
 			f.running.Add(1)
 			<-released
 		case "/twice": // is refused outside any queue, unless it comes with its place
-			if f.ledger.Identify(r.Context()); f.ledger.Foreseen(r.Context()) == 0 {
-				f.ledger.Foresee(r.Context(), 1)
+			if f.ledger.Identify(r.Context()); f.ledger.TicketOf(r.Context()).Extra == 0 {
+				f.ledger.TicketOf(r.Context()).Extra = 1
 				w.Header().Set("Retry-After", "1")
 				w.WriteHeader(http.StatusTooManyRequests)
 			}

@@ -36,7 +36,7 @@ func (s *server) batchSize(version writeproto.Version, messageBytes int) int {
 	if version == writeproto.V2 {
 		messageBytes *= 3 // its labels are references
 	}
-	size, most := minBatchSize, min(s.ledger.Limit(flow.Request)/20, s.ledger.Unpinned()/16)
+	size, most := minBatchSize, min(s.ledger.Limit(flow.Work)/20, s.ledger.Unpinned()/16)
 	for size < min(messageBytes, maxBatchSize) && int64(2*size) <= most {
 		size *= 2
 	}

@@ -67,6 +67,8 @@ func (b *bodyReader) discard() { _, _ = io.Copy(io.Discard, b) }
 type compressed struct {
 	block
 	ledger *flow.Ledger
+	bodies flow.Quota
+	share  *flow.Reservation // of bodies, if the body was read ahead
 	reader *bodyReader
 	// most bounds the body's length. The block of a whole body has a byte more, to read the end.
 	most       int
@@ -81,7 +83,7 @@ func (s *server) begin(reader *bodyReader, limit int) (*compressed, error) {
 	if encoding := reader.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "snappy" {
 		return nil, reject(http.StatusUnsupportedMediaType, "the Content-Encoding is %.64q; only snappy is supported", encoding)
 	}
-	c := &compressed{ledger: s.ledger, reader: reader, most: min(limit, int(s.ledger.Limit(flow.Request)/3)>>20<<20)}
+	c := &compressed{ledger: s.ledger, bodies: s.bodies, reader: reader, most: min(limit, int(s.ledger.Limit(flow.Work)/3)>>20<<20)}
 	if announced := reader.request.ContentLength; announced > int64(c.most) {
 		return nil, tooLarge("the body", c.most)
 	} else if announced >= 0 {
@@ -112,10 +114,14 @@ func (c *compressed) measure(limit int) (err error) {
 
 // await queues for memory. The time does not count against the sender.
 func (c *compressed) await(class flow.Class, bytes int64) (*flow.Reservation, error) {
+	return c.queue(func(ctx context.Context) (*flow.Reservation, error) { return c.ledger.Await(ctx, class, bytes) })
+}
+
+func (c *compressed) queue(await func(context.Context) (*flow.Reservation, error)) (*flow.Reservation, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(c.reader.request.Context(), memoryWait-c.waited)
 	defer cancel()
-	memory, err := c.ledger.Await(ctx, class, bytes)
+	memory, err := await(ctx)
 	c.waited += time.Since(began)
 	c.reader.deadline = c.reader.deadline.Add(time.Since(began))
 	return memory, err
@@ -124,11 +130,22 @@ func (c *compressed) await(class flow.Class, bytes int64) (*flow.Reservation, er
 // readAhead reads the rest, so that a slow sender does not hold the far larger memory of its turn.
 func (c *compressed) readAhead() (err error) {
 	if size := blockSize(c.most + 1); size > smallBodyBytes && !c.whole {
-		if c.memory, err = c.await(flow.Body, size); err != nil {
+		c.share, err = c.queue(func(ctx context.Context) (*flow.Reservation, error) { return c.bodies.Await(ctx, size) })
+		if err != nil {
+			return err
+		}
+		if c.memory, err = c.await(flow.Work, size); err != nil {
 			return err
 		}
 	}
 	return c.fill(c.most + 1)
+}
+
+func (c *compressed) release() {
+	c.block.release()
+	if c.share != nil {
+		c.share.Release()
+	}
 }
 
 // fill reads until the body has size bytes, or ends.
@@ -158,7 +175,7 @@ func (c *compressed) fill(size int) error {
 // block's surplus is work bytes, or as many as class allows. It releases c.
 func (c *compressed) decompress(class flow.Class, work int64) (block, error) {
 	defer c.release()
-	if class == flow.Bulk { // its body is too large to wait with, but gone before the work begins
+	if class == flow.Background { // its body is too large to wait with, but gone before the work begins
 		work = max(work, blockSize(c.most+1))
 	} else if err := c.readAhead(); err != nil {
 		return block{}, err
@@ -167,7 +184,7 @@ func (c *compressed) decompress(class flow.Class, work int64) (block, error) {
 	if err != nil {
 		return block{}, err
 	}
-	if memory.Bytes() > c.ledger.Limit(flow.Bulk)/2 {
+	if memory.Bytes() > c.ledger.Limit(flow.Background)/2 {
 		// The collector cannot hold back one huge allocation, which would come on top of the last one's garbage.
 		runtime.GC()
 	}

@@ -43,6 +43,7 @@ type server struct {
 	open     api.Opener
 	save     saveFunc
 	ledger   *flow.Ledger
+	bodies   flow.Quota // caps the memory of bodies that are still arriving
 	shards   int
 	log      *slog.Logger
 	requests *prometheus.CounterVec
@@ -52,6 +53,7 @@ type server struct {
 func newServer(cfg Config, open api.Opener, save saveFunc) *server {
 	return &server{
 		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, log: cfg.Log,
+		bodies: cfg.Ledger.NewQuota(cfg.Ledger.Limit(flow.Work)/5, "the server's"),
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",
 			Help: "Requests to the Prometheus endpoints, by the status that they earned. A response that was cut counts with its failure's status.",

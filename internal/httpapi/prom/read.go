@@ -34,7 +34,7 @@ func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *api.Writer) error {
 	// The reader sets the pace from here on, so the memory is not of the short-lived class.
-	memory := s.ledger.Empty(flow.Floor)
+	memory := s.ledger.Empty(flow.Pinned)
 	defer memory.Release()
 	request, err := s.readRequest(reader, memory)
 	if err != nil {
@@ -65,7 +65,7 @@ func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (requ
 		return request, err
 	}
 	defer body.release()
-	message, err := body.decompress(flow.Request, 0)
+	message, err := body.decompress(flow.Work, 0)
 	if err != nil {
 		return request, err
 	}

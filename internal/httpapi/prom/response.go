@@ -43,11 +43,11 @@ type response struct {
 }
 
 func newResponse(form readproto.ResponseType, out io.Writer, ledger *flow.Ledger) *response {
-	limit := min(maxFrameBytes, ledger.Limit(flow.Floor)/8)
+	limit := min(maxFrameBytes, ledger.Limit(flow.Pinned)/8)
 	if form == readproto.Samples {
-		limit = min(maxSamplesResponseBytes, ledger.Limit(flow.Floor)/4)
+		limit = min(maxSamplesResponseBytes, ledger.Limit(flow.Pinned)/4)
 	}
-	return &response{form: form, out: out, limit: int(limit), memory: ledger.Empty(flow.Floor)}
+	return &response{form: form, out: out, limit: int(limit), memory: ledger.Empty(flow.Pinned)}
 }
 
 func (r *response) release() { r.memory.Release() }

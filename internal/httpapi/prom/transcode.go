@@ -51,7 +51,7 @@ type transcoder struct {
 func transcode(ctx context.Context, result api.Source, response *response, ledger *flow.Ledger) error {
 	t := &transcoder{result, response.form, make(chan *job, maxJobs), make(chan *job, maxJobs)}
 	t.idle <- newJob()
-	extraJobs := ledger.Empty(flow.Growth)
+	extraJobs := ledger.Empty(flow.Elastic)
 	defer extraJobs.Release()
 
 	ctx, cancel := context.WithCancel(ctx)

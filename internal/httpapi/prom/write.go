@@ -92,7 +92,7 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 	if err != nil {
 		return reject(http.StatusUnsupportedMediaType, "%v", err)
 	}
-	limit := min(maxWriteBytes, int(s.ledger.Limit(flow.Request)/2)>>20<<20)
+	limit := min(maxWriteBytes, int(s.ledger.Limit(flow.Work)/2)>>20<<20)
 	body, err := s.begin(reader, limit)
 	if err != nil {
 		return err
@@ -105,9 +105,9 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 	if version == writeproto.V2 {
 		decoding += writeproto.SymbolBytes * int64(min(maxSymbols, body.decodedLen/2))
 	}
-	class := flow.Bulk
-	if int64(max(body.most, body.decodedLen)) <= min(ordinaryBytes, s.ledger.Limit(flow.Write)/6) {
-		class = flow.Write
+	class := flow.Background
+	if int64(max(body.most, body.decodedLen)) <= min(ordinaryBytes, s.ledger.Limit(flow.Work)/11) {
+		class = flow.Work
 	}
 	message, err := body.decompress(class, decoding+s.savingBytes(size))
 	if err != nil {

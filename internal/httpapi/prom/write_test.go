@@ -172,7 +172,7 @@ func TestAFullLedgerGives503(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
 		body, _ := writeBody(2000, 1)
-		others, _ := f.ledger.Reserve(flow.Write, f.ledger.Limit(flow.Write)-100<<10)
+		others, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work)-100<<10)
 		if status := f.serve(body); status != 503 {
 			t.Errorf("got %d", status)
 		}
@@ -270,14 +270,14 @@ func TestStalledOrdinaryBodiesHoldUpOnlyTheirLike(t *testing.T) {
 		readAhead, _ := writeBody(20_000, 1)
 		stalled, end := io.Pipe()
 		var senders sync.WaitGroup
-		for range 2 * f.ledger.Limit(flow.Body) / int64(len(readAhead)) {
+		for range 2 * (f.ledger.Limit(flow.Work) / 5) / int64(len(readAhead)) {
 			request := httptest.NewRequest(http.MethodPost, writeproto.Path, io.MultiReader(bytes.NewReader(readAhead[:2*firstBodyBytes]), stalled))
 			request.ContentLength = int64(len(readAhead))
 			senders.Go(func() { f.mux.ServeHTTP(httptest.NewRecorder(), request) })
 		}
 		synctest.Wait()
-		if reserved := f.ledger.Reserved(); reserved == 0 || reserved > f.ledger.Limit(flow.Body) {
-			t.Errorf("they hold %d bytes, and their class has %d", reserved, f.ledger.Limit(flow.Body))
+		if reserved := f.ledger.Reserved(); reserved == 0 || reserved > (f.ledger.Limit(flow.Work)/5) {
+			t.Errorf("they hold %d bytes, and their quota is %d", reserved, (f.ledger.Limit(flow.Work) / 5))
 		}
 		if start := time.Now(); f.serve(small) != 204 || time.Since(start) > 0 {
 			t.Error("a small write was held up")
@@ -339,7 +339,7 @@ func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
 		if start := time.Now(); f.serve(small) != 204 || f.serve(readAhead) != 204 || time.Since(start) > 0 {
 			t.Error("an ordinary write was held up")
 		}
-		if free := f.ledger.Free(flow.Floor); free < f.ledger.Limit(flow.Floor)/4 {
+		if free := f.ledger.Free(flow.Pinned); free < f.ledger.Limit(flow.Pinned)/4 {
 			t.Errorf("stalled large bodies leave %d bytes to queries", free)
 		}
 

@@ -33,7 +33,7 @@ func (sourceFunc) Close()                         {}
 // A source that finds its pump not started may pass a refusal on, so no data must precede that.
 func TestAPumpHasStartedIfAFailureWouldFollowData(t *testing.T) {
 	for records := range 2 {
-		floor, err := flow.NewLedger(1<<20).Reserve(flow.Floor, PumpFloor)
+		floor, err := flow.NewLedger(1<<20).Reserve(flow.Pinned, PumpFloor)
 		if err != nil {
 			t.Fatal(err)
 		}

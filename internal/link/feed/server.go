@@ -13,8 +13,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// A Handler serves one order, usually by running a Pump.
-type Handler func(ctx context.Context, order Order, out Outlet) error
+// A Handler serves one stream, usually by running a Pump.
+type Handler func(ctx context.Context, req OpenRequest, out Outlet) error
 
 // A Server serves the streams that parents open on a node.
 type Server struct {
@@ -44,13 +44,13 @@ func NewServer(network *transport.Network, handler Handler) *Server {
 }
 
 func (s *Server) serve(ctx context.Context, out *transport.Outbound, request []byte) error {
-	order, err := DecodeOrder(request)
+	req, err := Decode(request)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	entry := &served{order.Lineage, cancel}
+	entry := &served{req.Lineage, cancel}
 	s.mu.Lock()
 	if s.draining {
 		s.mu.Unlock()
@@ -63,7 +63,7 @@ func (s *Server) serve(ctx context.Context, out *transport.Outbound, request []b
 		defer s.mu.Unlock()
 		delete(s.streams, entry)
 	}()
-	return s.handler(ctx, order, out)
+	return s.handler(ctx, req, out)
 }
 
 // Streams returns the number of open streams.

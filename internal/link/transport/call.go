@@ -97,7 +97,7 @@ func (l *link) acceptCall(h header, r *reader) error {
 	if int(h.a) > h.length {
 		return unexpected(h)
 	}
-	memory, err := n.cfg.Ledger.Reserve(flow.Request, int64(h.length+exchangeBytes))
+	memory, err := n.cfg.Ledger.Reserve(flow.Work, int64(h.length+exchangeBytes))
 	if err != nil {
 		l.reply(h.id, nil, err, nil)
 		return r.skip(h)

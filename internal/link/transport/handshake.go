@@ -22,14 +22,29 @@ import (
 const Path = "/internal/link"
 
 const (
-	protocolVersion  = 1
 	upgradeName      = "sluice"
 	handshakeTimeout = 5 * time.Second
 )
 
+// A versionRange is the protocol versions that a release speaks. A link uses the newest that both its
+// ends do. A new field in a request needs no new version, but a change to the messages does.
+// A release that makes one still speaks the version before, so that nodes can be upgraded one by one.
+type versionRange struct{ Oldest, Newest uint32 }
+
+var supported = versionRange{Oldest: 2, Newest: 2}
+
+// agree returns the version of a link between two releases, or 0 if they have none in common.
+func (r versionRange) agree(other versionRange) uint32 {
+	if version := min(r.Newest, other.Newest); version >= max(r.Oldest, other.Oldest) {
+		return version
+	}
+	return 0
+}
+
 // A hello opens every connection.
 type hello struct {
-	From string
+	From     string
+	Versions versionRange
 	// To is whom the dialler's topology expects here. If that file is stale,
 	// reading from this node could give a short result.
 	To identity
@@ -41,7 +56,6 @@ type hello struct {
 }
 
 type identity struct {
-	Protocol       int
 	Cluster        string
 	Shards         int
 	Synthetic      topology.Synthetic
@@ -51,7 +65,7 @@ type identity struct {
 
 func (n *Network) identify(node *topology.Node) identity {
 	t := n.cfg.Topology
-	return identity{protocolVersion, t.Cluster, t.Shards, t.Synthetic, node.Name, node.Shard, node.Replica}
+	return identity{t.Cluster, t.Shards, t.Synthetic, node.Name, node.Shard, node.Replica}
 }
 
 func newToken() string { return rand.Text() }
@@ -72,9 +86,10 @@ func (l *link) dial(join bool) (net.Conn, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 
 	began := time.Now()
-	greeting, _ := json.Marshal(hello{n.cfg.Self.Name, n.identify(l.peer), l.token, join, l.calls}) // plain fields always marshal
+	h := hello{From: n.cfg.Self.Name, Versions: supported, To: n.identify(l.peer), Token: l.token, Join: join, Calls: l.calls}
+	greeting, _ := json.Marshal(h) // plain fields always marshal
 	var refusal []byte
-	if err = writeHello(conn, greeting); err == nil {
+	if err = writeHello(conn, 0, greeting); err == nil {
 		refusal, err = readHello(conn)
 	}
 	if err == nil && len(refusal) > 0 {
@@ -159,7 +174,7 @@ func (n *Network) Accept(conn net.Conn) {
 		return
 	}
 	l, refusal := n.admit(h)
-	_ = writeHello(conn, encodeError(refusal, "")) // a broken connection shows at the first read
+	_ = writeHello(conn, supported.agree(h.Versions), encodeError(refusal, "")) // a failure shows at the first read
 	timeout.Stop()
 	if refusal != nil {
 		if !fault.Is(refusal, fault.MemoryBudget) { // writers ask again many times a second
@@ -173,6 +188,10 @@ func (n *Network) Accept(conn net.Conn) {
 
 // admit finds or makes the link that a connection belongs to.
 func (n *Network) admit(h hello) (*link, error) {
+	if supported.agree(h.Versions) == 0 {
+		return nil, fault.New(fault.Unavailable, "%s speaks protocol versions %v and %s speaks %v; upgrade the older node",
+			h.From, h.Versions, n.cfg.Self.Name, supported)
+	}
 	if self := n.identify(n.cfg.Self); h.To != self {
 		return nil, fault.New(fault.Unavailable, "topology mismatch: %s expects %+v, but this is %+v", h.From, h.To, self)
 	}
@@ -202,8 +221,8 @@ func (n *Network) admit(h hello) (*link, error) {
 	return l, nil
 }
 
-func writeHello(conn net.Conn, payload []byte) error {
-	m := message{header: header{kind: kindHello}, payload: payload}
+func writeHello(conn net.Conn, version uint32, payload []byte) error {
+	m := message{header: header{kind: kindHello, a: version}, payload: payload}
 	_, err := conn.Write(append(m.appendHead(nil), payload...))
 	return err
 }

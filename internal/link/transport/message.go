@@ -28,7 +28,7 @@ type kind uint8
 
 const (
 	// Either side may send these.
-	kindHello kind = iota + 1 // payload: a hello; in the answer, an error or nothing
+	kindHello kind = iota + 1 // a hello; in the answer, the version agreed, and an error or nothing
 	kindPing
 	kindPong
 

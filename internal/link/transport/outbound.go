@@ -98,7 +98,7 @@ func (l *link) acceptStream(h header, r *reader) error {
 		out.end(fault.New(fault.Unavailable, "nothing serves streams here"))
 		return r.skip(h)
 	}
-	memory, err := n.cfg.Ledger.Reserve(flow.Floor, int64(h.length+exchangeBytes))
+	memory, err := n.cfg.Ledger.Reserve(flow.Pinned, int64(h.length+exchangeBytes))
 	if err != nil {
 		out.end(err)
 		return r.skip(h)

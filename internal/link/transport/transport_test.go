@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net"
@@ -62,6 +63,30 @@ func TestAStaleTopologyIsRefused(t *testing.T) {
 		spoil(&topo, &node)
 		if _, err := newTestNetwork(t, &topo, "root-0").Call(t.Context(), &node, "echo", nil); err == nil || !strings.Contains(err.Error(), "topology mismatch") {
 			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestALinkUsesTheNewestVersionThatBothEndsSpeak(t *testing.T) {
+	n, newest := newTestNetwork(t, small(), "storage-0-a"), supported.Newest
+	for theirs, want := range map[versionRange]uint32{
+		supported:                newest,
+		{newest, newest + 1}:     newest, // the next release
+		{newest + 1, newest + 2}: 0,
+		{}:                       0, // the first release sends no range
+	} {
+		dialler, listener := net.Pipe()
+		defer dialler.Close()
+		go n.Accept(listener)
+		greeting, _ := json.Marshal(hello{From: "root-0", Versions: theirs, To: n.identify(n.cfg.Self), Token: newToken()})
+		if err := writeHello(dialler, 0, greeting); err != nil {
+			t.Fatal(err)
+		}
+		r := reader{in: dialler}
+		h, _ := r.header()
+		refusal, err := r.payload(h)
+		if err != nil || h.a != want || bytes.Contains(refusal, []byte("upgrade the older node")) != (want == 0) {
+			t.Errorf("%v: got version %d and %q, %v", theirs, h.a, refusal, err)
 		}
 	}
 }

@@ -35,33 +35,36 @@ type Agg string
 
 // A Request describes a stream. With a later After it describes the rest of that
 // stream, which is how every kind of resuming works.
+//
+// The tags number the fields on the wire. feed.OpenRequest has the rules for adding one.
 type Request struct {
 	// Selectors picks the series that any of them picks.
-	Selectors []selector.Selector
+	Selectors []selector.Selector `cbor:"1,keyasint,omitzero"`
 	// Start and End bound the samples' times, both inclusive.
-	Start, End int64
+	Start int64 `cbor:"2,keyasint,omitzero"`
+	End   int64 `cbor:"3,keyasint,omitzero"`
 	// After is where the stream begins: it holds nothing that After covers.
-	After series.Cursor
+	After series.Cursor `cbor:"4,keyasint,omitzero"`
 	// Through, if not empty, is the last series that the stream may hold.
-	Through series.Key
+	Through series.Key `cbor:"5,keyasint,omitzero"`
 
-	Content Content
+	Content Content `cbor:"6,keyasint,omitzero"`
 	// Label is the label whose values LabelValues lists.
-	Label string
+	Label string `cbor:"7,keyasint,omitzero"`
 	// Thin, if above 1, makes Keys list only one series in Thin, as Keeps says.
-	Thin int
+	Thin int `cbor:"8,keyasint,omitzero"`
 
 	// The query tiers handle the fields below. Storage never sees them set.
 
 	// Shards lists the shards to read, in rising order. Nil means all.
-	Shards []int
+	Shards []int `cbor:"9,keyasint,omitzero"`
 	// Step, in milliseconds, replaces the raw samples by points at Start + i×Step.
-	Step int64
-	Agg  Agg
+	Step int64 `cbor:"10,keyasint,omitzero"`
+	Agg  Agg   `cbor:"11,keyasint,omitzero"`
 	// AllowPartial turns a shard without a quorum into a Gap record.
-	AllowPartial bool
+	AllowPartial bool `cbor:"12,keyasint,omitzero"`
 	// ShardWait is how long to wait for a shard's quorum.
-	ShardWait time.Duration
+	ShardWait time.Duration `cbor:"13,keyasint,omitzero"`
 }
 
 // Keeps reports whether a thinned listing holds the series. The choice is

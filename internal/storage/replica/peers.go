@@ -51,7 +51,7 @@ func serve[Request any](r *Replica, method string, terms func(Request) (wire.Pin
 		if size < 0 || size > reconcile.MaxPageBytes {
 			return nil, fault.New(fault.BadRequest, "%s asks for %d bytes; the limit is %d", from.Name, size, reconcile.MaxPageBytes)
 		}
-		memory, err := r.cfg.Ledger.Await(ctx, flow.Bulk, reconcile.ServeBytes(size))
+		memory, err := r.cfg.Ledger.Await(ctx, flow.Background, reconcile.ServeBytes(size))
 		if err != nil {
 			return nil, err
 		}
@@ -142,7 +142,7 @@ func (r *Replica) greet(ctx context.Context, peers ...int) (answers greetings, _
 // that it relied on in d is then durable.
 func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, peers []int, answers greetings, view *quorum.View) (disputed int64, _ error) {
 	job.Self, job.Store, job.Horizon = r.self, d.Store, d.Horizon()
-	job.Size, job.Progress = reconcile.SizeFor(r.cfg.Ledger.Limit(flow.Bulk)), &r.progress
+	job.Size, job.Progress = reconcile.SizeFor(r.cfg.Ledger.Limit(flow.Background)), &r.progress
 	job.PageBytes = cmp.Or(r.cfg.pageBytes, job.PageBytes)
 	empty := true
 	for _, peer := range peers {
@@ -162,7 +162,7 @@ func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, pe
 	}
 	wait, cancel := context.WithTimeout(ctx, heartbeat)
 	defer cancel()
-	memory, err := r.cfg.Ledger.Await(wait, flow.Bulk, job.Bytes())
+	memory, err := r.cfg.Ledger.Await(wait, flow.Background, job.Bytes())
 	if err != nil {
 		return 0, err
 	}

@@ -369,7 +369,7 @@ func TestARefusalForMemoryIsWaitedOut(t *testing.T) {
 			once.Do(full.Release)
 		})
 	}})
-	full, _ = server.Ledger.Reserve(flow.Floor, server.Ledger.Limit(flow.Floor))
+	full, _ = server.Ledger.Reserve(flow.Pinned, server.Ledger.Limit(flow.Pinned))
 	if notices := requireWhole(t, data, server.URL); len(notices) != 1 || !strings.Contains(notices[0], "memory_budget") {
 		t.Errorf("the notices are %q", notices)
 	}
@@ -385,7 +385,7 @@ func TestFailuresThatAreFinal(t *testing.T) {
 			api.WriteError(w, fault.New(fault.ShardUnavailable, "no quorum"))
 		},
 		fault.MemoryBudget: func(w http.ResponseWriter, _ *http.Request) {
-			_, err := flow.NewLedger(100).Reserve(flow.Floor, 1000)
+			_, err := flow.NewLedger(100).Reserve(flow.Pinned, 1000)
 			api.WriteError(w, err)
 		},
 		fault.Unavailable: func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
