@@ -160,13 +160,13 @@ func (c *call) measure() (count, size int) {
 // requests have had their turn, so it passes the ledger's queue if it can.
 func (c *call) reserve(ctx context.Context, size int) (*flow.Reservation, error) {
 	bytes := int64(2*size + workerBytes)
-	memory, err := c.cfg.Ledger.Reserve(flow.Request, bytes)
+	memory, err := c.cfg.Ledger.Reserve(flow.Work, bytes)
 	if err == nil {
 		return memory, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return c.cfg.Ledger.Await(ctx, flow.Request, bytes)
+	return c.cfg.Ledger.Await(ctx, flow.Work, bytes)
 }
 
 // encode returns the request that carries the first count parts.

@@ -20,11 +20,11 @@ func (r *reservation) charge(bytes int) error {
 	if lacking <= 0 {
 		return nil
 	}
-	memory, err := r.ledger.Reserve(flow.Request, lacking)
+	memory, err := r.ledger.Reserve(flow.Work, lacking)
 	if err != nil && r.prepaid > 0 {
 		ctx, cancel := context.WithTimeout(r.ctx, patience)
 		defer cancel()
-		memory, err = r.ledger.Await(ctx, flow.Request, lacking)
+		memory, err = r.ledger.Await(ctx, flow.Work, lacking)
 	}
 	if err == nil {
 		r.beyond = append(r.beyond, memory)

@@ -14,9 +14,13 @@ import (
 
 // The calls. A change of encoding needs a new name.
 const (
+<<<<<<< HEAD
+=======
+	Write    = "replica.write2"   // AppendWriteHeader and a batch → Ack
+>>>>>>> main
 	Correct  = "replica.correct"  // AppendView and a batch → nothing
 	Settle   = "replica.settle"   // SettleRequest → nothing
-	Hello    = "replica.hello"    // Greeting → Greeting
+	Hello    = "replica.hello2"   // Greeting → Greeting
 	Digests  = "replica.digests"  // DigestsRequest → AppendCells
 	Read     = "replica.read"     // ReadRequest → Page
 	Peek     = "replica.peek"     // PeekRequest → quorum.Vote
