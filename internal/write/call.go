@@ -106,9 +106,11 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		c.lastEdit = to.lastEdit
 	}
 	count, size := c.measure()
-	memory, err := c.reserve(ctx, size)
+	// This pays for the batch, and for a reply that refuses all of it. It must not join the
+	// ledger's queue, where new requests wait for the memory that this call will free.
+	memory, err := c.cfg.Ledger.Reserve(flow.Work, int64(2*size+workerBytes))
 	if err != nil {
-		return false, err
+		return false, ctx.Err()
 	}
 	defer memory.Release()
 	request := c.encode(count, size)
@@ -154,19 +156,6 @@ func (c *call) measure() (count, size int) {
 		count, size = count+1, size+p.size()
 	}
 	return count, size
-}
-
-// reserve pays for a batch, and as much again for a reply that refuses all of it. The parts'
-// requests have had their turn, so it passes the ledger's queue if it can.
-func (c *call) reserve(ctx context.Context, size int) (*flow.Reservation, error) {
-	bytes := int64(2*size + workerBytes)
-	memory, err := c.cfg.Ledger.Reserve(flow.Work, bytes)
-	if err == nil {
-		return memory, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return c.cfg.Ledger.Await(ctx, flow.Work, bytes)
 }
 
 // encode returns the request that carries the first count parts.

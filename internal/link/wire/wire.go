@@ -14,10 +14,6 @@ import (
 
 // The calls. A change of encoding needs a new name.
 const (
-<<<<<<< HEAD
-=======
-	Write    = "replica.write2"   // AppendWriteHeader and a batch → Ack
->>>>>>> main
 	Correct  = "replica.correct"  // AppendView and a batch → nothing
 	Settle   = "replica.settle"   // SettleRequest → nothing
 	Hello    = "replica.hello2"   // Greeting → Greeting
