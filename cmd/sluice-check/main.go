@@ -54,6 +54,8 @@ func newCommand() *cobra.Command {
 	flags.BoolVar(&cfg.Synthetic.Noise, "synthetic-noise", false, "their values are noise")
 	flags.Int64Var(&cfg.Memory, "memory-mib", 128, "each query server's budget and cap")
 	flags.Int64Var(&cfg.StorageMemory, "storage-memory-mib", 128, "each storage node's budget and cap")
+	flags.BoolVar(&cfg.WrongClocks, "wrong-clocks", false,
+		"give nodes wrong clocks, with a binary that is built from the source in the working folder")
 	flags.StringArrayVar(&cfg.Servers, "server", nil, "`URL` of a query server of a running cluster, to load it without causing faults; may repeat (the token is read from $SLUICE_TOKEN)")
 	flags.StringVar(&cfg.CAFile, "ca-file", os.Getenv("SLUICE_CA_FILE"), "PEM `file` of the authority to trust for https")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

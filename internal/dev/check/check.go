@@ -20,6 +20,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/check/lab"
 	"kestrelgrid.example/sluice/internal/dev/check/record"
+	"kestrelgrid.example/sluice/internal/dev/check/wrongclock"
 )
 
 // maxSamples bounds the written and the generated part of the record, where a sample takes 32 bytes.
@@ -40,6 +41,9 @@ type Config struct {
 	Shards                int
 	Synthetic             lab.Synthetic
 	Memory, StorageMemory int64 // of a cluster that the run starts
+
+	// WrongClocks adds wrong clocks to the faults. It builds a second binary, from the module in the working folder.
+	WrongClocks bool
 
 	// With Servers, the run uses that cluster, and leaves the faults to someone else.
 	Servers       []string
@@ -112,7 +116,14 @@ func (c *checker) onCluster(ctx context.Context) (err error) {
 		c.roots, c.servers = c.cfg.Servers, c.cfg.Servers
 		return c.rounds(ctx)
 	}
+	var wrongClockProgram string
+	if c.cfg.WrongClocks {
+		if wrongClockProgram, err = wrongclock.Build(ctx, c.cfg.Dir); err != nil {
+			return err
+		}
+	}
 	c.lab, err = lab.Start(ctx, lab.Config{
+		Retention: retention(), WrongClockProgram: wrongClockProgram,
 		Program: c.cfg.Program, Dir: filepath.Join(c.cfg.Dir, "nodes"), Shards: c.cfg.Shards, Synthetic: c.cfg.Synthetic,
 		Memory: c.cfg.Memory, StorageMemory: c.cfg.StorageMemory, Patience: c.cfg.Patience, Tally: c.tally, History: c.history,
 	})
@@ -120,6 +131,7 @@ func (c *checker) onCluster(ctx context.Context) (err error) {
 		return err
 	}
 	c.roots, c.servers = c.lab.Servers("root"), c.lab.Servers("root", "mid", "leaf")
+	c.awaitCutoffs(ctx)
 	return errors.Join(c.rounds(ctx), c.lab.Close())
 }
 

@@ -31,6 +31,7 @@ func TestShortRun(t *testing.T) {
 		Program: e2e.Program(t), Dir: filepath.Join(t.TempDir(), "run"), Seed: 1, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		Duration: 20 * time.Second, Round: 10 * time.Second, Patience: e2e.Patience, FreeWithin: e2e.Patience, // speed is not judged here
 		Samples: 200_000, Shards: 2, Synthetic: lab.Synthetic{Series: 10_000, Seed: 1}, Memory: 128 << 20, StorageMemory: 128 << 20,
+		WrongClocks: true,
 	})
 	if report.Tally != nil {
 		if err := report.Print(t.Output()); err != nil {

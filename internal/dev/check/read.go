@@ -14,7 +14,7 @@ const century = 100 * 365 * 24 * hour
 
 // written returns a query for the run's series at all times.
 func (c *checker) written(matchers ...wire.Matcher) wire.Query {
-	return wire.Query{Match: []wire.Selector{append(matchers, wire.Is("run", c.run))}, Start: -century, End: c.now + century}
+	return wire.Query{Match: []wire.Selector{append(matchers, wire.Is("run", c.run))}, Start: earliest, End: c.now + century}
 }
 
 // generated returns a query for the generated series that the record holds.

@@ -107,12 +107,18 @@ func (c *checker) write(ctx context.Context, r *rand.Rand, purpose string, parts
 		labels := wire.FromMap(map[string]string{"run": c.run, "source": "synthetic"})
 		batch, forbidden = append(batch, wire.Series{Labels: labels, Samples: []wire.Sample{{Time: c.now}}}), 1
 	}
+	old := 0
+	if c.lab != nil && r.IntN(30) == 0 {
+		batch, old = append(batch, c.expiredSeries(fmt.Sprint("g", r.IntN(groups)))), 1
+		forbidden++
+	}
 	header, body := pick(r, []func([]wire.Series) (http.Header, []byte){wire.WriteV1, wire.WriteV2})(batch)
 	for ctx.Err() == nil {
 		server, began, sent := pick(r, c.servers), time.Now(), c.record.Now()
 		// Most writers soon hang up, which leaves writes in doubt, and keeps the load going during a fault.
 		attempt, hangUp := context.WithTimeout(ctx, pick(r, []time.Duration{time.Second / 4, time.Second / 2, time.Second / 2, 12 * time.Second}))
-		status, saved, text := c.postWrite(attempt, server, header, body)
+		answer := c.postWrite(attempt, server+"/api/v1/write", header, body)
+		status, saved, text := answer.status, answer.saved, answer.text
 		hangUp()
 		c.history.Info("write", "purpose", purpose, "server", server, "sent", sent, "answered", c.record.Now(), "ms", time.Since(began).Milliseconds(),
 			"series", len(batch), "samples", samples, "id", parts[0].Series.Labels.Get("id"), "rival", parts[0].Rival, "first", batch[0].Samples[0].Time,
@@ -121,6 +127,10 @@ func (c *checker) write(ctx context.Context, r *rand.Rand, purpose string, parts
 		if status == http.StatusNoContent || status == http.StatusBadRequest {
 			c.tally.Require(record.Answered, (status == http.StatusNoContent) == (saved == samples+forbidden),
 				"a write of %d samples at tick %d got %d with %d saved: %s", samples+forbidden, sent, status, saved, text)
+			if old > 0 || answer.expired > 0 {
+				c.tally.Require(record.Expires, answer.expired == old,
+					"a write at tick %d had %d expired samples, and its answer counts %d: %s", sent, old, answer.expired, text)
+			}
 			c.record.Answer(parts, samples-saved)
 			c.tally.Count(savedSamples, saved)
 			return true
@@ -134,18 +144,25 @@ func (c *checker) write(ctx context.Context, r *rand.Rand, purpose string, parts
 	return false
 }
 
-// postWrite returns the status 0 if no answer came.
-func (c *checker) postWrite(ctx context.Context, server string, header http.Header, body []byte) (status, saved int, text string) {
-	response, err := c.post(ctx, server+"/api/v1/write", header, bytes.NewReader(body))
+// A receipt is the answer to a write. Its status is 0 if none came.
+type receipt struct {
+	status, saved, expired int
+	text                   string
+}
+
+func (c *checker) postWrite(ctx context.Context, url string, header http.Header, body []byte) receipt {
+	response, err := c.post(ctx, url, header, bytes.NewReader(body))
 	if err != nil {
-		return 0, 0, err.Error()
+		return receipt{text: err.Error()}
 	}
 	defer response.Body.Close()
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 400)) // only for the history
-	if saved, err = strconv.Atoi(response.Header.Get("X-Prometheus-Remote-Write-Samples-Written")); err != nil {
-		saved = -1
+	answer := receipt{status: response.StatusCode, text: string(reason)}
+	if answer.saved, err = strconv.Atoi(response.Header.Get("X-Prometheus-Remote-Write-Samples-Written")); err != nil {
+		answer.saved = -1
 	}
-	return response.StatusCode, saved, string(reason)
+	answer.expired, _ = strconv.Atoi(response.Header.Get("X-Sluice-Samples-Expired")) // it is absent if there are none
+	return answer
 }
 
 func (c *checker) post(ctx context.Context, url string, header http.Header, body io.Reader) (*http.Response, error) {

@@ -30,6 +30,8 @@ type Config struct {
 	Shards                int
 	Memory, StorageMemory int64
 	Synthetic             Synthetic
+	Retention             time.Duration
+	WrongClockProgram     string        // from package wrongclock, if wrong clocks are among the faults
 	Patience              time.Duration // how long recovery may take
 	Tally                 *record.Tally
 	History               *slog.Logger
@@ -143,7 +145,10 @@ func (l *Lab) connect(ctx context.Context, from *node, cluster string) error {
 		}
 		entries = append(entries, e)
 	}
-	topology, err := json.Marshal(map[string]any{"version": 1, "cluster": cluster, "shards": l.cfg.Shards, "synthetic": l.cfg.Synthetic, "nodes": entries})
+	topology, err := json.Marshal(map[string]any{
+		"version": 1, "cluster": cluster, "shards": l.cfg.Shards, "synthetic": l.cfg.Synthetic,
+		"retention": days(l.cfg.Retention), "nodes": entries,
+	})
 	if err != nil {
 		return err
 	}

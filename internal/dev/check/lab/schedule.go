@@ -90,13 +90,15 @@ func (l *Lab) Harm(ctx context.Context, seeds *rand.Rand, storm Storm) error {
 			return nil
 		})
 	}
-	lane(l.having("root", "mid", "leaf"), nil, queryFaults(storm.Beyond))
+	lane(l.having("root", "mid", "leaf"), nil, append(queryFaults(storm.Beyond), l.settingFaults()...))
 	for shard := range l.cfg.Shards {
 		var first []kind
 		if storm.Fence && shard == fenced {
 			first = []kind{{"fence, and wipe a peer", 1, strike.fence}}
+		} else if !storm.Beyond && shard == fenced { // so that even a short run has them
+			first = shuffled(seeds, l.settingFaults())
 		}
-		lane(l.having("storage")[3*shard:][:3], first, storageFaults(storm.Beyond))
+		lane(l.having("storage")[3*shard:][:3], first, append(storageFaults(storm.Beyond), l.settingFaults()...))
 	}
 	if err := lanes.Wait(); err != nil || !storm.Beyond {
 		return err

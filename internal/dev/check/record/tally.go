@@ -32,6 +32,7 @@ const (
 	Freed     Promise = "cancellation frees every tier in time"
 	Fair      Promise = "a refused query keeps its place"
 	Listed    Promise = "a listing has every saved series, once and in order"
+	Expires   Promise = "what lies before the retention cutoff is refused, and counted"
 	Guarded   Promise = "a request without a valid token is refused"
 )
 
@@ -39,7 +40,7 @@ const (
 func Promises() []Promise {
 	return []Promise{
 		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Trailed,
-		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Guarded,
+		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Expires, Guarded,
 	}
 }
 

@@ -109,7 +109,7 @@ func remoteRead(t *testing.T, c *e2e.Cluster) (samples int) {
 
 func TestTwoReplicasMoveTheCutoffAndAllLogIt(t *testing.T) {
 	c := up(t, "--retention", "10d")
-	saved := history(10)
+	saved := history(9)
 	c.Save(saved)
 	setRetention(t, c, "5d")
 	restart(c, replicas[0])
@@ -133,7 +133,7 @@ func TestTwoReplicasMoveTheCutoffAndAllLogIt(t *testing.T) {
 // The cutoff may stay where it is or go back, but the answer must tell.
 func TestASampleBeforeAFormerCutoffIsSavedOrRefused(t *testing.T) {
 	c := up(t, "--retention", "5d")
-	c.Save(history(5))
+	c.Save(history(4))
 	awaitCutoff(t, c, daysAgo(5))
 	for i, retention := range []string{"30d", ""} {
 		setRetention(t, c, retention)
@@ -229,7 +229,7 @@ func TestAWriterLearnsNoSavedValue(t *testing.T) {
 }
 
 func TestExpiredDaysLeaveTheDiskBesideASampleFarAhead(t *testing.T) {
-	c := up(t, "--retention", "10d", "--storage-memory", "64MiB")
+	c := up(t, "--retention", "11d", "--storage-memory", "64MiB")
 	before := diskBytes(t, c, replicas[0])
 	random := rand.New(rand.NewPCG(1, 1))
 	kept := e2e.Samples{}
@@ -248,7 +248,7 @@ func TestExpiredDaysLeaveTheDiskBesideASampleFarAhead(t *testing.T) {
 	}
 	const written = 150 * 4 * 10_000 * 7 // random values take over 7 bytes each
 
-	for _, days := range []int{8, 6} { // small steps, which are final at once
+	for _, days := range []int{9, 7, 6} { // small steps, which are final at once
 		setRetention(t, c, fmt.Sprint(days, "d"))
 		restart(c, replicas...)
 		awaitCutoff(t, c, daysAgo(days))
