@@ -272,6 +272,18 @@ func TestAnErrorDropsTheUnfinishedStep(t *testing.T) {
 	}
 }
 
+func TestAChangedPieceGetsNoNewChecksum(t *testing.T) {
+	req := stream.Request{End: 1e6, Step: 60_000}
+	saved, changed := steady(10, 230), steady(10, 231)
+	var encoder chunk.Encoder
+	piece := stream.AppendPiece(nil, keyOf(0), saved.Summarize(), encoder.Append(nil, changed))
+	source := resample.New(req, &records{[]stream.Record{piece}, io.EOF})
+	defer source.Close()
+	if _, err := source.Next(); err == nil || errors.Is(err, io.EOF) {
+		t.Errorf("got %v, want an error about the checksum", err)
+	}
+}
+
 func TestLongSilenceIsBrokenByProgress(t *testing.T) {
 	markers := slices.Repeat(data{{Times: []int64{0}, Values: []float64{math.Float64frombits(series.StaleNaN)}}}, 1000)
 	for name, d := range map[string]data{"one long series": {steady(2000, 1)}, "many empty series": markers} {

@@ -127,9 +127,9 @@ func (s *source) lastRecord(pieces int) (record stream.Record) {
 func (s *source) load() error {
 	piece := s.pending
 	s.pending = nil
-	samples, err := s.decoder.Decode(piece.Chunk())
+	samples, err := piece.Samples(&s.decoder) // checked here, because the points get a checksum of their own
 	if err != nil {
-		return fmt.Errorf("resampling %.200s: %w", piece.Key(), err)
+		return fmt.Errorf("resampling: %w", err)
 	}
 	s.samples = samples
 	if len(s.key) == 0 {
