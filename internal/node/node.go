@@ -69,6 +69,7 @@ type node struct {
 
 // Run serves until ctx ends, and then drains. It limits the memory and cores of the whole process.
 func Run(ctx context.Context, cfg Config) error {
+	slog.SetDefault(cfg.Log) // for fault.Contain
 	n := &node{Config: cfg, mux: http.NewServeMux(), metrics: prometheus.NewRegistry()}
 	n.guard.TrustedNetwork = cfg.TrustedNetwork
 	var serverTLS, peerTLS *tls.Config

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 )
@@ -56,7 +57,7 @@ func newDelivery(ctx context.Context, e *Engine, order feed.OpenRequest, floor *
 	d.runBytes = account.Bytes()
 	go func() {
 		defer close(d.finished)
-		err := d.run(ctx, e, order, account)
+		err := fault.Contain(func() error { return d.run(ctx, e, order, account) })
 		if err == nil {
 			err = io.EOF
 		}

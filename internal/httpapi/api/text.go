@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/ndjson"
@@ -191,11 +192,7 @@ func (f *formatter) step() bool {
 	if !f.take() {
 		return false
 	}
-	rest, err := f.encoder.Encode(f.batch)
-	if err == nil {
-		err = f.turn.Finish(f.patience(), func() error { return f.send(rest) })
-	}
-	if err != nil {
+	if err := fault.Contain(f.format); err != nil {
 		f.cancel(err) // which frees the lock, if another waits for the tree with it
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -206,11 +203,22 @@ func (f *formatter) step() bool {
 	return true
 }
 
+func (f *formatter) format() error {
+	rest, err := f.encoder.Encode(f.batch)
+	if err != nil {
+		return err
+	}
+	return f.turn.Finish(f.patience(), func() error { return f.send(rest) })
+}
+
 func (f *formatter) take() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.end == nil {
-		f.batch, f.end = f.batcher.Next(f.ctx, f.batch, f.size)
+		f.end = fault.Contain(func() (err error) {
+			f.batch, err = f.batcher.Next(f.ctx, f.batch, f.size)
+			return err
+		})
 	}
 	if f.end == nil {
 		f.turn, f.sending = f.line.Take(), false

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/format/readproto"
@@ -61,7 +62,7 @@ func transcode(ctx context.Context, result api.Source, response *response, ledge
 	defer cancel()
 	dealer.Go(func() {
 		defer close(t.queue)
-		readErr = t.deal(ctx)
+		readErr = fault.Contain(func() error { return t.deal(ctx) })
 	})
 
 	jobs, collected := 1, 0
@@ -143,7 +144,7 @@ func cutJob(records []byte) (first, rest []byte, outputBytes int, err error) {
 
 func (j *job) run(form readproto.ResponseType) {
 	if j.err == nil {
-		j.err = j.encode(form)
+		j.err = fault.Contain(func() error { return j.encode(form) })
 	}
 	j.done <- struct{}{}
 }

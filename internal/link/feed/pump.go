@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/quiet"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -77,7 +78,7 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 	}
 	p.rest = req
 	p.rest.After = req.After.Clone()
-	err := p.run(open)
+	err := fault.Contain(func() error { return p.run(open) }) // so that the source is closed in any case
 	p.closeSource()
 	p.flush() // what came before a failure is right, and need not be read again
 	for err == nil {

@@ -120,7 +120,11 @@ func (l *link) acceptCall(h header, r *reader) error {
 	go func() {
 		defer cancel(nil)
 		quiet.Rouse() // the handler may compute for long
-		answer, err := handler(ctx, l.peer, request)
+		var answer []byte
+		err := fault.Contain(func() (err error) {
+			answer, err = handler(ctx, l.peer, request)
+			return err
+		})
 		l.remove(h.id)
 		l.reply(h.id, answer, err, memory)
 	}()

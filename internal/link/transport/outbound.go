@@ -112,7 +112,7 @@ func (l *link) acceptStream(h header, r *reader) error {
 	out.cancel = cancel
 	l.add(h.id, out)
 	go func() {
-		err := handler(ctx, out, request)
+		err := fault.Contain(func() error { return handler(ctx, out, request) })
 		l.remove(h.id)
 		if ctx.Err() != nil {
 			l.outbox.withdraw(h.id)

@@ -50,6 +50,29 @@ func TestACallTooLargeForTheLedgerIsRefusedAndTheLinkLives(t *testing.T) {
 	}
 }
 
+func TestAPanicEndsOnlyItsCallOrStream(t *testing.T) {
+	root, storage := pair(t)
+	storage.Handle("bug", func(context.Context, *topology.Node, []byte) ([]byte, error) { panic("in a call") })
+	storage.HandleStreams(func(context.Context, *Outbound, []byte) error { panic("in a stream") })
+
+	if _, err := root.Call(t.Context(), storage.cfg.Self, "bug", nil); !fault.Is(err, fault.Internal) {
+		t.Errorf("the call ended with %v", err)
+	}
+	in := root.Open(storage.cfg.Self, nil, flow.Grant{Bytes: 64 << 10, Frame: 64 << 10})
+	defer in.Close()
+	_, _, err := in.Poll()
+	for err == nil {
+		<-in.Ready()
+		_, _, err = in.Poll()
+	}
+	if !fault.Is(err, fault.Internal) || !strings.Contains(err.Error(), "in a stream") {
+		t.Errorf("the stream ended with %v", err)
+	}
+	if _, err := root.Call(t.Context(), storage.cfg.Self, "echo", nil); err != nil {
+		t.Errorf("the next call ended with %v", err)
+	}
+}
+
 func TestAStaleTopologyIsRefused(t *testing.T) {
 	root, storage := pair(t)
 	for name, spoil := range map[string]func(*topology.Topology, *topology.Node){
