@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
 // An exitStatus is an error that ends the process with that status and prints
@@ -57,7 +59,7 @@ func report(cmd *cobra.Command, err error) int {
 	if status, ok := errors.AsType[exitStatus](err); ok {
 		return int(status)
 	}
-	cmd.PrintErrf("%s: %v\n", cmd.CommandPath(), err)
+	cmd.PrintErrf("%s: %s\n", cmd.CommandPath(), fault.Printable(err.Error()))
 	if errors.As(err, new(runError)) && !errors.As(err, new(usageError)) {
 		return int(exitFailed)
 	}

@@ -4,8 +4,11 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,16 +33,30 @@ func newSeriesCommand() *cobra.Command {
 				return err
 			}
 			defer c.Close()
-			return printList(cmd, c.FindSeries(cmd.Context(), search), flags.limit, func(w io.Writer, labels map[string]string) error {
-				encoder := json.NewEncoder(w)
-				encoder.SetEscapeHTML(false)
-				return encoder.Encode(labels)
-			})
+			return printList(cmd, c.FindSeries(cmd.Context(), search), flags.limit, printLabelSet)
 		},
 	}
 	flags.register(cmd)
 	return cmd
 }
+
+// printLabelSet prints a line of JSON. It also escapes the characters that JSON
+// allows raw but that a terminal may obey.
+func printLabelSet(w io.Writer, labels map[string]string) error {
+	var line strings.Builder
+	encoder := json.NewEncoder(&line)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(labels); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, steering.ReplaceAllStringFunc(line.String(), func(char string) string {
+		return fmt.Sprintf(`\u%04x`, []rune(char)[0])
+	}))
+	return err
+}
+
+// steering matches DEL, the C1 controls and the marks that reorder text.
+var steering = regexp.MustCompile(`[\x{7f}-\x{9f}\x{202a}-\x{202e}\x{2066}-\x{2069}]`)
 
 // searchFlags are the flags of the commands that list series and labels.
 type searchFlags struct {

@@ -78,7 +78,7 @@ func (r *Result) status() QueryStatus {
 func describe(s selector.Selector) string {
 	matchers := make([]string, len(s))
 	for i, m := range s {
-		matchers[i] = fmt.Sprintf("%s%s%.200q", m.Name, m.Type, m.Value)
+		matchers[i] = fmt.Sprintf("%s%s%.200q", series.QuoteName(m.Name), m.Type, m.Value)
 	}
 	return "{" + strings.Join(matchers, ",") + "}"
 }

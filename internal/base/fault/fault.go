@@ -48,9 +48,9 @@ func (e *Error) Error() string {
 	return e.Message
 }
 
-// New returns an Error with a formatted message.
+// New returns an Error with a formatted message, which is safe to print.
 func New(code Code, format string, args ...any) *Error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+	return &Error{Code: code, Message: Printable(fmt.Sprintf(format, args...))}
 }
 
 // Expired returns the refusal of a read whose range begins before the retention cutoff.

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -200,9 +202,19 @@ func (k Key) Shard(shards int) int {
 func (k Key) String() string {
 	var pairs []string
 	for name, value := range k.All() {
-		pairs = append(pairs, fmt.Sprintf("%s=%q", name, value))
+		pairs = append(pairs, fmt.Sprintf("%s=%q", QuoteName(string(name)), value))
 	}
 	return "{" + strings.Join(pairs, ",") + "}"
+}
+
+var plainName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]*$`)
+
+// QuoteName returns a label's name as PromQL writes it: in quotes, unless it is a plain identifier.
+func QuoteName(name string) string {
+	if plainName.MatchString(name) {
+		return name
+	}
+	return strconv.Quote(name)
 }
 
 // AppendJSON appends the labels to dst as a JSON object, in name order.
