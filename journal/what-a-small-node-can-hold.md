@@ -63,8 +63,7 @@ A selector was charged 128 bytes for each byte of its expressions. Measuring the
 | `[a-p][a-p]` and 5,000 letters | 1.6 MB | 0.6 MB | Prometheus lists up to 256 strings that match. |
 
 Charging every expression the worst case would let only a few queries onto a small node, and compiling in order to measure is the very allocation to avoid.
-So `selector.Expand` estimates the growth from the syntax tree. A request may have 2 MiB of it, which roots and storage nodes reserve before they compile.
-The estimate follows two libraries' internals, so a test compares it with the heap for 27 expressions, and will tell when they change.
+So `selector.Expand` bounds the growth, and roots and storage nodes reserve it before they compile: see [Costly regular expressions](costly-regular-expressions.md).
 
 A plain list of names holds only 3 to 8 bytes for each of its own, but is still charged 128: the generator of series parses it and builds an automaton.
 So a storage node of 64 MiB refuses a list of more than about 70 KiB, and says what it would need.

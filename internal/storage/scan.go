@@ -29,7 +29,8 @@ type scan struct {
 	ctx    context.Context
 	server *Server
 	pump   *feed.Pump
-	filter selector.Filter
+	filter selector.Filter // picks nothing once ctx has ended
+	costly bool            // the filter may take long over each series
 	req    stream.Request
 	held   time.Duration // in all turns so far
 
@@ -122,8 +123,14 @@ func (s *scan) resumable(progress stream.Record) bool {
 func (s *scan) read() (stream.Record, error) {
 	for {
 		record, err := s.source.Next()
+		if s.ctx.Err() != nil {
+			return nil, context.Cause(s.ctx) // the source may have passed over series
+		}
 		if err != nil {
 			return nil, err
+		}
+		if s.costly {
+			s.pump.Starved(0, time.Now()) // a frame would take too long to fill
 		}
 		if s.samples += record.Summary().Count; record.Kind() != stream.Name || s.req.Keeps(record.Key()) {
 			return record, nil

@@ -60,7 +60,7 @@ func (s *Server) serve(ctx context.Context, order feed.OpenRequest, out feed.Out
 	if err != nil {
 		return err
 	}
-	sc := &scan{ctx: ctx, server: s, filter: filter}
+	sc := &scan{ctx: ctx, server: s, filter: filter.WithContext(ctx), costly: filter.Costly()}
 	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{After: time.Second, Eager: true, Turn: sc.turn})
 	return sc.pump.Run(order.Request, func(rest stream.Request) (stream.Source, error) {
 		sc.req = rest

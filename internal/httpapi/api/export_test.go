@@ -281,7 +281,6 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		{"match[]", `{a=~"` + strings.Repeat("x{1000}", 10) + `"}`, "counted repeats"},
 		{"match[]", "{a=~ # why\n`" + strings.Repeat("(xy){500}", 10) + "`}", "counted repeats"},
 		{"match[]", "{a=~`\\pL{900}x`}", "when compiled"},
-		{"match[]", `{a=~"[a-p][a-p]` + strings.Repeat("x", 60_000) + `"}`, "when compiled"},
 		{"match[]", "{a=~`" + strings.Repeat(`\pL`, 100) + "`}", "Unicode classes"},
 		{"match[]", "{a=~`(?i)" + strings.Repeat(`[B-\x{1e900}]`, 100) + "`}", "Unicode classes"},
 		{"match[]", "{" + strings.Repeat(`a="b",`, 5000) + "}", "matchers"},

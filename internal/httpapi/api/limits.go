@@ -15,11 +15,6 @@ const (
 	MaxSelectors     = 1000
 	MaxMatchers      = 4000
 	MaxSelectorBytes = 128 << 10 // all selectors together
-	// MaxRegexpGrowth limits how many instructions counted repeats, as in x{100},
-	// add to a request's regular expressions.
-	MaxRegexpGrowth = 4096
-	// MaxRegexpBytes limits what they grow by in all when compiled, which every storage node must hold.
-	MaxRegexpBytes = 2 << 20
 	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes,
 	// and wide ranges that ignore case, each of which takes milliseconds to fold.
 	MaxUnicodeClasses = 32
@@ -101,13 +96,7 @@ func checkMatchers(matchers int, patterns []string) (grown selector.Expansion, e
 			return grown, badRequest(`the regular expressions have more than %d Unicode classes such as \pL`, MaxUnicodeClasses)
 		}
 	}
-	switch grown, err = selector.Expand(patterns); {
-	case grown.Instructions > MaxRegexpGrowth:
-		err = badRequest("counted repeats such as x{1000} add more than %d instructions to the regular expressions; use + or *", MaxRegexpGrowth)
-	case grown.Bytes > MaxRegexpBytes:
-		err = badRequest(`the regular expressions would grow by %d bytes when compiled; the limit is %d. Use + or * for counted repeats of large classes, as in \pL{200}`, grown.Bytes, MaxRegexpBytes)
-	}
-	return grown, err
+	return selector.Expand(patterns)
 }
 
 var (

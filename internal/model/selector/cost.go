@@ -37,48 +37,86 @@ func Patterns(selectors []Selector) (patterns []string) {
 	return patterns
 }
 
-// An Expansion is what regular expressions grow by when they are compiled, beyond
-// their length. It can be vast: the nine bytes of \pL{900}x become 7 MB.
-type Expansion struct {
-	// Instructions are those that counted repeats add.
-	Instructions int64
-	Bytes        int64
-}
-
+// Limits on the programs that a request's regular expressions compile to, all together.
 const (
-	instructionBytes = 64
-	// Package regexp gives each instruction of a shorter program than this a table of its own.
-	onePassInstructions = 1000
-	rangeBytes          = 24 // in such a table, with spare capacity
-	// Prometheus lists the strings that a part of an expression matches, up to so many.
-	maxListed   = 256
-	listedBytes = 96 // beside the text
+	// MaxInstructions is what they may have beyond two for each byte of their text.
+	// Only counted repeats, as in x{100}, come near it.
+	MaxInstructions = 8192
+	// MaxTableEntries limits the instructions times the distinct ranges of characters in
+	// short programs, for which package regexp may build a table of that size. Each byte
+	// of text adds entriesPerByte to the limit, which covers expressions in ASCII.
+	MaxTableEntries = 150_000
+	entriesPerByte  = 128
 )
 
-// Expand measures regular expressions without compiling them.
-func Expand(patterns []string) (total Expansion, _ error) {
+// What a compiled expression holds at most. A test compares these rates with the heap.
+const (
+	instructionBytes = 256
+	entryBytes       = 24
+	choiceBytes      = 16 << 10 // Prometheus may list the strings that a choice leads to
+	shortProgram     = 1000     // instructions
+)
+
+// An Expansion is the size of compiled regular expressions. Their text does not
+// bound it: the nine bytes of \pL{900}x become 7 MB.
+type Expansion struct {
+	Bytes int64
+
+	instructions, tableEntries int
+}
+
+// Expand measures regular expressions, and fails if they are malformed or over a limit.
+func Expand(patterns []string) (Expansion, error) {
+	var total Expansion
 	for _, pattern := range patterns {
 		if isList(pattern) {
 			continue
 		}
-		tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL)
-		if err != nil {
-			return total, fault.New(fault.BadRequest, "regular expression %.200q: %.200v", pattern, err)
-		}
-		s := shapeOf(tree)
-		added := max(0, s.nodes-s.writtenNodes)
-		total.Instructions += added
-		total.Bytes += added*instructionBytes + s.writtenRanges*rangeBytes
-		// A long list of names fits in what Cost allows for its length.
-		total.Bytes += max(0, s.listed-32*int64(len(pattern)))
-		if s.steps < onePassInstructions {
-			// A step's table has its own ranges. A branch's, or an anchor's, may have all.
-			ranges := map[[2]rune]bool{}
-			collectRanges(tree, ranges)
-			total.Bytes += (s.ranges + (s.branches+2)*int64(len(ranges))) * rangeBytes
+		if err := total.add(pattern); err != nil {
+			return Expansion{}, err
 		}
 	}
 	return total, nil
+}
+
+func (e *Expansion) add(pattern string) error {
+	tree, err := parsePattern(pattern)
+	if err != nil {
+		return err
+	}
+	// This limit comes before compiling, which could otherwise take 100 MB.
+	e.instructions += max(0, countInstructions(tree)-2*len(pattern))
+	if e.instructions > MaxInstructions {
+		return fault.New(fault.BadRequest, "counted repeats such as x{1000} add more than %d instructions "+
+			"to the regular expressions; use + or *", MaxInstructions)
+	}
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil {
+		return badPattern(pattern, err)
+	}
+	entries := countRanges(tree)
+	if len(program.Inst) < shortProgram {
+		entries *= len(program.Inst)
+		e.tableEntries += max(0, entries-entriesPerByte*len(pattern))
+	}
+	if e.tableEntries > MaxTableEntries {
+		return fault.New(fault.BadRequest, `the regular expressions would be too large when compiled. `+
+			`Use + or * for counted repeats of large classes, as in \pL{200}`)
+	}
+	e.Bytes += int64(len(program.Inst)*instructionBytes + entries*entryBytes + countChoices(tree)*choiceBytes)
+	return nil
+}
+
+func parsePattern(pattern string) (*syntax.Regexp, error) {
+	tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL)
+	if err != nil {
+		return nil, badPattern(pattern, err)
+	}
+	return tree, nil
+}
+
+func badPattern(pattern string, err error) error {
+	return fault.New(fault.BadRequest, "regular expression %.200q: %.200v", pattern, err)
 }
 
 // isList reports whether pattern only lists names, as a dashboard's variable does.
@@ -87,81 +125,48 @@ func isList(pattern string) bool {
 	return utf8.ValidString(pattern) && !strings.ContainsAny(pattern, `\.+*?()[]{}^$`)
 }
 
-// A shape counts the parts of an expression, with counted repeats spelled out unless it says written.
-type shape struct {
-	nodes, writtenNodes int64
-	// A step takes one character, from some ranges. A branch takes none.
-	steps, branches       int64
-	ranges, writtenRanges int64 // of classes
-	// The expression may be listed as so many strings, of at most this length.
-	strings, length int64
-	// listed is the memory of the lists made of it or of its parts.
-	listed int64
-}
-
-func shapeOf(re *syntax.Regexp) shape {
-	s := shape{nodes: 1, writtenNodes: 1, strings: 1}
-	switch re.Op {
-	case syntax.OpLiteral:
-		s.steps, s.length = int64(len(re.Rune)), int64(len(string(re.Rune)))
-		s.nodes, s.writtenNodes = s.steps, s.steps
-	case syntax.OpCharClass:
-		s.steps, s.length, s.strings = 1, utf8.UTFMax, 0
-		s.ranges, s.writtenRanges = int64(len(re.Rune)/2), int64(len(re.Rune)/2)
-		for i := 0; i < len(re.Rune); i += 2 {
-			s.strings += int64(re.Rune[i+1]-re.Rune[i]) + 1
-		}
-	case syntax.OpAnyChar, syntax.OpAnyCharNotNL:
-		s.steps = 1
-	case syntax.OpAlternate:
-		s.branches, s.strings = int64(len(re.Sub)-1), 0
-	case syntax.OpCapture:
-		s.branches = 2
-	case syntax.OpConcat, syntax.OpRepeat:
-	default:
-		s.branches = 1
+// countInstructions returns about how many instructions re compiles to.
+func countInstructions(re *syntax.Regexp) int {
+	count := 1
+	if re.Op == syntax.OpLiteral {
+		count = len(re.Rune)
 	}
 	for _, sub := range re.Sub {
-		s.add(shapeOf(sub), re.Op == syntax.OpAlternate)
+		count += countInstructions(sub)
 	}
 	if re.Op == syntax.OpRepeat {
-		times, optional := int64(re.Max), int64(re.Max-re.Min)
-		if re.Max < 0 {
-			times, optional = int64(max(re.Min, 1)), 1
-		}
-		s.nodes, s.steps, s.ranges, s.branches = s.nodes*max(times, 1), s.steps*times, s.ranges*times, s.branches*times+optional
+		count *= max(re.Min, re.Max, 1)
 	}
-	if re.Op == syntax.OpRepeat || re.Op == syntax.OpStar || re.Op == syntax.OpPlus {
-		s.strings, s.listed = 1, 0
-	}
-	if s.strings = min(s.strings, maxListed); s.strings > 1 {
-		s.listed = max(s.listed, s.strings*(s.length+listedBytes))
-	}
-	return s
+	return count
 }
 
-// add counts a part that follows the others, or is an alternative to them.
-func (s *shape) add(part shape, alternative bool) {
-	s.nodes, s.writtenNodes = s.nodes+part.nodes, s.writtenNodes+part.writtenNodes
-	s.steps, s.branches = s.steps+part.steps, s.branches+part.branches
-	s.ranges, s.writtenRanges = s.ranges+part.ranges, s.writtenRanges+part.writtenRanges
-	s.listed += part.listed
-	if alternative {
-		s.strings, s.length = s.strings+part.strings, max(s.length, part.length)
-	} else {
-		s.strings, s.length = min(s.strings*part.strings, maxListed), s.length+part.length
+// countRanges returns the number of distinct characters and ranges of characters in re.
+func countRanges(re *syntax.Regexp) int {
+	ranges := make(map[[2]rune]bool)
+	for todo := []*syntax.Regexp{re}; len(todo) > 0; todo = append(todo[1:], todo[0].Sub...) {
+		for i, r := range todo[0].Rune {
+			if todo[0].Op == syntax.OpLiteral {
+				ranges[[2]rune{r, r}] = true
+			} else if i%2 == 1 {
+				ranges[[2]rune{todo[0].Rune[i-1], r}] = true
+			}
+		}
 	}
+	return len(ranges)
 }
 
-func collectRanges(re *syntax.Regexp, ranges map[[2]rune]bool) {
-	for i, r := range re.Rune {
-		if re.Op == syntax.OpLiteral {
-			ranges[[2]rune{r, r}] = true
-		} else if i%2 == 1 {
-			ranges[[2]rune{re.Rune[i-1], r}] = true
-		}
+// countChoices returns the number of classes and alternations in re that are not repeated.
+func countChoices(re *syntax.Regexp) int {
+	count := 0
+	switch re.Op {
+	case syntax.OpStar, syntax.OpPlus, syntax.OpRepeat:
+		return 0
+	case syntax.OpCharClass, syntax.OpAlternate:
+		count = 1
+	default:
 	}
 	for _, sub := range re.Sub {
-		collectRanges(sub, ranges)
+		count += countChoices(sub)
 	}
+	return count
 }

@@ -3,13 +3,11 @@ package selector
 
 import (
 	"slices"
-	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // A Matcher is one condition on a label, in the uncompiled form that travels down the tree.
@@ -44,39 +42,4 @@ func Parse(texts ...string) ([]Selector, error) {
 		}
 	}
 	return selectors, nil
-}
-
-// A Filter is a compiled list of selectors. It picks the series that any of them
-// picks. A selector with no matchers picks every series.
-type Filter [][]*labels.Matcher
-
-// Compile prepares selectors for matching.
-func Compile(selectors []Selector) (Filter, error) {
-	filter := make(Filter, len(selectors))
-	for i, s := range selectors {
-		for _, m := range s {
-			compiled, err := labels.NewMatcher(m.Type, m.Name, m.Value)
-			if err != nil {
-				return nil, fault.New(fault.BadRequest, "matcher on %.64q: %v", m.Name, err)
-			}
-			filter[i] = append(filter[i], compiled)
-		}
-	}
-	return filter, nil
-}
-
-// Matches reports whether f picks the series.
-func (f Filter) Matches(key series.Key) bool {
-	return slices.ContainsFunc(f, func(matchers []*labels.Matcher) bool { return MatchesAll(matchers, key) })
-}
-
-// MatchesAll reports whether the series meets every matcher.
-func MatchesAll(matchers []*labels.Matcher, key series.Key) bool {
-	for _, m := range matchers {
-		// A matcher does not keep its argument, so the value needs no copy.
-		if value := key.Get(m.Name); !m.Matches(unsafe.String(unsafe.SliceData(value), len(value))) {
-			return false
-		}
-	}
-	return true
 }

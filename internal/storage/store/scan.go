@@ -40,7 +40,7 @@ func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source,
 }
 
 func newScan(s *Store, req stream.Request, filter selector.Filter, values *segment.ValueRange) (stream.Source, error) {
-	sc := &scan{store: s, req: req, filter: filter, values: values}
+	sc := &scan{store: s, req: req, filter: selector.NewPrefilter(filter), values: values}
 	sc.mu.Lock()
 	s.scans.Store(sc, nil)
 	err := sc.open()
@@ -56,7 +56,7 @@ func newScan(s *Store, req stream.Request, filter selector.Filter, values *segme
 type scan struct {
 	store  *Store
 	req    stream.Request
-	filter selector.Filter
+	filter *selector.Prefilter
 	values *segment.ValueRange
 
 	mu    sync.Mutex // against unpinScans
@@ -86,7 +86,7 @@ func (s *scan) open() (err error) {
 		after = s.record.Position()
 	}
 	s.from, s.finished = s.req.Start, false
-	cursors := s.view.within(s.req.Start, s.req.End).cursors(s.filter, s.values, piece.WithinSample(&s.req))
+	cursors := s.view.within(s.req.Start, s.req.End).cursors(s.filter.Filter, s.values, piece.WithinSample(&s.req))
 	if err := s.union.Seek(cursors, after.Key); err != nil {
 		return err
 	}
@@ -101,8 +101,19 @@ func (s *scan) open() (err error) {
 	return nil
 }
 
-// Next implements stream.Source.
+// Next implements stream.Source. Costly regular expressions run here, without the
+// lock: sealing waits for that lock, and writes wait for sealing.
 func (s *scan) Next() (stream.Record, error) {
+	s.filter.Renew()
+	record, err := s.nextCandidate()
+	if err != nil || record.Kind() == stream.Progress || s.filter.Confirm(record.Key()) {
+		return record, err
+	}
+	s.record, s.finished = stream.AppendProgress(nil, record.Key()), true
+	return s.record, nil
+}
+
+func (s *scan) nextCandidate() (stream.Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err == nil {

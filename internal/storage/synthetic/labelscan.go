@@ -73,7 +73,11 @@ func (s *labelScan) keyAt(place int64) series.Key {
 }
 
 func (s *labelScan) Next() (stream.Record, error) {
-	for steps := 0; s.place < s.end; steps += 1 + len(s.patterns) {
+	weight := 1
+	for _, p := range s.patterns {
+		weight += 1 + p.steps
+	}
+	for steps := 0; s.place < s.end; steps += weight {
 		if steps >= stepsPerProgress {
 			return s.progress(), nil
 		}

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
 )
 
 // none is what a seeker returns when nothing is left.
@@ -18,16 +20,17 @@ const none = math.MaxInt64
 // Otherwise it returns a later number, before which the set has nothing more.
 type seeker func(from int64) int64
 
-// seeker returns the numbers of the values that m accepts, in a numbered domain.
-func (d *domain) seeker(m *labels.Matcher) seeker {
+// seeker returns the numbers of the values that m accepts, in a numbered domain,
+// and how many steps of a scan one call counts for, beyond the first.
+func (d *domain) seeker(m *selector.Compiled) (_ seeker, steps int) {
 	switch {
 	case m.Type == labels.MatchEqual:
-		return d.listSeeker([]string{m.Value})
+		return d.listSeeker([]string{m.Value}), 0
 	case m.Type == labels.MatchRegexp && len(m.SetMatches()) > 0:
-		return d.listSeeker(m.SetMatches())
+		return d.listSeeker(m.SetMatches()), 0
 	case m.Type != labels.MatchNotEqual:
 		if a, ok := newAutomaton(d, m); ok {
-			return a.seek
+			return a.seek, 0
 		}
 	}
 	var text []byte
@@ -36,7 +39,7 @@ func (d *domain) seeker(m *labels.Matcher) seeker {
 			return from
 		}
 		return from + 1
-	}
+	}, m.Instructions()
 }
 
 func (d *domain) listSeeker(values []string) seeker {
@@ -89,7 +92,7 @@ func (a *automaton) least(node int32, unit, from int64) int64 {
 
 // newAutomaton fails if its size or the work would be out of proportion to the
 // expression, and so to the memory that is reserved for a selector.
-func newAutomaton(d *domain, m *labels.Matcher) (*automaton, bool) {
+func newAutomaton(d *domain, m *selector.Compiled) (*automaton, bool) {
 	parsed, err := syntax.Parse(m.Value, syntax.Perl|syntax.DotNL)
 	if err != nil {
 		return nil, false

@@ -48,7 +48,7 @@ func newSeriesScan(g *Generator, req stream.Request, patterns []pattern) *series
 }
 
 func (s *seriesScan) Next() (stream.Record, error) {
-	for steps := 0; ; steps += len(s.walk.patterns) {
+	for steps := 0; ; steps += s.walk.weight {
 		for s.from <= s.req.End {
 			if s.compute() {
 				return s.record, nil

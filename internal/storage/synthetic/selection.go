@@ -3,8 +3,6 @@ package synthetic
 import (
 	"math/bits"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"kestrelgrid.example/sluice/internal/model/selector"
 )
 
@@ -14,6 +12,8 @@ type pattern struct {
 	banned [Labels]uint64
 	// devices holds a set of devices for each matcher on a device or feeder.
 	devices []seeker
+	// steps is what calling them all counts for, beyond one step of a scan.
+	steps int
 }
 
 // compile leaves out the selectors that can be seen to match nothing.
@@ -42,14 +42,15 @@ func labelNamed(name string) (Label, bool) {
 }
 
 // narrow adds a matcher to p, and reports whether p may still match anything.
-func (f *Fleet) narrow(p *pattern, m *labels.Matcher) bool {
+func (f *Fleet) narrow(p *pattern, m *selector.Compiled) bool {
 	l, ok := labelNamed(m.Name)
 	if !ok {
 		return m.Matches("")
 	}
 	d := &f.domains[l]
 	if d.list == nil {
-		values := d.seeker(m)
+		values, steps := d.seeker(m)
+		p.steps += steps
 		p.devices = append(p.devices, func(device int64) int64 {
 			return max(device, f.firstDevice(l, values(f.value(Series{device: device}, l))))
 		})
@@ -98,6 +99,7 @@ type walk struct {
 	share    share
 	patterns []pattern
 	bounds   []int64 // for each pattern, a number before which it has no more
+	weight   int     // how many steps of a scan one step counts for
 	// Every series before number is dealt with.
 	number, end int64
 }
@@ -107,6 +109,7 @@ func newWalk(p *placement, patterns []pattern, from, end int64) walk {
 	byDevice := true
 	for i := range patterns {
 		w.share.planSet |= ^patterns[i].banned[planLabel] & (1<<plans - 1)
+		w.weight += 1 + patterns[i].steps
 		byDevice = byDevice && len(patterns[i].devices) > 0
 	}
 	if byDevice {

@@ -21,7 +21,7 @@ type Span struct{ From, before series.Key }
 func SpanOf(filter selector.Filter) Span {
 	var names []string
 	for _, matchers := range filter {
-		i := slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == "__name__" && Required(m) != nil })
+		i := slices.IndexFunc(matchers, func(m *selector.Compiled) bool { return m.Name == "__name__" && Required(m) != nil })
 		if i < 0 {
 			return Span{}
 		}
@@ -39,7 +39,7 @@ func SpanOf(filter selector.Filter) Span {
 }
 
 // Required returns the values of which a series must have one to satisfy m, or nil if m is not of that kind.
-func Required(m *labels.Matcher) []string {
+func Required(m *selector.Compiled) []string {
 	switch {
 	case m.Matches(""):
 		return nil

@@ -55,10 +55,10 @@ func TestPostingsAgreeWithTheFilter(t *testing.T) {
 		check(t, err)
 		for _, op := range []labels.MatchType{labels.MatchEqual, labels.MatchNotEqual, labels.MatchRegexp, labels.MatchNotRegexp} {
 			for _, value := range []string{"", "x", "\x00", "x|xy", "x|", "x.*", "x.+", "(?i)x.*", "\x01.*", ".*", ".+", "none"} {
-				m := labels.MustNewMatcher(op, "b", value)
+				m := matcher(op, "b", value)
 				selects(t, s, keys, selector.Filter{{m}})
 				selects(t, s, keys, selector.Filter{
-					{m, labels.MustNewMatcher(labels.MatchRegexp, "run", "3.*")}, {labels.MustNewMatcher(labels.MatchEqual, "a", "049151")},
+					{m, matcher(labels.MatchRegexp, "run", "3.*")}, {matcher(labels.MatchEqual, "a", "049151")},
 				})
 			}
 		}
@@ -104,7 +104,7 @@ func FuzzEntries(f *testing.F) {
 		defer s.Close()
 
 		_, cellsErr := s.Cells().AppendCells(nil, digest.Minute, 0, 0)
-		groupErr := NewSelection(selector.Filter{{labels.MustNewMatcher(labels.MatchEqual, "a", "b")}}, nil, true).evaluate(s, 0, new(group))
+		groupErr := NewSelection(selector.Filter{{matcher(labels.MatchEqual, "a", "b")}}, nil, true).evaluate(s, 0, new(group))
 		c := s.Cursor(nil, 1<<10)
 		if err = c.Seek(nil); err == nil {
 			var picked chunk.Summary
@@ -163,7 +163,7 @@ func TestAColdScatteredScanAnnouncesItsReads(t *testing.T) {
 	slow := &slowDisk{File: s.file.File, announced: make([]bool, info.Size)}
 	s.file.File = slow
 
-	c := s.Cursor(NewSelection(selector.Filter{{labels.MustNewMatcher(labels.MatchEqual, "b", "0")}}, nil, false), 0)
+	c := s.Cursor(NewSelection(selector.Filter{{matcher(labels.MatchEqual, "b", "0")}}, nil, false), 0)
 	check(t, c.Seek(nil))
 	for i := 0; i < count; i += share {
 		_, err := c.At(1)
@@ -177,4 +177,12 @@ func TestAColdScatteredScanAnnouncesItsReads(t *testing.T) {
 	if slow.waits > count/share/10 {
 		t.Errorf("%d series took %d reads that were not announced", count/share, slow.waits)
 	}
+}
+
+func matcher(op labels.MatchType, name, value string) *selector.Compiled {
+	filter, err := selector.Compile([]selector.Selector{{{Type: op, Name: name, Value: value}}})
+	if err != nil {
+		panic(err)
+	}
+	return filter[0][0]
 }

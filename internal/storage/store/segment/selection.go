@@ -31,7 +31,7 @@ type Selection struct {
 // A condition is a matcher in terms of postings. They list only the series that
 // have a label, so a matcher that accepts its absence is met by exclusion.
 type condition struct {
-	*labels.Matcher
+	*selector.Compiled
 	excludes bool
 	// values are those whose series are listed. If nil, each value must be tried.
 	values []string
@@ -52,7 +52,7 @@ func NewSelection(filter selector.Filter, values *ValueRange, sampled bool) *Sel
 		}
 		var exact, searched []condition
 		for _, m := range matchers {
-			c := condition{Matcher: m, excludes: m.Matches("")}
+			c := condition{Compiled: m, excludes: m.Matches("")}
 			if c.values = m.SetMatches(); m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
 				c.values = []string{m.Value}
 			}

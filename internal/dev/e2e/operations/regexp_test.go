@@ -1,0 +1,129 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A match of these takes milliseconds on 60 letters, and many seconds on 30,000.
+const costlyRegexp = `(?:[a-z]?.?){600}[0-9]`
+
+var costlyOnLongValues = strings.Repeat(`.*a`, 6000) + `[0-9]+`
+
+// writeValues saves a sample for each of count values of the label id.
+func writeValues(t *testing.T, c *e2e.Cluster, name string, count int, value func(int) string) {
+	t.Helper()
+	var encoder writeproto.Encoder
+	for i := range count {
+		key, err := series.KeyFromMap(map[string]string{"__name__": name, "id": value(i)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		encoder.Add(key, chunk.Samples{Times: []int64{startMs}, Values: []float64{1}})
+		if encoder.Size() < 256<<10 && i < count-1 {
+			continue
+		}
+		body := encoder.AppendBody(nil)
+		encoder = writeproto.Encoder{}
+		e2e.Eventually(t, func() error {
+			status, answer, err := send(c.HTTP, http.MethodPost, c.URL+writeproto.Path, "", body)
+			if err == nil && status != http.StatusNoContent {
+				err = fmt.Errorf("%d: %s", status, answer)
+			}
+			return err
+		})
+	}
+}
+
+// letters returns a value for each i. One in a hundred ends in a digit.
+func letters(i int) string {
+	text := strings.Map(func(r rune) rune { return r - '0' + 'a' }, fmt.Sprintf("%060d", i))
+	if i%100 == 0 {
+		return text + "7"
+	}
+	return text
+}
+
+// startRequest returns a function that hangs up. The request must not have ended by then.
+func startRequest(t *testing.T, c *e2e.Cluster, path, match string) (hangUp func()) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	form := url.Values{"match[]": {match}, "start": {start}, "end": {end}}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URL+path, strings.NewReader(form.Encode()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	ended := make(chan error, 1)
+	go func() {
+		response, err := c.HTTP.Do(request)
+		if err == nil {
+			defer response.Body.Close()
+			answer, _ := io.ReadAll(response.Body)
+			err = fmt.Errorf("%s: %.300s", response.Status, answer)
+		}
+		ended <- err
+	}()
+	return func() {
+		t.Helper()
+		if len(ended) > 0 {
+			t.Errorf("%.80s ended too soon to test anything: %v", match, <-ended)
+		}
+		cancel()
+	}
+}
+
+func TestACostlyRegexpIsFreedWithinASecond(t *testing.T) {
+	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--storage-memory", "256MiB",
+		"--synthetic-series", "100000000")
+	writeValues(t, c, "short", 30_000, letters)
+	writeValues(t, c, "long", 20, func(i int) string { return strings.Repeat(letters(i+1), 500) })
+	writeValues(t, c, "filler", 300_000, letters) // which makes the stores seal the others
+
+	for name, q := range map[string]struct{ path, match string }{
+		"sealed series": {"/api/v1/export", `{__name__=~"short|filler",id=~"` + costlyRegexp + `"}`},
+		"label values":  {"/api/v1/label/id/values", `{id=~"` + costlyRegexp + `"}`},
+		"long values":   {"/api/v1/export", `long{id=~"` + costlyOnLongValues + `"}`},
+		"generated":     {"/api/v1/export", `{device=~"(?:[a-z]?.?){600}[x-z]+"}`},
+	} {
+		hangUp := startRequest(t, c, q.path, q.match)
+		time.Sleep(1500 * time.Millisecond)
+		hangUp()
+		began := time.Now()
+		c.AwaitIdle()
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("%s: the nodes were busy for %v after the client had left", name, took)
+		}
+	}
+}
+
+func TestACostlyRegexpHoldsUpNoWriteAndGivesTheRightAnswer(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--storage-memory", "64MiB")
+	writeValues(t, c, "few", 3000, letters)
+	writeValues(t, c, "many", 100_000, letters)
+
+	// The scan takes minutes. The writes fill each node's memory several times over.
+	hangUp := startRequest(t, c, "/api/v1/export", `many{id=~"`+costlyRegexp+`"}`)
+	writeValues(t, c, "more", 100_000, letters)
+	hangUp()
+
+	export := func(pattern string) string {
+		return c.Sluice("export", query(`few{id=~"`+pattern+`"}`, "--format", "none")...).Succeeded().LastLine()
+	}
+	if got, want := export(costlyRegexp), export(".*7"); got != want || !strings.Contains(want, `"series":30,`) {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	t.Logf("%v spares were tried", c.Metric("leaf-0", "sluice_input_races_total"))
+}

@@ -1,0 +1,103 @@
+package selector
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+const costlyPattern = `(?:[a-z]?.?){600}[0-9]`
+
+func filterOf(t *testing.T, kind labels.MatchType, pattern string) Filter {
+	t.Helper()
+	filter, err := Compile([]Selector{{{kind, "id", pattern}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return filter
+}
+
+func keyOf(t *testing.T, value string) series.Key {
+	t.Helper()
+	key, err := series.KeyFromMap(map[string]string{"id": value})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return key
+}
+
+func TestLongMatchesAgreeWithPrometheus(t *testing.T) {
+	long := strings.Repeat("aé\n", 500)
+	for _, pattern := range []string{"x{0,999}.*7", "(?i)A.*|y{900}", `x{900}|.*\Q7`, "x{900}|a", "(?-s:.*)|x{900}"} {
+		for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
+			m := filterOf(t, kind, pattern)[0][0]
+			for _, value := range []string{long, long + "7", long + "7\n", "b" + long} {
+				if m.instructions*len(value) < longMatch {
+					t.Fatalf("%q makes no long match", pattern)
+				}
+				if got, want := m.Matches(value), m.Matcher.Matches(value); got != want {
+					t.Errorf("%v on %.5q...%q gives %t", m, value, value[len(value)-2:], got)
+				}
+			}
+		}
+	}
+}
+
+// expiring ends after it has been asked a number of times.
+type expiring struct {
+	context.Context
+	asked, limit int
+}
+
+func (e *expiring) Err() error {
+	if e.asked++; e.asked > e.limit {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestCancellationEndsAMatchMidway(t *testing.T) {
+	ctx := &expiring{Context: t.Context(), limit: 100}
+	filter := filterOf(t, labels.MatchRegexp, "(?:[a-z]?.?){600}.*").WithContext(ctx)
+	if filter.Matches(keyOf(t, strings.Repeat("a", 30_000))) {
+		t.Error("a cancelled match picked its series")
+	}
+	if ctx.asked > 2*ctx.limit {
+		t.Errorf("the match read %d characters after it was cancelled", ctx.asked-ctx.limit)
+	}
+}
+
+func TestPrefilterGuessesOnlyWhenSpentAndConfirmCorrectsIt(t *testing.T) {
+	for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
+		exact := filterOf(t, kind, costlyPattern)
+		p := NewPrefilter(exact)
+		guesses := 0
+		for i := range 200 {
+			key := keyOf(t, fmt.Sprintf("%s%x", strings.Repeat("a", 20), i))
+			if i == 100 {
+				p.nextClock, p.deadline = 0, time.Now().Add(-time.Second)
+			} else if i < 100 || i >= 150 {
+				p.Renew()
+			}
+			want, picked := exact.Matches(key), p.Filter.Matches(key)
+			if got := picked && p.Confirm(key); got != want {
+				t.Fatalf("%v: got %t", key, got)
+			}
+			if picked && !want {
+				guesses++
+				if i < 100 || i >= 150 {
+					t.Fatalf("%v was picked untried, with a full allowance", key)
+				}
+			}
+		}
+		if guesses == 0 {
+			t.Error("the prefilter went on matching after its allowance")
+		}
+	}
+}

@@ -1,0 +1,33 @@
+# Costly regular expressions
+
+## The problem
+
+`(?:[a-z]?.?){600}[0-9]` is within every limit, and takes about a millisecond on a value of 60 letters. The store tried it on all the values of a
+group of 32,768 series inside one call, holding the scan's lock. On 30,000 values, all three replicas worked for 17 to 34 s after the client had left.
+Sealing waits for that lock, so small nodes also stopped taking writes. And one match has no useful bound: 16,000 instructions on a 30 KiB value are 500 million steps.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Refuse such expressions | The cost depends on the data. Fifty alternatives like `.*substation-00007/feeder-9[0-9]+/.*` are a fair query, and took as long on 700,000 series. |
+| Check the context in each of the store's loops | It ends the work, but a query that is not cancelled still holds the lock. Every new loop must remember it. It does not end a single match. |
+| Make the evaluation of postings resumable | Each seal replaces the view and would restart it, so a slow group might never finish. |
+| Match costly expressions only above the store | It reads every series even where a label has ten values, and lists of labels have no keys to match above the store. |
+
+## The choice
+
+Both duties are in the matcher, which every loop has to call.
+
+- `Filter.WithContext` makes regular expressions match nothing once the context has ended, so any loop over them ends quickly. The one caller checks the
+  context before it trusts a record or the end of the stream. A long match reads its value through `regexp.MatchReader`, from a reader that ends with the context.
+- A `Prefilter` matches exactly for 50 ms, and then accepts every value untried. The store confirms each series after it has released its lock, and reports progress for those that fail.
+  So postings still serve every cheap query, and a costly one pays by reading one piece of some series that it does not want.
+
+The generator has no lock. It weighs each step by the size of the program, and so reports progress as often as before.
+
+## Memory
+
+The first estimate of a compiled expression's size followed the syntax tree through the rules of both package regexp and Prometheus's optimiser. It is now flat rates on the compiled
+program: for each instruction, each entry of a short program's table, and each choice. A test compares them with the heap for 30 expressions.
+The rates are looser. A list of 9,000 names in parentheses holds 3.4 MB and is charged 59 MB, where the old model charged about 16 MB. Plain lists, without parentheses, are charged as before.
