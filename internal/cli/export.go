@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
@@ -33,22 +34,25 @@ type exportCommand struct {
 	plan            string
 	parts, part     int
 	estimate, stats bool
+	quiet           bool
+	minSeries       int64
+	day             string // the date that {day} stands for
 }
 
 func newExportCommand() *cobra.Command {
 	var c exportCommand
 	cmd := &cobra.Command{
-		Use:   "export --server URL --match SELECTOR (--day DATE | --start T --end T) [--format F] [--out PATH]",
+		Use:   "export --server URL --match SELECTOR (--day DATE | --start T --end T | --all-time) [--out PATH]",
 		Short: "Export series, and verify every sample",
 		Long: `Export series, and verify every sample.
 
 The last line on standard error is the trailer of the whole export, or the error.
 The exit status is 0 if it is complete, 1 if it failed, 2 for wrong usage, and 3 if
 it is partial. The output has its final name only once it is verified.`,
-		Example: `  sluice export --server $URL --match '{plan="p07"}' --day yesterday --tz Europe/Oslo --out night --resume
+		Example: `  sluice export --server $URL --match '{plan="p07"}' --day yesterday --tz Europe/Oslo --out night/{day} --resume
   sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
-  sluice export --server $URL --plan job.json --part 3 --out night/3`,
+  sluice export --server $URL --plan job.json --part 3 --out parts/3`,
 		RunE: c.run,
 	}
 	cmd.SetFlagErrorFunc(exportUsage)
@@ -57,22 +61,35 @@ it is partial. The output has its final name only once it is verified.`,
 	flags, job := cmd.Flags(), &c.job
 	flags.StringArrayVar(&job.Query.Match, "match", nil, "PromQL series `selector`; repeat it for the union")
 	flags.StringVar(&c.step, "step", "", "give a point every `duration`, such as 60s, in place of the raw samples")
-	flags.StringVar(&job.Query.Agg, "agg", "", "combine each step's samples with this `function`: min, max, avg, sum, count or last")
-	flags.StringVar(&job.Format, "format", "", "one of "+strings.Join(export.Formats(), ", ")+" (default: --out's extension, else parquet; ndjson on standard output)")
-	flags.StringVar(&job.Out, "out", "", "`path` of the file, or of the folder for parquet (default: standard output)")
-	flags.StringVar(&job.Compression, "compression", "", "gzip, zstd or none, for ndjson and csv (default: by --out's extension, .gz or .zst)")
-	flags.StringSliceVar(&job.LabelColumns, "label-columns", nil, "`labels` that get a column each in parquet, arrow and csv")
-	flags.BoolVar(&job.PlainValues, "plain-values", false, "write larger parquet without BYTE_STREAM_SPLIT, for Spark 4.1 and earlier")
-	flags.BoolVar(&job.Resume, "resume", false, "go on from what an earlier run of the same command left, if anything")
+	flags.StringVar(&job.Query.Agg, "agg", "",
+		"combine each step's samples with this `function`: min, max, avg, sum, count or last")
+	flags.StringVar(&job.Format, "format", "",
+		"one of "+strings.Join(export.Formats(), ", ")+" (default: --out's extension, else parquet; ndjson on standard output)")
+	flags.StringVar(&job.Out, "out", "",
+		"`path` of the file, or of the folder for parquet; {day} is the date of --day (default: standard output)")
+	flags.StringVar(&job.Compression, "compression", "",
+		"gzip, zstd or none, for ndjson and csv (default: by --out's extension, .gz or .zst)")
+	flags.StringSliceVar(&job.LabelColumns, "label-columns", nil,
+		"`labels` that get a column each in parquet, arrow and csv")
+	flags.BoolVar(&job.PlainValues, "plain-values", false,
+		"write larger parquet without BYTE_STREAM_SPLIT, for Spark 4.1 and earlier")
+	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
+	flags.Int64Var(&c.minSeries, "min-series", 0,
+		"fail, and publish nothing, below this `number` of series; 0 lets an empty export replace one with data")
+	flags.BoolVar(&c.quiet, "quiet", false, "print only errors, and the trailer of a partial export")
 	flags.IntVar(&job.Parallel, "parallel", 1, "split the export into this many key ranges, spread over the servers")
-	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false, "leave out shards that have no quorum, and name them in the trailer")
+	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
+		"leave out shards that have no quorum, and name them in the trailer")
 	flags.DurationVar(&c.shardWait, "shard-wait", stream.DefaultShardWait, "how long to wait for a shard's quorum")
-	flags.IntSliceVar(&job.Query.Shards, "shards", nil, "read only these `shards`, to fetch what a partial export missed")
+	flags.IntSliceVar(&job.Query.Shards, "shards", nil,
+		"read only these `shards`, to fetch what a partial export missed")
 	flags.StringVar(&c.after, "after", "", "start after this series, a JSON object of `labels`")
-	flags.Int64Var(&c.afterTime, "after-time", 0, "start inside the --after series, after this time in Unix `milliseconds`")
+	flags.Int64Var(&c.afterTime, "after-time", 0,
+		"start inside the --after series, after this time in Unix `milliseconds`")
 	flags.StringVar(&c.through, "through", "", "end with this series, a JSON object of `labels`")
 	flags.BoolVar(&c.estimate, "estimate", false, "print the export's estimated size, and export nothing")
-	flags.StringVar(&c.plan, "plan", "", "`file` that splits one job among several clients: --parts writes it, and --part reads it")
+	flags.StringVar(&c.plan, "plan", "",
+		"`file` that splits one job among several clients: --parts writes it, and --part reads it")
 	flags.IntVar(&c.parts, "parts", 0, "write a --plan of this many parts, and export nothing")
 	flags.IntVar(&c.part, "part", 0, "export this part of the --plan, counting from 0")
 	flags.BoolVar(&c.stats, "stats", false, "print timings as JSON, before the trailer")
@@ -84,7 +101,10 @@ it is partial. The output has its final name only once it is verified.`,
 func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	stderr := cmd.ErrOrStderr()
 	meter := newMeter(stderr)
-	c.servers.config.Notify = meter.notify
+	if c.quiet {
+		meter = newMeter(io.Discard)
+	}
+	c.servers.config.Notify, c.job.Notify = meter.notify, meter.notify
 	if err := c.prepare(cmd, args); err != nil {
 		return exportUsage(cmd, err)
 	}
@@ -102,7 +122,7 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 		if c.stats {
 			fmt.Fprintf(stderr, "%s\n", meter.statistics())
 		}
-		if err == nil {
+		if err == nil && (!c.quiet || trailer.Partial()) {
 			fmt.Fprintf(stderr, "%s", trailer.Line())
 		}
 	}
@@ -133,10 +153,14 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 		return usagef("--plan goes with either --parts, to write it, or --part, to export one part")
 	case given("parts") && (c.parts < 1 || c.parts > result.MaxParts):
 		return usagef("--parts must be from 1 to %d", result.MaxParts)
-	case given("parts") && (given("out") || given("after-time") || c.estimate):
-		return usagef("--parts only writes the plan, and takes no --out, --after-time or --estimate")
+	case given("parts") && (given("out") || given("after-time") || given("min-series") || c.estimate):
+		return usagef("--parts only writes the plan, and takes no --out, --after-time, --min-series or --estimate")
 	case c.job.Parallel < 1:
 		return usagef("--parallel must be from 1 to %d", export.MaxParallel)
+	case c.minSeries < 0:
+		return usagef("--min-series must be 0 or more")
+	case given("out") && c.job.Out == "":
+		return usagef("--out is empty; for standard output, leave it out or give -")
 	case given("part"):
 		err = c.readPart(given)
 	default:
@@ -147,6 +171,13 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	}
 	if given("shard-wait") {
 		c.job.Query.ShardWait = &c.shardWait
+	}
+	if given("min-series") {
+		c.job.MinSeries = &c.minSeries
+	}
+	c.job.Out, err = c.expandPath("out", c.job.Out)
+	if err != nil {
+		return err
 	}
 	c.chooseFormat()
 	c.job.Stdout = cmd.OutOrStdout()
@@ -169,7 +200,13 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 	if _, err := selector.Parse(query.Match...); err != nil {
 		return usagef("--match: %v", err)
 	}
-	if query.Start, query.End, err = c.times.resolve(time.Now()); err != nil {
+	query.Start, query.End, err = c.times.resolve(time.Now())
+	if err != nil {
+		return err
+	}
+	c.day = c.times.date(query.Start)
+	c.plan, err = c.expandPath("plan", c.plan)
+	if err != nil {
 		return err
 	}
 	if c.step != "" {
@@ -183,6 +220,18 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 		return usagef("--%v", err)
 	}
 	return c.readKeyRange(query, given("after-time"))
+}
+
+// expandPath checks the value of a flag that names a path to write, and fills in {day}.
+func (c *exportCommand) expandPath(flag, path string) (string, error) {
+	const placeholder = "{day}"
+	if err := export.CheckPath(path); err != nil {
+		return "", usagef("--%s: %v", flag, err)
+	}
+	if c.day == "" && strings.Contains(path, placeholder) {
+		return "", usagef("%s in --%s needs --day", placeholder, flag)
+	}
+	return strings.ReplaceAll(path, placeholder, c.day), nil
 }
 
 func (c *exportCommand) readKeyRange(query *fetch.Query, inside bool) error {
@@ -204,7 +253,9 @@ func (c *exportCommand) readKeyRange(query *fetch.Query, inside bool) error {
 }
 
 func (c *exportCommand) readPart(given func(flag string) bool) error {
-	ofQuery := []string{"match", "start", "end", "day", "tz", "step", "agg", "shards", "after", "after-time", "through"}
+	ofQuery := []string{
+		"match", "start", "end", "day", "all-time", "tz", "step", "agg", "shards", "after", "after-time", "through",
+	}
 	if i := slices.IndexFunc(ofQuery, given); i >= 0 {
 		return usagef("the plan holds the query, so --part takes no --%s", ofQuery[i])
 	}
@@ -217,7 +268,7 @@ func (c *exportCommand) readPart(given func(flag string) bool) error {
 		return usagef("--part: %v", err)
 	}
 	query.AllowPartial = c.job.Query.AllowPartial
-	c.job.Query = query
+	c.job.Query, c.day = query, plan.Day
 	return nil
 }
 
@@ -239,9 +290,11 @@ func (c *exportCommand) printEstimate(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	cmd.PrintErrf("About %s series and %s samples: %s as %s, and %s over the network.\n",
-		humanize.Comma(estimate.Series), humanize.Comma(estimate.Samples),
-		humanize.Bytes(uint64(estimate.Bytes)), c.job.Format, humanize.Bytes(uint64(estimate.WireBytes)))
+	if !c.quiet {
+		cmd.PrintErrf("About %s series and %s samples: %s as %s, and %s over the network.\n",
+			humanize.Comma(estimate.Series), humanize.Comma(estimate.Samples),
+			humanize.Bytes(uint64(estimate.Bytes)), c.job.Format, humanize.Bytes(uint64(estimate.WireBytes)))
+	}
 	return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"estimate": estimate})
 }
 
@@ -250,9 +303,12 @@ func (c *exportCommand) writePlan(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	plan.Day = c.day
 	if err := plan.Save(c.plan); err != nil {
 		return err
 	}
-	cmd.PrintErrf("%s has parts 0 to %d, with about %s series in all.\n", c.plan, c.parts-1, humanize.Comma(plan.Series))
+	if !c.quiet {
+		cmd.PrintErrf("%s has parts 0 to %d, with about %s series in all.\n", c.plan, c.parts-1, humanize.Comma(plan.Series))
+	}
 	return nil
 }

@@ -36,6 +36,24 @@ func TestDays(t *testing.T) {
 	}
 }
 
+func TestRanges(t *testing.T) {
+	now := time.Date(2027, 1, 4, 23, 30, 0, 0, time.UTC)
+	for flags, want := range map[rangeFlags]string{
+		{start: "-7d", end: "now"}:                                   "2026-12-28T23:30:00Z 2027-01-04T23:30:00Z",
+		{start: "now-1h30m", end: "-1m"}:                             "2027-01-04T22:00:00Z 2027-01-04T23:29:00Z",
+		{start: "-5", end: "0"}:                                      "1969-12-31T23:59:55Z 1970-01-01T00:00:00Z",
+		{start: "2027-01-01", end: "2027-01-03"}:                     "2027-01-01T00:00:00Z 2027-01-03T23:59:59.999Z",
+		{start: "2027-01-01", end: "yesterday", zone: "Europe/Oslo"}: "2026-12-31T23:00:00Z 2027-01-04T22:59:59.999Z",
+		{allTime: true}:                                              "0001-01-01T00:00:00Z 9999-12-31T23:59:59.999Z",
+	} {
+		start, end, err := flags.resolve(now)
+		text := func(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339Nano) }
+		if got := text(start) + " " + text(end); err != nil || got != want {
+			t.Errorf("%+v gives %s, %v; want %s", flags, got, err, want)
+		}
+	}
+}
+
 // exportWith runs the command, and returns what its last line on standard error says.
 func exportWith(t *testing.T, url string, args ...string) (status int, stdout string, trailer result.Trailer, err error) {
 	var out, errs bytes.Buffer
@@ -71,6 +89,14 @@ func TestExportUsage(t *testing.T) {
 		"--plan p --part 0":             "holds the query",
 		"--server localhost:80":         "http://HOST:PORT",
 		"--threads 2":                   "unknown flag",
+		"--all-time":                    "either --day",
+		"--out s3://bucket/night":       "URL",
+		"--out backup:/night":           "remote path",
+		"--out me@host:night":           "remote path",
+		"--out=~/night":                 "no shell",
+		"--out=":                        "--out is empty",
+		"--plan gs://b/p --parts 2":     "URL",
+		"--min-series -1":               "0 or more",
 		"stray":                         "stray",
 	} {
 		status, _, _, err := exportWith(t, server.URL, append([]string{"--match", "m", "--day", "today"}, strings.Fields(args)...)...)

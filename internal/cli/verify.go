@@ -48,7 +48,7 @@ Exit status: 0 complete, 1 damaged or cut short, 3 sound but with shards missing
 
 func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
 	if !slices.Equal(paths, []string{"-"}) {
-		return files.VerifyAll(cmd.Context(), paths)
+		return files.VerifyAll(cmd.Context(), files.WithoutManifests(paths))
 	}
 	r, err := files.NewReader("standard input", cmd.InOrStdin(), csv.Dialect{})
 	if err != nil {

@@ -8,6 +8,7 @@ package direct
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"os"
 	"slices"
 
@@ -55,6 +56,8 @@ type File struct {
 	queue   *Queue
 	filling []byte
 	sent    int64 // the bytes before filling
+	// sum yields the CRC-32C of those bytes, once their writes have passed it along.
+	sum     chan uint32
 	writing *errgroup.Group
 	failure context.Context
 }
@@ -66,7 +69,8 @@ func (q *Queue) Create(path string) (*File, error) {
 		return nil, err
 	}
 	bypassCache(file)
-	f := &File{file: file, queue: q}
+	f := &File{file: file, queue: q, sum: make(chan uint32, 1)}
+	f.sum <- 0
 	f.writing, f.failure = errgroup.WithContext(context.Background())
 	return f, nil
 }
@@ -92,8 +96,11 @@ func (f *File) Append(data []byte) error {
 func (f *File) send() {
 	buffer, at := f.filling, f.sent
 	f.filling, f.sent = nil, at+int64(len(buffer))
+	before, after := f.sum, make(chan uint32, 1)
+	f.sum = after
 	f.writing.Go(func() error {
 		defer func() { f.queue.free <- buffer[:0] }()
+		after <- crc32.Update(<-before, crc32.MakeTable(crc32.Castagnoli), buffer)
 		_, err := f.file.WriteAt(buffer[:(len(buffer)+blockBytes-1)/blockBytes*blockBytes], at)
 		return err
 	})
@@ -113,6 +120,9 @@ func (f *File) Commit() error {
 	}
 	return errors.Join(err, f.file.Close())
 }
+
+// Checksum returns the file's CRC-32C. It is called once, after Commit.
+func (f *File) Checksum() uint32 { return <-f.sum }
 
 // Discard closes f and removes its file.
 func (f *File) Discard() error {

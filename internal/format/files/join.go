@@ -27,6 +27,9 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 		if part.Query.AfterTime != nil {
 			return whole, fmt.Errorf("%s begins inside a series, and trailers join only between two", part.Name)
 		}
+		if first := parts[0]; part.Cluster != first.Cluster && part.Cluster != "" && first.Cluster != "" {
+			return whole, fmt.Errorf("%s and %s come from different clusters", first.Name, part.Name)
+		}
 		if !part.Query.sameJob(parts[0].Query) {
 			return whole, fmt.Errorf("%s and %s are not parts of one job: their selectors, times, steps or shards differ", parts[0].Name, part.Name)
 		}

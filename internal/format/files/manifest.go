@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -18,11 +21,18 @@ const (
 	// folderManifest starts with an underscore, so that Spark and pyarrow pass over it.
 	folderManifest = "_manifest.json"
 	manifestSuffix = ".manifest.json"
+
+	// UnfinishedSuffix ends the name of the folder in which an export is built.
+	UnfinishedSuffix = ".partial"
 )
 
 // A Manifest says what an export was asked for, and what it must hold.
 type Manifest struct {
-	Version      int            `json:"version"` // set by Save
+	Version int    `json:"version"` // set by Save
+	Cluster string `json:"cluster,omitempty"`
+	// Began is the start of the job's first run. The export holds every write that was saved before then.
+	Began        time.Time      `json:"began,omitzero"`
+	Finished     time.Time      `json:"finished,omitzero"`
 	Format       string         `json:"format"`
 	Compression  string         `json:"compression,omitempty"`
 	Query        Query          `json:"query"`
@@ -55,6 +65,19 @@ func ManifestPath(path string) string {
 		return filepath.Join(path, folderManifest)
 	}
 	return path + manifestSuffix
+}
+
+// WithoutManifests returns the exports that paths name, each once. A pattern such as parts/*
+// also matches manifests. Each stands for its file, so that a file that is missing is noticed.
+func WithoutManifests(paths []string) []string {
+	var exports []string
+	for _, path := range paths {
+		export, isManifest := strings.CutSuffix(path, manifestSuffix)
+		if !isManifest || !slices.Contains(paths, export) {
+			exports = append(exports, export)
+		}
+	}
+	return exports
 }
 
 // Save writes m to path, whole or not at all.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,8 @@ type Verified struct {
 	Trailer result.Trailer
 	// Query is nil for an export without a manifest.
 	Query *Query
+	// Cluster is empty if no manifest names it.
+	Cluster string
 }
 
 // VerifyAll verifies the exports at paths on all cores. A row group of Parquet is
@@ -34,6 +37,10 @@ func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
 	var exports errgroup.Group // without a context, so that every bad export is named
 	exports.SetLimit(cap(cores))
 	for i, path := range paths {
+		if strings.HasSuffix(filepath.Clean(path), UnfinishedSuffix) {
+			errs[i] = fmt.Errorf("%s is an unfinished export; run its command again with --resume", path)
+			continue
+		}
 		exports.Go(func() error {
 			var r *Reader
 			if r, errs[i] = Open(path, csv.Dialect{}); errs[i] == nil {
@@ -85,8 +92,26 @@ func (r *Reader) verify(sumUp func(*span) error) (v Verified, err error) {
 	if r.Manifest == nil {
 		return v, nil
 	}
-	v.Query = &r.Manifest.Query
-	return v, v.Query.check(&s)
+	v.Query, v.Cluster = &r.Manifest.Query, r.Manifest.Cluster
+	if err := v.Query.check(&s); err != nil {
+		return v, err
+	}
+	return v, r.checkContent()
+}
+
+// checkContent finds damage where the trailer's checksum doesn't reach: in label columns,
+// series ids, staleness flags and Parquet's statistics. It passes over a single file
+// that was renamed or converted since, such as one that was compressed.
+func (r *Reader) checkContent() error {
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	for _, file := range r.Manifest.Files {
+		asWritten := r.Manifest.Format == "parquet" || file.Name == filepath.Base(r.Name) && file.Check(r.dir) == nil
+		if asWritten && file.CRC32C != 0 {
+			checks.Go(func() error { return file.CheckContent(r.dir) })
+		}
+	}
+	return checks.Wait()
 }
 
 // checkFiles finds what is wrong without reading a sample. A file that the

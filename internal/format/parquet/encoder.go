@@ -149,7 +149,8 @@ func (c *timeColumn) end() {
 	c.statistics, c.bounds = c.bounds.statistics(plainInt), bounds[int64]{}
 }
 
-// A staleColumn holds runs of booleans.
+// A staleColumn holds booleans. They are stored plain, a bit each, because fastparquet
+// silently misreads run-length booleans. Snappy takes out most of the difference.
 type staleColumn struct {
 	column
 	runs   runLengths
@@ -166,8 +167,8 @@ func (c *staleColumn) add(stale bool, rows int) {
 }
 
 func (c *staleColumn) end() {
-	c.scratch = c.runs.appendSized(c.scratch[:0])
-	c.addPage(format.RLE, c.runs.rows(), c.scratch, appendLiteral)
+	c.scratch = c.runs.appendBits(c.scratch[:0])
+	c.addPage(format.Plain, c.runs.rows(), c.scratch, appendSnappy)
 	c.statistics = c.bounds.statistics(func(bit int64) []byte { return []byte{byte(bit)} })
 	c.runs, c.bounds = c.runs[:0], bounds[int64]{}
 }

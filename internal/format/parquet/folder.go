@@ -155,5 +155,9 @@ func (p *part) finish() (table.File, error) {
 	if err := p.write(append(appendFooter(nil, &p.metadata), Magic...)); err != nil {
 		return table.File{}, errors.Join(err, p.file.Discard())
 	}
-	return table.File{Name: filepath.Base(p.file.Name()), Bytes: p.size, Rows: p.metadata.NumRows}, p.file.Commit()
+	if err := p.file.Commit(); err != nil {
+		return table.File{}, err
+	}
+	name := filepath.Base(p.file.Name())
+	return table.File{Name: name, Bytes: p.size, Rows: p.metadata.NumRows, CRC32C: p.file.Checksum()}, nil
 }

@@ -130,3 +130,18 @@ func (r *runLengths) appendSized(dst []byte) []byte {
 	le.PutUint32(dst[start:], uint32(len(dst)-start-4))
 	return dst
 }
+
+// appendBits spells single bits out, eight to a byte and the lowest first.
+func (r *runLengths) appendBits(dst []byte) []byte {
+	start, row := len(dst), 0
+	dst = append(dst, make([]byte, (r.rows()+7)/8)...)
+	for _, run := range *r {
+		if run.value != 0 {
+			for i := row; i < row+run.rows; i++ {
+				dst[start+i/8] |= 1 << (i % 8)
+			}
+		}
+		row += run.rows
+	}
+	return dst
+}

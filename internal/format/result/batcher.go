@@ -23,6 +23,9 @@ type Frames interface {
 	Done(*flow.Buffer)
 }
 
+// ErrStalled is what Frames may return in place of a frame that is long in coming. They go on afterwards.
+var ErrStalled = errors.New("the stream has stalled")
+
 // A Size bounds a batch. A batch ends with the run that reaches either figure.
 type Size struct{ Samples, Bytes int }
 
@@ -52,6 +55,7 @@ type batch struct {
 
 // Next returns the next batch, in dst's memory if that suffices. It holds Piece
 // and Gap records. A failure is reported after the runs that were finished before it.
+// ErrStalled comes together with those runs, of which there may be none.
 func (b *Batcher) Next(ctx context.Context, dst []byte, size Size) ([]byte, error) {
 	out := batch{records: append(dst[:0], b.carry...)}
 	for b.err == nil && out.samples < size.Samples && out.whole < size.Bytes {
@@ -70,6 +74,10 @@ func (b *Batcher) Next(ctx context.Context, dst []byte, size Size) ([]byte, erro
 		}
 	}
 	b.carry = append(b.carry[:0], out.records[out.whole:]...)
+	if errors.Is(b.err, ErrStalled) {
+		b.err = nil
+		return out.records[:out.whole], ErrStalled
+	}
 	if out.whole == 0 {
 		return out.records[:0], b.err
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -71,24 +69,4 @@ func MarkStale(v float64) (float64, error) {
 		return 0, errors.New("a row that is marked stale must have the value NaN")
 	}
 	return math.Float64frombits(series.StaleNaN), nil
-}
-
-// A File is one finished file of an export.
-type File struct {
-	Name  string `json:"name"`
-	Bytes int64  `json:"bytes"`
-	Rows  int64  `json:"rows"`
-}
-
-// Check reports whether f lies in dir, at its size.
-func (f File) Check(dir string) error {
-	if !filepath.IsLocal(f.Name) {
-		return fmt.Errorf("%q is not a file of the export", f.Name)
-	}
-	path := filepath.Join(dir, f.Name)
-	info, err := os.Stat(path)
-	if err == nil && info.Size() != f.Bytes {
-		err = fmt.Errorf("%s has %d bytes, but was written with %d", path, info.Size(), f.Bytes)
-	}
-	return err
 }

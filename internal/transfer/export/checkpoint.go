@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -20,6 +20,7 @@ const checkpointVersion = 1
 type checkpoint struct {
 	Spec    spec        `json:"spec"`
 	Cluster string      `json:"cluster"`
+	Began   time.Time   `json:"began,omitzero"`
 	Lanes   []laneState `json:"lanes"`
 	// Sealed says that the output is whole, and lacks at most its final name.
 	Sealed bool `json:"sealed,omitempty"`
@@ -29,6 +30,7 @@ type laneState struct {
 	Through series.Key   `json:"through"`
 	State   result.State `json:"state"`
 	Stored  stored       `json:"stored"`
+	Columns columnSet    `json:"columns,omitempty"`
 	Done    bool         `json:"done,omitempty"`
 }
 
@@ -58,15 +60,9 @@ func (s spec) String() string {
 	return strings.TrimSpace(text.String())
 }
 
-// mayResume reports why j cannot go on from what an earlier job left at path.
-func (j Job) mayResume(path string, earlier spec, trailer result.Trailer) error {
-	if earlier.String() != j.spec().String() {
-		return fault.New(fault.BadRequest, "%s belongs to another query: %.1000v; repeat that one, or leave out --resume to start again", path, earlier)
-	}
-	if trailer.Partial() && !j.Query.AllowPartial {
-		return fault.New(fault.BadRequest, "%s lacks shard %d; add --allow-partial, or leave out --resume to start again", path, trailer.Missing[0].Shard)
-	}
-	return nil
+func (s spec) withoutTimes() spec {
+	s.Query.Start, s.Query.End = 0, 0
+	return s
 }
 
 // trailer returns the trailer of all that c covers.
@@ -88,10 +84,14 @@ func (c *checkpoint) parts() (parts []table.File) {
 
 func (c *checkpoint) manifest(content []table.File) files.Manifest {
 	return files.Manifest{
+		Cluster: c.Cluster, Began: c.Began, Finished: manifestTime(),
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 	}
 }
+
+// manifestTime returns the present time, as a manifest gives it.
+func manifestTime() time.Time { return time.Now().UTC().Truncate(time.Second) }
 
 func (c *checkpoint) load(path string) error {
 	text, err := os.ReadFile(path)
@@ -100,7 +100,7 @@ func (c *checkpoint) load(path string) error {
 	}
 	var saved checkpoint
 	if err := openEnvelope(text, checkpointVersion, &saved); err != nil {
-		return fmt.Errorf("%s: %w; run without --resume to start again", path, err)
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	*c = saved
 	return nil

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -47,8 +48,13 @@ type Job struct {
 
 	// Parallel is the number of key ranges that are fetched side by side.
 	Parallel int
-	// Resume goes on from what an earlier run of the same job left at Out.
+	// Resume goes on from an unfinished run of the same job. A finished export is made again.
 	Resume bool
+	// MinSeries is the fewest series that may be published. If it is nil, a result
+	// without any is published too, but not in place of one that has data.
+	MinSeries *int64
+	// Notify, if set, is told of warnings, and of what Resume does.
+	Notify func(message string)
 	// Progress, if set, is called after each batch. Calls do not overlap.
 	Progress func(Progress)
 
@@ -81,13 +87,17 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	if err != nil {
 		return result.Trailer{}, err
 	}
+	if job.Notify == nil {
+		job.Notify = func(string) {}
+	}
 	r := &run{Job: job, format: format}
 	trailer, err := r.do(ctx)
 	switch {
 	case err != nil && ctx.Err() != nil:
 		err = fault.New(fault.Cancelled, "%v", context.Cause(ctx))
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
-		if err = fmt.Errorf("the disk is full: %w", err); !job.streams() {
+		err = fmt.Errorf("the disk is full: %w", err)
+		if !job.streams() {
 			err = fmt.Errorf("%w; make room, then run the same command with --resume", err)
 		}
 	}
@@ -117,29 +127,57 @@ func (j Job) check() (format, error) {
 }
 
 func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
-	r.checkpoint = checkpoint{Spec: r.spec(), Cluster: r.Query.Cluster}
+	r.checkpoint = checkpoint{Spec: r.spec(), Cluster: r.Query.Cluster, Began: manifestTime()}
 	if r.streams() {
-		r.destination, err = openPassage(r.Job, r.format)
+		r.destination, err = openOutput(r.Job, r.format)
 	} else {
 		r.destination, err = openStaging(r.Job, r.format, &r.checkpoint)
 	}
 	if err != nil {
 		return trailer, err
 	}
-	defer func() { err = errors.Join(err, r.destination.close(&r.checkpoint)) }()
-
-	if len(r.checkpoint.Lanes) == 0 {
-		if trailer, done, err := r.finishedBefore(); done || err != nil {
-			return trailer, err
-		}
-		if err := r.divide(ctx); err != nil {
-			return trailer, err
-		}
-	}
-	if err := r.runLanes(ctx); err != nil {
+	err = r.produce(ctx)
+	if err = errors.Join(err, r.destination.close(r.resumable(err))); err != nil {
 		return trailer, err
 	}
-	return r.checkpoint.trailer(), r.destination.finish(&r.checkpoint)
+	return r.checkpoint.trailer(), nil
+}
+
+func (r *run) produce(ctx context.Context) (err error) {
+	unfinished := slices.ContainsFunc(r.checkpoint.Lanes, func(l laneState) bool { return !l.Done })
+	switch {
+	case len(r.checkpoint.Lanes) == 0:
+		err = r.divide(ctx)
+	case !unfinished:
+		err = r.confirmCluster(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if err := r.runLanes(ctx); err != nil {
+		return err
+	}
+	if err := r.review(); err != nil {
+		return err
+	}
+	return r.destination.finish(&r.checkpoint)
+}
+
+// resumable reports whether a run that ended with err leaves something to go on from.
+// A wrong trailer puts all that its response brought in doubt, checkpoints included.
+func (r *run) resumable(err error) bool {
+	if err == nil || errors.Is(err, errRejected) || errors.Is(err, fetch.ErrWrongTrailer) {
+		return false
+	}
+	return r.checkpoint.Sealed || r.checkpoint.trailer().Samples > 0
+}
+
+// confirmCluster makes sure that a resumed job with nothing left to fetch has its data from the cluster that it names.
+func (r *run) confirmCluster(ctx context.Context) error {
+	query := r.Query
+	query.Cluster = r.checkpoint.Cluster
+	_, err := r.Client.Survey(ctx, query, 1)
+	return err
 }
 
 // divide cuts the query into lanes, and saves the first checkpoint.
@@ -154,7 +192,8 @@ func (r *run) divide(ctx context.Context) error {
 	}
 	for i := range len(borders) + 1 {
 		part := keyRange(r.Query, borders, i)
-		r.checkpoint.Lanes = append(r.checkpoint.Lanes, laneState{State: result.State{Position: part.After.Clone()}, Through: part.Through})
+		lane := laneState{State: result.State{Position: part.After.Clone()}, Through: part.Through}
+		r.checkpoint.Lanes = append(r.checkpoint.Lanes, lane)
 	}
 	return r.destination.save(&r.checkpoint)
 }

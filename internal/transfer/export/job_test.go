@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,8 +20,11 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -63,7 +67,7 @@ func requireRun(t *testing.T, job Job, want apitest.Data) result.Trailer {
 	if read, err := verify(t, job.Out); err != nil || !bytes.Equal(read.Line(), trailer.Line()) {
 		t.Fatalf("the output gives %s, %v; want %s", read.Line(), err, trailer.Line())
 	}
-	if exists(job.Out + stagingSuffix) {
+	if exists(job.Out + files.UnfinishedSuffix) {
 		t.Error("the staging folder is left")
 	}
 	return trailer
@@ -107,12 +111,6 @@ func TestPlainValuesAreNeverSplit(t *testing.T) {
 			t.Errorf("PlainValues is %v, and the encodings are %v", job.PlainValues, encodings)
 		}
 	}
-	job.Resume = true
-	requireRun(t, job, data)
-	job.PlainValues = false
-	if _, err := Run(t.Context(), job); !fault.Is(err, fault.BadRequest) {
-		t.Errorf("resuming with other encodings gave %v", err)
-	}
 }
 
 func TestParallelLanesFetchEachPieceOnce(t *testing.T) {
@@ -144,7 +142,7 @@ func interrupt(t *testing.T, options apitest.Options, name string, parallel int)
 		}
 		for n == 70 && ctx.Err() == nil && request.Err() == nil {
 			var c checkpoint
-			if c.load(filepath.Join(out+stagingSuffix, checkpointName)) == nil && c.trailer().Samples > 0 {
+			if c.load(filepath.Join(out+files.UnfinishedSuffix, checkpointName)) == nil && c.trailer().Samples > 0 {
 				cancel()
 			}
 			time.Sleep(time.Millisecond)
@@ -175,10 +173,8 @@ func TestResume(t *testing.T) {
 				if requireRun(t, job, data); server.Pieces.Load() >= int64(4*count) {
 					t.Errorf("all %d pieces were fetched again", server.Pieces.Load())
 				}
-				before := server.Opened.Load()
-				if trailer, err := Run(t.Context(), job); err != nil || trailer.Totals != data.Totals() || server.Opened.Load() != before {
-					t.Errorf("a finished export gives %+v, %v, after %d more queries", trailer, err, server.Opened.Load()-before)
-				}
+				job.Client = newJob(t, apitest.Serve(t, apitest.Options{Data: data[:3]}), "").Client
+				requireRun(t, job, data[:3]) // a finished export is made again
 			})
 		}
 	}
@@ -210,7 +206,6 @@ func TestResumeRefusesWhatIsNotItsOwn(t *testing.T) {
 	}
 	changes := []func(*Job){
 		func(j *Job) { j.Query.Match = []string{"other"} },
-		func(j *Job) { j.Query.End-- },
 		func(j *Job) { j.Query.Step = 60_000 },
 		func(j *Job) { j.Query.After = series.Cursor{Key: data[0].Key, Time: 5} },
 		func(j *Job) { j.Format = "csv" },
@@ -225,21 +220,99 @@ func TestResumeRefusesWhatIsNotItsOwn(t *testing.T) {
 	other.Client = newJob(t, apitest.Serve(t, apitest.Options{Cluster: "other"}), "").Client
 	refused(other, "began on cluster")
 
-	for name, want := range map[string]string{dataName: "has changed", checkpointName: "damaged"} {
-		path := filepath.Join(job.Out+stagingSuffix, name)
+	requireRun(t, job, data)
+}
+
+// In each case the data has changed too, which only a job that starts again can see.
+func TestResumeStartsAgain(t *testing.T) {
+	damage := func(t *testing.T, path string) {
 		text, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
 		}
 		write(t, path, bytes.Replace(text, []byte("region"), []byte("regiom"), 1))
-		refused(job, want)
-		write(t, path, text)
 	}
+	data := apitest.Generate(120, 5000)
+	for notice, change := range map[string]func(t *testing.T, job *Job, dir string){
+		"has changed":           func(t *testing.T, _ *Job, dir string) { damage(t, filepath.Join(dir, dataName)) },
+		"damaged":               func(t *testing.T, _ *Job, dir string) { damage(t, filepath.Join(dir, checkpointName)) },
+		"another range of time": func(_ *testing.T, job *Job, _ string) { job.Query.End-- },
+		"was left at": func(t *testing.T, _ *Job, dir string) {
+			lastNight := time.Now().Add(-23 * time.Hour)
+			if err := os.Chtimes(filepath.Join(dir, checkpointName), lastNight, lastNight); err != nil {
+				t.Fatal(err)
+			}
+		},
+	} {
+		t.Run(notice, func(t *testing.T) {
+			t.Parallel()
+			job := interrupt(t, apitest.Options{Data: data}, "out.ndjson", 1)
+			var notices string
+			job.Notify = func(message string) { notices += message }
+			job.Client = newJob(t, apitest.Serve(t, apitest.Options{Data: data[1:]}), "").Client
+			change(t, &job, job.Out+files.UnfinishedSuffix)
+			requireRun(t, job, data[1:])
+			if !strings.Contains(notices, notice) {
+				t.Errorf("the notices are %q", notices)
+			}
+		})
+	}
+}
 
+// The process died after it had moved last night's export away, and before the new one had its name.
+func TestAnExportThatWasSetAsideComesBack(t *testing.T) {
+	data := apitest.Generate(5, 10)
+	server, empty := apitest.Serve(t, apitest.Options{Data: data}), apitest.Serve(t, apitest.Options{})
+	for name, moved := range map[string][]string{"out.parquet": {""}, "out.csv": {"", ".manifest.json"}} {
+		job := newJob(t, server, name)
+		want := requireRun(t, job, data)
+		dead := &staging{dir: job.Out + files.UnfinishedSuffix}
+		write(t, dead.path(lockName), nil)
+		for _, suffix := range moved {
+			if err := dead.setAside(job.Out + suffix); err != nil {
+				t.Fatal(err)
+			}
+		}
+		job.Client = newJob(t, empty, "").Client
+		if _, err := Run(t.Context(), job); !errors.Is(err, errRejected) {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if got, err := verify(t, job.Out); err != nil || got.Totals != want.Totals {
+			t.Errorf("%s: the earlier export gives %+v, %v", name, got, err)
+		}
+	}
+}
+
+func TestAnInterruptedExchangeOfPartsIsFinished(t *testing.T) {
+	data := apitest.Generate(5, 10)
+	job := newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "out.parquet")
+	for _, name := range []string{".DS_Store", incompleteName, "part-03-00007.parquet"} {
+		write(t, filepath.Join(job.Out, name), nil)
+	}
 	requireRun(t, job, data)
-	other = job
-	changes[0](&other)
-	refused(other, "another query")
+	if entries, _ := os.ReadDir(job.Out); len(entries) != 3 || entries[0].Name() != ".DS_Store" {
+		t.Errorf("the folder holds %v", entries)
+	}
+}
+
+// A response that lost a frame unnoticed is caught only by its trailer, long after the first checkpoint.
+func TestAWrongTrailerLeavesNothingToResume(t *testing.T) {
+	data := apitest.Generate(1, 10)
+	var records []byte
+	for _, s := range data {
+		records = stream.AppendPiece(records, s.Key, s.Summarize(), new(chunk.Encoder).Append(nil, s.Samples))
+	}
+	lie := result.Trailer{Totals: series.Totals{Series: 2, Samples: 20}}
+	body := native.AppendFrame([]byte(native.Preamble), native.Records, 0, records)
+	body = native.AppendFrame(body, native.End, 1, lie.Line())
+	server := apitest.Serve(t, apitest.Options{Wrap: func(http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body) })
+	}})
+	job := newJob(t, server, "out.native")
+	_, err := Run(t.Context(), job)
+	if !errors.Is(err, fetch.ErrWrongTrailer) || exists(job.Out+files.UnfinishedSuffix) {
+		t.Errorf("got %v, or a checkpoint", err)
+	}
 }
 
 func write(t *testing.T, path string, content []byte) {
@@ -272,7 +345,7 @@ func TestAFailedExportLeavesTheEarlierOne(t *testing.T) {
 
 func TestOtherPeoplesFilesAreSafe(t *testing.T) {
 	server := apitest.Serve(t, apitest.Options{})
-	for _, suffix := range []string{"/notes.txt", stagingSuffix + "/notes.txt", ""} {
+	for _, suffix := range []string{"/notes.txt", files.UnfinishedSuffix + "/notes.txt", ""} {
 		job := newJob(t, server, "out.parquet")
 		write(t, job.Out+suffix, []byte("mine"))
 		if _, err := Run(t.Context(), job); !fault.Is(err, fault.BadRequest) || !exists(job.Out+suffix) {

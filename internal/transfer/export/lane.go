@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // A lane exports one range of keys. Each worker takes the next batch, verifies and
@@ -22,17 +21,21 @@ type lane struct {
 	job   *run
 	index int
 	saved laneState
+	// columns is the columnSet of the batches that are written.
+	columns atomic.Uint64
 
 	// These belong to the holder of mu.
 	mu      sync.Mutex
-	stream  *fetch.Stream
+	intake  *intake
 	batcher result.Batcher
 	line    ordered.Line
+	end     error // what ended the stream: io.EOF if it is whole
 
 	// These belong to whoever has the turn.
 	sink       sink
 	state      result.State
 	cluster    string
+	unmarked   bool           // records were written since the last mark
 	background errgroup.Group // at most one checkpoint, on its way to the disk
 	saving     atomic.Bool
 }
@@ -41,27 +44,43 @@ func (r *run) newLane(index int, saved laneState) *lane {
 	query := r.Query
 	query.After, query.Through, query.Cluster = saved.State.Position, saved.Through, r.checkpoint.Cluster
 	l := &lane{job: r, index: index, saved: saved, state: saved.State.Clone()}
-	l.stream = r.Client.Open(query, saved.State.Missing, index)
-	l.batcher.Frames = l.stream
+	l.columns.Store(saved.Columns)
+	l.intake = newIntake(r.Client.Open(query, saved.State.Missing, index))
+	l.batcher.Frames = l.intake
 	return l
 }
 
+// run exports the lane. If the stream fails or ctx ends, it still writes what has come, and makes a checkpoint.
 func (l *lane) run(ctx context.Context, workers int) (err error) {
-	if l.sink, err = l.job.destination.open(l.index, l.saved.Stored); err != nil {
+	l.sink, err = l.job.destination.open(l.index, l.saved.Stored)
+	if err != nil {
 		return err
 	}
 	defer l.sink.close()
-	defer l.stream.Close()
 
-	group, ctx := errgroup.WithContext(ctx)
+	var filling sync.WaitGroup
+	defer filling.Wait()
+	streamCtx, stopStream := context.WithCancel(ctx)
+	defer stopStream()
+	filling.Go(func() { l.intake.fill(streamCtx) })
+
+	pool, poolCtx := errgroup.WithContext(context.WithoutCancel(ctx))
+	context.AfterFunc(poolCtx, stopStream)
 	for range workers {
-		group.Go(func() error { return l.work(ctx) })
+		pool.Go(func() error { return l.work(poolCtx) })
 	}
-	if err := errors.Join(group.Wait(), l.background.Wait()); err != nil {
+	if err := errors.Join(pool.Wait(), l.background.Wait()); err != nil {
 		return err
 	}
-	l.cluster = l.stream.Cluster()
-	return l.mark(true)()
+
+	l.cluster = l.intake.cluster
+	switch {
+	case errors.Is(l.end, io.EOF):
+		return l.mark(true)()
+	case l.unmarked:
+		return errors.Join(l.end, l.mark(false)())
+	}
+	return l.end
 }
 
 // A batch is a worker's share of the result, with its place in the output.
@@ -70,51 +89,64 @@ type batch struct {
 	frame   *flow.Buffer // holds records, if the format takes frames as they come
 	turn    *ordered.Turn
 	cluster string
+	columns columnSet
+	// stalled says that a stall of the stream ended the batch, which may then be empty.
+	stalled bool
 }
 
 func (l *lane) work(ctx context.Context) error {
 	var b batch
 	var encode encoder
-	for {
-		switch err := l.take(ctx, &b); {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
+	emit := func(block []byte) error {
+		if err := b.turn.Wait(ctx); err != nil {
 			return err
 		}
-		if encode == nil { // a small export needs few workers' buffers
-			encode = l.job.format.newEncoder(func(block []byte) error {
-				if err := b.turn.Wait(ctx); err != nil {
-					return err
-				}
-				return l.sink.write(block)
-			})
+		return l.sink.write(block)
+	}
+	for l.take(ctx, &b) {
+		var last []byte
+		if len(b.records) > 0 {
+			if encode == nil { // a small export needs few workers' buffers
+				encode = l.job.format.newEncoder(emit)
+			}
+			var err error
+			last, err = encode(b.records)
+			if err != nil {
+				return err
+			}
 		}
-		last, err := encode(b.records)
-		if err != nil {
-			return err
-		}
+		b.columns = addColumns(l.columns.Load(), l.job.LabelColumns, b.records)
 		if err := b.turn.Finish(ctx, func() error { return l.commit(b, last) }); err != nil {
 			return err
 		}
 		if b.frame != nil {
-			l.stream.Done(b.frame)
+			l.intake.Done(b.frame)
 		}
 	}
+	return nil
 }
 
-func (l *lane) take(ctx context.Context, b *batch) (err error) {
+// take fills b with the next batch, and reports whether there was one.
+func (l *lane) take(ctx context.Context, b *batch) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	var err error
 	if size := l.job.format.batch; size != (result.Size{}) {
 		b.records, err = l.batcher.Next(ctx, b.records, size)
-	} else if b.frame, err = l.stream.Next(ctx); err == nil {
+	} else {
+		b.records = nil
+		b.frame, err = l.intake.Next(ctx)
+	}
+	b.stalled = errors.Is(err, result.ErrStalled)
+	if err != nil && !b.stalled {
+		l.end = err
+		return false
+	}
+	if b.frame != nil {
 		b.records = b.frame.Bytes
 	}
-	if err == nil {
-		b.turn, b.cluster = l.line.Take(), l.stream.Cluster()
-	}
-	return err
+	b.turn, b.cluster = l.line.Take(), l.intake.cluster
+	return true
 }
 
 // commit writes a batch's last block, counts the batch, and starts a checkpoint if one is due.
@@ -124,14 +156,13 @@ func (l *lane) commit(b batch, last []byte) error {
 			return err
 		}
 	}
-	before := l.state.Tally.Totals()
-	if err := l.state.Add(b.records); err != nil {
-		return err
+	if len(b.records) > 0 {
+		if err := l.count(b); err != nil {
+			return err
+		}
 	}
-	after := l.state.Tally.Totals()
-	l.job.report(Progress{after.Series - before.Series, after.Samples - before.Samples, int64(len(b.records))})
-
-	if l.cluster = b.cluster; !l.sink.due(l.saving.Load()) {
+	due := b.stalled || l.sink.due(l.saving.Load())
+	if !due || !l.unmarked {
 		return nil
 	}
 	if err := l.background.Wait(); err != nil {
@@ -146,12 +177,26 @@ func (l *lane) commit(b batch, last []byte) error {
 	return nil
 }
 
+func (l *lane) count(b batch) error {
+	before := l.state.Tally.Totals()
+	if err := l.state.Add(b.records); err != nil {
+		return err
+	}
+	after := l.state.Tally.Totals()
+	l.job.report(Progress{after.Series - before.Series, after.Samples - before.Samples, int64(len(b.records))})
+	l.columns.Or(b.columns)
+	l.cluster, l.unmarked = b.cluster, true
+	return nil
+}
+
 // mark returns the function that makes everything up to here durable, and then says so in the checkpoint.
 func (l *lane) mark(done bool) (save func() error) {
-	state := laneState{Through: l.saved.Through, State: l.state.Clone(), Done: done}
+	state := laneState{Through: l.saved.Through, State: l.state.Clone(), Columns: l.columns.Load(), Done: done}
 	persist, cluster := l.sink.mark(), l.cluster
+	l.unmarked = false
 	return func() (err error) {
-		if state.Stored, err = persist(); err != nil {
+		state.Stored, err = persist()
+		if err != nil {
 			return err
 		}
 		return l.job.save(l.index, state, cluster)

@@ -24,6 +24,8 @@ const (
 type Plan struct {
 	Cluster string      `json:"cluster"`
 	Query   files.Query `json:"query"`
+	// Day is the date that the query's range stands for, if it was given as one.
+	Day string `json:"day,omitempty"`
 	// Series is an estimate for all parts together.
 	Series  int64        `json:"estimated_series"`
 	Borders []series.Key `json:"borders"`
@@ -41,7 +43,8 @@ func NewPlan(ctx context.Context, client *fetch.Client, query fetch.Query, parts
 	if err != nil {
 		return Plan{}, err
 	}
-	return Plan{survey.Cluster, describe(query), survey.Series, balance(survey.Borders, weights, parts)}, nil
+	borders := balance(survey.Borders, weights, parts)
+	return Plan{Cluster: survey.Cluster, Query: describe(query), Series: survey.Series, Borders: borders}, nil
 }
 
 // weighSlices returns the bytes of a typical series in each of a survey's parts.

@@ -79,7 +79,7 @@ func copyStored(dst io.Writer, path string, was stored) error {
 	crc := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	size, err := io.CopyBuffer(io.MultiWriter(dst, crc), io.LimitReader(file, was.Bytes), make([]byte, 1<<20))
 	if err == nil && (size != was.Bytes || crc.Sum32() != was.CRC) {
-		err = fmt.Errorf("%s has changed since its checkpoint; run without --resume to start again", path)
+		err = fmt.Errorf("%s has changed since it was written", path)
 	}
 	return err
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,57 +11,33 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/parquet"
-	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
-// What the folder OUT.partial holds.
+// What the staging folder holds.
 const (
-	stagingSuffix  = ".partial"
 	lockName       = "lock"
 	checkpointName = "checkpoint.json"
 	dataName       = "data"     // becomes OUT; lanes after the first have their number appended
 	replacedName   = "replaced" // an earlier export, on its way out
 )
 
-// A staging is a destination that builds the output in a folder beside its final
-// name, and renames it once it is whole. Every step is either recorded in the
+// A staging is a destination that builds the output in the folder OUT.partial, and
+// gives it its final name once it is whole. Every step is either recorded in the
 // checkpoint or harmless to repeat, so the process may die between any two.
 type staging struct {
+	job      Job
 	format   format
 	out, dir string
-	lock     *flock.Flock
-	finished bool
-
-	partInterval time.Duration
-}
-
-// finishedBefore returns the trailer of an export that --resume finds complete.
-func (j Job) finishedBefore() (trailer result.Trailer, done bool, err error) {
-	out, err := filepath.EvalSymlinks(j.Out)
-	if !j.Resume || err != nil {
-		return trailer, false, nil
-	}
-	m, err := files.LoadManifest(files.ManifestPath(out))
-	if errors.Is(err, fs.ErrNotExist) {
-		return trailer, false, nil
-	}
-	if err == nil {
-		err = j.mayResume(out, spec{m.Format, m.Compression, m.Query, m.LabelColumns, m.PlainValues}, m.Trailer)
-	}
-	if err != nil {
-		return trailer, false, err
-	}
-	for _, file := range m.Files {
-		if err := file.Check(filepath.Dir(files.ManifestPath(out))); err != nil {
-			return trailer, false, fmt.Errorf("%w; run without --resume to start again", err)
-		}
-	}
-	return m.Trailer, true, nil
+	// inside says that out is a folder that cannot be renamed, so dir is OUT/.partial.
+	inside bool
+	lock   *flock.Flock
 }
 
 // openStaging locks the staging folder. It loads c from there if the job resumes, and else empties it.
@@ -74,71 +49,74 @@ func openStaging(job Job, format format, c *checkpoint) (destination, error) {
 	if target, err := filepath.EvalSymlinks(out); err == nil { // as a shell does, write to where a link leads
 		out = target
 	}
-	s := &staging{format: format, out: out, dir: out + stagingSuffix, partInterval: cmp.Or(job.partInterval, defaultPartInterval)}
-	if entries, _ := os.ReadDir(s.dir); len(entries) > 0 && !exists(s.path(lockName)) {
-		return nil, fault.New(fault.BadRequest, "%s is in the way, and is not an unfinished export", s.dir)
+	s := &staging{job: job, format: format, out: out, dir: out + files.UnfinishedSuffix}
+	if format.folder && mustStay(out) {
+		s.inside, s.dir = true, filepath.Join(out, files.UnfinishedSuffix)
 	}
-	if err := os.MkdirAll(s.dir, 0o777); err != nil {
+	if err := s.acquire(); err != nil {
 		return nil, err
 	}
-	s.lock = flock.New(s.path(lockName))
-	if locked, err := s.lock.TryLock(); err != nil || !locked {
-		return nil, cmp.Or(err, error(fault.New(fault.BadRequest, "another export is writing to %s", out)))
-	}
-
-	if job.Resume && exists(s.path(checkpointName)) {
-		if err = c.load(s.path(checkpointName)); err == nil {
-			err = job.mayResume(s.dir, c.Spec, c.trailer())
-		}
-		for i, lane := range c.Lanes {
-			if err == nil && lane.Stored.Bytes > 0 && !s.renamed(c) {
-				err = copyStored(io.Discard, s.lanePath(i), lane.Stored)
-			}
-		}
-		if err != nil {
-			return nil, errors.Join(err, s.lock.Close())
-		}
-	} else {
-		err = s.empty()
-	}
-	if err == nil && !c.Sealed {
-		err = s.mayReplace()
-	}
-	if err != nil {
-		return nil, errors.Join(err, s.close(c))
+	if err := s.prepare(c); err != nil {
+		keep := exists(s.path(checkpointName))
+		return nil, errors.Join(err, s.close(keep))
 	}
 	return s, nil
 }
 
-// mayReplace guards whatever is at the final name, unless it is a file or an earlier export's folder.
-func (s *staging) mayReplace() error {
-	info, err := os.Stat(s.out)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
-	case err != nil:
+// mustStay reports whether path is a folder that cannot be exchanged for another:
+// a mount point, the working directory, or an entry of a folder that we may not change.
+func mustStay(path string) bool {
+	info, err := os.Stat(path)
+	if err != nil || !info.IsDir() {
+		return false
+	}
+	if working, err := os.Stat("."); err == nil && os.SameFile(info, working) {
+		return true
+	}
+	return isMountPoint(path) || unix.Access(filepath.Dir(path), unix.W_OK) != nil
+}
+
+func isMountPoint(path string) bool {
+	mounted, _ := mountinfo.Mounted(path) // if it cannot be told, a rename is the best try
+	return mounted
+}
+
+func (s *staging) acquire() error {
+	entries, _ := os.ReadDir(s.dir) // MkdirAll reports what is wrong with it
+	inUse := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !isIncidental(e.Name()) })
+	if inUse && !exists(s.path(lockName)) {
+		return fault.New(fault.BadRequest, "%s is in the way, and is not an unfinished export", s.dir)
+	}
+	if err := os.MkdirAll(s.dir, 0o777); err != nil {
 		return err
-	case !s.format.folder && info.IsDir():
-		return fault.New(fault.BadRequest, "%s is a folder, and this format writes a file", s.out)
-	case !s.format.folder:
-		return nil
-	case !info.IsDir():
-		return fault.New(fault.BadRequest, "%s is a file, and this format writes a folder", s.out)
 	}
-	manifest := files.ManifestPath(s.out)
-	own := []string{filepath.Base(manifest)}
-	if m, err := files.LoadManifest(manifest); err == nil {
-		for _, file := range m.Files {
-			own = append(own, file.Name)
-		}
-	}
-	entries, err := os.ReadDir(s.out)
-	for _, entry := range entries {
-		if !slices.Contains(own, entry.Name()) {
-			return fault.New(fault.BadRequest, "%s holds %s, which is no part of an export; choose a new or an empty folder", s.out, entry.Name())
-		}
+	s.lock = flock.New(s.path(lockName))
+	locked, err := s.lock.TryLock()
+	if err == nil && !locked {
+		return fault.New(fault.BadRequest, "another export is writing to %s", s.out)
 	}
 	return err
+}
+
+func (s *staging) prepare(c *checkpoint) (err error) {
+	if err := s.putBack(); err != nil {
+		return err
+	}
+	if _, err := s.findEarlier(); err != nil {
+		return err
+	}
+	var saved *checkpoint
+	if s.job.Resume {
+		saved, err = s.resume()
+		if err != nil {
+			return err
+		}
+	}
+	if saved == nil {
+		return s.empty()
+	}
+	*c = *saved
+	return nil
 }
 
 func (s *staging) path(name string) string { return filepath.Join(s.dir, name) }
@@ -153,7 +131,7 @@ func (s *staging) lanePath(lane int) string {
 func (s *staging) open(lane int, was stored) (sink, error) {
 	if s.format.folder {
 		folder, err := parquet.OpenFolder(s.path(dataName), s.format.columns, fmt.Sprintf("%02d-", lane), was.Parts)
-		return &folderSink{folder, was.Parts, s.partInterval, time.Now()}, err
+		return &folderSink{folder, was.Parts, cmp.Or(s.job.partInterval, defaultPartInterval), time.Now()}, err
 	}
 	file, err := openFileSink(s.lanePath(lane), was)
 	if err == nil && lane == 0 && was.Bytes == 0 {
@@ -193,9 +171,7 @@ func (s *staging) finish(c *checkpoint) error {
 			return err
 		}
 	}
-	err := s.publish(c)
-	s.finished = err == nil
-	return err
+	return s.publish(c)
 }
 
 // sealFile appends the other lanes and the footer to the first lane's file.
@@ -255,39 +231,35 @@ func (s *staging) sealFolder(c *checkpoint) error {
 	return c.manifest(c.parts()).Save(files.ManifestPath(dir))
 }
 
-// renamed reports whether an earlier run gave the output its final name.
-func (s *staging) renamed(c *checkpoint) bool { return c.Sealed && !exists(s.path(dataName)) }
-
-// publish gives the sealed output its final name. Whatever has that name has its manifest too.
-func (s *staging) publish(c *checkpoint) error {
-	if s.renamed(c) {
-		_, err := os.Stat(files.ManifestPath(s.out))
-		return err
-	}
-	if err := s.mayReplace(); err != nil {
-		return err
-	}
-	if err := os.Rename(s.out, s.path(replacedName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if !s.format.folder {
-		file := table.File{Name: filepath.Base(s.out), Bytes: c.Lanes[0].Stored.Bytes, Rows: c.trailer().Samples}
-		if err := c.manifest([]table.File{file}).Save(files.ManifestPath(s.out)); err != nil {
-			return err
-		}
-	}
-	if err := os.Rename(s.path(dataName), s.out); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(s.out))
-}
-
-// close removes the staging folder, unless it holds something to go on from.
-func (s *staging) close(c *checkpoint) error {
-	if !s.finished && (c.Sealed || c.trailer().Samples > 0) {
+func (s *staging) close(keep bool) error {
+	if keep {
 		return s.lock.Close()
 	}
-	return errors.Join(s.empty(), os.Remove(s.path(lockName)), os.Remove(s.dir), s.lock.Close())
+	// The export's outcome is settled, and leftovers harm no later one.
+	if err := s.remove(); err != nil {
+		s.job.Notify(fmt.Sprintf("warning: %s could not be removed: %v", s.dir, err))
+	}
+	return nil
+}
+
+func (s *staging) remove() error {
+	err := s.empty()
+	if err == nil { // otherwise the lock's file stays, which marks the folder as ours
+		err = os.Remove(s.path(lockName))
+	}
+	if err := errors.Join(err, s.lock.Close()); err != nil {
+		return err
+	}
+	// NFS and FUSE keep a removed file under a hidden name until a moment after it is closed.
+	const tries, pause = 50, 10 * time.Millisecond
+	for range tries {
+		err = os.Remove(s.dir)
+		if !errors.Is(err, unix.ENOTEMPTY) {
+			break
+		}
+		time.Sleep(pause)
+	}
+	return err
 }
 
 // empty removes all but the lock. The checkpoint goes first, as it speaks of the rest.
@@ -314,5 +286,9 @@ func syncDir(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	err = dir.Sync()
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		err = nil // SMB shares, among others, have no way to sync a folder
+	}
+	return errors.Join(err, dir.Close())
 }

@@ -2,6 +2,8 @@ package fetch
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -12,6 +14,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
+
+// ErrWrongTrailer means that what arrived is not what the server says that it sent.
+var ErrWrongTrailer = errors.New("the result does not match its trailer")
 
 // A Stream is one export's frames, as result.Frames. When a response breaks, it
 // asks for the rest, so its reader sees each record once. It checks frames, order
@@ -128,7 +133,8 @@ func (s *Stream) finish(ending []byte) error {
 	})
 	sameShard := func(a, b result.MissingShard) bool { return a.Shard == b.Shard }
 	if sent.Totals != received.Totals || !slices.EqualFunc(sent.Missing, received.Missing, sameShard) {
-		return fault.New(fault.Internal, "the server's trailer is %.300q, but what arrived gives %.300q", ending, received.Line())
+		return fmt.Errorf("%w: %w", ErrWrongTrailer,
+			fault.New(fault.Internal, "the server's is %.300q, but what arrived gives %.300q", ending, received.Line()))
 	}
 	if s.state.Trailer().Partial() && !s.query.AllowPartial {
 		return fault.New(fault.Internal, "the server left out shards, which was not allowed")

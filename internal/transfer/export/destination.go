@@ -1,0 +1,27 @@
+package export
+
+import "os"
+
+// A destination is where a job's lanes write, and where their outputs become one.
+type destination interface {
+	// open returns a lane's sink, which goes on after what was stored.
+	open(lane int, was stored) (sink, error)
+	save(*checkpoint) error
+	// holdsData reports whether finish would replace an earlier output that has samples.
+	holdsData() bool
+	// finish joins the lanes, once all are done.
+	finish(*checkpoint) error
+	// close frees the destination. With keep, it leaves what a later run can go on from.
+	close(keep bool) error
+}
+
+// streams reports whether the output is standard output, a pipe or a device.
+func (j Job) streams() bool {
+	if j.toStdout() {
+		return true
+	}
+	info, err := os.Stat(j.Out)
+	return err == nil && !info.Mode().IsRegular() && !info.IsDir()
+}
+
+func (j Job) toStdout() bool { return j.Out == "" || j.Out == "-" || j.Out == "/dev/stdout" }
