@@ -64,10 +64,10 @@ func newRootCommand() *cobra.Command {
 	flags.Int64Var(&cfg.Data.StoredSeries, "stored-series", 0, "write this many series by remote write, and measure on those")
 	flags.IntVar(&cfg.Data.Days, "stored-days", 1, "days of the stored series, ending with --day")
 	flags.BoolVar(&cfg.Data.Live, "stored-live", false, "write --day a minute at a time, and not a series at a time")
-	flags.Float64Var(&cfg.Data.Differ, "stored-differ", 0, "`share` of the stored series in which a replica lacks an hour; sets --hold-repair")
 	flags.IntVar(&r.repeat, "repeat", 1, "number of runs")
 	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
 	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare())
+	root.AddCommand(r.live(), r.send(), r.totals())
 	return root
 }
 
@@ -95,12 +95,16 @@ func (r *runner) command(name, short string, s scenario, prepare func() error) *
 			if err := errors.Join(err, rig.Close()); err != nil {
 				return err
 			}
-			if r.asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
-			}
-			return report.WriteText(cmd.OutOrStdout())
+			return r.print(cmd, report)
 		},
 	}
+}
+
+func (r *runner) print(cmd *cobra.Command, report bench.Report) error {
+	if r.asJSON {
+		return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+	}
+	return report.WriteText(cmd.OutOrStdout())
 }
 
 func (r *runner) prepare() (err error) {
@@ -108,12 +112,10 @@ func (r *runner) prepare() (err error) {
 	if cfg.Data.Day, err = time.Parse(time.DateOnly, r.day); err != nil {
 		return fmt.Errorf("--day: %w", err)
 	}
-	cfg.Spec.HoldRepair = cfg.Spec.HoldRepair || cfg.Data.Differ > 0
 	return errors.Join(
 		require(r.repeat > 0 && cfg.Data.Days > 0, "--repeat and --stored-days must be 1 or more"),
 		require(cfg.Data.Minutes > 0 && cfg.Data.Minutes <= 1440, "--minutes must be from 1 to 1440"),
 		require(cfg.Data.StoredSeries >= 0, "--stored-series must not be negative"),
-		require(cfg.Data.Differ >= 0 && cfg.Data.Differ <= 1, "--stored-differ must be from 0 to 1"),
 		require(!cfg.Keep || cfg.Dir != "", "--keep needs --dir"),
 	)
 }

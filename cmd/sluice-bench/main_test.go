@@ -37,11 +37,12 @@ func TestScenarios(t *testing.T) {
 		least        float64
 	}{
 		"generated": {"export --synthetic-series 50000 --match {plan=\"p07\"} --format parquet --repeat 2", "series", 1000},
-		"stored":    {"export --stored-series 200 --stored-days 2 --stored-differ 0.1", "series", 200},
+		"stored":    {"export --stored-series 200 --stored-days 2", "series", 200},
 		"faults":    {"faults --synthetic-series 100000 --count 2 --role leaf,storage --interval 50ms --hold 200ms", "faults", 2},
 		"crowd":     {"crowd --synthetic-series 1000000 --clients 3 --format ndjson --duration 100ms --probes 3", "clients_served", 3},
 		"cancel":    {"cancel --synthetic-series 1000000000 --queries 8 --wave 2", "goroutines_after", 1},
 		"small":     {"small --synthetic-series 1000000 --queries 5 --idle 10ms", "query_max_ms", 0},
+		"live":      {"live --series 9000 --senders 3 --minutes 4 --churn 20 --roots 2 --night --quiet-for 1ms --crash", "samples", 24000},
 		"write":     {"write --series 3000 --live-minutes 3 --export", "samples", 5900},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/prompb"
 
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/reference"
 )
@@ -52,20 +53,26 @@ func TestExpectedAnswersAgreeWithTheReference(t *testing.T) {
 	}
 }
 
-func TestHolesHitTheirShare(t *testing.T) {
+func TestChurnStartsAndEndsItsShareOfTheSeries(t *testing.T) {
 	data, _ := testDataset()
-	whole, holed := data.cursor(), data.withHoles(0.1).cursor()
-	differing := 0
+	data = data.withChurn(0.1)
+	var sent series.Totals
+	born, gone, c := 0, 0, data.cursor()
 	for n := range data.size {
-		lacking := whole.samples(n, data.start, data.end).Len() - holed.samples(n, data.start, data.end).Len()
-		if from, to, ok := holed.hole(n); ok && lacking == whole.samples(n, from, to).Len() {
-			differing++
-		} else if ok || lacking != 0 {
-			t.Fatalf("series %d lacks %d samples", n, lacking)
+		c.add(&sent, n)
+		start, end := data.lifetime(n)
+		if start > data.start && start <= data.end {
+			born++
+		}
+		if end < data.end {
+			gone++
 		}
 	}
-	if differing < 250 || differing > 350 {
-		t.Errorf("%d of %d series have a hole, want about a tenth", differing, data.size)
+	if born < 250 || born > 350 || gone < 250 || gone > 350 {
+		t.Errorf("of %d series, %d begin and %d end; want about a tenth", data.size, born, gone)
+	}
+	if want, err := data.totals(t.Context(), data.all()); err != nil || sent != want {
+		t.Errorf("the senders have %+v, and the reference %+v: %v", sent, want, err)
 	}
 }
 

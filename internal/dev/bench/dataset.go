@@ -34,8 +34,9 @@ type dataset struct {
 	size       int64
 	source     string
 	start, end int64 // the measured day, both inclusive
-	// holes is the share of the series that lack an hour of that day.
-	holes float64
+	// churn is the share of the series that begin, and the share that end, between churnStart and churnEnd.
+	churn                float64
+	churnStart, churnEnd int64
 }
 
 func newDataset(cfg topology.Synthetic, source string, day time.Time, minutes int64) *dataset {
@@ -43,19 +44,32 @@ func newDataset(cfg topology.Synthetic, source string, day time.Time, minutes in
 	return &dataset{config: cfg, fleet: synthetic.NewFleet(cfg), size: cfg.Series, source: source, start: start, end: start + minutes*minute - 1}
 }
 
-const holeMinutes = 60
-
-// withHoles returns d without an hour in a share of its series.
-func (d dataset) withHoles(share float64) *dataset {
-	d.holes = share
+// withChurn returns d with series that come and go, at the given share a day.
+// They go on doing so for an eighth of the measured time beyond its end.
+func (d dataset) withChurn(daily float64) *dataset {
+	d.churnStart, d.churnEnd = d.start, d.end+(d.end-d.start)/8
+	d.churn = daily * float64(d.churnEnd-d.churnStart) / float64(dayMinutes*minute)
 	return &d
 }
 
-// hole returns the hour that a series lacks, if it lacks one.
-func (d *dataset) hole(number int64) (from, to int64, ok bool) {
+// during returns d for some minutes, counted from its start.
+func (d dataset) during(from, to int64) *dataset {
+	d.start, d.end = d.start+from*minute, d.start+to*minute-1
+	return &d
+}
+
+// lifetime returns when a series exists, both ends inclusive.
+func (d *dataset) lifetime(number int64) (start, end int64) {
 	dice := series.Mix(uint64(number) + 1)
-	from = d.start + int64(dice%uint64(d.end+1-d.start))
-	return from, min(from+holeMinutes*minute-1, d.end), float64(dice>>11)/(1<<53) < d.holes
+	place := float64(dice>>11) / (1 << 53)
+	if place >= 2*d.churn {
+		return series.MinTime, series.MaxTime
+	}
+	at := d.churnStart + int64(series.Mix(dice)%uint64(d.churnEnd-d.churnStart))
+	if place < d.churn {
+		return at, series.MaxTime
+	}
+	return series.MinTime, at
 }
 
 // A cursor computes series of a dataset. What it returns is valid until its next call of the same kind.
@@ -84,12 +98,8 @@ func (c *cursor) key(number int64) series.Key {
 
 func (c *cursor) samples(number, start, end int64) chunk.Samples {
 	c.samplesBuffer.Reset()
-	s := c.fleet.Series(number)
-	if from, to, ok := c.hole(number); ok {
-		c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, s, start, min(end, from-1))
-		start = max(start, to+1)
-	}
-	c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, s, start, end)
+	born, gone := c.lifetime(number)
+	c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, c.fleet.Series(number), max(start, born), min(end, gone))
 	return c.samplesBuffer
 }
 
@@ -102,7 +112,8 @@ func (c *cursor) add(totals *series.Totals, number int64) {
 
 // totals returns what an export of the measured day must give.
 func (d *dataset) totals(ctx context.Context, match []string) (series.Totals, error) {
-	return reference.CopyTotals(ctx, d.config, d.source, match, d.start, d.end)
+	written := reference.Copy{Source: d.source, Lifetime: d.lifetime}
+	return reference.CopyTotals(ctx, d.config, written, match, d.start, d.end)
 }
 
 // all returns the selector of every series.

@@ -41,7 +41,15 @@ type Encoder struct {
 
 // Add appends samples, in any order, of one series. A series may be added many times.
 func (e *Encoder) Add(key series.Key, samples chunk.Samples) {
-	entry := protofield.AppendLabels(e.entry[:0], key)
+	e.finishEntry(protofield.AppendLabels(e.entry[:0], key), samples)
+}
+
+// AddEncoded is Add for a sender that keeps what protofield.AppendLabels made of its keys.
+func (e *Encoder) AddEncoded(labels []byte, samples chunk.Samples) {
+	e.finishEntry(append(e.entry[:0], labels...), samples)
+}
+
+func (e *Encoder) finishEntry(entry []byte, samples chunk.Samples) {
 	for i, t := range samples.Times {
 		entry = protofield.AppendSample(entry, t, math.Float64bits(samples.Values[i]))
 	}

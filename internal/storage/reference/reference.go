@@ -27,13 +27,23 @@ const partsPerCore = 64
 // Totals returns the counts and the checksum of the series that any of the
 // selectors picks, from start to end in milliseconds, both inclusive.
 func Totals(ctx context.Context, cfg topology.Synthetic, selectors []string, start, end int64) (series.Totals, error) {
-	return CopyTotals(ctx, cfg, "", selectors, start, end)
+	return CopyTotals(ctx, cfg, Copy{}, selectors, start, end)
 }
 
-// CopyTotals is Totals for a copy of the series that was written to a cluster, and
-// so has another value for the label "source". An empty source stands for the original.
-func CopyTotals(ctx context.Context, cfg topology.Synthetic, source string, selectors []string, start, end int64) (series.Totals, error) {
-	q := query{fleet: synthetic.NewFleet(cfg), source: source, start: max(start, series.MinTime), end: min(end, series.MaxTime)}
+// A Copy says how the series that were written to a cluster differ from the generated ones.
+// The zero Copy is the original.
+type Copy struct {
+	// Source is their value for the label "source".
+	Source string
+	// Lifetime, if set, gives the times outside of which a series has no samples, both inclusive.
+	Lifetime func(number int64) (start, end int64)
+}
+
+// CopyTotals is Totals for a copy of the series.
+func CopyTotals(
+	ctx context.Context, cfg topology.Synthetic, of Copy, selectors []string, start, end int64,
+) (series.Totals, error) {
+	q := query{Copy: of, fleet: synthetic.NewFleet(cfg), start: max(start, series.MinTime), end: min(end, series.MaxTime)}
 	for _, text := range selectors {
 		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
 		if err != nil {
@@ -67,8 +77,8 @@ func CopyTotals(ctx context.Context, cfg topology.Synthetic, source string, sele
 }
 
 type query struct {
+	Copy
 	fleet      *synthetic.Fleet
-	source     string
 	selectors  [][]condition
 	start, end int64
 }
@@ -101,14 +111,15 @@ func (q *query) scan(ctx context.Context, first, end int64) (total run, err erro
 		if !q.selects(s, text) {
 			continue
 		}
+		from, to := q.rangeOf(number)
 		var count int64
 		var sum uint64
-		for d := dayOf(q.start); d <= dayOf(q.end); d++ {
+		for d := dayOf(from); d <= dayOf(to); d++ {
 			if ctx.Err() != nil {
 				return run{}, ctx.Err()
 			}
 			q.fleet.Fill(day, s, d)
-			n, terms := sumSamples(day, q.start, q.end)
+			n, terms := sumSamples(day, from, to)
 			count, sum = count+n, sum+terms
 		}
 		if count > 0 {
@@ -118,6 +129,15 @@ func (q *query) scan(ctx context.Context, first, end int64) (total run, err erro
 		}
 	}
 	return total, nil
+}
+
+// rangeOf returns the part of the query's range in which a series exists.
+func (q *query) rangeOf(number int64) (start, end int64) {
+	if q.Lifetime == nil {
+		return q.start, q.end
+	}
+	start, end = q.Lifetime(number)
+	return max(start, q.start), min(end, q.end)
 }
 
 func dayOf(t int64) int64 {
@@ -146,8 +166,8 @@ selectors:
 }
 
 func (q *query) appendValue(dst []byte, s synthetic.Series, l synthetic.Label) []byte {
-	if q.source != "" && l.String() == "source" {
-		return append(dst, q.source...)
+	if q.Source != "" && l.String() == "source" {
+		return append(dst, q.Source...)
 	}
 	return q.fleet.AppendValue(dst, s, l)
 }

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"kestrelgrid.example/sluice/internal/dev/bench"
+)
+
+// maxLiveSeries keeps the product of two series' numbers within 63 bits.
+const maxLiveSeries = 2_000_000_000
+
+func addTrafficFlags(flags *pflag.FlagSet, t *bench.Traffic) {
+	flags.Int64Var(&t.Series, "series", 500_000, "number of series")
+	flags.IntVar(&t.Senders, "senders", 100, "number of connections")
+	flags.Float64Var(&t.Churn, "churn", 0.03, "`share` of the series that begin in a day, and that end")
+	flags.Float64Var(&t.Rate, "rate", 0, "`samples` a second (default: as fast as they are saved)")
+}
+
+func checkTraffic(t bench.Traffic) error {
+	return errors.Join(
+		require(t.Series > 0 && t.Series <= maxLiveSeries, "--series must be from 1 to 2 billion"),
+		require(t.Senders > 0, "--senders must be 1 or more"),
+		require(t.Churn >= 0 && t.Rate >= 0, "--churn and --rate must not be negative"),
+	)
+}
+
+func (r *runner) live() *cobra.Command {
+	var s bench.Live
+	cmd := r.command("live", "Time senders that behave as Prometheus does, for --minutes of data", &s, func() error {
+		return errors.Join(checkTraffic(s.Traffic), require(r.config.Data.Minutes > 1, "--minutes must be 2 or more"))
+	})
+	flags := cmd.Flags()
+	addTrafficFlags(flags, &s.Traffic)
+	flags.BoolVar(&s.Night, "night", false, "then time a cold export of 2%, at once and after the merges")
+	flags.DurationVar(&s.QuietFor, "quiet-for", 20*time.Second, "how long storage must be quiet to count as merged")
+	flags.BoolVar(&s.Crash, "crash", false, "then kill a replica, and time its return")
+	return cmd
+}
+
+// remoteCommand returns a command for the traffic of a cluster that runs elsewhere.
+func (r *runner) remoteCommand(name, short string, s *bench.Remote, run func(*cobra.Command) error) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("to") {
+				s.To = r.config.Data.Minutes
+			}
+			err := errors.Join(r.prepare(), checkTraffic(s.Traffic), require(s.From < s.To, "--from must be below --to"))
+			if err != nil {
+				return err
+			}
+			s.Generator, s.Data = r.config.Spec.Synthetic, r.config.Data
+			return run(cmd)
+		},
+	}
+	addTrafficFlags(cmd.Flags(), &s.Traffic)
+	cmd.Flags().Int64Var(&s.From, "from", 0, "the first `minute`, counted from the start of --day")
+	cmd.Flags().Int64Var(&s.To, "to", 0, "the `minute` after the last (default: --minutes)")
+	return cmd
+}
+
+func (r *runner) send() *cobra.Command {
+	var (
+		s       bench.Remote
+		servers []string
+	)
+	cmd := r.remoteCommand("send", "Send live traffic to a cluster that runs elsewhere", &s, func(cmd *cobra.Command) error {
+		if err := require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"); err != nil {
+			return err
+		}
+		figures, err := s.Send(cmd.Context(), servers, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+		if err != nil {
+			return err
+		}
+		return r.print(cmd, bench.Report{Args: os.Args[1:], Runs: []bench.Figures{figures}})
+	})
+	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
+	cmd.Flags().IntVar(&s.Parts, "parts", 1, "number of processes that share the series")
+	cmd.Flags().IntVar(&s.Part, "part", 0, "this process's share, from 0")
+	return cmd
+}
+
+func (r *runner) totals() *cobra.Command {
+	var s bench.Remote
+	return r.remoteCommand("totals", "Print the trailer that an export of what `send` wrote must have", &s,
+		func(cmd *cobra.Command) error {
+			totals, err := s.Totals(cmd.Context(), r.config.Match)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), `{"series":%d,"samples":%d,"checksum":"%016x"}`+"\n",
+				totals.Series, totals.Samples, totals.Checksum)
+			return err
+		})
+}

@@ -1,0 +1,57 @@
+package bench
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+// Remote is live traffic for a cluster that runs elsewhere. Its series and samples follow from its
+// fields alone, so senders on several machines, and the reference, need not talk to each other.
+type Remote struct {
+	Traffic
+	Generator topology.Synthetic
+	Data      Data
+	// From and To bound the minutes to send or to total, without To. They may lie beyond Data.Minutes.
+	From, To int64
+}
+
+func (r Remote) dataset() *dataset {
+	cfg := r.Generator
+	cfg.Series = r.Series
+	return newDataset(cfg, liveSource+"main", r.Data.Day, r.Data.Minutes).withChurn(r.Churn)
+}
+
+// Send writes this process's part of the minutes. The token and the authority come from the environment.
+func (r Remote) Send(ctx context.Context, servers []string, log *slog.Logger) (Figures, error) {
+	s, err := newSenders(r.Traffic, r.dataset(), fetch.Config{Servers: servers}, log)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	before, _ := processCPU(os.Getpid()) // zero where there is no /proc
+	record, err := s.send(ctx, r.From, r.To, r.Rate)
+	if err != nil {
+		return nil, err
+	}
+	after, _ := processCPU(os.Getpid())
+
+	var f Figures
+	f.add("cpu_client_ns_per_sample", (after-before)*1e9/float64(record.samples))
+	f.add("requests_sent_again", float64(s.retried.Load()))
+	f.addSending(record)
+	return f, nil
+}
+
+// Totals returns what an export of the minutes must give once all parts are sent. No match means every series.
+func (r Remote) Totals(ctx context.Context, match []string) (series.Totals, error) {
+	data := r.dataset().during(r.From, r.To)
+	if len(match) == 0 {
+		match = data.all()
+	}
+	return data.totals(ctx, match)
+}

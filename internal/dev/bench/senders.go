@@ -1,0 +1,284 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/big"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/format/protofield"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+const (
+	// senderPatience is how long a sender tries one request. Prometheus never gives up, but a benchmark must end.
+	senderPatience = 5 * time.Minute
+	progressEvery  = 10 * time.Second
+)
+
+// Traffic describes live writes as a fleet of Prometheus servers sends them.
+type Traffic struct {
+	Series int64
+	// Senders is the number of connections. Each has one request under way at a time.
+	Senders int
+	// Churn is the share of the series that begin in a day, and also the share that end.
+	Churn float64
+	// Rate, unless it is zero, holds the senders to so many samples a second.
+	Rate float64
+	// Part, of Parts, is the share of the series that this process sends.
+	Part, Parts int
+}
+
+// A group is the series that travel together in a request, minute after minute. As from a
+// queue of Prometheus, their next minute leaves only when the last one has been saved.
+type group struct {
+	numbers []int64
+	labels  [][]byte // encoded once, since that is most of a sender's work
+	minute  int64    // the next to send
+	// phase is how far into each minute the group is due, as a share.
+	phase float64
+}
+
+// senders sends a dataset's series a minute at a time.
+type senders struct {
+	data    *dataset
+	groups  []*group
+	series  int64
+	clients []*fetch.Client
+	log     *slog.Logger
+	// Only as many requests are encoded at once as there are cores, so that their buffers stay in the caches.
+	encoders chan *requestEncoder
+	retried  atomic.Int64
+}
+
+type requestEncoder struct {
+	writeproto.Encoder
+	cursor *cursor
+	body   []byte
+}
+
+func newSenders(traffic Traffic, data *dataset, access fetch.Config, log *slog.Logger) (*senders, error) {
+	s := &senders{data: data, log: log, encoders: make(chan *requestEncoder, runtime.GOMAXPROCS(0))}
+	for range cap(s.encoders) {
+		s.encoders <- &requestEncoder{cursor: data.cursor()}
+	}
+	s.formGroups(traffic)
+
+	access.RetryFor = senderPatience
+	access.Notify = func(message string) {
+		if count := s.retried.Add(1); count&(count-1) == 0 {
+			log.Warn("a request is sent again", "so_far", count, "cause", message)
+		}
+	}
+	servers := access.Servers
+	for sender := range traffic.Senders {
+		first := pickServer(sender, traffic.Senders, len(servers))
+		access.Servers = slices.Concat(servers[first:], servers[:first])
+		client, err := fetch.New(access)
+		if err != nil {
+			return nil, err
+		}
+		s.clients = append(s.clients, client)
+	}
+	return s, nil
+}
+
+// pickServer shares senders out unevenly: of n servers, server i has the weight n+i.
+func pickServer(sender, senders, servers int) int {
+	place := sender * (servers * (3*servers - 1) / 2) / senders
+	server := 0
+	for ; place >= servers+server; server++ {
+		place -= servers + server
+	}
+	return server
+}
+
+// formGroups deals out the series, scattered over the order of keys. One group in five
+// is smaller than a full request, like those that Prometheus sends at its deadline.
+func (s *senders) formGroups(traffic Traffic) {
+	size, parts := s.data.size, int64(max(traffic.Parts, 1))
+	stride := size*618/1000 + 1
+	for new(big.Int).GCD(nil, nil, big.NewInt(stride), big.NewInt(size)).Int64() != 1 {
+		stride++
+	}
+	first, end := size*int64(traffic.Part)/parts, size*int64(traffic.Part+1)/parts
+	s.series = end - first
+
+	random := rand.New(rand.NewPCG(s.data.config.Seed, uint64(traffic.Part)))
+	var encoding errgroup.Group
+	encoding.SetLimit(cap(s.encoders))
+	for place := first; place < end; {
+		count := int64(requestSeries)
+		if random.IntN(5) == 0 {
+			count = 1 + random.Int64N(requestSeries)
+		}
+		g := &group{phase: float64(place-first) / float64(s.series)}
+		for last := min(place+count, end); place < last; place++ {
+			g.numbers = append(g.numbers, place*stride%size)
+		}
+		s.groups = append(s.groups, g)
+		encoding.Go(func() error {
+			g.encodeLabels(s.data.cursor())
+			return nil
+		})
+	}
+	_ = encoding.Wait() // none fails
+}
+
+func (g *group) encodeLabels(c *cursor) {
+	const usualBytes = 200
+	all := make([]byte, 0, len(g.numbers)*usualBytes)
+	g.labels = make([][]byte, len(g.numbers))
+	for i, number := range g.numbers {
+		start := len(all)
+		all = protofield.AppendLabels(all, c.key(number))
+		g.labels[i] = all[start:]
+	}
+}
+
+func (s *senders) close() { closeAll(s.clients) }
+
+// A sending is the record of one call of send.
+type sending struct {
+	began time.Time
+	wall  time.Duration
+
+	mu             sync.Mutex
+	samples, bytes int64
+	waits          []time.Duration
+}
+
+// send writes the minutes from one up to, but without, another, at rate samples a second or, for zero, at once.
+func (s *senders) send(ctx context.Context, from, to int64, rate float64) (*sending, error) {
+	record := &sending{began: time.Now()}
+	if from >= to || len(s.groups) == 0 {
+		return record, nil
+	}
+	due := make(chan *group, len(s.groups))
+	for _, g := range s.groups {
+		g.minute = from
+		due <- g
+	}
+	var unfinished atomic.Int64
+	unfinished.Store(int64(len(s.groups)))
+
+	running, ctx := errgroup.WithContext(ctx)
+	go s.logProgress(ctx, record)
+	for _, client := range s.clients {
+		running.Go(func() error {
+			for {
+				g, err := nextGroup(ctx, due)
+				if g == nil {
+					return err
+				}
+				if rate > 0 {
+					before := (float64(g.minute-from) + g.phase) * float64(s.series)
+					sleep(ctx, time.Duration(before/rate*float64(time.Second))-time.Since(record.began))
+				}
+				if err := s.sendMinute(ctx, client, g, record); err != nil {
+					return err
+				}
+				if g.minute++; g.minute < to {
+					due <- g
+				} else if unfinished.Add(-1) == 0 {
+					close(due)
+				}
+			}
+		})
+	}
+	err := running.Wait()
+	record.wall = time.Since(record.began)
+	return record, err
+}
+
+// nextGroup returns nil once all is sent.
+func nextGroup(ctx context.Context, due <-chan *group) (*group, error) {
+	select {
+	case g := <-due:
+		return g, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *senders) sendMinute(ctx context.Context, client *fetch.Client, g *group, record *sending) error {
+	body, samples := s.encode(g)
+	if samples == 0 {
+		return nil
+	}
+	began := time.Now()
+	if err := client.Write(ctx, body); err != nil {
+		return fmt.Errorf("writing minute %d: %w", g.minute, err)
+	}
+	record.mu.Lock()
+	defer record.mu.Unlock()
+	record.waits = append(record.waits, time.Since(began))
+	record.samples += int64(samples)
+	record.bytes += int64(len(body))
+	return nil
+}
+
+func (s *senders) encode(g *group) (body []byte, samples int) {
+	e := <-s.encoders
+	defer func() { s.encoders <- e }()
+	e.Reset()
+	start := s.data.start + g.minute*minute
+	for i, number := range g.numbers {
+		if samples := e.cursor.samples(number, start, start+minute-1); samples.Len() > 0 {
+			e.AddEncoded(g.labels[i], samples)
+		}
+	}
+	e.body = e.AppendBody(e.body[:0])
+	return slices.Clone(e.body), e.Samples()
+}
+
+func (s *senders) logProgress(ctx context.Context, record *sending) {
+	var samples int64
+	for requests := 0; sleep(ctx, progressEvery); {
+		record.mu.Lock()
+		more, waits := record.samples-samples, record.waits[requests:]
+		samples, requests = record.samples, len(record.waits)
+		record.mu.Unlock()
+		var median, tail time.Duration
+		if len(waits) > 0 {
+			median, tail = quantile(waits, 0.5), quantile(waits, 0.99)
+		}
+		s.log.Info("sending", "samples", samples, "per_second", int64(float64(more)/progressEvery.Seconds()),
+			"wait_p50", median.Round(time.Millisecond), "wait_p99", tail.Round(time.Millisecond))
+	}
+}
+
+// keepSending sends from a minute on, at rate samples a second. Its result stops that, and returns any failure.
+func (s *senders) keepSending(ctx context.Context, from int64, rate float64) (stop func() error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running errgroup.Group
+	running.Go(func() error {
+		_, err := s.send(ctx, from, from+dayMinutes, rate)
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // being stopped is how it ends
+		}
+		return errors.Join(err, errors.New("the senders ran out of minutes"))
+	})
+	return func() error {
+		cancel()
+		return running.Wait()
+	}
+}
+
+func (f *Figures) addSending(record *sending) {
+	f.add("samples", float64(record.samples))
+	f.add("body_bytes_per_sample", float64(record.bytes)/float64(record.samples))
+	f.addSpread("wait", record.waits)
+	f.add("million_samples_per_second", float64(record.samples)/1e6/record.wall.Seconds())
+	f.add("wall_seconds", record.wall.Seconds())
+}
