@@ -45,6 +45,8 @@ type call struct {
 	parts []sentPart
 	// ledAt is when a replica last said that the shard has a leader.
 	ledAt time.Time
+	// silentSince is when each replica was first probed since it last answered, or zero.
+	silentSince [topology.Replicas]time.Time
 	// problems says what each replica last answered.
 	problems [topology.Replicas]string
 }
@@ -97,7 +99,7 @@ func (c *call) fail(err error) {
 
 // attempt sends as many of the parts as fit one batch, and acts on the reply. An error fails the call.
 func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
-	to, err := c.findLeader(ctx)
+	to, err := c.findRoute(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -113,7 +115,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		return false, ctx.Err()
 	}
 	defer memory.Release()
-	request := c.encode(count, size)
+	request := c.encode(to, count, size)
 	if len(request) == wire.WriteHeaderBytes { // all were withdrawn
 		return true, nil
 	}
@@ -159,9 +161,9 @@ func (c *call) measure() (count, size int) {
 }
 
 // encode returns the request that carries the first count parts.
-func (c *call) encode(count, size int) []byte {
+func (c *call) encode(to route, count, size int) []byte {
 	request := make([]byte, 0, wire.WriteHeaderBytes+size)
-	request = wire.WriteRequest{Kind: c.kind, LastEdit: c.lastEdit}.Append(request)
+	request = wire.WriteRequest{Kind: c.kind, LastEdit: c.lastEdit, Relay: to.isRelayed()}.Append(request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, p := range c.parts[:count] {

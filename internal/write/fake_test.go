@@ -110,7 +110,7 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, enc
 func (f *fakeCluster) answer(s *fakeShard, replica int, request wire.WriteRequest) wire.WriteReply {
 	s.bytes += len(request.Payload)
 	switch {
-	case replica != s.leader:
+	case replica != s.leader && (!request.Relay || s.leader == wire.NoLeader):
 		return wire.WriteReply{Outcome: wire.NotLeader}
 	case request.Kind == wire.Locate:
 		return wire.WriteReply{Outcome: wire.Leading}

@@ -31,13 +31,13 @@ type queue struct {
 	bytes   int // of waiting
 	running int // workers
 	pacing  bool
-	leader  leader
+	route   route
 }
 
 func newQueue(c *Coordinator, shard int) *queue {
 	return &queue{
 		Coordinator: c, shard: shard, replicas: c.cfg.Topology.Replicas(shard),
-		filled: make(chan struct{}, 1), leader: leader{replica: wire.NoLeader},
+		filled: make(chan struct{}, 1), route: noRoute(),
 	}
 }
 

@@ -152,6 +152,36 @@ func TestFindsTheSuccessorOfAFrozenLeader(t *testing.T) {
 	})
 }
 
+func TestReachesALeaderThroughItsFollower(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
+		f.change(0, func(s *fakeShard) { s.frozen[0] = true }) // to this server only, since it stays the leader
+		for i, limit := range []time.Duration{time.Second, commitTime} {
+			began := time.Now()
+			f.mustSave(one(keyOf(1), int64(2+i), 1))
+			if took := time.Since(began); took > limit {
+				t.Errorf("write %d took %v", i, took)
+			}
+		}
+	})
+}
+
+func TestSlowLeaderIsWaitedFor(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
+		attempts := 0
+		f.intercept = func(_ context.Context, _ *topology.Node, answer func() []byte) ([]byte, error) {
+			attempts++
+			time.Sleep(callTimeout - time.Second)
+			return answer(), nil
+		}
+		f.mustSave(one(keyOf(1), 2, 1))
+		if attempts != 1 {
+			t.Errorf("it was sent %d times", attempts)
+		}
+	})
+}
+
 // loseReply makes the next call take effect, runs then, and loses the reply.
 func (f *fakeCluster) loseReply(then func(*fakeShard)) {
 	f.intercept = func(_ context.Context, to *topology.Node, answer func() []byte) ([]byte, error) {

@@ -44,25 +44,35 @@ type WriteRequest struct {
 	// log holds a later edit appends nothing. So an attempt that was delayed, or is repeated
 	// inside the cluster, cannot undo a deletion that followed its first copy.
 	LastEdit uint64
-	Payload  []byte
+	// Relay asks a follower to pass the request on to its leader, which the sender cannot
+	// reach, and to return the leader's reply. The follower sends it on without Relay.
+	Relay   bool
+	Payload []byte
 }
 
 // WriteHeaderBytes is what an encoded WriteRequest holds before its payload.
-const WriteHeaderBytes = 1 + 8
+const WriteHeaderBytes = 1 + 8 + 1
 
 // Append appends the encoded request to dst. The payload comes last, so more of it may be appended.
 func (r WriteRequest) Append(dst []byte) []byte {
 	dst = append(dst, byte(r.Kind))
 	dst = le.AppendUint64(dst, r.LastEdit)
+	var relay byte
+	if r.Relay {
+		relay = 1
+	}
+	dst = append(dst, relay)
 	return append(dst, r.Payload...)
 }
 
 // ParseWriteRequest reads what WriteRequest.Append wrote. The payload shares src's memory.
 func ParseWriteRequest(src []byte) (WriteRequest, error) {
-	if len(src) < WriteHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Locate {
+	if len(src) < WriteHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Locate || src[9] > 1 {
 		return WriteRequest{}, malformed("write")
 	}
-	return WriteRequest{Kind: Kind(src[0]), LastEdit: le.Uint64(src[1:]), Payload: src[WriteHeaderBytes:]}, nil
+	return WriteRequest{
+		Kind: Kind(src[0]), LastEdit: le.Uint64(src[1:]), Relay: src[9] == 1, Payload: src[WriteHeaderBytes:],
+	}, nil
 }
 
 // An Outcome says what became of a WriteRequest. All but Saved promise that nothing was appended.

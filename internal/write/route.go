@@ -1,0 +1,176 @@
+package write
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
+)
+
+const (
+	// overdue is how long a leader may take before the replicas are asked whether another leads now.
+	overdue = 250 * time.Millisecond
+	// relayAfter is how long a leader may ignore probes, while a follower still follows it,
+	// before writes go through that follower. A follower would have noticed a dead leader by then.
+	relayAfter = 500 * time.Millisecond
+	// relayFor is how long they do, before the leader is tried again.
+	relayFor = 30 * time.Second
+)
+
+// A route is the way to a shard's leader, and what was last heard from there.
+type route struct {
+	replica  int // the one to call, or wire.NoLeader
+	term     uint64
+	lastEdit uint64
+	// relayUntil is set if the replica is a follower that passes calls on.
+	relayUntil time.Time
+}
+
+func noRoute() route { return route{replica: wire.NoLeader} }
+
+func (r route) isKnown() bool   { return r.replica != wire.NoLeader }
+func (r route) isRelayed() bool { return !r.relayUntil.IsZero() }
+
+// findRoute returns the shard's route, and searches for one if none is known.
+func (c *call) findRoute(ctx context.Context) (route, error) {
+	for ctx.Err() == nil {
+		c.mu.Lock()
+		known := c.route
+		c.mu.Unlock()
+		if known.isKnown() {
+			return known, nil
+		}
+		c.search(ctx, known)
+	}
+	return route{}, ctx.Err()
+}
+
+// send makes one attempt. A leader that is frozen or cut off gives no error for seconds,
+// so send gives up on it as soon as there is a better route.
+func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	defer cancel()
+	watch := time.AfterFunc(overdue, func() {
+		c.search(ctx, to)
+		cancel()
+	})
+	defer watch.Stop()
+
+	c.calls.Inc()
+	reply, err := c.ask(ctx, to.replica, request)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.route.replica != to.replica, fault.Is(err, fault.MemoryBudget):
+	case err != nil, reply.Outcome == wire.NotLeader, to.isRelayed() && time.Now().After(to.relayUntil):
+		c.route = noRoute()
+	default:
+		c.route.term, c.route.lastEdit = reply.Term, reply.LastEdit
+	}
+	return reply, err
+}
+
+// search probes the replicas until it has set a better route than old, or ctx ends.
+// A probe also makes a follower check on its leader, and so starts the election.
+func (c *call) search(ctx context.Context, old route) {
+	ctx, found := context.WithCancel(ctx)
+	defer found()
+	var probes sync.WaitGroup
+	for replica := range c.replicas {
+		probes.Go(func() {
+			c.probe(ctx, replica, old)
+			found()
+		})
+	}
+	probes.Wait()
+}
+
+// probe asks one replica again and again, until that gives a better route than old or ctx ends.
+func (c *call) probe(ctx context.Context, replica int, old route) {
+	request := wire.WriteRequest{Kind: wire.Locate}.Append(nil)
+	// A shard with no route saves nothing, so its first probes leave at once and follow each other closely.
+	urgent, pause := !old.isKnown(), maxPause
+	if urgent {
+		pause = minPause
+	}
+	for ; urgent || sleep(ctx, c.probePacer.Reserve().Delay()); urgent = false {
+		c.noteProbe(replica)
+		reply, err := c.ask(ctx, replica, request)
+		if err == nil && replica != old.replica && c.adopt(replica, reply, old) {
+			return
+		}
+		if !sleep(ctx, pause) {
+			return
+		}
+		pause = min(2*pause, maxPause)
+	}
+}
+
+func (c *call) noteProbe(replica int) {
+	c.probes.Inc()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.silentSince[replica].IsZero() {
+		c.silentSince[replica] = time.Now()
+	}
+}
+
+// adopt makes a replica the shard's route, if its answer to a probe shows that to be better than old.
+func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	found := route{replica: replica, term: reply.Term, lastEdit: reply.LastEdit}
+	switch {
+	case reply.Outcome == wire.Leading && (!old.isKnown() || reply.Term > old.term):
+	case c.isSilent(reply.Leader) && (!old.isKnown() || c.isSilent(old.replica)):
+		found.relayUntil = time.Now().Add(relayFor)
+	default:
+		return false
+	}
+	c.route = found
+	return true
+}
+
+// isSilent reports whether a replica has ignored probes for long. It needs the queue's lock.
+func (c *call) isSilent(replica int) bool {
+	if replica == wire.NoLeader {
+		return false
+	}
+	since := c.silentSince[replica]
+	return !since.IsZero() && time.Since(since) > relayAfter
+}
+
+// ask calls a replica, and notes what its answer says about the shard's health.
+func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire.WriteReply, err error) {
+	encoded, err := c.cfg.Network.Call(ctx, c.replicas[replica], wire.Write, request)
+	if err == nil {
+		reply, err = wire.ParseWriteReply(encoded)
+		if err != nil { // unlike the replica's own fault.BadRequest, this leaves the outcome unknown
+			err = fault.New(fault.Internal, "%v", err)
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil || fault.Is(err, fault.MemoryBudget) {
+		c.silentSince[replica] = time.Time{}
+	}
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		c.problems[replica] = fault.From(err).Message
+		if fault.Is(err, fault.MemoryBudget) && replica == c.route.replica {
+			c.ledAt = time.Now()
+		}
+	case reply.Leader == wire.NoLeader:
+		c.problems[replica] = "it knows no leader"
+	case reply.Leader == replica:
+		c.problems[replica], c.ledAt = "it leads, but is slow or lacks a follower", time.Now()
+	default:
+		c.problems[replica], c.ledAt = "it follows "+c.replicas[reply.Leader].Name, time.Now()
+	}
+	return reply, err
+}
