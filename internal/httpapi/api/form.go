@@ -7,9 +7,11 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/selector"
 )
@@ -73,6 +75,9 @@ func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*For
 		f.Release()
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			return nil, badRequest("the parameters take more than the limit of %d bytes", MaxFormBytes)
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, fault.New(fault.Unavailable, "the parameters came too slowly; send them again")
 		}
 		return nil, badRequest("reading the parameters: %v", err)
 	}

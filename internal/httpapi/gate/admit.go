@@ -3,8 +3,6 @@ package gate
 import (
 	"bufio"
 	"context"
-	"errors"
-	"io"
 	"net"
 	"net/http"
 	"time"
@@ -38,9 +36,6 @@ const (
 
 // smallReadTime stops a client that never reads its small result from keeping such a slot.
 const smallReadTime = 10 * time.Second
-
-// maxDiscard is more than any body that a node accepts.
-const maxDiscard = 256 << 20
 
 // Enter serves r with next, if there is memory for its connection and headers.
 // Otherwise it returns fault.MemoryBudget, which the caller is to send.
@@ -109,25 +104,30 @@ func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
 	if head <= slotHeadCost && g.occupy(share) {
 		return g.vacate, nil
 	}
-	reservation, err := g.cfg.Ledger.Reserve(class, g.connBytes+head)
+	// Writers' connections leave half of their class to the writes themselves and to small queries.
+	overflow := &g.overflow[lane]
+	bytes := g.connBytes + head
+	if total := overflow.Add(bytes); lane == Write && total > max(bytes, g.cfg.Ledger.Limit(class)/2) {
+		overflow.Add(-bytes)
+		return nil, fault.New(fault.MemoryBudget, "too many writers are connected; retry later, or add a root")
+	}
+	reservation, err := g.cfg.Ledger.Reserve(class, bytes)
 	if err != nil {
+		overflow.Add(-bytes)
 		return nil, err
 	}
 	c.releaseSlot()
-	return reservation.Release, nil
+	return func() {
+		reservation.Release()
+		overflow.Add(-bytes)
+	}, nil
 }
 
-// Discard reads what is left of r's body. Closing a socket with unread bytes
-// resets it, and a client that is still sending would never see the answer.
-func Discard(w http.ResponseWriter, r *http.Request) {
-	if r.ContentLength == 0 || r.Header.Get("Expect") != "" {
-		return
-	}
-	controller := http.NewResponseController(w)
-	_ = controller.SetReadDeadline(time.Now().Add(patience))
-	if _, err := io.CopyN(io.Discard, r.Body, maxDiscard); errors.Is(err, io.EOF) {
-		_ = controller.SetReadDeadline(time.Time{}) // net/http watches for a hang-up now
-	}
+// crowded reports whether clients wait for a slot or for memory, or had to go beyond the slots.
+func (g *Gate) crowded() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.waiters > 0 || g.overflow[Read].Load()+g.overflow[Write].Load() > 0 || g.cfg.Ledger.IsCrowded()
 }
 
 func (g *Gate) occupy(share int) bool {

@@ -33,14 +33,21 @@ type conn struct {
 	mu       sync.Mutex
 	owes     bool      // the server waits for a request's head
 	hurried  bool      // and gives up once the client has used up its patience
-	turn     time.Time // since when the client could have sent it
+	since    time.Time // when the client could have sent it
 	deadline time.Time // for reads, as net/http set it
 	queue    sendQueue
+
+	owesBody  bool          // the server has not seen the end of the request's body
+	backlog   time.Duration // how long the first request waited to be accepted
+	allowance time.Duration // how much further the body may fall behind
+	dropped   bool          // for a slow body; every read fails from then on
 }
 
 func newConn(g *Gate, tcp *net.TCPConn) *conn {
 	waited := socket.Age(tcp)
-	return &conn{TCPConn: tcp, gate: g, hasSlot: true, turn: time.Now().Add(-waited), expired: waited > patience}
+	return &conn{
+		TCPConn: tcp, gate: g, hasSlot: true, since: time.Now().Add(-waited), backlog: waited, expired: waited > patience,
+	}
 }
 
 // enter follows net/http from state to state.
@@ -54,9 +61,13 @@ func (c *conn) enter(state http.ConnState) {
 		_ = c.TCPConn.SetReadDeadline(c.deadline)
 	}
 	c.owes, c.hurried = owes, false
+	if owes && c.owesBody { // net/http has read the body itself
+		c.owesBody = false
+		_ = c.applyDeadline()
+	}
 	c.slowDown()
 	if state == http.StateIdle {
-		c.turn, c.headBytes, c.served = time.Now(), 0, true
+		c.since, c.headBytes, c.served = time.Now(), 0, true
 	}
 	c.mu.Unlock()
 	if owes {
@@ -93,14 +104,19 @@ func (c *conn) hurry() {
 }
 
 func (c *conn) applyDeadline() error {
-	deadline := c.deadline
-	if c.hurried {
-		early := time.Now().Add(max(grace, patience-time.Since(c.turn)))
-		if deadline.IsZero() || early.Before(deadline) {
-			deadline = early
-		}
+	var early time.Time
+	switch {
+	case c.dropped:
+		early = c.since // in the past
+	case c.hurried:
+		early = time.Now().Add(max(grace, patience-time.Since(c.since)))
+	case c.owesBody:
+		early = time.Now().Add(max(grace, c.allowance))
 	}
-	return c.TCPConn.SetReadDeadline(deadline)
+	if early.IsZero() || !c.deadline.IsZero() && c.deadline.Before(early) {
+		return c.TCPConn.SetReadDeadline(c.deadline)
+	}
+	return c.TCPConn.SetReadDeadline(early)
 }
 
 func (c *conn) SetReadDeadline(t time.Time) error {
@@ -116,8 +132,11 @@ func (c *conn) SetDeadline(t time.Time) error {
 
 func (c *conn) Read(p []byte) (int, error) {
 	c.mu.Lock()
-	owes := c.owes
+	owes, owesBody := c.owes, c.owesBody
 	c.mu.Unlock()
+	if owesBody {
+		return c.readBody(p)
+	}
 	if !owes {
 		return c.TCPConn.Read(p)
 	}
@@ -142,7 +161,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.headBytes == 0 && n > 0 && c.served {
-		c.turn = time.Now()
+		c.since = time.Now()
 	}
 	c.headBytes += n
 	if c.headBytes == 0 && !c.served && c.gate.cfg.TLS == nil && errors.Is(err, os.ErrDeadlineExceeded) {
@@ -155,7 +174,7 @@ func (c *conn) Read(p []byte) (int, error) {
 func (c *conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	if c.owes {
-		c.turn = time.Now() // this is the server's part of a handshake
+		c.since = time.Now() // this is the server's part of a handshake
 	}
 	c.pace(len(p))
 	c.mu.Unlock()

@@ -7,7 +7,7 @@
 // their connection from the ledger, or are refused. So some slots always turn
 // over quickly, and through them pass refusals, probes and links between nodes.
 // Whenever somebody waits for a slot, clients that keep one without sending a
-// request lose it.
+// request lose it, and so do those that send a body too slowly.
 package gate
 
 import (
@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -72,6 +73,7 @@ type Gate struct {
 	fastQueues chan struct{} // held by a socket with a large send queue
 	closed     context.Context
 	close      context.CancelFunc
+	overflow   [Link]atomic.Int64 // for each lane, what its connections take from the ledger
 
 	mu      sync.Mutex
 	serving int                // slots that requests for data hold
@@ -99,7 +101,11 @@ func New(listener net.Listener, cfg Config) *Gate {
 // request to Enter.
 func (g *Gate) Server(handler http.Handler) *http.Server {
 	return &http.Server{
-		Handler:           handler,
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			c := r.Context().Value(connKey{}).(*conn)
+			defer c.endRequest()
+			handler.ServeHTTP(w, c.watchBody(r))
+		}),
 		MaxHeaderBytes:    MaxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       requestTimeout,

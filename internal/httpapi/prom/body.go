@@ -163,7 +163,8 @@ func (c *compressed) fill(size int) error {
 			c.whole = true
 			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return fault.New(fault.Unavailable, "the body must arrive within %v and pause for less than %v", api.BodyLimit, bodySilence)
+			return fault.New(fault.Unavailable, "the body must arrive within %v and pause for less than %v, "+
+				"or keep up 64 KiB/s while the server is crowded", api.BodyLimit, bodySilence)
 		case err != nil:
 			return fault.New(fault.Unavailable, "reading the body: %v", err)
 		}

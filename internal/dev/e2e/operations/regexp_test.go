@@ -55,6 +55,8 @@ func letters(i int) string {
 	return text
 }
 
+func longLetters(i int) string { return strings.Repeat(letters(i), 490) }
+
 // startRequest returns a function that hangs up. The request must not have ended by then.
 func startRequest(t *testing.T, c *e2e.Cluster, path, match string) (hangUp func()) {
 	t.Helper()
@@ -88,7 +90,7 @@ func TestACostlyRegexpIsFreedWithinASecond(t *testing.T) {
 	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--storage-memory", "256MiB",
 		"--synthetic-series", "100000000")
 	writeValues(t, c, "short", 30_000, letters)
-	writeValues(t, c, "long", 20, func(i int) string { return strings.Repeat(letters(i+1), 500) })
+	writeValues(t, c, "long", 20, longLetters)
 	writeValues(t, c, "filler", 300_000, letters) // which makes the stores seal the others
 
 	for name, q := range map[string]struct{ path, match string }{
@@ -112,10 +114,10 @@ func TestACostlyRegexpHoldsUpNoWriteAndGivesTheRightAnswer(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--storage-memory", "64MiB")
 	writeValues(t, c, "few", 3000, letters)
-	writeValues(t, c, "many", 100_000, letters)
+	writeValues(t, c, "long", 100, longLetters)
 
 	// The scan takes minutes. The writes fill each node's memory several times over.
-	hangUp := startRequest(t, c, "/api/v1/export", `many{id=~"`+costlyRegexp+`"}`)
+	hangUp := startRequest(t, c, "/api/v1/export", `long{id=~"`+costlyOnLongValues+`"}`)
 	writeValues(t, c, "more", 100_000, letters)
 	hangUp()
 
