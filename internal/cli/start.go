@@ -14,7 +14,7 @@ func newStartCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "start --dir DIR NAME",
 		Short: "Start one stopped node of a cluster again",
-		Long: `Start one stopped node of the cluster in DIR again, on its old address, and update
+		Long: `Start one stopped node of the cluster in DIR, as the topology describes it now, and update
 DIR/cluster.json. It returns when the node listens. A storage node then catches up
 from its peers before it is ready, whether its data is current, old or gone.`,
 		Args: cobra.ExactArgs(1),

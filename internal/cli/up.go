@@ -15,10 +15,9 @@ import (
 
 func newUpCommand() *cobra.Command {
 	var (
-		opts         = cluster.Options{Spec: cluster.DefaultSpec()}
-		specFlags    = opts.Spec.Flags()
-		topologyFile string
-		wait         time.Duration
+		opts      = cluster.Options{Spec: cluster.DefaultSpec()}
+		specFlags = opts.Spec.Flags()
+		wait      time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR [flags] [-- NODE FLAGS]",
@@ -43,11 +42,12 @@ and returns when those nodes listen. Their disks come from "sluice init".`,
 			if opts.Program, err = os.Executable(); err != nil {
 				return err
 			}
-			if topologyFile != "" {
-				if opts.Topology, err = topology.Load(topologyFile); err != nil {
+			if opts.TopologyFile != "" {
+				t, err := topology.Load(opts.TopologyFile)
+				if err != nil {
 					return err
 				}
-				if err := opts.Accept(cluster.SpecOf(opts.Topology)); err != nil {
+				if err := opts.Accept(cluster.SpecOf(t)); err != nil {
 					return usageError{err}
 				}
 			}
@@ -76,7 +76,7 @@ and returns when those nodes listen. Their disks come from "sluice init".`,
 	flags.DurationVar(&wait, "wait", 5*time.Minute, "how long to wait for the nodes to be ready; with --host, only if given")
 	flags.BoolVar(&opts.Secure, "secure", false, "turn on TLS and tokens, with new credentials in DIR/credentials")
 	flags.StringVar(&opts.Credentials, "credentials", "", "turn on TLS and tokens, with this `folder` from \"sluice certs\"")
-	flags.StringVar(&topologyFile, "topology", "", "topology `file` of a cluster on several machines")
+	flags.StringVar(&opts.TopologyFile, "topology", "", "topology `file` of a cluster on several machines")
 	flags.StringVar(&opts.Host, "host", "", "this machine's `name` in the topology's addresses")
 	cmd.MarkFlagsRequiredTogether("topology", "host")
 	cmd.MarkFlagsMutuallyExclusive("secure", "credentials")

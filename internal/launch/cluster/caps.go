@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -46,13 +47,26 @@ func (l *launcher) createCgroups(ctx context.Context, nodes []*Node) error {
 		return err
 	}
 	return forEach(ctx, nodes, func(_ context.Context, n *Node) error {
-		group := branch.Child(n.Name)
-		if err := group.CreateCapped(l.topology.Node(n.Name).Memory); err != nil {
+		group, memory := branch.Child(n.Name), l.topology.Node(n.Name).Memory
+		if err := group.CreateCapped(memory); err != nil {
 			return err
 		}
-		n.Cgroup = group
+		n.Cgroup, n.Memory = group, memory
 		return nil
 	})
+}
+
+// canJoin reports whether a child of this process may enter the group. Under cgroup v2
+// that depends on where the process is now: from a login session it cannot enter a
+// scope of the user's service manager, although it may write to the group's files.
+func canJoin(ctx context.Context, group cgroup.Group) bool {
+	return group.Exists() && exec.CommandContext(ctx, "/bin/sh", "-c", `echo 0 >"$0"`, group.JoinFile()).Run() == nil
+}
+
+// owns reports whether this folder's commands made the node's cgroup. A copied
+// folder's record names the original's cgroups, and the original's logs.
+func (f *folder) owns(n Node) bool {
+	return strings.HasPrefix(filepath.Base(string(n.Cgroup.Parent())), branchPrefix) && f.holds(n.Log)
 }
 
 // removeCgroups removes the cgroups of a cluster whose nodes have ended.
@@ -62,8 +76,7 @@ func (f *folder) removeCgroups(ctx context.Context, state *State) error {
 		branches[own] = true // an interrupted command may have made it without a record
 	}
 	for _, n := range state.Nodes {
-		// A copied folder's record names the original's cgroups, and the original's logs.
-		if strings.HasPrefix(filepath.Base(string(n.Cgroup.Parent())), branchPrefix) && f.holds(n.Log) {
+		if f.owns(n) {
 			branches[n.Cgroup.Parent()] = true
 		}
 	}

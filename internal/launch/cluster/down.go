@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,18 +47,18 @@ func (f *folder) stop(ctx context.Context, state *State) error {
 
 // signalAndWait returns the processes that are not known to have ended within patience.
 func signalAndWait(ctx context.Context, files []pidFile, patience time.Duration, signals ...syscall.Signal) (left []pidFile, err error) {
-	var signalled []pidFile
-	for _, file := range files {
-		if sigErr := file.signal(signals...); sigErr != nil {
-			left, err = append(left, file), sigErr
-		} else {
-			signalled = append(signalled, file)
-		}
+	began := time.Now()
+	failures := make([]error, len(files))
+	for i, file := range files {
+		failures[i] = file.signal(signals...)
 	}
-	deadline := time.Now().Add(patience)
-	for _, file := range signalled {
-		if pid, waitErr := file.awaitExit(ctx, time.Until(deadline)); pid != 0 || waitErr != nil {
-			left = append(left, file)
+	for i, file := range files {
+		limit := patience
+		if failures[i] != nil {
+			limit = exitGrace // a process that is ending drops its descriptors before its lock
+		}
+		if pid, waitErr := file.awaitExit(ctx, limit-time.Since(began)); pid != 0 || waitErr != nil {
+			left, err = append(left, file), cmp.Or(err, failures[i])
 		}
 	}
 	return left, err
@@ -84,14 +85,10 @@ func DownOnExit(dir, program string) (dismiss func(), err error) {
 
 // Signal sends a signal to the named node of the cluster in dir. It is an error if the node is not running.
 func Signal(dir, name string, sig syscall.Signal) error {
-	pid, err := (&folder{path: dir}).pidFile(name).holder()
-	if err != nil {
-		return err
-	}
-	if pid == 0 {
+	if !Running(dir, name) {
 		return fmt.Errorf("%s is not running", name)
 	}
-	return syscall.Kill(pid, sig)
+	return (&folder{path: dir}).pidFile(name).signal(sig)
 }
 
 // Running reports whether the named node of the cluster in dir has a process, paused or not.

@@ -19,7 +19,7 @@ type launcher struct {
 	warn     func(error)
 }
 
-// Start starts one stopped node again, and returns once it listens. It never formats a disk.
+// Start starts one stopped or newly added node, and returns once it listens. It never formats a disk.
 func Start(ctx context.Context, dir, program, name string, warn func(error)) (Node, error) {
 	f, err := openFolder(ctx, dir)
 	if err != nil {
@@ -33,8 +33,11 @@ func Start(ctx context.Context, dir, program, name string, warn func(error)) (No
 	if l.state, err = ReadState(f.path); err != nil {
 		return Node{}, err
 	}
-	node := l.state.Node(name)
-	if node == nil || l.topology.Node(name) == nil {
+	if l.topology, err = f.followSource(l.topology, l.state, warn); err != nil {
+		return Node{}, err
+	}
+	planned := l.topology.Node(name)
+	if planned == nil || !l.state.isLocal(planned) {
 		return Node{}, fmt.Errorf("the cluster in %s has no node %q; %s lists them", f.path, name, stateFile)
 	}
 	if pid, err := f.pidFile(name).awaitExit(ctx, exitGrace); err != nil {
@@ -42,11 +45,31 @@ func Start(ctx context.Context, dir, program, name string, warn func(error)) (No
 	} else if pid != 0 {
 		return Node{}, fmt.Errorf("%s is already running, with pid %d", name, pid)
 	}
+	node := l.refresh(ctx, planned)
 	if err := l.launch(ctx, []*Node{node}); err != nil {
 		return Node{}, err
 	}
 	f.close() // other nodes may start while this one does
 	return *node, f.awaitListening(ctx, []Node{*node})
+}
+
+// refresh returns a stopped node's entry, brought up to date with the topology, in which it may be new.
+func (l *launcher) refresh(ctx context.Context, planned *topology.Node) *Node {
+	fresh := l.folder.describe(planned, l.state)
+	l.state.URL = l.state.urlOf(l.topology.Tier(l.topology.Height())[0])
+	node := l.state.Node(planned.Name)
+	if node == nil {
+		l.state.Nodes = append(l.state.Nodes, fresh)
+		return l.state.Node(planned.Name)
+	}
+	// The old cgroup keeps its counters, so it is used again where that is possible.
+	if node.Memory == planned.Memory && canJoin(ctx, node.Cgroup) {
+		fresh.Cgroup, fresh.Memory = node.Cgroup, node.Memory
+	} else if l.folder.owns(*node) {
+		_ = node.Cgroup.Remove() // if it stays, `sluice down` removes it
+	}
+	*node = fresh
+	return node
 }
 
 // launch starts a process for each node, and records them in cluster.json.

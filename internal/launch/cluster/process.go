@@ -47,11 +47,31 @@ func (p pidFile) holder() (int, error) {
 	return pid, nil
 }
 
+// isHeldBy reports whether the process that has the pid here is the one with the lock.
+// A pid that was recorded in another PID namespace, or on another machine that shares
+// the folder, names a stranger or nobody.
+func (p pidFile) isHeldBy(pid int) bool {
+	if runtime.GOOS != "linux" {
+		return true // there are no PID namespaces, and no /proc to ask
+	}
+	if self, _ := os.Readlink("/proc/self"); self != strconv.Itoa(os.Getpid()) {
+		return false // this /proc shows another namespace's pids
+	}
+	// A node inherits the lock as descriptor 3.
+	theirs, openErr := os.Stat(fmt.Sprintf("/proc/%d/fd/3", pid))
+	ours, statErr := os.Stat(string(p))
+	return openErr == nil && statErr == nil && os.SameFile(theirs, ours)
+}
+
 // signal sends signals to the process, if it runs.
 func (p pidFile) signal(signals ...syscall.Signal) error {
 	pid, err := p.holder()
 	if pid == 0 {
 		return err
+	}
+	if !p.isHeldBy(pid) {
+		return fmt.Errorf("%s runs, but pid %d here is not that process; run this command as the user, "+
+			"and in the container or PID namespace, that started it", p.node(), pid)
 	}
 	for _, sig := range signals {
 		if err := syscall.Kill(pid, sig); err != nil && !errors.Is(err, syscall.ESRCH) {

@@ -22,6 +22,8 @@ type State struct {
 	URL string `json:"url"`
 	// Host is set if the nodes are one machine's share of a larger cluster.
 	Host string `json:"host,omitempty"`
+	// Source is the file that the folder's topology was copied from, if any.
+	Source Source `json:"topology_source,omitzero"`
 	// Credentials is the folder of certificates and tokens, if the nodes use TLS.
 	Credentials string `json:"credentials,omitempty"`
 	// NodeFlags are added to every node's command line.
@@ -37,9 +39,11 @@ type Node struct {
 	PID   int           `json:"pid"`
 	URL   string        `json:"url"`
 	// Cgroup is empty where the OS gave none.
-	Cgroup  cgroup.Group `json:"cgroup"`
-	DataDir string       `json:"data_dir,omitempty"`
-	Log     string       `json:"log"`
+	Cgroup cgroup.Group `json:"cgroup"`
+	// Memory is the cgroup's cap.
+	Memory  int64  `json:"memory,omitempty"`
+	DataDir string `json:"data_dir,omitempty"`
+	Log     string `json:"log"`
 }
 
 func (n Node) address() string {
@@ -62,6 +66,15 @@ func ReadState(dir string) (*State, error) {
 		return nil, fmt.Errorf("%s has version %d, but this build of sluice reads version %d", path, s.Version, stateVersion)
 	}
 	return s, nil
+}
+
+func (s *State) isLocal(n *topology.Node) bool { return s.Host == "" || n.Host() == s.Host }
+
+func (s *State) urlOf(n *topology.Node) string {
+	if s.Credentials != "" {
+		return "https://" + n.Address
+	}
+	return "http://" + n.Address
 }
 
 // Node returns the named node, or nil.

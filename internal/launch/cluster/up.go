@@ -24,9 +24,9 @@ type Options struct {
 	// Accept, if it is set, may refuse the cluster that Dir has already.
 	Accept func(existing Spec) error
 
-	// Topology and Host, if they are set, pick one machine's share of a larger cluster instead.
-	Topology *topology.Topology
-	Host     string
+	// TopologyFile and Host, if they are set, pick one machine's share of a larger cluster instead.
+	TopologyFile string
+	Host         string
 
 	// Secure issues credentials into Dir, and has the nodes use them.
 	Secure bool
@@ -34,7 +34,7 @@ type Options struct {
 	Credentials string
 	NodeFlags   []string
 
-	// Warn hears why the nodes run without memory caps, if they do.
+	// Warn hears of what is amiss but does not stop the nodes, such as missing memory caps.
 	Warn func(error)
 }
 
@@ -62,16 +62,18 @@ func Up(ctx context.Context, opts Options) (*State, error) {
 	isNew := errors.Is(err, fs.ErrNotExist)
 	switch {
 	case err != nil && !isNew:
-	case opts.Topology != nil:
+	case opts.TopologyFile != "":
 		state.Host = opts.Host
-		t, err = opts.Topology, f.adopt(opts.Topology, t, opts.Host)
+		t, err = f.adopt(opts.TopologyFile, t, state)
 	case isNew:
 		var ports *portClaim
 		if t, ports, err = f.create(ctx, opts.Spec); err == nil {
 			defer ports.release()
 		}
 	default:
-		err = f.reopen(t, state.Host, opts.Accept)
+		if t, err = f.followSource(t, state, opts.Warn); err == nil {
+			err = f.reopen(t, state.Host, opts.Accept)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -173,17 +175,6 @@ func (f *folder) reopen(t *topology.Topology, host string, accept func(Spec) err
 	return t.Save(f.file(TopologyFile))
 }
 
-// adopt copies a topology into the folder, where it may replace an earlier edition of itself.
-func (f *folder) adopt(t, earlier *topology.Topology, host string) error {
-	if _, err := NodesOn(t, host); err != nil {
-		return err
-	}
-	if earlier != nil && earlier.Fingerprint() != t.Fingerprint() {
-		return fmt.Errorf("%s belongs to another cluster (its id, shard count or generated series differ); use another folder", f.path)
-	}
-	return t.Save(f.file(TopologyFile))
-}
-
 // configure fills state with the nodes to start and their settings.
 func (f *folder) configure(state *State, t *topology.Topology, opts Options) error {
 	var err error
@@ -201,23 +192,23 @@ func (f *folder) configure(state *State, t *topology.Topology, opts Options) err
 		state.NodeFlags = opts.NodeFlags
 	}
 
-	scheme := "http://"
-	if state.Credentials != "" {
-		scheme = "https://"
-	}
-	state.URL, state.Nodes = scheme+t.Tier(t.Height())[0].Address, nil
+	state.URL, state.Nodes = state.urlOf(t.Tier(t.Height())[0]), nil
 	for _, n := range t.Nodes {
-		if state.Host != "" && n.Host() != state.Host {
-			continue
+		if state.isLocal(n) {
+			state.Nodes = append(state.Nodes, f.describe(n, state))
 		}
-		node := Node{
-			Name: n.Name, Role: n.Role, URL: scheme + n.Address, DataDir: n.DataDir,
-			Log: filepath.Join(f.path, logsDir, n.Name+".log"),
-		}
-		if n.Role == topology.Storage {
-			node.Shard = &n.Shard
-		}
-		state.Nodes = append(state.Nodes, node)
 	}
 	return nil
+}
+
+// describe returns the entry of a node that has no process or cgroup yet.
+func (f *folder) describe(n *topology.Node, state *State) Node {
+	node := Node{
+		Name: n.Name, Role: n.Role, URL: state.urlOf(n), DataDir: n.DataDir,
+		Log: filepath.Join(f.path, logsDir, n.Name+".log"),
+	}
+	if n.Role == topology.Storage {
+		node.Shard = &n.Shard
+	}
+	return node
 }
