@@ -1,47 +1,68 @@
 package writeproto
 
 import (
+	"bytes"
+
+	"github.com/parquet-go/bitpack/unsafecast"
+
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// An Arena is memory of a fixed size for decoded keys and samples.
+const (
+	sampleBytes = 16
+	// MinArenaBytes holds the longest key and a sample.
+	MinArenaBytes = series.MaxKeyBytes + sampleBytes
+)
+
+// An Arena is memory of a fixed size for decoded series. Keys fill it from the front
+// and samples from the back, so a 1.0 request usually fits an arena of its own size.
 type Arena struct {
-	keys    series.Key
-	samples chunk.Samples
+	words []int64
+	bytes []byte // the same memory
+	// The free space lies between the end of the keys and the start of the samples.
+	keysEnd, samplesStart int
 }
 
-// NewArena returns an arena for keyBytes of keys, which must be at least
-// series.MaxKeyBytes, and for the given number of samples, at 16 bytes each.
-func NewArena(keyBytes, samples int) *Arena {
-	return &Arena{make(series.Key, 0, keyBytes), chunk.Samples{Times: make([]int64, 0, samples), Values: make([]float64, 0, samples)}}
+// NewArena returns an arena of the given size, which must be at least MinArenaBytes.
+func NewArena(size int) *Arena {
+	a := &Arena{words: make([]int64, size/8)}
+	a.bytes = unsafecast.Slice[byte](a.words)
+	a.Reset()
+	return a
 }
 
 // Reset empties the arena. What was decoded into it is no longer valid.
-func (a *Arena) Reset() {
-	a.keys = a.keys[:0]
-	a.samples.Reset()
-}
+func (a *Arena) Reset() { a.keysEnd, a.samplesStart = 0, len(a.bytes) }
 
-// key encodes sorted labels, whose texts take size bytes, unless there might be
-// no room for them or is none for a sample.
-func (a *Arena) key(labels []label, size int) (key series.Key, ok bool) {
-	start := len(a.keys)
-	if start+2*(size+len(labels)) > cap(a.keys) || a.samples.Len() == cap(a.samples.Times) {
+// key encodes sorted labels of message, whose texts take size bytes, unless there might be
+// no room for them and a sample.
+func (a *Arena) key(message []byte, labels []label, size int) (key series.Key, ok bool) {
+	free := a.bytes[a.keysEnd:a.samplesStart]
+	if len(free) < 2*(size+len(labels))+sampleBytes {
 		return nil, false
 	}
-	keys := a.keys
+	key = free[:0]
 	for _, l := range labels {
-		keys = series.AppendField(series.AppendField(keys, l.name), l.value)
+		key = append(append(key, l.name.in(message)...), 0)
+		key = append(append(key, l.value.in(message)...), 0)
 	}
-	a.keys = keys
-	return keys[start:len(keys):len(keys)], true
+	// Hardly any text needs escaping, and two searches of the whole key are quicker than a look at each byte.
+	if bytes.Count(key, []byte{0}) != 2*len(labels) || bytes.IndexByte(key, 1) >= 0 {
+		key = key[:0]
+		for _, l := range labels {
+			key = series.AppendField(key, l.name.in(message))
+			key = series.AppendField(key, l.value.in(message))
+		}
+	}
+	a.keysEnd += len(key)
+	return key[:len(key):len(key)], true
 }
 
 // take returns room for n samples, or for as many as fit.
 func (a *Arena) take(n int) chunk.Samples {
-	start := a.samples.Len()
-	end := min(start+n, cap(a.samples.Times))
-	a.samples = a.samples.Slice(0, end)
-	return chunk.Samples{Times: a.samples.Times[start:end:end], Values: a.samples.Values[start:end:end]}
+	n = min(n, (a.samplesStart-a.keysEnd)/sampleBytes)
+	a.samplesStart -= n * sampleBytes
+	words := a.words[a.samplesStart/8:]
+	return chunk.Samples{Times: words[:n:n], Values: unsafecast.Slice[float64](words[n : 2*n : 2*n])}
 }

@@ -21,10 +21,13 @@ import (
 // SymbolBytes is the memory that a Decoder holds for each symbol.
 const SymbolBytes = 8
 
-// A symbol is a place in the message.
-type symbol struct{ from, to uint32 }
+// A text is a place in the message. Unlike a slice, it holds no pointer for the collector to watch.
+type text struct{ from, to uint32 }
 
-type label struct{ name, value []byte }
+func (t text) in(message []byte) []byte { return message[t.from:t.to] }
+func (t text) size() int                { return int(t.to - t.from) }
+
+type label struct{ name, value text }
 
 // A Decoder reads a request's series into arenas. A request can stand for far
 // more memory than it takes, since 2.0 names a long label in one byte, so the
@@ -32,28 +35,33 @@ type label struct{ name, value []byte }
 type Decoder struct {
 	request Request
 	entries protofield.Scanner
-	symbols []symbol
+	symbols []text
 
 	// The entry that is being read.
 	number     int
 	labels     []label
 	labelBytes int
 	disordered bool               // some name is empty, or not after the one before
-	name       *symbol            // a 2.0 label's name, while its value is awaited
+	name       *text              // a 2.0 label's name, while its value is awaited
 	samples    protofield.Scanner // stands on the next sample
 	left       int                // samples
 }
 
 // NewDecoder returns a decoder that reads r's message in place.
 func NewDecoder(r Request) *Decoder {
-	d := &Decoder{request: r, entries: protofield.Scan(r.message), symbols: make([]symbol, 0, r.Symbols)}
+	d := &Decoder{request: r, entries: protofield.Scan(r.message), symbols: make([]text, 0, r.Symbols)}
 	for fields := d.entries; len(d.symbols) < r.Symbols && fields.Next(); {
 		if fields.Tag == v2Symbol {
-			from := uint32(cap(r.message) - cap(fields.Bytes))
-			d.symbols = append(d.symbols, symbol{from, from + uint32(len(fields.Bytes))})
+			d.symbols = append(d.symbols, d.placeOf(fields.Bytes))
 		}
 	}
 	return d
+}
+
+// placeOf returns the place of a slice of the message.
+func (d *Decoder) placeOf(part []byte) text {
+	from := uint32(cap(d.request.message) - cap(part))
+	return text{from, from + uint32(len(part))}
 }
 
 // ErrFull says that the next series needs an emptier arena.
@@ -75,7 +83,7 @@ func (d *Decoder) Next(arena *Arena) (series.Key, chunk.Samples, error) {
 			}
 		}
 	}
-	key, ok := arena.key(d.labels, d.labelBytes)
+	key, ok := arena.key(d.request.message, d.labels, d.labelBytes)
 	if !ok {
 		return nil, chunk.Samples{}, ErrFull
 	}
@@ -106,8 +114,12 @@ func (d *Decoder) open(entry []byte) error {
 	d.number++
 	d.labels, d.labelBytes, d.disordered, d.name = d.labels[:0], 0, false, nil
 	var err error
+	v2 := d.request.version == V2
+	if !v2 {
+		entry, err = d.readUsualLabels(entry)
+	}
 	samples, unstored := 0, ""
-	fields, v2 := protofield.Scan(entry), d.request.version == V2
+	fields := protofield.Scan(entry)
 	for err == nil && fields.Next() {
 		switch tag := fields.Tag; {
 		case tag == protofield.SeriesSample:
@@ -139,7 +151,7 @@ func (d *Decoder) open(entry []byte) error {
 	}
 	// Some senders leave labels unsorted, and Prometheus accepts that.
 	if d.disordered {
-		slices.SortFunc(d.labels, func(a, b label) int { return bytes.Compare(a.name, b.name) })
+		slices.SortFunc(d.labels, d.compareNames)
 	}
 	d.left = samples
 	if v2 && samples == 0 && unstored == "" {
@@ -151,27 +163,40 @@ func (d *Decoder) open(entry []byte) error {
 	return nil
 }
 
-func (d *Decoder) readLabel(message []byte) error {
-	// Nearly every label is a short name and then a short value.
-	if m := message; len(m) >= 4 && len(m) < 0x80 && m[0] == byte(protofield.LabelName) {
-		if at := 2 + int(m[1]); at+2 <= len(m) && m[at] == byte(protofield.LabelValue) && at+2+int(m[at+1]) == len(m) {
-			return d.addLabel(m[2:at], m[at+2:])
+// readUsualLabels reads the labels at the front of a 1.0 entry that are a short name and then
+// a short value, as nearly all are. It returns the rest of the entry.
+func (d *Decoder) readUsualLabels(entry []byte) (rest []byte, err error) {
+	const overhead = 6 // three tags, and three lengths of a byte each
+	at := d.placeOf(entry).from
+	for err == nil && len(entry) >= overhead {
+		size, nameSize := 2+int(entry[1]), int(entry[3])
+		if entry[0] != byte(protofield.SeriesLabel) || entry[1] >= 0x80 || entry[2] != byte(protofield.LabelName) ||
+			size > len(entry) || overhead+nameSize > size ||
+			entry[4+nameSize] != byte(protofield.LabelValue) || overhead+nameSize+int(entry[5+nameSize]) != size {
+			break
 		}
+		nameEnd, end := at+4+uint32(nameSize), at+uint32(size)
+		err = d.addLabel(label{name: text{at + 4, nameEnd}, value: text{nameEnd + 2, end}})
+		entry, at = entry[size:], end
 	}
+	return entry, err
+}
+
+func (d *Decoder) readLabel(message []byte) error {
 	var l label
 	fields := protofield.Scan(message)
 	for fields.Next() {
 		switch fields.Tag {
 		case protofield.LabelName:
-			l.name = fields.Bytes
+			l.name = d.placeOf(fields.Bytes)
 		case protofield.LabelValue:
-			l.value = fields.Bytes
+			l.value = d.placeOf(fields.Bytes)
 		}
 	}
 	if err := fields.Err(); err != nil {
 		return err
 	}
-	return d.addLabel(l.name, l.value)
+	return d.addLabel(l)
 }
 
 func (d *Decoder) readReferences(packed []byte) error {
@@ -197,26 +222,36 @@ func (d *Decoder) addReference(reference uint64) error {
 		d.name = &d.symbols[reference]
 		return nil
 	}
-	name, value := d.name, d.symbols[reference]
+	l := label{name: *d.name, value: d.symbols[reference]}
 	d.name = nil
-	return d.addLabel(d.request.message[name.from:name.to], d.request.message[value.from:value.to])
+	return d.addLabel(l)
 }
 
-func (d *Decoder) addLabel(name, value []byte) error {
-	if len(value) == 0 { // the same as no label
+func (d *Decoder) addLabel(l label) error {
+	if l.value.size() == 0 { // the same as no label
 		return nil
 	}
 	if len(d.labels) == series.MaxLabels {
 		return fmt.Errorf("it has more than the limit of %d labels", series.MaxLabels)
 	}
-	if n := len(d.labels); len(name) == 0 || n > 0 && bytes.Compare(d.labels[n-1].name, name) >= 0 {
+	if n := len(d.labels); l.name.size() == 0 || n > 0 && !d.disordered && !d.inOrder(d.labels[n-1], l) {
 		d.disordered = true
 	}
-	d.labels = append(d.labels, label{name, value})
-	if d.labelBytes += len(name) + len(value); d.labelBytes > series.MaxLabelBytes {
+	d.labels = append(d.labels, l)
+	d.labelBytes += l.name.size() + l.value.size()
+	if d.labelBytes > series.MaxLabelBytes {
 		return fmt.Errorf("its labels take more than the limit of %d bytes", series.MaxLabelBytes)
 	}
 	return nil
+}
+
+// inOrder reports whether a's name comes before b's, which is not empty. The first letter mostly decides.
+func (d *Decoder) inOrder(a, b label) bool {
+	return d.request.message[a.name.from] < d.request.message[b.name.from] || d.compareNames(a, b) < 0
+}
+
+func (d *Decoder) compareNames(a, b label) int {
+	return bytes.Compare(a.name.in(d.request.message), b.name.in(d.request.message))
 }
 
 // usualSample reports whether message is a value followed by a time between
@@ -252,10 +287,10 @@ type refusal struct {
 
 func (r *refusal) Error() string {
 	const shown = 8
-	labels := r.decoder.labels
+	labels, message := r.decoder.labels, r.decoder.request.message
 	var pairs []string
 	for _, l := range labels[:min(len(labels), shown)] {
-		pairs = append(pairs, fmt.Sprintf("%.64q=%.64q", l.name, l.value))
+		pairs = append(pairs, fmt.Sprintf("%.64q=%.64q", l.name.in(message), l.value.in(message)))
 	}
 	if len(labels) > shown {
 		pairs = append(pairs, "...")

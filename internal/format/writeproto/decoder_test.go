@@ -54,13 +54,13 @@ func encode(t testing.TB, entries ...prompb.TimeSeries) map[writeproto.Version][
 	return map[writeproto.Version][]byte{writeproto.V1: marshal(t, &prompb.WriteRequest{Timeseries: entries}), writeproto.V2: marshal(t, &v2)}
 }
 
-// decode returns a line for each sample and each refusal. Its arena holds three samples.
+// decode returns a line for each sample and each refusal. Its arena is the smallest.
 func decode(t testing.TB, version writeproto.Version, message []byte) (samples, refusals []string) {
 	request, err := writeproto.Survey(version, message)
 	if err != nil {
 		return nil, []string{err.Error()}
 	}
-	decoder, arena := writeproto.NewDecoder(request), writeproto.NewArena(series.MaxKeyBytes, 3)
+	decoder, arena := writeproto.NewDecoder(request), writeproto.NewArena(writeproto.MinArenaBytes)
 	for empty := true; ; {
 		key, s, err := decoder.Next(arena)
 		switch {
@@ -119,6 +119,23 @@ func TestOddEntries(t *testing.T) {
 			if all := strings.Join(refusals, "\n"); !strings.Contains(all, c.refusal) || (all == "") != (c.refusal == "") || len(all) > 2000 {
 				t.Errorf("%s, version %d: refusals %q, want %q", name, version, refusals, c.refusal)
 			}
+		}
+	}
+}
+
+func TestRequestLargerThanTheArena(t *testing.T) {
+	var entries []prompb.TimeSeries
+	for i := range 600 {
+		samples := make([]prompb.Sample, 1+i%100/99*5000)
+		for j := range samples {
+			samples[j] = prompb.Sample{Timestamp: 1767225600000 + int64(j), Value: float64(i)}
+		}
+		entries = append(entries, entry(samples, "a", strings.Repeat("x", 1+i%150), "b", fmt.Sprint(i)))
+	}
+	for version, message := range encode(t, entries...) {
+		got, refusals := decode(t, version, message)
+		if want, _ := referenceDecode(version, message); !slices.Equal(got, want) || refusals != nil {
+			t.Errorf("version %d: got %d samples and %q, want %d", version, len(got), refusals, len(want))
 		}
 	}
 }
@@ -227,7 +244,7 @@ func BenchmarkDecoder(b *testing.B) {
 		}
 		for version, message := range encode(b, entries...) {
 			b.Run(fmt.Sprintf("version=%d/samples=%d", version, shape.samples), func(b *testing.B) {
-				arena := writeproto.NewArena(1<<20, 1<<16)
+				arena := writeproto.NewArena(1 << 20)
 				b.ReportAllocs()
 				for b.Loop() {
 					request, err := writeproto.Survey(version, message)

@@ -13,12 +13,11 @@ import (
 )
 
 // A batch's size is a power of two in this range. It has room for that many bytes
-// of keys, and for the samples and series of a usual message of that size.
+// of keys and samples, and for the series of a usual message of that size.
 const (
 	minBatchSize = 64 << 10
 	maxBatchSize = 4 << 20
 
-	sizePerSample = 16
 	sizePerSeries = 128
 	// decoderBytes covers a decoder and the labels of the series that it reads.
 	decoderBytes = 32 << 10
@@ -45,7 +44,7 @@ func (s *server) batchSize(version writeproto.Version, messageBytes int) int {
 
 // batchBytes returns the memory that decoding into a batch of the given size takes.
 func batchBytes(size int) int64 {
-	return int64(size + size/sizePerSample*16 + size/sizePerSeries*int(unsafe.Sizeof(write.Series{})) + decoderBytes)
+	return int64(size + size/sizePerSeries*int(unsafe.Sizeof(write.Series{})) + decoderBytes)
 }
 
 // savingBytes estimates what the coordinator needs to save a full batch: its
@@ -78,7 +77,7 @@ func (p *batchPool) get(size int) *batch {
 	if b, ok := p[bits.TrailingZeros(uint(size))].Get().(*batch); ok {
 		return b
 	}
-	return &batch{size, writeproto.NewArena(size, size/sizePerSample), make([]write.Series, 0, size/sizePerSeries)}
+	return &batch{size, writeproto.NewArena(size), make([]write.Series, 0, size/sizePerSeries)}
 }
 
 func (p *batchPool) put(b *batch) { p[bits.TrailingZeros(uint(b.size))].Put(b) }
