@@ -99,7 +99,7 @@ func TestOddEntries(t *testing.T) {
 	}{
 		"unsorted":       {entry(one, "b", "2", "__name__", "m", "A", "1"), `{A="1",__name__="m",b="2"}`, ""},
 		"empty value":    {entry(one, "a", "", "b", "2"), `{b="2"}`, ""},
-		"any UTF-8":      {entry(one, "å.b", "\x00\x01ø"), `{å.b="\x00\x01ø"}`, ""},
+		"any UTF-8":      {entry(one, "å.b", "\x00\x01ø"), `{"å.b"="\x00\x01ø"}`, ""},
 		"largest":        {entry(one, "a", strings.Repeat("\x00", series.MaxLabelBytes-1)), `{a="\x00`, ""},
 		"too large":      {entry(one, "a", strings.Repeat("x", series.MaxLabelBytes)), "", "limit of 30720 bytes"},
 		"too many":       {entry(one, tooMany...), "", "limit of 256 labels"},
