@@ -2,6 +2,7 @@ package writeproto
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/parquet-go/bitpack/unsafecast"
 
@@ -56,7 +57,7 @@ func (a *Arena) key(message []byte, labels []label, size int) (key series.Key, o
 		}
 	}
 	a.keysEnd += len(key)
-	return key[:len(key):len(key)], true
+	return slices.Clip(key), true
 }
 
 // take returns room for n samples, or for as many as fit.

@@ -18,6 +18,7 @@ const (
 	minBatchSize = 64 << 10
 	maxBatchSize = 4 << 20
 
+	sizePerSample = 16
 	sizePerSeries = 128
 	// decoderBytes covers a decoder and the labels of the series that it reads.
 	decoderBytes = 32 << 10
@@ -47,9 +48,17 @@ func batchBytes(size int) int64 {
 	return int64(size + size/sizePerSeries*int(unsafe.Sizeof(write.Series{})) + decoderBytes)
 }
 
-// savingBytes estimates what the coordinator needs to save a full batch: its
-// plan, an encoded copy, and the calls to the shards that it writes to at once.
-func (s *server) savingBytes(size int) int64 { return int64(4*size + min(s.shards, 64)*40<<10) }
+// savingBytes returns what the coordinator usually needs at most to save a batch of the given size.
+func (s *server) savingBytes(size int) int64 {
+	return int64(write.Bytes(s.shards, size/sizePerSeries, size/sizePerSample))
+}
+
+func (b *batch) samples() (count int) {
+	for i := range b.series {
+		count += b.series[i].Len()
+	}
+	return count
+}
 
 // fill replaces b's series by the decoder's next ones, and reports whether they are its last.
 func (b *batch) fill(decoder *writeproto.Decoder, tally *receipt) (last bool) {

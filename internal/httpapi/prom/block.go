@@ -38,6 +38,15 @@ func (b *block) grow(n int) {
 // surplus returns what b has reserved beyond its bytes.
 func (b *block) surplus() int64 { return b.memory.Bytes() - int64(cap(b.bytes)) }
 
+// shrink gives up b's bytes, and all of its reservation beyond the given size.
+func (b *block) shrink(size int64) {
+	memory := b.memory
+	b.memory = nil
+	b.release()
+	b.memory = memory
+	_ = memory.Resize(min(size, memory.Bytes())) // shrinking cannot fail
+}
+
 // release may be called again.
 func (b *block) release() {
 	if b.pooled != nil {

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 const (
@@ -124,7 +125,7 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 	}
 	b := s.batches.get(size)
 	defer s.batches.put(b)
-	switch err := s.saveAll(ctx, writeproto.NewDecoder(request), b, message.surplus()-decoding, tally); {
+	switch err := s.saveAll(ctx, writeproto.NewDecoder(request), b, &message, decoding, tally); {
 	case err == nil:
 		return tally.err()
 	case fault.Is(err, fault.MemoryBudget):
@@ -134,8 +135,11 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 	}
 }
 
-// saveAll writes all that decoder gives, one batch after the other.
-func (s *server) saveAll(ctx context.Context, decoder *writeproto.Decoder, b *batch, prepaid int64, tally *receipt) error {
+// saveAll writes all that decoder gives, one batch after the other. Of what message has
+// reserved beyond its bytes, decoding bytes are for decoder and b, and the rest is for the coordinator.
+func (s *server) saveAll(
+	ctx context.Context, decoder *writeproto.Decoder, b *batch, message *block, decoding int64, tally *receipt,
+) error {
 	for last := false; !last; {
 		last = b.fill(decoder, tally)
 		if len(b.series) == 0 {
@@ -144,7 +148,11 @@ func (s *server) saveAll(ctx context.Context, decoder *writeproto.Decoder, b *ba
 			}
 			continue
 		}
-		result, err := s.save(ctx, b.series, prepaid)
+		if last { // a request spends most of its time waiting for its shards, and needs less for that
+			*decoder = writeproto.Decoder{}
+			message.shrink(decoding + int64(write.Bytes(s.shards, len(b.series), b.samples())))
+		}
+		result, err := s.save(ctx, b.series, message.surplus()-decoding)
 		if err != nil {
 			return err
 		}

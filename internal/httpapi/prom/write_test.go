@@ -188,7 +188,7 @@ func TestOverloadLeavesRoomToFinish(t *testing.T) {
 		f := newIdleFixture(t)
 		var promised atomic.Int64
 		f.save = func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
-			if prepaid < int64(len(batch))*500 {
+			if prepaid < int64(write.Bytes(f.shards, len(batch), len(batch))) {
 				t.Errorf("%d series have %d bytes to be saved with", len(batch), prepaid)
 			}
 			promised.Add(prepaid)
