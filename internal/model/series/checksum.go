@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -14,8 +15,8 @@ const (
 	PlainNaN uint64 = 0x7FF8000000000001
 	// StaleNaN is Prometheus's staleness marker.
 	StaleNaN uint64 = 0x7FF0000000000002
-	// ContestedNaN stands on one replica for a value that it could not recover,
-	// because its peers disagree. It cannot be written and is never exported.
+	// ContestedNaN stands for a value that was lost in a store of format 1, where the
+	// other replicas disagreed on it. It cannot be written and is never exported.
 	ContestedNaN uint64 = 0x7FF000C0_47E57ED0
 )
 
@@ -119,4 +120,15 @@ func (t *Tally) Totals() Totals {
 		totals.Add(t.Key.Hash(), t.Count, t.Sum)
 	}
 	return totals
+}
+
+// DescribeBits returns the value with the given bits as an operator reads and types it.
+func DescribeBits(bits uint64) string {
+	switch bits {
+	case ContestedNaN:
+		return "contested"
+	case StaleNaN:
+		return "stale"
+	}
+	return strconv.FormatFloat(math.Float64frombits(bits), 'g', -1, 64)
 }

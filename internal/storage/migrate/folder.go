@@ -1,0 +1,132 @@
+package migrate
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// The names in a node's data folder.
+const (
+	storeDir   = "store"
+	damagedDir = "damaged"  // a store that the old release had set aside
+	recordName = "MIGRATED" // describes the new store, once it is complete
+
+	workDir      = "migration"
+	stagedDir    = workDir + "/store"
+	scratchDir   = workDir + "/scratch"
+	retiredDir   = workDir + "/old"
+	stagedRecord = workDir + "/" + recordName
+)
+
+// A folder is a node's data folder. The old store is untouched until one rename retires it.
+// Every step after that is repeated by the next start, until the work folder is gone.
+type folder struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f folder) has(name string) (bool, error) {
+	_, err := f.fs.Stat(f.path(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// readRecord returns nil for a record that is absent or damaged.
+func (f folder) readRecord(name string) (*staged, error) {
+	file, err := disk.Open(f.fs, f.path(name))
+	if errors.Is(err, disk.ErrCorrupt) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	sealed, err := file.Fetch(nil, 0, int(file.Size))
+	text, intact := disk.Unseal(sealed)
+	if !intact {
+		return nil, err
+	}
+	record := new(staged)
+	return record, json.Unmarshal(text, record)
+}
+
+// stage declares the new store complete.
+func (f folder) stage(record *staged) error {
+	text, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return disk.Replace(f.fs, f.path(workDir), recordName, disk.Seal(text))
+}
+
+// unstage removes the new store, whether it is complete or not.
+func (f folder) unstage() error {
+	if err := disk.MakeDir(f.fs, f.path(workDir)); err != nil {
+		return err
+	}
+	if err := f.remove(stagedRecord); err != nil {
+		return err
+	}
+	return f.remove(stagedDir)
+}
+
+// retire gives up the old store. The staged one takes its place, if there is one.
+func (f folder) retire() error { return f.move(storeDir, retiredDir) }
+
+// finish does what remains once the old store is retired, or has vanished.
+// It calls startLog when a staged store is in place.
+func (f folder) finish(startLog func(fenced int) error) error {
+	if unfinished, err := f.has(workDir); !unfinished {
+		return err
+	}
+	retired, err := f.has(retiredDir)
+	if err != nil {
+		return err
+	}
+	record, err := f.readRecord(stagedRecord)
+	if err != nil {
+		return err
+	}
+	if retired && record != nil {
+		if err := f.move(stagedDir, storeDir); err != nil {
+			return err
+		}
+		if err := startLog(record.Fenced); err != nil {
+			return err
+		}
+		if err := f.move(stagedRecord, recordName); err != nil {
+			return err
+		}
+	}
+	return errors.Join(f.remove(damagedDir), f.remove(workDir))
+}
+
+// move durably renames between the data folder and the work folder, unless that is done.
+func (f folder) move(from, to string) error {
+	present, err := f.has(from)
+	if present {
+		err = f.fs.Rename(f.path(from), f.path(to))
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.SyncDir(f.fs, f.path(workDir)), disk.SyncDir(f.fs, f.dir))
+}
+
+func (f folder) remove(name string) error {
+	if present, err := f.has(name); !present {
+		return err
+	}
+	if err := f.fs.RemoveAll(f.path(name)); err != nil {
+		return err
+	}
+	return disk.SyncDir(f.fs, f.fs.PathDir(f.path(name)))
+}

@@ -1,0 +1,224 @@
+// Package migrate carries a shard from format 1, in which replicas voted on each sample, to the ordered log.
+//
+// In format 1 a saved sample is on any two of the three replicas, so no one store need be whole. The log needs
+// all three to start equal. So a node with an old store runs these steps before it opens its replica:
+//
+//  1. The replicas exchange reports, and find the old stores that hold every saved write: the sources.
+//  2. The first source unites them into a new store, beside its old one.
+//  3. The other sources copy that.
+//  4. Once all sources have it, each retires its old store, and starts its log.
+//
+// No old store changes before step 4, so a crash costs only time. A replica that is no source waits
+// until a peer has finished, drops its old store, and is refilled like any that has lost its disk.
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/migrate/legacy"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+const (
+	pollInterval  = 250 * time.Millisecond
+	reportTimeout = 5 * time.Second
+	// failurePause keeps a step that fails late, as on a full disk, from running without a break.
+	failurePause = 2 * time.Second
+)
+
+// Config is what a Migration needs.
+type Config struct {
+	Topology *topology.Topology
+	Self     *topology.Node
+	Network  wire.Network
+	Log      *slog.Logger
+	// Memory is the share of the node's memory that its store gets.
+	Memory int64
+	// StartLog makes the replica's log for the store that is now in place. fenced is a
+	// replica whose peers must go on without it, or -1. It may be called again after a crash.
+	StartLog func(fenced int) error
+	// FS is the file system. The default is the operating system's.
+	FS vfs.FS
+}
+
+func (cfg Config) folder() folder { return folder{cmp.Or(cfg.FS, vfs.Default), cfg.Self.DataDir} }
+
+func (cfg Config) identity() store.Identity {
+	t := cfg.Topology
+	return store.Identity{Cluster: t.Cluster, Shards: t.Shards, Shard: cfg.Self.Shard, Replica: cfg.Self.Replica}
+}
+
+// A Migration is one node's part in upgrading its shard.
+type Migration struct {
+	cfg    Config
+	nodes  [topology.Replicas]*topology.Node
+	folder folder
+
+	// The stores and the report change only while readers is locked.
+	readers readers
+	old     *legacy.Store
+	fresh   *store.Store // the staged one, if any
+	report  atomic.Pointer[report]
+
+	activity atomic.Pointer[string]
+	loaded   atomic.Int64 // samples in the store that is being built
+}
+
+// Begin returns the Migration that must run before the node's replica may open, or nil if there is none.
+func Begin(cfg Config) (*Migration, error) {
+	f := cfg.folder()
+	old, err := legacy.Open(f.fs, f.path(storeDir), cfg.identity())
+	if errors.Is(err, legacy.ErrAbsent) {
+		return nil, f.finish(cfg.StartLog)
+	} else if err != nil {
+		return nil, err
+	}
+	m := &Migration{cfg: cfg, nodes: cfg.Topology.Replicas(cfg.Self.Shard), folder: f, old: old}
+	m.activity.Store(new("greets its peers"))
+	m.report.Store(&report{Old: &old.State, Cutoff: old.Cutoff})
+	record, err := f.readRecord(stagedRecord)
+	if record != nil {
+		err = m.offer(record)
+	}
+	if err != nil && !errors.Is(err, store.ErrCorrupt) { // a damaged one is made again
+		return nil, errors.Join(err, old.Close())
+	}
+	wire.HandleJSON(cfg.Network, reportCall, func(*topology.Node, struct{}) (*report, error) {
+		return m.report.Load(), nil
+	})
+	cfg.Network.Handle(readCall, m.serveRead)
+	return m, nil
+}
+
+// Announce answers peers that still have an old store, on behalf of a replica that is open.
+// hasData reports whether that has applied anything, which a blank one has not.
+func Announce(cfg Config, hasData func() bool) error {
+	record, err := cfg.folder().readRecord(recordName)
+	wire.HandleJSON(cfg.Network, reportCall, func(*topology.Node, struct{}) (report, error) {
+		return report{Upgraded: hasData(), Staged: record}, nil
+	})
+	return err
+}
+
+// Status says what the migration is doing or waiting for.
+func (m *Migration) Status() string {
+	status := "upgrading its disk: " + *m.activity.Load()
+	if n := m.loaded.Load(); n > 0 {
+		status += fmt.Sprintf(" (%s samples so far)", humanize.Comma(n))
+	}
+	return status
+}
+
+func (m *Migration) describe(format string, args ...any) {
+	activity := fmt.Sprintf(format, args...)
+	if *m.activity.Swap(&activity) != activity {
+		m.cfg.Log.Info("upgrading the disk", "step", activity)
+	}
+}
+
+// Run returns nil when the replica may open. It tries until then, or until ctx ends.
+func (m *Migration) Run(ctx context.Context) error {
+	for {
+		done, wait, err := m.step(ctx)
+		if done {
+			break
+		}
+		if err != nil && ctx.Err() == nil {
+			m.describe("tries again after this: %v", err)
+			wait = failurePause
+		}
+		if err := pause(ctx, wait); err != nil {
+			return errors.Join(err, m.close())
+		}
+	}
+	err := m.close()
+	if err == nil {
+		err = m.folder.retire()
+	}
+	if err == nil {
+		err = m.folder.finish(m.cfg.StartLog)
+	}
+	return err
+}
+
+// step does what the replicas' reports call for. It is done when the old store can be retired.
+func (m *Migration) step(ctx context.Context) (done bool, wait time.Duration, _ error) {
+	self, all := m.cfg.Self.Replica, m.gatherReports(ctx)
+	sameStore := func(r *report) bool {
+		own := all[self].Staged
+		return r != nil && r.Staged != nil && own != nil && r.Staged.ID == own.ID
+	}
+	if slices.ContainsFunc(all[:], func(r *report) bool { return r != nil && r.Upgraded }) {
+		if slices.ContainsFunc(all[:], func(r *report) bool { return sameStore(r) && r.Upgraded }) {
+			return true, 0, nil
+		}
+		m.describe("drops its old store, since the shard was upgraded without it")
+		err := m.unstage()
+		return err == nil, 0, err
+	}
+	p, err := makePlan(all, m.nodes)
+	if err != nil {
+		m.describe("%v", err)
+		return false, pollInterval, nil
+	}
+	holder, held := p.holder()
+	switch {
+	case !slices.Contains(p.sources, self):
+		m.describe("waits for its peers, which will refill it")
+	case !held && self == p.sources[0]:
+		m.describe("unites the shard's old stores")
+		return false, 0, m.unite(ctx, p)
+	case !held:
+		m.describe("waits for %s to unite the shard's old stores", m.nodes[p.sources[0]].Name)
+	case !sameStore(all[holder]):
+		m.describe("copies the new store from %s", m.nodes[holder].Name)
+		record := all[holder].Staged
+		return false, 0, m.stage(ctx, record, m.readFrom(ctx, holder, readRequest{Staged: record.ID, Start: record.Cutoff}))
+	case slices.ContainsFunc(p.sources, func(i int) bool { return !sameStore(all[i]) }):
+		m.describe("waits for its peers to copy the new store")
+	default:
+		return true, 0, nil
+	}
+	return false, pollInterval, nil
+}
+
+func (m *Migration) gatherReports(ctx context.Context) (all reports) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for i, node := range m.nodes {
+		if node == m.cfg.Self {
+			all[i] = m.report.Load()
+			continue
+		}
+		calls.Go(func() {
+			if r, err := wire.CallJSON[report](ctx, m.cfg.Network, node, reportCall, struct{}{}); err == nil {
+				all[i] = &r
+			}
+		})
+	}
+	calls.Wait()
+	return all
+}
+
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

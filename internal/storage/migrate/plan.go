@@ -1,0 +1,159 @@
+package migrate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/migrate/legacy"
+)
+
+// noReplica is the Fenced of a shard without a fence.
+const noReplica = -1
+
+// A report is what a replica tells its peers about its disk. A blank one gives the zero report.
+type report struct {
+	// Upgraded says that it holds the shard's data in the new format.
+	Upgraded bool `json:"upgraded,omitempty"`
+	// Old is the record of its store of format 1, unless that is damaged, and Cutoff is that store's.
+	Old    *legacy.State `json:"old,omitempty"`
+	Cutoff int64         `json:"cutoff,omitempty"`
+	// Staged describes the new store that it has ready, or has switched to.
+	Staged *staged `json:"staged,omitempty"`
+}
+
+// reports holds each replica's report, or nil if it did not answer.
+type reports [topology.Replicas]*report
+
+// A view is the latest epoch that is known of each replica.
+type view = [topology.Replicas]legacy.Epoch
+
+// staged describes a new store that holds every saved write of the old ones.
+type staged struct {
+	// ID is the same for a store and its copies.
+	ID     uint64 `json:"id"`
+	Cutoff int64  `json:"cutoff"`
+	Fenced int    `json:"fenced"`
+	// View is what the old stores knew. If that has risen, the old release has run again, and may have saved more.
+	View view `json:"view"`
+}
+
+// A plan says which old stores hold every saved write between them.
+type plan struct {
+	reports reports
+	// sources lists those replicas in order. They are also the ones that stage the new store.
+	sources []int
+	view    view // what the sources know
+	// fenced is the replica that the sources had fenced, and covering one that holds all that was saved with it.
+	fenced, covering int
+}
+
+// makePlan applies the old release's rules for a restart of the whole shard: it takes all three
+// replicas, of which one may have lost its disk, or the two that had fenced the third.
+func makePlan(all reports, nodes [topology.Replicas]*topology.Node) (*plan, error) {
+	var known, joined view
+	var absent, lost []string
+	for i, r := range all {
+		if r == nil {
+			absent = append(absent, nodes[i].Name)
+		} else if r.Old != nil {
+			known, joined = join(known, r.Old.View), join(joined, r.Old.Joined)
+		}
+	}
+	p := &plan{reports: all, fenced: noReplica, covering: noReplica}
+	for i, r := range all {
+		if r != nil && r.Old != nil && !r.Old.Lost && !r.Old.Forgets(joined[i]) {
+			p.sources = append(p.sources, i)
+		} else if r != nil {
+			lost = append(lost, nodes[i].Name)
+		}
+	}
+	p.findFence(known)
+	for _, i := range p.sources {
+		p.view = join(p.view, all[i].Old.View)
+	}
+	switch {
+	case p.fenced != noReplica:
+		return p, nil
+	case len(absent) > 0:
+		return nil, fmt.Errorf("waits for %s to run this release; if one is gone for good, start it on an empty disk",
+			strings.Join(absent, " and "))
+	case len(p.sources) < 2:
+		return nil, errors.New(strings.Join(lost, " and ") + " have empty, old or damaged disks, so saved writes may be " +
+			"lost; restore one, or run the previous release on empty disks for them and see its `sluice override`")
+	}
+	return p, nil
+}
+
+// findFence leaves out a replica that was fenced, whether it answers or not, so that its peers agree on the plan.
+func (p *plan) findFence(known view) {
+	for _, i := range p.sources {
+		covers := p.reports[i].Old.Covers
+		fenced := slices.Index(known[:], covers)
+		if !covers.Fenced() || fenced < 0 || fenced == i {
+			continue
+		}
+		if partner := 0 + 1 + 2 - i - fenced; p.reports[partner] != nil {
+			p.fenced, p.covering = fenced, i
+			p.sources = slices.DeleteFunc(p.sources, func(source int) bool { return source == fenced })
+			return
+		}
+	}
+}
+
+func join(a, b view) view {
+	for i := range a {
+		a[i] = max(a[i], b[i])
+	}
+	return a
+}
+
+// cutoff returns the earliest time from which two sources have kept everything, or the only one has.
+// So a cutoff that a single replica's wrong clock had set is not carried over.
+func (p *plan) cutoff() int64 {
+	var cutoffs []int64
+	for _, i := range p.sources {
+		cutoffs = append(cutoffs, p.reports[i].Cutoff)
+	}
+	slices.Sort(cutoffs)
+	return cutoffs[min(1, len(cutoffs)-1)]
+}
+
+// holder returns the first source that has staged a store which is still whole.
+func (p *plan) holder() (replica int, ok bool) {
+	for _, i := range p.sources {
+		if s := p.reports[i].Staged; s != nil && join(s.View, p.view) == s.View {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+// choose returns a sample's value, given the sources' votes. A saved value is on two
+// of the three replicas, but one of those may have forgotten it.
+func (p *plan) choose(t int64, votes []vote) uint64 {
+	for i, v := range votes {
+		seconded := slices.ContainsFunc(votes[:i], func(other vote) bool { return other.bits == v.bits })
+		if seconded || len(votes) == 1 || p.sources[v.input] == p.covering {
+			return v.bits
+		}
+	}
+	// The votes all differ. If every replica remembers all its own, then none was saved, and the old
+	// release showed the lowest. Otherwise only an operator can choose.
+	remembered := 0
+	for input, replica := range p.sources {
+		r := p.reports[replica]
+		i := slices.IndexFunc(votes, func(v vote) bool { return v.input == input })
+		if i >= 0 && votes[i].bits != series.ContestedNaN || i < 0 && r.Old.Clean && r.Cutoff <= t {
+			remembered++
+		}
+	}
+	if remembered < topology.Replicas {
+		return series.ContestedNaN
+	}
+	return slices.MinFunc(votes, func(a, b vote) int { return cmp.Compare(a.bits, b.bits) }).bits
+}
