@@ -26,6 +26,9 @@ const (
 	// Gap says that a shard is missing after its Position. It precedes every
 	// record that lies beyond that position, and does not move the stream's cursor.
 	Gap
+	// Edit opens a replica's stream, and names the last deletion or replacement that the
+	// replica had applied by then, if there is any. It has no position, and goes no further than the leaf.
+	Edit
 )
 
 // A Record is one element of a stream, in the form that it has on the wire, so
@@ -79,6 +82,11 @@ func AppendGap(dst []byte, shard int, after series.Cursor) Record {
 	return appendRecord(dst, Gap, after.Key, instant(after.Time), le.AppendUint32(nil, uint32(shard)))
 }
 
+// AppendEdit appends an Edit record to dst, given the edit's index in the shard's log.
+func AppendEdit(dst []byte, index uint64) Record {
+	return appendRecord(dst, Edit, nil, chunk.Summary{Sum: index}, nil)
+}
+
 func instant(t int64) chunk.Summary { return chunk.Summary{MinTime: t, MaxTime: t} }
 
 func appendRecord(dst []byte, kind Kind, key series.Key, s chunk.Summary, body []byte) Record {
@@ -107,7 +115,7 @@ func Cut(records []byte) (first Record, rest []byte, err error) {
 	r := Record(records)
 	body := int(le.Uint16(r[atBodyLen:]))
 	size := r.keyEnd() + body
-	if kind := r.Kind(); size > len(records) || kind < Piece || kind > Gap || kind == Gap && body != 4 {
+	if kind := r.Kind(); size > len(records) || kind < Piece || kind > Edit || kind == Gap && body != 4 {
 		return nil, nil, errMalformed
 	}
 	return r[:size], records[size:], nil
@@ -160,6 +168,9 @@ func (r Record) check(got chunk.Summary, err error) error {
 
 // Shard returns the shard that a Gap names.
 func (r Record) Shard() int { return int(le.Uint32(r[r.keyEnd():])) }
+
+// EditIndex returns the index that an Edit names.
+func (r Record) EditIndex() uint64 { return le.Uint64(r[atSum:]) }
 
 // Summary describes the samples of a Piece or Digest.
 func (r Record) Summary() chunk.Summary {

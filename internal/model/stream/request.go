@@ -54,6 +54,9 @@ type Request struct {
 	// Thin, if above 1, makes Keys list only one series in Thin, as Keeps says.
 	Thin int `cbor:"8,keyasint,omitzero"`
 
+	// MinEdit makes a replica wait until it has applied this entry of its log. Only a leaf sets it.
+	MinEdit uint64 `cbor:"20,keyasint,omitzero"`
+
 	// The query tiers handle the fields below. Storage never sees them set.
 
 	// Shards lists the shards to read, in rising order. Nil means all.
