@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/reference"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 func testDataset() (*dataset, topology.Synthetic) {
@@ -128,4 +129,21 @@ func FuzzCountingPeerResponses(f *testing.F) {
 			}
 		}
 	})
+}
+
+func BenchmarkSenders(b *testing.B) {
+	data := newDataset(topology.Synthetic{Series: 1_000_000}, liveSource+"main", time.Unix(1767225600, 0), dayMinutes)
+	s, err := newSenders(Traffic{}, data.withChurn(0.03), fetch.Config{}, nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	samples, size := 0, 0
+	for i := 0; b.Loop(); i++ {
+		g := s.groups[i%len(s.groups)]
+		body, count := s.encode(g)
+		g.minute++
+		samples, size = samples+count, size+len(body)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(samples), "ns/sample")
+	b.ReportMetric(float64(size)/float64(samples), "bytes/sample")
 }
