@@ -1,4 +1,5 @@
 # Example alert rules. They assume that every node is scraped in a job named "sluice".
+# Each runbook_url is a path in the release. Put the address of your copy before it.
 groups:
   - name: sluice
     rules:
@@ -11,6 +12,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Shard {{ $labels.shard }} has under two ready replicas. "sluice status" says what it waits for.
+          runbook_url: docs/runbooks.md#sluiceshardwithoutquorum
 
       - alert: SluiceNodeDown
         expr: up{job="sluice"} == 0
@@ -18,6 +20,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+          runbook_url: docs/runbooks.md#sluicenodedown
 
       - alert: SluiceNodeNotReady
         expr: sluice_ready == 0
@@ -25,6 +28,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} is still not ready. Its /-/ready says why."
+          runbook_url: docs/runbooks.md#sluicenodenotready
 
       - alert: SluiceReplicaBlocked
         expr: sluice_replica_blocked == 1
@@ -32,31 +36,53 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} cannot recover without a peer or an override."
+          runbook_url: docs/runbooks.md#sluicereplicablocked
+
+      - alert: SluiceDiskFilling
+        expr: |
+          sluice_disk_free_bytes < sluice_disk_size_bytes / 10
+            or predict_linear(sluice_disk_free_bytes[2d], 7 * 86400) < 0 and sluice_disk_free_bytes < sluice_disk_size_bytes / 2
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has under a tenth of its disk left, or will fill it within a week."
+          runbook_url: docs/runbooks.md#sluicediskfilling
 
       - alert: SluiceDiskFull
         expr: sluice_replica_disk_full == 1
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has no room for writes."
+          runbook_url: docs/runbooks.md#sluicediskfull
 
       - alert: SluiceDiskDamaged
         expr: increase(sluice_replica_damaged_disks_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} found corruption, and refills from its peers. Check its disk."
+          runbook_url: docs/runbooks.md#sluicediskdamaged
 
       - alert: SluiceWritesFailing
-        expr: rate(sluice_quorum_failed_writes_total[5m]) > 0
+        expr: rate(sluice_refused_writes_total{code="503"}[5m]) > 0
         for: 10m
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} keeps telling writers to send again."
+          runbook_url: docs/runbooks.md#sluicewritesfailing
+
+      - alert: SluiceWritesRefused
+        expr: increase(sluice_refused_writes_total{code=~"4.."}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} answered writes with {{ $labels.code }}, and their senders drop those samples."
+          runbook_url: docs/runbooks.md#sluicewritesrefused
 
       - alert: SluiceExportsFailing
         expr: sum by (outcome) (increase(sluice_exports_total{outcome=~"internal|shard_unavailable|partial"}[15m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: Exports ended as {{ $labels.outcome }}. Each has a line in its server's log.
+          runbook_url: docs/runbooks.md#sluiceexportsfailing
 
       - alert: SluiceRefusingForMemory
         expr: |
@@ -66,6 +92,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} keeps refusing requests. Add servers or raise its memory."
+          runbook_url: docs/runbooks.md#sluicerefusingformemory
 
       - alert: SluiceInputsFlapping
         expr: sum(rate(sluice_input_switches_total[10m])) > 1
@@ -73,9 +100,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: Streams keep moving to spare nodes. "sluice status" lists the suspects.
+          runbook_url: docs/runbooks.md#sluiceinputsflapping
 
       - alert: SluiceCertificateExpiring
         expr: min(sluice_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
           summary: A node's certificate expires within 30 days. Run "sluice certs --renew", then restart the nodes in turn.
+          runbook_url: docs/runbooks.md#sluicecertificateexpiring

@@ -45,7 +45,7 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 			if (cfg.Self.Role == topology.Storage) != (kind == "storage") {
 				return usagef("%s is a %s node, which `sluice %s` does not run", name, cfg.Self.Role, kind)
 			}
-			cfg.Log = log.With("node", name)
+			cfg.Log, cfg.Version = log.With("node", name), moduleVersion()
 			return node.Run(cmd.Context(), cfg)
 		},
 	}

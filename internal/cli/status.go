@@ -16,8 +16,8 @@ import (
 
 func newStatusCommand() *cobra.Command {
 	var (
-		server      serverFlags
-		asJSON, all bool
+		server             serverFlags
+		asJSON, all, check bool
 	)
 	cmd := &cobra.Command{
 		Use:   "status --server URL",
@@ -28,17 +28,24 @@ func newStatusCommand() *cobra.Command {
 			if err := askServer(cmd, &server, fetch.Request{Method: http.MethodGet, Path: status.Path}, &cluster); err != nil {
 				return err
 			}
+			var err error
 			if asJSON {
 				out := json.NewEncoder(cmd.OutOrStdout())
 				out.SetIndent("", "  ")
-				return out.Encode(cluster)
+				err = out.Encode(cluster)
+			} else {
+				err = cluster.WriteText(cmd.OutOrStdout(), all)
 			}
-			return cluster.WriteText(cmd.OutOrStdout(), all)
+			if err == nil && check {
+				return cluster.Check()
+			}
+			return err
 		},
 	}
 	server.registerForOperator(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print everything as JSON")
 	cmd.Flags().BoolVar(&all, "all", false, "list every node and query, however many")
+	cmd.Flags().BoolVar(&check, "check", false, "exit with status 1 if a shard lacks its quorum")
 	return cmd
 }
 

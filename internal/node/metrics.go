@@ -40,6 +40,12 @@ func (n *node) registerMetrics() {
 			return 0
 		})
 
+	promauto.With(n.metrics).NewGauge(prometheus.GaugeOpts{
+		Name: "sluice_build_info", Help: "Always 1. Its label names the build.",
+		ConstLabels: prometheus.Labels{"version": n.Version},
+	}).Set(1)
+
+	n.refusedWrites = newRefusalLog(n.Log, n.metrics)
 	n.refusals = promauto.With(n.metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: "sluice_connection_refusals_total", Help: "Requests turned away before their route, by error code."},
 		[]string{"code"})

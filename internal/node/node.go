@@ -32,6 +32,8 @@ const closeTimeout = 5 * time.Second
 type Config struct {
 	Topology *topology.Topology
 	Self     *topology.Node
+	// Version names the build.
+	Version string
 	// Listen replaces Self.Address as the address to listen on.
 	Listen string
 	// Credentials is the folder that turns on TLS and tokens.
@@ -56,15 +58,16 @@ type role interface {
 
 type node struct {
 	Config
-	ledger   *flow.Ledger
-	network  *transport.Network
-	gate     *gate.Gate
-	guard    auth.Guard
-	mux      *http.ServeMux
-	metrics  *prometheus.Registry
-	refusals *prometheus.CounterVec
-	role     role
-	draining atomic.Bool
+	ledger        *flow.Ledger
+	network       *transport.Network
+	gate          *gate.Gate
+	guard         auth.Guard
+	mux           *http.ServeMux
+	metrics       *prometheus.Registry
+	refusals      *prometheus.CounterVec
+	refusedWrites *refusalLog
+	role          role
+	draining      atomic.Bool
 }
 
 // Run serves until ctx ends, and then drains. It limits the memory and cores of the whole process.
@@ -104,7 +107,7 @@ func Run(ctx context.Context, cfg Config) error {
 	n.registerRoutes()
 
 	cfg.Log.Info("listening", "address", listener.Addr().String(), "role", cfg.Self.Role, "tls", serverTLS != nil,
-		"budget", humanize.IBytes(uint64(cfg.Self.Memory)))
+		"version", cfg.Version, "budget", humanize.IBytes(uint64(cfg.Self.Memory)))
 	return errors.Join(n.serve(ctx), n.role.close())
 }
 
@@ -145,5 +148,7 @@ func (n *node) state() status.Node {
 	if n.draining.Load() {
 		state, reason = status.Draining, "it is shutting down"
 	}
-	return status.Node{State: state, Reason: reason, Streams: n.role.streams(), ReservedBytes: n.ledger.Reserved()}
+	return status.Node{
+		State: state, Reason: reason, Version: n.Version, Streams: n.role.streams(), ReservedBytes: n.ledger.Reserved(),
+	}
 }

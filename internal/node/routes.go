@@ -67,6 +67,11 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
 	_, pattern := n.mux.Handler(r)
 	access, lane := classify(pattern)
+	if lane == gate.Write {
+		answer := &recordedAnswer{ResponseWriter: w}
+		defer n.refusedWrites.note(r, answer)
+		w = answer
+	}
 	err := n.guard.Check(r, access)
 	if err == nil {
 		err = n.gate.Enter(lane, w, r, n.mux)

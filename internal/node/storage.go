@@ -25,9 +25,15 @@ func newStorage(n *node, storeBytes int64) (*storageNode, error) {
 		return nil, err
 	}
 	n.metrics.MustRegister(r)
+	s := &storageNode{replica: r}
+	s.registerDiskMetrics(n)
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network,
-		Report: func() status.Report { return status.Report{Node: n.state()} },
+		Report: func() status.Report {
+			self := n.state()
+			self.Disk = s.disk(n.Self.DataDir)
+			return status.Report{Node: self}
+		},
 	})
 	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
 	if t := n.Topology; t.Synthetic.Series > 0 {
@@ -37,7 +43,8 @@ func newStorage(n *node, storeBytes int64) (*storageNode, error) {
 	n.metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{Name: "sluice_samples_read_total", Help: "Samples read for queries, as data or for a digest."},
 		func() float64 { return float64(server.Samples()) }))
-	return &storageNode{r, server}, nil
+	s.server = server
+	return s, nil
 }
 
 func (s *storageNode) health() (status.State, string) {

@@ -78,6 +78,7 @@ func TestPageInBrowser(t *testing.T) {
 		shows(fmt.Sprintf("1 of %d shards without a quorum", shape[0]))
 		shows("storage-2-b is catching up: waits for storage-2-a")
 		shows("</td><img src=x onerror=alert(1)>")
+		shows("v1.2.3\t1,900,000\t2026-10-08\t2026-10-07\t400 GiB\t600 GiB")
 		has("img", 0)
 		has("#tree .dot", 3*shape[0]+shape[1]+shape[2]+1)
 		has("#tree .dot.down", 2)

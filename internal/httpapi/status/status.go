@@ -4,6 +4,7 @@ package status
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,9 +32,23 @@ type Node struct {
 	State  State  `json:"state"`
 	// Reason says what the node waits for. A ready node may have one too.
 	Reason        string `json:"reason,omitempty"`
+	Version       string `json:"version,omitempty"`
 	Streams       int    `json:"streams"`
 	ReservedBytes int64  `json:"reserved_bytes"`
 	BudgetBytes   int64  `json:"budget_bytes"`
+	// Disk is set for a storage node that answered.
+	Disk *Disk `json:"disk,omitempty"`
+}
+
+// A Disk is what a storage node holds, and the file system that it lies on.
+type Disk struct {
+	// Series counts the written series, and not the generated ones.
+	Series          int64      `json:"series"`
+	OldestSample    *time.Time `json:"oldest_sample,omitempty"`
+	RetentionCutoff *time.Time `json:"retention_cutoff,omitempty"`
+	UsedBytes       int64      `json:"used_bytes"`
+	FreeBytes       int64      `json:"free_bytes"`
+	SizeBytes       int64      `json:"size_bytes"`
 }
 
 // A Query is a client's running or queued request.
@@ -142,6 +157,20 @@ func summarise(t *topology.Topology, server *topology.Node, reports []Report) *C
 		}
 	}
 	return c
+}
+
+// Check returns an error that names the shards without a quorum, if there are any.
+func (c *Cluster) Check() error {
+	var lost []int
+	for _, s := range c.Degraded {
+		if !s.Quorum {
+			lost = append(lost, s.Shard)
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d of %d shards have no quorum: %s", len(lost), c.Shards, clip(fmt.Sprint(lost), maxTextRunes))
 }
 
 func oldestFirst(a, b Query) int { return a.Started.Compare(b.Started) }

@@ -86,6 +86,10 @@ const hostileText = "{feeder=\"</td><img src=x onerror=alert(1)>\x1b[2J\t\n\"}"
 func (c *fakeCluster) trouble() {
 	c.dead["storage-2-a"], c.dead["storage-0-c"] = true, true
 	c.reports["storage-2-b"] = Report{Node: Node{State: CatchingUp, Reason: "waits for storage-2-a"}}
+	c.reports["storage-0-a"] = Report{Node: Node{State: Ready, Version: "v1.2.3", Disk: &Disk{
+		Series: 1_900_000, OldestSample: new(time.Date(2026, 10, 8, 6, 0, 0, 0, time.UTC)),
+		RetentionCutoff: new(time.Date(2026, 10, 7, 0, 0, 0, 0, time.UTC)), UsedBytes: 400 << 30, FreeBytes: 600 << 30,
+	}}}
 	c.reports["leaf-1"] = Report{Node: Node{State: Ready}, Suspects: []Suspect{{Node: "storage-1-b", Reason: "slow"}}}
 	c.reports["root-0"] = Report{Node: Node{State: Ready, Streams: 2, ReservedBytes: 3 << 20}, Queries: []Query{
 		{ID: "q2", Purpose: "export", Selectors: hostileText, Started: time.Now(), WaitsFor: "client"},
@@ -169,7 +173,7 @@ func TestText(t *testing.T) {
 			t.Errorf("no %q in:\n%s", want, &out)
 		}
 	}
-	if lines := strings.Count(out.String(), "\n"); lines != 21 || strings.ContainsAny(out.String(), "\x1b\t") {
-		t.Errorf("want 21 lines without control characters, got %d:\n%s", lines, &out)
+	if lines := strings.Count(out.String(), "\n"); lines != 23 || strings.ContainsAny(out.String(), "\x1b\t") {
+		t.Errorf("want 23 lines without control characters, got %d:\n%s", lines, &out)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -12,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -45,6 +47,7 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	}
 
 	fmt.Fprintf(&text, "Cluster %s, as %s sees it\n%s\n", printable(c.Cluster), printable(c.Server), c.headline())
+	fmt.Fprintf(&text, "%s\n%s\n", printable(c.versions()), printable(c.holdings()))
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
 	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER", "CLIENT", "QUERY"), c.queryRows())
 	if c.MoreQueries > 0 {
@@ -56,7 +59,8 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 		title = "Nodes that need attention"
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Ready && n.Reason == "" })
 	}
-	section(title, columns("NAME", "STREAMS", "RESERVED", "BUDGET", "STATE"), nodeRows(nodes))
+	section(title, columns("NAME", "VERSION", "STREAMS", "RESERVED", "BUDGET", "SERIES", "OLDEST", "CUTOFF", "FREE DISK",
+		"STATE"), nodeRows(nodes))
 	_, err := text.WriteTo(w)
 	return err
 }
@@ -78,6 +82,45 @@ func (c *Cluster) headline() string {
 		}
 	}
 	return fmt.Sprintf("Ready: %s. Shards with a quorum: %d/%d.", strings.Join(parts, ", "), c.Shards-len(c.shardRows()), c.Shards)
+}
+
+// versions shows how far a rolling upgrade has come.
+func (c *Cluster) versions() string {
+	counts := make(map[string]int)
+	for _, n := range c.Nodes {
+		if n.State != Unreachable {
+			counts[cmp.Or(n.Version, "unknown")]++
+		}
+	}
+	var parts []string
+	for _, version := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s on %s", version, english.Plural(counts[version], "node", "")))
+	}
+	return "Version: " + strings.Join(parts, ", ") + "."
+}
+
+// holdings sums up the disks, which the text of a large cluster does not list.
+func (c *Cluster) holdings() string {
+	var fullest *Node
+	byShard := make(map[int]int64)
+	for _, n := range c.Nodes {
+		if n.Disk == nil || n.Shard == nil {
+			continue
+		}
+		byShard[*n.Shard] = max(byShard[*n.Shard], n.Disk.Series)
+		if fullest == nil || n.Disk.FreeBytes < fullest.Disk.FreeBytes {
+			fullest = &n
+		}
+	}
+	if fullest == nil {
+		return "No storage node has reported its disk."
+	}
+	var series int64
+	for _, count := range byShard {
+		series += count
+	}
+	return fmt.Sprintf("Written series: %s. Least free disk: %s, on %s.",
+		humanize.Comma(series), size(fullest.Disk.FreeBytes), fullest.Name)
 }
 
 func (c *Cluster) shardRows() (rows [][]string) {
@@ -109,9 +152,22 @@ func (c *Cluster) suspectRows() (rows [][]string) {
 
 func nodeRows(nodes []Node) (rows [][]string) {
 	for _, n := range nodes {
-		rows = append(rows, []string{n.Name, fmt.Sprint(n.Streams), size(n.ReservedBytes), size(n.BudgetBytes), n.Describe()})
+		row := []string{n.Name, cmp.Or(n.Version, "-"), fmt.Sprint(n.Streams), size(n.ReservedBytes), size(n.BudgetBytes)}
+		if d := n.Disk; d != nil {
+			row = append(row, humanize.Comma(d.Series), date(d.OldestSample), date(d.RetentionCutoff), size(d.FreeBytes))
+		} else {
+			row = append(row, "-", "-", "-", "-")
+		}
+		rows = append(rows, append(row, n.Describe()))
 	}
 	return rows
+}
+
+func date(t *time.Time) string {
+	if t == nil {
+		return "-"
+	}
+	return t.Format(time.DateOnly)
 }
 
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
@@ -30,15 +31,24 @@ type Status struct {
 	// CopiedSamples counts what catch-up and repair have stored since the start.
 	CopiedSamples int64 `json:"copied_samples"`
 	DiskBytes     int64 `json:"disk_bytes"`
+	// Series counts the stored ones. If there are any, no sample is older than OldestSample.
+	Series       int64 `json:"series"`
+	OldestSample int64 `json:"oldest_sample"`
+	// Cutoff is that of retention, or 0 if there is none. Both times are in Unix milliseconds.
+	Cutoff int64 `json:"cutoff"`
 }
 
 // Status returns the replica's state now.
 func (r *Replica) Status() Status {
 	s := r.standing.Load()
+	stats := s.disk.Stats()
 	status := Status{
 		Ready: s.readable(), Voting: s.voting(), Waiting: r.waiting(),
 		Incarnation: s.View[r.self].Count(), Covering: s.Covering(),
-		CopiedSamples: r.copied(), DiskBytes: s.disk.Stats().DiskBytes,
+		CopiedSamples: r.copied(), DiskBytes: stats.DiskBytes, Series: stats.Series, OldestSample: stats.MinTime,
+	}
+	if cutoff := s.disk.Horizon(); cutoff > series.MinTime {
+		status.Cutoff, status.OldestSample = cutoff, max(status.OldestSample, cutoff)
 	}
 	_, status.Blocked = r.report.blocked()
 	for _, peer := range quorum.Peers(r.self) {

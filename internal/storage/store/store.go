@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -261,17 +262,23 @@ func (s *Store) Digests(start, end, width int64) ([]digest.Cell, error) {
 type Stats struct {
 	Segments, HeadSeries   int
 	DiskBytes, MemoryBytes int64
+	// Series is that of the largest layer, so the store may hold more.
+	Series int64
+	// MinTime is that of the oldest sample, or math.MaxInt64.
+	MinTime int64
 }
 
 // Stats returns the store's present size. MemoryBytes is that of its heads.
 func (s *Store) Stats() Stats {
 	v := s.view.Load()
-	stats := Stats{Segments: len(v.segments), MemoryBytes: v.headBytes()}
+	stats := Stats{Segments: len(v.segments), MemoryBytes: v.headBytes(), MinTime: math.MaxInt64}
 	for _, layer := range v.segments {
 		stats.DiskBytes += layer.Size
+		stats.Series, stats.MinTime = max(stats.Series, layer.Series), min(stats.MinTime, layer.MinTime)
 	}
 	for _, h := range v.heads {
 		stats.HeadSeries += h.Len()
+		stats.Series, stats.MinTime = max(stats.Series, int64(h.Len())), min(stats.MinTime, h.MinTime())
 		stats.DiskBytes += h.log.Status().Size
 	}
 	return stats

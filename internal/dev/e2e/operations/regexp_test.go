@@ -22,7 +22,8 @@ const costlyRegexp = `(?:[a-z]?.?){600}[0-9]`
 var costlyOnLongValues = strings.Repeat(`.*a`, 6000) + `[0-9]+`
 
 // writeValues saves a sample for each of count values of the label id.
-func writeValues(t *testing.T, c *e2e.Cluster, name string, count int, value func(int) string) {
+// It returns how long the slowest request took, with its retries.
+func writeValues(t *testing.T, c *e2e.Cluster, name string, count int, value func(int) string) (slowest time.Duration) {
 	t.Helper()
 	var encoder writeproto.Encoder
 	for i := range count {
@@ -36,6 +37,7 @@ func writeValues(t *testing.T, c *e2e.Cluster, name string, count int, value fun
 		}
 		body := encoder.AppendBody(nil)
 		encoder = writeproto.Encoder{}
+		began := time.Now()
 		e2e.Eventually(t, func() error {
 			status, answer, err := send(c.HTTP, http.MethodPost, c.URL+writeproto.Path, "", body)
 			if err == nil && status != http.StatusNoContent {
@@ -43,7 +45,9 @@ func writeValues(t *testing.T, c *e2e.Cluster, name string, count int, value fun
 			}
 			return err
 		})
+		slowest = max(slowest, time.Since(began))
 	}
+	return slowest
 }
 
 // letters returns a value for each i. One in a hundred ends in a digit.
@@ -118,7 +122,9 @@ func TestACostlyRegexpHoldsUpNoWriteAndGivesTheRightAnswer(t *testing.T) {
 
 	// The scan takes minutes. The writes fill each node's memory several times over.
 	hangUp := startRequest(t, c, "/api/v1/export", `long{id=~"`+costlyOnLongValues+`"}`)
-	writeValues(t, c, "more", 100_000, letters)
+	if slowest := writeValues(t, c, "more", 100_000, letters); slowest > 10*time.Second {
+		t.Errorf("a write was held up for %v", slowest)
+	}
 	hangUp()
 
 	export := func(pattern string) string {

@@ -124,10 +124,24 @@ function renderTree(cluster) {
   $("#tree").replaceChildren(...children.get("").map(server));
 }
 
+function renderNodes(cluster) {
+  if (!$("#nodes").open) return;
+  const day = (time) => time?.slice(0, 10) ?? "";
+  const rows = cluster.nodes.map(({ name, state, version, disk }) =>
+    element("tr", "",
+      ...[name, state, version ?? ""].map((text) => element("td", "", text)),
+      element("td", "number", disk ? count(disk.series) : ""),
+      element("td", "", day(disk?.oldest_sample)),
+      element("td", "", day(disk?.retention_cutoff)),
+      element("td", "number", disk ? size(disk.used_bytes) : ""),
+      element("td", disk?.free_bytes < disk?.size_bytes / 10 ? "number bad" : "number", disk ? size(disk.free_bytes) : "")));
+  $("#nodes tbody").replaceChildren(...rows);
+}
+
 async function refresh() {
   try {
     const cluster = await call("GET", "api/v1/status");
-    for (const render of [renderHeader, renderAttention, renderQueries, renderTree]) render(cluster);
+    for (const render of [renderHeader, renderAttention, renderQueries, renderTree, renderNodes]) render(cluster);
     show($("#problem"), "");
     Object.assign($("main"), { hidden: false, className: "" });
   } catch (error) {

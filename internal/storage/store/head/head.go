@@ -158,6 +158,13 @@ func (h *Head) Len() int {
 	return h.published
 }
 
+// MinTime returns the time of the oldest sample, or math.MaxInt64.
+func (h *Head) MinTime() int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.minTime
+}
+
 // Overlaps reports whether the head may hold samples from start to end.
 func (h *Head) Overlaps(start, end int64) bool {
 	h.mu.Lock()

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+)
+
+// disk describes what the replica holds, and the room that it has left.
+func (s *storageNode) disk(dataDir string) *status.Disk {
+	replica := s.replica.Status()
+	disk := &status.Disk{Series: replica.Series, UsedBytes: replica.DiskBytes}
+	if replica.Series > 0 {
+		disk.OldestSample = new(time.UnixMilli(replica.OldestSample).UTC())
+	}
+	if replica.Cutoff != 0 {
+		disk.RetentionCutoff = new(time.UnixMilli(replica.Cutoff).UTC())
+	}
+	var fs unix.Statfs_t
+	if unix.Statfs(dataDir, &fs) == nil { // a disk that is gone has no room
+		block := uint64(fs.Bsize)
+		disk.FreeBytes, disk.SizeBytes = int64(fs.Bavail*block), int64(fs.Blocks*block)
+	}
+	return disk
+}
+
+func (s *storageNode) registerDiskMetrics(n *node) {
+	gauge := func(name, help string, value func(*status.Disk) int64) {
+		n.gauge(name, help, func() int64 { return value(s.disk(n.Self.DataDir)) })
+	}
+	gauge("stored_series", "Written series that this replica holds.",
+		func(d *status.Disk) int64 { return d.Series })
+	gauge("oldest_sample_timestamp_seconds", "No sample on this replica is older. 0 if it has none.",
+		func(d *status.Disk) int64 { return unixOrZero(d.OldestSample) })
+	gauge("retention_cutoff_timestamp_seconds", "Retention has deleted the samples before this time. 0 if it has not.",
+		func(d *status.Disk) int64 { return unixOrZero(d.RetentionCutoff) })
+	gauge("disk_free_bytes", "Room left on the file system that holds the data.",
+		func(d *status.Disk) int64 { return d.FreeBytes })
+	gauge("disk_size_bytes", "Size of the file system that holds the data.",
+		func(d *status.Disk) int64 { return d.SizeBytes })
+}
+
+func unixOrZero(t *time.Time) int64 {
+	if t == nil {
+		return 0
+	}
+	return t.Unix()
+}
