@@ -1,0 +1,91 @@
+package raft
+
+// Campaign starts an election, or starts it again. The caller decides when a leader is missing.
+// It does nothing on a leader, or on a replica that is recovering or fenced.
+func (n *Node) Campaign() {
+	if n.role != Leader && n.mayLead() {
+		n.askForVotes(PreCandidate)
+	}
+}
+
+func (n *Node) mayLead() bool { return n.role != Recovering && n.Excluded() != n.self }
+
+// askForVotes asks each peer that counts. One vote, with the replica's own, is a quorum.
+func (n *Node) askForVotes(role Role) {
+	if role == Candidate {
+		n.enterTerm(n.state.Term + 1)
+		n.state.Vote = n.self
+	}
+	n.role, n.leader = role, None
+	for _, peer := range Peers(n.self) {
+		n.peers[peer].vote = peer != n.Excluded()
+	}
+}
+
+func (n *Node) answerPreVote(m Message) bool {
+	switch {
+	case n.role == Recovering || n.role == Leader || m.Term < n.state.Term:
+		return false
+	case m.Last.Less(n.log.last):
+		// The peer misses a leader, and only this replica can be elected.
+		if n.role == Follower {
+			n.Campaign()
+		}
+		return false
+	case n.role == PreCandidate && m.Last == n.log.last && n.self < m.From:
+		return false // of two that ask at once, only one goes on, so that they do not split the vote
+	default:
+		if n.role == PreCandidate {
+			n.follow(None)
+		}
+		return true
+	}
+}
+
+func (n *Node) answerVote(m Message) bool {
+	free := n.state.Vote == None || n.state.Vote == m.From
+	if n.role == Recovering || m.Term != n.state.Term || !free || m.Last.Less(n.log.last) {
+		return false
+	}
+	n.state.Vote = m.From
+	return true
+}
+
+func (n *Node) countVote(m Message) {
+	current := m.Term == n.state.Term
+	switch {
+	case m.Kind == PreVote && n.role == PreCandidate && current:
+		n.peers[m.From].vote = false
+		if m.OK {
+			n.askForVotes(Candidate)
+		}
+	case m.Kind == Vote && n.role == Candidate && current:
+		n.peers[m.From].vote = false
+		if m.OK {
+			n.lead()
+		}
+	}
+}
+
+func (n *Node) lead() {
+	n.role, n.leader = Leader, n.self
+	for _, peer := range Peers(n.self) {
+		p := &n.peers[peer]
+		p.next, p.matched, p.takeOver = n.log.last.Index+1, false, false
+	}
+	if absent := n.overridden(); absent != None {
+		n.append(Entry{Kind: Fence, Replica: absent})
+		return
+	}
+	n.append(Entry{Kind: Noop})
+}
+
+// HandOver makes a leader ask a peer to take over, once that peer holds the whole log.
+// The caller proposes nothing meanwhile.
+func (n *Node) HandOver(peer int) { n.peers[peer].takeOver = n.role == Leader }
+
+func (n *Node) takeOver(m Message) {
+	if m.Term == n.state.Term && m.Last == n.log.last && n.mayLead() {
+		n.askForVotes(Candidate)
+	}
+}

@@ -1,0 +1,78 @@
+package raft
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A Log is the outline of a replica's log: its terms and fences, without any data.
+type Log struct {
+	base Base
+	last Position
+	// terms holds the first position of each term after base, and fences every Fence and Lift there.
+	terms  []Position
+	fences []FenceEntry
+}
+
+// NewLog returns a log that holds nothing after base.
+func NewLog(base Base) Log { return Log{base: base, last: base.Position} }
+
+// Last returns the position at which the log ends.
+func (l *Log) Last() Position { return l.last }
+
+// Add puts e at its index, and drops any entries that were there or later.
+// The index must lie after the base, and at most one past the end.
+func (l *Log) Add(e Entry) {
+	if e.Index <= l.last.Index {
+		l.terms = slices.DeleteFunc(l.terms, func(p Position) bool { return p.Index >= e.Index })
+		l.fences = slices.DeleteFunc(l.fences, func(f FenceEntry) bool { return f.Index >= e.Index })
+	}
+	if len(l.terms) == 0 || l.terms[len(l.terms)-1].Term != e.Term {
+		l.terms = append(l.terms, e.Position)
+	}
+	if e.Kind == Fence || e.Kind == Lift {
+		l.fences = append(l.fences, FenceEntry{Index: e.Index, Replica: e.Replica, Lifts: e.Kind == Lift})
+	}
+	l.last = e.Position
+}
+
+// At returns the position of an index from the base to the end.
+func (l *Log) At(index uint64) Position {
+	if index == l.base.Index {
+		return l.base.Position
+	}
+	i, found := slices.BinarySearchFunc(l.terms, index, func(p Position, index uint64) int {
+		return cmp.Compare(p.Index, index)
+	})
+	if !found {
+		i--
+	}
+	return Position{l.terms[i].Term, index}
+}
+
+// Holds reports whether p is one of the log's entries, or its base.
+func (l *Log) Holds(p Position) bool {
+	return p.Index >= l.base.Index && p.Index <= l.last.Index && l.At(p.Index) == p
+}
+
+// lastFence returns the last Fence or Lift up to index. Its Index is 0 if there is none.
+func (l *Log) lastFence(index uint64) FenceEntry {
+	for _, f := range slices.Backward(l.fences) {
+		if f.Index <= index {
+			return f
+		}
+	}
+	return l.base.LastFence
+}
+
+// trim moves the base forward to index.
+func (l *Log) trim(index uint64) {
+	base := Base{l.At(index), l.lastFence(index)}
+	var terms []Position
+	if index < l.last.Index {
+		terms = append(terms, l.At(index+1))
+	}
+	later := slices.DeleteFunc(l.terms, func(p Position) bool { return p.Index <= index+1 })
+	l.base, l.terms = base, append(terms, later...)
+	l.fences = slices.DeleteFunc(l.fences, func(f FenceEntry) bool { return f.Index <= index })
+}

@@ -1,0 +1,133 @@
+package raft
+
+import "fmt"
+
+// Size is the number of replicas. They are numbered from 0.
+const Size = 3
+
+// None stands for no replica.
+const None = -1
+
+// A Position names an entry. Two logs that hold the same position are equal up to it.
+type Position struct{ Term, Index uint64 }
+
+// Less reports whether a log that ends at p is worse than one that ends at q.
+func (p Position) Less(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+func (p Position) String() string { return fmt.Sprintf("%d/%d", p.Term, p.Index) }
+
+// An EntryKind says what an entry does. The values are stored on disk.
+type EntryKind uint8
+
+const (
+	// Noop is a leader's first entry. Its commit also commits what earlier leaders left.
+	Noop EntryKind = iota
+	// Command carries data for the store.
+	Command
+	// Fence takes Entry.Replica out of every quorum.
+	Fence
+	// Lift ends the fence on Entry.Replica.
+	Lift
+)
+
+// An Entry is one step of the log.
+type Entry struct {
+	Position
+	Kind    EntryKind
+	Replica int    // for Fence and Lift
+	Data    []byte // for Command
+}
+
+// A Base stands for the entries that were trimmed from a log. All of them are committed.
+type Base struct {
+	Position
+	// LastFence is the last Fence or Lift among them.
+	LastFence FenceEntry
+}
+
+// A Role is the part that a replica plays.
+type Role uint8
+
+const (
+	// Recovering is the first role. It ends once the log is known to lack nothing that was promised.
+	Recovering Role = iota
+	// Follower takes entries from a leader, if it knows one.
+	Follower
+	// PreCandidate asks whether it would be elected. A replica that is cut off so never raises the term.
+	PreCandidate
+	// Candidate asks for votes.
+	Candidate
+	// Leader orders the entries of one term.
+	Leader
+)
+
+func (r Role) String() string {
+	return [...]string{"recovering", "follower", "pre-candidate", "candidate", "leader"}[r]
+}
+
+// A Status is what a replica says about itself, in every message.
+type Status struct {
+	Role Role
+	// Incarnation is different at every start.
+	Incarnation uint64
+	Term        uint64
+	// Last is the end of its log, and Commit the last entry that it knows to be committed.
+	Last, Commit Position
+	// Vouches names a replica whose fence is committed and has no Lift in this log, or is None.
+	Vouches int
+	// Lost, Joined and Override are those of its State.
+	Lost     bool
+	Joined   [Size]uint64
+	Override Override
+}
+
+// A Kind says what a message asks or answers.
+type Kind uint8
+
+const (
+	// Hello exchanges statuses, and nothing else.
+	Hello Kind = iota
+	// PreVote asks whether the peer would vote for the sender in the next term.
+	PreVote
+	// Vote asks for the peer's vote.
+	Vote
+	// Append brings a follower its leader's entries.
+	Append
+	// Fetch asks a peer for the entries after Prev. The reply brings them.
+	Fetch
+	// TakeOver tells a follower to campaign at once, because its leader wants to step down.
+	TakeOver
+)
+
+func (k Kind) String() string {
+	return [...]string{"hello", "pre-vote", "vote", "append", "fetch", "take-over"}[k]
+}
+
+// A Header is all of a Message but its entries.
+type Header struct {
+	Kind Kind
+	From int
+	Status
+	// OK is set in a reply that grants a vote, or accepts or brings entries.
+	OK bool
+	// Prev is the position that Entries follow. In a reply to Append it is where the logs are known to match.
+	Prev Position
+	// Trimmed says that the sender no longer has the entries that the peer needs. Its log begins after Base.
+	Trimmed bool
+	Base    Base
+}
+
+// A Message is a request, or the reply to one. A reply has the Kind of its request.
+type Message struct {
+	Header
+	// Entries are attached by the caller: if WantsEntries, any number of those that follow Prev.
+	Entries []Entry
+}
+
+// WantsEntries reports whether the sender should attach entries to a message of its own.
+func (h Header) WantsEntries(isReply bool) bool {
+	carries := h.Kind == Append && !isReply || h.Kind == Fetch && isReply && h.OK
+	return carries && !h.Trimmed && h.Prev.Index < h.Last.Index
+}

@@ -1,0 +1,159 @@
+package raft
+
+// Raft trusts a disk to keep every vote and every entry that it acknowledged. A replica cannot tell an old
+// copy of its disk from the current one, so at every start it assumes that it may have lost some.
+//
+//  1. It greets its peers. Each then moves to the next term, so that no message from before the start
+//     can still complete an election or a commit.
+//  2. From the replies it takes the highest term, in which it has never voted, and the best log, its target.
+//     That needs both peers, or one that vouches for a fence.
+//  3. It fetches until its own log is as good as the target. Only then does it vote and acknowledge.
+//
+// If this replica's disk is bad, then its peers' disks are good, by the one assumption that a shard makes.
+// Each of its promises was made to one of them, so the steps above restore or void it. If its disk is good,
+// the steps do no harm, whatever the peers' disks are.
+
+// A recovery is the state of the role Recovering.
+type recovery struct {
+	// replies holds each peer's latest reply, if heard. A request would not do, since it may be older than this start.
+	replies [Size]Status
+	heard   [Size]bool
+	// planned says that the target is known.
+	planned bool
+	target  Position
+	// forced says that an operator accepts the loss of what only bad or absent disks held.
+	// absent is the peer that was given up then, or None.
+	forced bool
+	absent int
+	// undecided is the end of the log when recovery ended.
+	undecided Position
+}
+
+// An Obstacle is why a shard cannot go on without a peer or an operator.
+type Obstacle int
+
+const (
+	// NoObstacle means that nothing is known to be in the way.
+	NoObstacle Obstacle = iota
+	// PeerAway means that a peer which does not answer may hold the only good copy of a committed entry.
+	PeerAway
+	// TwoLost means that two disks are lost, so that committed entries may be gone.
+	TwoLost
+	// FencerAway means that the fenced replica is back, and one of the two that must lift the fence is not.
+	FencerAway
+)
+
+// welcome leaves the current term when a peer has restarted.
+func (n *Node) welcome(m Message) {
+	p := &n.peers[m.From]
+	if m.Role != Recovering || m.Incarnation == p.greeted {
+		return
+	}
+	p.greeted = m.Incarnation
+	wasLeader := n.role == Leader
+	n.enterTerm(n.state.Term + 1)
+	if wasLeader {
+		n.Campaign()
+	}
+}
+
+func (n *Node) learnJoined(joined [Size]uint64) {
+	for replica, term := range joined {
+		switch {
+		case term <= n.state.Joined[replica]:
+		case replica != n.self:
+			n.state.Joined[replica] = term
+		case n.role == Recovering:
+			n.state.Lost = true
+		}
+	}
+}
+
+// plan sets the target if the replies allow it. Every target that they ever allowed is good enough, so the
+// least is kept: the peers' logs grow meanwhile, and may drop entries that were never committed.
+func (n *Node) plan(reply Message) {
+	if n.role != Recovering {
+		return
+	}
+	r := &n.recovery
+	r.replies[reply.From], r.heard[reply.From] = reply.Status, true
+	target, obstacle := n.chooseTarget()
+	if obstacle == NoObstacle && (!r.planned || target.Less(r.target)) {
+		r.planned, r.target = true, target
+	}
+}
+
+func (n *Node) chooseTarget() (Position, Obstacle) {
+	r := &n.recovery
+	var best Position
+	heard, sound := 0, 0
+	for _, peer := range Peers(n.self) {
+		if !r.heard[peer] {
+			continue
+		}
+		reply := r.replies[peer]
+		heard++
+		if best.Less(reply.Last) {
+			best = reply.Last
+		}
+		if reply.Lost || reply.Joined[peer] < n.state.Joined[peer] {
+			continue
+		}
+		sound++
+		// Under a fence on the third replica, this peer took part in every decision.
+		// Under a fence on this replica, none of its promises has counted since.
+		if reply.Vouches != None {
+			return reply.Last, NoObstacle
+		}
+	}
+	switch {
+	case heard == 2 && (sound == 2 || !n.state.Lost || r.forced):
+		return best, NoObstacle
+	case heard == 1 && r.forced && r.absent != None && !r.heard[r.absent]:
+		return best, NoObstacle
+	case heard == 2:
+		return Position{}, TwoLost
+	default:
+		return Position{}, PeerAway
+	}
+}
+
+// recover ends the role Recovering, once the log and the store are whole.
+func (n *Node) recover() {
+	r := &n.recovery
+	if n.role != Recovering || !r.planned || n.log.last.Less(r.target) || n.stored < n.log.base.Index {
+		return
+	}
+	n.role = Follower
+	n.state.Lost, n.state.Joined[n.self] = false, n.state.Term
+	r.undecided = n.log.last
+	if f := n.log.lastFence(n.log.last.Index); f.Index > 0 && !f.Lifts && f.Replica == n.self {
+		r.undecided = n.log.At(max(f.Index, n.commit)) // it has helped to commit nothing after the fence
+	}
+	for _, peer := range Peers(n.self) {
+		n.Greet(peer)
+	}
+}
+
+// Readable reports whether the commit index covers every entry that this replica has helped to commit.
+// After a start that takes until the log's end at that time is committed or replaced.
+func (n *Node) Readable() bool {
+	undecided := n.recovery.undecided
+	return n.role != Recovering && (n.commit >= undecided.Index || n.log.At(n.commit).Term > undecided.Term)
+}
+
+// Obstacle says what keeps the replica from recovering, or the shard from committing.
+func (n *Node) Obstacle() Obstacle {
+	if n.role == Recovering && !n.recovery.planned {
+		_, obstacle := n.chooseTarget()
+		return obstacle
+	}
+	excluded := n.Excluded()
+	for _, peer := range Peers(n.self) {
+		other := Third(n.self, peer)
+		if excluded != None && excluded != peer && !n.peers[peer].reachable && n.peers[other].reachable {
+			return FencerAway
+		}
+	}
+	return NoObstacle
+}

@@ -1,0 +1,220 @@
+package wal
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// Create makes an empty log with the given state, in place of anything in opts.Dir.
+func Create(opts Options, initial raft.State) error {
+	if err := opts.FS.RemoveAll(opts.Dir); err != nil {
+		return err
+	}
+	if err := disk.MakeDir(opts.FS, opts.Dir); err != nil {
+		return err
+	}
+	first, err := createSegment(opts, 1)
+	if err != nil {
+		return err
+	}
+	path := opts.FS.PathJoin(opts.Dir, stateName)
+	l := &Log{opts: opts, segments: []*segment{first}}
+	if l.stateFile, err = opts.FS.OpenReadWrite(path+".new", vfs.WriteCategoryUnspecified); err != nil {
+		return errors.Join(disk.WriteError(err), first.file.Close())
+	}
+	err = l.saveState(state{Owner: opts.Owner, Raft: initial, Start: first.place()}, initial.Base.Position)
+	if err = errors.Join(err, l.Close()); err != nil {
+		return err
+	}
+	if err := opts.FS.Rename(path+".new", path); err != nil {
+		return disk.WriteError(err)
+	}
+	return disk.SyncDir(opts.FS, opts.Dir)
+}
+
+// Contents is what Open found. All of it is durable.
+type Contents struct {
+	State  raft.State
+	Log    raft.Log
+	Commit uint64
+	// Damaged says that committed entries are missing. State.Lost is then set.
+	Damaged bool
+}
+
+// Open opens the log that Create made.
+func Open(opts Options) (*Log, Contents, error) {
+	path := opts.FS.PathJoin(opts.Dir, stateName)
+	_, err := opts.FS.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, Contents{}, ErrBlank
+	}
+	l := &Log{opts: opts}
+	if l.stateFile, err = opts.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, Contents{}, err
+	}
+	if err := l.readState(path); err != nil {
+		return nil, Contents{}, errors.Join(err, l.Close())
+	}
+	contents, err := l.load()
+	if err != nil {
+		return nil, Contents{}, errors.Join(err, l.Close())
+	}
+	return l, contents, nil
+}
+
+func (l *Log) load() (Contents, error) {
+	found := Contents{State: l.state.Raft, Log: raft.NewLog(l.state.Raft.Base)}
+	for at := l.state.Start; ; at = (place{Segment: at.Segment + 1}) {
+		s, err := openSegment(l.opts, at.Segment)
+		if errors.Is(err, os.ErrNotExist) && len(l.segments) > 0 {
+			break
+		}
+		if err != nil {
+			return Contents{}, disk.ReadError(segmentPath(l.opts, at.Segment), err)
+		}
+		l.segments = append(l.segments, s)
+		joined, err := l.scan(s, int64(at.Offset), &found.Log)
+		if err != nil {
+			return Contents{}, err
+		}
+		if !joined {
+			break
+		}
+	}
+	// The commit position was written only once its entry was durable.
+	commit := l.commit
+	if found.Damaged = !found.Log.Holds(commit); found.Damaged {
+		found.State.Lost, commit = true, found.State.Base.Position
+	}
+	found.Commit = commit.Index
+
+	// The loss must be on record before its traces are erased. But the state may count on entries
+	// that the last process never synced, so those come first.
+	if err := l.rewriteUncommitted(commit.Index); err != nil {
+		return Contents{}, err
+	}
+	next := l.state
+	next.Raft = found.State
+	if err := l.saveState(next, commit); err != nil {
+		return Contents{}, err
+	}
+	if err := l.removeStrays(); err != nil {
+		return Contents{}, err
+	}
+	return found, l.eraseTornEnd()
+}
+
+func openSegment(opts Options, number uint32) (*segment, error) {
+	s := &segment{number: number, path: segmentPath(opts, number)}
+	info, err := opts.FS.Stat(s.path)
+	if err != nil {
+		return nil, err
+	}
+	s.size = info.Size()
+	s.file, err = opts.FS.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified)
+	return s, err
+}
+
+// scan adds the records of s from offset on to the log. It returns false if one does not join on to the log.
+func (l *Log) scan(s *segment, offset int64, log *raft.Log) (joined bool, _ error) {
+	base := l.state.Raft.Base.Index
+	r := bufio.NewReaderSize(io.NewSectionReader(s.file, offset, max(0, s.size-offset)), 64<<10)
+	var data []byte
+	for s.end = offset; ; {
+		headers, err := r.Peek(2 * headerBytes)
+		if err != nil && !errors.Is(disk.ReadError(s.path, err), disk.ErrCorrupt) {
+			return false, err
+		}
+		h, ok := parseHeader(headers, s.place())
+		size := int64(2*headerBytes + h.size)
+		if !ok || s.end+size > s.size {
+			return true, nil
+		}
+		if h.Index <= base || !log.Holds(raft.Position{Term: h.previous, Index: h.Index - 1}) {
+			return false, nil
+		}
+		data = slices.Grow(data[:0], int(size))[:size]
+		if _, err := io.ReadFull(r, data); err != nil {
+			return false, disk.ReadError(s.path, err)
+		}
+		// Bad data in a committed entry is damage, which a peer makes up for. Later, it is a write that a crash cut short.
+		if h.Index > l.commit.Index && disk.Checksum(data[2*headerBytes:]) != h.checksum {
+			return false, nil
+		}
+		log.Add(h.Entry)
+		l.places = append(l.places[:h.Index-base-1], s.place())
+		s.end += size
+	}
+}
+
+// rewriteUncommitted makes the entries after commit durable. A sync alone would not do: if the last
+// process's sync failed, the kernel may still show them, and yet never write them.
+func (l *Log) rewriteUncommitted(commit uint64) error {
+	uncommitted := l.places[commit-l.state.Raft.Base.Index:]
+	tail := l.tail()
+	i := slices.IndexFunc(uncommitted, func(at place) bool { return at.Segment == tail.number })
+	if i < 0 {
+		return nil
+	}
+	from := int64(uncommitted[i].Offset)
+	if _, err := io.Copy(io.NewOffsetWriter(tail.file, from), io.NewSectionReader(tail.file, from, tail.end-from)); err != nil {
+		return disk.WriteError(err)
+	}
+	return disk.WriteError(tail.file.SyncData())
+}
+
+// removeStrays deletes the segments that were trimmed, or that lie beyond damage.
+func (l *Log) removeStrays() error {
+	names, err := l.opts.FS.List(l.opts.Dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		path := l.opts.FS.PathJoin(l.opts.Dir, name)
+		used := slices.ContainsFunc(l.segments, func(s *segment) bool { return s.path == path })
+		if used || !strings.HasSuffix(name, ".log") {
+			continue
+		}
+		if err := l.opts.FS.Remove(path); err != nil {
+			return err
+		}
+	}
+	return disk.SyncDir(l.opts.FS, l.opts.Dir)
+}
+
+// eraseTornEnd puts zeros after the last record. Whole records may lie there, which later ones would bring back to life.
+func (l *Log) eraseTornEnd() error {
+	const blockBytes = 64 << 10
+	tail := l.tail()
+	erased := false
+	for at := tail.end; at < tail.size; at += blockBytes {
+		end := min(at+blockBytes, tail.size)
+		zeros := make([]byte, end-at)
+		if block, _ := tail.read(at, end); bytes.Equal(block, zeros) { // what cannot be read is overwritten too
+			continue
+		}
+		if _, err := tail.file.WriteAt(zeros, at); err != nil {
+			return disk.WriteError(err)
+		}
+		erased = true
+	}
+	// What an earlier process held back is still allocated, also on a full disk.
+	tail.allocated = max(tail.end, tail.size)
+	for bytes := int64(heldBackBytes); bytes >= lastBytes && !tail.allocate(bytes); bytes /= 2 {
+		l.full = true
+	}
+	if !erased {
+		return nil
+	}
+	return disk.WriteError(tail.file.SyncData())
+}

@@ -1,0 +1,135 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+const (
+	defaultSegmentBytes = 16 << 20
+	// heldBackBytes are kept allocated beyond the last record, so that a full disk can still take
+	// elections, fences and deletions. Commands leave the last lastBytes of them to elections and fences.
+	heldBackBytes = 256 << 10
+	lastBytes     = 32 << 10
+	// A sync that makes a file longer also commits the file system's journal, which costs the disk several times
+	// more than a small write does. So a write under smallBytes that passes the file's end adds padBytes of zeros.
+	smallBytes = 16 << 10
+	padBytes   = 64 << 10
+)
+
+// A segment is one file of records.
+type segment struct {
+	number uint32
+	path   string
+	file   vfs.File
+	// The records end at end, the file at size, and the space allocated for it at allocated.
+	end, size, allocated int64
+}
+
+func (s *segment) place() place { return place{s.number, uint32(s.end)} }
+
+func (s *segment) append(records []byte) error {
+	end := s.end + int64(len(records))
+	if end > s.size && len(records) < smallBytes && end+padBytes <= s.allocated {
+		records = append(records, make([]byte, padBytes)...)
+	}
+	size := s.end + int64(len(records))
+	if _, err := s.file.WriteAt(records, s.end); err != nil {
+		return disk.WriteError(err)
+	}
+	if err := s.file.SyncData(); err != nil {
+		return disk.WriteError(err)
+	}
+	s.end, s.size = end, max(s.size, size)
+	return nil
+}
+
+// read returns the bytes from start to end. With disk.ErrCorrupt it returns those that could be read.
+func (s *segment) read(start, end int64) ([]byte, error) {
+	data := make([]byte, end-start)
+	n, err := s.file.ReadAt(data, start)
+	if n == len(data) {
+		return data, nil
+	}
+	return data[:n], disk.ReadError(s.path, cmp.Or(err, io.ErrUnexpectedEOF))
+}
+
+// allocate makes sure of space for bytes more, and reports whether there was any.
+func (s *segment) allocate(bytes int64) bool {
+	if s.end+bytes <= s.allocated {
+		return true
+	}
+	// A file system that cannot allocate ahead shows that it is full when it is written to.
+	if errors.Is(disk.WriteError(s.file.Preallocate(s.end, bytes)), disk.ErrFull) {
+		return false
+	}
+	s.allocated = s.end + bytes
+	return true
+}
+
+// Reserve makes room for records of the given size, and reports whether they fit. If that took
+// space which was held back, Full is true until a later call finds room.
+func (l *Log) Reserve(bytes int) (fits bool) {
+	if l.tail().end >= cmp.Or(l.opts.SegmentBytes, defaultSegmentBytes) {
+		_ = l.Roll() // without room for a new file, the old one grows on
+	}
+	tail := l.tail()
+	needed := int64(bytes) + heldBackBytes
+	ample := needed + min(4*int64(bytes)+padBytes, defaultSegmentBytes/4)
+	l.full = tail.end+needed > tail.allocated && !tail.allocate(ample) && !tail.allocate(needed)
+	return tail.end+int64(bytes)+lastBytes <= tail.allocated
+}
+
+// Full reports whether the last Reserve found the disk full.
+func (l *Log) Full() bool { return l.full }
+
+// Roll begins a new file, so that all entries so far can leave the disk by trimming.
+func (l *Log) Roll() error {
+	if l.tail().end == 0 {
+		return nil
+	}
+	s, err := createSegment(l.opts, l.tail().number+1)
+	if err != nil {
+		return err
+	}
+	l.segments = append(l.segments, s)
+	return nil
+}
+
+func segmentPath(opts Options, number uint32) string {
+	return opts.FS.PathJoin(opts.Dir, fmt.Sprintf("%08d.log", number))
+}
+
+func createSegment(opts Options, number uint32) (*segment, error) {
+	s := &segment{number: number, path: segmentPath(opts, number)}
+	var err error
+	if s.file, err = opts.FS.OpenReadWrite(s.path, vfs.WriteCategoryUnspecified); err != nil {
+		return nil, disk.WriteError(err)
+	}
+	err = disk.ErrFull
+	if s.allocate(heldBackBytes) {
+		err = disk.SyncDir(opts.FS, opts.Dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.file.Close(), opts.FS.Remove(s.path))
+	}
+	return s, nil
+}
+
+// dropTrimmed deletes the files before the log's start.
+func (l *Log) dropTrimmed() error {
+	for l.segments[0].number < l.state.Start.Segment {
+		s := l.segments[0]
+		l.segments = l.segments[1:]
+		if err := errors.Join(s.file.Close(), l.opts.FS.Remove(s.path)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package wal
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+const (
+	stateName = "state"
+	// format is the version of the log's files. Version 1 of a replica's disk had no such log.
+	format = 2
+	// The state file is one slot, twice, so that damage to either is harmless. A slot holds the format,
+	// the commit position, the length of the state, the state in JSON, zeros, and a checksum.
+	slotBytes       = 1024
+	slotHeaderBytes = 4 + 8 + 8 + 4
+)
+
+// The reasons why a log cannot be opened. Damage to the state file is a disk.ErrCorrupt.
+var (
+	ErrBlank       = errors.New("there is no log")
+	ErrWrongOwner  = errors.New("the log belongs to another node")
+	ErrNewerFormat = errors.New("the log was written by a newer version of Sluice")
+)
+
+type state struct {
+	Owner string
+	Raft  raft.State
+	// Start is the place of the entry after Raft.Base.
+	Start place
+	Hold  Hold
+}
+
+// A Hold says for how long this replica has been running with a retention cutoff in force.
+type Hold struct {
+	Cutoff int64
+	For    time.Duration
+}
+
+// Hold returns what was last given to SetHold.
+func (l *Log) Hold() Hold { return l.state.Hold }
+
+// SetHold saves h.
+func (l *Log) SetHold(h Hold) error {
+	next := l.state
+	next.Hold = h
+	return l.saveState(next, l.commit)
+}
+
+// Probe writes to the disk, and so returns only if the disk takes writes. With sync it waits for the device too.
+func (l *Log) Probe(sync bool) error {
+	if sync {
+		return l.saveState(l.state, l.commit)
+	}
+	return l.writeState()
+}
+
+func (l *Log) saveState(next state, commit raft.Position) error {
+	encoded, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	if len(encoded) > slotBytes-slotHeaderBytes-disk.ChecksumBytes {
+		return fmt.Errorf("the log's state has %d bytes, which is too many", len(encoded))
+	}
+	l.state, l.encoded, l.commit = next, encoded, commit
+	if err := l.writeState(); err != nil {
+		return err
+	}
+	if err := l.stateFile.SyncData(); err != nil {
+		return disk.WriteError(err)
+	}
+	return l.dropTrimmed()
+}
+
+// writeState does not sync. Alone it saves a later commit position, which may be lost without harm.
+func (l *Log) writeState() error {
+	slot := make([]byte, slotBytes-disk.ChecksumBytes, 2*slotBytes)
+	le.PutUint32(slot, format)
+	le.PutUint64(slot[4:], l.commit.Term)
+	le.PutUint64(slot[12:], l.commit.Index)
+	le.PutUint32(slot[20:], uint32(len(l.encoded)))
+	copy(slot[slotHeaderBytes:], l.encoded)
+	slot = disk.Seal(slot)
+	_, err := l.stateFile.WriteAt(append(slot, slot...), 0)
+	return disk.WriteError(err)
+}
+
+func (l *Log) readState(path string) error {
+	slots := make([]byte, 2*slotBytes)
+	n, err := l.stateFile.ReadAt(slots, 0)
+	if n < slotBytes {
+		return disk.ReadError(path, err)
+	}
+	for sealed := range slices.Chunk(slots, slotBytes) {
+		slot, ok := disk.Unseal(sealed)
+		if !ok {
+			continue
+		}
+		if le.Uint32(slot) > format {
+			return ErrNewerFormat
+		}
+		l.commit = raft.Position{Term: le.Uint64(slot[4:]), Index: le.Uint64(slot[12:])}
+		encoded := slot[slotHeaderBytes:]
+		if err := json.Unmarshal(encoded[:min(len(encoded), int(le.Uint32(slot[20:])))], &l.state); err != nil {
+			return disk.Corrupt(path, "%v", err)
+		}
+		if l.state.Owner != l.opts.Owner {
+			return fmt.Errorf("%w: %s, not %s", ErrWrongOwner, l.state.Owner, l.opts.Owner)
+		}
+		return nil
+	}
+	return disk.Corrupt(path, "wrong checksum")
+}

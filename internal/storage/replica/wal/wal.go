@@ -1,0 +1,195 @@
+// Package wal keeps a replica's log and its Raft state on disk. docs/storage.md has the format.
+//
+// Entries are appended to numbered segment files, and never changed. An entry whose index is already in the
+// log replaces the log from there on. A small state file says where the log begins. It is written in place,
+// so a replica can vote on a full disk.
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// Options configure a Log.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// Owner names the replica. A log that was made for another is refused.
+	Owner string
+	// SegmentBytes is the size at which a new file is begun. The default is 16 MiB.
+	SegmentBytes int64
+}
+
+// A Log is an open log. It is not safe for concurrent use. After an error from Save, it must be opened again.
+type Log struct {
+	opts      Options
+	stateFile vfs.File
+	state     state
+	encoded   []byte // state, but for its commit
+	commit    raft.Position
+
+	segments []*segment
+	// places holds where each entry after the base begins.
+	places []place
+	full   bool
+}
+
+// A place is where a record begins.
+type place struct{ Segment, Offset uint32 }
+
+// A DamageError says that an entry is no longer as it was written. The rest of the log is sound.
+type DamageError struct{ Index uint64 }
+
+func (e *DamageError) Error() string { return fmt.Sprintf("entry %d of the log is damaged", e.Index) }
+
+// Save makes an update durable.
+func (l *Log) Save(update raft.Update) error {
+	if err := l.append(update.Entries, update.PrevTerm); err != nil {
+		return err
+	}
+	next := l.state
+	next.Raft = update.State
+	if trimmed := int(next.Raft.Base.Index - l.state.Raft.Base.Index); trimmed > 0 {
+		if update.Reset {
+			trimmed = len(l.places)
+		}
+		l.places = slices.Delete(l.places, 0, trimmed)
+		next.Start = l.start()
+	}
+	switch {
+	case next != l.state || update.SaveCommit:
+		return l.saveState(next, update.Commit)
+	case update.Commit != l.commit:
+		l.commit = update.Commit
+		return l.writeState()
+	default:
+		return nil
+	}
+}
+
+// start returns the place of the first entry, or where it will be.
+func (l *Log) start() place {
+	if len(l.places) > 0 {
+		return l.places[0]
+	}
+	return l.tail().place()
+}
+
+func (l *Log) tail() *segment { return l.segments[len(l.segments)-1] }
+
+// append writes entries and syncs them. previous is the term of the entry before them.
+func (l *Log) append(entries []raft.Entry, previous uint64) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	size := 0
+	for _, e := range entries {
+		size += RecordBytes(e)
+	}
+	tail := l.tail()
+	records := make([]byte, 0, size)
+	first := l.state.Raft.Base.Index + 1
+	for _, e := range entries {
+		at := place{tail.number, uint32(tail.end) + uint32(len(records))}
+		l.places = append(l.places[:e.Index-first], at)
+		records = appendRecord(records, e, previous, at)
+		previous = e.Term
+	}
+	return tail.append(records)
+}
+
+// Entries returns the entries from first through last, or as many as fit in maxBytes, but at least one.
+// They are the caller's to keep. It stops before a damaged entry, and fails with a DamageError if that is the first.
+func (l *Log) Entries(first, last uint64, maxBytes int) ([]raft.Entry, error) {
+	base := l.state.Raft.Base.Index
+	var entries []raft.Entry
+	for index := first; index <= last && maxBytes > 0; {
+		places := l.places[index-base-1:]
+		count, end := l.run(places, int(last-index+1), maxBytes)
+		data, err := l.segment(places[0].Segment).read(int64(places[0].Offset), end)
+		if err != nil && !errors.Is(err, disk.ErrCorrupt) {
+			return nil, err
+		}
+		for _, at := range places[:count] {
+			e, ok := parseRecord(data[min(len(data), int(at.Offset-places[0].Offset)):], at)
+			switch {
+			case ok && e.Index == index:
+				entries = append(entries, e)
+				index++
+			case len(entries) > 0:
+				return entries, nil
+			default:
+				return nil, &DamageError{index}
+			}
+		}
+		maxBytes -= len(data)
+		if index <= last && l.places[index-base-1].Segment == places[0].Segment {
+			break // the next entry did not fit
+		}
+	}
+	return entries, nil
+}
+
+// run returns how many of places, up to limit, to read in one piece, and the offset at which that piece ends.
+func (l *Log) run(places []place, limit, maxBytes int) (count int, end int64) {
+	from := places[0]
+	for count < limit && places[count].Segment == from.Segment {
+		next := l.segment(from.Segment).end
+		if count+1 < len(places) && places[count+1].Segment == from.Segment {
+			next = int64(places[count+1].Offset)
+		}
+		if count > 0 && next-int64(from.Offset) > int64(maxBytes) {
+			break
+		}
+		count, end = count+1, next
+	}
+	return count, end
+}
+
+func (l *Log) segment(number uint32) *segment { return l.segments[number-l.segments[0].number] }
+
+// Len returns the number of entries.
+func (l *Log) Len() int { return len(l.places) }
+
+// Bytes returns the size of the log's files.
+func (l *Log) Bytes() (bytes int64) {
+	for _, s := range l.segments {
+		bytes += s.end
+	}
+	return bytes
+}
+
+// Boundary returns the highest index up to limit through which trimming frees whole files, or 0 if none would be.
+func (l *Log) Boundary(limit uint64) uint64 {
+	base := l.state.Raft.Base.Index
+	if limit <= base {
+		return 0
+	}
+	kept := l.tail().number
+	if i := limit - base; i < uint64(len(l.places)) {
+		kept = l.places[i].Segment
+	}
+	count, _ := slices.BinarySearchFunc(l.places, kept, func(p place, number uint32) int {
+		return cmp.Compare(p.Segment, number)
+	})
+	if count == 0 {
+		return 0
+	}
+	return base + uint64(count)
+}
+
+// Close closes the files. Everything that Save was given is durable already.
+func (l *Log) Close() error {
+	err := l.stateFile.Close()
+	for _, s := range l.segments {
+		err = errors.Join(err, s.file.Close())
+	}
+	return err
+}
