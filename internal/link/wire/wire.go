@@ -14,13 +14,13 @@ import (
 
 // The calls. A change of encoding needs a new name.
 const (
-	Correct  = "replica.correct"  // AppendView and a batch → nothing
-	Settle   = "replica.settle"   // SettleRequest → nothing
-	Hello    = "replica.hello2"   // Greeting → Greeting
-	Digests  = "replica.digests"  // DigestsRequest → AppendCells
-	Read     = "replica.read"     // ReadRequest → Page
-	Peek     = "replica.peek"     // PeekRequest → quorum.Vote
-	Override = "replica.override" // nothing → OverrideReply
+	Peek     = "shard.peek"     // PeekRequest → PeekReply
+	Override = "shard.override" // nothing → OverrideReply
+
+	// Only a shard's replicas make these calls, so package replica has their encodings.
+	Raft     = "shard.raft"     // a request of package raft → its reply
+	Ping     = "shard.ping"     // nothing → nothing, from a leader whose disk works
+	Snapshot = "shard.snapshot" // a range of a snapshot of the store → its bytes
 )
 
 // A Network carries calls between nodes. Calls may be lost, delayed or reordered.

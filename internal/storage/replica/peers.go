@@ -1,175 +1,220 @@
 package replica
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
-	"sync"
+	"errors"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/digest"
-	"kestrelgrid.example/sluice/internal/model/quorum"
-	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/replica/reconcile"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
 
-// greetTimeout is how long a peer that says nothing holds up a round of greetings.
-const greetTimeout = 2 * time.Second
+const (
+	// greetEvery is how often two replicas that have nothing to say exchange statuses.
+	// It is the only timer of an idle replica, and thousands of them may share a machine.
+	greetEvery = 10 * time.Second
+	// A call to a peer gets callTimeout, and the time that its entries take at slowestLink bytes a second.
+	callTimeout = 2 * time.Second
+	slowestLink = 512 << 10
+	// The pause before a request is repeated in vain doubles between these.
+	minPause, maxPause = 10 * time.Millisecond, 2 * time.Second
+)
 
-// greetings holds what each peer answered in one round, or nil.
-type greetings [quorum.Size]*wire.Greeting
+// A contact is the state of the calls to one peer. It decides when things are tried, never whether they are safe.
+type contact struct {
+	// calling says that a call is in flight. It is the latest request, and began at called.
+	calling bool
+	latest  request
+	called  time.Time
+	// The latest request is not repeated before notBefore.
+	notBefore time.Time
+	pause     time.Duration
 
-// handlePeers registers the calls that the other two replicas make. They are
-// answered during catch-up too, or a whole shard could never restart.
-func (r *Replica) handlePeers() {
-	wire.HandleJSON(r.cfg.Network, wire.Hello, r.hello)
-	serve(r, wire.Digests, func(req wire.DigestsRequest) (wire.Pin, int) { return req.Pin, 0 },
-		func(ctx context.Context, local reconcile.Local, req wire.DigestsRequest) ([]byte, error) {
-			cells, err := local.Cells(ctx, req)
-			return wire.AppendCells(nil, cells), err
-		})
-	serve(r, wire.Read, func(req wire.ReadRequest) (wire.Pin, int) { return req.Pin, req.Bytes },
-		func(ctx context.Context, local reconcile.Local, req wire.ReadRequest) ([]byte, error) {
-			page, err := local.Read(ctx, req)
-			return page.Encode(), err
-		})
+	// heard is when its last message came, with notes. answered is when the last call that it answered began.
+	heard, answered time.Time
+	notes           notes
+	// failures counts the calls that have failed since then. The first began at failingSince, and the last gave err.
+	failures     int
+	failingSince time.Time
+	err          error
+	greeted      time.Time
 }
 
-// serve registers a call that reads the store for a peer. terms returns a request's
-// pin, and the size of the answer that it asks for.
-func serve[Request any](r *Replica, method string, terms func(Request) (wire.Pin, int), read func(context.Context, reconcile.Local, Request) ([]byte, error)) {
-	r.cfg.Network.Handle(method, func(ctx context.Context, from *topology.Node, encoded []byte) ([]byte, error) {
-		var req Request
-		if err := json.Unmarshal(encoded, &req); err != nil {
-			return nil, fault.New(fault.BadRequest, "%s: %v", method, err)
-		}
-		pin, size := terms(req)
-		if size < 0 || size > reconcile.MaxPageBytes {
-			return nil, fault.New(fault.BadRequest, "%s asks for %d bytes; the limit is %d", from.Name, size, reconcile.MaxPageBytes)
-		}
-		memory, err := r.cfg.Ledger.Await(ctx, flow.Background, reconcile.ServeBytes(size))
-		if err != nil {
-			return nil, err
-		}
-		defer memory.Release()
+// A request is what makes two requests the same one again.
+type request struct {
+	kind raft.Kind
+	term uint64
+}
 
-		s := r.standing.Load()
-		if err := s.fits(pin); err != nil {
-			return nil, err
+// greet asks for a greeting with each peer that has been silent. An idle replica also tries its own disk then,
+// so that it falls silent if that hangs, and is fenced before a peer needs it.
+func (s *session) greet() {
+	for _, peer := range raft.Peers(s.self) {
+		c := &s.contacts[peer]
+		// The replica with the higher number waits a little longer, so that a pair seldom greets twice.
+		wait := greetEvery
+		if s.self > peer {
+			wait += greetEvery / 10
 		}
-		answer, err := read(ctx, reconcile.Local{Store: s.disk.Store}, req)
-		if err != nil {
-			return nil, s.disk.check(err)
+		if s.due(c.heard.Add(wait)) && s.due(c.greeted.Add(wait)) {
+			c.greeted = s.now
+			s.node.Greet(peer)
 		}
-		return answer, r.standing.Load().fits(pin)
+	}
+	if s.due(s.readiness.probed.Add(greetEvery)) {
+		s.probeDisk(false)
+	}
+}
+
+func (s *session) probeDisk(sync bool) {
+	s.readiness.probed = s.now
+	if s.log.Full() {
+		s.log.Reserve(0)
+	}
+	if err := s.log.Probe(sync); err != nil {
+		s.end(err)
+	}
+}
+
+// callPeers sends each peer its next request.
+func (s *session) callPeers() {
+	for _, peer := range raft.Peers(s.self) {
+		c := &s.contacts[peer]
+		if c.calling {
+			continue
+		}
+		m, ok := s.node.Request(peer)
+		if !ok {
+			continue
+		}
+		if (request{m.Kind, m.Term}) != c.latest {
+			c.latest, c.notBefore = request{m.Kind, m.Term}, time.Time{}
+		}
+		if !s.due(c.notBefore) {
+			continue
+		}
+		c.calling, c.called = true, s.now
+		encoded := s.seal(m, false)
+		bytes := len(encoded)
+		if m.Kind == raft.Fetch {
+			bytes = s.cfg.limits.batchBytes
+		}
+		s.workers.Go(func() { s.call(peer, encoded, callTimeout+time.Duration(bytes)*time.Second/slowestLink) })
+	}
+}
+
+// seal encodes a message, with its entries and this replica's notes.
+func (s *session) seal(m raft.Message, isReply bool) []byte {
+	if m.WantsEntries(isReply) {
+		m.Entries = s.read(m.Prev.Index+1, m.Last.Index)
+	}
+	e := envelope{m, notes{
+		due: s.dueCutoff(), unfit: s.isUnfit(), leaving: s.isLeaving(), absent: s.leaving.absent,
+	}}
+	return e.encode()
+}
+
+// read returns a batch of the entries from first to last, or none if the first cannot be read.
+func (s *session) read(first, last uint64) []raft.Entry {
+	entries, err := s.log.Entries(first, last, s.cfg.limits.batchBytes)
+	damage, damaged := errors.AsType[*wal.DamageError](err)
+	switch {
+	case damaged && damage.Index <= s.node.Status().Commit.Index:
+		if damage.Index != s.trimming.damaged {
+			s.noteDamage(err)
+			s.wakeLoop()
+		}
+		s.trimming.damaged = damage.Index
+	case err != nil:
+		s.end(err)
+	}
+	return entries
+}
+
+func (s *session) call(peer int, request []byte, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	var reply envelope
+	encoded, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Raft, request)
+	if err == nil {
+		reply, err = parseEnvelope(peer, encoded)
+	}
+	_ = s.post(s.ctx, func() { s.endCall(peer, reply, err) }) // fails only if the session has ended
+}
+
+func (s *session) endCall(peer int, reply envelope, err error) {
+	c := &s.contacts[peer]
+	c.calling = false
+	progress := false
+	switch {
+	case err == nil:
+		c.answered = c.called
+		s.hear(&reply)
+		progress = s.node.Step(reply.Message)
+	case !fault.Is(err, fault.MemoryBudget): // such a peer is only busy
+		s.miss(peer, c.called, err)
+	}
+	if progress {
+		c.pause = 0
+		return
+	}
+	c.pause = min(max(2*c.pause, minPause), maxPause)
+	c.notBefore = c.called.Add(c.pause)
+}
+
+// miss notes that a call which began at the given time has failed.
+func (s *session) miss(peer int, began time.Time, err error) {
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errors.New("no answer")
+	}
+	c := &s.contacts[peer]
+	if c.failures == 0 {
+		c.failingSince = began
+	}
+	c.failures++
+	c.err = err
+	s.node.Unreachable(peer)
+}
+
+// hear takes in a peer's notes, and leaves in its message only entries for which the disk has room.
+func (s *session) hear(e *envelope) {
+	c := &s.contacts[e.From]
+	before, reachable := s.node.Peer(e.From)
+	if !reachable || before.Incarnation != e.Incarnation || before.Role != e.Role || before.Lost != e.Lost ||
+		before.Vouches != e.Vouches || c.notes != e.notes {
+		c.pause, c.notBefore = 0, time.Time{} // what was in vain may not be any more
+	}
+	c.heard, c.notes, c.failures = s.now, e.notes, 0
+
+	commandBytes, bytes := 0, 0
+	for _, entry := range e.Entries {
+		commandBytes += len(entry.Data)
+		bytes += wal.RecordBytes(entry)
+	}
+	if bytes > 0 && !s.log.Reserve(bytes) && commandBytes > 0 {
+		e.Entries = nil
+	}
+	if e.Kind == raft.Fetch && len(e.Entries) > 0 {
+		s.fetchedBytes.Add(int64(bytes))
+	}
+}
+
+func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]byte, error) {
+	e, err := parseEnvelope(from, request)
+	if err != nil {
+		return nil, err
+	}
+	return ask(ctx, s, func() func() []byte {
+		if e.leaving && e.Kind == raft.Hello {
+			s.probeDisk(true) // the peer will need this disk to recover, so it must not take a hung one for present
+		}
+		s.hear(&e)
+		reply := s.node.Answer(e.Message)
+		return func() []byte { return s.seal(reply, true) }
 	})
 }
 
-func (s *standing) fits(pin wire.Pin) error {
-	if pin.Session != s.session || pin.View != nil && (*pin.View != s.View || !s.voting()) {
-		return fault.New(fault.Unavailable, "a replica has restarted since the copy began")
-	}
-	if s.disk.Horizon() > pin.Horizon {
-		return fault.New(fault.Unavailable, "retention has deleted a day since the copy began")
-	}
-	return s.disk.damage()
-}
-
-func (r *Replica) hello(from *topology.Node, g wire.Greeting) (wire.Greeting, error) {
-	if from.Role != topology.Storage || from.Shard != r.cfg.Self.Shard || from.Replica == r.self {
-		return wire.Greeting{}, fault.New(fault.BadRequest, "%s is not a peer of %s", from.Name, r.cfg.Self.Name)
-	}
-	before := r.standing.Load()
-	s, err := r.learn(g.State)
-	if err != nil {
-		return wire.Greeting{}, err
-	}
-	r.advanceCutoff(from.Replica, &g)
-	if news := r.contacts.hear(from.Replica, &g, time.Now()); news || s.View != before.View {
-		r.rouse()
-	}
-	return r.greeting(s)
-}
-
-func (r *Replica) greeting(s *standing) (wire.Greeting, error) {
-	g := wire.Greeting{Session: s.session, State: s.State, Voting: s.voting(), Away: r.contacts.away(time.Now())}
-	g.Due = r.dueCutoff()
-	days, err := s.disk.Digests(series.MinTime, series.MaxTime, digest.Day)
-	for _, day := range days {
-		g.Digest.Add(day.Digest)
-	}
-	g.Horizon = s.disk.Horizon() // after the digests, so that it accounts for any day that they lack
-	return g, s.disk.check(err)
-}
-
-// greet exchanges views with the given peers. It fails only if this replica's disk does.
-func (r *Replica) greet(ctx context.Context, peers ...int) (answers greetings, _ error) {
-	own, err := r.greeting(r.standing.Load())
-	if err != nil {
-		return answers, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
-	defer cancel()
-	var calls sync.WaitGroup
-	for _, peer := range peers {
-		calls.Go(func() {
-			g, err := wire.CallJSON[wire.Greeting](ctx, r.cfg.Network, r.nodes[peer], wire.Hello, own)
-			if err != nil {
-				r.contacts.miss(peer, err)
-				return
-			}
-			answers[peer] = &g
-			r.contacts.hear(peer, &g, time.Now())
-		})
-	}
-	calls.Wait()
-	var known quorum.State
-	for peer, g := range answers {
-		if g != nil {
-			r.advanceCutoff(peer, g)
-			known.View, known.Joined = known.View.Join(g.State.View), known.Joined.Join(g.State.Joined)
-		}
-	}
-	_, err = r.learn(known)
-	return answers, err
-}
-
-// reconcile runs job against the given peers, as they were when they answered. All
-// that it relied on in d is then durable.
-func (r *Replica) reconcile(ctx context.Context, d *disk, job *reconcile.Job, peers []int, answers greetings, view *quorum.View) (disputed int64, _ error) {
-	job.Self, job.Store, job.Horizon = r.self, d.Store, d.Horizon()
-	job.Size, job.Progress = reconcile.SizeFor(r.cfg.Ledger.Limit(flow.Background)), &r.progress
-	job.PageBytes = cmp.Or(r.cfg.pageBytes, job.PageBytes)
-	empty := true
-	for _, peer := range peers {
-		g := answers[peer]
-		job.Horizon, empty = max(job.Horizon, g.Horizon), empty && g.Digest.Count == 0
-	}
-	for _, peer := range peers {
-		pin := wire.Pin{Session: answers[peer].Session, Horizon: job.Horizon, View: view}
-		job.Sources[peer] = reconcile.Remote{Network: r.cfg.Network, Node: r.nodes[peer], Pin: pin}
-	}
-	// What the peers have let expire cannot be copied, and must not pass for absent.
-	if err := r.moveCutoff(d, job.Horizon, r.names(peers)); err != nil {
-		return 0, err
-	}
-	if empty {
-		return 0, nil
-	}
-	wait, cancel := context.WithTimeout(ctx, heartbeat)
-	defer cancel()
-	memory, err := r.cfg.Ledger.Await(wait, flow.Background, job.Bytes())
-	if err != nil {
-		return 0, err
-	}
-	defer memory.Release()
-	if disputed, err = job.Run(ctx); err == nil {
-		// What the store was found to hold may be a write whose fsync is still pending.
-		err = d.Sync(ctx)
-	}
-	return disputed, d.check(err)
-}
+// isAway reports whether the last call to a peer has failed.
+func (s *session) isAway(peer int) bool { return s.contacts[peer].failures > 0 }

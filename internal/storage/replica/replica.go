@@ -1,11 +1,15 @@
-// Package replica runs one storage node's part in its shard: it votes on writes,
-// catches up after every start, fences a dead peer and repairs what it has missed.
-// The rules are in package quorum, and docs/guarantees.md argues for them.
+// Package replica runs one storage node's part in its shard: it keeps the shard's log with its two
+// peers, and applies it to the store. docs/guarantees.md says what that promises, and why.
+//
+// Package raft decides, package wal keeps the log on disk, and this package joins them to the store,
+// the network and the clock. The clock only decides when things are tried, retention aside.
 package replica
 
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -13,16 +17,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/quorum"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/replica/reconcile"
-	storedisk "kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
-
-// DefaultRepairInterval is how often replicas compare what they hold.
-const DefaultRepairInterval = 10 * time.Second
 
 // Config is what a Replica needs.
 type Config struct {
@@ -31,124 +31,139 @@ type Config struct {
 	Network  wire.Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
-	// StoreBytes is the store's own memory, which is not on the ledger.
-	StoreBytes int64
-	// RepairInterval is the time between rounds of background repair. Zero holds
-	// repair off, as Topology.HoldRepair does; catch-up and fencing still run.
-	RepairInterval time.Duration
+	// Memory is for the store and the log. It is not on the ledger.
+	Memory int64
 
-	// A simulation sets these. By default they are the real disk, real randomness,
-	// and a page that suits the ledger.
-	fs        vfs.FS
-	random    func() uint64
-	pageBytes int
-	// clockError is added to the time of day.
-	clockError time.Duration
+	// A simulation sets these. By default they are the real disk, clock and randomness, and limits that suit Memory.
+	fs     vfs.FS
+	now    func() time.Time
+	random func() uint64
+	limits limits
 }
+
+// limits bound what the log takes.
+type limits struct {
+	// batchBytes bounds a round, a message to a peer, and what is applied at once. One entry may be larger.
+	batchBytes int
+	// entries bounds the entries in the log, each of which costs a few bytes of memory.
+	entries int
+	// spareBytes of log may always be kept for a peer that is behind.
+	spareBytes   int64
+	segmentBytes int64
+}
+
+// logShare is the part of Config.Memory that is left to the log: a few batches, and the places of its entries.
+const logShare = 8
+
+func limitsFor(memory int64) limits {
+	share := memory / logShare
+	return limits{batchBytes: int(min(share/8, 2<<20)), entries: int(share / 64), spareBytes: 64 << 20}
+}
+
+// remountPause is the time between attempts to open a disk that has failed.
+const remountPause = 2 * time.Second
 
 // A Replica is one copy of one shard.
 type Replica struct {
 	cfg   Config
 	self  int
-	nodes [quorum.Size]*topology.Node
+	nodes [raft.Size]*topology.Node
 
-	// mu is held to change the standing, and to do what is safe only while it stays.
-	mu       storedisk.Gate
-	standing atomic.Pointer[standing]
+	// session is the latest one. It may have ended.
+	session atomic.Pointer[session]
+	counters
 
-	contacts contacts
-	progress reconcile.Progress
-	report   report
-	// override is the wait that an operator has overridden, if any.
-	override atomic.Pointer[blocked]
-
-	wake chan struct{}
 	stop context.CancelFunc
-	done chan struct{}
+	done chan error
 }
 
 // Open opens the node's disk and registers its calls. The replica then catches
 // up in the background. An empty or absent disk is refilled from the peers.
 func Open(cfg Config) (*Replica, error) {
 	cfg.fs = cmp.Or(cfg.fs, vfs.Default)
+	cfg.limits = cmp.Or(cfg.limits, limitsFor(cfg.Memory))
+	if cfg.now == nil {
+		cfg.now = time.Now
+	}
 	if cfg.random == nil {
 		cfg.random = rand.Uint64
 	}
-	if cfg.Topology.HoldRepair {
-		cfg.RepairInterval = 0
-	}
 	r := &Replica{
-		cfg: cfg, self: cfg.Self.Replica, nodes: cfg.Topology.Replicas(cfg.Self.Shard),
-		mu: storedisk.NewGate(), wake: make(chan struct{}, 1), done: make(chan struct{}),
+		cfg: cfg, self: cfg.Self.Replica, nodes: cfg.Topology.Replicas(cfg.Self.Shard), done: make(chan error, 1),
 	}
-	r.contacts.reset(time.Now())
-	if err := r.mount(); err != nil {
-		return nil, err
-	}
-	r.handleVotes()
-	r.handlePeers()
-
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
-	go r.run(ctx)
+	if err := r.mount(ctx); err != nil {
+		stop()
+		return nil, fmt.Errorf("%s: %w", cfg.Self.DataDir, err)
+	}
+	r.handlePeer(wire.Raft, (*session).answerPeer)
+	r.handlePeer(wire.Ping, (*session).answerPing)
+	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
+	cfg.Network.Handle(wire.Write, r.write)
+	wire.HandleJSON(cfg.Network, wire.Peek, r.peek)
+	wire.HandleJSON(cfg.Network, wire.Override, r.override)
+	go func() { r.done <- r.run(ctx) }()
 	return r, nil
 }
 
-// Ready reports whether the replica has caught up, and so answers reads.
-func (r *Replica) Ready() bool { return r.standing.Load().readable() }
-
-// Close stops the replica and closes its disk. Running scans fail.
-func (r *Replica) Close() error {
-	r.stop()
-	<-r.done
-	// Voting must have ended before the disk says that it has every vote.
-	s, err := r.update(func(s *standing) error {
-		s.phase = recovering
-		return nil
+// handlePeer registers a call that only the other two replicas may make.
+func (r *Replica) handlePeer(method string, h func(*session, context.Context, int, []byte) ([]byte, error)) {
+	r.cfg.Network.Handle(method, func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
+		if from.Role != topology.Storage || from.Shard != r.cfg.Self.Shard || from.Replica == r.self {
+			return nil, fault.New(fault.BadRequest, "%s is not a peer of %s", from.Name, r.cfg.Self.Name)
+		}
+		return h(r.session.Load(), ctx, from.Replica, request)
 	})
-	if err != nil {
-		return err
-	}
-	if _, err := r.update(func(s *standing) error {
-		s.Clean = s.memory() == quorum.All
-		return nil
-	}); err != nil {
-		r.cfg.Log.Warn("the next start will take this stop for a crash", "error", err)
-	}
-	return s.disk.close()
 }
 
-// run is the replica's one goroutine. It sleeps between steps until the time that
-// the step asked for, or until something happens.
-func (r *Replica) run(ctx context.Context) {
-	defer close(r.done)
-	var w watch
-	for pause := minRetry; ctx.Err() == nil; {
-		var sleep time.Duration
-		if r.standing.Load().voting() {
-			sleep, pause = r.watch(ctx, &w), minRetry
-		} else if err := r.recover(ctx); err != nil {
-			if ctx.Err() == nil && r.report.wait(err) {
-				r.cfg.Log.Info("not caught up", "reason", err)
+// run runs one session after another. After a disk error nobody knows what is on the disk,
+// so the replica reads it again and recovers, exactly as after a crash.
+func (r *Replica) run(ctx context.Context) error {
+	for {
+		s := r.session.Load()
+		cause := s.run()
+		closeErr := s.close()
+		if ctx.Err() != nil {
+			return closeErr
+		}
+		r.cfg.Log.Error("the replica starts again from its disk", "error", errors.Join(cause, closeErr))
+		pause := remountPause
+		if errors.Is(cause, errDiverged) {
+			pause = 0
+		}
+		for ; ; pause = remountPause {
+			if !sleep(ctx, pause) {
+				return nil
 			}
-			sleep, pause = pause, min(2*pause, maxRetry)
-		} else {
-			w, sleep = watch{}, min(heartbeat, cmp.Or(r.cfg.RepairInterval, heartbeat))
+			err := r.remount(ctx, cause)
+			if err == nil {
+				break
+			}
+			r.cfg.Log.Error("the disk cannot be opened", "error", err)
 		}
-		timer := time.NewTimer(sleep)
-		select {
-		case <-timer.C:
-		case <-r.wake:
-		case <-ctx.Done():
-		}
-		timer.Stop()
 	}
 }
 
-// rouse makes run take its next step now.
-func (r *Replica) rouse() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
+// Close stops the replica and closes its disk. Running scans fail. Call Leave first, so that no write waits.
+func (r *Replica) Close() error {
+	r.session.Load().flushForClose()
+	r.stop()
+	return <-r.done
+}
+
+func (r *Replica) name(replica int) string {
+	if replica == raft.None {
+		return ""
 	}
+	return r.nodes[replica].Name
+}
+
+// sleep waits for d, and reports whether ctx is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
 }

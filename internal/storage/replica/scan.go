@@ -1,37 +1,75 @@
 package replica
 
 import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
-// Scan reads the written series. It fails with fault.Unavailable unless the
-// replica is ready. Of the replicas that are, at most one lacks any saved write.
-func (r *Replica) Scan(req stream.Request, filter selector.Filter) (stream.Source, error) {
-	s := r.standing.Load()
-	if !s.readable() {
-		return nil, r.notReady()
+// barrierTimeout is how long a scan waits for the store to catch up with the log.
+const barrierTimeout = 500 * time.Millisecond
+
+// Scan reads the written series, once the store has applied every entry that this replica knows to be committed.
+// Two replicas know that of each write before it is confirmed, so any two scans have it between them.
+// Scan fails with fault.Unavailable while the replica catches up.
+func (r *Replica) Scan(req stream.Request, filter selector.Filter) (store.Scan, error) {
+	s := r.session.Load()
+	v := s.view.Load()
+	if !v.readable || s.ctx.Err() != nil {
+		return nil, s.notReady()
 	}
-	source, err := s.disk.Scan(req, filter)
+	var minEdit uint64
+	var source *store.Store
+	current := func() bool {
+		source = s.store.Load()
+		return source.Applied() >= v.Commit.Index && source.LastEdit() >= minEdit
+	}
+	if !current() {
+		ctx, cancel := context.WithTimeout(s.ctx, barrierTimeout)
+		defer cancel()
+		if minEdit > v.Commit.Index {
+			s.askPeers(ctx)
+		}
+		if err := s.await(ctx, current); err != nil {
+			return nil, fault.New(fault.Unavailable, "the store is behind the log")
+		}
+	}
+	opened, err := source.Scan(req, filter)
 	if err != nil {
-		return nil, s.disk.check(err)
+		return nil, unavailable(err)
 	}
-	return scan{source, s.disk}, nil
+	return scan{opened}, nil
 }
 
-// A scan ends as soon as its disk is found damaged, by it or by anyone.
-type scan struct {
-	stream.Source
-	disk *disk
+// askPeers greets both peers, and so fetches whatever they know to be committed.
+func (s *session) askPeers(ctx context.Context) {
+	_ = s.post(ctx, func() { // the caller notices if nothing comes of it
+		for _, peer := range raft.Peers(s.self) {
+			s.node.Greet(peer)
+		}
+	})
 }
+
+type scan struct{ store.Scan }
 
 func (s scan) Next() (stream.Record, error) {
-	if err := s.disk.damage(); err != nil {
-		return nil, err
-	}
-	record, err := s.Source.Next()
+	record, err := s.Scan.Next()
 	if err != nil {
-		return nil, s.disk.check(err)
+		return nil, unavailable(err)
 	}
 	return record, nil
+}
+
+// unavailable turns the store's failures into those on which a caller tries another replica.
+func unavailable(err error) error {
+	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrFull) {
+		return fault.New(fault.Unavailable, "%v", err)
+	}
+	return err
 }

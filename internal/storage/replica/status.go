@@ -3,133 +3,139 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"sync"
+	"strings"
 	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 // Status describes a replica for an operator.
 type Status struct {
-	// Ready says that it answers reads, and Voting that it takes writes.
+	// Ready says that it has caught up and answers reads, and Voting that it counts for writes.
 	Ready  bool `json:"ready"`
 	Voting bool `json:"voting"`
 	// Waiting says what keeps it from either, or how far its catch-up is.
 	Waiting string `json:"waiting,omitempty"`
 	// Blocked says that the wait ends only when a peer returns, or by an override.
-	Blocked     bool `json:"blocked,omitempty"`
-	Incarnation int  `json:"incarnation"`
-	// Fenced names a peer whose votes do not count. Covering says that this replica
-	// holds every saved write, so that the third may restart without the fenced one.
-	Fenced   string `json:"fenced,omitempty"`
-	Covering bool   `json:"covering,omitempty"`
-	// CopiedSamples counts what catch-up and repair have stored since the start.
-	CopiedSamples int64 `json:"copied_samples"`
-	DiskBytes     int64 `json:"disk_bytes"`
-	// Series counts the stored ones. If there are any, no sample is older than OldestSample.
-	Series       int64 `json:"series"`
-	OldestSample int64 `json:"oldest_sample"`
-	// Cutoff is that of retention, or 0 if there is none. Both times are in Unix milliseconds.
-	Cutoff int64 `json:"cutoff"`
+	Blocked bool `json:"blocked,omitempty"`
+	// Leader names the replica that leads in Term, if one is known.
+	Leader string `json:"leader,omitempty"`
+	Term   uint64 `json:"term"`
+	// Applied is the index of the last entry that the store has applied.
+	Applied uint64 `json:"applied"`
+	// Fenced names a peer without which the third replica may restart.
+	Fenced string `json:"fenced,omitempty"`
+
+	Series int64 `json:"series"`
+	// OldestSample and Cutoff are Unix milliseconds, or 0 if there is none.
+	OldestSample int64 `json:"oldest_sample,omitempty"`
+	Cutoff       int64 `json:"cutoff,omitempty"`
+	DiskBytes    int64 `json:"disk_bytes"`
+	FreeBytes    int64 `json:"free_bytes"`
+}
+
+// counters outlast sessions.
+type counters struct {
+	damages, fetchedBytes atomic.Int64
+	refilling             atomic.Pointer[refillProgress]
+}
+
+// Ready reports whether the replica has caught up, and has a disk that works.
+func (r *Replica) Ready() bool {
+	s := r.session.Load()
+	v := s.view.Load()
+	behind := s.applier.failure.Load() != nil && s.store.Load().Applied() < v.Commit.Index
+	return v.caughtUp && s.ctx.Err() == nil && !s.isStalled() && r.refilling.Load() == nil && !behind
 }
 
 // Status returns the replica's state now.
 func (r *Replica) Status() Status {
-	s := r.standing.Load()
-	stats := s.disk.Stats()
+	s := r.session.Load()
+	v, source := s.view.Load(), s.store.Load()
+	stats := source.Stats()
 	status := Status{
-		Ready: s.readable(), Voting: s.voting(), Waiting: r.waiting(),
-		Incarnation: s.View[r.self].Count(), Covering: s.Covering(),
-		CopiedSamples: r.copied(), DiskBytes: stats.DiskBytes, Series: stats.Series, OldestSample: stats.MinTime,
+		Ready: r.Ready(), Waiting: s.waiting(), Blocked: v.blocked,
+		Leader: r.name(v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v.Vouches),
+		Series: stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 	}
-	if cutoff := s.disk.Horizon(); cutoff > series.MinTime {
-		status.Cutoff, status.OldestSample = cutoff, max(status.OldestSample, cutoff)
+	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
+	if cutoff := source.Cutoff(); cutoff != series.MinTime {
+		status.Cutoff = cutoff
 	}
-	_, status.Blocked = r.report.blocked()
-	for _, peer := range quorum.Peers(r.self) {
-		if s.View[peer].Fenced() {
-			status.Fenced = r.nodes[peer].Name
-		}
+	if stats.MinTime <= series.MaxTime {
+		status.OldestSample = max(stats.MinTime, source.Cutoff())
 	}
-	if n := r.report.uncovered.Load(); n > 0 && status.Voting && status.Fenced != "" && !status.Covering {
-		status.Waiting = fmt.Sprintf("differs from its partner on %d samples that only %s can decide; see `sluice settle`", n, status.Fenced)
+	if usage, err := r.cfg.fs.GetDiskUsage(r.cfg.Self.DataDir); err == nil {
+		status.FreeBytes = int64(usage.AvailBytes)
 	}
 	return status
 }
 
-func (r *Replica) copied() int64 { return r.progress.Added.Load() + r.progress.Replaced.Load() }
+// notReady is the answer of a replica that is asked for what it may not give.
+func (s *session) notReady() error {
+	return fault.New(fault.Unavailable, "not caught up: %s", s.waiting())
+}
 
-// waiting takes no lock but the report's, so that any handler may call it.
-func (r *Replica) waiting() string {
-	s := r.standing.Load()
-	switch damage := s.disk.damage(); {
-	case damage != nil:
-		return damage.Error()
-	case !s.voting():
-		return r.report.describe(r.progress.Added.Load())
-	case r.report.full.Load():
-		return "the disk is full; it takes no writes until there is room"
+// waiting says what keeps the replica from reading or writing, if anything.
+func (s *session) waiting() string {
+	v, refill, failure := s.view.Load(), s.refilling.Load(), s.applier.failure.Load()
+	switch {
+	case s.ctx.Err() != nil:
+		return s.ended().Error()
+	case s.isStalled():
+		return "a write to its disk has not finished"
+	case refill != nil:
+		done, size := humanize.IBytes(uint64(refill.done)), humanize.IBytes(uint64(refill.size))
+		return fmt.Sprintf("copying from %s: %s of %s", s.name(refill.peer), done, size)
+	case v.blocked:
+		return s.explain(v)
+	case v.full:
+		return "the disk is full; it takes no samples until there is room"
+	case failure != nil:
+		return (*failure).Error()
+	case v.obstacle == raft.PeerAway:
+		return "greeting its peers"
+	case v.Role == raft.Recovering:
+		return fmt.Sprintf("fetching the log, at entry %d", v.Last.Index)
+	case !v.readable:
+		return "waits for a leader to decide the end of the log"
+	case v.excluded == s.self:
+		return "fenced; waits for its peers to lift that"
+	case !v.caughtUp:
+		return fmt.Sprintf("applying the log, at entry %d of %d", s.store.Load().Applied(), v.Commit.Index)
 	default:
 		return ""
 	}
 }
 
-// A report is what a replica keeps only for its Status and its metrics.
-type report struct {
-	damages   atomic.Int64
-	uncovered atomic.Int64
-	full      atomic.Bool
-
-	mu  sync.Mutex
-	err error // why the last attempt to recover failed
-	// During a copy: the peers, the count of added samples before it, and about how many will follow.
-	from            string
-	before, missing int64
-}
-
-func (p *report) noteWrite(err error) {
-	if full := errors.Is(err, store.ErrFull); full || err == nil {
-		p.full.Store(full)
+// explain says why a replica is blocked.
+func (r *Replica) explain(v *view) string {
+	var away, lost []string
+	for replica, node := range r.nodes {
+		if err := v.away[replica]; err != nil {
+			away = append(away, fmt.Sprintf("%s (%s)", node.Name, fault.From(err).Message))
+		}
+		if v.lost[replica] {
+			lost = append(lost, node.Name)
+		}
 	}
-}
-
-// wait records how an attempt ended, and reports whether that is new.
-func (p *report) wait(err error) (changed bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	changed = fmt.Sprint(err) != fmt.Sprint(p.err)
-	p.err, p.from = err, ""
-	return changed
-}
-
-func (p *report) copying(from string, before, missing int64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.err, p.from, p.before, p.missing = nil, from, before, missing
-}
-
-func (p *report) blocked() (blocked, bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return errors.AsType[blocked](p.err)
-}
-
-func (p *report) describe(added int64) string {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	switch {
-	case p.err != nil:
-		return p.err.Error()
-	case p.from != "":
-		done := added - p.before
-		return fmt.Sprintf("copying from %s: %s of about %s samples", p.from, humanize.Comma(done), humanize.Comma(max(done, p.missing)))
+	absent := strings.Join(away, " and ")
+	switch v.obstacle {
+	case raft.TwoLost:
+		return strings.Join(lost, " and ") +
+			" have empty or old disks, so saved writes may be lost; restore one, or see `sluice override`"
+	case raft.FencerAway:
+		return fmt.Sprintf("%s is fenced, so writes wait for %s; if that is gone for good, see `sluice override`",
+			r.name(v.excluded), absent)
 	default:
-		return "greeting its peers"
+		return "waits for " + absent +
+			", which may hold the only copy of a saved write; if that is gone for good, see `sluice override`"
 	}
 }
 
@@ -139,7 +145,8 @@ func (r *Replica) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCo
 // Collect implements prometheus.Collector.
 func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	emit := func(name, help string, kind prometheus.ValueType, value int64) {
-		ch <- prometheus.MustNewConstMetric(prometheus.NewDesc("sluice_replica_"+name, help, nil, nil), kind, float64(value))
+		desc := prometheus.NewDesc("sluice_replica_"+name, help, nil, nil)
+		ch <- prometheus.MustNewConstMetric(desc, kind, float64(value))
 	}
 	flag := func(name, help string, set bool) {
 		var value int64
@@ -148,13 +155,21 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 		}
 		emit(name, help, prometheus.GaugeValue, value)
 	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	status := r.Status()
-	flag("voting", "Whether the replica has caught up and takes writes.", status.Voting)
-	flag("blocked", "Whether the replica cannot recover without a peer or an override.", status.Blocked)
+	flag("voting", "Whether the replica has caught up and counts for writes.", status.Voting)
+	flag("leading", "Whether the replica leads its shard.", status.Leader == r.cfg.Self.Name)
+	flag("blocked", "Whether the replica cannot go on without a peer or an override.", status.Blocked)
 	flag("peer_fenced", "Whether a peer of the replica is fenced.", status.Fenced != "")
-	flag("disk_full", "Whether the last write failed for lack of disk space.", r.report.full.Load())
-	emit("disk_bytes", "Size of the store on disk.", prometheus.GaugeValue, status.DiskBytes)
-	emit("copied_samples_total", "Samples stored by catch-up and repair.", prometheus.CounterValue, status.CopiedSamples)
-	emit("fetched_bytes_total", "Bytes of samples read from peers by catch-up and repair.", prometheus.CounterValue, r.progress.Fetched.Load())
-	emit("damaged_disks_total", "Times that corruption was found on disk.", prometheus.CounterValue, r.report.damages.Load())
+	flag("disk_full", "Whether the disk has no room for more samples.", r.session.Load().isFull())
+	emit("term", "The term of the shard's log, which rises at each election and start.", gauge, int64(status.Term))
+	emit("applied_index", "Index of the last entry of the log that the store has applied.", gauge, int64(status.Applied))
+	emit("disk_bytes", "Size of the store and the log on disk.", gauge, status.DiskBytes)
+	emit("fetched_bytes_total", "Bytes that catch-up has fetched from peers.", counter, r.fetchedBytes.Load())
+	emit("damaged_disks_total", "Times that corruption was found on disk.", counter, r.damages.Load())
+}
+
+func (s *session) isFull() bool {
+	failure := s.applier.failure.Load()
+	return s.view.Load().full || failure != nil && errors.Is(*failure, store.ErrFull)
 }

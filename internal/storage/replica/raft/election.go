@@ -26,14 +26,13 @@ func (n *Node) answerPreVote(m Message) bool {
 	switch {
 	case n.role == Recovering || n.role == Leader || m.Term < n.state.Term:
 		return false
-	case m.Last.Less(n.log.last):
-		// The peer misses a leader, and only this replica can be elected.
-		if n.role == Follower {
+	case m.Last.Less(n.log.last), n.role == PreCandidate && m.Last == n.log.last && n.self < m.From:
+		// The peer misses a leader, and this replica is the better one. Of two equals
+		// that ask at once only one goes on, so that they do not split the vote.
+		if n.role != Candidate {
 			n.Campaign()
 		}
 		return false
-	case n.role == PreCandidate && m.Last == n.log.last && n.self < m.From:
-		return false // of two that ask at once, only one goes on, so that they do not split the vote
 	default:
 		if n.role == PreCandidate {
 			n.follow(None)

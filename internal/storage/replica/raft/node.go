@@ -107,6 +107,9 @@ func (n *Node) Status() Status {
 	}
 }
 
+// Base returns the index after which the log begins.
+func (n *Node) Base() uint64 { return n.log.base.Index }
+
 // Leader returns the replica that leads in the current term, or None if none is known.
 func (n *Node) Leader() int { return n.leader }
 

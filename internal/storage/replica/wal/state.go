@@ -36,8 +36,11 @@ type state struct {
 	Hold  Hold
 }
 
-// A Hold says for how long this replica has been running with a retention cutoff in force.
+// A Hold is what a replica remembers in order to delay a large step of the retention cutoff.
 type Hold struct {
+	// Final is the last cutoff that hid no sample.
+	Final int64
+	// For is how long the replica has been running since the step to Cutoff.
 	Cutoff int64
 	For    time.Duration
 }

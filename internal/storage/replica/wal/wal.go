@@ -166,6 +166,20 @@ func (l *Log) Bytes() (bytes int64) {
 	return bytes
 }
 
+// BytesThrough returns about how much of that holds the entries through index.
+func (l *Log) BytesThrough(index uint64) int64 {
+	count := min(index-min(index, l.state.Raft.Base.Index), uint64(len(l.places)))
+	if count == 0 {
+		return 0
+	}
+	last := l.places[count-1]
+	bytes := int64(last.Offset) - int64(l.state.Start.Offset)
+	for _, s := range l.segments[:last.Segment-l.segments[0].number] {
+		bytes += s.end
+	}
+	return bytes
+}
+
 // Boundary returns the highest index up to limit through which trimming frees whole files, or 0 if none would be.
 func (l *Log) Boundary(limit uint64) uint64 {
 	base := l.state.Raft.Base.Index

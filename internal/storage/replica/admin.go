@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// override lets a blocked replica go on with the peers that answer. One that is not blocked ignores it.
+func (r *Replica) override(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
+	s := r.session.Load()
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	return ask(ctx, s, func() func() wire.OverrideReply {
+		reply := wire.OverrideReply{Waiting: s.waiting()}
+		if reply.Taken = s.view.Load().blocked && s.node.Override(); reply.Taken {
+			r.cfg.Log.Warn("an operator overrides the wait; saved writes may be lost",
+				"through", from.Name, "wait", reply.Waiting)
+			s.readiness.overridden = s.node.Status().Role == raft.Recovering
+		}
+		return func() wire.OverrideReply { return reply }
+	})
+}
+
+// isAheadOfOverride reports whether recovery by an override has ended with a log that is shorter than the store.
+// The store would then skip the entries that come to take the place of those that it has applied.
+func (s *session) isAheadOfOverride() bool {
+	if !s.readiness.overridden || s.node.Status().Role == raft.Recovering {
+		return false
+	}
+	s.readiness.overridden = false
+	return s.readiness.appliedAtStart > s.node.Status().Last.Index
+}
+
+// peek returns what the replica holds for one sample.
+func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, error) {
+	if len(req.Key) == 0 || req.Time < series.MinTime || req.Time > series.MaxTime {
+		return wire.PeekReply{}, fault.New(fault.BadRequest, "a sample needs a series and a time in the years 1 to 9999")
+	}
+	after := series.Cursor{Key: req.Key, Time: req.Time - 1}
+	one := stream.Request{Start: req.Time, End: req.Time, After: after, Through: req.Key}
+	source, err := r.Scan(one, selector.Filter{{}})
+	if err != nil {
+		return wire.PeekReply{}, err
+	}
+	defer source.Close()
+	for {
+		switch record, err := source.Next(); {
+		case errors.Is(err, io.EOF):
+			return wire.PeekReply{}, nil
+		case err != nil:
+			return wire.PeekReply{}, err
+		case record.Kind() == stream.Piece:
+			samples, err := new(chunk.Decoder).Decode(record.Chunk())
+			if err != nil {
+				return wire.PeekReply{}, err
+			}
+			return wire.PeekReply{Held: true, Bits: math.Float64bits(samples.Values[0])}, nil
+		}
+	}
+}

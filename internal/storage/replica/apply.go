@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+const (
+	// maxTasks lets the applier go on with a second batch while the loop syncs.
+	maxTasks = 2
+	// applyPause is the time before an entry that could not be applied is tried again.
+	applyPause = time.Second
+	// mendTimeout is how long an entry waits for the damage in its way to be mended, before the store is refilled.
+	mendTimeout = time.Minute
+)
+
+// A task is a batch of committed entries to apply, or else a refill.
+type task struct {
+	entries []raft.Entry
+	// proposals are those of this replica's whose indexes are among the entries.
+	proposals []*proposal
+	// needed is the index that a refill must reach.
+	needed uint64
+}
+
+// applier is the state of the goroutine that changes the store.
+type applier struct {
+	tasks chan task
+	// pending counts the tasks that are not finished.
+	pending atomic.Int32
+	// failure is why the store cannot go on, if it cannot.
+	failure atomic.Pointer[error]
+	// fed is the last index that was handed over. It belongs to the loop.
+	fed uint64
+}
+
+// feedApplier hands over the next committed entries, or a refill if the log cannot supply them.
+func (s *session) feedApplier() {
+	a := &s.applier
+	for a.pending.Load() < maxTasks {
+		idle := a.pending.Load() == 0
+		if idle {
+			a.fed = s.store.Load().Applied() // a refill may have moved it either way
+		}
+		needed := s.node.Needed()
+		if s.trimming.damaged == a.fed+1 {
+			needed = max(needed, s.trimming.damaged)
+		}
+		if needed > a.fed {
+			if idle {
+				a.pending.Add(1)
+				a.tasks <- task{needed: needed}
+			}
+			return
+		}
+		commit := s.node.Status().Commit.Index
+		if a.fed >= commit || a.fed < s.node.Base() {
+			return
+		}
+		entries := s.read(a.fed+1, commit)
+		if len(entries) == 0 {
+			return
+		}
+		a.fed += uint64(len(entries))
+		count := 0
+		for count < len(s.rounds.waiting) && s.rounds.waiting[count].position.Index <= a.fed {
+			count++
+		}
+		a.pending.Add(1)
+		a.tasks <- task{entries: entries, proposals: s.rounds.waiting[:count:count]}
+		s.rounds.waiting = append([]*proposal(nil), s.rounds.waiting[count:]...)
+	}
+}
+
+// applyTasks is the applier's goroutine.
+func (s *session) applyTasks() {
+	for {
+		t, err := receive(s.ctx, s, s.applier.tasks)
+		if err != nil {
+			return
+		}
+		if t.needed > 0 {
+			s.refill(t.needed)
+		}
+		s.applyBatch(t)
+		s.applier.pending.Add(-1)
+		s.changed.fire()
+		s.wakeLoop()
+	}
+}
+
+func (s *session) applyBatch(t task) {
+	for _, e := range t.entries {
+		// After a refill the store may be past the batch, or before it.
+		if e.Index != s.store.Load().Applied()+1 {
+			continue
+		}
+		outcome, ok := s.apply(e)
+		for ok && len(t.proposals) > 0 && t.proposals[0].position.Index <= e.Index {
+			if t.proposals[0].position == e.Position {
+				t.proposals[0].done <- result{outcome: wire.Saved, Result: outcome, cutoff: s.store.Load().Cutoff()}
+			} else {
+				t.proposals[0].done <- result{err: errDeposed}
+			}
+			t.proposals = t.proposals[1:]
+		}
+	}
+	for _, p := range t.proposals {
+		p.done <- result{err: errDeposed}
+	}
+}
+
+// apply applies one entry, however long that takes. It gives up if the session ends, or the store is refilled instead.
+func (s *session) apply(e raft.Entry) (_ store.Result, ok bool) {
+	var failingSince time.Time
+	for {
+		target := s.store.Load()
+		cutoff, purged := target.Cutoff(), target.Purged()
+		outcome, err := target.Apply(s.ctx, e.Index, e.Data)
+		if err == nil {
+			s.applier.failure.Store(nil)
+			s.logRetention(target, cutoff, purged)
+			return outcome, true
+		}
+		if failingSince.IsZero() && s.ctx.Err() == nil {
+			failingSince = time.Now()
+			s.cfg.Log.Error("the store cannot apply an entry, and will try again", "index", e.Index, "error", err)
+		}
+		s.applier.failure.Store(&err)
+		s.wakeLoop()
+		if !sleep(s.ctx, applyPause) {
+			return store.Result{}, false
+		}
+		if errors.Is(err, store.ErrCorrupt) && time.Since(failingSince) > mendTimeout {
+			s.refill(e.Index)
+			return store.Result{}, false
+		}
+	}
+}
+
+// prepareFailed makes the replica unfit to lead until it next applies an entry.
+func (a *applier) prepareFailed(err error) { a.failure.Store(&err) }

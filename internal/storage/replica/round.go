@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
+	"kestrelgrid.example/sluice/internal/storage/store"
+)
+
+// A leader appends commands in rounds: it syncs all that wait, sends them, and starts the next round once
+// a follower has committed them. So a lone write leaves at once, and many share a sync and two messages.
+//
+// A sync that is slow shows a disk that is short of them, perhaps because thousands of logs share it.
+// So while commands keep gathering, the leader rests between rounds for pacePerSync times its last sync.
+const (
+	pacePerSync = 4
+	maxPace     = 250 * time.Millisecond
+)
+
+// A proposal is a command on its way into the log.
+type proposal struct {
+	command []byte
+	// lastEdit is wire.WriteRequest.LastEdit.
+	lastEdit uint64
+	// term, if not 0, is the only one in which the command may be appended.
+	term uint64
+	// frees says that the command may free space, and so may use what a full disk holds back.
+	frees bool
+
+	position raft.Position
+	done     chan result
+}
+
+// A result is what became of a proposal.
+type result struct {
+	outcome wire.Outcome
+	store.Result
+	cutoff int64
+	// err says that the outcome is unknown.
+	err error
+}
+
+var errDeposed = fault.New(fault.Unavailable, "the replica lost the lead while it saved the write")
+
+// A queue holds the proposals that wait for a round.
+type queue struct {
+	mu      sync.Mutex
+	waiting []*proposal
+	bytes   int
+	// wakeAt is the size at which the loop must be woken. It looks at the queue anyway when a round ends.
+	wakeAt int
+}
+
+// rounds is the loop's side of the proposals.
+type rounds struct {
+	// term is that in which this replica last led. No round starts until the store has applied gate:
+	// the leader's first entry, or its latest edit. So the store always knows the log's last edit.
+	term, gate uint64
+	// waiting holds the proposals that are in the log, and not yet with the applier.
+	waiting []*proposal
+	// shared says that commands gather. Then the next round waits for restUntil, unless it is full.
+	shared    bool
+	restUntil time.Time
+}
+
+// propose returns once p has been applied, or has been refused.
+func (s *session) propose(ctx context.Context, p *proposal) (result, error) {
+	p.done = make(chan result, 1)
+	if s.queue.add(p) {
+		s.wakeLoop()
+	}
+	r, err := receive(ctx, s, p.done)
+	if err != nil {
+		s.queue.withdraw(p)
+		return result{}, err
+	}
+	return r, r.err
+}
+
+// proposeOwn saves a command of the leader's own, which is right only in the given term.
+func (s *session) proposeOwn(ctx context.Context, term uint64, command []byte) error {
+	r, err := s.propose(ctx, &proposal{command: command, lastEdit: math.MaxUint64, term: term, frees: true})
+	if err == nil && r.outcome != wire.Saved {
+		return fault.New(fault.Unavailable, "the replica no longer leads, or its disk is full")
+	}
+	return err
+}
+
+func (q *queue) add(p *proposal) (wake bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, p)
+	q.bytes += len(p.command)
+	return len(q.waiting) == 1 || q.wakeAt > 0 && q.bytes >= q.wakeAt
+}
+
+func (q *queue) withdraw(p *proposal) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := slices.Index(q.waiting, p); i >= 0 {
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+		q.bytes -= len(p.command)
+	}
+}
+
+// size returns how many proposals wait and their bytes, and has the loop woken when those reach wakeAt.
+func (q *queue) size(wakeAt int) (count, bytes int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.wakeAt = wakeAt
+	return len(q.waiting), q.bytes
+}
+
+// pop takes the first proposal, unless its command is larger than maxBytes.
+func (q *queue) pop(maxBytes int) *proposal {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == 0 || len(q.waiting[0].command) > maxBytes {
+		return nil
+	}
+	p := q.waiting[0]
+	q.waiting[0], q.waiting = nil, q.waiting[1:]
+	q.bytes -= len(p.command)
+	return p
+}
+
+// isCurrent reports whether the replica leads, with a store that holds every edit and cutoff of earlier leaders.
+func (s *session) isCurrent() bool {
+	status := s.node.Status()
+	if status.Role != raft.Leader {
+		return false
+	}
+	if s.rounds.term != status.Term {
+		s.rounds.term, s.rounds.gate = status.Term, status.Last.Index
+	}
+	return s.store.Load().Applied() >= s.rounds.gate
+}
+
+// startRound appends the proposals that wait, if it is time.
+func (s *session) startRound() {
+	r, status := &s.rounds, s.node.Status()
+	if status.Role != raft.Leader {
+		for p := s.queue.pop(math.MaxInt); p != nil; p = s.queue.pop(math.MaxInt) {
+			p.done <- result{outcome: wire.NotLeader}
+		}
+		return
+	}
+	fullBytes := s.cfg.limits.batchBytes / 4
+	count, bytes := s.queue.size(fullBytes)
+	if count == 0 || !s.isCurrent() || s.isHandingOver() {
+		return
+	}
+	if s.applier.fed < status.Last.Index {
+		r.shared = true
+		return
+	}
+	if r.shared && bytes < fullBytes && !s.due(r.restUntil.Add(min(pacePerSync*s.syncTime, maxPace))) {
+		return
+	}
+	r.shared, r.restUntil = count > 1, s.now
+
+	for taken := 0; taken < s.cfg.limits.batchBytes; {
+		room := s.cfg.limits.batchBytes - taken
+		if taken == 0 {
+			room = math.MaxInt
+		}
+		p := s.queue.pop(room)
+		if p == nil {
+			return
+		}
+		size := wal.RecordBytes(raft.Entry{Data: p.command})
+		if outcome, refused := s.refuse(p, taken+size); refused {
+			p.done <- result{outcome: outcome}
+			continue
+		}
+		taken += size
+		p.position = s.node.Propose(p.command)
+		r.waiting = append(r.waiting, p)
+		if store.IsEdit(p.command) {
+			r.gate = p.position.Index
+			return
+		}
+	}
+}
+
+// refuse says why p may not join a round that would then take so many bytes of the disk.
+func (s *session) refuse(p *proposal, bytes int) (_ wire.Outcome, refused bool) {
+	switch {
+	case p.term != 0 && p.term != s.rounds.term:
+		return wire.NotLeader, true
+	case s.store.Load().LastEdit() > p.lastEdit:
+		return wire.EditSince, true
+	case !s.log.Reserve(bytes), !p.frees && (s.log.Full() || s.followersAreUnfit()):
+		s.wakeLoop() // to hand over
+		return wire.Busy, true
+	default:
+		return 0, false
+	}
+}
+
+// followersAreUnfit reports whether neither follower has room. Samples would then use up what is held back.
+func (s *session) followersAreUnfit() bool {
+	peers := raft.Peers(s.self)
+	return s.contacts[peers[0]].notes.unfit && s.contacts[peers[1]].notes.unfit
+}
+
+// abandonWaiting fails the proposals in the log that this replica will not see through as a leader. Another leader
+// may still commit them, but this replica could be the only one to know that, so it may not confirm them.
+func (s *session) abandonWaiting(commit uint64) {
+	s.rounds.waiting = slices.DeleteFunc(s.rounds.waiting, func(p *proposal) bool {
+		if p.position.Index > commit {
+			p.done <- result{err: errDeposed}
+		}
+		return p.position.Index > commit
+	})
+}

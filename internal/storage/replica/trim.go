@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// eraseEvery is how often, at most, the log begins a new file so that deleted samples can leave the disk.
+const eraseEvery = 10 * time.Second
+
+// trimming is what the loop remembers in order to keep the log short.
+type trimming struct {
+	// damaged is a committed entry that cannot be read, or 0. The log must be trimmed past it.
+	damaged uint64
+	// erasing is the end of the files that hold deleted or expired samples. It was set at erased.
+	erasing uint64
+	erased  time.Time
+	// purged is the store's Purged at that time.
+	purged int64
+	flush  job
+}
+
+// trim drops the entries that the store holds durably and that no peer needs, and reports whether there were any.
+func (s *session) trim() bool {
+	t, source := &s.trimming, s.store.Load()
+	base, durable := s.node.Base(), source.Durable()
+	s.eraseDeleted()
+	if t.damaged <= base {
+		t.damaged = 0
+	}
+	crowded := s.log.Len() > s.cfg.limits.entries
+	// The store flushes by its own needs, and does not know the log's.
+	wanted := max(t.damaged, t.erasing)
+	if crowded {
+		wanted = max(wanted, base+uint64(s.log.Len()/2))
+	}
+	if durable < wanted && source.Applied() >= wanted {
+		s.start(&t.flush, "a flush", func() error { return source.Flush(s.ctx) })
+	}
+
+	limit := min(durable, s.node.Status().Commit.Index, s.snapshots.pinned(s.now))
+	if limit <= base && t.damaged == 0 {
+		return false
+	}
+	held := limit
+	for _, peer := range raft.Peers(s.self) {
+		status, _ := s.node.Peer(peer)
+		held = min(held, status.Commit.Index)
+	}
+	through := s.log.Boundary(held)
+	// A log that has outgrown the store is slower to send than a snapshot. A full disk needs the space more.
+	if crowded || s.log.Full() || s.log.BytesThrough(limit) > max(s.cfg.limits.spareBytes, source.Stats().DiskBytes) {
+		through = max(through, min(limit, base+uint64(s.log.Len()/4)+1))
+	}
+	if t.damaged <= durable {
+		through = max(through, t.damaged)
+	}
+	s.node.Trim(through)
+	return s.node.Base() > base
+}
+
+// eraseDeleted ends the log's current file after an edit or a purge, so that trimming frees it soon.
+func (s *session) eraseDeleted() {
+	t, source := &s.trimming, s.store.Load()
+	base := s.node.Base()
+	if t.erasing > base || source.LastEdit() <= base && source.Purged() == t.purged || !s.due(t.erased.Add(eraseEvery)) {
+		return
+	}
+	t.erased = s.now
+	if err := s.log.Roll(); err != nil {
+		return // the disk is full
+	}
+	t.erasing, t.purged = s.node.Status().Last.Index, source.Purged()
+}

@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A view is the loop's state at one moment, for other goroutines. All that it says is durable.
+type view struct {
+	raft.Status
+	leader, excluded int
+	// leaderHeard is when a follower last heard from its leader.
+	leaderHeard time.Time
+	// readable says that Commit covers all that the replica has helped to commit, and caughtUp that it has been ready.
+	readable, caughtUp bool
+	// blocked says that obstacle ends only when a peer returns, or by an override.
+	obstacle raft.Obstacle
+	blocked  bool
+	// away holds the error of each peer whose last call failed, and lost says which disks are known to be lost.
+	away [raft.Size]error
+	lost [raft.Size]bool
+	// sources lists the peers to refill from, the best first, and then raft.None.
+	sources  [raft.Size - 1]int
+	full     bool
+	mayStop  bool
+	logBytes int64
+}
+
+// readiness is what the loop remembers of the way from a start to being ready.
+type readiness struct {
+	// commit is the commit index when the replica became readable.
+	readable, caughtUp bool
+	commit             uint64
+	// probed is when the disk was last tried.
+	probed time.Time
+	// overridden says that an operator has forced the recovery that is under way.
+	overridden     bool
+	appliedAtStart uint64
+}
+
+// publish replaces the view, and logs what has changed.
+func (s *session) publish() {
+	v := view{
+		Status: s.node.Status(), leader: s.node.Leader(), excluded: s.node.Excluded(), readable: s.node.Readable(),
+		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
+		full: s.log.Full(), mayStop: s.leaving.done, logBytes: s.log.Bytes(),
+	}
+	v.lost[s.self] = v.Lost
+	sources := v.sources[:0]
+	v.blocked = v.obstacle != raft.NoObstacle
+	for _, peer := range raft.Peers(s.self) {
+		status, reachable := s.node.Peer(peer)
+		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
+		switch {
+		case s.isAway(peer):
+			v.away[peer] = s.contacts[peer].err
+		case reachable:
+			sources = append(sources, peer)
+		default:
+			v.blocked = false // it has yet to be asked
+		}
+		if peer == v.leader {
+			v.leaderHeard = s.contacts[peer].heard
+		}
+	}
+	v.blocked = v.blocked && (v.obstacle == raft.TwoLost || len(sources) < 2)
+	if v.sources[1] != raft.None && v.sources[1] == v.leader {
+		v.sources[0], v.sources[1] = v.sources[1], v.sources[0] // the leader's log is the one that must be kept
+	}
+	v.caughtUp = s.isCaughtUp(&v)
+
+	old := s.view.Load()
+	if old != nil && *old == v {
+		return
+	}
+	if old != nil {
+		s.logChanges(old, &v)
+		if v.leader != s.self && v.leader != raft.None || v.Role != raft.Leader && v.Last != old.Last {
+			s.abandonWaiting(old.Commit.Index)
+		}
+	}
+	s.view.Store(new(v))
+	s.changed.fire()
+}
+
+// isCaughtUp reports whether the replica has been ready. A fenced one first waits for the lift, if that can come:
+// whoever restarts replicas one at a time takes readiness as leave to stop the next.
+func (s *session) isCaughtUp(v *view) bool {
+	r := &s.readiness
+	if v.readable && !r.readable {
+		r.readable, r.commit = true, v.Commit.Index
+	}
+	if !r.caughtUp && r.readable && s.store.Load().Applied() >= r.commit {
+		r.caughtUp = v.excluded != s.self || v.blocked
+	}
+	return r.caughtUp
+}
+
+func (s *session) logChanges(old, v *view) {
+	log := s.cfg.Log
+	if v.Lost && !old.Lost {
+		log.Warn("the disk is older than the peers remember this replica")
+	}
+	if v.blocked && (!old.blocked || v.obstacle != old.obstacle) {
+		log.Warn("the replica is blocked", "reason", s.explain(v))
+	}
+	if v.caughtUp && !old.caughtUp {
+		log.Info("caught up", "term", v.Term, "index", v.Commit.Index)
+		s.workers.Go(func() { s.discard(damagedDir) })
+	}
+	if v.leader != old.leader && v.leader != raft.None {
+		log.Info("the shard has a leader", "leader", s.name(v.leader), "term", v.Term)
+	}
+	switch {
+	case v.excluded == old.excluded || !v.caughtUp:
+	case v.excluded != raft.None:
+		log.Warn("a replica is fenced", "replica", s.name(v.excluded))
+	default:
+		log.Info("the fence is lifted", "replica", s.name(old.excluded))
+	}
+	if v.full && !old.full {
+		log.Error("the disk is full")
+	}
+}
