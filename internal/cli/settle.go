@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"math"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -9,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
-	"kestrelgrid.example/sluice/internal/model/quorum"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -86,8 +86,12 @@ func describeHolding(h admin.Holding) string {
 	case h.Error != "":
 		return "unknown: " + h.Error
 	case h.Bits == nil:
-		return quorum.Vote{}.String()
+		return "nothing"
+	case *h.Bits == series.ContestedNaN:
+		return "contested"
+	case *h.Bits == series.StaleNaN:
+		return "stale"
 	default:
-		return quorum.For(*h.Bits).String()
+		return strconv.FormatFloat(math.Float64frombits(*h.Bits), 'g', -1, 64)
 	}
 }

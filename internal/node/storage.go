@@ -4,6 +4,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -18,8 +20,7 @@ type storageNode struct {
 
 func newStorage(n *node, storeBytes int64) (*storageNode, error) {
 	r, err := replica.Open(replica.Config{
-		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
-		RepairInterval: replica.DefaultRepairInterval, StoreBytes: storeBytes,
+		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
 	})
 	if err != nil {
 		return nil, err
@@ -35,7 +36,8 @@ func newStorage(n *node, storeBytes int64) (*storageNode, error) {
 			return status.Report{Node: self}
 		},
 	})
-	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
+	scan := func(req stream.Request, filter selector.Filter) (stream.Source, error) { return r.Scan(req, filter) }
+	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: scan, ScanBytes: store.ScanBytes}
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}
@@ -55,7 +57,11 @@ func (s *storageNode) health() (status.State, string) {
 	return status.Ready, replica.Waiting
 }
 
+func (s *storageNode) drain() {
+	s.server.Drain()
+	s.replica.Leave()
+}
+
 func (s *storageNode) streams() int { return s.server.Streams() }
-func (s *storageNode) drain()       { s.server.Drain() }
 func (*storageNode) cut()           {} // drain has left none
 func (s *storageNode) close() error { return s.replica.Close() }

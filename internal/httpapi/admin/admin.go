@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/quorum"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
@@ -128,14 +128,18 @@ func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, err
 		return nil, fault.New(fault.BadRequest, `"series" and "time" are needed`)
 	}
 	if req.Bits != nil {
-		value := math.Float64frombits(*req.Bits)
-		if err := cfg.Coordinator.Settle(ctx, req.Series, *req.Time, value); err != nil {
+		sample := chunk.Samples{Times: []int64{*req.Time}, Values: []float64{math.Float64frombits(*req.Bits)}}
+		result, err := cfg.Coordinator.Replace(ctx, []write.Series{{Key: req.Series, Samples: sample}})
+		if err != nil {
 			return nil, err
+		}
+		if result.Refused > 0 {
+			return nil, fault.New(fault.BadRequest, "the value was refused")
 		}
 		cfg.Log.Warn("an operator has settled a sample", "series", req.Series.String(), "sample_time", *req.Time, "bits", *req.Bits)
 	}
 	nodes := cfg.Topology.Replicas(req.Series.Shard(cfg.Topology.Shards))
-	votes, errs := askEach[quorum.Vote](ctx, cfg.Network, nodes[:], wire.Peek, wire.PeekRequest{Key: req.Series, Time: *req.Time})
+	votes, errs := askEach[wire.PeekReply](ctx, cfg.Network, nodes[:], wire.Peek, wire.PeekRequest{Key: req.Series, Time: *req.Time})
 	holdings := make([]Holding, len(nodes))
 	for i, vote := range votes {
 		holdings[i].Node = nodes[i].Name

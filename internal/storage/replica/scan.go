@@ -24,16 +24,15 @@ func (r *Replica) Scan(req stream.Request, filter selector.Filter) (store.Scan, 
 	if !v.readable || s.ctx.Err() != nil {
 		return nil, s.notReady()
 	}
-	var minEdit uint64
 	var source *store.Store
 	current := func() bool {
 		source = s.store.Load()
-		return source.Applied() >= v.Commit.Index && source.LastEdit() >= minEdit
+		return source.Applied() >= v.Commit.Index && source.LastEdit() >= req.MinEdit
 	}
 	if !current() {
 		ctx, cancel := context.WithTimeout(s.ctx, barrierTimeout)
 		defer cancel()
-		if minEdit > v.Commit.Index {
+		if req.MinEdit > v.Commit.Index {
 			s.askPeers(ctx)
 		}
 		if err := s.await(ctx, current); err != nil {

@@ -33,11 +33,10 @@ type Status struct {
 	Fenced string `json:"fenced,omitempty"`
 
 	Series int64 `json:"series"`
-	// OldestSample and Cutoff are Unix milliseconds, or 0 if there is none.
+	// No sample is older than OldestSample. Cutoff is that of retention. Both are Unix milliseconds, or 0 for none.
 	OldestSample int64 `json:"oldest_sample,omitempty"`
 	Cutoff       int64 `json:"cutoff,omitempty"`
 	DiskBytes    int64 `json:"disk_bytes"`
-	FreeBytes    int64 `json:"free_bytes"`
 }
 
 // counters outlast sessions.
@@ -70,9 +69,6 @@ func (r *Replica) Status() Status {
 	}
 	if stats.MinTime <= series.MaxTime {
 		status.OldestSample = max(stats.MinTime, source.Cutoff())
-	}
-	if usage, err := r.cfg.fs.GetDiskUsage(r.cfg.Self.DataDir); err == nil {
-		status.FreeBytes = int64(usage.AvailBytes)
 	}
 	return status
 }
