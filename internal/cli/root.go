@@ -42,6 +42,7 @@ Exit status: 0 complete, 1 failed, 2 wrong usage, 3 partial.`,
 		// Data.
 		newExportCommand(),
 		newImportCommand(),
+		newDeleteCommand(),
 		newSeriesCommand(),
 		newLabelsCommand(),
 

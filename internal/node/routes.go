@@ -55,6 +55,8 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 		return auth.Inspect, gate.Brief
 	case path == "/api/v1/write":
 		return auth.Write, gate.Write
+	case path == "/api/v1/admin/replace":
+		return auth.Administer, gate.Write
 	case strings.HasPrefix(path, "/api/v1/") && !strings.HasPrefix(path, "/api/v1/admin/"):
 		return auth.Read, gate.Read
 	default:

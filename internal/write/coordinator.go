@@ -122,6 +122,11 @@ func (c *Coordinator) WritePrepaid(ctx context.Context, samples []Series, prepai
 	return c.Save(ctx, wire.Samples, samples, prepaid)
 }
 
+// ReplacePrepaid is Save for a replacement.
+func (c *Coordinator) ReplacePrepaid(ctx context.Context, samples []Series, prepaid int64) (Result, error) {
+	return c.Save(ctx, wire.Replace, samples, prepaid)
+}
+
 // Save is Write or Replace, as kind says, for a caller that has reserved prepaid bytes for it.
 // Such a write has had its turn, so if it needs more it waits, where the others fail at once.
 func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, samples []Series, prepaid int64) (Result, error) {

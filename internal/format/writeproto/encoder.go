@@ -16,6 +16,9 @@ import (
 // Path is where a query server takes remote write.
 const Path = "/api/v1/write"
 
+// ReplacePath is like Path, for an administrator whose values replace saved ones.
+const ReplacePath = "/api/v1/admin/replace"
+
 // WrittenHeader says in a response how many samples were saved.
 const WrittenHeader = "X-Prometheus-Remote-Write-Samples-Written"
 

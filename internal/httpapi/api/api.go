@@ -75,6 +75,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
 		mux.HandleFunc(method+" /api/v1/export/survey", s.serveSurvey)
+		mux.HandleFunc(method+" "+CountPath, s.serveCount)
 	}
 	mux.HandleFunc("POST /api/v1/export/stripe", s.serveStripe)
 	mux.HandleFunc("GET "+RetentionPath, s.serveRetention)

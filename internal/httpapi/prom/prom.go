@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -33,15 +34,19 @@ type Config struct {
 
 // Register adds the endpoints to mux.
 func Register(mux *http.ServeMux, cfg Config) {
-	newServer(cfg, api.EngineOpener(cfg.Engine), cfg.Coordinator.WritePrepaid).register(mux)
+	s := newServer(cfg, api.EngineOpener(cfg.Engine), cfg.Coordinator.WritePrepaid)
+	s.replace, s.delete = cfg.Coordinator.ReplacePrepaid, cfg.Coordinator.Delete
+	s.register(mux)
 }
 
-// A saveFunc is Coordinator.WritePrepaid, except in tests.
+// A saveFunc is Coordinator.WritePrepaid or ReplacePrepaid, except in tests.
 type saveFunc func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error)
 
 type server struct {
 	open     api.Opener
 	save     saveFunc
+	replace  saveFunc
+	delete   func(context.Context, wire.Deletion) error
 	ledger   *flow.Ledger
 	bodies   flow.Quota // caps the memory of bodies that are still arriving
 	shards   int
@@ -63,6 +68,9 @@ func newServer(cfg Config, open api.Opener, save saveFunc) *server {
 
 func (s *server) register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+writeproto.Path, s.serveWrite)
+	mux.HandleFunc("POST "+writeproto.ReplacePath, s.serveReplace)
+	mux.HandleFunc("POST "+DeletePath, s.serveDelete)
+	mux.HandleFunc("PUT "+DeletePath, s.serveDelete)
 	mux.HandleFunc("POST /api/v1/read", s.serveRead)
 	for _, method := range []string{"GET ", "POST "} {
 		mux.HandleFunc(method+"/api/v1/series", s.listing("series", stream.Keys))

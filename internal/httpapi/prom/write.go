@@ -52,10 +52,17 @@ func (r *receipt) err() error {
 	return fault.New(fault.BadRequest, "%d samples were saved, and the rest refused:\n%s", r.saved, strings.Join(r.reasons, "\n"))
 }
 
-func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
+func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) { s.receive(w, r, "write", s.save) }
+
+func (s *server) serveReplace(w http.ResponseWriter, r *http.Request) {
+	s.receive(w, r, "replace", s.replace)
+}
+
+// receive answers a remote write request, whose samples go to save.
+func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string, save saveFunc) {
 	var tally receipt
 	reader := newBodyReader(w, r)
-	err := s.write(reader, &tally)
+	err := s.write(reader, save, &tally)
 
 	w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
 	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
@@ -65,7 +72,7 @@ func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(writeproto.EarliestHeader, strconv.FormatInt(tally.cutoff, 10))
 	}
 	status := writeStatus(err)
-	s.conclude(w, r, "write", status, err)
+	s.conclude(w, r, endpoint, status, err)
 	if err == nil {
 		w.WriteHeader(status)
 		return
@@ -87,7 +94,7 @@ func writeStatus(err error) int {
 	}
 }
 
-func (s *server) write(reader *bodyReader, tally *receipt) error {
+func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error {
 	ctx := reader.request.Context()
 	version, err := writeproto.VersionOf(reader.request.Header.Get("Content-Type"))
 	if err != nil {
@@ -125,7 +132,7 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 	}
 	b := s.batches.get(size)
 	defer s.batches.put(b)
-	switch err := s.saveAll(ctx, writeproto.NewDecoder(request), b, &message, decoding, tally); {
+	switch err := s.saveAll(ctx, save, writeproto.NewDecoder(request), b, &message, decoding, tally); {
 	case err == nil:
 		return tally.err()
 	case fault.Is(err, fault.MemoryBudget):
@@ -138,7 +145,8 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 // saveAll writes all that decoder gives, one batch after the other. Of what message has
 // reserved beyond its bytes, decoding bytes are for decoder and b, and the rest is for the coordinator.
 func (s *server) saveAll(
-	ctx context.Context, decoder *writeproto.Decoder, b *batch, message *block, decoding int64, tally *receipt,
+	ctx context.Context, save saveFunc, decoder *writeproto.Decoder, b *batch, message *block, decoding int64,
+	tally *receipt,
 ) error {
 	for last := false; !last; {
 		last = b.fill(decoder, tally)
@@ -152,7 +160,7 @@ func (s *server) saveAll(
 			*decoder = writeproto.Decoder{}
 			message.shrink(decoding + int64(write.Bytes(s.shards, len(b.series), b.samples())))
 		}
-		result, err := s.save(ctx, b.series, message.surplus()-decoding)
+		result, err := save(ctx, b.series, message.surplus()-decoding)
 		if err != nil {
 			return err
 		}

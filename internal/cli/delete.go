@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/prom"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+type deleteFlags struct {
+	servers     serverFlags
+	period      rangeFlags
+	match       []string
+	yes, dryRun bool
+}
+
+func newDeleteCommand() *cobra.Command {
+	var f deleteFlags
+	cmd := &cobra.Command{
+		Use:   "delete --server URL --match SELECTOR (--day DATE | --start T --end T | --all-time)",
+		Short: "Delete the samples of some series in a range of time",
+		Long: `Delete says how many series and samples would go, and asks. Once it has succeeded,
+no query shows them, and the range takes writes again. It cannot be undone.
+If it fails, it names the shards that it may have missed; run it again.
+It needs the admin token. Generated series cannot be deleted.`,
+		Example: `  sluice delete --server http://127.0.0.1:40100 --match 'grid_volts{feeder="f1"}' --day 2027-01-03`,
+		Args:    cobra.NoArgs,
+		RunE:    f.run,
+	}
+	f.servers.register(cmd)
+	f.period.register(cmd)
+	flags := cmd.Flags()
+	flags.StringArrayVar(&f.match, "match", nil, "PromQL `selector`; repeat it for the union of several")
+	flags.BoolVar(&f.yes, "yes", false, "do not ask")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "only say what would be deleted")
+	return cmd
+}
+
+func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
+	if len(f.match) == 0 {
+		return usagef("--match is needed")
+	}
+	if _, err := selector.Parse(f.match...); err != nil {
+		return usagef("--match: %v", err)
+	}
+	start, end, err := f.period.resolve(time.Now())
+	if err != nil {
+		return err
+	}
+	conn, err := f.servers.connect(cmd)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+
+	form := url.Values{"match[]": f.match, "start": {rfc3339(start)}, "end": {rfc3339(end)}}
+	found, err := countSamples(cmd, conn, form)
+	if err != nil {
+		return fmt.Errorf("nothing was deleted, since counting failed: %w", err)
+	}
+	amount := fmt.Sprintf("%s %s of %s series", humanize.Comma(found.Samples),
+		english.PluralWord(int(found.Samples), "sample", ""), humanize.Comma(found.Series))
+	fmt.Fprintf(cmd.OutOrStdout(), "%s would be deleted, from %s to %s\n", amount, rfc3339(start), rfc3339(end))
+	if f.dryRun || found.Samples == 0 && !f.yes {
+		return nil
+	}
+	if !f.yes && !confirm(cmd, "Delete them for good?") {
+		return errors.New("nothing was deleted; answer y, or add --yes")
+	}
+
+	response, err := conn.Do(cmd.Context(), formRequest(prom.DeletePath, form))
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), "deleted")
+	return response.Body.Close()
+}
+
+// countSamples reads a count to its last line.
+func countSamples(cmd *cobra.Command, conn *fetch.Client, form url.Values) (api.Count, error) {
+	response, err := conn.Do(cmd.Context(), formRequest(api.CountPath, form))
+	if err != nil {
+		return api.Count{}, err
+	}
+	defer response.Body.Close()
+	lines := json.NewDecoder(response.Body)
+	for {
+		var count api.Count
+		if err := lines.Decode(&count); err != nil || count.Complete {
+			return count, err
+		}
+		if count.Error != nil {
+			return count, count.Error
+		}
+	}
+}
+
+func formRequest(path string, form url.Values) fetch.Request {
+	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
+	return fetch.Request{Method: http.MethodPost, Path: path, Header: header, Body: []byte(form.Encode())}
+}
+
+func rfc3339(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }
+
+// confirm asks a question on the terminal. No answer, as from a script, or an interrupt means no.
+func confirm(cmd *cobra.Command, question string) bool {
+	cmd.PrintErr(question, " [y/N] ")
+	answers := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+		answers <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case answer := <-answers:
+		return answer == "y" || answer == "yes"
+	case <-cmd.Context().Done():
+		return false
+	}
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// CountPath counts the written samples that match[], start and end select, which are those
+// that a deletion would remove. A long count sends a line each second, to show that it lives.
+const CountPath = "/api/v1/count"
+
+// A Count is a line of the answer at CountPath. The last one is complete, or has an error.
+type Count struct {
+	Series   int64        `json:"series"`
+	Samples  int64        `json:"samples"`
+	Complete bool         `json:"complete,omitempty"`
+	Error    *fault.Error `json:"error,omitempty"`
+}
+
+func (s *server) serveCount(w http.ResponseWriter, r *http.Request) {
+	source, err := s.openCount(w, r)
+	if err != nil {
+		WriteError(w, err)
+		return
+	}
+	defer source.Close()
+	w.Header().Set("Content-Type", "application/x-ndjson")
+	out := NewWriter(w)
+	send := func(line Count) error { return errors.Join(json.NewEncoder(out).Encode(line), out.Flush()) }
+
+	var c counter
+	for err == nil {
+		second, cancel := context.WithTimeout(r.Context(), time.Second)
+		err = c.read(second, source)
+		cancel()
+		if errors.Is(err, context.DeadlineExceeded) {
+			err = send(c.Count)
+		}
+	}
+	c.Complete = errors.Is(err, io.EOF)
+	if !c.Complete {
+		c.Error = fault.From(err)
+	}
+	if send(c.Count) != nil || !c.Complete {
+		out.Abort()
+	}
+}
+
+func (s *server) openCount(w http.ResponseWriter, r *http.Request) (Source, error) {
+	form, err := ReadForm(w, r, s.Ledger)
+	if err != nil {
+		return nil, err
+	}
+	defer form.Release()
+	parsed, err := form.exportRequest(s.Topology)
+	if err != nil {
+		return nil, err
+	}
+	req := stream.Request{Start: parsed.Start, End: parsed.End, ShardWait: parsed.ShardWait}
+	written := selector.Matcher{Type: labels.MatchNotEqual, Name: series.GeneratedLabel, Value: series.GeneratedValue}
+	for _, matchers := range parsed.Selectors {
+		req.Selectors = append(req.Selectors, append(matchers, written))
+	}
+	who := query.Client{Address: r.RemoteAddr, Purpose: "count", Overhead: form.Bytes()}
+	source, _, err := s.open.Unexpired(r.Context(), req, who)
+	return source, err
+}
+
+// A counter adds up the summaries of pieces, and decodes none.
+type counter struct {
+	Count
+	last series.Key
+}
+
+// read counts until ctx or source ends.
+func (c *counter) read(ctx context.Context, source Source) error {
+	for ctx.Err() == nil {
+		frame, err := source.Next(ctx)
+		if err != nil {
+			return err
+		}
+		err = c.add(frame.Bytes)
+		source.Done(frame)
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (c *counter) add(records []byte) error {
+	for record, err := range stream.All(records) {
+		if err != nil {
+			return err
+		}
+		if record.Kind() != stream.Piece {
+			continue
+		}
+		c.Samples += int64(record.Summary().Count)
+		if !bytes.Equal(record.Key(), c.last) {
+			c.Series++
+			c.last = append(c.last[:0], record.Key()...)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,56 @@
+package prom
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"unicode/utf8"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// DeletePath is Prometheus's endpoint for deleting samples. It takes the parameters of a list of series.
+const DeletePath = "/api/v1/admin/tsdb/delete_series"
+
+func (s *server) serveDelete(w http.ResponseWriter, r *http.Request) {
+	err := s.deleteSeries(w, r)
+	if err == nil {
+		s.conclude(w, r, "delete_series", http.StatusNoContent, nil)
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	s.conclude(w, r, "delete_series", statusOf(err), err)
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(statusOf(err))
+	_ = json.NewEncoder(w).Encode(outcomeOf(err, false)) // fails only if the client is gone
+}
+
+func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
+	form, err := api.ReadForm(w, r, s.ledger)
+	if err != nil {
+		return err
+	}
+	defer form.Release()
+	for name := range form.Values {
+		if name != "match[]" && name != "start" && name != "end" { // a misspelt bound would mean all time
+			return fault.New(fault.BadRequest, "unknown parameter %.64q; a deletion takes match[], start and end", name)
+		}
+	}
+	req, err := s.listRequest(form, stream.Keys, "")
+	if err != nil || req.Start > req.End {
+		return err
+	}
+	for _, m := range slices.Concat(req.Selectors...) {
+		if !utf8.ValidString(m.Name) || !utf8.ValidString(m.Value) { // JSON would change it on its way
+			return fault.New(fault.BadRequest, "match[]: the matcher of %.64q is not UTF-8", m.Name)
+		}
+	}
+	err = s.delete(r.Context(), wire.Deletion{Selectors: req.Selectors, Start: req.Start, End: req.End})
+	s.log.Warn("an operator deletes samples", "client", r.RemoteAddr,
+		"selectors", form.Values["match[]"], "start", req.Start, "end", req.End, "error", err)
+	return err
+}
