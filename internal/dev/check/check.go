@@ -64,6 +64,7 @@ type checker struct {
 	now            int64  // the time around which its samples lie
 	plan           plan
 	record         *record.Record
+	editors        []*editor
 	began          time.Time
 	ending         atomic.Bool // the round's faults are over, and slow readers hurry
 	tolerable      atomic.Bool // the current faults are such that the tree must route around them
@@ -146,6 +147,7 @@ func (c *checker) rounds(ctx context.Context) error {
 		c.checkTokens(ctx)
 	}
 	c.record = record.New(c.tally, slices.Concat(generated, c.plan.plain, c.plan.raced))
+	c.editors = []*editor{{checker: c, name: "first"}, {checker: c, name: "second"}}
 	clients := c.clients()
 	c.began = time.Now()
 	for round := 0; round < 2 || time.Since(c.began) < c.cfg.Duration; round++ {
@@ -200,6 +202,9 @@ func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, stor
 	if err := c.readAll(ctx, fork(r)); err != nil {
 		return err
 	}
+	if err := c.readEdited(ctx, fork(r)); err != nil {
+		return err
+	}
 	if c.lab != nil {
 		c.checkFreeing(ctx, fork(r))
 	}
@@ -225,7 +230,7 @@ func (c *checker) clients() []paced {
 		{c.fastExport, 2000 * ms}, {c.slowExport, 100 * ms}, {c.slowExport, 100 * ms}, {c.slowExport, 100 * ms},
 		{c.cancelledExport, 500 * ms}, {c.pipedExport, 500 * ms}, {c.bulkExport, 3000 * ms},
 		{c.partialExport, 100 * ms}, {c.partialBulkExport, 1000 * ms}, {c.remoteRead, 1000 * ms},
-		{c.listSeries, 1000 * ms},
+		{c.listSeries, 1000 * ms}, {c.editors[0].step, 100 * ms}, {c.editors[1].step, 1000 * ms},
 	}
 }
 

@@ -98,7 +98,7 @@ func (c *checker) runExport(ctx context.Context, r *rand.Rand, flags []string, r
 		return outcome{err: ctx.Err()}
 	}
 	last := lastLine(stderr.Bytes())
-	o := outcome{trailer: last.Trailer, failure: last.Failure, contest: c.contestIn(last.Failure), err: err}
+	o := outcome{trailer: last.Trailer, failure: last.Failure, err: err}
 	want, known := map[string]int{"complete": 0, "partial": 3}[o.kind()]
 	if !known {
 		want = 1
@@ -124,7 +124,7 @@ func (c *checker) pipedExport(ctx context.Context, r *rand.Rand) {
 			agree := said.trailer == nil && printed.trailer == nil || said.trailer != nil && printed.trailer != nil && said.trailer.Totals == printed.trailer.Totals
 			c.tally.Require(record.Explicit, agree, "%s: standard error says %v, but standard output %v", name, said, printed)
 		}
-		printed.failure, printed.contest = said.failure, said.contest
+		printed.failure = said.failure
 		return printed
 	})
 }

@@ -21,8 +21,7 @@ import (
 type outcome struct {
 	trailer  *wire.Trailer
 	failure  *wire.Failure
-	contest  *contest // that the failure names
-	err      error    // the response did not end in good order
+	err      error // the response did not end in good order
 	samples  int
 	position wire.Position
 }
@@ -31,8 +30,6 @@ func (o outcome) kind() string {
 	switch {
 	case o.trailer != nil:
 		return o.trailer.Status
-	case o.contest != nil:
-		return "contested sample"
 	case o.failure != nil:
 		return o.failure.Code
 	}
@@ -65,7 +62,7 @@ func (c *checker) consume(name string, body io.Reader, take func(wire.Series)) (
 			o.samples += len(line.Series.Samples)
 			take(*line.Series)
 		default:
-			o.trailer, o.failure, o.contest = line.Trailer, line.Failure, c.contestIn(line.Failure)
+			o.trailer, o.failure = line.Trailer, line.Failure
 		}
 	}
 }
@@ -142,7 +139,7 @@ func (c *checker) audited(purpose, server string, q wire.Query, respond func(nam
 // requireAvailable allows no failure but the documented ones while faults are within what the tree routes around.
 func (c *checker) requireAvailable(name string, o outcome) {
 	if c.tolerable.Load() {
-		fine := slices.Contains([]string{"complete", "memory_budget", "contested sample"}, o.kind())
+		fine := slices.Contains([]string{"complete", "memory_budget"}, o.kind())
 		c.tally.Require(record.Available, fine, "%s at %v: %v", name, time.Now(), o)
 	}
 }

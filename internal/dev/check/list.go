@@ -11,7 +11,7 @@ import (
 
 // listSeries lists the run's series. A list that ends in success must be whole.
 func (c *checker) listSeries(ctx context.Context, r *rand.Rand) {
-	q, server, began := c.written(unraced()), pick(r, c.servers), c.record.Now()
+	q, server, began := c.written(), pick(r, c.servers), c.record.Now()
 	listed, err := c.postListing(ctx, server, q)
 	c.history.Info("listing", "server", server, "sent", began, "series", len(listed), "error", err)
 	if err != nil {

@@ -30,14 +30,9 @@ func (c *checker) endless() wire.Query {
 	return q
 }
 
-func unraced() wire.Matcher { return wire.Matcher{Name: "raced", Values: []string{"yes"}, Not: true} }
-
 // largeQuery returns a query for a good part of the record.
 func (c *checker) largeQuery(r *rand.Rand) wire.Query {
 	q := c.written()
-	if r.IntN(4) > 0 { // or a contested sample might fail most of them
-		q = c.written(unraced())
-	}
 	if r.IntN(3) > 0 {
 		both := c.generated()
 		q.Match, q.Start, q.End = append(q.Match, both.Match...), both.Start+10*minute+r.Int64N(hour), both.End-r.Int64N(6*hour)
@@ -66,7 +61,7 @@ func resample(r *rand.Rand, q *wire.Query) {
 func (c *checker) exportWhole(ctx context.Context, r *rand.Rand, purpose string, q wire.Query, rate int) {
 	for range 5 {
 		o := c.export(ctx, purpose, pick(r, pick(r, [][]string{c.roots, c.servers})), q, rate)
-		if ctx.Err() != nil || o.contest != nil {
+		if ctx.Err() != nil {
 			return
 		}
 		if o.trailer == nil {
@@ -150,7 +145,7 @@ func (c *checker) readBack(ctx context.Context, r *rand.Rand, s *record.Series, 
 
 // readAll requires that everything can be read, and learns the shards of new series.
 func (c *checker) readAll(ctx context.Context, r *rand.Rand) error {
-	queries := []wire.Query{c.written(wire.Is("raced", "yes")), c.written(unraced())}
+	queries := []wire.Query{c.written()}
 	for shard := range c.cfg.Shards {
 		q, g := c.written(), c.generated()
 		q.Shard, g.Shard, g.End = &shard, &shard, g.Start
@@ -159,12 +154,7 @@ func (c *checker) readAll(ctx context.Context, r *rand.Rand) error {
 	}
 	for _, q := range queries {
 		err := c.persist(ctx, "reading everything", func(ctx context.Context) outcome {
-			server := pick(r, c.roots)
-			o := c.export(ctx, "final", server, q, 0)
-			if o.contest != nil {
-				c.settle(ctx, server, o.contest)
-			}
-			return o
+			return c.export(ctx, "final", pick(r, c.roots), q, 0)
 		})
 		if err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 
 // remoteRead reads as a Prometheus does. There is no trailer, so whatever ends in good order must be whole.
 func (c *checker) remoteRead(ctx context.Context, r *rand.Rand) {
-	q, server := c.written(unraced()), pick(r, c.servers)
+	q, server := c.written(), pick(r, c.servers)
 	q.Start, q.End = c.now-r.Int64N(12*hour), c.now+r.Int64N(12*hour)
 	audit := c.record.Audit("remote read on "+server, q)
 	err := c.postRead(ctx, server, q, audit.Add)

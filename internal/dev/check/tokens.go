@@ -9,7 +9,10 @@ import (
 
 // checkTokens asks each server that answers for each guarded route, without a token and with a wrong one.
 func (c *checker) checkTokens(ctx context.Context) {
-	routes := []string{"export", "export/survey", "read", "series", "labels", "write", "admin/settle", "admin/override"}
+	routes := []string{
+		"export", "export/survey", "count", "read", "series", "labels", "write",
+		"admin/settle", "admin/override", "admin/replace", "admin/tsdb/delete_series",
+	}
 	for _, token := range []string{"", c.cfg.Token + "x"} {
 		stranger := &checker{cfg: Config{Token: token}, http: c.http}
 		for _, server := range c.servers {

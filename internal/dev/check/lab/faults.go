@@ -157,7 +157,7 @@ func (s strike) fence(ctx context.Context) error {
 	wait, cancel := context.WithTimeout(ctx, 45*time.Second)
 	defer cancel()
 	if each(s.others, func(n *node) error { return n.await(wait, "/metrics", fenced.MatchString) }) != nil {
-		s.lab.cfg.Tally.Count("fences that were not reached", 1) // a contested sample prevents one
+		s.lab.cfg.Tally.Count("fences that were not reached", 1)
 		return nil
 	}
 	if err := peer.wipe(ctx); err != nil {

@@ -158,26 +158,3 @@ func (r *Record) judgeAnswers(s *Series, slot int) {
 	r.tally.Require(Refused, saved <= 1 && eligible > 0 && !both,
 		"the answers for %.200s at %d contradict each other: %+v", s.Labels, s.Times[slot], s.slot(slot))
 }
-
-// Raced reports whether different values have been sent for a slot.
-func (s *Series) Raced(slot int) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(slices.DeleteFunc(slices.Clone(s.slot(slot)), func(c claim) bool { return c.sent == 0 })) > 1
-}
-
-// Eligible returns the rivals that may be a slot's saved value, going by the answers so far.
-func (s *Series) Eligible(slot int) []int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var rivals []int
-	for rival, c := range s.slot(slot) {
-		if c.saved != 0 {
-			return []int{rival}
-		}
-		if c.sent != 0 && c.refused == 0 {
-			rivals = append(rivals, rival)
-		}
-	}
-	return rivals
-}

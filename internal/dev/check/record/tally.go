@@ -13,34 +13,37 @@ type Promise string
 
 // The promises that are checked.
 const (
-	Kept      Promise = "a saved sample is in every later export"
-	Unchanged Promise = "a saved sample keeps its bits"
-	Once      Promise = "no sample comes twice"
-	Ordered   Promise = "series come in label order, samples in time order"
-	Genuine   Promise = "only what was sent and asked for is shown"
-	Refused   Promise = "a refused value is never saved or shown"
-	Answered  Promise = "a write's answer says what was saved"
-	Resampled Promise = "step and agg give Prometheus's points"
-	Trailed   Promise = "a trailer's counts and checksum are right"
-	Explicit  Promise = "a response ends in a trailer or fails visibly"
-	Gaps      Promise = "partial results are opt-in, and name their gaps exactly"
-	Resumed   Promise = "a resumed export has no gap or duplicate"
-	Reference Promise = "generated data matches the single-node reference"
-	Available Promise = "exports go on around one bad node of a tier or shard"
-	Recovers  Promise = "nodes and exports recover once faults end"
-	Budget    Promise = "no node crashes or passes its memory cap"
-	Freed     Promise = "cancellation frees every tier in time"
-	Fair      Promise = "a refused query keeps its place"
-	Listed    Promise = "a listing has every saved series, once and in order"
-	Expires   Promise = "what lies before the retention cutoff is refused, and counted"
-	Guarded   Promise = "a request without a valid token is refused"
+	Kept       Promise = "a saved sample is in every later export"
+	Unchanged  Promise = "a saved sample keeps its bits"
+	Once       Promise = "no sample comes twice"
+	Ordered    Promise = "series come in label order, samples in time order"
+	Genuine    Promise = "only what was sent and asked for is shown"
+	Refused    Promise = "a refused value is never saved or shown"
+	Answered   Promise = "a write's answer says what was saved"
+	Resampled  Promise = "step and agg give Prometheus's points"
+	Trailed    Promise = "a trailer's counts and checksum are right"
+	Explicit   Promise = "a response ends in a trailer or fails visibly"
+	Gaps       Promise = "partial results are opt-in, and name their gaps exactly"
+	Resumed    Promise = "a resumed export has no gap or duplicate"
+	Reference  Promise = "generated data matches the single-node reference"
+	Available  Promise = "exports go on around one bad node of a tier or shard"
+	Recovers   Promise = "nodes and exports recover once faults end"
+	Budget     Promise = "no node crashes or passes its memory cap"
+	Freed      Promise = "cancellation frees every tier in time"
+	Fair       Promise = "a refused query keeps its place"
+	Listed     Promise = "a listing has every saved series, once and in order"
+	Expires    Promise = "what lies before the retention cutoff is refused, and counted"
+	Revised    Promise = "a deletion or replacement shows in every later export, and nothing else goes"
+	Rewritable Promise = "a deleted range takes writes again, and a saved value refuses them"
+	Guarded    Promise = "a request without a valid token is refused"
 )
 
 // Promises lists them all.
 func Promises() []Promise {
 	return []Promise{
 		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Trailed,
-		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Expires, Guarded,
+		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Expires,
+		Revised, Rewritable, Guarded,
 	}
 }
 

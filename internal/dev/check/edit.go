@@ -1,0 +1,139 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/check/record"
+	"kestrelgrid.example/sluice/internal/dev/check/wire"
+)
+
+const (
+	// An edited series has a slot every two hours, so it spans several days.
+	editedSlots = 36
+	// A request in doubt allows one more value for ever, so an editor soon moves on to a new series.
+	maxDoubts, maxRequests = 2, 40
+)
+
+// An editor writes, replaces and deletes samples of its own series, and reads each change back.
+// The other clients' series have another run label, so that no edit touches them.
+type editor struct {
+	*checker
+	name             string
+	series           []*record.Edited // the last one is being edited
+	requests, doubts int              // on that one
+}
+
+func (e *editor) query(matchers ...wire.Matcher) wire.Query {
+	selector := append(matchers, wire.Is("run", e.run+"-"+e.name))
+	return wire.Query{Match: []wire.Selector{selector}, Start: earliest, End: e.now + century}
+}
+
+func (e *editor) nextSeries() {
+	times := make([]int64, editedSlots)
+	for i := range times {
+		times[i] = e.now - int64(editedSlots-i)*2*hour
+	}
+	labels := wire.FromMap(map[string]string{"run": e.run + "-" + e.name, "id": fmt.Sprint(len(e.series))})
+	e.series = append(e.series, record.NewEdited(e.tally, labels, times))
+	e.requests, e.doubts = 0, 0
+}
+
+// step is the editor's client.
+func (e *editor) step(ctx context.Context, r *rand.Rand) {
+	if len(e.series) == 0 || e.doubts == maxDoubts || e.requests == maxRequests {
+		e.nextSeries()
+	}
+	s := e.series[len(e.series)-1]
+	first := r.IntN(editedSlots)
+	end := first + 1 + r.IntN(editedSlots-first)
+	if r.IntN(4) == 0 {
+		first, end = 0, editedSlots
+	}
+	e.change(ctx, r, s, first, end)
+
+	short, cancel := context.WithTimeout(ctx, 2*time.Second) // so that edits go on while reads wait
+	defer cancel()
+	e.read(short, pick(r, e.servers), e.query(wire.Is("id", s.Labels.Get("id"))), s)
+}
+
+// change makes one request for the slots from first up to end, and does not repeat it.
+func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, first, end int) {
+	e.requests++
+	kind, server, value := pick(r, []string{"write", "replace", "delete"}), pick(r, e.servers), float64(e.requests)
+	ctx, cancel := context.WithTimeout(ctx, 12*time.Second)
+	defer cancel()
+	var answer receipt
+	if kind == "delete" {
+		q := e.query(wire.Is("id", s.Labels.Get("id")))
+		q.Start, q.End, value = s.Times[first], s.Times[end-1], record.Absent
+		answer = e.postDeletion(ctx, server, q)
+	} else {
+		sent := wire.Series{Labels: s.Labels}
+		for _, t := range s.Times[first:end] {
+			sent.Samples = append(sent.Samples, wire.Sample{Time: t, Bits: math.Float64bits(value)})
+		}
+		header, body := wire.WriteV1([]wire.Series{sent})
+		path := map[string]string{"write": "/api/v1/write", "replace": "/api/v1/admin/replace"}[kind]
+		answer = e.postWrite(ctx, server+path, header, body)
+	}
+	e.history.Info("edit", "kind", kind, "server", server, "series", s.Labels, "first", first, "last", end-1,
+		"value", value, "status", answer.status, "saved", answer.saved, "text", answer.text)
+	e.tally.Count(fmt.Sprintf("editors' %s requests with status %d", kind, answer.status), 1)
+
+	switch {
+	case kind == "write" && (answer.status == http.StatusNoContent || answer.status == http.StatusBadRequest):
+		s.Write(first, end, value, answer.saved)
+	case answer.status == http.StatusNoContent:
+		s.Edit(first, end, value)
+	default:
+		mayRetry := answer.status == 0 || answer.status == http.StatusServiceUnavailable ||
+			kind == "delete" && answer.status == http.StatusTooManyRequests
+		e.tally.Require(record.Answered, mayRetry, "a %s of %s got %d: %s", kind, s.Labels, answer.status, answer.text)
+		s.Doubt(first, end, value)
+		e.doubts++
+	}
+}
+
+func (c *checker) postDeletion(ctx context.Context, server string, q wire.Query) receipt {
+	response, err := c.postQuery(ctx, server+"/api/v1/admin/tsdb/delete_series", q)
+	if err != nil {
+		return receipt{text: err.Error()}
+	}
+	defer response.Body.Close()
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, 400)) // only for the history
+	return receipt{status: response.StatusCode, text: string(reason)}
+}
+
+// read exports q, which selects just the given series, and judges them if the export is complete.
+func (e *editor) read(ctx context.Context, server string, q wire.Query, series ...*record.Edited) outcome {
+	name, shown := "an editor's export on "+server, map[string][]wire.Sample{}
+	o := e.fetch(ctx, name, server, q, 0, func(s wire.Series) {
+		shown[s.Labels.String()] = append(shown[s.Labels.String()], s.Samples...)
+	})
+	e.history.Info("editor's export", "server", server, "query", q.Flags(), "outcome", o.String())
+	if o.trailer != nil {
+		for _, s := range series {
+			s.Judge(name, shown[s.Labels.String()])
+		}
+	}
+	return o
+}
+
+// readEdited requires that nothing has come back to any edited series, however long ago its last edit was.
+func (c *checker) readEdited(ctx context.Context, r *rand.Rand) error {
+	for _, e := range c.editors {
+		err := c.persist(ctx, "reading the edited series", func(ctx context.Context) outcome {
+			return e.read(ctx, pick(r, c.roots), e.query(), e.series...)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package record_test
+
+import (
+	"log/slog"
+	"math"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/check/record"
+	"kestrelgrid.example/sluice/internal/dev/check/wire"
+)
+
+func TestEditsAreJudged(t *testing.T) {
+	const none = record.Absent
+	deletion := func(e *record.Edited) { e.Edit(0, 1, none) }
+	replacement := func(e *record.Edited) { e.Edit(0, 1, 2) }
+	for name, test := range map[string]struct {
+		then   func(*record.Edited) // after 1 was saved in both slots
+		shown  [2]float64
+		broken record.Promise
+	}{
+		"deleted":                    {deletion, [2]float64{none, 1}, ""},
+		"revived":                    {deletion, [2]float64{1, 1}, record.Revised},
+		"too much deleted":           {deletion, [2]float64{none, none}, record.Revised},
+		"replaced":                   {replacement, [2]float64{2, 1}, ""},
+		"the old value":              {replacement, [2]float64{1, 1}, record.Revised},
+		"in doubt, without effect":   {func(e *record.Edited) { e.Doubt(0, 2, none) }, [2]float64{1, 1}, ""},
+		"in doubt, and late":         {func(e *record.Edited) { e.Doubt(0, 1, 3); deletion(e) }, [2]float64{3, 1}, ""},
+		"written again":              {func(e *record.Edited) { deletion(e); e.Write(0, 2, 3, 1) }, [2]float64{3, 1}, ""},
+		"written again, and lost":    {func(e *record.Edited) { deletion(e); e.Write(0, 2, 3, 1) }, [2]float64{none, 1}, record.Revised},
+		"refused after a deletion":   {func(e *record.Edited) { deletion(e); e.Write(0, 1, 3, 0) }, [2]float64{none, 1}, record.Rewritable},
+		"a plain write has replaced": {func(e *record.Edited) { e.Write(0, 1, 3, 1) }, [2]float64{3, 1}, record.Rewritable},
+	} {
+		tally := record.NewTally(slog.New(slog.DiscardHandler))
+		e := record.NewEdited(tally, nil, []int64{0, 1})
+		e.Write(0, 2, 1, 2)
+		test.then(e)
+		var shown []wire.Sample
+		for time, value := range test.shown {
+			if value != none {
+				shown = append(shown, wire.Sample{Time: int64(time), Bits: math.Float64bits(value)})
+			}
+		}
+		e.Judge(name, shown)
+		for _, p := range []record.Promise{record.Rewritable, record.Revised} {
+			broken := tally.Verdict(p).Violations > 0
+			if broken && test.broken == "" || !broken && p == test.broken {
+				t.Errorf("%s: %q is broken: %t", name, p, broken)
+			}
+		}
+	}
+}
