@@ -83,7 +83,7 @@ func (f folder) retire() error { return f.move(storeDir, retiredDir) }
 
 // finish does what remains once the old store is retired, or has vanished.
 // It calls startLog when a staged store is in place.
-func (f folder) finish(startLog func(fenced int) error) error {
+func (f folder) finish(startLog func(index uint64, fenced int) error) error {
 	if unfinished, err := f.has(workDir); !unfinished {
 		return err
 	}
@@ -99,7 +99,7 @@ func (f folder) finish(startLog func(fenced int) error) error {
 		if err := f.move(stagedDir, storeDir); err != nil {
 			return err
 		}
-		if err := startLog(record.Fenced); err != nil {
+		if err := startLog(record.Index, record.Fenced); err != nil {
 			return err
 		}
 		if err := f.move(stagedRecord, recordName); err != nil {

@@ -47,9 +47,9 @@ type Config struct {
 	Log      *slog.Logger
 	// Memory is the share of the node's memory that its store gets.
 	Memory int64
-	// StartLog makes the replica's log for the store that is now in place. fenced is a
-	// replica whose peers must go on without it, or -1. It may be called again after a crash.
-	StartLog func(fenced int) error
+	// StartLog makes the replica's log for the store that is now in place, which has applied index.
+	// fenced is a replica whose peers must go on without it, or -1. A crash may repeat the call.
+	StartLog func(index uint64, fenced int) error
 	// FS is the file system. The default is the operating system's.
 	FS vfs.FS
 }

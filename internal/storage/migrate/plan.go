@@ -36,6 +36,7 @@ type view = [topology.Replicas]legacy.Epoch
 type staged struct {
 	// ID is the same for a store and its copies.
 	ID     uint64 `json:"id"`
+	Index  uint64 `json:"index"` // the last that it has applied
 	Cutoff int64  `json:"cutoff"`
 	Fenced int    `json:"fenced"`
 	// View is what the old stores knew. If that has risen, the old release has run again, and may have saved more.

@@ -51,7 +51,9 @@ func (m *Migration) stage(ctx context.Context, record *staged, pieces stream.Sou
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(load(ctx, s, countingSource{pieces, &m.loaded}, record.Cutoff), s.Close()); err != nil {
+	err = load(ctx, s, countingSource{pieces, &m.loaded}, record.Cutoff)
+	record.Index = s.Applied()
+	if err := errors.Join(err, s.Close()); err != nil {
 		return err
 	}
 	if err := m.folder.stage(record); err != nil {

@@ -1,0 +1,168 @@
+package migrate
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// differingSamples is how many samples differing.tar.gz has saved. The end-to-end tests check each of them.
+const differingSamples = 12*1021 + 2
+
+type disks [topology.Replicas]*vfs.MemFS
+
+// unpack returns three disks, each of which holds the whole archive. A replica uses the folder of its name.
+func unpack(t *testing.T, name string) (all disks) {
+	file, err := os.Open("testdata/" + name + ".tar.gz")
+	must(t, err)
+	defer file.Close()
+	unzipped, err := gzip.NewReader(file)
+	must(t, err)
+	fs := vfs.NewCrashableMem()
+	for archive := tar.NewReader(unzipped); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		must(t, err)
+		if header.Typeflag == tar.TypeReg {
+			content, err := io.ReadAll(archive)
+			must(t, err)
+			dir, name := path.Split("/" + header.Name)
+			must(t, disk.MakeDir(fs, path.Clean(dir)))
+			must(t, disk.Replace(fs, dir, name, content))
+		}
+	}
+	for i := range all {
+		all[i] = fs.CrashClone(vfs.CrashCloneCfg{})
+	}
+	return all
+}
+
+// An endpoint is one node's wire.Network.
+type endpoint struct {
+	self     *topology.Node
+	handlers *sync.Map // of all nodes
+}
+
+func (e endpoint) Handle(method string, h transport.CallHandler) {
+	e.handlers.Store(e.self.Name+method, h)
+}
+
+func (e endpoint) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
+	found, _ := e.handlers.Load(to.Name + method)
+	if handler, ok := found.(transport.CallHandler); ok {
+		return handler(ctx, e.self, request)
+	}
+	return nil, fault.New(fault.Unavailable, "unreachable")
+}
+
+// upgrade runs all three nodes to the end. It returns what a power cut before each of their syncs would have left.
+func upgrade(t *testing.T, all disks) (cuts []disks) {
+	var mu sync.Mutex
+	noteCut := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			var cut disks
+			for i, fs := range all {
+				cut[i] = fs.CrashClone(vfs.CrashCloneCfg{})
+			}
+			cuts = append(cuts, cut)
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	cluster, handlers := oneShard(), new(sync.Map)
+	var nodes sync.WaitGroup
+	for i, node := range cluster.Replicas(0) {
+		node.DataDir = "/" + node.Name
+		fs := errorfs.Wrap(all[i], noteCut)
+		cfg := Config{
+			Topology: cluster, Self: node, Network: endpoint{node, handlers}, Log: slog.New(slog.DiscardHandler), FS: fs,
+			Memory:   128 << 10, // so that the logs are sorted in several parts
+			StartLog: func(uint64, int) error { return disk.Replace(fs, node.DataDir, "log", nil) },
+		}
+		nodes.Go(func() {
+			m, err := Begin(cfg)
+			if m != nil {
+				err = m.Run(ctx)
+			}
+			if err := errors.Join(err, Announce(cfg, func() bool { return true })); err != nil {
+				t.Errorf("%s: %v", node.Name, err)
+			}
+		})
+	}
+	nodes.Wait()
+	return cuts
+}
+
+// contents returns what the upgraded replicas hold, which must be the same.
+func contents(t *testing.T, all disks) (held model) {
+	cluster := oneShard()
+	for i, node := range cluster.Replicas(0) {
+		names, err := all[i].List("/" + node.Name)
+		must(t, err)
+		if slices.Sort(names); !slices.Equal(names, []string{recordName, "log", storeDir}) {
+			t.Fatalf("%s holds %v", node.Name, names)
+		}
+		id := Config{Topology: cluster, Self: node}.identity()
+		s, err := store.Open("/"+node.Name+"/"+storeDir, id, store.Options{FS: all[i]})
+		must(t, err)
+		scan, err := s.Scan(stream.Request{Start: series.MinTime, End: series.MaxTime}, selector.Filter{nil})
+		must(t, err)
+		own := readAll(t, scan)
+		must(t, s.Close())
+		if held != nil && !own.equal(held) {
+			t.Fatalf("%s differs from its peer", node.Name)
+		}
+		held = own
+	}
+	return held
+}
+
+func TestAPowerCutAtAnySyncLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := unpack(t, "differing")
+		cuts := upgrade(t, all)
+		want, samples := contents(t, all), 0
+		for _, held := range want {
+			samples += len(held)
+		}
+		if samples != differingSamples || len(cuts) < 30 {
+			t.Fatalf("the upgrade gave %d samples in %d syncs; want %d samples", samples, len(cuts), differingSamples)
+		}
+		for i, cut := range cuts {
+			if testing.Short() && i%10 != 0 {
+				continue
+			}
+			upgrade(t, cut)
+			if !contents(t, cut).equal(want) {
+				t.Fatalf("a cut at sync %d has changed the samples", i)
+			}
+		}
+	})
+}
