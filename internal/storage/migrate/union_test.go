@@ -98,7 +98,7 @@ func TestUnionOfLayers(t *testing.T) {
 			for range random.IntN(4) {
 				key, start := fmt.Sprint(random.IntN(3)), random.Int64N(4*chunk.Window)-2*chunk.Window
 				step := []int64{10_000, 30_000, chunk.Window}[random.IntN(3)]
-				for i := range random.Int64N(4*chunk.Window/step/5) + 1 {
+				for i := range random.Int64N(4*chunk.Window/step/5+1) + 1 {
 					layer.put(key, start/step*step+i*step, random.Uint64N(1000))
 				}
 			}
