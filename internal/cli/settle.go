@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"math"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,12 +20,13 @@ func newSettleCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "settle --server URL --series LABELS --timestamp MS [--value V]",
-		Short: "Show or decide a sample on which the replicas disagree",
-		Long: `If writers sent different values for one series and time, and a replica that held
-the deciding vote is lost, nobody can know which value was saved. Exports then fail
-and name the sample. Without --value, this shows what each replica holds. With it,
-it saves that one of their values. It refuses to change a value that two replicas hold.
-All three must be ready: wait for one that is away, or start it on an empty disk.`,
+		Short: "Show a sample on each replica, or choose the value of a contested one",
+		Long: `A cluster that was upgraded from format 1 may hold contested samples: writers sent
+different values, and the replica with the deciding vote was lost. Exports then fail and
+name the sample, and the log of the replica that did the upgrade has the rival values.
+
+Without --value, this shows what each replica holds. With it, it saves that value. It
+refuses to change a saved value; "sluice import --replace" does that.`,
 		Example: `  sluice settle --server http://127.0.0.1:40100 --series 'grid_volts{feeder="f1"}' --timestamp 1767225600000 --value 230.4`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -87,11 +87,7 @@ func describeHolding(h admin.Holding) string {
 		return "unknown: " + h.Error
 	case h.Bits == nil:
 		return "nothing"
-	case *h.Bits == series.ContestedNaN:
-		return "contested"
-	case *h.Bits == series.StaleNaN:
-		return "stale"
 	default:
-		return strconv.FormatFloat(math.Float64frombits(*h.Bits), 'g', -1, 64)
+		return series.DescribeBits(*h.Bits)
 	}
 }

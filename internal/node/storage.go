@@ -4,8 +4,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
-	"kestrelgrid.example/sluice/internal/model/selector"
-	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -18,7 +16,7 @@ type storageNode struct {
 	server  *storage.Server
 }
 
-func newStorage(n *node, storeBytes int64) (*storageNode, error) {
+func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
 	})
@@ -36,8 +34,7 @@ func newStorage(n *node, storeBytes int64) (*storageNode, error) {
 			return status.Report{Node: self}
 		},
 	})
-	scan := func(req stream.Request, filter selector.Filter) (stream.Source, error) { return r.Scan(req, filter) }
-	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: scan, ScanBytes: store.ScanBytes}
+	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}

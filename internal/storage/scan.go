@@ -104,7 +104,8 @@ func (s *scan) Next() (stream.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.last = record; record.Kind() == stream.Progress && !s.resumable(record) {
+	s.last = record
+	if record.Kind() == stream.Edit || record.Kind() == stream.Progress && !s.resumable(record) {
 		s.last = nil
 	} else if s.turnEnd.IsZero() {
 		s.turnEnd = s.opened.Add(max(minTurn, turnPerStart*time.Since(s.opened)))

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
-	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -16,8 +15,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -106,50 +103,6 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 		}
 	}
 	return waiting, nil
-}
-
-// A SettleRequest names a sample. With a value, given as IEEE 754 bits so that
-// every NaN can be named, it settles the sample; without, it only looks.
-type SettleRequest struct {
-	Series series.Key `json:"series"`
-	Time   *int64     `json:"time"`
-	Bits   *uint64    `json:"bits,omitempty,string"`
-}
-
-// A Holding is what one replica holds for a sample.
-type Holding struct {
-	Node  string  `json:"node"`
-	Bits  *uint64 `json:"bits,omitempty,string"`
-	Error string  `json:"error,omitempty"`
-}
-
-func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, error) {
-	if len(req.Series) == 0 || req.Time == nil {
-		return nil, fault.New(fault.BadRequest, `"series" and "time" are needed`)
-	}
-	if req.Bits != nil {
-		sample := chunk.Samples{Times: []int64{*req.Time}, Values: []float64{math.Float64frombits(*req.Bits)}}
-		result, err := cfg.Coordinator.Replace(ctx, []write.Series{{Key: req.Series, Samples: sample}})
-		if err != nil {
-			return nil, err
-		}
-		if result.Refused > 0 {
-			return nil, fault.New(fault.BadRequest, "the value was refused")
-		}
-		cfg.Log.Warn("an operator has settled a sample", "series", req.Series.String(), "sample_time", *req.Time, "bits", *req.Bits)
-	}
-	nodes := cfg.Topology.Replicas(req.Series.Shard(cfg.Topology.Shards))
-	votes, errs := askEach[wire.PeekReply](ctx, cfg.Network, nodes[:], wire.Peek, wire.PeekRequest{Key: req.Series, Time: *req.Time})
-	holdings := make([]Holding, len(nodes))
-	for i, vote := range votes {
-		holdings[i].Node = nodes[i].Name
-		if errs[i] != nil {
-			holdings[i].Error = fault.From(errs[i]).Message
-		} else if vote.Held {
-			holdings[i].Bits = &vote.Bits
-		}
-	}
-	return holdings, nil
 }
 
 func askEach[Reply any](ctx context.Context, network wire.Network, nodes []*topology.Node, method string, request any) ([]Reply, []error) {

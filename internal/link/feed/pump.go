@@ -175,7 +175,7 @@ func (p *Pump) append(record stream.Record) {
 	p.frame.Bytes = append(p.frame.Bytes, record...)
 	if record.Kind() == stream.Gap {
 		p.rest.DropShard(record.Shard())
-	} else {
+	} else if record.Kind() != stream.Edit {
 		p.last = p.frame.Bytes[at:]
 	}
 }

@@ -105,12 +105,11 @@ func Begin(cfg Config) (*Migration, error) {
 
 // Announce answers peers that still have an old store, on behalf of a replica that is open.
 // hasData reports whether that has applied anything, which a blank one has not.
-func Announce(cfg Config, hasData func() bool) error {
-	record, err := cfg.folder().readRecord(recordName)
+func Announce(cfg Config, hasData func() bool) {
 	wire.HandleJSON(cfg.Network, reportCall, func(*topology.Node, struct{}) (report, error) {
-		return report{Upgraded: hasData(), Staged: record}, nil
+		record, err := cfg.folder().readRecord(recordName)
+		return report{Upgraded: hasData(), Staged: record}, err
 	})
-	return err
 }
 
 // Status says what the migration is doing or waiting for.

@@ -111,9 +111,10 @@ func upgrade(t *testing.T, all disks) (cuts []disks) {
 			if m != nil {
 				err = m.Run(ctx)
 			}
-			if err := errors.Join(err, Announce(cfg, func() bool { return true })); err != nil {
+			if err != nil {
 				t.Errorf("%s: %v", node.Name, err)
 			}
+			Announce(cfg, func() bool { return true })
 		})
 	}
 	nodes.Wait()

@@ -17,8 +17,9 @@ const barrierTimeout = 500 * time.Millisecond
 
 // Scan reads the written series, once the store has applied every entry that this replica knows to be committed.
 // Two replicas know that of each write before it is confirmed, so any two scans have it between them.
+// Its first record is an Edit, if the store has applied any, by which a leaf finds a replica that has missed one.
 // Scan fails with fault.Unavailable while the replica catches up.
-func (r *Replica) Scan(req stream.Request, filter selector.Filter) (store.Scan, error) {
+func (r *Replica) Scan(req stream.Request, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
 	v := s.view.Load()
 	if !v.readable || s.ctx.Err() != nil {
@@ -39,11 +40,12 @@ func (r *Replica) Scan(req stream.Request, filter selector.Filter) (store.Scan, 
 			return nil, fault.New(fault.Unavailable, "the store is behind the log")
 		}
 	}
+	lastEdit := source.LastEdit() // before the scan opens, so that the scan shows it
 	opened, err := source.Scan(req, filter)
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return scan{opened}, nil
+	return &scan{opened, lastEdit}, nil
 }
 
 // askPeers greets both peers, and so fetches whatever they know to be committed.
@@ -55,10 +57,17 @@ func (s *session) askPeers(ctx context.Context) {
 	})
 }
 
-type scan struct{ store.Scan }
+type scan struct {
+	stream.Source
+	lastEdit uint64 // 0 once it is sent
+}
 
-func (s scan) Next() (stream.Record, error) {
-	record, err := s.Scan.Next()
+func (s *scan) Next() (stream.Record, error) {
+	if edit := s.lastEdit; edit > 0 {
+		s.lastEdit = 0
+		return stream.AppendEdit(nil, edit), nil
+	}
+	record, err := s.Source.Next()
 	if err != nil {
 		return nil, unavailable(err)
 	}
