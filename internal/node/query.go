@@ -26,11 +26,18 @@ func newQueryServer(n *node) *queryServer {
 		writer: write.New(write.Config{Topology: n.Topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
 	}
 	q.registerMetrics(n)
-	api.Register(n.mux, api.Config{Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics})
+	cancelled := new(api.Cancellations)
+	cancel := func(id string) bool {
+		cancelled.Add(id)
+		return q.engine.Cancel(id)
+	}
+	api.Register(n.mux, api.Config{
+		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
+	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics})
 	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
 	status.New(status.Config{
-		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel,
+		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: cancel,
 		Report: func() status.Report { return q.report(n.state()) },
 	}).Register(n.mux)
 	return q

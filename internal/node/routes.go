@@ -65,6 +65,7 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 // ServeHTTP passes a request through the guard and the gate to its route.
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
+	finished := gate.ResetIfCut(r)
 	_, pattern := n.mux.Handler(r)
 	access, lane := classify(pattern)
 	if lane == gate.Write {
@@ -79,6 +80,7 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		n.refuse(w, r, lane, fault.From(err))
 	}
+	finished() // not deferred, since a handler cuts its response with a panic
 }
 
 func (n *node) refuse(w http.ResponseWriter, r *http.Request, lane gate.Lane, err *fault.Error) {

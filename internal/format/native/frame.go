@@ -29,8 +29,11 @@ const (
 
 // The HTTP headers that go with a native stream.
 const (
-	// HeartbeatHeader, on a request, asks for "102 Processing" as a heartbeat until the status is known.
+	// HeartbeatHeader, on a request, asks for heartbeats before the first frame too.
+	// They are "102 Processing" responses, unless its value is HeartbeatsInBody.
 	HeartbeatHeader = "Sluice-Heartbeat"
+	// HeartbeatsInBody passes through any proxy. The first heartbeat makes the status 200, whatever follows.
+	HeartbeatsInBody = "body"
 	// StripeHeader, on a response, holds the id with which more connections can join it.
 	StripeHeader = "Sluice-Stripe"
 	// ClusterHeader, on a response, names the cluster.
@@ -47,6 +50,8 @@ const (
 	Heartbeat
 	// End holds the trailer or the error, as a line of JSON. It is the last frame.
 	End
+	// Query holds the query's id, and takes no number. It goes only to clients that ask for HeartbeatsInBody.
+	Query
 )
 
 const (
@@ -57,6 +62,7 @@ const (
 	atCRC       = 16
 
 	maxRecordsBytes = flow.MaxBuffer
+	maxQueryBytes   = 64
 	maxEndBytes     = 64 << 20
 )
 
@@ -96,6 +102,8 @@ type Frame struct {
 	Records *flow.Buffer
 	// Ending is the payload of an End frame, for result.ParseEnding.
 	Ending []byte
+	// QueryID is the payload of a Query frame.
+	QueryID []byte
 }
 
 // ReadPreamble reads the start of a stream.
@@ -129,6 +137,9 @@ func ReadFrame(r io.Reader) (Frame, error) {
 	case frame.Kind == End && length <= maxEndBytes:
 		frame.Ending = make([]byte, length)
 		payload = frame.Ending
+	case frame.Kind == Query && length <= maxQueryBytes:
+		frame.QueryID = make([]byte, length)
+		payload = frame.QueryID
 	case frame.Kind != Heartbeat || length != 0:
 		return Frame{}, fmt.Errorf("%w: it claims kind %d and %d bytes", ErrDamaged, frame.Kind, length)
 	}

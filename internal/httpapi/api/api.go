@@ -27,6 +27,8 @@ type Config struct {
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	// Cancelled may be nil.
+	Cancelled *Cancellations
 }
 
 // A Source is a running query: a *query.Result, except in tests.

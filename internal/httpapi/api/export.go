@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +26,11 @@ type export struct {
 	*server
 	response http.ResponseWriter
 	out      *Writer
-	pulse    *pulse
+	// waiting beats until the first frame.
+	waiting *heartbeat
+	// inBand says that the client takes heartbeats, its query's id and any error as frames.
+	inBand   bool
+	stripeID string
 	// ctx ends with the request, or when the query is cancelled.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -42,7 +47,7 @@ type export struct {
 
 func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
 	began := time.Now()
-	e := &export{server: s, response: w, out: NewWriter(w), pulse: newPulse(w, r)}
+	e := &export{server: s, response: w, out: NewWriter(w)}
 	e.ctx, e.cancel = context.WithCancelCause(r.Context())
 	defer e.cancel(nil)
 
@@ -52,6 +57,8 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
 	case err == nil:
 	case e.out.Written() == 0:
 		WriteError(w, err)
+	case e.inBand:
+		// The client reads the error from the last frame, which a proxy might drop if the response were cut.
 	default:
 		e.out.Abort()
 	}
@@ -59,6 +66,9 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
 
 func (e *export) run(r *http.Request) error {
 	send, err := e.admit(r)
+	if err != nil && e.out.Written() > 0 { // heartbeats have used up the status
+		return cmp.Or(err, e.write(e.out, native.AppendFrame(nil, native.End, 0, result.ErrorLine(err))))
+	}
 	if err != nil {
 		return err
 	}
@@ -83,12 +93,14 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 
 	// The state keeps two keys, and the request its parameters.
 	who := query.Client{Address: r.RemoteAddr, Overhead: form.Bytes() + 2*typicalKeyBytes}
+	var heartbeatFrame func()
 	switch format := cmp.Or(form.Get("format"), "ndjson"); format {
 	case "ndjson":
 		e.lineBytes = e.Ledger.TicketOf(e.ctx).Extra
 		e.format, send, who.Overhead = format, e.sendText, who.Overhead+textBytes+e.lineBytes
 	case "native":
-		e.format, send = format, e.sendNative
+		e.format, send, heartbeatFrame = format, e.sendNative, func() { e.sendHeartbeat(0) }
+		e.stripeID, e.inBand = rand.Text(), r.Header.Get(native.HeartbeatHeader) == native.HeartbeatsInBody
 	default:
 		return nil, badRequest("format is %.64q, and not ndjson or native; sluice export writes the others", format)
 	}
@@ -96,7 +108,11 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	if e.req, err = form.exportRequest(e.Topology); err != nil {
 		return nil, err
 	}
-	e.pulse.during(func() { e.source, err = e.open(e.ctx, e.req, who) })
+	if err := e.Cancelled.check(form.Get("continues")); err != nil {
+		return nil, err
+	}
+	e.waiting = newHeartbeat(e.response, r, heartbeatFrame)
+	e.waiting.during(func() { e.source, err = e.open.withinRetention(e.ctx, e.req, who) })
 	return send, e.explain(err)
 }
 
@@ -143,11 +159,13 @@ func (e *export) explain(err error) error {
 	return err
 }
 
-func (e *export) setHeaders(w http.ResponseWriter, contentType string) {
+// setHeaders prepares a streamed response.
+func (s *server) setHeaders(w http.ResponseWriter, contentType string) {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set(native.ClusterHeader, e.Topology.Cluster)
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds heartbeats back, and spools results to its disk
+	w.Header().Set(native.ClusterHeader, s.Topology.Cluster)
 }
 
 // write sends parts to one of the export's connections.

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"net/http"
 	"strconv"
 	"sync"
@@ -24,7 +23,7 @@ type nativeExport struct {
 	taking   sync.Mutex
 	sequence atomic.Uint64 // of the next frame
 	ended    bool
-	afterEnd parcel
+	afterEnd frame
 
 	joining      sync.Mutex
 	joined, keep int // connections, and how many of them the client wants
@@ -33,8 +32,8 @@ type nativeExport struct {
 	stripeErr    error // the first with which a joined stripe ended
 }
 
-// A parcel is a frame that a stripe has taken. Its kind is 0 if there is none left.
-type parcel struct {
+// A frame is what a stripe has taken to send. Its kind is 0 if there is none left.
+type frame struct {
 	kind     native.Kind
 	sequence uint64
 	payload  []byte
@@ -44,27 +43,40 @@ type parcel struct {
 
 func (e *export) sendNative() error {
 	n := &nativeExport{export: e, joined: 1}
-	var first parcel
-	if e.pulse.during(func() { first = n.take() }); first.failure != nil {
+	var first frame
+	e.waiting.during(func() { first = n.take() })
+	if first.failure != nil && e.out.Written() == 0 {
 		return first.failure
 	}
 
-	id := rand.Text()
-	e.striped.Store(id, n)
-	defer e.striped.Delete(id)
-	e.setHeaders(e.response, native.ContentType)
-	e.response.Header().Set(native.StripeHeader, id)
-	heartbeats := &pulse{beat: func() {
-		// A failure shows again at the next frame, or ends the request.
-		_ = e.write(e.out, native.AppendHeader(nil, native.Heartbeat, n.sequence.Load(), nil))
-	}}
-	err := n.carry(e.out, []byte(native.Preamble), first, heartbeats)
+	e.striped.Store(e.stripeID, n)
+	defer e.striped.Delete(e.stripeID)
+	prefix := e.beginNative()
+	if e.inBand {
+		prefix = native.AppendFrame(prefix, native.Query, 0, []byte(e.source.ID()))
+	}
+	err := n.carry(e.out, prefix, first, &heartbeat{beat: func() { e.sendHeartbeat(n.sequence.Load()) }})
 
 	n.joining.Lock()
 	n.closed = true
 	n.joining.Unlock()
 	n.stripes.Wait()
 	return cmp.Or(err, n.stripeErr)
+}
+
+// beginNative sets the headers and returns the preamble, unless the response has begun.
+func (e *export) beginNative() []byte {
+	if e.out.Written() > 0 {
+		return nil
+	}
+	e.setHeaders(e.response, native.ContentType)
+	e.response.Header().Set(native.StripeHeader, e.stripeID)
+	return []byte(native.Preamble)
+}
+
+func (e *export) sendHeartbeat(nextFrame uint64) {
+	// A failure shows again at the next frame, or ends the request.
+	_ = e.write(e.out, native.AppendHeader(e.beginNative(), native.Heartbeat, nextFrame, nil))
 }
 
 // serveStripe joins a connection to a running export, or retires some. Only its client knows the id.
@@ -98,7 +110,7 @@ func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) {
 	if n.write(out, []byte(native.Preamble)) != nil {
 		return
 	}
-	if err := n.carry(out, nil, n.take(), &pulse{}); err != nil {
+	if err := n.carry(out, nil, n.take(), &heartbeat{}); err != nil {
 		n.joining.Lock()
 		n.stripeErr = cmp.Or(n.stripeErr, err)
 		n.joining.Unlock()
@@ -132,47 +144,48 @@ func (n *nativeExport) retire() bool {
 	return true
 }
 
-// carry writes prefix, p, and then the frames that it can take, until there are no more.
-func (n *nativeExport) carry(out *Writer, prefix []byte, p parcel, heartbeats *pulse) error {
-	for header := prefix; p.kind != 0; header = header[:0] {
-		header = native.AppendHeader(header, p.kind, p.sequence, p.payload)
-		err := n.write(out, header, p.payload)
-		if p.records != nil {
-			n.Done(p.records)
+// carry writes prefix, f, and then the frames that it can take, until there are no more.
+func (n *nativeExport) carry(out *Writer, prefix []byte, f frame, heartbeats *heartbeat) error {
+	for header := prefix; f.kind != 0; header = header[:0] {
+		header = native.AppendHeader(header, f.kind, f.sequence, f.payload)
+		err := n.write(out, header, f.payload)
+		if f.records != nil {
+			n.Done(f.records)
 		}
 		if err != nil {
 			n.cancel(errStripeLost())
 			return err
 		}
-		if p.kind == native.End {
-			return p.failure
+		if f.kind == native.End {
+			return f.failure
 		}
 		if out != n.out && n.retire() {
 			return nil
 		}
-		heartbeats.during(func() { p = n.take() })
+		heartbeats.during(func() { f = n.take() })
 	}
 	return nil
 }
 
-func (n *nativeExport) take() parcel {
+func (n *nativeExport) take() frame {
 	n.taking.Lock()
 	defer n.taking.Unlock()
 	for !n.ended {
-		frame, err := n.Next(n.ctx)
+		records, err := n.Next(n.ctx)
 		if err != nil {
 			line, failure := n.ending(err)
-			end := parcel{kind: native.End, sequence: n.sequence.Add(1) - 1, payload: line, failure: failure}
+			end := frame{kind: native.End, sequence: n.sequence.Add(1) - 1, payload: line, failure: failure}
 			// Every stripe reports a failure, or the client might first see one that is merely cut.
-			if n.ended = true; failure != nil {
+			n.ended = true
+			if failure != nil {
 				n.afterEnd = end
 			}
 			return end
 		}
-		if !onlyProgress(frame.Bytes) {
-			return parcel{kind: native.Records, sequence: n.sequence.Add(1) - 1, payload: frame.Bytes, records: frame}
+		if !onlyProgress(records.Bytes) {
+			return frame{kind: native.Records, sequence: n.sequence.Add(1) - 1, payload: records.Bytes, records: records}
 		}
-		n.Done(frame)
+		n.Done(records)
 	}
 	return n.afterEnd
 }

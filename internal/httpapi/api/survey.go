@@ -51,13 +51,21 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) {
 
 	var survey result.Survey
 	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 2 * sampleBytes}
-	newPulse(w, r).during(func() { survey, err = s.survey(r.Context(), req, who, parts) })
-	if err != nil {
-		WriteError(w, cmp.Or(context.Cause(r.Context()), err))
-		return
+	out := NewWriter(w)
+	s.setHeaders(w, "application/json")
+	space := func() { // JSON may begin with any number of them; writing fails only if the client is gone
+		_, _ = io.WriteString(out, " ")
+		_ = out.Flush()
 	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(NewWriter(w)).Encode(survey) // fails only if the client is gone
+	newHeartbeat(w, r, space).during(func() { survey, err = s.survey(r.Context(), req, who, parts) })
+	switch {
+	case err == nil:
+		_ = json.NewEncoder(out).Encode(survey)
+	case out.Written() == 0:
+		WriteError(w, cmp.Or(context.Cause(r.Context()), err))
+	default:
+		_, _ = out.Write(result.ErrorLine(cmp.Or(context.Cause(r.Context()), err)))
+	}
 }
 
 // survey takes a thin sample of req's keys, and a denser one if that proves too small.

@@ -33,13 +33,13 @@ const (
 	fullLineBytes = lineCopies * 10 * result.MaxRun
 )
 
-// A reader that takes fastBytes within fastPeriod gets a crew of formatters, and
+// A reader that takes fastBytes within fastPeriod gets a pool of formatters, and
 // keeps it until one batch takes longer than that.
 const (
 	fastBytes      = 8 << 20
 	fastPeriod     = 250 * time.Millisecond
-	maxCrew        = 12
-	shiftLength    = time.Second
+	maxPool        = 12
+	poolLifetime   = time.Second
 	fastBuffer     = 1 << 20
 	fastRecords    = 128 << 10
 	fastSamples    = 28_000 // whose text fits in fastBuffer
@@ -78,7 +78,7 @@ func (e *export) sendText() error {
 	for since, sent := time.Now(), int64(0); solo.step(); {
 		if e.out.Written()-sent >= fastBytes {
 			if time.Since(since) < fastPeriod {
-				t.runCrew()
+				t.runPool()
 			}
 			since, sent = time.Now(), e.out.Written()
 		}
@@ -127,16 +127,16 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 	return nil
 }
 
-// runCrew formats on as many cores as the server can spare, until the reader slows
-// down or the shift ends, which gives other readers their chance at the formatters.
-func (t *textExport) runCrew() {
-	shift, dismiss := context.WithTimeout(t.ctx, shiftLength)
-	defer dismiss()
-	var crew sync.WaitGroup
-	defer crew.Wait()
-	scale := t.crewScale()
+// runPool formats on as many cores as the server can spare, until the reader slows
+// down or poolLifetime has passed, which gives other readers their chance at the formatters.
+func (t *textExport) runPool() {
+	ctx, stop := context.WithTimeout(t.ctx, poolLifetime)
+	defer stop()
+	var pool sync.WaitGroup
+	defer pool.Wait()
+	scale := t.poolScale()
 	need := int64(scale*formatterBytes) + t.lineBytes + t.longLines.Bytes()
-	for range min(maxCrew, runtime.GOMAXPROCS(0)) {
+	for range min(maxPool, runtime.GOMAXPROCS(0)) {
 		memory, err := t.Ledger.Reserve(flow.Elastic, need)
 		if err != nil {
 			return
@@ -147,11 +147,11 @@ func (t *textExport) runCrew() {
 			memory.Release()
 			return
 		}
-		crew.Go(func() {
+		pool.Go(func() {
 			f := t.newFormatter(make([]byte, scale*fastBuffer), result.Size{Samples: scale * fastSamples, Bytes: scale * fastRecords})
-			for shift.Err() == nil {
+			for ctx.Err() == nil {
 				if !f.step() || !f.keepsUp(memory, scale) {
-					dismiss()
+					stop()
 				}
 			}
 			memory.Release()
@@ -160,9 +160,9 @@ func (t *textExport) runCrew() {
 	}
 }
 
-// crewScale doubles the crew's batches, if all formatters then still fit in their
+// poolScale doubles the pool's batches, if all formatters then still fit in their
 // half of the Elastic memory. Writes follow one another, and each has a fixed cost.
-func (t *textExport) crewScale() int {
+func (t *textExport) poolScale() int {
 	if int64(cap(t.formatters))*2*formatterBytes <= t.Ledger.Limit(flow.Elastic)/2 {
 		return 2
 	}
@@ -251,7 +251,7 @@ func (t *textExport) send(text []byte) error {
 	return t.write(t.out, text)
 }
 
-// keepsUp reports whether a member of the crew is still worth its memory.
+// keepsUp reports whether a member of the pool is still worth its memory.
 func (f *formatter) keepsUp(memory *flow.Reservation, scale int) bool {
 	need := max(memory.Bytes(), int64(scale*formatterBytes+cap(f.batch)))
 	return f.took < fastPeriod && memory.Resize(need) == nil

@@ -78,10 +78,12 @@ func (s *Service) Survey(ctx context.Context) *Cluster {
 
 // Cancel ends a query on whichever server runs it, and returns that server's name.
 func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
+	t, silent := s.cfg.Topology, 0
 	if s.cfg.Cancel(id) {
+		// The others are told too, as the query's client may ask any of them for the rest.
+		go s.survey(context.WithoutCancel(ctx), t.Tier(t.Height()), id)
 		return s.cfg.Self.Name, nil
 	}
-	t, silent := s.cfg.Topology, 0
 	for _, r := range s.survey(ctx, t.Tier(t.Height()), id) {
 		if r.Cancelled {
 			return r.Node.Name, nil

@@ -24,6 +24,7 @@ var full = feed.OpenRequest{
 		Selectors: []selector.Selector{{{Type: labels.MatchNotRegexp, Name: "a", Value: "\xff.*"}}},
 		Start:     -1, End: 2, After: series.Cursor{Key: series.Key("k"), Time: series.EndOfSeries}, Through: series.Key("z"),
 		Content: stream.Keys, Label: "l", Thin: 3, Shards: []int{0, 799}, Step: 4, Agg: "sum", AllowPartial: true, ShardWait: time.Second,
+		Cutoff: new(int64(-2)),
 	},
 }
 

@@ -41,12 +41,15 @@ func Widen(req stream.Request) stream.Request {
 		return req
 	}
 	g, raw := gridOf(req), req
-	raw.Step, raw.Agg = 0, ""
+	raw.Step, raw.Agg, raw.Cutoff = 0, "", nil
 
 	reach := int64(0) // how far before a point its oldest sample may lie
 	if req.Agg == "" {
 		reach = lookBack - 1
 		raw.Start, raw.End = max(req.Start-reach, series.MinTime), g.last
+		if req.Cutoff != nil {
+			raw.Start = max(raw.Start, *req.Cutoff)
+		}
 	}
 	if !req.After.IsZero() {
 		raw.After.Time = series.EndOfSeries

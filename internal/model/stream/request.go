@@ -65,6 +65,8 @@ type Request struct {
 	AllowPartial bool `cbor:"12,keyasint,omitzero"`
 	// ShardWait is how long to wait for a shard's quorum.
 	ShardWait time.Duration `cbor:"13,keyasint,omitzero"`
+	// Cutoff, if set, is a retention cutoff at or before Start. Points look back no further.
+	Cutoff *int64 `cbor:"30,keyasint,omitzero"`
 }
 
 // Keeps reports whether a thinned listing holds the series. The choice is

@@ -44,6 +44,7 @@ type Client struct {
 	transport *http.Transport
 	preferred atomic.Int64 // the server that answered last
 	answered  atomic.Bool  // some server has
+	cutoff    atomic.Int64 // the retention cutoff that the user was last told of
 }
 
 // New checks config and returns a Client. It connects to nothing yet.
@@ -91,6 +92,14 @@ func New(config Config) (*Client, error) {
 
 // Close closes c's idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// notifyCutoff tells the user of a retention cutoff once, however many streams meet it.
+func (c *Client) notifyCutoff(cutoff int64) {
+	if c.cutoff.Swap(cutoff) != cutoff {
+		earliest := time.UnixMilli(cutoff).UTC().Format(time.RFC3339)
+		c.config.Notify("samples before " + earliest + " have expired, and are skipped")
+	}
+}
 
 // A Request is an HTTP request that is safe to send again.
 type Request struct {

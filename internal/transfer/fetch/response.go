@@ -39,6 +39,8 @@ type response struct {
 	sequence        uint64 // of the next frame
 	newest          uint64 // the highest that any stripe has seen
 	window          [reorderFrames]native.Frame
+	connections     int // that may still deliver a frame
+	queryID         string
 }
 
 func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*response, error) {
@@ -62,11 +64,23 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
 	r.pacer.stripes, r.pacer.began = 1, time.Now()
-	r.readers.Go(func() {
+	r.addConnection(func() {
 		defer answer.Body.Close()
 		r.read(answer.Body)
 	})
 	return r, nil
+}
+
+// addConnection runs read on a goroutine. The caller holds r.mu, or is alone with r.
+func (r *response) addConnection(read func()) {
+	r.connections++
+	r.readers.Go(func() {
+		read()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.connections--
+		r.arrived.Signal()
+	})
 }
 
 // next returns the next Records or End frame.
@@ -82,6 +96,9 @@ func (r *response) next() (native.Frame, error) {
 	for slot.Kind == 0 {
 		if r.ctx.Err() != nil {
 			return native.Frame{}, context.Cause(r.ctx)
+		}
+		if r.connections == 0 { // a proxy can make a cut look like an orderly end
+			return native.Frame{}, connectionError(io.ErrUnexpectedEOF)
 		}
 		r.arrived.Wait()
 	}
@@ -99,7 +116,7 @@ func (r *response) close() {
 	r.readers.Wait()
 }
 
-// pace adds or retires stripes, as the pacer wishes.
+// pace adds or retires stripes, as the pacer decides.
 func (r *response) pace(bytes int, waited time.Duration) {
 	had := r.pacer.stripes
 	want := r.pacer.observe(time.Now(), bytes, waited)
@@ -107,7 +124,7 @@ func (r *response) pace(bytes int, waited time.Duration) {
 		go r.watchStripes()
 	}
 	for range want - had {
-		r.readers.Go(r.join)
+		r.addConnection(r.join)
 	}
 	if want < had {
 		r.readers.Go(func() { r.retire(want) })
@@ -204,6 +221,10 @@ func (r *response) end(frame native.Frame, body io.Reader) {
 func (r *response) deliver(frame native.Frame) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if frame.Kind == native.Query {
+		r.queryID = string(frame.QueryID)
+		return
+	}
 	r.newest = max(r.newest, frame.Sequence)
 	if frame.Kind == native.Heartbeat {
 		// One that lies beyond a missing frame must not hide a stripe that went silent
@@ -224,7 +245,8 @@ func (r *response) deliver(frame native.Frame) {
 		r.cancel(fault.New(fault.Internal, "the server sent frame %d twice", frame.Sequence))
 		return
 	}
-	if *slot = frame; frame.Sequence == r.sequence {
+	*slot = frame
+	if frame.Sequence == r.sequence {
 		r.arrived.Signal()
 	}
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ type Stream struct {
 	state    result.State // Tally covers the present response, and the rest all of them
 	skipped  []int        // the shards that the present response leaves out
 	gaps     []byte       // Gap records that the reader has yet to see
+	queryID  string       // of the last response that had one
+	cutoff   int64        // the latest retention cutoff that a server has named
 	err      error
 }
 
@@ -38,7 +41,7 @@ type Stream struct {
 // It begins at the lane-th server, so that parallel streams spread over them.
 func (c *Client) Open(query Query, missing []result.MissingShard, lane int) *Stream {
 	state := result.State{Position: query.After.Clone(), Missing: missing}
-	return &Stream{query: query, attempts: c.newAttempts(lane), state: state}
+	return &Stream{query: query, attempts: c.newAttempts(lane), state: state, cutoff: series.MinTime}
 }
 
 // Cluster returns the id of the cluster, once Next has returned a frame or io.EOF.
@@ -53,11 +56,44 @@ func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
 			return frame, nil
 		}
 		s.Close()
-		if s.err = err; err != io.EOF { //nolint:errorlint // only advance's own io.EOF means whole
+		switch {
+		case err == io.EOF: //nolint:errorlint // only advance's own io.EOF means whole
+			s.err = err
+		case !s.followCutoff(err):
 			s.err = s.attempts.failed(ctx, err)
 		}
 	}
 	return nil, s.err
+}
+
+// followCutoff reports whether err names a new retention cutoff that the query can live with.
+// The cutoff moves every midnight, so that may happen at any point of the stream.
+//
+// A start at or before the Unix epoch means "from the beginning", and moves up to the cutoff.
+// Any other range must be whole. But the server may have lost only a step's look-back.
+func (s *Stream) followCutoff(err error) bool {
+	cutoff := fault.From(err).EarliestStart
+	if cutoff == nil || *cutoff <= s.cutoff {
+		return false
+	}
+	s.cutoff = *cutoff
+	start := s.start()
+	if start < s.cutoff || start > s.query.End {
+		return false
+	}
+	if start > s.query.Start {
+		s.attempts.client.notifyCutoff(s.cutoff)
+	}
+	return true
+}
+
+// start returns the first time to ask for. With a step, it stays on the query's grid.
+func (s *Stream) start() int64 {
+	if s.query.Start > 0 || s.query.Start >= s.cutoff {
+		return s.query.Start
+	}
+	step := max(s.query.Step, 1)
+	return s.query.Start + (s.cutoff-s.query.Start+step-1)/step*step
 }
 
 // Done gives a frame back, from any goroutine.
@@ -67,6 +103,7 @@ func (s *Stream) Done(frame *flow.Buffer) { frame.Release() }
 func (s *Stream) Close() {
 	if s.response != nil {
 		s.response.close()
+		s.queryID = cmp.Or(s.response.queryID, s.queryID)
 		s.response = nil
 	}
 }
@@ -111,7 +148,12 @@ func (s *Stream) reopen(ctx context.Context) (err error) {
 			s.gaps = stream.AppendGap(s.gaps, gap.Shard, s.query.After)
 		}
 	}
-	values := s.query.values()
+	rest := s.query
+	rest.Start = s.start()
+	values := rest.values()
+	if s.queryID != "" {
+		values.Set("continues", s.queryID)
+	}
 	if len(s.skipped) > 0 {
 		values.Set("skip_shards", list(s.skipped))
 	}

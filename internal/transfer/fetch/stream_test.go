@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httptrace"
-	"net/textproto"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -143,7 +141,7 @@ func TestAFrozenServerIsLeft(t *testing.T) {
 	}
 }
 
-// The tree takes as long as it takes the client to hear ten heartbeats, first before the status and then after it.
+// The tree takes as long as it takes the client to hear ten heartbeats, before the first frame and after it.
 func TestAnIdleServerSendsHeartbeats(t *testing.T) {
 	data := apitest.Generate(100, 1440)
 	beats := make(chan struct{}, 1000)
@@ -153,16 +151,11 @@ func TestAnIdleServerSendsHeartbeats(t *testing.T) {
 		}
 		return nil
 	}})
-	var interim, frames int
-	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		interim++
-		beats <- struct{}{}
-		return nil
-	}})
+	frames := 0
 	client, _ := New(Config{Servers: []string{server.URL}})
 	values := everything().values()
 	values.Set("format", "native")
-	response, err := new(watchdog).send(ctx, client, server.URL, Form("/api/v1/export", values))
+	response, err := new(watchdog).send(t.Context(), client, server.URL, Form("/api/v1/export", values))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -174,8 +167,8 @@ func TestAnIdleServerSendsHeartbeats(t *testing.T) {
 			beats <- struct{}{}
 		}
 	}
-	if !errors.Is(err, io.EOF) || interim < 10 || interim+frames < 20 {
-		t.Errorf("%d interim responses and %d heartbeats ended with %v", interim, frames, err)
+	if !errors.Is(err, io.EOF) || frames < 20 {
+		t.Errorf("%d heartbeats ended with %v", frames, err)
 	}
 }
 
@@ -493,5 +486,66 @@ func TestAPausedServerIsNoStuckStripe(t *testing.T) {
 	}()
 	if frame, err := r.next(); err != nil || frame.Sequence != 0 {
 		t.Errorf("got %+v, %v", frame, err)
+	}
+}
+
+// The tree fails only once the client has had a heartbeat, and with it the status 200.
+func TestAFailureAfterHeartbeatsKeepsItsCode(t *testing.T) {
+	written := make(chan struct{}, 1000)
+	server := apitest.Serve(t, apitest.Options{
+		Wrap: tapping(func(_ *http.Request, sent int, p []byte) []byte {
+			if sent == 0 {
+				written <- struct{}{}
+			}
+			return p
+		}),
+		OnFrame: func(context.Context, int) error {
+			<-written
+			return fault.New(fault.ShardUnavailable, "no quorum")
+		},
+	})
+	config := Config{Servers: []string{server.URL}}
+	stepped := everything()
+	stepped.Step, stepped.End = 1000, 1000 // which fails while it is opened
+	for _, query := range []Query{everything(), stepped} {
+		if _, _, err := drain(t, config, query); !fault.Is(err, fault.ShardUnavailable) {
+			t.Errorf("the export got %v", err)
+		}
+	}
+	client, _ := New(config)
+	if _, err := client.Survey(t.Context(), everything(), 1); !fault.Is(err, fault.ShardUnavailable) {
+		t.Errorf("the survey got %v", err)
+	}
+}
+
+// Midnight passes during an export, and retention deletes the first hundred minutes of the data.
+func TestOnlyAnExportFromTheBeginningFollowsTheCutoff(t *testing.T) {
+	data, cutoff := apitest.Generate(300, 1440), int64(apitest.Start+100*60_000)
+	for start, follows := range map[int64]bool{series.MinTime: true, 0: true, apitest.Start: false} {
+		var starts []string
+		server := apitest.Serve(t, apitest.Options{
+			Data: data,
+			Wrap: func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					starts = append(starts, r.FormValue("start"))
+					next.ServeHTTP(w, r)
+				})
+			},
+			OnFrame: func(_ context.Context, n int) error {
+				if n == 2 && len(starts) == 1 {
+					return fault.Expired(cutoff)
+				}
+				return nil
+			},
+		})
+		query := everything()
+		query.Start = start
+		trailer, notices, err := drain(t, Config{Servers: []string{server.URL}}, query)
+		switch {
+		case !follows && !fault.Is(err, fault.BadRequest):
+			t.Errorf("from %d: got %v", start, err)
+		case follows && (err != nil || trailer.Series != 300 || starts[1] != seconds(cutoff) || len(notices) != 1):
+			t.Errorf("from %d: got %+v, %v, after the starts %q and the notices %q", start, trailer, err, starts, notices)
+		}
 	}
 }

@@ -1,12 +1,13 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"io"
 	"strconv"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
@@ -16,18 +17,23 @@ func (c *Client) Survey(ctx context.Context, query Query, parts int) (result.Sur
 	values.Set("parts", strconv.Itoa(parts))
 	for attempts := c.newAttempts(0); ; {
 		body, err := c.post(ctx, attempts, Form("/api/v1/export/survey", values))
-		if err != nil {
-			if err := attempts.failed(ctx, err); err != nil {
-				return result.Survey{}, err
-			}
-			continue
+		var answer struct {
+			result.Survey
+			Error *fault.Error `json:"error"` // after heartbeats, the status cannot tell of it
 		}
-		attempts.succeeded()
-		var survey result.Survey
-		if err := json.Unmarshal(body, &survey); err != nil {
-			return result.Survey{}, fmt.Errorf("reading the survey: %w", err)
+		if err == nil && json.Unmarshal(body, &answer) != nil {
+			err = fault.New(fault.Unavailable, "the survey was cut, or is no survey: %.80q", bytes.TrimSpace(body))
 		}
-		return survey, result.CheckBorders(survey.Borders, parts)
+		if answer.Error != nil {
+			err = answer.Error
+		}
+		if err == nil {
+			attempts.succeeded()
+			return answer.Survey, result.CheckBorders(answer.Borders, parts)
+		}
+		if err := attempts.failed(ctx, err); err != nil {
+			return result.Survey{}, err
+		}
 	}
 }
 

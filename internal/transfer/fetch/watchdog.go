@@ -67,12 +67,13 @@ func (w *watchdog) awaitSilence(ctx context.Context, limit time.Duration) (signs
 	return signs, true
 }
 
-// send is Client.send for a request that has heartbeats before its status.
+// send is Client.send for a request that has heartbeats while it waits.
 // The response's body reports to w.
 func (w *watchdog) send(ctx context.Context, c *Client, server string, request Request) (*http.Response, error) {
-	request.Header.Set(native.HeartbeatHeader, "1")
+	request.Header.Set(native.HeartbeatHeader, native.HeartbeatsInBody)
 	trace := &httptrace.ClientTrace{
-		GotConn:        func(httptrace.GotConnInfo) { w.signs.Add(1) },
+		GotConn: func(httptrace.GotConnInfo) { w.signs.Add(1) },
+		// During an upgrade, servers of the release before send these instead.
 		Got1xxResponse: func(int, textproto.MIMEHeader) error { w.signs.Add(1); return nil },
 	}
 	response, err := c.send(httptrace.WithClientTrace(ctx, trace), server, request)
