@@ -61,7 +61,7 @@ func (f *Form) readStep(req *stream.Request) error {
 			return badRequest("step must be 1ms or more")
 		}
 		// Only steps near a sample cost anything, so a request for all time needs just a sane step.
-		allTime := req.Start == series.MinTime && step >= time.Second
+		allTime := req.End == series.MaxTime && step >= time.Second
 		if steps := (req.End-req.Start)/req.Step + 1; steps > MaxSteps && !allTime {
 			return badRequest("the range has %d steps; the limit is %d", steps, MaxSteps)
 		}
