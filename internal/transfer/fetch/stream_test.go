@@ -549,3 +549,14 @@ func TestOnlyAnExportFromTheBeginningFollowsTheCutoff(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatNoRootConfirmsHasFailed(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "<h1>Please log in</h1>")
+	}))
+	defer server.Close()
+	client, _ := New(Config{Servers: []string{server.URL}})
+	if err := client.Write(t.Context(), nil); !fault.Is(err, fault.BadRequest) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
@@ -15,5 +16,11 @@ func (c *Client) Write(ctx context.Context, body []byte) error {
 	if err != nil {
 		return err
 	}
-	return response.Body.Close()
+	defer response.Body.Close()
+	isPage := response.ContentLength != 0 // such as a proxy's login page
+	if isPage && response.Header.Get(writeproto.WrittenHeader) == "" {
+		return fault.New(fault.BadRequest,
+			"the server answered %q, but confirmed no samples; is it a query server?", response.Status)
+	}
+	return nil
 }

@@ -72,10 +72,7 @@ func fill(t *testing.T, c *e2e.Cluster) (all []client.Series) {
 
 func TestPlannersToolsReadEveryTable(t *testing.T) {
 	t.Parallel()
-	python := e2e.Tool(t, "python3")
-	if out, err := exec.CommandContext(t.Context(), python, "-c", "import duckdb, pyarrow").CombinedOutput(); err != nil && os.Getenv("CI") == "" {
-		t.Skipf("python3 lacks duckdb or pyarrow: %s", out)
-	}
+	python := needPython(t, "duckdb, pyarrow")
 	c := up(t, 2)
 	all := fill(t, c)
 	for _, format := range []string{"parquet", "arrow", "csv"} {
@@ -89,6 +86,17 @@ func TestPlannersToolsReadEveryTable(t *testing.T) {
 			})
 		}
 	}
+}
+
+// fastparquet misreads run-length booleans in silence, and refuses split values aloud.
+func TestFastparquetReadsTheStaleColumn(t *testing.T) {
+	t.Parallel()
+	python := needPython(t, "duckdb, fastparquet, pyarrow")
+	c, path := up(t, 1), filepath.Join(t.TempDir(), "night")
+	all := fill(t, c)
+	export(c, "--out", path, "--label-columns", "feeder", "--plain-values")
+	out := e2e.Finish(t, exec.CommandContext(t.Context(), python, "testdata/read.py", "fastparquet", "parquet", path))
+	compareRows(t, out.Succeeded().Stdout, all, "parquet")
 }
 
 func compareRows(t *testing.T, text string, all []client.Series, format string) {
@@ -180,7 +188,7 @@ func TestImportDropsNoRowInSilence(t *testing.T) {
 	holds(3)
 }
 
-// These are the procedures of docs/files.md.
+// These are the procedures of the first release's manual, which scripts may still follow.
 func TestBackupRestoreAndMoveToMoreShards(t *testing.T) {
 	t.Parallel()
 	old, dir := up(t, 1), t.TempDir()

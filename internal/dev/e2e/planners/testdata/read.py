@@ -1,8 +1,9 @@
 """Prints the rows of an export as a planner's tool reads them, a JSON array each.
 
-Usage: read.py duckdb|pyarrow parquet|arrow|csv PATH
+Usage: read.py duckdb|pyarrow|fastparquet parquet|arrow|csv PATH
 """
 
+import glob
 import json
 import math
 import struct
@@ -20,6 +21,14 @@ if kind == "arrow":
     table.validate(full=True)
     if tool == "duckdb":
         table = duckdb.from_arrow(table).to_arrow_table()
+elif tool == "fastparquet":
+    import fastparquet
+
+    frame = fastparquet.ParquetFile(sorted(glob.glob(path + "/*.parquet"))).to_pandas()
+    table = pa.Table.from_pandas(frame, preserve_index=False)
+    # pyarrow takes pandas' NaN for a null.
+    table = table.set_column(2, "value", pa.array(frame["value"].to_numpy(), from_pandas=False))
+    table = table.set_column(1, "timestamp", table["timestamp"].cast(pa.timestamp("ms", "UTC")))
 elif tool == "duckdb":
     source = duckdb.read_csv(path) if kind == "csv" else duckdb.read_parquet(path + "/*.parquet")
     table = source.to_arrow_table()
