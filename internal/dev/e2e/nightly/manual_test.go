@@ -129,7 +129,7 @@ func TestTheManualsCurlChecksTheTrailer(t *testing.T) {
 	e2e.Tool(t, "curl")
 	c := up(t, "--synthetic-series", "500")
 	out := e2e.Shell(t, t.TempDir(), e2e.Snippets(t, "docs/proxies.md", "sh")[0].Text, "URL="+c.URL, "no_proxy=*").Succeeded()
-	if got := trailerOf(t, out.Stdout); got.Samples != 60 {
+	if got := trailerOf(t, out.Stdout); got.Series != 10 {
 		t.Errorf("got %+v", got)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // nginxFrame surrounds what belongs in nginx's http block. It runs as one process, and writes only to its prefix.
-const nginxFrame = `daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
+const nginxFrame = `user root; daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
 http {
 	access_log off;
 	client_body_temp_path body; proxy_temp_path proxy;
