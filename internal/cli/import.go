@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/transfer/upload"
 )
 
@@ -19,41 +22,60 @@ type importFlags struct {
 	config    upload.Config
 	set, drop []string
 	zone      string
+	dryRun    bool
 }
 
 func newImportCommand() *cobra.Command {
 	var f importFlags
 	cmd := &cobra.Command{
 		Use:   "import --server URL FILE...",
-		Short: "Write exports or CSV files into a cluster",
-		Long: `Import writes exports of any format, or CSV files, into a cluster. Each file is read
-to its end first, and an export is checked against its trailer, so a bad file saves
-nothing. A FILE of - is standard input, which is checked as it goes. Importing the
-same samples again is harmless.
+		Short: "Write exports, or CSV, Parquet and Arrow tables, into a cluster",
+		Long: `Import writes exports of any format, or tables in CSV, Parquet or Arrow, into a
+cluster. All input is read and checked first, so a bad file saves nothing. Only an
+export from a pipe is checked as it is sent. A FILE may be a folder, or - for standard
+input. Importing the same samples again is harmless.
 
-A CSV file needs a header with the columns timestamp and value, and either a column
-labels of JSON or a column for each label. Its delimiter, decimal mark and spelling
-of times are taken from the file; where that leaves doubt, import asks for a flag.`,
+A table needs times, and one or more columns of readings, each of which becomes a
+series. Other columns become labels. Import says what it takes each column for, and
+where a file leaves doubt, it stops and gives the flags to add. --dry-run shows the
+result and saves nothing. Large tables are sorted in $TMPDIR.`,
 		Example: `  sluice import --server http://127.0.0.1:40100 night.parquet
+  sluice import --dry-run --tz Europe/Oslo meters.csv
   sluice import --server http://127.0.0.1:40100 --label __name__=grid_volts --tz Europe/Oslo meters.csv`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: f.run,
 	}
 	f.server.register(cmd)
-	flags, dialect := cmd.Flags(), &f.config.Dialect
+	flags, config := cmd.Flags(), &f.config
+	flags.BoolVar(&f.dryRun, "dry-run", false, "show the mapping, the first series, the counts and the range of times; save nothing")
 	flags.StringArrayVar(&f.set, "label", nil, "set the label `name=value` on every series; may repeat")
-	flags.StringArrayVar(&f.drop, "drop-label", nil, "drop the label `name` from every series; may repeat")
-	flags.IntVar(&f.config.Requests, "parallel", 16, "`number` of requests under way at once")
-	flags.BoolVar(&f.config.Unchecked, "unchecked", false, "import an export that was edited, without comparing it with its trailer")
-	flags.BoolVar(&f.config.AllowPartial, "allow-partial", false, "accept an export with missing shards, and exit with 3")
-	flags.StringVar(&f.zone, "tz", "", "CSV: the `zone` of times that name none, such as Europe/Oslo (default UTC)")
-	flags.StringVar(&dialect.DateOrder, "date-order", "", "CSV: `dmy` or mdy, for dates like 01/02/2027")
-	flags.StringVar(&dialect.TimeUnit, "time-unit", "", "CSV: the `unit` of times that are numbers: s, ms, us or ns")
-	flags.StringVar(&dialect.Decimal, "decimal", "", "CSV: the decimal `mark`, a point or a comma, for values like 1,234")
-	flags.StringVar(&dialect.Encoding, "encoding", "", "CSV: the `name` of its encoding, such as windows-1252 (default UTF-8, or by its byte-order mark)")
-	flags.StringVar(&dialect.TimeColumn, "time-column", "", "CSV: the `name` of the column of times")
-	flags.StringVar(&dialect.ValueColumn, "value-column", "", "CSV: the `name` of the column of values")
+	flags.StringArrayVar(&f.drop, "drop-label", nil, "leave out the label or the column `name`; may repeat")
+	flags.StringVar(&config.Duplicates, "duplicates", upload.Fail, "for two values at one time in the input: `fail`, first or last")
+	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
+	flags.BoolVar(&config.Unchecked, "unchecked", false, "import an edited export, or JSON lines, without looking for a trailer")
+	flags.BoolVar(&config.AllowPartial, "allow-partial", false, "accept an export with missing shards, and exit with 3")
+	f.registerTableFlags(cmd)
 	return cmd
+}
+
+func (f *importFlags) registerTableFlags(cmd *cobra.Command) {
+	flags, mapping, csv := cmd.Flags(), &f.config.Mapping, &f.config.CSV
+	flags.StringArrayVar(&mapping.TimeColumns, "time-column", nil,
+		"`name` of the column of times; give it twice for a date and a time of day or an hour")
+	flags.StringArrayVar(&mapping.ValueColumns, "value-column", nil, "`name` of a column of readings; may repeat")
+	flags.StringArrayVar(&mapping.LabelColumns, "label-column", nil, "`name` of a column of labels, and no others are; may repeat")
+	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo (default UTC)")
+	flags.StringVar(&f.config.RepeatedHour, "repeated-hour", upload.Fail,
+		"for a local time that happens twice, if the order of rows doesn't tell: `fail`, first or last")
+	flags.DurationVar(&mapping.Period, "period", 0, "`length` of the periods that a column counts from 1 each day, such as 30m")
+	flags.StringVar(&mapping.Dialect.DateOrder, "date-order", "", "`dmy`, mdy or ymd, for dates like 01/02/2027")
+	flags.StringVar(&mapping.Dialect.TimeUnit, "time-unit", "", "the `unit` of times that are numbers: s, ms, us or ns")
+	flags.StringVar(&mapping.Dialect.Decimal, "decimal", "", "the decimal `mark`, a point or a comma, for values like 1,234")
+	flags.StringArrayVar(&mapping.Absent, "absent", nil, "`text` that stands for no reading, such as -9999; may repeat")
+	flags.BoolVar(&mapping.SkipUntimed, "skip-untimed", false, "skip and count rows without a time, such as units and totals")
+	flags.StringSliceVar(&csv.Header, "header", nil, "CSV: the `names` of the columns, for a file without a header")
+	flags.StringVar(&csv.Encoding, "encoding", "",
+		"CSV: the `name` of its encoding, such as windows-1252 (default UTF-8, or by its byte-order mark)")
 }
 
 func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
@@ -61,11 +83,15 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 		return err
 	}
 	cfg := f.config
-	cfg.Paths, cfg.Stdin = paths, cmd.InOrStdin()
+	cfg.Paths, cfg.Stdin = files.WithoutManifests(paths), cmd.InOrStdin()
 	cfg.Note = func(note string) { cmd.PrintErrln("sluice:", note) }
-	bar := progressbar.NewOptions64(-1, progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionSetVisibility(isTerminal(cmd.ErrOrStderr())),
-		progressbar.OptionSetDescription("samples saved"), progressbar.OptionShowCount(), progressbar.OptionSetSpinnerChangeInterval(0),
-		progressbar.OptionThrottle(100*time.Millisecond))
+	if f.dryRun {
+		return previewImport(cmd, cfg)
+	}
+	bar := progressbar.NewOptions64(-1,
+		progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionSetVisibility(isTerminal(cmd.ErrOrStderr())),
+		progressbar.OptionSetDescription("samples saved"), progressbar.OptionShowCount(),
+		progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionThrottle(100*time.Millisecond))
 	cfg.Progress = func(samples int64) { _ = bar.Add64(samples) } // a bar that cannot be drawn fails no import
 	if cfg.Cluster, err = f.server.connect(cmd); err != nil {
 		return err
@@ -74,9 +100,46 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 
 	report, err := upload.Run(cmd.Context(), cfg)
 	_ = bar.Clear()
-	outcome := fmt.Sprintf("%d %s saved", report.Saved, english.PluralWord(int(report.Saved), "sample", ""))
+	return endImport(cmd, count(report.Saved, "sample")+" saved", report, err)
+}
+
+func previewImport(cmd *cobra.Command, cfg upload.Config) error {
+	cfg.Note = func(note string) { fmt.Fprintln(cmd.OutOrStdout(), note) }
+	preview, report, err := upload.DryRun(cmd.Context(), cfg)
+	if err != nil {
+		return endImport(cmd, "0 samples would be saved", upload.Report{}, err)
+	}
+	for _, first := range preview.First {
+		fmt.Fprintf(cmd.OutOrStdout(), "%v starts at %s with %v\n", first.Key, utcText(first.Time), first.Value)
+	}
+	outcome := fmt.Sprintf("%s would be saved, in %d series", count(preview.Samples, "sample"), preview.Series)
+	if preview.Samples > 0 {
+		outcome += fmt.Sprintf(", from %s to %s", utcText(preview.MinTime), utcText(preview.MaxTime))
+	}
+	return endImport(cmd, outcome, report, nil)
+}
+
+// endImport ends every run with one line of counts.
+func endImport(cmd *cobra.Command, outcome string, report upload.Report, err error) error {
 	if report.Unconfirmed > 0 {
 		outcome += fmt.Sprintf(", and %d more sent without an answer; importing again is safe", report.Unconfirmed)
+	}
+	var skipped []string
+	for _, kind := range []struct {
+		n           int64
+		noun, cause string
+	}{
+		{report.Expired, "expired sample", " (the cluster keeps nothing before " + utcText(report.Cutoff) + ")"},
+		{report.Absent, "empty cell", ""},
+		{report.Duplicates, "duplicate", ""},
+		{report.Untimed, "row", " without a time"},
+	} {
+		if kind.n > 0 {
+			skipped = append(skipped, count(kind.n, kind.noun)+kind.cause)
+		}
+	}
+	if skipped != nil {
+		outcome += "; skipped " + english.WordSeries(skipped, "and")
 	}
 	if err != nil {
 		return fmt.Errorf("%w\n%s", err, outcome)
@@ -87,28 +150,41 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 	return exitPartial
 }
 
+// count is english.Plural without its commas, since scripts read the number.
+func count(n int64, noun string) string {
+	return fmt.Sprint(n, " ", english.PluralWord(int(n), noun, ""))
+}
+
+func utcText(millis int64) string { return time.UnixMilli(millis).UTC().Format(time.RFC3339Nano) }
+
 func (f *importFlags) resolve() (err error) {
-	if err := f.config.Dialect.Validate(); err != nil {
+	mapping := &f.config.Mapping
+	if err := cmp.Or(mapping.Validate(), f.config.CSV.Validate()); err != nil {
 		return usagef("%v", err)
 	}
 	if n := f.config.Requests; n < 1 || n > maxImportRequests {
 		return usagef("--parallel must be from 1 to %d", maxImportRequests)
 	}
+	for flag, choice := range map[string]string{"duplicates": f.config.Duplicates, "repeated-hour": f.config.RepeatedHour} {
+		if !slices.Contains([]string{upload.Fail, upload.First, upload.Last}, choice) {
+			return usagef("--%s must be fail, first or last", flag)
+		}
+	}
 	if f.zone != "" {
-		if f.config.Dialect.Zone, err = time.LoadLocation(f.zone); err != nil {
+		if mapping.Zone, err = time.LoadLocation(f.zone); err != nil {
 			return usagef("--tz: %v; names look like Europe/Oslo", err)
 		}
 	}
-	f.config.Labels = make(map[string]string)
+	mapping.Labels = make(map[string]string)
 	for _, name := range f.drop {
-		f.config.Labels[name] = ""
+		mapping.Labels[name] = ""
 	}
 	for _, pair := range f.set {
 		name, value, ok := strings.Cut(pair, "=")
 		if !ok || name == "" {
 			return usagef("--label %q is not of the form name=value", pair)
 		}
-		f.config.Labels[name] = value
+		mapping.Labels[name] = value
 	}
 	return nil
 }

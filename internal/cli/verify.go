@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
@@ -50,7 +49,7 @@ func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
 	if !slices.Equal(paths, []string{"-"}) {
 		return files.VerifyAll(cmd.Context(), files.WithoutManifests(paths))
 	}
-	r, err := files.NewReader("standard input", cmd.InOrStdin(), csv.Dialect{})
+	r, err := files.NewReader("standard input", cmd.InOrStdin())
 	if err != nil {
 		return nil, err
 	}

@@ -80,12 +80,8 @@ func checkLengths(kind ipc.MessageType, metadata []byte) error {
 	switch kind {
 	case ipc.MessageSchema:
 		longest = max(longest, header.length(schemaFields), header.length(schemaMetadata))
-		for i := 0; i < header.length(schemaFields) && longest <= maxListLength; i++ {
-			field := header.at(header.Indirect(header.element(schemaFields, i, flatbuffers.SizeUOffsetT)))
-			if longest = max(longest, field.length(fieldMetadata)); field.length(fieldChildren) > 0 {
-				return errors.New("nested columns can't be read")
-			}
-		}
+		budget := maxListLength
+		longest = max(longest, header.longestInFields(schemaFields, &budget))
 	case ipc.MessageDictionaryBatch:
 		header = header.child(dictionaryBatch)
 		fallthrough
@@ -97,9 +93,23 @@ func checkLengths(kind ipc.MessageType, metadata []byte) error {
 		}
 	}
 	if longest > maxListLength {
-		return fmt.Errorf("the file is damaged: a list in its metadata has more than %d entries", maxListLength)
+		return fmt.Errorf("the file is damaged, or has too many columns: a list in its metadata has more than %d entries", maxListLength)
 	}
 	return nil
+}
+
+// longestInFields returns the length of the longest list in the fields of a slot and their
+// children. It takes each field from a budget, which also ends a cycle in a damaged file.
+func (o object) longestInFields(slot int, budget *int) (longest int) {
+	for i := range o.length(slot) {
+		*budget--
+		if *budget < 0 {
+			return maxListLength + 1
+		}
+		field := o.at(o.Indirect(o.element(slot, i, flatbuffers.SizeUOffsetT)))
+		longest = max(longest, field.length(fieldMetadata), field.longestInFields(fieldChildren, budget))
+	}
+	return longest
 }
 
 // An object is a FlatBuffers table. Its methods panic on offsets out of range.

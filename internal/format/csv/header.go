@@ -1,146 +1,183 @@
 package csv
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"io"
+	"regexp"
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/htmlindex"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/runes"
-	"golang.org/x/text/transform"
-
+	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
 const (
-	// headBytes is how far into a file its header may lie.
-	headBytes  = 64 << 10
-	metricName = "__name__"
+	delimiters = ",;\t|"
+	// headLines is how many lines are searched for the header.
+	headLines = 500
 )
 
-func (d Dialect) decoder() (transform.Transformer, error) {
-	if d.Encoding == "" {
-		return unicode.BOMOverride(transform.Nop), nil
-	}
-	encoding, err := htmlindex.Get(d.Encoding)
-	if err != nil {
-		return nil, fmt.Errorf("--encoding %q is unknown; try windows-1252 or utf-16le", d.Encoding)
-	}
-	return unicode.BOMOverride(encoding.NewDecoder()), nil
-}
-
-// openText returns the file as UTF-8 with line feeds, and its first bytes.
-func openText(file io.Reader, d Dialect) (text *bufio.Reader, head []byte, err error) {
-	decoder, err := d.decoder()
-	if err != nil {
-		return nil, nil, err
-	}
-	for {
-		text = bufio.NewReaderSize(transform.NewReader(file, decoder), headBytes)
-		if head, err = text.Peek(headBytes); err != nil && !errors.Is(err, io.EOF) {
-			return nil, nil, err
-		}
-		if bytes.IndexByte(head, '\n') >= 0 || bytes.IndexByte(head, '\r') < 0 {
-			return text, head, nil
-		}
-		// Excel for the Mac ends lines with a carriage return alone.
-		file, decoder = text, runes.If(runes.Predicate(func(r rune) bool { return r == '\r' }), runes.Map(func(rune) rune { return '\n' }), nil)
-	}
-}
-
-// A header says which cell of a row holds what. Absent columns are -1.
+// A header is the line that names the columns.
 type header struct {
-	line      int // counted from 1
+	line      int // counted from 1, or 0 if the file has none
 	bytes     int // up to the end of its line
 	delimiter rune
 	names     []string
-
-	labels, date, time, value, stale int
-	// others are the columns without a meaning of their own: the labels, unless
-	// there is a labels column.
-	others []int
 }
 
-// findHeader looks for the first line that names a time and a value column, with
-// any usual delimiter. What precedes it is a title.
-func findHeader(head []byte, d Dialect) (header, error) {
-	h := header{}
-	for line := range bytes.Lines(head) {
-		h.line, h.bytes = h.line+1, h.bytes+len(line)
-		for _, h.delimiter = range ",;\t|" {
-			cells := csv.NewReader(bytes.NewReader(line))
-			cells.Comma, cells.TrimLeadingSpace = h.delimiter, h.delimiter != '\t'
-			if h.names, _ = cells.Read(); h.assign(d) {
-				return h, h.check()
-			}
-		}
-	}
+// findHeader returns the first line that has the names that the user gave or the usual
+// ones. Failing that, it takes a line of names above the first row with a time.
+func findHeader(head []byte, o Options) (header, error) {
 	if len(bytes.TrimSpace(head)) == 0 {
-		return h, errors.New("the file is empty")
+		return header{}, errors.New("the file is empty")
 	}
-	if bytes.IndexByte(head, 0) >= 0 {
-		return h, errors.New("this is neither an export nor CSV text; save a workbook as CSV, and name UTF-16 without a byte-order mark with --encoding utf-16le")
+	var best []header
+	var bestDated []int
+	for _, delimiter := range delimiters {
+		lines := splitLines(head, delimiter)
+		if at := slices.IndexFunc(lines, o.isNamedBy); at >= 0 {
+			return lines[at], nil
+		}
+		dated := datedLines(lines)
+		if best == nil || len(dated) > len(bestDated) || len(bestDated) == 0 && widest(lines) > widest(best) {
+			best, bestDated = lines, dated
+		}
 	}
-	first, _, _ := bytes.Cut(bytes.TrimSpace(head), []byte("\n"))
-	return h, fmt.Errorf("no header names the columns %q and %q (the file starts with %.80q); add one, or name others with --time-column and --value-column",
-		cmp.Or(d.TimeColumn, table.Timestamp), cmp.Or(d.ValueColumn, table.Value), bytes.TrimSpace(first))
+	if err := otherFormat(head, len(bestDated) > 0); err != nil {
+		return header{}, err
+	}
+	if o.Header != nil {
+		return header{delimiter: best[0].delimiter, names: o.Header}, nil
+	}
+	if len(bestDated) == 0 { // the mapping will find the times, or ask for them
+		width := widest(best)
+		return best[slices.IndexFunc(best, func(h header) bool { return len(h.names) == width })], nil
+	}
+	return headerAbove(best, bestDated[0])
 }
 
-// assign reports whether h.names are a header.
-func (h *header) assign(d Dialect) bool {
-	for i, name := range h.names {
-		if h.names[i] = unmark(strings.TrimSpace(name)); strings.EqualFold(h.names[i], metricName) {
-			h.names[i] = metricName
+// splitLines reads each of the first lines as if it were the header.
+func splitLines(head []byte, delimiter rune) (lines []header) {
+	h := header{delimiter: delimiter}
+	for line := range bytes.Lines(head) {
+		if h.line == headLines {
+			break
 		}
-	}
-	find := func(names ...string) int {
-		for _, name := range names {
-			if i := slices.IndexFunc(h.names, func(cell string) bool { return strings.EqualFold(cell, name) }); i >= 0 {
-				return i
-			}
+		h.line++
+		h.bytes += len(line)
+		cells := newCellReader(line, delimiter)
+		cells.LazyQuotes = true
+		h.names, _ = cells.Read() // a line that can't be read has no names
+		for i, name := range h.names {
+			h.names[i] = clean(name)
 		}
-		return -1
+		lines = append(lines, h)
 	}
-	h.labels, h.stale, h.value = find(table.Labels), find(table.Stale), find(cmp.Or(d.ValueColumn, table.Value))
-	h.date, h.time = -1, find(cmp.Or(d.TimeColumn, table.Timestamp))
-	if h.time < 0 && d.TimeColumn == "" {
-		if h.time = find("datetime", "time", "date"); h.time == find("time") {
-			h.date = find("date")
-		}
-	}
-	known := []int{h.labels, h.date, h.time, h.value, h.stale, find(table.SeriesID)}
-	h.others = nil
-	for i := range h.names {
-		if !slices.Contains(known, i) {
-			h.others = append(h.others, i)
-		}
-	}
-	return h.time >= 0 && h.value >= 0 && h.time != h.value
+	return lines
 }
 
-func (h *header) check() error {
-	for _, i := range h.others {
-		name := h.names[i]
-		for j, earlier := range h.names[:i] {
-			if name != "" && (name == earlier || !slices.Contains(h.others, j) && strings.EqualFold(name, earlier)) {
-				return fmt.Errorf("line %d: two columns are named %q", h.line, name)
+func newCellReader(text []byte, delimiter rune) *csv.Reader {
+	cells := csv.NewReader(bytes.NewReader(text))
+	cells.Comma, cells.TrimLeadingSpace, cells.FieldsPerRecord = delimiter, delimiter != '\t', -1
+	return cells
+}
+
+func widest(lines []header) (width int) {
+	for _, h := range lines {
+		width = max(width, len(h.names))
+	}
+	return width
+}
+
+// isNamedBy reports whether h names a column of times and one of values.
+func (o Options) isNamedBy(h header) bool {
+	has := func(given []string, usual ...string) bool {
+		if given != nil {
+			usual = given
+		}
+		return slices.ContainsFunc(h.names, func(name string) bool {
+			return slices.ContainsFunc(usual, func(want string) bool { return strings.EqualFold(name, want) })
+		})
+	}
+	return o.Header == nil && has(o.ValueColumns, table.Value) &&
+		has(o.TimeColumns, table.Timestamp, "datetime", "time", "date")
+}
+
+// datedLines returns the lines that look like data. They have a time in the column that
+// has most times, and the usual number of cells, unlike a title's "Exported,2027-01-03".
+func datedLines(lines []header) (most []int) {
+	const firstColumns = 32
+	type place struct{ column, width int }
+	found := make(map[place][]int)
+	for i, h := range lines {
+		for column, text := range h.names[:min(len(h.names), firstColumns)] {
+			if len(h.names) < 2 || !cell.IsTime(text) {
+				continue
+			}
+			at := place{column, len(h.names)}
+			found[at] = append(found[at], i)
+			if len(found[at]) >= len(most) {
+				most = found[at]
 			}
 		}
+	}
+	return most
+}
+
+// headerAbove picks the header among the lines above the first row of data, which
+// may include titles and a row of units.
+func headerAbove(lines []header, data int) (header, error) {
+	best, bestScore := header{}, 0
+	for _, h := range lines[:data] {
+		if len(h.names) < len(lines[data].names)-1 || isAnnotation(h.names) {
+			continue
+		}
+		score := 0
+		for _, name := range h.names {
+			if name != "" && !cell.IsTime(name) {
+				score++
+			}
+		}
+		// A word for time outweighs all else, since a row of units may have more cells filled.
+		if slices.ContainsFunc(h.names, cell.NamesTime) && !slices.ContainsFunc(h.names, cell.IsTime) {
+			score += 1 << 20
+		}
+		if score > 0 && score >= bestScore && !isData(h.names) {
+			best, bestScore = h, score
+		}
+	}
+	if bestScore == 0 {
+		return best, fmt.Errorf("line %d is data, and no header precedes it; name its %d columns as in --header time,meter,kw",
+			lines[data].line, len(lines[data].names))
+	}
+	return best, nil
+}
+
+func isData(cells []string) bool {
+	isDate := func(text string) bool { return !cell.IsNumber(text) && cell.IsTime(text) }
+	return slices.ContainsFunc(cells, isDate) && slices.ContainsFunc(cells, cell.IsNumber)
+}
+
+// isAnnotation recognises the lines that InfluxDB writes above each of its tables.
+func isAnnotation(cells []string) bool {
+	return len(cells) > 0 && (cells[0] == "#group" || cells[0] == "#datatype" || cells[0] == "#default")
+}
+
+// otherFormat names the formats that people take for importable.
+func otherFormat(head []byte, dated bool) error {
+	matches := func(pattern string) bool { return !dated && regexp.MustCompile(pattern).Match(head) }
+	switch {
+	case bytes.IndexByte(head, 0) >= 0 && !dated:
+		return errors.New("this is neither an export nor CSV text; save a workbook as CSV, " +
+			"and name UTF-16 without a byte-order mark with --encoding utf-16le")
+	case matches(`(?m)^# (TYPE|HELP) |\A[\w:]+\{\w+=".*\} \S+`):
+		return errors.New("OpenMetrics and Prometheus text is not read; have Prometheus send it by remote write")
+	case matches(`(?m)^[^ ,=]+(,[^ ,=]+=[^ ,]+)* [^ ,=]+=\S+( \d+)?\r?$`):
+		return errors.New("InfluxDB's line protocol is not read; export CSV from InfluxDB, or send it with Telegraf")
+	case matches(`\A\s*(\[\s*[\[{]|<)`):
+		return errors.New("JSON arrays, XML and HTML are not read; convert the file to CSV or Parquet")
 	}
 	return nil
-}
-
-// unmark undoes the guard against formulas.
-func unmark(text string) string {
-	if len(text) > 1 && text[0] == textMark && strings.IndexByte(formulaStarts, text[1]) >= 0 {
-		return text[1:]
-	}
-	return text
 }

@@ -1,260 +1,238 @@
 package csv
 
 import (
+	"bufio"
 	"bytes"
-	"context"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"unicode/utf8"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
 
 	"kestrelgrid.example/sluice/internal/format/table"
-	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// maxRowBytes is above the longest row of an export, and stops a quote that is
-// never closed from drawing the whole file into memory.
-const maxRowBytes = 4 << 20
+const (
+	// headBytes is how far into a file its header may end.
+	headBytes = 256 << 10
+	readBytes = 256 << 10
+	// maxRowBytes is above the longest row of an export, and stops a quote that is
+	// never closed from drawing the whole file into memory.
+	maxRowBytes = 4 << 20
+)
 
-// A Reader reads samples from CSV. It skips nothing but titles, empty rows and
-// repeats of the header: any other row is a sample or an error.
-type Reader struct {
-	dialect Dialect
-	header  header
-	limit   io.LimitedReader
-	cells   *csv.Reader
-	rows    int
-
-	times     timeParser
-	keys      table.KeyParser
-	labelText []string // the cells that labelKey was made from
-	labelKey  series.Key
-
-	run   chunk.Samples
-	ahead row   // the row after run, if its key is not nil
-	err   error // what follows run
+// Options say what a file does not say itself.
+type Options struct {
+	// Encoding is a name such as windows-1252, for a file that is neither UTF-8
+	// nor marked by a byte-order mark.
+	Encoding string
+	// Header names the columns of a file that has no header.
+	Header []string
+	// TimeColumns and ValueColumns are names by which to know the header.
+	TimeColumns, ValueColumns []string
 }
 
-type row struct {
-	key   series.Key
-	time  int64
-	value float64
+// Validate reports an unknown encoding.
+func (o Options) Validate() error {
+	_, err := o.decoder()
+	return err
 }
 
-// NewReader reads up to the header.
-func NewReader(file io.Reader, d Dialect) (*Reader, error) {
-	text, head, err := openText(file, d)
+func (o Options) decoder() (transform.Transformer, error) {
+	if o.Encoding == "" {
+		return unicode.BOMOverride(transform.Nop), nil
+	}
+	encoding, err := htmlindex.Get(o.Encoding)
+	if err != nil {
+		return nil, fmt.Errorf("--encoding %q is unknown; try windows-1252 or utf-16le", o.Encoding)
+	}
+	return unicode.BOMOverride(encoding.NewDecoder()), nil
+}
+
+// A Table is a CSV file as a table.Source. It skips nothing but titles, empty
+// rows, repeats of the header and InfluxDB's annotations.
+type Table struct {
+	text   io.Reader
+	header header
+	line   int64  // the lines before rest
+	rest   []byte // read, and in no block yet
+}
+
+// NewTable reads up to the header.
+func NewTable(file io.Reader, o Options) (*Table, error) {
+	text, head, err := openText(file, o)
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{dialect: d, limit: io.LimitedReader{R: text}}
-	if r.header, err = findHeader(head, d); err != nil {
+	h, err := findHeader(head, o)
+	if err != nil {
 		return nil, err
 	}
-	if _, err := text.Discard(r.header.bytes); err != nil {
-		return nil, err
+	if h.bytes == headBytes {
+		return nil, fmt.Errorf("the header does not end within the first %d KiB", headBytes>>10)
 	}
-	r.times = timeParser{dialect: &r.dialect, told: d}
-	r.cells = csv.NewReader(&r.limit)
-	r.cells.Comma, r.cells.TrimLeadingSpace = r.header.delimiter, r.header.delimiter != '\t'
-	// Where commas don't part the cells, people leave the labels' JSON unquoted.
-	r.cells.LazyQuotes = r.header.delimiter != ',' && r.header.labels >= 0
-	r.cells.FieldsPerRecord, r.cells.ReuseRecord = -1, true
-	return r, nil
+	_, err = text.Discard(h.bytes)
+	return &Table{text: text, header: h, line: int64(h.line)}, err
 }
 
-// Next returns the next rows that have one series, in the file's order of times.
-// They are valid until the next call. It returns io.EOF at the end.
-func (r *Reader) Next() (series.Key, chunk.Samples, error) {
-	if r.ahead.key == nil && r.err == nil {
-		r.ahead, r.err = r.readRow()
+// openText returns the file as UTF-8 with line feeds, and its first bytes.
+func openText(file io.Reader, o Options) (text *bufio.Reader, head []byte, err error) {
+	decoder, err := o.decoder()
+	if err != nil {
+		return nil, nil, err
 	}
-	key := r.ahead.key
-	for r.run.Reset(); r.err == nil && r.run.Len() < chunk.MaxSamples && bytes.Equal(r.ahead.key, key); {
-		r.run.Append(r.ahead.time, r.ahead.value)
-		r.ahead, r.err = r.readRow()
-	}
-	if r.run.Len() == 0 {
-		return nil, r.run, r.err
-	}
-	return key, r.run, nil
-}
-
-// Survey reads all rows, and returns the Dialect in which a new Reader can read
-// the file. Unlike Next, it lets a later row decide what an earlier one means.
-func (r *Reader) Survey(ctx context.Context) (Dialect, error) {
-	open := make(map[*string]error)
 	for {
-		_, err := r.readRow()
-		if ctx.Err() != nil {
-			return r.dialect, context.Cause(ctx)
+		text = bufio.NewReaderSize(transform.NewReader(file, decoder), headBytes)
+		head, err = text.Peek(headBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, nil, err
 		}
-		if doubt, ok := errors.AsType[ambiguity](err); ok {
-			if open[doubt.setting] == nil {
-				open[doubt.setting] = err
+		if bytes.IndexByte(head, '\n') >= 0 || bytes.IndexByte(head, '\r') < 0 {
+			return text, head, nil
+		}
+		// Excel for the Mac ends lines with a carriage return alone.
+		isReturn := runes.Predicate(func(r rune) bool { return r == '\r' })
+		file, decoder = text, runes.If(isReturn, runes.Map(func(rune) rune { return '\n' }), nil)
+	}
+}
+
+// Schema implements table.Source.
+func (t *Table) Schema() table.Schema {
+	return table.Schema{Names: t.header.names, Delimiter: t.header.delimiter, HeaderLine: t.header.line}
+}
+
+// Next implements table.Source. It only finds where a row ends, and leaves the cells to the Block.
+func (t *Table) Next() (table.Block, error) {
+	text, end := bytes.NewBuffer(slices.Grow(slices.Clip(t.rest), readBytes+bytes.MinRead)), 0
+	for end == 0 {
+		_, err := io.CopyN(text, t.text, readBytes)
+		switch {
+		case errors.Is(err, io.EOF) && text.Len() > 0:
+			end = text.Len()
+		case err != nil:
+			return nil, err
+		case text.Len() <= maxRowBytes:
+			end = endOfRows(text.Bytes())
+		default: // a lone quote, as in 5" pipe, opens no cell
+			end = bytes.LastIndexByte(text.Bytes(), '\n') + 1
+			if end == 0 {
+				return nil, fmt.Errorf("line %d: the row is longer than %d MiB", t.line+1, maxRowBytes>>20)
 			}
-		} else if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return r.dialect, err
 		}
 	}
-	for _, setting := range []*string{&r.dialect.DateOrder, &r.dialect.Decimal} {
-		if *setting == "" && open[setting] != nil {
-			return r.dialect, open[setting]
+	rows, before := text.Bytes()[:end], t.line
+	t.rest = text.Bytes()[end:]
+	t.line += int64(bytes.Count(rows, []byte("\n")))
+	return func() (*table.Batch, error) {
+		batch, err := t.header.split(rows, before, false)
+		// Excel's ="007" and unquoted JSON have quotes in cells that are not quoted themselves.
+		if errors.Is(err, csv.ErrBareQuote) {
+			return t.header.split(rows, before, true)
 		}
-	}
-	return r.dialect, nil
+		return batch, err
+	}, nil
 }
 
-// Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
-func (r *Reader) Notes() []string {
-	var notes, others []string
-	if r.header.line > 1 {
-		notes = append(notes, fmt.Sprintf("the header is line %d; what precedes it is taken for a title", r.header.line))
-	}
-	if r.times.tookUTC {
-		notes = append(notes, "times without a zone are read as UTC; --tz names another zone")
-	}
-	for _, i := range r.header.others {
-		if name := r.header.names[i]; name != "" {
-			others = append(others, name)
-		}
-	}
-	if r.header.labels < 0 {
-		notes = append(notes, fmt.Sprintf("the columns %q are read as labels; --drop-label leaves one out", others))
-	} else if others != nil {
-		notes = append(notes, fmt.Sprintf("all labels come from the column %q; the columns %q are not read", table.Labels, others))
-	}
-	return notes
-}
-
-func (r *Reader) readRow() (row, error) {
+// endOfRows returns the length of text up to its last line feed outside quotes.
+func endOfRows(text []byte) int {
+	quotes := bytes.Count(text, []byte(`"`))
 	for {
-		r.limit.N = maxRowBytes
-		cells, err := r.cells.Read()
-		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
-			return row{}, fmt.Errorf("line %d (data row %d): %w; a cell with quotes must be in quotes itself, with its own doubled",
-				r.header.line+malformed.StartLine, r.rows+1, malformed.Err)
-		} else if err != nil {
-			return row{}, err
+		end := bytes.LastIndexByte(text, '\n') + 1
+		quotes -= bytes.Count(text[end:], []byte(`"`))
+		if end == 0 || quotes%2 == 0 {
+			return end
 		}
-		if r.limit.N > 0 && (blank(cells) || r.repeatsHeader(cells)) {
+		text = text[:end-1]
+	}
+}
+
+// split cuts whole rows, which follow so many lines, into cells.
+func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch, error) {
+	// The second bound keeps a run of empty lines under a wide header from taking much memory.
+	expected := min(bytes.Count(rows, []byte("\n")), len(rows)/len(h.names)) + 1
+	batch := &table.Batch{Columns: make([]table.Vector, len(h.names)), Lines: make([]int64, 0, expected)}
+	for i := range batch.Columns {
+		batch.Columns[i].Texts = make([]string, 0, expected)
+	}
+	reader := newCellReader(rows, h.delimiter)
+	reader.LazyQuotes, reader.ReuseRecord = lazyQuotes, true
+	for {
+		cells, err := reader.Read()
+		if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, fmt.Errorf("line %d: %w; a cell with quotes must be in quotes itself, with its own doubled",
+				before+int64(malformed.StartLine), malformed.Err)
+		} else if err != nil { // io.EOF, since the text is in memory
+			return batch, nil
+		}
+		line, _ := reader.FieldPos(0)
+		if lazyQuotes && slices.ContainsFunc(cells, h.holdsRows) {
+			return nil, fmt.Errorf("line %d: a quote is not closed, and its cell runs into the next rows", before+int64(line))
+		}
+		for i, text := range cells {
+			cells[i] = clean(text)
+		}
+		if blank(cells) || isAnnotation(cells) || slices.EqualFunc(cells, h.names, strings.EqualFold) {
 			continue
 		}
-		r.rows++
-		parsed, err := r.parseRow(cells)
-		if err != nil {
-			line, _ := r.cells.FieldPos(0)
-			return row{}, fmt.Errorf("line %d (data row %d): %w", r.header.line+line, r.rows, err)
+		if err := h.appendRow(batch, cells, before+int64(line)); err != nil {
+			return nil, err
 		}
-		return parsed, nil
 	}
 }
 
-func blank(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+func (h header) holdsRows(text string) bool {
+	return strings.Contains(text, "\n") && strings.ContainsRune(text, h.delimiter)
 }
 
-func (r *Reader) repeatsHeader(cells []string) bool {
-	return slices.EqualFunc(cells, r.header.names, func(cell, name string) bool {
-		return strings.EqualFold(unmark(strings.TrimSpace(cell)), name)
-	})
-}
-
-func (r *Reader) checkShape(cells []string) error {
-	names := r.header.names
-	common := min(len(cells), len(names))
-	switch {
-	case r.limit.N == 0:
-		return fmt.Errorf("the row is longer than %d MiB; is a quote not closed?", maxRowBytes>>20)
-	case !blank(cells[common:]) || !blank(names[common:]):
-		return fmt.Errorf("the row has %d cells, but the header has %d", len(cells), len(names))
-	case r.cells.LazyQuotes && slices.ContainsFunc(cells, func(cell string) bool {
-		return strings.Contains(cell, "\n") && strings.ContainsRune(cell, r.header.delimiter)
-	}):
-		return errors.New("a quote is not closed, and its cell runs into the next rows")
+func (h header) appendRow(batch *table.Batch, cells []string, line int64) error {
+	// A few odd rows may be a footer. More would only fill the memory with empty cells.
+	const maxFaults = 200
+	common := min(len(cells), len(h.names))
+	if !blank(cells[common:]) || slices.ContainsFunc(h.names[common:], isRequired) {
+		if batch.Faults == nil {
+			batch.Faults = make(map[int]error)
+		}
+		fault := fmt.Errorf("the row has %d cells, but the header has %d", len(cells), len(h.names))
+		if len(batch.Faults) == maxFaults {
+			return fmt.Errorf("line %d: %w, and %d rows before it don't fit either", line, fault, maxFaults)
+		}
+		batch.Faults[len(batch.Lines)] = fault
+	}
+	batch.Lines = append(batch.Lines, line)
+	for i := range batch.Columns {
+		text := ""
+		if i < common {
+			text = cells[i]
+		}
+		batch.Columns[i].Texts = append(batch.Columns[i].Texts, text)
 	}
 	return nil
 }
 
-func (r *Reader) parseRow(cells []string) (parsed row, err error) {
-	if err := r.checkShape(cells); err != nil {
-		return row{}, err
-	}
-	if parsed.key, err = r.parseKey(cells); errors.Is(err, table.ErrNotUTF8) {
-		return row{}, fmt.Errorf("%w; name the file's encoding, as in --encoding windows-1252", err)
-	} else if err != nil {
-		return row{}, err
-	}
-	when := strings.TrimSpace(cells[r.header.time])
-	if r.header.date >= 0 {
-		when = strings.TrimSpace(cells[r.header.date]) + " " + when
-	}
-	// Both cells are read before either fails, since each may teach the dialect.
-	var timeErr error
-	parsed.time, timeErr = r.times.parse(when)
-	parsed.value, err = r.parseValue(cells)
-	if timeErr != nil && (!isAmbiguity(timeErr) || err == nil) {
-		return row{}, timeErr
-	}
-	return parsed, err
+// isRequired is false for the last columns that programs leave out of a row when they are empty.
+func isRequired(name string) bool {
+	return !slices.Contains([]string{"", "note", "notes", "comment", "comments"}, strings.ToLower(name))
 }
 
-func (r *Reader) parseValue(cells []string) (float64, error) {
-	text, stale := strings.TrimSpace(cells[r.header.value]), false
-	if r.header.stale >= 0 {
-		switch flag := strings.TrimSpace(cells[r.header.stale]); strings.ToLower(flag) {
-		case "", "false", "0":
-		case "true", "1":
-			stale = true
-		default:
-			return 0, fmt.Errorf("%s %.40q is neither true nor false", table.Stale, flag)
-		}
-	}
-	if stale && text == "" {
-		text = "NaN" // which pandas writes as nothing
-	}
-	v, err := parseNumber(text, &r.dialect, r.header.delimiter)
-	if !stale || err != nil && !isAmbiguity(err) {
-		return v, err
-	}
-	return table.MarkStale(v)
+func blank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(text string) bool { return text != "" })
 }
 
-func (r *Reader) parseKey(cells []string) (series.Key, error) {
-	if r.header.labels >= 0 {
-		return r.keys.Parse(cells[r.header.labels])
+// clean trims a cell, and undoes the guards that keep a spreadsheet from taking it for a formula or a number.
+func clean(text string) string {
+	text = strings.TrimSpace(text)
+	switch {
+	case len(text) < 2:
+	case text[0] == textMark && strings.IndexByte(formulaStarts, text[1]) >= 0:
+		return text[1:]
+	case len(text) > 2 && text[:2] == `="` && strings.IndexByte(text[2:], '"') == len(text)-3:
+		return text[2 : len(text)-1]
 	}
-	text := func(column int) string {
-		if column < len(cells) {
-			return unmark(strings.TrimSpace(cells[column]))
-		}
-		return ""
-	}
-	if r.labelKey != nil && slices.EqualFunc(r.header.others, r.labelText, func(column int, last string) bool { return text(column) == last }) {
-		return r.labelKey, nil
-	}
-	r.labelKey, r.labelText = nil, r.labelText[:0]
-	var labels []series.Label
-	for _, column := range r.header.others {
-		label := series.Label{Name: r.header.names[column], Value: text(column)}
-		if label.Name == "" && label.Value != "" {
-			return nil, fmt.Errorf("column %d has no name in the header; name it as a label, or remove it", column+1)
-		}
-		if !utf8.ValidString(label.Name) || !utf8.ValidString(label.Value) {
-			return nil, table.ErrNotUTF8
-		}
-		labels, r.labelText = append(labels, label), append(r.labelText, label.Value)
-	}
-	if blank(r.labelText) {
-		return nil, fmt.Errorf("the row has no labels; add a column %q of JSON, or a column for each label, such as __name__", table.Labels)
-	}
-	var err error
-	r.labelKey, err = series.NewKey(labels...)
-	return r.labelKey, err
+	return text
 }

@@ -133,7 +133,7 @@ func (f fixture) write(tb testing.TB, m files.Manifest) string {
 
 // readBack returns the series at path, unchecked.
 func readBack(tb testing.TB, path string) (f fixture) {
-	r, err := files.Open(path, csv.Dialect{})
+	r, err := files.Open(path)
 	check(tb, err)
 	defer r.Close()
 	check(tb, r.Visit(context.Background(), func(key series.Key, s chunk.Samples) error {

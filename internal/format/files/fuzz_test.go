@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
@@ -45,7 +44,7 @@ func FuzzAnyStream(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		r, err := files.NewReader("stream", bytes.NewReader(data), csv.Dialect{})
+		r, err := files.NewReader("stream", bytes.NewReader(data))
 		if err != nil {
 			return
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kestrelgrid.example/sluice/internal/format/arrow"
-	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/ndjson"
 	"kestrelgrid.example/sluice/internal/format/parquet"
@@ -41,7 +40,7 @@ type runs interface {
 	Next() (series.Key, chunk.Samples, error)
 }
 
-// A Reader reads an export in any format, or a CSV file, as one stream of samples.
+// A Reader reads an export in any format as one stream of samples, or any table by its columns.
 // The content decides the format, and not the name.
 type Reader struct {
 	runs
@@ -52,19 +51,20 @@ type Reader struct {
 
 	// exported says that the input began as an export, so that it is not whole without a trailer.
 	exported bool
+	isFolder bool
 	dir      string
 	closers  []io.Closer
 }
 
 // Open opens a file or a folder of Parquet files, and its manifest.
-func Open(path string, dialect csv.Dialect) (*Reader, error) {
+func Open(path string) (*Reader, error) {
 	r := &Reader{Name: path, dir: filepath.Dir(ManifestPath(path))}
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	r.closers = append(r.closers, file)
-	if err := r.open(file, dialect); err != nil {
+	if err := r.open(file); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -72,9 +72,9 @@ func Open(path string, dialect csv.Dialect) (*Reader, error) {
 }
 
 // NewReader reads a stream, in any format but Parquet.
-func NewReader(name string, stream io.Reader, dialect csv.Dialect) (*Reader, error) {
+func NewReader(name string, stream io.Reader) (*Reader, error) {
 	r := &Reader{Name: name}
-	if err := r.openStream(stream, dialect); err != nil {
+	if err := r.openStream(stream); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -88,7 +88,7 @@ func (r *Reader) Close() {
 	}
 }
 
-func (r *Reader) open(file *os.File, dialect csv.Dialect) error {
+func (r *Reader) open(file *os.File) error {
 	info, err := file.Stat()
 	if err != nil {
 		return err
@@ -98,8 +98,9 @@ func (r *Reader) open(file *os.File, dialect csv.Dialect) error {
 	}
 	if info.IsDir() {
 		names, err := file.Readdirnames(0)
-		r.exported = true
-		r.openParquet(partPaths(r.Name, names))
+		paths := partPaths(r.Name, names)
+		r.isFolder, r.exported = true, len(paths) > 0 && !isForeignParquet(paths[0])
+		r.openParquet(paths)
 		return err
 	}
 	var head [len(parquet.Magic)]byte
@@ -107,7 +108,7 @@ func (r *Reader) open(file *os.File, dialect csv.Dialect) error {
 		r.openParquet([]string{r.Name})
 		return nil
 	}
-	return r.openStream(file, dialect)
+	return r.openStream(file)
 }
 
 func (r *Reader) openParquet(paths []string) {
@@ -115,7 +116,7 @@ func (r *Reader) openParquet(paths []string) {
 	r.runs, r.closers = parts, append(r.closers, parts)
 }
 
-func (r *Reader) openStream(stream io.Reader, dialect csv.Dialect) error {
+func (r *Reader) openStream(stream io.Reader) error {
 	in, head, err := peek(stream)
 	if err != nil {
 		return err
@@ -148,9 +149,9 @@ func (r *Reader) openStream(stream io.Reader, dialect csv.Dialect) error {
 		}
 		r.runs, r.exported = batches, batches.Exported()
 	default:
-		r.runs, err = csv.NewReader(in, dialect)
+		r.runs = &csvRuns{text: in}
 	}
-	return err
+	return nil
 }
 
 func peek(stream io.Reader) (*bufio.Reader, string, error) {
@@ -180,10 +181,16 @@ func decompress(stream io.Reader, head string) (io.ReadCloser, error) {
 // Exported reports whether the input claims to be an export, which can be verified.
 func (r *Reader) Exported() bool { return r.exported || r.Manifest != nil }
 
-// CSV returns the reader of a CSV input, or nil.
-func (r *Reader) CSV() *csv.Reader {
-	rows, _ := r.runs.(*csv.Reader)
-	return rows
+// IsCSV reports whether the input is in none of the other formats.
+func (r *Reader) IsCSV() bool {
+	_, ok := r.runs.(*csvRuns)
+	return ok
+}
+
+// IsParquet reports whether the input is a Parquet file or a folder.
+func (r *Reader) IsParquet() bool {
+	_, ok := r.runs.(*parts)
+	return ok
 }
 
 // trailer returns what the input says that it holds, once Next has returned io.EOF.

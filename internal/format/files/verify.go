@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/format/arrow"
-	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -43,7 +42,7 @@ func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
 		}
 		exports.Go(func() error {
 			var r *Reader
-			if r, errs[i] = Open(path, csv.Dialect{}); errs[i] == nil {
+			if r, errs[i] = Open(path); errs[i] == nil {
 				defer r.Close()
 				verified[i], errs[i] = r.verify(func(s *span) error { return r.sumUp(ctx, cores, s) })
 			}
@@ -120,9 +119,9 @@ func (r *Reader) checkFiles() error {
 	parts, isParquet := r.runs.(*parts)
 	_, isArrow := r.runs.(*arrow.Reader)
 	switch {
-	case r.Manifest == nil && (isArrow || !isParquet && r.CSV() == nil):
+	case r.Manifest == nil && (isArrow || !isParquet && !r.IsCSV()):
 		return nil // the trailer is inside
-	case r.Manifest == nil && isParquet && r.exported:
+	case r.Manifest == nil && r.isFolder:
 		return fmt.Errorf("there is no %s: the export was not finished, or the folder is not an export", folderManifest)
 	case r.Manifest == nil && isParquet:
 		return errors.New("one Parquet file has no trailer; name the folder of its export")

@@ -27,6 +27,12 @@ type Reader struct {
 	line    line
 	samples chunk.Samples
 	trailer *result.Trailer
+
+	// Foreign accepts what other programs write, such as VictoriaMetrics: no trailer,
+	// times in any order, and null for a value that is absent.
+	Foreign bool
+	// Absent counts those nulls.
+	Absent int64
 }
 
 // line leaves its arrays as text, which strconv reads faster than reflection does.
@@ -62,11 +68,14 @@ func (r *Reader) Next() (series.Key, chunk.Samples, error) {
 	if err := r.lines.Err(); err != nil {
 		return nil, chunk.Samples{}, fmt.Errorf("line %d: %w", r.number+1, err)
 	}
-	if r.trailer == nil {
+	if r.trailer == nil && !r.Foreign {
 		return nil, chunk.Samples{}, fmt.Errorf("no trailer after line %d, so the export is not whole: %w", r.number, io.ErrUnexpectedEOF)
 	}
 	return nil, chunk.Samples{}, io.EOF
 }
+
+// Line returns the number of the line that Next read last.
+func (r *Reader) Line() int64 { return int64(r.number) }
 
 // Trailer returns the trailer, once Next has returned io.EOF.
 func (r *Reader) Trailer() result.Trailer { return *r.trailer }
@@ -95,13 +104,13 @@ func (r *Reader) parseSamples() (err error) {
 	if s.Times, err = parseArray(s.Times[:0], r.line.Timestamps, parseTime); err != nil {
 		return fmt.Errorf("timestamps: %w", err)
 	}
-	if s.Values, err = parseArray(s.Values[:0], r.line.Values, parseValue); err != nil {
+	if s.Values, err = parseArray(s.Values[:0], r.line.Values, r.parseValue); err != nil {
 		return fmt.Errorf("values: %w", err)
 	}
 	if len(s.Times) != len(s.Values) {
 		return fmt.Errorf("%d timestamps have %d values", len(s.Times), len(s.Values))
 	}
-	for i := 1; i < s.Len(); i++ {
+	for i := 1; i < s.Len() && !r.Foreign; i++ {
 		if s.Times[i] <= s.Times[i-1] {
 			return fmt.Errorf("timestamp %d is out of order", s.Times[i])
 		}
@@ -113,7 +122,25 @@ func (r *Reader) parseSamples() (err error) {
 		}
 		s.Values[i] = math.Float64frombits(series.StaleNaN)
 	}
+	if r.Foreign {
+		r.dropNulls()
+	}
 	return nil
+}
+
+// nullBits is a NaN that no text gives. It marks a null until dropNulls removes it.
+const nullBits = math.MaxUint64
+
+func (r *Reader) dropNulls() {
+	all := r.samples
+	r.samples.Reset()
+	for i, v := range all.Values {
+		if math.Float64bits(v) == nullBits {
+			r.Absent++
+		} else {
+			r.samples.Append(all.Times[i], v)
+		}
+	}
 }
 
 // parseArray reads valid JSON that should be a flat array of one or more elements.
@@ -136,13 +163,15 @@ func parseTime(text []byte) (int64, bool) {
 	return t, err == nil && series.MinTime <= t && t <= series.MaxTime
 }
 
-func parseValue(text []byte) (float64, bool) {
+func (r *Reader) parseValue(text []byte) (float64, bool) {
 	switch string(text) {
 	case `"NaN"`:
 		return math.Float64frombits(series.PlainNaN), true
-	case `"+Inf"`:
+	case "null":
+		return math.Float64frombits(nullBits), r.Foreign
+	case `"+Inf"`, `"Infinity"`:
 		return math.Inf(1), true
-	case `"-Inf"`:
+	case `"-Inf"`, `"-Infinity"`:
 		return math.Inf(-1), true
 	}
 	v, err := strconv.ParseFloat(string(text), 64)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -25,8 +26,10 @@ type sender struct {
 	free     chan *writeproto.Encoder
 	requests errgroup.Group
 
-	failed             atomic.Bool
-	saved, unconfirmed atomic.Int64
+	failed atomic.Bool
+
+	mu     sync.Mutex
+	totals Report
 }
 
 func newSender(ctx context.Context, cfg Config) *sender {
@@ -35,11 +38,11 @@ func newSender(ctx context.Context, cfg Config) *sender {
 		s.free <- new(writeproto.Encoder)
 	}
 	s.send = func(request *writeproto.Encoder) error {
-		saved, known, err := post(ctx, cfg.Cluster, request)
-		s.saved.Add(saved)
-		if cfg.Progress(saved); !known {
-			s.unconfirmed.Add(int64(request.Samples()))
-		}
+		answer, err := post(ctx, cfg.Cluster, request)
+		cfg.Progress(answer.Saved)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.totals.addAnswers(answer)
 		return err
 	}
 	return s
@@ -76,19 +79,31 @@ func (s *sender) flush() {
 func (s *sender) finish(report *Report) error {
 	s.flush()
 	err := s.requests.Wait()
-	report.Saved, report.Unconfirmed = s.saved.Load(), s.unconfirmed.Load()
+	report.addAnswers(s.totals)
 	return err
 }
 
-// post sends one request, again while the cluster asks for that. It returns how
-// many samples were saved, and whether it is known that the rest were not.
-func post(ctx context.Context, cluster *fetch.Client, request *writeproto.Encoder) (saved int64, known bool, err error) {
-	if err = cluster.Write(ctx, request.AppendBody(nil)); err == nil {
-		return int64(request.Samples()), true, nil
+// post sends one request, again while the cluster asks for that, and says what became of its samples.
+func post(ctx context.Context, cluster *fetch.Client, request *writeproto.Encoder) (Report, error) {
+	sent := int64(request.Samples())
+	err := cluster.Write(ctx, request.AppendBody(nil))
+	if err == nil {
+		return Report{Saved: sent}, nil
 	}
-	if refusal, ok := errors.AsType[*fetch.StatusError](err); ok && refusal.Status/100 == 4 {
-		saved, _ = strconv.ParseInt(refusal.Header.Get(writeproto.WrittenHeader), 10, 64) // without it, nothing was looked at
-		return saved, true, err
+	refusal, ok := errors.AsType[*fetch.StatusError](err)
+	if !ok || refusal.Status/100 != 4 {
+		return Report{Unconfirmed: sent}, err
 	}
-	return 0, false, err
+	number := func(header string) int64 {
+		n, _ := strconv.ParseInt(refusal.Header.Get(header), 10, 64) // a header that is missing counts nothing
+		return n
+	}
+	answer := Report{
+		Saved: number(writeproto.WrittenHeader), Expired: number(writeproto.ExpiredHeader), Cutoff: number(writeproto.EarliestHeader),
+	}
+	// A backup's oldest samples expire while it lies on the shelf, and must not stop its restore.
+	if answer.Expired > 0 && answer.Saved+answer.Expired == sent {
+		return answer, nil
+	}
+	return answer, err
 }

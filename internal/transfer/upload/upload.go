@@ -1,4 +1,8 @@
 // Package upload writes files into a cluster.
+//
+// Nothing is sent until all input has been read and found sound. Exports are in order
+// and have a trailer, so they are verified and then read again. Everything else goes
+// through a spool, which sorts it, and so brings any two values for one time together.
 package upload
 
 import (
@@ -6,10 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/mapping"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -23,9 +27,12 @@ type Config struct {
 	Cluster *fetch.Client
 	Paths   []string
 	Stdin   io.Reader
-	Dialect csv.Dialect
-	// Labels are set on every series. An empty value drops its label.
-	Labels map[string]string
+	// Mapping says how to read tables. Its Labels are set on the series of any input.
+	Mapping mapping.Options
+	CSV     csv.Options
+	// Duplicates chooses between two values for one series and time. RepeatedHour chooses between
+	// the two meanings of a local time, if the order of rows doesn't. Empty means Fail.
+	Duplicates, RepeatedHour string
 	// Requests is how many may be under way at once.
 	Requests int
 	// Unchecked imports an export without comparing it with its trailer.
@@ -38,123 +45,103 @@ type Config struct {
 	Progress func(samples int64)
 }
 
-// A Report says what an import did, whether or not it failed.
-type Report struct {
-	// Saved counts the samples that the cluster confirmed.
-	Saved int64
-	// Unconfirmed counts those that got no answer, which may or may not be saved.
-	Unconfirmed int64
-	// Partial says that some export lacks shards.
-	Partial bool
+// A job is an import under way.
+type job struct {
+	Config
+	report  Report
+	spool   *spool
+	origins origins
+	// exports are the inputs that are not in the spool. They have been checked, unless they are pipes.
+	exports []*input
 }
 
-// An input is a file and what is known of it.
-type input struct {
-	path    string
-	dialect csv.Dialect
-	checked bool
-}
-
-// Run imports the files. A saved value can't be changed, so every file is read to
-// its end and found sound before any is sent. Only a pipe is checked as it goes.
-func Run(ctx context.Context, cfg Config) (report Report, err error) {
-	inputs := make([]input, len(cfg.Paths))
-	for i, path := range cfg.Paths {
-		if inputs[i], err = cfg.check(ctx, path, &report); err != nil {
-			return report, err
-		}
+// Run imports the files. A bad file saves nothing, except that an export from a pipe is checked as it is sent.
+func Run(ctx context.Context, cfg Config) (Report, error) {
+	j := &job{Config: cfg, spool: newSpool()}
+	defer j.close()
+	if err := j.check(ctx); err != nil {
+		return Report{}, err
 	}
 	out := newSender(ctx, cfg)
-	for _, in := range inputs {
-		if err = cfg.send(ctx, in, out, &report); err != nil {
-			break
-		}
-	}
-	// Rows before a bad one are sent too, so that the count says where to go on.
-	if sendErr := out.finish(&report); err == nil || errors.Is(err, errStopped) {
+	err := j.deliver(ctx, out.add)
+	// What was read before a fault is sent too, so that the count says where to go on.
+	if sendErr := out.finish(&j.report); err == nil || errors.Is(err, errStopped) {
 		err = sendErr
 	}
-	return report, err
+	return j.report, err
 }
 
-func (c Config) check(ctx context.Context, path string, report *Report) (input, error) {
-	in := input{path: path, dialect: c.Dialect}
-	if path == Stdin {
-		return in, nil
+// DryRun does all that Run does but send, and so needs no Cluster.
+func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
+	j := &job{Config: cfg, spool: newSpool()}
+	defer j.close()
+	var preview Preview
+	if err := j.check(ctx); err != nil {
+		return preview, Report{}, err
 	}
-	if info, err := os.Stat(path); err != nil || !info.IsDir() && !info.Mode().IsRegular() {
-		return in, err
-	}
-	r, err := c.open(in)
-	if err != nil {
-		return in, err
-	}
-	defer r.Close()
-	in.checked = true
-	switch rows := r.CSV(); {
-	case r.Exported() && !c.Unchecked:
-		verified, err := files.VerifyAll(ctx, []string{path})
-		if err != nil {
-			return in, fmt.Errorf("%w (if it was changed on purpose, import it with --unchecked)", err)
-		}
-		return in, c.checkWhole(verified[0], report)
-	case rows != nil:
-		if in.dialect, err = rows.Survey(ctx); err != nil {
-			return in, fmt.Errorf("%s: %w", path, err)
-		}
-		c.notes(r)
-		return in, nil
-	default:
-		return in, r.Visit(ctx, func(series.Key, chunk.Samples) error { return nil })
-	}
+	err := j.deliver(ctx, preview.add)
+	return preview, j.report, err
 }
 
-func (c Config) send(ctx context.Context, in input, out *sender, report *Report) error {
-	r, err := c.open(in)
-	if err != nil {
-		return err
-	}
-	defer r.Close()
-	if !in.checked {
-		defer c.notes(r)
-	}
-	labels := relabeler{labels: c.Labels}
-	visit := func(key series.Key, samples chunk.Samples) error {
-		key, err := labels.apply(key)
-		if err != nil {
+func (j *job) check(ctx context.Context) error {
+	for _, path := range j.Paths {
+		if err := j.take(ctx, path); err != nil {
 			return err
 		}
-		return out.add(key, samples)
 	}
-	if !r.Exported() || c.Unchecked {
-		return r.Visit(ctx, visit)
+	if err := j.spool.seal(); err != nil {
+		return err
 	}
-	verified, err := r.Verify(ctx, visit)
+	skipped, err := j.resolve(ctx, ignore)
+	j.report.Absent += skipped.Absent
+	j.report.Duplicates = skipped.Duplicates
+	return err
+}
+
+func ignore(series.Key, chunk.Samples) error { return nil }
+
+func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
+	for _, in := range j.exports {
+		labels := relabeler{labels: j.Mapping.Labels}
+		if err := j.readExport(ctx, in, labels.before(visit)); err != nil {
+			return err
+		}
+	}
+	_, err := j.resolve(ctx, visit)
+	return err
+}
+
+// readExport reads an export to its end, and verifies it on the way unless the user said not to.
+func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) error {
+	r, err := in.open()
 	if err != nil {
 		return err
 	}
-	return c.checkWhole(verified, report)
-}
-
-func (c Config) open(in input) (*files.Reader, error) {
-	if in.path == Stdin {
-		return files.NewReader("standard input", c.Stdin, in.dialect)
+	defer r.Close()
+	if j.Unchecked {
+		return r.Visit(ctx, visit)
 	}
-	return files.Open(in.path, in.dialect)
-}
-
-func (c Config) checkWhole(v files.Verified, report *Report) error {
-	if v.Trailer.Partial() && !c.AllowPartial {
-		return fmt.Errorf("%s is a partial export, with %d shards missing; --allow-partial accepts that", v.Name, len(v.Trailer.Missing))
+	var visitErr error
+	verified, err := r.Verify(ctx, func(key series.Key, samples chunk.Samples) error {
+		visitErr = visit(key, samples)
+		return visitErr
+	})
+	if err != nil && visitErr == nil && ctx.Err() == nil {
+		return fmt.Errorf("%w (if it was changed on purpose, or another program wrote it, import it with --unchecked)", err)
+	} else if err != nil {
+		return err
 	}
-	report.Partial = report.Partial || v.Trailer.Partial()
+	if verified.Trailer.Partial() && !j.AllowPartial {
+		return fmt.Errorf("%s is a partial export, with %d shards missing; --allow-partial accepts that",
+			verified.Name, len(verified.Trailer.Missing))
+	}
+	j.report.Partial = j.report.Partial || verified.Trailer.Partial()
 	return nil
 }
 
-func (c Config) notes(r *files.Reader) {
-	if rows := r.CSV(); rows != nil {
-		for _, note := range rows.Notes() {
-			c.Note(r.Name + ": " + note)
-		}
+func (j *job) close() {
+	j.spool.close()
+	for _, in := range j.exports {
+		in.close()
 	}
 }

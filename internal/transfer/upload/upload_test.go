@@ -84,11 +84,30 @@ func TestNoAnswerIsNotCountedAsSaved(t *testing.T) {
 	}
 }
 
-func TestBadRowStopsAFileBeforeItsStartAndAPipeAtTheRow(t *testing.T) {
-	for pipe, saved := range map[bool]int64{false: 0, true: 20_000} {
-		report, requests, err := run(t, rows(20_000)+"f,1798972200,oops\nf,1798972201,1\n", pipe, accept)
-		if err == nil || !strings.Contains(err.Error(), "line 20002") || report != (Report{Saved: saved}) || (requests > 0) != pipe {
-			t.Errorf("pipe %v: %+v, %v after %d requests", pipe, report, err, requests)
+func TestABadTableSavesNothing(t *testing.T) {
+	for last, cause := range map[string]string{
+		"f,1798972200,oops\n":                   "line 20002",
+		fmt.Sprintf("%0200d,1798972200,7\n", 0): "line 2 and line 20002",
+	} {
+		for _, pipe := range []bool{false, true} {
+			report, requests, err := run(t, rows(20_000)+last, pipe, accept)
+			if err == nil || !strings.Contains(err.Error(), cause) || report != (Report{}) || requests > 0 {
+				t.Errorf("pipe %v: %+v, %v after %d requests", pipe, report, err, requests)
+			}
+		}
+	}
+}
+
+func TestOnlyExpiredSamplesAreSkipped(t *testing.T) {
+	for written, fails := range map[string]bool{"6": false, "5": true} {
+		report, _, err := run(t, rows(10), false, func(_ int64, w http.ResponseWriter) {
+			w.Header().Set(writeproto.WrittenHeader, written)
+			w.Header().Set(writeproto.ExpiredHeader, "4")
+			w.Header().Set(writeproto.EarliestHeader, "1798972204000")
+			http.Error(w, "refused", http.StatusBadRequest)
+		})
+		if (err != nil) != fails || fmt.Sprint(report.Saved) != written || report.Expired != 4 || report.Cutoff != 1798972204000 {
+			t.Errorf("with %s of 10 saved: %+v, %v", written, report, err)
 		}
 	}
 }

@@ -176,14 +176,17 @@ func TestImportDropsNoRowInSilence(t *testing.T) {
 	for i, second := range []string{"1798934460,oops", "1798934460000,2"} {
 		text := three(fmt.Sprint("m", i), second)
 		c.Sluice("import", path).Exited(1, "line 3 (data row 2)", "\n0 samples saved")
-		holds(i)
-		// A pipe can't be read twice, so the row before the bad one is saved.
 		piped := e2e.Command(t, "import", "--server", c.URL, "-")
 		piped.Stdin = bytes.NewReader(text)
-		e2e.Finish(t, piped).Exited(1, "line 3 (data row 2)", "\n1 sample saved")
-		holds(i + 1)
+		e2e.Finish(t, piped).Exited(1, "line 3 (data row 2)", "\n0 samples saved")
+		holds(0)
 	}
-	three("m0", "1798934400,7") // the first row is saved already, with another value
+	three("m0", "1798934400,7")
+	c.Sluice("import", path).Exited(1, "line 2 and line 3", "\n0 samples saved")
+	holds(0)
+	three("m0", "1798934460,2")
+	c.Sluice("import", path).Succeeded()
+	three("m0", "1798934460,7") // the second row is saved already, with another value
 	c.Sluice("import", path).Exited(1, `__name__="m0"`, "\n2 samples saved")
 	holds(3)
 }

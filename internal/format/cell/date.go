@@ -1,0 +1,239 @@
+package cell
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// dateSpelling matches the three fields of a date, or a year and a month, and what follows.
+var dateSpelling = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?` +
+		`(?:(\d{4})(\d\d)(\d\d)|(\d{4})-(\d\d)$|` +
+		`(\d{1,4}|[a-z]{3,9})(?:st|nd|rd|th)?([-/. ]) ?(\d{1,2}|[a-z]{3,9})(?:st|nd|rd|th)?[-/., ] ?(\d{1,4}))` +
+		`(?:(?:[T_]|,? +)(.+))?$`)
+})
+
+// The submatches of dateSpelling.
+const (
+	atPackedDate = 1
+	atYearMonth  = 4
+	atFirst      = iota + 4
+	atSeparator
+	atSecond
+	atThird
+	atClock
+)
+
+// clockSpelling matches a time of day, and perhaps a zone.
+var clockSpelling = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^(\d{1,2}?)(?:[:.]?(\d\d)(?:[:.]?(\d\d)(?:[.,](\d+))?)?)?[ \x{202f}]?(am|pm)?` +
+		` ?\(?(z|utc|gmt|(?-i:[A-Z]{1,4}T|ME[S]?Z))?\)?(?:([-+])(\d\d):?(\d\d)?(?: [a-z]{3,4})?)?$`)
+})
+
+// The submatches of clockSpelling.
+const (
+	atHour = iota + 1
+	atMinute
+	atSeconds
+	atFraction
+	atHalfDay
+	atZone
+	atOffsetSign
+	atOffsetHours
+	atOffsetMinutes
+)
+
+var errNotOnCalendar = errors.New("is not on the calendar")
+
+func (p *Parser) date(cell string) (Time, error) {
+	if t, ok := isoDate(cell); ok {
+		return t, nil
+	}
+	m := dateSpelling().FindStringSubmatch(startOfInterval(cell))
+	if m == nil {
+		if isFloat(strings.Replace(cell, ",", ".", 1)) && strings.ContainsAny(cell, "eE") {
+			return Time{}, errors.New("is not a whole Unix time; a spreadsheet may have cut its digits")
+		}
+		return Time{}, ErrNoTime
+	}
+	year, month, day, doubt := p.dateFields(m)
+	if doubt != nil && !IsAmbiguity(doubt) {
+		return Time{}, doubt
+	}
+	t, err := Date(year, month, day)
+	if err != nil {
+		return t, errNotOnCalendar
+	}
+	if m[atClock] != "" {
+		clock, err := parseClock(m[atClock])
+		if err != nil {
+			return t, err
+		}
+		t = t.At(clock)
+	}
+	return t, doubt // comes last, since no other row can mend the other faults
+}
+
+// isoDate is the fast path, for what programs write.
+func isoDate(cell string) (Time, bool) {
+	const dateBytes = len(time.DateOnly)
+	if len(cell) < dateBytes || cell[4] != '-' {
+		return Time{}, false
+	}
+	layout, local := time.DateOnly, true
+	switch {
+	case len(cell) == dateBytes:
+	case len(cell) == len("2006-01-02 15:04"):
+		layout = "2006-01-02 15:04"
+	case len(cell) == len(time.DateTime) && cell[dateBytes] == ' ':
+		layout = time.DateTime
+	case len(cell) == len(time.DateTime):
+		layout = "2006-01-02T15:04:05"
+	case cell[dateBytes] == ' ':
+		layout, local = "2006-01-02 15:04:05Z07:00", false
+	default:
+		layout, local = time.RFC3339, false
+	}
+	t, err := time.Parse(layout, cell)
+	return Time{Millis: millis(t), Local: local}, err == nil
+}
+
+// startOfInterval cuts "from - to" at a dash that can't be the sign of an offset.
+func startOfInterval(cell string) string {
+	for _, dash := range []string{" - ", "–", " to ", " bis "} {
+		if from, _, ok := strings.Cut(cell, dash); ok {
+			return strings.TrimSpace(from)
+		}
+	}
+	return cell
+}
+
+// Date returns the local midnight at which a day begins.
+func Date(year, month, day int) (Time, error) {
+	t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
+	if int(t.Month()) != month || t.Day() != day || year < 1 || year > 9999 {
+		return Time{}, fmt.Errorf("the date %04d-%02d-%02d %w", year, month, day, errNotOnCalendar)
+	}
+	return Time{Millis: t.UnixMilli(), Local: true}, nil
+}
+
+// At returns the time that clock shows on the day that begins at t.
+func (t Time) At(clock Time) Time {
+	return Time{t.Millis + clock.Millis, t.Local && clock.Local, cmp.Or(clock.Abbreviation, t.Abbreviation)}
+}
+
+// Clock reads a time of day, up to 24:00, as a time on the first day of 1970.
+func Clock(cell string) (Time, error) {
+	t, err := parseClock(startOfInterval(cell))
+	if err != nil {
+		return t, fmt.Errorf("time of day %.60q %w", cell, err)
+	}
+	return t, nil
+}
+
+// IsClock reports whether text is a time of day that can't be taken for a number.
+func IsClock(text string) bool {
+	_, err := parseClock(startOfInterval(text))
+	return err == nil && strings.ContainsAny(text, ":mM") && !IsNumber(text)
+}
+
+func parseClock(text string) (Time, error) {
+	m := clockSpelling().FindStringSubmatch(text)
+	if m == nil {
+		return Time{}, ErrNoTime
+	}
+	hour, minute, second := atoi(m[atHour]), atoi(m[atMinute]), atoi(m[atSeconds])
+	if half := strings.ToLower(m[atHalfDay]); half != "" {
+		if hour < 1 || hour > 12 {
+			return Time{}, errors.New("has an impossible hour")
+		}
+		hour %= 12
+		if half == "pm" {
+			hour += 12
+		}
+	}
+	nanos := atoi((m[atFraction] + "000000000")[:9])
+	if hour > 24 || hour == 24 && minute+second+nanos > 0 || minute > 59 || second > 59 || atoi(m[atOffsetHours]) > 14 {
+		return Time{}, errNotOnCalendar
+	}
+	t := Time{Millis: millis(time.Date(1970, 1, 1, hour, minute, second, nanos, time.UTC))}
+	offset := int64(atoi(m[atOffsetHours])*60+atoi(m[atOffsetMinutes])) * time.Minute.Milliseconds()
+	switch zone := strings.ToUpper(m[atZone]); {
+	case m[atOffsetSign] == "-":
+		t.Millis += offset
+	case m[atOffsetSign] == "+" || zone == "Z" || zone == "UTC" || zone == "GMT":
+		t.Millis -= offset
+	default:
+		t.Local, t.Abbreviation = true, zone
+	}
+	return t, nil
+}
+
+func (p *Parser) dateFields(m []string) (year, month, day int, err error) {
+	first, second, third := m[atFirst], m[atSecond], m[atThird]
+	switch {
+	case m[atPackedDate] != "":
+		return atoi(m[atPackedDate]), atoi(m[atPackedDate+1]), atoi(m[atPackedDate+2]), nil
+	case m[atYearMonth] != "":
+		return atoi(m[atYearMonth]), atoi(m[atYearMonth+1]), 1, nil
+	case len(first) == 4 && allDigits(first):
+		return atoi(first), cmp.Or(monthNumber(second), atoi(second)), atoi(third), nil
+	case len(first) == 2 && len(third) <= 2 && p.Told.DateOrder == YearFirst:
+		return 2000 + atoi(first), cmp.Or(monthNumber(second), atoi(second)), atoi(third), nil
+	case len(third) == 2 && p.Told.DateOrder != "":
+		year = 2000 + atoi(third)
+	case len(third) == 4:
+		year = atoi(third)
+	default:
+		return 0, 0, 0, errors.New("has no four-digit year; if the year is of this century, " +
+			"say where it stands with --date-order dmy, --date-order mdy or --date-order ymd")
+	}
+	if !allDigits(first) {
+		return year, monthNumber(first), atoi(second), nil
+	}
+	if !allDigits(second) {
+		return year, monthNumber(second), atoi(first), nil
+	}
+	a, b := atoi(first), atoi(second)
+	switch {
+	case p.Known.DateOrder == YearFirst:
+		return 0, 0, 0, errors.New("does not have the year first, as --date-order says")
+	case p.Known.DateOrder != "" || a == b:
+	case b > 12:
+		p.Known.DateOrder = MonthFirst
+	case a > 12 || m[atSeparator] == ".": // nobody puts the month first and parts it with points
+		p.Known.DateOrder = DayFirst
+	default:
+		err := errors.New("may have the day or the month first; say which with --date-order dmy or --date-order mdy")
+		return year, b, a, Ambiguity{err, func(d Dialect) string { return d.DateOrder }}
+	}
+	if p.Known.DateOrder == MonthFirst {
+		return year, a, b, nil
+	}
+	return year, b, a, nil
+}
+
+// atoi is for fields that a pattern has shown to be a few digits. Others give 0.
+func atoi(digits string) int {
+	if !allDigits(digits) {
+		return 0
+	}
+	n, _ := strconv.Atoi(digits)
+	return n
+}
+
+// monthNumber returns 0 unless name begins an English month's name.
+func monthNumber(name string) int {
+	for month := time.January; month <= time.December && len(name) >= 3; month++ {
+		if strings.HasPrefix(strings.ToLower(month.String()), strings.ToLower(name)) {
+			return int(month)
+		}
+	}
+	return 0
+}

@@ -1,0 +1,58 @@
+package cell
+
+import (
+	"fmt"
+	"time"
+)
+
+// DayMillis is the length of a day on which the clocks don't change.
+const DayMillis = 24 * 60 * 60 * 1000
+
+// A Zone turns local times into instants. It is for one goroutine.
+type Zone struct {
+	// Location is nil for UTC.
+	Location *time.Location
+
+	// The local times from one to the other have this offset, and are far from a change of the clocks.
+	from, to, offset int64
+}
+
+// Instant returns t in Unix milliseconds. If the clocks show t twice, it returns
+// the first time, and reports that.
+func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
+	switch {
+	case !t.Local || z.Location == nil && t.Abbreviation == "":
+		return t.Millis, false, nil
+	case z.Location == nil:
+		return 0, false, fmt.Errorf("the zone %q means different things in different countries; "+
+			"name it as in --tz Europe/Oslo", t.Abbreviation)
+	case t.Abbreviation == "" && z.from <= t.Millis && t.Millis < z.to:
+		return t.Millis - z.offset, false, nil
+	}
+	_, before := z.at(t.Millis - DayMillis)
+	_, after := z.at(t.Millis + 2*DayMillis)
+	shows := func(offset int64) bool {
+		abbreviation, actual := z.at(t.Millis - offset)
+		return actual == offset && (t.Abbreviation == "" || t.Abbreviation == abbreviation)
+	}
+	if before == after {
+		z.from, z.to, z.offset = t.Millis, t.Millis+DayMillis, before
+	}
+	switch {
+	case shows(before):
+		return t.Millis - before, before != after && shows(after), nil
+	case shows(after):
+		return t.Millis - after, false, nil
+	}
+	wall := time.UnixMilli(t.Millis).UTC().Format(time.DateTime)
+	if t.Abbreviation != "" {
+		return 0, false, fmt.Errorf("time %s %s does not exist in %v", wall, t.Abbreviation, z.Location)
+	}
+	return 0, false, fmt.Errorf("time %s does not exist in %v, where the clocks skip it; if the file keeps winter time "+
+		"all year, name a fixed zone, such as --tz Etc/GMT-1 for UTC+1", wall, z.Location)
+}
+
+func (z *Zone) at(instant int64) (abbreviation string, offset int64) {
+	abbreviation, seconds := time.UnixMilli(instant).In(z.Location).Zone()
+	return abbreviation, int64(seconds) * 1000
+}

@@ -1,0 +1,114 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"kestrelgrid.example/sluice/internal/format/arrow"
+	"kestrelgrid.example/sluice/internal/format/csv"
+	"kestrelgrid.example/sluice/internal/format/mapping"
+	"kestrelgrid.example/sluice/internal/format/ndjson"
+	"kestrelgrid.example/sluice/internal/format/parquet"
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// IsTable reports whether the input is CSV, Parquet or Arrow, or a folder of them.
+func (r *Reader) IsTable() bool {
+	_, isArrow := r.runs.(*arrow.Reader)
+	return isArrow || r.IsCSV() || r.IsParquet()
+}
+
+// Table returns an input for which IsTable holds by its columns, in place of reading it as an export.
+func (r *Reader) Table(o csv.Options) (table.Source, error) {
+	switch runs := r.runs.(type) {
+	case *csvRuns:
+		return csv.NewTable(runs.text, o)
+	case *arrow.Reader:
+		return runs.Table(), nil
+	}
+	if r.isFolder {
+		f, err := openFolder(r.Name, o)
+		if err != nil {
+			return nil, err
+		}
+		r.closers = append(r.closers, f)
+		return f, nil
+	}
+	t, file, err := openParquetTable(r.Name)
+	if err != nil {
+		return nil, err
+	}
+	r.closers = append(r.closers, file)
+	return t, nil
+}
+
+// JSONLines returns the reader of an input in that format, or nil.
+func (r *Reader) JSONLines() *ndjson.Reader {
+	lines, _ := r.runs.(*ndjson.Reader)
+	return lines
+}
+
+func openParquetTable(path string) (*parquet.Table, io.Closer, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	t, err := parquet.OpenTable(file, info.Size())
+	if err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return t, file, nil
+}
+
+// isForeignParquet reports whether path is sound Parquet that no export wrote.
+func isForeignParquet(path string) bool {
+	t, file, err := openParquetTable(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return !t.Exported()
+}
+
+// csvRuns reads a CSV export in the order of its rows.
+type csvRuns struct {
+	text io.Reader
+	rows *mapping.Reader // nil before the first call
+	keys []series.Key
+	rest []mapping.Sample
+	run  chunk.Samples
+}
+
+func (c *csvRuns) Next() (series.Key, chunk.Samples, error) {
+	c.run.Reset()
+	if c.rows == nil {
+		source, err := csv.NewTable(c.text, csv.Options{})
+		if err != nil {
+			return nil, c.run, err
+		}
+		if c.rows, err = mapping.NewReader(source, mapping.Options{}); err != nil {
+			return nil, c.run, err
+		}
+	}
+	for len(c.rest) == 0 {
+		samples, err := c.rows.Next(context.Background()) // without Reopen it reads only a few blocks
+		if err != nil {
+			return nil, c.run, err
+		}
+		c.keys, c.rest = samples.Keys, samples.List
+	}
+	index := c.rest[0].Series
+	for len(c.rest) > 0 && c.rest[0].Series == index {
+		c.run.Append(c.rest[0].Time, c.rest[0].Value)
+		c.rest = c.rest[1:]
+	}
+	return c.keys[index], c.run, nil
+}

@@ -1,0 +1,249 @@
+package mapping
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+// A content is what most of a column's cells look like.
+type content int
+
+const (
+	empty content = iota
+	text
+	integer
+	fraction
+	quantity // a number with a unit, such as $0.12 or 45%
+	boolean
+	offset // from UTC, such as +02:00
+	clock
+	date
+	dateTime
+	unreadable
+)
+
+// A column is what the first rows show of one column of a table.
+type column struct {
+	index int
+	// name is made up, as column3, if the table has none.
+	name      string
+	unnamed   bool
+	partition bool
+	// word is the name in lower case, with an underscore between words, for looking it up.
+	word string
+
+	cells   []string // of all the first rows
+	sample  []string // some of them, none absent
+	content content
+	// ranges says that the cells end like 08:00-09:00, where the second time is no offset.
+	ranges bool
+	taken  bool // whether it has a role yet
+}
+
+// sampleCells is how many cells decide a column's content.
+const sampleCells = 300
+
+func newColumn(index int, name string, head []*table.Batch, o Options) *column {
+	c := &column{index: index, name: name, unnamed: name == ""}
+	if c.unnamed {
+		c.name = "column" + strconv.Itoa(index+1)
+	} else if strings.EqualFold(name, metricName) {
+		c.name = metricName
+	}
+	isBreak := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+	c.word = strings.Join(strings.FieldsFunc(strings.ToLower(name), isBreak), "_")
+
+	kind := table.Text
+	for _, batch := range head {
+		vector := &batch.Columns[index]
+		kind = vector.Kind
+		for row := range batch.Lines {
+			if batch.Faults[row] == nil {
+				c.cells = append(c.cells, vector.Text(row))
+			}
+		}
+	}
+	present := slices.DeleteFunc(slices.Clone(c.cells), o.isAbsent)
+	// The stride is prime, so that it does not meet the same hour of every day.
+	for i := range min(len(present), sampleCells) {
+		c.sample = append(c.sample, present[i*1_000_003%len(present)])
+	}
+	c.ranges = holdsRanges(c.sample)
+	c.content = c.classify(kind)
+	return c
+}
+
+func (o Options) isAbsent(text string) bool {
+	return cell.IsAbsent(text) || slices.Contains(o.Absent, text)
+}
+
+func (c *column) classify(kind table.Kind) content {
+	if kind == table.Unreadable {
+		return unreadable
+	}
+	var counts [unreadable]int
+	for _, cellText := range c.sample {
+		counts[contentOf(c.timeText(cellText))]++
+	}
+	// A few odd cells must not turn readings into labels: they will be errors instead.
+	most := func(a, b content) bool { return 2*(counts[a]+counts[b]) >= len(c.sample) }
+	switch {
+	case len(c.sample) == 0:
+		return empty
+	case kind == table.Float || most(integer, fraction) && counts[fraction] > 0:
+		return fraction
+	case most(date, dateTime) && counts[dateTime] > 0:
+		return dateTime
+	}
+	for _, candidate := range []content{date, clock, integer, offset, quantity, boolean} {
+		if most(candidate, empty) {
+			return candidate
+		}
+	}
+	return text
+}
+
+var spellings = sync.OnceValue(func() (s struct{ offset, quantity, dayTime, timeRange *regexp.Regexp }) {
+	s.offset = regexp.MustCompile(`^(UTC|GMT)?[-+]\d\d:\d\d$`)
+	s.quantity = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?\d+([.,]\d+ ?| )[\pL\p{Sc}°/²³]{1,5}$|^-?[\d.,]+ ?%$`)
+	s.dayTime = regexp.MustCompile(`(?i)[T _](\d\d?:\d\d|\d\d?\.\d\d\b[^.]*$|\d{2}$|\d{6}Z?$)`)
+	s.timeRange = regexp.MustCompile(`(?:^| )(\d\d?:\d\d(?::\d\d)?)-(\d\d?:\d\d(?::\d\d)?)$`)
+	return s
+})
+
+func contentOf(cellText string) content {
+	switch {
+	case cell.IsNumber(cellText):
+		if strings.ContainsAny(cellText, ".,nN") || strings.ContainsAny(cellText[1:], "+-") {
+			return fraction
+		}
+		return integer
+	case cell.IsClock(cellText):
+		return clock
+	case cell.IsTime(cellText):
+		if spellings().dayTime.MatchString(cellText) && !isMidnight(cellText) {
+			return dateTime
+		}
+		return date
+	case spellings().offset.MatchString(cellText):
+		return offset
+	case spellings().quantity.MatchString(cellText):
+		return quantity
+	case strings.EqualFold(cellText, "true") || strings.EqualFold(cellText, "false"):
+		return boolean
+	}
+	return text
+}
+
+// isMidnight recognises a date that a program wrote as a time.
+func isMidnight(text string) bool {
+	text = strings.TrimSuffix(strings.TrimSuffix(text, "Z"), ".000")
+	return slices.ContainsFunc([]string{"00:00:00", " 00:00", " 0:00"}, func(end string) bool {
+		return strings.HasSuffix(text, end)
+	})
+}
+
+// holdsRanges tells 08:00-09:00 from a time with an offset, like 08:00-05:00. A zone has
+// one or two offsets of up to 12 hours, whereas the end of a range follows its start.
+func holdsRanges(sample []string) bool {
+	ends, lengths, count := make(map[int64]bool), make(map[int64]bool), 0
+	var length, latest int64
+	for _, text := range sample {
+		if !strings.Contains(text, ":") {
+			continue
+		}
+		m := spellings().timeRange.FindStringSubmatch(text)
+		if m == nil || strings.Count(m[1], ":") != strings.Count(m[2], ":") {
+			continue
+		}
+		from, fromErr := cell.Clock(m[1])
+		to, toErr := cell.Clock(m[2])
+		if fromErr == nil && toErr == nil {
+			length, latest = (to.Millis-from.Millis+cell.DayMillis)%cell.DayMillis, max(latest, to.Millis)
+			ends[to.Millis], lengths[length] = true, true
+			count++
+		}
+	}
+	regular := len(lengths) == 1 && (len(ends) > 1 || length > 0 && length <= hourMillis)
+	return 2*count > len(sample) && (regular || len(ends) > 2 || latest > 12*hourMillis)
+}
+
+// timeText returns a cell without the end of its range.
+func (c *column) timeText(text string) string {
+	if at := strings.LastIndexByte(text, '-'); c.ranges && at > 0 && strings.Contains(text[:at], ":") {
+		return text[:at]
+	}
+	return text
+}
+
+// named reports whether the column's name is one of some words, which spaces part.
+func (c *column) named(words string) bool {
+	return slices.Contains(strings.Fields(words), c.word)
+}
+
+// mentions reports whether a word of the column's name is one of some.
+func (c *column) mentions(words string) bool {
+	parts := strings.Split(c.word, "_")
+	return slices.ContainsFunc(strings.Fields(words), func(word string) bool { return slices.Contains(parts, word) })
+}
+
+func (c *column) distinct() int {
+	return len(slices.Compact(slices.Sorted(slices.Values(c.cells))))
+}
+
+// bounds returns the least and the greatest of the cells that are whole numbers.
+func (c *column) bounds() (least, greatest int) {
+	seen := false
+	for _, text := range c.cells {
+		if n, err := strconv.Atoi(text); err == nil && seen {
+			least, greatest = min(least, n), max(greatest, n)
+		} else if err == nil {
+			least, greatest, seen = n, n, true
+		}
+	}
+	return least, greatest
+}
+
+// countsRows reports whether each cell is one more than the last.
+func (c *column) countsRows() bool {
+	least, greatest := c.bounds()
+	return c.content == integer && greatest-least == len(c.cells)-1 && c.distinct() == len(c.cells)
+}
+
+// holdsTimes reports whether the cells are dates, or numbers for times under a name that says so.
+func (c *column) holdsTimes() bool {
+	if c.content == integer || c.content == fraction {
+		return cell.NamesTime(c.name) && cell.IsTime(c.sample[0]) && cell.IsTime(c.sample[len(c.sample)-1])
+	}
+	return c.content == date || c.content == dateTime
+}
+
+// holdsDays reports whether the cells are dates without a time of day.
+func (c *column) holdsDays() bool {
+	return c.content == date || c.content == integer && len(c.sample[0]) == len("20060102")
+}
+
+// isIdentifier reports whether the name, or a leading zero, shows that numbers in this column name things.
+func (c *column) isIdentifier() bool {
+	const things = "meter station feeder site zone region area node bus line substation transformer phase channel " +
+		"circuit device sensor unit plant building house household customer account client user serial mpan mprn " +
+		"nmi ean gsrn pod cups esiid ptid dataid zip postcode location name source type"
+	last := c.word[strings.LastIndexByte(c.word, '_')+1:]
+	hasLeadingZero := func(text string) bool { return len(text) > 1 && text[0] == '0' && c.content == integer }
+	return c.named(things) || slices.Contains(strings.Fields("id no nr num number code key name"), last) ||
+		strings.HasSuffix(c.name, "Id") || strings.HasSuffix(c.name, "ID") && !strings.HasSuffix(c.word, "grid") ||
+		strings.HasSuffix(last, "id") && slices.Contains(strings.Fields(things), strings.TrimSuffix(last, "id")) ||
+		slices.ContainsFunc(c.sample, hasLeadingZero)
+}
+
+// isMeasured reports whether the name has a unit or a quantity in it.
+func (c *column) isMeasured() bool {
+	return c.mentions("w kw mw wh kwh mwh var kvar mvar kvarh va kva v volt volts amp amps hz power energy load temp")
+}

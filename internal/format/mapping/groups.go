@@ -1,0 +1,55 @@
+package mapping
+
+import "slices"
+
+// rowGroups sorts the first rows into groups that have the same time and the same labels so far.
+type rowGroups struct {
+	group, series []int // of each row; a series ignores the time
+	groups        int
+}
+
+func newRowGroups(times []*column) *rowGroups {
+	rows := len(times[0].cells)
+	g := &rowGroups{group: make([]int, rows), series: make([]int, rows)}
+	for _, c := range times {
+		g.group, g.groups = refine(g.group, c)
+	}
+	return g
+}
+
+func (g *rowGroups) split(label *column) {
+	g.group, g.groups = refine(g.group, label)
+	g.series, _ = refine(g.series, label)
+}
+
+// splitBy reports whether c tells apart more rows than a repeated hour or a few corrections explain.
+func (g *rowGroups) splitBy(c *column) bool {
+	if g.groups == len(g.group) {
+		return false
+	}
+	_, groups := refine(g.group, c)
+	return 20*(groups-g.groups) >= len(g.group)
+}
+
+func (g *rowGroups) changesWithinSeries(c *column) bool {
+	_, parts := refine(g.series, c)
+	return parts > slices.Max(g.series)+1
+}
+
+// refine parts the rows of each group by their cells in c, and numbers the new groups from 0.
+func refine(group []int, c *column) (refined []int, groups int) {
+	type part struct {
+		group int
+		cell  string
+	}
+	numbers := make(map[part]int)
+	for row, text := range c.cells {
+		n, ok := numbers[part{group[row], text}]
+		if !ok {
+			n = len(numbers)
+			numbers[part{group[row], text}] = n
+		}
+		refined = append(refined, n)
+	}
+	return refined, len(numbers)
+}

@@ -1,0 +1,132 @@
+package mapping
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// seriesOf returns the index of the row's first series. One for each column of values follows it.
+func (m *mapper) seriesOf(row int) (int32, error) {
+	for _, g := range m.guards {
+		if text := m.text(g.column, row); !g.allows(text) {
+			return 0, fmt.Errorf("the column %s has %.40q, unlike in the first rows, so it may hold readings; "+
+				"leave it out with %s, or name it with --label-column or --value-column",
+				list(g.column), text, flags("--drop-label", g.column))
+		}
+	}
+	if m.lastLabelRow >= 0 && m.sameLabels(row, m.lastLabelRow) {
+		return m.lastSeries, nil
+	}
+	m.labelCells = m.labelCells[:0]
+	for _, c := range m.labels {
+		m.appendLabelCell(m.text(c, row))
+	}
+	if m.allLabels != nil {
+		m.appendLabelCell(m.text(m.allLabels, row))
+	}
+	first, ok := m.firstSeries[string(m.labelCells)]
+	if !ok {
+		first = int32(len(m.out.Keys))
+		if err := m.addKeys(row); errors.Is(err, table.ErrNotUTF8) {
+			return 0, fmt.Errorf("%w; %s", err, encodingAdvice)
+		} else if err != nil {
+			return 0, err
+		}
+		m.firstSeries[string(m.labelCells)] = first
+	}
+	m.lastLabelRow, m.lastSeries = row, first
+	return first, nil
+}
+
+func (m *mapper) appendLabelCell(text string) {
+	m.labelCells = append(binary.AppendUvarint(m.labelCells, uint64(len(text))), text...)
+}
+
+func (m *mapper) sameLabels(a, b int) bool {
+	differs := func(c *column) bool { return m.text(c, a) != m.text(c, b) }
+	return !slices.ContainsFunc(m.labels, differs) && (m.allLabels == nil || !differs(m.allLabels))
+}
+
+// addKeys appends the keys of a row's series.
+func (m *mapper) addKeys(row int) error {
+	if err := m.gatherLabels(row); err != nil {
+		return err
+	}
+	hasName := m.label(metricName) != "" || m.drops(metricName)
+	several := len(m.values) > 1 && m.slots == nil
+	if several && hasName && m.label(columnLabel) != "" {
+		return fmt.Errorf("the series has both a name and a label %q, so none is left to tell the columns %s apart",
+			columnLabel, list(m.values...))
+	}
+	for _, c := range m.values {
+		isPlain := c.named(table.Value) || m.slots != nil // then the column's name says nothing
+		switch {
+		case several && hasName:
+			m.setLabel(columnLabel, c.name)
+		case several || !hasName && !isPlain:
+			m.setLabel(metricName, c.name)
+		case !hasName && len(m.labelSet) == 0 && m.labels == nil:
+			m.setLabel(metricName, table.Value)
+		}
+		key, err := series.NewKey(m.labelSet...)
+		if err != nil && len(m.labelSet) == 0 {
+			return errors.New("the row has no labels; name its series with --label __name__=NAME")
+		} else if err != nil {
+			return err
+		}
+		m.out.Keys = append(m.out.Keys, key)
+		if !several {
+			break
+		}
+	}
+	return nil
+}
+
+// gatherLabels fills labelSet with what the row and the user say.
+func (m *mapper) gatherLabels(row int) error {
+	m.labelSet = m.labelSet[:0]
+	if m.allLabels != nil {
+		key, err := new(table.KeyParser).Parse(m.text(m.allLabels, row))
+		if err != nil {
+			return err
+		}
+		for name, value := range key.All() {
+			m.labelSet = append(m.labelSet, series.Label{Name: string(name), Value: string(value)})
+		}
+	}
+	for _, c := range m.labels {
+		value := m.text(c, row)
+		if !utf8.ValidString(value) {
+			return table.ErrNotUTF8
+		}
+		if m.label(c.name) == "" { // an export's JSON is exact, and its other columns are copies
+			m.setLabel(c.name, value)
+		}
+	}
+	for name, value := range m.Labels {
+		m.setLabel(name, value)
+	}
+	return nil
+}
+
+func (m *mapper) label(name string) string {
+	for _, label := range m.labelSet {
+		if label.Name == name {
+			return label.Value
+		}
+	}
+	return ""
+}
+
+func (m *mapper) setLabel(name, value string) {
+	m.labelSet = slices.DeleteFunc(m.labelSet, func(label series.Label) bool { return label.Name == name })
+	if value != "" {
+		m.labelSet = append(m.labelSet, series.Label{Name: name, Value: value})
+	}
+}

@@ -1,0 +1,87 @@
+// Package mapping turns the columns of a table into series, whatever the table's format.
+//
+// The first rows decide what each column is: part of the time, a reading, a label, or
+// nothing. What they leave in doubt is an error that gives the flags to settle it, and
+// a later row that contradicts them is an error too. docs/importing.md has the rules.
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+)
+
+const (
+	metricName = "__name__"
+	// columnLabel tells apart the columns of readings, if a series has a name already.
+	columnLabel = "column"
+)
+
+// Options are what the user says about a table. All may be empty.
+type Options struct {
+	// TimeColumns are a time, or a date and a time of day.
+	TimeColumns, ValueColumns, LabelColumns []string
+	// Labels are set on every series. An empty value drops the label, and the column of that name.
+	Labels  map[string]string
+	Dialect cell.Dialect
+	// Zone is for times that name none. Nil means UTC.
+	Zone *time.Location
+	// Period, if set, is the length of the periods that a column counts from 1 each day.
+	Period time.Duration
+	// Absent are more texts that stand for no reading.
+	Absent []string
+	// SkipUntimed skips and counts the rows that have no time, such as units and totals.
+	SkipUntimed bool
+}
+
+// Validate reports an impossible value, by the name of its flag.
+func (o Options) Validate() error {
+	switch {
+	case len(o.TimeColumns) > 2:
+		return errors.New("--time-column is given once for a time, or twice for a date and a time of day")
+	case o.Period < 0 || o.Period > 24*time.Hour || o.Period%time.Second != 0:
+		return errors.New("--period must be whole seconds, and a day at most")
+	}
+	return o.Dialect.Validate()
+}
+
+// NamesColumns reports whether the user gave any column a role.
+func (o Options) NamesColumns() bool {
+	return len(o.TimeColumns)+len(o.ValueColumns)+len(o.LabelColumns) > 0
+}
+
+func (o Options) drops(name string) bool {
+	value, ok := o.Labels[name]
+	return ok && value == ""
+}
+
+// flags spells a flag for each column, so that it can be pasted into a shell.
+func flags(flag string, columns ...*column) string {
+	plain := regexp.MustCompile(`^[\pL\pN_.:/-]+$`)
+	var words []string
+	for _, c := range columns {
+		name := c.name
+		if !plain.MatchString(name) {
+			name = "'" + strings.ReplaceAll(name, "'", `'\''`) + "'"
+		}
+		words = append(words, flag, name)
+	}
+	return strings.Join(words, " ")
+}
+
+// list names columns in a message.
+func list(columns ...*column) string {
+	const most = 12
+	var names []string
+	for _, c := range columns[:min(len(columns), most)] {
+		names = append(names, fmt.Sprintf("%.60q", c.name))
+	}
+	if len(columns) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), len(columns)-most)
+	}
+	return strings.Join(names, ", ")
+}

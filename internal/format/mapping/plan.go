@@ -1,0 +1,231 @@
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+// A plan gives each column of a table its role.
+type plan struct {
+	Options
+	schema  table.Schema
+	columns []*column
+
+	times  timeColumns
+	values []*column
+	// slots is set if the columns of values are the hours of one series, and has an entry for each.
+	slots []slot
+	// allLabels holds JSON, and stale the flag, as in an export. Either may be nil.
+	allLabels, stale *column
+	labels           []*column
+	// guards are the labels that the first rows did not prove to be labels.
+	guards []guard
+	unread []*column
+}
+
+// A slot is the time of day that a column's name stands for, or with Options.Period its number.
+type slot struct {
+	clock  cell.Time
+	number int
+}
+
+// A guard refuses a later cell that shows a label column to hold readings.
+type guard struct {
+	*column
+	allows func(text string) bool
+}
+
+func newPlan(schema table.Schema, head []*table.Batch, o Options) (*plan, error) {
+	p := &plan{Options: o, schema: schema}
+	for i, name := range schema.Names {
+		if !utf8.ValidString(name) {
+			return nil, errors.New("the header is not UTF-8; " + encodingAdvice)
+		}
+		c := newColumn(i, name, head, o)
+		c.partition = i >= len(schema.Names)-schema.Partitions
+		p.columns = append(p.columns, c)
+	}
+	for _, step := range []func() error{p.takeNamed, p.findTimes, p.findSlots, p.checkTwins, p.assignOthers, p.check} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	for _, c := range p.columns {
+		c.cells, c.sample = nil, nil
+	}
+	return p, nil
+}
+
+func named(words string) func(*column) bool {
+	return func(c *column) bool { return c.named(words) }
+}
+
+func called(name string) func(*column) bool {
+	return func(c *column) bool { return strings.EqualFold(c.name, name) }
+}
+
+// free returns the wanted columns that have no role yet.
+func (p *plan) free(wanted func(*column) bool) []*column {
+	return slices.DeleteFunc(slices.Clone(p.columns), func(c *column) bool { return c.taken || !wanted(c) })
+}
+
+func (p *plan) has(wanted func(*column) bool) bool { return len(p.free(wanted)) > 0 }
+
+// take returns the first wanted column that has no role yet, or nil, for the caller to give it one.
+func (p *plan) take(wanted func(*column) bool) *column {
+	for _, c := range p.columns {
+		if !c.taken && wanted(c) {
+			c.taken = true
+			return c
+		}
+	}
+	return nil
+}
+
+// takeGiven takes the columns that a flag names.
+func (p *plan) takeGiven(flag string, names []string) (found []*column, err error) {
+	for _, name := range names {
+		c := p.take(func(c *column) bool { return c.name == name || name == "" && c.unnamed })
+		if c == nil {
+			c = p.take(called(strings.TrimSpace(name)))
+		}
+		switch {
+		case c == nil && slices.ContainsFunc(p.columns, called(name)):
+			return nil, fmt.Errorf("%s %q: the column has another role already", flag, name)
+		case c == nil:
+			return nil, fmt.Errorf("%s %q: the columns are %s", flag, name, list(p.columns...))
+		case c.content == unreadable:
+			return nil, fmt.Errorf("%s %q: the column holds lists or another type that can't be read", flag, name)
+		}
+		found = append(found, c)
+	}
+	return found, nil
+}
+
+// takeNamed takes the columns that the user names, and those with the names of an export's.
+func (p *plan) takeNamed() (err error) {
+	if p.values, err = p.takeGiven("--value-column", p.ValueColumns); err != nil {
+		return err
+	}
+	if p.labels, err = p.takeGiven("--label-column", p.LabelColumns); err != nil {
+		return err
+	}
+	if at := slices.IndexFunc(p.labels, called(table.Labels)); at >= 0 {
+		p.allLabels = p.labels[at]
+		p.labels = slices.Delete(p.labels, at, at+1)
+	}
+	for _, c := range p.columns {
+		dropped := p.drops(c.name) || c.unnamed && p.drops("")
+		c.taken = c.taken || dropped && !slices.Contains(p.TimeColumns, c.name)
+	}
+	if p.allLabels == nil {
+		p.allLabels = p.take(called(table.Labels))
+	}
+	p.stale = p.take(called(table.Stale))
+	for _, name := range []string{table.Value, "_value"} {
+		if p.values != nil {
+			break
+		} else if c := p.take(called(name)); c != nil {
+			p.values = []*column{c}
+		}
+	}
+	return nil
+}
+
+// findSlots recognises a table with a row for each day and a column for each time of day.
+func (p *plan) findSlots() error {
+	if !p.times.holdsDays() || p.values != nil {
+		return nil
+	}
+	numbered := regexp.MustCompile(`^(?:h|he|hr|hh|hour|p|period)?_?(\d{1,3})$`)
+	columns := p.free(func(c *column) bool { return cell.IsClock(c.name) })
+	if len(columns) > 1 {
+		for i, c := range columns {
+			at, _ := cell.Clock(strings.Split(c.name, "-")[0]) // IsClock has read it
+			if i > 0 && at.Millis == 0 {
+				at.Millis = cell.DayMillis
+			}
+			p.slots = append(p.slots, slot{clock: at})
+		}
+	} else {
+		columns = p.free(func(c *column) bool { return numbered.MatchString(c.word) })
+		if !slices.Contains([]int{24, 25, 48, 50, 96, 100}, len(columns)) && (p.Period == 0 || len(columns) < 2) {
+			return nil
+		}
+		if len(columns) > 24 && p.Period == 0 {
+			return fmt.Errorf("the columns %s seem to be the periods of each day; give their length, as in --period %dm",
+				list(columns...), 60/(len(columns)/24))
+		}
+		for i, c := range columns {
+			hour, _ := strconv.Atoi(numbered.FindStringSubmatch(c.word)[1]) // digits only
+			p.slots = append(p.slots, slot{clock: cell.Time{Millis: int64(hour) * hourMillis, Local: true}, number: i + 1})
+		}
+	}
+	for _, c := range columns {
+		c.taken = true
+	}
+	p.values = columns
+	return nil
+}
+
+func (p *plan) check() error {
+	if len(p.values) == 0 {
+		return fmt.Errorf("none of the columns %s plainly holds readings; name those that do with --value-column",
+			list(p.columns...))
+	}
+	if p.Period != 0 && p.times.clock == nil && p.slots == nil {
+		return errors.New("--period needs a column of dates and one that counts periods; name both with --time-column")
+	}
+	return p.checkTwins()
+}
+
+// checkTwins refuses two columns of one name if either is read, since nobody can say which was meant.
+func (p *plan) checkTwins() error {
+	for _, c := range slices.Concat(p.times.all(), p.values, p.labels) {
+		anyCase := c.named("value timestamp")
+		isTwin := func(other *column) bool {
+			return other != c && !p.drops(other.name) && (other.name == c.name || anyCase && strings.EqualFold(other.name, c.name))
+		}
+		if c.content == unreadable {
+			return fmt.Errorf("the column %s holds lists or another type that can't be read", list(c))
+		} else if slices.ContainsFunc(p.columns, isTwin) {
+			return fmt.Errorf("two columns are named %q; rename one, or leave both out with %s", c.name, flags("--drop-label", c))
+		}
+	}
+	return nil
+}
+
+// describe says what the columns are taken for.
+func (p *plan) describe() (notes []string) {
+	if p.schema.HeaderLine > 1 {
+		notes = append(notes, fmt.Sprintf("the header is line %d; what precedes it is taken for a title", p.schema.HeaderLine))
+	}
+	roles := fmt.Sprintf("times from %s; values from %s", list(p.times.all()...), list(p.values...))
+	if p.slots != nil {
+		roles += ", which are the times of day of one series"
+	}
+	if p.allLabels != nil {
+		roles += "; labels from " + list(append([]*column{p.allLabels}, p.labels...)...)
+	} else if len(p.labels) > 0 {
+		roles += "; labels from " + list(p.labels...)
+	}
+	notes = append(notes, roles)
+	if c := p.times.clock; p.Period != 0 {
+		notes = append(notes, "each sample is at the start of its period")
+	} else if c != nil && c.content == integer && !p.times.packedClock || p.slots != nil && p.slots[0].number > 0 {
+		notes = append(notes, "hour 1 is read as 01:00; with --period 1h it would start at midnight")
+	}
+	if len(p.unread) > 0 {
+		notes = append(notes, fmt.Sprintf("the columns %s are not read; --value-column or --label-column reads one",
+			list(p.unread...)))
+	}
+	return notes
+}

@@ -1,0 +1,201 @@
+package mapping
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+const (
+	// headBlocks is how many blocks decide the columns' roles: about 2 MB of CSV.
+	headBlocks = 8
+	// maxAhead bounds the blocks in memory, and so the cores in use.
+	maxAhead = 16
+)
+
+// A Reader maps a table's blocks on several cores, and returns their samples in order.
+//
+// Any cell may teach it the decimal mark or the order of dates. Each block is mapped
+// with what was known when it was read, and again if that has proved too little.
+type Reader struct {
+	// Reopen, if set, opens the table once more, so that a cell far ahead can settle an ambiguous one.
+	Reopen func() (_ table.Source, closeTable func(), _ error)
+
+	source table.Source
+	plan   *plan
+	parser cell.Parser
+	ahead  []*job
+	ended  bool
+	counts Counts
+}
+
+// A job maps one block.
+type job struct {
+	done  chan struct{}
+	batch *table.Batch // nil if the block can't be read
+
+	before, after cell.Dialect
+	samples       *Samples
+	err           error
+}
+
+// NewReader reads the first rows, and gives each column its role.
+func NewReader(source table.Source, o Options) (*Reader, error) {
+	r := &Reader{source: source}
+	schema := source.Schema()
+	r.parser = cell.Parser{Told: o.Dialect, Known: o.Dialect, PreferPoint: schema.Delimiter == ',' || schema.Delimiter == 0}
+	var head []*table.Batch
+	for len(head) < headBlocks {
+		batch, err := nextBatch(source)
+		if errors.Is(err, io.EOF) {
+			r.ended = true
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		head = append(head, batch)
+	}
+	var err error
+	if r.plan, err = newPlan(schema, head, o); err != nil {
+		return nil, err
+	}
+	for _, batch := range head {
+		r.start(func() (*table.Batch, error) { return batch, nil })
+	}
+	return r, nil
+}
+
+func nextBatch(source table.Source) (*table.Batch, error) {
+	block, err := source.Next()
+	if err != nil {
+		return nil, err
+	}
+	return block()
+}
+
+func (r *Reader) start(block table.Block) {
+	j, parser := &job{done: make(chan struct{})}, r.parser
+	r.ahead = append(r.ahead, j)
+	go func() {
+		defer close(j.done)
+		if j.batch, j.err = block(); j.err == nil {
+			j.run(r.plan, parser)
+		}
+	}()
+}
+
+func (j *job) run(p *plan, parser cell.Parser) {
+	j.before = parser.Known
+	j.samples, j.after, j.err = p.mapBatch(j.batch, parser)
+}
+
+// Next returns the samples of the next rows, or io.EOF.
+func (r *Reader) Next(ctx context.Context) (*Samples, error) {
+	for !r.ended && len(r.ahead) < min(2*runtime.GOMAXPROCS(0), maxAhead) {
+		block, err := r.source.Next()
+		if err != nil {
+			r.ended, block = true, func() (*table.Batch, error) { return nil, err }
+		}
+		r.start(block)
+	}
+	if len(r.ahead) == 0 {
+		return nil, io.EOF
+	}
+	j := r.ahead[0]
+	r.ahead[0], r.ahead = nil, r.ahead[1:]
+	<-j.done
+	if j.batch == nil {
+		return nil, j.err
+	}
+	if j.before != r.parser.Known && (j.err != nil || j.after != r.parser.Known) {
+		j.run(r.plan, r.parser)
+	}
+	for r.parser.Known = j.after; cell.IsAmbiguity(j.err); r.parser.Known = j.after {
+		doubt, _ := errors.AsType[cell.Ambiguity](j.err)
+		if err := r.lookAhead(ctx, doubt); err != nil {
+			return nil, err
+		}
+		if !doubt.SettledBy(r.parser.Known) {
+			break
+		}
+		j.run(r.plan, r.parser)
+	}
+	if j.err != nil {
+		return nil, r.locate(j.batch, r.counts.Rows, j.err)
+	}
+	r.counts.Add(j.samples.Counts)
+	return j.samples, nil
+}
+
+// lookAhead learns from later rows until one settles the doubt. In a pipe it sees only those in memory.
+// It leaves it to Next to report what is wrong with them.
+func (r *Reader) lookAhead(ctx context.Context, doubt cell.Ambiguity) error {
+	for _, j := range r.ahead {
+		<-j.done
+		if j.batch != nil && !doubt.SettledBy(r.parser.Known) {
+			_, r.parser.Known, _ = r.plan.mapBatch(j.batch, r.parser)
+		}
+	}
+	if r.Reopen == nil || r.ended || doubt.SettledBy(r.parser.Known) {
+		return nil
+	}
+	source, closeTable, err := r.Reopen()
+	if err != nil {
+		return err
+	}
+	defer closeTable()
+	for ctx.Err() == nil && !doubt.SettledBy(r.parser.Known) {
+		batch, err := nextBatch(source)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		_, r.parser.Known, _ = r.plan.mapBatch(batch, r.parser)
+	}
+	return context.Cause(ctx)
+}
+
+func (r *Reader) locate(batch *table.Batch, rowsBefore int64, err error) error {
+	at, _ := errors.AsType[rowError](err)
+	place := Place(batch.File, batch.Lines[at.row], r.IsCSV())
+	if r.IsCSV() && batch.File == "" {
+		place += fmt.Sprintf(" (data row %d)", rowsBefore+int64(at.row)+1)
+	}
+	return fmt.Errorf("%s: %w", place, err)
+}
+
+// Place names a line of text, or else a row, in a message.
+func Place(file string, line int64, isText bool) string {
+	place := fmt.Sprint("row ", line)
+	if isText {
+		place = fmt.Sprint("line ", line)
+	}
+	if file != "" {
+		return file + ", " + place
+	}
+	return place
+}
+
+// IsCSV reports whether the table is text.
+func (r *Reader) IsCSV() bool { return r.plan.schema.Delimiter != 0 }
+
+// Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
+func (r *Reader) Notes() []string {
+	notes := r.plan.describe()
+	switch {
+	case r.counts.LocalTimes > 0 && r.plan.Zone == nil:
+		notes = append(notes, "times without a zone are read as UTC; --tz names another zone")
+	case r.counts.LocalTimes == 0 && r.counts.Rows > 0 && r.plan.Zone != nil:
+		notes = append(notes, "every time is in a zone of its own, so --tz changes nothing")
+	}
+	if n := r.counts.NullNaNs; n > 0 {
+		notes = append(notes, fmt.Sprintf("nulls are read as NaN (%d of them), since pandas writes an export's NaN so", n))
+	}
+	return notes
+}

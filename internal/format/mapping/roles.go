@@ -1,0 +1,176 @@
+package mapping
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+// A role is what becomes of a column that is no part of the time and that no flag names.
+type role int
+
+const (
+	asLabel role = iota
+	asValue
+	unread
+	// unsaid is unread, for what programs add to a table and nobody would miss.
+	unsaid
+	inDoubt
+)
+
+// calendarNames are the columns that only repeat a part of the time.
+const calendarNames = "year month day hour minute second week weekday dayofweek day_of_week dayofyear day_of_year quarter"
+
+// assignOthers gives the remaining columns their roles.
+func (p *plan) assignOthers() error {
+	wide := p.values == nil
+	rows := newRowGroups(p.times.all())
+	for _, c := range p.labels {
+		rows.split(c)
+	}
+	// Columns that are labels by their name come first, since they decide what the others tell apart.
+	others := p.free(func(*column) bool { return true })
+	var ordered []*column
+	for _, sure := range []bool{true, false} {
+		for _, c := range others {
+			if sure == (c.isIdentifier() && (c.content == text || c.content == integer)) {
+				ordered = append(ordered, c)
+			}
+		}
+	}
+	var doubts []*column
+	for _, c := range ordered {
+		switch p.roleOf(c, wide, rows) {
+		case asLabel:
+			p.labels = append(p.labels, c)
+			rows.split(c)
+		case asValue:
+			p.values = append(p.values, c)
+		case unread:
+			p.unread = append(p.unread, c)
+		case inDoubt:
+			doubts = append(doubts, c)
+		case unsaid:
+		}
+	}
+	if len(doubts) > 0 {
+		return p.askAbout(doubts)
+	}
+	return nil
+}
+
+func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
+	numeric := c.content == integer || c.content == fraction
+	switch {
+	case p.isBookkeeping(c, rows):
+		return unsaid
+	case c.unnamed && c.content == empty:
+		p.guards = append(p.guards, guard{c, p.isAbsent})
+		return unsaid
+	case c.unnamed && p.LabelColumns == nil:
+		return inDoubt
+	case c.unnamed || c.content == unreadable || c.content == clock || c.holdsTimes():
+		return unread
+	case c.named(calendarNames) || c.named(periodNames) && numeric && !rows.splitBy(c):
+		return unread
+	case wide && c.named("note notes comment comments remark remarks"):
+		return unread
+	case wide && (c.content == fraction || c.content == empty && !c.isIdentifier()):
+		return asValue
+	case p.LabelColumns != nil || p.allLabels != nil && !c.partition:
+		if wide && numeric && !c.isIdentifier() {
+			return asValue
+		}
+		return unread
+	case c.partition || c.isIdentifier() && c.content != fraction:
+		return asLabel
+	case c.content == empty:
+		p.guards = append(p.guards, guard{c, func(text string) bool { return !cell.IsNumber(text) }})
+		return asLabel
+	case c.content == text || c.content == boolean:
+		return p.roleOfText(c, wide, rows)
+	}
+	return p.roleOfNumbers(c, wide, rows)
+}
+
+// isBookkeeping recognises the numbers of rows, an export's series_id, and what InfluxDB says of its query.
+func (p *plan) isBookkeeping(c *column, rows *rowGroups) bool {
+	isHash := func(text string) bool { return len(text) > 12 }
+	switch {
+	case strings.EqualFold(c.name, table.SeriesID):
+		return p.allLabels != nil || c.content == integer && slices.ContainsFunc(c.sample, isHash)
+	case p.times.main != nil && p.times.main.name == "_time" && c.named("result table start stop"):
+		return true
+	case c.content != integer:
+		return false
+	case c.unnamed && c.index == 0 || c.named("unnamed_0 unnamed_0_1 index_level_0"):
+		return true
+	}
+	return c.countsRows() && (c.name == "#" || c.named("index idx row") || c.named("id no") && len(c.cells) >= manyRows) &&
+		(!rows.splitBy(c) || rows.groups > 1 && len(c.cells) >= manyRows)
+}
+
+// manyRows is how many rows it takes to see a pattern in a column.
+const manyRows = 20
+
+// roleOfText doubts a column that changes from one time to the next but never tells two
+// rows of one time apart, such as a weekday or a remark. As a label it would cut a series up.
+func (p *plan) roleOfText(c *column, wide bool, rows *rowGroups) role {
+	distinct := c.distinct()
+	cutsUp := len(c.cells) >= manyRows && distinct > 1 && !rows.splitBy(c) && rows.changesWithinSeries(c)
+	if cutsUp && (wide || 2*distinct > len(c.cells)) {
+		return inDoubt
+	}
+	return asLabel
+}
+
+// roleOfNumbers tells identifiers from readings. An identifier tells apart the rows of one time, or never changes.
+func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
+	distinct := c.distinct()
+	least, greatest := c.bounds()
+	whole := c.content == integer && !c.isMeasured()
+	identifies := rows.splitBy(c) && (2*distinct <= len(c.cells) || !wide)
+	countsPeriods := p.times.holdsDays() && least <= 1 && slices.Contains([]int{23, 24, 47, 48, 95, 96}, greatest)
+	switch {
+	case identifies && whole && countsPeriods:
+		return inDoubt
+	case identifies && whole:
+		return asLabel
+	case wide && c.content != quantity:
+		return asValue
+	case whole && distinct == 1 && greatest != 0:
+		first := c.cells[0]
+		p.guards = append(p.guards, guard{c, func(text string) bool { return text == first }})
+		return asLabel
+	case !whole && !identifies && (wide || p.slots != nil || p.ValueColumns != nil && (distinct > 1 || c.isMeasured())):
+		return unread
+	}
+	return inDoubt
+}
+
+// askAbout returns an error with the flags for each thing that the columns may be.
+func (p *plan) askAbout(doubts []*column) error {
+	var message strings.Builder
+	fmt.Fprintf(&message, "it is not clear what to make of the columns %s", list(doubts...))
+	if len(doubts) == 1 {
+		message.Reset()
+		fmt.Fprintf(&message, "it is not clear what to make of the column %s, with cells like %.40q", list(doubts[0]),
+			strings.Join(doubts[0].sample[:min(len(doubts[0].sample), 1)], ""))
+	}
+	if slices.ContainsFunc(doubts, func(c *column) bool { return c.unnamed }) {
+		message.WriteString(" (a column that has no name in the header is called by its number)")
+	}
+	fmt.Fprintf(&message, "; add the flags that fit:\n  to leave out: %s", flags("--drop-label", doubts...))
+	fmt.Fprintf(&message, "\n  as labels:    %s", flags("--label-column", slices.Concat(p.labels, doubts)...))
+	if !slices.ContainsFunc(doubts, func(c *column) bool { return c.content != integer && c.content != fraction }) {
+		fmt.Fprintf(&message, "\n  as readings:  %s", flags("--value-column", slices.Concat(p.values, doubts)...))
+		if p.times.holdsDays() && p.times.main != nil && len(doubts) == 1 && doubts[0].content == integer {
+			fmt.Fprintf(&message, "\n  as the hour:  %s", flags("--time-column", p.times.main, doubts[0]))
+		}
+	}
+	return errors.New(message.String())
+}

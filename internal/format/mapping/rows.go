@@ -1,0 +1,235 @@
+package mapping
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+const encodingAdvice = "name the file's encoding, as in --encoding windows-1252"
+
+// A Sample is one cell of readings.
+type Sample struct {
+	Time  int64
+	Value float64
+	// Line is the row's entry in table.Batch.Lines.
+	Line int64
+	// Series is an index into Samples.Keys.
+	Series int32
+	// Repeated says that the clocks show the row's time twice, and that Time is the first.
+	Repeated bool
+	// Absent is set only with Repeated, since there an empty cell holds a place in the order of rows.
+	Absent bool
+}
+
+// Samples are those of some rows, in the table's order.
+type Samples struct {
+	// File is the file's path inside a folder, or empty.
+	File string
+	// Keys may have a key twice, and keys without a sample.
+	Keys []series.Key
+	List []Sample
+	Counts
+}
+
+// Counts say what was met in some rows.
+type Counts struct {
+	Rows int64
+	// Absent counts the empty cells of readings, and Untimed the rows skipped for having no time.
+	Absent, Untimed int64
+	// LocalTimes counts the times that named no zone, and NullNaNs the nulls that were read as NaN.
+	LocalTimes, NullNaNs int64
+}
+
+// Add adds other to c.
+func (c *Counts) Add(other Counts) {
+	c.Rows += other.Rows
+	c.Absent += other.Absent
+	c.Untimed += other.Untimed
+	c.LocalTimes += other.LocalTimes
+	c.NullNaNs += other.NullNaNs
+}
+
+// A mapper maps one batch.
+type mapper struct {
+	*plan
+	batch  *table.Batch
+	parser cell.Parser
+	zone   cell.Zone
+	out    Samples
+
+	// Rows often repeat the time or the labels of the one before.
+	lastTimeText, lastClockText string
+	lastTime, lastClock         cell.Time
+	lastLabelRow                int
+	lastSeries                  int32
+
+	// firstSeries finds the first of a row's series in out.Keys by the row's label cells.
+	firstSeries map[string]int32
+	labelCells  []byte
+	labelSet    []series.Label
+}
+
+// A rowError is an error in a row of a batch.
+type rowError struct {
+	error
+	row int
+}
+
+func (e rowError) Unwrap() error { return e.error }
+
+// mapBatch returns the batch's samples, and what the parser knows after it. It goes on
+// after an ambiguous cell, since a later one may settle it, and returns that error last.
+func (p *plan) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
+	m := &mapper{
+		plan: p, batch: batch, parser: parser, zone: cell.Zone{Location: p.Zone},
+		lastLabelRow: -1, firstSeries: make(map[string]int32),
+	}
+	m.out = Samples{File: batch.File, List: make([]Sample, 0, len(batch.Lines)*len(p.values))}
+	m.out.Rows = int64(len(batch.Lines))
+	var doubt error
+	for row := range batch.Lines {
+		switch err := m.mapRow(row); {
+		case err == nil:
+		case !cell.IsAmbiguity(err):
+			return nil, m.parser.Known, rowError{err, row}
+		case doubt == nil:
+			doubt = rowError{err, row}
+		}
+	}
+	return &m.out, m.parser.Known, doubt
+}
+
+func (m *mapper) text(c *column, row int) string { return m.batch.Columns[c.index].Text(row) }
+
+func (m *mapper) mapRow(row int) error {
+	when, timeErr := m.rowTime(row)
+	untimed := timeErr != nil && errors.Is(timeErr, cell.ErrNoTime)
+	switch fault := m.batch.Faults[row]; {
+	case untimed && m.SkipUntimed:
+		m.out.Untimed++
+		return nil
+	case untimed:
+		return fmt.Errorf("%w; if the row holds units, a total or a remark, --skip-untimed skips such rows",
+			cmp.Or(fault, timeErr))
+	case fault != nil:
+		return fault
+	case timeErr != nil && !cell.IsAmbiguity(timeErr):
+		return timeErr
+	}
+	first, err := m.seriesOf(row)
+	if err != nil {
+		return err
+	}
+	// The values are read even if the time is in doubt, since they may settle the decimal mark.
+	doubt := timeErr
+	s := Sample{Line: m.batch.Lines[row], Series: first}
+	var zoneErr error
+	if m.slots == nil {
+		s.Time, s.Repeated, zoneErr = m.instant(when)
+	}
+	for i, c := range m.values {
+		if m.slots != nil {
+			s.Time, s.Repeated, zoneErr = m.slotInstant(when, m.slots[i])
+		} else {
+			s.Series = first + int32(i)
+		}
+		s.Value, s.Absent, err = m.value(c, row)
+		switch {
+		case err != nil && !cell.IsAmbiguity(err):
+			return err
+		case err != nil || doubt != nil:
+			doubt = cmp.Or(doubt, err)
+		case s.Absent && !s.Repeated: // even at a time that the clocks skip
+			m.out.Absent++
+		case zoneErr != nil:
+			return zoneErr
+		default:
+			m.out.List = append(m.out.List, s)
+		}
+	}
+	return doubt
+}
+
+func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) {
+	if t.Local {
+		m.out.LocalTimes++
+	}
+	instant, repeated, err = m.zone.Instant(t)
+	if err == nil && (instant < series.MinTime || instant > series.MaxTime) {
+		err = errors.New("the time is not within the years 1 to 9999")
+	}
+	return instant, repeated, err
+}
+
+func (m *mapper) slotInstant(day cell.Time, s slot) (instant int64, repeated bool, err error) {
+	if m.Period == 0 || s.number == 0 {
+		return m.instant(day.At(s.clock))
+	}
+	t, err := m.startOfPeriod(day, s.number)
+	return t.Millis, false, err
+}
+
+func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {
+	switch vector := &m.batch.Columns[c.index]; {
+	case vector.IsNull(row):
+		absent = true
+	case vector.Kind == table.Float:
+		v = vector.Floats[row]
+		absent = m.Absent != nil && slices.Contains(m.Absent, vector.Text(row))
+	case vector.Kind == table.Integer && m.Absent == nil:
+		v = float64(vector.Integers[row])
+	default:
+		v, absent, err = m.parseValue(c, vector.Text(row))
+	}
+	// An export has no absent samples, so a null in pandas's copy of one was a NaN.
+	if absent && m.schema.FromPandas && m.allLabels != nil && c.named(table.Value) {
+		v, absent = math.Float64frombits(series.PlainNaN), false
+		m.out.NullNaNs++
+	}
+	if m.stale == nil || err != nil {
+		return v, absent, err
+	}
+	switch flag := m.text(m.stale, row); strings.ToLower(flag) {
+	case "", "false", "0":
+		return v, absent, nil
+	case "true", "1":
+		if absent {
+			v = math.NaN()
+		}
+		v, err = table.MarkStale(v)
+		return v, false, err
+	default:
+		return 0, false, fmt.Errorf("%s %.40q is neither true nor false", table.Stale, flag)
+	}
+}
+
+func (m *mapper) parseValue(c *column, text string) (v float64, absent bool, err error) {
+	if m.isAbsent(text) {
+		return 0, true, nil
+	}
+	v, err = m.parser.Number(text)
+	switch {
+	case err == nil || cell.IsAmbiguity(err):
+		return v, false, err
+	case c.content == boolean && strings.EqualFold(text, "true"):
+		return 1, false, nil
+	case c.content == boolean && strings.EqualFold(text, "false"):
+		return 0, false, nil
+	}
+	err = fmt.Errorf("%w (column %s)", err, list(c))
+	if !strings.ContainsAny(text, "123456789") && len(text) <= 40 {
+		err = fmt.Errorf("%w; if it stands for no reading, add %s", err, flags("--absent", &column{name: text}))
+	}
+	if len(m.values) > 1 && m.ValueColumns == nil {
+		err = fmt.Errorf("%w; %s leaves the column out", err, flags("--drop-label", c))
+	}
+	return 0, false, err
+}

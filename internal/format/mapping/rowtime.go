@@ -1,0 +1,143 @@
+package mapping
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// An emptyTime is cell.ErrNoTime, in the words for an empty cell.
+type emptyTime struct{}
+
+func (emptyTime) Error() string { return "the time is empty" }
+func (emptyTime) Unwrap() error { return cell.ErrNoTime }
+
+// rowTime returns the time that a row's columns give, in no zone yet.
+func (m *mapper) rowTime(row int) (t cell.Time, err error) {
+	columns := &m.times
+	if columns.main != nil {
+		t, err = m.mainTime(row)
+	} else {
+		t, err = m.calendarDay(row)
+	}
+	if err == nil && columns.clock != nil {
+		t, err = m.addClock(t, row)
+	}
+	if err != nil || columns.zone == nil || !t.Local {
+		return t, err
+	}
+	name := m.text(columns.zone, row)
+	zone, err := cell.Clock("00:00:00 " + name)
+	if err != nil || name == "" {
+		return t, fmt.Errorf("%s has %.40q, which is no offset like +02:00; %s leaves the column out",
+			list(columns.zone), name, flags("--drop-label", columns.zone))
+	}
+	return t.At(zone), nil
+}
+
+func (m *mapper) mainTime(row int) (cell.Time, error) {
+	vector := &m.batch.Columns[m.times.main.index]
+	switch {
+	case vector.IsNull(row):
+		return cell.Time{}, emptyTime{}
+	case vector.Kind == table.Instant || vector.Kind == table.LocalTime:
+		t := cell.Time{Millis: vector.Integers[row], Local: vector.Kind == table.LocalTime}
+		if t.Millis < series.MinTime || t.Millis > series.MaxTime {
+			return t, errors.New("the time is not within the years 1 to 9999")
+		}
+		return t, nil
+	}
+	if text := vector.Text(row); text != m.lastTimeText {
+		t, err := m.parser.Time(m.times.main.timeText(text))
+		if err != nil {
+			return t, err
+		}
+		m.lastTimeText, m.lastTime = text, t
+	}
+	return m.lastTime, nil
+}
+
+func (m *mapper) calendarDay(row int) (cell.Time, error) {
+	year, yearErr := m.wholeNumber(m.times.year, row, 1000, 9999)
+	month, monthErr := m.wholeNumber(m.times.month, row, 1, 12)
+	day, dayErr := m.wholeNumber(m.times.day, row, 1, 31)
+	if err := cmp.Or(yearErr, monthErr, dayErr); err != nil {
+		return cell.Time{}, err
+	}
+	return cell.Date(year, month, day)
+}
+
+// wholeNumber reads one part of a time. For a column that the table lacks, it returns the least.
+func (m *mapper) wholeNumber(c *column, row, least, greatest int) (int, error) {
+	if c == nil {
+		return least, nil
+	}
+	text := m.text(c, row)
+	if text == "" {
+		return 0, emptyTime{}
+	}
+	n, err := strconv.Atoi(strings.TrimSuffix(text, ".0"))
+	if err != nil {
+		return 0, fmt.Errorf("%s %.40q %w", list(c), text, cell.ErrNoTime)
+	} else if n < least || n > greatest {
+		return 0, fmt.Errorf("%s has %d, which is not from %d to %d", list(c), n, least, greatest)
+	}
+	return n, nil
+}
+
+func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
+	columns := &m.times
+	if day.Millis%cell.DayMillis != 0 && (day.Local || len(m.TimeColumns) < 2) {
+		return day, fmt.Errorf("both %s and %s have a time of day; %s leaves the second out",
+			list(columns.main), list(columns.clock), flags("--drop-label", columns.clock))
+	}
+	if m.Period != 0 {
+		n, err := m.wholeNumber(columns.clock, row, 1, int(25*time.Hour/m.Period))
+		if err != nil {
+			return day, err
+		}
+		return m.startOfPeriod(day, n)
+	}
+	text := columns.clock.timeText(m.text(columns.clock, row))
+	switch {
+	case text == "":
+		return day, emptyTime{}
+	case columns.packedClock && len(text) < 4:
+		text = "000"[len(text)-1:] + text
+	case columns.clock.content == fraction:
+		text = strings.TrimSuffix(text, ".0")
+	}
+	if text != m.lastClockText {
+		clock, err := cell.Clock(text)
+		if err != nil && text == "25" {
+			return day, fmt.Errorf("%w; if the column counts each day's hours from 1, say so with --period 1h", err)
+		} else if err != nil {
+			return day, err
+		}
+		m.lastClockText, m.lastClock = text, clock
+	}
+	minute, minuteErr := m.wholeNumber(columns.minute, row, 0, 59)
+	second, secondErr := m.wholeNumber(columns.second, row, 0, 59)
+	day.Millis += int64(minute*minuteMillis + second*1000)
+	return day.At(m.lastClock), cmp.Or(minuteErr, secondErr)
+}
+
+// startOfPeriod counts the time that has passed since midnight, so a day on which
+// the clocks change has more periods or fewer.
+func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
+	midnight, _, err := m.instant(day)
+	day.Millis += cell.DayMillis
+	next, _, nextErr := m.instant(day)
+	start := midnight + int64(n-1)*m.Period.Milliseconds()
+	if err == nil && nextErr == nil && start >= next {
+		err = fmt.Errorf("the day has no period %d; if the clocks go back on it, name the zone as in --tz Europe/London", n)
+	}
+	return cell.Time{Millis: start}, cmp.Or(err, nextErr)
+}

@@ -1,0 +1,173 @@
+package mapping
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+const (
+	minuteMillis = 60 * 1000
+	hourMillis   = 60 * minuteMillis
+
+	hourNames   = "hour hr he hh hour_ending hourending hr_end hour_beginning hour_of_day stunde heure hora uur time"
+	periodNames = "period settlement_period settlementperiod trading_period tradingperiod interval slot position ptu isp"
+)
+
+// timeColumns are the columns that together give a row's time. Absent ones are nil.
+type timeColumns struct {
+	// Either main or the other three are set.
+	main, year, month, day *column
+	// clock holds a time of day, an hour or the number of a period.
+	clock, minute, second *column
+	// zone holds an offset or an abbreviation.
+	zone *column
+	// packedClock says that 30 means 00:30, as it does beside 2330.
+	packedClock bool
+}
+
+func (t *timeColumns) all() []*column {
+	all := []*column{t.main, t.year, t.month, t.day, t.clock, t.minute, t.second, t.zone}
+	return slices.DeleteFunc(all, func(c *column) bool { return c == nil })
+}
+
+// holdsDays reports whether the times are whole days.
+func (t *timeColumns) holdsDays() bool {
+	return t.clock == nil && (t.main == nil || t.main.holdsDays())
+}
+
+func (p *plan) findTimes() error {
+	t := &p.times
+	given, err := p.takeGiven("--time-column", p.TimeColumns)
+	switch {
+	case err != nil:
+		return err
+	case len(given) == 2 && given[1].holdsTimes():
+		t.main, t.clock = given[1], given[0]
+	case len(given) == 2:
+		t.main, t.clock = given[0], given[1]
+	case len(given) == 1:
+		t.main = given[0]
+	case p.allLabels != nil && p.has(func(c *column) bool { return c.name == table.Timestamp && c.content != clock }):
+		t.main = p.take(called(table.Timestamp))
+		return nil // the other columns of an export are labels, whatever they look like
+	default:
+		if err := p.findDate(); err != nil {
+			return err
+		}
+	}
+	if t.main != nil && t.main.content == clock && t.clock == nil { // the user named only the time of day
+		t.clock = t.main
+		if t.main, err = p.takeOne((*column).holdsTimes); t.main == nil {
+			return cmp.Or(err, fmt.Errorf("the column %s has times of day, and none has dates", list(t.clock)))
+		}
+	}
+	if t.holdsDays() {
+		if err := p.findClock(); err != nil {
+			return err
+		}
+	}
+	t.zone = p.take(func(c *column) bool {
+		abbreviates := c.content == text && c.named("tz timezone time_zone") && cell.IsClock("0:00 "+c.sample[0])
+		return c.content == offset || abbreviates || c.named("utc_offset tz_offset gmt_offset") && c.content != empty
+	})
+	return p.checkClock()
+}
+
+func (p *plan) findDate() (err error) {
+	t := &p.times
+	for _, name := range []string{table.Timestamp, "datetime", "time"} {
+		t.main = p.take(func(c *column) bool {
+			return strings.EqualFold(c.name, name) && (c.holdsTimes() && !c.holdsDays() || !p.has((*column).holdsTimes))
+		})
+		if t.main != nil {
+			return nil
+		}
+	}
+	for _, wanted := range []func(*column) bool{
+		func(c *column) bool { return c.holdsTimes() && !c.holdsDays() },
+		func(c *column) bool { return c.holdsTimes() && c.named("timestamp datetime time date") },
+		(*column).holdsTimes,
+	} {
+		if t.main, err = p.takeOne(wanted); t.main != nil || err != nil {
+			return err
+		}
+	}
+	t.year, t.month, t.day = p.take(named("year yr")), p.take(named("month mo")), p.take(named("day dy"))
+	if t.year != nil && t.month != nil {
+		return nil
+	}
+	if t.main = p.take(named("date")); t.main != nil && t.year == nil && t.month == nil && t.day == nil {
+		return nil // its cells will say what is wrong with them
+	}
+	return fmt.Errorf("none of the columns %s holds dates in a known spelling; name the one with --time-column, "+
+		"or if the file has no header, name its columns with --header", list(p.columns...))
+}
+
+func (p *plan) findClock() (err error) {
+	t := &p.times
+	if t.clock, err = p.takeOne(func(c *column) bool { return c.content == clock }); t.clock != nil || err != nil {
+		return err
+	}
+	t.clock = p.take(func(c *column) bool {
+		return c.content != empty && (c.named(hourNames) || c.named(periodNames) && c.content == integer && c.distinct() > 1)
+	})
+	return nil
+}
+
+// takeOne takes the column that gives the time, among several like it: the one in UTC, and the start.
+func (p *plan) takeOne(wanted func(*column) bool) (*column, error) {
+	found := p.free(wanted)
+	for _, preferred := range []func(*column) bool{
+		func(c *column) bool { return c.name == "_time" },
+		func(c *column) bool { return !c.partition },
+		func(c *column) bool {
+			return strings.Contains(c.word, "start") || c.mentions("from begin beginning von fra")
+		},
+		func(c *column) bool { return strings.Contains(c.word, "utc") || strings.Contains(c.word, "gmt") },
+	} {
+		if slices.ContainsFunc(found, preferred) {
+			found = slices.DeleteFunc(found, func(c *column) bool { return !preferred(c) })
+		}
+	}
+	if len(found) == 0 {
+		return nil, nil
+	}
+	if slices.ContainsFunc(found, func(c *column) bool { return !slices.Equal(c.cells, found[0].cells) }) {
+		return nil, fmt.Errorf("the columns %s all hold times; name the one to use, as in %s",
+			list(found...), flags("--time-column", append(p.times.all(), found[0])...))
+	}
+	found[0].taken = true
+	return found[0], nil
+}
+
+// checkClock works out what the numbers in the clock column count.
+func (p *plan) checkClock() error {
+	t := &p.times
+	if t.clock == nil || t.clock.content != integer && t.clock.content != fraction || p.Period != 0 {
+		return nil
+	}
+	_, greatest := t.clock.bounds()
+	t.packedClock = greatest >= 100 && slices.ContainsFunc(t.clock.cells, func(text string) bool { return len(text) == 4 })
+	if t.clock.named(periodNames) || greatest > 24 && !t.packedClock {
+		length := "1h"
+		switch {
+		case greatest > 100:
+			length = "5m"
+		case greatest > 50:
+			length = "15m"
+		case greatest > 25:
+			length = "30m"
+		}
+		return fmt.Errorf("the column %s seems to count the periods of each day from 1; give their length, as in --period %s",
+			list(t.clock), length)
+	}
+	if t.clock.content == integer && !t.packedClock {
+		t.minute, t.second = p.take(named("minute min minutes")), p.take(named("second sec"))
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package table
+
+import (
+	"math/big"
+	"strconv"
+	"time"
+)
+
+// A Kind is the type of a column's cells.
+type Kind uint8
+
+// The kinds. Those of time are held in milliseconds.
+const (
+	Text       Kind = iota // in Texts
+	Float                  // in Floats
+	Integer                // this and the following in Integers
+	Instant                // since 1970
+	LocalTime              // since 1970, as if the clock showed UTC; dates too
+	TimeOfDay              // since midnight
+	Unreadable             // lists and the like, which have no cells
+)
+
+// A Vector is the cells of one column.
+type Vector struct {
+	Kind     Kind
+	Texts    []string
+	Floats   []float64
+	Integers []int64
+	// Nulls is nil for Text, where a null is the empty text.
+	Nulls []bool
+}
+
+// NewVector returns an empty Vector with room for so many rows.
+func NewVector(kind Kind, rows int) Vector {
+	switch kind {
+	case Text:
+		return Vector{Kind: kind, Texts: make([]string, 0, rows)}
+	case Float:
+		return Vector{Kind: kind, Floats: make([]float64, 0, rows), Nulls: make([]bool, 0, rows)}
+	}
+	return Vector{Kind: kind, Integers: make([]int64, 0, rows), Nulls: make([]bool, 0, rows)}
+}
+
+// AppendText adds a cell to a Vector of Text.
+func (v *Vector) AppendText(text string) { v.Texts = append(v.Texts, text) }
+
+// AppendBytes is AppendText for borrowed bytes. A repeat of the last cell shares its memory.
+func (v *Vector) AppendBytes(text []byte) {
+	if n := len(v.Texts); n > 0 && v.Texts[n-1] == string(text) {
+		v.AppendText(v.Texts[n-1])
+	} else {
+		v.AppendText(string(text))
+	}
+}
+
+// AppendFloat adds a cell to a Vector of Float.
+func (v *Vector) AppendFloat(f float64) {
+	v.Floats, v.Nulls = append(v.Floats, f), append(v.Nulls, false)
+}
+
+// AppendInteger adds a cell to a Vector of Integer or of times.
+func (v *Vector) AppendInteger(n int64) {
+	v.Integers, v.Nulls = append(v.Integers, n), append(v.Nulls, false)
+}
+
+// DecimalKind returns the kind that holds decimals of a scale. Whole ones stay
+// text, since they may be identifiers with more digits than a float has.
+func DecimalKind(scale int32) Kind {
+	if scale == 0 {
+		return Text
+	}
+	return Float
+}
+
+// AppendDecimal adds digits times ten to the power of -scale to a Vector of DecimalKind.
+func (v *Vector) AppendDecimal(digits *big.Int, scale int32) {
+	if v.Kind == Text {
+		v.AppendText(digits.String())
+		return
+	}
+	// Going through text rounds only once. The one possible error comes with an infinity.
+	f, _ := strconv.ParseFloat(digits.String()+"e"+strconv.Itoa(-int(scale)), 64)
+	v.AppendFloat(f)
+}
+
+// AppendNull adds a cell with nothing in it.
+func (v *Vector) AppendNull() {
+	switch v.Kind {
+	case Text:
+		v.AppendText("")
+	case Float:
+		v.Floats, v.Nulls = append(v.Floats, 0), append(v.Nulls, true)
+	default:
+		v.Integers, v.Nulls = append(v.Integers, 0), append(v.Nulls, true)
+	}
+}
+
+// IsNull reports whether a row has nothing in this column.
+func (v *Vector) IsNull(row int) bool {
+	if v.Kind == Text {
+		return v.Texts[row] == ""
+	}
+	return v.Kind == Unreadable || v.Nulls[row]
+}
+
+// Text returns a cell of any kind as CSV would have it.
+func (v *Vector) Text(row int) string {
+	switch {
+	case v.Kind == Text:
+		return v.Texts[row]
+	case v.IsNull(row):
+		return ""
+	case v.Kind == Float:
+		return strconv.FormatFloat(v.Floats[row], 'f', -1, 64)
+	case v.Kind == Integer:
+		return strconv.FormatInt(v.Integers[row], 10)
+	}
+	layout := time.RFC3339Nano
+	switch v.Kind {
+	case LocalTime:
+		layout = "2006-01-02 15:04:05.999"
+	case TimeOfDay:
+		layout = "15:04:05.999"
+	}
+	return time.UnixMilli(v.Integers[row]).UTC().Format(layout)
+}
+
+// RoundToMillis converts a time that counts in unit. What is too large for that
+// comes out beyond the year 9999, and does not wrap around.
+func RoundToMillis(t int64, unit time.Duration) int64 {
+	if unit >= time.Millisecond {
+		limit := int64(1<<62) / unit.Milliseconds()
+		return max(-limit, min(t, limit)) * unit.Milliseconds()
+	}
+	perMilli := int64(time.Millisecond / unit)
+	whole, rest := t/perMilli, t%perMilli
+	switch {
+	case 2*rest >= perMilli:
+		whole++
+	case 2*rest < -perMilli:
+		whole--
+	}
+	return whole
+}

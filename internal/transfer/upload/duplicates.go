@@ -1,0 +1,118 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/mapping"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// The choices between two of a kind, for Config.Duplicates and Config.RepeatedHour.
+const (
+	Fail  = "fail"
+	First = "first"
+	Last  = "last"
+)
+
+// A resolver takes samples in the spool's order, and leaves one for each series and time.
+type resolver struct {
+	*Config
+	origins origins
+	visit   files.Visitor
+	skipped Skipped
+
+	key  series.Key
+	out  chunk.Samples
+	last mapping.Sample // of key, if out is not empty: the one that stands at out's last time
+	hour repeatedHour
+}
+
+// resolve shows the spool's samples to visit, and counts those that it leaves out.
+func (j *job) resolve(ctx context.Context, visit files.Visitor) (Skipped, error) {
+	r := &resolver{Config: &j.Config, origins: j.origins, visit: visit}
+	if err := j.spool.each(ctx, r.add); err != nil {
+		return r.skipped, err
+	}
+	err := r.endSeries()
+	return r.skipped, err
+}
+
+func (r *resolver) add(key series.Key, samples []mapping.Sample) error {
+	if !bytes.Equal(key, r.key) {
+		if err := r.endSeries(); err != nil {
+			return err
+		}
+		r.key = append(r.key[:0], key...)
+	}
+	for _, s := range samples {
+		if len(r.hour.samples) > 0 && s.Time >= r.hour.end {
+			if err := r.settleHour(&s); err != nil {
+				return err
+			}
+		}
+		if s.Repeated || len(r.hour.samples) > 0 {
+			r.hour.add(s, r.Mapping.Zone)
+		} else if err := r.keep(s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *resolver) keep(s mapping.Sample) error {
+	switch {
+	case s.Absent:
+		r.skipped.Absent++
+	case r.out.Len() == 0 || s.Time != r.last.Time:
+		if r.out.Len() == chunk.MaxSamples {
+			if err := r.flush(); err != nil {
+				return err
+			}
+		}
+		r.out.Append(s.Time, s.Value)
+		r.last = s
+	case math.Float64bits(s.Value) == math.Float64bits(r.last.Value) || r.Duplicates == First:
+		r.skipped.Duplicates++
+	case r.Duplicates == Last:
+		r.skipped.Duplicates++
+		r.out.Values[r.out.Len()-1], r.last = s.Value, s
+	default:
+		return r.clash(r.last, s)
+	}
+	return nil
+}
+
+func (r *resolver) clash(a, b mapping.Sample) error {
+	when := time.UnixMilli(a.Time).UTC()
+	advice := "if a column tells them apart, name it with --label-column or as a second --time-column"
+	// Clocks go back early on a Sunday, in the autumn of either hemisphere.
+	autumn := when.Month() >= time.October && when.Month() <= time.November || when.Month() == time.April
+	if r.Mapping.Zone == nil && autumn && when.Weekday() == time.Sunday && when.Hour() <= 3 {
+		advice = "if these are local times and the clocks went back, name the zone as in --tz Europe/Oslo"
+	}
+	return fmt.Errorf("%s give %v two values at %s, %v and %v; %s, or keep one with --duplicates first or --duplicates last",
+		r.origins.pair(a.Line, b.Line), r.key, when.Format(time.RFC3339Nano), a.Value, b.Value, advice)
+}
+
+func (r *resolver) endSeries() error {
+	if len(r.hour.samples) > 0 {
+		if err := r.settleHour(nil); err != nil {
+			return err
+		}
+	}
+	return r.flush()
+}
+
+func (r *resolver) flush() error {
+	if r.out.Len() == 0 {
+		return nil
+	}
+	defer r.out.Reset()
+	return r.visit(r.key, r.out)
+}

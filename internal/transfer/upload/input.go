@@ -1,0 +1,186 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/mapping"
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// An input is a file or a folder, which can be read many times, or a pipe, which can be read once.
+type input struct {
+	path   string
+	isPipe bool
+	unread *files.Reader // opened to learn the format; nil once open has returned it
+}
+
+func (j *job) newInput(path string) (in *input, err error) {
+	if path == Stdin {
+		r, err := files.NewReader("standard input", j.Stdin)
+		return &input{path: path, isPipe: true, unread: r}, err
+	}
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	r, err := files.Open(path)
+	return &input{path: path, isPipe: !info.IsDir() && !info.Mode().IsRegular(), unread: r}, err
+}
+
+func (in *input) open() (*files.Reader, error) {
+	if r := in.unread; r != nil {
+		in.unread = nil
+		return r, nil
+	}
+	return files.Open(in.path)
+}
+
+func (in *input) close() {
+	if in.unread != nil {
+		in.unread.Close()
+	}
+}
+
+// take puts an input into the spool, or checks it and keeps it for later.
+func (j *job) take(ctx context.Context, path string) error {
+	in, err := j.newInput(path)
+	if err != nil {
+		return err
+	}
+	r := in.unread
+	switch remapped := j.Mapping.NamesColumns(); {
+	case r.IsTable() && (!r.Exported() || j.Unchecked):
+		return j.spoolTable(ctx, in)
+	case remapped && !r.IsTable():
+		in.close()
+		return fmt.Errorf("%s has no columns to name; the flags for that are for CSV, Parquet and Arrow", r.Name)
+	case remapped && in.isPipe:
+		in.close()
+		return fmt.Errorf("%s is an export, which a pipe can't give twice; to name its columns, add --unchecked", r.Name)
+	case r.JSONLines() != nil && j.Unchecked:
+		return j.spoolJSONLines(ctx, in)
+	case in.isPipe:
+		j.exports = append(j.exports, in)
+		return nil
+	}
+	labels := relabeler{labels: j.Mapping.Labels}
+	switch err := j.readExport(ctx, in, labels.before(ignore)); {
+	case err != nil:
+		return err
+	case j.Mapping.NamesColumns():
+		return j.spoolTable(ctx, in)
+	case labels.mayJoin || j.Duplicates == First || j.Duplicates == Last:
+		var row int64
+		return j.readExport(ctx, in, j.spooler(origin{name: r.Name}, func() int64 { row++; return row }))
+	}
+	j.exports = append(j.exports, in)
+	return nil
+}
+
+// spooler returns a Visitor that relabels samples and spools them. It asks line for each one's place.
+func (j *job) spooler(from origin, line func() int64) files.Visitor {
+	labels := relabeler{labels: j.Mapping.Labels}
+	var list []mapping.Sample
+	return labels.before(func(key series.Key, samples chunk.Samples) error {
+		list = list[:0]
+		for i, t := range samples.Times {
+			list = append(list, mapping.Sample{Time: t, Value: samples.Values[i], Line: line()})
+		}
+		return j.spool.add([]series.Key{key}, list, j.origins.enter(from))
+	})
+}
+
+func (j *job) spoolJSONLines(ctx context.Context, in *input) error {
+	r, err := in.open()
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	lines := r.JSONLines()
+	lines.Foreign = true
+	err = r.Visit(ctx, j.spooler(origin{name: r.Name, isText: true}, lines.Line))
+	j.report.Absent += lines.Absent
+	return err
+}
+
+func (j *job) spoolTable(ctx context.Context, in *input) error {
+	r, err := in.open()
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if in.isPipe && r.IsCSV() {
+		j.Note(r.Name + ": CSV has no trailer, so a pipe that was cut short looks whole; " +
+			"from sluice export, pipe --format native instead")
+	}
+	if err := j.spoolRows(ctx, in, r); err != nil {
+		return fmt.Errorf("%s: %w", r.Name, err)
+	}
+	return nil
+}
+
+func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
+	source, err := j.table(r)
+	if err != nil {
+		return err
+	}
+	rows, err := mapping.NewReader(source, j.Mapping)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		for _, note := range rows.Notes() {
+			j.Note(r.Name + ": " + note)
+		}
+	}()
+	if !in.isPipe {
+		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(in) }
+	}
+	for ctx.Err() == nil {
+		samples, err := rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, key := range samples.Keys {
+			if err := checkWritable(key); err != nil {
+				return err
+			}
+		}
+		j.report.Absent += samples.Absent
+		j.report.Untimed += samples.Untimed
+		from := origin{name: filepath.Join(r.Name, samples.File), isText: rows.IsCSV()}
+		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (j *job) table(r *files.Reader) (table.Source, error) {
+	options := j.CSV
+	options.TimeColumns, options.ValueColumns = j.Mapping.TimeColumns, j.Mapping.ValueColumns
+	return r.Table(options)
+}
+
+func (j *job) reopenTable(in *input) (_ table.Source, closeTable func(), _ error) {
+	r, err := in.open()
+	if err != nil {
+		return nil, nil, err
+	}
+	source, err := j.table(r)
+	if err != nil {
+		r.Close()
+		return nil, nil, err
+	}
+	return source, r.Close, nil
+}

@@ -1,0 +1,43 @@
+package upload
+
+import (
+	"fmt"
+
+	"kestrelgrid.example/sluice/internal/format/mapping"
+)
+
+// In the spool, a sample's Line holds the number of its file above lineBits, so
+// that it orders samples by arrival and can name their place in a message.
+const lineBits = 40
+
+// An origin is a file that samples came from.
+type origin struct {
+	name   string
+	isText bool
+}
+
+type origins []origin
+
+// enter returns what to add to the lines of a file, which may be the one entered last.
+func (o *origins) enter(file origin) int64 {
+	if len(*o) == 0 || (*o)[len(*o)-1] != file {
+		*o = append(*o, file)
+	}
+	return int64(len(*o)-1) << lineBits
+}
+
+func sameFile(a, b int64) bool { return a>>lineBits == b>>lineBits }
+
+func (o origins) place(line int64) string {
+	file := o[line>>lineBits]
+	return mapping.Place(file.name, line%(1<<lineBits), file.isText)
+}
+
+// pair names two places, and their file once if it is the same.
+func (o origins) pair(a, b int64) string {
+	second := o.place(b)
+	if sameFile(a, b) {
+		second = mapping.Place("", b%(1<<lineBits), o[b>>lineBits].isText)
+	}
+	return fmt.Sprintf("%s and %s", o.place(a), second)
+}
