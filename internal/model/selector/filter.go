@@ -21,6 +21,8 @@ import (
 const (
 	// longMatch is the number of steps from which a single match can be interrupted.
 	longMatch = 2 << 20
+	// readSteps is what comparing a value, or reading it from an index, counts for.
+	readSteps = 4
 	// costlyProgram is the number of instructions from which a Filter is Costly.
 	costlyProgram = 32
 )
@@ -79,7 +81,7 @@ func compile(m Matcher) (*Compiled, error) {
 	return c, nil
 }
 
-// WithContext returns a copy of f whose regular expressions stop, even in the middle
+// WithContext returns a copy of f whose matchers stop, even in the middle
 // of a value, when ctx ends. They match nothing from then on, so that any loop over
 // them ends quickly. The caller must check ctx before it trusts what was picked.
 func (f Filter) WithContext(ctx context.Context) Filter {
@@ -102,7 +104,7 @@ func (f Filter) cloneWith(change func(*Compiled)) Filter {
 func (f Filter) Costly() bool {
 	instructions := 0
 	for _, m := range slices.Concat(f...) {
-		instructions += m.instructions
+		instructions += 1 + m.instructions
 	}
 	return instructions >= costlyProgram
 }
@@ -132,11 +134,9 @@ func (c *Compiled) Matches(value string) bool {
 	switch {
 	case value == "":
 		return c.matchesEmpty
-	case steps == 0:
-		return c.Matcher.Matches(value)
 	case c.ctx.Err() != nil:
 		return false
-	case c.prefilter != nil && !c.prefilter.spend(steps):
+	case !c.spend(readSteps + steps):
 		return true
 	case steps < longMatch:
 		return c.Matcher.Matches(value)
@@ -145,6 +145,12 @@ func (c *Compiled) Matches(value string) bool {
 		return matched == (c.Type == labels.MatchRegexp) && c.ctx.Err() == nil
 	}
 }
+
+// MayRead is for a store that looks c's values up in an index. It calls MayRead before
+// each entry that it reads. On false it stops, and picks every series that is in question.
+func (c *Compiled) MayRead() bool { return c.spend(readSteps) }
+
+func (c *Compiled) spend(steps int) bool { return c.prefilter == nil || c.prefilter.spend(steps) }
 
 // A contextReader ends its text early when ctx ends.
 type contextReader struct {

@@ -18,7 +18,7 @@ const (
 )
 
 // A Prefilter lets a store match under its locks for a bounded time, however costly
-// the expressions are. When its allowance is used up, its regular expressions accept
+// the expressions are. When its allowance is used up, its matchers accept
 // every value untried. So its Filter picks all that the exact one does, and maybe
 // more, and the store passes each series to Confirm once it holds no lock.
 //

@@ -98,6 +98,7 @@ func TestACostlyRegexpIsFreedWithinASecond(t *testing.T) {
 	writeValues(t, c, "filler", 300_000, letters) // which makes the stores seal the others
 
 	for name, q := range map[string]struct{ path, match string }{
+		"many matchers": {"/api/v1/export", `{` + strings.Repeat(`id!="",`, 3000) + `id=""}`},
 		"sealed series": {"/api/v1/export", `{__name__=~"short|filler",id=~"` + costlyRegexp + `"}`},
 		"label values":  {"/api/v1/label/id/values", `{id=~"` + costlyRegexp + `"}`},
 		"long values":   {"/api/v1/export", `long{id=~"` + costlyOnLongValues + `"}`},
@@ -122,7 +123,7 @@ func TestACostlyRegexpHoldsUpNoWriteAndGivesTheRightAnswer(t *testing.T) {
 
 	// The scan takes minutes. The writes fill each node's memory several times over.
 	hangUp := startRequest(t, c, "/api/v1/export", `long{id=~"`+costlyOnLongValues+`"}`)
-	if slowest := writeValues(t, c, "more", 100_000, letters); slowest > 10*time.Second {
+	if slowest := writeValues(t, c, "more", 100_000, letters); slowest > 5*time.Second {
 		t.Errorf("a write was held up for %v", slowest)
 	}
 	hangUp()
