@@ -20,7 +20,7 @@ func newCertsCommand() *cobra.Command {
 		Short: "Make a cluster's certificates and tokens",
 		Long: `Makes a certificate authority, a certificate for each node, and a token each for
 reading, writing and administering. What the folder already has is kept, so run it
-again after adding nodes.`,
+again after adding nodes or aliases.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			t, err := topology.Load(file)

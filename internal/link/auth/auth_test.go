@@ -156,6 +156,22 @@ func TestIssueKeepsWhatExists(t *testing.T) {
 	}
 }
 
+func TestIssueAddsNewAliasesAndKeepsOldOnes(t *testing.T) {
+	dir, cluster := t.TempDir(), newTopology()
+	for _, err := range []error{Issue(dir, cluster, false), Issue(dir, cluster, false, "late.example"), Issue(dir, cluster, true)} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	credentials, err := Load(dir, cluster, cluster.Node("root-0"))
+	if err == nil {
+		err = credentials.Certificate().VerifyHostname("late.example")
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func FuzzParseGrants(f *testing.F) {
 	hash := strings.Repeat("ab", 32)
 	for _, seed := range []string{"", "# note\nread " + hash + " # planners\r\n", "root " + hash, "admin ab", hash} {

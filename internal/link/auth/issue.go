@@ -31,7 +31,8 @@ const (
 // Issue fills dir with whatever it lacks of a cluster's credentials: an
 // authority, a token for each role and a certificate for each node. With renew
 // it replaces the nodes' certificates. Query servers' certificates are also valid
-// for the aliases, such as the name of a load balancer.
+// for the aliases, such as the name of a load balancer. A certificate that lacks
+// its node's host or an alias is replaced too, and every replacement keeps the old names.
 func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) error {
 	if err := os.MkdirAll(filepath.Dir(filepath.Join(dir, NodeFile(""))), 0o700); err != nil {
 		return err
@@ -53,18 +54,32 @@ func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) erro
 	}
 	for _, node := range t.Nodes {
 		file := filepath.Join(dir, NodeFile(node.Name))
-		if !renew && !absent(file) {
-			continue
-		}
 		hosts := []string{peerName(t), node.Host(), "localhost", "127.0.0.1", "::1"}
 		if node.Role != topology.Storage {
 			hosts = append(hosts, aliases...)
+		}
+		if old, err := tls.LoadX509KeyPair(file, file); err == nil {
+			isMissing := func(host string) bool {
+				return old.Leaf.VerifyHostname(host) != nil && !slices.Contains(old.Leaf.DNSNames, host)
+			}
+			if !renew && !slices.ContainsFunc(hosts, isMissing) {
+				continue
+			}
+			hosts = append(hosts, namesOf(old.Leaf)...)
 		}
 		if err := issueNode(file, node.Name, hosts, &authority); err != nil {
 			return fmt.Errorf("issue the certificate of %s: %w", node.Name, err)
 		}
 	}
 	return nil
+}
+
+func namesOf(certificate *x509.Certificate) []string {
+	names := slices.Clone(certificate.DNSNames)
+	for _, ip := range certificate.IPAddresses {
+		names = append(names, ip.String())
+	}
+	return names
 }
 
 func absent(file string) bool {
