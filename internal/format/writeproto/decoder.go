@@ -33,6 +33,9 @@ type label struct{ name, value text }
 // more memory than it takes, since 2.0 names a long label in one byte, so the
 // caller works through it one arena at a time.
 type Decoder struct {
+	// IgnoredExemplars says that the 1.0 series read so far had some.
+	IgnoredExemplars bool
+
 	request Request
 	entries protofield.Scanner
 	symbols []text
@@ -137,7 +140,9 @@ func (d *Decoder) open(entry []byte) error {
 			err = d.addReference(fields.Number)
 		case v2 && tag == v2Histogram, !v2 && tag == v1Histogram:
 			unstored = "native histograms are not stored; send classic ones"
-		case v2 && tag == v2Exemplar: // 1.0 does not define exemplars, and promises nothing for them
+		case !v2 && tag == v1Exemplar: // 1.0 does not define exemplars, and promises nothing for them
+			d.IgnoredExemplars = true
+		case v2 && tag == v2Exemplar:
 			unstored = "exemplars are not stored; turn send_exemplars off"
 		}
 	}

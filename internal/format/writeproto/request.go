@@ -36,6 +36,7 @@ func VersionOf(contentType string) (Version, error) {
 
 const (
 	v1Series    = 1<<3 | protofield.Bytes
+	v1Exemplar  = 3<<3 | protofield.Bytes
 	v1Histogram = 4<<3 | protofield.Bytes
 
 	v2Symbol     = 4<<3 | protofield.Bytes

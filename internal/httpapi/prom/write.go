@@ -32,6 +32,8 @@ type receipt struct {
 	cutoff   int64
 	refusals int
 	reasons  []string
+
+	ignoredExemplars bool
 }
 
 func (r *receipt) refuse(reason error) {
@@ -56,9 +58,12 @@ func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
 	reader := newBodyReader(w, r)
 	err := s.write(reader, &tally)
 
-	w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
-	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
-	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	// Given any of these counts, Prometheus 3 logs an error for each exemplar that they leave out.
+	if err != nil || !tally.ignoredExemplars {
+		w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
+		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	}
 	if tally.expired > 0 {
 		w.Header().Set(writeproto.ExpiredHeader, strconv.Itoa(tally.expired))
 		w.Header().Set(writeproto.EarliestHeader, strconv.FormatInt(tally.cutoff, 10))
@@ -138,6 +143,7 @@ func (s *server) write(reader *bodyReader, tally *receipt) error {
 func (s *server) saveAll(ctx context.Context, decoder *writeproto.Decoder, b *batch, prepaid int64, tally *receipt) error {
 	for last := false; !last; {
 		last = b.fill(decoder, tally)
+		tally.ignoredExemplars = decoder.IgnoredExemplars
 		if len(b.series) == 0 {
 			if err := ctx.Err(); err != nil {
 				return err

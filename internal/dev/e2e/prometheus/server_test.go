@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -51,18 +50,16 @@ func isVersion3(t *testing.T) bool {
 }
 
 // startPrometheus returns the URL of a Prometheus that runs until the test ends.
-func startPrometheus(t *testing.T, config string) string {
+func startPrometheus(t *testing.T, config string, flags ...string) string {
 	t.Helper()
 	dir := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
 	log, err := os.Create(filepath.Join(dir, "log"))
 	check(t, err)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	address := free.Addr().String()
-	check(t, free.Close())
+	address := freeAddress(t)
 
 	cmd := exec.CommandContext(t.Context(), e2e.Tool(t, "prometheus"), "--web.listen-address", address, "--web.enable-remote-write-receiver")
+	cmd.Args = append(cmd.Args, flags...)
 	cmd.Dir, cmd.Stderr = dir, log
 	check(t, cmd.Start())
 	t.Cleanup(func() {
