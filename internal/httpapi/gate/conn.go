@@ -165,7 +165,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 	c.headBytes += n
 	if c.headBytes == 0 && !c.served && c.gate.cfg.TLS == nil && errors.Is(err, os.ErrDeadlineExceeded) {
-		c.turnAway()
+		c.answerUnasked()
 		c.served = true
 	}
 	return n, err
@@ -181,9 +181,9 @@ func (c *conn) Write(p []byte) (int, error) {
 	return c.TCPConn.Write(p)
 }
 
-// turnAway leaves an answer for the request that never came. It is a 503, which
+// answerUnasked leaves an answer for the request that never came. It is a 503, which
 // readers and writers both retry.
-func (c *conn) turnAway() {
+func (c *conn) answerUnasked() {
 	const body = `{"error":{"code":"memory_budget","message":"no request came on this connection in time; retry"}}` + "\n"
 	_, _ = fmt.Fprintf(c.TCPConn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"+
 		"Retry-After: 1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)

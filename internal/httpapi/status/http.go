@@ -19,7 +19,7 @@ const (
 	AssetsPath = "/page/"
 )
 
-// sendLimit is how long a client may take to read a survey.
+// sendLimit is how long a client may take to read the status.
 const sendLimit = 15 * time.Second
 
 //go:embed page
@@ -33,7 +33,7 @@ type Cancelled struct {
 
 // Register adds the page and its API to a query server's routes.
 func (s *Service) Register(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+Path, s.serveSurvey)
+	mux.HandleFunc("GET "+Path, s.serveStatus)
 	mux.HandleFunc("POST "+CancelPath, s.serveCancel)
 	mux.HandleFunc("GET "+AssetsPath+"{file}", func(w http.ResponseWriter, r *http.Request) { servePage(w, r, r.PathValue("file")) })
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { servePage(w, r, "status.html") })
@@ -48,11 +48,11 @@ func servePage(w http.ResponseWriter, r *http.Request, file string) {
 	http.ServeFileFS(w, r, page, "page/"+file)
 }
 
-func (s *Service) serveSurvey(w http.ResponseWriter, r *http.Request) {
+func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
 	select {
-	case s.surveys <- struct{}{}:
-		defer func() { <-s.surveys }()
-		writeJSON(w, s.Survey(r.Context()))
+	case s.gathering <- struct{}{}:
+		defer func() { <-s.gathering }()
+		writeJSON(w, s.Gather(r.Context()))
 	case <-time.After(sendLimit):
 		api.WriteError(w, fault.New(fault.MemoryBudget, "too many clients ask for the status at once; retry later"))
 	case <-r.Context().Done():

@@ -84,7 +84,7 @@ type Report struct {
 	Suspects []Suspect `json:"suspects,omitempty"`
 	// MoreQueries counts the queries beyond maxQueries.
 	MoreQueries int `json:"more_queries,omitempty"`
-	// Cancelled says that the node ran the query that the survey was to cancel.
+	// Cancelled says that the node ran the query that it was asked to cancel.
 	Cancelled bool `json:"cancelled,omitempty"`
 }
 

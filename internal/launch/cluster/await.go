@@ -136,7 +136,7 @@ func (f *folder) firstExit(nodes []Node) error {
 		if usage, err := n.Cgroup.Usage(); err == nil && usage.OOMKills > 0 {
 			how = "exited, and has been killed at its memory cap"
 		}
-		return fmt.Errorf("%s %s; %s ends with:\n%s", n.Name, how, n.Log, lastWords(n.Log))
+		return fmt.Errorf("%s %s; %s ends with:\n%s", n.Name, how, n.Log, logTail(n.Log))
 	}
 	return nil
 }

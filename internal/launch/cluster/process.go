@@ -149,8 +149,8 @@ func (l launch) start() (int, error) {
 	return pid, cmd.Process.Release()
 }
 
-// lastWords returns the end of a log.
-func lastWords(path string) string {
+// logTail returns the end of a log.
+func logTail(path string) string {
 	const window, lines = 4 << 10, 3
 	f, err := os.Open(path)
 	if err != nil {

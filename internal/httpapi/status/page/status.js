@@ -160,7 +160,7 @@ async function refresh() {
   setTimeout(refreshWhenSeen, refreshMs);
 }
 
-// A survey wakes every node, so a tab that nobody looks at asks for none.
+// Gathering the status wakes every node, so a tab that nobody looks at does not ask.
 // Browsers hold animation frames back until it shows.
 function refreshWhenSeen() {
   requestAnimationFrame(refresh);

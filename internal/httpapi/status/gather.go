@@ -40,19 +40,19 @@ type Config struct {
 	Cancel func(id string) bool
 }
 
-// A Service is one node's part in surveys of the cluster.
+// A Service is one node's part in gathering the status of the cluster.
 //
-// A survey travels down the default tree, on links that queries use anyway, so no
+// A request for reports travels down the default tree, on links that queries use anyway, so no
 // server talks to thousands of nodes. The children of a server that doesn't answer
 // are asked directly: frozen nodes cost one answerLimit a tier, however many they are.
 type Service struct {
-	cfg     Config
-	surveys chan struct{} // bounds the memory of those that clients start here
+	cfg       Config
+	gathering chan struct{} // bounds the memory of the status requests that this server answers
 }
 
 // New returns a Service that answers other nodes from now on.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, surveys: make(chan struct{}, 2)}
+	s := &Service{cfg: cfg, gathering: make(chan struct{}, 2)}
 	cfg.Network.Handle(method, func(ctx context.Context, _ *topology.Node, request []byte) ([]byte, error) {
 		var q question
 		if err := json.Unmarshal(request, &q); err != nil {
@@ -70,10 +70,10 @@ type question struct {
 	Cancel string `json:"cancel,omitempty"`
 }
 
-// Survey returns the state of the whole cluster.
-func (s *Service) Survey(ctx context.Context) *Cluster {
+// Gather returns the state of the whole cluster.
+func (s *Service) Gather(ctx context.Context) *Cluster {
 	t := s.cfg.Topology
-	return summarise(t, s.cfg.Self, s.survey(ctx, t.Tier(t.Height()), ""))
+	return summarise(t, s.cfg.Self, s.gather(ctx, t.Tier(t.Height()), ""))
 }
 
 // Cancel ends a query on whichever server runs it, and returns that server's name.
@@ -84,7 +84,7 @@ func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
 		go s.survey(context.WithoutCancel(ctx), t.Tier(t.Height()), id)
 		return s.cfg.Self.Name, nil
 	}
-	for _, r := range s.survey(ctx, t.Tier(t.Height()), id) {
+	for _, r := range s.gather(ctx, t.Tier(t.Height()), id) {
 		if r.Cancelled {
 			return r.Node.Name, nil
 		}
@@ -99,20 +99,20 @@ func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
 	return "", err
 }
 
-// survey returns the reports of nodes and all their descendants.
-func (s *Service) survey(ctx context.Context, nodes []*topology.Node, cancel string) []Report {
+// gather returns the reports of nodes and all their descendants.
+func (s *Service) gather(ctx context.Context, nodes []*topology.Node, cancel string) []Report {
 	reports := make([][]Report, len(nodes))
 	var group sync.WaitGroup
 	for i, n := range nodes {
 		if cancel == "" || n.Role != topology.Storage {
-			group.Go(func() { reports[i] = s.surveyTree(ctx, n, cancel) })
+			group.Go(func() { reports[i] = s.gatherTree(ctx, n, cancel) })
 		}
 	}
 	group.Wait()
 	return slices.Concat(reports...)
 }
 
-func (s *Service) surveyTree(ctx context.Context, n *topology.Node, cancel string) []Report {
+func (s *Service) gatherTree(ctx context.Context, n *topology.Node, cancel string) []Report {
 	own, err := s.ask(ctx, n, question{Cancel: cancel}, answerLimit)
 	if err != nil {
 		reason := strings.TrimPrefix(fault.From(err).Message, string(Unreachable)+": ")
@@ -123,7 +123,7 @@ func (s *Service) surveyTree(ctx context.Context, n *topology.Node, cancel strin
 			return append(own, below...)
 		}
 	}
-	return append(own, s.survey(ctx, children(s.cfg.Topology, n), cancel)...)
+	return append(own, s.gather(ctx, children(s.cfg.Topology, n), cancel)...)
 }
 
 func (s *Service) ask(ctx context.Context, n *topology.Node, q question, limit time.Duration) ([]Report, error) {
@@ -150,7 +150,7 @@ func (s *Service) ask(ctx context.Context, n *topology.Node, q question, limit t
 
 func (s *Service) answer(ctx context.Context, q question) []Report {
 	if q.Below {
-		return s.survey(ctx, children(s.cfg.Topology, s.cfg.Self), q.Cancel)
+		return s.gather(ctx, children(s.cfg.Topology, s.cfg.Self), q.Cancel)
 	}
 	if q.Cancel != "" {
 		return []Report{{Node: Node{Name: s.cfg.Self.Name}, Cancelled: s.cfg.Cancel != nil && s.cfg.Cancel(q.Cancel)}}

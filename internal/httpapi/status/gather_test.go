@@ -97,13 +97,13 @@ func (c *fakeCluster) trouble() {
 	}}
 }
 
-func TestSurveyReachesEveryNodeOfAnyShape(t *testing.T) {
+func TestGatherReachesEveryNodeOfAnyShape(t *testing.T) {
 	for _, shape := range [][]int{{1, 1}, {4, 4, 2, 1}, {2, 5, 3, 2}, {7, 2, 3, 4}, {9, 5, 3, 2, 1}} {
 		for server, s := range newFakeCluster(shape[0], shape[1:]...).services {
 			if strings.HasPrefix(server, "storage") {
 				continue
 			}
-			for _, n := range s.Survey(t.Context()).Nodes {
+			for _, n := range s.Gather(t.Context()).Nodes {
 				if n.State != Ready || (n.Parent == "") != (n.Role == topology.Root) {
 					t.Errorf("shape %v, asked at %s: %+v", shape, server, n)
 				}
@@ -119,7 +119,7 @@ func TestFrozenNodesCostOneLimitATier(t *testing.T) {
 			c.frozen[name] = true
 		}
 		start := time.Now()
-		cluster := c.services["root-0"].Survey(t.Context())
+		cluster := c.services["root-0"].Gather(t.Context())
 		if took := time.Since(start); took != 3*answerLimit {
 			t.Errorf("took %v on the simulated clock, want %v", took, 3*answerLimit)
 		}
@@ -159,7 +159,7 @@ func TestText(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // so that ages are exact
 		c := newFakeCluster(800, 400, 40, 1)
 		c.trouble()
-		if err := c.services["root-0"].Survey(t.Context()).WriteText(&out, false); err != nil {
+		if err := c.services["root-0"].Gather(t.Context()).WriteText(&out, false); err != nil {
 			t.Fatal(err)
 		}
 	})
