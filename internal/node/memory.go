@@ -31,7 +31,8 @@ const (
 )
 
 func divide(self *topology.Node) budget {
-	b := budget{ledger: flow.Capacity(self.Memory), connections: self.Memory * 15 / 100, runtime: self.Memory*85/100 - 6<<20}
+	b := budget{ledger: flow.Capacity(self.Memory), connections: self.Memory * 15 / 100,
+		runtime: self.Memory*85/100 - 6<<20}
 	b.cores = int(self.Memory / bytesPerCore)
 	if self.Role == topology.Storage {
 		b.store = b.ledger * 6 / 10

@@ -15,16 +15,20 @@ import (
 // registerMetrics adds the metrics that every node has. They are computed when
 // they are scraped, so they cost an idle node nothing.
 func (n *node) registerMetrics() {
-	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.metrics.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	n.gauge("streams_open", "Streams that this node serves.", func() int64 { return int64(n.role.streams()) })
 	n.gauge("memory_reserved_bytes", "Memory that requests hold on the ledger.", n.ledger.Reserved)
-	n.gauge("memory_ledger_bytes", "Memory that the ledger can hand out.", func() int64 { return divide(n.Self).ledger })
+	n.gauge("memory_ledger_bytes", "Memory that the ledger can hand out.",
+		func() int64 { return divide(n.Self).ledger })
 	n.gauge("memory_budget_bytes", "The memory that this process stays within.", func() int64 { return n.Self.Memory })
 	n.gauge("connections_open", "Connection slots in use.", func() int64 { return int64(n.gate.Open()) })
-	n.gauge("connection_slots", "Client connections that fit without drawing on the ledger.", func() int64 { return int64(n.gate.Slots()) })
+	n.gauge("connection_slots", "Client connections that fit without drawing on the ledger.",
+		func() int64 { return int64(n.gate.Slots()) })
 	if credentials := n.guard.Credentials; credentials != nil {
-		n.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", credentials.Certificate().NotAfter.Unix)
+		n.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.",
+			credentials.Certificate().NotAfter.Unix)
 	}
 
 	identity := prometheus.Labels{"node": n.Self.Name, "role": string(n.Self.Role)}
@@ -47,7 +51,8 @@ func (n *node) registerMetrics() {
 
 	n.refusedWrites = newRefusalLog(n.Log, n.metrics)
 	n.refusals = promauto.With(n.metrics).NewCounterVec(
-		prometheus.CounterOpts{Name: "sluice_connection_refusals_total", Help: "Requests turned away before their route, by error code."},
+		prometheus.CounterOpts{Name: "sluice_connection_refusals_total",
+			Help: "Requests turned away before their route, by error code."},
 		[]string{"code"})
 	n.refusals.WithLabelValues(string(fault.MemoryBudget))
 	n.refusals.WithLabelValues(string(fault.Unauthorized))

@@ -91,9 +91,11 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	budget := divide(cfg.Self)
 	n.ledger = flow.NewLedger(budget.ledger)
-	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS, Displace: fitRuntime(budget).displace})
+	n.gate = gate.New(listener, gate.Config{Bytes: budget.connections, Ledger: n.ledger, TLS: serverTLS,
+		Displace: fitRuntime(budget).displace})
 	defer n.gate.Close()
-	n.network = transport.NewNetwork(transport.Config{Topology: cfg.Topology, Self: cfg.Self, Ledger: n.ledger, TLS: peerTLS, Log: cfg.Log})
+	n.network = transport.NewNetwork(transport.Config{Topology: cfg.Topology, Self: cfg.Self, Ledger: n.ledger,
+		TLS: peerTLS, Log: cfg.Log})
 	defer n.network.Close()
 
 	if cfg.Self.Role == topology.Storage {

@@ -34,7 +34,8 @@ func newQueryServer(n *node) *queryServer {
 	api.Register(n.mux, api.Config{
 		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
 	})
-	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics})
+	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger,
+		Log: n.Log, Metrics: n.metrics})
 	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: cancel,
@@ -45,19 +46,25 @@ func newQueryServer(n *node) *queryServer {
 
 func (q *queryServer) registerMetrics(n *node) {
 	n.metrics.MustRegister(q.writer)
-	n.gauge("suspects", "Nodes that this server routes around.", func() int64 { return int64(len(q.engine.Suspects())) })
-	n.counter("input_switches_total", "Inputs that moved to another node.", func() int64 { return q.engine.Stats().Switches })
+	n.gauge("suspects", "Nodes that this server routes around.",
+		func() int64 { return int64(len(q.engine.Suspects())) })
+	n.counter("input_switches_total", "Inputs that moved to another node.",
+		func() int64 { return q.engine.Stats().Switches })
 	n.counter("input_races_total", "Spares opened beside a slow input.", func() int64 { return q.engine.Stats().Races })
-	n.counter("witness_fetches_total", "Series read again because two replicas differed.", func() int64 { return q.engine.Stats().Fetches })
-	n.counter("stream_refusals_total", "Streams that did not fit the budget.", func() int64 { return q.engine.Stats().Refusals })
+	n.counter("witness_fetches_total", "Series read again because two replicas differed.",
+		func() int64 { return q.engine.Stats().Fetches })
+	n.counter("stream_refusals_total", "Streams that did not fit the budget.",
+		func() int64 { return q.engine.Stats().Refusals })
 }
 
 func (q *queryServer) report(self status.Node) status.Report {
 	r := status.Report{Node: self}
 	for _, s := range q.engine.Queries() {
 		r.Queries = append(r.Queries, status.Query{
-			ID: s.ID, Client: s.Client, Purpose: s.Purpose, Selectors: strings.Join(s.Selectors, " "), Started: s.Started,
-			Series: s.Series, Samples: s.Samples, Bytes: s.Bytes, Position: s.Position, MemoryBytes: s.MemoryBytes, WaitsFor: s.WaitsFor,
+			ID: s.ID, Client: s.Client, Purpose: s.Purpose, Selectors: strings.Join(s.Selectors, " "),
+			Started: s.Started,
+			Series:  s.Series, Samples: s.Samples, Bytes: s.Bytes, Position: s.Position, MemoryBytes: s.MemoryBytes,
+			WaitsFor: s.WaitsFor,
 		})
 	}
 	for _, s := range q.engine.Suspects() {

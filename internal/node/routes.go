@@ -26,7 +26,8 @@ func (n *node) registerRoutes() {
 	n.mux.Handle(transport.Path, n.network)
 	n.mux.HandleFunc("GET "+readyPath, n.serveReady)
 	// A compressor takes more memory than a scrape has bytes.
-	n.mux.Handle("GET "+metricsPath, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 16}))
+	n.mux.Handle("GET "+metricsPath, promhttp.HandlerFor(n.metrics,
+		promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 16}))
 	n.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	n.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -49,7 +50,8 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 	case path == transport.Path:
 		return auth.Peer, gate.Link
 	case path == "", // a 404 or 405
-		path == readyPath, path == metricsPath, path == "/{$}", path == "/status", strings.HasPrefix(path, status.AssetsPath):
+		path == readyPath, path == metricsPath, path == "/{$}", path == "/status",
+		strings.HasPrefix(path, status.AssetsPath):
 		return auth.Public, gate.Brief
 	case path == status.Path:
 		return auth.Inspect, gate.Brief

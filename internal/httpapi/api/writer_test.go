@@ -93,7 +93,7 @@ func TestAnUnfinishedRequestIsDropped(t *testing.T) {
 			ledger := flow.NewLedger(1 << 20)
 			request := "POST / HTTP/1.1\r\nHost: h\r\nContent-Type: " + contentType + "\r\nContent-Length: 100\r\n\r\nstart="
 			took := converse(t, request, func(net.Conn) {}, func(w http.ResponseWriter, r *http.Request) {
-				if _, err := ReadForm(w, r, ledger); !fault.Is(err, fault.BadRequest) {
+				if _, err := ReadForm(w, r, ledger); !fault.Is(err, fault.Unavailable) {
 					t.Errorf("%s: got %v", contentType, err)
 				}
 			})

@@ -63,7 +63,8 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupy(smallReadShare) {
 		g.cfg.Ledger.TicketOf(r.Context()).InteractiveOnly = true
 		ctx, cancel := context.WithTimeoutCause(r.Context(), smallReadTime,
-			fault.New(fault.MemoryBudget, "the server is full, and gives a small query %v to be read; retry later", smallReadTime))
+			fault.New(fault.MemoryBudget, "the server is full, and gives a small query %v to be read; retry later",
+				smallReadTime))
 		defer cancel()
 		leave, err, r = g.vacate, nil, r.WithContext(ctx)
 	}
@@ -83,7 +84,8 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		// cannot give that back, so it must be a small part.
 		body := g.cfg.Ledger.Empty(flow.Elastic)
 		defer body.Release()
-		if r.ContentLength < 0 || r.ContentLength > g.cfg.Ledger.Free(flow.Elastic)/4 || body.Resize(r.ContentLength) != nil {
+		if r.ContentLength < 0 || r.ContentLength > g.cfg.Ledger.Free(flow.Elastic)/4 ||
+			body.Resize(r.ContentLength) != nil {
 			c.capBuffers()
 		}
 	}

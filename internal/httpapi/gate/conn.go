@@ -46,7 +46,8 @@ type conn struct {
 func newConn(g *Gate, tcp *net.TCPConn) *conn {
 	waited := socket.Age(tcp)
 	return &conn{
-		TCPConn: tcp, gate: g, hasSlot: true, since: time.Now().Add(-waited), backlog: waited, expired: waited > patience,
+		TCPConn: tcp, gate: g, hasSlot: true, since: time.Now().Add(-waited), backlog: waited,
+		expired: waited > patience,
 	}
 }
 

@@ -81,7 +81,7 @@ func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
 	t, silent := s.cfg.Topology, 0
 	if s.cfg.Cancel(id) {
 		// The others are told too, as the query's client may ask any of them for the rest.
-		go s.survey(context.WithoutCancel(ctx), t.Tier(t.Height()), id)
+		go s.gather(context.WithoutCancel(ctx), t.Tier(t.Height()), id)
 		return s.cfg.Self.Name, nil
 	}
 	for _, r := range s.gather(ctx, t.Tier(t.Height()), id) {
@@ -162,7 +162,8 @@ func (s *Service) answer(ctx context.Context, q question) []Report {
 	r.Queries = r.Queries[:len(r.Queries)-r.MoreQueries]
 	for i := range r.Queries {
 		q := &r.Queries[i]
-		q.Server, q.Selectors, q.Position = s.cfg.Self.Name, clip(q.Selectors, maxTextRunes), clip(q.Position, maxTextRunes)
+		q.Server, q.Selectors, q.Position = s.cfg.Self.Name, clip(q.Selectors, maxTextRunes),
+			clip(q.Position, maxTextRunes)
 	}
 	for i := range r.Suspects {
 		r.Suspects[i].By = s.cfg.Self.Name

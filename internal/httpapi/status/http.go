@@ -35,7 +35,8 @@ type Cancelled struct {
 func (s *Service) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+Path, s.serveStatus)
 	mux.HandleFunc("POST "+CancelPath, s.serveCancel)
-	mux.HandleFunc("GET "+AssetsPath+"{file}", func(w http.ResponseWriter, r *http.Request) { servePage(w, r, r.PathValue("file")) })
+	mux.HandleFunc("GET "+AssetsPath+"{file}",
+		func(w http.ResponseWriter, r *http.Request) { servePage(w, r, r.PathValue("file")) })
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { servePage(w, r, "status.html") })
 	mux.Handle("GET /status", http.RedirectHandler("/", http.StatusFound))
 }
@@ -43,7 +44,8 @@ func (s *Service) Register(mux *http.ServeMux) {
 // servePage serves the page's code, which holds no data: its script fetches that
 // with the operator's token.
 func servePage(w http.ResponseWriter, r *http.Request, file string) {
-	w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'")
+	w.Header().Set("Content-Security-Policy",
+		"default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	http.ServeFileFS(w, r, page, "page/"+file)
 }

@@ -49,7 +49,8 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	fmt.Fprintf(&text, "Cluster %s, as %s sees it\n%s\n", printable(c.Cluster), printable(c.Server), c.headline())
 	fmt.Fprintf(&text, "%s\n%s\n", printable(c.versions()), printable(c.holdings()))
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
-	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER", "CLIENT", "QUERY"), c.queryRows())
+	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER",
+		"CLIENT", "QUERY"), c.queryRows())
 	if c.MoreQueries > 0 {
 		fmt.Fprintf(&text, "  and %d younger ones\n", c.MoreQueries)
 	}
@@ -59,8 +60,9 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 		title = "Nodes that need attention"
 		nodes = slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.State == Ready && n.Reason == "" })
 	}
-	section(title, columns("NAME", "VERSION", "STREAMS", "RESERVED", "BUDGET", "SERIES", "OLDEST", "CUTOFF", "FREE DISK",
-		"STATE"), nodeRows(nodes))
+	section(title,
+		columns("NAME", "VERSION", "STREAMS", "RESERVED", "BUDGET", "SERIES", "OLDEST", "CUTOFF", "FREE DISK",
+			"STATE"), nodeRows(nodes))
 	_, err := text.WriteTo(w)
 	return err
 }
@@ -81,7 +83,8 @@ func (c *Cluster) headline() string {
 			parts = append(parts, fmt.Sprintf("%s %d/%d", role, ready[role], total[role]))
 		}
 	}
-	return fmt.Sprintf("Ready: %s. Shards with a quorum: %d/%d.", strings.Join(parts, ", "), c.Shards-len(c.shardRows()), c.Shards)
+	return fmt.Sprintf("Ready: %s. Shards with a quorum: %d/%d.", strings.Join(parts, ", "),
+		c.Shards-len(c.shardRows()), c.Shards)
 }
 
 // versions shows how far a rolling upgrade has come.
@@ -152,9 +155,11 @@ func (c *Cluster) suspectRows() (rows [][]string) {
 
 func nodeRows(nodes []Node) (rows [][]string) {
 	for _, n := range nodes {
-		row := []string{n.Name, cmp.Or(n.Version, "-"), fmt.Sprint(n.Streams), size(n.ReservedBytes), size(n.BudgetBytes)}
+		row := []string{n.Name, cmp.Or(n.Version, "-"), fmt.Sprint(n.Streams), size(n.ReservedBytes),
+			size(n.BudgetBytes)}
 		if d := n.Disk; d != nil {
-			row = append(row, humanize.Comma(d.Series), date(d.OldestSample), date(d.RetentionCutoff), size(d.FreeBytes))
+			row = append(row, humanize.Comma(d.Series), date(d.OldestSample), date(d.RetentionCutoff),
+				size(d.FreeBytes))
 		} else {
 			row = append(row, "-", "-", "-", "-")
 		}

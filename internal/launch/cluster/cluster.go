@@ -106,7 +106,8 @@ func NodesOn(t *topology.Topology, host string) ([]*topology.Node, error) {
 		}
 	}
 	if len(nodes) == 0 {
-		return nil, fmt.Errorf("the topology has no node on %q; name the machine as its addresses do, such as %q", host, t.Nodes[0].Host())
+		return nil, fmt.Errorf("the topology has no node on %q; name the machine as its addresses do, such as %q", host,
+			t.Nodes[0].Host())
 	}
 	return nodes, nil
 }

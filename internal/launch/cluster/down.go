@@ -46,7 +46,8 @@ func (f *folder) stop(ctx context.Context, state *State) error {
 }
 
 // signalAndWait returns the processes that are not known to have ended within patience.
-func signalAndWait(ctx context.Context, files []pidFile, patience time.Duration, signals ...syscall.Signal) (left []pidFile, err error) {
+func signalAndWait(ctx context.Context, files []pidFile, patience time.Duration,
+	signals ...syscall.Signal) (left []pidFile, err error) {
 	began := time.Now()
 	failures := make([]error, len(files))
 	for i, file := range files {

@@ -59,7 +59,8 @@ func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 func (f Fleet) validate() error {
 	switch {
 	case len(f.Hosts) < topology.Replicas:
-		return fmt.Errorf("keeping a shard's replicas apart takes %d machines, and %d are given", topology.Replicas, len(f.Hosts))
+		return fmt.Errorf("keeping a shard's replicas apart takes %d machines, and %d are given", topology.Replicas,
+			len(f.Hosts))
 	case f.BasePort < 1:
 		return errors.New("the base port must be 1 or more")
 	case !filepath.IsAbs(f.DataDir):

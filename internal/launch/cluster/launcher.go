@@ -97,7 +97,8 @@ func (l *launcher) requireFreePort(ctx context.Context, node *Node) error {
 		return !errors.Is(err, syscall.EADDRINUSE)
 	})
 	if errors.Is(err, syscall.EADDRINUSE) {
-		return fmt.Errorf("%s cannot start: its address %s is already in use by another program", node.Name, node.address())
+		return fmt.Errorf("%s cannot start: its address %s is already in use by another program", node.Name,
+			node.address())
 	} else if err != nil {
 		return fmt.Errorf("%s cannot start on this machine: %w", node.Name, err)
 	}

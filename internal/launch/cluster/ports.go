@@ -44,7 +44,8 @@ func claimPorts(count int) (*portClaim, error) {
 	for len(bases)*(blockPorts-1) < count {
 		if len(free) == 0 {
 			claim.release()
-			return nil, fmt.Errorf("there are not %d free ports on %s outside the ephemeral range, %d to %d", count, loopback, low, high)
+			return nil, fmt.Errorf("there are not %d free ports on %s outside the ephemeral range, %d to %d", count,
+				loopback, low, high)
 		}
 		if guard := guardBlock(free[0]); guard != nil {
 			claim.guards, bases = append(claim.guards, guard), append(bases, free[0])

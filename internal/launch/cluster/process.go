@@ -130,7 +130,8 @@ func (l launch) start() (int, error) {
 	if l.cgroup != "" {
 		joinFile = l.cgroup.JoinFile()
 	}
-	cmd := exec.Command("/bin/sh", "-c", launchScript, "sh", joinFile, fmt.Sprint(l.schedule.slack.Nanoseconds()), strconv.Itoa(l.schedule.nice))
+	cmd := exec.Command("/bin/sh", "-c", launchScript, "sh", joinFile, fmt.Sprint(l.schedule.slack.Nanoseconds()),
+		strconv.Itoa(l.schedule.nice))
 	cmd.Args = append(cmd.Args, l.argv...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{lock}
 	if l.schedule.procs > 0 {

@@ -39,8 +39,9 @@ func (f *folder) adopt(path string, earlier *topology.Topology, state *State) (*
 		return nil, err
 	}
 	if earlier != nil && earlier.Fingerprint() != t.Fingerprint() {
-		return nil, fmt.Errorf("%s belongs to another cluster than %s (its id, shard count or generated series differ); "+
-			"use another folder", f.path, path)
+		return nil,
+			fmt.Errorf("%s belongs to another cluster than %s (its id, shard count or generated series differ); "+
+				"use another folder", f.path, path)
 	}
 	state.Source = source
 	return t, t.Save(f.file(TopologyFile))

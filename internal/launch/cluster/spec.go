@@ -46,12 +46,15 @@ func (s *Spec) Flags() *pflag.FlagSet {
 	f.IntVar(&s.Shards, "shards", s.Shards, "number of shards, each on 3 storage nodes")
 	f.IntVar(&s.Leaves, "leaves", s.Leaves, "number of leaf servers")
 	f.IntVar(&s.Mids, "mids", s.Mids, "number of mid-tier servers")
-	f.IntVar(&s.UpperMids, "upper-mids", s.UpperMids, "number of servers in a fourth tier, between the mids and the roots")
+	f.IntVar(&s.UpperMids, "upper-mids", s.UpperMids,
+		"number of servers in a fourth tier, between the mids and the roots")
 	f.IntVar(&s.Roots, "roots", s.Roots, "number of root servers")
 	f.Var((*sizeValue)(&s.Memory), "memory", "each query server's budget and cap, 64MiB or more")
 	f.Var((*sizeValue)(&s.StorageMemory), "storage-memory", "each storage node's budget and cap, 64MiB or more")
-	f.Int64Var(&s.Synthetic.Series, "synthetic-series", s.Synthetic.Series, "number of generated series to serve beside the written ones")
-	f.Var((*noiseValue)(&s.Synthetic.Noise), "synthetic-values", "generated values: mix, or noise, which does not compress")
+	f.Int64Var(&s.Synthetic.Series, "synthetic-series", s.Synthetic.Series,
+		"number of generated series to serve beside the written ones")
+	f.Var((*noiseValue)(&s.Synthetic.Noise), "synthetic-values",
+		"generated values: mix, or noise, which does not compress")
 	f.Uint64Var(&s.Synthetic.Seed, "seed", s.Synthetic.Seed, "seed of the generated series")
 	f.Var((*model.Duration)(&s.Retention), "retention", "delete samples older than this, such as 90d; 0 keeps all")
 	f.BoolVar(&s.HoldRepair, "hold-repair", s.HoldRepair, "turn background repair off, for tests")
@@ -64,7 +67,8 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 		var errs []error
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
 			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
-				errs = append(errs, SpecError{fmt.Errorf("--%s %v contradicts the existing cluster, which has %v", f.Name, f.Value, has.Value)})
+				errs = append(errs, SpecError{fmt.Errorf("--%s %v contradicts the existing cluster, which has %v",
+					f.Name, f.Value, has.Value)})
 			}
 		})
 		return errors.Join(errs...)

@@ -63,7 +63,8 @@ func ReadState(dir string) (*State, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if s.Version != stateVersion {
-		return nil, fmt.Errorf("%s has version %d, but this build of sluice reads version %d", path, s.Version, stateVersion)
+		return nil, fmt.Errorf("%s has version %d, but this build of sluice reads version %d", path, s.Version,
+			stateVersion)
 	}
 	return s, nil
 }

@@ -122,7 +122,8 @@ func (f *folder) create(ctx context.Context, spec Spec) (*topology.Topology, *po
 	disks := f.placeDisks(t)
 	for _, disk := range disks {
 		if _, err := os.Lstat(disk); err == nil {
-			return nil, nil, fmt.Errorf("%s is there, but %s is not; put the topology back, or use another folder", disk, f.file(TopologyFile))
+			return nil, nil, fmt.Errorf("%s is there, but %s is not; put the topology back, or use another folder",
+				disk, f.file(TopologyFile))
 		}
 	}
 	ports, err := claimPorts(len(t.Nodes))

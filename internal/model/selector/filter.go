@@ -65,7 +65,8 @@ func compile(m Matcher) (*Compiled, error) {
 		return nil, err
 	}
 	c := &Compiled{Matcher: matcher, matchesEmpty: matcher.Matches(""), ctx: context.Background()}
-	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual || isList(m.Value) || len(matcher.SetMatches()) > 0 {
+	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual || isList(m.Value) ||
+		len(matcher.SetMatches()) > 0 {
 		return c, nil
 	}
 	tree, err := parsePattern(m.Value)

@@ -35,7 +35,8 @@ func Parse(texts ...string) ([]Selector, error) {
 			return nil, fault.New(fault.BadRequest, "selector %.200q: %v", text, err)
 		}
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
-			return nil, fault.New(fault.BadRequest, "selector %.200q needs a matcher that refuses the empty string", text)
+			return nil,
+				fault.New(fault.BadRequest, "selector %.200q needs a matcher that refuses the empty string", text)
 		}
 		for _, m := range matchers {
 			selectors[i] = append(selectors[i], Matcher{m.Type, m.Name, m.Value})
