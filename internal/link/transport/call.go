@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -38,12 +39,26 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	l.outbox.put(message{header: header{kind: kindCall, id: id, a: uint32(len(method))}, prefix: method, payload: request})
 	select {
 	case r := <-c:
+		if r.err != nil && !l.connected.Load() {
+			return nil, unsentError{r.err}
+		}
 		return r.payload, r.err
 	case <-ctx.Done():
 		l.outbox.withdraw(id)
 		l.send(kindCancel, id, 0, 0)
 		return nil, ctx.Err()
 	}
+}
+
+// An unsentError is the failure of a call whose link broke before it was connected.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
+
+// IsUnsent reports whether a call that failed with err is sure not to have reached its peer.
+func IsUnsent(err error) bool {
+	_, unsent := errors.AsType[unsentError](err)
+	return unsent
 }
 
 type reply struct {

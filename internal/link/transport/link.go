@@ -46,6 +46,7 @@ type link struct {
 	carried   atomic.Uint64 // bytes received
 	roundTrip atomic.Int64  // the shortest seen
 	near      atomic.Bool   // its path is short
+	connected atomic.Bool   // it was dialled from here, and that succeeded
 
 	mu        sync.Mutex
 	exchanges map[uint64]exchange
@@ -64,6 +65,11 @@ func (l *link) connect() {
 	conn, err := l.dial(false)
 	if err != nil {
 		l.fail(err)
+		return
+	}
+	l.connected.Store(true)
+	if l.ctx.Err() != nil { // its calls may have been told that they were never sent
+		_ = conn.Close()
 		return
 	}
 	l.serve(conn, true)

@@ -50,6 +50,21 @@ func TestACallTooLargeForTheLedgerIsRefusedAndTheLinkLives(t *testing.T) {
 	}
 }
 
+func TestOnlyACallThatNeverLeftIsUnsent(t *testing.T) {
+	root, storage := pair(t)
+	storage.Handle("stop", func(context.Context, *topology.Node, []byte) ([]byte, error) {
+		storage.Close()
+		return nil, nil
+	})
+	if _, err := root.Call(t.Context(), storage.cfg.Self, "stop", nil); err == nil || IsUnsent(err) {
+		t.Errorf("a call that arrived ended with %v", err)
+	}
+	root.cfg.Dial = func(context.Context, *topology.Node) (net.Conn, error) { return nil, net.ErrClosed }
+	if _, err := root.Call(t.Context(), storage.cfg.Self, "echo", nil); !IsUnsent(err) || !fault.Is(err, fault.Unavailable) {
+		t.Errorf("a call without a connection ended with %v", err)
+	}
+}
+
 func TestAPanicEndsOnlyItsCallOrStream(t *testing.T) {
 	root, storage := pair(t)
 	storage.Handle("bug", func(context.Context, *topology.Node, []byte) ([]byte, error) { panic("in a call") })
