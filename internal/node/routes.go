@@ -26,7 +26,8 @@ func (n *node) registerRoutes() {
 	n.mux.Handle(transport.Path, n.network)
 	n.mux.HandleFunc("GET "+readyPath, n.serveReady)
 	// A compressor takes more memory than a scrape has bytes.
-	n.mux.Handle("GET "+metricsPath, promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 16}))
+	n.mux.Handle("GET "+metricsPath, promhttp.HandlerFor(n.metrics,
+		promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 16}))
 	n.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	n.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	n.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
@@ -49,7 +50,8 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 	case path == transport.Path:
 		return auth.Peer, gate.Link
 	case path == "", // a 404 or 405
-		path == readyPath, path == metricsPath, path == "/{$}", path == "/status", strings.HasPrefix(path, status.AssetsPath):
+		path == readyPath, path == metricsPath, path == "/{$}", path == "/status",
+		strings.HasPrefix(path, status.AssetsPath):
 		return auth.Public, gate.Brief
 	case path == status.Path:
 		return auth.Inspect, gate.Brief
@@ -67,6 +69,7 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 // ServeHTTP passes a request through the guard and the gate to its route.
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
+	finished := gate.ResetIfCut(r)
 	_, pattern := n.mux.Handler(r)
 	access, lane := classify(pattern)
 	if lane == gate.Write {
@@ -81,6 +84,7 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		n.refuse(w, r, lane, fault.From(err))
 	}
+	finished() // not deferred, since a handler cuts its response with a panic
 }
 
 func (n *node) refuse(w http.ResponseWriter, r *http.Request, lane gate.Lane, err *fault.Error) {

@@ -33,6 +33,8 @@ type receipt struct {
 	cutoff   int64
 	refusals int
 	reasons  []string
+
+	ignoredExemplars bool
 }
 
 func (r *receipt) refuse(reason error) {
@@ -64,9 +66,12 @@ func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string
 	reader := newBodyReader(w, r)
 	err := s.write(reader, save, &tally)
 
-	w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
-	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
-	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	// Given any of these counts, Prometheus 3 logs an error for each exemplar that they leave out.
+	if err != nil || !tally.ignoredExemplars {
+		w.Header().Set(writeproto.WrittenHeader, strconv.Itoa(tally.saved))
+		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	}
 	if tally.expired > 0 {
 		w.Header().Set(writeproto.ExpiredHeader, strconv.Itoa(tally.expired))
 		w.Header().Set(writeproto.EarliestHeader, strconv.FormatInt(tally.cutoff, 10))
@@ -150,6 +155,7 @@ func (s *server) saveAll(
 ) error {
 	for last := false; !last; {
 		last = b.fill(decoder, tally)
+		tally.ignoredExemplars = decoder.IgnoredExemplars
 		if len(b.series) == 0 {
 			if err := ctx.Err(); err != nil {
 				return err

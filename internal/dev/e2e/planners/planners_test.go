@@ -72,10 +72,7 @@ func fill(t *testing.T, c *e2e.Cluster) (all []client.Series) {
 
 func TestPlannersToolsReadEveryTable(t *testing.T) {
 	t.Parallel()
-	python := e2e.Tool(t, "python3")
-	if out, err := exec.CommandContext(t.Context(), python, "-c", "import duckdb, pyarrow").CombinedOutput(); err != nil && os.Getenv("CI") == "" {
-		t.Skipf("python3 lacks duckdb or pyarrow: %s", out)
-	}
+	python := needPython(t, "duckdb, pyarrow")
 	c := up(t, 2)
 	all := fill(t, c)
 	for _, format := range []string{"parquet", "arrow", "csv"} {
@@ -89,6 +86,17 @@ func TestPlannersToolsReadEveryTable(t *testing.T) {
 			})
 		}
 	}
+}
+
+// fastparquet misreads run-length booleans in silence, and refuses split values aloud.
+func TestFastparquetReadsTheStaleColumn(t *testing.T) {
+	t.Parallel()
+	python := needPython(t, "duckdb, fastparquet, pyarrow")
+	c, path := up(t, 1), filepath.Join(t.TempDir(), "night")
+	all := fill(t, c)
+	export(c, "--out", path, "--label-columns", "feeder", "--plain-values")
+	out := e2e.Finish(t, exec.CommandContext(t.Context(), python, "testdata/read.py", "fastparquet", "parquet", path))
+	compareRows(t, out.Succeeded().Stdout, all, "parquet")
 }
 
 func compareRows(t *testing.T, text string, all []client.Series, format string) {
@@ -168,19 +176,22 @@ func TestImportDropsNoRowInSilence(t *testing.T) {
 	for i, second := range []string{"1798934460,oops", "1798934460000,2"} {
 		text := three(fmt.Sprint("m", i), second)
 		c.Sluice("import", path).Exited(1, "line 3 (data row 2)", "\n0 samples saved")
-		holds(i)
-		// A pipe can't be read twice, so the row before the bad one is saved.
 		piped := e2e.Command(t, "import", "--server", c.URL, "-")
 		piped.Stdin = bytes.NewReader(text)
-		e2e.Finish(t, piped).Exited(1, "line 3 (data row 2)", "\n1 sample saved")
-		holds(i + 1)
+		e2e.Finish(t, piped).Exited(1, "line 3 (data row 2)", "\n0 samples saved")
+		holds(0)
 	}
-	three("m0", "1798934400,7") // the first row is saved already, with another value
+	three("m0", "1798934400,7")
+	c.Sluice("import", path).Exited(1, "line 2 and line 3", "\n0 samples saved")
+	holds(0)
+	three("m0", "1798934460,2")
+	c.Sluice("import", path).Succeeded()
+	three("m0", "1798934460,7") // the second row is saved already, with another value
 	c.Sluice("import", path).Exited(1, `__name__="m0"`, "\n2 samples saved")
 	holds(3)
 }
 
-// These are the procedures of docs/files.md.
+// These are the procedures of the first release's manual, which scripts may still follow.
 func TestBackupRestoreAndMoveToMoreShards(t *testing.T) {
 	t.Parallel()
 	old, dir := up(t, 1), t.TempDir()
