@@ -51,6 +51,7 @@ result and saves nothing. Large tables are sorted in $TMPDIR.`,
 	flags.StringArrayVar(&f.set, "label", nil, "set the label `name=value` on every series; may repeat")
 	flags.StringArrayVar(&f.drop, "drop-label", nil, "leave out the label or the column `name`; may repeat")
 	flags.StringVar(&config.Duplicates, "duplicates", upload.Fail, "for two values at one time in the input: `fail`, first or last")
+	flags.BoolVar(&config.Replace, "replace", false, "replace saved values at the same series and times; needs the admin token")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
 	flags.BoolVar(&config.Unchecked, "unchecked", false, "import an edited export, or JSON lines, without looking for a trailer")
 	flags.BoolVar(&config.AllowPartial, "allow-partial", false, "accept an export with missing shards, and exit with 3")

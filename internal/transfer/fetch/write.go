@@ -10,7 +10,16 @@ import (
 
 // Write sends the body of a remote write request, and again for as long as the server asks.
 func (c *Client) Write(ctx context.Context, body []byte) error {
-	request := Request{Method: http.MethodPost, Path: writeproto.Path, Header: http.Header{}, Body: body}
+	return c.postSamples(ctx, writeproto.Path, body)
+}
+
+// Replace is like Write, but the values replace saved ones. It needs the admin token.
+func (c *Client) Replace(ctx context.Context, body []byte) error {
+	return c.postSamples(ctx, writeproto.ReplacePath, body)
+}
+
+func (c *Client) postSamples(ctx context.Context, path string, body []byte) error {
+	request := Request{Method: http.MethodPost, Path: path, Header: http.Header{}, Body: body}
 	writeproto.SetHeaders(request.Header)
 	response, err := c.Do(ctx, request)
 	if err != nil {

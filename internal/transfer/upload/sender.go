@@ -38,7 +38,7 @@ func newSender(ctx context.Context, cfg Config) *sender {
 		s.free <- new(writeproto.Encoder)
 	}
 	s.send = func(request *writeproto.Encoder) error {
-		answer, err := post(ctx, cfg.Cluster, request)
+		answer, err := post(ctx, cfg, request)
 		cfg.Progress(answer.Saved)
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -76,17 +76,26 @@ func (s *sender) flush() {
 	})
 }
 
-func (s *sender) finish(report *Report) error {
+// drain returns once all that was added has been answered.
+func (s *sender) drain() error {
 	s.flush()
-	err := s.requests.Wait()
+	return s.requests.Wait()
+}
+
+func (s *sender) finish(report *Report) error {
+	err := s.drain()
 	report.addAnswers(s.totals)
 	return err
 }
 
 // post sends one request, again while the cluster asks for that, and says what became of its samples.
-func post(ctx context.Context, cluster *fetch.Client, request *writeproto.Encoder) (Report, error) {
+func post(ctx context.Context, cfg Config, request *writeproto.Encoder) (Report, error) {
 	sent := int64(request.Samples())
-	err := cluster.Write(ctx, request.AppendBody(nil))
+	write := cfg.Cluster.Write
+	if cfg.Replace {
+		write = cfg.Cluster.Replace
+	}
+	err := write(ctx, request.AppendBody(nil))
 	if err == nil {
 		return Report{Saved: sent}, nil
 	}

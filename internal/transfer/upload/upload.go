@@ -33,6 +33,8 @@ type Config struct {
 	// Duplicates chooses between two values for one series and time. RepeatedHour chooses between
 	// the two meanings of a local time, if the order of rows doesn't. Empty means Fail.
 	Duplicates, RepeatedHour string
+	// Replace makes the values replace saved ones. Where exports overlap, the later one wins, and tables come last.
+	Replace bool
 	// Requests is how many may be under way at once.
 	Requests int
 	// Unchecked imports an export without comparing it with its trailer.
@@ -63,7 +65,11 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 		return Report{}, err
 	}
 	out := newSender(ctx, cfg)
-	err := j.deliver(ctx, out.add)
+	endExport := func() error { return nil }
+	if cfg.Replace { // requests under way at once may land in any order
+		endExport = out.drain
+	}
+	err := j.deliver(ctx, out.add, endExport)
 	// What was read before a fault is sent too, so that the count says where to go on.
 	if sendErr := out.finish(&j.report); err == nil || errors.Is(err, errStopped) {
 		err = sendErr
@@ -79,7 +85,7 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 	if err := j.check(ctx); err != nil {
 		return preview, Report{}, err
 	}
-	err := j.deliver(ctx, preview.add)
+	err := j.deliver(ctx, preview.add, func() error { return nil })
 	return preview, j.report, err
 }
 
@@ -100,10 +106,13 @@ func (j *job) check(ctx context.Context) error {
 
 func ignore(series.Key, chunk.Samples) error { return nil }
 
-func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
+func (j *job) deliver(ctx context.Context, visit files.Visitor, endExport func() error) error {
 	for _, in := range j.exports {
 		labels := relabeler{labels: j.Mapping.Labels}
 		if err := j.readExport(ctx, in, labels.before(visit)); err != nil {
+			return err
+		}
+		if err := endExport(); err != nil {
 			return err
 		}
 	}

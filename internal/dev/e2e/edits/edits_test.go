@@ -241,6 +241,33 @@ func TestExportsFinishDuringReplacements(t *testing.T) {
 	})
 }
 
+func TestImportReplaces(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
+	saved := meters(100)
+	c.Save(saved)
+	backup := filepath.Join(t.TempDir(), "backup.native")
+	c.Sluice("export", "--match", "*", "--all-time", "--format", "native", "--out", backup).Succeeded()
+
+	revision := filepath.Join(t.TempDir(), "revision.csv")
+	rows := "timestamp,__name__,value\n2026-01-01T01:00:00Z,meter1,7.5\n2026-01-01T01:30:00Z,meter1,8.5\n"
+	must(t, os.WriteFile(revision, []byte(rows), 0o644))
+	added := e2e.Samples{{Name: "meter1", Time: newYear + hour*3/2}: 8.5}
+	revised := saved.With(added).With(e2e.Samples{{Name: "meter1", Time: newYear + hour}: 7.5})
+
+	c.Sluice("import", revision).Exited(1, "another value is already saved")
+	c.RequireHolds(0, saved.With(added))
+	c.Sluice("import", "--replace", revision).Succeeded()
+	c.RequireEveryPairHolds(0, revised)
+
+	later := filepath.Join(t.TempDir(), "later.native")
+	c.Sluice("export", "--match", "*", "--all-time", "--format", "native", "--out", later).Succeeded()
+	c.Sluice("import", "--replace", later, backup).Succeeded()
+	c.RequireHolds(0, saved.With(added))
+	c.Sluice("import", "--replace", backup, later).Succeeded()
+	c.RequireHolds(0, revised)
+}
+
 func TestSettleChangesNoSavedValue(t *testing.T) {
 	c := oneShard(t)
 	sample := []string{"--series", "meter", "--timestamp", "1000"}
