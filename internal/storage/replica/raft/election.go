@@ -55,7 +55,7 @@ func (n *Node) countVote(m Message) {
 	switch {
 	case m.Kind == PreVote && n.role == PreCandidate && current:
 		n.peers[m.From].vote = false
-		if m.OK {
+		if m.OK && n.mayLead() { // it may have fetched a fence on itself since it asked
 			n.askForVotes(Candidate)
 		}
 	case m.Kind == Vote && n.role == Candidate && current:

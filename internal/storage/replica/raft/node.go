@@ -8,7 +8,7 @@ type State struct {
 	Base Base
 	// Lost says that the disk is known to be empty, old or damaged. Recovery clears it.
 	Lost bool
-	// Joined holds the term in which each replica last finished recovering, as far as this one knows.
+	// Joined holds the term of each replica's last recovery, as far as this one knows.
 	// A replica whose peers know of a later term than its own disk does has an old disk.
 	Joined   [Size]uint64
 	Override Override
@@ -201,6 +201,9 @@ func (n *Node) Step(m Message) (progress bool) {
 	n.liftFence(m.From)
 
 	if m.Kind == Append && p.matched && p.status.Commit != before.status.Commit {
+		return true
+	}
+	if m.Term != before.status.Term {
 		return true
 	}
 	before.status, before.wanted = p.status, p.wanted

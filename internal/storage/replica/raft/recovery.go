@@ -3,10 +3,10 @@ package raft
 // Raft trusts a disk to keep every vote and every entry that it acknowledged. A replica cannot tell an old
 // copy of its disk from the current one, so at every start it assumes that it may have lost some.
 //
-//  1. It greets its peers. Each then moves to the next term, so that no message from before the start
-//     can still complete an election or a commit.
-//  2. From the replies it takes the highest term, in which it has never voted, and the best log, its target.
-//     That needs both peers, or one that vouches for a fence.
+//  1. It greets its peers, and each moves to its next term. It greets them again until both are in the same one.
+//     The replica has never led or voted in that term, so no message from before the start can still
+//     complete an election or a commit.
+//  2. From those replies it takes the best log as its target. One peer that vouches for a fence does for both.
 //  3. It fetches until its own log is as good as the target. Only then does it vote and acknowledge.
 //
 // If this replica's disk is bad, then its peers' disks are good, by the one assumption that a shard makes.
@@ -18,9 +18,10 @@ type recovery struct {
 	// replies holds each peer's latest reply, if heard. A request would not do, since it may be older than this start.
 	replies [Size]Status
 	heard   [Size]bool
-	// planned says that the target is known.
+	// planned says that the target is known. The peers were in term then.
 	planned bool
 	target  Position
+	term    uint64
 	// forced says that an operator accepts the loss of what only bad or absent disks held.
 	// absent is the peer that was given up then, or None.
 	forced bool
@@ -61,10 +62,10 @@ func (n *Node) learnJoined(joined [Size]uint64) {
 	for replica, term := range joined {
 		switch {
 		case term <= n.state.Joined[replica]:
-		case replica != n.self:
-			n.state.Joined[replica] = term
-		case n.role == Recovering:
+		case replica == n.self && n.role == Recovering:
 			n.state.Lost = true
+		default:
+			n.state.Joined[replica] = term
 		}
 	}
 }
@@ -77,25 +78,33 @@ func (n *Node) plan(reply Message) {
 	}
 	r := &n.recovery
 	r.replies[reply.From], r.heard[reply.From] = reply.Status, true
-	target, obstacle := n.chooseTarget()
-	if obstacle == NoObstacle && (!r.planned || target.Less(r.target)) {
-		r.planned, r.target = true, target
+	sources, _ := n.chooseSources()
+	var target Position
+	for _, source := range sources {
+		// A peer in a lower term could still take entries that this replica sent as a leader before the start.
+		if source.Term != sources[0].Term {
+			return
+		}
+		if target.Less(source.Last) {
+			target = source.Last
+		}
+	}
+	if len(sources) > 0 && (!r.planned || target.Less(r.target)) {
+		r.planned, r.target, r.term = true, target, sources[0].Term
 	}
 }
 
-func (n *Node) chooseTarget() (Position, Obstacle) {
+// chooseSources returns the replies that together speak for every promise of this replica's, or why there are none.
+func (n *Node) chooseSources() ([]Status, Obstacle) {
 	r := &n.recovery
-	var best Position
-	heard, sound := 0, 0
+	var heard []Status
+	sound := 0
 	for _, peer := range Peers(n.self) {
 		if !r.heard[peer] {
 			continue
 		}
 		reply := r.replies[peer]
-		heard++
-		if best.Less(reply.Last) {
-			best = reply.Last
-		}
+		heard = append(heard, reply)
 		if reply.Lost || reply.Joined[peer] < n.state.Joined[peer] {
 			continue
 		}
@@ -103,18 +112,18 @@ func (n *Node) chooseTarget() (Position, Obstacle) {
 		// Under a fence on the third replica, this peer took part in every decision.
 		// Under a fence on this replica, none of its promises has counted since.
 		if reply.Vouches != None {
-			return reply.Last, NoObstacle
+			return []Status{reply}, NoObstacle
 		}
 	}
 	switch {
-	case heard == 2 && (sound == 2 || !n.state.Lost || r.forced):
-		return best, NoObstacle
-	case heard == 1 && r.forced && r.absent != None && !r.heard[r.absent]:
-		return best, NoObstacle
-	case heard == 2:
-		return Position{}, TwoLost
+	case len(heard) == 2 && (sound == 2 || !n.state.Lost || r.forced):
+		return heard, NoObstacle
+	case len(heard) == 1 && r.forced && r.absent != None && !r.heard[r.absent]:
+		return heard, NoObstacle
+	case len(heard) == 2:
+		return nil, TwoLost
 	default:
-		return Position{}, PeerAway
+		return nil, PeerAway
 	}
 }
 
@@ -125,7 +134,7 @@ func (n *Node) recover() {
 		return
 	}
 	n.role = Follower
-	n.state.Lost, n.state.Joined[n.self] = false, n.state.Term
+	n.state.Lost, n.state.Joined[n.self] = false, max(r.term, n.state.Joined[n.self])
 	r.undecided = n.log.last
 	if f := n.log.lastFence(n.log.last.Index); f.Index > 0 && !f.Lifts && f.Replica == n.self {
 		r.undecided = n.log.At(max(f.Index, n.commit)) // it has helped to commit nothing after the fence
@@ -145,7 +154,7 @@ func (n *Node) Readable() bool {
 // Obstacle says what keeps the replica from recovering, or the shard from committing.
 func (n *Node) Obstacle() Obstacle {
 	if n.role == Recovering && !n.recovery.planned {
-		_, obstacle := n.chooseTarget()
+		_, obstacle := n.chooseSources()
 		return obstacle
 	}
 	excluded := n.Excluded()
