@@ -55,6 +55,8 @@ type job struct {
 	origins origins
 	// exports are the inputs that are not in the spool. They have been checked, unless they are pipes.
 	exports []*input
+	// afterExport, if set, is called when one of them has been delivered.
+	afterExport func() error
 }
 
 // Run imports the files. A bad file saves nothing, except that an export from a pipe is checked as it is sent.
@@ -65,11 +67,10 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 		return Report{}, err
 	}
 	out := newSender(ctx, cfg)
-	endExport := func() error { return nil }
 	if cfg.Replace { // requests under way at once may land in any order
-		endExport = out.drain
+		j.afterExport = out.drain
 	}
-	err := j.deliver(ctx, out.add, endExport)
+	err := j.deliver(ctx, out.add)
 	// What was read before a fault is sent too, so that the count says where to go on.
 	if sendErr := out.finish(&j.report); err == nil || errors.Is(err, errStopped) {
 		err = sendErr
@@ -85,7 +86,7 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 	if err := j.check(ctx); err != nil {
 		return preview, Report{}, err
 	}
-	err := j.deliver(ctx, preview.add, func() error { return nil })
+	err := j.deliver(ctx, preview.add)
 	return preview, j.report, err
 }
 
@@ -106,13 +107,16 @@ func (j *job) check(ctx context.Context) error {
 
 func ignore(series.Key, chunk.Samples) error { return nil }
 
-func (j *job) deliver(ctx context.Context, visit files.Visitor, endExport func() error) error {
+func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
 	for _, in := range j.exports {
 		labels := relabeler{labels: j.Mapping.Labels}
 		if err := j.readExport(ctx, in, labels.before(visit)); err != nil {
 			return err
 		}
-		if err := endExport(); err != nil {
+		if j.afterExport == nil {
+			continue
+		}
+		if err := j.afterExport(); err != nil {
 			return err
 		}
 	}
