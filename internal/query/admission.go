@@ -2,191 +2,191 @@ package query
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
-	"io"
-	"slices"
-	"strings"
+	"math/rand/v2"
 	"sync"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
+	"golang.org/x/sync/semaphore"
+
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/selector"
-	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
+// Only the root queues a query. Lower tiers refuse at once, so none waits while another holds memory for it.
+// A query needs Pinned memory for its floor, and then a slot in which to start. If both are free it takes
+// them. If it would have to queue, the root first finds out whether it is interactive, and may pass.
+//
+// Say 200 exports arrive together, and then a dashboard's query. Three exports take the bulk start slots.
+// Each of the other queries is sampled on one shard of 800, which wakes 4 nodes and not 2,040. An export
+// fills the sample's window within milliseconds, so it is bulk and queues. The dashboard's sample ends, so
+// it starts in an interactive slot. If the exports also hold all Pinned memory, it runs on Work memory,
+// provided that it ends within smallBytes and smallTime. If it does not, it waits on in the queue for a floor.
 const (
 	// queueTime is how long a query waits for memory before it is refused. It keeps its place.
 	queueTime = 3 * time.Second
 
-	// When long exports hold all the floors, up to smallQueries at a time may
-	// still run, if they end within smallBytes and smallTime.
-	smallQueries = 2
-	smallBytes   = 256 << 10
-	smallTime    = time.Second
-	// trialWait is how long a query waits for its try. Large ones end theirs quickly.
-	trialWait = 250 * time.Millisecond
+	smallBytes  = 320 << 10
+	sampleBytes = 64 << 10
+	smallTime   = time.Second
+	// A query of up to fewShards costs little more than its sample would.
+	fewShards = 8
+	// One sample or small run at a time is allowed for each bytesPerBriefRun of Work memory.
+	bytesPerBriefRun = 8 << 20
 
-	// Selectors are cheap if the storage nodes' ration takes this many of them.
+	// A machine is kept busy by starting streams on so many of its storage nodes at a time.
+	startsPerMachine = 8192
+	// startTime frees the slot of a query that waits for something other than cores, such as a dead shard.
+	startTime = time.Second
+
+	// Selectors are cheap if the storage nodes' quota takes this many of them.
 	cheapSelectors = 64
 )
 
-// A Client is whoever a query runs for.
-type Client struct {
-	Address string
-	// Purpose says what kind of request this is, for the operator.
-	Purpose string
-	// Overhead is the memory that the caller holds for the query, which is reserved with it.
-	Overhead int64
+// admission holds the limits for which clients' queries queue, beside the ledger.
+type admission struct {
+	selectors flow.Quota
+	briefRuns *semaphore.Weighted
+	// A start wakes every node. Where one machine runs hundreds of them, many starts at once would keep
+	// writes and small queries from its cores for seconds. With a node to a machine, the slots never run out.
+	bulkStarts, interactiveStarts *semaphore.Weighted
 }
 
-// Open admits and starts a query. It fails with fault.MemoryBudget if the query
-// does not fit after a short wait. Ending ctx cancels the query on every tier.
-// The caller closes the result.
-func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
-	t := e.cfg.Topology
-	if req.Shards == nil {
-		req.Shards = t.AllShards()
-	}
-	order := feed.OpenRequest{Request: req, Tier: t.Height(), Lineage: []uint64{e.newStreamID()}}
-	if err := e.check(order); err != nil {
-		return nil, err
-	}
-	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), order: order, who: who, started: time.Now()}
-	r.ctx, r.cancel = context.WithCancelCause(ctx)
-	if err := e.register(r); err != nil {
-		r.cancel(err)
-		return nil, err
-	}
-	if err := e.admit(r); err != nil {
-		if r.ctx.Err() != nil {
-			err = context.Cause(r.ctx)
-		} else if fault.Is(err, fault.MemoryBudget) {
-			e.refusals.Add(1)
+func newAdmission(cfg Config) admission {
+	most, nodes := int64(1), make(map[string]int64)
+	for _, node := range cfg.Topology.Nodes {
+		if node.Role == topology.Storage {
+			nodes[node.Host()]++
+			most = max(most, nodes[node.Host()])
 		}
-		r.Close()
+	}
+	starts := max(1, startsPerMachine/most)
+	return admission{
+		selectors:         cfg.Ledger.NewQuota(cfg.SelectorBytes, "the storage nodes'"),
+		briefRuns:         semaphore.NewWeighted(max(2, cfg.Ledger.Limit(flow.Work)/bytesPerBriefRun)),
+		bulkStarts:        semaphore.NewWeighted(starts),
+		interactiveStarts: semaphore.NewWeighted(3 * starts),
+	}
+}
+
+// admit returns the query's delivery once it has memory.
+func (r *Result) admit() (*delivery, error) {
+	e := r.engine
+	ctx, leave := context.WithTimeout(r.ctx, queueTime)
+	defer leave()
+	if err := r.awaitSelectors(ctx); err != nil {
 		return nil, err
 	}
-	return r, nil
-}
-
-func (e *Engine) register(r *Result) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.draining {
-		return feed.ErrDraining
+	need := e.floor(r.req) + clientFloor + r.who.Overhead
+	if floor, ok := e.cfg.Ledger.TryAwait(ctx, flow.Pinned, need); ok {
+		return r.deliver(r.req, floor, clientFloor), nil
 	}
-	e.results[r.id] = r
-	return nil
-}
 
-func (e *Engine) admit(r *Result) error {
-	queueing, cancel := context.WithTimeout(r.ctx, queueTime)
-	defer cancel()
-	if err := e.ration(queueing, r); err != nil {
-		return err
-	}
-	ledger := e.cfg.Ledger
-	need := e.floor(r.order) + clientFloor + r.who.Overhead
-	if floor, ok := ledger.TryAwait(r.ctx, flow.Pinned, need); ok {
-		r.start(floor)
-		return nil
-	}
-	return e.queue(queueing, r, need)
-}
-
-// queue waits for r's floor, and meanwhile tries r as a small query. If the try
-// came first, later queries would take whatever was freed during it.
-func (e *Engine) queue(ctx context.Context, r *Result, need int64) error {
-	ctx, leave := context.WithCancel(ctx)
-	defer leave()
+	// The query queues during its small run, or later ones would take whatever was freed meanwhile.
 	var (
-		waiting sync.WaitGroup
+		queued  sync.WaitGroup
 		floor   *flow.Reservation
 		refusal error
+		small   *delivery
 	)
-	waiting.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Pinned, need) })
-	if done, err := e.runIfSmall(r, need); done {
+	queued.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Pinned, need) })
+	if r.isInteractive() {
+		small = r.runBriefly(r.req, smallBytes)
+	}
+	if small != nil {
 		leave()
-		if waiting.Wait(); refusal == nil {
-			floor.Release()
-		}
-		return err
 	}
-	if waiting.Wait(); refusal == nil {
-		r.start(floor)
+	queued.Wait()
+	switch {
+	case small != nil:
+		floor.Release()
+		return small, nil
+	case refusal != nil:
+		return nil, refusal
+	default:
+		return r.deliver(r.req, floor, clientFloor), nil
 	}
-	return refusal
 }
 
-// ration makes a query with costly selectors wait until the storage nodes have room
-// to compile them. They refuse at once and in no order, so the queue must be here.
-func (e *Engine) ration(ctx context.Context, r *Result) error {
-	ledger, patterns := e.cfg.Ledger, selector.Patterns(r.order.Selectors)
-	limit, cost := e.selectors.Limit(), selector.Cost(r.order.Selectors)
-	if limit == 0 || len(patterns) == 0 {
+// sample reports whether one shard's part of the result is small. Series are placed by hash, so any shard will do.
+func (r *Result) sample() bool {
+	req := r.req
+	if len(req.Shards) <= fewShards {
+		return true
+	}
+	req.Shards = req.Shards[rand.N(len(req.Shards)):][:1]
+	req.Lineage = []uint64{r.engine.newStreamID()}
+	d := r.runBriefly(req, sampleBytes)
+	d.close()
+	return d != nil
+}
+
+// runBriefly runs req on Work memory. It returns the delivery if it has ended
+// within smallTime and within a window of the given size, and otherwise nil.
+func (r *Result) runBriefly(req feed.OpenRequest, window int) *delivery {
+	e := r.engine
+	ctx, cancel := context.WithTimeout(r.ctx, smallTime)
+	defer cancel()
+	if e.briefRuns.Acquire(ctx, 1) != nil {
 		return nil
 	}
-	if cost < limit {
-		measuring, err := ledger.Reserve(flow.Work, cost)
+	defer e.briefRuns.Release(1)
+	memory, err := e.cfg.Ledger.Reserve(flow.Work, e.floor(req)+int64(window)+r.who.Overhead)
+	if err != nil {
+		return nil
+	}
+	d := r.deliver(req, memory, window)
+	if !d.endsUnread(ctx) {
+		d.close()
+		return nil
+	}
+	return d
+}
+
+// awaitStart takes a start slot, and returns the function that frees it.
+func (r *Result) awaitStart(ctx context.Context, req feed.OpenRequest) (started func(), err error) {
+	if len(req.Shards) <= fewShards {
+		return func() {}, nil
+	}
+	slots := r.engine.bulkStarts
+	if !slots.TryAcquire(1) {
+		if r.isInteractive() {
+			slots = r.engine.interactiveStarts
+		}
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+	}
+	started = sync.OnceFunc(func() { slots.Release(1) })
+	time.AfterFunc(startTime, started)
+	return started, nil
+}
+
+// awaitSelectors makes a query with costly selectors wait until the storage nodes have room
+// to compile them. They refuse at once and in no order, so the queue must be here.
+func (r *Result) awaitSelectors(ctx context.Context) error {
+	ledger, quota := r.engine.cfg.Ledger, r.engine.selectors
+	patterns, cost := selector.Patterns(r.req.Selectors), selector.Cost(r.req.Selectors)
+	if quota.Limit() == 0 || len(patterns) == 0 {
+		return nil
+	}
+	if cost < quota.Limit() {
+		measuring, err := ledger.Take(ctx, flow.Work, cost)
 		if err != nil {
-			if measuring, err = ledger.Await(ctx, flow.Work, cost); err != nil {
-				return err
-			}
+			return err
 		}
 		grown, err := selector.Expand(patterns)
-		if measuring.Release(); err != nil {
+		measuring.Release()
+		if err != nil {
 			return err
 		}
 		cost += grown.Bytes
 	}
-	if cost <= limit/cheapSelectors {
+	if cost <= quota.Limit()/cheapSelectors {
 		return nil
 	}
-	turn, err := e.selectors.Await(ctx, cost)
-	if err == nil {
-		context.AfterFunc(r.ctx, turn.Release)
-	}
+	share, err := quota.Await(ctx, cost)
+	context.AfterFunc(r.ctx, share.Release)
 	return err
-}
-
-// runIfSmall runs a query to its end on the memory kept for short requests, so
-// that exports cannot lock dashboards out. It gives up on one that is not small.
-func (e *Engine) runIfSmall(r *Result, need int64) (done bool, err error) {
-	select {
-	case e.trials <- struct{}{}:
-		defer func() { <-e.trials }()
-	case <-time.After(trialWait):
-		return false, nil
-	case <-r.ctx.Done():
-		return true, context.Cause(r.ctx)
-	}
-	floor, err := e.cfg.Ledger.Reserve(flow.Work, need+smallBytes)
-	if err != nil {
-		return false, nil
-	}
-	ctx, cancel := context.WithTimeout(r.ctx, smallTime)
-	defer cancel()
-	d := newDelivery(ctx, e, r.order, floor, r.who.Overhead+smallBytes)
-	var frames []*flow.Buffer
-	for size := 0; size <= smallBytes-flow.BufferSize(windowFloor); {
-		frame, err := d.next(ctx)
-		if errors.Is(err, io.EOF) {
-			d.replay(frames)
-			r.attach(d)
-			return true, nil
-		}
-		if err != nil {
-			d.close()
-			// Running out of time only shows that the query is not small.
-			return ctx.Err() == nil, err
-		}
-		kept := &flow.Buffer{Bytes: slices.Clone(frame.Bytes)}
-		frames, size = append(frames, kept), size+len(kept.Bytes)
-		d.done(frame)
-	}
-	d.close()
-	return false, nil
 }

@@ -17,12 +17,12 @@ func TestCostlySelectorsTakeTurnsAndCheapOnesPass(t *testing.T) {
 		e.selectors = e.cfg.Ledger.NewQuota(512<<10, "the storage nodes'")
 		// run admits a query that lasts a second, and returns how long it waited.
 		run := func(match string) (time.Duration, error) {
-			r, began := new(Result), time.Now()
-			r.order.Selectors, _ = selector.Parse(match)
+			r, began := &Result{engine: e}, time.Now()
+			r.req.Selectors, _ = selector.Parse(match)
 			r.ctx, r.cancel = context.WithCancelCause(t.Context())
 			queueing, cancel := context.WithTimeout(r.ctx, queueTime)
 			defer cancel()
-			err := e.ration(queueing, r)
+			err := r.awaitSelectors(queueing)
 			time.AfterFunc(time.Second, func() { r.cancel(nil) })
 			return time.Since(began), err
 		}

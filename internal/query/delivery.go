@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"slices"
@@ -18,80 +19,89 @@ const (
 	clientFloor   = flow.SteadyWindow
 	clientMax     = 8 << 20
 	clientHorizon = 100 * time.Millisecond
-	// clientParking is how long a client may stall before the tree below is released.
-	clientParking = 10 * time.Second
+	// clientReview is how often the root checks that its client still reads enough to keep the tree below open.
+	clientReview = 5 * time.Second
 )
 
-// A delivery is the root's run, and the outlet that holds its frames for the client.
+// A delivery is the root's run, and the feed.Outlet that holds its frames for the client.
 type delivery struct {
 	cancel   context.CancelFunc
 	finished chan struct{}
 	ready    chan struct{}
 	credit   *flow.Credit
 
-	mu      sync.Mutex
-	account *flow.Account // the window's and the handler's; the run has its own
-	window  *flow.Window
-	frames  []*flow.Buffer
-	need    int   // the size of a next frame that is larger than the window wants
-	outcome error // io.EOF if the run ended whole
-	// replayed says that frames is a whole small result, outside the window.
-	replayed bool
+	// These belong to the run's goroutine.
+	runAccount *flow.Account
+	started    func() // frees the start slot
+	sent       int    // frames
 
+	mu       sync.Mutex
+	account  *flow.Account // the window's and the handler's
+	window   *flow.Window
+	frames   []*flow.Buffer
+	need     int   // the size of a next frame that is larger than the window wants
+	outcome  error // io.EOF if the run ended whole
 	waitsFor string
 	runBytes int64
 	progress progress
 }
 
-// newDelivery starts a run. floor covers it, clientFloor, and the handler's overhead.
-func newDelivery(ctx context.Context, e *Engine, order feed.OpenRequest, floor *flow.Reservation, overhead int64) *delivery {
-	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), account: flow.NewAccount(floor.Split(clientFloor + overhead))}
-	ctx, d.cancel = context.WithCancel(ctx)
+// deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
+func (r *Result) deliver(req feed.OpenRequest, memory *flow.Reservation, window int) *delivery {
+	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), waitsFor: WaitsForTurn}
+	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
+	d.runAccount, d.runBytes = flow.NewAccount(memory), memory.Bytes()
 	// The account was made to cover both of these.
-	_ = d.account.Require(int(overhead))
-	limits := flow.WindowLimits{Floor: clientFloor, Max: clientMax, MaxFrame: flow.MaxBuffer, Horizon: clientHorizon, Siblings: 8}
-	window, grant, _ := flow.NewWindow(d.account, limits, time.Now())
-	d.window, d.credit = window, flow.NewCredit(grant)
+	_ = d.account.Require(int(r.who.Overhead))
+	limits := flow.WindowLimits{Floor: window, Max: clientMax, MaxFrame: flow.MaxBuffer, Horizon: clientHorizon, Siblings: 8}
+	var grant flow.Grant
+	d.window, grant, _ = flow.NewWindow(d.account, limits, time.Now())
+	d.credit = flow.NewCredit(grant)
+	d.window.Grant = d.credit.Add
 
-	account := flow.NewAccount(floor)
-	d.runBytes = account.Bytes()
+	ctx, cancel := context.WithCancel(r.ctx)
+	d.cancel = cancel
 	go func() {
 		defer close(d.finished)
-		err := fault.Contain(func() error { return d.run(ctx, e, order, account) })
-		if err == nil {
-			err = io.EOF
-		}
+		err := fault.Contain(func() error { return d.run(ctx, r, req) })
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.outcome, d.runBytes = err, 0
+		d.outcome, d.runBytes = cmp.Or(err, io.EOF), 0
 		flow.Signal(d.ready)
 	}()
 	return d
 }
 
-func (d *delivery) run(ctx context.Context, e *Engine, order feed.OpenRequest, account *flow.Account) (err error) {
-	out := &rootOutlet{delivery: d, runAccount: account}
-	out.WaitsFor(WaitsForTurn)
-	if out.turn, err = e.starts.await(ctx); err != nil {
-		account.Close()
-		return err
+func (d *delivery) run(ctx context.Context, r *Result, req feed.OpenRequest) (err error) {
+	defer d.runAccount.Close()
+	if d.started, err = r.awaitStart(ctx, req); err != nil {
+		return context.Cause(ctx)
 	}
-	defer out.turn.end(false)
-	out.WaitsFor("")
-	return e.run(ctx, order, out, account, feed.Parking{After: clientParking})
+	defer d.started()
+	d.WaitsFor("")
+	return r.engine.run(ctx, req, d, d.runAccount, clientReview)
 }
 
-func (d *delivery) next(ctx context.Context) (*flow.Buffer, error) {
+// endsUnread waits, without taking a frame, until the run has ended or has filled its window.
+func (d *delivery) endsUnread(ctx context.Context) bool {
 	for {
-		if frame, err := d.poll(); frame != nil || err != nil {
-			return frame, err
-		}
 		select {
 		case <-d.ready:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return false
+		}
+		d.mu.Lock()
+		ended, full := d.outcome != nil, d.isFull()
+		d.mu.Unlock()
+		if ended || full {
+			return ended
 		}
 	}
+}
+
+func (d *delivery) isFull() bool {
+	credit, _ := d.credit.State()
+	return d.need > 0 || credit.Bytes < credit.Frame
 }
 
 func (d *delivery) poll() (*flow.Buffer, error) {
@@ -102,12 +112,8 @@ func (d *delivery) poll() (*flow.Buffer, error) {
 		d.frames = slices.Delete(d.frames, 0, 1)
 		return frame, nil
 	}
-	if d.need > 0 {
-		grant, err := d.window.Fit(d.need)
-		if err != nil {
-			return nil, err
-		}
-		d.credit.Add(grant)
+	if d.outcome == nil {
+		return nil, d.window.Fit(d.need)
 	}
 	return nil, d.outcome
 }
@@ -115,13 +121,8 @@ func (d *delivery) poll() (*flow.Buffer, error) {
 func (d *delivery) done(frame *flow.Buffer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.replayed {
-		return
-	}
-	if d.window != nil {
-		if grant, due := d.window.Consume(cap(frame.Bytes), false, time.Now()); due {
-			d.credit.Add(grant)
-		}
+	if d.outcome == nil {
+		d.window.Consume(cap(frame.Bytes), false, time.Now())
 	}
 	if d.need > 0 { // that frame may need the whole window, so poll must grant this part too
 		flow.Signal(d.ready)
@@ -129,35 +130,27 @@ func (d *delivery) done(frame *flow.Buffer) {
 	frame.Release()
 }
 
-// replay makes a delivery that has ended whole deliver frames.
-func (d *delivery) replay(frames []*flow.Buffer) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.frames, d.replayed = frames, true
-}
-
+// close ends the run, and frees all memory. It accepts nil.
 func (d *delivery) close() {
+	if d == nil {
+		return
+	}
 	d.cancel()
 	<-d.finished
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.frames, d.window, d.need = nil, nil, 0
+	d.frames = nil
 	d.account.Close()
 }
 
-// A rootOutlet is the side of a delivery that its run sees.
-type rootOutlet struct {
-	*delivery
-	runAccount *flow.Account
-	turn       *turn
-	sent       int // frames
-}
+func (d *delivery) Credit() *flow.Credit { return d.credit }
 
-func (o *rootOutlet) Credit() *flow.Credit { return o.credit }
+func (d *delivery) Worked() {}
 
-func (o *rootOutlet) Send(frame *flow.Buffer, _ time.Duration) {
-	if o.sent++; o.sent == 2 {
-		o.turn.end(true)
+func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
+	d.sent++
+	if d.sent == 2 { // by now every node below has begun
+		d.started()
 	}
 	// Credit pays for what the frame holds, not for what it could have held.
 	if flow.BufferSize(len(frame.Bytes)) < cap(frame.Bytes) {
@@ -166,24 +159,24 @@ func (o *rootOutlet) Send(frame *flow.Buffer, _ time.Duration) {
 		frame.Release()
 		frame = fitted
 	}
-	o.credit.Spend(frame)
-	o.credit.Sent(frame)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.progress.add(frame.Bytes)
-	o.frames, o.need, o.runBytes = append(o.frames, frame), 0, o.runAccount.Bytes()
-	flow.Signal(o.ready)
+	d.credit.Spend(frame)
+	d.credit.Sent(frame)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.progress.add(frame.Bytes)
+	d.frames, d.need, d.runBytes = append(d.frames, frame), 0, d.runAccount.Bytes()
+	flow.Signal(d.ready)
 }
 
-func (o *rootOutlet) Need(bytes int) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.need = bytes
-	flow.Signal(o.ready)
+func (d *delivery) Need(bytes int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.need = bytes
+	flow.Signal(d.ready)
 }
 
-func (o *rootOutlet) WaitsFor(node string) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.waitsFor = node
+func (d *delivery) WaitsFor(node string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.waitsFor = node
 }

@@ -1,9 +1,11 @@
 // Package query is the query server: the same code is root, mid and leaf.
 //
-// A stream on a server is one goroutine. It pulls from a merge of inputs, each a
-// window onto a child's stream, and pushes into a feed.Pump. An input that runs
-// dry waits in place, and that wait is where a dead, frozen or slow child is
-// replaced: the input's buffer is empty, so its cursor is all there is to carry over.
+// A stream on a server is one goroutine, a run (plan.go). It pulls from a merge of inputs, each a window
+// onto a child's stream, and pushes into a feed.Pump. On a leaf, each input of the merge is a quorum of
+// two replicas. On the root, the pump feeds a client's Result, once that has passed admission.
+//
+// An input that runs dry waits in place (refill.go), and that wait is where a dead, frozen or slow
+// child is replaced: the input's buffer is empty, so its cursor is all there is to carry over.
 package query
 
 import (
@@ -13,12 +15,14 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
 // Config is what an Engine needs.
@@ -36,18 +40,13 @@ type Config struct {
 
 // An Engine runs whole queries for clients, and subtrees for other query servers.
 type Engine struct {
-	cfg       Config
-	subtrees  *feed.Server
-	suspects  suspects
-	budget    switchBudget
-	starts    *starts
-	selectors flow.Quota
-	// trials limits the queries that are let in on the chance that they are small.
-	trials chan struct{}
+	admission
+	cfg      Config
+	subtrees *feed.Server
+	health   *hedge.Health
 
-	waiting atomic.Int64 // runs that wait for an input
-
-	switches, races, fetches, refusals atomic.Int64
+	waiting           atomic.Int64 // runs that wait for an input
+	fetches, refusals atomic.Int64
 
 	mu       sync.Mutex
 	random   *rand.Rand
@@ -60,36 +59,40 @@ func NewEngine(cfg Config) *Engine {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	e := &Engine{cfg: cfg, budget: newSwitchBudget(), starts: newStarts(cfg.Topology), trials: make(chan struct{}, smallQueries), results: make(map[string]*Result)}
-	e.selectors = cfg.Ledger.NewQuota(cfg.SelectorBytes, "the storage nodes'")
+	e := &Engine{admission: newAdmission(cfg), cfg: cfg, results: make(map[string]*Result)}
+	e.health = hedge.NewHealth(func(s hedge.Suspect) {
+		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
+	})
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	return e
 }
 
 // serve runs a subtree. It never queues, so that no tier waits while another holds memory for it.
-func (e *Engine) serve(ctx context.Context, order feed.OpenRequest, out feed.Outlet) error {
-	if err := e.check(order); err != nil {
+func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
+	if err := e.check(req); err != nil {
 		return err
 	}
-	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(order))
+	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(req))
 	if err != nil {
 		e.refusals.Add(1)
 		return err
 	}
-	return e.run(ctx, order, out, flow.NewAccount(floor), feed.Parking{})
+	account := flow.NewAccount(floor)
+	defer account.Close()
+	return e.run(ctx, req, out, account, 0)
 }
 
-func (e *Engine) check(order feed.OpenRequest) error {
+func (e *Engine) check(req feed.OpenRequest) error {
 	t := e.cfg.Topology
-	if order.Tier < 1 || order.Tier > t.Height() {
-		return fault.New(fault.Unavailable, "there is no tier %d in this node's topology", order.Tier)
+	if req.Tier < 1 || req.Tier > t.Height() || len(req.Lineage) == 0 {
+		return fault.New(fault.Unavailable, "there is no tier %d in this node's topology", req.Tier)
 	}
-	for i, shard := range order.Shards {
+	for i, shard := range req.Shards {
 		if shard < 0 || shard >= t.Shards {
 			return fault.New(fault.BadRequest, "there is no shard %d: the cluster has shards 0 to %d", shard, t.Shards-1)
 		}
-		if i > 0 && shard <= order.Shards[i-1] {
+		if i > 0 && shard <= req.Shards[i-1] {
 			return fault.New(fault.BadRequest, "shard %d is repeated or out of order", shard)
 		}
 	}
@@ -100,6 +103,16 @@ func (e *Engine) newStreamID() uint64 {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.random.Uint64()
+}
+
+func (e *Engine) register(r *Result) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.draining {
+		return feed.ErrDraining
+	}
+	e.results[r.id] = r
+	return nil
 }
 
 // Drain refuses new streams, and ends those served to parents, who reopen them
@@ -139,6 +152,9 @@ func (e *Engine) Streams() int {
 	return len(e.results) + e.subtrees.Streams()
 }
 
+// Suspects returns the nodes that this server routes around.
+func (e *Engine) Suspects() []hedge.Suspect { return e.health.Suspects(time.Now()) }
+
 // Stats counts events since the engine started.
 type Stats struct {
 	// Switches counts inputs that moved to another node.
@@ -153,5 +169,5 @@ type Stats struct {
 
 // Stats returns the engine's counters.
 func (e *Engine) Stats() Stats {
-	return Stats{e.switches.Load(), e.races.Load(), e.fetches.Load(), e.refusals.Load()}
+	return Stats{e.health.Switches.Load(), e.health.Races.Load(), e.fetches.Load(), e.refusals.Load()}
 }

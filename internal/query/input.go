@@ -1,7 +1,6 @@
 package query
 
 import (
-	"errors"
 	"io"
 	"slices"
 	"time"
@@ -12,59 +11,47 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
 // An input is one logical stream from below, which outlives the nodes that serve it.
 // It changes node only between frames, so all that it holds is from one node.
 type input struct {
-	run   *run
-	route route
-	// rest asks for what follows the frames consumed so far.
-	rest     stream.Request
-	keyBytes int // required for its cursor
-	// rivals are inputs whose nodes this one must not choose.
-	rivals []*input
-	second bool // it confirms a shard's data
+	run      *run
+	rest     stream.Request // asks for what follows the frames consumed so far
+	keyBytes int            // required for the cursor in rest
+	limits   flow.WindowLimits
+	// peers are the inputs whose records this one confirms. It must not share a node with them.
+	peers []*input
 
-	current *attempt // nil if none is open
-	// node sent the records at hand, or the end of the stream.
-	node *topology.Node
-	// lastWindow is the window that a replacement takes its size from.
-	lastWindow *flow.Window
-	pace       pace
-	// returnTo is a node that was left in a trial, and was the faster one.
-	returnTo *topology.Node
+	hedge          *hedge.Machine
+	primary, spare *attempt                       // on the nodes that hedge names
+	pings          map[*topology.Node]func() bool // whether each spare has answered, in this wait
 
+	node    *topology.Node // sent the records at hand, or the end of the stream
 	frame   *flow.Buffer
-	starved bool   // while waiting for frame
-	unread  []byte // of frame
-	head    stream.Record
+	starved bool          // the merge had to wait for frame
+	unread  []byte        // of frame
+	head    stream.Record // peeked, and not yet popped
 	last    stream.Record // frame's last record that moves the cursor
 	ended   bool
 }
 
-func (r *run) newInput(req stream.Request, route route) *input {
+// openInput asks the best node of route for req, ahead of the first read.
+func (r *run) openInput(req stream.Request, route hedge.Route, peers ...*input) *input {
 	req.After = req.After.Clone()
-	return &input{run: r, route: route, rest: req, pace: newPace(route.tier)}
+	in := &input{run: r, rest: req, peers: peers, limits: r.windowLimits(req, len(peers) > 0)}
+	in.hedge = hedge.New(hedge.Config{
+		Route: route, Health: r.health, Patience: r.req.ShardWait,
+		Barred:   in.servesPeer,
+		Answered: func(node *topology.Node) bool { return in.pings[node] != nil && in.pings[node]() },
+	}, time.Now())
+	_ = in.follow() // if it fails, the first read tries again
+	return in
 }
 
-// start opens the stream ahead of the first read. If it cannot, that read deals with it.
-func (in *input) start() {
-	if node, _ := in.route.best(&in.run.suspects, in.isRivals); node != nil {
-		in.current, _ = in.open(node)
-	}
-}
-
-func (in *input) isRivals(node *topology.Node) bool {
-	return slices.ContainsFunc(in.rivals, func(rival *input) bool { return rival.server() == node })
-}
-
-// server returns the node that the input depends on, if any.
-func (in *input) server() *topology.Node {
-	if in.current != nil {
-		return in.current.node
-	}
-	return in.node
+func (in *input) servesPeer(node *topology.Node) bool {
+	return slices.ContainsFunc(in.peers, func(peer *input) bool { return peer.hedge.Primary() == node })
 }
 
 // peek returns the next record without consuming it, or nil at the end.
@@ -73,7 +60,8 @@ func (in *input) peek() (stream.Record, error) {
 		return in.head, nil
 	}
 	for len(in.unread) == 0 {
-		if in.releaseFrame(); in.ended {
+		in.releaseFrame()
+		if in.ended {
 			return nil, nil
 		}
 		if err := in.refill(); err != nil {
@@ -93,7 +81,7 @@ func (in *input) peek() (stream.Record, error) {
 		in.last = record
 	}
 	in.head, in.unread = record, unread
-	in.pace.count(record)
+	in.hedge.Consumed(record)
 	return record, nil
 }
 
@@ -129,56 +117,20 @@ func (in *input) releaseFrame() {
 	if in.last != nil {
 		in.rest.After.Set(in.last.Position())
 	}
-	if grant, due := in.current.window.Consume(cap(in.frame.Bytes), in.starved, time.Now()); due {
-		in.current.stream.Grant(grant)
-	}
+	in.primary.window.Consume(cap(in.frame.Bytes), in.starved, time.Now())
 	in.frame.Release()
 	in.frame, in.last = nil, nil
 }
 
-// accept takes what an attempt has delivered: a frame, or with io.EOF the end.
-func (in *input) accept(a *attempt, frame *flow.Buffer, err error) {
-	if a != in.current {
-		in.drop()
-		in.current = a
-	}
-	if !a.delivered {
-		a.delivered = true
-		in.run.suspects.heardFrom(a.node)
-		if in.lastWindow != nil {
-			a.window.Inherit(in.lastWindow)
-			in.run.switches.Add(1)
-		}
-	}
-	in.node = a.node
-	if errors.Is(err, io.EOF) {
-		in.ended = true
-		in.drop()
+// Close discards whatever has not been consumed. It accepts nil, and may be called again.
+func (in *input) Close() {
+	if in == nil {
 		return
 	}
-	in.frame, in.unread = frame, frame.Bytes
-	if grant, due := a.window.Begin(cap(frame.Bytes)); due {
-		a.stream.Grant(grant)
-	}
-}
-
-// drop closes the current attempt.
-func (in *input) drop() {
-	if a := in.current; a != nil {
-		if a.delivered || in.lastWindow == nil {
-			in.lastWindow = a.window
-		}
-		a.close()
-		in.current = nil
-	}
-}
-
-// Close discards whatever has not been consumed.
-func (in *input) Close() {
 	if in.frame != nil {
 		in.frame.Release()
 	}
 	in.run.account.Return(in.keyBytes)
 	in.frame, in.unread, in.head, in.last, in.keyBytes = nil, nil, nil, nil, 0
-	in.drop()
+	in.hangUp()
 }

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"iter"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -32,17 +31,25 @@ const (
 	inputBytes = 1 << 10
 )
 
-// windowLimit returns the most that the window of an input with these shards may hold.
-// In a wide tree each carries a small part of the stream, and needs no more for its bursts.
-func (e *Engine) windowLimit(shards []int) int {
-	return min(max(tierWindows/e.cfg.Topology.Shards*max(len(shards), 1), windowMin), windowMax)
+// windowLimits sizes the window of an input for req. In a wide tree each input
+// carries a small part of the stream, and needs no more than that for its bursts.
+func (r *run) windowLimits(req stream.Request, secondReplica bool) flow.WindowLimits {
+	limits := flow.WindowLimits{Floor: windowFloor, MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
+	limits.Max = min(max(tierWindows/r.cfg.Topology.Shards*max(len(req.Shards), 1), windowMin), windowMax)
+	if req.Content == stream.Digests {
+		limits.Floor = digestFloor
+	}
+	if secondReplica {
+		limits.Max /= secondShare
+	}
+	return limits
 }
 
 // A run is one stream being served: its inputs share one goroutine and one account.
 type run struct {
 	*Engine
 	ctx     context.Context
-	order   feed.OpenRequest
+	req     feed.OpenRequest
 	out     feed.Outlet
 	pump    *feed.Pump
 	account *flow.Account
@@ -50,50 +57,36 @@ type run struct {
 	inputs  int // that divide the account's share
 	// attempts holds every open stream from below.
 	attempts map[*attempt]struct{}
-	// rotation varies, from one query to the next, which replica sends the data.
-	rotation int
-	// gaveUp says that some input has already been waited for in vain.
-	gaveUp bool
+	// missedShard says that some input has already been waited for in vain.
+	missedShard bool
 }
 
-// run serves order to out, and closes account.
-func (e *Engine) run(ctx context.Context, order feed.OpenRequest, out feed.Outlet, account *flow.Account, parking feed.Parking) error {
-	defer account.Close()
-	parking.Allowance = int64(2 * e.children(order.Tier, order.Shards) * flow.SteadyWindow)
-	r := &run{
-		Engine: e, ctx: ctx, order: order, out: out, account: account,
-		pump: feed.NewPump(ctx, out, account, parking), timer: time.NewTimer(time.Hour), attempts: make(map[*attempt]struct{}),
-	}
-	r.timer.Stop()
-	if len(order.Lineage) > 0 {
-		r.rotation = int(order.Lineage[0] >> 48)
-	}
-	if err := account.Require(e.overhead(order)); err != nil {
+// run serves req to out. If review is not zero, it parks the tree below for a reader that stalls or slows down.
+func (e *Engine) run(ctx context.Context, req feed.OpenRequest, out feed.Outlet, account *flow.Account, review time.Duration) error {
+	if err := account.Require(e.overhead(req)); err != nil {
 		return err
 	}
-	return r.pump.Run(order.Request, r.open)
+	parking := feed.Parking{Review: review, Allowance: int64(2 * e.children(req.Tier, req.Shards) * flow.SteadyWindow)}
+	r := &run{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*attempt]struct{})}
+	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
+	r.timer.Stop()
+	return r.pump.Run(req.Request, r.open)
 }
 
 // open builds the tree below this server, and asks every child at once.
 func (r *run) open(req stream.Request) (stream.Source, error) {
-	r.inputs = r.children(r.order.Tier, req.Shards)
+	r.inputs = r.children(r.req.Tier, req.Shards)
 	sources := make([]stream.Source, 0, r.inputs)
-	for shards := range r.groups(r.order.Tier, req.Shards) {
+	for shards := range r.groups(r.req.Tier, req.Shards) {
 		part := req
 		part.Shards = shards
-		if r.order.Tier > 1 {
-			sources = append(sources, r.openSubtree(part))
+		if r.req.Tier > 1 {
+			sources = append(sources, r.openInput(part, r.route(r.req.Tier-1, shards[0])))
 		} else {
 			sources = append(sources, r.openShard(part))
 		}
 	}
 	return merge.New(sources...), nil
-}
-
-func (r *run) openSubtree(req stream.Request) stream.Source {
-	in := r.newInput(req, r.subtreeRoute(r.order.Tier-1, req.Shards[0]))
-	in.start()
-	return in
 }
 
 func (r *run) openShard(req stream.Request) stream.Source {
@@ -109,57 +102,32 @@ func (r *run) openShard(req stream.Request) stream.Source {
 	return source
 }
 
-// groups splits shards among the children of a server of the given tier. A
-// leaf's children are single shards.
-func (e *Engine) groups(tier int, shards []int) iter.Seq[[]int] {
-	t := e.cfg.Topology
-	return func(yield func([]int) bool) {
-		for rest := shards; len(rest) > 0; {
-			owner, n := t.Owner(tier-1, rest[0]), 1
-			for n < len(rest) && t.Owner(tier-1, rest[n]) == owner {
-				n++
-			}
-			if !yield(rest[:n:n]) {
-				return
-			}
-			rest = rest[n:]
-		}
-	}
-}
-
-func (e *Engine) children(tier int, shards []int) (n int) {
-	for range e.groups(tier, shards) {
-		n++
-	}
-	return n
-}
-
 // floor is the memory with which a run can always advance: every input's least
 // window, and one more for a spare. One is enough, since a run waits for one
 // input at a time.
-func (e *Engine) floor(order feed.OpenRequest) int64 {
+func (e *Engine) floor(req feed.OpenRequest) int64 {
 	each, once := windowFloor, windowFloor
-	if order.Tier == 1 {
+	if req.Tier == 1 {
 		each, once = quorumFloor, once+windowFloor // a third replica's, to settle a conflict
 	}
-	return int64(e.overhead(order) + feed.PumpFloor + e.children(order.Tier, order.Shards)*each + once)
+	return int64(e.overhead(req) + feed.PumpFloor + e.children(req.Tier, req.Shards)*each + once)
 }
 
 // overhead is what a run holds beside its windows and frames.
-func (e *Engine) overhead(order feed.OpenRequest) int {
-	// Each child is sent a copy of the order, and each input keeps a cursor.
-	each := inputBytes + 2*len(order.After.Key) + len(order.Through)
-	for _, s := range order.Selectors {
+func (e *Engine) overhead(req feed.OpenRequest) int {
+	// Each child is sent a copy of the request, and each input keeps a cursor.
+	each := inputBytes + 2*len(req.After.Key) + len(req.Through)
+	for _, s := range req.Selectors {
 		each += selectorBytes(s)
 	}
 	once := runBytes
-	if order.Tier == 1 {
+	if req.Tier == 1 {
 		each, once = 2*each, once+unionBytes
-		if order.Step > 0 {
+		if req.Step > 0 {
 			each += resample.Bytes
 		}
 	}
-	return once + each*e.children(order.Tier, order.Shards)
+	return once + each*e.children(req.Tier, req.Shards)
 }
 
 func selectorBytes(s selector.Selector) (n int) {

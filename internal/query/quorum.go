@@ -2,95 +2,89 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"io"
-	"runtime"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
 // quorumFloor covers the data window, the witness's, a fetch's, and a united piece.
 const quorumFloor = 3*windowFloor + digestFloor
 
+// A fetch costs about as much as sending fetchCost pieces twice. Each mismatch adds that to a
+// score, and each piece that agrees takes one off. Above mismatchLimit the witness sends samples
+// too, and it goes back to digests when the score is zero again.
+const (
+	fetchCost     = 200
+	mismatchLimit = 12 * fetchCost
+	maxMismatch   = 100 * fetchCost
+)
+
 // A quorum reads one shard. It yields the union of two distinct replicas, which
 // holds every saved write, since each is on two of the three.
 //
-// One replica sends data. The other, the witness, sends only digests, and a
-// piece whose digest agrees passes undecoded. Where they differ, that series is
-// fetched from a second replica too, and the samples are united.
+// One replica sends data. The other, the witness, sends only digests. Each step takes the
+// first record beyond the cursor from both. Such a record also says that its replica has
+// nothing between the cursor and itself, so the earlier of the two is confirmed by both.
 //
-// The cursor is the only state that matters. Each step takes the first record
-// beyond it from each of two inputs. Such a record also says that its replica
-// has nothing between the cursor and itself, so the earlier of the two is
-// confirmed by both. Inputs may change node at any time, so each step checks
-// afresh that the two records come from different nodes.
+//	data:     up 1-9   volts 1-9   watts 1-4
+//	witness:  up 1-9               watts 1-9
+//
+// Here up agrees, and passes undecoded. Next, volts comes before watts, so the witness has
+// no volts, and it passes as it is. For watts the digests differ. The quorum fetches that one
+// series from the witness's replica, unites the samples, and yields watts 1-4 and watts 5-9.
+//
+// Inputs may change node at any time, so each step checks that the two records come from different nodes.
 type quorum struct {
 	run    *run
-	route  route
+	route  hedge.Route
 	req    stream.Request
 	cursor series.Cursor
 
 	data, witness *input
-	// fetch, if set, stands in for the witness to the end of one series.
-	fetch   *input
-	discord discord
-	// united holds the last record, if the quorum made it itself.
-	united *flow.Buffer
+	fetch         *input // if set, it stands in for the witness to the end of one series
+	mismatch      int
+	bothSendData  bool
+	united        *flow.Buffer // holds the last record, if the quorum made it itself
 }
 
 func (r *run) openQuorum(shard int, req stream.Request) *quorum {
 	req.Shards, req.Step, req.Agg, req.AllowPartial, req.ShardWait = nil, 0, "", false, 0
-	q := &quorum{run: r, route: r.replicaRoute(shard, r.rotation), req: req, cursor: req.After.Clone()}
-	q.data = r.newInput(req, q.route)
-	q.data.start()
+	q := &quorum{run: r, route: r.route(0, shard), req: req, cursor: req.After.Clone()}
+	// The query's random id varies which replica sends the data.
+	q.route = q.route.Preferring(q.route.Nodes[(shard+int(r.req.Lineage[0]>>48))%len(q.route.Nodes)])
+	q.data = r.openInput(req, q.route)
 	q.openWitness()
 	return q
 }
 
 // openWitness replaces the witness, and with it all that it had not confirmed.
 func (q *quorum) openWitness() {
-	if q.witness != nil {
-		q.witness.Close()
-	}
-	req := q.rest()
-	if req.Content == stream.Samples && !q.discord.frequent {
+	req := q.req
+	if req.Content == stream.Samples && !q.bothSendData {
 		req.Content = stream.Digests
 	}
-	q.witness = q.pair(req, q.route)
+	q.witness.Close()
+	q.witness = q.openSecond(req, q.route)
 }
 
 // openFetch reads a second replica's samples up to the end of one series.
 func (q *quorum) openFetch(through series.Key) {
-	req := q.rest()
-	req.Through = bytes.Clone(through)
-	if q.fetch != nil {
-		q.fetch.Close()
-	}
-	// The witness has shown that it keeps up, which the spare has not.
-	q.fetch = q.pair(req, q.route.preferring(q.witness.server()))
-	if q.run.fetches.Add(1)%fetchesPerCollection == 0 {
-		go runtime.GC()
-	}
-}
-
-// Fetches are the only garbage of a running export, a kilobyte each. Left to Go, they would
-// gather until they matched the windows, and a long export would take twice the memory of a short one.
-const fetchesPerCollection = 256
-
-func (q *quorum) rest() stream.Request {
 	req := q.req
-	req.After = q.cursor
-	return req
+	req.Through = bytes.Clone(through)
+	q.fetch.Close()
+	// The witness has shown that it keeps up, which the spare has not.
+	q.fetch = q.openSecond(req, q.route.Preferring(q.witness.hedge.Primary()))
+	q.run.fetches.Add(1)
 }
 
-// pair opens the data input's counterpart.
-func (q *quorum) pair(req stream.Request, route route) *input {
-	second := q.run.newInput(req, route)
-	second.rivals, q.data.rivals = []*input{q.data}, []*input{second}
-	second.second = true
-	second.start()
+func (q *quorum) openSecond(req stream.Request, route hedge.Route) *input {
+	req.After = q.cursor
+	second := q.run.openInput(req, route, q.data)
+	q.data.peers = []*input{second}
 	return second
 }
 
@@ -116,7 +110,7 @@ func (q *quorum) Next() (stream.Record, error) {
 			q.data.pop()
 			q.second().pop()
 			q.cursor.Set(a.Position())
-			q.discord.agree()
+			q.mismatch = max(0, q.mismatch-1)
 			return a, nil
 		case precedes(a, b):
 			b = nil
@@ -125,7 +119,7 @@ func (q *quorum) Next() (stream.Record, error) {
 		}
 		if b != nil && b.Kind() == stream.Digest {
 			q.openFetch(b.Key())
-			q.discord.disagree(q.fetch, time.Now())
+			q.mismatch = min(q.mismatch+fetchCost, maxMismatch)
 			continue
 		}
 		return q.settle(a, b)
@@ -135,7 +129,9 @@ func (q *quorum) Next() (stream.Record, error) {
 // heads returns the first record beyond the cursor from each of two distinct
 // replicas. A nil record means that its replica has no more.
 func (q *quorum) heads() (a, b stream.Record, err error) {
-	if q.fetch == nil && q.discord.changed() {
+	frequent := q.mismatch > mismatchLimit || q.bothSendData && q.mismatch > 0
+	if q.fetch == nil && frequent != q.bothSendData {
+		q.bothSendData = frequent
 		q.openWitness()
 	}
 	for {
@@ -157,17 +153,12 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 	}
 }
 
-func (q *quorum) second() *input {
-	if q.fetch != nil {
-		return q.fetch
-	}
-	return q.witness
-}
+func (q *quorum) second() *input { return cmp.Or(q.fetch, q.witness) }
 
 func (q *quorum) endFetch() {
 	q.cursor.Set(series.Cursor{Key: q.fetch.rest.Through, Time: series.EndOfSeries})
 	q.fetch.Close()
-	q.fetch, q.data.rivals = nil, []*input{q.witness}
+	q.fetch, q.data.peers = nil, []*input{q.witness}
 }
 
 // isWhole reports whether a record can pass as it is.
@@ -185,8 +176,8 @@ func (q *quorum) settle(a, b stream.Record) (stream.Record, error) {
 	if a == nil {
 		record = b
 	}
-	if q.fetch == nil && q.discord.frequent && record.Kind() == stream.Piece && b != nil {
-		q.discord.disagree(q.witness, time.Now())
+	if q.fetch == nil && q.bothSendData && record.Kind() == stream.Piece && b != nil {
+		q.mismatch = min(q.mismatch+fetchCost, maxMismatch)
 	}
 	if a != nil && b != nil || !q.isWhole(record) {
 		var err error
@@ -209,9 +200,7 @@ func (q *quorum) releaseUnited() {
 // Close drops all of the shard's streams.
 func (q *quorum) Close() {
 	q.releaseUnited()
-	for _, in := range [...]*input{q.data, q.witness, q.fetch} {
-		if in != nil {
-			in.Close()
-		}
-	}
+	q.data.Close()
+	q.witness.Close()
+	q.fetch.Close()
 }

@@ -2,31 +2,70 @@ package query
 
 import (
 	"context"
+	"crypto/rand"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
+
+// A Client is whoever a query runs for.
+type Client struct {
+	Address string
+	// Purpose says what kind of request this is, for the operator.
+	Purpose string
+	// Overhead is the memory that the caller holds for the query, which is reserved with it.
+	Overhead int64
+}
 
 // A Result is a client's query, from its admission to its end.
 type Result struct {
-	engine  *Engine
-	id      string
-	order   feed.OpenRequest
-	who     Client
-	started time.Time
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-
-	delivery atomic.Pointer[delivery] // nil while queued
+	engine        *Engine
+	id            string
+	req           feed.OpenRequest
+	who           Client
+	started       time.Time
+	ctx           context.Context
+	cancel        context.CancelCauseFunc
+	isInteractive func() bool              // samples the query, the first time
+	delivery      atomic.Pointer[delivery] // nil while queued
 }
 
-func (r *Result) start(floor *flow.Reservation) {
-	r.attach(newDelivery(r.ctx, r.engine, r.order, floor, r.who.Overhead))
+// Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
+// fit after a short wait. Ending ctx cancels the query on every tier. The caller closes the result.
+func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
+	if req.Shards == nil {
+		req.Shards = e.cfg.Topology.AllShards()
+	}
+	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
+	r.req = feed.OpenRequest{Request: req, Tier: e.cfg.Topology.Height(), Lineage: []uint64{e.newStreamID()}}
+	r.isInteractive = sync.OnceValue(r.sample)
+	if err := e.check(r.req); err != nil {
+		return nil, err
+	}
+	r.ctx, r.cancel = context.WithCancelCause(ctx)
+	if err := e.register(r); err != nil {
+		r.cancel(err)
+		return nil, err
+	}
+	d, err := r.admit()
+	if err != nil {
+		if r.ctx.Err() != nil {
+			err = context.Cause(r.ctx)
+		} else if fault.Is(err, fault.MemoryBudget) {
+			e.refusals.Add(1)
+		}
+		r.Close()
+		return nil, err
+	}
+	r.delivery.Store(d)
+	return r, nil
 }
-
-func (r *Result) attach(d *delivery) { r.delivery.Store(d) }
 
 // ID names the query for operators.
 func (r *Result) ID() string { return r.id }
@@ -34,26 +73,29 @@ func (r *Result) ID() string { return r.id }
 // Context ends, with the reason as its cause, when the query is cancelled or closed.
 func (r *Result) Context() context.Context { return r.ctx }
 
-// Next returns the next frame: whole records, confirmed and in order. io.EOF means
-// that the result is whole. If ctx ends first, Next returns its error and may be
-// called again. Calls must not overlap.
+// Next returns the next frame: whole records, confirmed and in order. io.EOF means that the
+// result is whole. If ctx ends first, Next returns its error and may be called again. Calls must not overlap.
 func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
-	if r.ctx.Err() != nil {
-		return nil, context.Cause(r.ctx)
+	for d := r.delivery.Load(); r.ctx.Err() == nil; {
+		if frame, err := d.poll(); frame != nil || err != nil {
+			return frame, err
+		}
+		select {
+		case <-d.ready:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	return r.delivery.Load().next(ctx)
+	return nil, context.Cause(r.ctx)
 }
 
-// Done gives a frame back, from any goroutine and in any order. Until then it
-// counts against the result's window.
+// Done gives a frame back, from any goroutine and in any order. Until then it counts against the result's window.
 func (r *Result) Done(frame *flow.Buffer) { r.delivery.Load().done(frame) }
 
 // Close cancels the query if it still runs, and frees its memory.
 func (r *Result) Close() {
 	r.cancel(context.Canceled)
-	if d := r.delivery.Load(); d != nil {
-		d.close()
-	}
+	r.delivery.Load().close()
 	r.engine.mu.Lock()
 	defer r.engine.mu.Unlock()
 	delete(r.engine.results, r.id)

@@ -1,88 +1,78 @@
 package query
 
 import (
-	"fmt"
+	"context"
+	"iter"
 	"slices"
+	"time"
 
-	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
 // spareServers is how many of its neighbours may stand in for a query server.
 // An ancestor that cancels past a frozen server must be able to guess them.
 const spareServers = 3
 
-// A route lists the nodes that can serve an input, the default first.
-type route struct {
-	tier  int // 0 for a shard's replicas
-	shard int // for a subtree, its first
-	nodes []*topology.Node
-	// self does the subtree's job as a last resort.
-	self *topology.Node
-}
-
-func (e *Engine) subtreeRoute(tier, shard int) route {
-	t := e.cfg.Topology
+// route returns the nodes that can serve a subtree of the given tier, which for tier 0 is one shard.
+func (e *Engine) route(tier, shard int) hedge.Route {
+	t, r := e.cfg.Topology, hedge.Route{Tier: tier, Shard: shard}
+	if tier == 0 {
+		replicas := t.Replicas(shard)
+		r.Nodes = replicas[:]
+		return r
+	}
 	servers, owner := t.Tier(tier), t.Owner(tier, shard)
-	r := route{tier: tier, shard: shard}
 	for i := range min(len(servers), 1+spareServers) {
-		r.nodes = append(r.nodes, servers[(owner+i)%len(servers)])
+		r.Nodes = append(r.Nodes, servers[(owner+i)%len(servers)])
 	}
-	if !slices.Contains(r.nodes, e.cfg.Self) {
-		r.self = e.cfg.Self
-		r.nodes = append(r.nodes, r.self)
-	}
-	return r
-}
-
-func (e *Engine) replicaRoute(shard, rotation int) route {
-	replicas := e.cfg.Topology.Replicas(shard)
-	return route{shard: shard, nodes: replicas[:]}.preferring(replicas[(shard+rotation)%len(replicas)])
-}
-
-// preferring returns r with node as its default.
-func (r route) preferring(node *topology.Node) route {
-	if first := slices.Index(r.nodes, node); first > 0 {
-		r.nodes = slices.Concat(r.nodes[first:], r.nodes[:first])
+	if !slices.Contains(r.Nodes, e.cfg.Self) {
+		r.Self = e.cfg.Self
+		r.Nodes = append(r.Nodes, r.Self)
 	}
 	return r
 }
 
-func (r route) String() string {
-	if r.tier == 0 {
-		return fmt.Sprintf("a quorum of shard %d", r.shard)
+// groups splits shards among the children of a server of the given tier. A leaf's children are single shards.
+func (e *Engine) groups(tier int, shards []int) iter.Seq[[]int] {
+	t := e.cfg.Topology
+	return func(yield func([]int) bool) {
+		for rest := shards; len(rest) > 0; {
+			owner, n := t.Owner(tier-1, rest[0]), 1
+			for n < len(rest) && t.Owner(tier-1, rest[n]) == owner {
+				n++
+			}
+			if !yield(rest[:n:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
 	}
-	return r.nodes[0].Name + " or a spare"
 }
 
-// A rank says how promising a node is. Lower is better.
-type rank int
+func (e *Engine) children(tier int, shards []int) int {
+	return len(slices.Collect(e.groups(tier, shards)))
+}
 
-const (
-	healthy rank = iota
-	// failed nodes say no at once, so trying one again costs next to nothing.
-	failed
-	slow
-	lastResort
-	// silent nodes cost a timeout.
-	silent
-)
+// cancelWait is how long a child may take to acknowledge a cancellation. Two
+// frozen tiers must fit into the second within which everything is freed.
+const cancelWait = 250 * time.Millisecond
 
-// best returns the most promising node that skip allows, or nil.
-func (r route) best(suspects *suspects, skip func(*topology.Node) bool) (best *topology.Node, bestRank rank) {
-	for _, node := range r.nodes {
-		if skip(node) {
-			continue
-		}
-		rank := suspects.rank(node)
-		if node == r.self {
-			rank = lastResort
-		}
-		if rank == healthy {
-			return node, rank
-		}
-		if best == nil || rank < bestRank {
-			best, bestRank = node, rank
+// abandon ends the descendants of a stream whose server, of the given tier, does not answer.
+func (e *Engine) abandon(id uint64, tier int, shards []int) {
+	if tier == 0 {
+		return
+	}
+	for group := range e.groups(tier, shards) {
+		for _, node := range e.route(tier-1, group[0]).Nodes {
+			go func() {
+				ctx, cancel := context.WithTimeout(context.Background(), 4*cancelWait)
+				defer cancel()
+				deeper := time.AfterFunc(cancelWait, func() { e.abandon(id, tier-1, group) })
+				if feed.Abandon(ctx, e.cfg.Network, node, id) == nil {
+					deeper.Stop()
+				}
+			}()
 		}
 	}
-	return best, bestRank
 }

@@ -55,7 +55,7 @@ func (r *Result) status() QueryStatus {
 		ID: r.id, Client: r.who.Address, Purpose: r.who.Purpose, Started: r.started,
 		WaitsFor: WaitsForBudget,
 	}
-	for _, sel := range r.order.Selectors {
+	for _, sel := range r.req.Selectors {
 		s.Selectors = append(s.Selectors, describe(sel))
 	}
 	d := r.delivery.Load()
@@ -69,7 +69,7 @@ func (r *Result) status() QueryStatus {
 		s.Position = fmt.Sprintf("%.500s", d.progress.key)
 	}
 	s.MemoryBytes, s.WaitsFor = d.runBytes+d.account.Bytes(), d.waitsFor
-	if credit, _ := d.credit.State(); s.WaitsFor == "" && (credit.Bytes < credit.Frame || d.outcome != nil) {
+	if s.WaitsFor == "" && (d.isFull() || d.outcome != nil) {
 		s.WaitsFor = WaitsForClient
 	}
 	return s

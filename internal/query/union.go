@@ -50,7 +50,7 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 		from = q.cursor.Time + 1
 	}
 	third := arbiter{quorum: q, key: key, to: to, decoder: &u.decoders[2]}
-	defer third.close()
+	defer func() { third.input.Close() }()
 	if err := u.merge(sides[0].Between(from, to), sides[1].Between(from, to), &third); err != nil {
 		return nil, err
 	}
@@ -162,8 +162,7 @@ func (a *arbiter) seek(t int64) error {
 	if q := a.quorum; a.input == nil {
 		req := q.req
 		req.After, req.Through, req.End = series.Cursor{Key: a.key, Time: t - 1}, a.key, a.to
-		a.input, a.reaches = q.run.newInput(req, q.route), t-1
-		a.input.rivals = []*input{q.data, q.second()}
+		a.input, a.reaches = q.run.openInput(req, q.route, q.data, q.second()), t-1
 	}
 	for a.reaches < t {
 		record, err := a.input.peek()
@@ -181,10 +180,4 @@ func (a *arbiter) seek(t int64) error {
 		a.input.pop()
 	}
 	return nil
-}
-
-func (a *arbiter) close() {
-	if a.input != nil {
-		a.input.Close()
-	}
 }

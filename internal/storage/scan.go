@@ -15,112 +15,59 @@ import (
 const (
 	// scanWait is how long a stream queues for a scan's memory.
 	scanWait = 5 * time.Second
-	// apartWait is how long a stream that has had a turn first queues with the long work.
-	apartWait = 500 * time.Millisecond
-	// While others queue, a scan keeps its memory for minTurn, or for turnPerStart
-	// times as long as it took to get going, which it will have to spend again.
-	minTurn      = 10 * time.Millisecond
-	turnPerStart = 4
+	// backgroundWait is how long a long stream queues as Background, before it joins the
+	// queue of new streams. Repair can keep the Background queue still for seconds.
+	backgroundWait = 500 * time.Millisecond
 )
 
-// A scan is one stream's source. A small node has memory for only a few, so they
-// take turns: each can be closed at any record, and opened again after it.
+// A scan is one stream's source. A small node has memory for only a few open scans,
+// so the pump parks each at the end of its time slice while others wait.
 type scan struct {
 	ctx    context.Context
 	server *Server
 	pump   *feed.Pump
 	filter selector.Filter // picks nothing once ctx has ended
 	costly bool            // the filter may take long over each series
-	req    stream.Request
-	held   time.Duration // in all turns so far
+	held   time.Duration   // how long it has had memory, in all
 
-	source  stream.Source // nil between turns
-	memory  *flow.Reservation
-	opened  time.Time
-	turnEnd time.Time     // zero until the turn has moved the cursor
-	last    stream.Record // if it moved the cursor
+	req    stream.Request
+	memory *flow.Reservation
+	opened time.Time
+	source stream.Source // nil until the first Next
 
 	samples, skipped int
 	progress         stream.Record
 }
 
-// awaitTurn queues a stream that has had a turn apart, so as not to hold up new ones.
-// Repair can keep that queue still for seconds, so the stream does not stay in it for long.
-func (s *scan) awaitTurn() (*flow.Reservation, error) {
-	if s.held >= minTurn {
-		if memory, err := s.await(flow.Background, apartWait); err == nil {
-			return memory, nil
-		}
+// open is the scan's feed.Opener. A stream that has used up a time slice is
+// no small query, so it queues apart, where it does not hold up new ones.
+func (s *scan) open(rest stream.Request) (_ stream.Source, err error) {
+	if s.held < feed.MinSlice || s.await(flow.Background, backgroundWait) != nil {
+		err = s.await(flow.Work, scanWait)
 	}
-	return s.await(flow.Work, scanWait)
+	s.req, s.opened = rest, time.Now()
+	return s, err
 }
 
-func (s *scan) await(class flow.Class, limit time.Duration) (*flow.Reservation, error) {
+func (s *scan) await(class flow.Class, limit time.Duration) (err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, limit)
 	defer cancel()
-	return s.server.cfg.Ledger.Await(ctx, class, s.server.cfg.ScanBytes+synthetic.ScanBytes)
+	s.memory, err = s.server.cfg.Ledger.Await(ctx, class, s.server.cfg.ScanBytes+synthetic.ScanBytes)
+	return err
 }
 
-// open starts a turn.
-func (s *scan) open() error {
-	cfg := &s.server.cfg
-	memory, err := s.awaitTurn()
-	if err != nil {
-		return err
-	}
-	s.opened, s.turnEnd, s.last = time.Now(), time.Time{}, nil
-	source, err := cfg.Scan(s.req, s.filter)
-	if err != nil {
-		memory.Release()
-		return err
-	}
-	if cfg.Generator != nil {
-		source = merge.New(source, cfg.Generator.Scan(s.req, s.filter))
-	}
-	s.source, s.memory = source, memory
-	return nil
-}
-
-// turn is the scan's feed.Parking.Turn.
-func (s *scan) turn() (end time.Time, crowded <-chan struct{}) {
-	ledger := s.server.cfg.Ledger
-	if crowded := ledger.Crowded(); !ledger.IsCrowded() {
-		return time.Time{}, crowded
-	}
-	return s.turnEnd, nil
-}
-
-// Next implements stream.Source.
+// Next implements stream.Source. It thins a listing, if the request asks for that.
 func (s *scan) Next() (stream.Record, error) {
-	if s.last != nil && s.server.cfg.Ledger.IsCrowded() && !time.Now().Before(s.turnEnd) {
-		s.req.After = s.last.Position().Clone()
-		s.Close()
-		s.pump.Stalled()
-		if err := s.open(); err != nil {
+	if cfg := &s.server.cfg; s.source == nil { // here and not in open, so that the pump can time the start
+		source, err := cfg.Scan(s.req, s.filter)
+		if err != nil {
 			return nil, err
 		}
+		s.source = source
+		if cfg.Generator != nil {
+			s.source = merge.New(source, cfg.Generator.Scan(s.req, s.filter))
+		}
 	}
-	record, err := s.read()
-	if err != nil {
-		return nil, err
-	}
-	if s.last = record; record.Kind() == stream.Progress && !s.resumable(record) {
-		s.last = nil
-	} else if s.turnEnd.IsZero() {
-		s.turnEnd = s.opened.Add(max(minTurn, turnPerStart*time.Since(s.opened)))
-	}
-	return record, nil
-}
-
-// resumable reports whether a scan that is opened after a Progress record keeps the work
-// done so far. A list of labels does not: it is in the middle of a pass over the series.
-func (s *scan) resumable(progress stream.Record) bool {
-	listsLabels := s.req.Content == stream.LabelNames || s.req.Content == stream.LabelValues
-	return !listsLabels && len(progress.Key()) > 0 && !s.req.After.Covers(progress.Position())
-}
-
-// read thins a listing, if the request asks for that.
-func (s *scan) read() (stream.Record, error) {
 	for {
 		record, err := s.source.Next()
 		if s.ctx.Err() != nil {
@@ -132,23 +79,25 @@ func (s *scan) read() (stream.Record, error) {
 		if s.costly {
 			s.pump.Starved(0, time.Now()) // a frame would take too long to fill
 		}
-		if s.samples += record.Summary().Count; record.Kind() != stream.Name || s.req.Keeps(record.Key()) {
+		s.samples += record.Summary().Count
+		if record.Kind() != stream.Name || s.req.Keeps(record.Key()) {
 			return record, nil
 		}
-		if s.skipped++; s.skipped%4096 == 0 {
+		s.skipped++
+		if s.skipped%4096 == 0 {
 			s.progress = stream.AppendProgress(s.progress[:0], record.Key())
 			return s.progress, nil
 		}
 	}
 }
 
-// Close ends the turn, if one is under way.
+// Close implements stream.Source. The scan can be opened again.
 func (s *scan) Close() {
-	if s.source == nil {
-		return
+	if s.source != nil {
+		s.source.Close()
 	}
-	s.source.Close()
 	s.memory.Release()
 	s.server.samples.Add(int64(s.samples))
-	s.source, s.last, s.samples, s.held = nil, nil, 0, s.held+time.Since(s.opened)
+	s.held += time.Since(s.opened)
+	s.source, s.samples = nil, 0
 }

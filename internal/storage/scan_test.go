@@ -77,6 +77,7 @@ type reader struct {
 const frameBytes = 2 * feed.PumpFloor // more than a slow reader's, whose scan would be parked anyway
 
 func (r *reader) Credit() *flow.Credit { return r.credit }
+func (*reader) Worked()                {}
 func (*reader) Need(int)               {}
 func (*reader) WaitsFor(string)        {}
 
@@ -134,8 +135,8 @@ func TestLongScansDoNotHoldUpANewQuery(t *testing.T) {
 				for range count {
 					scans.Go(func() { n.read(ctx, t, long.from, length, long.credit) })
 				}
-				time.Sleep(count * minTurn) // each has had its first turn
-				if busy := n.timeSmallQueries(t); busy > idle+minTurn {
+				time.Sleep(count * feed.MinSlice) // each has had its first turn
+				if busy := n.timeSmallQueries(t); busy > idle+feed.MinSlice {
 					t.Errorf("a small query took %v beside the scans, and %v without", busy, idle)
 				}
 				if long.credit == 0 {
@@ -147,6 +148,32 @@ func TestLongScansDoNotHoldUpANewQuery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Otherwise a crowd of slow readers would fill the node, and every new query and write would have to queue.
+func TestASlowReaderHoldsNoScanBetweenFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(time.Millisecond)
+		ctx, leave := context.WithCancel(t.Context())
+		defer leave()
+		r := &reader{t: t, credit: flow.NewCredit(flow.Grant{Frame: feed.PumpFloor})}
+		go func() { _ = n.serve(ctx, feed.OpenRequest{Request: stream.Request{End: 100, Content: stream.Keys}}, r) }()
+		time.Sleep(10 * time.Millisecond)
+		if held := n.cfg.Ledger.Reserved(); n.opens.Load() != 1 || held >= n.cfg.ScanBytes {
+			t.Errorf("the stream holds %d bytes after %d scans", held, n.opens.Load())
+		}
+	})
+}
+
+func TestAParkedScanGoesOnWhereItStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, r := newNode(time.Millisecond), &reader{t: t, credit: flow.NewCredit(flow.Grant{Frame: feed.PumpFloor})}
+		time.AfterFunc(time.Second, func() { r.credit.Add(flow.Grant{Bytes: frameBytes, Frame: frameBytes}) })
+		err := n.serve(t.Context(), feed.OpenRequest{Request: stream.Request{End: 100, Content: stream.Keys}}, r)
+		if err != nil || r.next != 100 || n.opens.Load() != 2 {
+			t.Errorf("got series up to %d in %d scans: %v", r.next, n.opens.Load(), err)
+		}
+	})
 }
 
 func TestScansThatFitAreNeverInterrupted(t *testing.T) {

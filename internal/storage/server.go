@@ -47,25 +47,22 @@ func NewServer(cfg Config) *Server {
 // Samples counts the samples read for queries, as data or for a digest, whether or not they were used.
 func (s *Server) Samples() int64 { return s.samples.Load() }
 
-func (s *Server) serve(ctx context.Context, order feed.OpenRequest, out feed.Outlet) error {
-	if order.Tier != 0 {
+func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outlet) error {
+	if req.Tier != 0 {
 		return fault.New(fault.Unavailable, "a storage node cannot do a query server's job")
 	}
-	account, err := s.admit(order.Selectors)
+	account, err := s.admit(req.Selectors)
 	if err != nil {
 		return err
 	}
 	defer account.Close()
-	filter, err := selector.Compile(order.Selectors)
+	filter, err := selector.Compile(req.Selectors)
 	if err != nil {
 		return err
 	}
 	sc := &scan{ctx: ctx, server: s, filter: filter.WithContext(ctx), costly: filter.Costly()}
-	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{After: time.Second, Eager: true, Turn: sc.turn})
-	return sc.pump.Run(order.Request, func(rest stream.Request) (stream.Source, error) {
-		sc.req = rest
-		return sc, sc.open()
-	})
+	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{Review: 500 * time.Millisecond, Ledger: s.cfg.Ledger})
+	return sc.pump.Run(req.Request, sc.open)
 }
 
 // admit returns a stream's account, from which its compiled selectors are already paid.

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"sync"
 	"weak"
+
+	"kestrelgrid.example/sluice/internal/base/invariants"
 )
 
 // The range of buffer sizes. Each is a power of two.
@@ -57,6 +59,7 @@ func NewBuffer(n int) *Buffer {
 
 // Release returns b to the pool. Nothing may use its bytes afterwards.
 func (b *Buffer) Release() {
+	invariants.Poison(b.Bytes[:cap(b.Bytes)])
 	b.Bytes = b.Bytes[:0]
 	p := poolFor(cap(b.Bytes))
 	p.mu.Lock()

@@ -52,6 +52,25 @@ func TestWaitersAreServedInOrderOrRefused(t *testing.T) {
 	})
 }
 
+// Each grant wakes the sender, so a fast reader's large window must not send one for each frame.
+func TestALargeWindowGrantsInBursts(t *testing.T) {
+	const frames, frame = 1000, 128 << 10
+	account, now := flow.NewAccount(flow.NewLedger(1<<30).Empty(flow.Pinned)), time.Unix(0, 0)
+	limits := flow.WindowLimits{Floor: 4 * frame, Max: 4 << 20, MaxFrame: frame, Horizon: time.Second, Siblings: 1}
+	window, _, err := flow.NewWindow(account, limits, now)
+	if err != nil {
+		t.Fatal(err)
+	}
+	grants := 0
+	window.Grant = func(flow.Grant) { grants++ }
+	for range frames {
+		window.Consume(frame, false, now)
+	}
+	if grants > frames/4 {
+		t.Errorf("%d grants for %d frames", grants, frames)
+	}
+}
+
 // TestAWindowNeverOverdrawsOrDeadlocks plays a sender against a reader whose rate jumps about.
 func TestAWindowNeverOverdrawsOrDeadlocks(t *testing.T) {
 	for seed := range uint64(200) {
@@ -63,6 +82,7 @@ func TestAWindowNeverOverdrawsOrDeadlocks(t *testing.T) {
 			t.Fatal(err)
 		}
 		credit, frame, held := grant.Bytes, grant.Frame, 0
+		window.Grant = func(g flow.Grant) { credit, frame = credit+g.Bytes, g.Frame }
 		var frames []int
 		for range 1000 {
 			for credit >= frame && (len(frames) == 0 || r.IntN(8) > 0) {
@@ -76,9 +96,7 @@ func TestAWindowNeverOverdrawsOrDeadlocks(t *testing.T) {
 				t.Fatalf("seed %d: %d granted, %d reserved", seed, credit+held, ledger.Reserved())
 			}
 			now = now.Add(time.Duration(r.IntN(50)/49) * 5 * time.Second)
-			if grant, due := window.Consume(frames[0], r.IntN(2) == 0, now); due {
-				credit, frame = credit+grant.Bytes, grant.Frame
-			}
+			window.Consume(frames[0], r.IntN(2) == 0, now)
 			held, frames = held-frames[0], frames[1:]
 		}
 		if window.Close(); ledger.Reserved() != 0 {

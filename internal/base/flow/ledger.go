@@ -192,8 +192,12 @@ func (r *Reservation) Resize(bytes int64) error {
 	return nil
 }
 
-// Release gives all of the reservation back. It may be called again.
-func (r *Reservation) Release() { _ = r.Resize(0) }
+// Release gives all of the reservation back. It accepts nil, and may be called again.
+func (r *Reservation) Release() {
+	if r != nil {
+		_ = r.Resize(0)
+	}
+}
 
 // Split moves bytes of r, which must have them, into a new reservation.
 func (r *Reservation) Split(bytes int64) *Reservation {

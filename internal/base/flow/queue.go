@@ -68,6 +68,16 @@ func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservat
 	return nil, l.refusal(class, bytes)
 }
 
+// Take is Reserve for a claim that is small and fits, and otherwise Await.
+func (l *Ledger) Take(ctx context.Context, class Class, bytes int64) (*Reservation, error) {
+	if bytes <= l.Limit(class)/50 {
+		if r, err := l.Reserve(class, bytes); err == nil {
+			return r, nil
+		}
+	}
+	return l.Await(ctx, class, bytes)
+}
+
 // TryAwait reserves bytes if they are free and nobody waits for their class.
 func (l *Ledger) TryAwait(ctx context.Context, class Class, bytes int64) (r *Reservation, ok bool) {
 	l.mu.Lock()

@@ -37,6 +37,9 @@ type WindowLimits struct {
 // the last horizon: so it doubles each round trip for a fast reader, and stays
 // small for a slow one or a small result.
 type Window struct {
+	// Grant sends each grant but the first. The owner sets it.
+	Grant func(Grant)
+
 	account *Account
 	limits  WindowLimits
 
@@ -58,30 +61,25 @@ func NewWindow(account *Account, limits WindowLimits, now time.Time) (*Window, G
 	return w, w.resize(limits.Floor), nil
 }
 
-// Inherit makes w grow at once to the size of the window that it replaces.
-func (w *Window) Inherit(old *Window) { w.recent, w.total = old.recent, old.total }
-
-// Begin notes that the consumer starts on a frame of the given buffer size. If that
-// fills a window at its floor, the next could not be on its way, so it grants room for one more.
-func (w *Window) Begin(bytes int) (Grant, bool) {
-	if bytes <= w.size/2 || w.size >= 2*w.limits.Floor || w.share() < 2*w.limits.Floor {
-		return Grant{}, false
+// Begin notes that the consumer starts on a frame of the given buffer size. If that frame fills
+// a window at its floor, the next one could not be on its way, so Begin grants room for one more.
+func (w *Window) Begin(bytes int) {
+	if bytes > w.size/2 && w.size < 2*w.limits.Floor && w.share() >= 2*w.limits.Floor {
+		w.Grant(w.resize(2 * w.limits.Floor))
 	}
-	return w.resize(2 * w.limits.Floor), true
 }
 
-// Consume frees a frame of the given buffer size. It returns a grant once a
-// burst's worth has come free. A consumer that had to wait for data is starved.
-func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
+// Consume frees a frame of the given buffer size, and grants credit once a burst's
+// worth has come free. A consumer that had to wait for the frame is starved.
+func (w *Window) Consume(bytes int, starved bool, now time.Time) {
 	w.outstanding -= bytes
 	w.consumed += bytes
 	if w.consumed < w.burst() {
-		return Grant{}, false
+		return
 	}
-	interval, spare := now.Sub(w.granted), w.outstanding >= w.frame
+	interval, moreComing := now.Sub(w.granted), w.outstanding >= w.frame
 	decay := math.Exp(-float64(interval) / float64(w.limits.Horizon))
 	w.recent, w.granted = w.recent*decay+float64(w.consumed), now
-
 	w.total += w.consumed
 
 	target := max(int(w.recent), min(w.total/4, SteadyWindow))
@@ -89,10 +87,10 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) (Grant, bool) {
 		target = max(target, 2*w.limits.Floor)
 	}
 	grant := w.resize(max(w.limits.Floor, min(target, w.limits.Max, w.share())))
-	if spare { // the frame still to come lasts about as long as this one did
+	if moreComing { // the frame still to come lasts about as long as this one did
 		grant.Leeway = interval / 8
 	}
-	return grant, true
+	w.Grant(grant)
 }
 
 // burst returns how much is granted at once. Each grant wakes the sender, so once
@@ -108,15 +106,20 @@ func (w *Window) burst() int {
 func (w *Window) share() int { return w.limits.Floor + w.account.FairShare()/w.limits.Siblings }
 
 // Fit raises the floor to a frame that the sender cannot split, and grants all that is free.
-func (w *Window) Fit(frame int) (Grant, error) {
+// It does nothing for a frame of no bytes.
+func (w *Window) Fit(frame int) error {
+	if frame == 0 {
+		return nil
+	}
 	if more := frame - w.limits.Floor; more > 0 {
 		if err := w.account.Require(more); err != nil {
-			return Grant{}, err
+			return err
 		}
 		w.limits.Floor += more
 		w.size += more
 	}
-	return w.resize(w.size), nil
+	w.Grant(w.resize(w.size))
+	return nil
 }
 
 // resize moves the window towards target. Credit cannot be taken back, so it

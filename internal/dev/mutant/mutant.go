@@ -14,7 +14,7 @@ import (
 )
 
 // A Mutant is a source file with some passages replaced.
-type Mutant struct{ file, source string }
+type Mutant struct{ file, source, pkg string }
 
 // New takes pairs of a passage and what replaces it. It fails t unless each is in
 // file exactly once, which is quick, and keeps a mutant from outliving its code.
@@ -26,11 +26,17 @@ func New(t *testing.T, file string, edits ...string) Mutant {
 			t.Fatalf("%s must hold %q once: %v", file, edit[0], err)
 		}
 	}
-	return Mutant{file, strings.NewReplacer(edits...).Replace(string(source))}
+	return Mutant{file, strings.NewReplacer(edits...).Replace(string(source)), "."}
+}
+
+// In returns m with its tests taken from another package, named as for go test.
+func (m Mutant) In(pkg string) Mutant {
+	m.pkg = pkg
+	return m
 }
 
 // Failures runs one of the calling package's tests on the mutant, with the given
-// flags. For each subtest that fails with symptom, it returns the line that holds
+// flags. For each test or subtest that fails with symptom, it returns the line that holds
 // it. It fails t if there is none.
 func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (failures []string) {
 	t.Helper()
@@ -45,10 +51,10 @@ func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (f
 			t.Fatal(err)
 		}
 	}
-	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-run", "^" + test + "$", "."}, flags...)
+	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-run", "^" + test + "$", m.pkg}, flags...)
 	out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput() // it is meant to fail
 	symptomLine := regexp.MustCompile(".*" + regexp.QuoteMeta(symptom) + ".*")
-	for _, failure := range strings.Split(string(out), "--- FAIL: "+test+"/")[1:] {
+	for _, failure := range strings.Split(string(out), "--- FAIL: "+test)[1:] {
 		if line := symptomLine.FindString(failure); line != "" {
 			failures = append(failures, strings.TrimSpace(line))
 		}

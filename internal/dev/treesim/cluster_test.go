@@ -32,7 +32,9 @@ type setup struct {
 	oddCuts bool
 	// work, if set, is how long a replica takes to read a record.
 	work func(node string) time.Duration
-	seed uint64
+	// warmUp is how long each scan works before it has a record, or a position.
+	warmUp time.Duration
+	seed   uint64
 }
 
 type cluster struct {
@@ -110,6 +112,9 @@ func (c *cluster) start(name string) {
 			Network: p.network, Ledger: p.ledger, Log: log,
 			Scan: func(req stream.Request, filter selector.Filter) (stream.Source, error) {
 				s := newScan(c.data.replicas[node.Shard][node.Replica], req, filter, cut)
+				if c.warmUp > 0 {
+					return coldScan{s, time.Now().Add(c.warmUp)}, nil
+				}
 				if c.work != nil {
 					return labour{s, c.work(name)}, nil
 				}
@@ -134,6 +139,20 @@ type labour struct {
 func (l labour) Next() (stream.Record, error) {
 	time.Sleep(l.each)
 	return l.Source.Next()
+}
+
+// A coldScan has only Progress records without a position, until it is ready.
+type coldScan struct {
+	stream.Source
+	ready time.Time
+}
+
+func (s coldScan) Next() (stream.Record, error) {
+	if time.Now().Before(s.ready) {
+		time.Sleep(5 * time.Millisecond)
+		return stream.AppendProgress(nil, nil), nil
+	}
+	return s.Source.Next()
 }
 
 func (c *cluster) dial(from, to string) (net.Conn, error) {

@@ -12,11 +12,12 @@ import (
 
 // A fabric is the simulated network. One lock guards it all.
 type fabric struct {
-	mu      sync.Mutex
-	latency time.Duration
-	rate    float64 // bytes a second on each connection
-	pipes   map[*pipe]struct{}
-	writes  atomic.Int64
+	mu       sync.Mutex
+	latency  time.Duration
+	rate     float64 // bytes a second on each connection
+	pipes    map[*pipe]struct{}
+	writes   atomic.Int64
+	writesBy map[string]int
 
 	frozen map[string]int // by node: neither reads nor writes
 	deaf   map[string]int // by node: what is sent to it is held up
@@ -28,7 +29,7 @@ type fabric struct {
 
 func newFabric(latency time.Duration, rate float64) *fabric {
 	return &fabric{
-		latency: latency, rate: rate, pipes: map[*pipe]struct{}{},
+		latency: latency, rate: rate, pipes: map[*pipe]struct{}{}, writesBy: map[string]int{},
 		frozen: map[string]int{}, deaf: map[string]int{}, mute: map[string]int{},
 		slow: map[string]float64{}, corrupt: map[string]bool{},
 	}
@@ -130,6 +131,7 @@ func (c conn) Write(b []byte) (int, error) {
 		return 0, errClosed
 	}
 	c.out.writes.Add(1)
+	c.out.writesBy[c.out.from]++
 	for segment := range slices.Chunk(b, 32<<10) {
 		c.out.write(segment)
 	}

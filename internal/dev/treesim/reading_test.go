@@ -34,6 +34,7 @@ type reading struct {
 	cursor series.Cursor
 	// longestPause is between frames, after the first.
 	longestPause time.Duration
+	paused       time.Duration // in all pauses of over 30 ms
 	decoder      chunk.Decoder
 }
 
@@ -119,6 +120,9 @@ func (c *cluster) readFrom(ctx context.Context, root *topology.Node, req stream.
 			return err
 		case len(r.points) > 0:
 			r.longestPause = max(r.longestPause, time.Since(asked))
+			if time.Since(asked) > 30*time.Millisecond {
+				r.paused += time.Since(asked)
+			}
 		}
 		for rest := frame.Bytes; len(rest) > 0 && err == nil; {
 			var record stream.Record

@@ -7,41 +7,42 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
-// Parking says when a pump without credit closes its source, to open it again at
-// the cursor later. Whatever it says, a source is also parked when it holds far
-// more memory than its reader's present rate calls for.
+// Parking says when a pump closes its source to free the source's memory.
+// It opens the source again at the cursor when it next needs a record.
 type Parking struct {
-	// After is how long a stall parks the source. Zero means never.
-	After time.Duration
-	// Eager parks at once for a reader that takes small frames, which will not be
-	// back soon. It suits sources that are cheap to open.
-	Eager bool
+	// Review, unless zero, is how often a pump without credit checks its reader. It parks if the reader has
+	// taken nothing since the last check, or so little that the source's windows are far too large for it.
+	Review time.Duration
 	// Allowance is what the source may borrow however slow its reader is.
 	Allowance int64
-	// Turn, if set, is for a source whose memory others queue for. It returns when the
-	// source's turn ends if they do already, or else a channel that tells when they begin to.
-	Turn func() (end time.Time, crowded <-chan struct{})
+	// Ledger is set for a source that is cheap to open, and whose memory others may queue for: a scan.
+	// Such a source is parked as soon as a slow reader's credit is spent. While anything queues in the
+	// ledger, it is also parked at the end of its time slice.
+	Ledger *flow.Ledger
 }
 
+// A time slice lasts MinSlice, or slicePerStart times as long as the source
+// took to get going, which it will have to spend again.
 const (
-	reviewPeriod = 2 * time.Second
-	// A source is oversized if what it has borrowed is at least oversizedBytes and
-	// would last its reader oversizedPeriods.
-	oversizedBytes   = 1 << 20
-	oversizedPeriods = 8
+	MinSlice      = 10 * time.Millisecond
+	slicePerStart = 4
 )
 
-type parking struct {
-	Parking
-	reviewed time.Time
-	sent     int64 // since then
-	timer    *time.Timer
+// mustYield reports whether the source's time slice is over, and others wait.
+// It is called after each record that moves the cursor.
+func (p *Pump) mustYield() bool {
+	if p.parking.Ledger == nil || p.source == nil {
+		return false
+	}
+	if p.sliceEnd.IsZero() {
+		p.sliceEnd = p.opened.Add(max(MinSlice, slicePerStart*time.Since(p.opened)))
+	}
+	return p.parking.Ledger.IsCrowded() && !time.Now().Before(p.sliceEnd)
 }
 
-// awaitRoom waits until room has an answer.
+// awaitRoom waits until room has an answer, and parks the source if that takes too long.
 func (p *Pump) awaitRoom(n int) (int, error) {
-	began, asked := time.Now(), false
-	for {
+	for asked := false; ; {
 		if size, err := p.room(n); size > 0 || err != nil {
 			return size, err
 		}
@@ -51,68 +52,51 @@ func (p *Pump) awaitRoom(n int) (int, error) {
 			p.out.Need(least)
 			asked = true
 		}
-		var (
-			review  <-chan time.Time
-			crowded <-chan struct{}
-		)
-		if p.source != nil {
-			stalled := credit.Bytes < max(least, credit.Frame)
-			patience := p.patience(time.Since(began), stalled && credit.Frame <= PumpFloor)
-			if p.parking.Turn != nil {
-				var end time.Time
-				if end, crowded = p.parking.Turn(); crowded == nil {
-					patience = min(patience, time.Until(end))
-				}
-			}
-			switch {
-			case patience <= 0:
-				p.closeSource()
-				p.borrow(queued)
-			case patience < forever:
-				p.parking.timer.Reset(patience)
-				review = p.parking.timer.C
-			}
+		// A reader that asks for small frames is slow, and will not be back soon.
+		slowReader := credit.Frame <= PumpFloor && credit.Bytes < max(least, credit.Frame)
+		if p.parking.Ledger != nil && slowReader || p.mustYield() || p.failsReview() {
+			p.closeSource()
+			p.borrow(queued)
 		}
-		select {
-		case <-p.out.Credit().Changed():
-		case <-review:
-		case <-crowded:
-		case <-p.ctx.Done():
-			return 0, context.Cause(p.ctx)
+		if err := p.wait(); err != nil {
+			return 0, err
 		}
 	}
 }
 
-const forever = time.Duration(1<<63 - 1)
-
-// patience returns how much longer the source may stay open without room for its records.
-func (p *Pump) patience(waited time.Duration, slowReader bool) time.Duration {
-	k := &p.parking
-	if k.Eager && slowReader {
-		return 0
+// failsReview reports whether a review is due, and finds the source not worth its memory.
+func (p *Pump) failsReview() bool {
+	periods := time.Since(p.reviewed).Seconds() / p.parking.Review.Seconds()
+	if p.parking.Review == 0 || periods < 1 {
+		return false
 	}
-	patience, borrowed := forever, p.account.Borrowed()-k.Allowance
-	if k.After > 0 {
-		patience = k.After - waited
-	}
-	since := time.Since(k.reviewed)
-	if since >= reviewPeriod {
-		lasts := float64(borrowed) / float64(k.sent+1) * float64(since)
-		k.reviewed, k.sent, since = time.Now(), 0, 0
-		if borrowed >= oversizedBytes && lasts > float64(oversizedPeriods*reviewPeriod) {
-			return 0
-		}
-	}
-	if borrowed >= oversizedBytes {
-		patience = min(patience, reviewPeriod-since)
-	}
-	return patience
+	sent, excess := float64(p.sent)/periods, p.account.Borrowed()-p.parking.Allowance
+	p.reviewed, p.sent = time.Now(), 0
+	// Credit cannot be taken back, so the windows would shrink only as slowly as the reader empties them.
+	return sent == 0 || excess > 1<<20 && float64(excess) > 3*sent
 }
 
-// wait returns when the credit has changed.
+// wait returns when the credit has changed, or it may be time to park the source.
 func (p *Pump) wait() error {
+	var (
+		due     <-chan time.Time
+		crowded <-chan struct{}
+	)
+	if p.source != nil && p.parking.Review > 0 {
+		at := p.reviewed.Add(p.parking.Review)
+		if ledger := p.parking.Ledger; ledger != nil {
+			crowded = ledger.Crowded()
+		}
+		if flow.IsClosed(crowded) {
+			at, crowded = p.sliceEnd, nil
+		}
+		p.timer.Reset(time.Until(at))
+		due = p.timer.C
+	}
 	select {
 	case <-p.out.Credit().Changed():
+	case <-due:
+	case <-crowded:
 	case <-p.ctx.Done():
 		return context.Cause(p.ctx)
 	}

@@ -22,6 +22,8 @@ type Outlet interface {
 	Need(bytes int)
 	// WaitsFor names the node that holds the stream up, or none.
 	WaitsFor(node string)
+	// Worked says that the source is at work, although it has nothing to send.
+	Worked()
 }
 
 // An Opener opens the source of a request. A pump calls it again, for the rest
@@ -50,11 +52,16 @@ type Pump struct {
 	ctx     context.Context
 	out     Outlet
 	account *flow.Account
-	parking parking
+	parking Parking
+	timer   *time.Timer
 
 	// rest is what has not been put in a frame yet. It is all the state that the stream has.
 	rest   stream.Request
 	source stream.Source // nil while parked
+
+	opened, sliceEnd time.Time // of the source; sliceEnd is zero until the source has moved the cursor
+	reviewed         time.Time
+	sent             int64 // bytes, since the last review
 
 	keyBytes           int // memory for rest
 	required, borrowed int // memory for frames
@@ -66,9 +73,10 @@ type Pump struct {
 }
 
 // NewPump returns a pump whose frames and source draw on account.
-func NewPump(ctx context.Context, out Outlet, account *flow.Account, policy Parking) *Pump {
+func NewPump(ctx context.Context, out Outlet, account *flow.Account, parking Parking) *Pump {
 	now := time.Now()
-	return &Pump{ctx: ctx, out: out, account: account, parking: parking{Parking: policy, reviewed: now, timer: time.NewTimer(forever)}, begun: now}
+	timer := time.NewTimer(time.Hour)
+	return &Pump{ctx: ctx, out: out, account: account, parking: parking, timer: timer, reviewed: now, begun: now}
 }
 
 // Run sends all of req, and returns nil only if it did.
@@ -80,7 +88,7 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 	p.rest.After = req.After.Clone()
 	err := fault.Contain(func() error { return p.run(open) }) // so that the source is closed in any case
 	p.closeSource()
-	p.flush() // what came before a failure is right, and need not be read again
+	p.Flush() // what came before a failure is right, and need not be read again
 	for err == nil {
 		// The frames' memory stays reserved until they have left.
 		if _, queued := p.out.Credit().State(); queued == 0 {
@@ -101,7 +109,7 @@ func (p *Pump) run(open Opener) error {
 			if err != nil {
 				return err
 			}
-			p.source = source
+			p.source, p.opened, p.sliceEnd = stream.Checked(source, rest.After), time.Now(), time.Time{}
 		}
 		record, err := p.source.Next()
 		switch {
@@ -113,6 +121,10 @@ func (p *Pump) run(open Opener) error {
 			err = p.progress(record)
 		default:
 			err = p.put(record)
+			if p.mustYield() {
+				p.Flush()
+				p.closeSource()
+			}
 		}
 		if err != nil {
 			return err
@@ -125,7 +137,7 @@ func (p *Pump) put(record stream.Record) error {
 		return err
 	}
 	if !p.fits(record) {
-		p.flush()
+		p.Flush()
 		size, err := p.room(len(record))
 		if size == 0 && err == nil {
 			// Waiting may park the source, which owns the record.
@@ -144,27 +156,41 @@ func (p *Pump) put(record stream.Record) error {
 }
 
 // progress tells a parent that has heard nothing for a while how far the source
-// is. It is only a hint, so the source does not wait for credit to send it.
+// is. That is only a hint, so the source does not wait for credit to send it.
 func (p *Pump) progress(record stream.Record) error {
 	if p.ctx.Err() != nil {
 		return context.Cause(p.ctx)
 	}
 	quiet.Attend() // or a long scan could keep its cancellation from being read
-	if time.Since(p.begun) < maxDelay {
-		return nil
+	due := time.Since(p.begun) >= maxDelay
+	if due {
+		p.Flush()
 	}
-	p.flush()
-	if len(record.Key()) == 0 || p.rest.After.Covers(record.Position()) {
-		return nil
+	p.advanceCursor()
+	switch {
+	case len(record.Key()) == 0 || p.rest.After.Covers(record.Position()):
+		p.out.Worked() // no spare could take this work over, and parking would lose it
+	case p.mustYield():
+		p.Flush()
+		p.rest.After.Set(record.Position())
+		p.closeSource()
+	case due:
+		size, err := p.room(len(record))
+		if size > 0 {
+			p.frame = flow.NewBuffer(len(record))
+			p.append(record)
+			p.Flush()
+		}
+		return err
 	}
-	size, err := p.room(len(record))
-	if size > 0 {
-		p.frame = flow.NewBuffer(len(record))
-		p.append(record)
-		p.flush()
-	}
-	return err
+	return nil
 }
+
+var noPosition = stream.AppendProgress(nil, nil)
+
+// Working is for a source that computes for long within one call of Next, and calls this every few
+// milliseconds. It tells the tiers above that the node is at work, and fails once the stream is cancelled.
+func (p *Pump) Working() error { return p.progress(noPosition) }
 
 func (p *Pump) fits(record stream.Record) bool {
 	return p.frame != nil && len(record) <= cap(p.frame.Bytes)-len(p.frame.Bytes)
@@ -184,17 +210,19 @@ func (p *Pump) append(record stream.Record) {
 func (p *Pump) advanceCursor() {
 	if p.last != nil {
 		p.rest.After.Set(p.last.Position())
+		p.last = nil
 	}
 }
 
-func (p *Pump) flush() {
+// Flush sends the records at hand. A source calls it when its wait has become long.
+func (p *Pump) Flush() {
 	if p.frame == nil {
 		return
 	}
 	p.advanceCursor()
-	p.parking.sent += int64(len(p.frame.Bytes))
+	p.sent += int64(len(p.frame.Bytes))
 	p.out.Send(p.frame, p.starved)
-	p.frame, p.last, p.starved, p.begun, p.started = nil, nil, 0, time.Now(), true
+	p.frame, p.starved, p.begun, p.started = nil, 0, time.Now(), true
 	// With one processor, the frame would otherwise wait until the whole queue is full.
 	runtime.Gosched()
 }
@@ -203,12 +231,9 @@ func (p *Pump) flush() {
 func (p *Pump) Starved(waited time.Duration, now time.Time) {
 	p.starved += waited
 	if now.Sub(p.begun) >= maxDelay {
-		p.flush()
+		p.Flush()
 	}
 }
-
-// Stalled is how a source says that its wait has become long. It sends what is at hand.
-func (p *Pump) Stalled() { p.flush() }
 
 // Started reports whether anything has been sent, or is in a frame, which even a failure sends.
 func (p *Pump) Started() bool { return p.started || p.frame != nil }

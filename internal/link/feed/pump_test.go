@@ -1,8 +1,11 @@
 package feed
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -14,14 +17,20 @@ import (
 type counter struct {
 	credit *flow.Credit
 	frames int
+	spends bool // its frames use up credit
 }
 
 func (c *counter) Credit() *flow.Credit { return c.credit }
+func (*counter) Worked()                {}
 func (*counter) Need(int)               {}
 func (*counter) WaitsFor(string)        {}
 
 func (c *counter) Send(frame *flow.Buffer, _ time.Duration) {
 	c.frames++
+	if c.spends {
+		c.credit.Spend(frame)
+		c.credit.Sent(frame)
+	}
 	frame.Release()
 }
 
@@ -51,5 +60,39 @@ func TestAPumpHasStartedIfAFailureWouldFollowData(t *testing.T) {
 		if !errors.Is(err, refusal) || out.frames != records || started != (records > 0) {
 			t.Errorf("after %d records: started is %v, %d frames were sent, and the error is %v", records, started, out.frames, err)
 		}
+	}
+}
+
+// A reader that slows down would otherwise keep the windows of its fast days for minutes.
+func TestWindowsThatAreTooLargeForTheReaderAreParked(t *testing.T) {
+	for windows, wantOpens := range map[int]int{2 << 20: 1, 100 << 20: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			account := flow.NewAccount(flow.NewLedger(1 << 30).Empty(flow.Pinned))
+			frame := flow.Grant{Bytes: PumpFloor, Frame: PumpFloor}
+			out := &counter{credit: flow.NewCredit(frame), spends: true}
+			ctx, leave := context.WithCancel(t.Context())
+			opens, n := 0, 0
+			source := sourceFunc(func() (stream.Record, error) {
+				n++
+				return stream.AppendName(nil, fmt.Appendf(nil, "%01000d", n)), nil
+			})
+			account.Borrow(windows)
+			go func() {
+				_ = NewPump(ctx, out, account, Parking{Review: 5 * time.Second}).Run(stream.Request{},
+					func(stream.Request) (stream.Source, error) {
+						opens++
+						return source, nil
+					})
+			}()
+			for range 7 * 32 { // 1 MiB a second, past one review
+				time.Sleep(time.Second / 32)
+				out.credit.Add(frame)
+			}
+			leave()
+			synctest.Wait()
+			if opens != wantOpens {
+				t.Errorf("a source with %d bytes of windows was opened %d times", windows, opens)
+			}
+		})
 	}
 }

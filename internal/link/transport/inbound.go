@@ -40,6 +40,7 @@ type Inbound struct {
 	probedAt  time.Time // zero unless a probe is unanswered
 	heardThen uint64    // the link's count at probedAt
 	waitsFor  string
+	work      uint32
 }
 
 // Open asks a node for a stream. The request carries the first credit.
@@ -115,25 +116,30 @@ func (in *Inbound) Probe() {
 	}
 }
 
-// Pulse is what is known about the sender of a stream that is quiet.
-type Pulse struct {
+// Liveness is what is known about the sender of a stream that is quiet.
+type Liveness struct {
 	// Heard counts all messages from that node. It stands still if the node does.
 	Heard uint64
 	// Unanswered is how long ago a probe or a handshake began, if nothing has been heard since.
 	Unanswered time.Duration
 	// RoundTrip is the shortest one seen, or zero until the node has been reached.
 	RoundTrip time.Duration
+	// Work changes while the sender, or the node that it waits for, works with nothing to send.
+	Work uint32
 	// WaitsFor is the descendant that the sender last said it was waiting for.
 	WaitsFor string
 	// EndedAt is when the stream ended or broke, if it has.
 	EndedAt time.Time
 }
 
-// Pulse returns the sender's signs of life.
-func (in *Inbound) Pulse() Pulse {
+// Liveness returns the sender's signs of life.
+func (in *Inbound) Liveness() Liveness {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	p := Pulse{Heard: in.link.heard.Load(), RoundTrip: time.Duration(in.link.roundTrip.Load()), WaitsFor: in.waitsFor, EndedAt: in.endedAt}
+	p := Liveness{
+		Heard: in.link.heard.Load(), RoundTrip: time.Duration(in.link.roundTrip.Load()),
+		Work: in.work, WaitsFor: in.waitsFor, EndedAt: in.endedAt,
+	}
 	if p.RoundTrip == 0 {
 		p.Unanswered = time.Since(in.link.began)
 	} else if !in.probedAt.IsZero() && p.Heard == in.heardThen {
@@ -142,8 +148,8 @@ func (in *Inbound) Pulse() Pulse {
 	return p
 }
 
-// Carried counts the bytes that have come over the stream's link, for any stream.
-func (in *Inbound) Carried() uint64 { return in.link.carried.Load() }
+// LinkBytes counts the bytes that have come over the stream's link, for any stream.
+func (in *Inbound) LinkBytes() uint64 { return in.link.carried.Load() }
 
 // Close drops the stream and its frames. The channel closes once the sender
 // has let go of it too, or the link has broken.
@@ -196,7 +202,7 @@ func (in *Inbound) receive(h header, r *reader) error {
 		if !in.probedAt.IsZero() {
 			in.link.observeRoundTrip(time.Since(in.probedAt))
 		}
-		in.probedAt, in.waitsFor = time.Time{}, string(payload)
+		in.probedAt, in.work, in.waitsFor = time.Time{}, h.a, string(payload)
 	default:
 		return unexpected(h)
 	}

@@ -33,9 +33,9 @@ func (s *lease) stop() {
 	}
 }
 
-// Hail pings a node over the link that streams use, and returns a function that
+// Ping pings a node over the link that streams use, and returns a function that
 // reports whether it has been heard from since.
-func (n *Network) Hail(node *topology.Node) (answered func() bool) {
+func (n *Network) Ping(node *topology.Node) (answered func() bool) {
 	l := n.linkTo(node, false)
 	heard := l.heard.Load()
 	l.send(kindPing, 0, 0, 0)

@@ -92,7 +92,7 @@ func (l *link) serve(plain net.Conn, first bool) {
 	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
 	go func() { l.fail(l.outbox.drain(l.ctx, conn, first)) }()
-	r := newReader(&earshot{conn: conn, link: l})
+	r := newReader(&countingReader{conn: conn, link: l})
 	for {
 		h, err := r.header()
 		if err == nil {
@@ -106,20 +106,21 @@ func (l *link) serve(plain net.Conn, first bool) {
 	}
 }
 
-// An earshot counts a long message as it comes in, so that a slow link is not
+// A countingReader counts a long message as it comes in, so that a slow link is not
 // taken for a silent one. A trickle of bytes still is.
-type earshot struct {
+type countingReader struct {
 	conn  net.Conn
 	link  *link
 	bytes int
 }
 
-func (e *earshot) Read(b []byte) (int, error) {
-	n, err := e.conn.Read(b)
-	e.link.carried.Add(uint64(n))
-	if e.bytes += n; e.bytes >= smallPayload {
-		e.bytes = 0
-		e.link.heard.Add(1)
+func (c *countingReader) Read(b []byte) (int, error) {
+	n, err := c.conn.Read(b)
+	c.link.carried.Add(uint64(n))
+	c.bytes += n
+	if c.bytes >= smallPayload {
+		c.bytes = 0
+		c.link.heard.Add(1)
 	}
 	return n, err
 }

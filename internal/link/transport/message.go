@@ -43,7 +43,7 @@ const (
 	kindData   // sequence number, microseconds starved; records
 	kindEnd    // sequence number; an error or nothing
 	kindNeed   // sequence number, size of that frame
-	kindStatus // the node waited for, or nothing
+	kindStatus // a count of work done; the node waited for, or nothing
 	kindReply  // 1 if it failed; the reply or the error
 	kindRented
 )

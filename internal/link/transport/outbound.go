@@ -28,7 +28,8 @@ type Outbound struct {
 	credit   *flow.Credit
 	cancel   context.CancelCauseFunc
 	frames   uint32
-	waitsFor atomic.Pointer[string]
+	waitsFor atomic.Value // a string
+	work     atomic.Uint32
 }
 
 // Credit returns what may be sent.
@@ -48,7 +49,10 @@ func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 func (out *Outbound) Need(bytes int) { out.link.send(kindNeed, out.id, int(out.frames), bytes) }
 
 // WaitsFor sets the answer to probes: a node's name, or nothing while working.
-func (out *Outbound) WaitsFor(node string) { out.waitsFor.Store(&node) }
+func (out *Outbound) WaitsFor(node string) { out.waitsFor.Store(node) }
+
+// Worked makes the next answer to a probe show that the stream is being worked on.
+func (out *Outbound) Worked() { out.work.Add(1) }
 
 func (out *Outbound) receive(h header, r *reader) error {
 	if _, err := r.payload(h); err != nil {
@@ -62,11 +66,8 @@ func (out *Outbound) receive(h header, r *reader) error {
 		}
 		out.credit.Add(grant)
 	case kindProbe:
-		status := message{header: header{kind: kindStatus, id: out.id}}
-		if node := out.waitsFor.Load(); node != nil {
-			status.prefix = *node
-		}
-		out.link.outbox.put(status)
+		node, _ := out.waitsFor.Load().(string)
+		out.link.outbox.put(message{header: header{kind: kindStatus, id: out.id, a: out.work.Load()}, prefix: node})
 	case kindCancel:
 		out.cancel(context.Canceled)
 	default:

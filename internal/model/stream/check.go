@@ -1,0 +1,46 @@
+package stream
+
+import (
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/invariants"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// Checked returns source itself, except in tests. There it fails if a record is out of order or not
+// beyond after, and it overwrites each record once it has expired, so that whoever keeps one comes to grief.
+func Checked(source Source, after series.Cursor) Source {
+	if !invariants.Enabled {
+		return source
+	}
+	return &checked{source: source, cursor: after.Clone()}
+}
+
+type checked struct {
+	source Source
+	cursor series.Cursor
+	lent   Record
+}
+
+func (c *checked) Next() (Record, error) {
+	invariants.Poison(c.lent)
+	record, err := c.source.Next()
+	if err != nil {
+		return nil, err
+	}
+	if kind := record.Kind(); kind != Progress && kind != Gap {
+		if first := record.First(); c.cursor.Covers(first) {
+			return nil, fault.New(fault.Internal, "out of order: %.60q at %d follows %.60q at %d",
+				[]byte(first.Key), first.Time, []byte(c.cursor.Key), c.cursor.Time)
+		}
+	}
+	if record.Kind() != Gap && !c.cursor.Covers(record.Position()) {
+		c.cursor.Set(record.Position())
+	}
+	c.lent = append(c.lent[:0], record...)
+	return c.lent, nil
+}
+
+func (c *checked) Close() {
+	invariants.Poison(c.lent)
+	c.source.Close()
+}

@@ -1,0 +1,130 @@
+package hedge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A Route lists the nodes that can serve an input, the default first.
+type Route struct {
+	Tier  int // 0 for a shard's replicas
+	Shard int // for a subtree, its first
+	Nodes []*topology.Node
+	// Self is the parent, if it is among Nodes only to do the subtree's job as a last resort.
+	Self *topology.Node
+}
+
+// Preferring returns r with node as its default.
+func (r Route) Preferring(node *topology.Node) Route {
+	if first := slices.Index(r.Nodes, node); first > 0 {
+		r.Nodes = slices.Concat(r.Nodes[first:], r.Nodes[:first])
+	}
+	return r
+}
+
+func (r Route) String() string {
+	if r.Tier == 0 {
+		return fmt.Sprintf("a quorum of shard %d", r.Shard)
+	}
+	return r.Nodes[0].Name + " or a spare"
+}
+
+// A rank says how promising a node is. Lower is better.
+type rank int
+
+const (
+	healthy rank = iota
+	failed       // it says no at once, so asking again costs next to nothing
+	slow
+	lastResort
+	silent // asking costs a timeout
+)
+
+// A Suspect is a node that new streams avoid for a while.
+type Suspect struct {
+	Node, Reason string
+	until        time.Time
+	rank         rank
+}
+
+// Health is what all inputs of one server share: the suspects, and the budgets for spares.
+type Health struct {
+	// Switches counts inputs that moved to another node, and Races spares opened beside a primary.
+	Switches, Races atomic.Int64
+
+	// Overload makes every node look bad. Without budgets, the spares would add to it.
+	silenceBudget, trialBudget *rate.Limiter
+	announce                   func(Suspect)
+
+	mu       sync.Mutex
+	suspects map[*topology.Node]Suspect
+}
+
+// NewHealth returns a Health that calls announce with each new suspect.
+func NewHealth(announce func(Suspect)) *Health {
+	return &Health{
+		silenceBudget: rate.NewLimiter(4, 16), trialBudget: rate.NewLimiter(0.5, 8),
+		announce: announce, suspects: make(map[*topology.Node]Suspect),
+	}
+}
+
+// Silent records that node has not even acknowledged a cancellation.
+func (h *Health) Silent(now time.Time, node *topology.Node) {
+	h.blame(now, node, silent, "it does not answer")
+}
+
+func (h *Health) blame(now time.Time, node *topology.Node, rank rank, reason string) {
+	suspect := Suspect{Node: node.Name, Reason: reason, until: now.Add(30 * time.Second), rank: rank}
+	if rank == failed {
+		suspect.until = now.Add(2 * time.Second)
+	}
+	h.mu.Lock()
+	old := h.suspects[node]
+	isNew := !now.Before(old.until)
+	if isNew || rank >= old.rank {
+		h.suspects[node] = suspect
+	}
+	h.mu.Unlock()
+	if isNew {
+		h.announce(suspect)
+	}
+}
+
+// HeardFrom clears a node that has answered, unless it is slow, which an answer does not disprove.
+func (h *Health) HeardFrom(node *topology.Node) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.suspects[node].rank != slow {
+		delete(h.suspects, node)
+	}
+}
+
+func (h *Health) rank(now time.Time, node *topology.Node) rank {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if suspect := h.suspects[node]; now.Before(suspect.until) {
+		return suspect.rank
+	}
+	return healthy
+}
+
+// Suspects returns the nodes that are avoided now, by name.
+func (h *Health) Suspects(now time.Time) (current []Suspect) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, suspect := range h.suspects {
+		if now.Before(suspect.until) {
+			current = append(current, suspect)
+		}
+	}
+	slices.SortFunc(current, func(a, b Suspect) int { return cmp.Compare(a.Node, b.Node) })
+	return current
+}

@@ -1,0 +1,367 @@
+// Package hedge decides when an input of a merge moves to another node.
+//
+// It does no I/O and reads no clock. The caller reports what happened to a Machine, and
+// then opens and closes streams to match Primary and Spare. A wrong decision costs time but
+// never an answer: the input is dry, so any node can go on at its cursor. It costs little
+// time too, since the primary keeps its stream unless the spare delivers first.
+//
+// The scripts in testdata show each rule at work.
+package hedge
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A State is what an input is doing. A delivery leads back to Flowing from any state.
+//
+//	Flowing ──runs dry──▶ Waiting ──primary silent or stuck──▶ Racing
+//	                       │  ▲ └───primary slow──▶ Trying ──head start over──▲
+//	       all nodes failed▼  │next round
+//	                      Retrying ──patience over──▶ an error
+type State string
+
+// The states of an input.
+const (
+	Flowing  State = "flowing"  // it has records, so nothing is watched
+	Waiting  State = "waiting"  // it holds up the merge, and its primary is probed on each tick
+	Racing   State = "racing"   // a spare is open too, and whichever delivers first stays
+	Trying   State = "trying"   // like Racing, but only the spare may win
+	Retrying State = "retrying" // every node has failed, and they are asked again after a pause
+)
+
+const (
+	// Tick is how often a node that holds up the merge is probed. Silence is counted in
+	// ticks and not by the clock, so that a server that was itself paused blames nobody.
+	Tick = 40 * time.Millisecond
+	// silentTicks, plus two round trips, pass before an unanswered probe means silence.
+	silentTicks = 3
+	// stuckTicks for each tier pass before a node that answers, but neither sends nor
+	// works, is raced. So the parent nearest to a fault acts first.
+	stuckTicks = 12
+	// headStartTicks is how long Trying lasts.
+	headStartTicks = 3
+	// maxRetryPause separates the rounds of Retrying.
+	maxRetryPause = 200 * time.Millisecond
+	// However short the patience, a silent replica gets minSilentWait, and a stuck one minStuckWait.
+	minSilentWait = time.Second
+	minStuckWait  = time.Minute
+)
+
+// Config describes one input.
+type Config struct {
+	Route  Route
+	Health *Health
+	// Patience is how long the input may be without a working node.
+	Patience time.Duration
+	// Barred reports whether a node serves the replica that this input must confirm.
+	Barred func(*topology.Node) bool
+	// Answered reports whether a node has answered since the Action PingSpares.
+	Answered func(*topology.Node) bool
+}
+
+// Signs is what a node has shown since the last tick.
+type Signs struct {
+	Heard   bool // it sent any message, for any stream
+	Worked  bool // it worked on this stream, with nothing to send yet
+	Blocked bool // it says that it waits for a node below it
+	// Unanswered is the age of a probe after which nothing has been heard.
+	Unanswered time.Duration
+	RoundTrip  time.Duration // zero while the link is being dialled
+	LinkBytes  uint64        // all that the node has ever sent on the link
+}
+
+// An Action is something for the caller to do after a tick.
+type Action string
+
+// The actions that prepare for the loss of a whole machine.
+const (
+	// PingSpares finds out which spares are alive, so that frozen ones do not cost a timeout each.
+	PingSpares Action = "ping spares"
+	// ProbeSiblings starts the clock on the merge's other inputs, so that their silences overlap.
+	ProbeSiblings Action = "probe siblings"
+)
+
+// A Machine chooses the nodes of one input. One goroutine uses it at a time.
+type Machine struct {
+	Config
+	state          State
+	primary, spare candidate
+	pace           pace
+	wait           wait
+	replaced       bool // a primary has been given up
+}
+
+// A wait is what a Machine remembers from running dry to the next delivery.
+type wait struct {
+	began, lastEvent time.Time
+	racedStuck       bool
+	// tried lists this round's nodes. Once all have failed, a new round starts at retryAt.
+	tried    []*topology.Node
+	rounds   int
+	retryAt  time.Time
+	failures map[*topology.Node]*fault.Error
+}
+
+// A candidate is a node on which the input has a stream open.
+type candidate struct {
+	node      *topology.Node
+	delivered bool
+	onTrial   bool // it was opened because the primary seemed slow
+	// Ticks of this wait: in all, since the node last worked, and since it was last heard.
+	ticks, idle, quiet int
+}
+
+// observe counts a tick, and returns how many times over the node has been quiet for too long.
+func (c *candidate) observe(s Signs) (silences int) {
+	c.ticks++
+	c.idle++
+	c.quiet++
+	if s.Worked {
+		c.idle = 0
+	}
+	if s.Heard {
+		c.quiet = 0
+	} else if c.ticks == 1 {
+		c.quiet += int(s.Unanswered / Tick)
+	}
+	limit := silentTicks + int(2*s.RoundTrip/Tick)
+	if s.RoundTrip == 0 {
+		limit += 2 // for the handshake
+	}
+	return c.quiet / limit
+}
+
+// New returns a machine whose primary is the most promising node.
+func New(cfg Config, now time.Time) *Machine {
+	m := &Machine{Config: cfg, state: Flowing, pace: newPace()}
+	m.primary.node, _ = m.next(now)
+	return m
+}
+
+// State returns what the input is doing.
+func (m *Machine) State() State { return m.state }
+
+// Primary returns the node that should serve the input, or nil.
+func (m *Machine) Primary() *topology.Node { return m.primary.node }
+
+// Spare returns the node that should compete with the primary, or nil.
+func (m *Machine) Spare() *topology.Node { return m.spare.node }
+
+// Dry reports that the input has run out of records. An error, here and below, ends the input.
+func (m *Machine) Dry(now time.Time) error {
+	m.state, m.wait = Waiting, wait{began: now, lastEvent: now}
+	m.primary.ticks, m.primary.idle, m.primary.quiet = 0, 0, 0
+	if m.primary.node == nil {
+		return m.replacePrimary(now)
+	}
+	m.considerTrial(now)
+	return nil
+}
+
+// Delivered reports a frame, or the end, from node. It had waited for its own inputs for blocked.
+func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Duration, linkBytes uint64) {
+	m.countWaiting(now)
+	old := m.primary.node
+	if node != old {
+		m.primary, m.replaced = m.spare, true
+	}
+	m.state, m.spare = Flowing, candidate{}
+	if !m.primary.delivered {
+		m.primary.delivered = true
+		m.Health.HeardFrom(node)
+		if m.replaced {
+			m.Health.Switches.Add(1)
+		}
+		if !m.primary.onTrial {
+			old = nil
+		}
+		m.pace.restart(now, linkBytes, old)
+	}
+	m.pace.own -= blocked
+	m.reviewPace(now, linkBytes)
+}
+
+// Failed reports that node ended its stream with err. A refusal for lack of memory is no death:
+// it ends a new query at once, but only slows one that is running.
+func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, running bool) error {
+	m.countWaiting(now)
+	if m.wait.failures == nil {
+		m.wait.failures = make(map[*topology.Node]*fault.Error)
+	}
+	m.wait.failures[node] = err
+	m.wait.tried = append(m.wait.tried, node)
+	nodesFault := err.Code == fault.Unavailable || err.Code == fault.Internal && m.Route.Tier == 0
+	if nodesFault {
+		m.Health.blame(now, node, failed, err.Message)
+	}
+	if node == m.primary.node {
+		if !nodesFault && err.Code != fault.Cancelled && (err.Code != fault.MemoryBudget || !running) {
+			return err // any other node would say the same
+		}
+		m.primary, m.replaced = m.spare, true
+		m.primary.onTrial, m.pace.trial = false, nil
+	}
+	m.state, m.spare = Waiting, candidate{}
+	if m.primary.node == nil {
+		return m.replacePrimary(now)
+	}
+	return nil
+}
+
+// Backdate counts the wait from an earlier time, when the input had in fact already failed.
+func (m *Machine) Backdate(began time.Time) {
+	if began.Before(m.wait.began) {
+		m.wait.began = began
+	}
+}
+
+// Tick reports that NextTick has passed, with what the primary and the spare have shown meanwhile.
+func (m *Machine) Tick(now time.Time, primary, spare Signs) (Action, error) {
+	m.countWaiting(now)
+	if m.state == Retrying {
+		return "", m.replacePrimary(now)
+	}
+	switch {
+	case primary.Worked: // its work cannot be measured, and a spare would have to do it all again
+		m.pace.restart(now, primary.LinkBytes, nil)
+	case primary.Blocked:
+		m.pace.own = 0
+	}
+	m.reviewPace(now, primary.LinkBytes)
+
+	if m.state != Waiting && m.spare.observe(spare) > 0 && m.hasNext(now) {
+		m.wait.tried = append(m.wait.tried, m.spare.node)
+		m.state, m.spare = Waiting, candidate{}
+	}
+	if m.state == Trying && m.spare.ticks >= headStartTicks {
+		m.state = Racing
+	}
+	var action Action
+	silences := m.primary.observe(primary)
+	if m.primary.quiet > 1 && m.Route.Tier > 0 {
+		action = PingSpares
+	}
+	switch {
+	case m.state != Waiting:
+	case silences > 0:
+		// Overload makes every node look silent, but hardly for this long.
+		certain := silences >= 8 || m.Health.rank(now, m.primary.node) == silent
+		if m.hasNext(now) && (certain || m.Health.silenceBudget.AllowN(now, 1)) {
+			node, _ := m.next(now)
+			m.compete(Racing, node)
+			action = ProbeSiblings
+		}
+	case m.primary.idle >= stuckTicks*(m.Route.Tier+1) && !m.wait.racedStuck:
+		if node, _ := m.next(now); node != nil && m.Health.trialBudget.AllowN(now, 1) {
+			m.compete(Racing, node)
+			m.wait.racedStuck = true
+		}
+	default:
+		m.considerTrial(now)
+	}
+
+	// Only replicas are given up on here. A subtree that answers gives up by itself, with the true cause.
+	waited := now.Sub(m.wait.began)
+	gone := silences > 0 && time.Duration(m.primary.quiet)*Tick >= minSilentWait
+	hung := waited >= minStuckWait && m.primary.idle >= stuckTicks
+	if m.Route.Tier == 0 && waited >= m.Patience && (gone || hung) {
+		return "", m.giveUp(now)
+	}
+	return action, nil
+}
+
+// NextTick returns when Tick is due, given how many streams wait on this server. Many of them
+// mean overload, which their probes would add to, so a node that answers is probed less often.
+func (m *Machine) NextTick(waiting int64) time.Duration {
+	if m.state != Waiting || m.primary.quiet > 0 {
+		return Tick
+	}
+	return Tick * time.Duration(min(1+waiting/16, 16))
+}
+
+func (m *Machine) countWaiting(now time.Time) {
+	if m.state != Flowing {
+		m.pace.waited += now.Sub(m.wait.lastEvent)
+		m.pace.own += now.Sub(m.wait.lastEvent)
+		m.wait.lastEvent = now
+	}
+}
+
+func (m *Machine) compete(state State, spare *topology.Node) {
+	m.state, m.spare = state, candidate{node: spare}
+	m.Health.Races.Add(1)
+}
+
+func (m *Machine) replacePrimary(now time.Time) error {
+	m.state = Retrying
+	if now.Before(m.wait.retryAt) {
+		return nil
+	}
+	if m.hasNext(now) {
+		m.state = Waiting
+		m.primary.node, _ = m.next(now)
+	} else if now.Sub(m.wait.began) >= m.Patience {
+		return m.giveUp(now)
+	}
+	return nil
+}
+
+// hasNext reports whether next has a node now. If this round has none left, it schedules another.
+func (m *Machine) hasNext(now time.Time) bool {
+	w := &m.wait
+	if now.Before(w.retryAt) {
+		return false
+	}
+	node, _ := m.next(now)
+	if node == nil {
+		w.rounds++
+		w.tried, w.retryAt = nil, now.Add(min(time.Duration(w.rounds)*Tick, maxRetryPause))
+	}
+	return node != nil
+}
+
+// next returns the most promising node that is not in use and has not been tried in this round, or nil.
+func (m *Machine) next(now time.Time) (best *topology.Node, bestRank rank) {
+	bestAnswered := false
+	for _, node := range m.Route.Nodes {
+		if node == m.primary.node || node == m.spare.node || m.Barred(node) || slices.Contains(m.wait.tried, node) {
+			continue
+		}
+		rank, answered := m.Health.rank(now, node), m.Answered(node)
+		if node == m.Route.Self {
+			rank = lastResort
+		}
+		if best == nil || answered && !bestAnswered || answered == bestAnswered && rank < bestRank {
+			best, bestRank, bestAnswered = node, rank, answered
+		}
+	}
+	return best, bestRank
+}
+
+// giveUp returns the error for an input that no node will serve.
+func (m *Machine) giveUp(now time.Time) error {
+	var causes []string
+	for _, node := range m.Route.Nodes {
+		switch err := m.wait.failures[node]; {
+		case err != nil && err.Code == fault.MemoryBudget:
+			return err
+		case m.Barred(node):
+		case err != nil && node != m.primary.node:
+			causes = append(causes, node.Name+": "+err.Message)
+		default:
+			causes = append(causes, node.Name+": no answer")
+		}
+	}
+	waited := now.Sub(m.wait.began).Round(100 * time.Millisecond)
+	message := fmt.Sprintf("waited %v for %s (%s)", waited, m.Route, strings.Join(causes, "; "))
+	if m.Route.Tier > 0 {
+		return fault.New(fault.Unavailable, "%s", message)
+	}
+	return &fault.Error{Code: fault.ShardUnavailable, Message: message, Shards: []int{m.Route.Shard}}
+}

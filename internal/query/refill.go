@@ -1,0 +1,161 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query/hedge"
+)
+
+// refill gets the input's next frame, or its end. While the input is dry it holds up its
+// whole run, and refill does the I/O for the hedge.Machine that decides which nodes to ask.
+func (in *input) refill() error {
+	in.starved = false
+	if a := in.primary; a != nil {
+		if frame, ok, _ := a.stream.Poll(); ok {
+			return in.accept(a, frame)
+		}
+		a.seen = a.stream.Liveness()
+	}
+	r := in.run
+	in.starved = in.node != nil
+	r.waiting.Add(1)
+	r.timer.Reset(hedge.Tick)
+	err := in.wait()
+	r.timer.Stop()
+	r.waiting.Add(-1)
+	r.out.WaitsFor("")
+	in.pings = nil
+	if err != nil {
+		r.missedShard = true
+		in.hangUp()
+	}
+	return err
+}
+
+func (in *input) wait() error {
+	r, m, last := in.run, in.hedge, time.Now()
+	err := m.Dry(last)
+	if err == nil && in.primary != nil {
+		err = in.poll(in.primary) // it may have ended, or need a larger window
+	}
+	for err == nil && m.State() != hedge.Flowing {
+		if err := in.follow(); err != nil {
+			return err
+		}
+		primary := in.primary
+		if m.State() == hedge.Trying {
+			primary = nil
+		}
+		select {
+		case <-primary.ready():
+			err = in.poll(primary)
+		case <-in.spare.ready():
+			err = in.poll(in.spare)
+		case <-r.timer.C:
+			err = in.tick()
+		case <-r.ctx.Done():
+			err = context.Cause(r.ctx)
+		}
+		now := time.Now()
+		r.pump.Starved(now.Sub(last), now)
+		last = now
+	}
+	return err
+}
+
+// follow opens and closes attempts until they are on the nodes that the machine names.
+func (in *input) follow() (err error) {
+	primary, spare := in.hedge.Primary(), in.hedge.Spare()
+	if in.primary.server() != primary {
+		in.primary.close()
+		in.primary, in.spare = in.spare, nil
+	}
+	if in.primary.server() != primary {
+		in.hangUp()
+		if primary != nil {
+			in.primary, err = in.open(primary)
+		}
+	}
+	if in.spare.server() == spare || err != nil {
+		return err
+	}
+	in.spare.close()
+	in.spare = nil
+	if spare != nil {
+		if in.spare, err = in.open(spare); err != nil {
+			return in.hedge.Failed(time.Now(), spare, fault.From(err), true)
+		}
+	}
+	return nil
+}
+
+func (in *input) hangUp() {
+	in.primary.close()
+	in.spare.close()
+	in.primary, in.spare = nil, nil
+}
+
+// poll passes whatever has come from a to the machine.
+func (in *input) poll(a *attempt) error {
+	frame, err := a.poll()
+	if frame.Buffer != nil || errors.Is(err, io.EOF) {
+		return in.accept(a, frame)
+	}
+	if err == nil {
+		return nil
+	}
+	if ended := a.stream.Liveness().EndedAt; in.run.missedShard && !ended.IsZero() {
+		in.hedge.Backdate(ended) // shards that failed together are waited for together
+	}
+	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started())
+}
+
+// accept takes a's frame. A frame without a buffer is the end of the stream.
+func (in *input) accept(a *attempt, frame transport.Frame) error {
+	in.hedge.Delivered(time.Now(), a.node, frame.Starved, a.stream.LinkBytes())
+	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
+	if in.ended {
+		in.hangUp()
+		return nil
+	}
+	in.unread = frame.Bytes
+	a.window.Begin(cap(frame.Bytes))
+	return in.follow() // drops the loser of a race
+}
+
+func (in *input) tick() error {
+	r, m := in.run, in.hedge
+	r.pump.Flush()
+	signs := in.primary.probe()
+	if signs.Worked {
+		r.out.Worked()
+	}
+	if a := in.primary; a != nil {
+		r.out.WaitsFor(cmp.Or(a.seen.WaitsFor, a.node.Name))
+	} else {
+		r.out.WaitsFor(m.Route.String())
+	}
+	action, err := m.Tick(time.Now(), signs, in.spare.probe())
+	r.timer.Reset(m.NextTick(r.waiting.Load()))
+	switch {
+	case action == hedge.ProbeSiblings:
+		for a := range r.attempts {
+			a.stream.Probe()
+		}
+	case action == hedge.PingSpares && in.pings == nil:
+		in.pings = make(map[*topology.Node]func() bool)
+		for _, node := range m.Route.Nodes {
+			if node != m.Route.Self && node != m.Primary() {
+				in.pings[node] = r.cfg.Network.Ping(node)
+			}
+		}
+	}
+	return err
+}
