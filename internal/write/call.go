@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -124,8 +125,8 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	switch {
 	case fault.Is(err, fault.BadRequest):
 		return false, err
-	case fault.Is(err, fault.MemoryBudget):
-		return false, nil
+	case fault.Is(err, fault.MemoryBudget), transport.IsUnsent(err):
+		return false, ctx.Err()
 	case err != nil:
 		c.uncertain = true
 		return false, ctx.Err()

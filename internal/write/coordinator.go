@@ -109,27 +109,26 @@ func (c *Coordinator) Close() {
 // series and time, the first is saved. After an error, samples may or may not be saved, and
 // the caller should send them again. Write neither changes samples nor keeps them.
 func (c *Coordinator) Write(ctx context.Context, samples []Series) (Result, error) {
-	return c.Save(ctx, wire.Samples, samples, 0)
+	return c.save(ctx, wire.Samples, samples, 0)
 }
 
 // Replace is like Write, but its values take the place of saved ones.
 func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, error) {
-	return c.Save(ctx, wire.Replace, samples, 0)
+	return c.save(ctx, wire.Replace, samples, 0)
 }
 
-// WritePrepaid is Save for samples.
+// WritePrepaid is Write for a caller that has reserved prepaid bytes for it. Such a write
+// has had its turn, so if it needs more it waits, where Write fails at once.
 func (c *Coordinator) WritePrepaid(ctx context.Context, samples []Series, prepaid int64) (Result, error) {
-	return c.Save(ctx, wire.Samples, samples, prepaid)
+	return c.save(ctx, wire.Samples, samples, prepaid)
 }
 
-// ReplacePrepaid is Save for a replacement.
+// ReplacePrepaid is the same for Replace.
 func (c *Coordinator) ReplacePrepaid(ctx context.Context, samples []Series, prepaid int64) (Result, error) {
-	return c.Save(ctx, wire.Replace, samples, prepaid)
+	return c.save(ctx, wire.Replace, samples, prepaid)
 }
 
-// Save is Write or Replace, as kind says, for a caller that has reserved prepaid bytes for it.
-// Such a write has had its turn, so if it needs more it waits, where the others fail at once.
-func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, samples []Series, prepaid int64) (Result, error) {
+func (c *Coordinator) save(ctx context.Context, kind wire.Kind, samples []Series, prepaid int64) (Result, error) {
 	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid}
 	defer memory.release()
 
