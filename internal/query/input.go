@@ -28,13 +28,15 @@ type input struct {
 	primary, spare *attempt                       // on the nodes that hedge names
 	pings          map[*topology.Node]func() bool // whether each spare has answered, in this wait
 
-	node    *topology.Node // sent the records at hand, or the end of the stream
-	frame   *flow.Buffer
-	starved bool          // the merge had to wait for frame
-	unread  []byte        // of frame
-	head    stream.Record // peeked, and not yet popped
-	last    stream.Record // frame's last record that moves the cursor
-	ended   bool
+	node     *topology.Node // sent the records at hand, or the end of the stream
+	streamID uint64         // on which they came
+	edit     uint64         // the last that a replica had applied when that stream opened
+	frame    *flow.Buffer
+	starved  bool          // the merge had to wait for frame
+	unread   []byte        // of frame
+	head     stream.Record // peeked, and not yet popped
+	last     stream.Record // frame's last record that moves the cursor
+	ended    bool
 }
 
 // openInput asks the best node of route for req, ahead of the first read.
@@ -71,6 +73,10 @@ func (in *input) peek() (stream.Record, error) {
 	record, unread, err := stream.Cut(in.unread)
 	if err != nil {
 		return nil, fault.New(fault.Internal, "from %s: %v", in.node.Name, err)
+	}
+	if record.Kind() == stream.Edit {
+		in.edit, in.unread = record.EditIndex(), unread
+		return in.peek()
 	}
 	if err := in.run.account.Raise(&in.keyBytes, feed.KeyBytes(record)); err != nil {
 		return nil, err

@@ -106,11 +106,11 @@ func (r *run) openShard(req stream.Request) stream.Source {
 // window, and one more for a spare. One is enough, since a run waits for one
 // input at a time.
 func (e *Engine) floor(req feed.OpenRequest) int64 {
-	each, once := windowFloor, windowFloor
+	each := windowFloor
 	if req.Tier == 1 {
-		each, once = quorumFloor, once+windowFloor // a third replica's, to settle a conflict
+		each = quorumFloor
 	}
-	return int64(e.overhead(req) + feed.PumpFloor + e.children(req.Tier, req.Shards)*each + once)
+	return int64(e.overhead(req) + feed.PumpFloor + e.children(req.Tier, req.Shards)*each + windowFloor)
 }
 
 // overhead is what a run holds beside its windows and frames.

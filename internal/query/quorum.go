@@ -38,6 +38,11 @@ const (
 // series from the witness's replica, unites the samples, and yields watts 1-4 and watts 5-9.
 //
 // Inputs may change node at any time, so each step checks that the two records come from different nodes.
+//
+// A replica that has missed a deletion or a replacement would bring the old samples back into the union. So
+// each stream opens with the last edit that its replica has applied. One of the first two has every edit
+// that was saved before the query began, and from then on only a replica that has come as far is believed.
+// The two may differ by later edits, and then either value will do: each was the saved one during the query.
 type quorum struct {
 	run    *run
 	route  hedge.Route
@@ -46,6 +51,7 @@ type quorum struct {
 
 	data, witness *input
 	fetch         *input // if set, it stands in for the witness to the end of one series
+	editsKnown    bool   // req.MinEdit covers all edits from before the query
 	mismatch      int
 	bothSendData  bool
 	united        *flow.Buffer // holds the last record, if the quorum made it itself
@@ -56,9 +62,18 @@ func (r *run) openQuorum(shard int, req stream.Request) *quorum {
 	q := &quorum{run: r, route: r.route(0, shard), req: req, cursor: req.After.Clone()}
 	// The query's random id varies which replica sends the data.
 	q.route = q.route.Preferring(q.route.Nodes[(shard+int(r.req.Lineage[0]>>48))%len(q.route.Nodes)])
-	q.data = r.openInput(req, q.route)
-	q.openWitness()
+	q.openInputs()
 	return q
+}
+
+// openInputs replaces all inputs by two that begin at the cursor.
+func (q *quorum) openInputs() {
+	req := q.req
+	req.After = q.cursor
+	q.data.Close()
+	q.fetch.Close()
+	q.data, q.fetch = q.run.openInput(req, q.route), nil
+	q.openWitness()
 }
 
 // openWitness replaces the witness, and with it all that it had not confirmed.
@@ -144,13 +159,26 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 		}
 		switch {
 		case q.data.node != second.node:
-			return a, b, nil
+			if q.haveEdits(second) {
+				return a, b, nil
+			}
+			q.openInputs()
 		case q.fetch != nil:
 			q.openFetch(q.fetch.rest.Through)
 		default:
 			q.openWitness()
 		}
 	}
+}
+
+// haveEdits reports whether the data input's replica and another one both have the edits from before the query.
+func (q *quorum) haveEdits(second *input) bool {
+	if !q.editsKnown {
+		last := max(q.data.edit, second.edit)
+		q.req.MinEdit, q.data.rest.MinEdit, second.rest.MinEdit = last, last, last
+		q.editsKnown = true
+	}
+	return min(q.data.edit, second.edit) >= q.req.MinEdit
 }
 
 func (q *quorum) second() *input { return cmp.Or(q.fetch, q.witness) }

@@ -120,6 +120,9 @@ func (in *input) poll(a *attempt) error {
 // accept takes a's frame. A frame without a buffer is the end of the stream.
 func (in *input) accept(a *attempt, frame transport.Frame) error {
 	in.hedge.Delivered(time.Now(), a.node, frame.Starved, a.stream.LinkBytes())
+	if a.id != in.streamID {
+		in.streamID, in.edit = a.id, 0
+	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
 	if in.ended {
 		in.hangUp()

@@ -37,6 +37,7 @@ type scan struct {
 
 	samples, skipped int
 	progress         stream.Record
+	begun            bool // it has yielded a record
 }
 
 // open is the scan's feed.Opener. A stream that has used up a time slice is
@@ -79,6 +80,10 @@ func (s *scan) Next() (stream.Record, error) {
 		if s.costly {
 			s.pump.Starved(0, time.Now()) // a frame would take too long to fill
 		}
+		if record.Kind() == stream.Edit && s.begun {
+			continue // the leaf needs only that of the first opening
+		}
+		s.begun = true
 		s.samples += record.Summary().Count
 		if record.Kind() != stream.Name || s.req.Keeps(record.Key()) {
 			return record, nil

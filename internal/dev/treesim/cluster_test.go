@@ -111,7 +111,9 @@ func (c *cluster) start(name string) {
 		p.storage = storage.NewServer(storage.Config{
 			Network: p.network, Ledger: p.ledger, Log: log,
 			Scan: func(req stream.Request, filter selector.Filter) (stream.Source, error) {
-				s := newScan(c.data.replicas[node.Shard][node.Replica], req, filter, cut)
+				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
+				s := newScan(held, req, filter, cut)
+				s.edit = edit
 				if c.warmUp > 0 {
 					return coldScan{s, time.Now().Add(c.warmUp)}, nil
 				}

@@ -26,26 +26,51 @@ type stored struct {
 type dataset struct {
 	saved    []stored
 	replicas [][3][]stored // by shard
+	// lagging has, for some shards, the replica that has not applied lastEdit until it is asked to.
+	lagging map[int]int
+}
+
+// lastEdit is the edit that has made the saved samples what they are.
+const lastEdit = 7
+
+// open returns what a replica serves, and the last edit that it reflects.
+func (d *dataset) open(shard, replica int, minEdit uint64) (held []stored, edit uint64) {
+	held = d.replicas[shard][replica]
+	lagging, edited := d.lagging[shard]
+	switch {
+	case !edited:
+		return held, 0
+	case replica != lagging || minEdit == lastEdit:
+		return held, lastEdit
+	}
+	// It has old values in every third series, and samples and series that were deleted.
+	var outdated []stored
+	for i, s := range held {
+		if i%3 == 0 && s.Len() > 0 {
+			s.Times, s.Values = append(slices.Clip(s.Times), s.Times[s.Len()-1]+1), slices.Repeat([]float64{-1}, s.Len()+1)
+		}
+		outdated = append(outdated, s)
+	}
+	deleted := stored{keyOf(999_999, ""), shard, chunk.Samples{Times: []int64{0}, Values: []float64{-1}}}
+	return append(outdated, deleted), uint64(shard % 2) // it has applied an earlier edit, or none
 }
 
 func newDataset(shards int) *dataset { return &dataset{replicas: make([][3][]stored, shards)} }
 
-// add appends a series, whose key must be the greatest so far. differ may give
-// one replica another value for a sample, or with keep false none.
-func (d *dataset) add(s stored, differ func(i int) (replica int, value float64, keep bool)) {
+// add appends a series, whose key must be the greatest so far. lacks may
+// name the replica that lacks a sample, or -1.
+func (d *dataset) add(s stored, lacks func(i int) (replica int)) {
 	d.saved = append(d.saved, s)
 	copies := [3]stored{s, s, s}
-	if differ != nil {
+	if lacks != nil {
 		for r := range copies {
 			copies[r].Samples = chunk.Samples{}
 		}
 		for i, t := range s.Times {
-			odd, value, keep := differ(i)
+			odd := lacks(i)
 			for r := range copies {
 				if r != odd {
 					copies[r].Append(t, s.Values[i])
-				} else if keep {
-					copies[r].Append(t, value)
 				}
 			}
 		}
@@ -89,10 +114,14 @@ func noise(r *rand.Rand, n int) (s chunk.Samples) {
 	return s
 }
 
-// randomDataset has long series, large keys, and replicas that lack samples or hold refused ones.
+// randomDataset has long series, large keys, and replicas that lack samples or an edit.
 func randomDataset(r *rand.Rand, shards int) *dataset {
 	d := newDataset(shards)
 	differing := []float64{0, 0.02, 0.3, 1}[r.IntN(4)]
+	d.lagging = map[int]int{}
+	for shard := range r.IntN(shards + 1) {
+		d.lagging[shard] = r.IntN(3)
+	}
 	for n := range []int{0, 3, 60, 150, 300}[r.IntN(5)] {
 		padding, samples := "", 1+r.IntN(600)
 		switch r.IntN(60) {
@@ -106,21 +135,15 @@ func randomDataset(r *rand.Rand, shards int) *dataset {
 			d.add(s, nil)
 			continue
 		}
-		victim, mode := r.IntN(3), r.IntN(4)
-		d.add(s, func(i int) (int, float64, bool) {
+		victim, mode := r.IntN(3), r.IntN(3)
+		d.add(s, func(int) int {
 			switch {
 			case mode == 0: // lacks the whole series
-				return victim, 0, false
-			case mode == 1: // every sample is missing somewhere
-				return r.IntN(3), 0, false
-			case r.IntN(100) > 0:
-				return -1, 0, false
-			case mode == 2:
-				return r.IntN(3), 0, false
-			case math.Float64bits(s.Values[i]) == series.StaleNaN: // the same in a checksum
-				return victim, math.Float64frombits(series.PlainNaN), true
+				return victim
+			case mode == 1 || r.IntN(100) == 0: // every sample is missing somewhere, or a few are
+				return r.IntN(3)
 			default:
-				return victim, []float64{-1, math.Float64frombits(series.ContestedNaN)}[r.IntN(2)], true
+				return -1
 			}
 		})
 	}
@@ -133,6 +156,7 @@ type scan struct {
 	filter selector.Filter
 	rest   []stored
 	cut    int
+	edit   uint64 // 0 once it is sent
 
 	key     series.Key
 	samples chunk.Samples
@@ -150,6 +174,10 @@ func (s *scan) Next() (stream.Record, error) {
 	// The last record has expired. Whoever still uses it should come to grief.
 	for i := range s.record {
 		s.record[i] = 0xEE
+	}
+	if edit := s.edit; edit > 0 {
+		s.edit, s.record = 0, stream.AppendEdit(s.record[:0], edit)
+		return s.record, nil
 	}
 	for s.samples.Len() == 0 {
 		if len(s.rest) == 0 || len(s.req.Through) > 0 && bytes.Compare(s.rest[0].key, s.req.Through) > 0 {

@@ -39,6 +39,8 @@ var mutations = map[string]mutation{
 	"a pump repeats a millisecond":   slip("link/feed/pump.go", "p", -1, " follows "),
 	"a witness confirms itself": {"query/quorum.go", "case q.data.node != second.node:", "case true:",
 		here, "TestTheDataMovesOntoTheWitness", "want"},
+	"a replica that has missed an edit is believed": {"query/quorum.go",
+		"return min(q.data.edit, second.edit) >= q.req.MinEdit", "return true", here, "TestSchedules", "wrong answer"},
 	"a parked source's record is kept": {"link/feed/pump.go", "record = append(held.Bytes, record...)", "",
 		"storage", "TestAParkedScanGoesOnWhereItStopped", "got series"},
 

@@ -313,9 +313,9 @@ func TestAGapOutlivesTheServerThatFoundIt(t *testing.T) {
 func TestAWitnessNeverConfirmsItself(t *testing.T) {
 	r, d := rand.New(rand.NewPCG(1, 1)), newDataset(1)
 	for i := range 3000 {
-		var differ func(int) (int, float64, bool)
+		var differ func(int) int
 		if i%400 == 399 { // too rare for the witness to become a data stream
-			differ = func(int) (int, float64, bool) { return i / 400 % 3, 0, false }
+			differ = func(int) int { return i / 400 % 3 }
 		}
 		d.add(stored{keyOf(i, ""), 0, randomSamples(r, 100)}, differ)
 	}
@@ -336,9 +336,9 @@ func TestAWitnessNeverConfirmsItself(t *testing.T) {
 // moving to the witness's node. The two must part again before they confirm anything.
 func TestTheDataMovesOntoTheWitness(t *testing.T) {
 	r, s := rand.New(rand.NewPCG(1, 1)), plain(300, 1, 1)
-	s.data.add(stored{keyOf(300, ""), 0, noise(r, 300_000)}, func(i int) (int, float64, bool) { return i, 0, false })
+	s.data.add(stored{keyOf(300, ""), 0, noise(r, 300_000)}, func(i int) int { return i })
 	for lacking := range 3 {
-		s.data.add(stored{keyOf(301+lacking, ""), 0, randomSamples(r, 10)}, func(int) (int, float64, bool) { return lacking, 0, false })
+		s.data.add(stored{keyOf(301+lacking, ""), 0, randomSamples(r, 10)}, func(int) int { return lacking })
 	}
 	// Which replica gets which job is the leaf's choice, so try every casting.
 	for cast := range 9 {
@@ -385,17 +385,15 @@ func sample(values [3]float64) setup {
 	return s
 }
 
-func TestConflicts(t *testing.T) {
+func TestValuesThatDiffer(t *testing.T) {
 	none, contested := math.NaN(), math.Float64frombits(series.ContestedNaN)
 	for name, test := range map[string]struct {
 		values [3]float64
-		want   []float64 // any of these; none means an error, if the right two are asked
+		want   []float64 // any of these; none means an error
 	}{
-		"the majority wins":         {[3]float64{1, 2, 2}, []float64{2}},
-		"no value was saved":        {[3]float64{3, 1, 2}, []float64{1}},
-		"two know what one forgot":  {[3]float64{contested, 2, 2}, []float64{2}},
-		"it cannot be known":        {[3]float64{contested, 1, 2}, nil},
-		"one vote is not a verdict": {[3]float64{contested, contested, none}, nil},
+		"replaced during the query": {[3]float64{1, 2, 2}, []float64{1, 2}},
+		"deleted during the query":  {[3]float64{1, 1, none}, []float64{1}},
+		"contested":                 {[3]float64{contested, contested, contested}, nil},
 	} {
 		scenario(t, name, sample(test.values), func(t *testing.T, c *cluster) {
 			for range 20 { // for every choice of replicas
@@ -405,7 +403,7 @@ func TestConflicts(t *testing.T) {
 					if err == nil || !strings.Contains(err.Error(), `n="000000"`) || !strings.Contains(err.Error(), "at 1000") {
 						t.Fatalf("got %v, %v; want an error that names the sample", got.points, err)
 					}
-				case err != nil || len(got.points) != 1 || math.Float64frombits(got.points[0].bits) != test.want[0]:
+				case err != nil || len(got.points) != 1 || !slices.Contains(test.want, math.Float64frombits(got.points[0].bits)):
 					t.Fatalf("got %v, %v; want %v", got.points, err, test.want)
 				}
 			}

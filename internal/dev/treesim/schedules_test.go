@@ -75,7 +75,6 @@ func runSchedule(t *testing.T, seed uint64) (outcome string) {
 	if wrong := got.check(c.data.expect(req), err == nil); wrong != nil {
 		t.Errorf("wrong answer: %v (the query ended with %v)", wrong, err)
 	}
-	// A conflict takes all three replicas to settle, so it too may have to wait for one.
 	if err != nil && (!harsh || !fault.Is(err, fault.ShardUnavailable)) {
 		t.Errorf("the query failed: %v", err)
 	}

@@ -68,7 +68,7 @@ func TestANodeAtWorkIsNotReplaced(t *testing.T) {
 func TestReplicasThatOftenDifferBothSendData(t *testing.T) {
 	r, s := rand.New(rand.NewPCG(1, 1)), plain(0, 1, 1)
 	for i := range 1000 {
-		s.data.add(stored{keyOf(i, ""), 0, noise(r, 10)}, func(i int) (int, float64, bool) { return i, 0, false })
+		s.data.add(stored{keyOf(i, ""), 0, noise(r, 10)}, func(i int) int { return i })
 	}
 	scenario(t, "in every series", s, func(t *testing.T, c *cluster) {
 		c.mustRead(everything(), nil)

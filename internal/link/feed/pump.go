@@ -121,7 +121,7 @@ func (p *Pump) run(open Opener) error {
 			err = p.progress(record)
 		default:
 			err = p.put(record)
-			if p.mustYield() {
+			if record.Kind() != stream.Edit && p.mustYield() {
 				p.Flush()
 				p.closeSource()
 			}

@@ -27,6 +27,9 @@ func (c *checked) Next() (Record, error) {
 	if err != nil {
 		return nil, err
 	}
+	if record.Kind() == Edit {
+		return record, nil
+	}
 	if kind := record.Kind(); kind != Progress && kind != Gap {
 		if first := record.First(); c.cursor.Covers(first) {
 			return nil, fault.New(fault.Internal, "out of order: %.60q at %d follows %.60q at %d",
