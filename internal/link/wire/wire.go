@@ -21,6 +21,7 @@ const (
 	Raft     = "shard.raft"     // a request of package raft → its reply
 	Ping     = "shard.ping"     // nothing → nothing, from a leader whose disk works
 	Snapshot = "shard.snapshot" // a range of a snapshot of the store → its bytes
+	Supply   = "shard.supply"   // what a damaged file has lost → a page of its records
 )
 
 // A Network carries calls between nodes. Calls may be lost, delayed or reordered.

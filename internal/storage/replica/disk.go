@@ -96,7 +96,7 @@ func (s *session) openStore() (*store.Store, error) {
 	open := func() (*store.Store, error) {
 		return store.Open(s.path(storeDir), id, store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log,
-			OnDurable: s.wakeLoop, OnDamage: s.noteDamage,
+			OnDurable: s.wakeLoop, OnDamage: s.onDamage,
 		})
 	}
 	opened, err := open()
@@ -118,7 +118,7 @@ func (s *session) openStore() (*store.Store, error) {
 // openLog opens the log. One that is blank or cannot be opened becomes an empty one that knows that it is lost.
 func (r *Replica) openLog() (*wal.Log, wal.Contents, error) {
 	opts := logOptions(r.cfg.fs, r.cfg.Topology, r.cfg.Self)
-	opts.SegmentBytes = r.cfg.limits.segmentBytes
+	opts.SegmentBytes, opts.HeldBackBytes = r.cfg.limits.segmentBytes, r.cfg.limits.heldBackBytes
 	log, contents, err := wal.Open(opts)
 	if contents.Damaged {
 		r.noteDamage(errors.New("saved entries are missing from the log"))

@@ -87,6 +87,7 @@ func (s *session) refillFrom(peer int, needed uint64) error {
 	s.store.Store(opened)
 	if copyErr == nil {
 		s.cfg.Log.Info("refilled the store", "index", opened.Applied())
+		flow.Signal(s.mending.refills) // the peer's damage has come with its files
 	}
 	return copyErr
 }

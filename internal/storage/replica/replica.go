@@ -48,8 +48,9 @@ type limits struct {
 	// entries bounds the entries in the log, each of which costs a few bytes of memory.
 	entries int
 	// spareBytes of log may always be kept for a peer that is behind.
-	spareBytes   int64
-	segmentBytes int64
+	spareBytes int64
+	// These are those of wal.Options.
+	segmentBytes, heldBackBytes int64
 }
 
 // logShare is the part of Config.Memory that is left to the log: a few batches, and the places of its entries.
@@ -100,6 +101,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Raft, (*session).answerPeer)
 	r.handlePeer(wire.Ping, (*session).answerPing)
 	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
+	r.handlePeer(wire.Supply, (*session).answerSupply)
 	cfg.Network.Handle(wire.Write, r.write)
 	wire.HandleJSON(cfg.Network, wire.Peek, r.peek)
 	wire.HandleJSON(cfg.Network, wire.Override, r.override)

@@ -91,9 +91,15 @@ func (s *session) agreedCutoffs() (forward, back int64, known bool) {
 func (s *session) countHold() {
 	r, source := &s.retention, s.store.Load()
 	cutoff, hold := source.Cutoff(), &r.hold
-	hold.Final = min(hold.Final, cutoff)
+	if hold.Final == cutoff && !r.counted.IsZero() {
+		return
+	}
+	oldest := max(source.Purged(), source.Stats().MinTime)
+	if oldest < hold.Final { // the cutoff was taken back, and has let earlier samples in
+		hold.Final = series.MinTime
+	}
 	switch {
-	case hold.Final == cutoff || source.Purged() >= cutoff || source.Stats().MinTime >= cutoff:
+	case oldest >= cutoff:
 		// A step that hides nothing needs no purge, and so can still be taken back.
 		*hold = wal.Hold{Final: cutoff, Cutoff: series.MinTime}
 	case cutoff < hold.Cutoff || cutoff-hold.Cutoff > largeStep:

@@ -36,6 +36,7 @@ type session struct {
 	queue     queue
 	applier   applier
 	snapshots snapshots
+	mending   mending
 
 	// The rest belongs to the loop.
 	node     *raft.Node
@@ -56,6 +57,7 @@ type session struct {
 
 func newSession(ctx context.Context, r *Replica) *session {
 	s := &session{Replica: r, events: make(chan func()), wake: make(chan struct{}, 1)}
+	s.mending.refills = make(chan struct{}, 1)
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s
 }
@@ -81,6 +83,7 @@ func (s *session) begin(opened *store.Store, log *wal.Log, contents wal.Contents
 // run is the loop. It returns why the session has ended.
 func (s *session) run() error {
 	s.workers.Go(s.applyTasks)
+	s.workers.Go(s.scrub)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var armed time.Time
@@ -123,6 +126,7 @@ func (s *session) step(event func()) {
 	s.handOver()
 	s.expire()
 	s.sweep()
+	s.mend()
 	s.startRound()
 	if !s.settle() {
 		return
@@ -239,10 +243,11 @@ func (s *session) ended() error {
 type job struct {
 	running   bool
 	notBefore time.Time
+	pause     time.Duration
 }
 
-// jobPause is the time before a job that has failed is tried again.
-const jobPause = time.Second
+// The pause before a job that has failed is tried again doubles between these.
+const minJobPause, maxJobPause = 200 * time.Millisecond, 20 * time.Second
 
 // start runs work on its own goroutine, unless the job is running or has just failed.
 func (s *session) start(j *job, what string, work func() error) {
@@ -254,10 +259,13 @@ func (s *session) start(j *job, what string, work func() error) {
 		err := work()
 		_ = s.post(s.ctx, func() { // fails only if the session has ended
 			j.running = false
-			if err != nil {
-				s.cfg.Log.Info(what+" will be tried again", "error", err)
-				j.notBefore = s.now.Add(jobPause)
+			if err == nil {
+				j.pause = 0
+				return
 			}
+			s.cfg.Log.Info(what+" will be tried again", "error", err)
+			j.pause = min(max(2*j.pause, minJobPause), maxJobPause)
+			j.notBefore = s.now.Add(j.pause)
 		})
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,12 +38,16 @@ type Status struct {
 	OldestSample int64 `json:"oldest_sample,omitempty"`
 	Cutoff       int64 `json:"cutoff,omitempty"`
 	DiskBytes    int64 `json:"disk_bytes"`
+	// Checked is when the scrub last finished a pass over the store, or nil if it has not since the start.
+	Checked      *time.Time `json:"checked,omitempty"`
+	DamagedFiles int        `json:"damaged_files,omitempty"`
 }
 
 // counters outlast sessions.
 type counters struct {
 	damages, fetchedBytes atomic.Int64
 	refilling             atomic.Pointer[refillProgress]
+	checked               atomic.Pointer[time.Time]
 }
 
 // Ready reports whether the replica has caught up, and has a disk that works.
@@ -62,6 +67,7 @@ func (r *Replica) Status() Status {
 		Ready: r.Ready(), Waiting: s.waiting(), Blocked: v.blocked,
 		Leader: r.name(v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v.Vouches),
 		Series: stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
+		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 	}
 	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
 	if cutoff := source.Cutoff(); cutoff != series.MinTime {
@@ -105,6 +111,8 @@ func (s *session) waiting() string {
 		return "fenced; waits for its peers to lift that"
 	case !v.caughtUp:
 		return fmt.Sprintf("applying the log, at entry %d of %d", s.store.Load().Applied(), v.Commit.Index)
+	case s.store.Load().Stats().DamagedFiles > 0:
+		return "mending damaged files from its peers"
 	default:
 		return ""
 	}
@@ -161,7 +169,11 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	emit("term", "The term of the shard's log, which rises at each election and start.", gauge, int64(status.Term))
 	emit("applied_index", "Index of the last entry of the log that the store has applied.", gauge, int64(status.Applied))
 	emit("disk_bytes", "Size of the store and the log on disk.", gauge, status.DiskBytes)
-	emit("fetched_bytes_total", "Bytes that catch-up has fetched from peers.", counter, r.fetchedBytes.Load())
+	emit("damaged_files", "Files of the store that are damaged, and not yet mended.", gauge, int64(status.DamagedFiles))
+	if status.Checked != nil {
+		emit("checked_timestamp_seconds", "When the scrub last finished a pass over the store.", gauge, status.Checked.Unix())
+	}
+	emit("fetched_bytes_total", "Bytes that catch-up and mending have fetched from peers.", counter, r.fetchedBytes.Load())
 	emit("damaged_disks_total", "Times that corruption was found on disk.", counter, r.damages.Load())
 }
 

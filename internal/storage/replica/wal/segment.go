@@ -11,18 +11,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
-const (
-	defaultSegmentBytes = 16 << 20
-	// heldBackBytes are kept allocated beyond the last record, so that a full disk can still take
-	// elections, fences and deletions. Commands leave the last lastBytes of them to elections and fences.
-	heldBackBytes = 256 << 10
-	lastBytes     = 32 << 10
-	// A sync that makes a file longer also commits the file system's journal, which costs the disk several times
-	// more than a small write does. So a write under smallBytes that passes the file's end adds padBytes of zeros.
-	smallBytes = 16 << 10
-	padBytes   = 64 << 10
-)
-
 // A segment is one file of records.
 type segment struct {
 	number uint32
@@ -34,9 +22,9 @@ type segment struct {
 
 func (s *segment) place() place { return place{s.number, uint32(s.end)} }
 
-func (s *segment) append(records []byte) error {
+func (s *segment) append(records []byte, padBytes int64) error {
 	end := s.end + int64(len(records))
-	if end > s.size && len(records) < smallBytes && end+padBytes <= s.allocated {
+	if end > s.size && int64(len(records)) < padBytes/4 && end+padBytes <= s.allocated {
 		records = append(records, make([]byte, padBytes)...)
 	}
 	size := s.end + int64(len(records))
@@ -76,14 +64,14 @@ func (s *segment) allocate(bytes int64) bool {
 // Reserve makes room for records of the given size, and reports whether they fit. If that took
 // space which was held back, Full is true until a later call finds room.
 func (l *Log) Reserve(bytes int) (fits bool) {
-	if l.tail().end >= cmp.Or(l.opts.SegmentBytes, defaultSegmentBytes) {
+	if l.tail().end >= l.opts.segmentBytes() {
 		_ = l.Roll() // without room for a new file, the old one grows on
 	}
 	tail := l.tail()
-	needed := int64(bytes) + heldBackBytes
-	ample := needed + min(4*int64(bytes)+padBytes, defaultSegmentBytes/4)
+	needed := int64(bytes) + l.opts.heldBackBytes()
+	ample := needed + min(4*int64(bytes)+l.opts.padBytes(), l.opts.segmentBytes()/4)
 	l.full = tail.end+needed > tail.allocated && !tail.allocate(ample) && !tail.allocate(needed)
-	return tail.end+int64(bytes)+lastBytes <= tail.allocated
+	return tail.end+int64(bytes)+l.opts.lastBytes() <= tail.allocated
 }
 
 // Full reports whether the last Reserve found the disk full.
@@ -113,7 +101,7 @@ func createSegment(opts Options, number uint32) (*segment, error) {
 		return nil, disk.WriteError(err)
 	}
 	err = disk.ErrFull
-	if s.allocate(heldBackBytes) {
+	if s.allocate(opts.heldBackBytes()) {
 		err = disk.SyncDir(opts.FS, opts.Dir)
 	}
 	if err != nil {

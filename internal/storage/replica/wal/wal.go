@@ -25,7 +25,20 @@ type Options struct {
 	Owner string
 	// SegmentBytes is the size at which a new file is begun. The default is 16 MiB.
 	SegmentBytes int64
+	// HeldBackBytes are kept allocated beyond the last record, so that a full disk can still take
+	// elections, fences and deletions. The default is 256 KiB.
+	HeldBackBytes int64
 }
+
+func (o Options) segmentBytes() int64  { return cmp.Or(o.SegmentBytes, 16<<20) }
+func (o Options) heldBackBytes() int64 { return cmp.Or(o.HeldBackBytes, 256<<10) }
+
+// lastBytes is the part of what is held back that commands leave to elections and fences.
+func (o Options) lastBytes() int64 { return o.heldBackBytes() / 8 }
+
+// padBytes of zeros follow a small write that passes the end of its file. A sync that makes a file longer
+// also commits the file system's journal, which costs the disk several times more than the write does.
+func (o Options) padBytes() int64 { return o.heldBackBytes() / 4 }
 
 // A Log is an open log. It is not safe for concurrent use. After an error from Save, it must be opened again.
 type Log struct {
@@ -102,7 +115,7 @@ func (l *Log) append(entries []raft.Entry, previous uint64) error {
 		records = appendRecord(records, e, previous, at)
 		previous = e.Term
 	}
-	return tail.append(records)
+	return tail.append(records, l.opts.padBytes())
 }
 
 // Entries returns the entries from first through last, or as many as fit in maxBytes, but at least one.

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"math"
+	"reflect"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// fullEnvelope has no field at its zero value, so a field that is not encoded shows.
+func fullEnvelope(t testing.TB) envelope {
+	var e envelope
+	e.Header = raft.Header{
+		Kind: raft.Fetch, From: 2, OK: true, Prev: raft.Position{Term: 3, Index: 40}, Trimmed: true,
+		Base: raft.Base{
+			Position: raft.Position{Term: 2, Index: 30}, LastFence: raft.FenceEntry{Index: 20, Replica: 1, Lifts: true},
+		},
+		Status: raft.Status{
+			Role: raft.Leader, Incarnation: math.MaxUint64, Term: 5, Vouches: raft.None, Lost: true,
+			Last: raft.Position{Term: 5, Index: 50}, Commit: raft.Position{Term: 4, Index: 45},
+			Joined: [raft.Size]uint64{1, 2, 3}, Override: raft.Override{Term: 1 << 32, Absent: 2},
+		},
+	}
+	e.Entries = []raft.Entry{{Position: raft.Position{Term: 4, Index: 41}, Kind: raft.Lift, Replica: 2, Data: []byte("x")}}
+	e.notes = notes{due: -1 << 40, unfit: true, leaving: true, absent: 1}
+	requireNoZero(t, reflect.ValueOf(e), "envelope")
+	return e
+}
+
+func requireNoZero(t testing.TB, v reflect.Value, path string) {
+	if v.IsZero() {
+		t.Fatalf("give %s a value", path)
+	}
+	if v.Kind() == reflect.Struct {
+		for field, value := range v.Fields() {
+			requireNoZero(t, value, path+"."+field.Name)
+		}
+	}
+}
+
+func FuzzEnvelope(f *testing.F) {
+	full := fullEnvelope(f)
+	if got, err := parseEnvelope(full.From, full.encode()); err != nil || !reflect.DeepEqual(got, full) {
+		f.Fatalf("got %+v, %v; want %+v", got, err, full)
+	}
+	f.Add(full.encode())
+	f.Add(full.encode()[:20])
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		e, err := parseEnvelope(1, encoded)
+		if err != nil {
+			return
+		}
+		if again, err := parseEnvelope(1, e.encode()); err != nil || !reflect.DeepEqual(again, e) {
+			t.Errorf("%+v became %+v, %v", e, again, err)
+		}
+	})
+}

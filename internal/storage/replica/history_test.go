@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+)
+
+// A history is what clients have asked of a shard and been told. It judges what readers are shown.
+// It knows nothing of logs or replicas. Every sample that is sent has a value of its own.
+type history struct {
+	mu  sync.Mutex
+	ops map[point][]*op
+}
+
+// An op is a write, a replacement or a deletion, as it concerns one point.
+type op struct {
+	kind  wire.Kind
+	value float64
+	began time.Time
+	// ended is when it was answered, and seen when a reader was first shown its value. Either may be zero.
+	ended, seen time.Time
+	outcome     outcome
+}
+
+type outcome int
+
+const (
+	unknown outcome = iota // it is under way, or has failed
+	saved
+	refused
+)
+
+func (o *op) String() string {
+	kind := map[wire.Kind]string{wire.Samples: "write", wire.Replace: "replace", wire.Delete: "delete"}[o.kind]
+	const clock = "04:05.000000"
+	return fmt.Sprintf("\n\t%s %v from %s to %s: %s", kind, o.value, o.began.Format(clock), o.ended.Format(clock),
+		[...]string{"unknown", "saved", "refused"}[o.outcome])
+}
+
+func (h *history) begin(p point, kind wire.Kind, value float64) *op {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	o := &op{kind: kind, value: value, began: time.Now()}
+	h.ops[p] = append(h.ops[p], o)
+	return o
+}
+
+func (h *history) end(o *op, how outcome) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	o.ended, o.outcome = time.Now(), how
+}
+
+func (o *op) savedBefore(t time.Time) bool { return o.outcome == saved && o.ended.Before(t) }
+
+// precedes reports whether o cannot take effect after edit. A write that has failed may still take effect
+// later, but not behind an edit that began after the failure. And none takes effect twice.
+func (o *op) precedes(edit *op) bool {
+	return !o.ended.IsZero() && o.ended.Before(edit.began) || !o.seen.IsZero() && o.seen.Before(edit.began)
+}
+
+// judge says what is wrong with a reading of the samples from cutoff on, which began at the given time and ends now.
+func (h *history) judge(shown map[point]float64, cutoff int64, began time.Time) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for p := range shown {
+		if h.ops[p] == nil {
+			return fmt.Errorf("%v was never written", p)
+		}
+	}
+	for p, ops := range h.ops {
+		value, held := shown[p]
+		if problem := judgePoint(ops, value, held, began); problem != "" && p.time >= cutoff {
+			return fmt.Errorf("%v shows %v (held: %t), but %s, after %v", p, value, held, problem, ops)
+		}
+	}
+	return nil
+}
+
+func judgePoint(ops []*op, value float64, held bool, began time.Time) (problem string) {
+	var source *op
+	if held {
+		i := slices.IndexFunc(ops, func(o *op) bool { return o.kind != wire.Delete && o.value == value })
+		if i < 0 || ops[i].outcome == refused {
+			return "that was never sent, or was refused"
+		}
+		if source = ops[i]; source.seen.IsZero() {
+			source.seen = time.Now()
+		}
+	}
+	for _, o := range ops {
+		if o == source || !o.savedBefore(began) {
+			continue
+		}
+		if held && o.kind != wire.Samples && source.precedes(o) {
+			return "that was deleted or replaced"
+		}
+		// A saved value gives way only to an edit that may have come after it, and to nothing only by a deletion.
+		undone := slices.ContainsFunc(ops, func(edit *op) bool {
+			undoes := edit.kind == wire.Delete || edit.kind == wire.Replace && held
+			return undoes && edit != o && edit.outcome != refused && !edit.savedBefore(o.began)
+		})
+		if o.kind != wire.Delete && !undone {
+			return fmt.Sprintf("%v was saved", o.value)
+		}
+	}
+	return ""
+}

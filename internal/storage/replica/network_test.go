@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A fabric is a network inside a synctest bubble. Every message takes a seeded
+// time, to the nanosecond, so that no two things happen at once and a seed replays.
+type fabric struct {
+	seed     uint64
+	maxDelay time.Duration
+	messages sync.WaitGroup
+	closed   chan struct{}
+
+	mu        sync.Mutex
+	endpoints map[*topology.Node]*endpoint
+	rules     map[*rule]bool
+	calls     map[string]int
+}
+
+type route struct {
+	from, to *topology.Node
+	method   string
+}
+
+// A rule catches the messages on some routes. It loses them, or holds them until it is lifted.
+type rule struct {
+	catches func(route) bool
+	hold    bool
+	lifted  chan struct{}
+}
+
+func newFabric(seed uint64) *fabric {
+	return &fabric{
+		seed: seed, maxDelay: time.Millisecond, closed: make(chan struct{}), calls: map[string]int{},
+		endpoints: map[*topology.Node]*endpoint{}, rules: map[*rule]bool{},
+	}
+}
+
+func (f *fabric) impose(hold bool, catches func(route) bool) (lift func()) {
+	r := &rule{catches, hold, make(chan struct{})}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.rules[r] = true
+	return sync.OnceFunc(func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.rules, r)
+		close(r.lifted)
+	})
+}
+
+// delays returns the times of a request and its reply. They do not depend on which
+// goroutine asks first. Most messages are quick, and a few are overtaken by much.
+func (f *fabric) delays(r route, request []byte) (there, home time.Duration) {
+	message := xxhash.Sum64String(r.from.Name+r.to.Name+r.method) + xxhash.Sum64(request) + uint64(time.Now().UnixNano())
+	random := rand.New(rand.NewPCG(f.seed, series.Mix(message)))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return logUniform(random, 100*time.Microsecond, f.maxDelay), logUniform(random, 100*time.Microsecond, f.maxDelay)
+}
+
+func logUniform(random *rand.Rand, least, most time.Duration) time.Duration {
+	return time.Duration(float64(least) * math.Pow(float64(most)/float64(least), random.Float64()))
+}
+
+// travel takes a message along r, and reports whether it arrives.
+func (f *fabric) travel(r route, beat time.Duration) bool {
+	for delay := beat; ; {
+		select {
+		case <-time.After(delay):
+		case <-f.closed:
+			return false
+		}
+		var holder *rule
+		f.mu.Lock()
+		for rule := range f.rules {
+			if rule.catches(r) && (holder == nil || holder.hold) {
+				holder = rule
+			}
+		}
+		f.mu.Unlock()
+		if holder == nil || !holder.hold {
+			return holder == nil
+		}
+		since := time.Now()
+		select {
+		case <-holder.lifted:
+			// Stay on this message's own beat, whichever rule was the last to let go.
+			delay = beat - time.Since(since)%beat
+		case <-f.closed:
+			return false
+		}
+	}
+}
+
+// An endpoint is one process's end of the fabric.
+type endpoint struct {
+	*fabric
+	node     *topology.Node
+	handlers map[string]transport.CallHandler
+}
+
+func (f *fabric) newEndpoint(node *topology.Node) *endpoint {
+	return &endpoint{f, node, map[string]transport.CallHandler{}}
+}
+
+// plug makes e the process that answers for node. With nil, none does.
+func (f *fabric) plug(node *topology.Node, e *endpoint) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.endpoints[node] = e
+}
+
+func (f *fabric) process(node *topology.Node) *endpoint {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.endpoints[node]
+}
+
+func (f *fabric) count(method string) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.calls[method]
+}
+
+func (e *endpoint) Handle(method string, h transport.CallHandler) { e.handlers[method] = h }
+
+// Call is harsher than TCP: a request outlives its caller, and may reach a later
+// process than the one that it was meant for.
+func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
+	type outcome struct {
+		reply []byte
+		err   error
+	}
+	out, back := route{e.node, to, method}, route{to, e.node, "reply to " + method}
+	there, home := e.delays(out, request)
+	done := make(chan outcome, 1)
+	if e.process(e.node) == e {
+		e.mu.Lock()
+		e.calls[method]++
+		e.mu.Unlock()
+		e.messages.Go(func() {
+			if !e.travel(out, there) {
+				return
+			}
+			o := outcome{err: fault.New(fault.Unavailable, "connection refused")}
+			if peer := e.process(to); peer != nil {
+				reply, err := peer.handlers[method](context.WithoutCancel(ctx), e.node, bytes.Clone(request))
+				if e.process(to) == peer {
+					o = outcome{reply, err}
+				}
+			}
+			if e.travel(back, home) {
+				done <- o
+			}
+		})
+	}
+	select {
+	case o := <-done:
+		return o.reply, o.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (f *fabric) setMaxDelay(d time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.maxDelay = d
+}

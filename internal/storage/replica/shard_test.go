@@ -1,0 +1,326 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// The replicas, by the names that the documentation gives them.
+const (
+	A = iota
+	B
+	C
+)
+
+// A shard is three real replicas on real stores, and two real coordinators, with
+// a simulated clock, network and disks.
+type shard struct {
+	*fabric
+	options
+	t        *testing.T
+	topology *topology.Topology
+	machines [raft.Size]*machine
+	writers  []*write.Coordinator
+	ledgers  []*flow.Ledger
+	log      *slog.Logger
+	// dying holds the replicas whose machines have crashed, while they wind down on a disk that nobody sees.
+	dying sync.WaitGroup
+}
+
+type options struct {
+	seed      uint64
+	retention time.Duration
+	memory    int64
+	limits    limits
+	// syncTime is the most that a sync takes.
+	syncTime time.Duration
+	verbose  bool
+}
+
+// tinyLimits make a few writes enough to fill a batch, a file and the log.
+var tinyLimits = limits{batchBytes: 200, entries: 8, spareBytes: 1, segmentBytes: 500, heldBackBytes: 1 << 10}
+
+// smallestLedger is that of a storage node with 64 MiB.
+const smallestLedger = 12 << 20
+
+// inShard runs test on a new shard that is ready.
+func inShard(t *testing.T, o options, test func(*shard)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		s := newShard(t, o)
+		defer s.close()
+		time.Sleep(12 * time.Hour) // so that no day ends by chance
+		s.start(A, B, C)
+		s.awaitReady(A, B, C)
+		s.leader()
+		test(s)
+	})
+}
+
+func newShard(t *testing.T, o options) *shard {
+	s := &shard{fabric: newFabric(o.seed), t: t, options: o, log: slog.New(slog.DiscardHandler)}
+	if o.verbose {
+		s.log = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
+	s.topology = topology.New(topology.Shape{Shards: 1, Tiers: []int{2}})
+	s.topology.Cluster = "simulated"
+	for i, node := range s.topology.Replicas(0) {
+		node.DataDir = "/data"
+		s.machines[i] = newMachine(node, o.retention)
+		s.must(format(s.machines[i].disk, s.topology, node))
+	}
+	for _, node := range s.topology.Tier(1) {
+		e := s.newEndpoint(node)
+		s.plug(node, e)
+		cfg := write.Config{Topology: s.topology, Network: e, Ledger: s.newLedger(), Log: s.log}
+		s.writers = append(s.writers, write.New(cfg))
+	}
+	return s
+}
+
+func (s *shard) newLedger() *flow.Ledger {
+	s.ledgers = append(s.ledgers, flow.NewLedger(smallestLedger))
+	return s.ledgers[len(s.ledgers)-1]
+}
+
+func (s *shard) close() {
+	s.crash(A, B, C)
+	for _, w := range s.writers {
+		w.Close()
+	}
+	close(s.closed)
+	s.dying.Wait()
+	s.messages.Wait()
+	for _, ledger := range s.ledgers {
+		if n := ledger.Reserved(); n != 0 {
+			s.t.Errorf("%d bytes are still reserved", n)
+		}
+	}
+}
+
+func (s *shard) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// isolate loses all messages to and from a replica.
+func (s *shard) isolate(replica int) (heal func()) {
+	node := s.machines[replica].node
+	return s.impose(false, func(r route) bool { return r.from == node || r.to == node })
+}
+
+// freeze holds all messages to and from a replica, much as stopping its process does.
+func (s *shard) freeze(replica int) (thaw func()) {
+	node := s.machines[replica].node
+	return s.impose(true, func(r route) bool { return r.from == node || r.to == node })
+}
+
+// cut loses all messages between two nodes.
+func (s *shard) cut(a, b *topology.Node) (heal func()) {
+	return s.impose(false, func(r route) bool { return r.from == a && r.to == b || r.from == b && r.to == a })
+}
+
+// live returns the replica, if its process is running.
+func (s *shard) live(replica int) *Replica {
+	if m := s.machines[replica]; s.process(m.node) != nil {
+		return m.replica
+	}
+	return nil
+}
+
+func (s *shard) status(replica int) Status {
+	if r := s.live(replica); r != nil {
+		return r.Status()
+	}
+	return Status{Waiting: "down"}
+}
+
+// await gives a condition five simulated minutes, and returns how long it took.
+func (s *shard) await(what string, done func() bool) time.Duration {
+	s.t.Helper()
+	for began, step := time.Now(), time.Millisecond; ; step = min(step*5/4, time.Second) {
+		if synctest.Wait(); done() {
+			return time.Since(began)
+		}
+		if time.Since(began) > 5*time.Minute {
+			s.t.Fatalf("broken promise: never %s:\n%s", what, s.describe())
+		}
+		time.Sleep(step)
+	}
+}
+
+func (s *shard) describe() string {
+	return fmt.Sprintf("A %+v\nB %+v\nC %+v", s.status(A), s.status(B), s.status(C))
+}
+
+func (s *shard) awaitReady(replicas ...int) time.Duration {
+	s.t.Helper()
+	return s.await("ready", func() bool {
+		return !slices.ContainsFunc(replicas, func(i int) bool { return !s.status(i).Ready || !s.status(i).Voting })
+	})
+}
+
+// awaitFence waits until both other replicas vouch for a fence on one.
+func (s *shard) awaitFence(fenced int) time.Duration {
+	s.t.Helper()
+	peers := raft.Peers(fenced)
+	return s.await("fenced", func() bool { return s.status(peers[0]).Fenced != "" && s.status(peers[1]).Fenced != "" })
+}
+
+// leading returns the replica that leads in the highest term, or raft.None.
+func (s *shard) leading() int {
+	leader, term := raft.None, uint64(0)
+	for i, m := range s.machines {
+		if status := s.status(i); status.Leader == m.node.Name && status.Term > term {
+			leader, term = i, status.Term
+		}
+	}
+	return leader
+}
+
+// leader waits for a leader, and returns it and its peers.
+func (s *shard) leader() (leader, second, third int) {
+	s.t.Helper()
+	s.await("led", func() bool { return s.leading() != raft.None })
+	leader = s.leading()
+	return leader, raft.Peers(leader)[0], raft.Peers(leader)[1]
+}
+
+// A point is the place of one sample.
+type point struct {
+	series string
+	time   int64
+}
+
+// daysAgo returns the start of a day before today.
+func daysAgo(n int) int64 { return time.Now().Truncate(day).Add(-time.Duration(n) * day).UnixMilli() }
+
+func (p point) with(value float64) write.Series {
+	key := series.AppendField(series.AppendField(nil, "__name__"), p.series)
+	return write.Series{Key: key, Samples: chunk.Samples{Times: []int64{p.time}, Values: []float64{value}}}
+}
+
+func deletion(name string, start, end int64) wire.Deletion {
+	matcher := selector.Matcher{Type: labels.MatchEqual, Name: "__name__", Value: name}
+	return wire.Deletion{Selectors: []selector.Selector{{matcher}}, Start: start, End: end}
+}
+
+// save writes through a coordinator, and requires that all is saved. It returns how long that took.
+func (s *shard) save(batch ...write.Series) time.Duration {
+	s.t.Helper()
+	began := time.Now()
+	if result, err := s.writers[0].Write(s.t.Context(), batch); err != nil || result.Refused > 0 {
+		s.t.Fatalf("broken promise: not saved: %v, %v\n%s", result, err, s.describe())
+	}
+	return time.Since(began)
+}
+
+// A reading is all that one replica shows.
+type reading struct {
+	values map[point]float64
+	// edit is the last one that it has applied, and cutoff its retention cutoff.
+	edit   uint64
+	cutoff int64
+}
+
+// read returns what a replica shows, or nil if it says that it cannot answer.
+func (s *shard) read(replica int, minEdit uint64) *reading {
+	r := s.live(replica)
+	if r == nil {
+		return nil
+	}
+	shown := &reading{values: map[point]float64{}, cutoff: series.MinTime}
+	err := shown.scan(r, minEdit)
+	if expired, ok := errors.AsType[*fault.Error](err); ok && expired.EarliestStart != nil {
+		shown = &reading{values: map[point]float64{}, cutoff: *expired.EarliestStart}
+		err = shown.scan(r, minEdit)
+	}
+	switch {
+	case err == nil && s.live(replica) == r:
+		return shown
+	case err != nil && !fault.Is(err, fault.Unavailable) && fault.From(err).EarliestStart == nil:
+		s.t.Errorf("reading %c: %v", 'A'+replica, err)
+	}
+	return nil
+}
+
+func (shown *reading) scan(r *Replica, minEdit uint64) error {
+	source, err := r.Scan(stream.Request{Start: shown.cutoff, End: series.MaxTime, MinEdit: minEdit}, selector.Filter{{}})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	var decoder chunk.Decoder
+	for {
+		record, err := source.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case record.Kind() == stream.Edit:
+			shown.edit = record.EditIndex()
+			continue
+		case record.Kind() != stream.Piece:
+			continue
+		}
+		samples, err := record.Samples(&decoder)
+		if err != nil {
+			return err
+		}
+		name := string(record.Key().Get("__name__"))
+		for i, t := range samples.Times {
+			if _, twice := shown.values[point{name, t}]; twice {
+				return fmt.Errorf("%s at %d comes twice", name, t)
+			}
+			shown.values[point{name, t}] = samples.Values[i]
+		}
+	}
+}
+
+// expect waits until each of the replicas shows exactly the given values.
+func (s *shard) expect(want map[point]float64, replicas ...int) {
+	s.t.Helper()
+	for _, i := range replicas {
+		s.await(fmt.Sprintf("%c shows %v", 'A'+i, want), func() bool {
+			shown := s.read(i, 0)
+			return shown != nil && maps.Equal(shown.values, want)
+		})
+	}
+}
+
+// flush makes the stores of the replicas durable, and gives their logs time to be trimmed.
+func (s *shard) flush(replicas ...int) {
+	s.t.Helper()
+	for _, i := range replicas {
+		s.must(s.live(i).session.Load().store.Load().Flush(context.Background()))
+	}
+	time.Sleep(2 * greetEvery)
+}
+
+func (s *shard) memoryBytes() int64 { return cmp.Or(s.memory, 1<<20) }

@@ -1,0 +1,312 @@
+package replica
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+var (
+	schedules = flag.Uint64("schedules", 300, "how many seeded schedules the simulation runs")
+	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
+	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
+)
+
+// TestSimulation takes one shard through random faults, within the promise: any number of crashes, cuts,
+// hung and full disks and wrong clocks, and one bad disk at a time. Clients write, replace and delete throughout.
+// After every move it reads through every pair of replicas. At the end the shard must recover by itself.
+func TestSimulation(t *testing.T) {
+	if *replay != 0 {
+		simulate(t, *replay, true)
+		return
+	}
+	var mu sync.Mutex
+	total := map[string]int{}
+	t.Run("seed", func(t *testing.T) {
+		var running sync.WaitGroup
+		turns := make(chan struct{}, runtime.GOMAXPROCS(0))
+		for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
+			turns <- struct{}{}
+			running.Go(func() {
+				defer func() { <-turns }()
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					seen := simulate(t, seed, false)
+					mu.Lock()
+					defer mu.Unlock()
+					for event, n := range seen {
+						total[event] += n
+					}
+				})
+			})
+		}
+		running.Wait()
+	})
+	t.Log(total)
+	// A simulation in which nothing happens would pass.
+	for _, event := range []string{
+		"saved", "refused", "failed", "deleted", "replaced", "wipe", "old disk", "damage", "refill", "mend",
+		"read under a fence", "read of two", "read that waits for an edit", "cutoff too far", "calm with one down",
+	} {
+		if total[event] == 0 && *schedules >= 300 {
+			t.Errorf("no schedule had %q", event)
+		}
+	}
+}
+
+// kept is the retention setting of the schedules that have one. Of the days that are written, it keeps all but the last.
+const kept = 8 * day
+
+var writtenDays = []int{0, 1, 5, 7, 12}
+
+// clocks says how the clocks and settings of a schedule go wrong.
+type clocks int
+
+const (
+	allRight clocks = iota
+	// oneWrong gives one replica any error. It must never show.
+	oneWrong
+	// allWrong gives any of them a large one. It may hide samples, which must come back.
+	allWrong
+)
+
+// A schedule is one run of the simulation.
+type schedule struct {
+	*shard
+	history
+	random *rand.Rand
+	began  time.Time
+	clocks clocks
+	// cutoff is the one that is truly due.
+	cutoff  int64
+	points  []point
+	values  float64
+	backups [raft.Size][]*vfs.MemFS
+	// bad is the replica whose disk is empty, old or damaged, or raft.None.
+	bad     int
+	damaged bool
+	heals   []func()
+	clients sync.WaitGroup
+
+	seenMu sync.Mutex
+	seen   map[string]int
+}
+
+func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := &schedule{random: random, bad: raft.None, seen: map[string]int{}, cutoff: series.MinTime}
+	s.ops = map[point][]*op{}
+	s.clocks = pick(random, allRight, allRight, oneWrong, allWrong)
+	o := options{
+		seed: seed, verbose: verbose,
+		retention: pick(random, 0, kept),
+		memory:    pick[int64](random, 64<<10, 1<<20),
+		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 4 << 10, 1 << 10}),
+		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
+	}
+	inShard(t, o, func(shard *shard) {
+		defer func() {
+			if s.clients.Wait(); shard.t.Failed() {
+				shard.t.Logf("replay with: go test ./internal/storage/replica -run 'Simulation$' -v -seed %d", seed)
+			}
+		}()
+		s.shard, s.began = shard, time.Now()
+		if o.retention > 0 {
+			s.cutoff = daysAgo(int(kept / day))
+		}
+		s.setMaxDelay(pick(random, time.Millisecond, 30*time.Millisecond, 400*time.Millisecond))
+		moves := s.chooseMoves()
+		for step := 0; step < 80 && !s.t.Failed(); step++ {
+			pick(random, moves...)()
+			time.Sleep(s.pause())
+			s.check()
+		}
+		if !s.t.Failed() {
+			s.finish()
+		}
+	})
+	return s.seen
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// pause is mostly short enough to land inside an election or a recovery, and sometimes long enough for a fence.
+func (s *schedule) pause() time.Duration {
+	if s.random.IntN(8) == 0 {
+		return logUniform(s.random, time.Second, 15*time.Second)
+	}
+	return logUniform(s.random, 50*time.Microsecond, time.Second)
+}
+
+func (s *schedule) tally(event string) {
+	s.seenMu.Lock()
+	defer s.seenMu.Unlock()
+	s.seen[event]++
+}
+
+func (s *schedule) note(event string, details ...any) {
+	s.tally(event)
+	if s.verbose {
+		s.t.Logf("%s %s %v", time.Now().Format("04:05.000000"), event, details)
+	}
+}
+
+// check reads the shard through every pair of replicas that answer, cut off or not, as a leaf would.
+func (s *schedule) check() {
+	synctest.Wait()
+	began := time.Now()
+	readings := [raft.Size]*reading{s.read(A, 0), s.read(B, 0), s.read(C, 0)}
+	for i, shown := range readings {
+		if shown == nil || shown.cutoff <= s.cutoff {
+			continue
+		}
+		if s.tally("cutoff too far"); s.clocks != allWrong {
+			s.t.Errorf("broken promise: one replica has moved the cutoff of %c to %v", 'A'+i, time.UnixMilli(shown.cutoff))
+		}
+	}
+	for i := range raft.Size {
+		j := (i + 1) % raft.Size
+		if readings[i] != nil && readings[j] != nil {
+			s.checkPair(i, j, readings, began)
+		}
+	}
+	// A disk is good again once its replica has caught up, and has found and mended all damage.
+	if s.bad != raft.None {
+		status := s.status(s.bad)
+		if status.Ready && status.Voting && (!s.damaged || status.Checked != nil && status.DamagedFiles == 0) {
+			s.bad, s.damaged = raft.None, false
+		}
+	}
+}
+
+func (s *schedule) checkPair(i, j int, readings [raft.Size]*reading, began time.Time) {
+	if readings[i].edit > readings[j].edit {
+		i, j = j, i
+	}
+	lagging, other := readings[i], readings[j]
+	if lagging.edit < other.edit {
+		if s.random.IntN(4) > 0 {
+			return // a wait would take the next move out of the moment
+		}
+		if lagging = s.read(i, other.edit); lagging == nil || lagging.edit != other.edit {
+			return
+		}
+		s.tally("read that waits for an edit")
+	}
+	if readings[raft.Third(i, j)] == nil {
+		s.tally("read of two")
+	}
+	if s.status(i).Fenced != "" {
+		s.tally("read under a fence")
+	}
+	united := maps.Clone(other.values)
+	for p, value := range lagging.values {
+		if held, ok := united[p]; ok && held != value {
+			s.t.Errorf("broken promise: %c holds %v for %v, and %c holds %v", 'A'+i, value, p, 'A'+j, held)
+		}
+		united[p] = value
+	}
+	if err := s.judge(united, max(lagging.cutoff, other.cutoff), began); err != nil {
+		s.t.Errorf("broken promise: through %c and %c at %s, %v", 'A'+i, 'A'+j, began.Format("04:05.000000"), err)
+	}
+}
+
+// soothe ends the faults of the network and the disks, and leaves down what is down.
+func (s *schedule) soothe() {
+	s.heal()
+	for _, m := range s.machines {
+		m.resume()
+		m.fill(false)
+		m.faults.failing.Store(false)
+		m.faults.doomed.Store(0)
+	}
+}
+
+// insist requires that a write is answered soon, if it is sent again after each failure.
+func (s *schedule) insist() {
+	p := point{"probe", daysAgo(0) + int64(s.values)}
+	s.await("written to", func() bool { return s.send(0, s.newValue(), p) != unknown })
+}
+
+// finish ends all faults. The shard must then recover by itself, and its replicas become equal.
+func (s *schedule) finish() {
+	s.soothe()
+	s.setMaxDelay(time.Millisecond)
+	for i, m := range s.machines {
+		if m.clockError != 0 || m.retention != s.retention {
+			s.crash(i)
+			m.clockError, m.retention = 0, s.retention
+		}
+		s.start(i)
+	}
+	s.clients.Wait()
+	s.awaitReady(A, B, C)
+	s.insist()
+	s.await("equal, with the true cutoff", func() bool {
+		a, b, c := s.read(A, 0), s.read(B, 0), s.read(C, 0)
+		return a != nil && b != nil && c != nil && maps.Equal(a.values, b.values) && maps.Equal(b.values, c.values) &&
+			a.cutoff == s.cutoff && b.cutoff == s.cutoff && c.cutoff == s.cutoff
+	})
+	s.check()
+	s.seen["refill"] += s.count(wire.Snapshot)
+	s.seen["mend"] += s.count(wire.Supply)
+}
+
+func (s *schedule) newValue() float64 {
+	s.values++
+	return s.values
+}
+
+// send writes one value to a point, and notes the answer.
+func (s *schedule) send(writer int, value float64, p point) outcome {
+	return s.submit(wire.Samples, writer, value, p)
+}
+
+// submit writes or replaces one value at distinct points.
+func (s *schedule) submit(kind wire.Kind, writer int, value float64, points ...point) (last outcome) {
+	var batch []write.Series
+	var ops []*op
+	for _, p := range points {
+		batch, ops = append(batch, p.with(value)), append(ops, s.begin(p, kind, value))
+	}
+	s.note("send", kind, points, value)
+	result, err := s.writers[writer].Save(s.t.Context(), kind, batch, 0)
+	for i, o := range ops {
+		isRefused := slices.ContainsFunc(result.Refusals, func(r write.Refusal) bool {
+			return r.Time == points[i].time && bytes.Equal(r.Key, batch[i].Key)
+		})
+		switch {
+		case err != nil:
+			last = unknown
+			s.note("failed", points[i], value, err)
+		case isRefused:
+			last = refused
+			s.note("refused", points[i], value)
+		case kind == wire.Replace:
+			last = saved
+			s.note("replaced", points[i], value)
+		default:
+			last = saved
+			s.note("saved", points[i], value)
+		}
+		s.history.end(o, last)
+	}
+	if result.Expired > 0 && result.Cutoff > s.cutoff && s.clocks != allWrong {
+		s.t.Errorf("broken promise: one replica has made the shard refuse samples before %v", time.UnixMilli(result.Cutoff))
+	}
+	return last
+}
