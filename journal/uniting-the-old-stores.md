@@ -1,0 +1,32 @@
+# Uniting the old stores
+
+In format 1 a saved sample is on any two replicas: x may be on A and B, y on B and C, and z on A and C. The log needs three stores that are
+equal, down to their series' numbers. The replicas are on different machines, so no offline tool sees all three disks.
+
+| Option | |
+|---|---|
+| Export with the old release, and import with the new | Needs a second cluster, and a contested sample stops the export. |
+| Write the union through the new log | The replica would need a state in which it takes writes and refuses reads, for ever after, for one upgrade. |
+| Each replica unites all three by itself | Six copies cross the network. If a disk is lost midway, two replicas can end with different stores at the same index, and no rule repairs that. |
+| One replica converts, and the others refill as lost disks | For a while there is one copy, and two lost disks must block. |
+| One replica unites, the others copy, and all switch together | Chosen. Four copies cross the network, in two passes. The log knows nothing of it. |
+
+The old stores are only read, and are retired by one rename once every source has the new store. So there is no progress to record: a crash
+starts the unfinished store again. The price is room for a second copy, and lost time after a crash.
+
+Three schedules shaped the rules, all found by reasoning:
+
+- **A way back.** A has staged a store, the operator returns to the old release for a day, and upgrades again. That store lacks the day. So it
+  records what its sources knew of each other's restarts, and is void once they know more.
+- **A stale store.** The same, but A was fenced meanwhile, and returns after B and C have finished. It must not switch to its own store, which
+  has the same index as theirs. So a store has a random name, and a replica switches only to the one that a peer has switched to.
+- **A blank peer.** A node on an empty disk runs the new format at once, and must not pass for one that has finished, or its peers would drop
+  their data. A peer counts as upgraded only if it has applied something.
+
+The old logs are sorted through scratch files. A log holds up to 13 million samples, which the old head kept compressed, and which would not
+fit a 64 MiB node once decoded.
+
+The tests use disks that the old binary wrote, in scripted schedules with frozen and wiped replicas. It is built with a lower limit on its
+logs, so that 40 KB hold segments, logs and replaced votes.
+
+FIGURES
