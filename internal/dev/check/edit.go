@@ -30,8 +30,8 @@ type editor struct {
 }
 
 func (e *editor) query(matchers ...wire.Matcher) wire.Query {
-	selector := append(matchers, wire.Is("run", e.run+"-"+e.name))
-	return wire.Query{Match: []wire.Selector{selector}, Start: earliest, End: e.now + century}
+	matchers = append(matchers, wire.Is("run", e.run+"-"+e.name))
+	return wire.Query{Match: []wire.Selector{matchers}, Start: earliest, End: e.now + century}
 }
 
 func (e *editor) nextSeries() {

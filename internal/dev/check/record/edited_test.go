@@ -13,6 +13,8 @@ func TestEditsAreJudged(t *testing.T) {
 	const none = record.Absent
 	deletion := func(e *record.Edited) { e.Edit(0, 1, none) }
 	replacement := func(e *record.Edited) { e.Edit(0, 1, 2) }
+	rewrite := func(e *record.Edited) { deletion(e); e.Write(0, 2, 3, 1) }
+	refusal := func(e *record.Edited) { deletion(e); e.Write(0, 1, 3, 0) }
 	for name, test := range map[string]struct {
 		then   func(*record.Edited) // after 1 was saved in both slots
 		shown  [2]float64
@@ -25,9 +27,9 @@ func TestEditsAreJudged(t *testing.T) {
 		"the old value":              {replacement, [2]float64{1, 1}, record.Revised},
 		"in doubt, without effect":   {func(e *record.Edited) { e.Doubt(0, 2, none) }, [2]float64{1, 1}, ""},
 		"in doubt, and late":         {func(e *record.Edited) { e.Doubt(0, 1, 3); deletion(e) }, [2]float64{3, 1}, ""},
-		"written again":              {func(e *record.Edited) { deletion(e); e.Write(0, 2, 3, 1) }, [2]float64{3, 1}, ""},
-		"written again, and lost":    {func(e *record.Edited) { deletion(e); e.Write(0, 2, 3, 1) }, [2]float64{none, 1}, record.Revised},
-		"refused after a deletion":   {func(e *record.Edited) { deletion(e); e.Write(0, 1, 3, 0) }, [2]float64{none, 1}, record.Rewritable},
+		"written again":              {rewrite, [2]float64{3, 1}, ""},
+		"written again, and lost":    {rewrite, [2]float64{none, 1}, record.Revised},
+		"refused after a deletion":   {refusal, [2]float64{none, 1}, record.Rewritable},
 		"a plain write has replaced": {func(e *record.Edited) { e.Write(0, 1, 3, 1) }, [2]float64{3, 1}, record.Rewritable},
 	} {
 		tally := record.NewTally(slog.New(slog.DiscardHandler))

@@ -49,13 +49,15 @@ func Build(ctx context.Context, dir string) (string, error) {
 	edits := strings.NewReplacer(reading, reading+shift, "\npackage time\n", "\npackage time\nimport \"syscall\"\n")
 	shifted, overlay := filepath.Join(dir, "time.go"), filepath.Join(dir, "overlay.json")
 	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: shifted}}) // strings always marshal
-	for path, content := range map[string]string{shifted: edits.Replace(string(source)) + parsing, overlay: string(replace)} {
+	files := map[string]string{shifted: edits.Replace(string(source)) + parsing, overlay: string(replace)}
+	for path, content := range files {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			return "", err
 		}
 	}
 	program := filepath.Join(dir, "sluice-wrong-clock")
-	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", program, "kestrelgrid.example/sluice/cmd/sluice")
+	const command = "kestrelgrid.example/sluice/cmd/sluice"
+	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-o", program, command)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building sluice with a wrong clock: %w\n%s", err, output)
 	}

@@ -127,7 +127,7 @@ func TestPrometheusEndpoint(t *testing.T) {
 	for query, cause := range map[string]string{
 		"":                                  "no match[]",
 		"match[]={a=\"\"}":                  "selector",
-		"match[]=meter1&strat=1767225600":   "strat",
+		"match[]=meter1&since=1767225600":   "since",
 		"match[]=meter1&start=5&end=4":      "end lies before start",
 		"match[]=meter1&start=the-same-day": "start",
 		`match[]={__name__!="\xff",a!=""}`:  "UTF-8",
@@ -214,6 +214,25 @@ func TestAReplicaThatMissedEditsRevivesNothing(t *testing.T) {
 				c.RequireEveryPairHolds(0, want)
 			}
 		})
+	}
+}
+
+// A root holds a deletion until after its sender has given up, deleted through another, and written again.
+func TestADeletionThatAFrozenServerHeldUndoesNothing(t *testing.T) {
+	c := oneShard(t, "--roots", "2")
+	c.Save(meters(100))
+	for round := range 5 {
+		c.Pause("root-1")
+		impatient := http.Client{Timeout: 100 * time.Millisecond}
+		if response, err := impatient.Post(c.Node("root-1").URL+deletePath+"?match[]=*", "", nil); err == nil {
+			response.Body.Close()
+			t.Fatal("a frozen server has answered")
+		}
+		c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+		c.Save(meters(float64(round)))
+		c.Resume("root-1")
+		time.Sleep(300 * time.Millisecond)
+		c.RequireHolds(0, meters(float64(round)))
 	}
 }
 

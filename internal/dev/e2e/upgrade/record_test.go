@@ -201,7 +201,8 @@ func without(c *e2e.Cluster, names []string, write func()) {
 
 // blankCluster returns a stopped cluster of one shard, without disks.
 func blankCluster(t *testing.T, flags ...string) *e2e.Cluster {
-	c := e2e.Up(t, append([]string{"--shards", "1", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB"}, flags...)...)
+	flags = append(flags, "--shards", "1", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB")
+	c := e2e.Up(t, flags...)
 	c.Down()
 	editTopology(t, c, "cluster", clusterID)
 	for _, name := range replicas {
