@@ -26,6 +26,14 @@ Both duties are in the matcher, which every loop has to call.
 
 The generator has no lock. It weighs each step by the size of the program, and so reports progress as often as before.
 
+A long match also tells the stream's parent that the node is working, so that no spare is raced against it.
+
+## Fifty alternatives
+
+Prometheus looks for a pattern's literal text before it runs the program, but not for the texts of alternatives. The matcher now does. On 700,000 stored series with distinct values of 55 bytes
+(one shard, 256 MiB a node, a shared 32-core machine), fifty alternatives like the one above took 59 s before, 71 s with the prefilter alone, and 1.34 to 1.36 s with this search. All gave the same trailer.
+Three cheaper selectors on the same data, five alternating runs each, took as long as before within the noise: medians of 0.60, 0.19 and 0.28 s against 0.57, 0.18 and 0.27.
+
 ## Memory
 
 The first estimate of a compiled expression's size followed the syntax tree through the rules of both package regexp and Prometheus's optimiser. It is now flat rates on the compiled

@@ -60,7 +60,8 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if err != nil {
 		return err
 	}
-	sc := &scan{ctx: ctx, server: s, filter: filter.WithContext(ctx), costly: filter.Costly()}
+	sc := &scan{ctx: ctx, server: s, costly: filter.Costly()}
+	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended
 	sc.pump = feed.NewPump(ctx, out, account, feed.Parking{Review: 500 * time.Millisecond, Ledger: s.cfg.Ledger})
 	return sc.pump.Run(req.Request, sc.open)
 }

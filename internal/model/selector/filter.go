@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/quiet"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -36,11 +35,13 @@ type Filter [][]*Compiled
 type Compiled struct {
 	*labels.Matcher
 	matchesEmpty bool
-	instructions int // 0 unless a regular expression has to run
+	instructions int      // 0 unless a regular expression has to run
+	literals     []string // if not nil, a value that matches contains one of these
 	// interruptible is a second program, which is compiled only if a long match comes.
 	interruptible func() *regexp.Regexp
 
 	ctx       context.Context
+	working   func()
 	prefilter *Prefilter // if the matcher belongs to one
 }
 
@@ -64,7 +65,7 @@ func compile(m Matcher) (*Compiled, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Compiled{Matcher: matcher, matchesEmpty: matcher.Matches(""), ctx: context.Background()}
+	c := &Compiled{Matcher: matcher, matchesEmpty: matcher.Matches(""), ctx: context.Background(), working: func() {}}
 	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual || isList(m.Value) ||
 		len(matcher.SetMatches()) > 0 {
 		return c, nil
@@ -74,6 +75,9 @@ func compile(m Matcher) (*Compiled, error) {
 		return nil, err
 	}
 	c.instructions = countInstructions(tree)
+	if !matcher.IsRegexOptimized() {
+		c.literals = requiredLiterals(tree)
+	}
 	c.interruptible = sync.OnceValue(func() *regexp.Regexp {
 		tree, _ := parsePattern(m.Value) // it parsed above
 		// The empty group keeps package regexp from building its large tables a second time.
@@ -85,8 +89,9 @@ func compile(m Matcher) (*Compiled, error) {
 // WithContext returns a copy of f whose matchers stop, even in the middle
 // of a value, when ctx ends. They match nothing from then on, so that any loop over
 // them ends quickly. The caller must check ctx before it trusts what was picked.
-func (f Filter) WithContext(ctx context.Context) Filter {
-	return f.cloneWith(func(c *Compiled) { c.ctx = ctx })
+// During a long match they call working now and then, on the caller's goroutine.
+func (f Filter) WithContext(ctx context.Context, working func()) Filter {
+	return f.cloneWith(func(c *Compiled) { c.ctx, c.working = ctx, working })
 }
 
 func (f Filter) cloneWith(change func(*Compiled)) Filter {
@@ -139,10 +144,12 @@ func (c *Compiled) Matches(value string) bool {
 		return false
 	case !c.spend(readSteps + steps):
 		return true
+	case steps < longMatch && c.lacksLiterals(value):
+		return c.Type == labels.MatchNotRegexp
 	case steps < longMatch:
 		return c.Matcher.Matches(value)
 	default:
-		matched := c.interruptible().MatchReader(&contextReader{c.ctx, strings.NewReader(value)})
+		matched := c.interruptible().MatchReader(&contextReader{c.ctx, c.working, strings.NewReader(value)})
 		return matched == (c.Type == labels.MatchRegexp) && c.ctx.Err() == nil
 	}
 }
@@ -155,16 +162,17 @@ func (c *Compiled) spend(steps int) bool { return c.prefilter == nil || c.prefil
 
 // A contextReader ends its text early when ctx ends.
 type contextReader struct {
-	ctx  context.Context
-	text *strings.Reader
+	ctx     context.Context
+	working func()
+	text    *strings.Reader
 }
 
 func (r *contextReader) ReadRune() (rune, int, error) {
 	if r.ctx.Err() != nil {
 		return 0, 0, io.EOF
 	}
-	if r.text.Len()%256 == 0 {
-		quiet.Attend() // or the cancellation might not be read from its socket
+	if r.text.Len()%16 == 0 {
+		r.working()
 	}
 	return r.text.ReadRune()
 }

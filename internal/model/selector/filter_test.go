@@ -64,7 +64,7 @@ func (e *expiring) Err() error {
 
 func TestCancellationEndsAMatchMidway(t *testing.T) {
 	ctx := &expiring{Context: t.Context(), limit: 100}
-	filter := filterOf(t, labels.MatchRegexp, "(?:[a-z]?.?){600}.*").WithContext(ctx)
+	filter := filterOf(t, labels.MatchRegexp, "(?:[a-z]?.?){600}.*").WithContext(ctx, func() {})
 	if filter.Matches(keyOf(t, strings.Repeat("a", 30_000))) {
 		t.Error("a cancelled match picked its series")
 	}
@@ -100,4 +100,25 @@ func TestPrefilterGuessesOnlyWhenSpentAndConfirmCorrectsIt(t *testing.T) {
 			t.Error("the prefilter went on matching after its allowance")
 		}
 	}
+}
+
+func FuzzMatchesAgreesWithPrometheus(f *testing.F) {
+	for _, pattern := range []string{
+		".*ab[0-9]+|.*cd[0-9]+", "[a-z]+(ab|c?)[0-9]+", "(?i:AB)[0-9]+|x+", "(ab)*[0-9]+|(cd)+x*", `\x{FFFD}+|x+`, "x+|",
+	} {
+		for _, value := range []string{"ab1", "xcd22", "q1", "1", "cdcd", "x", "\xff"} {
+			f.Add(pattern, value)
+		}
+	}
+	f.Fuzz(func(t *testing.T, pattern, value string) {
+		if _, err := Expand([]string{pattern}); err != nil {
+			return
+		}
+		for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
+			m, err := compile(Matcher{kind, "id", pattern})
+			if err == nil && m.Matches(value) != m.Matcher.Matches(value) {
+				t.Errorf("%v on %q gives %t", m, value, m.Matches(value))
+			}
+		}
+	})
 }

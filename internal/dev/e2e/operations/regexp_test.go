@@ -104,6 +104,7 @@ func TestACostlyRegexpIsFreedWithinASecond(t *testing.T) {
 		"long values":   {"/api/v1/export", `long{id=~"` + costlyOnLongValues + `"}`},
 		"generated":     {"/api/v1/export", `{device=~"(?:[a-z]?.?){600}[x-z]+"}`},
 	} {
+		races := c.Metric("leaf-0", "sluice_input_races_total")
 		hangUp := startRequest(t, c, q.path, q.match)
 		time.Sleep(1500 * time.Millisecond)
 		hangUp()
@@ -111,6 +112,11 @@ func TestACostlyRegexpIsFreedWithinASecond(t *testing.T) {
 		c.AwaitIdle()
 		if took := time.Since(began); took > time.Second {
 			t.Errorf("%s: the nodes were busy for %v after the client had left", name, took)
+		}
+		// A node on a busy machine may miss a probe, but one that works is not raced again and again.
+		races = c.Metric("leaf-0", "sluice_input_races_total") - races
+		if t.Logf("%s: %v spares were tried", name, races); races > 2 {
+			t.Errorf("%s: %v spares were tried", name, races)
 		}
 	}
 }
@@ -134,5 +140,4 @@ func TestACostlyRegexpHoldsUpNoWriteAndGivesTheRightAnswer(t *testing.T) {
 	if got, want := export(costlyRegexp), export(".*7"); got != want || !strings.Contains(want, `"series":30,`) {
 		t.Errorf("got %s, want %s", got, want)
 	}
-	t.Logf("%v spares were tried", c.Metric("leaf-0", "sluice_input_races_total"))
 }
