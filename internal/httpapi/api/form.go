@@ -38,14 +38,9 @@ type Form struct {
 
 // reserve takes memory for a step of reading f. Ordinary parameters need little, and pass the queue.
 func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
-	if bytes <= f.ledger.Limit(flow.Work)/50 {
-		if memory, err := f.ledger.Reserve(flow.Work, bytes); err == nil {
-			return memory, nil
-		}
-	}
 	ctx, cancel := context.WithTimeout(f.request.Context(), formWait)
 	defer cancel()
-	return f.ledger.Await(ctx, flow.Work, bytes)
+	return f.ledger.Take(ctx, flow.Work, bytes)
 }
 
 // ReadForm reads r's parameters from its URL and its body. The caller releases the Form.
@@ -115,7 +110,8 @@ func (f *Form) Selectors() ([]selector.Selector, error) {
 		return nil, err
 	}
 	grown, err := checkSelectorTexts(texts)
-	if memory.Release(); err != nil {
+	memory.Release()
+	if err != nil {
 		return nil, err
 	}
 	if memory, err = f.reserve(cost + grown.Bytes); err != nil {

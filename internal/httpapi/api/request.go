@@ -57,7 +57,8 @@ func (f *Form) readStep(req *stream.Request) error {
 		if err != nil {
 			return badRequest("step: %v", err)
 		}
-		if req.Step = step.Milliseconds(); req.Step == 0 {
+		req.Step = step.Milliseconds()
+		if req.Step == 0 {
 			return badRequest("step must be 1ms or more")
 		}
 		// Only steps near a sample cost anything, so a request for all time needs just a sane step.
@@ -91,18 +92,20 @@ func (f *Form) readKeyRange(req *stream.Request) (err error) {
 	if req.After.Key, err = f.key("after"); err != nil {
 		return err
 	}
-	switch text := f.Get("after_time"); {
-	case text != "" && req.After.IsZero():
+	req.After = series.After(req.After.Key, nil)
+	text := f.Get("after_time")
+	if text == "" {
+		return nil
+	}
+	if req.After.IsZero() {
 		return badRequest("after_time needs after")
-	case text != "":
-		if req.After.Time, err = strconv.ParseInt(text, 10, 64); err != nil {
-			return badRequest("after_time: %.64q is not Unix milliseconds", text)
-		}
-		if req.After.Time = max(req.After.Time, series.MinTime-1); req.After.Time > series.MaxTime {
-			req.After.Time = series.EndOfSeries
-		}
-	case !req.After.IsZero():
-		req.After.Time = series.EndOfSeries
+	}
+	t, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return badRequest("after_time: %.64q is not Unix milliseconds", text)
+	}
+	if t <= series.MaxTime {
+		req.After.Time = max(t, series.MinTime-1)
 	}
 	return nil
 }

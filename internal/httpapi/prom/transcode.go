@@ -1,15 +1,19 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"runtime"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/format/readproto"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
@@ -19,109 +23,109 @@ import (
 )
 
 const (
-	// maxJobs bounds the cores that one read keeps busy.
-	maxJobs = 8
+	// maxWorkers bounds the cores that one read keeps busy.
+	maxWorkers = 8
 	// jobOutputBytes bounds one job's output, which may be a hundred times its input.
 	jobOutputBytes = 512 << 10
-	// jobBytes is the memory of one job: its output and its decoder.
+	// jobBytes is the memory of one worker: its job's output, and its decoder.
 	jobBytes = jobOutputBytes + 64<<10
 )
 
-// A job re-encodes a run of records in the response's form.
+// A job is a run of records to encode in the response's form.
 type job struct {
-	decoder chunk.Decoder
-	records []byte
-	frame   *flow.Buffer // set if records are the last of this frame
-
-	// output holds each piece's labels and data, each after its length in four bytes.
-	output *flow.Buffer
-	err    error
-	done   chan struct{}
+	records     []byte
+	outputBytes int
+	last        bool // of its frame
+	turn        *ordered.Turn
+	err         error // ends the result, in place of records
 }
 
-// A transcoder turns a result into a response on several cores. One goroutine
-// deals out the result's frames as jobs, and another collects them in order.
+// A transcoder turns a result into a response. Its workers encode jobs side by side, and write them in order.
 type transcoder struct {
-	result api.Source
-	form   readproto.ResponseType
-	idle   chan *job
-	queue  chan *job // started jobs, in the result's order
+	ctx     context.Context
+	result  api.Source
+	workers *errgroup.Group
+	frames  chan *flow.Buffer // taken from result and not given back, oldest first
+
+	// These belong to whoever has the turn.
+	response *response
+	extra    *flow.Reservation // for all workers but the first
+
+	mu     sync.Mutex
+	line   ordered.Line
+	unread []byte // of the newest frame
+	end    error
 }
 
-// transcode adds all of result to response. The caller has reserved one job.
+// transcode adds all of result to response. The caller has reserved one worker.
 func transcode(ctx context.Context, result api.Source, response *response, ledger *flow.Ledger) error {
-	t := &transcoder{result, response.form, make(chan *job, maxJobs), make(chan *job, maxJobs)}
-	t.idle <- newJob()
-	extraJobs := ledger.Empty(flow.Elastic)
-	defer extraJobs.Release()
-
-	ctx, cancel := context.WithCancel(ctx)
-	var dealer sync.WaitGroup
-	var readErr, writeErr error
-	defer dealer.Wait()
-	defer cancel()
-	dealer.Go(func() {
-		defer close(t.queue)
-		readErr = fault.Contain(func() error { return t.deal(ctx) })
-	})
-
-	jobs, collected := 1, 0
-	for j := range t.queue {
-		select {
-		case <-j.done:
-		default:
-			// Encoding sets the pace, and not the reader, so one more core would help.
-			if collected >= jobs && jobs < min(maxJobs, 2*runtime.GOMAXPROCS(0)) && extraJobs.Resize(int64(jobs)*jobBytes) == nil {
-				jobs++
-				t.idle <- newJob()
-			}
-			<-j.done
-		}
-		// After a failure, the jobs that were started are still awaited, and their frames returned.
-		if writeErr == nil {
-			if writeErr = j.collect(response); writeErr != nil {
-				cancel()
-			}
-		}
-		j.output.Release()
-		if j.frame != nil {
-			result.Done(j.frame)
-		}
-		collected++
-		t.idle <- j
+	t := &transcoder{result: result, response: response, extra: ledger.Empty(flow.Elastic)}
+	t.frames = make(chan *flow.Buffer, maxWorkers)
+	defer t.extra.Release()
+	t.workers, t.ctx = errgroup.WithContext(ctx)
+	t.startWorker()
+	err := t.workers.Wait()
+	for len(t.frames) > 0 {
+		result.Done(<-t.frames)
 	}
-	if writeErr != nil {
-		return writeErr
+	if err == io.EOF { //nolint:errorlint // an error that merely wraps io.EOF is a failure
+		return nil
 	}
-	return readErr
+	return err
 }
 
-func newJob() *job { return &job{done: make(chan struct{}, 1)} }
+func (t *transcoder) startWorker() {
+	t.workers.Go(func() (err error) {
+		for decoder := new(chunk.Decoder); err == nil; {
+			err = fault.Contain(func() error { return t.run(t.take(), decoder) })
+		}
+		return err
+	})
+}
 
-// deal starts jobs until the result ends.
-func (t *transcoder) deal(ctx context.Context) error {
-	for {
-		frame, err := t.result.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		for rest, last := frame.Bytes, false; !last; {
-			j := <-t.idle
-			var outputBytes int
-			j.records, rest, outputBytes, j.err = cutJob(rest)
-			j.output, j.frame = flow.NewBuffer(outputBytes), nil
-			if last = len(rest) == 0 || ctx.Err() != nil; last {
-				j.frame = frame
-			}
-			t.queue <- j
-			go j.run(t.form)
-		}
-		if err := ctx.Err(); err != nil {
-			return err
+func (t *transcoder) take() job {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	j := job{turn: t.line.Take()}
+	if t.end == nil && len(t.unread) == 0 {
+		var frame *flow.Buffer
+		if frame, t.end = t.result.Next(t.ctx); t.end == nil {
+			t.unread = frame.Bytes
+			t.frames <- frame
 		}
 	}
+	if t.end == nil {
+		j.records, t.unread, j.outputBytes, t.end = cutJob(t.unread)
+	}
+	j.last, j.err = len(t.unread) == 0, t.end
+	return j
+}
+
+// run encodes j, and adds it to the response in its turn. A failure waits for its turn too.
+func (t *transcoder) run(j job, decoder *chunk.Decoder) error {
+	began := time.Now()
+	buffer := flow.NewBuffer(j.outputBytes)
+	defer buffer.Release()
+	output, err := encode(buffer.Bytes, j.records, t.response.form, decoder)
+	encoded := time.Now()
+	return j.turn.Finish(t.ctx, func() error {
+		if err := cmp.Or(j.err, err); err != nil {
+			return err
+		}
+		if j.last {
+			t.result.Done(<-t.frames)
+		}
+		if err := collect(output, t.response); err != nil {
+			return err
+		}
+		// If encoding sets the pace, and not the reader, one more core helps.
+		workers := 1 + t.extra.Bytes()/jobBytes
+		helps := time.Since(encoded) < encoded.Sub(began) && workers < int64(min(maxWorkers, 2*runtime.GOMAXPROCS(0)))
+		if helps && t.extra.Resize(workers*jobBytes) == nil {
+			t.startWorker()
+		}
+		return nil
+	})
 }
 
 // cutJob splits off as many records as are sure to fit one job's output.
@@ -142,25 +146,18 @@ func cutJob(records []byte) (first, rest []byte, outputBytes int, err error) {
 	return records[:len(records)-len(rest)], rest, outputBytes, nil
 }
 
-func (j *job) run(form readproto.ResponseType) {
-	if j.err == nil {
-		j.err = fault.Contain(func() error { return j.encode(form) })
-	}
-	j.done <- struct{}{}
-}
-
-func (j *job) encode(form readproto.ResponseType) error {
-	out := j.output.Bytes
-	for rest := j.records; len(rest) > 0; {
+// encode appends each piece's labels and data to out, each after its length in four bytes.
+func encode(out, records []byte, form readproto.ResponseType, decoder *chunk.Decoder) ([]byte, error) {
+	for rest := records; len(rest) > 0; {
 		var record stream.Record
 		record, rest, _ = stream.Cut(rest) // cutJob has checked it
 		if record.Kind() != stream.Piece {
 			continue // progress; there are no gaps, since a read never allows them
 		}
 		// The protocol has no checksum for its client to check, so the check from disk ends here.
-		samples, err := record.Samples(&j.decoder)
+		samples, err := record.Samples(decoder)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		start := len(out)
 		out = protofield.AppendLabels(append(out, 0, 0, 0, 0), record.Key())
@@ -169,16 +166,12 @@ func (j *job) encode(form readproto.ResponseType) error {
 		out = form.AppendData(append(out, 0, 0, 0, 0), samples)
 		binary.LittleEndian.PutUint32(out[start:], uint32(len(out)-start-4))
 	}
-	j.output.Bytes = out
-	return nil
+	return out, nil
 }
 
-// collect passes a finished job's pieces to response.
-func (j *job) collect(response *response) error {
-	if j.err != nil {
-		return j.err
-	}
-	for rest := j.output.Bytes; len(rest) > 0; {
+// collect passes what encode wrote to response.
+func collect(output []byte, response *response) error {
+	for rest := output; len(rest) > 0; {
 		var labels, data []byte
 		labels, rest = cutPart(rest)
 		data, rest = cutPart(rest)
