@@ -11,7 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
-// An attempt is an input's stream from one node. The methods that a wait calls on both attempts accept nil, for no attempt.
+// An attempt is an input's stream from one node. All its methods but poll accept nil, for no attempt.
 type attempt struct {
 	run    *run
 	node   *topology.Node
@@ -30,7 +30,8 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &attempt{run: r, node: node, id: r.newStreamID(), tier: in.hedge.Route.Tier, shards: in.rest.Shards, window: window}
+	a := &attempt{run: r, node: node, id: r.newStreamID(), window: window}
+	a.tier, a.shards = in.hedge.Route.Tier, in.rest.Shards
 	req := feed.OpenRequest{Request: in.rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
 	a.stream = r.cfg.Network.Open(node, req.Encode(), grant)
 	a.seen, window.Grant = a.stream.Liveness(), a.stream.Grant

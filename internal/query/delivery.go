@@ -53,7 +53,9 @@ func (r *Result) deliver(req feed.OpenRequest, memory *flow.Reservation, window 
 	d.runAccount, d.runBytes = flow.NewAccount(memory), memory.Bytes()
 	// The account was made to cover both of these.
 	_ = d.account.Require(int(r.who.Overhead))
-	limits := flow.WindowLimits{Floor: window, Max: clientMax, MaxFrame: flow.MaxBuffer, Horizon: clientHorizon, Siblings: 8}
+	limits := flow.WindowLimits{
+		Floor: window, Max: clientMax, MaxFrame: flow.MaxBuffer, Horizon: clientHorizon, Siblings: 8,
+	}
 	var grant flow.Grant
 	d.window, grant, _ = flow.NewWindow(d.account, limits, time.Now())
 	d.credit = flow.NewCredit(grant)

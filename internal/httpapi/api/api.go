@@ -73,7 +73,8 @@ func Register(mux *http.ServeMux, config Config) {
 func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
 	// More would find no core, and stalled readers could use them to hold all Elastic memory.
 	formatters := min(2*int64(runtime.GOMAXPROCS(0)), config.Ledger.Limit(flow.Elastic)/2/formatterBytes)
-	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics), formatters: make(chan struct{}, formatters)}
+	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics)}
+	s.formatters = make(chan struct{}, formatters)
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
 		mux.HandleFunc(method+" /api/v1/export/survey", s.serveSurvey)
@@ -92,7 +93,8 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	factory := promauto.With(registerer)
 	m := metrics{
 		exports: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "sluice_exports_total", Help: "Exports that have ended, by outcome: complete, partial, or an error's code.",
+			Name: "sluice_exports_total",
+			Help: "Exports that have ended, by outcome: complete, partial, or an error's code.",
 		}, []string{"outcome"}),
 		samples: factory.NewCounter(prometheus.CounterOpts{
 			Name: "sluice_export_samples_total", Help: "Samples that exports have taken from the tree.",

@@ -197,7 +197,8 @@ func (e *export) write(out *Writer, parts ...[]byte) error {
 // summarize logs and counts an export that has ended.
 func (e *export) summarize(r *http.Request, took time.Duration, err error) {
 	trailer := e.state.Trailer()
-	outcome, detail := trailer.Status(), []any{"checksum", fmt.Sprintf("%016x", trailer.Checksum), "missing_shards", len(trailer.Missing)}
+	outcome := trailer.Status()
+	detail := []any{"checksum", fmt.Sprintf("%016x", trailer.Checksum), "missing_shards", len(trailer.Missing)}
 	if err != nil {
 		outcome, detail = string(fault.From(err).Code), []any{"error", err.Error()}
 	}

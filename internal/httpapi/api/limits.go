@@ -92,8 +92,10 @@ func checkMatchers(matchers int, patterns []string) (grown selector.Expansion, e
 	}
 	classes := 0
 	for _, pattern := range patterns {
-		if classes += unicodeClasses(pattern); classes > MaxUnicodeClasses {
-			return grown, badRequest(`the regular expressions have more than %d Unicode classes such as \pL`, MaxUnicodeClasses)
+		classes += unicodeClasses(pattern)
+		if classes > MaxUnicodeClasses {
+			return grown, badRequest(`the regular expressions have more than %d Unicode classes such as \pL`,
+				MaxUnicodeClasses)
 		}
 	}
 	return selector.Expand(patterns)

@@ -183,7 +183,8 @@ func (n *nativeExport) take() frame {
 			return end
 		}
 		if !onlyProgress(records.Bytes) {
-			return frame{kind: native.Records, sequence: n.sequence.Add(1) - 1, payload: records.Bytes, records: records}
+			sequence := n.sequence.Add(1) - 1
+			return frame{kind: native.Records, sequence: sequence, payload: records.Bytes, records: records}
 		}
 		n.Done(records)
 	}

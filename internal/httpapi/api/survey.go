@@ -89,7 +89,8 @@ func (s *server) survey(ctx context.Context, req stream.Request, who query.Clien
 		whole := thin == 1 && shards == len(all)
 		if whole || sample.seen >= wanted/2 {
 			return result.Survey{
-				Cluster: s.Topology.Cluster, Shards: req.Shards, Borders: sample.borders(parts), Exact: whole && sample.gaps == 0,
+				Cluster: s.Topology.Cluster, Shards: req.Shards, Borders: sample.borders(parts),
+				Exact:  whole && sample.gaps == 0,
 				Series: int64(sample.seen) * int64(thin) * int64(len(all)) / int64(max(shards-sample.gaps, 1)),
 			}, nil
 		}
@@ -152,7 +153,8 @@ func (k *keySample) addAll(records []byte) error {
 
 func (k *keySample) add(key series.Key) {
 	const sliceBytes = 24
-	if k.seen++; (k.seen-1)%k.stride != 0 {
+	k.seen++
+	if (k.seen-1)%k.stride != 0 {
 		return
 	}
 	k.keys, k.bytes = append(k.keys, bytes.Clone(key)), k.bytes+sliceBytes+len(key)

@@ -55,7 +55,7 @@ type textExport struct {
 	batcher   result.Batcher
 	line      ordered.Line
 	longLines *flow.Reservation // beyond lineBytes
-	longest   int64             // what of that the lines so far have needed
+	longest   int64             // the part of longLines that the longest line so far has needed
 	refuseAt  time.Time         // the end of firstLineWait, once it has begun
 	end       error             // what ended the batches
 
@@ -112,8 +112,8 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 		deadline = t.refuseAt
 		ticket := t.Ledger.TicketOf(ctx)
 		ticket.Extra = min(fullLineBytes, t.Ledger.Limit(flow.Pinned)/8)
-		if ticket.Retry {
-			need = max(need, ticket.Extra-t.lineBytes) // piece by piece, it would share what is freed with later ones
+		if ticket.Retry { // if it asked piece by piece, later requests would get part of what is freed
+			need = max(need, ticket.Extra-t.lineBytes)
 		}
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -148,7 +148,8 @@ func (t *textExport) runPool() {
 			return
 		}
 		pool.Go(func() {
-			f := t.newFormatter(make([]byte, scale*fastBuffer), result.Size{Samples: scale * fastSamples, Bytes: scale * fastRecords})
+			size := result.Size{Samples: scale * fastSamples, Bytes: scale * fastRecords}
+			f := t.newFormatter(make([]byte, scale*fastBuffer), size)
 			for ctx.Err() == nil {
 				if !f.step() || !f.keepsUp(memory, scale) {
 					stop()

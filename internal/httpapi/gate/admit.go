@@ -25,11 +25,11 @@ const (
 	Link
 )
 
-// A request may keep its slot while fewer than so many sixteenths are kept.
+// A request may keep its slot while requests for data hold fewer than so many sixteenths of all slots.
 const (
 	readShare = 10
-	// smallReadShare is for readers that find the ledger's floors full. They may
-	// run only a small query, so these slots are soon free again.
+	// smallReadShare is for readers that find all Pinned memory taken. The engine runs
+	// their query only if it is interactive, so these slots are soon free again.
 	smallReadShare = 11
 	writeShare     = 13
 )

@@ -143,7 +143,8 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 
 	if c.headBytes >= smallHead && !c.hasLargeHead {
-		if c.hasLargeHead = c.gate.acquire(c.gate.largeHeads); !c.hasLargeHead {
+		c.hasLargeHead = c.gate.acquire(c.gate.largeHeads)
+		if !c.hasLargeHead {
 			return 0, net.ErrClosed
 		}
 	}
@@ -185,7 +186,8 @@ func (c *conn) Write(p []byte) (int, error) {
 // answerUnasked leaves an answer for the request that never came. It is a 503, which
 // readers and writers both retry.
 func (c *conn) answerUnasked() {
-	const body = `{"error":{"code":"memory_budget","message":"no request came on this connection in time; retry"}}` + "\n"
+	const body = `{"error":{"code":"memory_budget","message":"no request came on this connection in time; retry"}}` +
+		"\n"
 	_, _ = fmt.Fprintf(c.TCPConn, "HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\n"+
 		"Retry-After: 1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 }

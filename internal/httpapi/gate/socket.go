@@ -14,7 +14,7 @@ const (
 	paceTime       = 500 * time.Millisecond
 	fastQueueBytes = 1 << 20
 	nearQueueBytes = 256 << 10 // on a short path
-	// The kernel passes the mark by up to one 64 KiB segment.
+	// The kernel exceeds the limit by up to one 64 KiB segment.
 	slowQueueBytes = socketBytes - 64<<10
 )
 
@@ -37,7 +37,8 @@ func (c *conn) capBuffers() {
 // pace notes that n bytes are being written. The caller holds c.mu.
 func (c *conn) pace(n int) {
 	q := &c.queue
-	if q.bytes += n; q.bytes < paceBytes || !c.capped {
+	q.bytes += n
+	if q.bytes < paceBytes || !c.capped {
 		return
 	}
 	if time.Since(q.since) > paceTime {

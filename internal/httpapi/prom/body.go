@@ -143,9 +143,7 @@ func (c *compressed) readAhead() (err error) {
 
 func (c *compressed) release() {
 	c.block.release()
-	if c.share != nil {
-		c.share.Release()
-	}
+	c.share.Release()
 }
 
 // fill reads until the body has size bytes, or ends.

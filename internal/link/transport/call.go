@@ -29,14 +29,15 @@ func (n *Network) Handle(method string, h CallHandler) {
 // reply. After an error, request may still be on its way and must not change.
 func (n *Network) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
 	if len(request) > MaxCallBytes {
-		return nil, fault.New(fault.Internal, "a %s request of %d bytes is over the limit of %d", method, len(request), MaxCallBytes)
+		return nil, tooLarge("a "+method+" request", request)
 	}
 	l := n.linkTo(to, true)
 	defer n.release(l)
 	id, c := l.newID(), make(pendingCall, 1)
 	l.add(id, c)
 	defer l.remove(id)
-	l.outbox.put(message{header: header{kind: kindCall, id: id, a: uint32(len(method))}, prefix: method, payload: request})
+	h := header{kind: kindCall, id: id, a: uint32(len(method))}
+	l.outbox.put(message{header: h, prefix: method, payload: request})
 	select {
 	case r := <-c:
 		if r.err != nil && !l.connected.Load() {
@@ -59,6 +60,10 @@ func (e unsentError) Unwrap() error { return e.error }
 func IsUnsent(err error) bool {
 	_, unsent := errors.AsType[unsentError](err)
 	return unsent
+}
+
+func tooLarge(what string, payload []byte) error {
+	return fault.New(fault.Internal, "%s of %d bytes is over the limit of %d", what, len(payload), MaxCallBytes)
 }
 
 type reply struct {
@@ -148,7 +153,7 @@ func (l *link) acceptCall(h header, r *reader) error {
 
 func (l *link) reply(id uint64, answer []byte, err error, memory *flow.Reservation) {
 	if err == nil && len(answer) > MaxCallBytes {
-		err = fault.New(fault.Internal, "a reply of %d bytes is over the limit of %d", len(answer), MaxCallBytes)
+		err = tooLarge("a reply", answer)
 	}
 	m := message{header: header{kind: kindReply, id: id}, payload: answer, memory: memory}
 	if err != nil {

@@ -3,7 +3,6 @@ package transport
 import (
 	"bufio"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -23,6 +22,7 @@ const Path = "/internal/link"
 
 const (
 	upgradeName      = "sluice"
+	upgradeHeaders   = "Connection: Upgrade\r\nUpgrade: " + upgradeName + "\r\n\r\n"
 	handshakeTimeout = 5 * time.Second
 )
 
@@ -68,8 +68,6 @@ func (n *Network) identify(node *topology.Node) identity {
 	return identity{t.Cluster, t.Shards, t.Synthetic, node.Name, node.Shard, node.Replica}
 }
 
-func newToken() string { return rand.Text() }
-
 // dial makes one connection for l, and has the peer agree to it.
 func (l *link) dial(join bool) (net.Conn, error) {
 	n := l.network
@@ -86,8 +84,9 @@ func (l *link) dial(join bool) (net.Conn, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 
 	began := time.Now()
-	h := hello{From: n.cfg.Self.Name, Versions: supported, To: n.identify(l.peer), Token: l.token, Join: join, Calls: l.calls}
-	greeting, _ := json.Marshal(h) // plain fields always marshal
+	greeting, _ := json.Marshal(hello{ // plain fields always marshal
+		From: n.cfg.Self.Name, Versions: supported, To: n.identify(l.peer), Token: l.token, Join: join, Calls: l.calls,
+	})
 	var refusal []byte
 	if err = writeHello(conn, 0, greeting); err == nil {
 		refusal, err = readHello(conn)
@@ -104,7 +103,7 @@ func (l *link) dial(join bool) (net.Conn, error) {
 }
 
 func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, error) {
-	// Leases do the work of TCP's keep-alive, and only while a link is in use.
+	// Links have their own keepalive, which runs only while they are in use.
 	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", to.Address)
 	if err != nil {
 		return nil, err
@@ -126,7 +125,7 @@ func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, er
 }
 
 func upgrade(conn net.Conn, host string) error {
-	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", Path, host, upgradeName); err != nil {
+	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\n%s", Path, host, upgradeHeaders); err != nil {
 		return err
 	}
 	// The peer says nothing more until it is greeted, so the buffer swallows nothing.
@@ -153,7 +152,7 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+upgradeName+"\r\n\r\n"); err != nil {
+	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n"+upgradeHeaders); err != nil {
 		_ = conn.Close()
 		return
 	}
@@ -189,11 +188,12 @@ func (n *Network) Accept(conn net.Conn) {
 // admit finds or makes the link that a connection belongs to.
 func (n *Network) admit(h hello) (*link, error) {
 	if supported.agree(h.Versions) == 0 {
-		return nil, fault.New(fault.Unavailable, "%s speaks protocol versions %v and %s speaks %v; upgrade the older node",
+		return nil, fault.New(fault.Unavailable, "%s speaks protocols %v and %s %v; upgrade the older node",
 			h.From, h.Versions, n.cfg.Self.Name, supported)
 	}
 	if self := n.identify(n.cfg.Self); h.To != self {
-		return nil, fault.New(fault.Unavailable, "topology mismatch: %s expects %+v, but this is %+v", h.From, h.To, self)
+		return nil, fault.New(fault.Unavailable, "topology mismatch: %s expects %+v, but this is %+v",
+			h.From, h.To, self)
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -46,9 +46,10 @@ type Inbound struct {
 // Open asks a node for a stream. The request carries the first credit.
 func (n *Network) Open(to *topology.Node, request []byte, first flow.Grant) *Inbound {
 	l := n.linkTo(to, false)
-	in := &Inbound{link: l, id: l.newID(), ready: make(chan struct{}, 1), ended: make(chan struct{}), credit: first.Bytes}
+	in := &Inbound{link: l, id: l.newID(), credit: first.Bytes}
+	in.ready, in.ended = make(chan struct{}, 1), make(chan struct{})
 	l.add(in.id, in)
-	l.outbox.put(message{header: header{kind: kindOpen, id: in.id, a: uint32(first.Bytes), b: uint32(first.Frame)}, payload: request})
+	l.outbox.put(message{header: grantHeader(kindOpen, in.id, first), payload: request})
 	return in
 }
 
@@ -96,7 +97,7 @@ func (in *Inbound) Grant(g flow.Grant) {
 	in.credit += g.Bytes
 	over := in.outcome != nil
 	in.mu.Unlock()
-	m := message{header: header{kind: kindCredit, id: in.id, a: uint32(g.Bytes), b: uint32(g.Frame)}}
+	m := message{header: grantHeader(kindCredit, in.id, g)}
 	switch {
 	case over:
 	case g.Leeway >= minLeeway && in.link.isShared():
@@ -149,7 +150,7 @@ func (in *Inbound) Liveness() Liveness {
 }
 
 // LinkBytes counts the bytes that have come over the stream's link, for any stream.
-func (in *Inbound) LinkBytes() uint64 { return in.link.carried.Load() }
+func (in *Inbound) LinkBytes() uint64 { return in.link.received.Load() }
 
 // Close drops the stream and its frames. The channel closes once the sender
 // has let go of it too, or the link has broken.

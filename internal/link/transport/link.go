@@ -43,7 +43,7 @@ type link struct {
 	rented  bool   // by either side
 
 	heard     atomic.Uint64 // signs of life: whole messages, and good parts of long ones
-	carried   atomic.Uint64 // bytes received
+	received  atomic.Uint64 // bytes received
 	roundTrip atomic.Int64  // the shortest seen
 	near      atomic.Bool   // its path is short
 	connected atomic.Bool   // it was dialled from here, and that succeeded
@@ -51,12 +51,13 @@ type link struct {
 	mu        sync.Mutex
 	exchanges map[uint64]exchange
 	lastID    uint64
-	lease     lease
+	keepalive keepalive
 	stripes   stripes
 }
 
 func newLink(n *Network, peer *topology.Node, token string, forget func()) *link {
-	l := &link{network: n, peer: peer, token: token, forget: forget, outbox: newOutbox(), began: time.Now(), exchanges: make(map[uint64]exchange)}
+	l := &link{network: n, peer: peer, token: token, forget: forget, began: time.Now()}
+	l.outbox, l.exchanges = newOutbox(), make(map[uint64]exchange)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	return l
 }
@@ -76,15 +77,17 @@ func (l *link) connect() {
 }
 
 const (
-	// unsentBytes waits in the kernel, where an urgent message cannot overtake it.
+	// unsentBytes limits what waits in the kernel, since an urgent message cannot overtake that.
 	unsentBytes = 256 << 10
-	// nearBytes is each of a socket's buffers on a short path. Linux would grow them until they held whole windows a second time.
+	// nearBytes is each of a socket's buffers on a short path.
+	// Linux would grow them until they held whole windows a second time.
 	nearBytes = 512 << 10
 )
 
 // serve runs one of l's connections until the link breaks.
 func (l *link) serve(plain net.Conn, first bool) {
-	if socket.LimitUnsent(plain, unsentBytes); socket.IsNear(plain) {
+	socket.LimitUnsent(plain, unsentBytes)
+	if socket.IsNear(plain) {
 		socket.LimitReceived(plain, nearBytes)
 		socket.LimitSent(plain, nearBytes)
 		l.near.Store(true)
@@ -116,7 +119,7 @@ type countingReader struct {
 
 func (c *countingReader) Read(b []byte) (int, error) {
 	n, err := c.conn.Read(b)
-	c.link.carried.Add(uint64(n))
+	c.link.received.Add(uint64(n))
 	c.bytes += n
 	if c.bytes >= smallPayload {
 		c.bytes = 0
@@ -169,7 +172,7 @@ func (l *link) add(id uint64, e exchange) {
 	err := context.Cause(l.ctx)
 	if err == nil {
 		l.exchanges[id] = e
-		l.renewLease()
+		l.startKeepalive()
 	}
 	l.mu.Unlock()
 	if err != nil {
@@ -177,7 +180,7 @@ func (l *link) add(id uint64, e exchange) {
 	}
 }
 
-// isShared reports whether l has so many exchanges that waiting for company pays.
+// isShared reports whether l has so many exchanges that a grant which waits will soon leave with others.
 func (l *link) isShared() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -204,15 +207,13 @@ func (l *link) fail(cause error) {
 	l.forget()
 	l.network.mu.Unlock()
 	l.cancel(err)
-	l.lease.stop()
+	l.keepalive.stop()
 	exchanges := l.exchanges
 	l.exchanges = nil
 	l.mu.Unlock()
 
 	l.outbox.close()
-	if l.memory != nil {
-		l.memory.Release()
-	}
+	l.memory.Release()
 	for _, e := range exchanges {
 		e.broken(err)
 	}

@@ -17,9 +17,9 @@ import (
 const (
 	// MaxCallBytes limits a call's request, and its reply.
 	MaxCallBytes = 16 << 20
-	// maxNoteBytes limits whatever arrives without credit or a reservation.
-	maxNoteBytes = 512 << 10
-	// maxErrorText lets an error quote the largest series, and fit a note once escaped.
+	// maxControlBytes limits whatever arrives without credit or a reservation.
+	maxControlBytes = 512 << 10
+	// maxErrorText lets an error quote the largest series, and fit a control message once escaped.
 	maxErrorText = 64 << 10
 )
 
@@ -80,9 +80,7 @@ type message struct {
 }
 
 func (m *message) finish() {
-	if m.memory != nil {
-		m.memory.Release()
-	}
+	m.memory.Release()
 	if m.frame != nil {
 		m.credit.Sent(m.frame)
 		m.frame.Release()
@@ -119,12 +117,12 @@ func (r *reader) header() (header, error) {
 		kind: kind(r.raw[0]), length: int(le.Uint32(r.raw[1:])), id: le.Uint64(r.raw[5:]),
 		a: le.Uint32(r.raw[13:]), b: le.Uint32(r.raw[17:]), crc: le.Uint32(r.raw[21:]),
 	}
-	limit := maxNoteBytes
+	limit := maxControlBytes
 	switch h.kind {
 	case kindData:
 		limit = flow.MaxBuffer
 	case kindOpen, kindCall, kindReply:
-		limit = MaxCallBytes + maxNoteBytes
+		limit = MaxCallBytes + maxControlBytes
 	default:
 	}
 	if h.length > limit {

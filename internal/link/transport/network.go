@@ -8,6 +8,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"log/slog"
 	"maps"
@@ -81,7 +82,7 @@ func (n *Network) linkTo(peer *topology.Node, calls bool) *link {
 
 // connect makes a new link. It needs n.mu.
 func (n *Network) connect(peer *topology.Node, r route) (l *link) {
-	l = newLink(n, peer, newToken(), func() {
+	l = newLink(n, peer, rand.Text(), func() {
 		if n.dialled[r] == l {
 			delete(n.dialled, r)
 		}

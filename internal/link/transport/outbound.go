@@ -38,10 +38,8 @@ func (out *Outbound) Credit() *flow.Credit { return out.credit }
 // Send queues a frame that the credit covers, and releases it once it is written.
 func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 	out.credit.Spend(frame)
-	out.link.outbox.put(message{
-		header:  header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))},
-		payload: frame.Bytes, frame: frame, credit: out.credit,
-	})
+	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}
+	out.link.outbox.put(message{header: h, payload: frame.Bytes, frame: frame, credit: out.credit})
 	out.frames++
 }
 
@@ -77,6 +75,10 @@ func (out *Outbound) receive(h header, r *reader) error {
 }
 
 func (out *Outbound) broken(err error) { out.cancel(err) }
+
+func grantHeader(k kind, id uint64, g flow.Grant) header {
+	return header{kind: k, id: id, a: uint32(g.Bytes), b: uint32(g.Frame)}
+}
 
 func grantOf(h header) (flow.Grant, error) {
 	if frame := int(h.b); frame > flow.MaxBuffer || frame != flow.BufferSize(frame) {
@@ -126,7 +128,7 @@ func (l *link) acceptStream(h header, r *reader) error {
 	return nil
 }
 
-// end sends the end record. It counts the frames, so a lost one cannot go unnoticed.
+// end sends the end message. It counts the frames, so a lost one cannot go unnoticed.
 func (out *Outbound) end(err error) {
 	payload := encodeError(err, out.link.network.cfg.Self.Name)
 	out.link.outbox.put(message{header: header{kind: kindEnd, id: out.id, a: out.frames}, payload: payload})

@@ -111,7 +111,8 @@ func (o *outbox) take(dst []message, first bool) []message {
 	}
 	if len(o.bulk) > 0 {
 		dst = append(dst, o.bulk[0])
-		if o.bulk = slices.Delete(o.bulk, 0, 1); len(o.bulk) > 0 {
+		o.bulk = slices.Delete(o.bulk, 0, 1)
+		if len(o.bulk) > 0 {
 			flow.Signal(o.wakeAny)
 		}
 	}
@@ -127,7 +128,8 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first bool) error {
 	var batch []message
 	w := writer{conn: conn}
 	for {
-		if batch = o.take(batch[:0], first); len(batch) == 0 {
+		batch = o.take(batch[:0], first)
+		if len(batch) == 0 {
 			select {
 			case <-wakeFirst:
 				runtime.Gosched() // so that other streams can add their small messages to the batch
@@ -170,7 +172,8 @@ func (w *writer) write(batch []message) error {
 	parts, rest := w.space[:0], scratch.Bytes
 	for i := range batch {
 		m := &batch[i]
-		if rest = m.appendHead(rest); len(m.payload) <= smallPayload {
+		rest = m.appendHead(rest)
+		if len(m.payload) <= smallPayload {
 			rest = append(rest, m.payload...)
 			continue
 		}

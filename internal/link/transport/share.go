@@ -58,7 +58,8 @@ func (l *link) rentedByPeer() {
 func (n *Network) release(l *link) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if l.callers--; l.rented {
+	l.callers--
+	if l.rented {
 		l.closeIfIdle()
 	}
 }

@@ -22,7 +22,8 @@ type stripes struct {
 // widen counts a received frame, and dials when that is due. It needs l.mu.
 func (l *link) widen(bytes int) {
 	s := &l.stripes
-	if s.bytes += bytes; s.bytes < stripeSample || s.count == maxStripes || s.count >= nearStripes && l.near.Load() {
+	s.bytes += bytes
+	if s.bytes < stripeSample || s.count == maxStripes || s.count >= nearStripes && l.near.Load() {
 		return
 	}
 	rate := float64(s.bytes) / time.Since(s.since).Seconds()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http/httptest"
@@ -116,7 +117,7 @@ func TestALinkUsesTheNewestVersionThatBothEndsSpeak(t *testing.T) {
 		dialler, listener := net.Pipe()
 		defer dialler.Close()
 		go n.Accept(listener)
-		greeting, _ := json.Marshal(hello{From: "root-0", Versions: theirs, To: n.identify(n.cfg.Self), Token: newToken()})
+		greeting, _ := json.Marshal(hello{From: "root-0", Versions: theirs, To: n.identify(n.cfg.Self), Token: "token" + fmt.Sprint(theirs)})
 		if err := writeHello(dialler, 0, greeting); err != nil {
 			t.Fatal(err)
 		}

@@ -18,6 +18,16 @@ import (
 // It is a loser tree: each inner node remembers the input that lost the match
 // there, so replacing the winner replays one path, of log2(inputs) comparisons.
 //
+// Say four inputs show b, d, a and c. The pairs' winners are b and a, and a wins the final:
+//
+//	       winner: a
+//	       loser:  b
+//	loser: d       loser: c
+//	b      d       a      c
+//
+// Once a has come out, its input shows e. That plays only the losers on its own path. It
+// loses to c and stays there, and c goes up and loses to b, which comes out next.
+//
 // A record comes out only when every input has shown one that is not before it.
 // So the position of any record is a safe place to resume all inputs, and a
 // failed input stops the merge before anything later can pass.

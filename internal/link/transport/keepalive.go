@@ -7,13 +7,13 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// A link with open exchanges is broken after leaseTicks ticks of silence, which
-// frees what a vanished peer left behind. A shorter lease would turn one hiccup
+// A link with open exchanges is broken after keepaliveTicks ticks of silence, which
+// frees what a vanished peer left behind. A shorter keepalive would turn one hiccup
 // into a storm of reopened streams. Ticks are counted, not timed, so that a
 // node that was itself paused blames nobody. An idle link has no timer.
 const (
-	leaseTick  = 2 * time.Second
-	leaseTicks = 4
+	keepaliveTick  = 2 * time.Second
+	keepaliveTicks = 4
 )
 
 var (
@@ -21,13 +21,13 @@ var (
 	errIdle   = errors.New("the link was idle")
 )
 
-type lease struct {
+type keepalive struct {
 	timer  *time.Timer // nil while the link is idle
 	heard  uint64
 	silent int
 }
 
-func (s *lease) stop() {
+func (s *keepalive) stop() {
 	if s.timer != nil {
 		s.timer.Stop()
 	}
@@ -42,16 +42,16 @@ func (n *Network) Ping(node *topology.Node) (answered func() bool) {
 	return func() bool { return l.heard.Load() != heard }
 }
 
-// renewLease starts watching the peer, unless that is under way. It needs l.mu.
-func (l *link) renewLease() {
-	if l.lease.timer == nil {
-		l.lease = lease{timer: time.AfterFunc(leaseTick, l.checkLease), heard: l.heard.Load()}
+// startKeepalive starts watching the peer, unless that is under way. It needs l.mu.
+func (l *link) startKeepalive() {
+	if l.keepalive.timer == nil {
+		l.keepalive = keepalive{timer: time.AfterFunc(keepaliveTick, l.checkKeepalive), heard: l.heard.Load()}
 	}
 }
 
-func (l *link) checkLease() {
+func (l *link) checkKeepalive() {
 	l.mu.Lock()
-	s := &l.lease
+	s := &l.keepalive
 	s.silent++
 	if heard := l.heard.Load(); heard != s.heard {
 		s.heard, s.silent = heard, 0
@@ -63,12 +63,12 @@ func (l *link) checkLease() {
 	if l.ctx.Err() != nil || idle && silent == 0 {
 		s.timer = nil
 	} else {
-		s.timer.Reset(leaseTick)
+		s.timer.Reset(keepaliveTick)
 	}
 	l.mu.Unlock()
 
 	switch {
-	case silent >= leaseTicks:
+	case silent >= keepaliveTicks:
 		l.fail(errSilent)
 	case idle && wide: // the next stream dials a single connection
 		l.fail(errIdle)

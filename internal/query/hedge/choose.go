@@ -1,0 +1,119 @@
+package hedge
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// Signs is what a node has shown since the last tick.
+type Signs struct {
+	Heard   bool // it sent any message, for any stream
+	Worked  bool // it worked on this stream, with nothing to send yet
+	Blocked bool // it says that it waits for a node below it
+	// Unanswered is the age of a probe after which nothing has been heard.
+	Unanswered time.Duration
+	RoundTrip  time.Duration // zero while the link is being dialled
+	LinkBytes  uint64        // all that the node has ever sent on the link
+}
+
+// A candidate is a node on which the input has a stream open.
+type candidate struct {
+	node      *topology.Node
+	delivered bool
+	onTrial   bool // it was opened because the primary seemed slow
+	// Ticks of this wait: in all, since the node last worked, and since it was last heard.
+	ticks, idle, quiet int
+}
+
+// observe counts a tick, and returns how many times over the node has been quiet for too long.
+func (c *candidate) observe(s Signs) (silences int) {
+	c.ticks++
+	c.idle++
+	c.quiet++
+	if s.Worked {
+		c.idle = 0
+	}
+	if s.Heard {
+		c.quiet = 0
+	} else if c.ticks == 1 {
+		c.quiet += int(s.Unanswered / Tick)
+	}
+	limit := silentTicks + int(2*s.RoundTrip/Tick)
+	if s.RoundTrip == 0 {
+		limit += 2 // for the handshake
+	}
+	return c.quiet / limit
+}
+
+func (m *Machine) replacePrimary(now time.Time) error {
+	m.state = Retrying
+	if now.Before(m.wait.retryAt) {
+		return nil
+	}
+	if m.hasNext(now) {
+		m.state = Waiting
+		m.primary.node, _ = m.next(now)
+	} else if now.Sub(m.wait.began) >= m.Patience {
+		return m.giveUp(now)
+	}
+	return nil
+}
+
+// hasNext reports whether next has a node now. If this round has none left, it schedules another.
+func (m *Machine) hasNext(now time.Time) bool {
+	w := &m.wait
+	if now.Before(w.retryAt) {
+		return false
+	}
+	node, _ := m.next(now)
+	if node == nil {
+		w.rounds++
+		w.tried, w.retryAt = nil, now.Add(min(time.Duration(w.rounds)*Tick, maxRetryPause))
+	}
+	return node != nil
+}
+
+// next returns the most promising node that is not in use and has not been tried in this round, or nil.
+func (m *Machine) next(now time.Time) (best *topology.Node, bestRank rank) {
+	bestAnswered := false
+	for _, node := range m.Route.Nodes {
+		if node == m.primary.node || node == m.spare.node || m.Barred(node) || slices.Contains(m.wait.tried, node) {
+			continue
+		}
+		rank, answered := m.Health.rank(now, node), m.Answered(node)
+		if node == m.Route.Self {
+			rank = lastResort
+		}
+		if best == nil || answered && !bestAnswered || answered == bestAnswered && rank < bestRank {
+			best, bestRank, bestAnswered = node, rank, answered
+		}
+	}
+	return best, bestRank
+}
+
+// giveUp returns the error for an input that no node will serve.
+func (m *Machine) giveUp(now time.Time) error {
+	var causes []string
+	for _, node := range m.Route.Nodes {
+		switch err := m.wait.failures[node]; {
+		case err != nil && err.Code == fault.MemoryBudget:
+			return err
+		case m.Barred(node):
+		case err != nil && node != m.primary.node:
+			causes = append(causes, node.Name+": "+err.Message)
+		default:
+			causes = append(causes, node.Name+": no answer")
+		}
+	}
+	waited := now.Sub(m.wait.began).Round(100 * time.Millisecond)
+	message := fmt.Sprintf("waited %v for %s (%s)", waited, m.Route, strings.Join(causes, "; "))
+	if m.Route.Tier > 0 {
+		return fault.New(fault.Unavailable, "%s", message)
+	}
+	return &fault.Error{Code: fault.ShardUnavailable, Message: message, Shards: []int{m.Route.Shard}}
+}
