@@ -67,9 +67,11 @@ func (f *importFlags) registerTableFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo (default UTC)")
 	flags.StringVar(&f.config.RepeatedHour, "repeated-hour", upload.Fail,
 		"for a local time that happens twice, if the order of rows doesn't tell: `fail`, first or last")
+	flags.BoolVar(&mapping.IntervalEnd, "interval-end", false,
+		"local times mark the end of an interval, which matters where the clocks change")
 	flags.DurationVar(&mapping.Period, "period", 0, "`length` of the periods that a column counts from 1 each day, such as 30m")
 	flags.StringVar(&mapping.Dialect.DateOrder, "date-order", "", "`dmy`, mdy or ymd, for dates like 01/02/2027")
-	flags.StringVar(&mapping.Dialect.TimeUnit, "time-unit", "", "the `unit` of times that are numbers: s, ms, us or ns")
+	flags.StringVar(&mapping.Dialect.TimeUnit, "time-unit", "", "the `unit` of times that are numbers: s, ms, us, ns or excel")
 	flags.StringVar(&mapping.Dialect.Decimal, "decimal", "", "the decimal `mark`, a point or a comma, for values like 1,234")
 	flags.StringArrayVar(&mapping.Absent, "absent", nil, "`text` that stands for no reading, such as -9999; may repeat")
 	flags.BoolVar(&mapping.SkipUntimed, "skip-untimed", false, "skip and count rows without a time, such as units and totals")

@@ -10,7 +10,7 @@ type Dialect struct {
 	Decimal string
 	// DateOrder is DayFirst, MonthFirst or YearFirst, for dates like 01/02/2027.
 	DateOrder string
-	// TimeUnit is s, ms, us or ns, for times that are numbers.
+	// TimeUnit is s, ms, us, ns or Excel, for times that are numbers.
 	TimeUnit string
 
 	// These are the kinds of time seen so far.
@@ -24,6 +24,9 @@ const (
 	YearFirst  = "ymd"
 )
 
+// Excel is the TimeUnit of a spreadsheet, which counts local days from the end of 1899.
+const Excel = "excel"
+
 // Validate reports a field with an impossible value, by the name of its flag.
 func (d Dialect) Validate() error {
 	switch {
@@ -31,8 +34,8 @@ func (d Dialect) Validate() error {
 		return errors.New(`--decimal must be "." or ","`)
 	case d.DateOrder != "" && d.DateOrder != DayFirst && d.DateOrder != MonthFirst && d.DateOrder != YearFirst:
 		return errors.New("--date-order must be dmy, mdy or ymd")
-	case d.TimeUnit != "" && unitOf(d.TimeUnit) == 0:
-		return errors.New("--time-unit must be s, ms, us or ns")
+	case d.TimeUnit != "" && d.TimeUnit != Excel && unitOf(d.TimeUnit) == 0:
+		return errors.New("--time-unit must be s, ms, us, ns or excel")
 	}
 	return nil
 }

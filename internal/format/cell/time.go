@@ -3,6 +3,7 @@ package cell
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -63,6 +64,12 @@ func (p *Parser) Time(cell string) (t Time, err error) {
 
 // digits reads a Unix time, or a date that is packed like 202701031030.
 func (p *Parser) digits(whole, fraction string) (Time, error) {
+	if p.Told.TimeUnit == Excel {
+		const days1970 = 25569
+		days, _ := strconv.ParseFloat(whole+"."+fraction+"0", 64) // digits only
+		seconds := math.Round((min(days, 1e7) - days1970) * 24 * 60 * 60)
+		return Time{Millis: int64(max(seconds, -1e12)) * 1000, Local: true}, nil
+	}
 	if p.Known.TimeUnit == "" && fraction == "" {
 		packed, ok := packedDate(whole)
 		// Ten digits are also a Unix time of the 2030s.
@@ -101,6 +108,8 @@ func (p *Parser) unixTime(whole, fraction string) (time.Time, error) {
 		}
 	}
 	switch known := p.Known.TimeUnit; {
+	case likely == "" && p.Told.TimeUnit == "" && len(whole) == 5:
+		return time.Time{}, errors.New("may be a spreadsheet's number for a day; if so, add --time-unit excel")
 	case likely == "" && p.Told.TimeUnit == "":
 		return time.Time{}, errors.New("is not a Unix time of the years 1980 to 2100 in any unit; " +
 			"write it as a date, or name the unit with --time-unit")

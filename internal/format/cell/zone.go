@@ -25,7 +25,7 @@ func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
 		return t.Millis, false, nil
 	case z.Location == nil:
 		return 0, false, fmt.Errorf("the zone %q means different things in different countries; "+
-			"name it as in --tz Europe/Oslo", t.Abbreviation)
+			"name it as in --tz %s", t.Abbreviation, exampleZone(t.Abbreviation))
 	case t.Abbreviation == "" && z.from <= t.Millis && t.Millis < z.to:
 		return t.Millis - z.offset, false, nil
 	}
@@ -48,8 +48,26 @@ func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
 	if t.Abbreviation != "" {
 		return 0, false, fmt.Errorf("time %s %s does not exist in %v", wall, t.Abbreviation, z.Location)
 	}
-	return 0, false, fmt.Errorf("time %s does not exist in %v, where the clocks skip it; if the file keeps winter time "+
+	return 0, false, fmt.Errorf("time %s does not exist in %v, where the clocks skip it; if times mark the end of "+
+		"an interval, add --interval-end, and if the file keeps winter time "+
 		"all year, name a fixed zone, such as --tz Etc/GMT-1 for UTC+1", wall, z.Location)
+}
+
+// exampleZone returns a zone that has the abbreviation, if a well-known one does.
+func exampleZone(abbreviation string) string {
+	examples := []string{
+		"Europe/Oslo", "Europe/London", "Europe/Helsinki", "America/New_York", "America/Chicago", "America/Denver",
+		"America/Los_Angeles", "Australia/Sydney",
+	}
+	for _, name := range examples {
+		location, err := time.LoadLocation(name)
+		for month := time.January; err == nil && month <= time.July; month += 6 {
+			if shown, _ := time.Date(2025, month, 1, 0, 0, 0, 0, location).Zone(); shown == abbreviation {
+				return name
+			}
+		}
+	}
+	return examples[0]
 }
 
 func (z *Zone) at(instant int64) (abbreviation string, offset int64) {

@@ -149,10 +149,25 @@ func headerAbove(lines []header, data int) (header, error) {
 		}
 	}
 	if bestScore == 0 {
-		return best, fmt.Errorf("line %d is data, and no header precedes it; name its %d columns as in --header time,meter,kw",
-			lines[data].line, len(lines[data].names))
+		return best, fmt.Errorf("line %d is data, and no header precedes it; name its columns, as in --header %s",
+			lines[data].line, exampleHeader(lines[data].names))
 	}
 	return best, nil
+}
+
+func exampleHeader(cells []string) string {
+	names := make([]string, len(cells))
+	for i, text := range cells {
+		switch {
+		case cell.IsTime(text) && !slices.Contains(names, "time"):
+			names[i] = "time"
+		case cell.IsNumber(text):
+			names[i] = fmt.Sprint("reading", i+1)
+		default:
+			names[i] = fmt.Sprint("column", i+1)
+		}
+	}
+	return strings.Join(names, ",")
 }
 
 func isData(cells []string) bool {

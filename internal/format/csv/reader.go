@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/runes"
 	"golang.org/x/text/transform"
 
+	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -194,7 +195,8 @@ func (h header) appendRow(batch *table.Batch, cells []string, line int64) error 
 	// A few odd rows may be a footer. More would only fill the memory with empty cells.
 	const maxFaults = 200
 	common := min(len(cells), len(h.names))
-	if !blank(cells[common:]) || slices.ContainsFunc(h.names[common:], isRequired) {
+	onlyTime := len(cells) == 1 && cell.IsTime(cells[0]) // as loggers write the times that are yet to come
+	if !blank(cells[common:]) || slices.ContainsFunc(h.names[common:], isRequired) && !onlyTime {
 		if batch.Faults == nil {
 			batch.Faults = make(map[int]error)
 		}

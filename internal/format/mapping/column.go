@@ -8,6 +8,8 @@ import (
 	"sync"
 	"unicode"
 
+	"golang.org/x/text/unicode/norm"
+
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
@@ -198,6 +200,19 @@ func (c *column) distinct() int {
 	return len(slices.Compact(slices.Sorted(slices.Values(c.cells))))
 }
 
+// lookalikes returns two cells that differ only in case, accents' encoding or a final point, or nil.
+func (c *column) lookalikes() []string {
+	seen := make(map[string]string)
+	for _, text := range c.sample {
+		plain := strings.ToLower(strings.TrimSuffix(norm.NFKC.String(text), "."))
+		if other, ok := seen[plain]; ok && other != text {
+			return []string{other, text}
+		}
+		seen[plain] = text
+	}
+	return nil
+}
+
 // bounds returns the least and the greatest of the cells that are whole numbers.
 func (c *column) bounds() (least, greatest int) {
 	seen := false
@@ -220,14 +235,20 @@ func (c *column) countsRows() bool {
 // holdsTimes reports whether the cells are dates, or numbers for times under a name that says so.
 func (c *column) holdsTimes() bool {
 	if c.content == integer || c.content == fraction {
-		return cell.NamesTime(c.name) && cell.IsTime(c.sample[0]) && cell.IsTime(c.sample[len(c.sample)-1])
+		return cell.NamesTime(c.name) && isTimeNumber(c.sample[0]) && isTimeNumber(c.sample[len(c.sample)-1])
 	}
 	return c.content == date || c.content == dateTime
 }
 
+// isTimeNumber recognises Unix times, packed dates, and a spreadsheet's numbers for the days of 1982 to 2064.
+func isTimeNumber(text string) bool {
+	day, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	return day > 30_000 && day < 60_000 || cell.IsTime(text)
+}
+
 // holdsDays reports whether the cells are dates without a time of day.
 func (c *column) holdsDays() bool {
-	return c.content == date || c.content == integer && len(c.sample[0]) == len("20060102")
+	return c.content == date || c.content == integer && len(c.sample[0]) <= len("20060102")
 }
 
 // isIdentifier reports whether the name, or a leading zero, shows that numbers in this column name things.

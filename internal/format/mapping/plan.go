@@ -29,6 +29,8 @@ type plan struct {
 	// guards are the labels that the first rows did not prove to be labels.
 	guards []guard
 	unread []*column
+	// notes say what the columns are taken for.
+	notes []string
 }
 
 // A slot is the time of day that a column's name stands for, or with Options.Period its number.
@@ -58,6 +60,7 @@ func newPlan(schema table.Schema, head []*table.Batch, o Options) (*plan, error)
 			return nil, err
 		}
 	}
+	p.notes = p.describe()
 	for _, c := range p.columns {
 		c.cells, c.sample = nil, nil
 	}
@@ -145,7 +148,7 @@ func (p *plan) findSlots() error {
 	if !p.times.holdsDays() || p.values != nil {
 		return nil
 	}
-	numbered := regexp.MustCompile(`^(?:h|he|hr|hh|hour|p|period)?_?(\d{1,3})$`)
+	numbered := regexp.MustCompile(`^(?:h|he|hr|hh|hour|p|period)?_?(\d{1,4})$`)
 	columns := p.free(func(c *column) bool { return cell.IsClock(c.name) })
 	if len(columns) > 1 {
 		for i, c := range columns {
@@ -157,12 +160,13 @@ func (p *plan) findSlots() error {
 		}
 	} else {
 		columns = p.free(func(c *column) bool { return numbered.MatchString(c.word) })
-		if !slices.Contains([]int{24, 25, 48, 50, 96, 100}, len(columns)) && (p.Period == 0 || len(columns) < 2) {
+		length := periodOf(len(columns))
+		if length == 0 && (p.Period == 0 || len(columns) < 2) {
 			return nil
 		}
 		if len(columns) > 24 && p.Period == 0 {
-			return fmt.Errorf("the columns %s seem to be the periods of each day; give their length, as in --period %dm",
-				list(columns...), 60/(len(columns)/24))
+			return fmt.Errorf("the columns %s seem to be the periods of each day; give their length, as in --period %dm, "+
+				"or name them with --value-column to make each a series", list(columns...), length)
 		}
 		for i, c := range columns {
 			hour, _ := strconv.Atoi(numbered.FindStringSubmatch(c.word)[1]) // digits only
@@ -203,7 +207,6 @@ func (p *plan) checkTwins() error {
 	return nil
 }
 
-// describe says what the columns are taken for.
 func (p *plan) describe() (notes []string) {
 	if p.schema.HeaderLine > 1 {
 		notes = append(notes, fmt.Sprintf("the header is line %d; what precedes it is taken for a title", p.schema.HeaderLine))
@@ -222,6 +225,12 @@ func (p *plan) describe() (notes []string) {
 		notes = append(notes, "each sample is at the start of its period")
 	} else if c != nil && c.content == integer && !p.times.packedClock || p.slots != nil && p.slots[0].number > 0 {
 		notes = append(notes, "hour 1 is read as 01:00; with --period 1h it would start at midnight")
+	}
+	for _, c := range p.labels {
+		if pair := c.lookalikes(); pair != nil {
+			notes = append(notes, fmt.Sprintf("the column %s has both %+.40q and %+.40q, which make different series",
+				list(c), pair[0], pair[1]))
+		}
 	}
 	if len(p.unread) > 0 {
 		notes = append(notes, fmt.Sprintf("the columns %s are not read; --value-column or --label-column reads one",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -187,7 +188,7 @@ func (r *Reader) IsCSV() bool { return r.plan.schema.Delimiter != 0 }
 
 // Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
 func (r *Reader) Notes() []string {
-	notes := r.plan.describe()
+	notes := slices.Clone(r.plan.notes)
 	switch {
 	case r.counts.LocalTimes > 0 && r.plan.Zone == nil:
 		notes = append(notes, "times without a zone are read as UTC; --tz names another zone")

@@ -77,7 +77,7 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 		return unread
 	case c.named(calendarNames) || c.named(periodNames) && numeric && !rows.splitBy(c):
 		return unread
-	case wide && c.named("note notes comment comments remark remarks"):
+	case c.named("note notes comment comments remark remarks") && !rows.splitBy(c):
 		return unread
 	case wide && (c.content == fraction || c.content == empty && !c.isIdentifier()):
 		return asValue
@@ -122,6 +122,9 @@ const manyRows = 20
 func (p *plan) roleOfText(c *column, wide bool, rows *rowGroups) role {
 	distinct := c.distinct()
 	cutsUp := len(c.cells) >= manyRows && distinct > 1 && !rows.splitBy(c) && rows.changesWithinSeries(c)
+	if cutsUp && wide && c.content == boolean {
+		return unread
+	}
 	if cutsUp && (wide || 2*distinct > len(c.cells)) {
 		return inDoubt
 	}
@@ -134,7 +137,7 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 	least, greatest := c.bounds()
 	whole := c.content == integer && !c.isMeasured()
 	identifies := rows.splitBy(c) && (2*distinct <= len(c.cells) || !wide)
-	countsPeriods := p.times.holdsDays() && least <= 1 && slices.Contains([]int{23, 24, 47, 48, 95, 96}, greatest)
+	countsPeriods := p.times.holdsDays() && least <= 1 && periodOf(greatest-least+1) != 0
 	switch {
 	case identifies && whole && countsPeriods:
 		return inDoubt

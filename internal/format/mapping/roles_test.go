@@ -72,11 +72,26 @@ func TestRoles(t *testing.T) {
 		{"Year,Month,Day,Hour,Minute,kw|2027,5,14,6,30,1", Options{}, "kw 14T06:30 1"},
 		{"time,offset,kw|2027-05-14 08:00,+02:00,1", Options{}, "kw" + first + "1"},
 		{"time,Time Zone,kw|2027-05-14 02:00,EDT,1", zone(t, "America/New_York"), "kw" + first + "1"},
+		{"time,tz,kw|2027-05-14 02:00,EDT,1", Options{}, "!--tz America/New_York"},
+		{"local,time_utc,kw|2027-05-14 08:00,2027-05-14 06:00,1", zone(t, "Europe/Oslo"), "kw" + first + "1"},
+		{"time,kw,pf|T1,1,2|T2", Options{}, "kw" + first + "1|pf" + first + "2"},
 		{"from,to,kw|T1,T2,1", Options{}, "kw" + first + "1"},
 		{"issued,valid,kw|T1,T2,1", Options{}, "!--time-column issued"},
 		{"meter,date,12:00,0:00|a,D,1,2", Options{}, "meter=a 14T12:00 1|meter=a 15T00:00 2"},
 	} {
 		expect(t, file(c.text), settings{Options: c.Options}, short, c.want)
+	}
+}
+
+func TestNumberedColumnsAreThePeriodsOfADay(t *testing.T) {
+	header, row := "date", "2027-05-14"
+	for n := 1; n <= 288; n++ {
+		header, row = fmt.Sprint(header, ",", n), fmt.Sprint(row, ",", n)
+	}
+	expect(t, header+"\n"+row, settings{}, short, "!--period 5m")
+	samples, err := read(header+"\n"+row, settings{Options: Options{Period: 5 * time.Minute}})
+	if err != nil || len(samples) != 288 || short(samples[287]) != "value 14T23:55 288" {
+		t.Errorf("got %q, %v", samples, err)
 	}
 }
 

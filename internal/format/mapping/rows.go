@@ -162,7 +162,13 @@ func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) 
 	if t.Local {
 		m.out.LocalTimes++
 	}
+	if m.IntervalEnd {
+		t.Millis--
+	}
 	instant, repeated, err = m.zone.Instant(t)
+	if m.IntervalEnd {
+		instant++
+	}
 	if err == nil && (instant < series.MinTime || instant > series.MaxTime) {
 		err = errors.New("the time is not within the years 1 to 9999")
 	}

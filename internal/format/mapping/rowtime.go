@@ -30,6 +30,7 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 	if err == nil && columns.clock != nil {
 		t, err = m.addClock(t, row)
 	}
+	t.Local = t.Local && (!columns.inUTC || t.Abbreviation != "")
 	if err != nil || columns.zone == nil || !t.Local {
 		return t, err
 	}

@@ -215,7 +215,8 @@ func TestTimes(t *testing.T) {
 		{"1799850600000|1799850660", settings{Dialect: cell.Dialect{TimeUnit: "ms"}}, "!wrong unit"},
 		{"1799850600000", settings{Dialect: cell.Dialect{TimeUnit: "s"}}, "!wrong unit"},
 		{"2027-01-13T14:30:00Z|1799850660000", settings{}, "!not written like the times before it"},
-		{"46390.5", settings{}, "!--time-unit"},
+		{"46390.5", settings{}, "!--time-unit excel"},
+		{"46390,4166666667", settings{Dialect: cell.Dialect{TimeUnit: cell.Excel}}, "2027-01-03T10:00:00Z"},
 		{"1.79985E+12", settings{}, "!may have cut its digits"},
 	} {
 		expect(t, rows(c.cells), c.settings, field(1), c.want)

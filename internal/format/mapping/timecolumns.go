@@ -28,6 +28,8 @@ type timeColumns struct {
 	zone *column
 	// packedClock says that 30 means 00:30, as it does beside 2330.
 	packedClock bool
+	// inUTC says that main's name gives its zone, as in time_utc.
+	inUTC bool
 }
 
 func (t *timeColumns) all() []*column {
@@ -71,6 +73,7 @@ func (p *plan) findTimes() error {
 			return err
 		}
 	}
+	t.inUTC = t.main != nil && t.main.mentions("utc gmt") && !strings.ContainsAny(t.main.name, "123456789")
 	t.zone = p.take(func(c *column) bool {
 		abbreviates := c.content == text && c.named("tz timezone time_zone") && cell.IsClock("0:00 "+c.sample[0])
 		return c.content == offset || abbreviates || c.named("utc_offset tz_offset gmt_offset") && c.content != empty
@@ -145,6 +148,16 @@ func (p *plan) takeOne(wanted func(*column) bool) (*column, error) {
 	return found[0], nil
 }
 
+// periodOf returns the minutes in a period, if a day of 24 or 25 hours has so many usual ones. Otherwise it returns 0.
+func periodOf(count int) int {
+	for _, minutes := range []int{60, 30, 15, 10, 5, 1} {
+		if count*minutes == 24*60 || count*minutes == 25*60 {
+			return minutes
+		}
+	}
+	return 0
+}
+
 // checkClock works out what the numbers in the clock column count.
 func (p *plan) checkClock() error {
 	t := &p.times
@@ -154,17 +167,8 @@ func (p *plan) checkClock() error {
 	_, greatest := t.clock.bounds()
 	t.packedClock = greatest >= 100 && slices.ContainsFunc(t.clock.cells, func(text string) bool { return len(text) == 4 })
 	if t.clock.named(periodNames) || greatest > 24 && !t.packedClock {
-		length := "1h"
-		switch {
-		case greatest > 100:
-			length = "5m"
-		case greatest > 50:
-			length = "15m"
-		case greatest > 25:
-			length = "30m"
-		}
-		return fmt.Errorf("the column %s seems to count the periods of each day from 1; give their length, as in --period %s",
-			list(t.clock), length)
+		return fmt.Errorf("the column %s seems to count the periods of each day from 1; give their length, as in --period %dm",
+			list(t.clock), cmp.Or(periodOf(greatest), 30))
 	}
 	if t.clock.content == integer && !t.packedClock {
 		t.minute, t.second = p.take(named("minute min minutes")), p.take(named("second sec"))

@@ -57,7 +57,7 @@ func (r *resolver) add(key series.Key, samples []mapping.Sample) error {
 			}
 		}
 		if s.Repeated || len(r.hour.samples) > 0 {
-			r.hour.add(s, r.Mapping.Zone)
+			r.hour.add(s, &r.Mapping)
 		} else if err := r.keep(s); err != nil {
 			return err
 		}
@@ -95,6 +95,11 @@ func (r *resolver) clash(a, b mapping.Sample) error {
 	autumn := when.Month() >= time.October && when.Month() <= time.November || when.Month() == time.April
 	if r.Mapping.Zone == nil && autumn && when.Weekday() == time.Sunday && when.Hour() <= 3 {
 		advice = "if these are local times and the clocks went back, name the zone as in --tz Europe/Oslo"
+	}
+	if zone := r.Mapping.Zone; zone != nil && !r.Mapping.IntervalEnd {
+		if change, _ := when.In(zone).ZoneBounds(); when.Sub(change) == time.Hour {
+			advice = "the clocks have just gone back, so if times mark the end of an interval, add --interval-end"
+		}
 	}
 	return fmt.Errorf("%s give %v two values at %s, %v and %v; %s, or keep one with --duplicates first or --duplicates last",
 		r.origins.pair(a.Line, b.Line), r.key, when.Format(time.RFC3339Nano), a.Value, b.Value, advice)

@@ -114,6 +114,24 @@ func TestTheOrderOfRowsSettlesTheRepeatedHour(t *testing.T) {
 	}
 }
 
+func TestTimesThatEndTheirIntervals(t *testing.T) {
+	newYork, err := time.LoadLocation("America/New_York")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for rows, want := range map[string]string{
+		"2027-11-07 01:00,1\n2027-11-07 02:00,2\n2027-11-07 02:00,3\n2027-11-07 03:00,4": "05:00=1 06:00=2 07:00=3 08:00=4",
+		"2027-03-14 01:00,1\n2027-03-14 02:00,2\n2027-03-14 04:00,3":                     "06:00=1 07:00=2 08:00=3",
+	} {
+		for told, want := range map[bool]string{true: `{__name__="kw"} ` + want, false: "!--interval-end"} {
+			cfg := piped("time,kw\n" + rows)
+			cfg.Mapping.Zone, cfg.Mapping.IntervalEnd, cfg.RepeatedHour = newYork, told, First
+			got, _ := delivered(t, cfg)
+			require(t, got, want)
+		}
+	}
+}
+
 func TestCSVFromAPipeGetsANotice(t *testing.T) {
 	const text = "meter,timestamp,value\na,2027-05-14T06:00:00Z,1\n"
 	file := Config{Paths: []string{filepath.Join(write(t, map[string]string{"a.csv": text}), "a.csv")}}

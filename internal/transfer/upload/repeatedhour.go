@@ -17,9 +17,12 @@ type repeatedHour struct {
 	shift, end int64
 }
 
-func (h *repeatedHour) add(s mapping.Sample, zone *time.Location) {
+func (h *repeatedHour) add(s mapping.Sample, o *mapping.Options) {
 	if len(h.samples) == 0 {
-		first := time.UnixMilli(s.Time).In(zone)
+		first := time.UnixMilli(s.Time).In(o.Zone)
+		if o.IntervalEnd { // then the first pass ends with the very instant of the change
+			first = first.Add(-time.Millisecond)
+		}
 		_, change := first.ZoneBounds()
 		_, before := first.Zone()
 		_, after := change.Zone()
