@@ -135,7 +135,7 @@ func headerAbove(lines []header, data int) (header, error) {
 			continue
 		}
 		score := 0
-		for _, name := range h.names {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(h.names))) {
 			if name != "" && !cell.IsTime(name) {
 				score++
 			}

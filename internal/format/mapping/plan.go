@@ -55,12 +55,12 @@ func newPlan(schema table.Schema, head []*table.Batch, o Options) (*plan, error)
 		c.partition = i >= len(schema.Names)-schema.Partitions
 		p.columns = append(p.columns, c)
 	}
-	for _, step := range []func() error{p.takeNamed, p.findTimes, p.findSlots, p.checkTwins, p.assignOthers, p.check} {
+	for _, step := range []func() error{p.renameTwins, p.takeNamed, p.findTimes, p.findSlots, p.assignOthers, p.check} {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
-	p.notes = p.describe()
+	p.notes = append(p.notes, p.describe()...)
 	for _, c := range p.columns {
 		c.cells, c.sample = nil, nil
 	}
@@ -149,12 +149,13 @@ func (p *plan) findSlots() error {
 		return nil
 	}
 	numbered := regexp.MustCompile(`^(?:h|he|hr|hh|hour|p|period)?_?(\d{1,4})$`)
-	columns := p.free(func(c *column) bool { return cell.IsClock(c.name) })
+	start := func(c *column) string { return strings.TrimSpace(strings.Split(c.name, "-")[0]) }
+	columns := p.free(func(c *column) bool { return cell.IsClock(start(c)) })
 	if len(columns) > 1 {
 		for i, c := range columns {
-			at, _ := cell.Clock(strings.Split(c.name, "-")[0]) // IsClock has read it
-			if i > 0 && at.Millis == 0 {
-				at.Millis = cell.DayMillis
+			at, _ := cell.Clock(start(c)) // IsClock has read it
+			if i > 0 && at.Millis <= p.slots[0].clock.Millis { // the row runs past midnight
+				at.Millis += cell.DayMillis
 			}
 			p.slots = append(p.slots, slot{clock: at})
 		}
@@ -188,21 +189,36 @@ func (p *plan) check() error {
 	if p.Period != 0 && p.times.clock == nil && p.slots == nil {
 		return errors.New("--period needs a column of dates and one that counts periods; name both with --time-column")
 	}
-	return p.checkTwins()
-}
-
-// checkTwins refuses two columns of one name if either is read, since nobody can say which was meant.
-func (p *plan) checkTwins() error {
 	for _, c := range slices.Concat(p.times.all(), p.values, p.labels) {
-		anyCase := c.named("value timestamp")
-		isTwin := func(other *column) bool {
-			return other != c && !p.drops(other.name) && (other.name == c.name || anyCase && strings.EqualFold(other.name, c.name))
-		}
 		if c.content == unreadable {
 			return fmt.Errorf("the column %s holds lists or another type that can't be read", list(c))
-		} else if slices.ContainsFunc(p.columns, isTwin) {
-			return fmt.Errorf("two columns are named %q; rename one, or leave both out with %s", c.name, flags("--drop-label", c))
 		}
+	}
+	return nil
+}
+
+// renameTwins calls the second column of a name NAME.1, as pandas does. It refuses
+// a twin of the columns that are known by their names, since either may be meant.
+func (p *plan) renameTwins() error {
+	seen := make(map[string]bool)
+	for _, c := range p.columns {
+		name := c.name
+		for _, known := range []string{table.Labels, table.Timestamp, table.Value, table.Stale, metricName} {
+			if strings.EqualFold(name, known) {
+				name = known
+				if seen[name] && !p.drops(c.name) {
+					return fmt.Errorf("two columns are named %q; rename one", name)
+				}
+			}
+		}
+		if seen[name] && !p.drops(c.name) {
+			for n := 1; seen[name] || slices.Contains(p.schema.Names, name); n++ {
+				name = fmt.Sprint(c.name, ".", n)
+			}
+			p.notes = append(p.notes, fmt.Sprintf("column %d is called %q, since %q is taken", c.index+1, name, c.name))
+			c.name = name
+		}
+		seen[name] = true
 	}
 	return nil
 }

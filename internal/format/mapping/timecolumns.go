@@ -125,11 +125,13 @@ func (p *plan) findClock() (err error) {
 // takeOne takes the column that gives the time, among several like it: the one in UTC, and the start.
 func (p *plan) takeOne(wanted func(*column) bool) (*column, error) {
 	found := p.free(wanted)
+	firstWord := func(c *column) string { return strings.Split(c.word, "_")[0] }
 	for _, preferred := range []func(*column) bool{
 		func(c *column) bool { return c.name == "_time" },
 		func(c *column) bool { return !c.partition },
+		func(c *column) bool { return p.times.main != nil && firstWord(c) == firstWord(p.times.main) }, // "To time" for "To date"
 		func(c *column) bool {
-			return strings.Contains(c.word, "start") || c.mentions("from begin beginning von fra")
+			return strings.Contains(c.word, "start") || c.mentions("from begin beginning von van fra")
 		},
 		func(c *column) bool { return strings.Contains(c.word, "utc") || strings.Contains(c.word, "gmt") },
 	} {
