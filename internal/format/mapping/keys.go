@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -30,15 +32,21 @@ func (m *mapper) seriesOf(row int) (int32, error) {
 	if m.allLabels != nil {
 		m.appendLabelCell(m.text(m.allLabels, row))
 	}
-	first, ok := m.firstSeries[string(m.labelCells)]
-	if !ok {
-		first = int32(len(m.out.Keys))
-		if err := m.addKeys(row); errors.Is(err, table.ErrNotUTF8) {
+	keys := m.keyCache.get(m.labelCells)
+	if keys == nil {
+		made, err := m.makeKeys(row)
+		if errors.Is(err, table.ErrNotUTF8) {
 			return 0, fmt.Errorf("%w; %s", err, encodingAdvice)
 		} else if err != nil {
 			return 0, err
 		}
-		m.firstSeries[string(m.labelCells)] = first
+		keys = m.keyCache.put(m.labelCells, made)
+	}
+	first, ok := m.firstSeries[keys]
+	if !ok {
+		first = int32(len(m.out.Keys))
+		m.firstSeries[keys] = first
+		m.out.Keys = append(m.out.Keys, *keys...)
 	}
 	m.lastLabelRow, m.lastSeries = row, first
 	return first, nil
@@ -53,19 +61,19 @@ func (m *mapper) sameLabels(a, b int) bool {
 	return !slices.ContainsFunc(m.labels, differs) && (m.allLabels == nil || !differs(m.allLabels))
 }
 
-// addKeys appends the keys of a row's series.
-func (m *mapper) addKeys(row int) error {
+// makeKeys returns the keys of a row's series.
+func (m *mapper) makeKeys(row int) (keys []series.Key, _ error) {
 	if err := m.gatherLabels(row); err != nil {
-		return err
+		return nil, err
 	}
 	hasName := m.label(metricName) != "" || m.drops(metricName)
 	several := len(m.values) > 1 && m.slots == nil
 	if several && hasName && m.label(columnLabel) != "" {
-		return fmt.Errorf("the series has both a name and a label %q, so none is left to tell the columns %s apart",
+		return nil, fmt.Errorf("the series has both a name and a label %q, so none is left to tell the columns %s apart",
 			columnLabel, list(m.values...))
 	}
 	for _, c := range m.values {
-		isPlain := c.named(table.Value) || m.slots != nil // then the column's name says nothing
+		isPlain := c.word == table.Value || m.slots != nil // then the column's name says nothing
 		switch {
 		case several && hasName:
 			m.setLabel(columnLabel, c.name)
@@ -76,16 +84,16 @@ func (m *mapper) addKeys(row int) error {
 		}
 		key, err := series.NewKey(m.labelSet...)
 		if err != nil && len(m.labelSet) == 0 {
-			return errors.New("the row has no labels; name its series with --label __name__=NAME")
+			return nil, errors.New("the row has no labels; name its series with --label __name__=NAME")
 		} else if err != nil {
-			return err
+			return nil, err
 		}
-		m.out.Keys = append(m.out.Keys, key)
+		keys = append(keys, key)
 		if !several {
 			break
 		}
 	}
-	return nil
+	return keys, nil
 }
 
 // gatherLabels fills labelSet with what the row and the user say.
@@ -129,4 +137,27 @@ func (m *mapper) setLabel(name, value string) {
 	if value != "" {
 		m.labelSet = append(m.labelSet, series.Label{Name: name, Value: value})
 	}
+}
+
+// A keyCache holds the keys of rows by their label cells, for all cores. In a table that is
+// ordered by time, every row has other labels, and making their keys is half of the work.
+type keyCache struct {
+	entries sync.Map
+	bytes   atomic.Int64
+}
+
+func (c *keyCache) get(cells []byte) *[]series.Key {
+	entry, _ := c.entries.Load(string(cells))
+	keys, _ := entry.(*[]series.Key)
+	return keys
+}
+
+// put keeps keys if there is room. Evicting would not help, since such a table goes round all its series.
+func (c *keyCache) put(cells []byte, keys []series.Key) *[]series.Key {
+	const maxBytes, entryBytes = 32 << 20, 160
+	if c.bytes.Load() < maxBytes {
+		c.bytes.Add(int64(entryBytes + len(cells) + len(keys)*(cap(keys[0])+entryBytes/4)))
+		c.entries.Store(string(cells), &keys)
+	}
+	return &keys
 }

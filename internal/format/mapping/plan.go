@@ -31,6 +31,8 @@ type plan struct {
 	unread []*column
 	// notes say what the columns are taken for.
 	notes []string
+
+	keyCache keyCache
 }
 
 // A slot is the time of day that a column's name stands for, or with Options.Period its number.

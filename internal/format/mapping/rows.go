@@ -71,8 +71,8 @@ type mapper struct {
 	lastLabelRow                int
 	lastSeries                  int32
 
-	// firstSeries finds the first of a row's series in out.Keys by the row's label cells.
-	firstSeries map[string]int32
+	// firstSeries finds the first of a row's series in out.Keys by their entry in the keyCache.
+	firstSeries map[*[]series.Key]int32
 	labelCells  []byte
 	labelSet    []series.Label
 }
@@ -90,7 +90,7 @@ func (e rowError) Unwrap() error { return e.error }
 func (p *plan) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
 	m := &mapper{
 		plan: p, batch: batch, parser: parser, zone: cell.Zone{Location: p.Zone},
-		lastLabelRow: -1, firstSeries: make(map[string]int32),
+		lastLabelRow: -1, firstSeries: make(map[*[]series.Key]int32),
 	}
 	m.out = Samples{File: batch.File, List: make([]Sample, 0, len(batch.Lines)*len(p.values))}
 	m.out.Rows = int64(len(batch.Lines))
@@ -196,7 +196,7 @@ func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {
 		v, absent, err = m.parseValue(c, vector.Text(row))
 	}
 	// An export has no absent samples, so a null in pandas's copy of one was a NaN.
-	if absent && m.schema.FromPandas && m.allLabels != nil && c.named(table.Value) {
+	if absent && m.schema.FromPandas && m.allLabels != nil && c.word == table.Value {
 		v, absent = math.Float64frombits(series.PlainNaN), false
 		m.out.NullNaNs++
 	}

@@ -31,7 +31,7 @@ type spool struct {
 }
 
 func newSpool() *spool {
-	return &spool{maxSamples: 2 << 20, maxKeyBytes: 32 << 20, indexOf: make(map[string]int32)}
+	return &spool{maxSamples: 1 << 20, maxKeyBytes: 16 << 20, indexOf: make(map[string]int32)}
 }
 
 // add takes samples whose Series is an index into keys, and adds origin to their Line.
@@ -54,7 +54,7 @@ func (s *spool) add(keys []series.Key, samples []mapping.Sample, origin int64) e
 		s.indices = append(s.indices, index)
 	}
 	if len(s.samples)+len(samples) > cap(s.samples) && len(s.samples) > 0 { // grow once, and leave no garbage
-		s.samples = slices.Grow(s.samples, s.maxSamples-len(s.samples))
+		s.samples = slices.Grow(s.samples, max(s.maxSamples-len(s.samples), 0))
 	}
 	for _, sample := range samples {
 		sample.Series = s.indices[sample.Series]
