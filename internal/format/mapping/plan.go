@@ -155,7 +155,7 @@ func (p *plan) findSlots() error {
 	columns := p.free(func(c *column) bool { return cell.IsClock(start(c)) })
 	if len(columns) > 1 {
 		for i, c := range columns {
-			at, _ := cell.Clock(start(c)) // IsClock has read it
+			at, _ := cell.Clock(start(c))                      // IsClock has read it
 			if i > 0 && at.Millis <= p.slots[0].clock.Millis { // the row runs past midnight
 				at.Millis += cell.DayMillis
 			}
