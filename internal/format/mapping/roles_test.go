@@ -52,7 +52,7 @@ func TestRoles(t *testing.T) {
 		{"series_id,time,value|a,T1,1", Options{}, "series_id=a" + first + "1"},
 		{"series_id,a,time,value|-8815514374937151,b,T1,1", Options{}, "a=b" + first + "1"},
 		{`meter,time,value|="007",T1,1`, Options{}, "meter=007" + first + "1"},
-		{"time,eur,eur,kw|T1,1,1,2", Options{}, `!two columns are named "eur"`},
+		{"time,kw,kw|T1,1,2", Options{}, "kw" + first + "1|kw.1" + first + "2"},
 		{"time,eur,eur,kw|T1,1,1,2", Options{Labels: map[string]string{"eur": ""}}, "kw" + first + "2"},
 		{"#datatype,a,b,c,d,e|,table,_start,_time,_value,_field|,0,T1,T1,1,p||#datatype,a,b,c,d,e|,table,_start,_time,_value,_field|,1,T1,T2,2,q",
 			Options{}, "_field=p" + first + "1|_field=q" + second + "2"},
@@ -72,11 +72,28 @@ func TestRoles(t *testing.T) {
 		{"Year,Month,Day,Hour,Minute,kw|2027,5,14,6,30,1", Options{}, "kw 14T06:30 1"},
 		{"time,offset,kw|2027-05-14 08:00,+02:00,1", Options{}, "kw" + first + "1"},
 		{"time,Time Zone,kw|2027-05-14 02:00,EDT,1", zone(t, "America/New_York"), "kw" + first + "1"},
+		{"time,tz,kw|2027-05-14 02:00,EDT,1", Options{}, "!--tz America/New_York"},
+		{"local,time_utc,kw|2027-05-14 08:00,2027-05-14 06:00,1", zone(t, "Europe/Oslo"), "kw" + first + "1"},
+		{"time,kw,pf|T1,1,2|T2", Options{}, "kw" + first + "1|pf" + first + "2"},
+		{"date,06:00-15:00,15:00-03:00,03:00-06:00|D,1,2,3", Options{}, "value" + first + "1|value 14T15:00 2|value 15T03:00 3"},
+		{"From date,From time,To date,To time,kw|D,05:00,D,06:00,1", Options{TimeColumns: []string{"To date"}}, "kw" + first + "1"},
 		{"from,to,kw|T1,T2,1", Options{}, "kw" + first + "1"},
 		{"issued,valid,kw|T1,T2,1", Options{}, "!--time-column issued"},
 		{"meter,date,12:00,0:00|a,D,1,2", Options{}, "meter=a 14T12:00 1|meter=a 15T00:00 2"},
 	} {
 		expect(t, file(c.text), settings{Options: c.Options}, short, c.want)
+	}
+}
+
+func TestNumberedColumnsAreThePeriodsOfADay(t *testing.T) {
+	header, row := "date", "2027-05-14"
+	for n := 1; n <= 288; n++ {
+		header, row = fmt.Sprint(header, ",", n), fmt.Sprint(row, ",", n)
+	}
+	expect(t, header+"\n"+row, settings{}, short, "!--period 5m")
+	samples, err := read(header+"\n"+row, settings{Options: Options{Period: 5 * time.Minute}})
+	if err != nil || len(samples) != 288 || short(samples[287]) != "value 14T23:55 288" {
+		t.Errorf("got %q, %v", samples, err)
 	}
 }
 
