@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -212,19 +213,44 @@ func storage(shards int, replica rune) []string {
 	return names
 }
 
-// without runs writes through a leaf so that the named nodes never get them, and
-// never restart, which would make them catch up. A new process cannot connect to
-// a frozen node, and what it still owes that node dies with it.
+// without runs writes while the named nodes are frozen.
 func without(c *e2e.Cluster, names []string, writes func(url string)) {
-	const leaf = "leaf-0"
 	c.AwaitReady()
 	for _, name := range names {
 		c.Pause(name)
 	}
-	c.Restart(leaf)
-	writes(c.Node(leaf).URL)
-	c.Restart(leaf)
+	writes(c.URL)
 	for _, name := range names {
 		c.Resume(name)
+	}
+}
+
+// The replicas of the first shard.
+const (
+	replicaA = "storage-0-a"
+	replicaB = "storage-0-b"
+	replicaC = "storage-0-c"
+)
+
+var replicas = []string{replicaA, replicaB, replicaC}
+
+// leader waits until one of the first shard's replicas leads it. All three must be running.
+func leader(tb testing.TB, c *e2e.Cluster) (name string) {
+	tb.Helper()
+	e2e.Eventually(tb, func() error {
+		for _, name = range replicas {
+			if c.Metric(name, "sluice_replica_leading") == 1 {
+				return nil
+			}
+		}
+		return errors.New("no replica leads")
+	})
+	return name
+}
+
+// throughEveryPair runs check three times, each with one replica of the first shard frozen.
+func throughEveryPair(c *e2e.Cluster, check func()) {
+	for _, name := range replicas {
+		without(c, []string{name}, func(string) { check() })
 	}
 }
