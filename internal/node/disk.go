@@ -12,6 +12,9 @@ import (
 func (s *storageNode) disk(dataDir string) *status.Disk {
 	replica := s.replica.Status()
 	disk := &status.Disk{Series: replica.Series, UsedBytes: replica.DiskBytes}
+	if replica.Checked != nil {
+		disk.Checked = new(replica.Checked.UTC())
+	}
 	if replica.Series > 0 {
 		disk.OldestSample = new(time.UnixMilli(replica.OldestSample).UTC())
 	}

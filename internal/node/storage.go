@@ -23,6 +23,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r)
 	s := &storageNode{replica: r}
 	s.registerDiskMetrics(n)

@@ -49,6 +49,8 @@ type Disk struct {
 	UsedBytes       int64      `json:"used_bytes"`
 	FreeBytes       int64      `json:"free_bytes"`
 	SizeBytes       int64      `json:"size_bytes"`
+	// Checked is when the scrub last read all of the store, if it has since the node started.
+	Checked *time.Time `json:"checked,omitempty"`
 }
 
 // A Query is a client's running or queued request.

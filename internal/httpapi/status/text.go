@@ -62,7 +62,7 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	}
 	section(title,
 		columns("NAME", "VERSION", "STREAMS", "RESERVED", "BUDGET", "SERIES", "OLDEST", "CUTOFF", "FREE DISK",
-			"STATE"), nodeRows(nodes))
+			"CHECKED", "STATE"), nodeRows(nodes))
 	_, err := text.WriteTo(w)
 	return err
 }
@@ -159,13 +159,20 @@ func nodeRows(nodes []Node) (rows [][]string) {
 			size(n.BudgetBytes)}
 		if d := n.Disk; d != nil {
 			row = append(row, humanize.Comma(d.Series), date(d.OldestSample), date(d.RetentionCutoff),
-				size(d.FreeBytes))
+				size(d.FreeBytes), minute(d.Checked))
 		} else {
-			row = append(row, "-", "-", "-", "-")
+			row = append(row, "-", "-", "-", "-", "-")
 		}
 		rows = append(rows, append(row, n.Describe()))
 	}
 	return rows
+}
+
+func minute(t *time.Time) string {
+	if t == nil {
+		return "-"
+	}
+	return t.UTC().Format("2006-01-02T15:04Z")
 }
 
 func date(t *time.Time) string {

@@ -66,7 +66,7 @@ func TestSpecSurvivesItsTopology(t *testing.T) {
 	for _, tiers := range [][4]int{{0, 0, 0, 1}, {3, 0, 0, 2}, {4, 2, 0, 1}, {8, 4, 2, 1}} {
 		want := Spec{
 			Shards: 5, Leaves: tiers[0], Mids: tiers[1], UpperMids: tiers[2], Roots: tiers[3],
-			Memory: 100_000_000, StorageMemory: 96 << 20, Retention: 36 * time.Hour, HoldRepair: true,
+			Memory: 100_000_000, StorageMemory: 96 << 20, Retention: 36 * time.Hour,
 			Synthetic: topology.Synthetic{Series: 9, Seed: 3, Noise: true},
 		}
 		if got := SpecOf(want.newTopology()); got != want {

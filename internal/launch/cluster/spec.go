@@ -27,7 +27,6 @@ type Spec struct {
 	Memory, StorageMemory int64
 	Synthetic             topology.Synthetic
 	Retention             time.Duration
-	HoldRepair            bool
 }
 
 // DefaultSpec returns a small cluster with three tiers.
@@ -57,7 +56,8 @@ func (s *Spec) Flags() *pflag.FlagSet {
 		"generated values: mix, or noise, which does not compress")
 	f.Uint64Var(&s.Synthetic.Seed, "seed", s.Synthetic.Seed, "seed of the generated series")
 	f.Var((*model.Duration)(&s.Retention), "retention", "delete samples older than this, such as 90d; 0 keeps all")
-	f.BoolVar(&s.HoldRepair, "hold-repair", s.HoldRepair, "turn background repair off, for tests")
+	f.Bool("hold-repair", false, "no effect")
+	_ = f.MarkHidden("hold-repair") // scripts for the first release may still pass it
 	return f
 }
 
@@ -115,7 +115,7 @@ func (s *Spec) tiers() []int { return []int{s.Leaves, s.Mids, s.UpperMids, s.Roo
 func (s *Spec) newTopology() *topology.Topology {
 	tiers := slices.DeleteFunc(s.tiers(), func(servers int) bool { return servers == 0 })
 	t := topology.New(topology.Shape{Shards: s.Shards, Tiers: tiers})
-	t.Synthetic, t.Retention, t.HoldRepair = s.Synthetic, s.Retention, s.HoldRepair
+	t.Synthetic, t.Retention = s.Synthetic, s.Retention
 	for _, n := range t.Nodes {
 		n.Memory = s.Memory
 		if n.Role == topology.Storage {
@@ -131,7 +131,7 @@ func SpecOf(t *topology.Topology) Spec {
 	s := Spec{
 		Shards: t.Shards, Roots: len(roots),
 		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory,
-		Synthetic: t.Synthetic, Retention: t.Retention, HoldRepair: t.HoldRepair,
+		Synthetic: t.Synthetic, Retention: t.Retention,
 	}
 	for i, servers := range []*int{&s.Leaves, &s.Mids, &s.UpperMids} {
 		if tier := i + 1; tier < t.Height() {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -205,6 +206,7 @@ func (l *link) fail(cause error) {
 	}
 	l.network.mu.Lock()
 	l.forget()
+	onBreak := l.network.onBreak
 	l.network.mu.Unlock()
 	l.cancel(err)
 	l.keepalive.stop()
@@ -216,6 +218,9 @@ func (l *link) fail(cause error) {
 	l.memory.Release()
 	for _, e := range exchanges {
 		e.broken(err)
+	}
+	if onBreak != nil && l.calls && !errors.Is(cause, errIdle) {
+		onBreak(l.peer)
 	}
 }
 

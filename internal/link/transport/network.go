@@ -43,6 +43,7 @@ type Network struct {
 	accepted map[string]*link // by token
 	methods  map[string]CallHandler
 	streams  StreamHandler
+	onBreak  func(peer *topology.Node)
 }
 
 // Calls have a link of their own, so that a write never queues behind an export.
@@ -62,6 +63,14 @@ func NewNetwork(cfg Config) *Network {
 		accepted: make(map[string]*link),
 		methods:  make(map[string]CallHandler),
 	}
+}
+
+// OnBreak registers a function that is called when a link for calls that this node has dialled breaks,
+// also an idle one. That is the first sign of a peer's death. It must not block.
+func (n *Network) OnBreak(f func(peer *topology.Node)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.onBreak = f
 }
 
 // linkTo returns the link for a route, which may still be connecting. The user

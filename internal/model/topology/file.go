@@ -23,7 +23,7 @@ type file struct {
 	Shards     int            `json:"shards"`
 	Synthetic  Synthetic      `json:"synthetic,omitzero"`
 	Retention  model.Duration `json:"retention,omitempty"`
-	HoldRepair bool           `json:"hold_repair,omitempty"`
+	HoldRepair bool           `json:"hold_repair,omitempty"` // ignored; files of the first release may have it
 	Nodes      []*Node        `json:"nodes,omitempty"`
 }
 
@@ -59,7 +59,7 @@ func Parse(text []byte) (*Topology, error) {
 	}
 	t := &Topology{
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
-		Retention: time.Duration(f.Retention), HoldRepair: f.HoldRepair, Nodes: f.Nodes,
+		Retention: time.Duration(f.Retention), Nodes: f.Nodes,
 	}
 	if err := t.Validate(); err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (t *Topology) Format() ([]byte, error) {
 	}
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
-		Retention: model.Duration(t.Retention), HoldRepair: t.HoldRepair,
+		Retention: model.Duration(t.Retention),
 	}, "", "  ")
 	if err != nil {
 		return nil, err

@@ -37,7 +37,6 @@ func text(t testing.TB, top *topology.Topology) string {
 func TestSaveThenLoad(t *testing.T) {
 	for _, tiers := range [][]int{{1}, {3, 2}, {4, 2, 1}, {8, 4, 2, 2}} {
 		want := sample(topology.Shape{Shards: 5, Tiers: tiers})
-		want.HoldRepair = true
 		path := filepath.Join(t.TempDir(), "topology.json")
 		if err := want.Save(path); err != nil {
 			t.Fatal(err)

@@ -60,9 +60,7 @@ type Topology struct {
 	Synthetic Synthetic
 	// Retention is the age at which samples are deleted. Zero keeps them all.
 	Retention time.Duration
-	// HoldRepair turns background repair off, so that tests can keep replicas apart.
-	HoldRepair bool
-	Nodes      []*Node
+	Nodes     []*Node
 
 	byName   map[string]*Node
 	replicas [][Replicas]*Node

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
@@ -48,6 +49,14 @@ type request struct {
 	term uint64
 }
 
+// Suspect makes the replica greet a node at once, if that is a peer. So an idle shard soon fences one that has crashed.
+func (r *Replica) Suspect(node *topology.Node) {
+	if s := r.session.Load(); node == r.nodes[node.Replica] {
+		s.suspected[node.Replica].Store(true)
+		s.wakeLoop()
+	}
+}
+
 // greet asks for a greeting with each peer that has been silent. An idle replica also tries its own disk then,
 // so that it falls silent if that hangs, and is fenced before a peer needs it.
 func (s *session) greet() {
@@ -58,7 +67,8 @@ func (s *session) greet() {
 		if s.self > peer {
 			wait += greetEvery / 10
 		}
-		if s.due(c.heard.Add(wait)) && s.due(c.greeted.Add(wait)) {
+		suspected := s.suspected[peer].Swap(false) && !s.isAway(peer)
+		if suspected || s.due(c.heard.Add(wait)) && s.due(c.greeted.Add(wait)) {
 			c.greeted = s.now
 			s.node.Greet(peer)
 		}

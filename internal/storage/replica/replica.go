@@ -1,5 +1,5 @@
 // Package replica runs one storage node's part in its shard: it keeps the shard's log with its two
-// peers, and applies it to the store. docs/guarantees.md says what that promises, and why.
+// peers, and applies it to the store. docs/replication.md says how, and why.
 //
 // Package raft decides, package wal keeps the log on disk, and this package joins them to the store,
 // the network and the clock. The clock only decides when things are tried, retention aside.

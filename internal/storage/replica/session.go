@@ -33,6 +33,7 @@ type session struct {
 	changed   broadcast                   // by a new view, or an applied entry
 	busySince atomic.Pointer[time.Time]   // when the loop began the step that it is in
 	pinging   atomic.Bool
+	suspected [raft.Size]atomic.Bool
 	queue     queue
 	applier   applier
 	snapshots snapshots

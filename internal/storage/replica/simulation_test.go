@@ -284,7 +284,11 @@ func (s *schedule) submit(kind wire.Kind, writer int, value float64, points ...p
 		batch, ops = append(batch, p.with(value)), append(ops, s.begin(p, kind, value))
 	}
 	s.note("send", kind, points, value)
-	result, err := s.writers[writer].Save(s.t.Context(), kind, batch, 0)
+	save := s.writers[writer].Write
+	if kind == wire.Replace {
+		save = s.writers[writer].Replace
+	}
+	result, err := save(s.t.Context(), batch)
 	for i, o := range ops {
 		isRefused := slices.ContainsFunc(result.Refusals, func(r write.Refusal) bool {
 			return r.Time == points[i].time && bytes.Equal(r.Key, batch[i].Key)

@@ -134,7 +134,8 @@ function renderNodes(cluster) {
       element("td", "", day(disk?.oldest_sample)),
       element("td", "", day(disk?.retention_cutoff)),
       element("td", "number", disk ? size(disk.used_bytes) : ""),
-      element("td", disk?.free_bytes < disk?.size_bytes / 10 ? "number bad" : "number", disk ? size(disk.free_bytes) : "")));
+      element("td", disk?.free_bytes < disk?.size_bytes / 10 ? "number bad" : "number", disk ? size(disk.free_bytes) : ""),
+      element("td", "", disk?.checked?.slice(0, 16).replace("T", " ") ?? "")));
   $("#nodes tbody").replaceChildren(...rows);
 }
 

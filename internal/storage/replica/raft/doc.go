@@ -1,7 +1,7 @@
 // Package raft decides the order of one shard's log. It is a pure state machine: its caller owns
 // the disk, the network and every timer.
 //
-// It is Raft for exactly three replicas, with four changes. docs/guarantees.md argues for each.
+// It is Raft for exactly three replicas, with four changes. docs/replication.md argues for each.
 //
 // Followers commit. A leader sends only entries that are on its own disk, so a follower that has
 // stored an entry of the current term knows that it is on two disks. The leader learns of the

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 )
 
@@ -14,16 +15,18 @@ var walks = flag.Int("walks", 3000, "how many seeded random walks to take")
 // a time. It has no clock, so it reaches races that a simulation of whole replicas needs far longer to find.
 func TestRandomWalks(t *testing.T) {
 	const groups = 32
+	var failed atomic.Bool
 	for group := range groups {
 		t.Run(fmt.Sprint(group), func(t *testing.T) {
 			t.Parallel()
 			seed := group
 			defer func() {
 				if failure := recover(); failure != nil {
+					failed.Store(true)
 					t.Fatalf("seed %d: %v", seed, failure)
 				}
 			}()
-			for ; seed < *walks; seed += groups {
+			for ; seed < *walks && !failed.Load(); seed += groups {
 				newWalk(uint64(seed)).run()
 			}
 		})

@@ -1,4 +1,4 @@
-// Package wal keeps a replica's log and its Raft state on disk. docs/storage.md has the format.
+// Package wal keeps a replica's log and its Raft state on disk. docs/replication.md has the format.
 //
 // Entries are appended to numbered segment files, and never changed. An entry whose index is already in the
 // log replaces the log from there on. A small state file says where the log begins. It is written in place,

@@ -1,0 +1,69 @@
+package raft
+
+import (
+	"flag"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/mutant"
+)
+
+var mutants = flag.Bool("mutants", false, "take random walks on broken copies of the code, and require that they fail")
+
+// TestWalksCatchMutants shows that the walks can fail, and that each rule is needed.
+//
+//	go test ./internal/storage/replica/raft -run Mutants -v -mutants -timeout 1h
+func TestWalksCatchMutants(t *testing.T) {
+	// Each is a file, and pairs of its text and what replaces it.
+	for name, m := range map[string][]string{
+		"a vote for a worse log": {"election.go",
+			"!free || m.Last.Less(n.log.last)", "!free",
+			"case m.Last.Less(n.log.last), n.role", "case n.role"},
+		"two votes in a term": {"election.go",
+			"n.state.Vote = m.From", ""},
+		"an old term's entry is committed by counting": {"replication.go",
+			"matched.Term == n.state.Term && n.Excluded()", "n.Excluded()"},
+		"a recovering replica votes": {"election.go",
+			"case n.role == Recovering || n.role == Leader", "case n.role == Leader",
+			"if n.role == Recovering || m.Term != n.state.Term", "if m.Term != n.state.Term"},
+		"a recovering replica acknowledges": {"replication.go",
+			"if m.Term != n.state.Term || n.role == Recovering {", "if m.Term != n.state.Term {"},
+		"recovery fetches nothing": {"recovery.go",
+			" || n.log.last.Less(r.target) ||", " ||"},
+		"recovery needs one peer": {"recovery.go",
+			"if reply.Vouches != None {", "if true {"},
+		"recovery ends no term": {"recovery.go",
+			"n.enterTerm(n.state.Term + 1)", ""},
+		"recovery hears its peers in two terms": {"recovery.go",
+			"if source.Term != sources[0].Term {", "if false {"},
+		"a recovered replica is readable at once": {"recovery.go",
+			"r.undecided = n.log.last", ""},
+		"a fenced replica commits": {"replication.go",
+			" && n.Excluded() != n.self {", " {"},
+		"a fenced replica's vote counts": {"election.go",
+			"peer != n.Excluded()", "true"},
+		"a fenced replica campaigns": {"election.go",
+			"n.role != Recovering && n.Excluded() != n.self", "n.role != Recovering"},
+		"a fence counts only from its commit": {"fence.go",
+			"if f.Index == 0 || f.Lifts && f.Index <= n.commit {", "if f.Index == 0 || f.Lifts == (f.Index <= n.commit) {"},
+		"a lift counts from its append": {"fence.go",
+			"if f.Index == 0 || f.Lifts && f.Index <= n.commit {", "if f.Index == 0 || f.Lifts {"},
+		"a replica vouches for an uncommitted fence": {"fence.go",
+			"f.Lifts || f.Index > n.commit ||", "f.Lifts ||"},
+		"a replica vouches until the lift is committed": {"fence.go",
+			"f.Lifts || f.Index > n.commit ||", "f.Lifts == (f.Index <= n.commit) ||"},
+		"a replica vouches for its own fence": {"fence.go",
+			"if f.Replica == n.self {", "if false {"},
+		"a fetch takes a worse log": {"replication.go",
+			" || !n.log.last.Less(m.Last) {", " {"},
+		"a leader or a candidate takes fetched entries": {"replication.go",
+			"n.role == Candidate || n.role == Leader || m.Term != n.state.Term || ", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, m[0], m[1:]...)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "200000")[0])
+		})
+	}
+}
