@@ -24,9 +24,17 @@ var (
 	ErrUnsure = errors.New("a change may not have reached the disk")
 )
 
-// Corrupt returns an ErrCorrupt that names the file and the damage.
+// A CorruptError is an ErrCorrupt that names the file and the damage.
+type CorruptError struct{ Path, Problem string }
+
+func (e *CorruptError) Error() string {
+	return fmt.Sprintf("%v: %s: %s", ErrCorrupt, e.Path, e.Problem)
+}
+func (e *CorruptError) Unwrap() error { return ErrCorrupt }
+
+// Corrupt returns a CorruptError.
 func Corrupt(path, format string, args ...any) error {
-	return fmt.Errorf("%w: %s: %s", ErrCorrupt, path, fmt.Sprintf(format, args...))
+	return &CorruptError{Path: path, Problem: fmt.Sprintf(format, args...)}
 }
 
 // WriteError marks err as ErrFull if that is its cause.
@@ -51,7 +59,12 @@ func ReadError(path string, err error) error {
 const ChecksumBytes = 4
 
 // Checksum returns the CRC-32C of data.
-func Checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
+func Checksum(data []byte) uint32 { return Extend(0, data) }
+
+// Extend returns the checksum of the bytes whose checksum is sum, followed by data.
+func Extend(sum uint32, data []byte) uint32 {
+	return crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), data)
+}
 
 // Seal appends the checksum of data to it.
 func Seal(data []byte) []byte { return binary.LittleEndian.AppendUint32(data, Checksum(data)) }
@@ -65,7 +78,8 @@ func Unseal(sealed []byte) (data []byte, ok bool) {
 	return sealed[:n], true
 }
 
-// A File is an open file that is read by position.
+// A File is an open file that is read by position. One with only a Path stands for a
+// file that is missing: every Fetch fails.
 type File struct {
 	vfs.File
 	Path string

@@ -20,9 +20,16 @@ type Block struct {
 	Size, Checksum uint32
 }
 
-const blockBytes = 16
+// BlockBytes is the size of an encoded Block.
+const BlockBytes = 16
 
-func (b Block) append(dst []byte) []byte {
+// ReadBlock reads the Block at the front of src.
+func ReadBlock(src []byte) Block {
+	return Block{int64(le.Uint64(src)), le.Uint32(src[8:]), le.Uint32(src[12:])}
+}
+
+// Append appends the encoded Block to dst.
+func (b Block) Append(dst []byte) []byte {
 	return le.AppendUint32(le.AppendUint32(le.AppendUint64(dst, uint64(b.Offset)), b.Size), b.Checksum)
 }
 
@@ -71,7 +78,7 @@ type page struct {
 const (
 	slotBytes    = 6
 	trailerBytes = 4
-	childBytes   = blockBytes + 8
+	childBytes   = BlockBytes + 8
 )
 
 // parse checks the page's layout, so that no other method need do so.
@@ -125,7 +132,7 @@ func (p *page) rank(key []byte, bound int) int {
 
 func (p *page) childBlock(i int) Block {
 	_, value := p.entry(i)
-	return Block{int64(le.Uint64(value)), le.Uint32(value[8:]), le.Uint32(value[12:])}
+	return ReadBlock(value)
 }
 
 // childFirst returns the first ordinal below child i, which may be p.len().
@@ -134,7 +141,7 @@ func (p *page) childFirst(i int) int64 {
 		return p.end
 	}
 	_, value := p.entry(i)
-	return int64(le.Uint64(value[blockBytes:]))
+	return int64(le.Uint64(value[BlockBytes:]))
 }
 
 // childFor returns the child below which ordinal lies.

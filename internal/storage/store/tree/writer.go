@@ -114,7 +114,7 @@ func (w *Writer) release() {
 // write appends a page to the file, and enters it in its parent.
 func (w *Writer) write(level int, bound, page []byte, ordinal int64) {
 	var child [childBytes]byte
-	w.add(level+1, bound, le.AppendUint64(w.sink.Append(page).append(child[:0]), uint64(ordinal)), ordinal)
+	w.add(level+1, bound, le.AppendUint64(w.sink.Append(page).Append(child[:0]), uint64(ordinal)), ordinal)
 }
 
 // encode empties d into a page, which is valid until the next call.

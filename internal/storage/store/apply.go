@@ -1,0 +1,244 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// A machine is the part of the store that only Apply changes.
+type machine struct {
+	state  state
+	newest newestTimes
+	recent dayCounts // the samples since the last tick
+}
+
+// A Result is the outcome of a command. It is the same on every replica.
+type Result struct {
+	Refusals []batch.Refusal // in order of item
+	// Stale says that the command had no effect, because a Sweep dropped series after it
+	// was prepared. Prepare the batch again. A stale replacement still counts as an edit.
+	Stale bool
+}
+
+// Apply carries out the command of the log's entry with the given index. Indexes must rise, and
+// may skip. An empty command only moves Applied. Apply keeps none of cmd's memory, and waits
+// while the memtables are full. After an error, the same entry must be applied again before any
+// other. A part of it may show meanwhile, which changes neither its effect nor its Result.
+func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (result Result, err error) {
+	if err := s.enter(ctx); err != nil {
+		return Result{}, err
+	}
+	defer s.applying.Unlock()
+	if index <= s.machine.state.Index {
+		return Result{}, fmt.Errorf("entry %d comes after entry %d", index, s.machine.state.Index)
+	}
+	switch kind := command.KindOf(cmd); kind {
+	case command.None:
+		s.advance(index)
+	case command.Write, command.Replace:
+		result, err = s.applySamples(ctx, index, cmd)
+	default:
+		err = s.applyDecision(ctx, index, cmd)
+	}
+	if err != nil {
+		return Result{}, fmt.Errorf("entry %d: %w", index, s.notice(err))
+	}
+	return result, nil
+}
+
+// enter takes s.applying, unless the store is closed.
+func (s *Store) enter(ctx context.Context) error {
+	if err := s.applying.Enter(ctx); err != nil {
+		return err
+	}
+	err := s.err()
+	if err != nil {
+		s.applying.Unlock()
+	}
+	return err
+}
+
+// advance ends the application of an entry.
+func (s *Store) advance(index uint64) {
+	s.touch()
+	s.machine.state.Index = index
+	s.lastEdit.Store(s.machine.state.LastEdit)
+	s.applied.Store(index)
+}
+
+// touch notes that the active memtable has something to be sealed.
+func (s *Store) touch() {
+	if m := s.view.Load().active; m.changed.IsZero() {
+		m.changed = time.Now()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.armTimerLocked()
+	}
+}
+
+func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte) (Result, error) {
+	if err := s.makeRoom(ctx); err != nil {
+		return Result{}, err
+	}
+	w, err := s.newWriter()
+	if err != nil {
+		return Result{}, err
+	}
+	defer w.close()
+	result, err := w.apply(index, cmd)
+	if err == nil {
+		s.advance(index)
+	}
+	return result, err
+}
+
+// applyDecision applies a command without samples. One that removes something freezes the memtable,
+// so it soon becomes durable, and the jobs may then take its bytes off the disk.
+func (s *Store) applyDecision(ctx context.Context, index uint64, cmd []byte) error {
+	next, left := s.machine.state, frozen{}
+	next.Index = index
+	if err := next.decide(cmd, &left); err != nil {
+		return err
+	}
+	removes := next.Removed == index || left.dropped.Bitmap != nil
+	if removes {
+		if err := s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) < maxFrozen }); err != nil {
+			return err
+		}
+	}
+	if left.dropped.Bitmap != nil {
+		s.cache.drop(next.Generation, left.dropped)
+	}
+	s.machine.state = next
+	if removes {
+		s.freeze(left)
+		return nil
+	}
+	s.publish(func(v *view) { v.state = next })
+	s.advance(index)
+	return nil
+}
+
+// decide changes s by the command at s.Index, and sets in left what the command removes.
+func (s *state) decide(cmd []byte, left *frozen) error {
+	switch kind := command.KindOf(cmd); kind {
+	case command.Delete:
+		s.LastEdit, s.Removed = s.Index, s.Index
+		left.tombstone = &tombstone{Index: s.Index, Generation: s.Generation, Command: bytes.Clone(cmd)}
+		return left.tombstone.compile()
+
+	case command.Cutoff:
+		t, err := command.Integer(cmd)
+		s.Cutoff = min(max(t, s.Purged), series.MaxTime)
+		return err
+
+	case command.Purge:
+		t, err := command.Integer(cmd)
+		if t = min(t, s.Cutoff); t > s.Purged {
+			s.Purged, s.Removed = t, s.Index
+		}
+		return err
+
+	case command.Mark:
+		_, numbers, err := command.Numbers(cmd)
+		s.MarkIndex, s.Marked = s.Index, numberSet{numbers}
+		return err
+
+	case command.Drop:
+		markIndex, numbers, err := command.Numbers(cmd)
+		if err != nil || markIndex != s.MarkIndex || s.Marked.Bitmap == nil {
+			return err
+		}
+		if dropped := roaring64.And(numbers, s.Marked.Bitmap); !dropped.IsEmpty() {
+			left.dropped = numberSet{dropped}
+			s.Generation++
+		}
+		s.Marked = numberSet{}
+		return nil
+
+	case command.Swept:
+		index, err := command.Integer(cmd)
+		s.Swept, s.Marked = max(s.Swept, uint64(index)), numberSet{}
+		return err
+
+	default:
+		return fmt.Errorf("%w: kind %d", command.ErrMalformed, kind)
+	}
+}
+
+const (
+	// Writes wait when so many memtables wait to be sealed. Deletions may add
+	// more, so that they are still applied when the disk is full.
+	maxFrozenByWrites = 2
+	maxFrozen         = 8
+
+	// maxReplayCost bounds the time that it takes to apply a memtable's commands again after a
+	// crash. The unit is a live sample, which takes about 50 ns.
+	maxReplayCost = 56 << 20
+)
+
+// makeRoom freezes the active memtable if it is full, and waits until the memtables fit their memory.
+func (s *Store) makeRoom(ctx context.Context) error {
+	v := s.view.Load()
+	m := v.active
+	limit, total := s.memtableLimits(v)
+	full := m.bytes.Load() > limit || m.replayCost > maxReplayCost || m.series.Len() >= table.MaxFresh || m.samples.Crowded()
+	if full {
+		if err := s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) < maxFrozenByWrites }); err != nil {
+			return err
+		}
+		s.freeze(frozen{})
+	}
+	return s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) == 0 || v.memtableBytes() <= total })
+}
+
+// freeze starts a new memtable, and has the active one sealed with what its last command has left.
+func (s *Store) freeze(f frozen) *frozen {
+	state := &s.machine.state
+	f.memtable, f.end = s.view.Load().active, state.clone()
+	s.machine.newest.grow(state.NextNumber, s.budget.newest())
+	for number, t := range f.samples.Newest {
+		s.machine.newest.raise(number, t)
+	}
+	s.publish(func(v *view) {
+		v.frozen = append(slices.Clip(v.frozen), &f)
+		v.active, v.state = newMemtable(*state, f.samples.Len()), f.end
+	})
+	s.lastEdit.Store(state.LastEdit)
+	s.applied.Store(state.Index)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startJobsLocked()
+	return &f
+}
+
+// Flush makes Durable reach what Applied was at the call.
+func (s *Store) Flush(ctx context.Context) error {
+	if err := s.enter(ctx); err != nil {
+		return err
+	}
+	var err error
+	if !s.view.Load().active.changed.IsZero() {
+		err = s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) < maxFrozenByWrites })
+		if err == nil {
+			s.freeze(frozen{})
+		}
+	}
+	waiting := s.view.Load().frozen
+	s.applying.Unlock()
+	if err != nil || len(waiting) == 0 {
+		return err
+	}
+	last := waiting[len(waiting)-1]
+	return s.awaitFrozen(ctx, func(v *view) bool { return !slices.Contains(v.frozen, last) })
+}

@@ -1,0 +1,33 @@
+package store
+
+// A budget divides Options.Memory.
+type budget int64
+
+// job is what each seal or merge holds, apart from its cursors.
+func (b budget) job() int64 { return min(int64(b)/20, 16<<20) }
+
+// buffer is the size of each buffer of a file being written. A seal writes a few files at once.
+func (b budget) buffer() int { return int(min(max(b.job()/16, 4<<10), 256<<10)) }
+
+// reading is for the cursors of the jobs and of Apply, which grow with the length of keys.
+func (b budget) reading() int64 { return min(int64(b)/6, (1+maxMerges)*ScanBytes) }
+
+// The three indexes in memory grow with the number of series, up to these limits. Beyond them,
+// more writes have to look at the disk.
+func (b budget) cache() int64   { return int64(b) / 6 }
+func (b budget) newest() int64  { return int64(b) / 7 }
+func (b budget) filters() int64 { return int64(b) / 10 }
+
+// indexBytes returns what those indexes hold.
+func (s *Store) indexBytes(v *view) int64 {
+	return s.cache.bytes.Load() + s.machine.newest.bytes.Load() + v.filterBytes()
+}
+
+// memtableLimits returns the size at which the active memtable is frozen, and the size of all
+// memtables at which Apply waits for a seal. Each seal pays about 50 bytes for each of its
+// series, so the active memtable gets most of the room and not half.
+func (s *Store) memtableLimits(v *view) (freeze, wait int64) {
+	b := s.budget
+	wait = int64(b) - (1+maxMerges)*b.job() - b.reading() - s.indexBytes(v)
+	return wait * 7 / 10, wait
+}

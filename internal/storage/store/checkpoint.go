@@ -1,0 +1,286 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+// contents are the store on disk, as its manifest has it. All their parts are immutable.
+type contents struct {
+	State state
+	// Tables are in the order of their numbers. Dropped are their series that no longer exist.
+	Tables  []*tableFile
+	Dropped numberSet `json:",omitzero"`
+	// Segments are oldest first. Two hold a sample for the same series and time only after an
+	// edit or a mend. Then a tombstone hides the older, or else the newer wins.
+	Segments   []*segmentFile
+	Tombstones []*tombstone
+}
+
+// A record is what the manifest says of any file.
+type record struct {
+	Number int64
+	// Suspect marks a copy that did not match its checksum.
+	Suspect bool `json:",omitzero"`
+	*handle `json:"-"`
+}
+
+// A handle is an open file, and what the running store knows about it.
+type handle struct {
+	disk, bulk *disk.File   // bulk is nil in a table
+	users      atomic.Int32 // checkpoints
+	damaged    atomic.Bool
+	busy       bool // a job will replace it; under Store.mu
+
+	filter  atomic.Pointer[table.Filter] // of a table, once it is loaded
+	covered atomic.Bool                  // machine.newest includes this segment
+	probes  int64                        // reads that being covered would have spared; under Store.applying
+}
+
+type tableFile struct {
+	record
+	table.Info
+}
+
+func (f *tableFile) open() *table.File    { return &table.File{Info: f.Info, Disk: f.disk} }
+func (f *tableFile) numbers() numberRange { return numberRange{f.FirstNumber, f.LastNumber} }
+
+type segmentFile struct {
+	record
+	segment.Info
+	// The segment has no sample that a deletion up to the index Deleted has taken, and none that a
+	// replacement up to Replaced has overwritten. Overrides is the index of its own last replacement.
+	Deleted, Replaced, Overrides uint64
+}
+
+func (f *segmentFile) open() *segment.File {
+	return &segment.File{Info: f.Info, Disk: f.disk, Bulk: f.bulk}
+}
+func (f *segmentFile) numbers() numberRange { return numberRange{f.FirstNumber, f.LastNumber} }
+
+// A file is a table or a segment.
+type file struct {
+	*record
+	suffix string
+	extent tree.Extent
+}
+
+func (f *tableFile) file() file   { return file{&f.record, tableSuffix, f.Extent} }
+func (f *segmentFile) file() file { return file{&f.record, segmentSuffix, f.Extent} }
+
+// files yields all files.
+func (c *contents) files(yield func(file) bool) {
+	for _, f := range c.Tables {
+		if !yield(f.file()) {
+			return
+		}
+	}
+	for _, f := range c.Segments {
+		if !yield(f.file()) {
+			return
+		}
+	}
+}
+
+// overriders returns the later segments that may replace samples which f still holds.
+func (c *contents) overriders(f *segmentFile) (later []*segmentFile) {
+	for _, other := range c.Segments[slices.Index(c.Segments, f)+1:] {
+		if other.Overrides > f.Replaced && other.Times.Overlaps(f.Times) {
+			later = append(later, other)
+		}
+	}
+	return later
+}
+
+func (c *contents) filterBytes() (bytes int64) {
+	for _, f := range c.Tables {
+		if filter := f.filter.Load(); filter != nil {
+			bytes += int64(len(*filter))
+		}
+	}
+	return bytes
+}
+
+// openFile gives f its handle. A file that cannot be read at all gets one that fails every read.
+func (s *Store) openFile(f file) error {
+	open := func(opts ...vfs.OpenOption) (*disk.File, error) {
+		path := s.filePath(f.Number, f.suffix)
+		opened, err := disk.Open(s.fs, path, opts...)
+		if errors.Is(err, ErrCorrupt) {
+			return &disk.File{Path: path}, nil
+		}
+		return opened, err
+	}
+	h := new(handle)
+	var err error
+	h.disk, err = open(vfs.RandomReadsOption)
+	if err == nil && f.suffix == segmentSuffix {
+		h.bulk, err = open()
+	}
+	if err != nil {
+		h.close()
+		return err
+	}
+	f.handle = h
+	return nil
+}
+
+// close returns no error, since nothing can be lost by then.
+func (h *handle) close() {
+	for _, f := range []*disk.File{h.disk, h.bulk} {
+		if f != nil && f.File != nil {
+			_ = f.Close()
+		}
+	}
+}
+
+// A checkpoint is contents whose files stay open, even if they are removed, until its last release.
+type checkpoint struct {
+	contents
+	users atomic.Int32 // the store while this is its latest, and readers
+}
+
+func newCheckpoint(c contents) *checkpoint {
+	for f := range c.files {
+		f.users.Add(1)
+	}
+	pinned := &checkpoint{contents: c}
+	pinned.users.Store(1)
+	return pinned
+}
+
+func (c *checkpoint) release() {
+	if c.users.Add(-1) > 0 {
+		return
+	}
+	for f := range c.files {
+		if f.users.Add(-1) == 0 {
+			f.close()
+		}
+	}
+}
+
+// loadCheckpoint reads the manifest, opens its files, and removes the debris.
+func (s *Store) loadCheckpoint() (*checkpoint, error) {
+	data, err := s.readManifest()
+	if err != nil {
+		return nil, err
+	}
+	m, err := decodeManifest(s.path(manifestName), data)
+	if err != nil {
+		return nil, err
+	}
+	if m.Identity != s.id {
+		return nil, fmt.Errorf("%w: %s holds %v, but this node is %v", ErrWrongDisk, s.dir, m.Identity, s.id)
+	}
+	for _, t := range m.Tombstones {
+		if err := t.compile(); err != nil {
+			return nil, fmt.Errorf("the deletion at index %d: %w", t.Index, err)
+		}
+	}
+	// The last process may have died between renaming the manifest and syncing that.
+	if err := disk.SyncDir(s.fs, s.dir); err != nil {
+		return nil, err
+	}
+	debris, _, err := s.list()
+	if err != nil {
+		return nil, err
+	}
+	var opened []*handle
+	for f := range m.files {
+		if err := s.openFile(f); err != nil {
+			for _, h := range opened {
+				h.close()
+			}
+			return nil, err
+		}
+		opened = append(opened, f.handle)
+		debris = slices.DeleteFunc(debris, func(path string) bool { return path == f.disk.Path })
+		s.lastFile.Store(max(s.lastFile.Load(), f.Number))
+	}
+	for _, path := range debris {
+		s.discard(path)
+	}
+	return newCheckpoint(m.contents), nil
+}
+
+// commit durably changes the contents, and removes the files that have left them. The change may add
+// new files, which must be finished but not open. If sealed is not nil, it leaves the view at the same moment.
+func (s *Store) commit(added []file, sealed *frozen, change func(*contents)) error {
+	old, err := s.replaceCheckpoint(added, sealed, change)
+	if err != nil {
+		for _, f := range added {
+			if f.handle != nil {
+				f.close()
+			}
+		}
+		if !errors.Is(err, disk.ErrUnsure) {
+			s.discardAll(added)
+		}
+		return err
+	}
+	old.release()
+	s.unpinScans()
+	return nil
+}
+
+func (s *Store) replaceCheckpoint(added []file, sealed *frozen, change func(*contents)) (old *checkpoint, _ error) {
+	for _, f := range added {
+		if err := s.openFile(f); err != nil {
+			return nil, err
+		}
+	}
+	if len(added) > 0 {
+		if err := disk.SyncDir(s.fs, s.dir); err != nil {
+			return nil, err
+		}
+	}
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	if err := s.err(); err != nil {
+		return nil, err
+	}
+	old = s.view.Load().checkpoint
+	c := old.contents
+	c.Tables, c.Segments, c.Tombstones = slices.Clone(c.Tables), slices.Clone(c.Segments), slices.Clone(c.Tombstones)
+	change(&c)
+	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(t *tombstone) bool { return !slices.ContainsFunc(c.Segments, t.hides) })
+	if err := s.writeManifest(&manifest{s.id, c}); err != nil {
+		return nil, err
+	}
+	s.publish(func(v *view) {
+		v.checkpoint = newCheckpoint(c)
+		if sealed != nil {
+			v.frozen = slices.Clone(v.frozen[1:])
+		}
+	})
+	kept := slices.Collect(c.files)
+	for f := range old.files {
+		if !slices.ContainsFunc(kept, func(k file) bool { return k.Number == f.Number }) {
+			s.discard(f.disk.Path)
+		}
+	}
+	if len(kept) > 0 {
+		s.keepReserve()
+	}
+	return old, nil
+}
+
+func (s *Store) discardAll(files []file) {
+	for _, f := range files {
+		s.discard(s.filePath(f.Number, f.suffix))
+	}
+}
+
+// sequential returns the descriptor for reading the whole file.
+func (h *handle) sequential() *disk.File { return cmp.Or(h.bulk, h.disk) }

@@ -1,0 +1,163 @@
+// Package command encodes the changes that a shard's log carries to its stores.
+// A command's first byte is its Kind. docs/storage.md has the format.
+package command
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+)
+
+// ErrMalformed means that bytes are not a command of this release.
+var ErrMalformed = errors.New("malformed command")
+
+// A Kind says what a command does.
+type Kind byte
+
+const (
+	// None is the kind of the empty command, which changes nothing.
+	None Kind = iota
+	// Write adds samples. Where a value is saved already, that one stays.
+	Write
+	// Replace adds samples in the place of any saved values.
+	Replace
+	// Delete removes the selected series' samples in a range of time.
+	Delete
+	// Cutoff hides and refuses the samples before a time.
+	Cutoff
+	// Purge removes hidden samples for good.
+	Purge
+	// Mark starts to watch series that seem to have no samples.
+	Mark
+	// Drop removes from the table those marked series that have not been written since.
+	Drop
+	// Swept says that the removals up to an index have left no empty series.
+	Swept
+)
+
+// KindOf returns a command's kind.
+func KindOf(command []byte) Kind {
+	if len(command) == 0 {
+		return None
+	}
+	return Kind(command[0])
+}
+
+// WithInteger returns a Cutoff or Purge for a time, or a Swept for an index.
+func WithInteger(kind Kind, n int64) []byte { return binary.AppendVarint([]byte{byte(kind)}, n) }
+
+// Integer undoes WithInteger.
+func Integer(command []byte) (int64, error) {
+	r := reader{src: command[1:]}
+	n := r.varint()
+	return n, r.err()
+}
+
+// WithNumbers returns a Mark, or a Drop that follows the Mark at the given index.
+func WithNumbers(kind Kind, markIndex uint64, numbers *roaring64.Bitmap) ([]byte, error) {
+	numbers.RunOptimize()
+	encoded, err := numbers.ToBytes()
+	return append(binary.AppendUvarint([]byte{byte(kind)}, markIndex), encoded...), err
+}
+
+// Numbers undoes WithNumbers.
+func Numbers(command []byte) (markIndex uint64, numbers *roaring64.Bitmap, err error) {
+	r := reader{src: command[1:]}
+	markIndex, numbers = r.uvarint(), roaring64.New()
+	if r.failed || numbers.UnmarshalBinary(r.src) != nil {
+		return 0, nil, ErrMalformed
+	}
+	return markIndex, numbers, nil
+}
+
+// A Deletion is the content of a Delete.
+type Deletion struct {
+	Selectors  []selector.Selector
+	Start, End int64
+}
+
+// Encode returns the command.
+func (d Deletion) Encode() []byte {
+	dst := binary.AppendVarint([]byte{byte(Delete)}, d.Start)
+	dst = binary.AppendVarint(dst, d.End)
+	for _, matchers := range d.Selectors {
+		dst = binary.AppendUvarint(dst, uint64(len(matchers)))
+		for _, m := range matchers {
+			dst = binary.AppendUvarint(dst, uint64(m.Type))
+			dst = appendText(dst, m.Name)
+			dst = appendText(dst, m.Value)
+		}
+	}
+	return dst
+}
+
+// DecodeDeletion undoes Deletion.Encode.
+func DecodeDeletion(command []byte) (Deletion, error) {
+	if KindOf(command) != Delete {
+		return Deletion{}, ErrMalformed
+	}
+	r := reader{src: command[1:]}
+	d := Deletion{Start: r.varint(), End: r.varint()}
+	for len(r.src) > 0 {
+		var matchers selector.Selector
+		for n := r.uvarint(); n > 0 && !r.failed; n-- {
+			m := selector.Matcher{Type: labels.MatchType(r.uvarint()), Name: string(r.text()), Value: string(r.text())}
+			if m.Type < labels.MatchEqual || m.Type > labels.MatchNotRegexp {
+				r.fail()
+			}
+			matchers = append(matchers, m)
+		}
+		d.Selectors = append(d.Selectors, matchers)
+	}
+	return d, r.err()
+}
+
+func appendText[T ~string | ~[]byte](dst []byte, text T) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
+}
+
+// A reader takes fields off the front of src. After a failure it returns zeros.
+type reader struct {
+	src    []byte
+	failed bool
+}
+
+func (r *reader) fail() { r.src, r.failed = nil, true }
+
+func (r *reader) err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+func (r *reader) uvarint() uint64 {
+	n, size := binary.Uvarint(r.src)
+	if size <= 0 {
+		r.fail()
+		return 0
+	}
+	r.src = r.src[size:]
+	return n
+}
+
+func (r *reader) varint() int64 { return unzigzag(r.uvarint()) }
+
+func (r *reader) text() []byte { return r.bytes(r.uvarint()) }
+
+func (r *reader) bytes(n uint64) []byte {
+	if n > uint64(len(r.src)) {
+		r.fail()
+		return nil
+	}
+	front := r.src[:n]
+	r.src = r.src[n:]
+	return front
+}
+
+func zigzag(n int64) uint64   { return uint64(n<<1 ^ n>>63) }
+func unzigzag(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }

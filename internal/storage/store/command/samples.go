@@ -1,0 +1,137 @@
+package command
+
+import (
+	"encoding/binary"
+
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/value"
+)
+
+// A Write or Replace holds the generation of the table that its numbers belong to, the keys
+// of the series that had no number yet, and an item for each item of the batch.
+//
+// An item starts with the uvarint 4×zigzag(its number - the last number) + form. If the
+// series is named by a key, the uvarint 4×(index of the key) + byKey comes before that, and
+// the difference is 0. A live sample takes 4 to 9 bytes.
+const (
+	sameTime  = iota // a value follows, for the time of the last single sample
+	otherTime        // the varint difference from that time follows, and a value
+	wholeRun         // a batch.Run follows
+	byKey
+)
+
+// A Writer builds a Write or a Replace.
+type Writer struct {
+	dst    []byte
+	number uint64
+	time   int64
+}
+
+// NewWriter starts a command in dst.
+func NewWriter(dst []byte, kind Kind, generation uint64, keys []series.Key) Writer {
+	dst = binary.AppendUvarint(append(dst, byte(kind)), generation)
+	dst = binary.AppendUvarint(dst, uint64(len(keys)))
+	for _, key := range keys {
+		dst = appendText(dst, key)
+	}
+	return Writer{dst: dst}
+}
+
+// AddByKey adds a run of the series with one of the command's keys.
+func (w *Writer) AddByKey(index int, run batch.Run) {
+	w.dst = binary.AppendUvarint(w.dst, uint64(index)<<2|byKey)
+	w.Add(w.number, run)
+}
+
+// Add adds a run of the series with the given number.
+func (w *Writer) Add(number uint64, run batch.Run) {
+	step := zigzag(int64(number-w.number)) << 2
+	w.number = number
+	t, v, single := run.Single()
+	switch {
+	case !single:
+		w.dst = run.Append(binary.AppendUvarint(w.dst, step|wholeRun))
+		return
+	case t == w.time:
+		w.dst = binary.AppendUvarint(w.dst, step|sameTime)
+	default:
+		w.dst = binary.AppendUvarint(w.dst, step|otherTime)
+		w.dst = binary.AppendVarint(w.dst, t-w.time)
+		w.time = t
+	}
+	w.dst = value.Append(w.dst, v)
+}
+
+// Bytes returns the command.
+func (w *Writer) Bytes() []byte { return w.dst }
+
+// An Item is a single sample, or else a run. It shares the command's memory.
+type Item struct {
+	Number uint64
+	Time   int64
+	Value  []byte // as package value encodes it; nil in a run
+	Run    batch.Run
+}
+
+// A Reader reads a Write or a Replace.
+type Reader struct {
+	Generation uint64
+	Keys       []series.Key
+	// Numbers are those of Keys. The caller sets them before it reads the items.
+	Numbers []uint64
+
+	r      reader
+	number uint64
+	time   int64
+}
+
+// Reset reads the front of a command, up to its items.
+func (r *Reader) Reset(command []byte) error {
+	clear(r.Keys)
+	*r = Reader{Keys: r.Keys[:0], Numbers: r.Numbers[:0], r: reader{src: command[1:]}}
+	r.Generation = r.r.uvarint()
+	for n := r.r.uvarint(); n > 0 && !r.r.failed; n-- {
+		r.Keys = append(r.Keys, r.r.text())
+	}
+	return r.r.err()
+}
+
+// Read fills items, and returns those that it has filled. They are none at the end of the command.
+func (r *Reader) Read(items []Item) ([]Item, error) {
+	n := 0
+	for ; n < len(items) && len(r.r.src) > 0; n++ {
+		r.read(&items[n])
+	}
+	return items[:n], r.r.err()
+}
+
+func (r *Reader) read(item *Item) {
+	head := r.r.uvarint()
+	if head&3 != byKey {
+		r.number += uint64(unzigzag(head >> 2))
+		item.Number = r.number
+	} else if index := head >> 2; index < uint64(len(r.Numbers)) {
+		item.Number = r.Numbers[index]
+		head = r.r.uvarint()
+	} else {
+		r.r.fail()
+	}
+	switch head & 3 {
+	case wholeRun:
+		var err error
+		item.Value = nil
+		item.Run, r.r.src, err = batch.CutRun(r.r.src)
+		if err != nil {
+			r.r.fail()
+		}
+		return
+	case otherTime:
+		r.time += r.r.varint()
+	}
+	size := value.Size(r.r.src)
+	if size == 0 {
+		r.r.fail()
+	}
+	item.Time, item.Value = r.time, r.r.bytes(uint64(size))
+}

@@ -1,0 +1,222 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// FormatVersion is the version of everything in a store's folder, and of its commands.
+const FormatVersion = 2
+
+const (
+	manifestName  = "MANIFEST"
+	manifestMagic = "sluice store\n"
+	lockName      = "LOCK"
+	tableSuffix   = ".table"
+	segmentSuffix = ".samples"
+
+	// The reserve is given up when the disk is too full for a new manifest,
+	// so that deletions and retention can still free space.
+	reserveName  = "RESERVE"
+	reserveBytes = 128 << 10
+)
+
+// An Identity says whose disk a store is.
+type Identity struct {
+	Cluster string `json:"cluster"`
+	Shards  int    `json:"shards"`
+	Shard   int    `json:"shard"`
+	Replica int    `json:"replica"`
+}
+
+func (id Identity) String() string {
+	return fmt.Sprintf("replica %d of shard %d of %d in cluster %q", id.Replica, id.Shard, id.Shards, id.Cluster)
+}
+
+// A manifest names the files that make up the store. Any other is debris.
+type manifest struct {
+	Identity Identity
+	contents
+}
+
+// encode returns the manifest twice over, so that it survives a damaged block.
+func (m *manifest) encode() ([]byte, error) {
+	text, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), FormatVersion)
+	return bytes.Repeat(disk.Seal(append(header, text...)), 2), nil
+}
+
+func decodeManifest(path string, data []byte) (*manifest, error) {
+	half := len(data) / 2
+	for _, sealed := range [][]byte{data[:half], data[half:], data} { // version 1 has one copy
+		text, intact := disk.Unseal(sealed)
+		text, known := bytes.CutPrefix(text, []byte(manifestMagic))
+		if !intact || !known || len(text) < 4 {
+			continue
+		}
+		switch version := binary.LittleEndian.Uint32(text); {
+		case version < FormatVersion:
+			return nil, fmt.Errorf("%w: %s has format %d", ErrOlderFormat, path, version)
+		case version > FormatVersion:
+			return nil, fmt.Errorf("%w: %s has format %d, and this program reads up to %d",
+				ErrNewerFormat, path, version, FormatVersion)
+		}
+		m := new(manifest)
+		if err := json.Unmarshal(text[4:], m); err != nil {
+			return nil, disk.Corrupt(path, "%v", err)
+		}
+		return m, nil
+	}
+	return nil, disk.Corrupt(path, "wrong checksum or header")
+}
+
+// A folder is the directory of one store.
+type folder struct {
+	fs  vfs.FS
+	dir string
+}
+
+func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
+
+func (f folder) filePath(number int64, suffix string) string {
+	return f.path(fmt.Sprintf("%08d%s", number, suffix))
+}
+
+func (f folder) lock() (io.Closer, error) {
+	lock, err := f.fs.Lock(f.path(lockName))
+	if _, cannotCreate := errors.AsType[*os.PathError](err); err != nil && !cannotCreate {
+		return nil, fmt.Errorf("%w: %s: %w", ErrLocked, f.dir, err)
+	}
+	return lock, disk.WriteError(err)
+}
+
+// list returns the paths of all numbered files of a store, and whether there is a manifest.
+func (f folder) list() (paths []string, formatted bool, err error) {
+	names, err := f.fs.List(f.dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, false, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		stem, _, _ := strings.Cut(name, ".")
+		numbered := len(stem) >= 8 && strings.Trim(stem, "0123456789") == ""
+		suffix := name[len(stem):]
+		if numbered && (suffix == tableSuffix || suffix == segmentSuffix || strings.HasSuffix(suffix, table.ScratchSuffix)) {
+			paths = append(paths, f.path(name))
+		}
+	}
+	return paths, slices.Contains(names, manifestName), nil
+}
+
+func (f folder) readManifest() ([]byte, error) {
+	file, err := disk.Open(f.fs, f.path(manifestName))
+	if err != nil {
+		return nil, err
+	}
+	data, err := file.Fetch(nil, 0, int(file.Size))
+	return data, errors.Join(err, file.Close())
+}
+
+func (f folder) writeManifest(m *manifest) error {
+	data, err := m.encode()
+	if err != nil {
+		return err
+	}
+	err = disk.Replace(f.fs, f.dir, manifestName, data)
+	if errors.Is(err, ErrFull) && !errors.Is(err, disk.ErrUnsure) && f.fs.Remove(f.path(reserveName)) == nil {
+		err = disk.Replace(f.fs, f.dir, manifestName, data)
+	}
+	return err
+}
+
+// keepReserve sets space aside if it can.
+func (f folder) keepReserve() {
+	if info, err := f.fs.Stat(f.path(reserveName)); err == nil && info.Size() == reserveBytes {
+		return
+	}
+	if file, err := f.fs.Create(f.path(reserveName), vfs.WriteCategoryUnspecified); err == nil {
+		_, _ = file.Write(make([]byte, reserveBytes))
+		_ = file.Close()
+	}
+}
+
+// discard removes a file that no manifest names. If that fails, the next Open tries again.
+func (f folder) discard(path string) { _ = f.fs.Remove(path) }
+
+// locked makes the folder if need be, and calls do while it holds the lock.
+func (f folder) locked(do func() error) error {
+	if err := disk.MakeDir(f.fs, f.dir); err != nil {
+		return err
+	}
+	lock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	return errors.Join(do(), lock.Close())
+}
+
+// wipe removes the manifest first, so that no crash leaves a part of the store in use.
+func (f folder) wipe() error {
+	paths, formatted, err := f.list()
+	if err != nil {
+		return err
+	}
+	if formatted {
+		if err := f.fs.Remove(f.path(manifestName)); err != nil {
+			return err
+		}
+		if err := disk.SyncDir(f.fs, f.dir); err != nil {
+			return err
+		}
+	}
+	for _, path := range paths {
+		if err := f.fs.Remove(path); err != nil {
+			return err
+		}
+	}
+	return disk.SyncDir(f.fs, f.dir)
+}
+
+// Format makes an empty store, at index 0. It refuses a folder that holds a store, or files of one.
+// The store's files are MANIFEST, LOCK, RESERVE and NNNNNNNN.{table,samples,scratch}; it leaves others alone.
+func Format(fs vfs.FS, dir string, id Identity) error {
+	f := folder{fs, dir}
+	return f.locked(func() error {
+		paths, formatted, err := f.list()
+		if err != nil {
+			return err
+		}
+		if formatted || len(paths) > 0 {
+			return fmt.Errorf("%s holds a store: %w", dir, os.ErrExist)
+		}
+		empty := state{Cutoff: series.MinTime, Purged: series.MinTime, NextNumber: 1}
+		return f.writeManifest(&manifest{id, contents{State: empty}})
+	})
+}
+
+// Wipe removes a store that is not open, and no other file in its folder.
+// If it is interrupted, Open finds the whole store or fails with ErrUnformatted.
+func Wipe(fs vfs.FS, dir string) error {
+	f := folder{fs, dir}
+	paths, formatted, err := f.list()
+	if err != nil || !formatted && len(paths) == 0 {
+		return err
+	}
+	return f.locked(f.wipe)
+}

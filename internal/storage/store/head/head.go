@@ -1,0 +1,187 @@
+// Package head holds the samples that are not in a file yet, by the number of their series.
+//
+// A series has a tail of up to 63 samples as they came, and before that fragments that are
+// encoded as chunks. A full node seals its head before any live series has a fragment. So
+// that head is a hash table and 64-byte blocks, without a pointer for the collector to follow.
+package head
+
+import (
+	"math"
+	"math/bits"
+	"unsafe"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/value"
+)
+
+// A Head may be read by many goroutines, or changed by one. It has no lock of its own.
+type Head struct {
+	// Times and the two numbers bound what the head holds.
+	Times                   piece.Range
+	FirstNumber, LastNumber uint64
+
+	slots  []slot // with linear probing
+	series int
+	expect int
+	blocks arena
+	folded []*folded
+
+	foldedBytes   int64
+	mostFragments int
+	warmth        uint64
+}
+
+// A slot is one series. It fills half a cache line.
+type slot struct {
+	number uint64 // 0 in a free slot
+	last   int64  // the time of the sample added last, or of the newest if the tail is empty
+	step   int32  // between the last two samples of the tail, if that fits
+	block  uint32 // the tail's last
+	folded uint32 // 1 + an index in Head.folded, or 0
+	length uint8  // of the tail
+	// disordered says that the tail has a sample that is no later than one added before it.
+	disordered bool
+}
+
+// New returns an empty head, which makes room for so many series at its first write.
+func New(expect int) *Head {
+	return &Head{Times: piece.Range{Start: math.MaxInt64, End: math.MinInt64}, FirstNumber: math.MaxUint64, expect: expect}
+}
+
+// Len returns the number of series.
+func (h *Head) Len() int { return h.series }
+
+// Bytes returns the memory that the head holds.
+func (h *Head) Bytes() int64 {
+	return int64(len(h.slots))*int64(unsafe.Sizeof(slot{})) + h.blocks.bytes() + h.foldedBytes
+}
+
+// Crowded reports whether a series has so many fragments that adding another has become slow.
+func (h *Head) Crowded() bool { return h.mostFragments >= 16<<10 }
+
+// home spreads consecutive numbers evenly, so that they hardly collide.
+func (h *Head) home(number uint64) int {
+	i, _ := bits.Mul64(number*0x9E3779B97F4A7C15, uint64(len(h.slots)))
+	return int(i)
+}
+
+// probe returns the series' slot, or the free one that it would take. There must be slots.
+func (h *Head) probe(number uint64) *slot {
+	for i := h.home(number); ; i++ {
+		if i == len(h.slots) {
+			i = 0
+		}
+		if s := &h.slots[i]; s.number == number || s.number == 0 {
+			return s
+		}
+	}
+}
+
+func (h *Head) find(number uint64) *slot {
+	if number < h.FirstNumber || number > h.LastNumber {
+		return nil
+	}
+	if s := h.probe(number); s.number != 0 {
+		return s
+	}
+	return nil
+}
+
+func (h *Head) findOrAdd(number uint64) *slot {
+	if s := h.find(number); s != nil {
+		return s
+	}
+	if h.series >= len(h.slots)*7/8 {
+		old := h.slots
+		h.slots = make([]slot, max(len(old)*3/2, h.expect*5/4, 16))
+		for _, s := range old {
+			if s.number != 0 {
+				*h.probe(s.number) = s
+			}
+		}
+	}
+	s := h.probe(number)
+	*s = slot{number: number, last: math.MinInt64}
+	h.series++
+	h.FirstNumber, h.LastNumber = min(h.FirstNumber, number), max(h.LastNumber, number)
+	return s
+}
+
+// Has reports whether the head holds samples of the series.
+func (h *Head) Has(number uint64) bool { return h.find(number) != nil }
+
+// MayHold is false only if the series has no sample in span.
+func (h *Head) MayHold(number uint64, span piece.Range) bool {
+	if !h.Times.Overlaps(span) {
+		return false
+	}
+	s := h.find(number)
+	return s != nil && (s.disordered || span.Start <= s.last)
+}
+
+// Newest yields each series' number, and a time that none of its samples is later than.
+func (h *Head) Newest(yield func(number uint64, t int64) bool) {
+	for i := range h.slots {
+		s := &h.slots[i]
+		newest := s.last
+		if s.disordered {
+			newest = h.Times.End
+		}
+		if s.number != 0 && !yield(s.number, newest) {
+			return
+		}
+	}
+}
+
+// Warm loads some series into the processor's cache. It counts as a change.
+//
+// The way to a tail is two cache misses, which would be most of the cost of a write. Taken a
+// step at a time for many series, the misses overlap. Go has no prefetch instruction, so the
+// loads are added to a sum that keeps the compiler from removing them.
+func (h *Head) Warm(numbers []uint64) {
+	if h.series == 0 {
+		return
+	}
+	var sum uint64
+	for _, number := range numbers {
+		sum += h.slots[h.home(number)].number
+	}
+	for _, number := range numbers {
+		if s := h.probe(number); s.block != 0 {
+			sum += uint64(h.blocks.at(s.block).used)
+		}
+	}
+	h.warmth += sum
+}
+
+// Add adds a sample, whose value is encoded by package value. It replaces one of the same time.
+func (h *Head) Add(number uint64, t int64, encoded []byte, scratch *Scratch) error {
+	s := h.findOrAdd(number)
+	h.Times = piece.Range{Start: min(h.Times.Start, t), End: max(h.Times.End, t)}
+	h.appendToTail(s, t, encoded)
+	if s.length < maxTail {
+		return nil
+	}
+	return h.foldTail(s, scratch)
+}
+
+// AddRun is Add for samples within one chunk border. Their chunk may be given, and is then copied.
+func (h *Head) AddRun(number uint64, samples chunk.Samples, encoded []byte, scratch *Scratch) error {
+	if samples.Len() < minFragment {
+		var room [value.MaxBytes]byte
+		for i, t := range samples.Times {
+			if err := h.Add(number, t, value.Append(room[:0], samples.Values[i]), scratch); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	s := h.findOrAdd(number)
+	h.Times.Start = min(h.Times.Start, samples.Times[0])
+	h.Times.End = max(h.Times.End, samples.Times[samples.Len()-1])
+	if err := h.foldTail(s, scratch); err != nil {
+		return err
+	}
+	return h.fold(s, samples, encoded, scratch)
+}

@@ -1,0 +1,346 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+const (
+	testDir = "node/data"
+	day     = chunk.Window
+	minute  = 60_000
+	// epoch is a midnight a year before the clock of a synctest bubble.
+	epoch = 10592 * day
+)
+
+var (
+	testID     = Identity{Cluster: "test", Shards: 1}
+	testHasher = series.NewHasher(testID.Cluster)
+)
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// newStore formats opts.FS, or else a disk in memory, and opens it until the end of the test.
+func newStore(t testing.TB, opts Options) *Store {
+	t.Helper()
+	if opts.FS == nil {
+		opts.FS = vfs.NewCrashableMem()
+	}
+	check(t, Format(opts.FS, testDir, testID))
+	return openStore(t, opts)
+}
+
+func openStore(t testing.TB, opts Options) *Store {
+	t.Helper()
+	s, err := Open(testDir, testID, opts)
+	check(t, err)
+	t.Cleanup(func() { _ = s.Close() })
+	return s
+}
+
+func numbered(i int) series.Key {
+	return must(series.KeyFromMap(map[string]string{
+		"__name__": fmt.Sprint("metric", i%3), "id": fmt.Sprintf("meter-%07d", i), "zone": fmt.Sprint(i % 5),
+	}))
+}
+
+func evenly(start, step int64, count int, value float64) (s chunk.Samples) {
+	for i := range int64(count) {
+		s.Append(start+i*step, value+float64(i%7)/4)
+	}
+	return s
+}
+
+// A write is one item of a batch.
+type write struct {
+	key     series.Key
+	samples chunk.Samples
+}
+
+// itemsOf cuts samples at the chunk borders.
+func itemsOf(key series.Key, samples chunk.Samples) (items []write) {
+	for samples.Len() > 0 {
+		var first chunk.Samples
+		first, samples = samples.Cut()
+		items = append(items, write{key, first})
+	}
+	return items
+}
+
+// prepare sends keys only when it is asked for them, as a coordinator does.
+func prepare(s *Store, items []write, replace bool) ([]byte, error) {
+	var encoder batch.Encoder
+	keyed := make([]bool, len(items))
+	for {
+		var data []byte
+		for i, item := range items {
+			var key series.Key
+			if keyed[i] {
+				key = item.key
+			}
+			data = encoder.Append(data, testHasher.ID(item.key), key, item.samples)
+		}
+		cmd, unknown, err := s.Prepare(data, replace)
+		if len(unknown) == 0 {
+			return cmd, err
+		}
+		for _, i := range unknown {
+			keyed[i] = true
+		}
+	}
+}
+
+func apply(s *Store, cmd []byte) (Result, error) {
+	return s.Apply(context.Background(), s.Applied()+1, cmd)
+}
+
+func put(s *Store, items ...write) (Result, error) {
+	cmd, err := prepare(s, items, false)
+	if err != nil {
+		return Result{}, err
+	}
+	return apply(s, cmd)
+}
+
+// save writes samples that must not be refused.
+func save(t testing.TB, s *Store, key series.Key, samples chunk.Samples) {
+	t.Helper()
+	result, err := put(s, itemsOf(key, samples)...)
+	check(t, err)
+	if result.Stale || len(result.Refusals) > 0 {
+		t.Fatalf("the write ended with %+v", result)
+	}
+}
+
+func deletion(s *Store, text string, start, end int64) []byte {
+	return must(s.PrepareDeletion(must(selector.Parse(text)), start, end))
+}
+
+func sweep(s *Store) error {
+	return s.Sweep(context.Background(), func(_ context.Context, cmd []byte) error {
+		_, err := apply(s, cmd)
+		return err
+	})
+}
+
+func filterFor(text string) selector.Filter {
+	return must(selector.Compile(must(selector.Parse(text))))
+}
+
+// drain returns a source's records, apart from Progress, and closes it.
+func drain(source stream.Source, err error) (records []stream.Record, _ error) {
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	for {
+		record, err := source.Next()
+		if errors.Is(err, io.EOF) {
+			return records, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if record.Kind() != stream.Progress {
+			records = append(records, slices.Clone(record))
+		}
+	}
+}
+
+// A model is what a store should hold: for each key, the bits of the value at each time.
+type model map[string]map[int64]uint64
+
+func (m model) set(key series.Key, t int64, v float64) {
+	if m[string(key)] == nil {
+		m[string(key)] = make(map[int64]uint64)
+	}
+	m[string(key)][t] = math.Float64bits(v)
+}
+
+func (m model) add(key series.Key, samples chunk.Samples) {
+	for i, t := range samples.Times {
+		m.set(key, t, samples.Values[i])
+	}
+}
+
+func (m model) remove(filter selector.Filter, start, end int64) {
+	for key, samples := range m {
+		if filter.Matches(series.Key(key)) {
+			maps.DeleteFunc(samples, func(t int64, _ uint64) bool { return start <= t && t <= end })
+		}
+	}
+}
+
+// records returns what a scan should, but with Digest records in the place of pieces.
+func (m model) records(req stream.Request, filter selector.Filter) (records []stream.Record) {
+	var fields []string
+	for _, name := range slices.Sorted(maps.Keys(m)) {
+		key := series.Key(name)
+		var all chunk.Samples
+		for _, t := range slices.Sorted(maps.Keys(m[name])) {
+			all.Append(t, math.Float64frombits(m[name][t]))
+		}
+		all = all.Between(req.Start, req.End)
+		if all.Len() == 0 || !filter.Matches(key) {
+			continue
+		}
+		switch req.Content {
+		case stream.Keys:
+			if req.Keeps(key) {
+				records = append(records, stream.AppendName(nil, key))
+			}
+		case stream.LabelNames, stream.LabelValues:
+			for label, value := range key.All() {
+				if req.Content == stream.LabelNames {
+					fields = append(fields, string(series.AppendField(nil, label)))
+				} else if string(label) == req.Label {
+					fields = append(fields, string(series.AppendField(nil, value)))
+				}
+			}
+		default:
+			if name == string(req.After.Key) {
+				all = all.Between(min(req.After.Time, series.MaxTime)+1, req.End)
+			}
+			for _, item := range itemsOf(key, all) {
+				records = append(records, stream.AppendDigest(nil, key, item.samples.Summarize()))
+			}
+		}
+	}
+	slices.Sort(fields)
+	for _, field := range slices.Compact(fields) {
+		records = append(records, stream.AppendName(nil, series.Key(field)))
+	}
+	return slices.DeleteFunc(records, func(r stream.Record) bool {
+		return req.After.Covers(r.Position()) || len(req.Through) > 0 && string(r.Key()) > string(req.Through)
+	})
+}
+
+// compare checks a scan's records against those of the model.
+func compare(got, want []stream.Record) error {
+	var decoder chunk.Decoder
+	for i, record := range got {
+		if i == len(want) {
+			return fmt.Errorf("record %d is one too many: %v %+v", i, record.Key(), record.Summary())
+		}
+		if !record.Agrees(want[i]) {
+			return fmt.Errorf("record %d is %v %+v, not %v %+v", i, record.Key(), record.Summary(), want[i].Key(), want[i].Summary())
+		}
+		if record.Kind() == stream.Piece {
+			if err := record.Verify(&decoder); err != nil {
+				return err
+			}
+		}
+	}
+	if len(got) < len(want) {
+		return fmt.Errorf("record %d is missing: %v %+v", len(got), want[len(got)].Key(), want[len(got)].Summary())
+	}
+	return nil
+}
+
+// holds checks all that s shows.
+func holds(t testing.TB, s *Store, m model) {
+	t.Helper()
+	req := stream.Request{Start: s.Cutoff(), End: series.MaxTime}
+	got, err := drain(s.Scan(req, everything))
+	check(t, err)
+	check(t, compare(got, m.records(req, everything)))
+}
+
+// mend mends all the damage that s knows of, from its peers in turns.
+func mend(s *Store, peers ...*Store) error {
+	all, err := s.Damage(context.Background())
+	if err != nil {
+		return err
+	}
+	for _, d := range all {
+		source := &relay{damage: d, peers: peers}
+		err := s.Mend(context.Background(), d, source)
+		source.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A relay goes on from the next peer when one fails.
+type relay struct {
+	damage Damage
+	peers  []*Store
+	turn   int
+	source stream.Source
+	after  series.Cursor
+}
+
+func (r *relay) Next() (record stream.Record, err error) {
+	for range len(r.peers) + 1 {
+		err = nil
+		if r.source == nil {
+			r.source, err = r.peers[r.turn%len(r.peers)].Supply(r.damage, r.after)
+		}
+		if err == nil {
+			record, err = r.source.Next()
+		}
+		if err == nil {
+			r.after.Set(record.Position())
+		}
+		if err == nil || errors.Is(err, io.EOF) {
+			break
+		}
+		r.Close()
+		r.turn++
+	}
+	return record, err
+}
+
+func (r *relay) Close() {
+	if r.source != nil {
+		r.source.Close()
+		r.source = nil
+	}
+}
+
+// scrubAll makes a whole pass.
+func scrubAll(t testing.TB, s *Store) {
+	t.Helper()
+	for !must(s.Scrub(context.Background(), 10<<10)) {
+	}
+}
+
+// flipBit damages a file at the given share of its length.
+func flipBit(t testing.TB, fs vfs.FS, path string, share float64) {
+	t.Helper()
+	f := must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+	defer f.Close()
+	at, b := int64(share*float64(must(f.Stat()).Size())), []byte{0}
+	must(f.ReadAt(b, at))
+	b[0] ^= 0x10
+	must(f.WriteAt(b, at))
+	check(t, f.Sync())
+}

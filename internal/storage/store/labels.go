@@ -1,0 +1,136 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// keysPerProgress is how many series a labelScan reads between two records.
+const keysPerProgress = 1 << 14
+
+// A labelScan lists label names or values. Series do not come in that order, so
+// each pass over them keeps the least fields that fit in memory, and the next
+// pass starts after those. Postings let a pass skip the sealed series whose
+// values it would not keep.
+type labelScan struct {
+	store  *Store
+	req    stream.Request // its After moves up with each record
+	filter selector.Filter
+	values table.ValueRange // those of req.Label that this pass can still keep
+
+	pass   *scan // nil between passes
+	edit   uint64
+	least  leastFields
+	next   int // in least, between passes
+	record stream.Record
+}
+
+func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (Scan, error) {
+	l := &labelScan{store: s, req: req, filter: filter}
+	l.values.Label = series.AppendField(nil, req.Label)
+	if err := l.startPass(); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *labelScan) startPass() error {
+	var values *table.ValueRange
+	if l.req.Content == stream.LabelValues {
+		values = &l.values
+		values.From, values.Before = l.req.After.Key, nil // After does not move during a pass
+	}
+	pass := newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}, l.filter)
+	pass.values = values
+	if err := pass.start(); err != nil {
+		return err
+	}
+	l.least.reset()
+	l.pass, l.next, l.edit = pass, 0, pass.Edit()
+	return nil
+}
+
+// Edit implements Scan.
+func (l *labelScan) Edit() uint64 { return l.edit }
+
+// Next implements stream.Source.
+func (l *labelScan) Next() (stream.Record, error) {
+	if l.pass == nil && l.next == len(l.least.fields) && l.least.overflowed() {
+		if err := l.startPass(); err != nil {
+			return nil, err
+		}
+	}
+	if l.pass != nil {
+		if done, err := l.collect(); err != nil {
+			return nil, err
+		} else if !done {
+			l.record = stream.AppendProgress(l.record[:0], l.listed())
+			return l.record, nil
+		}
+	}
+	if l.next == len(l.least.fields) {
+		return nil, io.EOF
+	}
+	l.record = stream.AppendName(l.record[:0], l.least.at(l.next))
+	l.req.After.Set(l.record.Position())
+	l.next++
+	return l.record, nil
+}
+
+// listed returns a field up to which nothing more will come. It may be empty.
+func (l *labelScan) listed() series.Key {
+	if l.req.After.Time != series.EndOfSeries {
+		return nil
+	}
+	return l.req.After.Key
+}
+
+// collect goes on with the pass for a while, and reports whether it has ended.
+func (l *labelScan) collect() (done bool, err error) {
+	for range keysPerProgress {
+		r, err := l.pass.Next()
+		l.edit = l.pass.Edit()
+		if errors.Is(err, io.EOF) {
+			l.Close()
+			l.least.compact()
+			return true, nil
+		}
+		if err != nil || r.Kind() == stream.Progress {
+			return false, err
+		}
+		for key := r.Key(); len(key) > 0; {
+			var name, value series.Key
+			name, key = key.CutEncodedField()
+			value, key = key.CutEncodedField()
+			if l.req.Content == stream.LabelNames {
+				l.offer(name)
+			} else if bytes.Equal(name, l.values.Label) {
+				l.offer(value)
+				break
+			}
+		}
+	}
+	return false, nil
+}
+
+func (l *labelScan) offer(field series.Key) {
+	position := series.Cursor{Key: field, Time: series.EndOfSeries}
+	if !l.req.After.Covers(position) && (len(l.req.Through) == 0 || bytes.Compare(field, l.req.Through) <= 0) {
+		l.least.add(field)
+		l.values.Before = l.least.cutoff
+	}
+}
+
+// Close implements stream.Source.
+func (l *labelScan) Close() {
+	if l.pass != nil {
+		l.pass.Close()
+		l.pass = nil
+	}
+}

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// Load adds the Piece records of src, contested samples too, to a store at index 0, and makes them durable.
+// Equal samples give equal stores, however they are cut into pieces. If it is interrupted, Wipe and start again.
+func (s *Store) Load(ctx context.Context, src stream.Source) error {
+	if err := s.enter(ctx); err != nil {
+		return err
+	}
+	err := s.load(ctx, src)
+	s.applying.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.Flush(ctx)
+}
+
+func (s *Store) load(ctx context.Context, src stream.Source) error {
+	if state := &s.machine.state; state.Index != 0 || state.NextNumber != 1 {
+		return errors.New("only an empty store can be loaded")
+	}
+	var (
+		last    series.Cursor
+		number  uint64
+		decoder chunk.Decoder
+	)
+	for ctx.Err() == nil {
+		record, err := src.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case record.Kind() == stream.Progress:
+			continue
+		case record.Kind() != stream.Piece || last.Covers(record.First()):
+			return fmt.Errorf("series %.200v: a record is out of order, or no piece", record.Key())
+		case !bytes.Equal(record.Key(), last.Key):
+			number = 0
+		}
+		last.Set(record.Position())
+		samples, err := record.Samples(&decoder)
+		if err != nil {
+			return err
+		}
+		number, err = s.loadPiece(ctx, number, record, samples)
+		if err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// loadPiece adds a piece of the series with the given number, or of a new one if that is 0. It returns the number.
+func (s *Store) loadPiece(ctx context.Context, number uint64, record stream.Record, samples chunk.Samples) (uint64, error) {
+	if first, _ := samples.Cut(); first.Len() < samples.Len() {
+		return 0, fmt.Errorf("series %.200v: a piece crosses midnight", record.Key())
+	}
+	if err := s.makeRoom(ctx); err != nil {
+		return 0, err
+	}
+	w, err := s.newWriter()
+	if err != nil {
+		return 0, err
+	}
+	defer w.close()
+	if number == 0 {
+		number = w.addSeries(s.hasher.ID(record.Key()), record.Key())
+	}
+	w.active.mu.Lock()
+	defer w.active.mu.Unlock()
+	w.count(samples.Times[0], samples.Len())
+	return number, w.active.samples.AddRun(number, samples, record.Chunk(), &w.head)
+}

@@ -1,0 +1,455 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+)
+
+var seeds = flag.Int("seeds", 40, "how many random histories each model test runs")
+
+// TestModel applies one random log to two replicas that differ in memory and lag, and that crash, are
+// restored and are damaged at different moments. Both must agree with a map, and on every series' number.
+func TestModel(t *testing.T) { runHistories(t, false) }
+
+// TestModelOnFailingDisks does the same while writes, syncs and renames fail at random.
+func TestModelOnFailingDisks(t *testing.T) { runHistories(t, true) }
+
+func runHistories(t *testing.T, failing bool) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { newHistory(t, uint64(seed), failing).run() })
+		})
+	}
+}
+
+type history struct {
+	t        *testing.T
+	rand     *rand.Rand
+	failing  bool
+	keys     []series.Key
+	days     int64
+	replicas [2]*replica
+
+	log     []entry // the entry with index i+1
+	delayed []entry // prepared, and not yet in the log
+
+	model          model
+	cutoff, purged int64
+	lastEdit       uint64
+}
+
+type entry struct {
+	command []byte
+	items   []write
+	result  Result
+}
+
+// A replica is a store on a disk that can crash and fail.
+type replica struct {
+	*Store
+	mem    *vfs.MemFS
+	memory int64
+	// inexact is the index up to which a replay may meet other conflicts, because
+	// a mend or a purge on a full disk has run ahead of the durable index.
+	inexact uint64
+
+	mu       sync.Mutex
+	rand     *rand.Rand
+	failures float64
+}
+
+func (r *replica) inject(op errorfs.Op) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose || r.rand.Float64() >= r.failures {
+		return nil
+	}
+	return []error{syscall.ENOSPC, syscall.EIO}[r.rand.IntN(2)]
+}
+
+func (r *replica) setFailures(share float64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.failures = share
+}
+
+func (r *replica) open(t *testing.T) {
+	r.setFailures(0)
+	r.Store = openStore(t, Options{FS: errorfs.Wrap(r.mem, errorfs.InjectorFunc(r.inject)), Memory: r.memory})
+}
+
+func newHistory(t *testing.T, seed uint64, failing bool) *history {
+	h := &history{
+		t: t, rand: rand.New(rand.NewPCG(seed, 1)), failing: failing,
+		model: model{}, cutoff: series.MinTime, purged: series.MinTime,
+	}
+	h.days = pick(h, int64(1), 3, 80)
+	for i := range pick(h, 2, 12, 400) {
+		key := numbered(i)
+		switch h.rand.IntN(12) {
+		case 0: // a key that another one starts with
+			key = series.AppendField(series.AppendField(numbered(max(i-1, 0)), "zz"), strings.Repeat("long", i))
+			key[len(key)-1] = '!'
+			key = append(key, 0)
+		case 1:
+			key = append(series.AppendField(series.AppendField(nil, "Area"), "\x00\x01"), key...)
+		}
+		h.keys = append(h.keys, key)
+	}
+	for i := range h.replicas {
+		r := &replica{mem: vfs.NewCrashableMem(), rand: rand.New(rand.NewPCG(seed, uint64(2+i)))}
+		r.memory = pick(h, int64(8<<10), 100<<10, 10<<20)
+		check(t, Format(r.mem, testDir, testID))
+		r.open(t)
+		h.replicas[i] = r
+	}
+	return h
+}
+
+func pick[T any](h *history, options ...T) T { return options[h.rand.IntN(len(options))] }
+
+func (h *history) run() {
+	for range 250 {
+		r := pick(h, h.replicas[:]...)
+		switch n := h.rand.IntN(100); {
+		case n < 52:
+			h.write(r, n < 6)
+		case n < 56:
+			h.delete()
+		case n < 59:
+			h.moveCutoff()
+		case n < 62:
+			h.sweep(r)
+		case n < 65:
+			h.retry(r, func() error { return r.Flush(context.Background()) })
+		case n < 68:
+			time.Sleep(time.Duration(h.rand.IntN(600)) * time.Second)
+		case n < 72:
+			h.crash(r)
+		case n < 73:
+			h.restore(r)
+		case n < 75:
+			h.damage(r)
+		case n < 77:
+			h.append(entry{})
+		case n < 80 && h.failing:
+			r.setFailures(pick(h, 0.02, 0.3, 1))
+			r.inexact = math.MaxUint64
+		default:
+			h.scan(r)
+		}
+	}
+	h.finish()
+}
+
+// retry repeats an operation that the disk has failed, and in the end lets the disk recover.
+func (h *history) retry(r *replica, do func() error) {
+	h.t.Helper()
+	err := do()
+	for tries := 0; h.failing && tries < 8 && (errors.Is(err, ErrFull) || errors.Is(err, syscall.EIO)); tries++ {
+		if tries == 3 {
+			r.setFailures(0)
+		}
+		err = do()
+	}
+	check(h.t, err)
+}
+
+func (h *history) apply(r *replica, index uint64) (result Result) {
+	h.retry(r, func() (err error) {
+		result, err = r.Apply(context.Background(), index, h.log[index-1].command)
+		return err
+	})
+	return result
+}
+
+func (h *history) catchUp(r *replica) {
+	for index := r.Applied() + 1; index <= uint64(len(h.log)); index++ {
+		got, want := h.apply(r, index), h.log[index-1].result
+		if index <= r.inexact && r.inexact != math.MaxUint64 {
+			got.Refusals = want.Refusals
+		}
+		if !reflect.DeepEqual(got, want) {
+			h.t.Fatalf("entry %d ends with %+v, and before with %+v", index, got, want)
+		}
+	}
+}
+
+// append has one replica apply a new entry at once. The other may lag.
+func (h *history) append(e entry) {
+	r := pick(h, h.replicas[:]...)
+	h.catchUp(r)
+	h.log = append(h.log, e)
+	index := uint64(len(h.log))
+	result := h.apply(r, index)
+	h.log[index-1].result = result
+	if IsEdit(e.command) {
+		h.lastEdit = index
+	}
+	if result.Stale {
+		return
+	}
+	if want := h.modelWrite(e.items, IsEdit(e.command)); !reflect.DeepEqual(result.Refusals, want) {
+		h.t.Fatalf("entry %d has the refusals %+v, not %+v", index, result.Refusals, want)
+	}
+}
+
+func (h *history) modelWrite(items []write, replace bool) (refusals []batch.Refusal) {
+	for i, item := range items {
+		for j, t := range item.samples.Times {
+			v := item.samples.Values[j]
+			saved, found := h.model[string(item.key)][t]
+			reason := batch.Conflict
+			switch {
+			case t < h.cutoff:
+				reason = batch.Expired
+			case !found || replace || saved == math.Float64bits(v):
+				h.model.set(item.key, t, v)
+				continue
+			}
+			if n := len(refusals); n == 0 || refusals[n-1].Item != i || refusals[n-1].Reason != reason {
+				refusals = append(refusals, batch.Refusal{Item: i, Reason: reason, Time: t})
+			}
+			refusals[len(refusals)-1].Count++
+		}
+	}
+	return refusals
+}
+
+func (h *history) time() int64 {
+	if h.rand.IntN(60) == 0 {
+		return pick(h, series.MinTime, -1, 0, epoch+50_000*day, series.MaxTime-20*day)
+	}
+	return epoch + h.rand.Int64N(h.days)*day + pick(h, 0, 600*minute, day-30*minute) + h.rand.Int64N(40)*minute
+}
+
+// write prepares a command on a replica that may lag, and appends it or an earlier one.
+func (h *history) write(r *replica, replace bool) {
+	var items []write
+	now := h.time()
+	for range pick(h, 1, 5, 90) {
+		value := pick(h, 1, 1, 230.57, math.Pi, math.Copysign(0, -1), math.Float64frombits(series.StaleNaN))
+		samples := evenly(pick(h, now, now, h.time()), minute, 1, 0)
+		samples.Values[0] = value
+		if h.rand.IntN(8) == 0 {
+			samples = evenly(h.time(), pick(h, int64(1), 1000, minute), pick(h, 3, 20, 100, 100, 2000), pick(h, 1, 1, math.E))
+		}
+		items = append(items, itemsOf(pick(h, h.keys...), samples)...)
+	}
+	h.delayed = append(h.delayed, entry{command: must(prepare(r.Store, items, replace)), items: items})
+	for len(h.delayed) > 0 && h.rand.IntN(4) > 0 {
+		i := h.rand.IntN(len(h.delayed))
+		next := h.delayed[i]
+		h.delayed = slices.Delete(h.delayed, i, i+1)
+		h.append(next)
+	}
+}
+
+func (h *history) selector() string {
+	return pick(h, "*", "metric1", `{zone="2"}`, `{id=~"meter-000000[0-3]"}`, `{__name__=~"metric0|metric2",zone!="1"}`,
+		`{id=~".*7",Area=""}`, `{zz=~".+"}`, "absent")
+}
+
+func (h *history) span() (start, end int64) {
+	start, end = pick(h, math.MinInt64, h.time()), pick(h, math.MaxInt64, h.time())
+	return min(start, end), max(start, end)
+}
+
+func (h *history) delete() {
+	text := h.selector()
+	start, end := h.span()
+	h.append(entry{command: deletion(h.replicas[0].Store, text, start, end)})
+	h.model.remove(filterFor(text), start, end)
+}
+
+func (h *history) moveCutoff() {
+	t := epoch + h.rand.Int64N(h.days+1)*day/2 - pick(h, 0, day, 20*minute)
+	if h.rand.IntN(2) == 0 {
+		h.append(entry{command: CutoffCommand(t)})
+		h.cutoff = max(t, h.purged)
+		return
+	}
+	h.append(entry{command: PurgeCommand(t)})
+	h.purged = max(h.purged, min(t, h.cutoff))
+	h.model.remove(everything, math.MinInt64, h.purged-1)
+}
+
+// sweep races with writes, and may be cut off.
+func (h *history) sweep(r *replica) {
+	h.catchUp(r)
+	cutOff := errors.New("cut off")
+	err := r.Sweep(context.Background(), func(_ context.Context, cmd []byte) error {
+		if h.rand.IntN(2) == 0 {
+			h.write(r, false)
+		}
+		h.append(entry{command: cmd})
+		h.catchUp(r)
+		if h.rand.IntN(10) == 0 {
+			return cutOff
+		}
+		return nil
+	})
+	if !errors.Is(err, cutOff) {
+		check(h.t, err)
+	}
+}
+
+func (h *history) crash(r *replica) {
+	durable := r.Durable()
+	left := r.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: pick(h, 0, 50, 100), RNG: h.rand})
+	check(h.t, r.Close())
+	r.mem, r.inexact = left, min(r.inexact, uint64(len(h.log)))
+	r.open(h.t)
+	if r.Durable() < durable || r.Applied() != r.Durable() {
+		h.t.Fatalf("index %d was durable, and the store opens at %d, or %d", durable, r.Durable(), r.Applied())
+	}
+}
+
+func (h *history) peer(r *replica) *replica {
+	if r == h.replicas[0] {
+		return h.replicas[1]
+	}
+	return h.replicas[0]
+}
+
+func (h *history) restore(r *replica) {
+	source := h.peer(r)
+	snapshot := must(source.Snapshot())
+	defer snapshot.Close()
+	h.write(source, false)
+	h.catchUp(source)
+	check(h.t, r.Close())
+	check(h.t, Restore(r.mem, testDir, testID, io.NewSectionReader(snapshot, 0, snapshot.Size)))
+	r.inexact = min(source.inexact, uint64(len(h.log)))
+	r.open(h.t)
+	if r.Applied() != snapshot.Index {
+		h.t.Fatalf("a snapshot at %d opens at %d", snapshot.Index, r.Applied())
+	}
+}
+
+// damage flips a bit, and mends the file from a peer that may be ahead.
+func (h *history) damage(r *replica) {
+	r.setFailures(0)
+	h.catchUp(r)
+	h.retry(r, func() error { return r.Flush(context.Background()) })
+	synctest.Wait()
+	files := slices.Collect(r.view.Load().files)
+	if len(files) == 0 {
+		return
+	}
+	flipBit(h.t, r.mem, pick(h, files...).disk.Path, h.rand.Float64())
+	scrubAll(h.t, r.Store)
+	if n := r.Stats().DamagedFiles; n != 1 {
+		h.t.Fatalf("the scrub found %d damaged files", n)
+	}
+	peer := h.peer(r)
+	h.catchUp(peer)
+	r.inexact = max(r.inexact, uint64(len(h.log)))
+	check(h.t, mend(r.Store, peer.Store))
+}
+
+// scan compares a random scan with the model. Files are sealed and merged under it.
+func (h *history) scan(r *replica) {
+	h.catchUp(r)
+	req := stream.Request{Content: pick(h, 0, 0, stream.Digests, stream.Keys, stream.LabelNames, stream.LabelValues)}
+	req.Start, req.End = h.span()
+	req.Label, req.Thin = pick(h, "id", "zone", "none"), pick(h, 0, 0, 2, piece.SampleThin)
+	if h.rand.IntN(3) == 0 && req.Content <= stream.Keys {
+		req.After = series.Cursor{Key: pick(h, h.keys...), Time: pick(h, series.EndOfSeries, h.time())}
+		req.Through = pick(h, nil, pick(h, h.keys...))
+	}
+	filter := filterFor(h.selector())
+	if max(req.Start, series.MinTime) < h.cutoff && req.Content <= stream.Digests {
+		if _, err := r.Scan(req, filter); err == nil {
+			h.t.Fatal("a scan may start before the cutoff")
+		}
+		req.Start = h.cutoff
+	}
+	scan := must(r.Scan(req, filter))
+	got := must(drain(&interrupted{scan, func() {
+		if h.rand.IntN(200) == 0 {
+			h.retry(r, func() error { return r.Flush(context.Background()) })
+		}
+	}}, nil))
+	req.Start = max(req.Start, h.cutoff)
+	if err := compare(got, h.model.records(req, filter)); err != nil {
+		h.t.Fatalf("at index %d, %+v: %v", len(h.log), req, err)
+	}
+	if scan.Edit() != h.lastEdit || r.LastEdit() != h.lastEdit {
+		h.t.Fatalf("the last edit is %d, but %d in the store and %d in its scan", h.lastEdit, r.LastEdit(), scan.Edit())
+	}
+}
+
+type interrupted struct {
+	stream.Source
+	interrupt func()
+}
+
+func (s *interrupted) Next() (stream.Record, error) {
+	s.interrupt()
+	return s.Source.Next()
+}
+
+// finish leaves the replicas alone for a while. Then they must hold nothing that was removed.
+func (h *history) finish() {
+	for _, r := range h.replicas {
+		r.setFailures(0)
+	}
+	h.append(entry{command: CutoffCommand(series.MinTime)})
+	leader := h.replicas[0]
+	h.catchUp(leader)
+	check(h.t, leader.Sweep(context.Background(), func(_ context.Context, cmd []byte) error {
+		h.append(entry{command: cmd})
+		h.catchUp(leader)
+		return nil
+	}))
+	var want struct{ series, samples int64 }
+	for _, samples := range h.model {
+		want.series += int64(min(len(samples), 1))
+		want.samples += int64(len(samples))
+	}
+	var tables [2][]stream.Record
+	for i, r := range h.replicas {
+		h.catchUp(r)
+		time.Sleep(20 * time.Minute)
+		holds(h.t, r.Store, h.model)
+		v := r.view.Load()
+		if r.Durable() != r.Applied() || len(v.Tombstones) > 0 || v.Dropped.len() > 0 || r.SweepDue() {
+			h.t.Fatalf("replica %d has work left at index %d: %+v", i, r.Applied(), v.contents)
+		}
+		var samples int64
+		for _, f := range v.Segments {
+			samples += f.Samples
+		}
+		// A mend may leave a sample in two files.
+		mended := slices.ContainsFunc(h.replicas[:], func(r *replica) bool { return r.inexact > 0 })
+		if stats := r.Stats(); stats.Series != want.series || samples != want.samples && !mended {
+			h.t.Fatalf("replica %d has %d series and %d samples on disk, not %+v", i, stats.Series, samples, want)
+		}
+		all := Damage{FirstNumber: 1, LastNumber: math.MaxUint64, Generation: v.State.Generation}
+		tables[i] = must(drain(r.Supply(all, series.Cursor{})))
+	}
+	check(h.t, compare(tables[0], tables[1]))
+}

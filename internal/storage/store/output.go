@@ -1,0 +1,132 @@
+package store
+
+import (
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+// stopped is Store.err for a loop that asks at every turn.
+func (s *Store) stopped() error {
+	if s.life.Err() == nil {
+		return nil
+	}
+	return s.err()
+}
+
+// create starts a new file.
+func (s *Store) create(suffix string) (number int64, out *tree.Output, err error) {
+	number = s.lastFile.Add(1)
+	out, err = tree.Create(s.fs, s.filePath(number, suffix), s.budget.buffer())
+	return number, out, err
+}
+
+// writeTable writes a table of some series, or none if there are none. After a failure it leaves no file.
+func (s *Store) writeTable(rows rowSource) (_ []*tableFile, err error) {
+	var (
+		f   tableFile
+		out *tree.Output
+		w   *table.Writer
+	)
+	err = rows(func(row table.Row) (err error) {
+		if w == nil {
+			f.Number, out, err = s.create(tableSuffix)
+			if err != nil {
+				return err
+			}
+			w = table.NewWriter(out, s.fs, s.filePath(f.Number, ""), s.hasher, s.budget.job())
+		}
+		return w.Add(row.Key, row.Number)
+	})
+	if w == nil {
+		return nil, err
+	}
+	defer w.Close()
+	if err == nil {
+		f.Info, err = w.Finish()
+	}
+	if err != nil {
+		out.Abandon()
+		s.discard(s.filePath(f.Number, tableSuffix))
+		return nil, err
+	}
+	return []*tableFile{&f}, nil
+}
+
+// A segmentWriter writes a segment for each range of time between its cuts that gets samples.
+type segmentWriter struct {
+	store *Store
+	cuts  []int64
+	parts []segmentPart
+}
+
+type segmentPart struct {
+	number int64
+	out    *tree.Output
+	writer *segment.Writer // nil until it gets a sample
+}
+
+// writeSegments writes what fill adds. The cuts must be starts of days. After a failure it leaves no file.
+func (s *Store) writeSegments(cuts []int64, fill func(*segmentWriter) error) (files []*segmentFile, err error) {
+	w := &segmentWriter{store: s, cuts: cuts, parts: make([]segmentPart, len(cuts)+1)}
+	err = fill(w)
+	for _, part := range w.parts {
+		if part.writer == nil {
+			continue
+		}
+		f := &segmentFile{record: record{Number: part.number}}
+		files = append(files, f)
+		if err == nil {
+			f.Info, err = part.writer.Finish()
+		}
+		part.out.Abandon()
+	}
+	if err != nil {
+		s.discardAll(filesOf(files))
+		return nil, err
+	}
+	return files, nil
+}
+
+// add appends a fragment. Fragments must come in order of key and time. It may change the bytes of encoded.
+func (w *segmentWriter) add(row table.Row, summary chunk.Summary, encoded []byte) (err error) {
+	i, _ := slices.BinarySearch(w.cuts, summary.MinTime+1)
+	part := &w.parts[i]
+	if part.writer == nil {
+		part.number, part.out, err = w.store.create(segmentSuffix)
+		if err != nil {
+			return err
+		}
+		part.writer = segment.NewWriter(part.out, w.store.budget.buffer())
+	}
+	return part.writer.Add(row.Key, row.Number, summary, encoded)
+}
+
+// copy adds all that r holds in span, of the series in some parts of the table.
+func (w *segmentWriter) copy(parts []table.Cursor, r *reader, span piece.Range) error {
+	return w.store.rowsOf(parts)(func(row table.Row) error { return w.copySeries(row, r, span) })
+}
+
+func (w *segmentWriter) copySeries(row table.Row, r *reader, span piece.Range) error {
+	if !r.numbers.has(row.Number) {
+		return nil
+	}
+	r.focus(row.Key, row.Number, span)
+	for from := span.Start; ; {
+		p, err := r.Piece(from, span.End, piece.Compact)
+		if err != nil || p.Count == 0 {
+			return err
+		}
+		if err := w.add(row, p.Summary, p.Encoded); err != nil || p.Last {
+			return err
+		}
+		if err := w.store.stopped(); err != nil {
+			return err
+		}
+		from = p.MaxTime + 1
+	}
+}

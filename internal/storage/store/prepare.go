@@ -1,0 +1,222 @@
+package store
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+)
+
+// MaxCommandBytes is the size of the largest command.
+const MaxCommandBytes = batch.MaxBytes + 64
+
+// Every scan tries the waiting deletions on each of its series, so they are bounded in number and size.
+const (
+	maxTombstones     = 256
+	maxTombstoneBytes = 4 << 20
+)
+
+// A preparation is the scratch memory of one Prepare.
+type preparation struct {
+	ids     []series.ID
+	numbers []uint64
+	keys    []series.Key
+	indexes map[series.ID]int // in keys
+	decoder batch.Decoder
+	command []byte
+}
+
+var preparations = sync.Pool{New: func() any { return &preparation{indexes: make(map[series.ID]int)} }}
+
+// Prepare turns a batch into a command, or else lists the items whose keys it needs.
+// A bad batch fails with fault.BadRequest. The command does not share the batch's memory.
+func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, err error) {
+	if len(items) > batch.MaxBytes {
+		return nil, nil, fault.New(fault.BadRequest, "a batch has %d bytes; the limit is %d", len(items), batch.MaxBytes)
+	}
+	v, err := s.acquire()
+	if err != nil {
+		return nil, nil, err
+	}
+	defer v.release()
+	p := preparations.Get().(*preparation)
+	defer p.recycle()
+
+	if err := p.readIDs(items); err != nil {
+		return nil, nil, err
+	}
+	if err := s.findNumbers(v, p.ids, p.numbers); err != nil {
+		return nil, nil, s.notice(err)
+	}
+	if slices.Contains(p.numbers, 0) {
+		unknown, err = s.collectKeys(v, p, items)
+		if len(unknown) > 0 || err != nil {
+			return nil, unknown, err
+		}
+	}
+	kind := command.Write
+	if replace {
+		kind = command.Replace
+	}
+	cmd, err = p.encode(kind, v.state.Generation, items)
+	return cmd, nil, err
+}
+
+func (p *preparation) recycle() {
+	clear(p.keys)
+	clear(p.indexes)
+	p.ids, p.keys = p.ids[:0], p.keys[:0]
+	preparations.Put(p)
+}
+
+func (p *preparation) readIDs(items []byte) error {
+	for len(items) > 0 {
+		item, rest, err := batch.Cut(items)
+		if err != nil {
+			return fault.New(fault.BadRequest, "item %d: %v", len(p.ids), err)
+		}
+		p.ids, items = append(p.ids, item.ID), rest
+	}
+	p.numbers = slices.Grow(p.numbers[:0], len(p.ids))[:len(p.ids)]
+	return nil
+}
+
+// collectKeys takes the keys of the new series from the batch, and returns the items that lack one.
+func (s *Store) collectKeys(v *view, p *preparation, items []byte) (unknown []int, _ error) {
+	for i, number := range p.numbers {
+		var item batch.Item
+		item, items, _ = batch.Cut(items) // readIDs has checked it
+		if number != 0 {
+			continue
+		}
+		if _, known := p.indexes[item.ID]; known {
+			continue
+		}
+		if len(item.Key) == 0 {
+			unknown = append(unknown, i)
+			continue
+		}
+		if err := s.checkKey(item); err != nil {
+			return nil, err
+		}
+		p.indexes[item.ID] = len(p.keys)
+		p.keys = append(p.keys, item.Key)
+	}
+	// The margin is for the commands that are in the log and not yet applied.
+	if _, next := v.active.series.Numbers(); next > segment.MaxNumber-1<<32 {
+		return nil, fault.New(fault.BadRequest, "the shard has had %d series, which is its limit", next)
+	}
+	return unknown, nil
+}
+
+func (s *Store) checkKey(item batch.Item) error {
+	if err := item.Key.Validate(); err != nil {
+		return fault.New(fault.BadRequest, "%v", err)
+	}
+	switch {
+	case item.Key.Generated():
+		return fault.New(fault.BadRequest, "series %.200q is generated, and cannot be written", item.Key.String())
+	case item.Key.Shard(s.id.Shards) != s.id.Shard:
+		return fault.New(fault.BadRequest, "series %.200q does not belong to shard %d", item.Key.String(), s.id.Shard)
+	case s.hasher.ID(item.Key) != item.ID:
+		return fault.New(fault.BadRequest, "series %.200q came with the ID of another", item.Key.String())
+	}
+	return nil
+}
+
+func (p *preparation) encode(kind command.Kind, generation uint64, items []byte) ([]byte, error) {
+	w := command.NewWriter(p.command[:0], kind, generation, p.keys)
+	for i, number := range p.numbers {
+		var item batch.Item
+		item, items, _ = batch.Cut(items) // readIDs has checked it
+		if err := p.checkRun(item.Run); err != nil {
+			return nil, err
+		}
+		if number != 0 {
+			w.Add(number, item.Run)
+		} else {
+			w.AddByKey(p.indexes[p.ids[i]], item.Run)
+		}
+	}
+	p.command = w.Bytes()
+	return bytes.Clone(p.command), nil
+}
+
+func (p *preparation) checkRun(run batch.Run) error {
+	_, v, single := run.Single()
+	contested := isContested(v)
+	if !single {
+		samples, err := p.decoder.Decode(run)
+		if err != nil {
+			return fault.New(fault.BadRequest, "%v", err)
+		}
+		contested = slices.ContainsFunc(samples.Values, isContested)
+	}
+	if contested {
+		return fault.New(fault.BadRequest, "the NaN %#x is reserved", series.ContestedNaN)
+	}
+	return nil
+}
+
+func isContested(v float64) bool { return math.Float64bits(v) == series.ContestedNaN }
+
+// PrepareDeletion returns the command that deletes the selected series' samples from start to end, inclusive.
+func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64) ([]byte, error) {
+	if len(selectors) == 0 || start > end {
+		return nil, fault.New(fault.BadRequest, "a deletion needs a selector, and a start that is not after its end")
+	}
+	cmd := command.Deletion{Selectors: selectors, Start: start, End: end}.Encode()
+	cost, err := compiledBytes(cmd)
+	if err != nil {
+		return nil, err
+	}
+	if len(cmd) > MaxCommandBytes || cost > maxTombstoneBytes {
+		return nil, fault.New(fault.BadRequest, "the selectors of a deletion would take %d bytes; the limit is %d",
+			cost, maxTombstoneBytes)
+	}
+	if err := (&tombstone{Command: cmd}).compile(); err != nil {
+		return nil, err
+	}
+	waiting := s.view.Load().tombstones()
+	for _, t := range waiting {
+		bytes, _ := compiledBytes(t.Command) // it was checked as above
+		cost += bytes
+	}
+	if len(waiting) >= maxTombstones || cost > maxTombstoneBytes {
+		return nil, ErrBusy
+	}
+	return cmd, nil
+}
+
+// compiledBytes bounds the memory of a deletion's filter.
+func compiledBytes(cmd []byte) (int64, error) {
+	d, err := command.DecodeDeletion(cmd)
+	if err != nil {
+		return 0, fault.New(fault.BadRequest, "a deletion has an unknown kind of matcher")
+	}
+	cost := selector.Cost(d.Selectors)
+	if cost > maxTombstoneBytes {
+		return cost, nil
+	}
+	grown, err := selector.Expand(selector.Patterns(d.Selectors))
+	return cost + grown.Bytes, err
+}
+
+// CutoffCommand hides and refuses the samples before t. It may move the cutoff back, as far as Purged.
+func CutoffCommand(t int64) []byte { return command.WithInteger(command.Cutoff, t) }
+
+// PurgeCommand removes the samples before t for good, or those before the cutoff if that is earlier.
+func PurgeCommand(t int64) []byte { return command.WithInteger(command.Purge, t) }
+
+// IsEdit reports whether a command deletes or replaces samples.
+func IsEdit(cmd []byte) bool {
+	kind := command.KindOf(cmd)
+	return kind == command.Delete || kind == command.Replace
+}

@@ -1,0 +1,213 @@
+package store
+
+import (
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/head"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+// readAheadBytes is shared by the segments of one scan or job, and a third as much by its tables.
+const readAheadBytes = 384 << 10
+
+// A reader reads one series at a time from some segments and memtables, without the samples
+// that tombstones hide. Series must come in the order of their keys, or else after a rewind.
+type reader struct {
+	piece.Union
+	segments   []*segmentReader
+	memtables  []*memtableReader
+	tombstones []*tombstone
+	overriders []*segment.Cursor // segments that take samples away, and add none
+
+	span    piece.Range
+	numbers numberRange // of all that it reads
+	edit    uint64      // the last one that the current series reflects
+
+	layers  []piece.Layer
+	matched []*tombstone
+	masks   []*piece.Mask // the first masked are in use
+	masked  int
+	scratch piece.MaskScratch
+}
+
+type segmentReader struct {
+	*segmentFile
+	readAhead    int64
+	cursor       *segment.Cursor // nil until it is needed
+	replacements []piece.Layer   // some of reader.overriders
+}
+
+type memtableReader struct {
+	*memtable
+	loaded head.Series
+}
+
+func newReader(segments []*segmentFile, tombstones []*tombstone, readAhead int64) *reader {
+	r := &reader{tombstones: tombstones, span: allTimes, numbers: noNumbers}
+	for _, f := range segments {
+		r.segments = append(r.segments, &segmentReader{segmentFile: f, readAhead: readAhead / int64(max(len(segments), 2))})
+		r.numbers = r.numbers.hull(f.numbers())
+	}
+	return r
+}
+
+// newViewReader returns a reader of all that v holds in span.
+func newViewReader(v *view, span piece.Range, readAhead int64) *reader {
+	segments := slices.DeleteFunc(slices.Clone(v.Segments), func(f *segmentFile) bool { return !f.Times.Overlaps(span) })
+	tombstones := slices.DeleteFunc(slices.Clone(v.tombstones()), func(t *tombstone) bool { return !t.times.Overlaps(span) })
+	r := newReader(segments, tombstones, readAhead)
+	for m := range v.memtables {
+		e := m.extent()
+		if e.times.Overlaps(span) {
+			r.numbers = r.numbers.hull(e.numbers)
+		}
+		// A replacement may yet bring samples in span to the active memtable.
+		if e.times.Overlaps(span) || m == v.active {
+			r.memtables = append(r.memtables, &memtableReader{memtable: m})
+		}
+		r.edit = e.edit
+	}
+	r.span = span
+	return r
+}
+
+// subtractOverriders also hides what the later segments of c have replaced. A scan reads those
+// segments, so it has no need of this. But a merge moves samples past them.
+func (r *reader) subtractOverriders(c *contents) {
+	cursors := make(map[*segmentFile]*segment.Cursor)
+	for _, f := range r.segments {
+		for _, later := range c.overriders(f.segmentFile) {
+			if slices.ContainsFunc(r.segments, func(input *segmentReader) bool { return input.segmentFile == later }) {
+				continue
+			}
+			if cursors[later] == nil {
+				cursors[later] = later.open().Cursor(0)
+				r.overriders = append(r.overriders, cursors[later])
+			}
+			f.replacements = append(f.replacements, cursors[later])
+		}
+	}
+}
+
+// focus turns to a series, in the memtables and in the segments that overlap span. It reads no file.
+func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
+	r.layers, r.matched, r.masked = r.layers[:0], r.matched[:0], 0
+	for _, t := range r.tombstones {
+		if t.filter.Matches(key) {
+			r.matched = append(r.matched, t)
+		}
+	}
+	for _, c := range r.overriders {
+		c.Focus(key, number)
+	}
+	for _, f := range r.segments {
+		if f.numbers().has(number) && f.Times.Overlaps(span) {
+			r.add(f.focus(key, number), f.Deleted, f.replacements)
+		}
+	}
+	for _, m := range r.memtables {
+		m.mu.RLock()
+		if m.samples.Times.Overlaps(r.span) {
+			for _, layer := range m.samples.Load(number, &m.loaded) {
+				r.add(layer, m.began, nil)
+			}
+		}
+		r.edit = m.edit
+		m.mu.RUnlock()
+	}
+	r.Focus(r.layers)
+}
+
+func (f *segmentReader) focus(key series.Key, number uint64) *segment.Cursor {
+	if f.cursor == nil {
+		f.cursor = f.open().Cursor(f.readAhead)
+	}
+	f.cursor.Focus(key, number)
+	return f.cursor
+}
+
+// add adds a layer that the deletions after the given index apply to.
+func (r *reader) add(layer piece.Layer, deleted uint64, replacements []piece.Layer) {
+	if len(replacements) == 0 && (len(r.matched) == 0 || r.matched[len(r.matched)-1].Index <= deleted) {
+		r.layers = append(r.layers, layer)
+		return
+	}
+	if r.masked == len(r.masks) {
+		r.masks = append(r.masks, &piece.Mask{Scratch: &r.scratch})
+	}
+	mask := r.masks[r.masked]
+	r.masked++
+	mask.Layer, mask.Deleted, mask.Replacements = layer, mask.Deleted[:0], replacements
+	for _, t := range r.matched {
+		if t.Index > deleted {
+			mask.Deleted = append(mask.Deleted, t.times)
+		}
+	}
+	r.layers = append(r.layers, mask)
+}
+
+// rewind lets the next focus go anywhere.
+func (r *reader) rewind() {
+	for _, f := range r.segments {
+		if f.cursor != nil {
+			f.cursor.Rewind()
+		}
+	}
+}
+
+// cold reports whether reads are waiting for the disk.
+func (r *reader) cold() bool {
+	return slices.ContainsFunc(r.segments, func(f *segmentReader) bool { return f.cursor != nil && f.cursor.Cold() })
+}
+
+// prefetchBytes bounds the chunks that one prefetch asks for.
+const prefetchBytes = 8 << 20
+
+// prefetch has the kernel fetch what the next series need: first their pages in
+// every segment, and then, if wanted, the chunks that those name.
+func (r *reader) prefetch(rows []table.Row, chunks bool) error {
+	defer r.rewind()
+	err := r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error { return c.PrefetchPage(p, r.span.Start) })
+	if err != nil || !chunks {
+		return err
+	}
+	limit := prefetchBytes / int64(len(rows)*len(r.segments))
+	return r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+		return c.PrefetchChunks(p, r.span, limit)
+	})
+}
+
+func (r *reader) eachSegment(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
+	for _, f := range r.segments {
+		prefetcher := tree.Prefetcher{File: f.disk}
+		for _, row := range rows {
+			if !row.Selected || !f.numbers().has(row.Number) {
+				continue
+			}
+			if err := visit(f.focus(row.Key, row.Number), &prefetcher); err != nil {
+				return err
+			}
+		}
+		prefetcher.Flush()
+	}
+	return nil
+}
+
+// tableCursors returns cursors over the parts of the table that hold some numbers.
+func tableCursors(files []*tableFile, fresh []*table.Fresh, numbers numberRange, selection *table.Selection) []table.Cursor {
+	files = slices.DeleteFunc(slices.Clone(files), func(f *tableFile) bool { return !f.numbers().overlaps(numbers) })
+	var cursors []table.Cursor
+	for _, f := range files {
+		cursors = append(cursors, f.open().Cursor(selection, readAheadBytes/3/int64(len(files))))
+	}
+	for _, f := range fresh {
+		if first, next := f.Numbers(); first < next && numbers.overlaps(numberRange{first, next - 1}) {
+			cursors = append(cursors, f.Cursor(selection))
+		}
+	}
+	return cursors
+}

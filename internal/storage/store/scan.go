@@ -1,0 +1,287 @@
+package store
+
+import (
+	"bytes"
+	"io"
+	"sync"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// ScanBytes is the most that one open scan holds.
+const ScanBytes = 2 << 20
+
+// A scan returns a Progress record when it has made this much effort without a
+// result. The unit is about a tenth of a microsecond.
+const (
+	maxEffort     = 1 << 15
+	emptyEffort   = 4    // for each layer of a selected series with nothing in the range
+	stretchEffort = 4096 // the series that a cursor passed over before it stopped at an unselected one
+)
+
+// A Scan is a stream.Source that also says which edits its records reflect.
+type Scan interface {
+	stream.Source
+	// Edit returns the index of the last edit that the last record reflects; it reflects no later one.
+	// After Progress or io.EOF, it is at least that of every series passed over. It never falls.
+	Edit() uint64
+}
+
+// Scan streams the series that filter picks. It shows every entry applied before the call, and may show later ones.
+//
+// If req wants samples or their digests and starts before the Cutoff, the scan fails with
+// fault.Expired, even if the Cutoff passes its start midway. Lists of series and labels
+// only leave the hidden time out.
+func (s *Store) Scan(req stream.Request, filter selector.Filter) (Scan, error) {
+	req.After, req.Through = req.After.Clone(), bytes.Clone(req.Through)
+	if req.Content == stream.LabelNames || req.Content == stream.LabelValues {
+		return newLabelScan(s, req, filter)
+	}
+	sc := newScan(s, req, filter)
+	if err := sc.start(); err != nil {
+		return nil, err
+	}
+	return sc, nil
+}
+
+// A scan moves to each new view of the store, so that a long one keeps neither
+// sealed memtables in memory nor merged segments on disk.
+type scan struct {
+	store  *Store
+	req    stream.Request
+	filter *selector.Prefilter
+	values *table.ValueRange
+	// hidden makes the scan see past the cutoff, back to what has been purged.
+	hidden bool
+	// list, if set, picks the rows to return from all those with numbers in listed. Each is
+	// a Digest record whose Sum is the series' number.
+	list   func(*scan, table.Row) (bool, error)
+	listed numberRange
+
+	mu     sync.Mutex // against unpinScans
+	view   *view
+	reader *reader
+	walk   *walk
+
+	span     piece.Range
+	from     int64 // where the current series goes on
+	focused  bool  // the reader is at the current series
+	finished bool  // with the current series
+	record   stream.Record
+	edit     uint64
+	err      error
+}
+
+func newScan(s *Store, req stream.Request, filter selector.Filter) *scan {
+	return &scan{store: s, req: req, filter: selector.NewPrefilter(filter)}
+}
+
+func (s *scan) start() error {
+	s.mu.Lock()
+	s.store.scans.Store(s, nil)
+	err := s.open()
+	s.mu.Unlock()
+	if err != nil {
+		s.Close()
+	}
+	return s.store.notice(err)
+}
+
+// open takes the current view, and goes to what follows the last record.
+func (s *scan) open() (err error) {
+	s.release()
+	s.view, err = s.store.acquire()
+	if err != nil {
+		return err
+	}
+	earliest := s.view.state.Cutoff
+	switch {
+	case s.hidden:
+		earliest = s.view.state.Purged
+	case s.req.Content != stream.Keys && max(s.req.Start, series.MinTime) < earliest:
+		return fault.Expired(earliest)
+	}
+	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
+	s.reader = newViewReader(s.view, s.span, readAheadBytes)
+	s.edit = s.reader.edit
+
+	after := s.req.After
+	if s.record != nil {
+		after = s.record.Position()
+	}
+	s.walk = &walk{reader: s.reader, chunks: s.req.Content == stream.Samples}
+	if err := s.walk.seek(s.tableCursors(), after.Key); err != nil {
+		return err
+	}
+	s.from, s.focused, s.finished = s.span.Start, false, false
+	if !after.IsZero() && bytes.Equal(s.walk.row.Key, after.Key) {
+		switch {
+		case after.Time == series.EndOfSeries:
+			s.finished = true
+		case s.req.Content != stream.Keys: // a Name lies at the end of its series
+			s.from = max(s.from, after.Time+1)
+		}
+	}
+	return nil
+}
+
+func (s *scan) tableCursors() []table.Cursor {
+	var fresh []*table.Fresh
+	for m := range s.view.memtables {
+		fresh = append(fresh, m.series)
+	}
+	numbers := s.reader.numbers
+	if s.list != nil {
+		numbers = s.listed
+	}
+	selection := table.NewSelection(s.filter.Filter, s.values, piece.WithinSample(&s.req))
+	return tableCursors(s.view.Tables, fresh, numbers, selection)
+}
+
+// Next implements stream.Source. Costly regular expressions run here, without the
+// lock: sealing waits for that lock, and writes wait for sealing.
+func (s *scan) Next() (stream.Record, error) {
+	s.filter.Renew()
+	record, err := s.nextCandidate()
+	if err != nil || record.Kind() == stream.Progress || s.filter.Confirm(record.Key()) {
+		return record, err
+	}
+	s.record, s.finished = stream.AppendProgress(nil, record.Key()), true
+	return s.record, nil
+}
+
+// Edit implements Scan.
+func (s *scan) Edit() uint64 { return s.edit }
+
+func (s *scan) nextCandidate() (stream.Record, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err == nil {
+		s.err = s.store.err()
+	}
+	if s.err == nil && s.view != s.store.view.Load() {
+		s.err = s.open()
+	}
+	if s.err == nil {
+		s.err = s.advance()
+		s.edit = s.reader.edit
+	}
+	if s.err != nil {
+		s.release()
+		return nil, s.store.notice(s.err)
+	}
+	return s.record, nil
+}
+
+// advance sets s.record to the next one.
+func (s *scan) advance() error {
+	for effort := 0; ; {
+		if s.finished {
+			if err := s.walk.next(); err != nil {
+				return err
+			}
+			s.from, s.focused = s.span.Start, false
+		}
+		row := s.walk.row
+		if row.Key == nil || len(s.req.Through) > 0 && bytes.Compare(row.Key, s.req.Through) > 0 {
+			return io.EOF
+		}
+		s.finished = true
+		if !row.Selected {
+			effort += stretchEffort
+		} else if found, err := s.read(row); found || err != nil {
+			return err
+		}
+		effort += emptyEffort * (1 + len(s.reader.layers) + len(s.reader.tombstones))
+		if effort > maxEffort {
+			s.record = stream.AppendProgress(s.record[:0], row.Key)
+			return nil
+		}
+	}
+}
+
+// read makes the current series' next record, if it has one.
+func (s *scan) read(row table.Row) (found bool, err error) {
+	switch {
+	case s.list != nil:
+		found, err = s.list(s, row)
+		if found {
+			number := chunk.Summary{MinTime: series.EndOfSeries, MaxTime: series.EndOfSeries, Sum: row.Number}
+			s.record = stream.AppendDigest(s.record[:0], row.Key, number)
+		}
+		return found, err
+	case s.from > s.span.End:
+		return false, nil
+	case s.req.Content != stream.Keys:
+		return s.readPiece(row)
+	case !s.req.Keeps(row.Key):
+		return false, nil
+	}
+	found, err = s.hasSamples(row)
+	if found {
+		s.record = stream.AppendName(s.record[:0], row.Key)
+	}
+	return found, err
+}
+
+func (s *scan) hasSamples(row table.Row) (bool, error) {
+	s.reader.focus(row.Key, row.Number, s.span)
+	return s.reader.Has(s.span.Start, s.span.End)
+}
+
+func (s *scan) readPiece(row table.Row) (found bool, err error) {
+	if !s.focused {
+		s.reader.focus(row.Key, row.Number, s.span)
+		s.focused = true
+	}
+	form := piece.Joined
+	if s.req.Content == stream.Digests {
+		form = piece.Summarized
+	}
+	p, err := s.reader.Piece(s.from, s.span.End, form)
+	if err != nil || p.Count == 0 {
+		return false, err
+	}
+	s.from, s.finished = p.MaxTime+1, p.Last
+	if form == piece.Summarized {
+		s.record = stream.AppendDigest(s.record[:0], row.Key, p.Summary)
+	} else {
+		s.record = stream.AppendPiece(s.record[:0], row.Key, p.Summary, p.Encoded)
+	}
+	return true, nil
+}
+
+// Close implements stream.Source.
+func (s *scan) Close() {
+	s.store.scans.Delete(s)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.release()
+	s.err = ErrClosed
+}
+
+// unpinScans takes an old view from the scans that wait for their readers. Each
+// could otherwise keep another sealed memtable in memory.
+func (s *Store) unpinScans() {
+	for key := range s.scans.Range {
+		sc := key.(*scan)
+		sc.mu.Lock()
+		if sc.view != s.view.Load() {
+			sc.release()
+		}
+		sc.mu.Unlock()
+	}
+}
+
+func (s *scan) release() {
+	if s.view != nil {
+		s.view.release()
+		s.view, s.reader, s.walk = nil, nil, nil
+	}
+}

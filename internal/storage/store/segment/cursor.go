@@ -1,0 +1,197 @@
+package segment
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+// A Cursor is a piece.Layer for one series of a segment at a time.
+//
+// Rows are ordered by key and end time, and a page's bound is that of its last row. So the first
+// fragment of a series that ends at t or later, if there is one, lies in the first page whose
+// bound is no less than (key, t). The cursor stays on a page for as long as that is the one.
+type Cursor struct {
+	file          *File
+	directory     tree.Cursor
+	pages, chunks tree.Reader
+	probe         bound
+
+	// The cursor is on a page, past the last one, or nowhere.
+	onPage, past bool
+	block        tree.Block
+	page         page
+	bound        bound
+
+	key     series.Key
+	number  uint64
+	floor   int64 // no earlier page has a fragment of the series that ends at or after this time
+	located bool  // the following fields are set for this series and page
+	ends    bool  // the page ends with this series
+	present bool
+	first   place // the series' first row in the page, or that of an earlier series
+	picked  place
+	passed  int64 // the series' rows before picked end before this time
+}
+
+// Cursor returns a cursor that holds Info.CursorBytes, and readAhead bytes of pages and chunks.
+func (f *File) Cursor(readAhead int64) *Cursor {
+	c := &Cursor{file: f}
+	c.pages = tree.NewReader(f.Disk, nil, readAhead/4)
+	c.chunks = tree.NewReader(f.Disk, f.Bulk, readAhead*3/4)
+	c.directory.Reset(f.Disk, f.Directory, 0)
+	return c
+}
+
+// Focus turns to a series, whose key must stay valid. It reads nothing.
+// Keys must rise from call to call, unless Rewind is called between.
+func (c *Cursor) Focus(key series.Key, number uint64) {
+	c.key, c.number, c.floor, c.located = key, number, math.MinInt64, false
+}
+
+// Rewind lets the next Focus go anywhere.
+func (c *Cursor) Rewind() { c.onPage, c.past = false, false }
+
+// Cold reports whether reads are waiting for the disk.
+func (c *Cursor) Cold() bool { return c.pages.Cold() || c.chunks.Cold() }
+
+// At implements piece.Layer.
+func (c *Cursor) At(t int64) (chunk.Summary, error) {
+	if t > c.file.Times.End {
+		return chunk.Summary{}, nil
+	}
+	if err := c.reach(t); err != nil || c.past || !c.present {
+		return chunk.Summary{}, err
+	}
+	if t < c.passed {
+		c.picked = c.first
+	}
+	c.passed = t
+	for ; c.picked.row < c.page.rows && c.page.number(c.picked) == c.number; c.picked = c.page.next(c.picked) {
+		if s := c.page.summary(c.picked); s.MaxTime >= t {
+			return s, nil
+		}
+	}
+	return chunk.Summary{}, nil
+}
+
+// reach moves to the page for time t, and finds the series in it.
+func (c *Cursor) reach(t int64) error {
+	if t >= c.floor && (c.past || c.onPage && c.locate() && (!c.ends || t <= c.bound.time())) {
+		return nil
+	}
+	c.probe = appendBound(c.probe[:0], c.key, t)
+	if err := c.enter(c.directory.Seek(c.probe)); err != nil {
+		return err
+	}
+	c.floor = t
+	if c.onPage {
+		c.locate()
+	}
+	return nil
+}
+
+// locate looks for the series in the page, unless it returns false because the page ends before it.
+func (c *Cursor) locate() bool {
+	if c.located {
+		return true
+	}
+	order := bytes.Compare(c.key, c.bound.key())
+	if order > 0 {
+		return false
+	}
+	c.located, c.ends, c.passed = true, order == 0, math.MinInt64
+	c.picked, c.present = c.page.find(c.number, c.first)
+	if c.present {
+		c.first = c.picked
+	}
+	return true
+}
+
+// enter takes the outcome of a move of the directory, and reads the page there.
+func (c *Cursor) enter(moved error) error {
+	c.onPage, c.past, c.located = false, false, false
+	if moved != nil {
+		return moved
+	}
+	if !c.directory.Valid() {
+		c.past = true
+		return nil
+	}
+	c.bound = c.directory.AppendKey(c.bound[:0])
+	if len(c.bound) < boundSuffixBytes || len(c.directory.Value()) != tree.BlockBytes {
+		c.bound = appendBound(nil, nil, 0)
+		return c.malformed("directory")
+	}
+	if block := tree.ReadBlock(c.directory.Value()); block != c.block || c.page.rows == 0 {
+		data, err := c.pages.Read(block, c.page.data)
+		c.page, c.block = page{data: data}, block
+		if err != nil {
+			return err
+		}
+		if !c.page.parse() {
+			return c.malformed("page")
+		}
+	}
+	c.onPage, c.first = true, c.page.start()
+	return nil
+}
+
+// AppendEncoded implements piece.Layer.
+func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
+	block := c.page.chunk(c.picked)
+	dst = slices.Grow(dst, int(block.Size))
+	data, err := c.chunks.Read(block, dst[len(dst):])
+	return dst[:len(dst)+len(data)], err
+}
+
+// Samples implements piece.Layer.
+func (c *Cursor) Samples(codec *piece.Codec) (s chunk.Samples, err error) {
+	codec.Buffer, err = c.AppendEncoded(codec.Buffer[:0], codec)
+	if err != nil {
+		return s, err
+	}
+	s, err = codec.Decode(codec.Buffer)
+	if err != nil {
+		return s, c.malformed("chunk")
+	}
+	return s, nil
+}
+
+// PrefetchPage asks for the page that At(t) would read. It ends with a Rewind.
+func (c *Cursor) PrefetchPage(p *tree.Prefetcher, t int64) error {
+	c.Rewind()
+	c.probe = appendBound(c.probe[:0], c.key, t)
+	if err := c.directory.Seek(c.probe); err != nil {
+		return err
+	}
+	if c.directory.Valid() && len(c.directory.Value()) == tree.BlockBytes {
+		p.Add(tree.ReadBlock(c.directory.Value()))
+	}
+	return nil
+}
+
+// PrefetchChunks asks for the series' chunks in span, up to about so many bytes.
+func (c *Cursor) PrefetchChunks(p *tree.Prefetcher, span piece.Range, limit int64) error {
+	for t := span.Start; t <= span.End && limit >= 0; {
+		s, err := c.At(t)
+		if err != nil || s.Count == 0 || s.MinTime > span.End {
+			return err
+		}
+		block := c.page.chunk(c.picked)
+		p.Add(block)
+		limit -= int64(block.Size)
+		t = s.MaxTime + 1
+	}
+	return nil
+}
+
+func (c *Cursor) malformed(part string) error {
+	return disk.Corrupt(c.file.Disk.Path, "malformed %s", part)
+}

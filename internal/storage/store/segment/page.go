@@ -1,0 +1,161 @@
+package segment
+
+import (
+	"encoding/binary"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+// A page has a row for each of some fragments, whose chunks lie end to end elsewhere in the file:
+//
+//	uint16 number of rows, int64 base time, uint64 offset of the first chunk
+//	for each row, a word: the series' number<<22 | the size of its details<<16 | the size of its chunk
+//	for each row, its details: uint32 checksum of the chunk, uint64 sum, varint last time - base time,
+//	    uvarint duration, uvarint 4×count + flags, and with hasNaNSum that uint64
+//
+// The words alone are enough to find a series, at about a nanosecond a row.
+type page struct {
+	data []byte
+	rows int
+}
+
+const (
+	// pageBytes is small because a scattered read pays for a whole page.
+	pageBytes       = 4 << 10
+	headerBytes     = 2 + 8 + 8
+	wordBytes       = 8
+	minDetailsBytes = 4 + 8 + 3
+	maxRowBytes     = wordBytes + 4 + 8 + binary.MaxVarintLen64 + 4 + 2 + 8
+
+	// MaxNumber is the greatest number of a series that a row can hold.
+	MaxNumber = 1<<42 - 1
+
+	isContested = 1
+	hasNaNSum   = 2
+)
+
+// A place is a row, with the offsets of its details in the page and of its chunk in the file.
+type place struct {
+	row, details int
+	chunk        int64
+}
+
+// parse checks the page's layout, so that no other method can read outside it.
+func (p *page) parse() bool {
+	if len(p.data) < headerBytes {
+		return false
+	}
+	rows := int(le.Uint16(p.data))
+	end := headerBytes + rows*wordBytes
+	if end > len(p.data) {
+		return false
+	}
+	for row := range rows {
+		size := int(p.word(row) >> 16 & 63)
+		if size < minDetailsBytes {
+			return false
+		}
+		end += size
+	}
+	if end != len(p.data) {
+		return false
+	}
+	p.rows = rows
+	return true
+}
+
+func (p *page) word(row int) uint64    { return le.Uint64(p.data[headerBytes+row*wordBytes:]) }
+func (p *page) number(at place) uint64 { return p.word(at.row) >> 22 }
+
+func (p *page) start() place {
+	return place{details: headerBytes + p.rows*wordBytes, chunk: int64(le.Uint64(p.data[10:]))}
+}
+
+func (p *page) next(at place) place { return at.after(p.word(at.row)) }
+
+func (at place) after(word uint64) place {
+	return place{at.row + 1, at.details + int(word>>16&63), at.chunk + int64(uint16(word))}
+}
+
+// find returns a series' first row from the given one on.
+func (p *page) find(number uint64, at place) (_ place, found bool) {
+	for at.row < p.rows {
+		word := p.word(at.row)
+		if word>>22 == number {
+			return at, true
+		}
+		at = at.after(word)
+	}
+	return at, false
+}
+
+func (p *page) chunk(at place) tree.Block {
+	return tree.Block{Offset: at.chunk, Size: uint32(uint16(p.word(at.row))), Checksum: le.Uint32(p.data[at.details:])}
+}
+
+func (p *page) maxTime(at place) int64 {
+	difference, _ := binary.Varint(p.data[at.details+12:])
+	return int64(le.Uint64(p.data[2:])) + difference
+}
+
+func (p *page) summary(at place) chunk.Summary {
+	details := p.data[at.details+4:]
+	s := chunk.Summary{Sum: le.Uint64(details)}
+	details = details[8:]
+	difference, n := binary.Varint(details)
+	details = details[max(n, 0):]
+	duration, n := binary.Uvarint(details)
+	details = details[max(n, 0):]
+	count, n := binary.Uvarint(details)
+	details = details[max(n, 0):]
+	s.MaxTime = int64(le.Uint64(p.data[2:])) + difference
+	s.MinTime = s.MaxTime - int64(duration)
+	s.Count, s.Contested = int(count>>2), count&isContested != 0
+	if count&hasNaNSum != 0 && len(details) >= 8 {
+		s.NaNSum = le.Uint64(details)
+	}
+	return s
+}
+
+// A draft is a page being filled.
+type draft struct {
+	baseTime, firstChunk int64
+	words, details       []byte
+}
+
+func (d *draft) empty() bool { return len(d.words) == 0 }
+func (d *draft) full() bool  { return headerBytes+len(d.words)+len(d.details)+maxRowBytes > pageBytes }
+
+func (d *draft) add(number uint64, s chunk.Summary, block tree.Block) {
+	if d.empty() {
+		d.baseTime, d.firstChunk = s.MaxTime, block.Offset
+	}
+	count := uint64(s.Count) << 2
+	if s.Contested {
+		count |= isContested
+	}
+	if s.NaNSum != 0 {
+		count |= hasNaNSum
+	}
+	start := len(d.details)
+	d.details = le.AppendUint32(d.details, block.Checksum)
+	d.details = le.AppendUint64(d.details, s.Sum)
+	d.details = binary.AppendVarint(d.details, s.MaxTime-d.baseTime)
+	d.details = binary.AppendUvarint(d.details, uint64(s.MaxTime-s.MinTime))
+	d.details = binary.AppendUvarint(d.details, count)
+	if s.NaNSum != 0 {
+		d.details = le.AppendUint64(d.details, s.NaNSum)
+	}
+	d.words = le.AppendUint64(d.words, number<<22|uint64(len(d.details)-start)<<16|uint64(block.Size))
+}
+
+// drain appends the page to dst, and empties d.
+func (d *draft) drain(dst []byte) []byte {
+	dst = le.AppendUint16(dst, uint16(len(d.words)/wordBytes))
+	dst = le.AppendUint64(dst, uint64(d.baseTime))
+	dst = le.AppendUint64(dst, uint64(d.firstChunk))
+	dst = append(append(dst, d.words...), d.details...)
+	d.words, d.details = d.words[:0], d.details[:0]
+	return dst
+}

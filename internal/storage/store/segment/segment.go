@@ -1,0 +1,123 @@
+// Package segment reads and writes the immutable files that hold samples.
+//
+// A segment lists its series in the order of their keys, so that an export reads it from front to
+// back. But it names them by number, and holds only one key for each page of about 150 fragments.
+// Whoever knows a series' key and number finds the page by the key, and the rows by the number.
+// So a segment does not depend on how the table of series is laid out, and neither is written
+// again when the other is merged.
+//
+// The manifest keeps the Info, so opening a segment reads nothing, and each byte is vouched for
+// by a chain of checksums: manifest, directory, page, chunk.
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+var (
+	le = binary.LittleEndian
+	be = binary.BigEndian
+)
+
+// Info describes a segment.
+type Info struct {
+	tree.Extent
+	Times                   piece.Range
+	FirstNumber, LastNumber uint64
+	Samples, Fragments      int64
+	LongestKey              int
+	// Directory leads from the key and end time of each page's last row to that page.
+	Directory tree.Root
+}
+
+// CursorBytes returns the most that a Cursor holds, apart from what it reads ahead.
+func (i *Info) CursorBytes() int {
+	return int(i.Directory.CursorBytes) + i.LongestKey*5/2 + pageBytes*9/8
+}
+
+// A File is an open segment. It is safe for concurrent use.
+type File struct {
+	Info
+	// The kernel reads ahead on Bulk alone. If it did so on Disk, it would take
+	// scattered reads for sequential ones, and fetch most of the segment.
+	Disk, Bulk *disk.File
+}
+
+// A bound is a key of the directory: a series' key, a zero byte, and a time whose bytes order as times
+// do. No label name starts with a zero byte, so bounds are ordered by series and then by time.
+type bound []byte
+
+const boundSuffixBytes = 1 + 8
+
+func appendBound(dst bound, key series.Key, t int64) bound {
+	return be.AppendUint64(append(append(dst, key...), 0), uint64(t)^1<<63)
+}
+
+func (b bound) key() series.Key { return series.Key(b[:len(b)-boundSuffixBytes]) }
+func (b bound) time() int64     { return int64(be.Uint64(b[len(b)-8:]) ^ 1<<63) }
+
+// Newest calls visit with the series' number and the end of each fragment.
+func (f *File) Newest(visit func(number uint64, t int64)) error {
+	c := f.Cursor(256 << 10)
+	for i := range f.Directory.Entries {
+		if err := c.enter(c.directory.Goto(i)); err != nil {
+			return err
+		}
+		for at := c.page.start(); at.row < c.page.rows; at = c.page.next(at) {
+			visit(c.page.number(at), c.page.maxTime(at))
+		}
+	}
+	return nil
+}
+
+// FindDamage reads the whole segment, and returns bounds on the keys of the series that cannot be read.
+// An empty key is no bound. If it finds nothing, it vouches for nothing.
+func (f *File) FindDamage(stop func() error) (from, through series.Key, err error) {
+	var (
+		c        = f.Cursor(0)
+		previous series.Key
+		found    bool
+	)
+	for i := range f.Directory.Entries {
+		if err := stop(); err != nil {
+			return nil, nil, err
+		}
+		moved := c.directory.Goto(i)
+		err := c.checkPage(moved)
+		if err != nil && !errors.Is(err, disk.ErrCorrupt) {
+			return nil, nil, err
+		}
+		if err != nil && !found {
+			from, found = previous, true
+		}
+		if moved != nil {
+			return from, nil, nil
+		}
+		previous = bytes.Clone(c.bound.key())
+		if err != nil {
+			through = previous
+		}
+	}
+	return from, through, nil
+}
+
+// checkPage takes the outcome of a move of the directory, and reads the page there with its chunks.
+func (c *Cursor) checkPage(moved error) (err error) {
+	if err := c.enter(moved); err != nil {
+		return err
+	}
+	var buf []byte
+	for at := c.page.start(); at.row < c.page.rows; at = c.page.next(at) {
+		if buf, err = c.chunks.Read(c.page.chunk(at), buf); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+// A Snapshot is the store at Index, as Size bytes for Restore. It keeps its files open until Close.
+// Damage travels with it. The copy knows at Open which of its files are damaged, and is then mended.
+//
+// The bytes are the uint32 size of a manifest, the manifest, and the files in its order.
+type Snapshot struct {
+	Index uint64
+	Size  int64
+
+	store      *Store
+	checkpoint *checkpoint
+	header     []byte
+	closed     sync.Once
+}
+
+// Snapshot returns the store as it is at Durable. Flush first for a recent one.
+func (s *Store) Snapshot() (*Snapshot, error) {
+	v, err := s.acquire()
+	if err != nil {
+		return nil, err
+	}
+	text, err := (&manifest{s.id, v.contents}).encode()
+	if err != nil {
+		v.release()
+		return nil, err
+	}
+	header := append(binary.LittleEndian.AppendUint32(nil, uint32(len(text))), text...)
+	snapshot := &Snapshot{Index: v.State.Index, Size: int64(len(header)), store: s, checkpoint: v.checkpoint, header: header}
+	for f := range v.files {
+		snapshot.Size += f.extent.Size
+	}
+	return snapshot, nil
+}
+
+// ReadAt implements io.ReaderAt.
+func (s *Snapshot) ReadAt(p []byte, offset int64) (n int, err error) {
+	if offset < 0 {
+		return 0, fmt.Errorf("offset %d in a snapshot", offset)
+	}
+	start := int64(len(s.header))
+	if offset < start {
+		n = copy(p, s.header[offset:])
+	}
+	for f := range s.checkpoint.files {
+		at := offset + int64(n) - start
+		start += f.extent.Size
+		if n == len(p) || at >= f.extent.Size {
+			continue
+		}
+		part := p[n:][:min(int64(len(p)-n), f.extent.Size-at)]
+		if err := s.readFile(f, part, at); err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// readFile gives zeros for the pages that the disk has lost.
+func (s *Snapshot) readFile(f file, p []byte, offset int64) error {
+	const pageBytes = 4 << 10
+	_, err := f.sequential().Fetch(p, offset, len(p))
+	if !errors.Is(s.store.notice(err), ErrCorrupt) {
+		return err
+	}
+	if len(p) <= pageBytes {
+		clear(p)
+		return nil
+	}
+	half := len(p) / 2
+	return errors.Join(s.readFile(f, p[:half], offset), s.readFile(f, p[half:], offset+int64(half)))
+}
+
+// Close releases the snapshot's files.
+func (s *Snapshot) Close() { s.closed.Do(s.checkpoint.release) }
+
+// Restore wipes dir, and durably fills it from any replica's snapshot. The store must not be open.
+// If it is interrupted, Open finds the old store or fails with ErrUnformatted.
+func Restore(fs vfs.FS, dir string, id Identity, snapshot io.Reader) error {
+	m, err := readSnapshotHeader(snapshot)
+	if err != nil {
+		return err
+	}
+	source := m.Identity
+	m.Identity.Replica = id.Replica
+	if m.Identity != id {
+		return fmt.Errorf("%w: the snapshot is of %v, but this node is %v", ErrWrongDisk, source, id)
+	}
+	folder := folder{fs, dir}
+	return folder.locked(func() error {
+		if err := folder.wipe(); err != nil {
+			return err
+		}
+		buffer := make([]byte, 256<<10)
+		for f := range m.files {
+			if err := folder.restoreFile(f, snapshot, buffer); err != nil {
+				return err
+			}
+		}
+		if err := disk.SyncDir(fs, dir); err != nil {
+			return err
+		}
+		return folder.writeManifest(m)
+	})
+}
+
+func readSnapshotHeader(snapshot io.Reader) (*manifest, error) {
+	var size uint32
+	if err := binary.Read(snapshot, binary.LittleEndian, &size); err != nil {
+		return nil, fmt.Errorf("reading a snapshot: %w", err)
+	}
+	text, err := io.ReadAll(io.LimitReader(snapshot, int64(size)))
+	if err != nil {
+		return nil, fmt.Errorf("reading a snapshot: %w", err)
+	}
+	return decodeManifest("the snapshot", text)
+}
+
+func (f folder) restoreFile(target file, snapshot io.Reader, buffer []byte) error {
+	out, err := tree.Create(f.fs, f.filePath(target.Number, target.suffix), 4<<10)
+	if err != nil {
+		return err
+	}
+	defer out.Abandon()
+	for out.Size() < target.extent.Size && out.Err() == nil {
+		part := buffer[:min(int64(len(buffer)), target.extent.Size-out.Size())]
+		if _, err := io.ReadFull(snapshot, part); err != nil {
+			return fmt.Errorf("reading a snapshot: %w", err)
+		}
+		out.Append(part)
+	}
+	extent, err := out.Finish()
+	target.Suspect = extent != target.extent
+	return err
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+)
+
+// A state is what the commands up to Index have decided, apart from series, samples and
+// tombstones. It is the same on every replica.
+type state struct {
+	Index, LastEdit uint64
+	Cutoff, Purged  int64
+	NextNumber      uint64
+
+	// Generation counts the commands that have dropped series. A number is never given twice,
+	// but only a command of the present generation is sure to name no series that is gone.
+	Generation uint64
+	// Removed is the index of the last deletion or purge, and Swept the last that a Sweep has covered.
+	Removed, Swept uint64
+	// Marked are the series of the Mark at MarkIndex that have not been written since.
+	MarkIndex uint64
+	Marked    numberSet `json:",omitzero"`
+}
+
+func (s state) clone() state {
+	if s.Marked.Bitmap != nil {
+		s.Marked = numberSet{s.Marked.Clone()}
+	}
+	return s
+}
+
+// A numberSet is a set of series. The zero value is empty.
+type numberSet struct{ *roaring64.Bitmap }
+
+func (s numberSet) has(number uint64) bool { return s.Bitmap != nil && s.Contains(number) }
+
+func (s numberSet) len() int64 {
+	if s.Bitmap == nil {
+		return 0
+	}
+	return int64(s.GetCardinality())
+}
+
+// meets reports whether s has a member in r.
+func (s numberSet) meets(r numberRange) bool {
+	return s.Bitmap != nil && s.Rank(r.last) > s.Rank(r.first-1)
+}
+
+func (s numberSet) with(other numberSet) numberSet {
+	switch {
+	case other.Bitmap == nil:
+		return s
+	case s.Bitmap == nil:
+		return other
+	}
+	return numberSet{roaring64.Or(s.Bitmap, other.Bitmap)}
+}
+
+// without returns s less the members of other that lie in r.
+func (s numberSet) without(other numberSet, r numberRange) numberSet {
+	if s.Bitmap == nil || other.Bitmap == nil {
+		return s
+	}
+	part := other.Clone()
+	part.RemoveRange(0, r.first)
+	part.RemoveRange(r.last+1, segment.MaxNumber+1)
+	if rest := roaring64.AndNot(s.Bitmap, part); !rest.IsEmpty() {
+		return numberSet{rest}
+	}
+	return numberSet{}
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s numberSet) MarshalText() ([]byte, error) {
+	text, err := s.ToBase64()
+	return []byte(text), err
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *numberSet) UnmarshalText(text []byte) error {
+	s.Bitmap = roaring64.New()
+	_, err := s.FromBase64(string(text))
+	return err
+}
+
+// A numberRange is the series' numbers from first to last, both inclusive.
+type numberRange struct{ first, last uint64 }
+
+var (
+	noNumbers  = numberRange{segment.MaxNumber, 0}
+	allNumbers = numberRange{1, segment.MaxNumber}
+	noTimes    = piece.Range{Start: series.MaxTime + 1, End: series.MinTime - 1}
+	allTimes   = piece.Range{Start: series.MinTime, End: series.MaxTime}
+)
+
+func (r numberRange) has(number uint64) bool { return r.first <= number && number <= r.last }
+
+func (r numberRange) overlaps(other numberRange) bool {
+	return r.first <= other.last && other.first <= r.last
+}
+
+func (r numberRange) hull(other numberRange) numberRange {
+	return numberRange{min(r.first, other.first), max(r.last, other.last)}
+}
+
+// A tombstone hides the samples that a deletion has taken, until every older segment has been purged of them.
+type tombstone struct {
+	Index, Generation uint64
+	Command           []byte
+
+	times  piece.Range
+	filter selector.Filter
+}
+
+func (t *tombstone) compile() error {
+	d, err := command.DecodeDeletion(t.Command)
+	if err != nil {
+		return err
+	}
+	t.times = piece.Range{Start: max(d.Start, series.MinTime), End: min(d.End, series.MaxTime)}
+	t.filter, err = selector.Compile(d.Selectors)
+	return err
+}
+
+// hides reports whether f may still hold samples that t has deleted.
+func (t *tombstone) hides(f *segmentFile) bool {
+	return t.Index > f.Deleted && t.times.Overlaps(f.Times)
+}

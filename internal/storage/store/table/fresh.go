@@ -1,0 +1,178 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// MaxFresh is the number of series at which a Fresh part should be written to a file.
+// The first scan sorts them, which takes about 50 ms at this size.
+const MaxFresh = 1 << 17
+
+// Fresh is the part of the table that is still in memory. It is safe for concurrent use.
+type Fresh struct {
+	first uint64
+
+	mu    sync.RWMutex
+	keys  []series.Key // by number; only appended to
+	ids   map[series.ID]uint32
+	text  []byte // the latest keys, with room for more
+	bytes int64
+
+	// Writes do not keep the keys in order. A reader catches up, and replaces both slices.
+	sorting    sync.Mutex
+	order      []uint32
+	signatures []signature // by number
+}
+
+// freshSeriesBytes is what a series costs beside its key: its places in keys, ids, order and signatures.
+const freshSeriesBytes = 30 + 44 + 8 + 20
+
+// NewFresh returns an empty part, whose first series will get the given number.
+func NewFresh(first uint64) *Fresh { return &Fresh{first: first} }
+
+// Add copies a key, and returns its new number.
+func (f *Fresh) Add(id series.ID, key series.Key) uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ids == nil {
+		f.ids = make(map[series.ID]uint32)
+	}
+	if len(key) > cap(f.text)-len(f.text) {
+		f.text = make([]byte, 0, max(len(key), min(2*cap(f.text), 32<<10)))
+		f.bytes += int64(cap(f.text))
+	}
+	f.text = append(f.text, key...)
+	f.ids[id] = uint32(len(f.keys))
+	f.keys = append(f.keys, slices.Clip(f.text[len(f.text)-len(key):]))
+	f.bytes += freshSeriesBytes
+	return f.first + uint64(len(f.keys)) - 1
+}
+
+// Number returns the number of a series, or 0.
+func (f *Fresh) Number(id series.ID) uint64 {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if i, found := f.ids[id]; found {
+		return f.first + uint64(i)
+	}
+	return 0
+}
+
+// Key returns the key of a series, or nil.
+func (f *Fresh) Key(number uint64) series.Key {
+	keys := f.all()
+	if number < f.first || number-f.first >= uint64(len(keys)) {
+		return nil
+	}
+	return keys[number-f.first]
+}
+
+// Len returns the number of series.
+func (f *Fresh) Len() int { return len(f.all()) }
+
+// Numbers returns the first number, and the one that the next series will get.
+func (f *Fresh) Numbers() (first, next uint64) { return f.first, f.first + uint64(f.Len()) }
+
+// Bytes returns the memory that f holds.
+func (f *Fresh) Bytes() int64 {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.bytes
+}
+
+func (f *Fresh) all() []series.Key {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.keys
+}
+
+// Cursor returns a cursor over the selected series that f holds now, or all if selection is nil.
+func (f *Fresh) Cursor(selection *Selection) Cursor {
+	f.sorting.Lock()
+	defer f.sorting.Unlock()
+	c := &freshCursor{first: f.first, keys: f.all(), selection: selection}
+	if len(f.order) < len(c.keys) {
+		f.order = extendOrder(f.order, c.keys)
+	}
+	if selection != nil {
+		for _, key := range c.keys[len(f.signatures):] {
+			f.signatures = append(f.signatures, signatureOf(key))
+		}
+	}
+	c.order, c.signatures = f.order, f.signatures
+	return c
+}
+
+// extendOrder returns the order of all keys, given that of the first ones.
+func extendOrder(old []uint32, keys []series.Key) []uint32 {
+	compare := func(a, b uint32) int { return bytes.Compare(keys[a], keys[b]) }
+	added := make([]uint32, len(keys)-len(old))
+	for i := range added {
+		added[i] = uint32(len(old) + i)
+	}
+	slices.SortFunc(added, compare)
+	order := make([]uint32, 0, len(keys))
+	for _, next := range added {
+		n, _ := slices.BinarySearchFunc(old, next, compare)
+		order = append(append(order, old[:n]...), next)
+		old = old[n:]
+	}
+	return append(order, old...)
+}
+
+type freshCursor struct {
+	first      uint64
+	keys       []series.Key
+	order      []uint32
+	signatures []signature
+	selection  *Selection
+
+	next int // in order
+	row  Row
+}
+
+// maxTests is how many keys a freshCursor tests before it stops at an unselected one.
+const maxTests = 1024
+
+func (c *freshCursor) Row() *Row { return &c.row }
+
+func (c *freshCursor) Seek(key series.Key) error {
+	c.next = c.search(key)
+	return c.Next()
+}
+
+func (c *freshCursor) search(key series.Key) int {
+	i, _ := slices.BinarySearchFunc(c.order, key, func(i uint32, key series.Key) int {
+		return bytes.Compare(c.keys[i], key)
+	})
+	return i
+}
+
+func (c *freshCursor) Next() error {
+	s := c.selection
+	for tests := 0; c.next < len(c.order); {
+		i := c.order[c.next]
+		c.next++
+		// Some keys are looked at whatever their signature, to see where the cursor stands to the span.
+		if s != nil && c.next%256 != 1 && !s.sieve.passes(c.signatures[i]) {
+			continue
+		}
+		key := c.keys[i]
+		c.row = Row{Key: key, Number: c.first + uint64(i), Selected: s == nil || s.filter.Matches(key)}
+		tests++
+		switch {
+		case c.row.Selected || tests == maxTests:
+			return nil
+		case s.span.behind(key):
+			c.next = len(c.order)
+		case s.span.ahead(key):
+			c.next = c.search(s.span.from)
+		}
+	}
+	c.row = Row{}
+	return nil
+}

@@ -1,0 +1,89 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A Row is one series. Its Key is nil at the end of a table.
+type Row struct {
+	Key    series.Key
+	Number uint64
+	// Selected is false for a series outside the cursor's filter. A cursor stops
+	// at one now and then, so that no move takes long.
+	Selected bool
+}
+
+// A Cursor walks one part of the table in key order.
+type Cursor interface {
+	// Seek moves to key, or to what follows it.
+	Seek(key series.Key) error
+	// Next moves to the next series.
+	Next() error
+	// Row returns the place where the cursor keeps its current series.
+	Row() *Row
+}
+
+// Merged walks several parts as one. A key that was dropped and has come back is in two parts,
+// and only the later one counts.
+type Merged struct {
+	parts   []part // those with series left
+	current []part
+}
+
+type part struct {
+	Cursor
+	row *Row
+}
+
+// Seek starts a walk through parts, the oldest first, at key or what follows it.
+func (m *Merged) Seek(parts []Cursor, key series.Key) error {
+	m.parts = m.parts[:0]
+	for _, c := range parts {
+		if err := c.Seek(key); err != nil {
+			return err
+		}
+		m.parts = append(m.parts, part{c, c.Row()})
+	}
+	m.settle()
+	return nil
+}
+
+// Next moves to the next series.
+func (m *Merged) Next() error {
+	for _, p := range m.current {
+		if err := p.Next(); err != nil {
+			return err
+		}
+	}
+	m.settle()
+	return nil
+}
+
+// settle finds the least key. Parts are few, so a loser tree would not help.
+func (m *Merged) settle() {
+	m.parts = slices.DeleteFunc(m.parts, func(p part) bool { return p.row.Key == nil })
+	m.current = m.current[:0]
+	for _, p := range m.parts {
+		order := -1
+		if len(m.current) > 0 {
+			order = bytes.Compare(p.row.Key, m.current[0].row.Key)
+		}
+		if order < 0 {
+			m.current = m.current[:0]
+		}
+		if order <= 0 {
+			m.current = append(m.current, p)
+		}
+	}
+}
+
+// Row returns the current series. Its key is valid until Next.
+func (m *Merged) Row() Row {
+	if len(m.current) == 0 {
+		return Row{}
+	}
+	return *m.current[len(m.current)-1].row
+}

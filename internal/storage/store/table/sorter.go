@@ -1,0 +1,157 @@
+package table
+
+import (
+	"bufio"
+	"container/heap"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/parquet-go/bitpack/unsafecast"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// A record is ordered by its first two words.
+type record [3]uint64
+
+const recordBytes = 24
+
+func (r record) before(other record) bool {
+	return r[0] < other[0] || r[0] == other[0] && r[1] < other[1]
+}
+func (r record) hash() uint64 { return series.Mix(r[0] ^ series.Mix(r[1]^series.Mix(r[2]))) }
+
+// A sorter sorts more records than fit in memory: it writes sorted runs to a file, and merges them.
+// The file is never synced, so mostly it does not reach the disk.
+type sorter struct {
+	fs     vfs.FS
+	path   string
+	memory int64
+
+	records []record
+	file    vfs.File
+	runs    []int64 // the size of each
+	sum     uint64  // of the hashes of the records in the file
+}
+
+func (s *sorter) add(r record) error {
+	if len(s.records) == cap(s.records) {
+		room := min(max(4*len(s.records), 64), int(s.memory/recordBytes)+1)
+		s.records = append(make([]record, 0, room), s.records...)
+	}
+	s.records = append(s.records, r)
+	if int64(len(s.records))*recordBytes < s.memory {
+		return nil
+	}
+	return s.spill()
+}
+
+func (s *sorter) sort() {
+	slices.SortFunc(s.records, func(a, b record) int {
+		if a.before(b) {
+			return -1
+		}
+		return 1
+	})
+}
+
+func (s *sorter) spill() error {
+	if s.file == nil {
+		file, err := s.fs.Create(s.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return disk.WriteError(err)
+		}
+		s.file = file
+	}
+	s.sort()
+	for _, r := range s.records {
+		s.sum += r.hash()
+	}
+	s.runs = append(s.runs, int64(len(s.records))*recordBytes)
+	_, err := s.file.Write(unsafecast.Slice[byte](s.records))
+	s.records = s.records[:0]
+	return disk.WriteError(err)
+}
+
+// drain visits all records in order.
+func (s *sorter) drain(visit func(record)) error {
+	if s.file == nil {
+		s.sort()
+		for _, r := range s.records {
+			visit(r)
+		}
+		return nil
+	}
+	if err := s.spill(); err != nil {
+		return err
+	}
+	s.records = nil
+	runs, err := s.openRuns()
+	for err == nil && len(runs) > 0 {
+		least := runs[0]
+		visit(least.head[0])
+		s.sum -= least.head[0].hash()
+		if err = least.next(); errors.Is(err, io.EOF) {
+			heap.Pop(&runs)
+			err = nil
+		} else {
+			heap.Fix(&runs, 0)
+		}
+	}
+	if err == nil && s.sum != 0 {
+		return fmt.Errorf("%s did not read back as it was written", s.path)
+	}
+	return err
+}
+
+func (s *sorter) openRuns() (runs runHeap, _ error) {
+	var offset int64
+	for _, size := range s.runs {
+		section := io.NewSectionReader(s.file, offset, size)
+		offset += size
+		r := &run{src: bufio.NewReaderSize(section, max(int(s.memory)/len(s.runs), 256))}
+		if size == 0 {
+			continue
+		}
+		if err := r.next(); err != nil {
+			return nil, err
+		}
+		runs = append(runs, r)
+	}
+	heap.Init(&runs)
+	return runs, nil
+}
+
+func (s *sorter) close() {
+	if s.file != nil {
+		_, _ = s.file.Close(), s.fs.Remove(s.path) // what is left goes at the next start
+		s.file = nil
+	}
+}
+
+type run struct {
+	src  *bufio.Reader
+	head [1]record
+}
+
+func (r *run) next() error {
+	_, err := io.ReadFull(r.src, unsafecast.Slice[byte](r.head[:]))
+	return err
+}
+
+type runHeap []*run
+
+func (h runHeap) Len() int           { return len(h) }
+func (h runHeap) Less(i, j int) bool { return h[i].head[0].before(h[j].head[0]) }
+func (h runHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *runHeap) Push(r any)        { *h = append(*h, r.(*run)) }
+
+func (h *runHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}

@@ -1,0 +1,100 @@
+// Package table keeps the series of a store: each one's key, written once, and the number that
+// stands for it everywhere else.
+//
+// Numbers are given in rising order, so the table is a sequence of parts that each hold a range of
+// them: immutable Files, and Fresh parts in memory. A Merged cursor reads them as one, in key order.
+package table
+
+import (
+	"encoding/binary"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
+)
+
+var (
+	le = binary.LittleEndian
+	be = binary.BigEndian
+)
+
+// Info describes a table file, which is four trees and a Filter.
+type Info struct {
+	tree.Extent
+	FirstNumber, LastNumber uint64
+	LongestKey              int
+
+	// Keys leads from a key, and IDs from its series.ID, to the number. Numbers leads from a
+	// number to the ordinal in Keys. The values are uvarints.
+	Keys, Postings, IDs, Numbers tree.Root
+	Filter                       tree.Block
+}
+
+// Len returns the number of series.
+func (i *Info) Len() int64 { return i.Keys.Entries }
+
+// CursorBytes returns the most that a cursor holds, apart from what it reads ahead.
+func (i *Info) CursorBytes() int { return int(i.Keys.CursorBytes) + i.LongestKey*5/4 + groupSpan/8 }
+
+// A File is an open table file. It is safe for concurrent use.
+type File struct {
+	Info
+	Disk *disk.File
+}
+
+// A Finder looks up single series in a File. It keeps the pages that it read last.
+type Finder struct {
+	file               *File
+	ids, numbers, keys tree.Cursor
+	target, found      []byte
+}
+
+// Finder returns a finder for one goroutine.
+func (f *File) Finder() *Finder {
+	finder := &Finder{file: f}
+	finder.ids.Reset(f.Disk, f.IDs, 0)
+	finder.numbers.Reset(f.Disk, f.Numbers, 0)
+	finder.keys.Reset(f.Disk, f.Keys, 0)
+	return finder
+}
+
+// Number returns the number of a series, or 0.
+func (f *Finder) Number(id series.ID) (uint64, error) {
+	f.target = appendID(f.target[:0], id)
+	number, _, err := f.get(&f.ids)
+	return number, err
+}
+
+// Key returns the key of a series, or nil. It is valid until the next call.
+func (f *Finder) Key(number uint64) (series.Key, error) {
+	f.target = be.AppendUint64(f.target[:0], number)
+	ordinal, found, err := f.get(&f.numbers)
+	if !found {
+		return nil, err
+	}
+	if ordinal >= uint64(f.file.Len()) {
+		return nil, disk.Corrupt(f.file.Disk.Path, "series %d has no key", number)
+	}
+	if err := f.keys.Goto(int64(ordinal)); err != nil {
+		return nil, err
+	}
+	f.found = f.keys.AppendKey(f.found[:0])
+	return f.found, nil
+}
+
+// get returns the value of f.target in a tree.
+func (f *Finder) get(c *tree.Cursor) (value uint64, found bool, err error) {
+	if err := c.Seek(f.target); err != nil || !c.Valid() {
+		return 0, false, err
+	}
+	f.found = c.AppendKey(f.found[:0])
+	if string(f.found) != string(f.target) {
+		return 0, false, nil
+	}
+	value, _ = binary.Uvarint(c.Value())
+	return value, true, nil
+}
+
+func appendID(dst []byte, id series.ID) []byte {
+	return be.AppendUint64(be.AppendUint64(dst, id.Hi), id.Lo)
+}

@@ -1,0 +1,98 @@
+package tree
+
+import (
+	"bufio"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// syncBytes bounds the dirty pages of a file being written, so that the final
+// sync of a large file does not hold up the log's.
+const syncBytes = 32 << 20
+
+// An Extent is the size and checksum of a whole file.
+type Extent struct {
+	Size     int64
+	Checksum uint32
+}
+
+// An Output is a Sink that writes a new file. After a failure it writes nothing more.
+type Output struct {
+	file   vfs.File
+	buffer *bufio.Writer
+	extent Extent
+	synced int64
+	err    error
+}
+
+// Create starts a file.
+func Create(fs vfs.FS, path string, bufferBytes int) (*Output, error) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, disk.WriteError(err)
+	}
+	o := &Output{file: file}
+	o.buffer = bufio.NewWriterSize(summer{o}, bufferBytes)
+	return o, nil
+}
+
+// summer takes the file's checksum a buffer at a time, which is far quicker than for each small block.
+type summer struct{ *Output }
+
+func (s summer) Write(data []byte) (int, error) {
+	s.extent.Checksum = disk.Extend(s.extent.Checksum, data)
+	return s.file.Write(data)
+}
+
+// Size returns the offset of the next block.
+func (o *Output) Size() int64 { return o.extent.Size }
+
+// Err returns the first failure.
+func (o *Output) Err() error {
+	if o.err == nil {
+		return nil
+	}
+	return disk.WriteError(o.err)
+}
+
+// Append implements Sink.
+func (o *Output) Append(data []byte) Block {
+	block := Block{Offset: o.extent.Size, Size: uint32(len(data)), Checksum: disk.Checksum(data)}
+	o.extent.Size += int64(len(data))
+	if o.err == nil {
+		_, o.err = o.buffer.Write(data)
+	}
+	if o.extent.Size-o.synced > syncBytes {
+		o.sync()
+	}
+	return block
+}
+
+func (o *Output) sync() {
+	if o.err == nil {
+		o.err = o.buffer.Flush()
+	}
+	if o.err == nil {
+		o.err = o.file.SyncData()
+	}
+	o.synced = o.extent.Size
+}
+
+// Finish makes the file's contents durable, and closes it.
+func (o *Output) Finish() (Extent, error) {
+	o.sync()
+	o.err = errors.Join(o.err, o.file.Close())
+	o.file = nil
+	return o.extent, o.Err()
+}
+
+// Abandon closes a file that is not wanted after all. After Finish it does nothing.
+func (o *Output) Abandon() {
+	if o.file != nil {
+		_ = o.file.Close()
+		o.file = nil
+	}
+}

@@ -1,0 +1,59 @@
+// Package value encodes one float64 in 1 to 9 bytes, bit for bit. The leader encodes each
+// live sample's value once, and the log and the heads of all replicas hold those same bytes.
+//
+// A decimal is the uvarint 8×zigzag(digits) + places, for up to 6 places. Any other value is
+// the byte 7 and its 8 bytes. A meter reading such as 230.57 takes 3 bytes.
+package value
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// MaxBytes is the size of the longest encoding.
+const MaxBytes = 9
+
+const raw = 7
+
+var powers = [raw]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
+
+// Append appends the encoding of v to dst.
+func Append(dst []byte, v float64) []byte {
+	for places, power := range &powers {
+		scaled := math.RoundToEven(v * power)
+		if !(math.Abs(scaled) < 1<<52) {
+			break
+		}
+		digits := int64(scaled)
+		if math.Float64bits(float64(digits)/power) == math.Float64bits(v) {
+			return binary.AppendUvarint(dst, uint64(digits<<1^digits>>63)<<3|uint64(places))
+		}
+	}
+	return binary.LittleEndian.AppendUint64(append(dst, raw), math.Float64bits(v))
+}
+
+// Size returns the size of the encoding at the front of src, or 0 if it is malformed.
+func Size(src []byte) int {
+	if len(src) > 0 && src[0]&7 == raw {
+		if len(src) < MaxBytes {
+			return 0
+		}
+		return MaxBytes
+	}
+	for i, b := range src[:min(len(src), MaxBytes)] {
+		if b < 0x80 {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// Read decodes the value at the front of src, which must have a Size.
+func Read(src []byte) (v float64, size int) {
+	if src[0]&7 == raw {
+		return math.Float64frombits(binary.LittleEndian.Uint64(src[1:])), MaxBytes
+	}
+	word, size := binary.Uvarint(src)
+	digits := int64(word>>4) ^ -int64(word>>3&1)
+	return float64(digits) / powers[word&7], size
+}

@@ -1,0 +1,118 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/store/head"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// A view is the whole store at one moment. Only its active memtable changes.
+type view struct {
+	*checkpoint
+	frozen []*frozen // oldest first; they wait to be sealed
+	active *memtable
+	// state is as of the last command that was not a Write or a Replace. Its Marked is not for reading.
+	state state
+}
+
+// A memtable holds what the commands after the index began have added.
+type memtable struct {
+	began  uint64
+	series *table.Fresh
+	bytes  atomic.Int64
+
+	mu      sync.RWMutex
+	samples *head.Head
+	edit    uint64 // the last edit that samples reflect, together with the rest of their view
+
+	// These change under Store.applying, while the memtable is active.
+	changed    time.Time // when it took its first command, or zero
+	overrides  uint64    // the index of its last replacement
+	replayCost int64
+	days       dayCounts
+}
+
+// A frozen memtable takes no more commands. A deletion freezes the memtable, so that its
+// tombstone applies to whole memtables and segments and Apply need not look for its samples.
+type frozen struct {
+	*memtable
+	end state
+	// These are what its last command has left, if anything.
+	tombstone *tombstone
+	dropped   numberSet
+}
+
+func newMemtable(s state, expectSeries int) *memtable {
+	return &memtable{began: s.Index, series: table.NewFresh(s.NextNumber), samples: head.New(expectSeries), edit: s.LastEdit}
+}
+
+// An extent bounds the samples of a memtable, as of an edit.
+type extent struct {
+	times   piece.Range
+	numbers numberRange
+	edit    uint64
+}
+
+func (m *memtable) extent() extent {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return extent{m.samples.Times, numberRange{m.samples.FirstNumber, m.samples.LastNumber}, m.edit}
+}
+
+// memtables yields all of them, the oldest first.
+func (v *view) memtables(yield func(*memtable) bool) {
+	for _, f := range v.frozen {
+		if !yield(f.memtable) {
+			return
+		}
+	}
+	yield(v.active)
+}
+
+func (v *view) memtableBytes() (bytes int64) {
+	for m := range v.memtables {
+		bytes += m.bytes.Load()
+	}
+	return bytes
+}
+
+// tombstones returns those on disk and those in memory.
+func (v *view) tombstones() []*tombstone {
+	all := slices.Clip(v.Tombstones)
+	for _, f := range v.frozen {
+		if f.tombstone != nil {
+			all = append(all, f.tombstone)
+		}
+	}
+	return all
+}
+
+func (v *view) isDropped(number uint64) bool {
+	return v.Dropped.has(number) || slices.ContainsFunc(v.frozen, func(f *frozen) bool { return f.dropped.has(number) })
+}
+
+// acquire returns the current view, whose files stay open until its release.
+func (s *Store) acquire() (*view, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.err(); err != nil {
+		return nil, err
+	}
+	v := s.view.Load()
+	v.users.Add(1)
+	return v, nil
+}
+
+// publish replaces the view with a changed copy.
+func (s *Store) publish(change func(*view)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v := *s.view.Load()
+	change(&v)
+	s.view.Store(&v)
+}
