@@ -197,17 +197,30 @@ func (m model) remove(filter selector.Filter, start, end int64) {
 	}
 }
 
+func (m model) between(key string, start, end int64) (s chunk.Samples) {
+	samples := m[key]
+	for t := range samples {
+		if start <= t && t <= end {
+			s.Times = append(s.Times, t)
+		}
+	}
+	slices.Sort(s.Times)
+	for _, t := range s.Times {
+		s.Values = append(s.Values, math.Float64frombits(samples[t]))
+	}
+	return s
+}
+
 // records returns what a scan should, but with Digest records in the place of pieces.
 func (m model) records(req stream.Request, filter selector.Filter) (records []stream.Record) {
 	var fields []string
 	for _, name := range slices.Sorted(maps.Keys(m)) {
 		key := series.Key(name)
-		var all chunk.Samples
-		for _, t := range slices.Sorted(maps.Keys(m[name])) {
-			all.Append(t, math.Float64frombits(m[name][t]))
+		if !filter.Matches(key) {
+			continue
 		}
-		all = all.Between(req.Start, req.End)
-		if all.Len() == 0 || !filter.Matches(key) {
+		all := m.between(name, req.Start, req.End)
+		if all.Len() == 0 {
 			continue
 		}
 		switch req.Content {

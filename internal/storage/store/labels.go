@@ -25,13 +25,12 @@ type labelScan struct {
 	values table.ValueRange // those of req.Label that this pass can still keep
 
 	pass   *scan // nil between passes
-	edit   uint64
 	least  leastFields
 	next   int // in least, between passes
 	record stream.Record
 }
 
-func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (Scan, error) {
+func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (stream.Source, error) {
 	l := &labelScan{store: s, req: req, filter: filter}
 	l.values.Label = series.AppendField(nil, req.Label)
 	if err := l.startPass(); err != nil {
@@ -52,12 +51,9 @@ func (l *labelScan) startPass() error {
 		return err
 	}
 	l.least.reset()
-	l.pass, l.next, l.edit = pass, 0, pass.Edit()
+	l.pass, l.next = pass, 0
 	return nil
 }
-
-// Edit implements Scan.
-func (l *labelScan) Edit() uint64 { return l.edit }
 
 // Next implements stream.Source.
 func (l *labelScan) Next() (stream.Record, error) {
@@ -95,7 +91,6 @@ func (l *labelScan) listed() series.Key {
 func (l *labelScan) collect() (done bool, err error) {
 	for range keysPerProgress {
 		r, err := l.pass.Next()
-		l.edit = l.pass.Edit()
 		if errors.Is(err, io.EOF) {
 			l.Close()
 			l.least.compact()

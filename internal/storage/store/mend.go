@@ -105,7 +105,7 @@ func (s *supply) inStep() bool {
 	if s.damage.inTable() {
 		return s.store.view.Load().state.Generation == s.damage.Generation
 	}
-	return s.Edit() == s.damage.LastEdit
+	return s.edit == s.damage.LastEdit
 }
 
 // Next implements stream.Source.

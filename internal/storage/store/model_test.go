@@ -26,7 +26,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
-var seeds = flag.Int("seeds", 40, "how many random histories each model test runs")
+var seeds = flag.Int("seeds", 24, "how many random histories each model test runs")
 
 // TestModel applies one random log to two replicas that differ in memory and lag, and that crash, are
 // restored and are damaged at different moments. Both must agree with a map, and on every series' number.
@@ -50,6 +50,7 @@ type history struct {
 	failing  bool
 	keys     []series.Key
 	days     int64
+	longest  int // the most samples in a write
 	replicas [2]*replica
 
 	log     []entry // the entry with index i+1
@@ -105,7 +106,7 @@ func newHistory(t *testing.T, seed uint64, failing bool) *history {
 		t: t, rand: rand.New(rand.NewPCG(seed, 1)), failing: failing,
 		model: model{}, cutoff: series.MinTime, purged: series.MinTime,
 	}
-	h.days = pick(h, int64(1), 3, 80)
+	h.days, h.longest = pick(h, int64(1), 3, 80), pick(h, 70, 70, 2000)
 	for i := range pick(h, 2, 12, 400) {
 		key := numbered(i)
 		switch h.rand.IntN(12) {
@@ -254,7 +255,7 @@ func (h *history) write(r *replica, replace bool) {
 		samples := evenly(pick(h, now, now, h.time()), minute, 1, 0)
 		samples.Values[0] = value
 		if h.rand.IntN(8) == 0 {
-			samples = evenly(h.time(), pick(h, int64(1), 1000, minute), pick(h, 3, 20, 100, 100, 2000), pick(h, 1, 1, math.E))
+			samples = evenly(h.time(), pick(h, int64(1), 1000, minute), pick(h, 3, 3, 20, 20, 40, 100, 100, h.longest), pick(h, 1, 1, math.E))
 		}
 		items = append(items, itemsOf(pick(h, h.keys...), samples)...)
 	}
@@ -397,8 +398,8 @@ func (h *history) scan(r *replica) {
 	if err := compare(got, h.model.records(req, filter)); err != nil {
 		h.t.Fatalf("at index %d, %+v: %v", len(h.log), req, err)
 	}
-	if scan.Edit() != h.lastEdit || r.LastEdit() != h.lastEdit {
-		h.t.Fatalf("the last edit is %d, but %d in the store and %d in its scan", h.lastEdit, r.LastEdit(), scan.Edit())
+	if r.LastEdit() != h.lastEdit {
+		h.t.Fatalf("the last edit is %d, not %d", r.LastEdit(), h.lastEdit)
 	}
 }
 

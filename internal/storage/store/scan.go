@@ -25,20 +25,12 @@ const (
 	stretchEffort = 4096 // the series that a cursor passed over before it stopped at an unselected one
 )
 
-// A Scan is a stream.Source that also says which edits its records reflect.
-type Scan interface {
-	stream.Source
-	// Edit returns the index of the last edit that the last record reflects; it reflects no later one.
-	// After Progress or io.EOF, it is at least that of every series passed over. It never falls.
-	Edit() uint64
-}
-
 // Scan streams the series that filter picks. It shows every entry applied before the call, and may show later ones.
 //
 // If req wants samples or their digests and starts before the Cutoff, the scan fails with
 // fault.Expired, even if the Cutoff passes its start midway. Lists of series and labels
 // only leave the hidden time out.
-func (s *Store) Scan(req stream.Request, filter selector.Filter) (Scan, error) {
+func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source, error) {
 	req.After, req.Through = req.After.Clone(), bytes.Clone(req.Through)
 	if req.Content == stream.LabelNames || req.Content == stream.LabelValues {
 		return newLabelScan(s, req, filter)
@@ -74,7 +66,7 @@ type scan struct {
 	focused  bool  // the reader is at the current series
 	finished bool  // with the current series
 	record   stream.Record
-	edit     uint64
+	edit     uint64 // the last one that the records so far may reflect
 	err      error
 }
 
@@ -155,9 +147,6 @@ func (s *scan) Next() (stream.Record, error) {
 	s.record, s.finished = stream.AppendProgress(nil, record.Key()), true
 	return s.record, nil
 }
-
-// Edit implements Scan.
-func (s *scan) Edit() uint64 { return s.edit }
 
 func (s *scan) nextCandidate() (stream.Record, error) {
 	s.mu.Lock()

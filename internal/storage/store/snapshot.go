@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,7 +23,7 @@ type Snapshot struct {
 	store      *Store
 	checkpoint *checkpoint
 	header     []byte
-	closed     sync.Once
+	closed     bool // under store.mu
 }
 
 // Snapshot returns the store as it is at Durable. Flush first for a recent one.
@@ -51,6 +50,10 @@ func (s *Snapshot) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < 0 {
 		return 0, fmt.Errorf("offset %d in a snapshot", offset)
 	}
+	if !s.pin() {
+		return 0, ErrClosed
+	}
+	defer s.checkpoint.release()
 	start := int64(len(s.header))
 	if offset < start {
 		n = copy(p, s.header[offset:])
@@ -88,8 +91,26 @@ func (s *Snapshot) readFile(f file, p []byte, offset int64) error {
 	return errors.Join(s.readFile(f, p[:half], offset), s.readFile(f, p[half:], offset+int64(half)))
 }
 
-// Close releases the snapshot's files.
-func (s *Snapshot) Close() { s.closed.Do(s.checkpoint.release) }
+// pin keeps the files open for one read, unless the snapshot is closed.
+func (s *Snapshot) pin() bool {
+	s.store.mu.Lock()
+	defer s.store.mu.Unlock()
+	if !s.closed {
+		s.checkpoint.users.Add(1)
+	}
+	return !s.closed
+}
+
+// Close releases the snapshot's files. Later reads fail.
+func (s *Snapshot) Close() {
+	s.store.mu.Lock()
+	wasOpen := !s.closed
+	s.closed = true
+	s.store.mu.Unlock()
+	if wasOpen {
+		s.checkpoint.release()
+	}
+}
 
 // Restore wipes dir, and durably fills it from any replica's snapshot. The store must not be open.
 // If it is interrupted, Open finds the old store or fails with ErrUnformatted.

@@ -156,6 +156,9 @@ func (s *Selection) meet(conditions []condition) error {
 		s.met[i] = ^uint64(0)
 	}
 	for _, c := range conditions {
+		if !c.MayRead() {
+			break // the scan confirms each series that is left
+		}
 		if err := s.list(c); err != nil {
 			return err
 		}
