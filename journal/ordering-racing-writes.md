@@ -1,3 +1,5 @@
+Replaced by [Gathering writes](gathering-writes.md): the log orders them.
+
 # Ordering racing writes
 
 Two values for one sample that reach A and B in opposite orders split the vote. C decides it, but if C is down nobody can, and exports
