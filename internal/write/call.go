@@ -109,9 +109,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		c.lastEdit = to.lastEdit
 	}
 	count, size := c.measure()
-	// This pays for the batch, and for a reply that refuses all of it. It must not join the
-	// ledger's queue, where new requests wait for the memory that this call will free.
-	memory, err := c.cfg.Ledger.Reserve(flow.Work, int64(2*size+workerBytes))
+	memory, err := c.reserve(size)
 	if err != nil {
 		return false, ctx.Err()
 	}
@@ -159,6 +157,17 @@ func (c *call) measure() (count, size int) {
 		count, size = count+1, size+p.size()
 	}
 	return count, size
+}
+
+// reserve pays for a batch, and for a reply that refuses all of it. It must not join the
+// ledger's queue, where new requests wait for the memory that this call will free.
+func (c *call) reserve(size int) (*flow.Reservation, error) {
+	bytes := int64(2*size + workerBytes)
+	memory, err := c.cfg.Ledger.Reserve(flow.Work, bytes)
+	if err != nil {
+		return c.lastResort.Reserve(flow.Work, bytes)
+	}
+	return memory, nil
 }
 
 // encode returns the request that carries the first count parts.
@@ -232,18 +241,22 @@ func (c *call) conclude(count int, reply wire.WriteReply) {
 // Nearly every request touches every shard, so they would soon hold all the memory that other writes need.
 // The call goes on meanwhile, to notice when the shard is back, and is cancelled once nobody asks any more.
 func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) {
+	defer c.stall.Store(nil)
 	wanted := time.Now()
 	for ok := true; ok; ok = sleep(ctx, shedEvery) {
 		c.mu.Lock()
-		if len(c.waiting) > 0 || slices.ContainsFunc(c.parts, func(p sentPart) bool { return !p.isOver() }) {
+		if c.missed.Swap(false) || len(c.waiting) > 0 || slices.ContainsFunc(c.parts, func(p sentPart) bool { return !p.isOver() }) {
 			wanted = time.Now()
 		}
 		if time.Since(c.ledAt) > patience/2 || time.Since(c.began) > callTimeout || c.cfg.Ledger.IsCrowded() {
 			err := c.stalled()
+			c.stall.Store(err)
 			for _, p := range c.parts {
 				p.fail(err)
 			}
 			c.shed(time.Now().Add(-shedEvery), err)
+		} else {
+			c.stall.Store(nil)
 		}
 		idle := time.Since(wanted) > patience/2
 		c.mu.Unlock()
@@ -254,7 +267,7 @@ func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) 
 }
 
 // stalled says why the shard has not saved the call. It needs the queue's lock.
-func (c *call) stalled() error {
+func (c *call) stalled() *fault.Error {
 	causes := make([]string, len(c.replicas))
 	for i, node := range c.replicas {
 		problem := c.problems[i]

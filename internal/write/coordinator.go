@@ -36,7 +36,8 @@ const (
 	// every call is overdue, and probes must not add much to the load.
 	probeRate = 1000
 	// minCallBytes holds the largest item.
-	minCallBytes = 128 << 10
+	minCallBytes    = 128 << 10
+	lastResortCalls = 6
 )
 
 // Series is samples to write to one series. They may come in any order and repeat.
@@ -59,7 +60,10 @@ type Coordinator struct {
 	cfg    Config
 	hasher series.Hasher
 	// callBytes bounds a call's batch.
-	callBytes             int
+	callBytes int
+	// lastResort pays for calls when new connections have filled the ledger, which only calls can drain.
+	// Its few calls' worth comes out of what a node's budget leaves beside the ledger.
+	lastResort            *flow.Ledger
 	queues                []*queue // by shard
 	callPacer, probePacer *rate.Limiter
 	encoders              sync.Pool // of *batch.Encoder
@@ -82,6 +86,7 @@ func New(cfg Config) *Coordinator {
 		callPacer:  rate.NewLimiter(rate.Limit(max(minCallRate, shardCallRate*float64(shards))), shards),
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
+	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))
 	c.encoders.New = func() any { return new(batch.Encoder) }
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	for shard := range c.queues {
@@ -135,6 +140,9 @@ func (c *Coordinator) save(ctx context.Context, kind wire.Kind, samples []Series
 	r := newRequest(kind, samples)
 	err := c.split(r, memory)
 	if err == nil {
+		err = c.failFast(r)
+	}
+	if err == nil {
 		r.start()
 		err = r.wait(ctx)
 	}
@@ -145,6 +153,21 @@ func (c *Coordinator) save(ctx context.Context, kind wire.Kind, samples []Series
 	c.saved.Add(float64(r.result.Saved))
 	c.refused.Add(float64(r.result.Refused))
 	return r.result, nil
+}
+
+// failFast fails a request at once if it needs a shard that has stalled, and others could use its memory.
+func (c *Coordinator) failFast(r *request) error {
+	if ledger := c.cfg.Ledger; ledger.Free(flow.Work) > ledger.Limit(flow.Work)/2 {
+		return nil
+	}
+	for i := range r.parts {
+		q := r.parts[i].queue
+		if err := q.stall.Load(); err != nil {
+			q.missed.Store(true)
+			return err
+		}
+	}
+	return nil
 }
 
 // Delete saves a deletion on every shard that it can reach. If it misses any, the error is

@@ -3,8 +3,10 @@ package write
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -25,6 +27,10 @@ type queue struct {
 	shard    int
 	replicas [topology.Replicas]*topology.Node
 	filled   chan struct{} // wakes a worker that waits for the pacer
+	// stall says why requests are being failed, while they are.
+	stall atomic.Pointer[fault.Error]
+	// missed says that a request has been failed for that without joining the queue.
+	missed atomic.Bool
 
 	mu      sync.Mutex
 	waiting []*part

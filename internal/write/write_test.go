@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -267,6 +268,16 @@ func TestShardWithoutQuorumHoldsUpNoOther(t *testing.T) {
 
 		f.change(3, func(s *fakeShard) { s.leader, s.term = 2, 2 })
 		f.mustSave(scrape(0, 100, 2, 1)...)
+	})
+}
+
+func TestAdmittedWriteFinishesOnAFullLedger(t *testing.T) {
+	withCluster(t, 50, func(f *fakeCluster) {
+		all, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work))
+		defer all.Release()
+		if _, err := f.WritePrepaid(f.t.Context(), scrape(0, 20_000, 1, 1), all.Bytes()); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
