@@ -141,7 +141,7 @@ func (s *shard) end(replica, percent int) {
 	m.replica = nil
 	r.stop()
 	m.resume()
-	s.dying.Go(func() { <-r.done })
+	s.dying.Go(func() { _ = <-r.done }) //nolint:staticcheck // nobody sees that disk again
 }
 
 // stop ends a replica in good order.

@@ -129,15 +129,15 @@ func (s *shard) must(err error) {
 }
 
 // isolate loses all messages to and from a replica.
-func (s *shard) isolate(replica int) (heal func()) {
+func (s *shard) isolate(replica int) {
 	node := s.machines[replica].node
-	return s.impose(false, func(r route) bool { return r.from == node || r.to == node })
+	s.impose(false, func(r route) bool { return r.from == node || r.to == node })
 }
 
 // freeze holds all messages to and from a replica, much as stopping its process does.
-func (s *shard) freeze(replica int) (thaw func()) {
+func (s *shard) freeze(replica int) {
 	node := s.machines[replica].node
-	return s.impose(true, func(r route) bool { return r.from == node || r.to == node })
+	s.impose(true, func(r route) bool { return r.from == node || r.to == node })
 }
 
 // cut loses all messages between two nodes.

@@ -304,8 +304,9 @@ func TestShuffledBackfillOverManyDaysFitsTheSmallestNode(t *testing.T) {
 	var next atomic.Int64
 	for range 4 {
 		writers.Go(func() {
-			for from := 0; !t.Failed(); {
-				if from = int(next.Add(requestSamples)) - requestSamples; from >= total {
+			for !t.Failed() {
+				from := int(next.Add(requestSamples)) - requestSamples
+				if from >= total {
 					return
 				}
 				batch := make([]prompb.TimeSeries, requestSamples)

@@ -73,6 +73,6 @@ func (l *Log) trim(index uint64) {
 		terms = append(terms, l.At(index+1))
 	}
 	later := slices.DeleteFunc(l.terms, func(p Position) bool { return p.Index <= index+1 })
-	l.base, l.terms = base, append(terms, later...)
+	l.base, l.terms = base, slices.Concat(terms, later)
 	l.fences = slices.DeleteFunc(l.fences, func(f FenceEntry) bool { return f.Index <= index })
 }

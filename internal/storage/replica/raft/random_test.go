@@ -53,10 +53,11 @@ func newWalk(seed uint64) *walk {
 
 func (w *walk) run() {
 	// Each walk has its own mix of moves, so that some are calm in one respect and wild in another.
-	moves := []func(i int){w.campaign, w.write, w.fence, w.greet, w.trim, w.restart, w.spoil, w.backUp, w.shift, w.timeOut}
-	var mix []func(int)
-	for _, move := range moves {
-		mix = append(mix, slices.Repeat([]func(int){move}, 1+w.random.IntN(4))...)
+	mix := []func(i int){w.campaign, w.campaign, w.write, w.write, w.shift, w.timeOut}
+	for _, move := range []func(i int){
+		w.campaign, w.write, w.fence, w.greet, w.trim, w.restart, w.spoil, w.backUp, w.shift, w.timeOut,
+	} {
+		mix = append(mix, slices.Repeat([]func(int){move}, 1<<w.random.IntN(5)/2)...)
 	}
 	calm := 2 << w.random.IntN(4)
 	for i := range Size {
@@ -72,8 +73,34 @@ func (w *walk) run() {
 		if w.bad != None && w.replicas[w.bad].node != nil && w.replicas[w.bad].node.role != Recovering {
 			w.bad = None
 		}
+		w.checkDisks()
 	}
 	w.finishWalk()
+}
+
+// checkDisks requires that the last committed entry is safe, and not merely still there: it is on two disks
+// unless one is bad, and no replica that lacks it has a log that could win a vote.
+func (w *walk) checkDisks() {
+	last := w.committed[len(w.committed)-1].Position
+	var holders, others []Position // the ends of their logs
+	for i, r := range w.replicas {
+		end, holds := r.disk.state.Base.Position, r.disk.state.Base.Index >= last.Index
+		if n := len(r.disk.entries); n > 0 {
+			end = r.disk.entries[n-1].Position
+			holds = holds || end.Index >= last.Index && r.disk.entries[last.Index-r.disk.entries[0].Index].Position == last
+		}
+		switch {
+		case i == w.bad:
+		case holds:
+			holders = append(holders, end)
+		default:
+			others = append(others, end)
+		}
+	}
+	require(len(others) < 2, "the committed entry %v is on too few disks", last)
+	if len(others) == 1 && w.bad == None {
+		require(others[0].Less(holders[0]) && others[0].Less(holders[1]), "a log without %v could be elected", last)
+	}
 }
 
 func (w *walk) peer(i int) int { return Peers(i)[w.random.IntN(2)] }

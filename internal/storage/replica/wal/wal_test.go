@@ -37,11 +37,11 @@ func (m model) last() uint64 { return m.state.Base.Index + uint64(len(m.entries)
 func (m model) next(random *rand.Rand) (raft.Update, model) {
 	var update raft.Update
 	base := m.state.Base.Index
-	switch move := random.IntN(10); {
-	case move == 0:
+	switch move := random.IntN(10); move {
+	case 0:
 		m.state.Base.Position = m.at(base + random.Uint64N(m.commit-base+1))
 		m.entries = m.entries[m.state.Base.Index-base:]
-	case move == 1:
+	case 1:
 		m.state.Term++
 		m.commit += 1 + random.Uint64N(5)
 		m.state.Base.Position, m.entries, update.Reset = raft.Position{Term: m.state.Term, Index: m.commit}, nil, true
