@@ -109,6 +109,9 @@ func (s *session) openStore() (*store.Store, error) {
 	case !errors.Is(err, store.ErrUnformatted):
 		return opened, err
 	}
+	if err := store.Wipe(cfg.fs, s.path(storeDir)); err != nil { // a refill may have been cut short
+		return nil, err
+	}
 	if err := store.Format(cfg.fs, s.path(storeDir), id); err != nil {
 		return nil, err
 	}

@@ -82,7 +82,7 @@ func TestRestartsInGoodOrderFailNoWrite(t *testing.T) {
 		writers.Go(func() {
 			for i := 0; !stopped.Load(); i++ {
 				began := time.Now()
-				_, err := s.writers[0].Write(t.Context(), []write.Series{point{"x", int64(i)}.with(1)})
+				_, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"x", int64(i)}.with(1)})
 				if took := time.Since(began); err != nil || took > 200*time.Millisecond {
 					t.Errorf("a write took %v: %v", took, err)
 				}
@@ -190,14 +190,14 @@ func TestThreeFullDisksStillElectServeAndDelete(t *testing.T) {
 		written := values{}
 		for i := int64(0); ; i++ {
 			p := point{"filler", i}
-			if _, err := s.writers[0].Write(t.Context(), []write.Series{p.with(1)}); err != nil {
+			if _, err := s.writers[0].Write(s.t.Context(), []write.Series{p.with(1)}); err != nil {
 				break
 			}
 			written[p] = 1
 		}
 		leader, second, third := s.leader()
 		s.crash(leader)
-		s.must(s.writers[0].Delete(t.Context(), deletion("x", 0, 5000)))
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
 		s.expect(written, second, third)
 	})
 }
@@ -208,7 +208,7 @@ func TestADeletedSampleDoesNotReturnWithAReplicaThatWasAway(t *testing.T) {
 		s.expect(values{x: 1}, C)
 		s.flush(C)
 		s.crash(C)
-		s.must(s.writers[0].Delete(t.Context(), deletion("x", 0, 5000)))
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
 		written := s.fill("later", 30)
 		s.flush(A, B)
 		s.start(C)
@@ -225,7 +225,7 @@ func TestAReplicaThatMissedAnEditFetchesItForAReader(t *testing.T) {
 		leader, second, third := s.leader()
 		s.expect(values{x: 1}, third)
 		s.cut(s.machines[leader].node, s.machines[third].node)
-		s.must(s.writers[0].Delete(t.Context(), deletion("x", 0, 5000)))
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
 		s.crash(leader)
 		edit := s.read(second, 0).edit
 		if stale := s.read(third, 0); stale.edit >= edit {
@@ -245,11 +245,11 @@ func TestADeposedLeadersNewSeriesTakesNoNumber(t *testing.T) {
 			s.cut(s.machines[leader].node, s.machines[second].node), s.cut(s.machines[leader].node, s.machines[third].node),
 			s.cut(s.topology.Tier(1)[0], s.machines[second].node), s.cut(s.topology.Tier(1)[0], s.machines[third].node),
 		}
-		if _, err := s.writers[0].Write(t.Context(), []write.Series{y.with(2)}); err == nil {
+		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}); err == nil {
 			t.Fatal("a leader saved a write alone")
 		}
 		time.Sleep(time.Minute)
-		_, err := s.writers[1].Write(t.Context(), []write.Series{z.with(3)})
+		_, err := s.writers[1].Write(s.t.Context(), []write.Series{z.with(3)})
 		s.must(err)
 		for _, heal := range heals {
 			heal()
@@ -266,11 +266,11 @@ func TestAWriteThatIsTriedAgainDoesNotUndoADeletion(t *testing.T) {
 		heal := s.impose(false, func(r route) bool { return r.to == s.topology.Tier(1)[0] })
 		failed := make(chan error)
 		go func() {
-			_, err := s.writers[0].Write(t.Context(), []write.Series{x.with(1)})
+			_, err := s.writers[0].Write(s.t.Context(), []write.Series{x.with(1)})
 			failed <- err
 		}()
 		s.expect(values{x: 1, {"x", 9000}: 9}, leader)
-		s.must(s.writers[1].Delete(t.Context(), deletion("x", 0, 5000)))
+		s.must(s.writers[1].Delete(s.t.Context(), deletion("x", 0, 5000)))
 		s.crash(leader)
 		s.start(leader)
 		heal()
@@ -301,7 +301,7 @@ func TestWritesThatComeTogetherShareARound(t *testing.T) {
 		var writers sync.WaitGroup
 		for i := range 100 {
 			writers.Go(func() {
-				s.must(s.live(leader).session.Load().proposeOwn(t.Context(), 0, store.CutoffCommand(int64(i))))
+				s.must(s.live(leader).session.Load().proposeOwn(s.t.Context(), 0, store.CutoffCommand(int64(i))))
 			})
 		}
 		writers.Wait()
@@ -388,7 +388,7 @@ func TestTheScrubMendsWhatNobodyReads(t *testing.T) {
 func TestDeletedSamplesLeaveTheLog(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.save(point{"a_secret_name", 1000}.with(1), x.with(1))
-		s.must(s.writers[0].Delete(t.Context(), deletion("a_secret_name", 0, 5000)))
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("a_secret_name", 0, 5000)))
 		for i := range s.machines {
 			s.await("erased", func() bool {
 				return !slices.ContainsFunc(s.files(i, "log/*"), func(path string) bool {

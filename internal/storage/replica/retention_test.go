@@ -47,7 +47,7 @@ func TestRetentionDeletesADayEachDay(t *testing.T) {
 		s.saveDays(6)
 		time.Sleep(day)
 		s.awaitCutoff(daysAgo(5), daysAgo(5))
-		result, err := s.writers[0].Write(t.Context(), []write.Series{point{"x", daysAgo(5) - 1}.with(1)})
+		result, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"x", daysAgo(5) - 1}.with(1)})
 		if err != nil || result.Expired != 1 || result.Cutoff != daysAgo(5) {
 			t.Errorf("an expired sample got %+v, %v", result, err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -12,6 +13,9 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
+
+// relayTimeout is longer than any query server waits for a write.
+const relayTimeout = 30 * time.Second
 
 // write answers wire.Write.
 func (r *Replica) write(ctx context.Context, _ *topology.Node, encoded []byte) ([]byte, error) {
@@ -36,6 +40,8 @@ func (r *Replica) write(ctx context.Context, _ *topology.Node, encoded []byte) (
 	case v.leader != raft.None && req.Relay:
 		s.checkLeader()
 		req.Relay = false
+		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+		defer cancel()
 		return r.cfg.Network.Call(ctx, r.nodes[v.leader], wire.Write, req.Append(nil))
 	default:
 		s.checkLeader()
