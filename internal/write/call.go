@@ -17,7 +17,7 @@ import (
 const (
 	// patience is how long requests wait for a shard without a leader. It outlasts an election.
 	patience = 3 * time.Second
-	// callTimeout is how long they wait for a leader that is slow or busy, if no others need their memory.
+	// callTimeout is how long they wait for a leader that is slow or busy.
 	callTimeout = 10 * time.Second
 	// shedEvery is how long further requests wait once a shard has used up that time.
 	shedEvery = 250 * time.Millisecond
@@ -248,7 +248,7 @@ func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) 
 		if c.missed.Swap(false) || len(c.waiting) > 0 || slices.ContainsFunc(c.parts, func(p sentPart) bool { return !p.isOver() }) {
 			wanted = time.Now()
 		}
-		if time.Since(c.ledAt) > patience/2 || time.Since(c.began) > callTimeout || c.cfg.Ledger.IsCrowded() {
+		if time.Since(c.ledAt) > patience/2 || time.Since(c.began) > callTimeout {
 			err := c.stalled()
 			c.stall.Store(err)
 			for _, p := range c.parts {

@@ -66,7 +66,7 @@ type Coordinator struct {
 	lastResort            *flow.Ledger
 	queues                []*queue // by shard
 	callPacer, probePacer *rate.Limiter
-	encoders              sync.Pool // of *batch.Encoder
+	splitters             sync.Pool
 
 	// A call serves many requests, so it ends with the Coordinator and not with any of them.
 	ctx     context.Context
@@ -87,7 +87,7 @@ func New(cfg Config) *Coordinator {
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
 	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))
-	c.encoders.New = func() any { return new(batch.Encoder) }
+	c.splitters.New = func() any { return &splitter{Coordinator: c} }
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	for shard := range c.queues {
 		c.queues[shard] = newQueue(c, shard)
@@ -134,7 +134,7 @@ func (c *Coordinator) ReplacePrepaid(ctx context.Context, samples []Series, prep
 }
 
 func (c *Coordinator) save(ctx context.Context, kind wire.Kind, samples []Series, prepaid int64) (Result, error) {
-	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid}
+	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, paid: prepaid, mayWait: prepaid > 0}
 	defer memory.release()
 
 	r := newRequest(kind, samples)

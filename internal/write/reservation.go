@@ -6,28 +6,33 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
+// chargeStep keeps many small charges from each going to the ledger.
+const chargeStep = 16 << 10
+
 // A reservation is one request's memory: first what its caller has reserved, and then the ledger's.
 type reservation struct {
-	ctx            context.Context
-	ledger         *flow.Ledger
-	prepaid, spent int64
-	beyond         []*flow.Reservation
+	ctx         context.Context
+	ledger      *flow.Ledger
+	paid, spent int64
+	mayWait     bool
+	beyond      []*flow.Reservation
 }
 
 func (r *reservation) charge(bytes int) error {
 	r.spent += int64(bytes)
-	lacking := min(int64(bytes), r.spent-r.prepaid)
-	if lacking <= 0 {
+	if r.spent <= r.paid {
 		return nil
 	}
+	lacking := max(r.spent-r.paid, chargeStep)
 	memory, err := r.ledger.Reserve(flow.Work, lacking)
-	if err != nil && r.prepaid > 0 {
+	if err != nil && r.mayWait {
 		ctx, cancel := context.WithTimeout(r.ctx, patience)
 		defer cancel()
 		memory, err = r.ledger.Await(ctx, flow.Work, lacking)
 	}
 	if err == nil {
 		r.beyond = append(r.beyond, memory)
+		r.paid += lacking
 	}
 	return err
 }

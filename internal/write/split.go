@@ -18,36 +18,36 @@ const (
 	// unsortedBytes is what a sample takes while its series is sorted.
 	unsortedBytes = 32
 
-	itemBytes = int(unsafe.Sizeof(item{}))
+	// itemBytes is what an item takes beside its encoding, in a splitter and in a part.
+	itemBytes = int(unsafe.Sizeof(draft{}) + unsafe.Sizeof(item{}) + 4)
+	// extraItemBytes is what a series takes for each item after its first.
+	extraItemBytes = itemBytes + 2*liveItemBytes
 	// partBytes includes the part's place in a queue and in a call.
 	partBytes = int(unsafe.Sizeof(part{})) + 32
 )
 
 // Bytes returns the memory that a write of so many series and samples usually needs.
 func Bytes(shards, seriesCount, samples int) int {
-	return seriesCount*(8+itemBytes) + encodedBytes(seriesCount, samples) + 4*shards +
-		usualParts(shards, seriesCount)*partBytes
+	encoded := seriesCount*liveItemBytes + max(0, samples-seriesCount)*nextSampleBytes
+	return 2*encoded + seriesCount*itemBytes + 4*shards + min(shards, seriesCount)*partBytes
 }
 
-func encodedBytes(seriesCount, samples int) int {
-	return seriesCount*liveItemBytes + max(0, samples-seriesCount)*nextSampleBytes
-}
-
-func usualParts(shards, seriesCount int) int { return min(shards, seriesCount) }
-
-// A splitter encodes a request's series as parts. Consecutive parts share their arrays,
-// so that a request of hundreds of parts makes only a few allocations.
+// A splitter turns a request's series into parts. It encodes them in the order in which
+// they lie in memory, and only then sorts the items, which are much smaller, by shard.
 type splitter struct {
 	*Coordinator
 	request *request
 	memory  *reservation
-	encoder *batch.Encoder
+	encoder batch.Encoder
 
-	open     *part // the last of the request's parts
-	keyBytes int   // of all the series in open
-	// spare is the unused rest of the arrays.
-	spareData  []byte
-	spareItems []item
+	data   []byte
+	drafts []draft
+}
+
+// A draft is an item in a splitter's data.
+type draft struct {
+	item
+	shard, from, to, keyBytes int32
 }
 
 // split fills in r's parts, and refuses the samples that no shard could save.
@@ -55,51 +55,28 @@ func (c *Coordinator) split(r *request, memory *reservation) error {
 	for i := range r.series {
 		r.result.Saved += r.series[i].Len()
 	}
-	shards, count := len(c.queues), len(r.series)
-	if err := memory.charge(Bytes(shards, count, r.result.Saved)); err != nil {
+	if err := memory.charge(Bytes(len(c.queues), len(r.series), r.result.Saved)); err != nil {
 		return err
 	}
-	r.parts = make([]part, 0, usualParts(shards, count))
-	s := splitter{
-		Coordinator: c, request: r, memory: memory, encoder: c.encoders.Get().(*batch.Encoder),
-		spareData:  make([]byte, 0, encodedBytes(count, r.result.Saved)),
-		spareItems: make([]item, 0, count),
-	}
-	defer c.encoders.Put(s.encoder)
+	s := c.splitters.Get().(*splitter)
+	s.request, s.memory = r, memory
+	defer s.recycle()
 
-	shardOf, order := sortByShard(r.series, shards)
-	for _, index := range order {
-		if err := s.addSeries(c.queues[shardOf[index]], index); err != nil {
+	for index := range r.series {
+		if err := s.addSeries(int32(index)); err != nil {
 			return err
 		}
 	}
-	for i := 1; i < len(r.parts); i++ {
-		if r.parts[i-1].queue == r.parts[i].queue {
-			r.parts[i-1].next = &r.parts[i]
-		}
-	}
+	s.formParts()
 	return nil
 }
 
-// sortByShard returns each series' shard, and the series' indexes in a stable order by shard.
-func sortByShard(all []Series, shards int) (shardOf, order []int32) {
-	shardOf, order = make([]int32, len(all)), make([]int32, len(all))
-	starts := make([]int32, shards+1)
-	for i := range all {
-		shardOf[i] = int32(all[i].Key.Shard(shards))
-		starts[shardOf[i]+1]++
-	}
-	for shard := range shards {
-		starts[shard+1] += starts[shard]
-	}
-	for i, shard := range shardOf {
-		order[starts[shard]] = int32(i)
-		starts[shard]++
-	}
-	return shardOf, order
+func (s *splitter) recycle() {
+	s.request, s.memory, s.data, s.drafts = nil, nil, s.data[:0], s.drafts[:0]
+	s.splitters.Put(s)
 }
 
-func (s *splitter) addSeries(q *queue, index int32) error {
+func (s *splitter) addSeries(index int32) error {
 	key, samples := s.request.series[index].Key, s.request.series[index].Samples
 	if key.Generated() {
 		if samples.Len() > 0 {
@@ -109,7 +86,7 @@ func (s *splitter) addSeries(q *queue, index int32) error {
 	}
 	id := s.hasher.ID(key)
 	if isTidy(samples) {
-		return s.addRising(q, index, id, samples)
+		return s.addRising(index, id, samples)
 	}
 
 	if err := s.memory.charge(samples.Len() * unsortedBytes); err != nil {
@@ -121,7 +98,7 @@ func (s *splitter) addSeries(q *queue, index int32) error {
 		if to < sorted.Len() && sorted.Times[to] > sorted.Times[to-1] {
 			continue
 		}
-		if err := s.addRising(q, index, id, sorted.Slice(from, to)); err != nil {
+		if err := s.addRising(index, id, sorted.Slice(from, to)); err != nil {
 			return err
 		}
 		from = to
@@ -169,61 +146,70 @@ func (s *splitter) refuse(key series.Key, samples chunk.Samples, reason string) 
 }
 
 // addRising adds an item for each chunk border.
-func (s *splitter) addRising(q *queue, index int32, id series.ID, samples chunk.Samples) error {
+func (s *splitter) addRising(index int32, id series.ID, samples chunk.Samples) error {
+	key := s.request.series[index].Key
+	d := draft{item: item{series: index}, shard: int32(key.Shard(len(s.queues))), keyBytes: int32(len(key) + keyLengthBytes)}
 	for samples.Len() > 0 {
+		if n := len(s.drafts); n > 0 && s.drafts[n-1].series == index {
+			if err := s.memory.charge(extraItemBytes); err != nil {
+				return err
+			}
+		}
 		first := samples
 		if samples.Len() > 1 {
 			first, _ = samples.Cut()
 		}
-		if err := s.addItem(q, index, batch.Item{ID: id, Run: s.encoder.Run(first)}); err != nil {
-			return err
-		}
+		d.from = int32(len(s.data))
+		s.data = batch.Item{ID: id, Run: s.encoder.Run(first)}.Append(s.data)
+		d.to = int32(len(s.data))
+		s.drafts = append(s.drafts, d)
 		samples = samples.Slice(first.Len(), samples.Len())
 	}
 	return nil
 }
 
-// itemOverhead bounds what an item takes beside its key and its run's data.
-const itemOverhead = series.IDBytes + 4
-
-func (s *splitter) addItem(q *queue, index int32, encoded batch.Item) error {
-	keyBytes := len(s.request.series[index].Key) + keyLengthBytes
-	p, grown := s.open, 0
-	if p == nil || p.queue != q || len(p.data)+s.keyBytes+itemOverhead+keyBytes+len(encoded.Run.Data) > s.callBytes {
-		grown = s.openPart(q)
-		p = s.open
+// formParts deals the items to the request's parts, which share two arrays.
+func (s *splitter) formParts() {
+	r := s.request
+	r.parts = make([]part, 0, min(len(s.queues), len(s.drafts)))
+	data, items := make([]byte, 0, len(s.data)), make([]item, 0, len(s.drafts))
+	var open *part
+	keyBytes := 0 // of all the series in open
+	for _, i := range s.orderByShard() {
+		d, q := &s.drafts[i], s.queues[s.drafts[i].shard]
+		if open == nil || open.queue != q || len(open.data)+keyBytes+int(d.to-d.from+d.keyBytes) > s.callBytes {
+			r.parts = append(r.parts, part{queue: q, request: r, data: data[len(data):], items: items[len(items):]})
+			open, keyBytes = &r.parts[len(r.parts)-1], 0
+		}
+		if len(open.items) == 0 || open.items[len(open.items)-1].series != d.series {
+			keyBytes += int(d.keyBytes)
+		}
+		data, items = append(data, s.data[d.from:d.to]...), append(items, d.item)
+		open.data, open.items = open.data[:len(open.data)+int(d.to-d.from)], open.items[:len(open.items)+1]
+		if d.to-d.from > liveItemBytes+d.keyBytes { // backfill, whose series are often new, and where a key adds little
+			open.includeKey(len(open.items) - 1)
+		}
 	}
-	if len(p.items) == 0 || p.items[len(p.items)-1].series != index {
-		s.keyBytes += keyBytes
+	for i := 1; i < len(r.parts); i++ {
+		if r.parts[i-1].queue == r.parts[i].queue {
+			r.parts[i-1].next = &r.parts[i]
+		}
 	}
-
-	p.data = encoded.Append(p.data)
-	p.items = append(p.items, item{series: index})
-	if len(encoded.Run.Data) > keyBytes { // backfill, whose series are often new, and where a key adds little
-		p.includeKey(len(p.items) - 1)
-	}
-
-	if cap(p.data) > cap(s.spareData) {
-		grown += cap(p.data)
-		s.spareData = p.data
-	}
-	if cap(p.items) > cap(s.spareItems) {
-		grown += cap(p.items) * itemBytes
-		s.spareItems = p.items
-	}
-	if grown == 0 {
-		return nil
-	}
-	return s.memory.charge(grown)
 }
 
-// openPart begins a part where the last one ends, and returns the bytes that it had to allocate.
-func (s *splitter) openPart(q *queue) (grown int) {
-	if last := s.open; last != nil {
-		s.spareData, s.spareItems = last.data[len(last.data):], last.items[len(last.items):]
+// orderByShard returns the drafts' indexes in a stable order by shard.
+func (s *splitter) orderByShard() []int32 {
+	order, starts := make([]int32, len(s.drafts)), make([]int32, len(s.queues)+1)
+	for i := range s.drafts {
+		starts[s.drafts[i].shard+1]++
 	}
-	r, before := s.request, cap(s.request.parts)
-	r.parts = append(r.parts, part{queue: q, request: r, data: s.spareData, items: s.spareItems})
-	s.open, s.keyBytes = &r.parts[len(r.parts)-1], 0
-	return (cap(r.parts) - before) * partBytes
+	for shard := range s.queues {
+		starts[shard+1] += starts[shard]
+	}
+	for i := range s.drafts {
+		next := &starts[s.drafts[i].shard]
+		order[*next] = int32(i)
+		*next++
+	}
+	return order
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -24,6 +26,8 @@ const (
 	// senderPatience is how long a sender tries one request. Prometheus never gives up, but a benchmark must end.
 	senderPatience = 5 * time.Minute
 	progressEvery  = 10 * time.Second
+	// The generator computes aheadMinutes of a series for the price of one.
+	aheadMinutes = 8
 )
 
 // Traffic describes live writes as a fleet of Prometheus servers sends them.
@@ -44,7 +48,10 @@ type Traffic struct {
 type group struct {
 	numbers []int64
 	labels  [][]byte // encoded once, since that is most of a sender's work
-	minute  int64    // the next to send
+	// ahead holds a row of the series' samples for each of aheadMinutes, from minute aheadFrom on.
+	ahead     chunk.Samples
+	aheadFrom int64
+	minute    int64 // the next to send
 	// phase is how far into each minute the group is due, as a share.
 	phase float64
 }
@@ -232,14 +239,38 @@ func (s *senders) encode(g *group) (body []byte, samples int) {
 	e := <-s.encoders
 	defer func() { s.encoders <- e }()
 	e.Reset()
-	start := s.data.start + g.minute*minute
-	for i, number := range g.numbers {
-		if samples := e.cursor.samples(number, start, start+minute-1); samples.Len() > 0 {
-			e.AddEncoded(g.labels[i], samples)
+	if from := g.minute / aheadMinutes * aheadMinutes; g.ahead.Len() == 0 || from != g.aheadFrom {
+		g.generate(e.cursor, from)
+	}
+	row := int(g.minute-g.aheadFrom) * len(g.numbers)
+	for i, labels := range g.labels {
+		if g.ahead.Times[row+i] != noSample {
+			e.AddEncoded(labels, g.ahead.Slice(row+i, row+i+1))
 		}
 	}
 	e.body = e.AppendBody(e.body[:0])
 	return slices.Clone(e.body), e.Samples()
+}
+
+const noSample = math.MinInt64
+
+// generate fills g.ahead from a minute on.
+func (g *group) generate(c *cursor, from int64) {
+	if size := aheadMinutes * len(g.numbers); g.ahead.Len() == 0 {
+		g.ahead = chunk.Samples{Times: make([]int64, size), Values: make([]float64, size)}
+	}
+	for i := range g.ahead.Times {
+		g.ahead.Times[i] = noSample
+	}
+	g.aheadFrom = from
+	start := c.start + from*minute
+	for i, number := range g.numbers {
+		samples := c.samples(number, start, start+aheadMinutes*minute-1)
+		for j, t := range samples.Times {
+			at := int((t-start)/minute)*len(g.numbers) + i
+			g.ahead.Times[at], g.ahead.Values[at] = t, samples.Values[j]
+		}
+	}
 }
 
 func (s *senders) logProgress(ctx context.Context, record *sending) {

@@ -11,5 +11,6 @@ const (
 // Generated reports whether k is marked as a generated series, which cannot be written.
 func (k Key) Generated() bool {
 	// Every written series is asked, and a search is far quicker than a walk over its labels.
-	return bytes.Contains(k, []byte(GeneratedValue)) && string(k.Get(GeneratedLabel)) == GeneratedValue
+	// It leaves out the first letter, since it stops at each one, and "y" is much rarer than "s".
+	return bytes.Contains(k, []byte(GeneratedValue[1:])) && string(k.Get(GeneratedLabel)) == GeneratedValue
 }
