@@ -32,13 +32,15 @@ const (
 	unknown outcome = iota // it is under way, or has failed
 	saved
 	refused
+	// expired is a refusal too. But an earlier attempt may have been saved, and shows if the cutoff is taken back.
+	expired
 )
 
 func (o *op) String() string {
 	kind := map[wire.Kind]string{wire.Samples: "write", wire.Replace: "replace", wire.Delete: "delete"}[o.kind]
 	const clock = "04:05.000000"
 	return fmt.Sprintf("\n\t%s %v from %s to %s: %s", kind, o.value, o.began.Format(clock), o.ended.Format(clock),
-		[...]string{"unknown", "saved", "refused"}[o.outcome])
+		[...]string{"unknown", "saved", "refused", "expired"}[o.outcome])
 }
 
 func (h *history) begin(p point, kind wire.Kind, value float64) *op {

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -66,7 +67,7 @@ func (s *shard) start(replicas ...int) {
 
 		e := s.newEndpoint(m.node)
 		r, err := Open(Config{
-			Topology: &own, Self: m.node, Network: e, Ledger: s.newLedger(), Log: s.log.With("node", m.node.Name),
+			Topology: &own, Self: m.node, Network: e, Ledger: s.newLedger(), Log: slog.New(traceHandler{&s.trace, letter(i)}),
 			Memory: s.memoryBytes(), limits: s.limits,
 			fs:     errorfs.Wrap(m.disk, errorfs.InjectorFunc(s.inject(m))),
 			now:    func() time.Time { return time.Now().Add(clockError) },

@@ -37,8 +37,8 @@ type mending struct {
 }
 
 // onDamage is called by the store.
-func (s *session) onDamage(err error) {
-	s.noteDamage(err)
+func (s *session) onDamage(error) {
+	s.damages.Add(1) // the store has logged it
 	s.mending.wanted.Store(true)
 	s.wakeLoop()
 }
@@ -94,11 +94,7 @@ func (s *session) mendAll(target *store.Store) error {
 	damages, err := target.Damage(s.ctx)
 	for _, d := range damages {
 		supplied := &supply{session: s, request: supplyRequest{Damage: d, Bytes: s.cfg.limits.batchBytes}}
-		if mendErr := target.Mend(s.ctx, d, supplied); mendErr != nil {
-			err = errors.Join(err, mendErr)
-			continue
-		}
-		s.cfg.Log.Info("mended a damaged file from the peers", "file", d.File)
+		err = errors.Join(err, target.Mend(s.ctx, d, supplied))
 	}
 	return err
 }

@@ -154,6 +154,7 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 		e.mu.Unlock()
 		e.messages.Go(func() {
 			if !e.travel(out, there) {
+				done <- outcome{err: e.breakLink()}
 				return
 			}
 			o := outcome{err: fault.New(fault.Unavailable, "connection refused")}
@@ -163,9 +164,10 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 					o = outcome{reply, err}
 				}
 			}
-			if e.travel(back, home) {
-				done <- o
+			if !e.travel(back, home) {
+				o = outcome{err: e.breakLink()}
 			}
+			done <- o
 		})
 	}
 	select {
@@ -174,6 +176,15 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// breakLink waits as long as a real link does for a peer that has gone silent.
+func (f *fabric) breakLink() error {
+	select {
+	case <-time.After(8 * time.Second):
+	case <-f.closed:
+	}
+	return fault.New(fault.Unavailable, "no answer for 8 s")
 }
 
 func (f *fabric) setMaxDelay(d time.Duration) {

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -45,7 +46,7 @@ type shard struct {
 	machines [raft.Size]*machine
 	writers  []*write.Coordinator
 	ledgers  []*flow.Ledger
-	log      *slog.Logger
+	trace    trace
 	// dying holds the replicas whose machines have crashed, while they wind down on a disk that nobody sees.
 	dying sync.WaitGroup
 }
@@ -81,10 +82,7 @@ func inShard(t *testing.T, o options, test func(*shard)) {
 }
 
 func newShard(t *testing.T, o options) *shard {
-	s := &shard{fabric: newFabric(o.seed), t: t, options: o, log: slog.New(slog.DiscardHandler)}
-	if o.verbose {
-		s.log = slog.New(slog.NewTextHandler(t.Output(), nil))
-	}
+	s := &shard{fabric: newFabric(o.seed), t: t, options: o}
 	s.topology = topology.New(topology.Shape{Shards: 1, Tiers: []int{2}})
 	s.topology.Cluster = "simulated"
 	for i, node := range s.topology.Replicas(0) {
@@ -95,7 +93,8 @@ func newShard(t *testing.T, o options) *shard {
 	for _, node := range s.topology.Tier(1) {
 		e := s.newEndpoint(node)
 		s.plug(node, e)
-		cfg := write.Config{Topology: s.topology, Network: e, Ledger: s.newLedger(), Log: s.log}
+		cfg := write.Config{Topology: s.topology, Network: e, Ledger: s.newLedger()}
+		cfg.Log = slog.New(traceHandler{&s.trace, node.Name})
 		s.writers = append(s.writers, write.New(cfg))
 	}
 	return s
@@ -114,6 +113,9 @@ func (s *shard) close() {
 	close(s.closed)
 	s.dying.Wait()
 	s.messages.Wait()
+	if s.verbose || s.t.Failed() {
+		s.t.Log(&s.trace)
+	}
 	for _, ledger := range s.ledgers {
 		if n := ledger.Reserved(); n != 0 {
 			s.t.Errorf("%d bytes are still reserved", n)
@@ -175,7 +177,14 @@ func (s *shard) await(what string, done func() bool) time.Duration {
 }
 
 func (s *shard) describe() string {
-	return fmt.Sprintf("A %+v\nB %+v\nC %+v", s.status(A), s.status(B), s.status(C))
+	var text strings.Builder
+	for i := range s.machines {
+		fmt.Fprintf(&text, "%c %+v\n", 'A'+i, s.status(i))
+		if r := s.live(i); r != nil {
+			fmt.Fprintf(&text, "  %+v\n", r.session.Load().view.Load().Status)
+		}
+	}
+	return text.String()
 }
 
 func (s *shard) awaitReady(replicas ...int) time.Duration {

@@ -59,7 +59,7 @@ func TestSimulation(t *testing.T) {
 	t.Log(total)
 	// A simulation in which nothing happens would pass.
 	for _, event := range []string{
-		"saved", "refused", "failed", "deleted", "replaced", "wipe", "old disk", "damage", "refill", "mend",
+		"saved", "refused", "expired", "failed", "deleted", "replaced", "wipe", "old disk", "damage", "refill", "mend",
 		"read under a fence", "read of two", "read that waits for an edit", "cutoff too far", "calm with one down",
 	} {
 		if total[event] == 0 && *schedules >= 300 {
@@ -121,7 +121,7 @@ func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 	inShard(t, o, func(shard *shard) {
 		defer func() {
 			if s.clients.Wait(); shard.t.Failed() {
-				shard.t.Logf("replay with: go test ./internal/storage/replica -run 'Simulation$' -v -seed %d", seed)
+				shard.t.Logf("try again with: go test ./internal/storage/replica -run 'Simulation$' -v -seed %d", seed)
 			}
 		}()
 		s.shard, s.began = shard, time.Now()
@@ -160,9 +160,7 @@ func (s *schedule) tally(event string) {
 
 func (s *schedule) note(event string, details ...any) {
 	s.tally(event)
-	if s.verbose {
-		s.t.Logf("%s %s %v", time.Now().Format("04:05.000000"), event, details)
-	}
+	s.trace.add(event, details)
 }
 
 // check reads the shard through every pair of replicas that answer, cut off or not, as a leaf would.
@@ -297,6 +295,9 @@ func (s *schedule) submit(kind wire.Kind, writer int, value float64, points ...p
 		case err != nil:
 			last = unknown
 			s.note("failed", points[i], value, err)
+		case isRefused && result.Expired > 0 && points[i].time < result.Cutoff:
+			last = expired
+			s.note("expired", points[i], value)
 		case isRefused:
 			last = refused
 			s.note("refused", points[i], value)
