@@ -142,7 +142,7 @@ func (s *shard) end(replica, percent int) {
 	m.replica = nil
 	r.stop()
 	m.resume()
-	s.dying.Go(func() { _ = <-r.done }) //nolint:staticcheck // nobody sees that disk again
+	s.dying.Go(func() { <-r.done }) //nolint:errcheck // nobody sees that disk again
 }
 
 // stop ends a replica in good order.
@@ -158,8 +158,9 @@ func (s *shard) stop(replica int) {
 
 // hang holds up every write to the disk, until resume or a crash.
 func (m *machine) hang() {
-	hung := make(chan struct{})
-	m.faults.hung.CompareAndSwap(nil, &hung)
+	if m.replica != nil {
+		m.faults.hung.CompareAndSwap(nil, new(make(chan struct{})))
+	}
 }
 
 func (m *machine) resume() {
