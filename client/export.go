@@ -18,6 +18,8 @@ import (
 type Query struct {
 	// Match holds one or more PromQL selectors. A series is exported if any picks it.
 	Match []string
+	// PromQL is an expression to evaluate at each Step, in place of Match.
+	PromQL string
 	// Start and End are both inclusive, to the millisecond.
 	Start, End time.Time
 
@@ -115,7 +117,7 @@ func (r *run) add(key series.Key, samples chunk.Samples) error {
 
 func (q Query) request() (fetch.Query, error) {
 	request := fetch.Query{
-		Match: q.Match, Start: q.Start.UnixMilli(), End: q.End.UnixMilli(),
+		Match: q.Match, PromQL: q.PromQL, Start: q.Start.UnixMilli(), End: q.End.UnixMilli(),
 		Step: q.Step.Milliseconds(), Agg: q.Agg, AllowPartial: q.AllowPartial, Shards: q.Shards,
 	}
 	if q.Step%time.Millisecond != 0 {
@@ -124,8 +126,8 @@ func (q Query) request() (fetch.Query, error) {
 	if q.ShardWait != 0 {
 		request.ShardWait = &q.ShardWait
 	}
-	if len(q.After.Labels) > 0 {
-		key, err := series.KeyFromMap(q.After.Labels)
+	if len(q.After.Labels) > 0 || q.After.Timestamp != nil {
+		key, err := series.ResultKeyFromMap(q.After.Labels)
 		if err != nil {
 			return request, fmt.Errorf("the position to start after: %w", err)
 		}

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -42,7 +43,7 @@ type exportCommand struct {
 func newExportCommand() *cobra.Command {
 	var c exportCommand
 	cmd := &cobra.Command{
-		Use:   "export --server URL --match SELECTOR (--day DATE | --start T --end T | --all-time) [--out PATH]",
+		Use:   "export --server URL (--match SELECTOR | --query EXPR --step D) (--day DATE | --start T --end T | --all-time) [--out PATH]",
 		Short: "Export series, and verify every sample",
 		Long: `Export series, and verify every sample.
 
@@ -51,6 +52,7 @@ The exit status is 0 if it is complete, 1 if it failed, 2 for wrong usage, and 3
 it is partial. The output has its final name only once it is verified.`,
 		Example: `  sluice export --server $URL --match '{plan="p07"}' --day yesterday --tz Europe/Oslo --out night/{day} --resume
   sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
+  sluice export --server $URL --query 'sum by (feeder) (avg_over_time(grid_kilowatts[1h]))' --day yesterday --step 1h --out load
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
   sluice export --server $URL --plan job.json --part 3 --out parts/3`,
 		RunE: c.run,
@@ -60,6 +62,7 @@ it is partial. The output has its final name only once it is verified.`,
 	c.times.register(cmd)
 	flags, job := cmd.Flags(), &c.job
 	flags.StringArrayVar(&job.Query.Match, "match", nil, "PromQL series `selector`; repeat it for the union")
+	flags.StringVar(&job.Query.PromQL, "query", "", "PromQL `expression` to evaluate at each --step, in place of --match")
 	flags.StringVar(&c.step, "step", "", "give a point every `duration`, such as 60s, in place of the raw samples")
 	flags.StringVar(&job.Query.Agg, "agg", "",
 		"combine each step's samples with this `function`: min, max, avg, sum, count or last")
@@ -194,8 +197,8 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 
 func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 	query := &c.job.Query
-	if len(query.Match) == 0 {
-		return usagef("--match is needed, such as --match '{plan=\"p07\"}'")
+	if len(query.Match) == 0 && query.PromQL == "" {
+		return usagef("--match is needed, such as --match '{plan=\"p07\"}', or else --query")
 	}
 	if _, err := selector.Parse(query.Match...); err != nil {
 		return usagef("--match: %v", err)
@@ -209,17 +212,29 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 	if err != nil {
 		return err
 	}
-	if c.step != "" {
-		step, err := api.ParseDuration(c.step)
-		if err != nil || step == 0 {
-			return usagef("--step: %q is not a duration of 1ms or more, such as 60s or 1h", c.step)
-		}
-		query.Step = step.Milliseconds()
+	query.Step, err = parseStep(c.step)
+	if err != nil {
+		return err
 	}
-	if err := api.CheckAgg(query.Agg, query.Step); err != nil {
+	if err := api.CheckQuery(query.PromQL, len(query.Match), query.Step, query.Agg); err != nil {
 		return usagef("--%v", err)
 	}
+	if query.PromQL != "" {
+		req := stream.Request{Query: query.PromQL, Start: query.Start, End: query.End, Step: query.Step, AllowPartial: query.AllowPartial}
+		if _, err := promql.Compile(req); err != nil {
+			return usagef("--query: %v", err)
+		}
+	}
 	return c.readKeyRange(query, given("after-time"))
+}
+
+// parseStep returns the milliseconds of --step, or zero if it is empty.
+func parseStep(text string) (int64, error) {
+	step, err := api.ParseDuration(cmp.Or(text, "0"))
+	if err != nil || step == 0 && text != "" {
+		return 0, usagef("--step: %q is not a duration of 1ms or more, such as 60s or 1h", text)
+	}
+	return step.Milliseconds(), nil
 }
 
 // expandPath checks the value of a flag that names a path to write, and fills in {day}.
@@ -254,7 +269,7 @@ func (c *exportCommand) readKeyRange(query *fetch.Query, inside bool) error {
 
 func (c *exportCommand) readPart(given func(flag string) bool) error {
 	ofQuery := []string{
-		"match", "start", "end", "day", "all-time", "tz", "step", "agg", "shards", "after", "after-time", "through",
+		"match", "query", "start", "end", "day", "all-time", "tz", "step", "agg", "shards", "after", "after-time", "through",
 	}
 	if i := slices.IndexFunc(ofQuery, given); i >= 0 {
 		return usagef("the plan holds the query, so --part takes no --%s", ofQuery[i])

@@ -7,22 +7,27 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/reference"
 )
 
 func newReferenceCommand() *cobra.Command {
 	var (
-		cfg       topology.Synthetic
-		values    string
-		selectors []string
-		times     rangeFlags
+		cfg         topology.Synthetic
+		values      string
+		selectors   []string
+		query, step string
+		times       rangeFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "reference",
 		Short: "Compute the trailer that an export of generated series must have",
 		Long: `Computes, in this one process and with none of the cluster's code, the trailer
-that a raw export of generated series must end with, and prints it.`,
+that a raw export of generated series must end with, and prints it.
+
+With --query it uses the cluster's PromQL engine, but no shards and no tree.`,
 		Example: `  sluice reference --synthetic-series 1500000000 --seed 1 --match '{plan="p07"}' --day 2027-01-03`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -40,7 +45,16 @@ that a raw export of generated series must end with, and prints it.`,
 			if err != nil {
 				return err
 			}
-			totals, err := reference.Totals(cmd.Context(), cfg, selectors, start, end)
+			req := stream.Request{Query: query, Start: start, End: end}
+			if req.Step, err = parseStep(step); err != nil {
+				return err
+			}
+			var totals series.Totals
+			if query != "" {
+				totals, err = reference.QueryTotals(cmd.Context(), cfg, req)
+			} else {
+				totals, err = reference.Totals(cmd.Context(), cfg, selectors, start, end)
+			}
 			if err != nil {
 				return err
 			}
@@ -53,8 +67,12 @@ that a raw export of generated series must end with, and prints it.`,
 	flags.Uint64Var(&cfg.Seed, "seed", 1, "the cluster's `seed`")
 	flags.StringVar(&values, "synthetic-values", "mix", "`kind` of values: mix or noise")
 	flags.StringArrayVar(&selectors, "match", nil, "PromQL series `selector`; may repeat")
+	flags.StringVar(&query, "query", "", "PromQL `expression` to evaluate at each --step, in place of --match")
+	flags.StringVar(&step, "step", "", "`duration` between the points of --query")
 	times.register(cmd)
 	cmd.MarkFlagsOneRequired("synthetic-series")
-	cmd.MarkFlagsOneRequired("match")
+	cmd.MarkFlagsOneRequired("match", "query")
+	cmd.MarkFlagsMutuallyExclusive("match", "query")
+	cmd.MarkFlagsRequiredTogether("query", "step")
 	return cmd
 }

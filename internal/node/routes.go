@@ -19,12 +19,14 @@ import (
 
 const (
 	readyPath   = "/-/ready"
+	healthyPath = "/-/healthy"
 	metricsPath = "/metrics"
 )
 
 func (n *node) registerRoutes() {
 	n.mux.Handle(transport.Path, n.network)
 	n.mux.HandleFunc("GET "+readyPath, n.serveReady)
+	n.mux.HandleFunc("GET "+healthyPath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "running") })
 	// A compressor takes more memory than a scrape has bytes.
 	n.mux.Handle("GET "+metricsPath, promhttp.HandlerFor(n.metrics,
 		promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 16}))
@@ -50,7 +52,7 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 	case path == transport.Path:
 		return auth.Peer, gate.Link
 	case path == "", // a 404 or 405
-		path == readyPath, path == metricsPath, path == "/{$}", path == "/status",
+		path == readyPath, path == healthyPath, path == metricsPath, path == "/{$}", path == "/status",
 		strings.HasPrefix(path, status.AssetsPath):
 		return auth.Public, gate.Brief
 	case path == status.Path:

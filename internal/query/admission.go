@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -78,9 +79,9 @@ func (r *Result) admit() (*delivery, error) {
 	if err := r.awaitSelectors(ctx); err != nil {
 		return nil, err
 	}
-	need := e.floor(r.req) + clientFloor + r.who.Overhead
+	need := e.floor(r.req, r.who.Plan) + clientFloor + r.who.Overhead
 	if floor, ok := e.cfg.Ledger.TryAwait(ctx, flow.Pinned, need); ok {
-		return r.deliver(r.req, floor, clientFloor), nil
+		return r.deliver(r.req, r.who.Plan, floor, clientFloor), nil
 	}
 
 	// The query queues during its small run, or later ones would take whatever was freed meanwhile.
@@ -92,7 +93,7 @@ func (r *Result) admit() (*delivery, error) {
 	)
 	queued.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Pinned, need) })
 	if r.isInteractive() {
-		small = r.runBriefly(r.req, smallBytes)
+		small = r.runBriefly(r.req, r.who.Plan, smallBytes)
 	}
 	if small != nil {
 		leave()
@@ -105,7 +106,7 @@ func (r *Result) admit() (*delivery, error) {
 	case refusal != nil:
 		return nil, refusal
 	default:
-		return r.deliver(r.req, floor, clientFloor), nil
+		return r.deliver(r.req, r.who.Plan, floor, clientFloor), nil
 	}
 }
 
@@ -117,14 +118,15 @@ func (r *Result) sample() bool {
 	}
 	req.Shards = req.Shards[rand.N(len(req.Shards)):][:1]
 	req.Lineage = []uint64{r.engine.newStreamID()}
-	d := r.runBriefly(req, sampleBytes)
+	plan, _ := compile(req.Request) // of its own, since a plan keeps its scalars; it has compiled before
+	d := r.runBriefly(req, plan, sampleBytes)
 	d.close()
 	return d != nil
 }
 
 // runBriefly runs req on Work memory. It returns the delivery if it has ended
 // within smallTime and within a window of the given size, and otherwise nil.
-func (r *Result) runBriefly(req feed.OpenRequest, window int) *delivery {
+func (r *Result) runBriefly(req feed.OpenRequest, plan *promql.Plan, window int) *delivery {
 	e := r.engine
 	ctx, cancel := context.WithTimeout(r.ctx, smallTime)
 	defer cancel()
@@ -132,11 +134,11 @@ func (r *Result) runBriefly(req feed.OpenRequest, window int) *delivery {
 		return nil
 	}
 	defer e.briefRuns.Release(1)
-	memory, err := e.cfg.Ledger.Reserve(flow.Work, e.floor(req)+int64(window)+r.who.Overhead)
+	memory, err := e.cfg.Ledger.Reserve(flow.Work, e.floor(req, plan)+int64(window)+r.who.Overhead)
 	if err != nil {
 		return nil
 	}
-	d := r.deliver(req, memory, window)
+	d := r.deliver(req, plan, memory, window)
 	if !d.endsUnread(ctx) {
 		d.close()
 		return nil

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/promql"
 )
 
 // The window between the root's merge and its client's handler. No network lies
@@ -47,7 +48,7 @@ type delivery struct {
 }
 
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
-func (r *Result) deliver(req feed.OpenRequest, memory *flow.Reservation, window int) *delivery {
+func (r *Result) deliver(req feed.OpenRequest, plan *promql.Plan, memory *flow.Reservation, window int) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), waitsFor: WaitsForTurn}
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
 	d.runAccount, d.runBytes = flow.NewAccount(memory), memory.Bytes()
@@ -65,7 +66,7 @@ func (r *Result) deliver(req feed.OpenRequest, memory *flow.Reservation, window 
 	d.cancel = cancel
 	go func() {
 		defer close(d.finished)
-		err := fault.Contain(func() error { return d.run(ctx, r, req) })
+		err := fault.Contain(func() error { return d.run(ctx, r, req, plan) })
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.outcome, d.runBytes = cmp.Or(err, io.EOF), 0
@@ -74,14 +75,14 @@ func (r *Result) deliver(req feed.OpenRequest, memory *flow.Reservation, window 
 	return d
 }
 
-func (d *delivery) run(ctx context.Context, r *Result, req feed.OpenRequest) (err error) {
+func (d *delivery) run(ctx context.Context, r *Result, req feed.OpenRequest, plan *promql.Plan) (err error) {
 	defer d.runAccount.Close()
 	if d.started, err = r.awaitStart(ctx, req); err != nil {
 		return context.Cause(ctx)
 	}
 	defer d.started()
 	d.WaitsFor("")
-	return r.engine.run(ctx, req, d, d.runAccount, clientReview)
+	return r.engine.run(ctx, req, plan, d, d.runAccount, clientReview)
 }
 
 // endsUnread waits, without taking a frame, until the run has ended or has filled its window.

@@ -73,14 +73,14 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if err := e.check(req); err != nil {
 		return err
 	}
-	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(req))
+	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(req, nil))
 	if err != nil {
 		e.refusals.Add(1)
 		return err
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()
-	return e.run(ctx, req, out, account, 0)
+	return e.run(ctx, req, nil, out, account, 0)
 }
 
 func (e *Engine) check(req feed.OpenRequest) error {

@@ -7,7 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/merge"
-	"kestrelgrid.example/sluice/internal/model/resample"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -54,27 +54,33 @@ type run struct {
 	pump    *feed.Pump
 	account *flow.Account
 	timer   *time.Timer
-	inputs  int // that divide the account's share
+	env     *promql.Env // set if the run computes
+	inputs  int         // that divide the account's share
 	// attempts holds every open stream from below.
 	attempts map[*attempt]struct{}
 	// missedShard says that some input has already been waited for in vain.
 	missedShard bool
 }
 
-// run serves req to out. If review is not zero, it parks the tree below for a reader that stalls or slows down.
-func (e *Engine) run(ctx context.Context, req feed.OpenRequest, out feed.Outlet, account *flow.Account, review time.Duration) error {
-	if err := account.Require(e.overhead(req)); err != nil {
+// run serves req to out, through plan if that is set.
+// If review is not zero, it parks the tree below for a reader that stalls or slows down.
+func (e *Engine) run(ctx context.Context, req feed.OpenRequest, plan *promql.Plan, out feed.Outlet,
+	account *flow.Account, review time.Duration) error {
+	if err := account.Require(e.overhead(req, plan)); err != nil {
 		return err
 	}
 	parking := feed.Parking{Review: review, Allowance: int64(2 * e.children(req.Tier, req.Shards) * flow.SteadyWindow)}
 	r := &run{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*attempt]struct{})}
 	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
 	r.timer.Stop()
-	return r.pump.Run(req.Request, r.open)
+	if plan != nil || req.Stage != nil {
+		return r.evaluate(plan)
+	}
+	return r.pump.Run(req.Request, func(rest stream.Request) (stream.Source, error) { return r.merge(rest), nil })
 }
 
-// open builds the tree below this server, and asks every child at once.
-func (r *run) open(req stream.Request) (stream.Source, error) {
+// merge builds the tree below this server, and asks every child at once.
+func (r *run) merge(req stream.Request) stream.Source {
 	r.inputs = r.children(r.req.Tier, req.Shards)
 	sources := make([]stream.Source, 0, r.inputs)
 	for shards := range r.groups(r.req.Tier, req.Shards) {
@@ -86,15 +92,16 @@ func (r *run) open(req stream.Request) (stream.Source, error) {
 			sources = append(sources, r.openShard(part))
 		}
 	}
-	return merge.New(sources...), nil
+	return merge.New(sources...)
 }
 
 func (r *run) openShard(req stream.Request) stream.Source {
+	openQuorum := func(raw stream.Request) stream.Source { return r.openQuorum(req.Shards[0], raw) }
 	var source stream.Source
-	if req.Step > 0 {
-		source = resample.New(req, r.openQuorum(req.Shards[0], resample.Widen(req)))
+	if req.Stage != nil {
+		source = promql.OpenShard(r.env, req, openQuorum)
 	} else {
-		source = r.openQuorum(req.Shards[0], req)
+		source = openQuorum(req)
 	}
 	if req.AllowPartial {
 		source = &optionalShard{Source: source, shard: req.Shards[0], cursor: req.After.Clone()}
@@ -105,27 +112,35 @@ func (r *run) openShard(req stream.Request) stream.Source {
 // floor is the memory with which a run can always advance: every input's least
 // window, and one more for a spare. One is enough, since a run waits for one
 // input at a time.
-func (e *Engine) floor(req feed.OpenRequest) int64 {
+func (e *Engine) floor(req feed.OpenRequest, plan *promql.Plan) int64 {
 	each, once := windowFloor, windowFloor
 	if req.Tier == 1 {
 		each, once = quorumFloor, once+windowFloor // a third replica's, to settle a conflict
 	}
-	return int64(e.overhead(req) + feed.PumpFloor + e.children(req.Tier, req.Shards)*each + once)
+	inputs := streamsOf(plan) * e.children(req.Tier, req.Shards)
+	return int64(e.overhead(req, plan) + feed.PumpFloor + inputs*each + once)
 }
 
 // overhead is what a run holds beside its windows and frames.
-func (e *Engine) overhead(req feed.OpenRequest) int {
+func (e *Engine) overhead(req feed.OpenRequest, plan *promql.Plan) int {
 	// Each child is sent a copy of the request, and each input keeps a cursor.
-	each := inputBytes + 2*len(req.After.Key) + len(req.Through)
+	each := inputBytes + 2*len(req.After.Key) + len(req.Through) + len(req.Stage)
 	for _, s := range req.Selectors {
 		each += selectorBytes(s)
 	}
 	once := runBytes
 	if req.Tier == 1 {
 		each, once = 2*each, once+unionBytes
-		if req.Step > 0 {
-			each += resample.Bytes
+	}
+	if plan != nil || req.Stage != nil {
+		once += operatorFloor + promql.FoldBytes
+		if req.Tier == 1 {
+			each += streamsOf(plan) * promql.ShardBytes
 		}
+	}
+	if plan != nil {
+		once += plan.Bytes()
+		each += plan.StageBytes()
 	}
 	return once + each*e.children(req.Tier, req.Shards)
 }

@@ -52,7 +52,7 @@ type quorum struct {
 }
 
 func (r *run) openQuorum(shard int, req stream.Request) *quorum {
-	req.Shards, req.Step, req.Agg, req.AllowPartial, req.ShardWait = nil, 0, "", false, 0
+	req.Shards, req.AllowPartial, req.ShardWait = nil, false, 0
 	q := &quorum{run: r, route: r.route(0, shard), req: req, cursor: req.After.Clone()}
 	// The query's random id varies which replica sends the data.
 	q.route = q.route.Preferring(q.route.Nodes[(shard+int(r.req.Lineage[0]>>48))%len(q.route.Nodes)])

@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -21,6 +22,8 @@ type Client struct {
 	Purpose string
 	// Overhead is the memory that the caller holds for the query, which is reserved with it.
 	Overhead int64
+	// Plan is set if the caller has compiled the request itself, to read the plan's notes later.
+	Plan *promql.Plan
 }
 
 // A Result is a client's query, from its admission to its end.
@@ -41,6 +44,12 @@ type Result struct {
 func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
 	if req.Shards == nil {
 		req.Shards = e.cfg.Topology.AllShards()
+	}
+	if who.Plan == nil {
+		var err error
+		if who.Plan, err = compile(req); err != nil {
+			return nil, err
+		}
 	}
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
 	r.req = feed.OpenRequest{Request: req, Tier: e.cfg.Topology.Height(), Lineage: []uint64{e.newStreamID()}}

@@ -55,8 +55,12 @@ func (r *Result) status() QueryStatus {
 		ID: r.id, Client: r.who.Address, Purpose: r.who.Purpose, Started: r.started,
 		WaitsFor: WaitsForBudget,
 	}
-	for _, sel := range r.req.Selectors {
-		s.Selectors = append(s.Selectors, describe(sel))
+	if r.req.Query != "" {
+		s.Selectors = []string{fmt.Sprintf("%.500s", r.req.Query)}
+	} else {
+		for _, sel := range r.req.Selectors {
+			s.Selectors = append(s.Selectors, describe(sel))
+		}
 	}
 	d := r.delivery.Load()
 	if d == nil {

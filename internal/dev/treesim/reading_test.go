@@ -12,7 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/resample"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -153,11 +153,22 @@ func (d *dataset) expect(req stream.Request) (points []point) {
 	return points
 }
 
+// evaluate runs req's plan on one shard.
+func evaluate(req stream.Request, raw promql.Opener) stream.Source {
+	plan, err := promql.Compile(req)
+	if err != nil {
+		panic(err)
+	}
+	return plan.OpenAlone(context.Background(), req, raw)
+}
+
 func pointsOf(s stored, req stream.Request, filter selector.Filter) (points []point) {
-	if req.Step > 0 { // in one unbroken pass, which the resampler's own tests check
+	if req.Step > 0 { // in one unbroken pass, which package promql's own tests check
 		req.After = series.Cursor{}
 		var r reading
-		source := resample.New(req, newScan([]stored{s}, resample.Widen(req), filter, chunk.MaxSamples))
+		source := evaluate(req, func(raw stream.Request) stream.Source {
+			return newScan([]stored{s}, raw, filter, chunk.MaxSamples)
+		})
 		defer source.Close()
 		for record, err := source.Next(); err == nil; record, err = source.Next() {
 			_ = r.add(record) // a fault here shows as a difference

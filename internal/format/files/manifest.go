@@ -45,6 +45,7 @@ type Manifest struct {
 // A Query is what an export was asked for. Times are in milliseconds.
 type Query struct {
 	Match  []string `json:"match"`
+	PromQL string   `json:"promql,omitempty"` // in place of Match
 	Start  int64    `json:"start_ms"`
 	End    int64    `json:"end_ms"` // inclusive
 	Step   int64    `json:"step_ms,omitempty"`

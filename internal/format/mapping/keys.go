@@ -79,6 +79,8 @@ func (m *mapper) makeKeys(row int) (keys []series.Key, _ error) {
 			m.setLabel(columnLabel, c.name)
 		case several || !hasName && !isPlain:
 			m.setLabel(metricName, c.name)
+		case len(m.labelSet) == 0 && m.allLabels != nil: // the export of a query such as sum(x)
+			return []series.Key{series.NoLabels}, nil
 		case !hasName && len(m.labelSet) == 0 && m.labels == nil:
 			m.setLabel(metricName, table.Value)
 		}

@@ -33,7 +33,7 @@ func (r *Reader) Next() (series.Key, chunk.Samples, error) {
 	if err != nil {
 		return nil, chunk.Samples{}, err
 	}
-	if err := piece.Key().Validate(); err != nil {
+	if err := piece.Key().Validate(); err != nil && !piece.Key().IsNoLabels() {
 		return nil, chunk.Samples{}, err
 	}
 	samples, err := r.decoder.Decode(piece)

@@ -28,7 +28,7 @@ func (p *KeyParser) Parse(text string) (series.Key, error) {
 	if json.Unmarshal([]byte(text), &labels) != nil {
 		return nil, fmt.Errorf(`%s %.80q is not a JSON object of strings, like {"__name__":"grid_volts"}`, Labels, text)
 	}
-	key, err := series.KeyFromMap(labels)
+	key, err := series.ResultKeyFromMap(labels)
 	p.text, p.key = strings.Clone(text), key
 	return key, err
 }

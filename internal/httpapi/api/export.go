@@ -91,6 +91,10 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	defer form.Release()
 	e.match = fmt.Sprintf("%.200q", form.Values["match[]"][:min(len(form.Values["match[]"]), 4)])
 
+	if form.Get("query") != "" {
+		e.match = fmt.Sprintf("%.400q", form.Get("query"))
+	}
+
 	// The state keeps two keys, and the request its parameters.
 	who := query.Client{Address: r.RemoteAddr, Overhead: form.Bytes() + 2*typicalKeyBytes}
 	var heartbeatFrame func()
@@ -112,7 +116,7 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 		return nil, err
 	}
 	e.waiting = newHeartbeat(e.response, r, heartbeatFrame)
-	e.waiting.during(func() { e.source, err = e.open.withinRetention(e.ctx, e.req, who) })
+	e.waiting.during(func() { e.source, err = e.open(e.ctx, e.req, who) })
 	return send, e.explain(err)
 }
 

@@ -13,7 +13,9 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 const (
@@ -119,6 +121,43 @@ func (f *Form) Selectors() ([]selector.Selector, error) {
 	}
 	defer memory.Release()
 	return selector.Parse(texts...)
+}
+
+// Plan compiles req.Query, and sets req.Selectors to those that it reads.
+func (f *Form) Plan(req *stream.Request) (*promql.Plan, error) {
+	cost, err := parseCost([]string{req.Query})
+	if err != nil {
+		return nil, err
+	}
+	memory, err := f.reserve(cost)
+	if err != nil {
+		return nil, err
+	}
+	more, err := checkQueryText(req.Query)
+	if memory.Release(); err != nil {
+		return nil, err
+	}
+	if memory, err = f.reserve(cost + more); err != nil {
+		return nil, err
+	}
+	defer memory.Release()
+	plan, err := promql.Compile(*req)
+	if err == nil {
+		req.Selectors = plan.Selectors
+	}
+	return plan, err
+}
+
+// Duration returns the named parameter, or zero if it is absent.
+func (f *Form) Duration(name string) (time.Duration, error) {
+	if f.Get(name) == "" {
+		return 0, nil
+	}
+	d, err := ParseDuration(f.Get(name))
+	if err != nil {
+		return 0, badRequest("%s: %v", name, err)
+	}
+	return d, nil
 }
 
 // Time returns the named parameter in Unix milliseconds, or otherwise if it is absent.

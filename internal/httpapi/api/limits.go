@@ -2,11 +2,13 @@ package api
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 )
 
@@ -18,8 +20,10 @@ const (
 	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes,
 	// and wide ranges that ignore case, each of which takes milliseconds to fold.
 	MaxUnicodeClasses = 32
-	// MaxSteps limits the points of one series. It is three years of seconds.
-	MaxSteps = 100_000_000
+	// MaxSteps limits the points of one series.
+	MaxSteps = promql.MaxSteps
+	// MaxQueryTokens limits the names, numbers, strings and signs of a PromQL query, which Prometheus parses recursively.
+	MaxQueryTokens = 4000
 )
 
 // CheckSelectors applies the limits to selectors that did not come as text,
@@ -74,6 +78,35 @@ func checkSelectorTexts(texts []string) (selector.Expansion, error) {
 		}
 	}
 	return checkMatchers(matchers, patterns)
+}
+
+// checkQueryText is checkSelectorTexts for a PromQL query. It returns the memory that compiling the query takes.
+func checkQueryText(text string) (int64, error) {
+	const tokenBytes = 512
+	var patterns []string // any string inside label_replace may be one
+	var calls []string    // the names before the open parentheses
+	var previous, item parser.Item
+	lexer, tokens := parser.Lex(text), 0
+	for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
+		if tokens++; tokens > MaxQueryTokens {
+			return 0, badRequest("the query has more than %d names, numbers and signs", MaxQueryTokens)
+		}
+		switch {
+		case item.Typ == parser.LEFT_PAREN:
+			calls = append(calls, previous.Val)
+		case item.Typ == parser.RIGHT_PAREN && len(calls) > 0:
+			calls = calls[:len(calls)-1]
+		case item.Typ == parser.STRING && slices.Contains(calls, "label_replace"),
+			item.Typ == parser.STRING && (previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX):
+			pattern, _ := strutil.Unquote(item.Val)
+			patterns = append(patterns, pattern)
+		}
+		if item.Typ != parser.COMMENT {
+			previous = item
+		}
+	}
+	grown, err := checkMatchers(0, patterns)
+	return int64(tokens)*tokenBytes + grown.Bytes, err
 }
 
 func checkSize(selectors, size int) error {

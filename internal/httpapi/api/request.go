@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/model/resample"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -23,7 +23,7 @@ func (f *Form) exportRequest(cluster *topology.Topology) (stream.Request, error)
 	if id := f.Get("cluster"); id != "" && id != cluster.Cluster {
 		return req, badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
 	}
-	for _, read := range []func(*stream.Request) error{f.readRange, f.readStep, f.readKeyRange, f.readPatience} {
+	for _, read := range []func(*stream.Request) error{f.ReadRange, f.readStep, f.readKeyRange, f.readPatience} {
 		if err := read(&req); err != nil {
 			return req, err
 		}
@@ -32,13 +32,21 @@ func (f *Form) exportRequest(cluster *topology.Topology) (stream.Request, error)
 	if req.Shards, err = f.shardsToRead(cluster); err != nil {
 		return req, err
 	}
-	if req.Selectors, err = f.Selectors(); err == nil && len(req.Selectors) == 0 {
-		err = badRequest("match[] is missing: give one or more selectors")
+	req.Query = f.Get("query")
+	if req.Selectors, err = f.Selectors(); err != nil {
+		return req, err
+	}
+	if err := CheckQuery(req.Query, len(req.Selectors), req.Step, string(req.Agg)); err != nil {
+		return req, badRequest("%v", err)
+	}
+	if req.Query != "" {
+		_, err = f.Plan(&req)
 	}
 	return req, err
 }
 
-func (f *Form) readRange(req *stream.Request) (err error) {
+// ReadRange reads start and end into req.
+func (f *Form) ReadRange(req *stream.Request) (err error) {
 	if f.Get("start") == "" || f.Get("end") == "" {
 		return badRequest("start and end are both needed, in RFC 3339 or Unix seconds")
 	}
@@ -68,21 +76,25 @@ func (f *Form) readStep(req *stream.Request) error {
 		}
 	}
 	req.Agg = stream.Agg(f.Get("agg"))
-	if err := CheckAgg(string(req.Agg), req.Step); err != nil {
-		return badRequest("%v", err)
-	}
 	return nil
 }
 
-// CheckAgg reports why agg, which may be empty, cannot be used with step.
-func CheckAgg(agg string, step int64) error {
+// CheckQuery reports why an export cannot have this PromQL query, number of selectors, step and agg together.
+func CheckQuery(query string, selectors int, step int64, agg string) error {
 	switch {
-	case !resample.Knows(stream.Agg(agg)):
-		return badRequest("agg is %.64q, and not min, max, avg, sum, count or last", agg)
-	case agg != "" && step == 0:
-		return badRequest("agg needs a step")
+	case query == "" && selectors == 0:
+		return badRequest("match[] is missing: give one or more selectors, or a query")
+	case query != "" && selectors > 0:
+		return badRequest("query takes the place of match, so give only one of them")
+	case query != "" && step == 0:
+		return badRequest("query needs a step")
+	case query != "" && agg != "":
+		return badRequest("agg does not go with a query; write it there, as in max_over_time(m[1h])")
 	}
-	return nil
+	if err := promql.CheckAgg(agg); err != nil || agg == "" || step != 0 {
+		return err
+	}
+	return badRequest("agg needs a step")
 }
 
 func (f *Form) readKeyRange(req *stream.Request) (err error) {

@@ -71,25 +71,6 @@ func (open Opener) Unexpired(ctx context.Context, req stream.Request, who query.
 	}
 }
 
-// withinRetention opens req. A step's first points look back a little before req.Start,
-// and if retention has deleted only that, they do without it.
-func (open Opener) withinRetention(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
-	if req.Step == 0 || req.Agg != "" {
-		return open(ctx, req, who)
-	}
-	for {
-		source, err := open.peek(ctx, req, who)
-		if err == nil {
-			return source, nil
-		}
-		cutoff := fault.From(err).EarliestStart
-		if cutoff == nil || *cutoff > req.Start || req.Cutoff != nil && *cutoff <= *req.Cutoff {
-			return nil, err
-		}
-		req.Cutoff = cutoff
-	}
-}
-
 // peek opens a query, and waits for its first frame or its end.
 func (open Opener) peek(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
 	source, err := open(ctx, req, who)

@@ -74,12 +74,17 @@ func (s *server) survey(ctx context.Context, req stream.Request, who query.Clien
 	if all == nil {
 		all = s.Topology.AllShards()
 	}
-	req.Content, req.Step, req.Agg = stream.Keys, 0, ""
+	shards, thin := min(firstShards, len(all)), firstThin
+	if req.Query == "" {
+		req.Content, req.Step, req.Agg = stream.Keys, 0, ""
+	} else {
+		// A query's series are known only once it has run, so it runs whole, for its last step.
+		req.Start, shards, thin = req.End-(req.End-req.Start)%req.Step, len(all), 1
+	}
 	if req.AllowPartial { // then the other shards will do as a sample
 		req.ShardWait = min(req.ShardWait, time.Second)
 	}
 	wanted := min(max(parts, 4), 64) * keysPerPart
-	shards, thin := min(firstShards, len(all)), firstThin
 	for {
 		req.Shards, req.Thin = spread(all, shards), thin
 		sample, err := s.sampleKeys(ctx, req, who)
@@ -142,7 +147,7 @@ func (k *keySample) addAll(records []byte) error {
 		if err != nil {
 			return err
 		}
-		if record.Kind() == stream.Name {
+		if record.Kind() == stream.Name || record.Kind() == stream.Piece {
 			k.add(record.Key())
 		} else if record.Kind() == stream.Gap {
 			k.gaps++

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -36,6 +35,7 @@ const (
 type outcome struct {
 	Status    string   `json:"status"`
 	Warnings  []string `json:"warnings,omitempty"`
+	Infos     []string `json:"infos,omitempty"`
 	ErrorType string   `json:"errorType,omitempty"`
 	Error     string   `json:"error,omitempty"`
 	// Fault is the failure as Sluice's own clients read it.
@@ -102,10 +102,8 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if err != nil {
 		return err
 	}
-	if text := form.Get("limit"); text != "" {
-		if l.limit, err = strconv.Atoi(text); err != nil || l.limit < 0 {
-			return fault.New(fault.BadRequest, "limit: %.64q is not a whole number of 0 or more", text)
-		}
+	if l.limit, err = limitOf(form); err != nil {
+		return err
 	}
 	if req.Start > req.End {
 		return nil

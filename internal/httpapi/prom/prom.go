@@ -1,5 +1,5 @@
-// Package prom serves Prometheus's protocols: remote write, remote read, and the
-// lists of series, label names and label values.
+// Package prom serves Prometheus's protocols: remote write, remote read, PromQL queries,
+// and the lists of series, label names and label values.
 package prom
 
 import (
@@ -64,7 +64,10 @@ func newServer(cfg Config, open api.Opener, save saveFunc) *server {
 func (s *server) register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+writeproto.Path, s.serveWrite)
 	mux.HandleFunc("POST /api/v1/read", s.serveRead)
+	registerConstants(mux)
 	for _, method := range []string{"GET ", "POST "} {
+		mux.HandleFunc(method+"/api/v1/query", s.query("query", false))
+		mux.HandleFunc(method+"/api/v1/query_range", s.query("query_range", true))
 		mux.HandleFunc(method+"/api/v1/series", s.listing("series", stream.Keys))
 		mux.HandleFunc(method+"/api/v1/labels", s.listing("labels", stream.LabelNames))
 		mux.HandleFunc(method+"/api/v1/label/{name}/values", s.listing("label_values", stream.LabelValues))

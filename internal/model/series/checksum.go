@@ -50,7 +50,7 @@ func Bits(v float64) uint64 {
 func (k Key) Hash() uint64 {
 	var scratch [256]byte
 	text := scratch[:0]
-	if bytes.IndexByte(k, escape) >= 0 {
+	if bytes.IndexByte(k, escape) >= 0 || k.IsNoLabels() {
 		for name, value := range k.All() {
 			text = append(append(append(append(text, name...), 0xFF), value...), 0xFF)
 		}

@@ -37,6 +37,13 @@ const (
 	escape     = 0x01
 )
 
+// NoLabels is the key of the series without labels, which only a query's result can
+// hold, as that of sum(x). It sorts first. The empty key stands for no series at all.
+var NoLabels = Key{terminator}
+
+// IsNoLabels reports whether k is NoLabels.
+func (k Key) IsNoLabels() bool { return len(k) == 1 && k[0] == terminator }
+
 // A Label is one name and its value.
 type Label struct{ Name, Value string }
 
@@ -62,6 +69,14 @@ func KeyFromMap(m map[string]string) (Key, error) {
 		labels = append(labels, Label{name, value})
 	}
 	return NewKey(labels...)
+}
+
+// ResultKeyFromMap is KeyFromMap for a series of a query's result, which may have no labels.
+func ResultKeyFromMap(m map[string]string) (Key, error) {
+	if len(m) == 0 {
+		return bytes.Clone(NoLabels), nil
+	}
+	return KeyFromMap(m)
 }
 
 // AppendField appends one name or value to k. The caller keeps names in order.
@@ -114,7 +129,7 @@ func (k Key) CutField() (text []byte, rest Key) {
 // All yields each label's name and value, in name order.
 func (k Key) All() iter.Seq2[[]byte, []byte] {
 	return func(yield func(name, value []byte) bool) {
-		for rest := k; len(rest) > 0; {
+		for rest := k; len(rest) > 0 && !k.IsNoLabels(); {
 			var name, value []byte
 			name, rest = rest.CutField()
 			value, rest = rest.CutField()
@@ -254,7 +269,7 @@ func (k *Key) UnmarshalJSON(data []byte) error {
 		*k = nil
 		return err
 	}
-	key, err := KeyFromMap(m)
+	key, err := ResultKeyFromMap(m)
 	*k = key
 	return err
 }

@@ -26,6 +26,8 @@ const (
 	// Gap says that a shard is missing after its Position. It precedes every
 	// record that lies beyond that position, and does not move the stream's cursor.
 	Gap
+	// Cell is what a subtree knows of one group of a PromQL aggregation, at a run of steps. Clients never see one.
+	Cell
 )
 
 // A Record is one element of a stream, in the form that it has on the wire, so
@@ -62,6 +64,11 @@ func AppendPiece(dst []byte, key series.Key, summary chunk.Summary, encoded []by
 // AppendDigest appends a Digest record to dst.
 func AppendDigest(dst []byte, key series.Key, summary chunk.Summary) Record {
 	return appendRecord(dst, Digest, key, summary, nil)
+}
+
+// AppendCell appends a Cell record to dst. Its summary has only the count of steps and their times.
+func AppendCell(dst []byte, key series.Key, summary chunk.Summary, body []byte) Record {
+	return appendRecord(dst, Cell, key, summary, body)
 }
 
 // AppendName appends a Name record to dst.
@@ -107,7 +114,7 @@ func Cut(records []byte) (first Record, rest []byte, err error) {
 	r := Record(records)
 	body := int(le.Uint16(r[atBodyLen:]))
 	size := r.keyEnd() + body
-	if kind := r.Kind(); size > len(records) || kind < Piece || kind > Gap || kind == Gap && body != 4 {
+	if kind := r.Kind(); size > len(records) || kind < Piece || kind > Cell || kind == Gap && body != 4 {
 		return nil, nil, errMalformed
 	}
 	return r[:size], records[size:], nil

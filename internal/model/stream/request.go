@@ -58,15 +58,24 @@ type Request struct {
 
 	// Shards lists the shards to read, in rising order. Nil means all.
 	Shards []int `cbor:"9,keyasint,omitzero"`
-	// Step, in milliseconds, replaces the raw samples by points at Start + i×Step.
-	Step int64 `cbor:"10,keyasint,omitzero"`
-	Agg  Agg   `cbor:"11,keyasint,omitzero"`
+	// Stage is the part of a query that the tree computes from the samples, as package promql encodes it.
+	Stage []byte `cbor:"10,keyasint,omitzero"`
 	// AllowPartial turns a shard without a quorum into a Gap record.
 	AllowPartial bool `cbor:"12,keyasint,omitzero"`
 	// ShardWait is how long to wait for a shard's quorum.
 	ShardWait time.Duration `cbor:"13,keyasint,omitzero"`
-	// Cutoff, if set, is a retention cutoff at or before Start. Points look back no further.
-	Cutoff *int64 `cbor:"30,keyasint,omitzero"`
+
+	// The root turns the fields below into a Stage. They never travel.
+
+	// Step, in milliseconds, replaces the raw samples by points at Start + i×Step.
+	Step int64 `cbor:"-"`
+	Agg  Agg   `cbor:"-"`
+	// Query is a PromQL expression, in place of Selectors. Without a Step it is an instant query at Start.
+	Query string `cbor:"-"`
+	// Lookback, in milliseconds, is how long a sample stands for its series, if not the usual five minutes.
+	Lookback int64 `cbor:"-"`
+	// SkipExpired takes what retention has deleted as empty. Otherwise a Start in that time is an error.
+	SkipExpired bool `cbor:"-"`
 }
 
 // Keeps reports whether a thinned listing holds the series. The choice is

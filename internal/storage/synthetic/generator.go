@@ -31,7 +31,10 @@ type scratch struct {
 	encoded []byte
 }
 
-// New returns the generator of a replica, from 0 to 2, of one of shards shards.
+// NoHoles stands for a replica that lacks nothing, as a reference needs.
+const NoHoles = -1
+
+// New returns the generator of a replica, from 0 to 2 or NoHoles, of one of shards shards.
 func New(cfg topology.Synthetic, shards, shard, replica int) *Generator {
 	fleet := NewFleet(cfg)
 	return &Generator{

@@ -49,7 +49,7 @@ func (j Job) spec() spec {
 
 func describe(q fetch.Query) files.Query {
 	return files.Query{
-		Match: q.Match, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
+		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
 		Shards: q.Shards, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
 	}
 }

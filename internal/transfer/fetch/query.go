@@ -12,6 +12,7 @@ import (
 // A Query describes an export. Its fields mean what they do in a stream.Request.
 type Query struct {
 	Match        []string
+	PromQL       string // in place of Match
 	Start, End   int64
 	Step         int64
 	Agg          string
@@ -32,6 +33,7 @@ func (q Query) values() url.Values {
 			v.Set(name, value)
 		}
 	}
+	set("query", q.PromQL != "", q.PromQL)
 	set("step", q.Step != 0, seconds(q.Step))
 	set("agg", q.Agg != "", q.Agg)
 	set("allow_partial", q.AllowPartial, "true")

@@ -1,4 +1,4 @@
-package resample_test
+package promql_test
 
 import (
 	"context"
@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
+	prometheus "github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/resample"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -78,6 +78,23 @@ func (d data) scan(req stream.Request, size int) *records {
 	return raw
 }
 
+// resample answers a request with a Step from one shard. working may be nil.
+func resample(t testing.TB, req stream.Request, working func() error, raw promql.Opener) stream.Source {
+	plan, err := promql.Compile(req)
+	if err != nil {
+		t.Fatal(err)
+	}
+	env := newTree(nil, 1).env()
+	if working != nil {
+		env.Working = working
+	}
+	return plan.Open(env, req, func(req stream.Request) stream.Source { return promql.OpenShard(env, req, raw) })
+}
+
+func always(source stream.Source) promql.Opener {
+	return func(stream.Request) stream.Source { return source }
+}
+
 type point struct {
 	series string
 	time   int64
@@ -87,7 +104,7 @@ type point struct {
 // points resamples d, and checks the rules that every stream must keep.
 func (d data) points(t *testing.T, req stream.Request, size int) (points []point) {
 	t.Helper()
-	source := resample.New(req, d.scan(resample.Widen(req), size))
+	source := resample(t, req, nil, func(raw stream.Request) stream.Source { return d.scan(raw, size) })
 	defer source.Close()
 	var decoder chunk.Decoder
 	for cursor := req.After.Clone(); ; {
@@ -102,8 +119,8 @@ func (d data) points(t *testing.T, req stream.Request, size int) (points []point
 			if err != nil {
 				t.Fatal(err)
 			}
-			if _, rest := samples.Cut(); rest.Len() > 0 || samples.Summarize() != record.Summary() || cursor.Covers(record.First()) {
-				t.Fatalf("piece %s %+v after %v is out of order, wrongly cut or wrongly summarised", record.Key(), record.Summary(), cursor)
+			if samples.Summarize() != record.Summary() || cursor.Covers(record.First()) {
+				t.Fatalf("piece %s %+v after %v is out of order or wrongly summarised", record.Key(), record.Summary(), cursor)
 			}
 			for i, at := range samples.Times {
 				points = append(points, point{string(record.Key().Get("id")), at, series.Bits(samples.Values[i])})
@@ -126,11 +143,11 @@ func (s *seriesSet) Next() bool                        { s.at++; return s.at <= 
 func (s *seriesSet) Err() error                        { return nil }
 func (s *seriesSet) Warnings() annotations.Annotations { return nil }
 func (s *seriesSet) At() storage.Series {
-	result, samples := promql.Series{Metric: labels.FromStrings("id", nameOf(s.at-1))}, s.data[s.at-1].Between(series.MinTime, s.end)
+	result, samples := prometheus.Series{Metric: labels.FromStrings("id", nameOf(s.at-1))}, s.data[s.at-1].Between(series.MinTime, s.end)
 	for i, t := range samples.Times {
-		result.Floats = append(result.Floats, promql.FPoint{T: t, F: samples.Values[i]})
+		result.Floats = append(result.Floats, prometheus.FPoint{T: t, F: samples.Values[i]})
 	}
-	return promql.NewStorageSeries(result)
+	return prometheus.NewStorageSeries(result)
 }
 
 // promQL returns what Prometheus's engine gives for req.
@@ -145,7 +162,7 @@ func (d data) promQL(t *testing.T, req stream.Request) (points []point) {
 			return &seriesSet{data: d, end: req.End}
 		},
 	}}
-	engine, ctx := promql.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt, Timeout: time.Hour}), context.Background()
+	engine, ctx := prometheus.NewEngine(prometheus.EngineOpts{MaxSamples: math.MaxInt, Timeout: time.Hour}), context.Background()
 	query, err := engine.NewRangeQuery(ctx, queryable, nil, expression,
 		time.UnixMilli(req.Start+shift), time.UnixMilli(req.End+shift), time.Duration(req.Step)*time.Millisecond)
 	if err != nil {
@@ -163,8 +180,6 @@ func (d data) promQL(t *testing.T, req stream.Request) (points []point) {
 	}
 	return points
 }
-
-func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
 // randomCase favours the edges: samples on the grid, a look-back from it and a
 // millisecond off, special values, and ranges across midnight and before 1970.
@@ -261,9 +276,9 @@ func steady(n int, v float64) (samples chunk.Samples) {
 
 func TestAnErrorDropsTheUnfinishedStep(t *testing.T) {
 	req := stream.Request{End: 1e9, Step: 1e9, Agg: "sum"}
-	raw := data{steady(10, 1)}.scan(resample.Widen(req), 2)
+	raw := data{steady(10, 1)}.scan(req, 2)
 	raw.err = io.ErrUnexpectedEOF
-	source := resample.New(req, raw)
+	source := resample(t, req, nil, always(raw))
 	defer source.Close()
 	for range 2 {
 		if record, err := source.Next(); !errors.Is(err, io.ErrUnexpectedEOF) {
@@ -277,44 +292,34 @@ func TestAChangedPieceGetsNoNewChecksum(t *testing.T) {
 	saved, changed := steady(10, 230), steady(10, 231)
 	var encoder chunk.Encoder
 	piece := stream.AppendPiece(nil, keyOf(0), saved.Summarize(), encoder.Append(nil, changed))
-	source := resample.New(req, &records{[]stream.Record{piece}, io.EOF})
+	source := resample(t, req, nil, always(&records{[]stream.Record{piece}, io.EOF}))
 	defer source.Close()
 	if _, err := source.Next(); err == nil || errors.Is(err, io.EOF) {
 		t.Errorf("got %v, want an error about the checksum", err)
 	}
 }
 
-func TestLongSilenceIsBrokenByProgress(t *testing.T) {
+func TestLongWorkIsReported(t *testing.T) {
 	markers := slices.Repeat(data{{Times: []int64{0}, Values: []float64{math.Float64frombits(series.StaleNaN)}}}, 1000)
 	for name, d := range map[string]data{"one long series": {steady(2000, 1)}, "many empty series": markers} {
 		req := stream.Request{End: 1e9, Step: 1e9, Agg: "max"}
-		raw := d.scan(resample.Widen(req), 2)
-		source := resample.New(req, raw)
-		for left := len(raw.list); left > 0; left = len(raw.list) {
-			if _, err := source.Next(); left-len(raw.list) > 100 || err != nil && len(raw.list) > 0 {
-				t.Fatalf("%s: one call read %d pieces, error %v", name, left-len(raw.list), err)
+		raw := d.scan(req, 2)
+		left := len(raw.list)
+		working := func() error {
+			if left-len(raw.list) > 100 {
+				t.Errorf("%s: %d pieces were read in silence", name, left-len(raw.list))
 			}
+			left = len(raw.list)
+			return nil
+		}
+		source := resample(t, req, working, always(raw))
+		for _, err := source.Next(); err == nil; _, err = source.Next() {
+			_ = working()
 		}
 		source.Close()
+		if _ = working(); left > 0 {
+			t.Errorf("%s: %d pieces were not read", name, left)
+		}
 		requireSame(t, name, d.points(t, req, 2), d.promQL(t, req))
-	}
-}
-
-func BenchmarkDay(b *testing.B) {
-	d := slices.Repeat(data{steady(1440, 230)}, 100)
-	for _, req := range []stream.Request{{Step: 60000}, {Step: 900000}, {Step: 900000, Agg: "max"}, {Step: 900000, Agg: "avg"}} {
-		b.Run(fmt.Sprintf("step=%ds,agg=%s", req.Step/1000, req.Agg), func(b *testing.B) {
-			req.End = chunk.Window - 1
-			raw := d.scan(resample.Widen(req), chunk.MaxSamples)
-			b.ReportAllocs()
-			for b.Loop() {
-				source := resample.New(req, &records{raw.list, io.EOF})
-				for err := error(nil); err == nil; {
-					_, err = source.Next()
-				}
-				source.Close()
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(d)*1440), "ns/sample")
-		})
 	}
 }

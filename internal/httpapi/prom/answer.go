@@ -1,0 +1,240 @@
+package prom
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/number"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/promql"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+const (
+	// An answer's first bytes are held back, so that most failures still get their HTTP status.
+	minHeldBytes, maxHeldBytes = 32 << 10, 1 << 20
+	// pieceTextBytes covers a decoder, and the text of one piece beyond what is held back.
+	pieceTextBytes = 48<<10 + 48*chunk.MaxSamples + 6*series.MaxLabelBytes
+)
+
+// An answer writes a query's result as Prometheus's JSON. The status comes last, since only then is it known.
+type answer struct {
+	response http.ResponseWriter
+	out      *api.Writer
+	ledger   *flow.Ledger
+	isRange  bool
+	limit    int // of series; 0 means none
+	held     int // bytes
+
+	query string
+	plan  *promql.Plan // nil until the query has compiled
+	shape parser.ValueType
+
+	decoder   chunk.Decoder
+	text      []byte     // not sent yet
+	key       series.Key // of the last series
+	count     int
+	truncated bool
+
+	// An instant vector that is ordered by value waits here until it is whole.
+	unsorted []element
+	sorting  *flow.Reservation
+}
+
+type element struct {
+	value float64
+	text  []byte
+}
+
+func newAnswer(w http.ResponseWriter, ledger *flow.Ledger, isRange bool) *answer {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	return &answer{
+		response: w, out: api.NewWriter(w), ledger: ledger, isRange: isRange, sorting: ledger.Empty(flow.Background),
+		held: int(min(max(ledger.Limit(flow.Pinned)/512, minHeldBytes), maxHeldBytes)),
+	}
+}
+
+// bytes returns the memory that a holds, but for sorting.
+func (a *answer) bytes() int64 { return int64(2*a.held + pieceTextBytes) }
+
+func (a *answer) close() { a.sorting.Release() }
+
+func (a *answer) begin(query string, plan *promql.Plan, at int64) {
+	a.query, a.plan, a.shape = query, plan, plan.Type
+	if a.isRange {
+		a.shape = parser.ValueTypeMatrix
+	}
+	a.text = append(a.text, `{"data":{"resultType":"`+a.shape+`","result":[`...)
+	if a.shape == parser.ValueTypeString {
+		quoted, _ := json.Marshal(plan.Text) // a string always marshals
+		a.text = append(append(appendSeconds(a.text, at), ','), quoted...)
+	}
+}
+
+func (a *answer) copy(ctx context.Context, result api.Source) error {
+	for !a.truncated {
+		frame, err := result.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		err = a.addAll(frame.Bytes)
+		result.Done(frame)
+		if err != nil {
+			return err
+		}
+	}
+	return a.addSorted()
+}
+
+func (a *answer) addAll(records []byte) error {
+	for record, err := range stream.All(records) {
+		if err == nil && record.Kind() == stream.Piece && !a.truncated {
+			err = a.add(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *answer) add(piece stream.Record) error {
+	points, err := piece.Samples(&a.decoder)
+	switch {
+	case err != nil:
+		return err
+	case a.shape == parser.ValueTypeScalar:
+		a.text = appendPoint(a.text, points.Times[0], points.Values[0])
+	case a.shape == parser.ValueTypeMatrix:
+		a.addRun(piece.Key(), points)
+	case a.plan.Order != promql.ByLabels:
+		return a.hold(element{points.Values[0], appendElement(nil, piece.Key(), points)})
+	case a.beginSeries():
+		a.text = appendElement(a.text, piece.Key(), points)
+	}
+	return a.flushIfFull()
+}
+
+// beginSeries reports whether the limit allows one more.
+func (a *answer) beginSeries() bool {
+	if a.truncated = a.limit > 0 && a.count == a.limit; a.truncated {
+		return false
+	}
+	if a.count > 0 {
+		a.text = append(a.text, ',')
+	}
+	a.count++
+	return true
+}
+
+// addRun adds points to a matrix. Its last series stays open, since more of it may follow.
+func (a *answer) addRun(key series.Key, points chunk.Samples) {
+	opening := ",["
+	if !bytes.Equal(key, a.key) {
+		if a.endRun(); !a.beginSeries() {
+			return
+		}
+		a.key, opening = append(a.key, key...), `,"values":[[`
+		a.text = key.AppendJSON(append(a.text, `{"metric":`...))
+	}
+	text := a.text
+	for i, t := range points.Times {
+		text = append(appendPoint(append(text, opening...), t, points.Values[i]), ']')
+		opening = ",["
+	}
+	a.text = text
+}
+
+func (a *answer) endRun() {
+	if len(a.key) > 0 {
+		a.text, a.key = append(a.text, "]}"...), a.key[:0]
+	}
+}
+
+func appendElement(dst []byte, key series.Key, point chunk.Samples) []byte {
+	dst = append(key.AppendJSON(append(dst, `{"metric":`...)), `,"value":[`...)
+	return append(appendPoint(dst, point.Times[0], point.Values[0]), "]}"...)
+}
+
+func appendPoint(dst []byte, t int64, v float64) []byte {
+	dst = append(appendSeconds(dst, t), `,"`...)
+	if v == 0 && math.Signbit(v) {
+		return append(dst, `-0"`...)
+	}
+	return append(number.AppendFloat(dst, v), '"')
+}
+
+func appendSeconds(dst []byte, millis int64) []byte {
+	if millis%1000 == 0 {
+		return number.AppendInt(dst, millis/1000)
+	}
+	return number.AppendFloat(dst, float64(millis)/1000)
+}
+
+func (a *answer) hold(e element) error {
+	const elementBytes = 64 // with room for the list to grow
+	bytes, limit := a.sorting.Bytes()+int64(cap(e.text)+elementBytes), a.ledger.Limit(flow.Background)/4
+	if bytes > limit {
+		err := fault.New(fault.MemoryBudget, "sorting the result by value needs more than %d bytes of memory; "+
+			"use topk with a smaller k, or leave the sorting out", limit)
+		err.NeededBytes, err.LimitBytes = bytes, limit
+		return err
+	}
+	a.unsorted = append(a.unsorted, e)
+	return a.sorting.Resize(bytes)
+}
+
+func (a *answer) addSorted() error {
+	slices.SortStableFunc(a.unsorted, func(x, y element) int { return a.plan.Order.Compare(x.value, y.value) })
+	for _, e := range a.unsorted {
+		if !a.beginSeries() {
+			break
+		}
+		a.text = append(a.text, e.text...)
+		if err := a.flushIfFull(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *answer) flushIfFull() error {
+	if len(a.text) < a.held {
+		return nil
+	}
+	_, err := a.out.Write(a.text)
+	a.text = a.text[:0]
+	return clientGone(err)
+}
+
+// finish sends the rest. After a failure it cuts the connection if the status has been sent already.
+func (a *answer) finish(status int, o outcome) {
+	ending, _ := json.Marshal(o) // it holds only text and numbers
+	failed, begun := status != http.StatusOK, a.out.Written() > 0
+	if failed && !begun {
+		a.response.WriteHeader(status)
+	} else {
+		a.endRun()
+		ending = append(append(a.text, "]},"...), ending[1:]...)
+	}
+	_, _ = a.out.Write(ending) // fails only if the client is gone
+	if failed && begun {
+		a.out.Abort()
+	}
+}

@@ -1,0 +1,160 @@
+package prom
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/version"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/promql"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// maxRangeSteps is Prometheus's limit on the steps of a range query. Exports have a far higher one.
+const maxRangeSteps = 11_000
+
+var errTimeout = fault.New(fault.Unavailable, "the query timed out")
+
+// query returns the handler of /api/v1/query, or of /api/v1/query_range.
+func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		answer := newAnswer(w, s.ledger, isRange)
+		defer answer.close()
+		err := s.evaluate(w, r, answer)
+		status, ending := statusOf(err), outcomeOf(err, answer.truncated)
+		switch {
+		case errors.Is(err, errTimeout):
+			ending.ErrorType = "timeout"
+		case answer.plan != nil && isPermanent(err):
+			status, ending.ErrorType = http.StatusUnprocessableEntity, "execution"
+		case err == nil:
+			warnings, infos := answer.plan.Notes().AsStrings(answer.query, 0, 0)
+			ending.Warnings, ending.Infos = append(ending.Warnings, warnings...), infos
+		}
+		s.conclude(w, r, endpoint, status, err)
+		answer.finish(status, ending)
+	}
+}
+
+// isPermanent reports whether a query would fail in the same way if it were sent again.
+func isPermanent(err error) bool {
+	if fault.Is(err, fault.MemoryBudget) {
+		refusal := fault.From(err)
+		return refusal.NeededBytes > refusal.LimitBytes
+	}
+	return fault.Is(err, fault.BadRequest)
+}
+
+func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer) error {
+	form, err := api.ReadForm(w, r, s.ledger)
+	if err != nil {
+		return err
+	}
+	defer form.Release()
+	req, err := queryRequest(form, answer.isRange)
+	if err != nil {
+		return err
+	}
+	if answer.limit, err = limitOf(form); err != nil {
+		return err
+	}
+	timeout, err := form.Duration("timeout")
+	if err != nil {
+		return err
+	}
+	ctx := r.Context()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errTimeout)
+		defer cancel()
+	}
+	plan, err := form.Plan(&req)
+	if err != nil {
+		return err
+	}
+	answer.begin(req.Query, plan, req.Start)
+	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan}
+	result, err := s.open(ctx, req, who)
+	if err != nil {
+		return err
+	}
+	defer result.Close()
+	defer answer.out.Interrupt(result.Context())()
+	form.Release()
+	if err = answer.copy(ctx, result); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func queryRequest(form *api.Form, isRange bool) (req stream.Request, err error) {
+	req = stream.Request{Query: form.Get("query"), ShardWait: stream.DefaultShardWait, SkipExpired: true}
+	if req.Query == "" {
+		return req, fault.New(fault.BadRequest, "query is missing: give a PromQL expression")
+	}
+	lookback, err := form.Duration("lookback_delta")
+	if err != nil {
+		return req, err
+	}
+	req.Lookback = lookback.Milliseconds()
+	if !isRange {
+		req.Start, err = form.Time("time", time.Now().UnixMilli())
+		req.End = req.Start
+		return req, err
+	}
+	if err := form.ReadRange(&req); err != nil {
+		return req, err
+	}
+	step, err := form.Duration("step")
+	switch req.Step = step.Milliseconds(); {
+	case err != nil:
+		return req, err
+	case req.Step == 0:
+		return req, fault.New(fault.BadRequest, "step is needed, and must be 1ms or more")
+	case (req.End-req.Start)/req.Step > maxRangeSteps:
+		return req, fault.New(fault.BadRequest, "exceeded maximum resolution of 11,000 points per timeseries; "+
+			"use a longer step, or /api/v1/export, which takes %d", promql.MaxSteps)
+	}
+	return req, nil
+}
+
+func limitOf(form *api.Form) (int, error) {
+	text := form.Get("limit")
+	if text == "" {
+		return 0, nil
+	}
+	limit, err := strconv.Atoi(text)
+	if err != nil || limit < 0 {
+		return 0, fault.New(fault.BadRequest, "limit: %.64q is not a whole number of 0 or more", text)
+	}
+	return limit, nil
+}
+
+// registerConstants adds the endpoints that Grafana and promtool call, and for which Sluice has nothing to list.
+func registerConstants(mux *http.ServeMux) {
+	for path, data := range map[string]any{
+		// Grafana takes a server that lists "features" here for Mimir.
+		"/api/v1/status/buildinfo": map[string]string{"application": "Sluice", "version": promql.Version, "goVersion": version.GoVersion},
+		"/api/v1/metadata":         struct{}{},
+		"/api/v1/rules":            map[string][]any{"groups": {}},
+		"/api/v1/alerts":           map[string][]any{"alerts": {}},
+		"/api/v1/query_exemplars":  []any{},
+	} {
+		body, _ := json.Marshal(map[string]any{"status": "success", "data": data}) // it holds only text
+		handler := func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, api.MaxFormBytes)) // the answer does not depend on it
+			w.Header().Set("Content-Type", "application/json")
+			_, _ = w.Write(body) // fails only if the client is gone
+		}
+		mux.HandleFunc("GET "+path, handler)
+		mux.HandleFunc("POST "+path, handler)
+	}
+}

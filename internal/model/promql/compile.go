@@ -1,0 +1,293 @@
+package promql
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A compiler turns a parsed expression into a Plan. It goes on after an error, and keeps the first.
+type compiler struct {
+	*Plan
+	lookback int64
+	err      error
+}
+
+func (c *compiler) fail(format string, args ...any) {
+	if c.err == nil {
+		c.err = fault.New(fault.BadRequest, format, args...)
+	}
+}
+
+// unwrap removes what does not change a value. What is the same at every step is simply computed at each.
+func unwrap(expr parser.Expr) parser.Expr {
+	for {
+		switch e := expr.(type) {
+		case *parser.ParenExpr:
+			expr = e.Expr
+		case *parser.StepInvariantExpr:
+			expr = e.Expr
+		default:
+			return expr
+		}
+	}
+}
+
+func (c *compiler) vector(expr parser.Expr, g grid) vector {
+	c.operators++
+	switch e := unwrap(expr).(type) {
+	case *parser.VectorSelector:
+		return c.instant(e, g, selectValue)
+	case *parser.Call:
+		return c.call(e, g)
+	case *parser.AggregateExpr:
+		return c.aggregate(e, g)
+	case *parser.BinaryExpr:
+		return c.binary(e, g)
+	case *parser.UnaryExpr:
+		v := c.vector(e.Expr, g)
+		if e.Op != parser.SUB {
+			return v
+		}
+		return v.then(operation{Pointwise: &pointwise{Grid: g, Operator: "*", Args: []*scalar{constant(g, -1)}}}).dropName()
+	}
+	c.fail("%.200s is not supported", expr)
+	return asVector(constant(g, 0))
+}
+
+func (c *compiler) scalar(expr parser.Expr, g grid) *scalar {
+	c.operators++
+	switch e := unwrap(expr).(type) {
+	case *parser.NumberLiteral:
+		return constant(g, e.Val)
+	case *parser.UnaryExpr:
+		if e.Op != parser.SUB {
+			return c.scalar(e.Expr, g)
+		}
+		return &scalar{Grid: g, Operator: "*", Left: c.scalar(e.Expr, g), Right: constant(g, -1)}
+	case *parser.BinaryExpr:
+		return &scalar{Grid: g, Operator: operator(e.Op.String()), Left: c.scalar(e.LHS, g), Right: c.scalar(e.RHS, g)}
+	case *parser.Call:
+		switch e.Func.Name {
+		case "time":
+			return &scalar{Grid: g}
+		case "pi":
+			return constant(g, math.Pi)
+		case "scalar":
+			return c.scalarOf(c.vector(e.Args[0], g))
+		}
+	}
+	c.fail("%.200s is not supported", expr)
+	return constant(g, 0)
+}
+
+// maxScalarSteps limits the steps of all scalar() calls in a query, whose values go down the tree in the request.
+const maxScalarSteps = 24_000
+
+// scalarOf returns a scalar whose values the root computes before anything else.
+func (c *compiler) scalarOf(v vector) *scalar {
+	s, single := constant(v.grid, math.NaN()), v.reduce(grouping{}, only)
+	if c.scalarSteps += v.grid.Steps; c.scalarSteps > maxScalarSteps {
+		c.fail("the calls of scalar() have more than %d steps in all; use a longer step", maxScalarSteps)
+	}
+	c.prepare = append(c.prepare, func(ev *evaluation) error {
+		var values []uint64
+		err := single.whole(ev)(func(c column) error {
+			for _, value := range c.values {
+				values = append(values, series.Bits(value)) // an absent value is a NaN too
+			}
+			return nil
+		})
+		s.Values = values
+		return err
+	})
+	return s
+}
+
+// check has f look at each value of s before the query runs.
+func (c *compiler) check(s *scalar, f func(*evaluation, float64) error) {
+	c.prepare = append(c.prepare, func(ev *evaluation) error {
+		return s.each(ev.Env, func(v float64) error { return f(ev, v) })
+	})
+}
+
+// quantileArg compiles an argument that should lie between 0 and 1.
+func (c *compiler) quantileArg(expr parser.Expr, g grid) *scalar {
+	s := c.scalar(expr, g)
+	c.check(s, func(ev *evaluation, q float64) error {
+		if math.IsNaN(q) || q < 0 || q > 1 {
+			ev.note(annotations.NewInvalidQuantileWarning(q, expr.PositionRange()))
+		}
+		return nil
+	})
+	return s
+}
+
+// instant compiles a selector without a range.
+func (c *compiler) instant(e *parser.VectorSelector, g grid, function string) vector {
+	w := &window{Grid: g, Function: function, Range: c.lookback}
+	if e.Smoothed && function == selectValue {
+		w.Function, w.Range, w.Smoothed = selectSmoothed, 0, true
+	}
+	return c.selection(e, w)
+}
+
+func (c *compiler) rangeSelection(e *parser.MatrixSelector, w *window) vector {
+	selector := e.VectorSelector.(*parser.VectorSelector)
+	w.Range, w.Anchored, w.Smoothed = e.Range.Milliseconds(), selector.Anchored, selector.Smoothed
+	return c.selection(selector, w)
+}
+
+// selection returns the stage that applies w to a selector's series.
+func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
+	w.Offset, w.At, w.Lookback = e.OriginalOffset.Milliseconds(), c.at(e.Timestamp), c.lookback
+	v := vector{grid: w.Grid, stage: &stage{Operations: []operation{{Window: w}}}}
+	var matchers selector.Selector
+	for _, m := range e.LabelMatchers {
+		matchers = append(matchers, selector.Matcher{Type: m.Type, Name: m.Name, Value: m.Value})
+		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
+			v.stage.Name = m.Value
+		}
+	}
+	v.selectors = []selector.Selector{matchers}
+	c.Selectors = append(c.Selectors, matchers)
+	c.streams++
+	return v
+}
+
+func (c *compiler) at(t *int64) *int64 {
+	if t != nil && (*t < series.MinTime || *t > series.MaxTime) {
+		c.fail("the time after @ lies outside the years 1 to 9999; it is in seconds, not milliseconds")
+		return nil
+	}
+	return t
+}
+
+// defaultSubqueryStep is Prometheus's default interval of evaluation.
+const defaultSubqueryStep = 60_000
+
+// subquery compiles the inner expression, and sets the range of w, the window over it.
+func (c *compiler) subquery(e *parser.SubqueryExpr, w *window) vector {
+	w.Range, w.Offset, w.At = e.Range.Milliseconds(), e.OriginalOffset.Milliseconds(), c.at(e.Timestamp)
+	step := cmp.Or(e.Step.Milliseconds(), defaultSubqueryStep)
+	before, _ := w.reach(0)
+	_, last := w.reach(w.Grid.Steps - 1)
+	// A subquery's steps are the multiples of its step since 1970.
+	start := before - (before%step+step)%step + step
+	g := newGrid(start, last, step)
+	if w.Grid.Steps == 0 {
+		g.Steps = 0
+	}
+	if g.Steps > MaxSteps {
+		c.fail("a subquery has %d steps; the limit is %d", g.Steps, MaxSteps)
+	}
+	return c.vector(e.Expr, g)
+}
+
+func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
+	op, verdict := operator(e.Op.String()), keepLeft
+	if e.ReturnBool {
+		verdict = asBool
+	}
+	if e.LHS.Type() == parser.ValueTypeVector && e.RHS.Type() == parser.ValueTypeVector {
+		return joined(&join{op, verdict, e.VectorMatching}, c.vector(e.LHS, g), c.vector(e.RHS, g))
+	}
+	p := &pointwise{Grid: g, Operator: op, Verdict: verdict, ScalarFirst: e.LHS.Type() == parser.ValueTypeScalar}
+	series, number := e.LHS, e.RHS
+	if p.ScalarFirst {
+		series, number, p.Verdict = number, series, max(verdict, keepRight)
+	}
+	p.Args = []*scalar{c.scalar(number, g)}
+	v := c.vector(series, g).then(operation{Pointwise: p})
+	if e.Op.IsComparisonOperator() && !e.ReturnBool {
+		return v
+	}
+	return v.dropName()
+}
+
+func joined(j *join, left, right vector) vector {
+	m := j.matching
+	matching := groupingOf(!m.On, m.MatchingLabels)
+	v := vector{grid: left.grid}
+	v.nameless = left.nameless && (right.nameless || m.Card == parser.CardOneToOne) || j.dropsName() && len(m.Include) == 0
+	// A result is in order if its labels are those of its match group.
+	switch {
+	case m.Card == parser.CardOneToOne:
+		v.sorted = v.nameless && matching.dropsName()
+	case j.isSet():
+		v.sorted = v.nameless && matching.equal(withoutName)
+	}
+	v.open = func(ev *evaluation, s span) columns {
+		s = s.ofMembers(v.grid)
+		result := j.over(ev.Env, left.members(ev, matching, nil, s), right.members(ev, matching, nil, s))
+		if v.sorted {
+			return united(result)
+		}
+		return result
+	}
+	return v
+}
+
+func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
+	v, groups := c.vector(e.Expr, g), groupingOf(e.Without, e.Grouping)
+	// Series that came to have the same labels are simply added up, since finding them would take
+	// each to the root. But whoever groups by a name that is gone must not get different metrics mixed.
+	if v.mayCollide && v.nameless && !groups.dropsName() {
+		v = v.sort()
+	}
+	switch e.Op {
+	case parser.COUNT_VALUES:
+		label := c.labelName(e.Param, "invalid label name %q")
+		if !e.Without {
+			groups.Labels = append(slices.Clone(groups.Labels), label)
+		}
+		return v.byValue(label).reduce(groups, "count")
+	case parser.QUANTILE:
+		q := c.quantileArg(e.Param, g)
+		open := func(ev *evaluation, s span) columns {
+			return quantile(ev.Env, q, s.ofMembers(g), func(s span) columns { return v.members(ev, groups, nil, s) })
+		}
+		return vector{grid: g, open: open, sorted: true, nameless: v.nameless || groups.dropsName()}
+	case parser.TOPK, parser.BOTTOMK:
+		r := &rank{K: c.scalar(e.Param, g), Bottom: e.Op == parser.BOTTOMK}
+		c.check(r.K, checkK)
+		open := func(ev *evaluation, _ span) columns { return best(ev.Env, r, v.members(ev, groups, r, span{})) }
+		return vector{grid: g, open: open, nameless: v.nameless}
+	}
+	return v.reduce(groups, reducer(e.Op.String()))
+}
+
+func checkK(_ *evaluation, k float64) error {
+	switch {
+	case math.IsNaN(k):
+		return fault.New(fault.BadRequest, "Parameter value is NaN")
+	case k >= math.MaxInt64:
+		return fault.New(fault.BadRequest, "Scalar value %v overflows int64", k)
+	}
+	return nil
+}
+
+func text(expr parser.Expr) string {
+	if literal, ok := unwrap(expr).(*parser.StringLiteral); ok {
+		return literal.Val
+	}
+	panic(fmt.Sprintf("the parser let %T pass as a string", expr))
+}
+
+func (c *compiler) labelName(expr parser.Expr, complaint string) string {
+	name := text(expr)
+	if !model.UTF8Validation.IsValidLabelName(name) {
+		c.fail(complaint, name)
+	}
+	return name
+}

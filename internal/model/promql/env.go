@@ -1,0 +1,141 @@
+package promql
+
+import (
+	"errors"
+	"io"
+	"iter"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// An Env is what one stream's operators share on one server. One goroutine uses it at a time.
+type Env struct {
+	// Reserve sets the memory that the operators hold beyond their fixed share, or fails.
+	Reserve func(bytes int64) error
+	// MaxBytes limits that memory, and TableBytes each table of groups within it.
+	MaxBytes, TableBytes int64
+	// MaxPasses limits how often an input is read because its groups do not fit a table.
+	MaxPasses int
+	// Working is called often while there is nothing to return. Its error ends the stream.
+	Working func() error
+
+	held, reserved int64
+}
+
+// An Opener opens the stream that answers a request.
+type Opener func(stream.Request) stream.Source
+
+// reserveStep keeps small changes away from the server's ledger, which has a lock.
+const reserveStep = 64 << 10
+
+// A holding is one operator's part of an Env's memory.
+type holding struct {
+	env   *Env
+	what  string // names it in a refusal
+	bytes int64
+}
+
+func (e *Env) hold(what string) *holding { return &holding{env: e, what: what} }
+
+// resize changes nothing if it fails.
+func (h *holding) resize(bytes int64) error {
+	e := h.env
+	held := e.held + bytes - h.bytes
+	if held > e.MaxBytes {
+		return tooLarge(held, e.MaxBytes, "%s needs more than the %d bytes of memory that one query may hold", h.what, e.MaxBytes)
+	}
+	if held > e.reserved || held < e.reserved-2*reserveStep || held == 0 && e.reserved > 0 {
+		reserved := min((held+reserveStep-1)/reserveStep*reserveStep, e.MaxBytes)
+		if err := e.Reserve(reserved); err != nil {
+			return err
+		}
+		e.reserved = reserved
+	}
+	e.held, h.bytes = held, bytes
+	return nil
+}
+
+func (h *holding) grow(bytes int) error { return h.resize(h.bytes + int64(bytes)) }
+
+func (h *holding) release() { _ = h.resize(0) } // giving back cannot fail
+
+// tooLarge returns a refusal that waiting would not mend.
+func tooLarge(needed, limit int64, format string, args ...any) error {
+	err := fault.New(fault.MemoryBudget, format, args...)
+	err.Message += "; select fewer series, use a longer step or a shorter range, or raise the server's memory"
+	err.NeededBytes, err.LimitBytes = needed, limit
+	return err
+}
+
+var errStopped = errors.New("the reader has stopped")
+
+// pull turns a stream that calls emit into one that is asked for each value. After
+// the last value, next returns io.EOF or the stream's error.
+func pull[T any](produce func(emit func(T) error) error) (next func() (T, error), stop func()) {
+	var failure error
+	resume, stop := iter.Pull(func(yield func(T) bool) {
+		failure = produce(func(v T) error {
+			if !yield(v) {
+				return errStopped
+			}
+			return nil
+		})
+	})
+	return func() (T, error) {
+		v, ok := resume()
+		switch {
+		case ok:
+			return v, nil
+		case failure != nil:
+			return v, failure
+		}
+		return v, io.EOF
+	}, stop
+}
+
+// records is like columns, for records.
+type records func(emit func(stream.Record) error) error
+
+// source returns r as a stream.Source.
+func (r records) source() stream.Source {
+	next, stop := pull(r)
+	return &pulled{next, stop}
+}
+
+type pulled struct {
+	next func() (stream.Record, error)
+	stop func()
+}
+
+func (p *pulled) Next() (stream.Record, error) { return p.next() }
+func (p *pulled) Close()                       { p.stop() }
+
+// drain reads a source to its end. It leaves out Progress records, and reports them to e.Working.
+func (e *Env) drain(source stream.Source, emit func(stream.Record) error) error {
+	for {
+		record, err := source.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case record.Kind() == stream.Progress:
+			err = e.Working()
+		default:
+			err = emit(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// read returns the records that answer req.
+func (e *Env) read(open Opener, req stream.Request) records {
+	return func(emit func(stream.Record) error) error {
+		source := open(req)
+		defer source.Close()
+		return e.drain(source, emit)
+	}
+}

@@ -1,0 +1,261 @@
+package promql
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A join is an operator between two vectors. Both come sorted by their matching labels,
+// so it merges them. It holds one block of one match group's "one" side, and
+// streams the "many" side past that.
+type join struct {
+	operator operator // or and, or, unless
+	verdict  verdict
+	matching *parser.VectorMatching
+}
+
+// isSwapped reports whether the left side is the one that is held. For or, the right side is filtered by the left.
+func (j *join) isSwapped() bool { return j.matching.Card == parser.CardOneToMany || j.operator == "or" }
+
+func (j *join) isSet() bool { return j.matching.Card == parser.CardManyToMany }
+
+func (j *join) dropsName() bool { return arithmetic[j.operator] != nil || j.verdict == asBool }
+
+// over takes the members of both sides.
+func (j *join) over(env *Env, left, right columns) columns {
+	many, one := left, right
+	if j.isSwapped() {
+		many, one = right, left
+	}
+	return func(emit func(column) error) error {
+		m := &matcher{join: j, emit: emit, memory: env.hold("the labels of one match group")}
+		defer m.memory.release()
+		var stop func()
+		m.nextOne, stop = pull(one)
+		defer stop()
+		if err := many(m.match); err != nil || j.operator != "or" {
+			return err
+		}
+		return m.advance([]byte{0xFF})
+	}
+}
+
+type matcher struct {
+	*join
+	emit   func(column) error
+	memory *holding
+
+	nextOne func() (column, error)
+	head    column // the next of the "one" side
+	hasHead bool
+	ended   bool
+
+	// What the "one" side has at the position block: at each step a value, and which of keys it is from.
+	block  []byte
+	values []float64
+	owners []int
+	keys   []series.Key
+	// matched marks the steps that the "many" side has had a point for.
+	matched []bool
+
+	result       []float64
+	key, scratch series.Key
+}
+
+// advance loads the "one" side of the block at a position, and passes all before it.
+func (m *matcher) advance(block []byte) error {
+	m.block, m.keys = append(m.block[:0], block...), m.keys[:0]
+	for bytes := 0; ; m.hasHead = false {
+		if err := m.peek(); err != nil || m.ended {
+			return err
+		}
+		c := m.head
+		_, _, member := splitPosition(c.key)
+		order := slices.Compare(c.key[:len(c.key)-len(member)], block)
+		if order > 0 {
+			return nil
+		}
+		c.key = member
+		if order == 0 {
+			if err := m.hold(c); err != nil {
+				return err
+			}
+			bytes += len(member)
+			if err := m.memory.resize(max(m.memory.bytes, int64(bytes))); err != nil {
+				return err
+			}
+		}
+		if m.operator == "or" {
+			if err := m.emit(c); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (m *matcher) peek() (err error) {
+	if m.hasHead || m.ended {
+		return nil
+	}
+	m.head, err = m.nextOne()
+	m.hasHead, m.ended = err == nil, errors.Is(err, io.EOF)
+	if m.ended {
+		return nil
+	}
+	return err
+}
+
+// hold adds a series to the "one" side. Several may take turns.
+func (m *matcher) hold(c column) error {
+	if len(m.keys) == 0 {
+		m.values = blank(m.values, len(c.values))
+		m.owners = append(m.owners[:0], make([]int, len(c.values))...)
+		m.matched = append(m.matched[:0], make([]bool, len(c.values))...)
+	}
+	if len(m.keys) == 0 || !m.isSet() {
+		n := len(m.keys)
+		m.keys = slices.Grow(m.keys, 1)[:n+1]
+		m.keys[n] = append(m.keys[n][:0], c.key...)
+	}
+	for i, v := range c.values {
+		switch {
+		case isAbsent(v):
+		case isAbsent(m.values[i]) || m.isSet():
+			m.values[i], m.owners[i] = v, len(m.keys)-1
+		default:
+			return m.duplicate(m.keys[m.owners[i]], c.key)
+		}
+	}
+	return nil
+}
+
+func (m *matcher) duplicate(a, b series.Key) error {
+	side := "right"
+	if m.isSwapped() {
+		side = "left"
+	}
+	spell := func(key series.Key) string { return labels.FromMap(key.Map()).String() }
+	return fault.New(fault.BadRequest, "found duplicate series for the match group %.300s on the %s hand-side of the "+
+		"operation: [%.300s, %.300s];many-to-many matching not allowed: matching labels must be unique on one side",
+		spell(groupOf(m.block)), side, spell(a), spell(b))
+}
+
+// match takes the next column of the "many" side.
+func (m *matcher) match(c column) error {
+	_, _, member := splitPosition(c.key)
+	if block := c.key[:len(c.key)-len(member)]; !bytes.Equal(block, m.block) {
+		if err := m.advance(block); err != nil {
+			return err
+		}
+	}
+	c.key = member
+	if m.isSet() {
+		return m.filter(c)
+	}
+	if len(m.keys) > 0 && m.matching.Card == parser.CardOneToOne {
+		for i, v := range c.values {
+			if isAbsent(v) || isAbsent(m.values[i]) {
+				continue
+			}
+			if m.matched[i] {
+				return fault.New(fault.BadRequest, "multiple matches for labels: many-to-one matching must be explicit (group_left/group_right)")
+			}
+			m.matched[i] = true
+		}
+	}
+	for owner := range m.keys {
+		if err := m.combine(c, owner); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// filter is and, or and unless.
+func (m *matcher) filter(c column) error {
+	for i := range c.values {
+		hasMatch := len(m.keys) > 0 && !isAbsent(m.values[i])
+		if hasMatch != (m.operator == "and") {
+			c.values[i] = absent
+		}
+	}
+	return m.emit(c)
+}
+
+// combine emits the result for the steps at which one series stands for the "one" side.
+func (m *matcher) combine(c column, owner int) (err error) {
+	m.result = append(m.result[:0], m.values...)
+	if len(m.keys) > 1 {
+		for i := range m.result {
+			if m.owners[i] != owner {
+				m.result[i] = absent
+			}
+		}
+	}
+	left, right := c.values, m.result
+	if m.isSwapped() {
+		left, right = right, left
+	}
+	m.operator.apply(m.result, left, right, m.verdict)
+	if err := m.label(c.key, m.keys[owner]); err != nil {
+		return err
+	}
+	return m.emit(column{m.key, c.first, m.result})
+}
+
+// label sets m.key to the labels of a result.
+func (m *matcher) label(many, one series.Key) (err error) {
+	kept := allLabels
+	if m.matching.Card == parser.CardOneToOne {
+		kept = grouping{Without: !m.matching.On, Labels: m.matching.MatchingLabels}
+	}
+	m.key = kept.apply(m.key[:0], many)
+	if m.dropsName() {
+		m.key, m.scratch = withoutName.apply(m.scratch[:0], m.key), m.key
+	}
+	for _, name := range m.matching.Include {
+		before := m.key
+		if m.key, err = setLabel(m.scratch[:0], before, name, one.Get(name)); err != nil {
+			return err
+		}
+		m.scratch = before
+	}
+	return nil
+}
+
+// united joins neighbouring columns of one series and block, which series that took turns have left.
+func united(in columns) columns {
+	return func(emit func(column) error) error {
+		var key series.Key
+		var first int
+		var held partial
+		flush := func() error {
+			if len(held.columns) == 0 {
+				return nil
+			}
+			return emit(column{key, first, held.find(quantityValue, 0)})
+		}
+		err := in(func(c column) error {
+			if len(held.columns) == 0 || c.first != first || !bytes.Equal(c.key, key) {
+				if err := flush(); err != nil {
+					return err
+				}
+				key, first = append(key[:0], c.key...), c.first
+				held.reset(len(c.values))
+			}
+			return held.add(unique, c.values)
+		})
+		if err != nil {
+			return err
+		}
+		return flush()
+	}
+}

@@ -1,0 +1,64 @@
+package promql
+
+import "math"
+
+// An operator is an arithmetic or a comparison operator, as PromQL spells it.
+type operator string
+
+// A verdict says what a comparison gives where it holds.
+type verdict uint8
+
+const (
+	keepLeft verdict = iota
+	keepRight
+	asBool // 1, and 0 where it does not hold
+)
+
+var arithmetic = map[operator]func(a, b float64) float64{
+	"+":     func(a, b float64) float64 { return a + b },
+	"-":     func(a, b float64) float64 { return a - b },
+	"*":     func(a, b float64) float64 { return a * b },
+	"/":     func(a, b float64) float64 { return a / b },
+	"%":     math.Mod,
+	"^":     math.Pow,
+	"atan2": math.Atan2,
+}
+
+var comparisons = map[operator]func(a, b float64) bool{
+	"==": func(a, b float64) bool { return a == b },
+	"!=": func(a, b float64) bool { return a != b },
+	"<":  func(a, b float64) bool { return a < b },
+	"<=": func(a, b float64) bool { return a <= b },
+	">":  func(a, b float64) bool { return a > b },
+	">=": func(a, b float64) bool { return a >= b },
+}
+
+// apply sets dst, which may be left or right, to the result at each step at which both have a point.
+func (op operator) apply(dst, left, right []float64, v verdict) {
+	compute, holds := arithmetic[op], comparisons[op]
+	left, right = left[:len(dst)], right[:len(dst)]
+	for i := range dst {
+		switch a, b := left[i], right[i]; {
+		case isAbsent(a) || isAbsent(b):
+			dst[i] = absent
+		case compute != nil:
+			dst[i] = compute(a, b)
+		default:
+			dst[i] = v.of(holds(a, b), a, b)
+		}
+	}
+}
+
+func (v verdict) of(holds bool, left, right float64) float64 {
+	switch {
+	case v == asBool && holds:
+		return 1
+	case v == asBool:
+		return 0
+	case !holds:
+		return absent
+	case v == keepRight:
+		return right
+	}
+	return left
+}

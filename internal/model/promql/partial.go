@@ -1,0 +1,201 @@
+package promql
+
+import (
+	"math"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+)
+
+// A reducer says how the series of one group combine. It is an aggregation's name, or one of those below.
+type reducer string
+
+const (
+	// unique allows one point at each step. It is for series that came to have the same labels.
+	unique reducer = ""
+	// only is scalar(): the value of the one series, and NaN if there are several.
+	only reducer = "scalar"
+)
+
+// A quantity is what a column of a partial holds. The numbers travel between nodes.
+type quantity uint8
+
+const (
+	quantityValue quantity = iota
+	quantityCount
+	quantityMin
+	quantityMax
+	// These five are exact sums, and may take several columns each. See sum.go.
+	quantitySum
+	quantityHugeSum
+	quantitySquares
+	quantityHugeSquares
+	quantityTinySquares
+	// quantityNonFinite is the plain sum of the infinities and NaNs.
+	quantityNonFinite
+	quantities
+)
+
+// A partial is what is known of one group at one block of steps. Partials
+// combine in any order, and always give the same result.
+type partial struct {
+	steps   int
+	columns []partialColumn
+}
+
+type partialColumn struct {
+	quantity quantity
+	values   []float64
+}
+
+// reset empties p, and keeps its memory.
+func (p *partial) reset(steps int) { p.steps, p.columns = steps, p.columns[:0] }
+
+func (p *partial) bytes() int { return cap(p.columns)*32 + len(p.columns)*(p.steps*9+8) }
+
+// find returns the level-th column of a quantity, or nil.
+func (p *partial) find(q quantity, level int) []float64 {
+	for _, c := range p.columns {
+		if c.quantity != q {
+			continue
+		}
+		if level == 0 {
+			return c.values
+		}
+		level--
+	}
+	return nil
+}
+
+// column is find, but adds the column if it is missing.
+func (p *partial) column(q quantity, level int) []float64 {
+	if values := p.find(q, level); values != nil {
+		return values
+	}
+	n := len(p.columns)
+	if n < cap(p.columns) {
+		p.columns = p.columns[:n+1]
+	} else {
+		p.columns = append(p.columns, partialColumn{})
+	}
+	c := &p.columns[n]
+	c.quantity, c.values = q, blank(c.values, p.steps)
+	return c.values
+}
+
+// add adds one series of the group.
+func (p *partial) add(r reducer, values []float64) error {
+	switch r {
+	case unique:
+		return p.merge(quantityValue, 0, values)
+	case "min":
+		return p.merge(quantityMin, 0, values)
+	case "max":
+		return p.merge(quantityMax, 0, values)
+	case "sum":
+		return p.merge(quantitySum, 0, values)
+	}
+	counts := p.column(quantityCount, 0)
+	for i, v := range values {
+		if !isAbsent(v) {
+			counts[i] = orZero(counts[i]) + 1
+		}
+	}
+	switch r {
+	case only:
+		return p.merge(quantityMax, 0, values)
+	case "stddev", "stdvar":
+		p.addSquares(values)
+		fallthrough
+	case "avg":
+		return p.merge(quantitySum, 0, values)
+	}
+	return nil
+}
+
+func orZero(v float64) float64 {
+	if isAbsent(v) {
+		return 0
+	}
+	return v
+}
+
+var errDuplicate = fault.New(fault.BadRequest, "vector cannot contain metrics with the same labelset")
+
+// merge adds a column of another partial, which begins at the step offset of the block.
+func (p *partial) merge(q quantity, offset int, values []float64) error {
+	switch q {
+	case quantitySum:
+		p.addTerms(offset, values)
+		return nil
+	case quantityHugeSum, quantitySquares, quantityHugeSquares, quantityTinySquares:
+		for i, v := range values {
+			if !isAbsent(v) {
+				p.cascade(q, offset+i, v)
+			}
+		}
+		return nil
+	}
+	held := p.column(q, 0)[offset:]
+	for i, v := range values {
+		switch old := held[i]; {
+		case isAbsent(v):
+		case isAbsent(old):
+			held[i] = v
+		case q == quantityValue:
+			return errDuplicate
+		case q == quantityCount || q == quantityNonFinite:
+			held[i] = old + v
+		case math.IsNaN(old):
+			held[i] = v
+		case math.IsNaN(v):
+		case q == quantityMin:
+			held[i] = min(old, v) // -0 is less than 0, whichever comes first
+		default:
+			held[i] = max(old, v)
+		}
+	}
+	return nil
+}
+
+// finish returns the group's values, in the memory of dst.
+func (p *partial) finish(r reducer, dst []float64) []float64 {
+	dst = blank(dst, p.steps)
+	switch r {
+	case unique:
+		copy(dst, p.find(quantityValue, 0))
+	case "min":
+		copy(dst, p.find(quantityMin, 0))
+	case "max":
+		copy(dst, p.find(quantityMax, 0))
+	case "sum":
+		p.roundSums(dst)
+	default:
+		if r == "avg" {
+			p.roundSums(dst)
+		}
+		for i, count := range p.find(quantityCount, 0) {
+			if !isAbsent(count) {
+				dst[i] = p.finishStep(r, i, count, dst[i])
+			}
+		}
+	}
+	return dst
+}
+
+func (p *partial) finishStep(r reducer, step int, count, sum float64) float64 {
+	switch {
+	case r == "count":
+		return count
+	case r == "group":
+		return 1
+	case r == "avg":
+		return p.mean(step, count, sum)
+	case r == "stdvar":
+		return p.variance(step, count)
+	case r == "stddev":
+		return math.Sqrt(p.variance(step, count))
+	case count == 1:
+		return p.find(quantityMax, 0)[step]
+	}
+	return math.NaN()
+}

@@ -1,0 +1,255 @@
+package promql
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"sync"
+	"time"
+
+	prometheus "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+const (
+	// Version is the release of Prometheus whose language this is. Grafana chooses its calls by it.
+	Version = "3.16.0"
+	// DefaultLookback is how long, in milliseconds, a sample stands for its series.
+	DefaultLookback = 5 * 60 * 1000
+	// MaxSteps limits the points of one series. It is three years of seconds.
+	MaxSteps = 100_000_000
+	// MaxOperators limits the selectors, functions, operators and numbers of one query.
+	MaxOperators = 400
+	// maxNotes limits the warnings that a query collects.
+	maxNotes = 20
+)
+
+// An Order says how the series of an instant query should be listed. A stream is always in the order of its labels.
+type Order uint8
+
+// The orders. NaN comes last in both of those by value.
+const (
+	ByLabels Order = iota
+	Ascending
+	Descending
+)
+
+// Compare orders two series by their values. It finds all equal if they are listed by labels.
+func (o Order) Compare(a, b float64) int {
+	switch o {
+	case Ascending:
+		return cmp.Compare(-b, -a)
+	case Descending:
+		return cmp.Compare(b, a)
+	}
+	return 0
+}
+
+// A Plan is a compiled query, for one run of it.
+type Plan struct {
+	// Type is the type of the expression. A scalar is the series without labels, and a string is Text.
+	Type  parser.ValueType
+	Text  string
+	Order Order
+	// Selectors lists what the query reads.
+	Selectors []selector.Selector
+
+	result vector
+	// rawRange is set if the query is a range selector, whose samples are the result.
+	rawRange *window
+	// earliest and latest limit the samples that are read.
+	earliest, latest int64
+	// mustCover is the time from which samples that retention has deleted are an error.
+	mustCover int64
+
+	operators, streams, scalarSteps int
+	// prepare is what must still be done before the result is opened. Each is done once,
+	// so that a stream which is opened again sees the same scalars.
+	prepare []func(*evaluation) error
+
+	mu    sync.Mutex
+	notes annotations.Annotations
+}
+
+// Compile plans a request with a Query or a Step. Its errors are fault.BadRequest.
+func Compile(req stream.Request) (*Plan, error) {
+	plan := &Plan{earliest: series.MinTime, latest: series.MaxTime, mustCover: req.Start}
+	if req.SkipExpired {
+		plan.mustCover = math.MaxInt64
+	}
+	compile := plan.compileQuery
+	if req.Query == "" {
+		compile = plan.compileStep
+	}
+	if err := compile(req); err != nil {
+		return nil, err
+	}
+	if req.AllowPartial && (plan.result.stage == nil || plan.scalarSteps > 0) {
+		return nil, fault.New(fault.BadRequest, "allow_partial cannot be used with a query that combines series: "+
+			"a result that lacks a shard would look whole")
+	}
+	return plan, nil
+}
+
+func (p *Plan) compileQuery(q stream.Request) error {
+	expr, err := parser.NewParser(parser.Options{}).ParseExpr(q.Query)
+	if err == nil {
+		expr, err = prometheus.PreprocessExpr(expr, time.UnixMilli(q.Start), time.UnixMilli(q.End), milliseconds(q.Step))
+	}
+	if err != nil {
+		return fault.New(fault.BadRequest, "%.1000v", err)
+	}
+	p.Type = expr.Type()
+	c := &compiler{Plan: p, lookback: cmp.Or(q.Lookback, DefaultLookback)}
+	g := newGrid(q.Start, q.End, q.Step)
+	switch {
+	case c.Type == parser.ValueTypeVector:
+		c.result, c.Order = c.vector(expr, g), orderOf(expr)
+	case c.Type == parser.ValueTypeScalar:
+		c.result = asVector(c.scalar(expr, g))
+	case q.Step != 0:
+		c.fail("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(c.Type))
+	case c.Type == parser.ValueTypeString:
+		c.Text, c.result = text(expr), asVector(constant(grid{Step: 1}, 0))
+	default:
+		c.matrix(unwrap(expr), g)
+	}
+	if c.operators > MaxOperators {
+		c.fail("the query has %d operators; the limit is %d", c.operators, MaxOperators)
+	}
+	return c.err
+}
+
+func orderOf(expr parser.Expr) Order {
+	var name string
+	switch e := unwrap(expr).(type) {
+	case *parser.Call:
+		name = e.Func.Name
+	case *parser.AggregateExpr:
+		name = e.Op.String()
+	}
+	return map[string]Order{"sort": Ascending, "bottomk": Ascending, "sort_desc": Descending, "topk": Descending}[name]
+}
+
+// compileStep plans the points of req's series at a fixed step. With Agg, the point at t is that
+// function of the samples in [t, t+step). Without, it is what the selector gives in PromQL.
+func (p *Plan) compileStep(req stream.Request) error {
+	// Every step beyond the range gives the same points, and this one cannot overflow.
+	g := newGrid(req.Start, req.End, min(req.Step, req.End-req.Start+1))
+	w := &window{Grid: g, Function: selectValue, Range: DefaultLookback}
+	if req.Agg != "" {
+		w.Function, w.Range, w.Offset = string(req.Agg)+"_over_time", g.Step, 1-g.Step
+	}
+	p.Type, p.Selectors, p.latest, p.operators, p.streams = parser.ValueTypeVector, req.Selectors, req.End, 1, 1
+	p.result = vector{grid: g, selectors: req.Selectors, stage: &stage{Operations: []operation{{Window: w}}}}
+	return CheckAgg(string(req.Agg))
+}
+
+// CheckAgg reports why agg cannot be a request's Agg.
+func CheckAgg(agg string) error {
+	if _, known := totals[agg+"_over_time"]; !known && agg != "" {
+		return fault.New(fault.BadRequest, "agg is %.64q, and not min, max, avg, sum, count or last", agg)
+	}
+	return nil
+}
+
+// Streams returns the most streams that the plan has open from the tree at once.
+func (p *Plan) Streams() int { return p.streams }
+
+// Bytes returns the plan's fixed share of memory on the root, beyond one FoldBytes.
+func (p *Plan) Bytes() int {
+	const operatorBytes = 4 << 10
+	// An operator may hold a few columns, and each stream is folded.
+	columnBytes := 8 * min(p.result.grid.Steps, blockSteps)
+	return p.operators*(operatorBytes+4*columnBytes) + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps
+}
+
+// StageBytes bounds the size of all the plan's stages, as they are sent to one child.
+func (p *Plan) StageBytes() int { return 512*p.operators + 21*p.scalarSteps }
+
+func (p *Plan) note(note error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.notes) < maxNotes {
+		p.notes.Add(note)
+	}
+}
+
+// Notes returns the warnings and remarks so far, as Prometheus words them.
+func (p *Plan) Notes() annotations.Annotations {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return maps.Clone(p.notes)
+}
+
+// An evaluation is one opening of a plan.
+type evaluation struct {
+	*Env
+	plan *Plan
+	tree Opener
+	// template has the shards and the patience of every request to the tree.
+	template stream.Request
+}
+
+func (ev *evaluation) note(note error) { ev.plan.note(note) }
+
+// readRetained reads req, but not the time that retention has deleted, if the plan can do without.
+// Only the shards know their cutoffs, and they refuse before their first record.
+func (ev *evaluation) readRetained(req stream.Request, emit func(stream.Record) error) error {
+	for p := ev.plan; ; {
+		req.Start, req.End = max(req.Start, p.earliest), min(req.End, p.latest)
+		if req.Start > req.End {
+			return nil
+		}
+		begun := false
+		err := ev.read(ev.tree, req)(func(record stream.Record) error {
+			begun = true
+			return emit(record)
+		})
+		if err == nil || begun {
+			return err
+		}
+		cutoff := fault.From(err).EarliestStart
+		if cutoff == nil || *cutoff <= req.Start || *cutoff > p.mustCover {
+			return err
+		}
+		p.earliest = *cutoff
+	}
+}
+
+// Open returns the result as Piece records, from req.After to req.Through and for req.Shards.
+// For a request with a Stage, tree must return the merge of the streams that answer it.
+func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
+	template := stream.Request{Shards: req.Shards, AllowPartial: req.AllowPartial, ShardWait: req.ShardWait}
+	ev := &evaluation{Env: env, plan: p, tree: tree, template: template}
+	return records(func(send func(stream.Record) error) error {
+		for ; len(p.prepare) > 0; p.prepare = p.prepare[1:] {
+			if err := p.prepare[0](ev); err != nil {
+				return err
+			}
+		}
+		l, s := &layout{Grid: p.result.grid, Grouping: allLabels}, spanOf(req)
+		if p.rawRange != nil {
+			return rawRange(env, p.rawRange, s, p.result.read(ev, nil, s.wholeSeries()))(send)
+		}
+		result := p.result.regrouped(ev, l, s)
+		if stage := p.result.stage; stage != nil && len(stage.Relabels) > 0 {
+			result = fold(env, l.Grid, s, result)
+		}
+		return result(send)
+	}).source()
+}
+
+// OpenAlone is Open without a tree, for a reference. It takes what raw yields as one shard, and uses memory freely.
+func (p *Plan) OpenAlone(ctx context.Context, req stream.Request, raw Opener) stream.Source {
+	const unlimited = math.MaxInt64 / 2
+	env := &Env{MaxBytes: unlimited, TableBytes: unlimited, Reserve: func(int64) error { return nil }, Working: ctx.Err}
+	return p.Open(env, req, func(req stream.Request) stream.Source { return OpenShard(env, req, raw) })
+}

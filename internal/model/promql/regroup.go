@@ -1,0 +1,224 @@
+package promql
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// A scan opens a stream of columns from its beginning. It may leave out a series that wanted refuses.
+type scan func(wanted func(series.Key) bool) columns
+
+// regroup sorts columns that come in any order, and combines those that share a position.
+//
+// It works in passes over ranges of positions. A pass scans the whole input, and keeps
+// in a table what lies in its range. The range starts without an upper border, so few
+// groups need one pass. When the table is full, it drops its highest quarter and lowers the
+// border to match. The next pass begins at that border. So nothing goes to a disk, and
+// the cursor is still all the state that a stream has.
+func regroup(env *Env, l *layout, s span, input scan) records {
+	return func(send func(stream.Record) error) error {
+		t := &table{env: env, layout: l, codec: codec{grid: l.Grid, span: s}, memory: env.hold("one group")}
+		defer t.memory.release()
+		t.least, t.greatest = l.positions(s)
+		for pass := 1; ; pass++ {
+			if err := t.fill(input); err != nil {
+				return err
+			}
+			if t.border != nil && pass == env.MaxPasses {
+				return t.refuse(pass)
+			}
+			if err := t.send(send); err != nil || t.border == nil {
+				return err
+			}
+			t.least = t.border
+		}
+	}
+}
+
+// A table holds the cells of one pass, by position.
+type table struct {
+	env    *Env
+	layout *layout
+	codec  codec
+	memory *holding
+
+	// The stream ends with greatest, and the pass runs from least to just before border. Nil is no limit.
+	least, greatest, border []byte
+
+	cells   map[string]*cell
+	bytes   int64
+	crowded error // why the server had no memory, if that is what filled the table
+	pruner  *pruner
+	scratch []byte
+}
+
+const (
+	// entryBytes covers a cell's place in the map and in the sorted list, and its fields.
+	entryBytes = 128
+	// borderSample is the number of positions among which a new border is chosen.
+	borderSample = 256
+)
+
+func entrySize(position int, c *cell) int64 {
+	return int64(entryBytes + position + cap(c.record) + c.partial.bytes())
+}
+
+func (t *table) fill(input scan) error {
+	t.cells, t.bytes, t.border = make(map[string]*cell), 0, nil
+	if t.layout.Rank != nil {
+		t.pruner = newPruner(t.env, t.layout.Rank)
+		defer t.pruner.close()
+	}
+	return input(t.wants)(t.add)
+}
+
+// wants reports whether any column of a series can lie in the pass.
+func (t *table) wants(key series.Key) bool {
+	if t.least == nil && t.border == nil && t.greatest == nil {
+		return true
+	}
+	t.scratch = t.layout.Grouping.apply(t.scratch[:0], key)
+	return bytes.Compare(t.scratch, groupOf(t.least)) >= 0 &&
+		(t.border == nil || bytes.Compare(t.scratch, groupOf(t.border)) <= 0) &&
+		(t.greatest == nil || bytes.Compare(t.scratch, groupOf(t.greatest)) <= 0)
+}
+
+func (t *table) holds(position []byte) bool {
+	return bytes.Compare(position, t.least) >= 0 &&
+		(t.border == nil || bytes.Compare(position, t.border) < 0) &&
+		(t.greatest == nil || bytes.Compare(position, t.greatest) <= 0)
+}
+
+func (t *table) add(c column) error {
+	t.scratch = t.layout.position(t.scratch[:0], c)
+	position := t.scratch
+	if !t.holds(position) {
+		return nil
+	}
+	if t.pruner != nil {
+		t.pruner.prune(position[:len(position)-len(c.key)], c)
+	}
+	if isBlank(c.values) {
+		return nil
+	}
+	entry := t.cells[string(position)]
+	if entry == nil {
+		entry = &cell{partial: partial{steps: len(c.values)}}
+		t.cells[string(position)] = entry
+	} else {
+		t.bytes -= entrySize(len(position), entry)
+	}
+	var err error
+	if t.layout.Reducer == unique {
+		// Most series keep their labels to themselves, and a record is the smallest form.
+		add := func(record stream.Record) error { return entry.add(&t.codec, record) }
+		err = t.codec.writeColumn(t.layout.recordKey(position), c.first, c.values, add)
+	} else {
+		err = entry.partial.add(t.layout.Reducer, c.values)
+	}
+	if err != nil {
+		return err
+	}
+	t.bytes += entrySize(len(position), entry)
+	return t.fit()
+}
+
+// fit lowers the border until the table has its memory. A table of one cell may pass its limit.
+func (t *table) fit() error {
+	for {
+		if t.bytes <= t.env.TableBytes || len(t.cells) == 1 {
+			err := t.memory.resize(t.bytes)
+			if err == nil || len(t.cells) == 1 {
+				return err
+			}
+			if refusal := fault.From(err); refusal.NeededBytes <= refusal.LimitBytes {
+				t.crowded = err
+			}
+		}
+		t.lowerBorder()
+		if err := t.env.Working(); err != nil {
+			return err
+		}
+	}
+}
+
+// lowerBorder drops about a quarter of the cells: at least one, and never all.
+func (t *table) lowerBorder() {
+	sample := make([]string, 0, borderSample)
+	for position := range t.cells { // in random order
+		if sample = append(sample, position); len(sample) == borderSample {
+			break
+		}
+	}
+	slices.Sort(sample)
+	border := sample[len(sample)*3/4]
+	for position, entry := range t.cells {
+		if position >= border {
+			t.bytes -= entrySize(len(position), entry)
+			delete(t.cells, position)
+		}
+	}
+	t.border = []byte(border)
+}
+
+func (t *table) send(send func(stream.Record) error) error {
+	positions := slices.AppendSeq(make([]string, 0, len(t.cells)), maps.Keys(t.cells))
+	if err := sortWorking(t.env, positions); err != nil {
+		return err
+	}
+	for _, position := range positions {
+		t.scratch = append(t.scratch[:0], position...)
+		_, first, _ := splitPosition(t.scratch)
+		if err := t.cells[position].write(&t.codec, t.layout.recordKey(t.scratch), first, send); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sortWorking sorts in parts, between which it calls env.Working: a million positions take a second.
+func sortWorking(env *Env, positions []string) error {
+	const partLen = 8 << 10
+	if len(positions) <= partLen {
+		slices.Sort(positions)
+		return env.Working()
+	}
+	// The positions are distinct and in random order, so any three give a good pivot.
+	a, b, c := positions[0], positions[len(positions)/2], positions[len(positions)-1]
+	pivot, below := max(min(a, b), min(max(a, b), c)), 0
+	for i, position := range positions {
+		if position < pivot {
+			positions[i], positions[below] = positions[below], position
+			below++
+		}
+	}
+	if err := sortWorking(env, positions[:below]); err != nil {
+		return err
+	}
+	return sortWorking(env, positions[below:])
+}
+
+func (t *table) refuse(passes int) error {
+	if t.crowded != nil {
+		return t.crowded
+	}
+	limit := t.env.TableBytes
+	return tooLarge(limit+1, limit, "the query's groups would take more than %d passes through a table of %d bytes", passes, limit)
+}
+
+// inOrder is regroup for columns that come in the order of their positions already.
+func inOrder(l *layout, s span, in columns) records {
+	return func(send func(stream.Record) error) error {
+		codec := &codec{grid: l.Grid, span: s}
+		var position []byte
+		return in(func(c column) error {
+			position = l.position(position[:0], c)
+			return codec.writeColumn(l.recordKey(position), c.first, c.values, send)
+		})
+	}
+}

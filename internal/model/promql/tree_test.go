@@ -1,0 +1,196 @@
+package promql_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	prometheus "github.com/prometheus/prometheus/promql"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/merge"
+	"kestrelgrid.example/sluice/internal/model/promql"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+type stored struct {
+	key series.Key
+	chunk.Samples
+}
+
+// A tree is a root, two mids and some shards in one goroutine.
+type tree struct {
+	series []stored // in order
+	shards int
+	// tableBytes limits every table. A tiny one takes a pass for each group.
+	tableBytes int64
+	// faults, if set, drops streams at random on every tier and opens them again at their
+	// cursors. It also cuts the stored series into pieces of a few samples.
+	faults *rand.Rand
+	drops  int // that are left, since nested streams multiply them
+
+	reserved int64
+	open     int // raw streams
+}
+
+func newTree(all []stored, shards int) *tree {
+	slices.SortFunc(all, func(a, b stored) int { return bytes.Compare(a.key, b.key) })
+	return &tree{series: all, shards: shards, tableBytes: 1 << 30}
+}
+
+// harsh returns the same data in a tree with faults and small tables.
+func (t *tree) harsh(seed uint64, tableBytes int64) *tree {
+	return &tree{series: t.series, shards: t.shards + 2, tableBytes: tableBytes, drops: 12, faults: rand.New(rand.NewPCG(seed, 0))}
+}
+
+func (t *tree) env() *promql.Env {
+	var held int64
+	return &promql.Env{
+		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Working: func() error { return nil },
+		Reserve: func(bytes int64) error {
+			t.reserved, held = t.reserved+bytes-held, bytes
+			return nil
+		},
+	}
+}
+
+func (t *tree) raw(req stream.Request) stream.Source {
+	filter, err := selector.Compile(req.Selectors)
+	if err != nil {
+		panic(err)
+	}
+	list := &recordList{tree: t}
+	t.open++
+	var encoder chunk.Encoder
+	for _, s := range t.series {
+		order := bytes.Compare(s.key, req.After.Key)
+		if order < 0 || len(req.Through) > 0 && bytes.Compare(s.key, req.Through) > 0 ||
+			!slices.Contains(req.Shards, s.key.Shard(t.shards)) || !filter.Matches(s.key) {
+			continue
+		}
+		rest := s.Between(req.Start, req.End)
+		if order == 0 {
+			rest = rest.Between(min(req.After.Time, series.MaxTime)+1, req.End)
+		}
+		for rest.Len() > 0 {
+			run, _ := rest.Cut()
+			if t.faults != nil {
+				run = run.Slice(0, 1+t.faults.IntN(run.Len()))
+			}
+			list.records = append(list.records, stream.AppendPiece(nil, s.key, run.Summarize(), encoder.Append(nil, run)))
+			rest = rest.Slice(run.Len(), rest.Len())
+		}
+	}
+	return list
+}
+
+type recordList struct {
+	tree    *tree
+	records []stream.Record
+	last    stream.Record
+}
+
+func (l *recordList) Next() (stream.Record, error) {
+	clear(l.last) // it is no longer valid
+	if len(l.records) == 0 {
+		return nil, io.EOF
+	}
+	l.last, l.records = l.records[0], l.records[1:]
+	return l.last, nil
+}
+
+func (l *recordList) Close() { l.tree.open-- }
+
+// below returns the merge of the two subtrees that share req's shards.
+func (t *tree) below(req stream.Request) stream.Source {
+	var inputs []stream.Source
+	for shards := range slices.Chunk(req.Shards, (len(req.Shards)+1)/2) {
+		req.Shards = shards
+		inputs = append(inputs, t.failing(req, t.subtree))
+	}
+	return merge.New(inputs...)
+}
+
+func (t *tree) subtree(req stream.Request) stream.Source {
+	switch {
+	case req.Stage == nil:
+		return t.raw(req)
+	case len(req.Shards) == 1:
+		return promql.OpenShard(t.env(), req, t.raw)
+	}
+	return promql.Fold(t.env(), req, t.below(req))
+}
+
+func (t *tree) failing(req stream.Request, open promql.Opener) stream.Source {
+	req.After = req.After.Clone()
+	return &resuming{Source: open(req), tree: t, req: req, open: open}
+}
+
+// A resuming source checks the order of its records, and is now and then replaced by a new one at its cursor.
+type resuming struct {
+	stream.Source
+	tree *tree
+	req  stream.Request
+	open promql.Opener
+}
+
+func (r *resuming) Next() (stream.Record, error) {
+	if t := r.tree; t.drops > 0 && t.faults.IntN(8) == 0 {
+		t.drops--
+		r.Close()
+		r.Source = r.open(r.req)
+	}
+	record, err := r.Source.Next()
+	if err != nil {
+		return nil, err
+	}
+	if r.req.After.Covers(record.First()) {
+		panic(fmt.Sprintf("%q at %d does not follow %v", record.Key(), record.First().Time, r.req.After))
+	}
+	r.req.After = record.Position().Clone()
+	return record, nil
+}
+
+// query returns the result of req, by series.
+func (t *tree) query(req stream.Request) (result prometheus.Matrix, plan *promql.Plan, err error) {
+	for shard := range t.shards {
+		req.Shards = append(req.Shards, shard)
+	}
+	if plan, err = promql.Compile(req); err != nil {
+		return nil, nil, err
+	}
+	source := t.failing(req, func(rest stream.Request) stream.Source { return plan.Open(t.env(), rest, t.below) })
+	defer func() {
+		if source.Close(); t.reserved != 0 || t.open != 0 {
+			panic(fmt.Sprintf("%s leaves %d bytes reserved and %d streams open", req.Query, t.reserved, t.open))
+		}
+	}()
+	var decoder chunk.Decoder
+	for {
+		record, err := source.Next()
+		if errors.Is(err, io.EOF) {
+			return result, plan, nil
+		}
+		if err != nil {
+			return nil, plan, err
+		}
+		points, err := record.Samples(&decoder)
+		if err != nil {
+			return nil, plan, err
+		}
+		metric := labels.FromMap(record.Key().Map())
+		if len(result) == 0 || !labels.Equal(metric, result[len(result)-1].Metric) {
+			result = append(result, prometheus.Series{Metric: metric})
+		}
+		last := &result[len(result)-1]
+		for i, at := range points.Times {
+			last.Floats = append(last.Floats, prometheus.FPoint{T: at, F: points.Values[i]})
+		}
+	}
+}

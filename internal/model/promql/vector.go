@@ -1,0 +1,231 @@
+package promql
+
+import (
+	"encoding/json"
+	"slices"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// A vector is a compiled expression whose result is series. As long as each of them
+// comes from one stored series, it is a stage for the tree. From then on it runs on the root.
+type vector struct {
+	grid grid
+
+	stage     *stage
+	selectors []selector.Selector
+	// mayCollide says that two of the stage's series can come to have the same labels.
+	mayCollide bool
+
+	// open is set if stage is not. A vector that is not sorted is always opened whole.
+	open func(*evaluation, span) columns
+	// sorted says that open gives each series and block once, in order.
+	sorted bool
+	// nameless says that no series has a metadata label.
+	nameless bool
+}
+
+// then applies an operation, which keeps the labels.
+func (v vector) then(op operation) vector {
+	if op.Window != nil && (v.stage == nil || v.mayCollide) {
+		v = v.sort() // a window needs each series in one piece
+	}
+	inner := v
+	if op.Window != nil {
+		v.grid = op.Window.Grid
+	}
+	if v.stage != nil {
+		v.stage.Operations = append(v.stage.Operations, op)
+		return v
+	}
+	v.open = func(ev *evaluation, s span) columns {
+		if op.Window != nil {
+			s = s.wholeSeries() // the window needs earlier steps of the cursor's series
+		}
+		result, _ := op.over(ev.Env, inner.grid, inner.open(ev, s))
+		return result
+	}
+	return v
+}
+
+func (v vector) dropName() vector {
+	if v.nameless {
+		return v
+	}
+	return v.relabel(new(relabel))
+}
+
+func (v vector) relabel(r *relabel) vector {
+	inner := v
+	v.sorted = false
+	v.nameless = r.dropsName() || v.nameless && !slices.Contains(metadata, r.Target)
+	if v.stage != nil {
+		v.stage.Relabels = append(v.stage.Relabels, r)
+		v.mayCollide = v.mayCollide || !r.dropsName() || v.stage.Name == ""
+		return v
+	}
+	v.open = func(ev *evaluation, _ span) columns { return relabeled(inner.open(ev, span{}), r) }
+	return v
+}
+
+// regrouped returns v's records in a layout. They still have to be folded.
+func (v vector) regrouped(ev *evaluation, l *layout, s span) records {
+	switch {
+	case v.stage != nil:
+		return v.read(ev, l, s)
+	case v.isInOrder(l) && l.Members:
+		groups := span{series.Cursor{Key: groupOf(s.after.Key)}, groupOf(s.through)}
+		return inOrder(l, s, v.open(ev, groups.wholeSeries()))
+	case v.isInOrder(l):
+		return inOrder(l, s, v.open(ev, s))
+	}
+	return regroup(ev.Env, l, s, func(func(series.Key) bool) columns { return v.open(ev, span{}) })
+}
+
+func (v vector) isInOrder(l *layout) bool {
+	return v.sorted && l.Reducer == unique && (l.Grouping.equal(allLabels) || v.nameless && l.Grouping.equal(withoutName))
+}
+
+// read asks the tree for v's stage in a layout, or without one for the samples that it selects.
+func (v vector) read(ev *evaluation, l *layout, s span) records {
+	return func(emit func(stream.Record) error) (err error) {
+		w := v.stage.Operations[0].Window
+		before, _ := w.reach(0)
+		_, last := w.reach(w.Grid.Steps - 1)
+		req := ev.template
+		req.Selectors, req.After, req.Through = v.selectors, s.after, s.through
+		req.Start, req.End = before+1, last
+		if w.Grid.Steps == 0 {
+			return nil
+		}
+		if l != nil {
+			stage := *v.stage
+			stage.Layout = *l
+			if req.Stage, err = json.Marshal(stage); err != nil {
+				return err
+			}
+		}
+		return ev.readRetained(req, emit)
+	}
+}
+
+// reduce combines the series of each group.
+func (v vector) reduce(g grouping, r reducer) vector {
+	l := &layout{Grid: v.grid, Grouping: g, Reducer: r}
+	return vector{
+		grid: v.grid, sorted: true, nameless: v.nameless || g.dropsName(),
+		open: func(ev *evaluation, s span) columns { return finish(ev.Env, l, v.regrouped(ev, l, s)) },
+	}
+}
+
+// sort returns v on the root, sorted.
+func (v vector) sort() vector {
+	if v.sorted {
+		return v
+	}
+	return v.reduce(allLabels, unique)
+}
+
+// members returns v's columns sorted by group, with their positions as keys. It takes a span of members.
+func (v vector) members(ev *evaluation, g grouping, r *rank, s span) columns {
+	l := &layout{Grid: v.grid, Grouping: g, Members: true, Rank: r}
+	return finish(ev.Env, l, v.regrouped(ev, l, s))
+}
+
+// onRoot returns v with open set.
+func (v vector) onRoot() vector {
+	if v.stage != nil {
+		return v.sort()
+	}
+	return v
+}
+
+// byValue splits each series into one for each of its values, which goes into a label.
+func (v vector) byValue(label string) vector {
+	inner := v.onRoot()
+	split := vector{grid: v.grid, nameless: v.nameless && !slices.Contains(metadata, label)}
+	split.open = func(ev *evaluation, _ span) columns {
+		return func(emit func(column) error) error {
+			var part column
+			var text []byte
+			return inner.open(ev, span{})(func(c column) (err error) {
+				for i, value := range c.values {
+					if isAbsent(value) {
+						continue
+					}
+					part.first, part.values = c.first, blank(part.values, len(c.values))
+					for j := i; j < len(c.values); j++ {
+						if !isAbsent(c.values[j]) && series.Bits(c.values[j]) == series.Bits(value) {
+							part.values[j], c.values[j] = value, absent
+						}
+					}
+					text = strconv.AppendFloat(text[:0], value, 'f', -1, 64)
+					if part.key, err = setLabel(part.key[:0], c.key, label, text); err != nil {
+						return err
+					}
+					if err := emit(part); err != nil {
+						return err
+					}
+				}
+				return ev.Working()
+			})
+		}
+	}
+	return split
+}
+
+// whole returns the one series of a vector that was reduced over everything, with a column for every block.
+func (v vector) whole(ev *evaluation) columns {
+	return func(emit func(column) error) error {
+		var values []float64
+		next := 0
+		fillUpTo := func(first int) error {
+			for ; next < first; next += blockSteps {
+				values = blank(values, v.grid.blockLen(next))
+				if err := emit(column{first: next, values: values}); err != nil {
+					return err
+				}
+			}
+			return nil
+		}
+		err := v.open(ev, span{})(func(c column) error {
+			if err := fillUpTo(c.first); err != nil {
+				return err
+			}
+			next += blockSteps
+			return emit(c)
+		})
+		if err != nil {
+			return err
+		}
+		return fillUpTo(v.grid.Steps)
+	}
+}
+
+// absence returns a series with the given labels that is 1 where v has no series.
+func (v vector) absence(labels series.Key) vector {
+	present := v.reduce(grouping{}, "group")
+	open := func(ev *evaluation, _ span) columns {
+		return func(emit func(column) error) error {
+			return present.whole(ev)(func(c column) error {
+				for i, value := range c.values {
+					if c.values[i] = absent; isAbsent(value) {
+						c.values[i] = 1
+					}
+				}
+				c.key = labels
+				return emit(c)
+			})
+		}
+	}
+	return vector{grid: v.grid, open: open, sorted: true, nameless: true}
+}
+
+// asVector returns a scalar as the series without labels.
+func asVector(s *scalar) vector {
+	open := func(ev *evaluation, _ span) columns { return s.columns(ev.Env) }
+	return vector{grid: s.Grid, open: open, sorted: true, nameless: true}
+}

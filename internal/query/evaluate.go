@@ -1,0 +1,70 @@
+package query
+
+import (
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/promql"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+const (
+	// A shard's pass reads its samples again, but the root's repeats the work of the whole tree.
+	maxShardPasses, maxRootPasses = 256, 16
+	// operatorFloor is the memory for tables that a run is admitted with, so that a small query cannot be refused halfway.
+	operatorFloor = 128 << 10
+)
+
+// compile returns the plan of a client's request, or nil if it asks for what is stored.
+func compile(req stream.Request) (*promql.Plan, error) {
+	if req.Query == "" && req.Step == 0 {
+		return nil, nil
+	}
+	return promql.Compile(req)
+}
+
+// newEnv returns the surroundings of a run's PromQL operators. Together they may hold
+// half of the Pinned memory, and most of that is divided among their tables.
+func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses int) *promql.Env {
+	ledger := r.cfg.Ledger
+	limit := ledger.Limit(flow.Pinned) / 2
+	reserve := func(bytes int64) error {
+		bytes = max(0, bytes-operatorFloor)
+		// A table can do with less, so tables leave room to admit other queries.
+		if more := bytes - memory.Bytes(); more > 0 && ledger.Free(flow.Pinned)-more < limit/2 {
+			err := fault.New(fault.MemoryBudget, "other queries hold the memory for the query's groups; "+
+				"retry later, or raise the server's memory")
+			err.NeededBytes, err.LimitBytes = bytes, limit
+			return err
+		}
+		return memory.Resize(bytes)
+	}
+	return &promql.Env{
+		Reserve: reserve, MaxBytes: limit, TableBytes: limit * 3 / 4 / int64(tables), MaxPasses: maxPasses,
+		Working: r.pump.Working,
+	}
+}
+
+// evaluate runs a plan on the root, or with none the stage in the run's request.
+func (r *run) evaluate(plan *promql.Plan) error {
+	memory := r.cfg.Ledger.Empty(flow.Pinned)
+	defer memory.Release()
+	tables, maxPasses := streamsOf(plan)+1, maxRootPasses
+	if r.req.Tier == 1 {
+		tables, maxPasses = max(len(r.req.Shards), 1), maxShardPasses
+	}
+	r.env = r.newEnv(memory, tables, maxPasses)
+	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
+		if plan != nil {
+			return plan.Open(r.env, req, r.merge), nil
+		}
+		return promql.Fold(r.env, req, r.merge(req)), nil
+	})
+}
+
+// streamsOf returns the most merges that a run has open at once.
+func streamsOf(plan *promql.Plan) int {
+	if plan == nil {
+		return 1
+	}
+	return max(plan.Streams(), 1)
+}
