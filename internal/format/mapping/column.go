@@ -112,11 +112,12 @@ func (c *column) classify(kind table.Kind) content {
 	return text
 }
 
-var spellings = sync.OnceValue(func() (s struct{ offset, quantity, dayTime, timeRange *regexp.Regexp }) {
+var spellings = sync.OnceValue(func() (s struct{ offset, quantity, dayTime, timeRange, camelID *regexp.Regexp }) {
 	s.offset = regexp.MustCompile(`^(UTC|GMT)?[-+]\d\d:\d\d$`)
 	s.quantity = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?\d+([.,]\d+ ?| )[\pL\p{Sc}°/²³]{1,5}$|^-?[\d.,]+ ?%$`)
 	s.dayTime = regexp.MustCompile(`(?i)[T _](\d\d?:\d\d|\d\d?\.\d\d\b[^.]*$|\d{2}$|\d{6}Z?$)`)
 	s.timeRange = regexp.MustCompile(`(?:^| )(\d\d?:\d\d(?::\d\d)?)-(\d\d?:\d\d(?::\d\d)?)$`)
+	s.camelID = regexp.MustCompile(`[a-z]I[dD]$`)
 	return s
 })
 
@@ -259,7 +260,7 @@ func (c *column) isIdentifier() bool {
 	last := c.word[strings.LastIndexByte(c.word, '_')+1:]
 	hasLeadingZero := func(text string) bool { return len(text) > 1 && text[0] == '0' && c.content == integer }
 	return c.named(things) || slices.Contains(strings.Fields("id no nr num number code key name"), last) ||
-		strings.HasSuffix(c.name, "Id") || strings.HasSuffix(c.name, "ID") && !strings.HasSuffix(c.word, "grid") ||
+		spellings().camelID.MatchString(c.name) ||
 		strings.HasSuffix(last, "id") && slices.Contains(strings.Fields(things), strings.TrimSuffix(last, "id")) ||
 		slices.ContainsFunc(c.sample, hasLeadingZero)
 }

@@ -31,7 +31,11 @@ func (g *rowGroups) splitBy(c *column) bool {
 	return 20*(groups-g.groups) >= len(g.group)
 }
 
-func (g *rowGroups) changesWithinSeries(c *column) bool {
+// cutUpBy reports whether c changes within a series but tells no rows of one time apart, as a weekday does.
+func (g *rowGroups) cutUpBy(c *column) bool {
+	if len(g.series) < manyRows || g.splitBy(c) {
+		return false
+	}
 	_, parts := refine(g.series, c)
 	return parts > slices.Max(g.series)+1
 }

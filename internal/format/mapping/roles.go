@@ -23,7 +23,7 @@ const (
 )
 
 // calendarNames are the columns that only repeat a part of the time.
-const calendarNames = "year month day hour minute second week weekday dayofweek day_of_week dayofyear day_of_year quarter"
+const calendarNames = "year month week weekday dayofweek day_of_week dayofyear day_of_year quarter"
 
 // assignOthers gives the remaining columns their roles.
 func (p *plan) assignOthers() error {
@@ -75,7 +75,7 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 		return inDoubt
 	case c.unnamed || c.content == unreadable || c.content == clock || c.holdsTimes():
 		return unread
-	case c.named(calendarNames) || c.named(periodNames) && numeric && !rows.splitBy(c):
+	case c.named("day hour minute second") || (c.named(calendarNames) || c.named(periodNames) && numeric) && !rows.splitBy(c):
 		return unread
 	case c.named("note notes comment comments remark remarks") && !rows.splitBy(c):
 		return unread
@@ -86,13 +86,15 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 			return asValue
 		}
 		return unread
+	case wide && c.isIdentifier() && c.content == integer && rows.cutUpBy(c) && 4*c.distinct() > len(c.cells):
+		return inDoubt // "meter" may be what the meter shows
 	case c.partition || c.isIdentifier() && c.content != fraction:
 		return asLabel
 	case c.content == empty:
 		p.guards = append(p.guards, guard{c, func(text string) bool { return !cell.IsNumber(text) }})
 		return asLabel
 	case c.content == text || c.content == boolean:
-		return p.roleOfText(c, wide, rows)
+		return roleOfText(c, wide, rows)
 	}
 	return p.roleOfNumbers(c, wide, rows)
 }
@@ -117,15 +119,12 @@ func (p *plan) isBookkeeping(c *column, rows *rowGroups) bool {
 // manyRows is how many rows it takes to see a pattern in a column.
 const manyRows = 20
 
-// roleOfText doubts a column that changes from one time to the next but never tells two
-// rows of one time apart, such as a weekday or a remark. As a label it would cut a series up.
-func (p *plan) roleOfText(c *column, wide bool, rows *rowGroups) role {
-	distinct := c.distinct()
-	cutsUp := len(c.cells) >= manyRows && distinct > 1 && !rows.splitBy(c) && rows.changesWithinSeries(c)
-	if cutsUp && wide && c.content == boolean {
+// roleOfText takes text for a label, unless it would cut a series up.
+func roleOfText(c *column, wide bool, rows *rowGroups) role {
+	switch cutsUp := rows.cutUpBy(c); {
+	case cutsUp && wide && c.content == boolean:
 		return unread
-	}
-	if cutsUp && (wide || 2*distinct > len(c.cells)) {
+	case cutsUp && (wide || 2*c.distinct() > len(c.cells)):
 		return inDoubt
 	}
 	return asLabel

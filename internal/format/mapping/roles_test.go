@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"kestrelgrid.example/sluice/internal/format/cell"
 )
 
 // short writes `{__name__="kw",meter="a"} 2027-05-14T06:00:00Z 1` as "kw,meter=a 14T06:00 1".
@@ -57,6 +55,9 @@ func TestRoles(t *testing.T) {
 		{"#datatype,a,b,c,d,e|,table,_start,_time,_value,_field|,0,T1,T1,1,p||#datatype,a,b,c,d,e|,table,_start,_time,_value,_field|,1,T1,T2,2,q",
 			Options{}, "_field=p" + first + "1|_field=q" + second + "2"},
 		{"Exported,2027-06-01|Meter,12||Zeit,P|,kW|T1,1|T2,2|Sum,3", Options{SkipUntimed: true}, "P" + first + "1|P" + second + "2"},
+		{"time,kw|T1,1|time,volts|T2,230", Options{SkipUntimed: true}, "!a second table"},
+		{"time,MADRID|T1,1", Options{}, "MADRID" + first + "1"},
+		{"time,year,value|T1,2030,1|T1,2040,2", Options{}, "year=2030" + first + "1|year=2040" + first + "2"},
 		{"time,kw|T1,1|Sum,1", Options{}, "!--skip-untimed"},
 
 		// Times in several columns.
@@ -117,16 +118,22 @@ func TestTheLastRowSettlesTheFirst(t *testing.T) {
 }
 
 func TestLateRowsCanNotChangeTheMeaningOfAFile(t *testing.T) {
-	iso := settings{Dialect: cell.Dialect{}}
+	iso := settings{}
 	expect(t, long("site,time,value", "2027-03-02 CLOCK,1.5")+`a,2027-03-03,"2,5"`, iso, short, "!line 60002 (data row 60001)")
 	expect(t, long("site,time,value,x", "2027-03-02 CLOCK,1,5")+"a,2027-03-03,1,6", iso, short, "!--drop-label x")
 	expect(t, long("site,time,value,x", "2027-03-02 CLOCK,1,")+"a,2027-03-03,1,0.5", iso, short, "!--drop-label x")
 }
 
-func TestARemarkDoesNotCutUpASeries(t *testing.T) {
+func TestNoColumnCutsUpASeries(t *testing.T) {
 	text := "time,kw,quality\n"
 	for hour := range 24 {
 		text += fmt.Sprintf("2027-05-14 %02d:00,1.5,%s\n", hour, []string{"read", "estimated"}[hour/20])
 	}
 	expect(t, text, settings{}, short, "!--drop-label quality")
+
+	text = "time,kw,meter\n"
+	for hour := range 24 {
+		text += fmt.Sprintf("2027-05-14 %02d:00,1.5,%d\n", hour, 90_000+1500*hour)
+	}
+	expect(t, text, settings{}, short, "!--value-column kw --value-column meter")
 }

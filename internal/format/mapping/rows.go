@@ -113,6 +113,8 @@ func (m *mapper) mapRow(row int) error {
 	when, timeErr := m.rowTime(row)
 	untimed := timeErr != nil && errors.Is(timeErr, cell.ErrNoTime)
 	switch fault := m.batch.Faults[row]; {
+	case untimed && m.startsTable(row):
+		return errors.New("a second table begins here, with other columns; save it as a file of its own")
 	case untimed && m.SkipUntimed:
 		m.out.Untimed++
 		return nil
@@ -156,6 +158,12 @@ func (m *mapper) mapRow(row int) error {
 		}
 	}
 	return doubt
+}
+
+// startsTable reports whether a row without a time is a header. The source has dropped the repeats of the first.
+func (m *mapper) startsTable(row int) bool {
+	main := m.times.main
+	return main != nil && m.schema.HeaderLine > 0 && strings.EqualFold(m.text(main, row), main.name)
 }
 
 func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) {

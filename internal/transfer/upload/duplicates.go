@@ -91,9 +91,7 @@ func (r *resolver) keep(s mapping.Sample) error {
 func (r *resolver) clash(a, b mapping.Sample) error {
 	when := time.UnixMilli(a.Time).UTC()
 	advice := "if a column tells them apart, name it with --label-column or as a second --time-column"
-	// Clocks go back early on a Sunday, in the autumn of either hemisphere.
-	autumn := when.Month() >= time.October && when.Month() <= time.November || when.Month() == time.April
-	if r.Mapping.Zone == nil && autumn && when.Weekday() == time.Sunday && when.Hour() <= 3 {
+	if r.Mapping.Zone == nil && mayBeRepeated(when) {
 		advice = "if these are local times and the clocks went back, name the zone as in --tz Europe/Oslo"
 	}
 	if zone := r.Mapping.Zone; zone != nil && !r.Mapping.IntervalEnd {
@@ -101,8 +99,16 @@ func (r *resolver) clash(a, b mapping.Sample) error {
 			advice = "the clocks have just gone back, so if times mark the end of an interval, add --interval-end"
 		}
 	}
-	return fmt.Errorf("%s give %v two values at %s, %v and %v; %s, or keep one with --duplicates first or --duplicates last",
+	return fmt.Errorf("%s give %v two values at %s, %v and %v; %s, "+
+		"or keep one with --duplicates first or --duplicates last",
 		r.origins.pair(a.Line, b.Line), r.key, when.Format(time.RFC3339Nano), a.Value, b.Value, advice)
+}
+
+// mayBeRepeated reports whether the clocks of Europe, North America or Australia go back near a local time.
+func mayBeRepeated(t time.Time) bool {
+	lastOfOctober := t.Month() == time.October && t.Day() > 24
+	firstOfMonth := (t.Month() == time.November || t.Month() == time.April) && t.Day() <= 7
+	return t.Weekday() == time.Sunday && t.Hour() <= 3 && (lastOfOctober || firstOfMonth)
 }
 
 func (r *resolver) endSeries() error {
