@@ -39,6 +39,8 @@ the decision; [Performance](../docs/performance.md) has the current ones.
 
 - [Filling the client's link, and noticing a frozen root](stripes-and-heartbeats.md)
 - [Encoding on all cores, in order and in bounded memory](ordered-workers.md)
+- [Heartbeats that pass a proxy, and a cancellation that sticks](exports-behind-a-proxy.md)
+- [What an export's exit status 0 means](what-exit-0-means.md)
 - [Borders for parallel exports, and estimates](splitting-an-export.md)
 - [Parquet pages written by the run](parquet-pages-by-the-run.md)
 - [Parquet past the page cache](parquet-past-the-page-cache.md)

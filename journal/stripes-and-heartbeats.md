@@ -21,6 +21,8 @@ stripe carried the error. The client could then see a cut stripe first, and resu
 
 ## Heartbeats
 
+For `sluice` itself, the choice below is replaced by [Heartbeats that pass a proxy](exports-behind-a-proxy.md).
+
 The status must wait for the first frame, or a shard without a quorum could not be a 503. That can take 15 s, and a client with a spare root should
 leave a frozen one in half a second.
 

@@ -67,7 +67,8 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.StringVar(&job.Query.Agg, "agg", "",
 		"combine each step's samples with this `function`: min, max, avg, sum, count or last")
 	flags.StringVar(&job.Format, "format", "",
-		"one of "+strings.Join(export.Formats(), ", ")+" (default: --out's extension, else parquet; ndjson on standard output)")
+		"one of "+strings.Join(export.Formats(), ", ")+
+			" (default: --out's extension, else parquet; ndjson on standard output)")
 	flags.StringVar(&job.Out, "out", "",
 		"`path` of the file, or of the folder for parquet; {day} is the date of --day (default: standard output)")
 	flags.StringVar(&job.Compression, "compression", "",
@@ -96,7 +97,8 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.IntVar(&c.parts, "parts", 0, "write a --plan of this many parts, and export nothing")
 	flags.IntVar(&c.part, "part", 0, "export this part of the --plan, counting from 0")
 	flags.BoolVar(&c.stats, "stats", false, "print timings as JSON, before the trailer")
-	_ = cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(export.Formats(), cobra.ShellCompDirectiveNoFileComp)) // the flag exists
+	formats := cobra.FixedCompletions(export.Formats(), cobra.ShellCompDirectiveNoFileComp)
+	_ = cmd.RegisterFlagCompletionFunc("format", formats) // the flag exists
 	return cmd
 }
 
@@ -142,7 +144,8 @@ func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 }
 
 func exportUsage(cmd *cobra.Command, err error) error {
-	cmd.PrintErrf("sluice export: %v\nRun 'sluice export --help' for usage.\n%s", err, result.ErrorLine(fault.New(fault.BadRequest, "%v", err)))
+	cmd.PrintErrf("sluice export: %v\nRun 'sluice export --help' for usage.\n%s",
+		err, result.ErrorLine(fault.New(fault.BadRequest, "%v", err)))
 	return exitUsage
 }
 
@@ -323,7 +326,8 @@ func (c *exportCommand) writePlan(cmd *cobra.Command) error {
 		return err
 	}
 	if !c.quiet {
-		cmd.PrintErrf("%s has parts 0 to %d, with about %s series in all.\n", c.plan, c.parts-1, humanize.Comma(plan.Series))
+		cmd.PrintErrf("%s has parts 0 to %d, with about %s series in all.\n",
+			c.plan, c.parts-1, humanize.Comma(plan.Series))
 	}
 	return nil
 }

@@ -50,8 +50,9 @@ func (m *meter) run(ctx context.Context, job export.Job) (result.Trailer, error)
 }
 
 func (m *meter) showBar(ctx context.Context, job export.Job) (hide func()) {
-	m.bar = progressbar.NewOptions64(-1, progressbar.OptionSetWriter(m.out), progressbar.OptionThrottle(100*time.Millisecond),
-		progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionFullWidth(), progressbar.OptionSetPredictTime(true))
+	m.bar = progressbar.NewOptions64(-1, progressbar.OptionSetWriter(m.out),
+		progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionSetSpinnerChangeInterval(0),
+		progressbar.OptionFullWidth(), progressbar.OptionSetPredictTime(true))
 	ctx, cancel := context.WithCancel(ctx)
 	var surveying sync.WaitGroup
 	surveying.Go(func() {
@@ -83,7 +84,7 @@ func (m *meter) update(progress export.Progress) {
 	if total := max(m.expected, progress.Series+1); m.expected > 0 && total != m.bar.GetMax64() {
 		m.bar.ChangeMax64(total) // the estimate may be short, and only the trailer says "done"
 	}
-	m.bar.Describe(fmt.Sprintf("%s series, %s samples", humanize.Comma(progress.Series), humanize.Comma(progress.Samples)))
+	m.bar.Describe(humanize.Comma(progress.Series) + " series, " + humanize.Comma(progress.Samples) + " samples")
 	_ = m.bar.Set64(progress.Series)
 }
 

@@ -31,7 +31,8 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 			return whole, fmt.Errorf("%s and %s come from different clusters", first.Name, part.Name)
 		}
 		if !part.Query.sameJob(parts[0].Query) {
-			return whole, fmt.Errorf("%s and %s are not parts of one job: their selectors, times, steps or shards differ", parts[0].Name, part.Name)
+			return whole, fmt.Errorf("%s and %s are not parts of one job: their selectors, times, steps or shards differ",
+				parts[0].Name, part.Name)
 		}
 	}
 	parts = slices.SortedStableFunc(slices.Values(parts), func(a, b Verified) int {
@@ -42,7 +43,8 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 	})
 	for i, part := range parts {
 		if i == 0 && len(part.Query.After) > 0 {
-			return whole, fmt.Errorf("gap: no part holds the series up to %v, where %s begins", part.Query.After, part.Name)
+			return whole, fmt.Errorf("gap: no part holds the series up to %v, where %s begins",
+				part.Query.After, part.Name)
 		}
 		if i > 0 {
 			switch before := parts[i-1]; {
@@ -54,7 +56,8 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 			}
 		}
 		if i == len(parts)-1 && len(part.Query.Through) > 0 {
-			return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends", part.Query.Through, part.Name)
+			return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends",
+				part.Query.Through, part.Name)
 		}
 		whole.Join(part.Trailer)
 	}

@@ -121,7 +121,8 @@ func parseManifest(text []byte) (*Manifest, error) {
 	case err != nil:
 		return nil, err
 	case outline.Version != manifestVersion:
-		return nil, fmt.Errorf("the manifest is in version %d, and this program reads version %d", outline.Version, manifestVersion)
+		return nil, fmt.Errorf("the manifest is in version %d, and this program reads version %d",
+			outline.Version, manifestVersion)
 	case outline.Trailer == nil:
 		return nil, errors.New("the manifest has no trailer")
 	}

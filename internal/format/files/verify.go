@@ -126,7 +126,8 @@ func (r *Reader) checkFiles() error {
 	case r.Manifest == nil && isParquet:
 		return errors.New("one Parquet file has no trailer; name the folder of its export")
 	case r.Manifest == nil:
-		return fmt.Errorf("a CSV file's trailer lies beside it, and there is no %s", filepath.Base(r.Name)+manifestSuffix)
+		return fmt.Errorf("a CSV file's trailer lies beside it, and there is no %s",
+			filepath.Base(r.Name)+manifestSuffix)
 	case !isParquet:
 		return nil // it may have been renamed or compressed since
 	}
@@ -148,7 +149,8 @@ func (q *Query) check(s *span) error {
 	switch {
 	case s.first.IsZero():
 	case s.minTime < q.Start || s.maxTime > q.End:
-		return fmt.Errorf("its samples run from %s to %s, outside the manifest's range of time", formatTime(s.minTime), formatTime(s.maxTime))
+		return fmt.Errorf("its samples run from %s to %s, outside the manifest's range of time",
+			formatTime(s.minTime), formatTime(s.maxTime))
 	case series.After(q.After, q.AfterTime).Covers(s.first):
 		return fmt.Errorf("%v lies before the manifest's range of keys", s.first.Key)
 	case len(q.Through) > 0 && bytes.Compare(s.last.Key, q.Through) > 0:

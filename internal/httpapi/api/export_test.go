@@ -125,7 +125,7 @@ func TestLinesDoNotDependOnFrames(t *testing.T) {
 	}
 }
 
-// A large result brings in the crew, if there is memory for one.
+// A large result brings in the pool of formatters, if there is memory for one.
 func TestTextIsTheSameWithAndWithoutMemory(t *testing.T) {
 	data := apitest.Generate(1500, 1440)
 	small := get(t, apitest.Serve(t, apitest.Options{Data: data, Memory: 300 << 10}))
@@ -211,7 +211,7 @@ func TestFailuresBeforeTheFirstByte(t *testing.T) {
 func TestAFailureMidwayCutsTheResponse(t *testing.T) {
 	data := apitest.Generate(1500, 1440)
 	eachFormat(t, func(t *testing.T, format string) {
-		for _, frame := range []int{2, 40} { // before and after the crew has begun
+		for _, frame := range []int{2, 40} { // before and after the pool of formatters has begun
 			var log bytes.Buffer
 			server := apitest.Serve(t, apitest.Options{
 				Data: data, OnFrame: failAt(frame, fault.New(fault.ShardUnavailable, "no quorum")), Log: slog.New(slog.NewTextHandler(&log, nil)),

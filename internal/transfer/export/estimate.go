@@ -75,7 +75,9 @@ func rangesToProbe(survey result.Survey) int {
 }
 
 // probeRanges probes rangesToProbe ranges with equal numbers of series, on the survey's shards.
-func probeRanges(ctx context.Context, client *fetch.Client, query fetch.Query, survey result.Survey, format format, samples int64) ([]Estimate, error) {
+func probeRanges(
+	ctx context.Context, client *fetch.Client, query fetch.Query, survey result.Survey, format format, samples int64,
+) ([]Estimate, error) {
 	query.Shards = survey.Shards
 	found := make([]Estimate, rangesToProbe(survey))
 	var borders []series.Key
@@ -120,7 +122,8 @@ func probe(ctx context.Context, source *fetch.Stream, format format, enough int6
 		if totals.Series > found.Series && (found.Samples >= enough || found.WireBytes >= enough*bytesPerSample) {
 			more = false
 		} else {
-			found.Series, found.Samples, found.WireBytes = totals.Series, totals.Samples, found.WireBytes+int64(len(run))
+			found.Series, found.Samples = totals.Series, totals.Samples
+			found.WireBytes += int64(len(run))
 			batch = append(batch, run...)
 		}
 		if !more || len(batch) >= batchBytes {

@@ -188,7 +188,8 @@ func newCompressor(compression string) func(block []byte) []byte {
 	if compression == "gzip" {
 		packer, _ = gzip.NewWriterLevel(nil, gzip.BestSpeed)
 	} else {
-		packer, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+		packer, _ = zstd.NewWriter(nil,
+			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 	}
 	return func(block []byte) []byte {
 		if len(block) == 0 {

@@ -74,7 +74,8 @@ func balance(between []series.Key, weights []int64, parts int) []series.Key {
 	borders, last, weight := make([]series.Key, parts-1), 0, weights[0]
 	for i := range borders {
 		// A slice goes to the part that its middle lies in.
-		for share := total * int64(i+1) / int64(parts); last+1 < len(between) && weight+weights[last+1]/2 < share; last++ {
+		share := total * int64(i+1) / int64(parts)
+		for ; last+1 < len(between) && weight+weights[last+1]/2 < share; last++ {
 			weight += weights[last+1]
 		}
 		borders[i] = between[last]

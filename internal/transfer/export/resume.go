@@ -39,12 +39,14 @@ func (s *staging) resume() (*checkpoint, error) {
 		return s.startAgain(fmt.Sprintf("%s was left at %s", s.dir, info.ModTime().Format(time.RFC3339)))
 	case saved.Spec.withoutTimes().String() != wanted.withoutTimes().String():
 		return nil, fault.New(fault.BadRequest,
-			"%s belongs to another query: %.1000v; repeat that one, or leave out --resume to start again", s.dir, saved.Spec)
+			"%s belongs to another query: %.1000v; repeat that one, or leave out --resume to start again",
+			s.dir, saved.Spec)
 	case saved.Spec.String() != wanted.String():
 		return s.startAgain(s.dir + " is an unfinished export of another range of time")
 	case trailer.Partial() && !s.job.Query.AllowPartial:
 		return nil, fault.New(fault.BadRequest,
-			"%s lacks shard %d; add --allow-partial, or leave out --resume to start again", s.dir, trailer.Missing[0].Shard)
+			"%s lacks shard %d; add --allow-partial, or leave out --resume to start again",
+			s.dir, trailer.Missing[0].Shard)
 	}
 	if err := s.checkStored(saved); err != nil {
 		return s.startAgain(err.Error())

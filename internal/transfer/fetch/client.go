@@ -55,8 +55,9 @@ func New(config Config) (*Client, error) {
 	servers := make([]string, len(config.Servers))
 	for i, server := range config.Servers {
 		u, err := url.Parse(server)
-		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.RawQuery != "" || u.User != nil {
-			return nil, fmt.Errorf("the server %q is not a URL of the form http://HOST:PORT or https://HOST:PORT", server)
+		isHTTP := err == nil && (u.Scheme == "http" || u.Scheme == "https")
+		if !isHTTP || u.Host == "" || u.RawQuery != "" || u.User != nil {
+			return nil, fmt.Errorf("the server %q is not of the form http://HOST:PORT or https://HOST:PORT", server)
 		}
 		servers[i] = strings.TrimRight(server, "/")
 	}
@@ -74,7 +75,8 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, fmt.Errorf("reading the CA file: %w", err)
 		}
-		if secure.RootCAs = x509.NewCertPool(); !secure.RootCAs.AppendCertsFromPEM(pem) {
+		secure.RootCAs = x509.NewCertPool()
+		if !secure.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("the CA file %s holds no PEM certificate", config.CAFile)
 		}
 	}
@@ -215,7 +217,8 @@ func statusError(response *http.Response) error {
 	case status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout:
 		code = fault.Unavailable
 	case status/100 == 3:
-		return fault.New(fault.BadRequest, "the server redirects to %.200q, and redirects are not followed", response.Header.Get("Location"))
+		return fault.New(fault.BadRequest,
+			"the server redirects to %.200q, and redirects are not followed", response.Header.Get("Location"))
 	case status/100 == 4:
 		code = fault.BadRequest
 	}

@@ -56,8 +56,10 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	})
 
 	values.Set("format", "native")
-	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { r.pacer.near = socket.IsNear(got.Conn) }}
-	answer, err := r.watchdog.send(httptrace.WithClientTrace(r.ctx, trace), r.client, r.server, Form("/api/v1/export", values))
+	traced := httptrace.WithClientTrace(r.ctx, &httptrace.ClientTrace{
+		GotConn: func(got httptrace.GotConnInfo) { r.pacer.near = socket.IsNear(got.Conn) },
+	})
+	answer, err := r.watchdog.send(traced, r.client, r.server, Form("/api/v1/export", values))
 	if err != nil {
 		r.cancel(err)
 		return nil, err

@@ -520,7 +520,7 @@ func TestAFailureAfterHeartbeatsKeepsItsCode(t *testing.T) {
 
 // Midnight passes during an export, and retention deletes the first hundred minutes of the data.
 func TestOnlyAnExportFromTheBeginningFollowsTheCutoff(t *testing.T) {
-	data, cutoff := apitest.Generate(300, 1440), int64(apitest.Start+100*60_000)
+	data, cutoff := apitest.Generate(300, 1440), apitest.Start+100*60_000
 	for start, follows := range map[int64]bool{series.MinTime: true, 0: true, apitest.Start: false} {
 		var starts []string
 		server := apitest.Serve(t, apitest.Options{

@@ -56,7 +56,8 @@ func TestAStalledOrTerminatedExportKeepsWhatCame(t *testing.T) {
 			}
 			for i, out := range outs {
 				interrupts[i]()
-				args := slices.Concat([]string{"export", "--server", c.URL}, generated("--out", out, "--resume", "--stats"))
+				flags := generated("--out", out, "--resume", "--stats")
+				args := append([]string{"export", "--server", c.URL}, flags...)
 				resumed := e2e.Run(t, args...).Succeeded()
 				kept := wireBytes(t, whole) - wireBytes(t, resumed)
 				if kept < passed/2 || string(verified(t, out).Line()) != whole.LastLine()+"\n" {

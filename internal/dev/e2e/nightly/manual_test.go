@@ -1,6 +1,7 @@
 package nightly_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -93,6 +94,17 @@ func TestBackupRestoreAndMove(t *testing.T) {
 		restored.RequireHolds(0, early.With(late))
 	}
 
+	// A cluster that keeps less stands for a restore on a later day.
+	later := up(t, "--retention", "10d")
+	e2e.Eventually(t, func() error {
+		if later.ExportFrom(1000).Status == 0 {
+			return errors.New("the new cluster has no cutoff yet")
+		}
+		return nil
+	})
+	run(restore, later).Exited(0, "skipped")
+	later.RequireHolds(0, early.With(late).Only(func(p e2e.Point) bool { return p.Time > today-10*day }))
+
 	larger := up(t, "--shards", "3", "--retention", "30d")
 	run(compare, larger).Exited(1)
 	run(move, larger).Succeeded()
@@ -128,7 +140,8 @@ func TestTheManualsCurlChecksTheTrailer(t *testing.T) {
 	t.Parallel()
 	e2e.Tool(t, "curl")
 	c := up(t, "--synthetic-series", "500")
-	out := e2e.Shell(t, t.TempDir(), e2e.Snippets(t, "docs/proxies.md", "sh")[0].Text, "URL="+c.URL, "no_proxy=*").Succeeded()
+	script := e2e.Snippets(t, "docs/proxies.md", "sh")[0].Text
+	out := e2e.Shell(t, t.TempDir(), script, "URL="+c.URL, "no_proxy=*").Succeeded()
 	if got := trailerOf(t, out.Stdout); got.Series != 10 {
 		t.Errorf("got %+v", got)
 	}

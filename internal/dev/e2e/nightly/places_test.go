@@ -12,7 +12,8 @@ import (
 // exportTwice is a script that makes an export at $OUT, replaces it, and verifies it.
 const exportTwice = `
 for night in 1 2; do
-	sluice export --server $URL --match '{source="synthetic"}' --day 2027-01-0$night --out $OUT --resume --parallel $night
+	sluice export --server $URL --match '{source="synthetic"}' --day 2027-01-0$night \
+		--out $OUT --resume --parallel $night
 done
 sluice verify $OUT
 test ! -e $OUT.partial -a ! -e $OUT/.partial
@@ -30,7 +31,8 @@ func TestARemotePathIsRefused(t *testing.T) {
 func TestIncidentalFilesStayInTheFolder(t *testing.T) {
 	t.Parallel()
 	c, dir := up(t, "--synthetic-series", "10"), t.TempDir()
-	script := "mkdir -p night/lost+found; touch night/.DS_Store" + exportTwice + "test -e night/.DS_Store -a -d night/lost+found"
+	script := "mkdir -p night/lost+found; touch night/.DS_Store" + exportTwice +
+		"test -e night/.DS_Store -a -d night/lost+found"
 	e2e.Shell(t, dir, script, "URL="+c.URL, "OUT=night").Succeeded()
 	e2e.Shell(t, t.TempDir(), exportTwice, "URL="+c.URL, "OUT=.").Succeeded()
 }

@@ -19,7 +19,8 @@ func TestABackupThatIsRunAgainBacksUpAgain(t *testing.T) {
 	t.Parallel()
 	c, other, out := up(t), up(t), filepath.Join(t.TempDir(), "backup.native")
 	flags := []string{
-		"--match", "*", "--start", "0", "--end", "2100-01-01T00:00:00Z", "--out", out, "--resume", "--retry-for", "100ms",
+		"--match", "*", "--start", "0", "--end", "2100-01-01T00:00:00Z", "--out", out,
+		"--resume", "--retry-for", "100ms",
 	}
 	holds := func(when string, samples int64) {
 		t.Helper()
@@ -132,7 +133,8 @@ func TestABackupWithRetention(t *testing.T) {
 		"--all-time --step 1d --agg max":            2,
 	} {
 		t.Run(flags, func(t *testing.T) {
-			args := append([]string{"export", "--server", c.URL, "--match", "*", "--format", "none"}, strings.Fields(flags)...)
+			args := append([]string{"export", "--server", c.URL, "--match", "*", "--format", "none"},
+				strings.Fields(flags)...)
 			if got := trailerOf(t, e2e.Run(t, args...).Succeeded().LastLine()); got.Samples != samples {
 				t.Errorf("got %d samples, want %d", got.Samples, samples)
 			}
@@ -144,7 +146,8 @@ func TestABackupWithRetention(t *testing.T) {
 func TestAnExportSaysWhatItIs(t *testing.T) {
 	t.Parallel()
 	c, dir, before := up(t, "--synthetic-series", "100"), t.TempDir(), time.Now().Add(-time.Second)
-	flags := generated("--tz", "Pacific/Kiritimati", "--out", dir+"/{day}", "--label-columns", "region,feedr", "--parallel", "2")
+	flags := generated("--tz", "Pacific/Kiritimati", "--out", dir+"/{day}",
+		"--label-columns", "region,feedr", "--parallel", "2")
 	out := c.Sluice("export", flags...).Exited(0, `no series has the label "feedr"`)
 	if strings.Contains(out.Stderr, "region") {
 		t.Errorf("standard error is %s", out.Stderr)
@@ -161,7 +164,8 @@ func TestAnExportSaysWhatItIs(t *testing.T) {
 		must(t, err)
 		must(t, json.Unmarshal(text, into))
 	}
-	inOrder := before.Before(manifest.Began) && !manifest.Finished.Before(manifest.Began) && manifest.Finished.Before(time.Now())
+	inOrder := before.Before(manifest.Began) && !manifest.Finished.Before(manifest.Began) &&
+		manifest.Finished.Before(time.Now())
 	if manifest.Cluster == "" || manifest.Cluster != topology.Cluster || !inOrder {
 		t.Errorf("the manifest says %+v", manifest)
 	}
