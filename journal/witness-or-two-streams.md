@@ -5,7 +5,7 @@ An earlier experiment, with replicas that always agreed, had the witness saving 
 
 ## Both sides
 
-Both are in the leaf, and `query/discord.go` chooses. Each was forced in a build of its own, by making `changed` set `frequent` to a constant (and, for two streams, starting with it set).
+Both are in the leaf, and `query/quorum.go` chooses. Each was forced in a build of its own, by setting `frequent` to a constant (and, for two streams, starting with it set).
 
 ```sh
 sluice-bench export --shards 2 --leaves 2 --mids 1 --stored-series 200000 --repeat 3 --stored-differ SHARE --sluice BUILD
@@ -29,4 +29,4 @@ that counted only CPU would switch too late. The present one turns at about one 
 Choosing costs up to a tenth against the better side, at 1%. Two streams halve their rate at 10% too; presumably that is the leaf's one goroutine for the stream, which decodes, unites and encodes each
 piece that differs. We left both, since repair removes such differences.
 
-Not measured: links with a delay, where a fetch costs more and the rule turns sooner.
+Not measured: links with a delay, where a fetch costs more. The rule once had a term for that, which went [for lack of a measurement](mechanisms-that-earn-their-place.md).

@@ -5,7 +5,7 @@
 // the message. A call on a non-blocking socket cannot hang, and needs no monitor.
 //
 // But the monitor also preempts long work, and reads the network meanwhile. So
-// whoever may compute for long without a system call must call [Attend] now and then.
+// whoever may compute for long without a system call must call [KeepMonitorAwake] now and then.
 package quiet
 
 import (
@@ -41,9 +41,9 @@ var (
 
 func notePoll() { polled.Store(int64(time.Since(epoch))) }
 
-// Attend wakes the monitor, unless the process has just looked at the network.
-func Attend() {
+// KeepMonitorAwake wakes the monitor, unless the process has just looked at the network.
+func KeepMonitorAwake() {
 	if time.Since(epoch)-time.Duration(polled.Load()) > unwatched {
-		Rouse()
+		WakeMonitor()
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Rouse wakes the monitor, which stays awake until the process is idle.
-func Rouse() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
+// WakeMonitor wakes the monitor, which stays awake until the process is idle.
+func WakeMonitor() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
 // Wrap returns a quiet form of conn, if it is a bare socket.
 func Wrap(conn net.Conn) Conn {
@@ -80,7 +80,7 @@ type writing struct {
 }
 
 func (s *socket) WriteBuffers(parts *net.Buffers) error {
-	Attend()
+	KeepMonitorAwake()
 	w := &s.out
 	w.rest, w.errno = *parts, 0
 	err := s.raw.Write(w.try)

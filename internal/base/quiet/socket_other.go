@@ -7,5 +7,5 @@ import "net"
 // Wrap returns conn as it is: only Linux has stable raw system calls.
 func Wrap(conn net.Conn) Conn { return ordinary{conn} }
 
-// Rouse has nothing to do, since every read and write wakes the monitor.
-func Rouse() {}
+// WakeMonitor has nothing to do, since every read and write wakes the monitor.
+func WakeMonitor() {}

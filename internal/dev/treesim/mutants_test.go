@@ -70,7 +70,7 @@ var mutations = map[string]mutation{
 		here, "TestSlowReadersShareTheirCreditMessages", "woke its child"},
 	"credit comes in no bursts": {"base/flow/window.go", "max(w.frame, min(w.size/3, maxBurst))", "w.frame",
 		"base/flow", "TestALargeWindowGrantsInBursts", "grants for"},
-	"a scan lets the monitor sleep": {"link/feed/pump.go", "quiet.Attend()", "_ = quiet.Attend",
+	"a scan lets the monitor sleep": {"link/feed/pump.go", "quiet.KeepMonitorAwake()", "_ = quiet.KeepMonitorAwake",
 		"link/feed", "TestABusyScanOnOneProcessorCanBeCancelled", "was not read"},
 	"starts are not paced": {"query/admission.go", "if !slots.TryAcquire(1) {", "if true { return func() {}, nil } else {",
 		here, "TestASmallQueryPassesTheStartsOfACrowd", "not paced"},

@@ -161,7 +161,7 @@ func (p *Pump) progress(record stream.Record) error {
 	if p.ctx.Err() != nil {
 		return context.Cause(p.ctx)
 	}
-	quiet.Attend() // or a long scan could keep its cancellation from being read
+	quiet.KeepMonitorAwake() // or a long scan could keep its cancellation from being read
 	due := time.Since(p.begun) >= maxDelay
 	if due {
 		p.Flush()

@@ -139,7 +139,7 @@ func (l *link) acceptCall(h header, r *reader) error {
 	l.add(h.id, servedCall(cancel))
 	go func() {
 		defer cancel(nil)
-		quiet.Rouse() // the handler may compute for long
+		quiet.WakeMonitor() // the handler may compute for long
 		var answer []byte
 		err := fault.Contain(func() (err error) {
 			answer, err = handler(ctx, l.peer, request)
