@@ -20,6 +20,15 @@ func (d *Decoder) Decode(piece stream.Record) (chunk.Samples, error) {
 	return piece.Samples(&d.chunks)
 }
 
+// DecodeScaled is Decode for a caller that can use the piece's own integers, and
+// times that are not listed. It returns the values that the integers stand for too.
+func (d *Decoder) DecodeScaled(piece stream.Record) (chunk.Scaled, []float64, error) {
+	if piece.Contested() {
+		return chunk.Scaled{}, nil, errContested(piece)
+	}
+	return piece.Scaled(&d.chunks)
+}
+
 // Each decodes every piece among records, and passes it to visit.
 func (d *Decoder) Each(records []byte, visit func(series.Key, chunk.Samples) error) error {
 	return eachPiece(records, func(piece stream.Record) error {

@@ -59,6 +59,14 @@ func roundTrip(t testing.TB, e *Encoder, d *Decoder, s Samples) int {
 	if summary, err := d.Summarize(encoded); err != nil || summary != want || s.Summarize() != want {
 		t.Fatalf("got %+v and %+v, %v, want %+v", summary, s.Summarize(), err, want)
 	}
+	scaled, values, summary, err := d.DecodeScaled(encoded)
+	if err != nil || summary != want || !slices.EqualFunc(values, s.Values, sameBits) {
+		t.Fatalf("got %v, %+v, %v\nwant %v, %+v", values, summary, err, s, want)
+	}
+	scaled.ListTimes(make([]int64, s.Len()))
+	if !slices.Equal(scaled.Times, s.Times) || !slices.EqualFunc(scaled.Scale.Floats(scaled.Integers), s.Values, sameBits) {
+		t.Fatalf("got %v\nwant %v", scaled, s)
+	}
 	return len(encoded)
 }
 
@@ -96,7 +104,7 @@ func TestRoundTripOfRandomChunks(t *testing.T) {
 
 func TestRoundTripOfEveryShortLength(t *testing.T) {
 	jittered := func(i int) int64 { return everyMinute(i) + int64(i*i%7) }
-	for n := 1; n < 4*lead; n++ {
+	for n := 1; n < 200; n++ {
 		for _, time := range []func(int) int64{everyMinute, jittered} {
 			for _, divisor := range []float64{1, 100, 1e9, 7, 0} {
 				roundTrip(t, new(Encoder), new(Decoder), build(n, time, func(i int) float64 { return float64(i*i%97-40) / divisor }))
@@ -124,24 +132,6 @@ func TestJoinedChunksDecodeAsOne(t *testing.T) {
 		}
 		if got, err := new(Decoder).Summarize(joined); err != nil || got != summarizePlainly(want) {
 			t.Errorf("chunks of %d: got %+v, %v", size, got, err)
-		}
-	}
-}
-
-func TestQuickDivisionIsExact(t *testing.T) {
-	r := rand.New(rand.NewPCG(5, 6))
-	integers := make([]int64, 1<<20)
-	for scale := Scale(1); scale <= maxQuickDecimals+1; scale++ {
-		for i := range integers {
-			integers[i] = int64(int32(r.Uint32()) >> (i % 32 * (i % 2)))
-		}
-		copy(integers, []int64{0, math.MinInt32, math.MaxInt32, -1})
-		integers[len(integers)-9] = 1<<50 + 1
-		values := scale.Floats(slices.Clone(integers))
-		for i, n := range integers {
-			if !sameBits(values[i], float64(n)/math.Pow10(int(scale))) {
-				t.Fatalf("%d on scale %d is %v", n, scale, values[i])
-			}
 		}
 	}
 }
@@ -274,7 +264,7 @@ func FuzzDecode(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !rising(s.Times) {
+		if !slices.IsSorted(s.Times) || len(slices.Compact(slices.Clone(s.Times))) < s.Len() {
 			t.Fatalf("times %v", s.Times)
 		}
 		// These bytes may be none that the encoder would write, so roundTrip does not cover them.

@@ -2,9 +2,10 @@ package chunk
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
-	"github.com/parquet-go/bitpack"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // A column is a sequence of integers, stored as blocks. Each block has a start,
@@ -103,34 +104,85 @@ func appendRuns(dst []byte, x []int64, i int) (_ []byte, end int) {
 	return dst, i
 }
 
-// appendBlock encodes x, which is not a run, in the narrower of the two packed shapes.
-func (w *columnWriter) appendBlock(dst []byte, previous int64, x []int64, slope int64) []byte {
-	// Part of a block never needs more bits than all of it. So a glance at
-	// each shape mostly rules one out, and saves a pass.
-	end := x[len(x)-1] - int64(len(x)-1)*slope
-	line := fitRange(min(x[0], end), max(x[0], end))
-	delta := fitDeltas(x[:min(len(x), 17)])
-	if delta.width < line.width {
-		if delta = fitDeltas(x); delta.width >= line.width {
-			line = fitLine(x, slope)
-		}
-	} else if line = fitLine(x, slope); delta.width < line.width {
-		delta = fitDeltas(x)
+// runLen returns how many integers at the start of x are evenly spaced.
+func runLen(x []int64) int {
+	if len(x) < 3 {
+		return len(x)
 	}
+	step := x[1] - x[0]
+	if x[2]-x[1] != step {
+		return 2
+	}
+	return vector.FollowsLine(x, x[0]-step, step)
+}
 
-	residuals := w.residuals[:len(x)]
-	if delta.width < line.width {
-		subtractDeltas(residuals, x, delta.low)
-		return appendPacked(appendHeader(dst, byte(delta.width)|deltaBit, x[0]-delta.low-previous, delta.low), residuals, delta.width)
+// A fit is one way to pack a block: its residuals lie from start on, and need width bits.
+type fit struct {
+	delta       bool
+	start, step int64
+	span        uint64 // the greatest residual
+}
+
+func (f fit) width() uint { return uint(bits.Len64(f.span)) }
+
+func fitLine(x []int64, slope int64) fit {
+	low, high := vector.LineRange(x, x[0]-slope, slope)
+	return fit{start: x[0] - slope + low, step: slope, span: uint64(high - low)}
+}
+
+func fitDeltas(x []int64) fit {
+	low, high := vector.DeltaRange(x[1:], x[0], 0)
+	return fit{delta: true, start: x[0] - low, step: low, span: uint64(high - low)}
+}
+
+// bestFit returns the narrowest way to pack x, which is not a run.
+func bestFit(x []int64, slope int64) fit {
+	best := fitLine(x, slope)
+	if trend, drift := trendOf(x); trend != slope && drift > best.span/4 {
+		if sloping := fitLine(x, trend); sloping.width() < best.width() {
+			best = sloping
+		}
 	}
-	subtractLine(residuals, x, line.low, slope)
-	return appendPacked(appendHeader(dst, byte(line.width), line.low-slope-previous, slope), residuals, line.width)
+	// Part of a block never needs more bits than all of it, so its first deltas mostly save a pass.
+	if fitDeltas(x[:min(len(x), 17)]).width() < best.width() {
+		if deltas := fitDeltas(x); deltas.width() < best.width() {
+			best = deltas
+		}
+	}
+	return best
+}
+
+// trendOf estimates a whole block's slope from its two ends, and how far that takes it.
+func trendOf(x []int64) (slope int64, drift uint64) {
+	if len(x) < blockLen {
+		return 0, 0
+	}
+	const ends, apart = 8, blockLen - 8
+	var rise int64
+	for i, v := range x[:ends] {
+		rise += x[apart+i] - v
+	}
+	slope = (2*rise/(ends*apart) + 1 + rise>>63*2) / 2 // rounded to the nearest
+	return slope, uint64(max(slope, -slope)) * blockLen
+}
+
+// appendBlock encodes x, which is not a run.
+func (w *columnWriter) appendBlock(dst []byte, previous int64, x []int64, slope int64) []byte {
+	f := bestFit(x, slope)
+	residuals, tag := w.residuals[:len(x)], byte(f.width())
+	if f.delta {
+		vector.SubtractDeltas(residuals, x, f.start, f.step)
+		tag |= deltaBit
+	} else {
+		vector.SubtractLine(residuals, x, f.start, f.step)
+	}
+	return appendPacked(appendHeader(dst, tag, f.start-previous, f.step), residuals, f.width())
 }
 
 func appendPacked(dst []byte, x []int64, width uint) []byte {
 	at := len(dst)
-	dst = resize(dst, at+bitpack.ByteCount(width*uint(len(x))))
-	bitpack.Pack(dst[at:], x, width)
+	dst = resize(dst, at+vector.PackedBytes(len(x), width))
+	vector.Pack(dst[at:], x, width)
 	return dst
 }
 

@@ -6,21 +6,20 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/parquet-go/bitpack"
-	"github.com/parquet-go/bitpack/unsafecast"
-
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // ErrMalformed is wrapped by every error of a Decoder.
 var ErrMalformed = errors.New("malformed chunk")
 
 // A Decoder turns chunks into samples. The zero value is ready. It grows to
-// about 26 KiB, and then allocates nothing.
+// about 25 KiB, or 37 with DecodeScaled, and then allocates nothing.
 type Decoder struct {
-	samples Samples
-	summary Summary
-	padded  []byte
+	samples  Samples
+	summary  Summary
+	scaled   Scaled // the last chunk read
+	integers []int64
 
 	wanted  goal
 	last    int64  // the time of the last sample so far
@@ -29,7 +28,7 @@ type Decoder struct {
 }
 
 // A goal says what a Decoder's caller wants.
-type goal struct{ samples, summary bool }
+type goal struct{ samples, summary, integers bool }
 
 // Decode returns the samples in src, which need not be trusted. It holds a chunk,
 // or several in time order with MaxSamples samples in all. The samples are valid
@@ -49,6 +48,20 @@ func (d *Decoder) DecodeAndSummarize(src []byte) (Samples, Summary, error) {
 func (d *Decoder) Summarize(src []byte) (Summary, error) {
 	err := d.read(src, goal{summary: true})
 	return d.summary, err
+}
+
+// DecodeScaled is DecodeAndSummarize for a caller that can use the chunk's own
+// integers, and times that are not listed. It returns their values too. If no
+// one scale gives all the values, as with a staleness marker among decimals, the scale is FloatBits.
+func (d *Decoder) DecodeScaled(src []byte) (Scaled, []float64, Summary, error) {
+	if err := d.read(src, goal{summary: true, integers: true}); err != nil {
+		return Scaled{}, nil, Summary{}, err
+	}
+	if d.scaled.Len() == d.samples.Len() {
+		return d.scaled, d.samples.Values, d.summary, nil
+	}
+	samples, summary, err := d.DecodeAndSummarize(src) // several chunks
+	return samples.bits(), samples.Values, summary, err
 }
 
 func (d *Decoder) read(src []byte, wanted goal) error {
@@ -82,10 +95,16 @@ func (d *Decoder) readSamples(count int, scale Scale) {
 	at := d.samples.Len()
 	d.samples = Samples{resize(d.samples.Times, at+count), resize(d.samples.Values, at+count)}
 	times, values := d.samples.Times[at:], d.samples.Values[at:]
-	s := Scaled{Integers: unsafecast.Slice[int64](values)[:count], Scale: scale}
-	if !d.readEvenTimes(&s) {
+	s := &d.scaled
+	*s = Scaled{Integers: asIntegers(values), Scale: scale}
+	if d.wanted.integers && scale != FloatBits {
+		d.integers = resize(d.integers, count)
+		s.Integers = d.integers
+	}
+	if !d.readEvenTimes(s) {
 		d.readColumn(times)
-		if s.Times = times; !rising(times) {
+		s.Times = times
+		if !vector.Rises(times[1:], times[0]) {
 			d.fail("times do not rise")
 		}
 	}
@@ -96,11 +115,12 @@ func (d *Decoder) readSamples(count int, scale Scale) {
 
 	d.readColumn(s.Integers)
 	if size := d.uvarint(); size > 0 || !d.wanted.summary {
-		d.readExceptions(scale.Floats(s.Integers), size)
-		s.Scale = FloatBits
+		scale.floats(values, s.Integers)
+		d.readExceptions(values, size)
+		s.Integers, s.Scale = asIntegers(values), FloatBits
 	}
 	if d.wanted.summary {
-		d.summary.join(s.Summarize())
+		d.summary.join(s.summarize(values))
 	}
 	if d.wanted.samples {
 		s.ListTimes(times)
@@ -123,17 +143,6 @@ func (d *Decoder) readEvenTimes(s *Scaled) bool {
 	return false
 }
 
-func rising(times []int64) bool {
-	previous := times[0]
-	for _, t := range times[1:] {
-		if t <= previous {
-			return false
-		}
-		previous = t
-	}
-	return true
-}
-
 func (d *Decoder) readColumn(x []int64) {
 	var origin, previous int64
 	unit := int64(d.uvarint())
@@ -143,46 +152,36 @@ func (d *Decoder) readColumn(x []int64) {
 	for rest := x; len(rest) > 0; {
 		tag, start, step := d.byte(), previous+d.varint(), d.varint()
 		block := rest[:min(blockLen, len(rest))]
-		switch {
-		case tag == 0:
+		switch tag {
+		case 0:
 			n := d.uvarint()
 			if n == 0 || n > uint64(len(rest)) {
 				d.fail("run length out of range")
 				return
 			}
 			block = rest[:n]
-			fillRun(block, start, step)
-		case tag&deltaBit == 0:
-			d.unpack(block, uint(tag))
-			addLine(block, start, step)
+			vector.FillLine(block, start, step)
 		default:
-			d.unpack(block, uint(tag&^deltaBit))
-			addDeltas(block, start, step)
+			d.unpack(block, tag, start, step)
 		}
 		previous, rest = block[len(block)-1], rest[len(block):]
 	}
 	if unit != noUnit {
-		for i := range x {
-			x[i] = origin + unit*x[i]
-		}
+		vector.Stretch(x, origin, unit)
 	}
 }
 
-func (d *Decoder) unpack(x []int64, width uint) {
-	if width == 0 || width > 64 {
+func (d *Decoder) unpack(x []int64, tag byte, start, step int64) {
+	width, packed := uint(tag&^deltaBit), d.src
+	switch {
+	case width == 0 || width > 64:
 		d.fail("bit width out of range")
-		return
+	case d.bytes(uint64(vector.PackedBytes(len(x), width))) == nil:
+	case tag&deltaBit == 0:
+		vector.UnpackLine(x, packed, width, start, step)
+	default:
+		vector.UnpackDeltas(x, packed, width, start, step)
 	}
-	packed, size := d.src, bitpack.ByteCount(width*uint(len(x)))
-	if d.bytes(uint64(size)) == nil {
-		return
-	}
-	if len(packed) < size+bitpack.PaddingInt64 { // the unpacker reads past the end
-		d.padded = resize(d.padded, size+bitpack.PaddingInt64)
-		copy(d.padded, packed)
-		packed = d.padded
-	}
-	bitpack.Unpack(x, packed, width)
 }
 
 func (d *Decoder) readExceptions(values []float64, size uint64) {

@@ -7,6 +7,7 @@ import (
 	"github.com/parquet-go/bitpack/unsafecast"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 const (
@@ -76,7 +77,7 @@ func (e *Encoder) convert(values []float64, scale Scale) bool {
 	next, last := 0, series.StaleNaN // the place after the last exception, and its value
 	leading := 0
 	for i, bits := range unsafecast.Slice[uint64](values) {
-		if bits == decoded[i] && !isNaN(bits) {
+		if bits == decoded[i] && !vector.IsNaN(bits) {
 			continue
 		}
 		// An exception's place repeats a neighbour, which keeps its block narrow.

@@ -1,11 +1,7 @@
 // Package chunk holds runs of samples, and encodes them compactly and bit for bit.
 package chunk
 
-import (
-	"slices"
-
-	"github.com/parquet-go/bitpack/unsafecast"
-)
+import "slices"
 
 // Replicas must cut a series into chunks at the same places, so that equal data
 // can be confirmed without being decoded: at each multiple of Window, and then
@@ -78,8 +74,13 @@ type Summary struct {
 
 // Summarize describes s, which must not be empty.
 func (s Samples) Summarize() Summary {
-	scaled := Scaled{Times: s.Times, Integers: unsafecast.Slice[int64](s.Values)[:s.Len()], Scale: FloatBits}
+	scaled := s.bits()
 	return scaled.Summarize()
+}
+
+// bits returns s with its values' bits as the integers, sharing s's memory.
+func (s Samples) bits() Scaled {
+	return Scaled{Times: s.Times, Integers: asIntegers(s.Values), Scale: FloatBits}
 }
 
 // join appends the run that follows s, which may be empty.

@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"github.com/parquet-go/bitpack/unsafecast"
+
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // A Scale says which float each integer of a chunk stands for. The scales 0 to
@@ -26,84 +28,41 @@ func (s Scale) divisor() float64 { return math.Pow10(int(s &^ narrowed)) }
 
 // Floats returns what the integers stand for, in the integers' own memory.
 func (s Scale) Floats(integers []int64) []float64 {
-	values := unsafecast.Slice[float64](integers)[:len(integers)]
-	done, divisor := 0, s.divisor()
-	switch {
-	case s == FloatBits:
-		return values
-	case s == 0:
-		done = convertWhole(values, integers)
-	case s&^narrowed <= maxQuickDecimals:
-		done = divideQuickly(values, integers, divisor)
-	}
-	for i := done; i < len(integers); i++ {
-		values[i] = float64(integers[i]) / divisor
-	}
-	if s&narrowed != 0 {
-		for i, v := range values {
-			values[i] = float64(float32(v))
-		}
-	}
+	values := asFloats(integers)
+	s.floats(values, integers)
 	return values
 }
 
-// convertWhole converts integers four at a time, and returns how many it did.
-func convertWhole(values []float64, x []int64) (done int) {
-	values = values[:len(x)]
-	for i := 0; i < len(x)-3; i += 4 {
-		values[i], values[i+1], values[i+2], values[i+3] = float64(x[i]), float64(x[i+1]), float64(x[i+2]), float64(x[i+3])
-	}
-	return len(x) &^ 3
-}
+func asIntegers(values []float64) []int64 { return unsafecast.Slice[int64](values)[:len(values)] }
+func asFloats(x []int64) []float64        { return unsafecast.Slice[float64](x)[:len(x)] }
 
-const maxQuickDecimals = 7
-
-// divideQuickly divides by a power of ten in under half the time of a division,
-// with the same result, for as long as the integers fit 32 bits. It returns how
-// many it did.
-//
-// The reciprocal is split in two. The high part has 22 bits, so its product is
-// exact, and the sum is within 2^-72 of the quotient before it is rounded. No
-// quotient by 10^e lies nearer than 2^-54 / 5^e to a tie between two floats, so
-// up to e = 7 both round alike, whether or not the compiler fuses the operations.
-func divideQuickly(values []float64, x []int64, divisor float64) (done int) {
-	high := math.Float64frombits(math.Float64bits(1/divisor) &^ (1<<31 - 1))
-	low := (1 - high*divisor) / divisor
-	values = values[:len(x)]
-	for i := 0; i < len(x)-3; i += 4 {
-		const half = 1 << 31
-		if ((x[i]+half)|(x[i+1]+half)|(x[i+2]+half)|(x[i+3]+half))>>32 != 0 {
-			return i
-		}
-		a, b, c, d := float64(x[i]), float64(x[i+1]), float64(x[i+2]), float64(x[i+3])
-		values[i], values[i+1], values[i+2], values[i+3] = a*high+a*low, b*high+b*low, c*high+c*low, d*high+d*low
+// floats sets values, which may be the integers' own memory, to what the integers stand for.
+func (s Scale) floats(values []float64, integers []int64) {
+	switch s {
+	case FloatBits:
+		copy(values, asFloats(integers))
+		return
+	case 0:
+		vector.Multiply(values, integers, 1)
+	default:
+		vector.Divide(values, integers, s.divisor())
 	}
-	return len(x) &^ 3
+	if s&narrowed != 0 {
+		vector.Narrow(values)
+	}
 }
 
 // integers is the reverse of Floats, for the values that the scale can hold.
 // For any other it gives an integer that stands for something else.
 func (s Scale) integers(integers []int64, values []float64) {
-	integers = integers[:len(values)]
-	switch divisor := s.divisor(); s {
+	switch s {
 	case FloatBits:
-		copy(integers, unsafecast.Slice[int64](values))
+		copy(asFloats(integers), values)
 	case 0:
-		for i, v := range values {
-			integers[i] = int64(v)
-		}
+		vector.Truncate(integers, values)
 	default:
-		for i, v := range values {
-			integers[i] = int64(round(v * divisor))
-		}
+		vector.Round(integers, values, s.divisor())
 	}
-}
-
-// round rounds x, which is below 2^51, by pushing its fraction out of the
-// mantissa. The conversion keeps the compiler from fusing in a product.
-func round(x float64) float64 {
-	const pusher = 3 << 51
-	return float64(x) + pusher - pusher
 }
 
 // holds reports whether v is a value of s, a decimal scale.
@@ -111,7 +70,7 @@ func (s Scale) holds(v float64) bool {
 	if s == 0 {
 		return float64(int64(v)) == v
 	}
-	nearest := round(v*s.divisor()) / s.divisor()
+	nearest := float64(vector.Nearest(v*s.divisor())) / s.divisor()
 	if s&narrowed != 0 {
 		nearest = float64(float32(nearest))
 	}

@@ -151,6 +151,15 @@ func (r Record) Samples(d *chunk.Decoder) (chunk.Samples, error) {
 	return samples, nil
 }
 
+// Scaled is Samples in the form of chunk.Decoder.DecodeScaled.
+func (r Record) Scaled(d *chunk.Decoder) (chunk.Scaled, []float64, error) {
+	scaled, values, summary, err := d.DecodeScaled(r.Chunk())
+	if err := r.check(summary, err); err != nil {
+		return chunk.Scaled{}, nil, err
+	}
+	return scaled, values, nil
+}
+
 // Verify is Samples for a caller that has no use for them.
 func (r Record) Verify(d *chunk.Decoder) error { return r.check(d.Summarize(r.Chunk())) }
 

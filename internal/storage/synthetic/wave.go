@@ -5,7 +5,11 @@ import (
 	"math/bits"
 
 	"github.com/parquet-go/bitpack/unsafecast"
+
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
+
+//go:generate go run -C ../../dev/asmgen . -pkg synthetic -out ../../storage/synthetic/avx512_amd64.s -stubs ../../storage/synthetic/avx512_amd64.go
 
 const (
 	// A series' daily load is up to this many minutes early.
@@ -69,11 +73,16 @@ func (f *Fleet) waveOf(s *signal, asBits bool, traits dice, day int64) wave {
 // fill computes whole batches from a minute on. Within a batch the curve is taken
 // as straight, and the noise is the successive digits of one random fraction.
 func (w *wave) fill(x []int64, minute int, noise dice) {
+	curve := w.curve[minute:][:len(x)+1]
+	line := w.level + int64(minute)*w.slope
+	fastestFill(x, curve, line, batch*w.slope, w.swing, uint64(w.noise|1), noise+dice(minute/batch)*weyl)
+}
+
+// fillBatches is wave.fill, given a line that rises by slope in each batch.
+func fillBatches(x []int64, curve []int32, line, slope, swing int64, base uint64, noise dice) {
 	// One loop for both would run out of registers.
 	batches := unsafecast.Slice[[batch]int64](x)
-	fillNoise(batches, uint64(w.noise|1), noise+dice(minute/batch)*weyl)
-	curve, swing, slope := w.curve[minute:], w.swing, batch*w.slope
-	line := w.level + int64(minute)*w.slope
+	fillNoise(batches, base, noise)
 	start := line + swing*int64(curve[0])>>point
 	for i := range batches {
 		line += slope
@@ -118,10 +127,7 @@ func cutDigit(fraction, base uint64) (digit int64, rest uint64) {
 func fillStates(x []int64, minute int, states int64, d dice) {
 	for at := -minute; at < len(x); {
 		state, end := d.below(states), at+1+int(d.below(1000))
-		held := x[max(at, 0):min(max(end, 0), len(x))]
-		for i := range held {
-			held[i] = state
-		}
+		vector.FillLine(x[max(at, 0):min(max(end, 0), len(x))], state, 0)
 		at = end
 	}
 }

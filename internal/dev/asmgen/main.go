@@ -1,0 +1,31 @@
+// Asmgen writes Sluice's AVX-512 assembly. Run it with "go generate ./...".
+//
+// Each function that it writes has a twin in plain Go, which documents it and is
+// its test's reference. The assembly checks no bounds: its Go caller does.
+// Asmgen is a module of its own so that Sluice does not depend on avo.
+package main
+
+import (
+	"flag"
+	"log"
+
+	"github.com/mmcloughlin/avo/build"
+)
+
+func main() {
+	flag.Parse()
+	build.ConstraintExpr("amd64")
+	defineLaneNumbers()
+	switch pkg := flag.Lookup("pkg").Value.String(); pkg {
+	case "vector":
+		integerLoops()
+		packingLoops()
+		floatLoops()
+		checksumLoops()
+	case "synthetic":
+		waveLoop()
+	default:
+		log.Fatalf("package %q has no assembly", pkg)
+	}
+	build.Generate()
+}

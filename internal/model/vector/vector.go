@@ -1,0 +1,56 @@
+// Package vector holds the loops that touch every sample of an export: packing
+// and unpacking integers, turning them into floats, and the checksum.
+//
+// Each loop exists in plain Go, and in AVX-512 assembly that internal/dev/asmgen
+// writes. Both give the same bits. The assembly is used if the processor has
+// what it needs, unless the environment has GODEBUG=cpu.avx512f=off.
+//
+// Integer arithmetic wraps. A line is the points start + (i+1)×step, from i = 0.
+// A loop's output may be the very memory of its input, but not overlap it otherwise.
+// The plain loops take four elements a turn, which the compiler does not do by itself.
+package vector
+
+//go:generate go run -C ../../dev/asmgen . -pkg vector -out ../../model/vector/avx512_amd64.s -stubs ../../model/vector/avx512_amd64.go
+
+// loops is one implementation of the package. The exported functions check
+// every length before they call it, because assembly does not.
+type loops struct {
+	fillLine       func(x []int64, start, step int64)
+	stretch        func(x []int64, origin, unit int64)
+	followsLine    func(x []int64, start, step int64) int
+	rises          func(x []int64, previous int64) bool
+	lineRange      func(x []int64, start, step int64) (low, high int64)
+	deltaRange     func(x []int64, previous, step int64) (low, high int64)
+	subtractLine   func(residuals, x []int64, start, step int64)
+	subtractDeltas func(residuals, x []int64, previous, step int64)
+
+	pack         func(dst []byte, x []int64, width uint)
+	unpackLine   func(x []int64, src []byte, width uint, start, step int64)
+	unpackDeltas func(x []int64, src []byte, width uint, previous, step int64)
+
+	zigzagDeltas func(residuals, x []int64, previous, step int64) uint64
+	findOnes     func(places, src []byte) int
+	unpackRice   func(x []int64, src []byte, width uint, ones []byte, previous, step int64)
+
+	divide   func(values []float64, x []int64, divisor float64)
+	multiply func(values []float64, x []int64, factor float64)
+	narrow   func(values []float64)
+	truncate func(x []int64, values []float64)
+	round    func(x []int64, values []float64, factor float64)
+
+	sum          func(values []float64, times []int64, start, step int64) (total uint64, hasNaN bool)
+	divideAndSum func(values []float64, x []int64, divisor float64, times []int64, start, step int64) uint64
+}
+
+var plain = loops{
+	fillLine, stretch, followsLine, rises, lineRange, deltaRange, subtractLine, subtractDeltas,
+	pack, unpackLine, unpackDeltas,
+	zigzagDeltas, findOnes, unpackRice,
+	divide, multiply, narrow, truncate, round,
+	sum, divideAndSum,
+}
+
+var fastest = choose()
+
+// Accelerated reports whether this process uses the assembly.
+func Accelerated() bool { return fastest != &plain }

@@ -1,0 +1,181 @@
+package vector
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/parquet-go/bitpack/unsafecast"
+	"golang.org/x/sys/unix"
+)
+
+// An input is random arguments for any loop, and memory to write to. Each slice
+// ends at a page that may not be touched, so a loop that goes too far crashes.
+type input struct {
+	x, out, times []int64
+	packed, unary []byte
+	ones          []byte
+	width         uint
+	start, step   int64
+	power         float64
+}
+
+func (in *input) values() []float64 { return unsafecast.Slice[float64](in.x)[:len(in.x)] }
+func (in *input) floats() []float64 { return unsafecast.Slice[float64](in.out)[:len(in.out)] }
+
+// calls runs each loop, and returns its results. What it wrote stays in the input.
+var calls = map[string]func(l *loops, in *input) any{
+	"fillLine":       func(l *loops, in *input) any { l.fillLine(in.x, in.start, in.step); return nil },
+	"stretch":        func(l *loops, in *input) any { l.stretch(in.x, in.start, in.step); return nil },
+	"followsLine":    func(l *loops, in *input) any { return l.followsLine(in.x, in.start, in.step) },
+	"rises":          func(l *loops, in *input) any { return l.rises(in.x, in.start) },
+	"lineRange":      func(l *loops, in *input) any { return pair(l.lineRange(in.x, in.start, in.step)) },
+	"deltaRange":     func(l *loops, in *input) any { return pair(l.deltaRange(in.x, in.start, in.step)) },
+	"subtractLine":   func(l *loops, in *input) any { l.subtractLine(in.out, in.x, in.start, in.step); return nil },
+	"subtractDeltas": func(l *loops, in *input) any { l.subtractDeltas(in.out, in.x, in.start, in.step); return nil },
+	"pack":           func(l *loops, in *input) any { l.pack(in.packed, in.x, in.width); return nil },
+	"unpackLine": func(l *loops, in *input) any {
+		l.unpackLine(in.out, in.packed, in.width, in.start, in.step)
+		return nil
+	},
+	"unpackDeltas": func(l *loops, in *input) any {
+		l.unpackDeltas(in.out, in.packed, in.width, in.start, in.step)
+		return nil
+	},
+	"zigzagDeltas": func(l *loops, in *input) any { return l.zigzagDeltas(in.out, in.x, in.start, in.step) },
+	"findOnes": func(l *loops, in *input) any {
+		places := new(Ones).places[1:]
+		return places[:l.findOnes(places, in.unary)]
+	},
+	"unpackRice": func(l *loops, in *input) any {
+		l.unpackRice(in.out, in.packed, in.width, in.ones, in.start, in.step)
+		return nil
+	},
+	"divide":   func(l *loops, in *input) any { l.divide(in.floats(), in.x, in.power); return nil },
+	"multiply": func(l *loops, in *input) any { l.multiply(in.floats(), in.x, 1/in.power); return nil },
+	"narrow":   func(l *loops, in *input) any { l.narrow(in.values()); return nil },
+	"truncate": func(l *loops, in *input) any { l.truncate(in.out, in.values()); return nil },
+	"round":    func(l *loops, in *input) any { l.round(in.out, in.values(), in.power); return nil },
+	"sum": func(l *loops, in *input) any {
+		if total, hasNaN := l.sum(in.values(), in.times, in.start, in.step); !hasNaN {
+			return total
+		}
+		return "NaN"
+	},
+	"divideAndSum": func(l *loops, in *input) any {
+		return l.divideAndSum(in.floats(), in.x, in.power, in.times, in.start, in.step)
+	},
+}
+
+func pair(a, b int64) [2]int64 { return [2]int64{a, b} }
+
+// guarded is memory in which every other page may not be touched.
+type guarded []byte
+
+const guardedSlices = 6
+
+func newGuarded(t testing.TB) guarded {
+	page := unix.Getpagesize()
+	memory, err := unix.Mmap(-1, 0, 2*guardedSlices*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	for i := 0; i < guardedSlices && err == nil; i++ {
+		err = unix.Mprotect(memory[(2*i+1)*page:][:page], unix.PROT_NONE)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = unix.Munmap(memory) })
+	return memory
+}
+
+// random returns the n bytes before guard page i, filled from r.
+func (g guarded) random(r *rand.Rand, i, n int) []byte {
+	end := (2*i + 1) * unix.Getpagesize()
+	b := g[end-n : end : end]
+	for i := range b {
+		b[i] = byte(r.Uint32())
+	}
+	return b
+}
+
+func (g guarded) input(seed uint64) *input {
+	r := rand.New(rand.NewPCG(seed, 0))
+	integer := func() int64 { return int64(r.Uint64()) >> r.IntN(64) }
+	integers := func(i, n int) []int64 { return unsafecast.Slice[int64](g.random(r, i, 8*n)) }
+	n := r.IntN(MaxUnpacked + 1)
+	in := &input{x: integers(0, n), out: integers(1, n), times: integers(2, n*r.IntN(2)), start: integer(), step: integer()}
+	in.width, in.power = r.UintN(maxVectorWidth+1), math.Pow10(r.IntN(23))
+	in.packed = g.random(r, 3, PackedBytes(n, in.width))
+	in.ones, in.unary = g.random(r, 4, n+1), g.random(r, 5, r.IntN(MaxUnaryBytes+1))
+
+	shift, kind := r.IntN(64), r.IntN(3)
+	for i := range in.x {
+		decimal := float64(in.x[i]>>shift) / in.power
+		in.x[i] = []int64{in.x[i] >> shift, in.start + int64(i+1)*in.step, int64(math.Float64bits(decimal))}[kind]
+	}
+	odd := []int64{0, math.MinInt64, math.MaxInt64, 0x7FF << 52, 0x7FF<<52 + 2, 1, integer()}
+	for n > 0 && r.IntN(2) == 0 {
+		in.x[r.IntN(n)] = odd[r.IntN(len(odd))]
+	}
+	if r.IntN(2) == 0 {
+		in.out = in.x
+	}
+	return in
+}
+
+func compareLoops(t *testing.T, a, b guarded, seed uint64) {
+	for name, call := range calls {
+		got, want := a.input(seed), b.input(seed)
+		gotResult, wantResult := call(fastest, got), call(&plain, want)
+		sameIntegers := slices.Equal(got.x, want.x) && slices.Equal(got.out, want.out)
+		if !reflect.DeepEqual(gotResult, wantResult) || !sameIntegers || !bytes.Equal(got.packed, want.packed) {
+			t.Fatalf("%s, seed %d:\ngot  %v, %+v\nwant %v, %+v", name, seed, gotResult, got, wantResult, want)
+		}
+	}
+}
+
+func requireAssembly(t testing.TB) {
+	if !Accelerated() {
+		t.Skip("this processor runs only the plain loops")
+	}
+}
+
+func TestAssemblyMatchesPlainLoops(t *testing.T) {
+	requireAssembly(t)
+	for field := range reflect.TypeFor[loops]().Fields() {
+		if calls[field.Name] == nil {
+			t.Errorf("%s is not tested", field.Name)
+		}
+	}
+	a, b := newGuarded(t), newGuarded(t)
+	for seed := range uint64(4000) {
+		compareLoops(t, a, b, seed)
+	}
+}
+
+func FuzzAssemblyMatchesPlainLoops(f *testing.F) {
+	requireAssembly(f)
+	a, b := newGuarded(f), newGuarded(f)
+	f.Add(uint64(1))
+	f.Fuzz(func(t *testing.T, seed uint64) { compareLoops(t, a, b, seed) })
+}
+
+func TestQuickDivisionIsExact(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 6))
+	integers, values := make([]int64, 1<<20), make([]float64, 1<<20)
+	for divisor := 1.0; divisor <= 10*maxQuickDivisor; divisor *= 10 {
+		for i := range integers {
+			integers[i] = int64(int32(r.Uint32()) >> (i % 32 * (i % 2)))
+		}
+		copy(integers, []int64{0, math.MinInt32, math.MaxInt32, -1})
+		integers[len(integers)-9] = 1<<50 + 1
+		divide(values, integers, divisor)
+		for i, n := range integers {
+			if math.Float64bits(values[i]) != math.Float64bits(float64(n)/divisor) {
+				t.Fatalf("%d / %v is %v", n, divisor, values[i])
+			}
+		}
+	}
+}
