@@ -66,7 +66,7 @@ func newRootCommand() *cobra.Command {
 	flags.BoolVar(&cfg.Data.Live, "stored-live", false, "write --day a minute at a time, and not a series at a time")
 	flags.IntVar(&r.repeat, "repeat", 1, "number of runs")
 	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
-	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare())
+	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare(), r.promql())
 	root.AddCommand(r.live(), r.send(), r.totals())
 	return root
 }

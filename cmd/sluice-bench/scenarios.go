@@ -108,6 +108,12 @@ func (r *runner) compare() *cobra.Command {
 	return cmd
 }
 
+func (r *runner) promql() *cobra.Command {
+	return r.command("promql", "Time six PromQL queries on a stored day, beside victoria-metrics", new(bench.PromQL), func() error {
+		return require(len(r.config.Match) == 0, "promql has its own selectors, and takes no --match")
+	})
+}
+
 // among converts a flag's values, which must be some of those allowed.
 func among[T ~string](flag string, values []string, allowed ...T) ([]T, error) {
 	var chosen []T

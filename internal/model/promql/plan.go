@@ -2,7 +2,6 @@ package promql
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"math"
 	"sync"
@@ -245,11 +244,4 @@ func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 		}
 		return result(send)
 	}).source()
-}
-
-// OpenAlone is Open without a tree, for a reference. It takes what raw yields as one shard, and uses memory freely.
-func (p *Plan) OpenAlone(ctx context.Context, req stream.Request, raw Opener) stream.Source {
-	const unlimited = math.MaxInt64 / 2
-	env := &Env{MaxBytes: unlimited, TableBytes: unlimited, Reserve: func(int64) error { return nil }, Working: ctx.Err}
-	return p.Open(env, req, func(req stream.Request) stream.Source { return OpenShard(env, req, raw) })
 }

@@ -2,8 +2,6 @@ package reference
 
 import (
 	"context"
-	"errors"
-	"io"
 
 	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -19,27 +17,9 @@ import (
 // all the memory that it wants, so it checks the tree, its passes and its resumptions. Tests hold
 // the engine itself against Prometheus's.
 func QueryTotals(ctx context.Context, cfg topology.Synthetic, req stream.Request) (series.Totals, error) {
-	plan, err := promql.Compile(req)
-	if err != nil {
-		return series.Totals{}, err
-	}
 	generator := synthetic.New(cfg, 1, 0, synthetic.NoHoles)
-	scan := func(req stream.Request) stream.Source {
-		filter, _ := selector.Compile(req.Selectors) // the parser has compiled them before
-		return generator.Scan(req, filter)
-	}
-	result := plan.OpenAlone(ctx, req, scan)
-	defer result.Close()
-	var tally series.Tally
-	for {
-		record, err := result.Next()
-		if errors.Is(err, io.EOF) {
-			return tally.Totals(), nil
-		}
-		if err != nil {
-			return series.Totals{}, err
-		}
-		summary := record.Summary()
-		tally.Add(record.Key(), summary.Count, summary.Sum)
-	}
+	return promql.Totals(ctx, req, func(raw stream.Request) stream.Source {
+		filter, _ := selector.Compile(raw.Selectors) // the parser has compiled them before
+		return generator.Scan(raw, filter)
+	})
 }
