@@ -41,9 +41,10 @@ type Config struct {
 // An Engine runs whole queries for clients, and subtrees for other query servers.
 type Engine struct {
 	admission
-	cfg      Config
-	subtrees *feed.Server
-	health   *hedge.Health
+	cfg        Config
+	subtrees   *feed.Server
+	health     *hedge.Health
+	spareCores int
 
 	waiting           atomic.Int64 // runs that wait for an input
 	fetches, refusals atomic.Int64
@@ -59,7 +60,7 @@ func NewEngine(cfg Config) *Engine {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	e := &Engine{admission: newAdmission(cfg), cfg: cfg, results: make(map[string]*Result)}
+	e := &Engine{admission: newAdmission(cfg), cfg: cfg, spareCores: spareCores(cfg), results: make(map[string]*Result)}
 	e.health = hedge.NewHealth(func(s hedge.Suspect) {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
 	})

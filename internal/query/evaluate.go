@@ -1,6 +1,8 @@
 package query
 
 import (
+	"runtime"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/promql"
@@ -22,6 +24,21 @@ func compile(req stream.Request) (*promql.Plan, error) {
 	return promql.Compile(req)
 }
 
+// spareCores returns how many workers a leaf's job may have. Leaves on one machine all work at once, and share its cores.
+func spareCores(cfg Config) int {
+	const maxWorkers = 8 // with more, the run's own goroutine is the limit
+	leaves := 0
+	for _, leaf := range cfg.Topology.Tier(1) {
+		if leaf.Host() == cfg.Self.Host() {
+			leaves++
+		}
+	}
+	if share := runtime.GOMAXPROCS(0) / max(leaves, 1); share > 1 {
+		return min(share, maxWorkers)
+	}
+	return 0
+}
+
 // newEnv returns the surroundings of a run's PromQL operators. Together they may hold
 // half of the Pinned memory, and most of that is divided among their tables.
 func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses int) *promql.Env {
@@ -40,7 +57,7 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses int) *promql.En
 	}
 	return &promql.Env{
 		Reserve: reserve, MaxBytes: limit, TableBytes: limit * 3 / 4 / int64(tables), MaxPasses: maxPasses,
-		Working: r.pump.Working,
+		Working: r.pump.Working, Workers: min(r.spareCores, int(limit/8/promql.WorkerBytes)),
 	}
 }
 

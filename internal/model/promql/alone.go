@@ -2,7 +2,6 @@ package promql
 
 import (
 	"context"
-	"math"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -10,8 +9,7 @@ import (
 
 // OpenAlone is Open without a tree, for a reference. It takes what raw yields as one shard, and uses memory freely.
 func (p *Plan) OpenAlone(ctx context.Context, req stream.Request, raw Opener) stream.Source {
-	const unlimited = math.MaxInt64 / 2
-	env := &Env{MaxBytes: unlimited, TableBytes: unlimited, Reserve: func(int64) error { return nil }, Working: ctx.Err}
+	env := unlimited(ctx.Err)
 	return p.Open(env, req, func(req stream.Request) stream.Source { return OpenShard(env, req, raw) })
 }
 

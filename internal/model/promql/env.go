@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -17,10 +18,18 @@ type Env struct {
 	MaxBytes, TableBytes int64
 	// MaxPasses limits how often an input is read because its groups do not fit a table.
 	MaxPasses int
+	// Workers is the number of further goroutines, of WorkerBytes each, that may compute the series of a pass.
+	Workers int
 	// Working is called often while there is nothing to return. Its error ends the stream.
 	Working func() error
 
 	held, reserved int64
+}
+
+// unlimited returns an Env whose memory is not counted.
+func unlimited(working func() error) *Env {
+	const plenty = math.MaxInt64 / 2
+	return &Env{MaxBytes: plenty, TableBytes: plenty, Reserve: func(int64) error { return nil }, Working: working}
 }
 
 // An Opener opens the stream that answers a request.

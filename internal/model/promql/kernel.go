@@ -8,31 +8,56 @@ import (
 	prometheus "github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/kahansum"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
 )
 
-// A kernel computes one step from the samples in its range. It may return absent.
+// A kernel computes some steps, from first on, given each one's range of run. out starts as absent.
 //
 // The common functions have kernels of our own, which are several times as fast as a call
 // into Prometheus's table. They do the same operations in the same order, so the bits agree.
-type kernel func(times []int64, values []float64, step int) float64
+type kernel func(run chunk.Samples, ranges []indexRange, first int, out []float64)
+
+// A stepFunc computes one step from the samples in its range, of which there are some. It may return absent.
+type stepFunc func(times []int64, values []float64, step int) float64
+
+func (f stepFunc) kernel(run chunk.Samples, ranges []indexRange, first int, out []float64) {
+	for i, r := range ranges {
+		if r.lo < r.hi {
+			out[i] = f(run.Times[r.lo:r.hi], run.Values[r.lo:r.hi], first+i)
+		}
+	}
+}
 
 func (s *slider) chooseKernel() {
 	switch op, isTotal := totals[s.Function]; {
 	case s.Function == selectValue:
+		s.kernel = newestValues
 	case s.Function == selectTime:
-		s.kernel = newestTime
+		s.kernel = stepFunc(newestTime).kernel
 	case s.Function == selectSmoothed:
-		s.kernel = func(times []int64, values []float64, step int) float64 {
-			return interpolate(times, values, s.end(step))
-		}
+		s.kernel = stepFunc(s.smoothed).kernel
 	case isTotal:
 		s.total = &runningTotal{op: op}
-		s.kernel = s.total.finish
+		s.kernel = s.total.kernel
 	case !s.Anchored && !s.Smoothed && slices.Contains([]string{"rate", "increase", "delta"}, s.Function):
-		s.kernel = s.extrapolation()
+		s.kernel = s.extrapolate
 	default:
-		s.kernel = s.fromTable()
+		s.kernel = s.fromTable().kernel
 	}
+}
+
+// newestValues needs no test for a staleness marker, which is the absent value.
+func newestValues(run chunk.Samples, ranges []indexRange, _ int, out []float64) {
+	for i, r := range ranges {
+		if r.lo < r.hi {
+			out[i] = run.Values[r.hi-1]
+		}
+	}
+}
+
+func (w *window) smoothed(times []int64, values []float64, step int) float64 {
+	return interpolate(times, values, w.end(step))
 }
 
 func newestTime(times []int64, values []float64, _ int) float64 {
@@ -57,7 +82,7 @@ func interpolate(times []int64, values []float64, t int64) float64 {
 }
 
 // fromTable calls Prometheus's own function.
-func (w *window) fromTable() kernel {
+func (w *window) fromTable() stepFunc {
 	var (
 		function = prometheus.FunctionCalls[w.Function]
 		selector = &parser.VectorSelector{Anchored: w.Anchored, Smoothed: w.Smoothed}
@@ -89,46 +114,65 @@ func (w *window) fromTable() kernel {
 
 func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
 
-// extrapolation is rate, increase and delta.
-func (w *window) extrapolation() kernel {
-	isCounter, isRate, seconds := w.Function != "delta", w.Function == "rate", milliseconds(w.Range).Seconds()
-	return func(times []int64, values []float64, step int) float64 {
-		last := len(values) - 1
-		if last == 0 {
-			return absent
+// extrapolate is rate, increase and delta.
+func (w *window) extrapolate(run chunk.Samples, ranges []indexRange, first int, out []float64) {
+	isCounter := w.Function != "delta"
+	var last coverage
+	var factor float64 // of last
+	for i, r := range ranges {
+		if r.hi-r.lo < 2 {
+			continue
 		}
-		change := values[last] - values[0]
+		values := run.Values[r.lo:r.hi]
+		change := values[len(values)-1] - values[0]
 		if isCounter {
-			for i, v := range values[1:] {
-				if v < values[i] {
-					change += values[i]
+			for j, v := range values[1:] {
+				if v < values[j] {
+					change += values[j]
 				}
 			}
 		}
-		end := w.end(step)
-		sampled := float64(times[last]-times[0]) / 1000
-		before := float64(times[0]-(end-w.Range)) / 1000
-		after := float64(end-times[last]) / 1000
-		// A series that starts or ends well inside the range is extended by half an interval only.
-		interval := sampled / float64(last)
-		if before >= interval*1.1 {
-			before = interval / 2
+		end := w.end(first + i)
+		c := coverage{run.Times[r.lo] - (end - w.Range), end - run.Times[r.hi-1], len(values)}
+		// A counter is not extended below zero. From twice its change, it would not get there.
+		if isCounter && change > 0 && values[0] >= 0 && values[0] < 2*change {
+			out[i] = change * w.factor(c, values[0]/change)
+			continue
 		}
-		if after >= interval*1.1 {
-			after = interval / 2
+		// The factor takes seven divisions, and is the same at each step if the samples are evenly spaced.
+		if c != last {
+			last, factor = c, w.factor(c, math.Inf(1))
 		}
-		// A counter is not extended below zero.
-		if isCounter && change > 0 && values[0] >= 0 {
-			if toZero := sampled * (values[0] / change); toZero < before {
-				before = toZero
-			}
-		}
-		factor := (sampled + before + after) / sampled
-		if isRate {
-			factor /= seconds
-		}
-		return change * factor
+		out[i] = change * factor
 	}
+}
+
+// A coverage says how a range's samples lie in it: the milliseconds before the first and after the last, and their count.
+type coverage struct {
+	before, after int64
+	samples       int
+}
+
+// factor extends the change between a range's first and last sample to the whole range,
+// but no further back than reachBack times the time between those two.
+func (w *window) factor(c coverage, reachBack float64) float64 {
+	sampled, before, after := float64(w.Range-c.before-c.after)/1000, float64(c.before)/1000, float64(c.after)/1000
+	// A series that starts or ends well inside the range is extended by half an interval only.
+	interval := sampled / float64(c.samples-1)
+	if before >= interval*1.1 {
+		before = interval / 2
+	}
+	if after >= interval*1.1 {
+		after = interval / 2
+	}
+	if limit := sampled * reachBack; limit < before {
+		before = limit
+	}
+	factor := (sampled + before + after) / sampled
+	if w.Function == "rate" {
+		factor /= milliseconds(w.Range).Seconds()
+	}
+	return factor
 }
 
 // A totalOp is a function that can take its range in parts.
@@ -224,9 +268,17 @@ func (r *runningTotal) addTerm(v float64) {
 	r.value, r.compensation = kahansum.Inc(v/r.count, weight*r.value, weight*r.compensation)
 }
 
-// finish is a kernel: it adds the rest of a range, and starts afresh.
-func (r *runningTotal) finish(_ []int64, values []float64, _ int) float64 {
-	r.add(values)
+// kernel counts what r holds already as part of the first range.
+func (r *runningTotal) kernel(run chunk.Samples, ranges []indexRange, _ int, out []float64) {
+	for i, samples := range ranges {
+		if r.add(run.Values[samples.lo:samples.hi]); r.count > 0 {
+			out[i] = r.finish()
+		}
+	}
+}
+
+// finish returns the result, and starts afresh.
+func (r *runningTotal) finish() float64 {
 	result := r.value
 	switch {
 	case r.op == totalCount:

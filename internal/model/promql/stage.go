@@ -87,7 +87,7 @@ func OpenShard(env *Env, req stream.Request, open Opener) stream.Source {
 	if err != nil {
 		return records(func(func(stream.Record) error) error { return err }).source()
 	}
-	sh := &shard{stage: s, env: env, open: open, span: spanOf(req), raw: req}
+	sh := &shard{stage: s, encoded: req.Stage, env: env, open: open, span: spanOf(req), raw: req}
 	sh.raw.Stage, sh.raw.After, sh.raw.Through = nil, series.Cursor{}, nil
 	// The first request goes out now, so that a leaf's shards all start together.
 	sh.first = &peeked{Source: open(sh.firstRequest())}
@@ -97,11 +97,12 @@ func OpenShard(env *Env, req stream.Request, open Opener) stream.Source {
 // A shard evaluates a stage on one shard's series.
 type shard struct {
 	*stage
-	env   *Env
-	open  Opener
-	span  span
-	raw   stream.Request // for all the samples that the stage needs
-	first *peeked        // answers firstRequest
+	encoded []byte // the stage
+	env     *Env
+	open    Opener
+	span    span
+	raw     stream.Request // for all the samples that the stage needs
+	first   *peeked        // answers firstRequest
 }
 
 // keepsLabels reports whether the records have the keys of the stored series.
@@ -183,9 +184,9 @@ func (sh *shard) run(send func(stream.Record) error) error {
 		passes := 0
 		return regroup(sh.env, &sh.Layout, sh.span, func(wanted func(series.Key) bool) columns {
 			if passes++; passes == 1 {
-				return sh.evaluate(sh.readFirst, wanted)
+				return sh.pass(sh.readFirst, wanted)
 			}
-			return sh.evaluate(sh.env.read(sh.open, sh.raw), wanted)
+			return sh.pass(sh.env.read(sh.open, sh.raw), wanted)
 		})(send)
 	case !sh.span.after.IsZero():
 		return sh.withIrregular(sh.readFirst)(send)
@@ -209,7 +210,7 @@ func (sh *shard) readFirst(emit func(stream.Record) error) error {
 }
 
 func (sh *shard) inOrder(raw records) records {
-	return inOrder(&sh.Layout, sh.span, sh.evaluate(raw, nil))
+	return inOrder(&sh.Layout, sh.span, relabeled(sh.values(sh.env, new(chunk.Decoder), raw), sh.Relabels...))
 }
 
 // withIrregular sorts the irregular series, and merges them with the regular ones.
@@ -223,7 +224,7 @@ func (sh *shard) withIrregular(regular records) records {
 		req := sh.raw
 		req.Through = sh.lastIrregular()
 		irregular := regroup(sh.env, &sh.Layout, sh.span, func(wanted func(series.Key) bool) columns {
-			return sh.evaluate(sh.env.read(sh.open, req), wanted)
+			return sh.pass(sh.env.read(sh.open, req), wanted)
 		})
 		merged := merge.New(irregular.source(), sh.inOrder(regular).source())
 		defer merged.Close()
@@ -232,33 +233,48 @@ func (sh *shard) withIrregular(regular records) records {
 	}
 }
 
-// evaluate returns the values of raw's series, with their new labels. It does not decode those that wanted refuses.
-func (sh *shard) evaluate(raw records, wanted func(series.Key) bool) columns {
-	decoded := func(emit func(series.Key, chunk.Samples) error) error {
-		var decoder chunk.Decoder
+// pass returns the values of raw's series, with their new labels. It does not decode those that wanted refuses.
+// A pass never waits for a reader, so it may have workers.
+func (sh *shard) pass(raw records, wanted func(series.Key) bool) columns {
+	selected := records(func(emit func(stream.Record) error) error {
 		return raw(func(piece stream.Record) error {
 			if err := sh.env.Working(); err != nil {
 				return err
 			}
-			if wanted != nil {
-				if key, err := relabelAll(sh.Relabels, piece.Key()); err != nil || !wanted(key) {
-					return err
-				}
+			if key, err := relabelAll(sh.Relabels, piece.Key()); err != nil || !wanted(key) {
+				return err
 			}
+			return emit(piece)
+		})
+	})
+	values := func(emit func(column) error) error {
+		rest := selected
+		if sh.env.Workers > 0 && sh.canBatch() {
+			rest = (&pool{env: sh.env, stage: sh.encoded, steps: sh.Layout.Grid.Steps, emit: emit}).rest(selected)
+		}
+		return sh.values(sh.env, new(chunk.Decoder), rest)(emit)
+	}
+	return relabeled(values, sh.Relabels...)
+}
+
+// values applies the stage's operations to raw pieces.
+func (s *stage) values(env *Env, decoder *chunk.Decoder, raw records) columns {
+	decoded := func(emit func(series.Key, chunk.Samples) error) error {
+		return raw(func(piece stream.Record) error {
 			// No client sees these samples, so this is the last chance to check them.
-			run, err := piece.Samples(&decoder)
+			run, err := piece.Samples(decoder)
 			if err != nil {
 				return err
 			}
 			return emit(piece.Key(), run)
 		})
 	}
-	values := sh.Operations[0].Window.over(sh.env, decoded)
-	g := sh.Operations[0].Window.Grid
-	for _, op := range sh.Operations[1:] {
-		values, g = op.over(sh.env, g, values)
+	first := s.Operations[0].Window
+	values, g := first.over(env, decoded), first.Grid
+	for _, op := range s.Operations[1:] {
+		values, g = op.over(env, g, values)
 	}
-	return relabeled(values, sh.Relabels...)
+	return values
 }
 
 // over applies op to columns on the grid g, and returns the result with its grid.

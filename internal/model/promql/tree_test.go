@@ -30,13 +30,14 @@ type tree struct {
 	shards int
 	// tableBytes limits every table. A tiny one takes a pass for each group.
 	tableBytes int64
+	workers    int
 	// faults, if set, drops streams at random on every tier and opens them again at their
 	// cursors. It also cuts the stored series into pieces of a few samples.
 	faults *rand.Rand
 	drops  int // that are left, since nested streams multiply them
 
-	reserved int64
-	open     int // raw streams
+	reserved, peak int64
+	open           int // raw streams
 }
 
 func newTree(all []stored, shards int) *tree {
@@ -52,9 +53,10 @@ func (t *tree) harsh(seed uint64, tableBytes int64) *tree {
 func (t *tree) env() *promql.Env {
 	var held int64
 	return &promql.Env{
-		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Working: func() error { return nil },
+		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Workers: t.workers, Working: func() error { return nil },
 		Reserve: func(bytes int64) error {
 			t.reserved, held = t.reserved+bytes-held, bytes
+			t.peak = max(t.peak, t.reserved)
 			return nil
 		},
 	}

@@ -76,7 +76,8 @@ type slider struct {
 	emit   func(column) error
 	memory *holding
 
-	kernel kernel // nil for selectValue
+	kernel kernel
+	ranges [rangesPerCall]indexRange
 	// total is the kernel's state, if the kernel can take a range in parts.
 	total *runningTotal
 
@@ -94,6 +95,8 @@ const (
 	sampleBytes = 64
 	// workPerReport is the samples that take about a millisecond in the slowest function.
 	workPerReport = 16 << 10
+	// runWork is what a run costs beside its samples.
+	runWork = 256
 )
 
 // add takes the next run of samples, and decides every step whose range has ended.
@@ -103,6 +106,9 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 			return err
 		}
 		s.open, s.step, s.column.key = true, 0, append(s.column.key[:0], key...)
+	}
+	if err := s.report(runWork + run.Len()); err != nil {
+		return err
 	}
 	known := run.Times[run.Len()-1]
 	if !s.selectsNewest() {
@@ -157,51 +163,80 @@ func withoutStale(run chunk.Samples) chunk.Samples {
 
 // slide decides the steps whose samples end by known, and returns what later steps need of run.
 func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err error) {
-	times, values := run.Times, run.Values
+	for s.step < s.Grid.Steps {
+		start, end := s.reach(s.step)
+		expired, _ := slices.BinarySearch(run.Times, start+1)
+		run = run.Slice(expired, run.Len())
+		begun := s.total != nil && s.total.count > 0 // the step's range began in an earlier run
+		switch {
+		case end > known, run.Len() == 0 && !begun:
+			return run, nil
+		case !begun && run.Times[0] > end:
+			s.skipTo(run.Times[0] - end)
+			continue
+		}
+		if i := s.step - s.column.first; i < 0 || i >= len(s.column.values) {
+			if err := s.startColumn(); err != nil {
+				return chunk.Samples{}, err
+			}
+		}
+		out := s.column.values[s.step-s.column.first:]
+		ranges, work := s.findRanges(run.Times, known, len(out))
+		s.kernel(run, ranges, s.step, out[:len(ranges)])
+		s.step += len(ranges)
+		if err := s.report(work); err != nil {
+			return chunk.Samples{}, err
+		}
+	}
+	return run, nil
+}
+
+// An indexRange is the samples of one step, from lo up to but without hi. It may be empty.
+type indexRange struct{ lo, hi int32 }
+
+const rangesPerCall = 256
+
+// findRanges returns the ranges of the next steps, at most limit, and how many samples they hold together.
+func (s *slider) findRanges(times []int64, known int64, limit int) (_ []indexRange, work int) {
+	start, end := s.reach(s.step)
 	stride := s.Grid.Step
 	if s.At != nil {
 		stride = 0
 	}
-	lo, hi := 0, 0
-	begun := s.total != nil && s.total.count > 0 // the first step's range began in an earlier run
-	start, end := s.reach(s.step)
-	for s.step < s.Grid.Steps {
-		for lo < len(times) && times[lo] <= start {
-			lo++
+	ranges := s.ranges[:min(limit, rangesPerCall)]
+	lo, hi, moved := 0, 0, 0
+	for i := range ranges {
+		if end > known || work > workPerReport {
+			return ranges[:i], work
 		}
-		if end > known || lo == len(times) && !begun {
-			break
-		}
-		hi = max(hi, lo)
-		for hi < len(times) && times[hi] <= end {
-			hi++
-		}
-		if lo == hi && !begun {
-			s.skipTo(times[lo] - end)
-			start, end = s.reach(s.step)
-			continue
-		}
-		i := s.step - s.column.first
-		if i >= len(s.column.values) || i < 0 {
-			if err := s.startColumn(); err != nil {
-				return chunk.Samples{}, err
-			}
-			i = s.step - s.column.first
-		}
-		if s.kernel == nil {
-			s.column.values[i] = values[hi-1]
-		} else {
-			s.column.values[i] = s.kernel(times[lo:hi], values[lo:hi], s.step)
-			if s.work += hi - lo; s.work > workPerReport {
-				s.work = 0
-				if err := s.env.Working(); err != nil {
-					return chunk.Samples{}, err
-				}
-			}
-		}
-		s.step, start, end, begun = s.step+1, start+stride, end+stride, false
+		// Samples come at even intervals, so each end most likely moves as far as it did for the last step.
+		before := hi
+		lo, hi = firstAfter(times, start, lo, moved), firstAfter(times, end, hi, moved)
+		ranges[i], moved = indexRange{int32(lo), int32(hi)}, hi-before
+		start, end, work = start+stride, end+stride, work+hi-lo
 	}
-	return run.Slice(lo, run.Len()), nil
+	return ranges, work
+}
+
+// firstAfter returns the index of the first time after t, which is from or more, and probably from+guess.
+func firstAfter(times []int64, t int64, from, guess int) int {
+	i := min(from+guess, len(times))
+	for i > from && times[i-1] > t {
+		i--
+	}
+	for i < len(times) && times[i] <= t {
+		i++
+	}
+	return i
+}
+
+// report counts samples visited, and calls env.Working now and then.
+func (s *slider) report(work int) error {
+	if s.work += work; s.work < workPerReport {
+		return nil
+	}
+	s.work = 0
+	return s.env.Working()
 }
 
 // skipTo passes the steps that end before a sample, which lies gap after the present step's end.
@@ -226,7 +261,7 @@ func (s *slider) flush() error {
 	if isBlank(c.values) {
 		return nil
 	}
-	if err := s.env.Working(); err != nil {
+	if err := s.report(len(c.values)); err != nil {
 		return err
 	}
 	return s.emit(c)

@@ -1,0 +1,75 @@
+package promql_test
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+func meters(count, samples int, value func(meter int) float64) (all []stored) {
+	for i := range count {
+		key, _ := series.KeyFromMap(map[string]string{"__name__": "m", "id": fmt.Sprint(i), "feeder": fmt.Sprint(i * 7 % 40)})
+		s := stored{key: key}
+		for j := range samples {
+			s.Append(int64(j)*minute, value(i))
+		}
+		all = append(all, s)
+	}
+	return all
+}
+
+// The terms span every exponent, so the cells have many columns and are cut into several records.
+func TestSumsAreExactInAnyTree(t *testing.T) {
+	t.Parallel()
+	const steps = 700
+	r := rand.New(rand.NewPCG(1, 2))
+	all := meters(60, steps, func(int) float64 { return math.Ldexp(r.NormFloat64(), r.IntN(2090)-1070) })
+	for step := range steps / 2 { // where the large terms cancel, the small ones decide
+		for i := range 25 {
+			all[i].Values[step] = -all[i+25].Values[step]
+			all[50+i%10].Values[step] = math.Ldexp(r.NormFloat64(), -r.IntN(1070))
+		}
+	}
+	for seed := range 6 {
+		req := stream.Request{Query: "sum(m)", End: (steps - 1) * minute, Step: minute}
+		got, _, err := newTree(all, 1+seed).harsh(uint64(seed), 1).query(req)
+		if err != nil || len(got) != 1 || len(got[0].Floats) != steps {
+			t.Fatalf("got %v, %v", got, err)
+		}
+		for step, p := range got[0].Floats {
+			sum := new(big.Rat)
+			for _, s := range all {
+				sum.Add(sum, new(big.Rat).SetFloat64(s.Values[step]))
+			}
+			if want, _ := sum.Float64(); p.F != want {
+				t.Fatalf("tree %d, step %d: got %v, want %v", seed, step, p.F, want)
+			}
+		}
+	}
+}
+
+func TestWorkersChangeNoResult(t *testing.T) {
+	t.Parallel()
+	r := rand.New(rand.NewPCG(3, 4))
+	random := func(int) float64 { return r.Float64() }
+	all := meters(400, 1000, random)
+	long := meters(1, 40_000, random)[0] // from which on the pool hands the series back
+	all[390].Samples = long.Samples
+	for _, query := range []string{"sum by (feeder) (rate(m[40000m]) * time())", "topk(3, abs(m))", `label_join(m, "A", "", "feeder")`} {
+		req := stream.Request{Query: query, End: 40_000 * minute, Step: 100 * minute}
+		want := answer(newTree(all, 1), req)
+		parallel := newTree(all, 1)
+		parallel.workers = 3
+		if problem := difference(want, answer(parallel, req), false); problem != "" {
+			t.Errorf("%s: %s", query, problem)
+		}
+		if parallel.peak < 3<<20 {
+			t.Errorf("%s: no worker was started", query)
+		}
+	}
+}
