@@ -116,27 +116,27 @@ func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millis
 
 // extrapolate is rate, increase and delta.
 func (w *window) extrapolate(run chunk.Samples, ranges []indexRange, first int, out []float64) {
-	isCounter := w.Function != "delta"
+	isCounter, times, values := w.Function != "delta", run.Times, run.Values
+	hasResets := isCounter && hasDrop(values[ranges[0].lo:ranges[len(ranges)-1].hi])
+	end, stride := w.end(first), w.end(first+1)-w.end(first)
 	var last coverage
 	var factor float64 // of last
 	for i, r := range ranges {
-		if r.hi-r.lo < 2 {
+		lo, hi, end := int(r.lo), int(r.hi), end+int64(i)*stride
+		if hi-lo < 2 {
 			continue
 		}
-		values := run.Values[r.lo:r.hi]
-		change := values[len(values)-1] - values[0]
-		if isCounter {
-			for j, v := range values[1:] {
-				if v < values[j] {
-					change += values[j]
-				}
+		oldest := values[lo]
+		change := values[hi-1] - oldest
+		for j := lo + 1; hasResets && j < hi; j++ {
+			if values[j] < values[j-1] {
+				change += values[j-1]
 			}
 		}
-		end := w.end(first + i)
-		c := coverage{run.Times[r.lo] - (end - w.Range), end - run.Times[r.hi-1], len(values)}
+		c := coverage{times[lo] - (end - w.Range), end - times[hi-1], hi - lo}
 		// A counter is not extended below zero. From twice its change, it would not get there.
-		if isCounter && change > 0 && values[0] >= 0 && values[0] < 2*change {
-			out[i] = change * w.factor(c, values[0]/change)
+		if oldest < 2*change && isCounter && oldest >= 0 {
+			out[i] = change * w.factor(c, oldest/change)
 			continue
 		}
 		// The factor takes seven divisions, and is the same at each step if the samples are evenly spaced.
@@ -145,6 +145,15 @@ func (w *window) extrapolate(run chunk.Samples, ranges []indexRange, first int, 
 		}
 		out[i] = change * factor
 	}
+}
+
+func hasDrop(values []float64) bool {
+	for i := 1; i < len(values); i++ {
+		if values[i] < values[i-1] {
+			return true
+		}
+	}
+	return false
 }
 
 // A coverage says how a range's samples lie in it: the milliseconds before the first and after the last, and their count.

@@ -38,9 +38,16 @@ func awkwardData(r *rand.Rand, special bool) (all []stored) {
 			continue
 		}
 		s, value, interval := stored{key: key}, r.Float64()*100, pick[int64](r, 15_000, minute, 4*minute)
-		for t := r.Int64N(30) * minute; t < 90*minute; t += interval + pick[int64](r, 0, 0, 0, 1, 777) {
+		isEven := r.IntN(3) == 0 // which takes a shorter path
+		for t := r.Int64N(30) * minute; t < 90*minute; t += interval {
+			if !isEven {
+				t += pick[int64](r, 0, 0, 0, 1, 777)
+			}
 			value += r.Float64() * 10
 			switch v, n := value, r.IntN(60); {
+			case isEven && n < 2:
+				value = r.Float64()
+				s.Append(t, value)
 			case n == 0:
 				t += 11 * minute
 			case n == 1:

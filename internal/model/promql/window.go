@@ -163,6 +163,10 @@ func withoutStale(run chunk.Samples) chunk.Samples {
 
 // slide decides the steps whose samples end by known, and returns what later steps need of run.
 func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err error) {
+	perStep := 0 // samples, if that is the same throughout
+	if interval, even := chunk.Spacing(run.Times); even && s.At == nil && s.Grid.Step%interval == 0 {
+		perStep = int(min(s.Grid.Step/interval, int64(run.Len())))
+	}
 	for s.step < s.Grid.Steps {
 		start, end := s.reach(s.step)
 		expired, _ := slices.BinarySearch(run.Times, start+1)
@@ -181,7 +185,7 @@ func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err 
 			}
 		}
 		out := s.column.values[s.step-s.column.first:]
-		ranges, work := s.findRanges(run.Times, known, len(out))
+		ranges, work := s.findRanges(run.Times, known, perStep, len(out))
 		s.kernel(run, ranges, s.step, out[:len(ranges)])
 		s.step += len(ranges)
 		if err := s.report(work); err != nil {
@@ -197,7 +201,7 @@ type indexRange struct{ lo, hi int32 }
 const rangesPerCall = 256
 
 // findRanges returns the ranges of the next steps, at most limit, and how many samples they hold together.
-func (s *slider) findRanges(times []int64, known int64, limit int) (_ []indexRange, work int) {
+func (s *slider) findRanges(times []int64, known int64, perStep, limit int) (_ []indexRange, work int) {
 	start, end := s.reach(s.step)
 	stride := s.Grid.Step
 	if s.At != nil {
@@ -205,15 +209,25 @@ func (s *slider) findRanges(times []int64, known int64, limit int) (_ []indexRan
 	}
 	ranges := s.ranges[:min(limit, rangesPerCall)]
 	lo, hi, moved := 0, 0, 0
-	for i := range ranges {
+	for i := 0; i < len(ranges); i++ {
 		if end > known || work > workPerReport {
 			return ranges[:i], work
 		}
-		// Samples come at even intervals, so each end most likely moves as far as it did for the last step.
+		// Each end most likely moves as far as it did for the last step.
 		before := hi
 		lo, hi = firstAfter(times, start, lo, moved), firstAfter(times, end, hi, moved)
 		ranges[i], moved = indexRange{int32(lo), int32(hi)}, hi-before
-		start, end, work = start+stride, end+stride, work+hi-lo
+		repeats := 0
+		// Among evenly spaced samples it does so for certain, away from the run's ends.
+		if perStep > 0 && hi > 0 && hi < len(times) && times[0]-start <= times[1]-times[0] {
+			repeats = max(min((len(times)-1-hi)/perStep, len(ranges)-1-i, workPerReport/(hi-lo+1)), 0)
+			for range repeats {
+				i, lo, hi = i+1, lo+perStep, hi+perStep
+				ranges[i] = indexRange{int32(lo), int32(hi)}
+			}
+		}
+		steps := int64(1 + repeats)
+		start, end, work = start+steps*stride, end+steps*stride, work+(1+repeats)*(hi-lo)
 	}
 	return ranges, work
 }

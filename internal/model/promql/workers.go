@@ -178,7 +178,7 @@ func (p *pool) finish(handBack func(stream.Record) error) error {
 func (p *pool) close() {
 	p.stopped.Store(true)
 	for _, b := range p.running {
-		<-b.done
+		<-b.done //nolint:errcheck // its result is no longer wanted
 	}
 	p.memory.release()
 }
