@@ -41,9 +41,10 @@ type Config struct {
 // An Engine runs whole queries for clients, and subtrees for other query servers.
 type Engine struct {
 	admission
-	cfg      Config
-	subtrees *feed.Server
-	health   *hedge.Health
+	cfg        Config
+	subtrees   *feed.Server
+	health     *hedge.Health
+	spareCores int
 
 	waiting           atomic.Int64 // runs that wait for an input
 	fetches, refusals atomic.Int64
@@ -59,7 +60,7 @@ func NewEngine(cfg Config) *Engine {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	e := &Engine{admission: newAdmission(cfg), cfg: cfg, results: make(map[string]*Result)}
+	e := &Engine{admission: newAdmission(cfg), cfg: cfg, spareCores: spareCores(cfg), results: make(map[string]*Result)}
 	e.health = hedge.NewHealth(func(s hedge.Suspect) {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
 	})
@@ -73,14 +74,14 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if err := e.check(req); err != nil {
 		return err
 	}
-	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(req))
+	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(req, nil))
 	if err != nil {
 		e.refusals.Add(1)
 		return err
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()
-	return e.run(ctx, req, out, account, 0)
+	return e.run(ctx, req, nil, out, account, 0)
 }
 
 func (e *Engine) check(req feed.OpenRequest) error {

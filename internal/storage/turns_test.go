@@ -58,11 +58,12 @@ func (s slowSource) Next() (stream.Record, error) {
 // filledStore has a few series of several pieces, far apart among many without a sample in the first days.
 func filledStore(t *testing.T) *store.Store {
 	fs, id := vfs.NewMem(), store.Identity{Cluster: "test", Shards: 1}
-	if err := store.Format(fs, "data", id, nil); err != nil {
+	if err := store.Format(fs, "data", id); err != nil {
 		t.Fatal(err)
 	}
 	s := must(store.Open("data", id, store.Options{FS: fs, Memory: 8 << 20}))
 	var data []byte
+	hasher := series.NewHasher(id.Cluster)
 	for n := range 30_000 {
 		var samples chunk.Samples
 		if n < 100 || n%10_000 == 0 {
@@ -72,9 +73,10 @@ func filledStore(t *testing.T) *store.Store {
 		}
 		samples.Append(9*chunk.Window, 1)
 		key := must(series.KeyFromMap(map[string]string{"__name__": "m", "id": fmt.Sprintf("%05d", n), fmt.Sprint("l", n%100): "x"}))
-		data = new(batch.Encoder).Append(data, key, samples)
+		data = new(batch.Encoder).Append(data[:0], hasher.ID(key), key, samples)
+		command, _, err := s.Prepare(data, false)
+		must(s.Apply(t.Context(), uint64(n+1), must(command, err)))
 	}
-	must(s.Write(t.Context(), data))
 	return s
 }
 

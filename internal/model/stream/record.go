@@ -26,6 +26,8 @@ const (
 	// Gap says that a shard is missing after its Position. It precedes every
 	// record that lies beyond that position, and does not move the stream's cursor.
 	Gap
+	// Cell is what a subtree knows of one group of a PromQL aggregation, at a run of steps. Clients never see one.
+	Cell
 	// Edit opens a replica's stream, and names the last deletion or replacement that the
 	// replica had applied by then, if there is any. It has no position, and goes no further than the leaf.
 	Edit
@@ -65,6 +67,11 @@ func AppendPiece(dst []byte, key series.Key, summary chunk.Summary, encoded []by
 // AppendDigest appends a Digest record to dst.
 func AppendDigest(dst []byte, key series.Key, summary chunk.Summary) Record {
 	return appendRecord(dst, Digest, key, summary, nil)
+}
+
+// AppendCell appends a Cell record to dst. Its summary has only the count of steps and their times.
+func AppendCell(dst []byte, key series.Key, summary chunk.Summary, body []byte) Record {
+	return appendRecord(dst, Cell, key, summary, body)
 }
 
 // AppendName appends a Name record to dst.
@@ -150,6 +157,15 @@ func (r Record) Samples(d *chunk.Decoder) (chunk.Samples, error) {
 		return chunk.Samples{}, err
 	}
 	return samples, nil
+}
+
+// Scaled is Samples in the form of chunk.Decoder.DecodeScaled.
+func (r Record) Scaled(d *chunk.Decoder) (chunk.Scaled, []float64, error) {
+	scaled, values, summary, err := d.DecodeScaled(r.Chunk())
+	if err := r.check(summary, err); err != nil {
+		return chunk.Scaled{}, nil, err
+	}
+	return scaled, values, nil
 }
 
 // Verify is Samples for a caller that has no use for them.

@@ -1,0 +1,302 @@
+package promql
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	prometheus "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/kahansum"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+)
+
+// A kernel computes some steps, from first on, given each one's range of run. out starts as absent.
+//
+// The common functions have kernels of our own, which are several times as fast as a call
+// into Prometheus's table. They do the same operations in the same order, so the bits agree.
+type kernel func(run chunk.Samples, ranges []indexRange, first int, out []float64)
+
+// A stepFunc computes one step from the samples in its range, of which there are some. It may return absent.
+type stepFunc func(times []int64, values []float64, step int) float64
+
+func (f stepFunc) kernel(run chunk.Samples, ranges []indexRange, first int, out []float64) {
+	for i, r := range ranges {
+		if r.lo < r.hi {
+			out[i] = f(run.Times[r.lo:r.hi], run.Values[r.lo:r.hi], first+i)
+		}
+	}
+}
+
+func (s *slider) chooseKernel() {
+	switch op, isTotal := totals[s.Function]; {
+	case s.Function == selectValue:
+		s.kernel = newestValues
+	case s.Function == selectTime:
+		s.kernel = stepFunc(newestTime).kernel
+	case s.Function == selectSmoothed:
+		s.kernel = stepFunc(s.smoothed).kernel
+	case isTotal:
+		s.total = &runningTotal{op: op}
+		s.kernel = s.total.kernel
+	case !s.Anchored && !s.Smoothed && slices.Contains([]string{"rate", "increase", "delta"}, s.Function):
+		s.kernel = s.extrapolate
+	default:
+		s.kernel = s.fromTable().kernel
+	}
+}
+
+// newestValues needs no test for a staleness marker, which is the absent value.
+func newestValues(run chunk.Samples, ranges []indexRange, _ int, out []float64) {
+	for i, r := range ranges {
+		if r.lo < r.hi {
+			out[i] = run.Values[r.hi-1]
+		}
+	}
+}
+
+func (w *window) smoothed(times []int64, values []float64, step int) float64 {
+	return interpolate(times, values, w.end(step))
+}
+
+func newestTime(times []int64, values []float64, _ int) float64 {
+	if isAbsent(values[len(values)-1]) {
+		return absent
+	}
+	return float64(times[len(times)-1]) / 1000
+}
+
+// interpolate returns the value at t on the line between the samples around it.
+func interpolate(times []int64, values []float64, t int64) float64 {
+	switch i, found := slices.BinarySearch(times, t); {
+	case found:
+		return values[i]
+	case i == 0:
+		return absent
+	case i == len(times):
+		return values[i-1]
+	default:
+		return values[i-1] + (values[i]-values[i-1])*float64(t-times[i-1])/float64(times[i]-times[i-1])
+	}
+}
+
+// fromTable calls Prometheus's own function.
+func (w *window) fromTable() stepFunc {
+	var (
+		function = prometheus.FunctionCalls[w.Function]
+		selector = &parser.VectorSelector{Anchored: w.Anchored, Smoothed: w.Smoothed}
+		ranged   = &parser.MatrixSelector{VectorSelector: selector, Range: milliseconds(w.Range)}
+		exprs    = slices.Repeat(parser.Expressions{ranged}, 1+len(w.Args))
+		helper   = &prometheus.EvalNodeHelper{LookbackDelta: milliseconds(w.Lookback)}
+		matrix   = make(prometheus.Matrix, 1)
+		args     = make([]prometheus.Vector, len(w.Args))
+	)
+	return func(times []int64, values []float64, step int) float64 {
+		points := matrix[0].Floats[:0]
+		for i, t := range times {
+			points = append(points, prometheus.FPoint{T: t, F: values[i]})
+		}
+		matrix[0].Floats = points
+		for i, arg := range w.Args {
+			args[i] = append(args[i][:0], prometheus.Sample{F: arg.at(step)})
+		}
+		helper.Ts = w.Grid.time(step)
+		selector.Offset = milliseconds(helper.Ts - w.end(step))
+		out, _ := function(args, matrix, exprs, helper)
+		helper.Out = out[:0]
+		if len(out) == 0 {
+			return absent
+		}
+		return out[0].F
+	}
+}
+
+func milliseconds(n int64) time.Duration { return time.Duration(n) * time.Millisecond }
+
+// extrapolate is rate, increase and delta.
+func (w *window) extrapolate(run chunk.Samples, ranges []indexRange, first int, out []float64) {
+	isCounter, times, values := w.Function != "delta", run.Times, run.Values
+	hasResets := isCounter && hasDrop(values[ranges[0].lo:ranges[len(ranges)-1].hi])
+	end, stride := w.end(first), w.end(first+1)-w.end(first)
+	var last coverage
+	var factor float64 // of last
+	for i, r := range ranges {
+		lo, hi, end := int(r.lo), int(r.hi), end+int64(i)*stride
+		if hi-lo < 2 {
+			continue
+		}
+		oldest := values[lo]
+		change := values[hi-1] - oldest
+		for j := lo + 1; hasResets && j < hi; j++ {
+			if values[j] < values[j-1] {
+				change += values[j-1]
+			}
+		}
+		c := coverage{times[lo] - (end - w.Range), end - times[hi-1], hi - lo}
+		// A counter is not extended below zero. From twice its change, it would not get there.
+		if oldest < 2*change && isCounter && oldest >= 0 {
+			out[i] = change * w.factor(c, oldest/change)
+			continue
+		}
+		// The factor takes seven divisions, and is the same at each step if the samples are evenly spaced.
+		if c != last {
+			last, factor = c, w.factor(c, math.Inf(1))
+		}
+		out[i] = change * factor
+	}
+}
+
+func hasDrop(values []float64) bool {
+	for i := 1; i < len(values); i++ {
+		if values[i] < values[i-1] {
+			return true
+		}
+	}
+	return false
+}
+
+// A coverage says how a range's samples lie in it: the milliseconds before the first and after the last, and their count.
+type coverage struct {
+	before, after int64
+	samples       int
+}
+
+// factor extends the change between a range's first and last sample to the whole range,
+// but no further back than reachBack times the time between those two.
+func (w *window) factor(c coverage, reachBack float64) float64 {
+	sampled, before, after := float64(w.Range-c.before-c.after)/1000, float64(c.before)/1000, float64(c.after)/1000
+	// A series that starts or ends well inside the range is extended by half an interval only.
+	interval := sampled / float64(c.samples-1)
+	if before >= interval*1.1 {
+		before = interval / 2
+	}
+	if after >= interval*1.1 {
+		after = interval / 2
+	}
+	if limit := sampled * reachBack; limit < before {
+		before = limit
+	}
+	factor := (sampled + before + after) / sampled
+	if w.Function == "rate" {
+		factor /= milliseconds(w.Range).Seconds()
+	}
+	return factor
+}
+
+// A totalOp is a function that can take its range in parts.
+type totalOp uint8
+
+const (
+	totalMin totalOp = iota
+	totalMax
+	totalAvg
+	totalSum
+	totalCount
+	totalLast
+)
+
+var totals = map[string]totalOp{
+	"min_over_time": totalMin, "max_over_time": totalMax, "avg_over_time": totalAvg,
+	"sum_over_time": totalSum, "count_over_time": totalCount, "last_over_time": totalLast,
+}
+
+// A runningTotal is the state of a totalOp within one range.
+type runningTotal struct {
+	op           totalOp
+	count        float64
+	value        float64
+	compensation float64 // what rounding has dropped from value
+	// overflowed says that an average's sum passed the largest float, and that
+	// value has been the running mean since.
+	overflowed bool
+}
+
+func (r *runningTotal) add(values []float64) {
+	if len(values) == 0 {
+		return
+	}
+	if r.count == 0 && r.op != totalSum {
+		r.count, r.value, values = 1, values[0], values[1:]
+	}
+	value := r.value
+	switch r.op {
+	case totalMin:
+		for _, v := range values {
+			if v < value || math.IsNaN(value) {
+				value = v
+			}
+		}
+	case totalMax:
+		for _, v := range values {
+			if v > value || math.IsNaN(value) {
+				value = v
+			}
+		}
+	case totalLast:
+		if len(values) > 0 {
+			value = values[len(values)-1]
+		}
+	case totalSum, totalAvg:
+		r.addTerms(values)
+		return
+	}
+	r.value, r.count = value, r.count+float64(len(values))
+}
+
+// addTerms is Prometheus's compensated sum. While all stays finite it needs no branches.
+func (r *runningTotal) addTerms(values []float64) {
+	sum, compensation := r.value, r.compensation
+	for _, v := range values {
+		var lost float64
+		sum, lost = twoSum(sum, v)
+		compensation += lost
+	}
+	if !r.overflowed && isFinite(sum) && isFinite(compensation) {
+		r.value, r.compensation, r.count = sum, compensation, r.count+float64(len(values))
+		return
+	}
+	for _, v := range values {
+		r.addTerm(v)
+	}
+}
+
+func (r *runningTotal) addTerm(v float64) {
+	r.count++
+	if !r.overflowed {
+		sum, compensation := kahansum.Inc(v, r.value, r.compensation)
+		if r.op == totalSum || !math.IsInf(sum, 0) {
+			r.value, r.compensation = sum, compensation
+			return
+		}
+		r.overflowed = true
+		r.value /= r.count - 1
+		r.compensation /= r.count - 1
+	}
+	weight := (r.count - 1) / r.count
+	r.value, r.compensation = kahansum.Inc(v/r.count, weight*r.value, weight*r.compensation)
+}
+
+// kernel counts what r holds already as part of the first range.
+func (r *runningTotal) kernel(run chunk.Samples, ranges []indexRange, _ int, out []float64) {
+	for i, samples := range ranges {
+		if r.add(run.Values[samples.lo:samples.hi]); r.count > 0 {
+			out[i] = r.finish()
+		}
+	}
+}
+
+// finish returns the result, and starts afresh.
+func (r *runningTotal) finish() float64 {
+	result := r.value
+	switch {
+	case r.op == totalCount:
+		result = r.count
+	case r.op == totalSum && !math.IsInf(r.value, 0), r.overflowed:
+		result = r.value + r.compensation
+	case r.op == totalAvg:
+		result = r.value/r.count + r.compensation/r.count
+	}
+	*r = runningTotal{op: r.op}
+	return result
+}

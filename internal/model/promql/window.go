@@ -1,0 +1,295 @@
+package promql
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A window computes each step of a series from the samples near that step. It is a
+// selector, or a function over a range selector or a subquery.
+type window struct {
+	Grid grid
+	// Function is a range function, or one of those below.
+	Function string
+	Args     []*scalar `json:",omitempty"`
+	// The range of a step at time t is (t-Offset-Range, t-Offset]. At, if set, stands for t.
+	Range, Offset int64
+	At            *int64 `json:",omitempty"`
+	// These modifiers add the samples up to Lookback before the range. Smoothed adds those after it too.
+	Anchored, Smoothed bool `json:",omitempty"`
+	Lookback           int64
+}
+
+// The functions of a selector without a range.
+const (
+	selectValue    = "select"
+	selectTime     = "select_time"
+	selectSmoothed = "select_smoothed"
+)
+
+// end returns the end of a step's range.
+func (w *window) end(step int) int64 {
+	if w.At != nil {
+		return *w.At - w.Offset
+	}
+	return w.Grid.time(step) - w.Offset
+}
+
+// reach returns the times of the samples that a step needs: those after start, up to and including end.
+func (w *window) reach(step int) (start, end int64) {
+	end = w.end(step)
+	start = end - w.Range
+	if w.Anchored || w.Smoothed {
+		start -= w.Lookback
+	}
+	if w.Smoothed {
+		end += w.Lookback
+	}
+	return start, end
+}
+
+// selectsNewest reports whether only a range's newest sample counts. A staleness marker then hides the series.
+func (w *window) selectsNewest() bool { return w.Function == selectValue || w.Function == selectTime }
+
+// over evaluates w on each series of in.
+func (w *window) over(env *Env, in samples) columns {
+	return func(emit func(column) error) error {
+		s := &slider{window: w, env: env, emit: emit, memory: env.hold("the range of one series")}
+		defer s.memory.release()
+		s.chooseKernel()
+		if err := in(s.add); err != nil {
+			return err
+		}
+		return s.endSeries()
+	}
+}
+
+// A slider moves a window over one series after another. It holds the samples of
+// one step's range, or only a running total if the ranges do not overlap.
+type slider struct {
+	*window
+	env    *Env
+	emit   func(column) error
+	memory *holding
+
+	kernel kernel
+	ranges [rangesPerCall]indexRange
+	// total is the kernel's state, if the kernel can take a range in parts.
+	total *runningTotal
+
+	open   bool
+	step   int           // the first one that is not decided
+	held   chunk.Samples // the samples that it and later steps need
+	column column        // has no values until the block has a point
+	work   int           // samples visited since env.Working was called
+}
+
+const (
+	// freeSamples is the samples that a stream's fixed share of memory covers.
+	freeSamples = 2 * chunk.MaxSamples
+	// sampleBytes covers a held sample, and its copy for Prometheus's functions and theirs.
+	sampleBytes = 64
+	// workPerReport is the samples that take about a millisecond in the slowest function.
+	workPerReport = 16 << 10
+	// runWork is what a run costs beside its samples.
+	runWork = 256
+)
+
+// add takes the next run of samples, and decides every step whose range has ended.
+func (s *slider) add(key series.Key, run chunk.Samples) error {
+	if !s.open || !bytes.Equal(key, s.column.key) {
+		if err := s.endSeries(); err != nil {
+			return err
+		}
+		s.open, s.step, s.column.key = true, 0, append(s.column.key[:0], key...)
+	}
+	if err := s.report(runWork + run.Len()); err != nil {
+		return err
+	}
+	known := run.Times[run.Len()-1]
+	if !s.selectsNewest() {
+		run = withoutStale(run)
+	}
+	if s.held.Len() > 0 {
+		if err := s.reserve(s.held.Len() + run.Len()); err != nil {
+			return err
+		}
+		s.held.Times, s.held.Values = append(s.held.Times, run.Times...), append(s.held.Values, run.Values...)
+		run = s.held
+	}
+	rest, err := s.slide(run, known)
+	s.keep(rest)
+	return err
+}
+
+func (s *slider) reserve(samples int) error {
+	if bytes := int64(samples-freeSamples) * sampleBytes; bytes > s.memory.bytes {
+		return s.memory.resize(bytes)
+	}
+	return nil
+}
+
+// keep holds on to what the next step needs of rest, which all lies in that step's range.
+func (s *slider) keep(rest chunk.Samples) {
+	switch {
+	case s.step >= s.Grid.Steps:
+		rest = chunk.Samples{}
+	case s.selectsNewest():
+		rest = rest.Slice(max(rest.Len()-1, 0), rest.Len())
+	case s.total != nil && (s.Grid.Steps == 1 || s.At == nil && s.Range <= s.Grid.Step):
+		s.total.add(rest.Values)
+		rest = chunk.Samples{}
+	}
+	s.held.Times, s.held.Values = append(s.held.Times[:0], rest.Times...), append(s.held.Values[:0], rest.Values...)
+}
+
+func withoutStale(run chunk.Samples) chunk.Samples {
+	n := slices.IndexFunc(run.Values, series.IsStale)
+	if n < 0 {
+		return run
+	}
+	for i := n; i < run.Len(); i++ {
+		if !series.IsStale(run.Values[i]) {
+			run.Times[n], run.Values[n] = run.Times[i], run.Values[i]
+			n++
+		}
+	}
+	return run.Slice(0, n)
+}
+
+// slide decides the steps whose samples end by known, and returns what later steps need of run.
+func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err error) {
+	perStep := 0 // samples, if that is the same throughout
+	if interval, even := chunk.Spacing(run.Times); even && s.At == nil && s.Grid.Step%interval == 0 {
+		perStep = int(min(s.Grid.Step/interval, int64(run.Len())))
+	}
+	for s.step < s.Grid.Steps {
+		start, end := s.reach(s.step)
+		expired, _ := slices.BinarySearch(run.Times, start+1)
+		run = run.Slice(expired, run.Len())
+		begun := s.total != nil && s.total.count > 0 // the step's range began in an earlier run
+		switch {
+		case end > known, run.Len() == 0 && !begun:
+			return run, nil
+		case !begun && run.Times[0] > end:
+			s.skipTo(run.Times[0] - end)
+			continue
+		}
+		if i := s.step - s.column.first; i < 0 || i >= len(s.column.values) {
+			if err := s.startColumn(); err != nil {
+				return chunk.Samples{}, err
+			}
+		}
+		out := s.column.values[s.step-s.column.first:]
+		ranges, work := s.findRanges(run.Times, known, perStep, len(out))
+		s.kernel(run, ranges, s.step, out[:len(ranges)])
+		s.step += len(ranges)
+		if err := s.report(work); err != nil {
+			return chunk.Samples{}, err
+		}
+	}
+	return run, nil
+}
+
+// An indexRange is the samples of one step, from lo up to but without hi. It may be empty.
+type indexRange struct{ lo, hi int32 }
+
+const rangesPerCall = 256
+
+// findRanges returns the ranges of the next steps, at most limit, and how many samples they hold together.
+func (s *slider) findRanges(times []int64, known int64, perStep, limit int) (_ []indexRange, work int) {
+	start, end := s.reach(s.step)
+	stride := s.Grid.Step
+	if s.At != nil {
+		stride = 0
+	}
+	ranges := s.ranges[:min(limit, rangesPerCall)]
+	lo, hi, moved := 0, 0, 0
+	for i := 0; i < len(ranges); i++ {
+		if end > known || work > workPerReport {
+			return ranges[:i], work
+		}
+		// Each end most likely moves as far as it did for the last step.
+		before := hi
+		lo, hi = firstAfter(times, start, lo, moved), firstAfter(times, end, hi, moved)
+		ranges[i], moved = indexRange{int32(lo), int32(hi)}, hi-before
+		repeats := 0
+		// Among evenly spaced samples it does so for certain, away from the run's ends.
+		if perStep > 0 && hi > 0 && hi < len(times) && times[0]-start <= times[1]-times[0] {
+			repeats = max(min((len(times)-1-hi)/perStep, len(ranges)-1-i, workPerReport/(hi-lo+1)), 0)
+			for range repeats {
+				i, lo, hi = i+1, lo+perStep, hi+perStep
+				ranges[i] = indexRange{int32(lo), int32(hi)}
+			}
+		}
+		steps := int64(1 + repeats)
+		start, end, work = start+steps*stride, end+steps*stride, work+(1+repeats)*(hi-lo)
+	}
+	return ranges, work
+}
+
+// firstAfter returns the index of the first time after t, which is from or more, and probably from+guess.
+func firstAfter(times []int64, t int64, from, guess int) int {
+	i := min(from+guess, len(times))
+	for i > from && times[i-1] > t {
+		i--
+	}
+	for i < len(times) && times[i] <= t {
+		i++
+	}
+	return i
+}
+
+// report counts samples visited, and calls env.Working now and then.
+func (s *slider) report(work int) error {
+	if s.work += work; s.work < workPerReport {
+		return nil
+	}
+	s.work = 0
+	return s.env.Working()
+}
+
+// skipTo passes the steps that end before a sample, which lies gap after the present step's end.
+func (s *slider) skipTo(gap int64) {
+	if s.At != nil {
+		s.step = s.Grid.Steps
+		return
+	}
+	s.step += int(min((gap-1)/s.Grid.Step+1, int64(s.Grid.Steps-s.step)))
+}
+
+func (s *slider) startColumn() error {
+	err := s.flush()
+	s.column.first = blockOf(s.step)
+	s.column.values = blank(s.column.values, s.Grid.blockLen(s.column.first))
+	return err
+}
+
+func (s *slider) flush() error {
+	c := s.column
+	s.column.values = c.values[:0]
+	if isBlank(c.values) {
+		return nil
+	}
+	if err := s.report(len(c.values)); err != nil {
+		return err
+	}
+	return s.emit(c)
+}
+
+func (s *slider) endSeries() error {
+	if !s.open {
+		return nil
+	}
+	_, err := s.slide(s.held, math.MaxInt64)
+	s.held.Reset()
+	s.open = false
+	if err != nil {
+		return err
+	}
+	return s.flush()
+}
