@@ -65,9 +65,9 @@ type rounds struct {
 	term, gate uint64
 	// waiting holds the proposals that are in the log, and not yet with the applier.
 	waiting []*proposal
-	// shared says that commands gather. Then the next round waits for restUntil, unless it is full.
-	shared    bool
-	restUntil time.Time
+	// shared says that commands gather. Then the next round rests first, unless it is full. The last one began at began.
+	shared bool
+	began  time.Time
 }
 
 // propose returns once p has been applied, or has been refused.
@@ -161,10 +161,10 @@ func (s *session) startRound() {
 		r.shared = true
 		return
 	}
-	if r.shared && bytes < fullBytes && !s.due(r.restUntil.Add(min(pacePerSync*s.syncTime, maxPace))) {
+	if r.shared && bytes < fullBytes && !s.due(r.began.Add(min(pacePerSync*s.syncTime, maxPace))) {
 		return
 	}
-	r.shared, r.restUntil = count > 1, s.now
+	r.shared, r.began = count > 1, s.now
 
 	for taken := 0; taken < s.cfg.limits.batchBytes; {
 		room := s.cfg.limits.batchBytes - taken

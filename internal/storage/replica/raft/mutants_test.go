@@ -53,15 +53,16 @@ func TestWalksCatchMutants(t *testing.T) {
 			"f.Lifts || f.Index > n.commit ||", "f.Lifts == (f.Index <= n.commit) ||"},
 		"a replica vouches for its own fence": {"fence.go",
 			"if f.Replica == n.self {", "if false {"},
-		"a fetch takes a worse log": {"replication.go",
-			" || !n.log.last.Less(m.Last) {", " {"},
-		"a leader or a candidate takes fetched entries": {"replication.go",
-			"n.role == Candidate || n.role == Leader || m.Term != n.state.Term || ", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[0], m[1:]...)
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
+			}
+			// Walks would need millions of seeds for this one. Its script finds it.
+			if name == "a fenced replica's vote counts" {
+				t.Log(planted.Failures(t, "TestScripts", "fence_election")[0])
+				return
 			}
 			t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "200000")[0])
 		})

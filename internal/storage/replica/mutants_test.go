@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"flag"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/mutant"
+)
+
+var mutants = flag.Bool("mutants", false, "run the simulation on broken copies of the code, and require that it fails")
+
+// TestSimulationCatchesMutants shows that the simulation can fail, and that each rule is needed.
+// Package raft has more mutants, for rules that only a rare order of messages needs.
+//
+//	go test ./internal/storage/replica -run Mutants -v -mutants -timeout 2h
+func TestSimulationCatchesMutants(t *testing.T) {
+	// Each is a file, and pairs of its text and what replaces it.
+	for name, m := range map[string][]string{
+		"a leader commits alone": {"raft/replication.go",
+			"	n.add(e)\n}", "	n.add(e)\n	n.commitTo(e.Index)\n}"},
+		"entries are not synced": {"wal/segment.go",
+			"if err := s.file.SyncData(); err != nil {", "if err := error(nil); err != nil {"},
+		"a follower answers before it syncs": {"session.go",
+			"	update := s.node.Update()\n", "	if s.reply != nil && s.node.Leader() != s.self && " +
+				"s.node.Status().Role == raft.Follower && s.node.Status().Last != s.view.Load().Last {\n" +
+				"s.reply()\ns.reply = nil\n}\n	update := s.node.Update()\n"},
+		"a disk is trusted at a start": {"raft/node.go",
+			"leader: None,", "leader: None, role: Follower,"},
+		"recovery needs one peer": {"raft/recovery.go",
+			"if reply.Vouches != None {", "if true {"},
+		"recovery fetches nothing": {"raft/recovery.go",
+			" || n.log.last.Less(r.target) ||", " ||"},
+		"recovery waits for a leader": {"raft/replication.go",
+			"return peer == n.source() &&", "return peer == n.leader &&"},
+		"a recovered replica is readable at once": {"raft/recovery.go",
+			"r.undecided = n.log.last", ""},
+		"nobody is fenced": {"lead.go",
+			"s.node.Fence(peer)", ""},
+		"a fence is never lifted": {"raft/node.go",
+			"n.liftFence(m.From)", ""},
+		"a fenced replica commits": {"raft/replication.go",
+			" && n.Excluded() != n.self {", " {"},
+		"a replica vouches for its own fence": {"raft/fence.go",
+			"if f.Replica == n.self {", "if false {"},
+		"a scan does not wait for the store": {"scan.go",
+			"source.Applied() >= v.Commit.Index && ", ""},
+		"a scan does not name its edit": {"scan.go",
+			"edit > 0 {", "false {"},
+		"a repeated write passes a deletion": {"write.go",
+			"req, err := wire.ParseWriteRequest(encoded)", "req, err := wire.ParseWriteRequest(encoded)\nreq.LastEdit = 1 << 62"},
+		"the log is trimmed before the store is durable": {"session.go",
+			"s.node.Stored(s.store.Load().Durable())", "s.node.Stored(s.store.Load().Applied())",
+			"	if s.trim() {", "	if s.node.Trim(s.store.Load().Applied()); true {"},
+		"a refill is skipped": {"apply.go",
+			"			s.refill(t.needed)", "			_, _ = s.store.Load().Apply(s.ctx, t.needed, nil)\n_ = s.store.Load().Flush(s.ctx)"},
+		"a damaged entry is applied": {"wal/record.go",
+			"return h.Entry, disk.Checksum(h.Data) == h.checksum", "return h.Entry, true"},
+		"damage is not mended": {"session.go",
+			"	s.mend()\n", ""},
+		"one replica moves the cutoff": {"retention.go",
+			"due[len(due)-2], due[1]", "due[len(due)-1], due[len(due)-1]"},
+		"a large step is final at once": {"retention.go",
+			"cutoff-max(hold.Final, purged) <= largeStep", "true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, m[0], m[1:]...)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Logf("%.300s", planted.Failures(t, "TestSimulation", "broken promise", "-schedules", "20000", "-failfast")[0])
+		})
+	}
+}
