@@ -35,6 +35,11 @@ const (
 	// probeRate bounds the repeated probes for leaders, a second. In an overloaded cluster
 	// every call is overdue, and probes must not add much to the load.
 	probeRate = 1000
+	// A queue is full, and does not wait for the pacer, once it has maxFullBytes: about 2,000 live samples.
+	// It is full sooner if the queues together would hold more than a queueShare-th of the memory for
+	// requests. A request takes 17 times what it queues, so pacing would then keep new ones out.
+	maxFullBytes = 60 << 10
+	queueShare   = 40
 	// minCallBytes holds the largest item.
 	minCallBytes    = 128 << 10
 	lastResortCalls = 6
@@ -59,8 +64,8 @@ type Coordinator struct {
 	metrics
 	cfg    Config
 	hasher series.Hasher
-	// callBytes bounds a call's batch.
-	callBytes int
+	// callBytes bounds a call's batch, and fullBytes are worth a call of their own.
+	callBytes, fullBytes int
 	// lastResort pays for calls when new connections have filled the ledger, which only calls can drain.
 	// Its few calls' worth comes out of what a node's budget leaves beside the ledger.
 	lastResort            *flow.Ledger
@@ -82,6 +87,7 @@ func New(cfg Config) *Coordinator {
 		cfg:        cfg,
 		hasher:     series.NewHasher(cfg.Topology.Cluster),
 		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(cfg.Topology)/256))),
+		fullBytes:  min(maxFullBytes, int(cfg.Ledger.Limit(flow.Work))/queueShare/shards),
 		queues:     make([]*queue, shards),
 		callPacer:  rate.NewLimiter(rate.Limit(max(minCallRate, shardCallRate*float64(shards))), shards),
 		probePacer: rate.NewLimiter(probeRate, probeRate),

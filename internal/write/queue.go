@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// fullBytes of waiting parts, about 2,000 live samples, are worth a call of their own.
-	fullBytes = 60 << 10
 	// maxWorkers bounds the calls to one shard at a time. With more than one, the leader
 	// prepares a batch while it syncs and applies the one before.
 	maxWorkers = 3
@@ -59,7 +57,7 @@ func (q *queue) push(p *part) {
 	q.bytes += p.size()
 	switch {
 	case q.pacing:
-		if q.bytes >= fullBytes {
+		if q.bytes >= q.fullBytes {
 			flow.Signal(q.filled)
 		}
 	case q.running == 0, q.running < maxWorkers && q.bytes >= q.running*q.callBytes/4:
@@ -105,10 +103,10 @@ func (q *queue) work() {
 func (q *queue) next() *call {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.bytes < fullBytes && len(q.waiting) > 0 && q.running == 1 {
+	if q.bytes < q.fullBytes && len(q.waiting) > 0 && q.running == 1 {
 		q.pace()
 	}
-	if len(q.waiting) == 0 || q.bytes < fullBytes && q.running > 1 {
+	if len(q.waiting) == 0 || q.bytes < q.fullBytes && q.running > 1 {
 		q.running--
 		return nil
 	}

@@ -81,7 +81,9 @@ func TestAShardWithoutAQuorumStopsOnlyItsOwnWrites(t *testing.T) {
 
 	header := http.Header{}
 	writeproto.SetHeaders(header)
-	post := func(samples e2e.Samples) e2e.Reply { return e2e.Post(t, c.URL+writeproto.Path, header, bodyOf(samples)) }
+	post := func(samples e2e.Samples) e2e.Reply {
+		return e2e.Post(t, c.URL+writeproto.Path, header, bodyOf(samples))
+	}
 	e2e.Eventually(t, func() error {
 		reply := post(scrape("before", 100, newYear, anyShard))
 		if reply.Status != http.StatusServiceUnavailable || !strings.Contains(reply.Text, "shard 1") {
