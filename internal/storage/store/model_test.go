@@ -111,7 +111,7 @@ func newHistory(t *testing.T, seed uint64, failing bool) *history {
 		key := numbered(i)
 		switch h.rand.IntN(12) {
 		case 0: // a key that another one starts with
-			key = series.AppendField(series.AppendField(numbered(max(i-1, 0)), "zz"), strings.Repeat("long", i))
+			key = series.AppendField(series.AppendField(numbered(max(i-1, 0)), "zz"), strings.Repeat("long", i*5))
 			key[len(key)-1] = '!'
 			key = append(key, 0)
 		case 1:

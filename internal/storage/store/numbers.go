@@ -114,9 +114,10 @@ func (c *numberCache) get(ids []series.ID, numbers []uint64) (missed []int) {
 	defer c.mu.RUnlock()
 	clear(numbers)
 	if c.used > 0 {
-		// This pass only loads each first slot. It has no branch, so its cache misses overlap.
+		// This pass only loads the cache lines of each series' first slots. It has no branch, so its misses overlap.
 		for i, id := range ids {
-			numbers[i] = c.slots[c.home(id)].number
+			home := c.home(id)
+			numbers[i] = c.slots[home].id.Lo | c.slots[min(home+2, len(c.slots)-1)].number | 1
 		}
 	}
 	for i, id := range ids {

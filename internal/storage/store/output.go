@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -108,7 +109,15 @@ func (w *segmentWriter) add(row table.Row, summary chunk.Summary, encoded []byte
 
 // copy adds all that r holds in span, of the series in some parts of the table.
 func (w *segmentWriter) copy(parts []table.Cursor, r *reader, span piece.Range) error {
-	return w.store.rowsOf(parts)(func(row table.Row) error { return w.copySeries(row, r, span) })
+	walk := walk{reader: r, chunks: true}
+	err := walk.seek(parts, nil)
+	for err == nil && walk.row.Key != nil {
+		err = w.copySeries(walk.row, r, span)
+		if err == nil {
+			err = cmp.Or(walk.next(), w.store.stopped())
+		}
+	}
+	return err
 }
 
 func (w *segmentWriter) copySeries(row table.Row, r *reader, span piece.Range) error {

@@ -20,6 +20,7 @@ type reader struct {
 	piece.Union
 	segments   []*segmentReader
 	memtables  []*memtableReader
+	large      []*memtable // those that are worth warming
 	tombstones []*tombstone
 	overriders []*segment.Cursor // segments that take samples away, and add none
 
@@ -60,19 +61,28 @@ func newViewReader(v *view, span piece.Range, readAhead int64) *reader {
 	segments := slices.DeleteFunc(slices.Clone(v.Segments), func(f *segmentFile) bool { return !f.Times.Overlaps(span) })
 	tombstones := slices.DeleteFunc(slices.Clone(v.tombstones()), func(t *tombstone) bool { return !t.times.Overlaps(span) })
 	r := newReader(segments, tombstones, readAhead)
-	for m := range v.memtables {
-		e := m.extent()
-		if e.times.Overlaps(span) {
-			r.numbers = r.numbers.hull(e.numbers)
-		}
-		// A replacement may yet bring samples in span to the active memtable.
-		if e.times.Overlaps(span) || m == v.active {
-			r.memtables = append(r.memtables, &memtableReader{memtable: m})
-		}
-		r.edit = e.edit
-	}
 	r.span = span
+	for m := range v.memtables {
+		r.addMemtable(m, m == v.active)
+	}
 	return r
+}
+
+// addMemtable adds one that is newer than all that r has.
+func (r *reader) addMemtable(m *memtable, active bool) {
+	e := m.extent()
+	overlaps := e.times.Overlaps(r.span)
+	if overlaps {
+		r.numbers = r.numbers.hull(e.numbers)
+	}
+	if overlaps && e.series >= warmFrom {
+		r.large = append(r.large, m)
+	}
+	// A replacement may yet bring samples in the span to the active memtable.
+	if overlaps || active {
+		r.memtables = append(r.memtables, &memtableReader{memtable: m})
+	}
+	r.edit = e.edit
 }
 
 // subtractOverriders also hides what the later segments of c have replaced. A scan reads those
@@ -162,6 +172,23 @@ func (r *reader) rewind() {
 // cold reports whether reads are waiting for the disk.
 func (r *reader) cold() bool {
 	return slices.ContainsFunc(r.segments, func(f *segmentReader) bool { return f.cursor != nil && f.cursor.Cold() })
+}
+
+// warmFrom is the number of series from which a memtable is larger than the processor's caches.
+const warmFrom = 8 << 10
+
+// warm loads some series of the large memtables into the processor's cache.
+func (r *reader) warm(rows []table.Row) {
+	var room [head.WarmSeries]uint64
+	numbers := room[:0]
+	for _, row := range rows {
+		numbers = append(numbers, row.Number)
+	}
+	for _, m := range r.large {
+		m.mu.RLock()
+		m.samples.Warm(numbers, true)
+		m.mu.RUnlock()
+	}
 }
 
 // prefetchBytes bounds the chunks that one prefetch asks for.

@@ -18,7 +18,7 @@ func (s *Store) seal(c *contents, f *frozen) error {
 		return err
 	}
 	r := newReader(nil, nil, 0)
-	r.memtables, r.numbers = []*memtableReader{{memtable: f.memtable}}, f.extent().numbers
+	r.addMemtable(f.memtable, false)
 	segments, err := s.writeSegments(sealCuts(&f.days), func(w *segmentWriter) error {
 		return w.copy(tableCursors(c.Tables, []*table.Fresh{f.series}, r.numbers, nil), r, allTimes)
 	})

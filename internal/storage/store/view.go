@@ -55,13 +55,14 @@ func newMemtable(s state, expectSeries int) *memtable {
 type extent struct {
 	times   piece.Range
 	numbers numberRange
+	series  int
 	edit    uint64
 }
 
 func (m *memtable) extent() extent {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return extent{m.samples.Times, numberRange{m.samples.FirstNumber, m.samples.LastNumber}, m.edit}
+	return extent{m.samples.Times, numberRange{m.samples.FirstNumber, m.samples.LastNumber}, m.samples.Len(), m.edit}
 }
 
 // memtables yields all of them, the oldest first.

@@ -48,8 +48,8 @@ type writer struct {
 
 type writerScratch struct {
 	commands command.Reader
-	items    [64]command.Item
-	numbers  [64]uint64
+	items    [head.WarmSeries]command.Item
+	numbers  [head.WarmSeries]uint64
 	ids      []series.ID
 	runs     batch.Decoder
 	head     head.Scratch
@@ -156,7 +156,7 @@ func (w *writer) addItems() error {
 		for i := range items {
 			w.numbers[i] = items[i].Number
 		}
-		w.active.samples.Warm(w.numbers[:len(items)])
+		w.active.samples.Warm(w.numbers[:len(items)], false)
 		for i := range items {
 			if err := w.addItem(&items[i]); err != nil {
 				return err

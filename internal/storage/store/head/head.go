@@ -8,9 +8,11 @@ package head
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/value"
 )
@@ -21,7 +23,7 @@ type Head struct {
 	Times                   piece.Range
 	FirstNumber, LastNumber uint64
 
-	slots  []slot // with linear probing
+	slots  []slot
 	series int
 	expect int
 	blocks arena
@@ -29,7 +31,6 @@ type Head struct {
 
 	foldedBytes   int64
 	mostFragments int
-	warmth        uint64
 }
 
 // A slot is one series. It fills half a cache line.
@@ -60,22 +61,19 @@ func (h *Head) Bytes() int64 {
 // Crowded reports whether a series has so many fragments that adding another has become slow.
 func (h *Head) Crowded() bool { return h.mostFragments >= 16<<10 }
 
-// home spreads consecutive numbers evenly, so that they hardly collide.
-func (h *Head) home(number uint64) int {
-	i, _ := bits.Mul64(number*0x9E3779B97F4A7C15, uint64(len(h.slots)))
-	return int(i)
-}
+// home keeps consecutive numbers side by side. They do not collide, and senders tend to
+// repeat the order in which their series were numbered.
+func (h *Head) home(number uint64) *slot { return &h.slots[number%uint64(len(h.slots))] }
 
 // probe returns the series' slot, or the free one that it would take. There must be slots.
+// Its neighbours are likely taken too, so after a collision it goes on at random.
 func (h *Head) probe(number uint64) *slot {
-	for i := h.home(number); ; i++ {
-		if i == len(h.slots) {
-			i = 0
-		}
-		if s := &h.slots[i]; s.number == number || s.number == 0 {
-			return s
-		}
+	s := h.home(number)
+	for salt := number; s.number != number && s.number != 0; salt += 1 << 48 {
+		i, _ := bits.Mul64(series.Mix(salt), uint64(len(h.slots)))
+		s = &h.slots[i]
 	}
+	return s
 }
 
 func (h *Head) find(number uint64) *slot {
@@ -94,7 +92,7 @@ func (h *Head) findOrAdd(number uint64) *slot {
 	}
 	if h.series >= len(h.slots)*7/8 {
 		old := h.slots
-		h.slots = make([]slot, max(len(old)*3/2, h.expect*5/4, 16))
+		h.slots = make([]slot, max(len(old)*3/2, h.expect*6/5, 16))
 		for _, s := range old {
 			if s.number != 0 {
 				*h.probe(s.number) = s
@@ -134,25 +132,41 @@ func (h *Head) Newest(yield func(number uint64, t int64) bool) {
 	}
 }
 
-// Warm loads some series into the processor's cache. It counts as a change.
+// WarmSeries is how many series are worth warming at once.
+const WarmSeries = 64
+
+// Warm loads up to WarmSeries series into the processor's cache: the last block of each, or whole tails.
 //
-// The way to a tail is two cache misses, which would be most of the cost of a write. Taken a
-// step at a time for many series, the misses overlap. Go has no prefetch instruction, so the
-// loads are added to a sum that keeps the compiler from removing them.
-func (h *Head) Warm(numbers []uint64) {
+// The way to a tail is a chain of cache misses, which would be most of the cost of a write or a seal.
+// Taken a link at a time for many series, the misses overlap. Go has no prefetch instruction, so
+// the loads are added to a sum that keeps the compiler from removing them.
+//
+//go:noinline
+func (h *Head) Warm(numbers []uint64, whole bool) (sum uint64) {
 	if h.series == 0 {
-		return
-	}
-	var sum uint64
-	for _, number := range numbers {
-		sum += h.slots[h.home(number)].number
+		return 0
 	}
 	for _, number := range numbers {
-		if s := h.probe(number); s.block != 0 {
-			sum += uint64(h.blocks.at(s.block).used)
+		sum += h.home(number).number
+	}
+	var room [WarmSeries]uint32
+	blocks := room[:0]
+	for _, number := range numbers {
+		blocks = append(blocks, h.probe(number).block)
+	}
+	for len(blocks) > 0 {
+		blocks = slices.DeleteFunc(blocks, func(i uint32) bool { return i == 0 })
+		for j, i := range blocks {
+			blocks[j] = h.blocks.at(i).previous
+		}
+		if !whole {
+			break
 		}
 	}
-	h.warmth += sum
+	for _, i := range blocks {
+		sum += uint64(i)
+	}
+	return sum
 }
 
 // Add adds a sample, whose value is encoded by package value. It replaces one of the same time.

@@ -1,27 +1,24 @@
 package table
 
 import (
-	"encoding/binary"
-
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 const (
 	// directTests is how many keys a new cursor tests itself before it turns to the
 	// postings. A scan for a slow reader is often closed before that would pay.
-	directTests = 128
+	directTests = 64
 	// prefetchSeries is how many selected series a cursor asks the disk for at once.
-	prefetchSeries = 256
+	prefetchSeries = 512
 )
 
 type fileCursor struct {
-	file       *File
 	selection  *Selection
 	tested     int
 	group      *group
-	keys       tree.Cursor
+	keys       keysReader
+	ordinal    int64
 	row        Row
 	prefetched int64 // the last ordinal that prefetch has dealt with
 }
@@ -29,23 +26,24 @@ type fileCursor struct {
 // Cursor returns a cursor over the selected series, or all if selection is nil.
 // It holds Info.CursorBytes, and readAhead bytes of keys.
 func (f *File) Cursor(selection *Selection, readAhead int64) Cursor {
-	c := &fileCursor{file: f, selection: selection}
-	c.keys.Reset(f.Disk, f.Keys, readAhead)
+	c := &fileCursor{selection: selection}
+	c.keys.reset(f, readAhead)
 	return c
 }
 
 func (c *fileCursor) Row() *Row { return &c.row }
 
 func (c *fileCursor) Seek(key series.Key) error {
-	if err := c.keys.Seek(key); err != nil {
+	ordinal, err := c.keys.search(key, &c.row)
+	if err != nil {
 		return err
 	}
-	return c.advance(c.keys.Ordinal())
+	return c.advance(ordinal)
 }
 
 func (c *fileCursor) Next() error {
-	next := c.keys.Ordinal() + 1
-	if next > c.prefetched && c.keys.Cold() {
+	next := c.keys.after(c.ordinal)
+	if next > c.prefetched && c.keys.blocks.Cold() {
 		if err := c.prefetch(next); err != nil {
 			return err
 		}
@@ -54,87 +52,77 @@ func (c *fileCursor) Next() error {
 }
 
 // advance moves to the first selected series from ordinal on, or else to the last of its group.
-func (c *fileCursor) advance(ordinal int64) error {
-	for ; ordinal < c.file.Len(); ordinal++ {
-		if c.selection == nil {
-			return c.enter(ordinal, true)
+func (c *fileCursor) advance(ordinal int64) (err error) {
+	for ordinal < c.keys.end() {
+		var stop bool
+		switch {
+		case c.selection == nil:
+			_, err = c.enter(ordinal)
+			c.row.Selected = true
+		case c.tested < directTests:
+			err = c.test(ordinal)
+		default:
+			stop, err = c.advanceInGroup(ordinal)
 		}
-		if c.tested >= directTests {
-			return c.advanceInGroup(ordinal)
-		}
-		if err := c.enter(ordinal, true); err != nil {
+		if err != nil || c.row.Selected {
 			return err
 		}
-		c.tested++
-		c.row.Selected = c.selection.filter.Matches(c.row.Key)
-		if c.row.Selected {
+		switch span := c.selection.span; {
+		case span.behind(c.row.Key):
+			ordinal = c.keys.end()
+		case span.ahead(c.row.Key):
+			ordinal, err = c.keys.search(span.from, &c.row)
+			if err == nil && ordinal <= c.ordinal {
+				err = c.keys.malformed()
+			}
+			if err != nil {
+				return err
+			}
+		case stop:
 			return nil
-		}
-		if left, err := c.keepToSpan(); left {
-			return err
+		default:
+			ordinal = c.keys.after(c.ordinal)
 		}
 	}
 	c.row = Row{}
 	return nil
 }
 
-func (c *fileCursor) advanceInGroup(ordinal int64) error {
+func (c *fileCursor) enter(ordinal int64) (exact bool, _ error) {
+	c.ordinal = ordinal
+	return c.keys.read(ordinal, &c.row)
+}
+
+func (c *fileCursor) test(ordinal int64) error {
+	_, err := c.enter(ordinal)
+	c.tested++
+	c.row.Selected = err == nil && c.selection.filter.Matches(c.row.Key)
+	return err
+}
+
+// advanceInGroup moves to what the postings pick next, and reports whether that is the group's end.
+func (c *fileCursor) advanceInGroup(ordinal int64) (atEnd bool, _ error) {
 	if c.group == nil {
 		c.group = &group{last: -1}
 	}
 	g := c.group
 	if ordinal < g.first || ordinal > g.last {
-		if err := c.selection.evaluate(c.file, ordinal, g); err != nil {
-			return err
+		if err := c.selection.evaluate(c.keys.file, ordinal, g); err != nil {
+			return false, err
 		}
 	}
 	ordinal = g.next(ordinal)
-	err := c.enter(min(ordinal, g.last), ordinal <= g.last)
-	if err == nil && !c.row.Selected {
-		_, err = c.keepToSpan()
-	}
-	return err
-}
-
-// keepToSpan leaves an unselected series for the selection's span, or for the end if that is behind.
-func (c *fileCursor) keepToSpan() (left bool, err error) {
-	span, ordinal := c.selection.span, c.keys.Ordinal()
-	if span.behind(c.row.Key) {
-		c.row = Row{}
-		return true, nil
-	}
-	if !span.ahead(c.row.Key) {
-		return false, nil
-	}
-	if err := c.keys.Seek(span.from); err != nil {
-		return true, err
-	}
-	if c.keys.Ordinal() <= ordinal {
-		return true, c.malformed()
-	}
-	return true, c.advance(c.keys.Ordinal())
-}
-
-func (c *fileCursor) enter(ordinal int64, selected bool) error {
-	if err := c.keys.Goto(ordinal); err != nil {
-		return err
-	}
-	if !c.keys.Valid() {
-		return c.malformed()
-	}
-	c.row.Key, c.row.Selected = c.keys.AppendKey(c.row.Key[:0]), selected
-	c.row.Number, _ = binary.Uvarint(c.keys.Value())
-	if len(c.row.Key) == 0 || c.row.Number == 0 {
-		return c.malformed()
-	}
-	return nil
+	// A matcher that excludes series also picks the ordinals that belong to none.
+	exact, err := c.enter(min(ordinal, g.last))
+	c.row.Selected = exact && ordinal <= g.last
+	return ordinal > g.last, err
 }
 
 // prefetch asks for the pages of the selected series from ordinal on, as far as those are known.
 func (c *fileCursor) prefetch(ordinal int64) error {
-	prefetcher := tree.Prefetcher{File: c.file.Disk}
+	prefetcher := tree.Prefetcher{File: c.keys.file.Disk}
 	defer prefetcher.Flush()
-	last := c.file.Len() - 1
+	last := c.keys.end() - 1
 	g := c.group
 	if c.selection != nil && (g == nil || ordinal < g.first) {
 		return nil
@@ -146,15 +134,13 @@ func (c *fileCursor) prefetch(ordinal int64) error {
 		if ordinal > last {
 			break
 		}
-		leaf, err := c.keys.Locate(ordinal)
+		leaf, err := c.keys.blocks.Locate(ordinal / blockSeries)
 		if err != nil {
 			return err
 		}
 		prefetcher.Add(leaf)
-		c.prefetched = ordinal
-		ordinal++
+		ordinal = (ordinal/blockSeries + 1) * blockSeries
+		c.prefetched = ordinal - 1
 	}
 	return nil
 }
-
-func (c *fileCursor) malformed() error { return disk.Corrupt(c.file.Disk.Path, "malformed keys") }

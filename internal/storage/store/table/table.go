@@ -24,17 +24,17 @@ type Info struct {
 	FirstNumber, LastNumber uint64
 	LongestKey              int
 
-	// Keys leads from a key, and IDs from its series.ID, to the number. Numbers leads from a
-	// number to the ordinal in Keys. The values are uvarints.
+	// Keys has the series in order. IDs leads from a series.ID to the uvarint number, and Numbers
+	// from a number to the uvarint ordinal in Keys.
 	Keys, Postings, IDs, Numbers tree.Root
 	Filter                       tree.Block
 }
 
 // Len returns the number of series.
-func (i *Info) Len() int64 { return i.Keys.Entries }
+func (i *Info) Len() int64 { return i.IDs.Entries }
 
 // CursorBytes returns the most that a cursor holds, apart from what it reads ahead.
-func (i *Info) CursorBytes() int { return int(i.Keys.CursorBytes) + i.LongestKey*5/4 + groupSpan/8 }
+func (i *Info) CursorBytes() int { return int(i.Keys.CursorBytes) + i.LongestKey*5/2 + groupSpan/8 }
 
 // A File is an open table file. It is safe for concurrent use.
 type File struct {
@@ -44,17 +44,18 @@ type File struct {
 
 // A Finder looks up single series in a File. It keeps the pages that it read last.
 type Finder struct {
-	file               *File
-	ids, numbers, keys tree.Cursor
-	target, found      []byte
+	ids, numbers  tree.Cursor
+	keys          keysReader
+	row           Row
+	target, found []byte
 }
 
 // Finder returns a finder for one goroutine.
 func (f *File) Finder() *Finder {
-	finder := &Finder{file: f}
+	finder := new(Finder)
 	finder.ids.Reset(f.Disk, f.IDs, 0)
 	finder.numbers.Reset(f.Disk, f.Numbers, 0)
-	finder.keys.Reset(f.Disk, f.Keys, 0)
+	finder.keys.reset(f, 0)
 	return finder
 }
 
@@ -72,14 +73,11 @@ func (f *Finder) Key(number uint64) (series.Key, error) {
 	if !found {
 		return nil, err
 	}
-	if ordinal >= uint64(f.file.Len()) {
-		return nil, disk.Corrupt(f.file.Disk.Path, "series %d has no key", number)
+	if ordinal >= uint64(f.keys.end()) {
+		return nil, f.keys.malformed()
 	}
-	if err := f.keys.Goto(int64(ordinal)); err != nil {
-		return nil, err
-	}
-	f.found = f.keys.AppendKey(f.found[:0])
-	return f.found, nil
+	_, err = f.keys.read(int64(ordinal), &f.row)
+	return f.row.Key, err
 }
 
 // get returns the value of f.target in a tree.

@@ -21,7 +21,8 @@ type Writer struct {
 	memory int64
 	info   Info
 
-	keys         *tree.Writer
+	keys         keysWriter
+	count        int64
 	postings     postingsWriter
 	ids, numbers sorter
 }
@@ -30,7 +31,7 @@ type Writer struct {
 func NewWriter(out *tree.Output, fs vfs.FS, path string, hasher series.Hasher, memory int64) *Writer {
 	return &Writer{
 		out: out, hasher: hasher, memory: memory, info: Info{FirstNumber: math.MaxUint64},
-		keys:     tree.NewWriter(out, 0),
+		keys:     keysWriter{tree: tree.NewWriter(out, 0)},
 		postings: postingsWriter{tree: tree.NewWriter(out, 0), maxBytes: memory / 2, byLabel: make(map[string]*posting)},
 		ids:      sorter{fs: fs, path: path + ".ids" + ScratchSuffix, memory: memory / 4},
 		numbers:  sorter{fs: fs, path: path + ".numbers" + ScratchSuffix, memory: memory / 4},
@@ -39,9 +40,8 @@ func NewWriter(out *tree.Output, fs vfs.FS, path string, hasher series.Hasher, m
 
 // Add appends a series. Keys must rise.
 func (w *Writer) Add(key series.Key, number uint64) error {
-	var room [binary.MaxVarintLen64]byte
-	ordinal := w.keys.Len()
-	w.keys.Add(key, binary.AppendUvarint(room[:0], number))
+	ordinal := w.keys.add(key, number)
+	w.count++
 	w.postings.add(key, ordinal)
 	w.info.FirstNumber, w.info.LastNumber = min(w.info.FirstNumber, number), max(w.info.LastNumber, number)
 	w.info.LongestKey = max(w.info.LongestKey, len(key))
@@ -52,11 +52,11 @@ func (w *Writer) Add(key series.Key, number uint64) error {
 // Finish makes the file's contents durable, and closes it.
 func (w *Writer) Finish() (info Info, err error) {
 	w.postings.flush()
-	w.info.Keys, w.info.Postings = w.keys.Finish(), w.postings.tree.Finish()
+	w.info.Keys, w.info.Postings = w.keys.finish(), w.postings.tree.Finish()
 	w.postings = postingsWriter{}
 
 	var key, value []byte
-	ids, filter := tree.NewWriter(w.out, 0), newFilter(w.info.Len(), w.memory/2)
+	ids, filter := tree.NewWriter(w.out, 0), newFilter(w.count, w.memory/2)
 	err = w.ids.drain(func(r record) {
 		id := series.ID{Hi: r[0], Lo: r[1]}
 		key, value = appendID(key[:0], id), binary.AppendUvarint(value[:0], r[2])

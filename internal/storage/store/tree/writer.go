@@ -67,7 +67,7 @@ func (w *Writer) add(level int, key, value []byte, ordinal int64) {
 		w.levels = append(w.levels, new(draft))
 	}
 	d := w.levels[level]
-	size, shared := len(key)+len(value)+slotBytes, sharedPrefix(d.first, key)
+	size, shared := len(key)+len(value)+slotBytes, SharedPrefix(d.first, key)
 	// An inner page takes two children whatever their size, so that the tree narrows.
 	if n := len(d.entries); n > min(level, 1) && d.fullSize+size-(n+1)*min(d.prefix, shared) > pageBytes {
 		w.promote(level)
@@ -75,7 +75,7 @@ func (w *Writer) add(level int, key, value []byte, ordinal int64) {
 	if len(d.entries) == 0 {
 		bound := key
 		if level == 0 {
-			bound = key[:min(sharedPrefix(w.previous, key)+1, len(key))]
+			bound = key[:min(SharedPrefix(w.previous, key)+1, len(key))]
 		}
 		d.bound, d.first = append(d.bound[:0], bound...), append(d.first[:0], key...)
 		d.ordinal, d.prefix, shared = ordinal, len(key), len(key)
@@ -154,7 +154,8 @@ func (w *Writer) Finish() Root {
 	return root
 }
 
-func sharedPrefix(a, b []byte) int {
+// SharedPrefix returns the length of the longest prefix that a and b share.
+func SharedPrefix(a, b []byte) int {
 	n, i := min(len(a), len(b)), 0
 	for ; i+8 <= n; i += 8 {
 		if diff := le.Uint64(a[i:]) ^ le.Uint64(b[i:]); diff != 0 {

@@ -1,0 +1,301 @@
+package store
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
+
+	"kestrelgrid.example/sluice/internal/base/pagecache"
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// Run the benchmarks with -benchtime 1x: each loads a store on the real disk.
+var (
+	benchSeries  = flag.Int("series", 100_000, "series in a benchmark's store")
+	benchMinutes = flag.Int("minutes", dayMinutes, "minutes that a benchmark writes one at a time")
+	benchStep    = flag.Int("step", 1, "minutes between the samples of a shuffled series")
+	benchMemory  = flag.Int64("memory", 852, "a benchmark store's memory in MiB; the default is that of a 2 GiB node")
+)
+
+const (
+	dayMinutes = 1440
+	firstDay   = 20_000 * day
+)
+
+// A fleet is series with a sample a minute. Like a grid's, they are 55% noisy
+// decimals, 20% counters, 15% nearly constant and 10% full floats, and a fifth have jitter.
+type fleet struct {
+	*testing.B
+	ids   []series.ID // of the first series
+	dir   string
+	store *Store
+
+	encoder  batch.Encoder
+	samples  chunk.Samples
+	batch    []byte
+	items    int
+	commands chan []byte
+	applied  chan struct{}
+	logBytes int64
+	warmth   uint64
+	slowest  atomic.Int64 // of all applications, in ns
+}
+
+func fleetKey(i int) (key series.Key) {
+	site := series.Mix(uint64(i / 20))
+	return fmt.Appendf(nil, "__name__\x00grid_measurement_%02d_units\x00device\x00ied-%07d\x00feeder\x00fdr-%04d-%02d\x00"+
+		"phase\x00%d\x00plan\x00p%02d\x00region\x00region-%02d\x00substation\x00sub-%04d\x00vendor\x00make%d\x00",
+		i%20/2, i/20, site%2400, site>>32%24, i%2, series.Mix(uint64(i))%50, site%24, site%2400, site>>40%6)
+}
+
+func fleetSample(i, m int) (int64, float64) {
+	noise := series.Mix(uint64(i)<<32 | uint64(m))
+	t := firstDay + int64(m)*minute + int64(1+i/20%58)*1000
+	if i/20%5 == 0 {
+		t += int64(noise >> 40 % 101)
+	}
+	switch kind := i % 20; {
+	case kind < 11:
+		return t, float64(23000+m%dayMinutes/4+int(noise%160)) / 100
+	case kind < 15:
+		return t, float64(m*450 + int(noise%40))
+	case kind < 18:
+		return t, float64(m / 500 % 2)
+	}
+	return t, 0.9 + float64(noise>>11)/(1<<58)
+}
+
+func newFleet(b *testing.B, count int) *fleet {
+	f := &fleet{B: b, dir: b.TempDir(), commands: make(chan []byte, 16), applied: make(chan struct{})}
+	for i := range count {
+		f.ids = append(f.ids, testHasher.ID(fleetKey(i)))
+	}
+	check(b, Format(vfs.Default, f.dir, testID))
+	f.store = must(Open(f.dir, testID, Options{Memory: *benchMemory << 20}))
+	go f.applyAll()
+	b.Cleanup(func() {
+		close(f.commands)
+		check(b, f.store.Close())
+	})
+	return f
+}
+
+func (f *fleet) applyAll() {
+	for cmd := range f.commands {
+		if cmd == nil {
+			f.applied <- struct{}{}
+			continue
+		}
+		start := time.Now()
+		if result := must(apply(f.store, cmd)); len(result.Refusals) > 0 {
+			panic(fmt.Sprint(result))
+		}
+		f.slowest.Store(max(f.slowest.Load(), int64(time.Since(start))))
+	}
+}
+
+// add writes count minutes of a series, from minute m on. A new series goes with its key.
+func (f *fleet) add(i int, isNew bool, m, count int) {
+	f.samples.Reset()
+	for j := range count {
+		f.samples.Append(fleetSample(i, m+j))
+	}
+	if isNew {
+		key := fleetKey(i)
+		f.batch = f.encoder.Append(f.batch, testHasher.ID(key), key, f.samples)
+	} else {
+		f.batch = f.encoder.Append(f.batch, f.ids[i], nil, f.samples)
+	}
+	f.items++
+	if f.items == 2000 || len(f.batch) > 512<<10 {
+		f.send()
+	}
+}
+
+func (f *fleet) send() {
+	cmd, unknown, err := f.store.Prepare(f.batch, false)
+	if err != nil || len(unknown) > 0 {
+		f.Fatalf("%d unknown series: %v", len(unknown), err)
+	}
+	f.logBytes += int64(len(cmd))
+	f.commands <- cmd
+	f.batch, f.items = f.batch[:0], 0
+}
+
+func (f *fleet) await() {
+	f.send()
+	f.commands <- nil
+	<-f.applied
+}
+
+// live writes some minutes. Each takes the series four at a time in another order, as when many senders are gathered.
+func (f *fleet) live(from, to int) {
+	for m := from; m < to; m++ {
+		for part := range slices.Chunk(rand.New(rand.NewPCG(1, uint64(m))).Perm(len(f.ids)/4), 64) {
+			for _, n := range part {
+				f.warmth += f.ids[4*n].Lo + f.ids[4*n+3].Lo // spares the harness most of its cache misses
+			}
+			for _, n := range part {
+				for i := range 4 {
+					f.add(4*n+i, m == 0, m, 1)
+				}
+			}
+		}
+		f.await()
+	}
+}
+
+func (f *fleet) backfill(day int) {
+	for i := range f.ids {
+		f.add(i, day == 0, day*dayMinutes, dayMinutes)
+	}
+	f.await()
+}
+
+// usage returns the process's CPU time, and the bytes that it has read from and written to disks.
+func usage() (cpu time.Duration, read, written float64) {
+	var used syscall.Rusage
+	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
+	self, _ := procfs.Self()
+	counters, _ := self.IO() // zero where there is no /proc
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano()), float64(counters.ReadBytes), float64(counters.WriteBytes)
+}
+
+// rate reports the costs of work, which include making its batches and the merges that it sets off.
+func (f *fleet) rate(name string, samples int, work func()) {
+	start, logBytes := time.Now(), f.logBytes
+	cpuBefore, _, writtenBefore := usage()
+	work()
+	f.await()
+	f.ReportMetric(float64(samples)/time.Since(start).Seconds()/1e6, name+"-Msamples/s")
+	f.store.jobs.running.Wait()
+	cpu, _, written := usage()
+	f.ReportMetric(float64(cpu-cpuBefore)/float64(samples), name+"-cpu-ns/sample")
+	f.ReportMetric((written-writtenBefore)/float64(samples), name+"-files-B/sample")
+	f.ReportMetric(float64(f.logBytes-logBytes)/float64(samples), name+"-log-B/sample")
+	f.ReportMetric(time.Duration(f.slowest.Load()).Seconds(), "slowest-apply-s")
+}
+
+func (f *fleet) scan(day int64, match string, content stream.Content) (records, bytes int) {
+	req := stream.Request{Start: firstDay + day*chunk.Window, End: firstDay + (day+1)*chunk.Window - 1, Content: content}
+	source := must(f.store.Scan(req, filterFor(match)))
+	defer source.Close()
+	for {
+		r, err := source.Next()
+		if errors.Is(err, io.EOF) {
+			return records, bytes
+		}
+		if must(r, err).Kind() != stream.Progress {
+			records, bytes = records+1, bytes+len(r)
+		}
+	}
+}
+
+// scans reports the best of three for each kind of scan of one day, and then a cold one.
+func (f *fleet) scans(name string, day int64) {
+	f.ReportMetric(float64(len(f.store.view.Load().Segments)), name+"-segments")
+	for _, kind := range []struct {
+		name, match string
+		content     stream.Content
+	}{
+		{"all", "*", stream.Samples},
+		{"digests", "*", stream.Digests},
+		{"scattered", `{plan="p07"}`, stream.Samples},
+		{"device", `{device="ied-0000077"}`, stream.Samples},
+	} {
+		best := math.Inf(1)
+		for range 3 {
+			start := time.Now()
+			records, _ := f.scan(day, kind.match, kind.content)
+			best = min(best, float64(time.Since(start))/float64(records))
+		}
+		f.ReportMetric(best, name+"-"+kind.name+"-ns/series")
+	}
+	for file := range f.store.view.Load().files {
+		opened := must(os.Open(file.disk.Path))
+		pagecache.Release(opened)
+		check(f, opened.Close())
+	}
+	start := time.Now()
+	_, before, _ := usage()
+	_, bytes := f.scan(day, `{plan="p07"}`, stream.Samples)
+	_, after, _ := usage()
+	f.ReportMetric(time.Since(start).Seconds(), name+"-cold-s")
+	f.ReportMetric((after-before)/float64(bytes), name+"-cold-read/result")
+}
+
+// finishDay does what the ticks do in the minutes after midnight.
+func (f *fleet) finishDay(day int64) {
+	s := f.store
+	check(f, s.Flush(f.Context()))
+	s.mu.Lock()
+	s.jobs.finished = []int64{firstDay + day*chunk.Window}
+	s.startJobsLocked()
+	s.mu.Unlock()
+}
+
+func BenchmarkLive(b *testing.B) {
+	f := newFleet(b, *benchSeries)
+	f.rate("new", len(f.ids), func() { f.live(0, 1) })
+	samples := len(f.ids) * (*benchMinutes - 1)
+	f.rate("live", samples, func() { f.live(1, *benchMinutes) })
+	f.scans("midnight", 0)
+	f.rate("finish", samples, func() { f.finishDay(0) })
+	f.scans("merged", 0)
+	b.ReportMetric(float64(f.store.Stats().DiskBytes)/float64(samples), "disk-B/sample")
+}
+
+func BenchmarkBackfill(b *testing.B) {
+	f := newFleet(b, *benchSeries)
+	f.rate("write", len(f.ids)*dayMinutes, func() { f.backfill(0) })
+	f.scans("day", 0)
+	f.rate("again", len(f.ids)*dayMinutes, func() { f.backfill(0) })
+}
+
+func BenchmarkThirtyDays(b *testing.B) {
+	f := newFleet(b, *benchSeries)
+	for day := range 30 {
+		f.backfill(day)
+	}
+	f.store.jobs.running.Wait()
+	f.scans("day", 17)
+}
+
+// BenchmarkChurn makes every series new each minute.
+func BenchmarkChurn(b *testing.B) {
+	f := newFleet(b, 0)
+	f.rate("write", *benchSeries**benchMinutes, func() {
+		for i := range *benchSeries * *benchMinutes {
+			f.add(i, true, i / *benchSeries, 1)
+		}
+	})
+	f.scans("day", 0)
+}
+
+// BenchmarkShuffled writes single samples in no order at all.
+func BenchmarkShuffled(b *testing.B) {
+	f := newFleet(b, *benchSeries)
+	f.live(0, 1)
+	samples := len(f.ids) * *benchMinutes
+	f.rate("write", samples, func() {
+		for _, n := range rand.New(rand.NewPCG(1, 2)).Perm(samples) {
+			f.add(n%len(f.ids), false, n/len(f.ids)**benchStep, 1)
+		}
+	})
+	f.scans("day", 0)
+}
