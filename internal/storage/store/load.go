@@ -80,6 +80,5 @@ func (s *Store) loadPiece(ctx context.Context, number uint64, record stream.Reco
 	}
 	w.active.mu.Lock()
 	defer w.active.mu.Unlock()
-	w.count(samples.Times[0], samples.Len())
-	return number, w.active.samples.AddRun(number, samples, record.Chunk(), &w.head)
+	return number, w.addRun(number, samples, record.Chunk())
 }

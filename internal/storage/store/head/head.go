@@ -109,13 +109,11 @@ func (h *Head) findOrAdd(number uint64) *slot {
 // Has reports whether the head holds samples of the series.
 func (h *Head) Has(number uint64) bool { return h.find(number) != nil }
 
-// MayHold is false only if the series has no sample in span.
-func (h *Head) MayHold(number uint64, span piece.Range) bool {
-	if !h.Times.Overlaps(span) {
-		return false
-	}
+// MayHold is false only if the series has no sample from start on. Once it is true, it
+// stays so for as long as the series gets only samples for which it is false.
+func (h *Head) MayHold(number uint64, start int64) bool {
 	s := h.find(number)
-	return s != nil && (s.disordered || span.Start <= s.last)
+	return s != nil && (s.disordered || start <= s.last)
 }
 
 // Newest yields each series' number, and a time that none of its samples is later than.

@@ -1,7 +1,6 @@
 package head
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -106,20 +105,16 @@ func (h *Head) readTail(s *slot, dst *chunk.Samples) {
 	}
 }
 
-// sortTail keeps the last of the samples with one time.
+// sortTail keeps the last of the samples with one time. It sorts by insertion, since a tail is short.
 func sortTail(s *chunk.Samples) {
-	type sample struct {
-		time  int64
-		value float64
-	}
-	var room [maxTail]sample
-	all := room[:0]
-	for i, t := range slices.Backward(s.Times) {
-		all = append(all, sample{t, s.Values[i]})
-	}
-	slices.SortStableFunc(all, func(a, b sample) int { return cmp.Compare(a.time, b.time) })
+	all := *s
 	s.Reset()
-	for _, next := range slices.CompactFunc(all, func(a, b sample) bool { return a.time == b.time }) {
-		s.Append(next.time, next.value)
+	for next, t := range all.Times {
+		v := all.Values[next]
+		if i, found := slices.BinarySearch(s.Times, t); found {
+			s.Values[i] = v
+		} else {
+			s.Times, s.Values = slices.Insert(s.Times, i, t), slices.Insert(s.Values, i, v)
+		}
 	}
 }

@@ -73,9 +73,10 @@ func (c *Cursor) At(t int64) (chunk.Summary, error) {
 		c.picked = c.first
 	}
 	c.passed = t
+	c.picked = c.page.skip(c.number, c.picked, t)
 	for ; c.picked.row < c.page.rows && c.page.number(c.picked) == c.number; c.picked = c.page.next(c.picked) {
-		if s := c.page.summary(c.picked); s.MaxTime >= t {
-			return s, nil
+		if c.page.maxTime(c.picked) >= t {
+			return c.page.summary(c.picked), nil
 		}
 	}
 	return chunk.Summary{}, nil

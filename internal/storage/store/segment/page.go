@@ -90,6 +90,22 @@ func (p *page) find(number uint64, at place) (_ place, found bool) {
 	return at, false
 }
 
+// skip passes over a series' rows that end before t, many at a time. It may stop early.
+func (p *page) skip(number uint64, at place, t int64) place {
+	const stride = 12
+	for at.row+stride < p.rows && p.word(at.row+stride)>>22 == number {
+		ahead := at
+		for range stride {
+			ahead = p.next(ahead)
+		}
+		if p.maxTime(ahead) >= t {
+			break
+		}
+		at = ahead
+	}
+	return at
+}
+
 func (p *page) chunk(at place) tree.Block {
 	return tree.Block{Offset: at.chunk, Size: uint32(uint16(p.word(at.row))), Checksum: le.Uint32(p.data[at.details:])}
 }

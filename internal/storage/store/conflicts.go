@@ -1,0 +1,206 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// A doubt is a sample whose time may be taken. Looking that up costs some microseconds for each
+// segment, so doubts are gathered, and settled in the order of the files: a series and a page are
+// then read once for all the doubts that they hold.
+type doubt struct {
+	number  uint64
+	time    int64
+	value   float64
+	item    int32
+	refused bool
+}
+
+// maxDoubts bounds the memory of those that wait.
+const maxDoubts = 8 << 10
+
+// settle adds the doubts whose times are free, and refuses those that differ from the value that came first.
+func (w *writer) settle() error {
+	slices.SortFunc(w.doubts, func(a, b doubt) int {
+		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.time, b.time), cmp.Compare(a.item, b.item))
+	})
+	for rest := w.doubts; len(rest) > 0; {
+		number := rest[0].number
+		n := sort.Search(len(rest), func(i int) bool { return rest[i].number > number })
+		// Only this goroutine changes the memtable, so the answer still holds afterwards.
+		w.active.mu.Unlock()
+		err := w.compare(rest[:n])
+		w.active.mu.Lock()
+		if err != nil {
+			return err
+		}
+		for free := w.free; free.Len() > 0; {
+			var run chunk.Samples
+			run, free = free.Cut()
+			if err := w.addRun(number, run, nil); err != nil {
+				return err
+			}
+		}
+		rest = rest[n:]
+	}
+	refused := slices.DeleteFunc(w.doubts, func(d doubt) bool { return !d.refused })
+	slices.SortStableFunc(refused, func(a, b doubt) int { return cmp.Compare(a.item, b.item) })
+	for _, d := range refused {
+		w.refuse(int(d.item), batch.Conflict, d.time, 1)
+	}
+	w.doubts = w.doubts[:0]
+	return nil
+}
+
+// compare marks the refused among the doubts of one series, and sets w.free to those that are new.
+func (w *writer) compare(doubts []doubt) error {
+	if err := w.focus(doubts[0].number, piece.Range{Start: doubts[0].time, End: doubts[len(doubts)-1].time}); err != nil {
+		return err
+	}
+	w.free.Reset()
+	var (
+		saved chunk.Samples // all up to the time known
+		known = int64(math.MinInt64)
+		first float64 // the value that stands at the time of the last doubt
+	)
+	for i := range doubts {
+		d := &doubts[i]
+		if d.time > known {
+			var err error
+			saved, known, err = w.readSaved(doubts[i:])
+			if err != nil {
+				return err
+			}
+		}
+		for saved.Len() > 0 && saved.Times[0] < d.time {
+			saved = saved.Slice(1, saved.Len())
+		}
+		switch {
+		case saved.Len() > 0 && saved.Times[0] == d.time:
+			first = saved.Values[0]
+		case i == 0 || doubts[i-1].time != d.time:
+			first = d.value
+			w.free.Append(d.time, d.value)
+		}
+		d.refused = math.Float64bits(d.value) != math.Float64bits(first)
+	}
+	return nil
+}
+
+// readSaved returns the saved samples from the first doubt's time up to a time that is at most that of its day's last doubt.
+func (w *writer) readSaved(doubts []doubt) (saved chunk.Samples, through int64, err error) {
+	start := doubts[0].time
+	midnight := chunk.WindowStart(start) + chunk.Window
+	through = doubts[sort.Search(len(doubts), func(i int) bool { return doubts[i].time >= midnight })-1].time
+	saved, err = w.saved.Samples(start, through)
+	if saved.Len() == chunk.MaxSamples {
+		through = saved.Times[chunk.MaxSamples-1]
+	}
+	w.active.replayCost += layerCost * int64(len(w.saved.layers))
+	return saved, through, err
+}
+
+// focus turns w.saved to a series, in those layers that may hold some of span.
+func (w *writer) focus(number uint64, span piece.Range) (err error) {
+	if w.saved == nil {
+		w.saved = newViewReader(w.view, allTimes, 0)
+	}
+	var key series.Key
+	inFiles := w.sealedMayHold(number, span)
+	if inFiles || len(w.saved.tombstones) > 0 {
+		key, err = w.keyOf(number)
+		if err != nil {
+			return err
+		}
+	}
+	if !inFiles || key == nil {
+		w.saved.focus(key, number, noTimes)
+		return nil
+	}
+	w.saved.rewind()
+	w.saved.focus(key, number, span)
+	w.active.replayCost += keyCost
+	return w.coverIfWorthwhile(number, span)
+}
+
+// mayHold is false only if the series has no sample in span, and no doubt there that a new
+// sample could overtake. It reads no file.
+func (w *writer) mayHold(number uint64, span piece.Range) bool {
+	for _, f := range w.view.frozen {
+		if f.samples.Times.Overlaps(span) && f.samples.MayHold(number, span.Start) {
+			return true
+		}
+	}
+	active := w.active.samples
+	if (len(w.doubts) > 0 || active.Times.Overlaps(span)) && active.MayHold(number, span.Start) {
+		return true
+	}
+	return w.sealedMayHold(number, span)
+}
+
+func (w *writer) sealedMayHold(number uint64, span piece.Range) bool {
+	if !w.sealed.Overlaps(span) {
+		return false
+	}
+	late := w.store.machine.newest.before(number, span.Start)
+	if late && !w.uncovered.Overlaps(span) {
+		return false
+	}
+	return slices.ContainsFunc(w.view.Segments, func(f *segmentFile) bool {
+		return f.Times.Overlaps(span) && f.numbers().has(number) && (!late || !f.covered.Load())
+	})
+}
+
+// coverIfWorthwhile enters a segment in machine.newest once the reads that this would have
+// spared have cost about as much. Only segments from before the last start are not covered.
+func (w *writer) coverIfWorthwhile(number uint64, span piece.Range) error {
+	m := &w.store.machine
+	if !w.uncovered.Overlaps(span) || !m.newest.before(number, span.Start) {
+		return nil
+	}
+	for _, f := range w.view.Segments {
+		if f.covered.Load() || f.damaged.Load() || !f.Times.Overlaps(span) {
+			continue
+		}
+		f.probes++
+		if f.probes < f.Fragments/1024+8 {
+			continue
+		}
+		m.newest.grow(m.state.NextNumber, w.store.budget.newest())
+		if err := f.open().Newest(m.newest.raise); err != nil {
+			return err
+		}
+		f.covered.Store(true)
+		w.measureSegments()
+	}
+	return nil
+}
+
+// keyOf returns a series' key, which is valid until the next call.
+func (w *writer) keyOf(number uint64) (series.Key, error) {
+	for m := range w.view.memtables {
+		if key := m.series.Key(number); key != nil {
+			return key, nil
+		}
+	}
+	tables := w.view.Tables
+	i := slices.IndexFunc(tables, func(f *tableFile) bool { return f.numbers().has(number) })
+	if i < 0 {
+		return nil, nil
+	}
+	if w.finders == nil {
+		w.finders = make([]*table.Finder, len(tables))
+	}
+	if w.finders[i] == nil {
+		w.finders[i] = tables[i].open().Finder()
+	}
+	return w.finders[i].Key(number)
+}
