@@ -29,4 +29,7 @@ fit a 64 MiB node once decoded.
 The tests use disks that the old binary wrote, in scripted schedules with frozen and wiped replicas. It is built with a lower limit on its
 logs, so that 40 KB hold segments, logs and replaced votes.
 
+A test that cuts the power at each sync found the one bug in the switch. The new store was first built in a subfolder, and a cut between the
+syncs of the two folders lost it in the simulated file system. Now every rename stays within one folder.
+
 FIGURES

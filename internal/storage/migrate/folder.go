@@ -16,15 +16,15 @@ const (
 	damagedDir = "damaged"  // a store that the old release had set aside
 	recordName = "MIGRATED" // describes the new store, once it is complete
 
-	workDir      = "migration"
-	stagedDir    = workDir + "/store"
-	scratchDir   = workDir + "/scratch"
-	retiredDir   = workDir + "/old"
-	stagedRecord = workDir + "/" + recordName
+	// These lie side by side, so that one sync of the data folder makes a rename durable.
+	stagedDir    = "migration.new"
+	stagedRecord = "migration.record"
+	scratchDir   = "migration.scratch"
+	retiredDir   = "migration.old"
 )
 
 // A folder is a node's data folder. The old store is untouched until one rename retires it.
-// Every step after that is repeated by the next start, until the work folder is gone.
+// Every step after that is repeated by the next start, until the retired store is gone.
 type folder struct {
 	fs  vfs.FS
 	dir string
@@ -64,14 +64,11 @@ func (f folder) stage(record *staged) error {
 	if err != nil {
 		return err
 	}
-	return disk.Replace(f.fs, f.path(workDir), recordName, disk.Seal(text))
+	return disk.Replace(f.fs, f.dir, stagedRecord, disk.Seal(text))
 }
 
 // unstage removes the new store, whether it is complete or not.
 func (f folder) unstage() error {
-	if err := disk.MakeDir(f.fs, f.path(workDir)); err != nil {
-		return err
-	}
 	if err := f.remove(stagedRecord); err != nil {
 		return err
 	}
@@ -84,9 +81,6 @@ func (f folder) retire() error { return f.move(storeDir, retiredDir) }
 // finish does what remains once the old store is retired, or has vanished.
 // It calls startLog when a staged store is in place.
 func (f folder) finish(startLog func(index uint64, fenced int) error) error {
-	if unfinished, err := f.has(workDir); !unfinished {
-		return err
-	}
 	retired, err := f.has(retiredDir)
 	if err != nil {
 		return err
@@ -106,10 +100,13 @@ func (f folder) finish(startLog func(index uint64, fenced int) error) error {
 			return err
 		}
 	}
-	return errors.Join(f.remove(damagedDir), f.remove(workDir))
+	if err := errors.Join(f.unstage(), f.remove(scratchDir)); err != nil || !retired {
+		return err
+	}
+	return errors.Join(f.remove(damagedDir), f.remove(retiredDir))
 }
 
-// move durably renames between the data folder and the work folder, unless that is done.
+// move durably renames, unless that is done.
 func (f folder) move(from, to string) error {
 	present, err := f.has(from)
 	if present {
@@ -118,7 +115,7 @@ func (f folder) move(from, to string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(disk.SyncDir(f.fs, f.path(workDir)), disk.SyncDir(f.fs, f.dir))
+	return disk.SyncDir(f.fs, f.dir)
 }
 
 func (f folder) remove(name string) error {
@@ -128,5 +125,5 @@ func (f folder) remove(name string) error {
 	if err := f.fs.RemoveAll(f.path(name)); err != nil {
 		return err
 	}
-	return disk.SyncDir(f.fs, f.fs.PathDir(f.path(name)))
+	return disk.SyncDir(f.fs, f.dir)
 }

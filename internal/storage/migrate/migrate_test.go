@@ -79,13 +79,13 @@ func (e endpoint) Call(ctx context.Context, to *topology.Node, method string, re
 	return nil, fault.New(fault.Unavailable, "unreachable")
 }
 
-// upgrade runs all three nodes to the end. It returns what a power cut before each of their syncs would have left.
-func upgrade(t *testing.T, all disks) (cuts []disks) {
+// upgrade runs all three nodes to the end. If asked, it returns what a power cut before each sync would have left.
+func upgrade(t *testing.T, all disks, noteCuts bool) (cuts []disks) {
 	var mu sync.Mutex
 	noteCut := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
-		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+		if noteCuts && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
 			var cut disks
 			for i, fs := range all {
 				cut[i] = fs.CrashClone(vfs.CrashCloneCfg{})
@@ -103,7 +103,7 @@ func upgrade(t *testing.T, all disks) (cuts []disks) {
 		fs := errorfs.Wrap(all[i], noteCut)
 		cfg := Config{
 			Topology: cluster, Self: node, Network: endpoint{node, handlers}, Log: slog.New(slog.DiscardHandler), FS: fs,
-			Memory:   128 << 10, // so that the logs are sorted in several parts
+			Memory:   384 << 10, // so that the logs are sorted in several parts
 			StartLog: func(uint64, int) error { return disk.Replace(fs, node.DataDir, "log", nil) },
 		}
 		nodes.Go(func() {
@@ -148,7 +148,8 @@ func contents(t *testing.T, all disks) (held model) {
 func TestAPowerCutAtAnySyncLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := unpack(t, "differing")
-		cuts := upgrade(t, all)
+		cuts := upgrade(t, all, true)
+		t.Log(len(cuts), "syncs")
 		want, samples := contents(t, all), 0
 		for _, held := range want {
 			samples += len(held)
@@ -160,7 +161,7 @@ func TestAPowerCutAtAnySyncLosesNothing(t *testing.T) {
 			if testing.Short() && i%10 != 0 {
 				continue
 			}
-			upgrade(t, cut)
+			upgrade(t, cut, false)
 			if !contents(t, cut).equal(want) {
 				t.Fatalf("a cut at sync %d has changed the samples", i)
 			}

@@ -52,7 +52,7 @@ func requireWhole(t *testing.T, c *e2e.Cluster, from int64, want e2e.Samples) e2
 	c.Save(more)
 	c.RequireEveryPairHolds(from, want.With(more))
 	for _, name := range replicas {
-		for _, pattern := range []string{"store/*.segment", "store/*.log", "migration"} {
+		for _, pattern := range []string{"store/*.segment", "store/*.log", "migration*"} {
 			if left, _ := filepath.Glob(filepath.Join(c.Node(name).DataDir, pattern)); len(left) > 0 {
 				t.Errorf("%v are left", left)
 			}
@@ -154,7 +154,7 @@ func TestAFencedReplica(t *testing.T) {
 func TestAContestedSampleIsAnErrorUntilItIsSettled(t *testing.T) {
 	settle := func(t *testing.T, c *e2e.Cluster, want e2e.Samples) {
 		c.Up()
-		c.ExportFrom(allTime).Exited(1, `{__name__="raced"} at `+fmt.Sprint(raced.Time), "contested", "sluice settle")
+		c.ExportFrom(allTime).Exited(1, `raced\"} at `+fmt.Sprint(raced.Time), "contested", "sluice settle")
 		c.RequireHolds(newYear+1, want.Only(func(p e2e.Point) bool { return p.Time > newYear }))
 		if log := c.Log(replicaA); !strings.Contains(log, "storage-0-a: 110") || !strings.Contains(log, ": 230") {
 			t.Errorf("the rival values are not logged:\n%s", log)
