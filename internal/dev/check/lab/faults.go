@@ -3,7 +3,6 @@ package lab
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -115,33 +114,6 @@ func (s strike) mislay(ctx context.Context) error {
 	return s.restart(ctx, syscall.SIGKILL, func(n *node) error {
 		return errors.Join(os.RemoveAll(n.DataDir), os.Rename(aside(n), n.DataDir))
 	})
-}
-
-// damage flips a bit in about half of a node's files, and lets it serve from them. The disk is then replaced, because
-// damage that nobody has read yet would make the shard's next bad disk its second.
-func (s strike) damage(ctx context.Context) error {
-	err := s.restart(ctx, syscall.SIGKILL, func(n *node) error {
-		return filepath.WalkDir(n.DataDir, func(path string, file fs.DirEntry, err error) error {
-			if err != nil || file.IsDir() || s.rand.IntN(2) == 0 {
-				return err
-			}
-			content, err := os.ReadFile(path)
-			if err != nil || len(content) == 0 {
-				return err
-			}
-			content[s.rand.IntN(len(content))] ^= 1 << s.rand.IntN(8)
-			return os.WriteFile(path, content, 0o644)
-		})
-	})
-	if err == nil {
-		err = s.lab.awaitReady(ctx, s.victims...)
-	}
-	if err != nil {
-		return err
-	}
-	Sleep(ctx, 2*time.Second)
-	s.length = 0
-	return s.wipe(ctx)
 }
 
 // fence keeps a replica away until both peers have fenced it, and wipes one of those before it returns.

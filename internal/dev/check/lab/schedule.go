@@ -40,13 +40,15 @@ func storageFaults(beyond bool) []kind {
 		kind{"wipe, and kill in recovery", 1, strike.killTwice},
 		kind{"roll disk back", 1, strike.rollBack},
 		kind{"old disk", 1, strike.restoreOld},
-		kind{"damage disk", 1, strike.damage})
+		kind{"damage disk", 1, strike.damage},
+		kind{"damage all data files", 1, strike.damageData})
 	if beyond {
 		kinds = append(kinds[6:],
 			kind{"kill two", 2, strike.kill},
 			kind{"kill all three", 3, strike.kill},
 			kind{"terminate two", 2, strike.terminate},
 			kind{"two empty disks, then their own", 2, strike.mislay},
+			kind{"damage all data files of two", 2, strike.damageData},
 			kind{"pause two", 2, strike.pause},
 			kind{"cut off two", 2, network(held, true, true)},
 			kind{"reset two", 2, network(broken, true, true)})

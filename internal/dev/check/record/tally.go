@@ -35,6 +35,7 @@ const (
 	Expires    Promise = "what lies before the retention cutoff is refused, and counted"
 	Revised    Promise = "a deletion or replacement shows in every later export, and nothing else goes"
 	Rewritable Promise = "a deleted range takes writes again, and a saved value refuses them"
+	Mended     Promise = "the scrub finds flipped bits, and they are mended"
 	Guarded    Promise = "a request without a valid token is refused"
 )
 
@@ -43,7 +44,7 @@ func Promises() []Promise {
 	return []Promise{
 		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Trailed,
 		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Expires,
-		Revised, Rewritable, Guarded,
+		Revised, Rewritable, Mended, Guarded,
 	}
 }
 
