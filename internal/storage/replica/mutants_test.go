@@ -37,7 +37,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"nobody is fenced": {"lead.go",
 			"s.node.Fence(peer)", ""},
 		"a fence is never lifted": {"raft/node.go",
-			"n.liftFence(m.From)", ""},
+			"n.liftFence()", ""},
 		"a fenced replica commits": {"raft/replication.go",
 			" && n.Excluded() != n.self {", " {"},
 		"a replica vouches for its own fence": {"raft/fence.go",

@@ -50,13 +50,15 @@ func (n *Node) Fence(peer int) {
 	settled := f.Index == 0 || f.Lifts && f.Index <= n.commit
 	if n.role == Leader && settled && n.follows(Third(n.self, peer)) {
 		n.append(Entry{Kind: Fence, Replica: peer})
+		n.peers[peer].answered = false
 	}
 }
 
-// liftFence lifts the fence on a peer that has just answered. If the third replica is away, the Lift could
+// liftFence lifts the fence on a peer that answers. If the third replica is away, the Lift could
 // not be committed, and would only stop this replica from vouching.
-func (n *Node) liftFence(peer int) {
-	if n.role == Leader && n.vouches() == peer && n.follows(Third(n.self, peer)) {
+func (n *Node) liftFence() {
+	peer := n.vouches()
+	if n.role == Leader && peer != None && n.peers[peer].answered && n.follows(Third(n.self, peer)) {
 		n.append(Entry{Kind: Lift, Replica: peer})
 	}
 }

@@ -66,6 +66,8 @@ type peer struct {
 	status Status
 	// reachable is true from a message of the peer's until a call to it fails.
 	reachable bool
+	// answered is true from a reply of the peer's until a call to it fails, or it is fenced.
+	answered bool
 	// greeted is the incarnation for which this replica has already left a term.
 	greeted uint64
 	// hello, vote and takeOver are requests that the peer is owed.
@@ -184,7 +186,7 @@ func (n *Node) Step(m Message) (progress bool) {
 	if !n.observe(m) {
 		return false
 	}
-	p.hello = false
+	p.hello, p.answered = false, true
 	switch m.Kind {
 	case PreVote, Vote:
 		n.countVote(m)
@@ -198,7 +200,7 @@ func (n *Node) Step(m Message) (progress bool) {
 	}
 	n.plan(m)
 	n.recover()
-	n.liftFence(m.From)
+	n.liftFence()
 
 	if m.Kind == Append && p.matched && p.status.Commit != before.status.Commit {
 		return true
@@ -213,7 +215,7 @@ func (n *Node) Step(m Message) (progress bool) {
 // Unreachable says that a call to a peer has failed.
 func (n *Node) Unreachable(peer int) {
 	p := &n.peers[peer]
-	p.reachable, p.hello, p.takeOver = false, false, false
+	p.reachable, p.answered, p.hello, p.takeOver = false, false, false, false
 	n.recovery.heard[peer] = false
 }
 
