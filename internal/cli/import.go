@@ -47,12 +47,15 @@ result and saves nothing. Large tables are sorted in $TMPDIR.`,
 	}
 	f.server.register(cmd)
 	flags, config := cmd.Flags(), &f.config
-	flags.BoolVar(&f.dryRun, "dry-run", false, "show the mapping, the first series, the counts and the range of times; save nothing")
+	flags.BoolVar(&f.dryRun, "dry-run", false,
+		"show the mapping, the first series, the counts and the range of times; save nothing")
 	flags.StringArrayVar(&f.set, "label", nil, "set the label `name=value` on every series; may repeat")
 	flags.StringArrayVar(&f.drop, "drop-label", nil, "leave out the label or the column `name`; may repeat")
-	flags.StringVar(&config.Duplicates, "duplicates", upload.Fail, "for two values at one time in the input: `fail`, first or last")
+	flags.StringVar(&config.Duplicates, "duplicates", upload.Fail,
+		"for two values at one time in the input: `fail`, first or last")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
-	flags.BoolVar(&config.Unchecked, "unchecked", false, "import an edited export, or JSON lines, without looking for a trailer")
+	flags.BoolVar(&config.Unchecked, "unchecked", false,
+		"import an edited export, or JSON lines, without looking for a trailer")
 	flags.BoolVar(&config.AllowPartial, "allow-partial", false, "accept an export with missing shards, and exit with 3")
 	f.registerTableFlags(cmd)
 	return cmd
@@ -63,18 +66,23 @@ func (f *importFlags) registerTableFlags(cmd *cobra.Command) {
 	flags.StringArrayVar(&mapping.TimeColumns, "time-column", nil,
 		"`name` of the column of times; give it twice for a date and a time of day or an hour")
 	flags.StringArrayVar(&mapping.ValueColumns, "value-column", nil, "`name` of a column of readings; may repeat")
-	flags.StringArrayVar(&mapping.LabelColumns, "label-column", nil, "`name` of a column of labels, and no others are; may repeat")
+	flags.StringArrayVar(&mapping.LabelColumns, "label-column", nil,
+		"`name` of a column of labels, and no others are; may repeat")
 	flags.StringVar(&f.zone, "tz", "", "the `zone` of times that name none, such as Europe/Oslo (default UTC)")
 	flags.StringVar(&f.config.RepeatedHour, "repeated-hour", upload.Fail,
 		"for a local time that happens twice, if the order of rows doesn't tell: `fail`, first or last")
 	flags.BoolVar(&mapping.IntervalEnd, "interval-end", false,
 		"local times mark the end of an interval, which matters where the clocks change")
-	flags.DurationVar(&mapping.Period, "period", 0, "`length` of the periods that a column counts from 1 each day, such as 30m")
+	flags.DurationVar(&mapping.Period, "period", 0,
+		"`length` of the periods that a column counts from 1 each day, such as 30m")
 	flags.StringVar(&mapping.Dialect.DateOrder, "date-order", "", "`dmy`, mdy or ymd, for dates like 01/02/2027")
-	flags.StringVar(&mapping.Dialect.TimeUnit, "time-unit", "", "the `unit` of times that are numbers: s, ms, us, ns or excel")
-	flags.StringVar(&mapping.Dialect.Decimal, "decimal", "", "the decimal `mark`, a point or a comma, for values like 1,234")
+	flags.StringVar(&mapping.Dialect.TimeUnit, "time-unit", "",
+		"the `unit` of times that are numbers: s, ms, us, ns or excel")
+	flags.StringVar(&mapping.Dialect.Decimal, "decimal", "",
+		"the decimal `mark`, a point or a comma, for values like 1,234")
 	flags.StringArrayVar(&mapping.Absent, "absent", nil, "`text` that stands for no reading, such as -9999; may repeat")
-	flags.BoolVar(&mapping.SkipUntimed, "skip-untimed", false, "skip and count rows without a time, such as units and totals")
+	flags.BoolVar(&mapping.SkipUntimed, "skip-untimed", false,
+		"skip and count rows without a time, such as units and totals")
 	flags.StringSliceVar(&csv.Header, "header", nil, "CSV: the `names` of the columns, for a file without a header")
 	flags.StringVar(&csv.Encoding, "encoding", "",
 		"CSV: the `name` of its encoding, such as windows-1252 (default UTF-8, or by its byte-order mark)")
@@ -167,7 +175,8 @@ func (f *importFlags) resolve() (err error) {
 	if n := f.config.Requests; n < 1 || n > maxImportRequests {
 		return usagef("--parallel must be from 1 to %d", maxImportRequests)
 	}
-	for flag, choice := range map[string]string{"duplicates": f.config.Duplicates, "repeated-hour": f.config.RepeatedHour} {
+	choices := map[string]string{"duplicates": f.config.Duplicates, "repeated-hour": f.config.RepeatedHour}
+	for flag, choice := range choices {
 		if !slices.Contains([]string{upload.Fail, upload.First, upload.Last}, choice) {
 			return usagef("--%s must be fail, first or last", flag)
 		}

@@ -83,7 +83,9 @@ func converter(column arrow.Array) (table.Kind, cellAppender) {
 		return table.Text, func(v *table.Vector, row int) { v.AppendText(a.ValueStr(row)) }
 	case *array.Decimal128:
 		scale := a.DataType().(arrow.DecimalType).GetScale()
-		return table.DecimalKind(scale), func(v *table.Vector, row int) { v.AppendDecimal(a.Value(row).BigInt(), scale) }
+		return table.DecimalKind(scale), func(v *table.Vector, row int) {
+			v.AppendDecimal(a.Value(row).BigInt(), scale)
+		}
 	case *array.Timestamp:
 		t := a.DataType().(*arrow.TimestampType)
 		if t.TimeZone == "" {

@@ -74,7 +74,8 @@ func (p *Parser) digits(whole, fraction string) (Time, error) {
 		packed, ok := packedDate(whole)
 		// Ten digits are also a Unix time of the 2030s.
 		if ok && len(whole) == 10 && p.Told.DateOrder != YearFirst {
-			err := errors.New("may be a date and an hour, or Unix time; say which with --date-order ymd or --time-unit s")
+			err := errors.New("may be a date and an hour, or Unix time; " +
+				"say which with --date-order ymd or --time-unit s")
 			return Time{}, Ambiguity{err, func(d Dialect) string { return d.TimeUnit }}
 		}
 		if ok {
@@ -116,8 +117,8 @@ func (p *Parser) unixTime(whole, fraction string) (time.Time, error) {
 	case known == "":
 		p.Known.TimeUnit = likely
 	case likely != known && likely != "":
-		return time.Time{}, fmt.Errorf("is in the wrong unit: it looks like Unix time in %s, but the file's unit is %s; "+
-			"if it is meant so, write it as a date", likely, known)
+		return time.Time{}, fmt.Errorf("is in the wrong unit: it looks like Unix time in %s, "+
+			"but the file's unit is %s; if it is meant so, write it as a date", likely, known)
 	}
 	unit := unitOf(p.Known.TimeUnit)
 	perSecond := int64(time.Second / unit)

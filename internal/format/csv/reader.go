@@ -173,7 +173,8 @@ func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch,
 		}
 		line, _ := reader.FieldPos(0)
 		if lazyQuotes && slices.ContainsFunc(cells, h.holdsRows) {
-			return nil, fmt.Errorf("line %d: a quote is not closed, and its cell runs into the next rows", before+int64(line))
+			return nil, fmt.Errorf("line %d: a quote is not closed, and its cell runs into the next rows",
+				before+int64(line))
 		}
 		for i, text := range cells {
 			cells[i] = clean(text)

@@ -5,7 +5,7 @@ import "slices"
 // rowGroups sorts the first rows into groups that have the same time and the same labels so far.
 type rowGroups struct {
 	group, series []int // of each row; a series ignores the time
-	groups        int
+	groups, times int
 }
 
 func newRowGroups(times []*column) *rowGroups {
@@ -14,6 +14,7 @@ func newRowGroups(times []*column) *rowGroups {
 	for _, c := range times {
 		g.group, g.groups = refine(g.group, c)
 	}
+	g.times = g.groups
 	return g
 }
 

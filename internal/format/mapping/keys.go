@@ -69,7 +69,8 @@ func (m *mapper) makeKeys(row int) (keys []series.Key, _ error) {
 	hasName := m.label(metricName) != "" || m.drops(metricName)
 	several := len(m.values) > 1 && m.slots == nil
 	if several && hasName && m.label(columnLabel) != "" {
-		return nil, fmt.Errorf("the series has both a name and a label %q, so none is left to tell the columns %s apart",
+		return nil, fmt.Errorf("the series has both a name and a label %q, "+
+			"so none is left to tell the columns %s apart",
 			columnLabel, list(m.values...))
 	}
 	for _, c := range m.values {

@@ -32,7 +32,7 @@ type Options struct {
 	Zone *time.Location
 	// Period, if set, is the length of the periods that a column counts from 1 each day.
 	Period time.Duration
-	// IntervalEnd says that local times end their intervals, so that at a change of the clocks they go by the old offset.
+	// IntervalEnd says that local times end their intervals. At a change of the clocks, they have the old offset.
 	IntervalEnd bool
 	// Absent are more texts that stand for no reading.
 	Absent []string

@@ -168,12 +168,14 @@ func (p *plan) findSlots() error {
 			return nil
 		}
 		if len(columns) > 24 && p.Period == 0 {
-			return fmt.Errorf("the columns %s seem to be the periods of each day; give their length, as in --period %dm, "+
-				"or name them with --value-column to make each a series", list(columns...), length)
+			return fmt.Errorf("the columns %s seem to be the periods of each day; give their length, "+
+				"as in --period %dm, or name them with --value-column to make each a series",
+				list(columns...), length)
 		}
 		for i, c := range columns {
 			hour, _ := strconv.Atoi(numbered.FindStringSubmatch(c.word)[1]) // digits only
-			p.slots = append(p.slots, slot{clock: cell.Time{Millis: int64(hour) * hourMillis, Local: true}, number: i + 1})
+			at := cell.Time{Millis: int64(hour) * hourMillis, Local: true}
+			p.slots = append(p.slots, slot{clock: at, number: i + 1})
 		}
 	}
 	for _, c := range columns {
@@ -226,8 +228,8 @@ func (p *plan) renameTwins() error {
 }
 
 func (p *plan) describe() (notes []string) {
-	if p.schema.HeaderLine > 1 {
-		notes = append(notes, fmt.Sprintf("the header is line %d; what precedes it is taken for a title", p.schema.HeaderLine))
+	if line := p.schema.HeaderLine; line > 1 {
+		notes = append(notes, fmt.Sprintf("the header is line %d; what precedes it is taken for a title", line))
 	}
 	roles := fmt.Sprintf("times from %s; values from %s", list(p.times.all()...), list(p.values...))
 	if p.slots != nil {

@@ -49,7 +49,8 @@ type job struct {
 func NewReader(source table.Source, o Options) (*Reader, error) {
 	r := &Reader{source: source}
 	schema := source.Schema()
-	r.parser = cell.Parser{Told: o.Dialect, Known: o.Dialect, PreferPoint: schema.Delimiter == ',' || schema.Delimiter == 0}
+	r.parser = cell.Parser{Told: o.Dialect, Known: o.Dialect}
+	r.parser.PreferPoint = schema.Delimiter == ',' || schema.Delimiter == 0
 	var head []*table.Batch
 	for len(head) < headBlocks {
 		batch, err := nextBatch(source)
@@ -196,7 +197,7 @@ func (r *Reader) Notes() []string {
 		notes = append(notes, "every time is in a zone of its own, so --tz changes nothing")
 	}
 	if n := r.counts.NullNaNs; n > 0 {
-		notes = append(notes, fmt.Sprintf("nulls are read as NaN (%d of them), since pandas writes an export's NaN so", n))
+		notes = append(notes, fmt.Sprintf("nulls are read as NaN (%d of them), since pandas writes NaN as null", n))
 	}
 	return notes
 }

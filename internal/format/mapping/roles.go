@@ -75,7 +75,9 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 		return inDoubt
 	case c.unnamed || c.content == unreadable || c.content == clock || c.holdsTimes():
 		return unread
-	case c.named("day hour minute second") || (c.named(calendarNames) || c.named(periodNames) && numeric) && !rows.splitBy(c):
+	case c.named("day hour minute second"):
+		return unread
+	case (c.named(calendarNames) || c.named(periodNames) && numeric) && !rows.splitBy(c):
 		return unread
 	case c.named("note notes comment comments remark remarks") && !rows.splitBy(c):
 		return unread
@@ -112,8 +114,10 @@ func (p *plan) isBookkeeping(c *column, rows *rowGroups) bool {
 	case c.unnamed && c.index == 0 || c.named("unnamed_0 unnamed_0_1 index_level_0"):
 		return true
 	}
-	return c.countsRows() && (c.name == "#" || c.named("index idx row") || c.named("id no") && len(c.cells) >= manyRows) &&
-		(!rows.splitBy(c) || rows.groups > 1 && len(c.cells) >= manyRows)
+	long := len(c.cells) >= manyRows
+	namesRows := c.name == "#" || c.named("index idx row") || c.named("id no") && long
+	// If all rows have one time, the numbers may be those of meters.
+	return namesRows && c.countsRows() && (!rows.splitBy(c) || long && rows.times > 1)
 }
 
 // manyRows is how many rows it takes to see a pattern in a column.

@@ -138,7 +138,8 @@ func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
 	next, _, nextErr := m.instant(day)
 	start := midnight + int64(n-1)*m.Period.Milliseconds()
 	if err == nil && nextErr == nil && start >= next {
-		err = fmt.Errorf("the day has no period %d; if the clocks go back on it, name the zone as in --tz Europe/London", n)
+		err = fmt.Errorf("the day has no period %d; if the clocks go back on it, "+
+			"name the zone as in --tz Europe/London", n)
 	}
 	return cell.Time{Millis: start}, cmp.Or(err, nextErr)
 }

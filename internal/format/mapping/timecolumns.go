@@ -15,7 +15,8 @@ const (
 	hourMillis   = 60 * minuteMillis
 
 	hourNames   = "hour hr he hh hour_ending hourending hr_end hour_beginning hour_of_day stunde heure hora uur time"
-	periodNames = "period settlement_period settlementperiod trading_period tradingperiod interval slot position ptu isp"
+	periodNames = "period settlement_period settlementperiod trading_period tradingperiod " +
+		"interval slot position ptu isp"
 )
 
 // timeColumns are the columns that together give a row's time. Absent ones are nil.
@@ -117,7 +118,8 @@ func (p *plan) findClock() (err error) {
 		return err
 	}
 	t.clock = p.take(func(c *column) bool {
-		return c.content != empty && (c.named(hourNames) || c.named(periodNames) && c.content == integer && c.distinct() > 1)
+		countsPeriods := c.named(periodNames) && c.content == integer && c.distinct() > 1
+		return c.content != empty && c.named(hourNames) || countsPeriods
 	})
 	return nil
 }
@@ -129,7 +131,8 @@ func (p *plan) takeOne(wanted func(*column) bool) (*column, error) {
 	for _, preferred := range []func(*column) bool{
 		func(c *column) bool { return c.name == "_time" },
 		func(c *column) bool { return !c.partition },
-		func(c *column) bool { return p.times.main != nil && firstWord(c) == firstWord(p.times.main) }, // "To time" for "To date"
+		// "To time" goes with "To date".
+		func(c *column) bool { return p.times.main != nil && firstWord(c) == firstWord(p.times.main) },
 		func(c *column) bool {
 			return strings.Contains(c.word, "start") || c.mentions("from begin beginning von van fra")
 		},
@@ -167,10 +170,11 @@ func (p *plan) checkClock() error {
 		return nil
 	}
 	_, greatest := t.clock.bounds()
-	t.packedClock = greatest >= 100 && slices.ContainsFunc(t.clock.cells, func(text string) bool { return len(text) == 4 })
+	hasFourDigits := func(text string) bool { return len(text) == 4 }
+	t.packedClock = greatest >= 100 && slices.ContainsFunc(t.clock.cells, hasFourDigits)
 	if t.clock.named(periodNames) || greatest > 24 && !t.packedClock {
-		return fmt.Errorf("the column %s seems to count the periods of each day from 1; give their length, as in --period %dm",
-			list(t.clock), cmp.Or(periodOf(greatest), 30))
+		return fmt.Errorf("the column %s seems to count the periods of each day from 1; "+
+			"give their length, as in --period %dm", list(t.clock), cmp.Or(periodOf(greatest), 30))
 	}
 	if t.clock.content == integer && !t.packedClock {
 		t.minute, t.second = p.take(named("minute min minutes")), p.take(named("second sec"))

@@ -181,17 +181,23 @@ func converter(t parquet.Type) (table.Kind, func(*table.Vector, parquet.Value)) 
 			}
 		}
 	case *format.UUIDType:
-		return table.Text, func(v *table.Vector, value parquet.Value) { v.AppendText(uuid.UUID(value.ByteArray()).String()) }
+		return table.Text, func(v *table.Vector, value parquet.Value) {
+			v.AppendText(uuid.UUID(value.ByteArray()).String())
+		}
 	case *format.IntType:
 		if !logical.IsSigned && t.Kind() == parquet.Int64 {
-			return table.Text, func(v *table.Vector, value parquet.Value) { v.AppendText(strconv.FormatUint(value.Uint64(), 10)) }
+			return table.Text, func(v *table.Vector, value parquet.Value) {
+				v.AppendText(strconv.FormatUint(value.Uint64(), 10))
+			}
 		} else if !logical.IsSigned {
 			return table.Integer, func(v *table.Vector, value parquet.Value) { v.AppendInteger(int64(value.Uint32())) }
 		}
 	}
 	switch t.Kind() {
 	case parquet.Boolean:
-		return table.Text, func(v *table.Vector, value parquet.Value) { v.AppendText(strconv.FormatBool(value.Boolean())) }
+		return table.Text, func(v *table.Vector, value parquet.Value) {
+			v.AppendText(strconv.FormatBool(value.Boolean()))
+		}
 	case parquet.Int32, parquet.Int64:
 		return table.Integer, func(v *table.Vector, value parquet.Value) { v.AppendInteger(integer(value)) }
 	case parquet.Int96:

@@ -64,7 +64,7 @@ func (j *job) take(ctx context.Context, path string) error {
 		return fmt.Errorf("%s has no columns to name; the flags for that are for CSV, Parquet and Arrow", r.Name)
 	case remapped && in.isPipe:
 		in.close()
-		return fmt.Errorf("%s is an export, which a pipe can't give twice; to name its columns, add --unchecked", r.Name)
+		return fmt.Errorf("%s is an export in a pipe; to name its columns, add --unchecked", r.Name)
 	case r.JSONLines() != nil && j.Unchecked:
 		return j.spoolJSONLines(ctx, in)
 	case in.isPipe:

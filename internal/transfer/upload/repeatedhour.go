@@ -78,9 +78,11 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 	case r.RepeatedHour == Last:
 		second = rows
 	case r.RepeatedHour != First:
-		return fmt.Errorf("%s: the time %s happens twice in %v, where the clocks go back, and the order of the rows of %v "+
-			"does not show which is meant; say which with --repeated-hour first or --repeated-hour last",
-			r.origins.place(first.Line), time.UnixMilli(first.Time).In(r.Mapping.Zone).Format(time.DateTime), r.Mapping.Zone, r.key)
+		local := time.UnixMilli(first.Time).In(r.Mapping.Zone).Format(time.DateTime)
+		return fmt.Errorf("%s: the time %s happens twice in %v, where the clocks go back, "+
+			"and the order of the rows of %v does not show which is meant; "+
+			"say which with --repeated-hour first or --repeated-hour last",
+			r.origins.place(first.Line), local, r.Mapping.Zone, r.key)
 	}
 	for _, s := range second {
 		s.Time += r.hour.shift
@@ -89,7 +91,9 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 }
 
 // secondPass returns the rows that follow the clocks' step back, if their order shows it.
-func secondPass(previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample, shift int64) (_ []*mapping.Sample, ok bool) {
+func secondPass(
+	previous *mapping.Sample, rows []*mapping.Sample, next *mapping.Sample, shift int64,
+) (_ []*mapping.Sample, ok bool) {
 	if !sortOldestFirst(previous, rows, next) {
 		return nil, false
 	}

@@ -99,7 +99,9 @@ func post(ctx context.Context, cluster *fetch.Client, request *writeproto.Encode
 		return n
 	}
 	answer := Report{
-		Saved: number(writeproto.WrittenHeader), Expired: number(writeproto.ExpiredHeader), Cutoff: number(writeproto.EarliestHeader),
+		Saved:   number(writeproto.WrittenHeader),
+		Expired: number(writeproto.ExpiredHeader),
+		Cutoff:  number(writeproto.EarliestHeader),
 	}
 	// A backup's oldest samples expire while it lies on the shelf, and must not stop its restore.
 	if answer.Expired > 0 && answer.Saved+answer.Expired == sent {

@@ -127,7 +127,8 @@ func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) er
 		return visitErr
 	})
 	if err != nil && visitErr == nil && ctx.Err() == nil {
-		return fmt.Errorf("%w (if it was changed on purpose, or another program wrote it, import it with --unchecked)", err)
+		return fmt.Errorf("%w (if it was changed on purpose, or another program wrote it, "+
+			"import it with --unchecked)", err)
 	} else if err != nil {
 		return err
 	}
