@@ -1,3 +1,5 @@
+Replaced by [Import sorts before it sends](import-sorts-before-it-sends.md)
+
 # Import reads everything first
 
 The cluster never changes a saved value. So a misread import is worse here than in most databases: `1,234` taken for 1234, or 1 February taken for 2 January, can't be put right by importing again.

@@ -25,10 +25,9 @@ import (
 )
 
 const (
-	gzipMagic      = "\x1f\x8b"
-	zstdMagic      = "\x28\xb5\x2f\xfd"
-	arrowFileMagic = "ARROW1\x00\x00" // a stream follows it
-	byteOrderMark  = "\ufeff"
+	gzipMagic     = "\x1f\x8b"
+	zstdMagic     = "\x28\xb5\x2f\xfd"
+	byteOrderMark = "\ufeff"
 
 	sniffBytes    = 64
 	maxZstdWindow = 128 << 20
@@ -103,10 +102,18 @@ func (r *Reader) open(file *os.File) error {
 		r.openParquet(paths)
 		return err
 	}
-	var head [len(parquet.Magic)]byte
-	if _, err := file.ReadAt(head[:], 0); err == nil && string(head[:]) == parquet.Magic {
+	var head [len(arrow.FileMagic)]byte
+	n, _ := file.ReadAt(head[:], 0) // a pipe gives nothing, and is read as a stream
+	switch start := string(head[:n]); {
+	case strings.HasPrefix(start, parquet.Magic):
 		r.openParquet([]string{r.Name})
 		return nil
+	case start == arrow.FileMagic:
+		stream, err := arrow.FileAsStream(file, info.Size())
+		if err != nil {
+			return err
+		}
+		return r.openStream(stream)
 	}
 	return r.openStream(file)
 }
@@ -142,8 +149,8 @@ func (r *Reader) openStream(stream io.Reader) error {
 		r.runs, r.exported = native.NewReader(in), true
 	case regexp.MustCompile(`^\x{feff}?\s*\{\s*"`).MatchString(head):
 		r.runs, r.exported = ndjson.NewReader(skip(byteOrderMark)), true
-	case strings.HasPrefix(head, arrow.Magic) || strings.HasPrefix(head, arrowFileMagic):
-		batches, err := arrow.NewReader(skip(arrowFileMagic))
+	case strings.HasPrefix(head, arrow.Magic) || strings.HasPrefix(head, arrow.FileMagic):
+		batches, err := arrow.NewReader(skip(arrow.FileMagic))
 		if err != nil {
 			return err
 		}

@@ -15,9 +15,9 @@ import (
 func TestImportReadsWhatPlannersToolsWrite(t *testing.T) {
 	t.Parallel()
 	python, dir := e2e.Tool(t, "python3"), t.TempDir()
-	out, err := exec.CommandContext(t.Context(), python, "-c", "import duckdb, pandas, pyarrow").CombinedOutput()
+	out, err := exec.CommandContext(t.Context(), python, "-c", "import duckdb, pandas, polars, pyarrow").CombinedOutput()
 	if err != nil && os.Getenv("CI") == "" {
-		t.Skipf("python3 lacks duckdb, pandas or pyarrow: %s", out)
+		t.Skipf("python3 lacks duckdb, pandas, polars or pyarrow: %s", out)
 	}
 	e2e.Finish(t, exec.CommandContext(t.Context(), python, "testdata/write.py", dir)).Succeeded()
 	tables, err := os.ReadDir(dir)

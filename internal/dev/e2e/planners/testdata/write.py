@@ -9,6 +9,7 @@ import os
 import sys
 
 import duckdb
+import polars as pl
 import pyarrow as pa
 import pyarrow.feather as feather
 import pyarrow.parquet as pq
@@ -49,4 +50,8 @@ with pa.ipc.new_stream("stream.arrows", table().schema) as stream:
 table().to_pandas().set_index("at").to_parquet("pandas.parquet")
 table().to_pandas().sample(frac=1, random_state=1).to_parquet("pandas-shuffled.parquet")
 table().to_pandas().to_csv("pandas.csv")
+frame = pl.from_arrow(table()).with_columns(pl.col("meter").cast(pl.Categorical))
+frame.write_parquet("polars.parquet")
+frame.write_ipc("polars.arrow")
+frame.write_ipc_stream("polars.arrows", compression="zstd")
 duckdb.sql("COPY (SELECT \"at\", meter::INT AS meter, kw::DECIMAL(8, 2) AS kw FROM 'plain.parquet') TO 'duckdb.parquet'")

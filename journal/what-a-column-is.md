@@ -1,0 +1,39 @@
+# What a column is
+
+Of 50 real public meter and grid files, the first import read 6 rightly, read 14 wrongly with exit 0, and refused 30. It took every column but two for a label, so following
+its own advice turned 17,420 rows of seven readings into 17,037 series. Parquet and Arrow had readers of their own, which ignored the flags.
+
+| Option | Why not, or why |
+|---|---|
+| Require a flag for every column | Never wrong, but nearly every file is refused at first, and one with 288 columns needs 288 flags. |
+| Infer types as pandas does: numbers are readings | A meter's number becomes a reading, and an hour column a series. |
+| **Guess from content, name and structure, and ask where they disagree** | More rules, but each guess is printed, and each doubt comes with the flags for every answer. |
+
+The rule that does most is structural. A label earns its place by telling apart rows that have the same time. A column that changes within a series and tells nothing apart would
+only cut the series up, so it is a reading, or import asks. Names are a second opinion, for files whose first rows show only one meter.
+
+Only the first rows decide, since a pipe can't be read twice. What they can't prove is guarded: a number that was constant or absent there is a label only for as long as it stays so.
+
+Formats give batches of typed columns and nothing else. Turning every cell into text would have been less code, but it makes Parquet pay for parsing. Arrow's own Parquet reader would
+have left one converter in place of two, but it is a second Parquet library. Neither was built.
+
+## What real files showed
+
+28 public files were used to find faults, and each is now equal to a reading with pandas.
+
+- **One silent misread:** a column for each of 288 periods became 288 series, because I had listed the counts of periods that I knew. Any count that fills a day is now recognised.
+- Columns named `15:00-15:15` and later were left out, since `-15:15` is no offset and the earlier ones had passed as times with one.
+- Times that end their interval repeat 02:00 in New York, not 01:00. No rule can tell that from a duplicate, hence `--interval-end`.
+- A file with a column in UTC and one in local time would have had `--tz` applied to the UTC one. That came up in reasoning about them, not from a file.
+- Utilities repeat names such as `Usage`, and leave the last empty cell out of a row.
+- Polars writes Arrow files that hold no valid stream, so files are read by their footer.
+
+Then ten files were chosen by name and opened only afterwards. Nine equal pandas: six as they came, two with the flags that their messages gave, and one with the `--tz` that its notice suggested.
+The tenth has two tables with the same header and times, which nothing but their order tells apart. It is refused, and must be split by hand. Eight of the ten are from one collection of utilities' exports.
+
+## Two compromises
+
+A null is an absent sample. But pandas writes NaN as null, so an export would lose its NaNs on the way through it. An export has no absent samples, so a null is NaN if
+pandas wrote the file and it has the columns `labels` and `value`.
+
+One column of readings adds no label `column` to a series that has a name, although several do. Otherwise a nightly `--label __name__=kw --value-column P` would have begun a new series.
