@@ -31,7 +31,7 @@ Five million samples into four shards on one machine of 32 cores, three alternat
 | A Parquet export | 0.39 to 0.44 s | 0.54 to 0.61 s |
 
 The gain is not only cores: the CPU time fell from 45 s to 7 s. The old reader put `2027-01-03 10:00:00` through a regular expression for every row, twice.
-In a table ordered by time, making keys was then half of the mapping's work, and a bounded cache of them took ten million rows from 25 s of CPU to 17 s.
+In a table ordered by time, making keys was then half of the mapping's work, and a bounded cache of them took ten million rows from 25 s of CPU to 17 s (one run each, on a busy machine).
 
 The export got slower. Its checking pass now looks at every key, on one core, so that a generated series in the middle can't stop an import halfway. Before, all cores verified it.
 
