@@ -32,6 +32,7 @@ func TestCostBoundsWhatAFilterHolds(t *testing.T) {
 		`(?i)[\x{100}-\x{ffff}]+`, strings.Repeat(".?", 10_000), strings.Repeat(`\w`, 900),
 		"[a-p][a-p]" + strings.Repeat("x", 5000), ".*(a|b)[0-9][0-9]" + strings.Repeat("x", 5000) + ".*", `0?1?2?3?4?5?6?7?8?9?-?_?=?\pL`, `\pL{1,64}`,
 		"(" + names("feeder-%05d", 9000) + ")", names("%x.*", 100), `meter-\d{3}`,
+		"[a-p][a-p]" + strings.Repeat("x", 60_000),
 		names(".*%x[a-p][a-p].*", 100), `[\x{100}-\x{1ff}]`, "(ab|cd)(ef|gh)(ij|kl)(mn|op)(ab|cd)(ef|gh)(ij|kl)(mn|op)",
 	} {
 		const copies = 4
@@ -47,9 +48,8 @@ func TestCostBoundsWhatAFilterHolds(t *testing.T) {
 		runtime.KeepAlive(filters)
 		grown, err := Expand([]string{pattern})
 		if err != nil {
-			t.Logf("%.40s holds %d bytes and is refused: %v", pattern, held, err)
-			if held < 1<<20 {
-				t.Error("that is too little to be refused")
+			if pattern != `\pL{900}x` {
+				t.Errorf("%.40s holds %d bytes and is refused: %v", pattern, held, err)
 			}
 			continue
 		}
