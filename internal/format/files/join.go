@@ -59,7 +59,7 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 			return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends",
 				part.Query.Through, part.Name)
 		}
-		whole.Join(part.Trailer)
+		whole.Join(part.Trailer.Through(part.Query.Through))
 	}
 	return whole, nil
 }

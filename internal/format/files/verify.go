@@ -44,7 +44,7 @@ func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
 			var r *Reader
 			if r, errs[i] = Open(path); errs[i] == nil {
 				defer r.Close()
-				verified[i], errs[i] = r.verify(func(s *span) error { return r.sumUp(ctx, cores, s) })
+				verified[i], errs[i] = r.verify(func(c *content) error { return r.sumUp(ctx, cores, c) })
 			}
 			return nil
 		})
@@ -56,7 +56,7 @@ func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
 // Verify reads r to its end, and shows each run to visit, if that is not nil.
 // Runs are in order when they are shown, but are known to be right only at the end.
 func (r *Reader) Verify(ctx context.Context, visit Visitor) (Verified, error) {
-	return r.verify(func(s *span) error { return s.read(ctx, r, visit) })
+	return r.verify(func(c *content) error { return r.readInOrder(ctx, c, visit) })
 }
 
 // Visit is Verify without any check.
@@ -67,24 +67,24 @@ func (r *Reader) Visit(ctx context.Context, visit Visitor) error {
 	return nil
 }
 
-func (r *Reader) verify(sumUp func(*span) error) (v Verified, err error) {
+func (r *Reader) verify(sumUp func(*content) error) (v Verified, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%s: %w", r.Name, err)
 		}
 	}()
-	var s span
+	var found content
 	if err := r.checkFiles(); err != nil {
 		return v, err
 	}
-	if err := sumUp(&s); err != nil {
+	if err := sumUp(&found); err != nil {
 		return v, err
 	}
 	v.Name = r.Name
 	if v.Trailer, err = r.trailer(); err != nil {
 		return v, err
 	}
-	if got, want := s.totals(), v.Trailer.Totals; got != want {
+	if got, want := found.Tally.Totals(), v.Trailer.Totals; got != want {
 		return v, fmt.Errorf("it holds %d series and %d samples with the checksum %016x, but its trailer says %d, %d and %016x",
 			got.Series, got.Samples, got.Checksum, want.Series, want.Samples, want.Checksum)
 	}
@@ -92,7 +92,7 @@ func (r *Reader) verify(sumUp func(*span) error) (v Verified, err error) {
 		return v, nil
 	}
 	v.Query, v.Cluster = &r.Manifest.Query, r.Manifest.Cluster
-	if err := v.Query.check(&s); err != nil {
+	if err := v.Query.check(&found); err != nil {
 		return v, err
 	}
 	return v, r.checkContent()
@@ -145,16 +145,16 @@ func (r *Reader) checkFiles() error {
 }
 
 // check reports samples that q did not ask for.
-func (q *Query) check(s *span) error {
+func (q *Query) check(c *content) error {
 	switch {
-	case s.first.IsZero():
-	case s.minTime < q.Start || s.maxTime > q.End:
+	case c.first.IsZero():
+	case c.times.min < q.Start || c.times.max > q.End:
 		return fmt.Errorf("its samples run from %s to %s, outside the manifest's range of time",
-			formatTime(s.minTime), formatTime(s.maxTime))
-	case series.After(q.After, q.AfterTime).Covers(s.first):
-		return fmt.Errorf("%v lies before the manifest's range of keys", s.first.Key)
-	case len(q.Through) > 0 && bytes.Compare(s.last.Key, q.Through) > 0:
-		return fmt.Errorf("%v lies after the manifest's range of keys", s.last.Key)
+			result.FormatTime(c.times.min), result.FormatTime(c.times.max))
+	case series.After(q.After, q.AfterTime).Covers(c.first):
+		return fmt.Errorf("%v lies before the manifest's range of keys", c.first.Key)
+	case len(q.Through) > 0 && bytes.Compare(c.Position.Key, q.Through) > 0:
+		return fmt.Errorf("%v lies after the manifest's range of keys", c.Position.Key)
 	}
 	return nil
 }
@@ -168,10 +168,18 @@ func (c cores) run(work func() error) error {
 	return work()
 }
 
-func (r *Reader) sumUp(ctx context.Context, cores cores, whole *span) error {
+func (r *Reader) readInOrder(ctx context.Context, whole *content, visit Visitor) error {
+	var all span
+	if err := all.read(ctx, r, visit); err != nil {
+		return err
+	}
+	return whole.append(&all)
+}
+
+func (r *Reader) sumUp(ctx context.Context, cores cores, whole *content) error {
 	parts, isParquet := r.runs.(*parts)
 	if !isParquet {
-		return cores.run(func() error { return whole.read(ctx, r, nil) })
+		return cores.run(func() error { return r.readInOrder(ctx, whole, nil) })
 	}
 	for _, path := range parts.paths {
 		if err := sumUpPart(ctx, cores, path, whole); err != nil {
@@ -181,7 +189,7 @@ func (r *Reader) sumUp(ctx context.Context, cores cores, whole *span) error {
 	return nil
 }
 
-func sumUpPart(ctx context.Context, cores cores, path string, whole *span) error {
+func sumUpPart(ctx context.Context, cores cores, path string, whole *content) error {
 	part, err := openPart(path)
 	if err != nil {
 		return err
@@ -204,7 +212,7 @@ func sumUpPart(ctx context.Context, cores cores, path string, whole *span) error
 		return err
 	}
 	for i := range spans {
-		if err := whole.join(&spans[i]); err != nil {
+		if err := whole.append(&spans[i]); err != nil {
 			return part.errorIn(i, err)
 		}
 	}

@@ -39,66 +39,80 @@ type Batcher struct {
 	// Reserve, if set, is called before a run grows to runBytes, and may refuse it.
 	Reserve func(ctx context.Context, key series.Key, runBytes int) error
 
-	frame   *flow.Buffer
-	unread  []byte     // the rest of frame
+	frame   *sharedFrame
+	read    int        // how many of its bytes are in batches
 	carry   []byte     // the unfinished run, between two batches
 	key     series.Key // the series of the unfinished run
 	samples int        // and its length
 	err     error      // what ended the frames
 }
 
-// batch is a batch being filled. Its records up to whole are finished runs.
-type batch struct {
-	records        []byte
-	whole, samples int
-}
-
 // Next returns the next batch, in dst's memory if that suffices. It holds Piece
 // and Gap records. A failure is reported after the runs that were finished before it.
 // ErrStalled comes together with those runs, of which there may be none.
 func (b *Batcher) Next(ctx context.Context, dst []byte, size Size) ([]byte, error) {
-	out := batch{records: append(dst[:0], b.carry...)}
+	out := Batch{records: dst}
+	err := b.Plan(ctx, &out, size)
+	return out.Gather(), err
+}
+
+// Plan is Next without the copying, which it leaves to out.Gather. Workers that share
+// a Batcher can thus copy side by side. Their Frames must take frames back from any goroutine.
+func (b *Batcher) Plan(ctx context.Context, out *Batch, size Size) error {
+	*out = Batch{records: append(out.records[:0], b.carry...), loans: out.loans[:0]}
 	for b.err == nil && out.samples < size.Samples && out.whole < size.Bytes {
-		if len(b.unread) > 0 {
-			b.err = b.take(ctx, &out)
+		if b.frame != nil && b.read < len(b.frame.Bytes) {
+			b.err = b.take(ctx, out)
 			continue
 		}
+		out.copyFrom(out.whole)
 		b.Close()
 		if b.Eager && out.whole > 0 {
 			break
 		}
-		if b.frame, b.err = b.Frames.Next(ctx); b.err == nil {
-			b.unread = b.frame.Bytes
-		} else if errors.Is(b.err, io.EOF) {
-			b.endRun(&out)
+		b.err = b.nextFrame(ctx)
+		if errors.Is(b.err, io.EOF) {
+			b.endRun(out)
 		}
 	}
+	out.copyFrom(out.whole)
 	b.carry = append(b.carry[:0], out.records[out.whole:]...)
-	if errors.Is(b.err, ErrStalled) {
+	out.records = out.records[:out.whole]
+	switch {
+	case errors.Is(b.err, ErrStalled):
 		b.err = nil
-		return out.records[:out.whole], ErrStalled
+		return ErrStalled
+	case out.whole == 0:
+		return b.err
 	}
-	if out.whole == 0 {
-		return out.records[:0], b.err
-	}
-	return out.records[:out.whole], nil
+	return nil
 }
 
-// Close gives back the frame that b holds.
-func (b *Batcher) Close() {
-	if b.frame != nil {
-		b.Frames.Done(b.frame)
-	}
-	b.frame, b.unread = nil, nil
-}
-
-// take moves one record from the frame to out.
-func (b *Batcher) take(ctx context.Context, out *batch) error {
-	record, rest, err := stream.Cut(b.unread)
+func (b *Batcher) nextFrame(ctx context.Context) error {
+	frame, err := b.Frames.Next(ctx)
 	if err != nil {
 		return err
 	}
-	b.unread = rest
+	b.frame, b.read = &sharedFrame{Buffer: frame, source: b.Frames}, 0
+	b.frame.hold()
+	return nil
+}
+
+// Close lets go of the frame that b holds.
+func (b *Batcher) Close() {
+	if b.frame != nil {
+		b.frame.release()
+	}
+	b.frame = nil
+}
+
+// take moves one record from the frame to out.
+func (b *Batcher) take(ctx context.Context, out *Batch) error {
+	record, _, err := stream.Cut(b.frame.Bytes[b.read:])
+	if err != nil {
+		return err
+	}
+	b.read += len(record)
 	switch record.Kind() {
 	case stream.Gap:
 		out.records = append(out.records, record...)
@@ -113,7 +127,7 @@ func (b *Batcher) take(ctx context.Context, out *batch) error {
 	}
 }
 
-func (b *Batcher) takePiece(ctx context.Context, out *batch, piece stream.Record) error {
+func (b *Batcher) takePiece(ctx context.Context, out *Batch, piece stream.Record) error {
 	if !bytes.Equal(b.key, piece.Key()) {
 		b.endRun(out)
 		b.key = append(b.key[:0], piece.Key()...)
@@ -125,8 +139,9 @@ func (b *Batcher) takePiece(ctx context.Context, out *batch, piece stream.Record
 	}
 	count, room := piece.Summary().Count, MaxRun-b.samples
 	if count <= room {
-		out.records = append(out.records, piece...)
-		if b.samples += count; count == room {
+		out.borrow(b.frame, b.read-len(piece), b.read)
+		b.samples += count
+		if count == room {
 			b.endRun(out)
 		}
 		return nil
@@ -148,7 +163,7 @@ func (b *Batcher) takePiece(ctx context.Context, out *batch, piece stream.Record
 	return nil
 }
 
-func (b *Batcher) endRun(out *batch) {
+func (b *Batcher) endRun(out *Batch) {
 	out.whole, out.samples = len(out.records), out.samples+b.samples
 	b.samples = 0
 }

@@ -2,10 +2,8 @@ package result
 
 import (
 	"bytes"
-	"fmt"
 
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // A State is all that is known of a result up to some position, and so all that
@@ -17,37 +15,34 @@ type State struct {
 	Missing []MissingShard
 }
 
-// Add follows the next run of records and checks their order. It reads only
-// their headers.
+// Add follows the next run of records and checks their order. It reads only their headers and keys.
 func (s *State) Add(records []byte) error {
-	position := s.Position
-	for record, err := range stream.All(records) {
-		if err != nil {
-			return err
-		}
-		switch record.Kind() {
-		case stream.Piece:
-			if position.Covers(record.First()) {
-				return fmt.Errorf("series %.200v at %d is out of order: it follows %.200v at %d",
-					record.Key(), record.First().Time, position.Key, position.Time)
-			}
-			summary := record.Summary()
-			s.Tally.Add(record.Key(), summary.Count, summary.Sum)
-			position = record.Position()
-		case stream.Gap:
-			// What came before the gap is whole, even if the response that
-			// reports it began later and has had nothing from the shard.
-			after := record.Position()
-			if position.Covers(after) {
-				after = position
-			}
-			s.Missing = withGap(s.Missing, MissingShard{record.Shard(), after.Clone()})
-		case stream.Progress:
-		default:
-			return fmt.Errorf("a record of kind %d does not belong in an export", record.Kind())
-		}
+	var span Span
+	if err := span.AddRecords(records); err != nil {
+		return err
 	}
-	s.Position.Set(position)
+	return s.Append(&span)
+}
+
+// Append follows the stretch that span sums up. It keeps none of span's memory.
+func (s *State) Append(span *Span) error {
+	if !span.first.IsZero() && s.Position.Covers(span.first) {
+		return Disorder(s.Position, span.first)
+	}
+	for _, gap := range span.missing {
+		// What came before the gap is whole, even if the response that
+		// reports it began later and has had nothing from the shard.
+		s.Missing = withGap(s.Missing, gap.Shard, later(s.Position, gap.After))
+	}
+	if span.first.IsZero() {
+		return nil
+	}
+	if span.headCount > 0 {
+		s.Tally.Add(span.first.Key, int(span.headCount), span.headSum)
+	}
+	s.Tally.Add(span.tally.Key, int(span.tally.Count), span.tally.Sum)
+	s.Tally.Closed.Join(span.tally.Closed) // the series between the first and the last
+	s.Position.Set(span.last())
 	return nil
 }
 

@@ -2,6 +2,7 @@ package result
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -30,20 +31,71 @@ func TestRepeatsAndDisorderAreRefused(t *testing.T) {
 	}
 }
 
+func at(value string) series.Cursor { return series.Cursor{Key: key(value), Time: series.EndOfSeries} }
+
 func TestEachShardKeepsItsEarliestGap(t *testing.T) {
-	at := func(value string) series.Cursor { return series.Cursor{Key: key(value), Time: series.EndOfSeries} }
-	first := Trailer{Missing: []MissingShard{{2, at("c")}, {7, at("a")}}}
+	gap := func(shard int, after string) []byte { return stream.AppendGap(nil, shard, at(after)) }
+	var state State
+	if err := state.Add(slices.Concat(gap(7, "a"), gap(2, "c"))); err != nil {
+		t.Fatal(err)
+	}
+	first := state.Trailer()
+	before := first.Line()
+	if err := state.Add(slices.Concat(gap(1, "d"), gap(2, "b"), gap(7, "d"))); err != nil {
+		t.Fatal(err)
+	}
+	want := Trailer{Missing: []MissingShard{{1, at("d"), nil}, {2, at("b"), nil}, {7, at("a"), nil}}}
+	if !bytes.Equal(state.Trailer().Line(), want.Line()) || !bytes.Equal(first.Line(), before) {
+		t.Errorf("got %s from %s", state.Trailer().Line(), first.Line())
+	}
+}
+
+func TestGapsJoinOnlyWhereTheyMeet(t *testing.T) {
+	first := Trailer{Missing: []MissingShard{{2, at("b"), nil}, {5, at("a"), nil}, {7, at("a"), nil}}}.Through(key("c"))
 	before := first.Line()
 	joined := first
-	joined.Join(Trailer{Missing: []MissingShard{{1, at("d")}, {2, at("b")}, {7, at("d")}}})
-	want := Trailer{Missing: []MissingShard{{1, at("d")}, {2, at("b")}, {7, at("a")}}}
+	joined.Join(Trailer{Missing: []MissingShard{{1, at("c"), nil}, {2, at("c"), nil}, {7, at("d"), nil}}})
+	want := Trailer{Missing: []MissingShard{
+		{1, at("c"), nil}, {2, at("b"), nil}, {5, at("a"), key("c")}, {7, at("a"), key("c")}, {7, at("d"), nil},
+	}}
 	if !bytes.Equal(joined.Line(), want.Line()) || !bytes.Equal(first.Line(), before) {
 		t.Errorf("got %s from %s", joined.Line(), first.Line())
 	}
 }
 
+func TestSpansJoinWhereverTheyAreCut(t *testing.T) {
+	records := [][]byte{
+		piece("a", 1), piece("a", 2, 3), piece("b", 1), stream.AppendGap(nil, 3, at("a")), piece("c", 5),
+		stream.AppendProgress(nil, key("c")), piece("d", 1), piece("d", 2), piece("d", 3), piece("e", 0),
+	}
+	var tally series.Tally
+	for _, record := range records {
+		if r := stream.Record(record); r.Kind() == stream.Piece {
+			tally.Add(r.Key(), r.Summary().Count, r.Summary().Sum)
+		}
+	}
+	want := Trailer{tally.Totals(), []MissingShard{{Shard: 3, After: series.Cursor{Key: key("b"), Time: 1}}}}
+	for cuts := range 1 << len(records) {
+		var state State
+		var span Span
+		for i, record := range records {
+			err := span.AddRecords(record)
+			if cuts>>i&1 == 1 || i == len(records)-1 {
+				err = errors.Join(err, state.Append(&span))
+				span.Reset()
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := state.Trailer().Line(); !bytes.Equal(got, want.Line()) {
+			t.Fatalf("cuts %b give %s, want %s", cuts, got, want.Line())
+		}
+	}
+}
+
 func FuzzEnding(f *testing.F) {
-	f.Add(Trailer{series.Totals{Series: 1, Samples: 2, Checksum: 1 << 63}, []MissingShard{{1, series.Cursor{Key: key("<"), Time: 5}}, {Shard: 2}}}.Line())
+	f.Add(Trailer{series.Totals{Series: 1, Samples: 2, Checksum: 1 << 63}, []MissingShard{{1, series.Cursor{Key: key("<"), Time: 5}, key("z")}, {Shard: 2}}}.Line())
 	f.Add([]byte(`{"error":{"code":"internal","message":"x"}}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		trailer, err := ParseEnding(text)

@@ -16,14 +16,17 @@ import (
 // A Trailer ends every result that did not fail.
 type Trailer struct {
 	series.Totals
-	// Missing lists the shards that are not whole, in rising order.
+	// Missing lists the shards that are not whole, in rising order. In a result that was
+	// fetched as several ranges of keys, a shard is listed once for each stretch that lacks it.
 	Missing []MissingShard
 }
 
-// A MissingShard is a shard whose data is whole only up to After.
+// A MissingShard is a stretch of a result that lacks all of a shard's data.
 type MissingShard struct {
 	Shard int
 	After series.Cursor
+	// Through is the last key of the stretch. If it is empty, the stretch runs to the end of the result.
+	Through series.Key
 }
 
 // Partial reports whether any shard is missing.
@@ -37,25 +40,53 @@ func (t Trailer) Status() string {
 	return "complete"
 }
 
-// Join appends the result that follows t. The two must meet between two series.
+// Through returns t as the trailer of a range of keys that ends with last, where its gaps end too.
+// An empty last means that the range has no end.
+func (t Trailer) Through(last series.Key) Trailer {
+	t.Missing = slices.Clone(t.Missing)
+	for i, gap := range t.Missing {
+		if len(gap.Through) == 0 {
+			t.Missing[i].Through = last
+		}
+	}
+	return t
+}
+
+// Join appends the result that follows t. The two must meet between two series, and t's gaps must have
+// their ends. A gap that runs across the border becomes one. Other gaps stay apart, because the shard's
+// series between them are in the result.
 func (t *Trailer) Join(next Trailer) {
 	t.Totals.Join(next.Totals)
-	for _, gap := range next.Missing {
-		t.Missing = withGap(t.Missing, gap)
+	gaps := slices.Concat(t.Missing, next.Missing)
+	slices.SortStableFunc(gaps, func(a, b MissingShard) int { return cmp.Compare(a.Shard, b.Shard) })
+	t.Missing = nil
+	for _, gap := range gaps {
+		if n := len(t.Missing); n > 0 && t.Missing[n-1].meets(gap) {
+			t.Missing[n-1].Through = gap.Through
+		} else {
+			t.Missing = append(t.Missing, gap)
+		}
 	}
 }
 
-// withGap returns missing with gap in it, unless that shard has an earlier one.
+func (m MissingShard) meets(next MissingShard) bool {
+	return m.Shard == next.Shard && series.After(m.Through, nil).Covers(next.After)
+}
+
+// withGap returns missing with a gap in it, unless that shard has an earlier one.
 // It does not change missing, which copies of a Trailer or a State share.
-func withGap(missing []MissingShard, gap MissingShard) []MissingShard {
-	i, found := slices.BinarySearchFunc(missing, gap.Shard, func(m MissingShard, shard int) int { return cmp.Compare(m.Shard, shard) })
+func withGap(missing []MissingShard, shard int, after series.Cursor) []MissingShard {
+	i, found := slices.BinarySearchFunc(missing, shard, func(m MissingShard, shard int) int {
+		return cmp.Compare(m.Shard, shard)
+	})
+	gap := []MissingShard{{Shard: shard, After: after.Clone()}}
 	if !found {
-		return slices.Concat(missing[:i], []MissingShard{gap}, missing[i:])
+		return slices.Concat(missing[:i], gap, missing[i:])
 	}
-	if missing[i].After.Compare(gap.After) <= 0 {
+	if after.Covers(missing[i].After) {
 		return missing
 	}
-	return slices.Concat(missing[:i], []MissingShard{gap}, missing[i+1:])
+	return slices.Concat(missing[:i], gap, missing[i+1:])
 }
 
 // Line returns {"trailer":{...}} and a newline.
@@ -125,11 +156,12 @@ type missingJSON struct {
 	Shard     int        `json:"shard"`
 	After     series.Key `json:"after"`
 	AfterTime *int64     `json:"after_time,omitempty"`
+	Through   series.Key `json:"through,omitempty"`
 }
 
 // MarshalJSON writes the shard with its after and, inside a series, its after_time.
 func (m MissingShard) MarshalJSON() ([]byte, error) {
-	return json.Marshal(missingJSON{m.Shard, m.After.Key, m.After.AfterTime()})
+	return json.Marshal(missingJSON{m.Shard, m.After.Key, m.After.AfterTime(), m.Through})
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.
@@ -138,6 +170,6 @@ func (m *MissingShard) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &j); err != nil {
 		return err
 	}
-	*m = MissingShard{j.Shard, series.After(j.After, j.AfterTime)}
+	*m = MissingShard{j.Shard, series.After(j.After, j.AfterTime), j.Through}
 	return nil
 }

@@ -69,7 +69,7 @@ func (s spec) withoutTimes() spec {
 func (c *checkpoint) trailer() result.Trailer {
 	var whole result.Trailer
 	for _, lane := range c.Lanes {
-		whole.Join(lane.State.Trailer())
+		whole.Join(lane.State.Trailer().Through(lane.Through))
 	}
 	return whole
 }

@@ -85,8 +85,12 @@ func (l *lane) run(ctx context.Context, workers int) (err error) {
 
 // A batch is a worker's share of the result, with its place in the output.
 type batch struct {
+	// The records are in frame if the format takes frames as they come, and otherwise in planned.
+	frame   *flow.Buffer
+	planned result.Batch
 	records []byte
-	frame   *flow.Buffer // holds records, if the format takes frames as they come
+
+	span    result.Span
 	turn    *ordered.Turn
 	cluster string
 	columns columnSet
@@ -104,6 +108,9 @@ func (l *lane) work(ctx context.Context) error {
 		return l.sink.write(block)
 	}
 	for l.take(ctx, &b) {
+		if err := b.prepare(); err != nil {
+			return err
+		}
 		var last []byte
 		if len(b.records) > 0 {
 			if encode == nil { // a small export needs few workers' buffers
@@ -116,7 +123,7 @@ func (l *lane) work(ctx context.Context) error {
 			}
 		}
 		b.columns = addColumns(l.columns.Load(), l.job.LabelColumns, b.records)
-		if err := b.turn.Finish(ctx, func() error { return l.commit(b, last) }); err != nil {
+		if err := b.turn.Finish(ctx, func() error { return l.commit(&b, last) }); err != nil {
 			return err
 		}
 		if b.frame != nil {
@@ -126,15 +133,25 @@ func (l *lane) work(ctx context.Context) error {
 	return nil
 }
 
-// take fills b with the next batch, and reports whether there was one.
+// prepare collects the records that take has assigned to b, and sums them up.
+func (b *batch) prepare() error {
+	b.records = b.planned.Gather()
+	if b.frame != nil {
+		b.records = b.frame.Bytes
+	}
+	b.span.Reset()
+	return b.span.AddRecords(b.records)
+}
+
+// take assigns the next batch to b, and reports whether there was one. Workers
+// take batches one at a time, so it leaves what it can to prepare.
 func (l *lane) take(ctx context.Context, b *batch) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var err error
 	if size := l.job.format.batch; size != (result.Size{}) {
-		b.records, err = l.batcher.Next(ctx, b.records, size)
+		err = l.batcher.Plan(ctx, &b.planned, size)
 	} else {
-		b.records = nil
 		b.frame, err = l.intake.Next(ctx)
 	}
 	b.stalled = errors.Is(err, result.ErrStalled)
@@ -142,15 +159,12 @@ func (l *lane) take(ctx context.Context, b *batch) bool {
 		l.end = err
 		return false
 	}
-	if b.frame != nil {
-		b.records = b.frame.Bytes
-	}
 	b.turn, b.cluster = l.line.Take(), l.intake.cluster
 	return true
 }
 
 // commit writes a batch's last block, counts the batch, and starts a checkpoint if one is due.
-func (l *lane) commit(b batch, last []byte) error {
+func (l *lane) commit(b *batch, last []byte) error {
 	if len(last) > 0 {
 		if err := l.sink.write(last); err != nil {
 			return err
@@ -177,9 +191,9 @@ func (l *lane) commit(b batch, last []byte) error {
 	return nil
 }
 
-func (l *lane) count(b batch) error {
+func (l *lane) count(b *batch) error {
 	before := l.state.Tally.Totals()
-	if err := l.state.Add(b.records); err != nil {
+	if err := l.state.Append(&b.span); err != nil {
 		return err
 	}
 	after := l.state.Tally.Totals()

@@ -38,9 +38,17 @@ type response struct {
 	arrived, passed sync.Cond
 	sequence        uint64 // of the next frame
 	newest          uint64 // the highest that any stripe has seen
-	window          [reorderFrames]native.Frame
+	window          [reorderFrames]arrival
 	connections     int // that may still deliver a frame
 	queryID         string
+}
+
+// An arrival is a frame with the summary of its records. Each connection's goroutine makes
+// that while the frame is in its cache, so that the frames' one reader has little to do.
+type arrival struct {
+	native.Frame
+	span result.Span
+	err  error // why the records have no summary
 }
 
 func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*response, error) {
@@ -86,7 +94,7 @@ func (r *response) addConnection(read func()) {
 }
 
 // next returns the next Records or End frame.
-func (r *response) next() (native.Frame, error) {
+func (r *response) next() (arrival, error) {
 	began := time.Now()
 	r.watchdog.signs.Add(1)
 	r.watchdog.busy.Store(false)
@@ -97,15 +105,15 @@ func (r *response) next() (native.Frame, error) {
 	slot := &r.window[r.sequence%reorderFrames]
 	for slot.Kind == 0 {
 		if r.ctx.Err() != nil {
-			return native.Frame{}, context.Cause(r.ctx)
+			return arrival{}, context.Cause(r.ctx)
 		}
 		if r.connections == 0 { // a proxy can make a cut look like an orderly end
-			return native.Frame{}, connectionError(io.ErrUnexpectedEOF)
+			return arrival{}, connectionError(io.ErrUnexpectedEOF)
 		}
 		r.arrived.Wait()
 	}
 	frame := *slot
-	*slot, r.sequence = native.Frame{}, r.sequence+1
+	*slot, r.sequence = arrival{}, r.sequence+1
 	r.passed.Broadcast()
 	if frame.Kind == native.Records {
 		r.pace(len(frame.Records.Bytes), time.Since(began))
@@ -221,6 +229,11 @@ func (r *response) end(frame native.Frame, body io.Reader) {
 }
 
 func (r *response) deliver(frame native.Frame) {
+	arrived := arrival{Frame: frame}
+	if frame.Kind == native.Records {
+		arrived.err = arrived.span.AddRecords(frame.Records.Bytes)
+	}
+
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if frame.Kind == native.Query {
@@ -247,7 +260,7 @@ func (r *response) deliver(frame native.Frame) {
 		r.cancel(fault.New(fault.Internal, "the server sent frame %d twice", frame.Sequence))
 		return
 	}
-	*slot = frame
+	*slot = arrived
 	if frame.Sequence == r.sequence {
 		r.arrived.Signal()
 	}

@@ -121,13 +121,17 @@ func (s *Stream) advance(ctx context.Context) (*flow.Buffer, error) {
 	if frame.Kind == native.End {
 		return nil, s.finish(frame.Ending)
 	}
-	return frame.Records, s.state.Add(frame.Records.Bytes)
+	if frame.err != nil {
+		return nil, frame.err
+	}
+	return frame.Records, s.state.Append(&frame.span)
 }
 
-func (s *Stream) nextFrame() (native.Frame, error) {
+func (s *Stream) nextFrame() (arrival, error) {
 	if len(s.gaps) > 0 {
 		gap, rest, err := stream.Cut(s.gaps)
-		frame := native.Frame{Kind: native.Records, Records: flow.NewBuffer(len(gap))}
+		frame := arrival{Frame: native.Frame{Kind: native.Records, Records: flow.NewBuffer(len(gap))}}
+		frame.err = frame.span.AddRecords(gap)
 		frame.Records.Bytes, s.gaps = append(frame.Records.Bytes, gap...), rest
 		return frame, err
 	}
