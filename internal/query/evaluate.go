@@ -12,6 +12,8 @@ import (
 const (
 	// A shard's pass reads its samples again, but the root's repeats the work of the whole tree.
 	maxShardPasses, maxRootPasses = 256, 16
+	// With more than maxWorkers, a run's own goroutine is the limit.
+	maxWorkers = 8
 	// operatorFloor is the memory for tables that a run is admitted with, so that a small query cannot be refused halfway.
 	operatorFloor = 128 << 10
 )
@@ -26,22 +28,25 @@ func compile(req stream.Request) (*promql.Plan, error) {
 
 // spareCores returns how many workers a leaf's job may have. Leaves on one machine all work at once, and share its cores.
 func spareCores(cfg Config) int {
-	const maxWorkers = 8 // with more, the run's own goroutine is the limit
 	leaves := 0
 	for _, leaf := range cfg.Topology.Tier(1) {
 		if leaf.Host() == cfg.Self.Host() {
 			leaves++
 		}
 	}
-	if share := runtime.GOMAXPROCS(0) / max(leaves, 1); share > 1 {
-		return min(share, maxWorkers)
+	return workersOn(runtime.GOMAXPROCS(0) / max(leaves, 1))
+}
+
+func workersOn(cores int) int {
+	if cores < 2 {
+		return 0
 	}
-	return 0
+	return min(cores, maxWorkers)
 }
 
 // newEnv returns the surroundings of a run's PromQL operators. Together they may hold
 // half of the Pinned memory, and most of that is divided among their tables.
-func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses int) *promql.Env {
+func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
 	limit := ledger.Limit(flow.Pinned) / 2
 	reserve := func(bytes int64) error {
@@ -57,7 +62,7 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses int) *promql.En
 	}
 	return &promql.Env{
 		Reserve: reserve, MaxBytes: limit, TableBytes: limit * 3 / 4 / int64(tables), MaxPasses: maxPasses,
-		Working: r.pump.Working, Workers: min(r.spareCores, int(limit/8/promql.WorkerBytes)),
+		Working: r.pump.Working, Workers: min(workers, int(limit/8/promql.WorkerBytes)),
 	}
 }
 
@@ -65,11 +70,11 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses int) *promql.En
 func (r *run) evaluate(plan *promql.Plan) error {
 	memory := r.cfg.Ledger.Empty(flow.Pinned)
 	defer memory.Release()
-	tables, maxPasses := streamsOf(plan)+1, maxRootPasses
+	tables, maxPasses, workers := streamsOf(plan)+1, maxRootPasses, workersOn(runtime.GOMAXPROCS(0))
 	if r.req.Tier == 1 {
-		tables, maxPasses = max(len(r.req.Shards), 1), maxShardPasses
+		tables, maxPasses, workers = max(len(r.req.Shards), 1), maxShardPasses, r.spareCores
 	}
-	r.env = r.newEnv(memory, tables, maxPasses)
+	r.env = r.newEnv(memory, tables, maxPasses, workers)
 	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
 		if plan != nil {
 			return plan.Open(r.env, req, r.merge), nil

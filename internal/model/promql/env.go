@@ -18,7 +18,7 @@ type Env struct {
 	MaxBytes, TableBytes int64
 	// MaxPasses limits how often an input is read because its groups do not fit a table.
 	MaxPasses int
-	// Workers is the number of further goroutines, of WorkerBytes each, that may compute the series of a pass.
+	// Workers is the number of further goroutines, of WorkerBytes each, that a pool may have.
 	Workers int
 	// Working is called often while there is nothing to return. Its error ends the stream.
 	Working func() error

@@ -238,6 +238,9 @@ func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 		if p.rawRange != nil {
 			return rawRange(env, p.rawRange, s, p.result.read(ev, nil, s.wholeSeries()))(send)
 		}
+		if p.result.pieces != nil {
+			return p.result.pieces(ev, s)(send)
+		}
 		result := p.result.regrouped(ev, l, s)
 		if stage := p.result.stage; stage != nil && len(stage.Relabels) > 0 {
 			result = fold(env, l.Grid, s, result)

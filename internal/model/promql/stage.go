@@ -249,16 +249,24 @@ func (sh *shard) pass(raw records, wanted func(series.Key) bool) columns {
 	})
 	values := func(emit func(column) error) error {
 		rest := selected
-		if sh.env.Workers > 0 && sh.canBatch() {
-			rest = (&pool{env: sh.env, stage: sh.encoded, steps: sh.Layout.Grid.Steps, emit: emit}).rest(selected)
+		if sh.canBatch() {
+			newJob := func() job { return &seriesJob{encoded: sh.encoded, emit: emit} }
+			rest = (&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).rest(selected)
 		}
 		return sh.values(sh.env, new(chunk.Decoder), rest)(emit)
 	}
 	return relabeled(values, sh.Relabels...)
 }
 
+// canBatch reports whether each series gives one column, which bounds the result of a pool's batch.
+func (s *stage) canBatch() bool {
+	hasSubquery := slices.ContainsFunc(s.Operations[1:], func(op operation) bool { return op.Window != nil })
+	return s.Layout.Grid.Steps <= blockSteps && !hasSubquery
+}
+
 // values applies the stage's operations to raw pieces.
 func (s *stage) values(env *Env, decoder *chunk.Decoder, raw records) columns {
+	first := s.Operations[0].Window
 	decoded := func(emit func(series.Key, chunk.Samples) error) error {
 		return raw(func(piece stream.Record) error {
 			// No client sees these samples, so this is the last chance to check them.
@@ -266,10 +274,15 @@ func (s *stage) values(env *Env, decoder *chunk.Decoder, raw records) columns {
 			if err != nil {
 				return err
 			}
+			if piece.Summary().NaNSum != 0 && !first.selectsNewest() {
+				run = withoutStale(run)
+			}
+			if run.Len() == 0 {
+				return env.Working()
+			}
 			return emit(piece.Key(), run)
 		})
 	}
-	first := s.Operations[0].Window
 	values, g := first.over(env, decoded), first.Grid
 	for _, op := range s.Operations[1:] {
 		values, g = op.over(env, g, values)

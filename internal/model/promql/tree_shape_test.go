@@ -60,7 +60,8 @@ func TestWorkersChangeNoResult(t *testing.T) {
 	all := meters(400, 1000, random)
 	long := meters(1, 40_000, random)[0] // from which on the pool hands the series back
 	all[390].Samples = long.Samples
-	for _, query := range []string{"sum by (feeder) (rate(m[40000m]) * time())", "topk(3, abs(m))", `label_join(m, "A", "", "feeder")`} {
+	for _, query := range []string{"sum by (feeder) (rate(m[40000m]) * time())", "topk(3, abs(m))", "avg by (id) (m)",
+		`label_join(m, "A", "", "feeder")`} {
 		req := stream.Request{Query: query, End: 40_000 * minute, Step: 100 * minute}
 		want := answer(newTree(all, 1), req)
 		parallel := newTree(all, 1)

@@ -22,6 +22,8 @@ type vector struct {
 
 	// open is set if stage is not. A vector that is not sorted is always opened whole.
 	open func(*evaluation, span) columns
+	// pieces, if set, is a faster way than open to the vector as a query's result.
+	pieces func(*evaluation, span) records
 	// sorted says that open gives each series and block once, in order.
 	sorted bool
 	// nameless says that no series has a metadata label.
@@ -34,6 +36,7 @@ func (v vector) then(op operation) vector {
 		v = v.sort() // a window needs each series in one piece
 	}
 	inner := v
+	v.pieces = nil
 	if op.Window != nil {
 		v.grid = op.Window.Grid
 	}
@@ -60,7 +63,7 @@ func (v vector) dropName() vector {
 
 func (v vector) relabel(r *relabel) vector {
 	inner := v
-	v.sorted = false
+	v.sorted, v.pieces = false, nil
 	v.nameless = r.dropsName() || v.nameless && !slices.Contains(metadata, r.Target)
 	if v.stage != nil {
 		v.stage.Relabels = append(v.stage.Relabels, r)
@@ -115,10 +118,12 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 // reduce combines the series of each group.
 func (v vector) reduce(g grouping, r reducer) vector {
 	l := &layout{Grid: v.grid, Grouping: g, Reducer: r}
-	return vector{
-		grid: v.grid, sorted: true, nameless: v.nameless || g.dropsName(),
-		open: func(ev *evaluation, s span) columns { return finish(ev.Env, l, v.regrouped(ev, l, s)) },
+	result := vector{grid: v.grid, sorted: true, nameless: v.nameless || g.dropsName()}
+	result.open = func(ev *evaluation, s span) columns { return finish(ev.Env, l, v.regrouped(ev, l, s)) }
+	if r != unique {
+		result.pieces = func(ev *evaluation, s span) records { return finishGroups(ev.Env, l, s, v.regrouped(ev, l, s)) }
 	}
+	return result
 }
 
 // sort returns v on the root, sorted.

@@ -55,7 +55,7 @@ func (w *window) reach(step int) (start, end int64) {
 // selectsNewest reports whether only a range's newest sample counts. A staleness marker then hides the series.
 func (w *window) selectsNewest() bool { return w.Function == selectValue || w.Function == selectTime }
 
-// over evaluates w on each series of in.
+// over evaluates w on each series of in, which has staleness markers only if w.selectsNewest.
 func (w *window) over(env *Env, in samples) columns {
 	return func(emit func(column) error) error {
 		s := &slider{window: w, env: env, emit: emit, memory: env.hold("the range of one series")}
@@ -111,9 +111,6 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 		return err
 	}
 	known := run.Times[run.Len()-1]
-	if !s.selectsNewest() {
-		run = withoutStale(run)
-	}
 	if s.held.Len() > 0 {
 		if err := s.reserve(s.held.Len() + run.Len()); err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -20,48 +19,48 @@ const (
 	WorkerBytes = 2*(batchBytes+maxBatchedSamples*20) + 16*(batchValues+blockSteps) + maxBatchedSamples*sampleBytes + ShardBytes
 )
 
-// A pool computes the values of a shard's series on several cores. It cuts the raw
-// records into batches of whole series, and emits their columns in the same order.
+// A pool spreads the work on a stream of records over several cores. It cuts the stream
+// into batches between two keys, and delivers their results in the same order.
 //
 // It hands back what it does not take: the last batch, which is all of a small query,
 // and everything from a very long series on.
 type pool struct {
 	env    *Env
-	stage  []byte // each worker decodes its own, since operations keep scratch space
-	steps  int
-	emit   func(column) error
+	steps  int // the most values that one key gives
+	newJob func() job
 	memory *holding
 
 	filling *batch
 	lastKey []byte
-	samples int      // of the last series
+	samples int      // of the last key
 	running []*batch // oldest first
 	stopped atomic.Bool
 }
 
+// A job is the work on one batch after another. It shares no memory with other jobs.
+type job interface {
+	// compute runs on a worker's goroutine, and keeps its result.
+	compute(*Env, records) error
+	// deliver runs on the stream's goroutine, and passes the result on.
+	deliver() error
+}
+
 type batch struct {
+	job
 	records []byte
-	series  int
-
-	stage   *stage
-	decoder chunk.Decoder
+	keys    int
 	done    chan error
-	// The result: each column's key and values lie in the two buffers.
-	columns []column
-	keys    []byte
-	values  []float64
 }
 
-// canBatch reports whether each series gives one column, which bounds a batch's result.
-func (s *stage) canBatch() bool {
-	hasSubquery := slices.ContainsFunc(s.Operations[1:], func(op operation) bool { return op.Window != nil })
-	return s.Layout.Grid.Steps <= blockSteps && !hasSubquery
-}
+func (p *pool) newBatch() *batch { return &batch{job: p.newJob(), done: make(chan error, 1)} }
 
 // rest feeds raw to the workers, and returns the records that they leave.
 func (p *pool) rest(raw records) records {
+	if p.env.Workers == 0 {
+		return raw
+	}
 	return func(handBack func(stream.Record) error) error {
-		p.filling, p.memory = new(batch), p.env.hold("the workers")
+		p.filling, p.memory = p.newBatch(), p.env.hold("the workers")
 		defer p.close()
 		err := raw(func(piece stream.Record) error {
 			if p.filling != nil {
@@ -83,13 +82,13 @@ func (p *pool) rest(raw records) records {
 
 func (p *pool) add(piece stream.Record) (taken bool, err error) {
 	if !bytes.Equal(piece.Key(), p.lastKey) {
-		if b := p.filling; len(b.records) >= batchBytes || b.series*p.steps >= batchValues {
+		if b := p.filling; len(b.records) >= batchBytes || b.keys*p.steps >= batchValues {
 			if started, err := p.start(); !started {
 				return false, err
 			}
 		}
 		p.lastKey, p.samples = append(p.lastKey[:0], piece.Key()...), 0
-		p.filling.series++
+		p.filling.keys++
 	}
 	// A piece of few samples counts for its bytes.
 	p.samples += max(piece.Summary().Count, len(piece)/20)
@@ -105,43 +104,33 @@ func (p *pool) add(piece stream.Record) (taken bool, err error) {
 
 // start gives the full batch to a worker, and finds another to fill.
 func (p *pool) start() (started bool, err error) {
-	next := new(batch)
-	if len(p.running) >= p.env.Workers || p.memory.resize(int64(len(p.running)+2)*WorkerBytes) != nil {
-		if len(p.running) == 0 {
-			return false, nil
-		}
+	var next *batch
+	switch busy := len(p.running); {
+	case busy < p.env.Workers && p.memory.resize(int64(busy+2)*WorkerBytes) == nil:
+		next = p.newBatch()
+	case busy == 0:
+		return false, nil
+	default:
 		if next, err = p.collect(); err != nil {
 			return false, err
 		}
 	}
 	b := p.filling
-	if b.stage == nil {
-		if b.stage, err = decodeStage(p.stage); err != nil {
-			return false, err
-		}
-		b.done = make(chan error, 1)
-	}
-	go func() { b.done <- fault.Contain(func() error { return b.evaluate(&p.stopped) }) }()
+	go func() {
+		b.done <- fault.Contain(func() error { return b.compute(unlimited(p.checkStopped), listed(b.records)) })
+	}()
 	p.running, p.filling = append(p.running, b), next
 	return true, nil
 }
 
-func (b *batch) evaluate(stopped *atomic.Bool) error {
-	env := unlimited(func() error {
-		if stopped.Load() {
-			return errStopped
-		}
-		return nil
-	})
-	return b.stage.values(env, &b.decoder, listed(b.records))(func(c column) error {
-		keys, values := len(b.keys), len(b.values)
-		b.keys, b.values = append(b.keys, c.key...), append(b.values, c.values...)
-		b.columns = append(b.columns, column{b.keys[keys:], c.first, b.values[values:]})
-		return nil
-	})
+func (p *pool) checkStopped() error {
+	if p.stopped.Load() {
+		return errStopped
+	}
+	return nil
 }
 
-// collect waits for the oldest batch, emits its columns, and returns it empty.
+// collect waits for the oldest batch, delivers its result, and returns it empty.
 func (p *pool) collect() (*batch, error) {
 	const reportEvery = 10 * time.Millisecond
 	b := p.running[0]
@@ -149,10 +138,10 @@ func (p *pool) collect() (*batch, error) {
 		select {
 		case err := <-b.done:
 			p.running = slices.Delete(p.running, 0, 1)
-			for i := 0; err == nil && i < len(b.columns); i++ {
-				err = p.emit(b.columns[i])
+			b.records, b.keys = b.records[:0], 0
+			if err == nil {
+				err = b.deliver()
 			}
-			b.records, b.series, b.columns, b.keys, b.values = b.records[:0], 0, b.columns[:0], b.keys[:0], b.values[:0]
 			return b, err
 		case <-time.After(reportEvery):
 			if err := p.env.Working(); err != nil {

@@ -1,0 +1,75 @@
+package promql
+
+import (
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// A seriesJob computes the values of stored series, on a leaf.
+type seriesJob struct {
+	encoded []byte
+	emit    func(column) error
+
+	stage   *stage // its own copy, since operations keep scratch space
+	decoder chunk.Decoder
+	// The result: each column's key and values lie in the two buffers.
+	columns []column
+	keys    []byte
+	values  []float64
+}
+
+func (j *seriesJob) compute(env *Env, raw records) (err error) {
+	if j.stage == nil {
+		if j.stage, err = decodeStage(j.encoded); err != nil {
+			return err
+		}
+	}
+	j.columns, j.keys, j.values = j.columns[:0], j.keys[:0], j.values[:0]
+	return j.stage.values(env, &j.decoder, raw)(func(c column) error {
+		keys, values := len(j.keys), len(j.values)
+		j.keys, j.values = append(j.keys, c.key...), append(j.values, c.values...)
+		j.columns = append(j.columns, column{j.keys[keys:], c.first, j.values[values:]})
+		return nil
+	})
+}
+
+func (j *seriesJob) deliver() error {
+	for _, c := range j.columns {
+		if err := j.emit(c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A groupJob turns the cells of whole groups into Piece records, on the root.
+type groupJob struct {
+	layout *layout
+	span   span
+	send   func(stream.Record) error
+	pieces []byte
+}
+
+func (j *groupJob) compute(env *Env, cells records) error {
+	j.pieces = j.pieces[:0]
+	return j.finished(env, cells)(func(piece stream.Record) error {
+		j.pieces = append(j.pieces, piece...)
+		return nil
+	})
+}
+
+func (j *groupJob) finished(env *Env, cells records) records {
+	return inOrder(&layout{Grid: j.layout.Grid, Grouping: allLabels}, j.span, finish(env, j.layout, cells))
+}
+
+func (j *groupJob) deliver() error { return listed(j.pieces)(j.send) }
+
+// finishGroups is finish, with Piece records as its result. Small groups do not shrink on
+// their way up the tree, so the root may have to add up as many cells as there are series.
+func finishGroups(env *Env, l *layout, s span, cells records) records {
+	return func(send func(stream.Record) error) error {
+		newJob := func() job { return &groupJob{layout: l, span: s, send: send} }
+		rest := (&pool{env: env, steps: l.Grid.Steps, newJob: newJob}).rest(cells)
+		return (&groupJob{layout: l, span: s}).finished(env, rest)(send)
+	}
+}
