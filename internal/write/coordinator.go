@@ -15,6 +15,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -72,6 +73,8 @@ type Coordinator struct {
 	queues                []*queue // by shard
 	callPacer, probePacer *rate.Limiter
 	splitters             sync.Pool
+	// callTime is a moving average of the time that shards take to save a call, in nanoseconds.
+	callTime atomic.Int64
 
 	// A call serves many requests, so it ends with the Coordinator and not with any of them.
 	ctx     context.Context

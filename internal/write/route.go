@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	// overdue is how long a leader may take before the replicas are asked whether another leads now.
-	overdue = 250 * time.Millisecond
+	// A call is overdue after three times what calls have lately taken, within these bounds. The replicas are then
+	// asked whether another leads now. A fixed time would have a busy cluster probe, and elect, for every call.
+	minOverdue, maxOverdue = 250 * time.Millisecond, 2 * time.Second
+	// callTimeWeight is about how many calls that average covers.
+	callTimeWeight = 64
 	// relayAfter is how long a leader may ignore probes, while a follower still follows it,
 	// before writes go through that follower. A follower would have noticed a dead leader by then.
 	relayAfter = 500 * time.Millisecond
@@ -52,6 +55,7 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
+	overdue := min(max(3*time.Duration(c.callTime.Load()), minOverdue), maxOverdue)
 	watch := time.AfterFunc(overdue, func() {
 		c.search(ctx, to)
 		cancel()
@@ -59,7 +63,11 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	defer watch.Stop()
 
 	c.calls.Inc()
+	began := time.Now()
 	reply, err := c.ask(ctx, to.replica, request)
+	if err == nil && reply.Outcome == wire.Saved {
+		c.callTime.Add((int64(min(time.Since(began), maxOverdue)) - c.callTime.Load()) / callTimeWeight)
+	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

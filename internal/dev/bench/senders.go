@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -25,7 +26,10 @@ import (
 const (
 	// senderPatience is how long a sender tries one request. Prometheus never gives up, but a benchmark must end.
 	senderPatience = 5 * time.Minute
-	progressEvery  = 10 * time.Second
+	// These are the defaults of Prometheus.
+	minBackoff, maxBackoff = 30 * time.Millisecond, 5 * time.Second
+
+	progressEvery = 10 * time.Second
 	// The generator computes aheadMinutes of a series for the price of one.
 	aheadMinutes = 8
 )
@@ -81,16 +85,11 @@ func newSenders(traffic Traffic, data *dataset, access fetch.Config, log *slog.L
 	}
 	s.formGroups(traffic)
 
-	access.RetryFor = senderPatience
-	access.Notify = func(message string) {
-		if count := s.retried.Add(1); count&(count-1) == 0 {
-			log.Warn("a request is sent again", "so_far", count, "cause", message)
-		}
-	}
+	access.RetryFor = time.Nanosecond // write does that, in Prometheus's way
+	access.Notify = s.noteRetry       // still called for a Retry-After, which Prometheus heeds too
 	servers := access.Servers
 	for sender := range traffic.Senders {
-		first := pickServer(sender, traffic.Senders, len(servers))
-		access.Servers = slices.Concat(servers[first:], servers[:first])
+		access.Servers = []string{servers[pickServer(sender, traffic.Senders, len(servers))]}
 		client, err := fetch.New(access)
 		if err != nil {
 			return nil, err
@@ -224,7 +223,7 @@ func (s *senders) sendMinute(ctx context.Context, client *fetch.Client, g *group
 		return nil
 	}
 	began := time.Now()
-	if err := client.Write(ctx, body); err != nil {
+	if err := s.write(ctx, client, body); err != nil {
 		return fmt.Errorf("writing minute %d: %w", g.minute, err)
 	}
 	record.mu.Lock()
@@ -233,6 +232,25 @@ func (s *senders) sendMinute(ctx context.Context, client *fetch.Client, g *group
 	record.samples += int64(samples)
 	record.bytes += int64(len(body))
 	return nil
+}
+
+// write sends a request until it is saved, or refused for good.
+func (s *senders) write(ctx context.Context, client *fetch.Client, body []byte) error {
+	began := time.Now()
+	for pause := minBackoff; ; pause = min(2*pause, maxBackoff) {
+		err := client.Write(ctx, body)
+		if !fault.Is(err, fault.Unavailable) || time.Since(began) > senderPatience {
+			return err
+		}
+		s.noteRetry(err.Error())
+		sleep(ctx, pause)
+	}
+}
+
+func (s *senders) noteRetry(cause string) {
+	if count := s.retried.Add(1); count&(count-1) == 0 {
+		s.log.Warn("a request is sent again", "so_far", count, "cause", cause)
+	}
 }
 
 func (s *senders) encode(g *group) (body []byte, samples int) {
