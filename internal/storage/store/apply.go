@@ -179,8 +179,8 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 const (
 	// Writes wait when so many memtables wait to be sealed. Deletions may add
 	// more, so that they are still applied when the disk is full.
-	maxFrozenByWrites = 2
-	maxFrozen         = 8
+	maxFrozenByWrites = 4
+	maxFrozen         = 10
 
 	// maxReplayCost bounds the time that it takes to apply a memtable's commands again after a
 	// crash. The unit is a live sample, which takes about 50 ns.

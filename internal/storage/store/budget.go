@@ -12,11 +12,14 @@ func (b budget) buffer() int { return int(min(max(b.job()/16, 4<<10), 256<<10)) 
 // reading is for the cursors of the jobs and of Apply, which grow with the length of keys.
 func (b budget) reading() int64 { return min(int64(b)/6, (1+maxMerges)*ScanBytes) }
 
+// command is what one command may add to the memtables beyond their limit, or an index holds twice while it grows.
+func (b budget) command() int64 { return min(int64(b)/5, 8<<20) }
+
 // The three indexes in memory grow with the number of series, up to these limits. Beyond them,
 // more writes have to look at the disk.
-func (b budget) cache() int64   { return int64(b) / 6 }
-func (b budget) newest() int64  { return int64(b) / 7 }
-func (b budget) filters() int64 { return int64(b) / 10 }
+func (b budget) cache() int64   { return int64(b) / 7 }
+func (b budget) newest() int64  { return int64(b) / 8 }
+func (b budget) filters() int64 { return int64(b) / 14 }
 
 // indexBytes returns what those indexes hold.
 func (s *Store) indexBytes(v *view) int64 {
@@ -28,6 +31,6 @@ func (s *Store) indexBytes(v *view) int64 {
 // series, so the active memtable gets most of the room and not half.
 func (s *Store) memtableLimits(v *view) (freeze, wait int64) {
 	b := s.budget
-	wait = int64(b) - (1+maxMerges)*b.job() - b.reading() - s.indexBytes(v)
+	wait = int64(b) - (1+maxMerges)*b.job() - b.reading() - b.command() - s.indexBytes(v)
 	return wait * 7 / 10, wait
 }

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -356,4 +358,51 @@ func flipBit(t testing.TB, fs vfs.FS, path string, share float64) {
 	b[0] ^= 0x10
 	must(f.WriteAt(b, at))
 	check(t, f.Sync())
+}
+
+// saveMinute writes one sample each of the series from first up to end, as live senders do.
+func saveMinute(t testing.TB, s *Store, m model, first, end int, at int64) {
+	t.Helper()
+	var items []write
+	for i := first; i < end; i++ {
+		items = append(items, write{numbered(i), evenly(at, 1, 1, float64(i))})
+		m.add(numbered(i), items[len(items)-1].samples)
+	}
+	for part := range slices.Chunk(items, 2000) {
+		if result := must(put(s, part...)); len(result.Refusals) > 0 {
+			t.Fatalf("the write ended with %+v", result)
+		}
+	}
+}
+
+// flush also waits for the merges that follow.
+func flush(t testing.TB, s *Store) {
+	t.Helper()
+	check(t, s.Flush(context.Background()))
+	s.jobs.running.Wait()
+}
+
+// A meteredDisk counts the pages that are read from the files with a suffix.
+type meteredDisk struct {
+	vfs.FS
+	suffix string
+	pages  atomic.Int64
+}
+
+func (d *meteredDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.Open(name, opts...)
+	if err != nil || !strings.HasSuffix(name, d.suffix) {
+		return f, err
+	}
+	return meteredFile{f, d}, nil
+}
+
+type meteredFile struct {
+	vfs.File
+	owner *meteredDisk
+}
+
+func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.owner.pages.Add(int64(max(1, len(p)/(4<<10))))
+	return f.File.ReadAt(p, offset)
 }

@@ -180,7 +180,7 @@ func (c *numberCache) freeEndOfRun(i int) {
 }
 
 func (c *numberCache) grow(maxSlots int) {
-	if size := min(max(len(c.slots)*3/2, 64), maxSlots); size > len(c.slots) {
+	if size := min(max(len(c.slots)*2, 64), maxSlots); size > len(c.slots) {
 		c.rebuild(size, numberSet{})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -13,20 +14,26 @@ import (
 
 // seal writes a frozen memtable to new files, and makes its last command the durable one.
 func (s *Store) seal(c *contents, f *frozen) error {
-	keys, err := s.writeTable(s.rowsOf(tableCursors(nil, []*table.Fresh{f.series}, allNumbers, nil)))
-	if err != nil {
-		return err
-	}
+	fresh := []*table.Fresh{f.series}
+	var (
+		keys    []*tableFile
+		keysErr error
+		writing sync.WaitGroup
+	)
+	// A burst of new series waits for this, so the two kinds of file are written side by side.
+	writing.Go(func() { keys, keysErr = s.writeTable(s.rowsOf(tableCursors(nil, fresh, allNumbers, nil))) })
 	r := newReader(nil, nil, 0)
 	r.addMemtable(f.memtable, false)
 	segments, err := s.writeSegments(sealCuts(&f.days), func(w *segmentWriter) error {
-		return w.copy(tableCursors(c.Tables, []*table.Fresh{f.series}, r.numbers, nil), r, allTimes)
+		return w.copy(tableCursors(c.Tables, fresh, r.numbers, nil), r, allTimes)
 	})
-	if err != nil {
-		s.discardAll(filesOf(keys))
+	writing.Wait()
+	added := append(filesOf(keys), filesOf(segments)...)
+	if err := cmp.Or(keysErr, err); err != nil {
+		s.discardAll(added)
 		return err
 	}
-	err = s.commit(append(filesOf(keys), filesOf(segments)...), f, func(c *contents) {
+	err = s.commit(added, f, func(c *contents) {
 		for _, out := range segments {
 			out.Deleted, out.Replaced, out.Overrides = f.began, f.began, f.overrides
 			out.covered.Store(true)

@@ -2,10 +2,13 @@ package table
 
 import (
 	"bufio"
+	"cmp"
 	"container/heap"
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,9 +23,13 @@ type record [3]uint64
 
 const recordBytes = 24
 
-func (r record) before(other record) bool {
-	return r[0] < other[0] || r[0] == other[0] && r[1] < other[1]
+func (r record) compare(other record) int {
+	if r[0] != other[0] {
+		return cmp.Compare(r[0], other[0])
+	}
+	return cmp.Compare(r[1], other[1])
 }
+
 func (r record) hash() uint64 { return series.Mix(r[0] ^ series.Mix(r[1]^series.Mix(r[2]))) }
 
 // A sorter sorts more records than fit in memory: it writes sorted runs to a file, and merges them.
@@ -50,13 +57,40 @@ func (s *sorter) add(r record) error {
 	return s.spill()
 }
 
-func (s *sorter) sort() {
-	slices.SortFunc(s.records, func(a, b record) int {
-		if a.before(b) {
-			return -1
+// sortRecords deals records into 256 buckets, in place, by the top byte of their range of first words.
+// Those are hashes or dense numbers, so two rounds leave only a few in each bucket. That takes a
+// third of the time of comparing.
+func sortRecords(records []record) {
+	low, high := uint64(math.MaxUint64), uint64(0)
+	for _, r := range records {
+		low, high = min(low, r[0]), max(high, r[0])
+	}
+	if len(records) < 32 || low == high {
+		slices.SortFunc(records, record.compare)
+		return
+	}
+	shift := max(bits.Len64(high-low)-8, 0)
+	bucket := func(r record) uint8 { return uint8((r[0] - low) >> shift) }
+	var next, ends [256]int
+	for _, r := range records {
+		ends[bucket(r)]++
+	}
+	for b := 1; b < len(ends); b++ {
+		next[b] = ends[b-1]
+		ends[b] += ends[b-1]
+	}
+	start := 0
+	for b, end := range ends {
+		for next[b] < end {
+			to := bucket(records[next[b]])
+			records[next[b]], records[next[to]] = records[next[to]], records[next[b]]
+			next[to]++
 		}
-		return 1
-	})
+		if end-start > 1 {
+			sortRecords(records[start:end])
+		}
+		start = end
+	}
 }
 
 func (s *sorter) spill() error {
@@ -67,7 +101,7 @@ func (s *sorter) spill() error {
 		}
 		s.file = file
 	}
-	s.sort()
+	sortRecords(s.records)
 	for _, r := range s.records {
 		s.sum += r.hash()
 	}
@@ -80,7 +114,7 @@ func (s *sorter) spill() error {
 // drain visits all records in order.
 func (s *sorter) drain(visit func(record)) error {
 	if s.file == nil {
-		s.sort()
+		sortRecords(s.records)
 		for _, r := range s.records {
 			visit(r)
 		}
@@ -146,7 +180,7 @@ func (r *run) next() error {
 type runHeap []*run
 
 func (h runHeap) Len() int           { return len(h) }
-func (h runHeap) Less(i, j int) bool { return h[i].head[0].before(h[j].head[0]) }
+func (h runHeap) Less(i, j int) bool { return h[i].head[0].compare(h[j].head[0]) < 0 }
 func (h runHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (h *runHeap) Push(r any)        { *h = append(*h, r.(*run)) }
 

@@ -1,0 +1,182 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+func TestPrepareAsksOnlyForTheKeysThatItLacks(t *testing.T) {
+	s := newStore(t, Options{})
+	save(t, s, numbered(0), evenly(0, 1, 1, 1))
+	var encoder batch.Encoder
+	var data []byte
+	for i, item := range []struct {
+		series int
+		keyed  bool
+	}{{0, false}, {1, false}, {2, true}, {2, false}, {1, false}} {
+		var key series.Key
+		if item.keyed {
+			key = numbered(item.series)
+		}
+		data = encoder.Append(data, testHasher.ID(numbered(item.series)), key, evenly(int64(1+i), 1, 1, 1))
+	}
+	if _, unknown, err := s.Prepare(data, false); err != nil || !slices.Equal(unknown, []int{1, 4}) {
+		t.Errorf("the unknown items are %v: %v", unknown, err)
+	}
+}
+
+func TestPrepareRefusesBadInput(t *testing.T) {
+	twoShards := Identity{Cluster: testID.Cluster, Shards: 2, Shard: numbered(0).Shard(2)}
+	fs := vfs.NewMem()
+	check(t, Format(fs, testDir, twoShards))
+	s := must(Open(testDir, twoShards, Options{FS: fs}))
+	defer s.Close()
+	foreign := numbered(1)
+	for i := 2; foreign.Shard(2) == twoShards.Shard; i++ {
+		foreign = numbered(i)
+	}
+	var encoder batch.Encoder
+	item := func(key series.Key, samples chunk.Samples) []byte {
+		return batch.Item{ID: testHasher.ID(key), Key: key, Run: encoder.Run(samples)}.Append(nil)
+	}
+	one, contested := evenly(0, 1, 1, 1), evenly(0, 1, 20, 1)
+	contested.Values[0] = math.Float64frombits(series.ContestedNaN)
+	for want, data := range map[string][]byte{
+		"malformed batch":  item(numbered(0), one)[:20],
+		"out of order":     item(series.Key("b\x001\x00a\x001\x00"), one),
+		"does not belong":  item(foreign, one),
+		"ID of another":    batch.Item{Key: numbered(0), Run: encoder.Run(one)}.Append(nil),
+		"is generated":     item(series.Key("source\x00synthetic\x00"), one),
+		"is reserved":      item(numbered(0), contested),
+		"reserved":         item(numbered(0), contested.Slice(0, 1)),
+		"malformed":        item(numbered(0), evenly(day-1, 1, 2, 1)),
+		"the limit is 104": make([]byte, batch.MaxBytes+1),
+	} {
+		_, _, err := s.Prepare(data, false)
+		if refusal, ok := errors.AsType[*fault.Error](err); !ok || refusal.Code != fault.BadRequest || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// FuzzPrepare checks that nothing which Prepare accepts can fail Apply, which would stop the shard.
+func FuzzPrepare(f *testing.F) {
+	var encoder batch.Encoder
+	for _, count := range []int{1, 3, 40} {
+		f.Add(encoder.Append(nil, testHasher.ID(numbered(0)), nil, evenly(0, minute, count, 0.5)), count == 3)
+	}
+	f.Fuzz(func(t *testing.T, data []byte, replace bool) {
+		s := newStore(t, Options{})
+		save(t, s, numbered(0), evenly(0, minute, 30, 1))
+		cmd, unknown, err := s.Prepare(data, replace)
+		if err != nil || len(unknown) > 0 {
+			return
+		}
+		if len(cmd) > len(data)+MaxCommandBytes-batch.MaxBytes {
+			t.Fatalf("a batch of %d bytes became a command of %d", len(data), len(cmd))
+		}
+		must(apply(s, cmd))
+		flush(t, s)
+		must(drain(s.Scan(stream.Request{Start: math.MinInt64, End: math.MaxInt64}, everything)))
+	})
+}
+
+// A doubt waits until the end of its command. Meanwhile its series' tail is folded, which
+// must not let a later item with the same time pass for new.
+func TestAnItemNeverOvertakesAnEarlierOne(t *testing.T) {
+	s, m := newStore(t, Options{}), model{}
+	save(t, s, numbered(1), evenly(1000, 1, 1, 0))
+	for _, at := range []int64{500, 400} {
+		save(t, s, numbered(0), evenly(at, 1, 1, 0))
+		m.set(numbered(0), at, 0)
+	}
+	items := []write{{numbered(0), evenly(900, 1, 1, 1)}}
+	for i := range int64(62) {
+		items = append(items, write{numbered(0), evenly(399-i, 1, 1, 0)})
+	}
+	items = append(items, write{numbered(0), evenly(900, 1, 1, 2)})
+	want := []batch.Refusal{{Item: 63, Reason: batch.Conflict, Count: 1, Time: 900}}
+	if got := must(put(s, items...)).Refusals; !reflect.DeepEqual(got, want) {
+		t.Errorf("the refusals are %+v", got)
+	}
+}
+
+func TestLiveWritesReadNoSegment(t *testing.T) {
+	t.Parallel()
+	const count = 6000
+	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}, model{}
+	s := newStore(t, Options{FS: metered})
+	future := evenly(epoch+36500*day, 1, 1, 1)
+	save(t, s, numbered(count), future)
+	m.add(numbered(count), future)
+	// Each seal falls in the middle of a minute, and the store is started again after the second.
+	for i := range int64(3) {
+		saveMinute(t, s, m, 0, count/2, epoch+i*minute)
+		flush(t, s)
+		allowed := int64(0)
+		if i == 1 {
+			check(t, s.Close())
+			s, allowed = openStore(t, Options{FS: metered}), 2*count/100 // one pass over the pages, and the reads that set it off
+		}
+		metered.pages.Store(0)
+		saveMinute(t, s, m, count/2, count, epoch+i*minute)
+		if pages := metered.pages.Load(); pages > allowed {
+			t.Errorf("the rest of minute %d read %d pages", i, pages)
+		}
+	}
+	holds(t, s, m)
+}
+
+type recordSource []stream.Record
+
+func (s *recordSource) Close() {}
+
+func (s *recordSource) Next() (stream.Record, error) {
+	if len(*s) == 0 {
+		return nil, io.EOF
+	}
+	first := (*s)[0]
+	*s = (*s)[1:]
+	return first, nil
+}
+
+func TestALoadKeepsContestedSamplesUntilTheyAreReplaced(t *testing.T) {
+	var (
+		records recordSource
+		encoder chunk.Encoder
+		m       = model{}
+	)
+	for i := 0; i < 300; i += 3 {
+		samples := evenly(epoch, minute, 1+i*10, float64(i))
+		samples.Values[0] = math.Float64frombits(series.ContestedNaN)
+		m.add(numbered(i), samples)
+		for _, item := range itemsOf(numbered(i), samples) {
+			records = append(records, stream.AppendPiece(nil, item.key, item.samples.Summarize(), encoder.Append(nil, item.samples)))
+		}
+	}
+	mem := vfs.NewCrashableMem()
+	check(t, newStore(t, Options{FS: mem, Memory: 64 << 10}).Load(t.Context(), &records))
+	s := openStore(t, Options{FS: mem.CrashClone(vfs.CrashCloneCfg{})})
+	holds(t, s, m)
+
+	settled := []write{{numbered(3), evenly(epoch, 1, 1, 230)}}
+	if refusals := must(put(s, settled...)).Refusals; len(refusals) != 1 {
+		t.Errorf("a plain write of a contested sample has the refusals %+v", refusals)
+	}
+	must(apply(s, must(prepare(s, settled, true))))
+	m.set(numbered(3), epoch, 230)
+	holds(t, s, m)
+}
