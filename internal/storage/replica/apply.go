@@ -14,9 +14,9 @@ const (
 	// maxTasks lets the applier go on with a second batch while the loop syncs.
 	maxTasks = 2
 	// applyPause is the time before an entry that could not be applied is tried again.
-	applyPause = time.Second
+	applyPause = 500 * time.Millisecond
 	// mendTimeout is how long an entry waits for the damage in its way to be mended, before the store is refilled.
-	mendTimeout = time.Minute
+	mendTimeout = 2 * time.Minute
 )
 
 // A task is a batch of committed entries to apply, or else a refill.
@@ -37,6 +37,10 @@ type applier struct {
 	failure atomic.Pointer[error]
 	// fed is the last index that was handed over. It belongs to the loop.
 	fed uint64
+	// suspects says which peers' last copies were damaged, and copyBytes is the size of the last copy.
+	// They belong to the applier's goroutine.
+	suspects  [raft.Size]bool
+	copyBytes int64
 }
 
 // feedApplier hands over the next committed entries, or a refill if the log cannot supply them.
@@ -136,7 +140,9 @@ func (s *session) apply(e raft.Entry) (_ store.Result, ok bool) {
 		if !sleep(s.ctx, applyPause) {
 			return store.Result{}, false
 		}
-		if errors.Is(err, store.ErrCorrupt) && time.Since(failingSince) > mendTimeout {
+		// Peers that have applied a later edit cannot mend this store, which cannot reach that edit unmended.
+		hopeless := s.mending.outOfStep.Swap(false) || time.Since(failingSince) > mendTimeout
+		if errors.Is(err, store.ErrCorrupt) && hopeless {
 			s.refill(e.Index)
 			return store.Result{}, false
 		}

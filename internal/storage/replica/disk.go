@@ -19,6 +19,8 @@ import (
 const (
 	storeDir = "store"
 	logDir   = "log"
+	// refillDir receives a copy of a peer's store, which then takes the place of storeDir.
+	refillDir = "refill"
 	// damagedDir keeps a store that could not be opened, until the peers have replaced it.
 	damagedDir = "damaged"
 	// overriddenDir keeps the store and the log of a replica that its shard went on without, for an operator.
@@ -68,6 +70,7 @@ func (r *Replica) mount(ctx context.Context) error {
 		s.end(err)
 		return err
 	}
+	r.discard(refillDir)
 	log, contents, err := r.openLog()
 	if err != nil {
 		s.end(err)
@@ -109,7 +112,7 @@ func (s *session) openStore() (*store.Store, error) {
 	case !errors.Is(err, store.ErrUnformatted):
 		return opened, err
 	}
-	if err := store.Wipe(cfg.fs, s.path(storeDir)); err != nil { // a refill may have been cut short
+	if err := store.Wipe(cfg.fs, s.path(storeDir)); err != nil { // its removal may have been cut short
 		return nil, err
 	}
 	if err := store.Format(cfg.fs, s.path(storeDir), id); err != nil {

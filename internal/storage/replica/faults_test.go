@@ -369,6 +369,45 @@ func TestDamageOnEveryReplicaIsMended(t *testing.T) {
 	}
 }
 
+func TestDamageInTheWayOfTheLogIsOvercomeAfterLaterEdits(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		written := s.fill("x", 100)
+		s.flush(A, B, C)
+		s.crash(C)
+		s.damage(C, s.files(C, "store/*.samples")[0], 10, 1)
+		s.save(point{"x", 50}.with(50), y.with(1)) // applying this reads the damaged file
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("y", 0, 5000)))
+		s.start(C)
+		if took := s.awaitReady(C); took > 5*time.Second {
+			t.Errorf("the replica was ready after %v", took)
+		}
+		s.expect(written, C)
+	})
+}
+
+func TestARefillKeepsTheLastSoundCopy(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		written := s.fill("x", 1)
+		s.flush(A, B, C)
+		s.crash(B)
+		maps.Copy(written, s.fill("y", 30))
+		s.flush(A, C)
+		s.crash(A)
+		// C does not know of its damage yet, when B asks it for a snapshot.
+		s.await("just checked", func() bool { return time.Since(*s.status(C).Checked) < 2*time.Second })
+		for _, path := range s.files(C, "store/*.samples") {
+			s.damage(C, path, 10, 1)
+		}
+		s.start(B)
+		time.Sleep(time.Minute)
+		if status := s.status(B); status.Voting || status.DamagedFiles > 0 || s.count(wire.Snapshot) == 0 {
+			t.Errorf("beside only a damaged peer, the replica says %+v", status)
+		}
+		s.start(A)
+		s.expect(written, A, B, C)
+	})
+}
+
 func TestTheScrubMendsWhatNobodyReads(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		written := s.fill("x", 100)

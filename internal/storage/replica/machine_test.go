@@ -66,6 +66,7 @@ func (s *shard) start(replicas ...int) {
 		draws.Store(series.Mix(s.options.seed) + m.starts<<32 + uint64(i)<<24)
 
 		e := s.newEndpoint(m.node)
+		s.plug(m.node, e)
 		r, err := Open(Config{
 			Topology: &own, Self: m.node, Network: e, Ledger: s.newLedger(), Log: slog.New(traceHandler{&s.trace, letter(i)}),
 			Memory: s.memoryBytes(), limits: s.limits,
@@ -74,10 +75,10 @@ func (s *shard) start(replicas ...int) {
 			random: func() uint64 { return series.Mix(draws.Add(1)) },
 		})
 		if m.full && errors.Is(err, store.ErrFull) {
+			s.plug(m.node, nil)
 			continue
 		}
 		s.must(err)
-		s.plug(m.node, e)
 		m.replica = r
 		synctest.Wait()
 	}

@@ -31,9 +31,11 @@ const (
 // mending is the state of finding damage in the store, and of mending it.
 type mending struct {
 	// wanted says that the store has reported damage which may not be mended yet.
-	wanted  atomic.Bool
-	refills chan struct{} // wakes the scrub
-	job     job
+	wanted atomic.Bool
+	// outOfStep says that the last attempt failed because a peer has applied other edits.
+	outOfStep atomic.Bool
+	hurry     chan struct{} // ends the scrub's rest
+	job       job
 }
 
 // onDamage is called by the store.
@@ -49,8 +51,7 @@ func (s *session) scrub() {
 	for pause := scrubStep; ; {
 		select {
 		case <-time.After(pause):
-		case <-s.mending.refills:
-			steps = 0
+		case <-s.mending.hurry:
 		case <-s.ctx.Done():
 			return
 		}
@@ -77,6 +78,7 @@ func (s *session) mend() {
 	}
 	s.start(&s.mending.job, "mending", func() error {
 		s.mending.wanted.Store(false)
+		s.mending.outOfStep.Store(false)
 		err := s.mendAll(s.store.Load())
 		if err != nil {
 			s.mending.wanted.Store(true)
@@ -100,7 +102,7 @@ func (s *session) mendAll(target *store.Store) error {
 }
 
 // A supplyRequest asks for the next page of what a damaged file has lost.
-// The reply is a run of records, and is empty after the last page.
+// The reply is a run of records, and is empty after the last page. Or it is outOfStepReply.
 type supplyRequest struct {
 	Damage store.Damage
 	// AfterKey and AfterTime are the position of the last record so far.
@@ -108,6 +110,9 @@ type supplyRequest struct {
 	AfterTime int64
 	Bytes     int
 }
+
+// outOfStepReply stands for store.ErrOutOfStep. No record is that short.
+const outOfStepReply = "\x00"
 
 // A supply reads a damaged range from the peers. Where one fails, perhaps on damage of its own, the other goes on.
 type supply struct {
@@ -147,12 +152,18 @@ func (u *supply) fetch() error {
 		ctx, cancel := context.WithTimeout(u.ctx, supplyTimeout)
 		u.page, err = u.cfg.Network.Call(ctx, u.nodes[peers[u.turn%len(peers)]], wire.Supply, request)
 		cancel()
+		if string(u.page) == outOfStepReply {
+			u.page, err = nil, store.ErrOutOfStep
+		}
 		if err == nil {
 			u.fetchedBytes.Add(int64(len(u.page)))
 			return nil
 		}
 		failures = errors.Join(failures, err)
 		u.turn++
+	}
+	if errors.Is(failures, store.ErrOutOfStep) {
+		u.mending.outOfStep.Store(true)
 	}
 	return failures
 }
@@ -171,6 +182,9 @@ func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]by
 	}
 	defer memory.Release()
 	source, err := s.store.Load().Supply(req.Damage, series.Cursor{Key: req.AfterKey, Time: req.AfterTime})
+	if errors.Is(err, store.ErrOutOfStep) {
+		return []byte(outOfStepReply), nil
+	}
 	if err != nil {
 		return nil, fault.New(fault.Unavailable, "%v", err)
 	}

@@ -20,10 +20,12 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			"	n.add(e)\n}", "	n.add(e)\n	n.commitTo(e.Index)\n}"},
 		"entries are not synced": {"wal/segment.go",
 			"if err := s.file.SyncData(); err != nil {", "if err := error(nil); err != nil {"},
-		"a follower answers before it syncs": {"session.go",
-			"	update := s.node.Update()\n", "	if s.reply != nil && s.node.Leader() != s.self && " +
-				"s.node.Status().Role == raft.Follower && s.node.Status().Last != s.view.Load().Last {\n" +
-				"s.reply()\ns.reply = nil\n}\n	update := s.node.Update()\n"},
+		"a follower answers before it syncs": {"peers.go",
+			"return ask(ctx, s, func() func() []byte {",
+			"early := make(chan []byte, 2)\ngo func() { late, _ := ask(ctx, s, func() func() []byte {",
+			"return func() []byte { return s.seal(reply, true) }\n	})",
+			"if reply.Kind == raft.Append { early <- s.seal(reply, true) }\n" +
+				"return func() []byte { return s.seal(reply, true) }})\nearly <- late }()\nreturn <-early, nil"},
 		"a disk is trusted at a start": {"raft/node.go",
 			"leader: None,", "leader: None, role: Follower,"},
 		"recovery needs one peer": {"raft/recovery.go",

@@ -136,7 +136,21 @@ func (f *fabric) count(method string) int {
 	return f.calls[method]
 }
 
-func (e *endpoint) Handle(method string, h transport.CallHandler) { e.handlers[method] = h }
+func (e *endpoint) Handle(method string, h transport.CallHandler) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.handlers[method] = h
+}
+
+// handler returns nil if the process is down, or still opens its disk.
+func (e *endpoint) handler(method string) transport.CallHandler {
+	if e == nil {
+		return nil
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.handlers[method]
+}
 
 // Call is harsher than TCP: a request outlives its caller, and may reach a later
 // process than the one that it was meant for.
@@ -158,8 +172,8 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 				return
 			}
 			o := outcome{err: fault.New(fault.Unavailable, "connection refused")}
-			if peer := e.process(to); peer != nil {
-				reply, err := peer.handlers[method](context.WithoutCancel(ctx), e.node, bytes.Clone(request))
+			if peer := e.process(to); peer.handler(method) != nil {
+				reply, err := peer.handler(method)(context.WithoutCancel(ctx), e.node, bytes.Clone(request))
 				if e.process(to) == peer {
 					o = outcome{reply, err}
 				}

@@ -15,10 +15,14 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // A replica that needs entries which no log holds any more copies a snapshot of one peer's store, in place of
 // its own. So what was deleted meanwhile is gone from it too. The peer keeps the entries after the snapshot.
+//
+// The old store may hold the last sound copy of a range that is damaged on the peer. So it gives way only to a
+// copy without damage. An empty store has nothing to lose: it takes any copy, and mends it from the third replica.
 const (
 	// snapshotTimeout bounds a call, which may have to wait for a flush. A snapshot unread for that long is dropped.
 	snapshotTimeout = 30 * time.Second
@@ -30,9 +34,13 @@ const (
 // A snapshotRequest asks for part of a snapshot. The first with a new ID makes one, which must reach Needed.
 type snapshotRequest struct {
 	ID, Needed uint64
-	Offset     int64
-	Bytes      int
+	// Sound refuses a snapshot with known damage. Suspect says that the last copy had damage, so a scrub is due.
+	Sound, Suspect bool
+	Offset         int64
+	Bytes          int
 }
+
+var errDamagedCopy = errors.New("the copy of a peer's store is damaged")
 
 // refill tries each peer once. The loop asks again if that was not enough.
 func (s *session) refill(needed uint64) {
@@ -43,24 +51,40 @@ func (s *session) refill(needed uint64) {
 		}
 		err := s.refillFrom(peer, needed)
 		s.refilling.Store(nil)
+		s.applier.suspects[peer] = errors.Is(err, errDamagedCopy)
 		if err == nil {
 			s.applier.failure.Store(nil)
 			return
 		}
+		s.discard(refillDir)
 		failures = errors.Join(failures, err)
 	}
-	if failures != nil && s.ctx.Err() == nil {
-		if s.applier.failure.Swap(&failures) == nil {
-			s.cfg.Log.Warn("a refill has failed, and will be tried again", "error", failures)
-		}
+	if failures != nil && s.ctx.Err() == nil && s.applier.failure.Swap(&failures) == nil {
+		s.cfg.Log.Warn("a refill has failed, and will be tried again", "error", failures)
 	}
 	pause := refillPause
 	if errors.Is(failures, store.ErrFull) {
-		s.discard(damagedDir)
-		s.discard(overriddenDir)
-		pause = greetEvery
+		s.makeRoom()
+		pause = maxPause
 	}
 	sleep(s.ctx, pause)
+}
+
+// makeRoom deletes what was set aside. If there is no such thing, it gives up the store that is to be replaced.
+func (s *session) makeRoom() {
+	for _, folder := range []string{damagedDir, overriddenDir} {
+		if _, err := s.cfg.fs.Stat(s.path(folder)); err == nil {
+			s.discard(folder)
+			return
+		}
+	}
+	// Unless the store's space would do, giving it up gains nothing.
+	stats := s.store.Load().Stats()
+	usage, err := s.cfg.fs.GetDiskUsage(s.cfg.Self.DataDir)
+	if err == nil && stats.Files > 0 && int64(usage.AvailBytes)+stats.DiskBytes > s.applier.copyBytes {
+		s.cfg.Log.Warn("the disk has no room for two stores, so the old one goes before the copy")
+		s.replaceStore(func() error { return nil })
+	}
 }
 
 func (s *session) refillFrom(peer int, needed uint64) error {
@@ -69,27 +93,58 @@ func (s *session) refillFrom(peer int, needed uint64) error {
 		return err
 	}
 	defer memory.Release()
-	from := &download{session: s, peer: peer}
-	from.request = snapshotRequest{ID: s.cfg.random(), Needed: needed, Bytes: s.cfg.limits.batchBytes}
-	// The old store is given up only once the peer has shown that it can replace it.
+	from := &download{session: s, peer: peer, request: snapshotRequest{
+		ID: s.cfg.random(), Needed: needed, Bytes: s.cfg.limits.batchBytes,
+		Sound: s.store.Load().Stats().Series > 0, Suspect: s.applier.suspects[peer],
+	}}
 	if err := from.fetch(); err != nil {
 		return err
 	}
+	s.applier.copyBytes = from.size
 	s.cfg.Log.Info("refilling the store", "from", s.name(peer), "bytes", from.size)
 
-	_ = s.store.Load().Close() // it is about to be wiped
-	copyErr := store.Restore(s.cfg.fs, s.path(storeDir), identity(s.cfg.Topology, s.cfg.Self), from)
+	fs, id := s.cfg.fs, identity(s.cfg.Topology, s.cfg.Self)
+	if err := store.Restore(fs, s.path(refillDir), id, from); err != nil {
+		return err
+	}
+	copied, err := store.Open(s.path(refillDir), id, store.Options{FS: fs, Memory: s.cfg.Memory / logShare})
+	if err != nil {
+		return err
+	}
+	damaged := copied.Stats().DamagedFiles > 0
+	if err := copied.Close(); err != nil {
+		return err
+	}
+	if damaged && from.request.Sound {
+		return errDamagedCopy
+	}
+	s.replaceStore(func() error { return fs.Rename(s.path(refillDir), s.path(storeDir)) })
+	s.cfg.Log.Info("refilled the store", "index", s.store.Load().Applied())
+	return s.ctx.Err()
+}
+
+// replaceStore deletes the store, and opens what install puts in its place. A failure ends the session.
+func (s *session) replaceStore(install func() error) {
+	_ = s.store.Load().Close() // it is about to be deleted
+	fs, dir := s.cfg.fs, s.path(storeDir)
+	for _, step := range []func() error{
+		func() error { return store.Wipe(fs, dir) },
+		func() error { return fs.RemoveAll(dir) },
+		install,
+		func() error { return disk.SyncDir(fs, s.cfg.Self.DataDir) },
+	} {
+		if err := step(); err != nil {
+			s.end(err)
+			return
+		}
+	}
 	opened, err := s.openStore()
 	if err != nil {
 		s.end(err)
-		return errors.Join(copyErr, err)
+		return
 	}
 	s.store.Store(opened)
-	if copyErr == nil {
-		s.cfg.Log.Info("refilled the store", "index", opened.Applied())
-		flow.Signal(s.mending.refills) // the peer's damage has come with its files
-	}
-	return copyErr
+	flow.Signal(s.mending.hurry)
 }
 
 // A download reads a peer's snapshot.
@@ -188,8 +243,14 @@ func (s *session) answerSnapshot(ctx context.Context, from int, encoded []byte) 
 
 func (s *session) lendSnapshot(ctx context.Context, to int, req snapshotRequest) error {
 	source := s.store.Load()
-	if source.Applied() < req.Needed {
+	switch {
+	case source.Applied() < req.Needed:
 		return errors.New("this replica is behind too")
+	case req.Sound && source.Stats().DamagedFiles > 0:
+		return errors.New("this replica's store is damaged")
+	case req.Suspect:
+		flow.Signal(s.mending.hurry)
+		return errors.New("this replica checks its store first")
 	}
 	if source.Durable() < req.Needed {
 		if err := source.Flush(ctx); err != nil {

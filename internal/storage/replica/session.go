@@ -58,7 +58,7 @@ type session struct {
 
 func newSession(ctx context.Context, r *Replica) *session {
 	s := &session{Replica: r, events: make(chan func()), wake: make(chan struct{}, 1)}
-	s.mending.refills = make(chan struct{}, 1)
+	s.mending.hurry = make(chan struct{}, 1)
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	return s
 }
