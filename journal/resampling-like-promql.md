@@ -1,5 +1,7 @@
 # Resampling like PromQL
 
+Replaced by [PromQL as sorted streams](promql-as-sorted-streams.md), whose engine now runs `step` and `agg`.
+
 `step` and `agg` must give Prometheus 3's values. They run on the leaves, after the replicas are united, since an
 aggregate of one replica would miss the samples that it lacks.
 

@@ -1,15 +1,9 @@
-// The status page. All text from the cluster enters the page as text nodes or
-// attribute values, never as markup.
+// The cluster's state, as the status page shows it.
+
+import { $, call, element, show } from "./common.js";
 
 const refreshMs = 2000;
 const denseAboveShards = 32;
-const $ = (selector) => document.querySelector(selector);
-
-function element(tag, className, ...content) {
-  const e = Object.assign(document.createElement(tag), { className });
-  e.append(...content);
-  return e;
-}
 
 const count = (n) => n.toLocaleString("en");
 
@@ -22,20 +16,6 @@ function age(ms) {
   const s = Math.max(0, Math.round(ms / 1000));
   if (s < 120) return `${s} s`;
   return s < 7200 ? `${Math.round(s / 60)} min` : `${(s / 3600).toFixed(1)} h`;
-}
-
-async function call(method, path) {
-  const token = sessionStorage.getItem("token");
-  const headers = token ? { Authorization: `Bearer ${token}` } : {};
-  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(30000) });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.error.message), { code: body.error.code });
-  return body;
-}
-
-function show(target, text) {
-  target.textContent = text;
-  target.hidden = !text;
 }
 
 function renderHeader(cluster) {

@@ -1,0 +1,71 @@
+# PromQL as sorted streams
+
+A planner who wanted hourly totals by feeder had to move 72 GB first, and Grafana could not ask at all. Every peer answers PromQL by building the result in memory.
+The aim was the whole language under the export's promises: bounded memory, resumption at a cursor, and one checksum whatever fails.
+
+## Whose code computes
+
+Measured beforehand on decoded arrays, in ns of CPU for each input sample:
+
+| | `sum by (rate)`, step 1m | `avg_over_time[1h]`, step 1h | `m * 2` |
+|---|---|---|---|
+| Prometheus's engine on batches of 16 | 88 | 23 | 82 |
+| Thanos's engine, which does not compile with our Prometheus | 67 | 14 | 38 |
+| Prometheus's function table on our windows | 45 | 6.7 | 12 for `abs` |
+| Plain loops | 13 | 4.9 | 2.7 |
+
+A whole query takes VictoriaMetrics 21 ns, so no outside engine could win. We use Prometheus's parser, its function table for the long tail, and our own kernels for the selector,
+the `rate` family and six `_over_time` functions. Its engine is the oracle in tests.
+
+## Three simplifications of the first design
+
+The first design had four operators, and cells that were lists of columns. A large cell went as several records, which a parent had to stage and drop if a spare won.
+
+- **A large cell is cut by time, not by column.** Each record then holds everything about its own steps, and is as atomic as a piece. The cursor already has a time, so nothing is staged.
+- **Operators that need every member only sort.** For `quantile`, `topk`, histograms and joins, a record's key is the group, the block and the series' own labels. These are
+  ordinary pieces, which mids forward undecoded. `topk` on a leaf is just a filter that blanks points which k others have beaten. A spare filters only among members after the cursor,
+  so it sends more candidates than the first leaf would have, and never fewer.
+- **`quantile` needs no survey.** If a group's values don't fit, the root keeps the first steps, and asks for that group again.
+
+Operators call each other with columns, in the style of Go's iterators. A first sketch with `Next` methods needed every operator to stop and resume inside its loops,
+only to report progress. Now they call `Env.Working`, and one coroutine at the top turns the chain into a `stream.Source`.
+
+## Dropping the name without sorting
+
+`rate(m[5m])` over 30 million series must stream, but dropping `__name__` can change the order: `m{A="1",B="1"}` sorts before `m{A="1"}`, and after it without the name.
+All such series sort before one fixed key. A shard looks at its first record. If that lies beyond the key, which is usual, the shard streams. Otherwise it sorts the series before
+the key in a table and merges them with the rest.
+
+## More groups than fit
+
+| Way | Cost for a series whose own work is 15 µs | |
+|---|---|---|
+| Passes over ranges of groups, filtered on the leaf | 4 to 6 µs a pass | Chosen: no state but the cursor. |
+| The same, filtered by storage | 0.4 µs a pass | Not built. It needs a new kind of predicate in the store's scan and the generator's. The full tree needs one pass, and four leaves of 64 MiB get through 4 million groups without it. |
+| Spilling to disk | 0.1 to 3 µs, once | Query servers have no disks, and a death repeats everything. |
+| A shuffle between leaves | 160,000 streams | No one cursor. |
+
+A full table drops a quarter of its cells and not half, so that a pass ends fuller. The border comes from a sample of 256 positions, since a sort for each drop would have cost more than the pass.
+
+## What was wrong
+
+- The reference first read replica 0 of the generator, and differed from the cluster in three queries of four. Each generated replica has holes on purpose. The cluster was right.
+- One random expression in 1,500 differed from Prometheus. Its engine misplaces `@` in a subquery whose first step equals the query's. The test now avoids that start.
+- One of Prometheus's cases wants an error from `sum by (__name__) (rate({env="1"}[10m]))`. We don't look for duplicates below an aggregation, but here
+  different metrics would be mixed for somebody who asked to keep them apart. So that shape sorts its input on the root first.
+
+## Speed
+
+Six range queries over a stored day of 100,000 series, on 8 shared and busy CPUs, as VictoriaMetrics 1.79's time over ours (median of three):
+
+| | few groups | many groups | each series | `topk` | ratio | all series | Geometric mean |
+|---|---|---|---|---|---|---|---|
+| A call for each step | 0.95 | 1.24 | 3.7 | 4.6 | 1.8 | 2.2 | 2.1 |
+| Kernels take 256 steps, and `rate` keeps its factor | 1.18 | 1.87 | 7.0 | 8.2 | 2.3 | 2.3 | 2.9 |
+
+I expected decoding to lead. It was a twentieth of the profile; `rate`'s seven divisions were half, and finding each step's samples most of the rest. Among evenly spaced samples the
+ranges are now computed and not searched for.
+
+On the full tree, hourly averages by feeder over the nightly 30 million series took 41 s on the leaves, and then 34 s on the root, where the raw export took 47 s (one run, on a busy machine).
+The 8 million groups are small, so they reach the root almost unfolded, and one goroutine added and encoded them. The root's merge now only cuts batches of whole groups for a pool of workers.
+The same pool computes series on a leaf that has cores to spare. The two phases cannot overlap, since no group is known to be whole until every leaf has read everything.
