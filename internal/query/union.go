@@ -15,7 +15,7 @@ import (
 )
 
 // unionBytes is the size of a union in use.
-const unionBytes = 192 << 10
+const unionBytes = 288 << 10
 
 // A union is the scratch space in which a leaf unites replicas that differ.
 type union struct {

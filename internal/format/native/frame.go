@@ -16,8 +16,10 @@ import (
 const (
 	// Magic begins every stream and file. The version follows it, as one byte.
 	Magic = "\x89SLUICE"
-	// Preamble is Magic and the version that this package reads and writes.
-	Preamble = Magic + "\x01"
+	// Version is the newest version. Version 2 added Packed frames and version 2 of chunks.
+	Version = 2
+	// VersionParameter names the newest version that a request's client reads. Without it, that is 1.
+	VersionParameter = "native_version"
 	// ContentType is the format's media type.
 	ContentType = "application/vnd.sluice.native"
 
@@ -52,6 +54,8 @@ const (
 	End
 	// Query holds the query's id, and takes no number. It goes only to clients that ask for HeartbeatsInBody.
 	Query
+	// Packed holds records with shortened headers and keys. ReadFrame returns it as Records.
+	Packed
 )
 
 const (
@@ -76,6 +80,9 @@ var (
 	ErrDamaged = errors.New("a frame is damaged")
 )
 
+// Preamble returns the start of a stream in a version.
+func Preamble(version int) []byte { return append([]byte(Magic), byte(version)) }
+
 // AppendHeader appends the header that goes before payload.
 func AppendHeader(dst []byte, kind Kind, sequence uint64, payload []byte) []byte {
 	start := len(dst)
@@ -98,6 +105,8 @@ func checksum(header, payload []byte) uint32 {
 type Frame struct {
 	Kind     Kind
 	Sequence uint64
+	// WireBytes is the size that the frame had in the stream.
+	WireBytes int
 	// Records is the payload of that kind. The frame's holder releases it.
 	Records *flow.Buffer
 	// Ending is the payload of an End frame, for result.ParseEnding.
@@ -108,15 +117,15 @@ type Frame struct {
 
 // ReadPreamble reads the start of a stream.
 func ReadPreamble(r io.Reader) error {
-	var preamble [len(Preamble)]byte
+	var preamble [len(Magic) + 1]byte
 	if _, err := io.ReadFull(r, preamble[:]); err != nil {
 		return cut(err)
 	}
 	if string(preamble[:len(Magic)]) != Magic {
 		return ErrForeign
 	}
-	if string(preamble[:]) != Preamble {
-		return fmt.Errorf("%w: it is in version %d, and this program reads version %d", ErrForeign, preamble[len(Magic)], Preamble[len(Magic)])
+	if version := preamble[len(Magic)]; version == 0 || version > Version {
+		return fmt.Errorf("%w: it is in version %d, and this program reads up to version %d", ErrForeign, version, Version)
 	}
 	return nil
 }
@@ -130,7 +139,7 @@ func ReadFrame(r io.Reader) (Frame, error) {
 	frame := Frame{Kind: Kind(le.Uint32(header[:])), Sequence: le.Uint64(header[atSequence:])}
 	var payload []byte
 	switch length := le.Uint32(header[atLength:]); {
-	case frame.Kind == Records && length <= maxRecordsBytes:
+	case (frame.Kind == Records || frame.Kind == Packed) && length <= maxRecordsBytes:
 		frame.Records = flow.NewBuffer(int(length))
 		frame.Records.Bytes = frame.Records.Bytes[:length]
 		payload = frame.Records.Bytes
@@ -149,7 +158,13 @@ func ReadFrame(r io.Reader) (Frame, error) {
 	if checksum(header[:atCRC], payload) != le.Uint32(header[atCRC:]) {
 		return Frame{}, fmt.Errorf("%w: its CRC does not match", ErrDamaged)
 	}
-	return frame, nil
+	frame.WireBytes = HeaderBytes + len(payload)
+	if frame.Kind != Packed {
+		return frame, nil
+	}
+	defer frame.Records.Release()
+	records, err := unpack(payload)
+	return Frame{Kind: Records, Sequence: frame.Sequence, WireBytes: frame.WireBytes, Records: records}, err
 }
 
 func cut(err error) error {

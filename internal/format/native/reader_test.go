@@ -21,7 +21,7 @@ func someRecords() []byte {
 }
 
 func file(records []byte) []byte {
-	data := AppendFrame(AppendFrame([]byte(Preamble), Heartbeat, 0, nil), Records, 0, records)
+	data := AppendFrame(AppendFrame(Preamble(1), Heartbeat, 0, nil), Records, 0, records)
 	return AppendFrame(data, End, 1, result.Trailer{}.Line())
 }
 

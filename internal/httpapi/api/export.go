@@ -30,6 +30,7 @@ type export struct {
 	waiting *heartbeat
 	// inBand says that the client takes heartbeats, its query's id and any error as frames.
 	inBand   bool
+	version  int // of the native format
 	stripeID string
 	// ctx ends with the request, or when the query is cancelled.
 	ctx    context.Context
@@ -105,6 +106,12 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	case "native":
 		e.format, send, heartbeatFrame = format, e.sendNative, func() { e.sendHeartbeat(0) }
 		e.stripeID, e.inBand = rand.Text(), r.Header.Get(native.HeartbeatHeader) == native.HeartbeatsInBody
+		if e.version, err = form.nativeVersion(); err != nil {
+			return nil, err
+		}
+		if e.version == 1 {
+			who.Overhead += version1Bytes
+		}
 	default:
 		return nil, badRequest("format is %.64q, and not ndjson or native; sluice export writes the others", format)
 	}

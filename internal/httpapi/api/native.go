@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/native"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -19,6 +20,7 @@ import (
 // carries fewer. Frames go from the engine's buffers to the socket uncopied.
 type nativeExport struct {
 	*export
+	frames result.Frames
 
 	taking   sync.Mutex
 	sequence atomic.Uint64 // of the next frame
@@ -42,7 +44,12 @@ type frame struct {
 }
 
 func (e *export) sendNative() error {
-	n := &nativeExport{export: e, joined: 1}
+	n := &nativeExport{export: e, frames: e, joined: 1}
+	if e.version == 1 {
+		frames := newVersion1Frames(e, e.Ledger)
+		defer frames.close()
+		n.frames = frames
+	}
 	var first frame
 	e.waiting.during(func() { first = n.take() })
 	if first.failure != nil && e.out.Written() == 0 {
@@ -71,7 +78,7 @@ func (e *export) beginNative() []byte {
 	}
 	e.setHeaders(e.response, native.ContentType)
 	e.response.Header().Set(native.StripeHeader, e.stripeID)
-	return []byte(native.Preamble)
+	return native.Preamble(e.version)
 }
 
 func (e *export) sendHeartbeat(nextFrame uint64) {
@@ -107,7 +114,7 @@ func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) {
 	// A stripe that breaks may take a frame with it, even one whose write succeeded.
 	defer context.AfterFunc(r.Context(), func() { n.cancel(errStripeLost()) })()
 	n.setHeaders(w, native.ContentType)
-	if n.write(out, []byte(native.Preamble)) != nil {
+	if n.write(out, native.Preamble(n.version)) != nil {
 		return
 	}
 	if err := n.carry(out, nil, n.take(), &heartbeat{}); err != nil {
@@ -147,10 +154,13 @@ func (n *nativeExport) retire() bool {
 // carry writes prefix, f, and then the frames that it can take, until there are no more.
 func (n *nativeExport) carry(out *Writer, prefix []byte, f frame, heartbeats *heartbeat) error {
 	for header := prefix; f.kind != 0; header = header[:0] {
+		if f.kind == native.Records && n.version > 1 {
+			f.kind, f.payload = native.Pack(f.payload)
+		}
 		header = native.AppendHeader(header, f.kind, f.sequence, f.payload)
 		err := n.write(out, header, f.payload)
 		if f.records != nil {
-			n.Done(f.records)
+			n.frames.Done(f.records)
 		}
 		if err != nil {
 			n.cancel(errStripeLost())
@@ -171,7 +181,7 @@ func (n *nativeExport) take() frame {
 	n.taking.Lock()
 	defer n.taking.Unlock()
 	for !n.ended {
-		records, err := n.Next(n.ctx)
+		records, err := n.frames.Next(n.ctx)
 		if err != nil {
 			line, failure := n.ending(err)
 			end := frame{kind: native.End, sequence: n.sequence.Add(1) - 1, payload: line, failure: failure}
@@ -186,7 +196,7 @@ func (n *nativeExport) take() frame {
 			sequence := n.sequence.Add(1) - 1
 			return frame{kind: native.Records, sequence: sequence, payload: records.Bytes, records: records}
 		}
-		n.Done(records)
+		n.frames.Done(records)
 	}
 	return n.afterEnd
 }

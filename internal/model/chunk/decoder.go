@@ -1,30 +1,29 @@
 package chunk
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 
-	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // ErrMalformed is wrapped by every error of a Decoder.
 var ErrMalformed = errors.New("malformed chunk")
 
-// A Decoder turns chunks into samples. The zero value is ready. It grows to
-// about 25 KiB, or 37 with DecodeScaled, and then allocates nothing.
+// A Decoder turns chunks of any version into samples. The zero value is ready. It grows
+// to 25 KiB, or 41 with corrections and tables, and 12 more with DecodeScaled. Then it allocates nothing.
 type Decoder struct {
-	samples  Samples
-	summary  Summary
-	scaled   Scaled // the last chunk read
-	integers []int64
+	reader
+	wanted goal
 
-	wanted  goal
-	last    int64  // the time of the last sample so far
-	src     []byte // the rest of the chunk
-	problem string // the first one found; later reads return zeros
+	samples Samples
+	summary Summary
+	scaled  Scaled // the last chunk read
+	last    int64  // the time of its last sample
+	newest  byte   // the newest version among the chunks read
+
+	integers, corrections, entries []int64
 }
 
 // A goal says what a Decoder's caller wants.
@@ -64,8 +63,23 @@ func (d *Decoder) DecodeScaled(src []byte) (Scaled, []float64, Summary, error) {
 	return samples.bits(), samples.Values, summary, err
 }
 
+// IsVersion1 reports whether the chunks in src, which hold count samples, are all of version 1.
+// It decodes them only if there are several.
+func (d *Decoder) IsVersion1(src []byte, count int) bool {
+	d.src = src
+	if d.byte() != 1 {
+		return false
+	}
+	d.byte() // the scale
+	if d.uvarint() == uint64(count) {
+		return true
+	}
+	return d.read(src, goal{}) == nil && d.newest == 1
+}
+
 func (d *Decoder) read(src []byte, wanted goal) error {
-	d.src, d.wanted, d.problem, d.summary = src, wanted, "", Summary{}
+	d.src, d.problem = src, ""
+	d.wanted, d.summary, d.newest = wanted, Summary{}, 0
 	d.samples.Reset()
 	d.readChunk()
 	for len(d.src) > 0 {
@@ -79,168 +93,78 @@ func (d *Decoder) read(src []byte, wanted goal) error {
 }
 
 func (d *Decoder) readChunk() {
-	switch version, scale, count := d.byte(), Scale(d.byte()), d.uvarint(); {
-	case version != Version:
-		d.fail(fmt.Sprintf("version %d, but this program reads version %d", version, Version))
-	case !scale.valid():
-		d.fail("unknown scale")
+	d.version = d.byte()
+	scaleByte := d.byte()
+	count := d.uvarint()
+	d.newest = max(d.newest, d.version)
+	switch {
+	case d.version == 0 || d.version > Version:
+		d.fail(fmt.Sprintf("version %d, but this program reads up to version %d", d.version, Version))
 	case count == 0 || count > uint64(MaxSamples-d.samples.Len()):
 		d.fail("sample count out of range")
 	default:
-		d.readSamples(int(count), scale)
+		d.readSamples(int(count), scaleByte)
 	}
 }
 
-func (d *Decoder) readSamples(count int, scale Scale) {
+func (d *Decoder) readSamples(count int, scaleByte byte) {
 	at := d.samples.Len()
 	d.samples = Samples{resize(d.samples.Times, at+count), resize(d.samples.Values, at+count)}
 	times, values := d.samples.Times[at:], d.samples.Values[at:]
 	s := &d.scaled
-	*s = Scaled{Integers: asIntegers(values), Scale: scale}
-	if d.wanted.integers && scale != FloatBits {
+	*s = Scaled{Integers: asIntegers(values)}
+	if d.wanted.integers && Scale(scaleByte) != FloatBits {
 		d.integers = resize(d.integers, count)
 		s.Integers = d.integers
 	}
-	if !d.readEvenTimes(s) {
-		d.readColumn(times)
-		s.Times = times
-		if !vector.Rises(times[1:], times[0]) {
-			d.fail("times do not rise")
-		}
-	}
+
+	d.readTimes(s, times)
 	if at > 0 && s.Time(0) <= d.last {
 		d.fail("times do not rise")
 	}
 	d.last = s.Time(count - 1)
-
-	d.readColumn(s.Integers)
-	if size := d.uvarint(); size > 0 || !d.wanted.summary {
-		scale.floats(values, s.Integers)
-		d.readExceptions(values, size)
-		s.Integers, s.Scale = asIntegers(values), FloatBits
+	if scaleByte == tableScale && d.version > 1 {
+		s.Scale = d.readTable(s.Integers)
+	} else {
+		s.Scale = d.readValues(s.Integers, scaleByte)
 	}
+
 	if d.wanted.summary {
 		d.summary.join(s.summarize(values))
+	} else {
+		s.Scale.floats(values, s.Integers)
 	}
 	if d.wanted.samples {
 		s.ListTimes(times)
 	}
 }
 
+// readTimes sets the times of s, and lists them in space unless they are even.
+func (r *reader) readTimes(s *Scaled, space []int64) {
+	if r.readEvenTimes(s) {
+		return
+	}
+	r.readColumn(space)
+	s.Times = space
+	if !vector.Rises(space[1:], space[0]) {
+		r.fail("times do not rise")
+	}
+}
+
 // readEvenTimes reads a column if it is one run that rises without wrapping around.
-func (d *Decoder) readEvenTimes(s *Scaled) bool {
-	column := d.src
-	if len(column) < 2 || column[0] != noUnit || column[1] != 0 {
+func (r *reader) readEvenTimes(s *Scaled) bool {
+	column := r.src
+	if len(column) < 2 || column[0] != noUnit || column[1] != runTag {
 		return false
 	}
-	d.src = column[2:]
-	start, step, n := d.varint(), d.varint(), d.uvarint()
+	r.src = column[2:]
+	start, step, n := r.varint(), r.varint(), r.uvarint()
 	s.First, s.Step = start+step, step
 	if n == uint64(s.Len()) && step > 0 && step < math.MaxInt64/MaxSamples && s.First <= s.Time(s.Len()-1) {
 		return true
 	}
-	d.src = column
+	if r.problem == "" {
+		r.src = column
+	}
 	return false
-}
-
-func (d *Decoder) readColumn(x []int64) {
-	var origin, previous int64
-	unit := int64(d.uvarint())
-	if unit != noUnit {
-		origin = d.varint()
-	}
-	for rest := x; len(rest) > 0; {
-		tag, start, step := d.byte(), previous+d.varint(), d.varint()
-		block := rest[:min(blockLen, len(rest))]
-		switch tag {
-		case 0:
-			n := d.uvarint()
-			if n == 0 || n > uint64(len(rest)) {
-				d.fail("run length out of range")
-				return
-			}
-			block = rest[:n]
-			vector.FillLine(block, start, step)
-		default:
-			d.unpack(block, tag, start, step)
-		}
-		previous, rest = block[len(block)-1], rest[len(block):]
-	}
-	if unit != noUnit {
-		vector.Stretch(x, origin, unit)
-	}
-}
-
-func (d *Decoder) unpack(x []int64, tag byte, start, step int64) {
-	width, packed := uint(tag&^deltaBit), d.src
-	switch {
-	case width == 0 || width > 64:
-		d.fail("bit width out of range")
-	case d.bytes(uint64(vector.PackedBytes(len(x), width))) == nil:
-	case tag&deltaBit == 0:
-		vector.UnpackLine(x, packed, width, start, step)
-	default:
-		vector.UnpackDeltas(x, packed, width, start, step)
-	}
-}
-
-func (d *Decoder) readExceptions(values []float64, size uint64) {
-	if size > uint64(len(d.src)) {
-		d.fail("cut short")
-		return
-	}
-	after := len(d.src) - int(size)
-	for bits := series.StaleNaN; len(d.src) > after; {
-		head := d.uvarint()
-		if head&1 == 1 {
-			if raw := d.bytes(8); raw != nil {
-				bits = binary.LittleEndian.Uint64(raw)
-			}
-		}
-		skip := head >> 1
-		if skip >= uint64(len(values)) || len(d.src) < after {
-			d.fail("exception out of range")
-			return
-		}
-		values[skip], values = math.Float64frombits(bits), values[skip+1:]
-	}
-}
-
-func (d *Decoder) fail(problem string) {
-	if d.src = nil; d.problem == "" {
-		d.problem = problem
-	}
-}
-
-// bytes returns the next n bytes, or nil if there are fewer.
-func (d *Decoder) bytes(n uint64) []byte {
-	if n > uint64(len(d.src)) {
-		d.fail("cut short")
-		return nil
-	}
-	b := d.src[:n]
-	d.src = d.src[n:]
-	return b
-}
-
-func (d *Decoder) byte() byte {
-	if b := d.bytes(1); b != nil {
-		return b[0]
-	}
-	return 0
-}
-
-func (d *Decoder) uvarint() uint64 {
-	v, n := binary.Uvarint(d.src)
-	if n <= 0 {
-		d.fail("cut short, or a number overflows")
-		return 0
-	}
-	d.src = d.src[n:]
-	return v
-}
-
-func (d *Decoder) varint() int64 {
-	v := d.uvarint()
-	return int64(v>>1) ^ -int64(v&1)
 }

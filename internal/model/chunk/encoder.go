@@ -1,109 +1,88 @@
 package chunk
 
-import (
-	"bytes"
-	"encoding/binary"
-
-	"github.com/parquet-go/bitpack/unsafecast"
-
-	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/model/vector"
-)
+import "encoding/binary"
 
 const (
-	// Version is the first byte of every chunk. The format is in docs/chunk-format.md.
-	Version = 1
+	// Version is the newest version of the format, which docs/chunk-format.md specifies.
+	// A chunk's first byte is the oldest version that has all that it uses.
+	Version = 2
 	// MaxBytes bounds the size of a chunk that an Encoder makes.
 	MaxBytes = 30 << 10
 )
 
 // An Encoder turns samples into chunks. The zero value is ready. It grows to
-// about 45 KiB, and then allocates nothing.
+// about 45 KiB, or 90 if it tries tables, and then allocates nothing.
 type Encoder struct {
-	columns    columnWriter
-	integers   []int64
-	decoded    []int64
-	exceptions []byte
+	columns columnWriter
+	values  conversion
+	table   *tableWriter
+	trials  []byte // the values without a table, and then with one
 }
 
 // Append appends the chunk for s, which holds 1 to MaxSamples samples, to dst.
 func (e *Encoder) Append(dst []byte, s Samples) []byte {
-	e.integers = resize(e.integers, s.Len())
-	for _, scale := range [...]Scale{guessScale(s.Values), FloatBits} {
-		if e.convert(s.Values, scale) {
-			return e.append(dst, s.Times, e.integers, scale, e.exceptions)
+	start := len(dst)
+	dst = e.appendTimes(dst, &Scaled{Times: s.Times}, s.Len(), Version)
+	e.values.convert(s.Values, true)
+	e.trials = e.values.append(e.trials[:0], &e.columns)
+	size, scaleByte, usedRice := len(e.trials), e.values.scaleByte(), e.columns.usedRice
+	if e.collectTable(s.Values, size) {
+		e.trials = e.table.append(e.trials, &e.values, &e.columns)
+		if tabled := e.trials[size:]; len(tabled) < size {
+			return e.finish(append(dst, tabled...), start, tableScale)
 		}
+		e.columns.usedRice = usedRice
 	}
-	// So many different NaNs are cheaper in the column.
-	FloatBits.integers(e.integers, s.Values)
-	return e.append(dst, s.Times, e.integers, FloatBits, nil)
+	return e.finish(append(dst, e.trials[:size]...), start, scaleByte)
 }
 
-// AppendScaled is Append for a caller that has the values as integers already.
+// AppendVersion1 is Append for a reader that knows only version 1.
+func (e *Encoder) AppendVersion1(dst []byte, s Samples) []byte {
+	start := len(dst)
+	dst = e.appendTimes(dst, &Scaled{Times: s.Times}, s.Len(), 1)
+	e.values.convert(s.Values, false)
+	return e.finish(e.values.append(dst, &e.columns), start, e.values.scaleByte())
+}
+
+// AppendScaled is Append for a caller that has the values as integers already. It tries no table.
 func (e *Encoder) AppendScaled(dst []byte, s *Scaled) []byte {
-	if s.Times != nil {
-		return e.append(dst, s.Times, s.Integers, s.Scale, nil)
-	}
-	dst = appendRun(append(appendPreamble(dst, s.Scale, s.Len()), noUnit), s.First-s.Step, s.Step, s.Len())
-	return e.appendValues(dst, s.Integers, nil)
+	start := len(dst)
+	dst = e.appendTimes(dst, s, s.Len(), Version)
+	values := conversion{scale: s.Scale, integers: s.Integers}
+	return e.finish(values.append(dst, &e.columns), start, values.scaleByte())
 }
 
-func (e *Encoder) append(dst []byte, times, integers []int64, scale Scale, exceptions []byte) []byte {
-	dst = e.columns.append(appendPreamble(dst, scale, len(times)), times, interval(times))
-	return e.appendValues(dst, integers, exceptions)
+// appendTimes begins a chunk that may use a version. It leaves the first two bytes to finish.
+func (e *Encoder) appendTimes(dst []byte, s *Scaled, count, version int) []byte {
+	e.columns.allowRice, e.columns.usedRice = version > 1, false
+	dst = binary.AppendUvarint(append(dst, 0, 0), uint64(count))
+	if s.Times == nil {
+		return appendRun(append(dst, noUnit), s.First-s.Step, s.Step, count)
+	}
+	return e.columns.append(dst, s.Times, interval(s.Times))
 }
 
-func appendPreamble(dst []byte, scale Scale, count int) []byte {
-	return binary.AppendUvarint(append(dst, Version, byte(scale)), uint64(count))
+// finish sets the version and the scale byte of the chunk that begins at dst[start].
+func (e *Encoder) finish(dst []byte, start int, scaleByte byte) []byte {
+	dst[start], dst[start+1] = Version, scaleByte
+	if isVersion1(scaleByte) && !e.columns.usedRice {
+		dst[start] = 1
+	}
+	return dst
 }
 
-func (e *Encoder) appendValues(dst []byte, integers []int64, exceptions []byte) []byte {
-	dst = e.columns.append(dst, integers, 0)
-	return append(binary.AppendUvarint(dst, uint64(len(exceptions))), exceptions...)
-}
-
-// convert fills e.integers, and e.exceptions with the values that would not come
-// back to the bit. NaNs are always exceptions, or they would widen their blocks.
-// It gives up once the exceptions outweigh what the scale can save.
-func (e *Encoder) convert(values []float64, scale Scale) bool {
-	e.exceptions = e.exceptions[:0]
-	integers := e.integers
-	scale.integers(integers, values)
-	e.decoded = append(e.decoded[:0], integers...)
-	decoded := unsafecast.Slice[uint64](scale.Floats(e.decoded))[:len(values)]
-	if scale != FloatBits && bytes.Equal(unsafecast.Slice[byte](decoded), unsafecast.Slice[byte](values)) {
-		return true
+// collectTable reports whether values, which have been converted and take size bytes, are worth trying with a table.
+func (e *Encoder) collectTable(values []float64, size int) bool {
+	if len(values) < minTabled || 8*size < minTabledBits*len(values) {
+		return false
 	}
-	next, last := 0, series.StaleNaN // the place after the last exception, and its value
-	leading := 0
-	for i, bits := range unsafecast.Slice[uint64](values) {
-		if bits == decoded[i] && !vector.IsNaN(bits) {
-			continue
-		}
-		// An exception's place repeats a neighbour, which keeps its block narrow.
-		if i == leading {
-			leading++
-		} else {
-			integers[i] = integers[i-1]
-		}
-		if bits == last {
-			e.exceptions = binary.AppendUvarint(e.exceptions, uint64(i-next)<<1)
-		} else {
-			e.exceptions = binary.AppendUvarint(e.exceptions, uint64(i-next)<<1|1)
-			e.exceptions, last = binary.LittleEndian.AppendUint64(e.exceptions, bits), bits
-		}
-		if next = i + 1; len(e.exceptions) > 2*len(values)+16 {
-			return false
-		}
+	if len(e.values.corrections) == 0 && isDense(e.values.integers, e.columns.unit) {
+		return false
 	}
-	var first int64
-	if leading < len(values) {
-		first = integers[leading]
+	if e.table == nil {
+		e.table = new(tableWriter)
 	}
-	for i := range leading {
-		integers[i] = first
-	}
-	return true
+	return e.table.collect(values)
 }
 
 // interval estimates the time between samples, as the median of three spans so

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/native"
@@ -69,7 +70,7 @@ func newFormat(job Job) (format, error) {
 	case "none":
 		f.newEncoder = newVerifier
 	case "native":
-		f.header, f.newEncoder = []byte(native.Preamble), newNativeEncoder
+		f.header, f.newEncoder = native.Preamble(1), newNativeEncoder
 		f.footer = func(t result.Trailer) []byte { return native.AppendFrame(nil, native.End, 0, t.Line()) }
 	case "ndjson":
 		f.batch, f.footer = result.Size{Samples: 96 << 10, Bytes: 1 << 20}, result.Trailer.Line
@@ -116,13 +117,32 @@ func newVerifier(emitter) encoder {
 	return func(records []byte) ([]byte, error) { return nil, decoder.Verify(records) }
 }
 
-func newNativeEncoder(emitter) encoder {
+// newNativeEncoder writes version 1, which every release reads. That can take several frames for one.
+func newNativeEncoder(emit emitter) encoder {
 	verify := newVerifier(nil)
-	var frame []byte
-	return func(records []byte) ([]byte, error) {
-		_, err := verify(records)
-		frame = native.AppendFrame(frame[:0], native.Records, 0, records)
-		return frame, err
+	var downgrader native.Downgrader
+	var frame, rewritten []byte
+	return func(records []byte) (_ []byte, err error) {
+		if _, err := verify(records); err != nil {
+			return nil, err
+		}
+		if !downgrader.Needed(records) {
+			frame = native.AppendFrame(frame[:0], native.Records, 0, records)
+			return frame, nil
+		}
+		rewritten = slices.Grow(rewritten[:0], flow.MaxBuffer)[:0:flow.MaxBuffer]
+		for {
+			if rewritten, records, err = downgrader.Append(rewritten[:0], records); err != nil {
+				return nil, err
+			}
+			frame = native.AppendFrame(frame[:0], native.Records, 0, rewritten)
+			if len(records) == 0 {
+				return frame, nil
+			}
+			if err := emit(frame); err != nil {
+				return nil, err
+			}
+		}
 	}
 }
 

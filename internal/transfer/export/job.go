@@ -64,7 +64,7 @@ type Job struct {
 // Progress counts what is verified and written, by earlier runs too.
 type Progress struct {
 	Series, Samples int64
-	// WireBytes counts the records that this run has received.
+	// WireBytes counts the frames that this run has received.
 	WireBytes int64
 }
 

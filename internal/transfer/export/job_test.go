@@ -303,7 +303,7 @@ func TestAWrongTrailerLeavesNothingToResume(t *testing.T) {
 		records = stream.AppendPiece(records, s.Key, s.Summarize(), new(chunk.Encoder).Append(nil, s.Samples))
 	}
 	lie := result.Trailer{Totals: series.Totals{Series: 2, Samples: 20}}
-	body := native.AppendFrame([]byte(native.Preamble), native.Records, 0, records)
+	body := native.AppendFrame(native.Preamble(1), native.Records, 0, records)
 	body = native.AppendFrame(body, native.End, 1, lie.Line())
 	server := apitest.Serve(t, apitest.Options{Wrap: func(http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(body) })

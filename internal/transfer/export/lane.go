@@ -197,7 +197,7 @@ func (l *lane) count(b *batch) error {
 		return err
 	}
 	after := l.state.Tally.Totals()
-	l.job.report(Progress{after.Series - before.Series, after.Samples - before.Samples, int64(len(b.records))})
+	l.job.report(Progress{after.Series - before.Series, after.Samples - before.Samples, l.intake.stream.TakeWireBytes()})
 	l.columns.Or(b.columns)
 	l.cluster, l.unmarked = b.cluster, true
 	return nil

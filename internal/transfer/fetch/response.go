@@ -64,6 +64,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	})
 
 	values.Set("format", "native")
+	values.Set(native.VersionParameter, strconv.Itoa(native.Version))
 	traced := httptrace.WithClientTrace(r.ctx, &httptrace.ClientTrace{
 		GotConn: func(got httptrace.GotConnInfo) { r.pacer.near = socket.IsNear(got.Conn) },
 	})

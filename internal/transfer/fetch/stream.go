@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -35,6 +36,8 @@ type Stream struct {
 	queryID  string       // of the last response that had one
 	cutoff   int64        // the latest retention cutoff that a server has named
 	err      error
+
+	wireBytes atomic.Int64
 }
 
 // Open returns the stream of query, less the shards that are already missing.
@@ -96,6 +99,9 @@ func (s *Stream) start() int64 {
 	return s.query.Start + (s.cutoff-s.query.Start+step-1)/step*step
 }
 
+// TakeWireBytes returns the size of the frames that have arrived since its last call. Any goroutine may call it.
+func (s *Stream) TakeWireBytes() int64 { return s.wireBytes.Swap(0) }
+
 // Done gives a frame back, from any goroutine.
 func (s *Stream) Done(frame *flow.Buffer) { frame.Release() }
 
@@ -138,6 +144,7 @@ func (s *Stream) nextFrame() (arrival, error) {
 	frame, err := s.response.next()
 	if err == nil {
 		s.attempts.succeeded()
+		s.wireBytes.Add(int64(frame.WireBytes))
 	}
 	return frame, err
 }

@@ -335,7 +335,7 @@ func TestAGapAfterResumingNamesWhatCame(t *testing.T) {
 func TestAWrongTrailerFails(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		lie := result.Trailer{Totals: series.Totals{Series: 1, Samples: 1}}
-		_, _ = w.Write(native.AppendFrame([]byte(native.Preamble), native.End, 0, lie.Line()))
+		_, _ = w.Write(native.AppendFrame(native.Preamble(1), native.End, 0, lie.Line()))
 	}))
 	defer server.Close()
 	if _, _, err := drain(t, Config{Servers: []string{server.URL}}, everything()); !fault.Is(err, fault.Internal) {
@@ -422,7 +422,7 @@ func TestTLSAndToken(t *testing.T) {
 func script(t *testing.T, play func(send func(kind native.Kind, sequence uint64))) *response {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.Copy(io.Discard, r.Body)
-		_, _ = io.WriteString(w, native.Preamble)
+		_, _ = w.Write(native.Preamble(1))
 		play(func(kind native.Kind, sequence uint64) {
 			_, _ = w.Write(native.AppendFrame(nil, kind, sequence, nil))
 			_ = http.NewResponseController(w).Flush()
