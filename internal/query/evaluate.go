@@ -49,10 +49,10 @@ func workersOn(cores int) int {
 func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
 	limit := ledger.Limit(flow.Pinned) / 2
-	reserve := func(bytes int64) error {
+	reserve := func(bytes int64, optional bool) error {
 		bytes = max(0, bytes-operatorFloor)
 		// A table can do with less, so tables leave room to admit other queries.
-		if more := bytes - memory.Bytes(); more > 0 && ledger.Free(flow.Pinned)-more < limit/2 {
+		if more := bytes - memory.Bytes(); optional && more > 0 && ledger.Free(flow.Pinned)-more < limit/2 {
 			err := fault.New(fault.MemoryBudget, "other queries hold the memory for the query's groups; "+
 				"retry later, or raise the server's memory")
 			err.NeededBytes, err.LimitBytes = bytes, limit

@@ -139,6 +139,9 @@ func (c *cluster) readFrom(ctx context.Context, root *topology.Node, req stream.
 
 // expect computes req's result from the saved samples, without the tree.
 func (d *dataset) expect(req stream.Request) (points []point) {
+	if req.Query != "" {
+		return d.evaluateAlone(req)
+	}
 	filter, _ := selector.Compile(req.Selectors)
 	for _, s := range d.saved {
 		if !filter.Matches(s.key) || len(req.Through) > 0 && bytes.Compare(s.key, req.Through) > 0 {

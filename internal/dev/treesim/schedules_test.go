@@ -26,18 +26,22 @@ var (
 // TestSchedules runs random queries on random trees under random faults. Every
 // outcome must be the reference, the reference less the gaps that it names, or an
 // explicit error after a right beginning. The last two need a shard without a quorum.
-func TestSchedules(t *testing.T) {
+func TestSchedules(t *testing.T) { runSchedules(t, *schedules, randomRequest) }
+
+type requestMaker func(*rand.Rand, *dataset) stream.Request
+
+func runSchedules(t *testing.T, count int, newRequest requestMaker) {
 	var mu sync.Mutex
 	outcomes := map[string]int{}
 	t.Cleanup(func() { t.Log(outcomes) })
-	for seed := uint64(1); seed <= max(uint64(*schedules), *replay); seed++ {
+	for seed := uint64(1); seed <= max(uint64(count), *replay); seed++ {
 		if *replay != 0 && seed != *replay {
 			continue
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				outcome := runSchedule(t, seed)
+				outcome := runSchedule(t, seed, newRequest)
 				mu.Lock()
 				defer mu.Unlock()
 				outcomes[outcome]++
@@ -46,13 +50,13 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
-func runSchedule(t *testing.T, seed uint64) (outcome string) {
+func runSchedule(t *testing.T, seed uint64, newRequest requestMaker) (outcome string) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	c := startCluster(t, randomSetup(r, seed))
-	req := randomRequest(r, c.data)
+	req := newRequest(r, c.data)
 	harsh := r.IntN(3) == 0
 	if harsh {
-		req.AllowPartial, req.ShardWait = r.IntN(3) > 0, time.Duration(r.IntN(3000))*time.Millisecond
+		req.AllowPartial, req.ShardWait = r.IntN(3) > 0 && req.Query == "", time.Duration(r.IntN(3000))*time.Millisecond
 	}
 
 	t.Logf("%+v, %d series, harsh %v, step %d %s, content %d, after %.60s %d", c.shape, len(c.data.saved), harsh, req.Step, req.Agg, req.Content, req.After.Key, req.After.Time)

@@ -13,7 +13,8 @@ import (
 // An Env is what one stream's operators share on one server. One goroutine uses it at a time.
 type Env struct {
 	// Reserve sets the memory that the operators hold beyond their fixed share, or fails.
-	Reserve func(bytes int64) error
+	// They can go on without an optional increase, only more slowly.
+	Reserve func(bytes int64, optional bool) error
 	// MaxBytes limits that memory, and TableBytes each table of groups within it.
 	MaxBytes, TableBytes int64
 	// MaxPasses limits how often an input is read because its groups do not fit a table.
@@ -29,7 +30,8 @@ type Env struct {
 // unlimited returns an Env whose memory is not counted.
 func unlimited(working func() error) *Env {
 	const plenty = math.MaxInt64 / 2
-	return &Env{MaxBytes: plenty, TableBytes: plenty, Reserve: func(int64) error { return nil }, Working: working}
+	reserve := func(int64, bool) error { return nil }
+	return &Env{MaxBytes: plenty, TableBytes: plenty, Reserve: reserve, Working: working}
 }
 
 // An Opener opens the stream that answers a request.
@@ -48,7 +50,12 @@ type holding struct {
 func (e *Env) hold(what string) *holding { return &holding{env: e, what: what} }
 
 // resize changes nothing if it fails.
-func (h *holding) resize(bytes int64) error {
+func (h *holding) resize(bytes int64) error { return h.set(bytes, false) }
+
+// tryResize is resize for an operator that can do without.
+func (h *holding) tryResize(bytes int64) error { return h.set(bytes, true) }
+
+func (h *holding) set(bytes int64, optional bool) error {
 	e := h.env
 	held := e.held + bytes - h.bytes
 	if held > e.MaxBytes {
@@ -56,7 +63,7 @@ func (h *holding) resize(bytes int64) error {
 	}
 	if held > e.reserved || held < e.reserved-2*reserveStep || held == 0 && e.reserved > 0 {
 		reserved := min((held+reserveStep-1)/reserveStep*reserveStep, e.MaxBytes)
-		if err := e.Reserve(reserved); err != nil {
+		if err := e.Reserve(reserved, optional); err != nil {
 			return err
 		}
 		e.reserved = reserved
@@ -64,8 +71,6 @@ func (h *holding) resize(bytes int64) error {
 	e.held, h.bytes = held, bytes
 	return nil
 }
-
-func (h *holding) grow(bytes int) error { return h.resize(h.bytes + int64(bytes)) }
 
 func (h *holding) release() { _ = h.resize(0) } // giving back cannot fail
 

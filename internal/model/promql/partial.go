@@ -179,6 +179,12 @@ func (p *partial) finish(r reducer, dst []float64) []float64 {
 			}
 		}
 	}
+	// Which of several NaNs comes out would depend on their order.
+	for i, v := range dst {
+		if math.IsNaN(v) && !isAbsent(v) && r != unique {
+			dst[i] = math.NaN()
+		}
+	}
 	return dst
 }
 

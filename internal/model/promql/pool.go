@@ -95,7 +95,7 @@ func (p *pool) add(piece stream.Record) (taken bool, err error) {
 	if p.samples > maxBatchedSamples {
 		return false, nil
 	}
-	if p.memory.bytes == 0 && len(p.filling.records) > batchBytes/8 && p.memory.grow(WorkerBytes) != nil {
+	if p.memory.bytes == 0 && len(p.filling.records) > batchBytes/8 && p.memory.tryResize(WorkerBytes) != nil {
 		return false, nil
 	}
 	p.filling.records = append(p.filling.records, piece...)
@@ -106,7 +106,7 @@ func (p *pool) add(piece stream.Record) (taken bool, err error) {
 func (p *pool) start() (started bool, err error) {
 	var next *batch
 	switch busy := len(p.running); {
-	case busy < p.env.Workers && p.memory.resize(int64(busy+2)*WorkerBytes) == nil:
+	case busy < p.env.Workers && p.memory.tryResize(int64(busy+2)*WorkerBytes) == nil:
 		next = p.newBatch()
 	case busy == 0:
 		return false, nil

@@ -168,7 +168,7 @@ func (p *pruner) prune(block []byte, c column) {
 		before = r.bytes
 	}
 	r.offer(c.key, c.first, c.values)
-	if p.memory.grow(r.bytes-before) != nil || p.memory.bytes > p.memory.env.TableBytes/2 {
+	if p.memory.tryResize(p.memory.bytes+int64(r.bytes-before)) != nil || p.memory.bytes > p.memory.env.TableBytes/2 {
 		p.close()
 	}
 }

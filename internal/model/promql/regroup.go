@@ -130,11 +130,11 @@ func (t *table) add(c column) error {
 
 // fit lowers the border until the table has its memory. A table of one cell may pass its limit.
 func (t *table) fit() error {
-	for {
-		if t.bytes <= t.env.TableBytes || len(t.cells) == 1 {
-			err := t.memory.resize(t.bytes)
-			if err == nil || len(t.cells) == 1 {
-				return err
+	for len(t.cells) > 1 {
+		if t.bytes <= t.env.TableBytes {
+			err := t.memory.tryResize(t.bytes)
+			if err == nil {
+				return nil
 			}
 			if refusal := fault.From(err); refusal.NeededBytes <= refusal.LimitBytes {
 				t.crowded = err
@@ -145,6 +145,7 @@ func (t *table) fit() error {
 			return err
 		}
 	}
+	return t.memory.resize(t.bytes)
 }
 
 // lowerBorder drops about a quarter of the cells: at least one, and never all.

@@ -218,7 +218,7 @@ func (sh *shard) withIrregular(regular records) records {
 	return func(send func(stream.Record) error) error {
 		memory := sh.env.hold("a second scan")
 		defer memory.release()
-		if err := memory.grow(ShardBytes); err != nil {
+		if err := memory.resize(ShardBytes); err != nil {
 			return err
 		}
 		req := sh.raw

@@ -54,7 +54,7 @@ func (t *tree) env() *promql.Env {
 	var held int64
 	return &promql.Env{
 		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Workers: t.workers, Working: func() error { return nil },
-		Reserve: func(bytes int64) error {
+		Reserve: func(bytes int64, _ bool) error {
 			t.reserved, held = t.reserved+bytes-held, bytes
 			t.peak = max(t.peak, t.reserved)
 			return nil

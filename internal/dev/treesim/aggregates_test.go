@@ -1,0 +1,58 @@
+package treesim
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// TestAggregateSchedules is TestSchedules for PromQL. The steps are so many that cells
+// are cut into several records, and the smallest ledger makes leaves take several passes.
+func TestAggregateSchedules(t *testing.T) {
+	runSchedules(t, *schedules/3, func(r *rand.Rand, _ *dataset) stream.Request {
+		const (
+			all = `{n!=""}`
+			// The digits are reversed, so the groups come in no order.
+			scattered = `label_replace(` + all + `, "g", "$2$1", "n", ".*(.)(.)")`
+		)
+		queries := []string{
+			`sum(` + all + `)`,
+			`avg by (g) (` + scattered + `)`,
+			`stddev by (odd) (max_over_time(` + all + `[20m]))`,
+			`count by (odd) (sum by (g, odd) (` + scattered + `) > scalar(min(` + all + `)))`,
+			`topk by (odd) (2, ` + all + `)`,
+			`quantile by (g) (0.3, ` + scattered + `)`,
+			all + ` / on (odd) group_left max by (odd) (` + all + `)`,
+		}
+		req := everything()
+		req.Query, req.Start, req.End, req.Step = queries[r.IntN(len(queries))], 0, chunk.Window, 40_000+r.Int64N(40_000)
+		return req
+	})
+}
+
+// evaluateAlone computes a PromQL query from the saved samples, on one shard and in one pass.
+func (d *dataset) evaluateAlone(req stream.Request) []point {
+	source := evaluate(req, func(raw stream.Request) stream.Source {
+		filter, _ := selector.Compile(raw.Selectors)
+		return newScan(d.saved, raw, filter, chunk.MaxSamples)
+	})
+	defer source.Close()
+	var r reading
+	for {
+		record, err := source.Next()
+		if errors.Is(err, io.EOF) {
+			return r.points
+		}
+		if err == nil {
+			err = r.add(record)
+		}
+		if err != nil {
+			panic(err)
+		}
+	}
+}
