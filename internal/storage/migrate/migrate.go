@@ -68,10 +68,11 @@ type Migration struct {
 	folder folder
 
 	// The stores and the report change only while readers is locked.
-	readers readers
-	old     *legacy.Store
-	fresh   *store.Store // the staged one, if any
-	report  atomic.Pointer[report]
+	readers  readers
+	old      *legacy.Store
+	fresh    *store.Store    // the staged one, if any
+	snapshot *store.Snapshot // of fresh
+	report   atomic.Pointer[report]
 
 	activity atomic.Pointer[string]
 	loaded   atomic.Int64 // samples in the store that is being built
@@ -89,18 +90,28 @@ func Begin(cfg Config) (*Migration, error) {
 	m := &Migration{cfg: cfg, nodes: cfg.Topology.Replicas(cfg.Self.Shard), folder: f, old: old}
 	m.activity.Store(new("greets its peers"))
 	m.report.Store(&report{Old: &old.State, Cutoff: old.Cutoff})
-	record, err := f.readRecord(stagedRecord)
+	return m, nil
+}
+
+// resume offers the store that an earlier start has staged, and only then answers the peers.
+func (m *Migration) resume(ctx context.Context) error {
+	record, err := m.folder.readRecord(stagedRecord)
 	if record != nil {
-		err = m.offer(record)
+		m.describe("checks the new store")
+		err = m.offer(ctx, record)
 	}
-	if err != nil && !errors.Is(err, store.ErrCorrupt) { // a damaged one is made again
-		return nil, errors.Join(err, old.Close())
+	if errors.Is(err, store.ErrCorrupt) { // it is made again
+		err = m.unstage()
 	}
-	wire.HandleJSON(cfg.Network, reportCall, func(*topology.Node, struct{}) (*report, error) {
+	if err != nil {
+		return err
+	}
+	wire.HandleJSON(m.cfg.Network, reportCall, func(*topology.Node, struct{}) (*report, error) {
 		return m.report.Load(), nil
 	})
-	cfg.Network.Handle(readCall, m.serveRead)
-	return m, nil
+	m.cfg.Network.Handle(readCall, m.serveRead)
+	m.cfg.Network.Handle(copyCall, m.serveCopy)
+	return nil
 }
 
 // Announce answers peers that still have an old store, on behalf of a replica that is open.
@@ -130,6 +141,9 @@ func (m *Migration) describe(format string, args ...any) {
 
 // Run returns nil when the replica may open. It tries until then, or until ctx ends.
 func (m *Migration) Run(ctx context.Context) error {
+	if err := m.resume(ctx); err != nil {
+		return errors.Join(err, m.close())
+	}
 	for {
 		done, wait, err := m.step(ctx)
 		if done {
@@ -184,8 +198,7 @@ func (m *Migration) step(ctx context.Context) (done bool, wait time.Duration, _ 
 		m.describe("waits for %s to unite the shard's old stores", m.nodes[p.sources[0]].Name)
 	case !sameStore(all[holder]):
 		m.describe("copies the new store from %s", m.nodes[holder].Name)
-		record := all[holder].Staged
-		return false, 0, m.stage(ctx, record, m.readFrom(ctx, holder, readRequest{Staged: record.ID, Start: record.Cutoff}))
+		return false, 0, m.copyFrom(ctx, holder, all[holder])
 	case slices.ContainsFunc(p.sources, func(i int) bool { return !sameStore(all[i]) }):
 		m.describe("waits for its peers to copy the new store")
 	default:

@@ -24,6 +24,8 @@ type report struct {
 	Cutoff int64         `json:"cutoff,omitempty"`
 	// Staged describes the new store that it has ready, or has switched to.
 	Staged *staged `json:"staged,omitempty"`
+	// Snapshot names the bytes that it offers of that store, which differ after a restart.
+	Snapshot uint64 `json:"snapshot,omitempty"`
 }
 
 // reports holds each replica's report, or nil if it did not answer.

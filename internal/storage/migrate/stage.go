@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 
@@ -16,9 +17,9 @@ func (m *Migration) unite(ctx context.Context, p *plan) error {
 	record := &staged{ID: rand.Uint64() | 1, Cutoff: p.cutoff(), Fenced: p.fenced, View: p.view}
 	var sources []stream.Source
 	for _, replica := range p.sources {
-		sources = append(sources, m.readFrom(ctx, replica, readRequest{Start: record.Cutoff}))
+		sources = append(sources, m.readFrom(ctx, replica, record.Cutoff))
 	}
-	return m.stage(ctx, record, newUnion(sources, func(key series.Key, t int64, votes []vote) uint64 {
+	return m.build(ctx, record, newUnion(sources, func(key series.Key, t int64, votes []vote) uint64 {
 		bits := p.choose(t, votes)
 		if bits == series.ContestedNaN {
 			m.logContested(p, key, t, votes)
@@ -37,8 +38,8 @@ func (m *Migration) logContested(p *plan, key series.Key, t int64, votes []vote)
 		"series", key.String(), "timestamp", t, "held", held)
 }
 
-// stage builds a new store from pieces, in place of any other.
-func (m *Migration) stage(ctx context.Context, record *staged, pieces stream.Source) error {
+// build stages a new store of pieces, in place of any other.
+func (m *Migration) build(ctx context.Context, record *staged, pieces stream.Source) error {
 	defer pieces.Close()
 	defer m.loaded.Store(0)
 	if err := m.unstage(); err != nil {
@@ -56,10 +57,22 @@ func (m *Migration) stage(ctx context.Context, record *staged, pieces stream.Sou
 	if err := errors.Join(err, s.Close()); err != nil {
 		return err
 	}
-	if err := m.folder.stage(record); err != nil {
+	return m.offer(ctx, record)
+}
+
+// copyFrom stages a copy of the store that a peer has staged, in place of any other.
+func (m *Migration) copyFrom(ctx context.Context, replica int, offered *report) error {
+	if err := m.unstage(); err != nil {
 		return err
 	}
-	return m.offer(record)
+	snapshot := &snapshotReader{
+		fetch:   func(request copyRequest) ([]byte, error) { return m.fetch(ctx, replica, copyCall, request) },
+		request: copyRequest{Snapshot: offered.Snapshot},
+	}
+	if err := store.Restore(m.folder.fs, m.folder.path(stagedDir), m.cfg.identity(), snapshot); err != nil {
+		return err
+	}
+	return m.offer(ctx, offered.Staged)
 }
 
 func load(ctx context.Context, s *store.Store, pieces stream.Source, cutoff int64) error {
@@ -93,14 +106,41 @@ func (m *Migration) openStaged() (*store.Store, error) {
 	return store.Open(m.folder.path(stagedDir), m.cfg.identity(), options)
 }
 
-// offer lets the peers copy the staged store.
-func (m *Migration) offer(record *staged) (err error) {
-	m.readers.Lock()
-	defer m.readers.Unlock()
-	if m.fresh, err = m.openStaged(); err != nil {
+// offer reads the new store back, declares it complete, and lets the peers copy it.
+func (m *Migration) offer(ctx context.Context, record *staged) error {
+	s, err := m.openStaged()
+	if err != nil {
 		return err
 	}
-	m.revise(func(r *report) { r.Staged = record })
+	var snapshot *store.Snapshot
+	err = verify(ctx, s)
+	if err == nil {
+		err = m.folder.stage(record)
+	}
+	if err == nil {
+		snapshot, err = s.Snapshot()
+	}
+	if err != nil {
+		return errors.Join(err, s.Close())
+	}
+	m.readers.Lock()
+	defer m.readers.Unlock()
+	m.fresh, m.snapshot = s, snapshot
+	m.revise(func(r *report) { r.Staged, r.Snapshot = record, rand.Uint64() })
+	return nil
+}
+
+// verify checks every file, since the old stores are given up on the strength of this one.
+func verify(ctx context.Context, s *store.Store) error {
+	for finished := false; !finished; {
+		var err error
+		if finished, err = s.Scrub(ctx, 64<<20); err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+	if s.Stats().DamagedFiles > 0 {
+		return fmt.Errorf("the new store: %w; if this repeats, restart the replica that it is copied from", store.ErrCorrupt)
+	}
 	return nil
 }
 
@@ -108,7 +148,7 @@ func (m *Migration) offer(record *staged) (err error) {
 func (m *Migration) unstage() error {
 	m.readers.Lock()
 	defer m.readers.Unlock()
-	m.revise(func(r *report) { r.Staged = nil })
+	m.revise(func(r *report) { r.Staged, r.Snapshot = nil, 0 })
 	return errors.Join(m.closeStaged(), m.folder.unstage())
 }
 
@@ -127,9 +167,10 @@ func (m *Migration) revise(change func(*report)) {
 func (m *Migration) closeStaged() (err error) {
 	m.readers.dropAll()
 	if m.fresh != nil {
+		m.snapshot.Close()
 		err = m.fresh.Close()
 	}
-	m.fresh = nil
+	m.fresh, m.snapshot = nil, nil
 	return err
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -20,6 +19,7 @@ import (
 const (
 	reportCall = "migrate.report" // nothing → report
 	readCall   = "migrate.read"   // readRequest → Piece records, and none at the end
+	copyCall   = "migrate.copy"   // copyRequest → bytes of the staged store's snapshot, and none at the end
 )
 
 const (
@@ -28,9 +28,10 @@ const (
 	readPatience = 30 * time.Second
 )
 
-// A readRequest asks for the next pieces of a replica's staged store, or else of its old one.
+var errGone = errors.New("the store that was being read is gone")
+
+// A readRequest asks for the next pieces of a replica's old store.
 type readRequest struct {
-	Staged    uint64 `json:"staged,omitempty"` // the ID
 	Start     int64  `json:"start"`
 	AfterKey  []byte `json:"after_key,omitempty"`
 	AfterTime int64  `json:"after_time,omitempty"`
@@ -38,27 +39,41 @@ type readRequest struct {
 
 func (r readRequest) after() series.Cursor { return series.Cursor{Key: r.AfterKey, Time: r.AfterTime} }
 
-// A peerSource reads a replica's store page by page.
+// fetch makes a call for a page, again for a while if the replica is unreachable.
+func (m *Migration) fetch(ctx context.Context, replica int, method string, request any) ([]byte, error) {
+	encoded, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	if replica == m.cfg.Self.Replica { // a replica never copies from itself
+		return m.serveRead(ctx, m.cfg.Self, encoded)
+	}
+	for began := time.Now(); ; {
+		page, err := m.cfg.Network.Call(ctx, m.nodes[replica], method, encoded)
+		if !fault.Is(err, fault.Unavailable) || time.Since(began) > readPatience {
+			return page, err
+		}
+		if err := pause(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// A peerSource reads a replica's old store page by page.
 type peerSource struct {
-	ctx     context.Context
-	call    func(request []byte) ([]byte, error)
+	fetch   func(readRequest) ([]byte, error)
 	request readRequest
 	page    []byte
 }
 
-func (m *Migration) readFrom(ctx context.Context, replica int, request readRequest) stream.Source {
-	call := func(request []byte) ([]byte, error) {
-		if replica == m.cfg.Self.Replica {
-			return m.serveRead(ctx, m.cfg.Self, request)
-		}
-		return m.cfg.Network.Call(ctx, m.nodes[replica], readCall, request)
-	}
-	return &peerSource{ctx: ctx, call: call, request: request}
+func (m *Migration) readFrom(ctx context.Context, replica int, start int64) stream.Source {
+	fetch := func(request readRequest) ([]byte, error) { return m.fetch(ctx, replica, readCall, request) }
+	return &peerSource{fetch: fetch, request: readRequest{Start: start}}
 }
 
 func (s *peerSource) Next() (piece stream.Record, err error) {
 	if len(s.page) == 0 {
-		if s.page, err = s.fetch(); err != nil {
+		if s.page, err = s.fetch(s.request); err != nil {
 			return nil, err
 		}
 		if len(s.page) == 0 {
@@ -70,22 +85,6 @@ func (s *peerSource) Next() (piece stream.Record, err error) {
 	}
 	s.request.AfterKey, s.request.AfterTime = piece.Key(), piece.Position().Time
 	return piece, nil
-}
-
-func (s *peerSource) fetch() ([]byte, error) {
-	request, err := json.Marshal(s.request)
-	if err != nil {
-		return nil, err
-	}
-	for began := time.Now(); ; {
-		page, err := s.call(request)
-		if !fault.Is(err, fault.Unavailable) || time.Since(began) > readPatience {
-			return page, err
-		}
-		if err := pause(s.ctx, pollInterval); err != nil {
-			return nil, err
-		}
-	}
 }
 
 func (*peerSource) Close() {}
@@ -135,10 +134,9 @@ func (m *Migration) serveRead(ctx context.Context, from *topology.Node, encoded 
 // readPage continues the replica's stream. After a restart or a lost reply, it reads up to the position again.
 func (m *Migration) readPage(ctx context.Context, replica int, request readRequest) (page []byte, err error) {
 	r, after := &m.readers.open[replica], request.after()
-	if r.source == nil || r.next.Staged != request.Staged || r.next.Start != request.Start ||
-		r.next.after().Compare(after) != 0 {
+	if r.source == nil || r.next.Start != request.Start || r.next.after().Compare(after) != 0 {
 		m.readers.drop(replica)
-		if r.source, err = m.openStore(request); err != nil {
+		if r.source, err = m.openOld(); err != nil {
 			return nil, err
 		}
 	}
@@ -154,7 +152,7 @@ func (m *Migration) readPage(ctx context.Context, replica int, request readReque
 			return nil, err
 		}
 		last := piece.Position()
-		if piece.Kind() == stream.Piece && last.Time >= request.Start && !after.Covers(last) {
+		if last.Time >= request.Start && !after.Covers(last) {
 			page = append(page, piece...)
 			r.next.AfterKey, r.next.AfterTime = append(r.next.AfterKey[:0:0], last.Key...), last.Time
 		}
@@ -162,18 +160,59 @@ func (m *Migration) readPage(ctx context.Context, replica int, request readReque
 	return page, nil
 }
 
-func (m *Migration) openStore(request readRequest) (stream.Source, error) {
-	own := m.report.Load()
-	switch {
-	case request.Staged == 0 && own.Old != nil && m.old != nil:
-		layers, err := m.old.Layers(m.folder.path(scratchDir), m.cfg.Memory/4)
-		if err != nil {
-			return nil, err
-		}
-		return newUnion(layers, newest), nil
-	case own.Staged != nil && own.Staged.ID == request.Staged && m.fresh != nil:
-		all := stream.Request{Start: request.Start, End: series.MaxTime, After: request.after()}
-		return m.fresh.Scan(all, selector.Filter{nil})
+func (m *Migration) openOld() (stream.Source, error) {
+	if m.old == nil || m.report.Load().Old == nil {
+		return nil, errGone
 	}
-	return nil, errors.New("the store that was being read is gone")
+	layers, err := m.old.Layers(m.folder.path(scratchDir), m.cfg.Memory/4)
+	if err != nil {
+		return nil, err
+	}
+	return newUnion(layers, newest), nil
+}
+
+// A copyRequest asks for a page of the snapshot that a replica's report names.
+type copyRequest struct {
+	Snapshot uint64 `json:"snapshot"`
+	Offset   int64  `json:"offset"`
+}
+
+// A snapshotReader reads a peer's staged store page by page.
+type snapshotReader struct {
+	fetch   func(copyRequest) ([]byte, error)
+	request copyRequest
+	page    []byte
+}
+
+func (r *snapshotReader) Read(p []byte) (n int, err error) {
+	if len(r.page) == 0 {
+		if r.page, err = r.fetch(r.request); err != nil {
+			return 0, err
+		}
+		if len(r.page) == 0 {
+			return 0, io.EOF
+		}
+		r.request.Offset += int64(len(r.page))
+	}
+	n = copy(p, r.page)
+	r.page = r.page[n:]
+	return n, nil
+}
+
+func (m *Migration) serveCopy(_ context.Context, from *topology.Node, encoded []byte) ([]byte, error) {
+	var request copyRequest
+	if err := json.Unmarshal(encoded, &request); err != nil || from.Role != topology.Storage {
+		return nil, fault.New(fault.BadRequest, "%s sent no request of a peer", from.Name)
+	}
+	m.readers.Lock()
+	defer m.readers.Unlock()
+	if m.snapshot == nil || request.Snapshot != m.report.Load().Snapshot {
+		return nil, errGone
+	}
+	page := make([]byte, pageBytes)
+	n, err := m.snapshot.ReadAt(page, request.Offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return page[:n], err
 }
