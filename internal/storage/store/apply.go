@@ -203,7 +203,7 @@ func (s *Store) makeRoom(ctx context.Context) error {
 }
 
 // freeze starts a new memtable, and has the active one sealed with what its last command has left.
-func (s *Store) freeze(f frozen) *frozen {
+func (s *Store) freeze(f frozen) {
 	state := &s.machine.state
 	f.memtable, f.end = s.view.Load().active, state.clone()
 	s.machine.newest.grow(state.NextNumber, s.budget.newest())
@@ -219,7 +219,6 @@ func (s *Store) freeze(f frozen) *frozen {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.startJobsLocked()
-	return &f
 }
 
 // Flush makes Durable reach what Applied was at the call.

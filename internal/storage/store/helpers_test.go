@@ -344,7 +344,8 @@ func (r *relay) Close() {
 // scrubAll makes a whole pass.
 func scrubAll(t testing.TB, s *Store) {
 	t.Helper()
-	for !must(s.Scrub(context.Background(), 10<<10)) {
+	for finished := false; !finished; {
+		finished = must(s.Scrub(context.Background(), 10<<10))
 	}
 }
 

@@ -170,7 +170,7 @@ func (w *writer) addItems() error {
 		}
 		if !w.replace && w.item%1024 == 0 {
 			w.active.mu.Unlock()
-			w.active.mu.Lock() //nolint:staticcheck // waiting readers go first
+			w.active.mu.Lock() // waiting readers go first
 		}
 	}
 }
@@ -243,5 +243,5 @@ func (w *writer) refuse(item int, reason batch.Reason, t int64, count int) {
 		refusals[n-1].Count += count
 		return
 	}
-	w.result.Refusals = append(refusals, batch.Refusal{Item: item, Reason: reason, Count: count, Time: t})
+	w.result.Refusals = append(w.result.Refusals, batch.Refusal{Item: item, Reason: reason, Count: count, Time: t})
 }

@@ -51,12 +51,12 @@ func (w *Writer) Add(number uint64, run batch.Run) {
 	t, v, single := run.Single()
 	switch {
 	case !single:
-		w.dst = run.Append(binary.AppendUvarint(w.dst, step|wholeRun))
+		w.dst = run.Append(binary.AppendUvarint(w.dst, step+wholeRun))
 		return
 	case t == w.time:
-		w.dst = binary.AppendUvarint(w.dst, step|sameTime)
+		w.dst = binary.AppendUvarint(w.dst, step+sameTime)
 	default:
-		w.dst = binary.AppendUvarint(w.dst, step|otherTime)
+		w.dst = binary.AppendUvarint(w.dst, step+otherTime)
 		w.dst = binary.AppendVarint(w.dst, t-w.time)
 		w.time = t
 	}
