@@ -113,15 +113,11 @@ func (c *numberCache) get(ids []series.ID, numbers []uint64) (missed []int) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	clear(numbers)
-	if c.used > 0 {
-		// This pass only loads the cache lines of each series' first slots. It has no branch, so its misses overlap.
-		for i, id := range ids {
-			home := c.home(id)
-			numbers[i] = c.slots[home].id.Lo | c.slots[min(home+2, len(c.slots)-1)].number | 1
-		}
-	}
 	for i, id := range ids {
-		if numbers[i] != 0 {
+		if i%warmSlots == 0 && c.used > 0 {
+			c.warm(ids[i:min(i+warmSlots, len(ids))])
+		}
+		if c.used > 0 {
 			numbers[i] = c.probe(id).number
 		}
 		if numbers[i] == 0 {
@@ -129,6 +125,20 @@ func (c *numberCache) get(ids []series.ID, numbers []uint64) (missed []int) {
 		}
 	}
 	return missed
+}
+
+const warmSlots = 128
+
+// warm loads the first slots of some series into the processor's cache. The loop has
+// no branch, so its misses overlap. The sum keeps the compiler from removing the loads.
+//
+//go:noinline
+func (c *numberCache) warm(ids []series.ID) (sum uint64) {
+	for _, id := range ids {
+		home := c.home(id)
+		sum += c.slots[home].id.Lo + c.slots[min(home+2, len(c.slots)-1)].number
+	}
+	return sum
 }
 
 // put remembers the numbers at some indexes, unless series have been dropped since they were found.

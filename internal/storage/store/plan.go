@@ -127,6 +127,9 @@ const (
 	// fanIn is how many files of a size wait to be merged. Fewer would write
 	// each sample more often, and more would slow the export of the current day.
 	fanIn = 4
+	// dayParts is how many segments the current day may have. The nightly export starts
+	// before they are merged, and pays a read in each of them for each series.
+	dayParts = 5
 	// manyDays stands for the day of a segment that has several.
 	manyDays = math.MinInt64
 )
@@ -149,7 +152,15 @@ func similar(segments []*segmentFile, finished bool) (chosen []*segmentFile) {
 		}
 		smaller += f.Samples
 	}
-	return chosen
+	// Over many more seals than a full node makes in a day, keeping so few would write each sample dozens of times.
+	if chosen != nil || len(segments) <= dayParts || smaller > 200*segments[1].Samples {
+		return chosen
+	}
+	n := 2
+	for smaller = segments[0].Samples + segments[1].Samples; n < len(segments) && smaller >= segments[n].Samples; n++ {
+		smaller += segments[n].Samples
+	}
+	return segments[:n]
 }
 
 // cheapestNeighbours returns a few segments that follow one another in time.

@@ -27,6 +27,7 @@ const (
 type preparation struct {
 	ids     []series.ID
 	numbers []uint64
+	starts  []uint32 // of the items in their batch
 	keys    []series.Key
 	indexes map[series.ID]int // in keys
 	decoder batch.Decoder
@@ -72,17 +73,18 @@ func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, 
 func (p *preparation) recycle() {
 	clear(p.keys)
 	clear(p.indexes)
-	p.ids, p.keys = p.ids[:0], p.keys[:0]
+	p.ids, p.starts, p.keys = p.ids[:0], p.starts[:0], p.keys[:0]
 	preparations.Put(p)
 }
 
 func (p *preparation) readIDs(items []byte) error {
-	for len(items) > 0 {
-		item, rest, err := batch.Cut(items)
+	for at := 0; at < len(items); {
+		item, rest, err := batch.Cut(items[at:])
 		if err != nil {
 			return fault.New(fault.BadRequest, "item %d: %v", len(p.ids), err)
 		}
-		p.ids, items = append(p.ids, item.ID), rest
+		p.ids, p.starts = append(p.ids, item.ID), append(p.starts, uint32(at))
+		at = len(items) - len(rest)
 	}
 	p.numbers = slices.Grow(p.numbers[:0], len(p.ids))[:len(p.ids)]
 	return nil
@@ -91,11 +93,10 @@ func (p *preparation) readIDs(items []byte) error {
 // collectKeys takes the keys of the new series from the batch, and returns the items that lack one.
 func (s *Store) collectKeys(v *view, p *preparation, items []byte) (unknown []int, _ error) {
 	for i, number := range p.numbers {
-		var item batch.Item
-		item, items, _ = batch.Cut(items) // readIDs has checked it
 		if number != 0 {
 			continue
 		}
+		item, _, _ := batch.Cut(items[p.starts[i]:]) // readIDs has checked it
 		if _, known := p.indexes[item.ID]; known {
 			continue
 		}
@@ -134,32 +135,29 @@ func (s *Store) checkKey(item batch.Item) error {
 func (p *preparation) encode(kind command.Kind, generation uint64, items []byte) ([]byte, error) {
 	w := command.NewWriter(p.command[:0], kind, generation, p.keys)
 	for i, number := range p.numbers {
-		var item batch.Item
-		item, items, _ = batch.Cut(items) // readIDs has checked it
+		item, _, _ := batch.Cut(items[p.starts[i]:]) // readIDs has checked it
+		if number == 0 {
+			number = w.UseKey(p.indexes[item.ID])
+		}
+		if t, v, single := item.Run.Single(); single && !isContested(v) {
+			w.AddSample(number, t, v)
+			continue
+		}
 		if err := p.checkRun(item.Run); err != nil {
 			return nil, err
 		}
-		if number != 0 {
-			w.Add(number, item.Run)
-		} else {
-			w.AddByKey(p.indexes[p.ids[i]], item.Run)
-		}
+		w.AddRun(number, item.Run)
 	}
 	p.command = w.Bytes()
 	return bytes.Clone(p.command), nil
 }
 
 func (p *preparation) checkRun(run batch.Run) error {
-	_, v, single := run.Single()
-	contested := isContested(v)
-	if !single {
-		samples, err := p.decoder.Decode(run)
-		if err != nil {
-			return fault.New(fault.BadRequest, "%v", err)
-		}
-		contested = slices.ContainsFunc(samples.Values, isContested)
+	samples, err := p.decoder.Decode(run)
+	if err != nil {
+		return fault.New(fault.BadRequest, "%v", err)
 	}
-	if contested {
+	if slices.ContainsFunc(samples.Values, isContested) {
 		return fault.New(fault.BadRequest, "the NaN %#x is reserved", series.ContestedNaN)
 	}
 	return nil

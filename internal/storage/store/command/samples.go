@@ -38,29 +38,33 @@ func NewWriter(dst []byte, kind Kind, generation uint64, keys []series.Key) Writ
 	return Writer{dst: dst}
 }
 
-// AddByKey adds a run of the series with one of the command's keys.
-func (w *Writer) AddByKey(index int, run batch.Run) {
-	w.dst = binary.AppendUvarint(w.dst, uint64(index)<<2|byKey)
-	w.Add(w.number, run)
+// UseKey makes the next item one of the series with one of the command's keys.
+// It returns what to give as that item's number.
+func (w *Writer) UseKey(index int) (number uint64) {
+	w.dst = binary.AppendUvarint(w.dst, uint64(index)<<2+byKey)
+	return w.number
 }
 
-// Add adds a run of the series with the given number.
-func (w *Writer) Add(number uint64, run batch.Run) {
-	step := zigzag(int64(number-w.number)) << 2
-	w.number = number
-	t, v, single := run.Single()
-	switch {
-	case !single:
-		w.dst = run.Append(binary.AppendUvarint(w.dst, step+wholeRun))
-		return
-	case t == w.time:
-		w.dst = binary.AppendUvarint(w.dst, step+sameTime)
-	default:
-		w.dst = binary.AppendUvarint(w.dst, step+otherTime)
+// AddSample adds an item of one sample.
+func (w *Writer) AddSample(number uint64, t int64, v float64) {
+	if t == w.time {
+		w.startItem(number, sameTime)
+	} else {
+		w.startItem(number, otherTime)
 		w.dst = binary.AppendVarint(w.dst, t-w.time)
-		w.time = t
 	}
-	w.dst = value.Append(w.dst, v)
+	w.dst, w.time = value.Append(w.dst, v), t
+}
+
+// AddRun adds an item of any samples.
+func (w *Writer) AddRun(number uint64, run batch.Run) {
+	w.startItem(number, wholeRun)
+	w.dst = run.Append(w.dst)
+}
+
+func (w *Writer) startItem(number, form uint64) {
+	w.dst = binary.AppendUvarint(w.dst, zigzag(int64(number-w.number))<<2+form)
+	w.number = number
 }
 
 // Bytes returns the command.
