@@ -16,6 +16,7 @@ import (
 
 const (
 	// patience is how long requests wait for a shard without a leader. It outlasts an election.
+	// In a cluster that is slow everywhere they wait longer, since failing them would only add to its load.
 	patience = 3 * time.Second
 	// callTimeout is how long they wait for a leader that is slow or busy.
 	callTimeout = 10 * time.Second
@@ -43,13 +44,8 @@ type call struct {
 	lastEdit  uint64
 
 	// These belong to the queue's lock.
-	parts []sentPart
-	// ledAt is when a replica last said that the shard has a leader.
-	ledAt time.Time
-	// silentSince is when each replica was first probed since it last answered, or zero.
-	silentSince [topology.Replicas]time.Time
-	// problems says what each replica last answered.
-	problems [topology.Replicas]string
+	parts   []sentPart
+	answers [topology.Replicas]answer
 }
 
 // A sentPart remembers how many items a part put in a batch, since the part may be withdrawn before the reply.
@@ -248,7 +244,7 @@ func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) 
 		if c.missed.Swap(false) || len(c.waiting) > 0 || slices.ContainsFunc(c.parts, func(p sentPart) bool { return !p.isOver() }) {
 			wanted = time.Now()
 		}
-		if time.Since(c.ledAt) > patience/2 || time.Since(c.began) > callTimeout {
+		if age := time.Since(c.began); age > callTimeout || age >= patience+c.usualTime() && c.isLeaderless() {
 			err := c.stalled()
 			c.stall.Store(err)
 			for _, p := range c.parts {
@@ -270,7 +266,7 @@ func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) 
 func (c *call) stalled() *fault.Error {
 	causes := make([]string, len(c.replicas))
 	for i, node := range c.replicas {
-		problem := c.problems[i]
+		problem := c.answers[i].text
 		if problem == "" {
 			problem = "no answer"
 		}

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A call is overdue after three times what calls have lately taken, within these bounds. The replicas are then
+	// A call is overdue after the usual time, within these bounds. The replicas are then
 	// asked whether another leads now. A fixed time would have a busy cluster probe, and elect, for every call.
 	minOverdue, maxOverdue = 250 * time.Millisecond, 2 * time.Second
-	// callTimeWeight is about how many calls that average covers.
+	// callTimeWeight is about how many calls the average time covers.
 	callTimeWeight = 64
 	// relayAfter is how long a leader may ignore probes, while a follower still follows it,
 	// before writes go through that follower. A follower would have noticed a dead leader by then.
@@ -36,6 +36,9 @@ func noRoute() route { return route{replica: wire.NoLeader} }
 func (r route) isKnown() bool   { return r.replica != wire.NoLeader }
 func (r route) isRelayed() bool { return !r.relayUntil.IsZero() }
 
+// usualTime returns a time within which nearly all calls have lately been saved.
+func (c *Coordinator) usualTime() time.Duration { return 3 * time.Duration(c.callTime.Load()) }
+
 // findRoute returns the shard's route, and searches for one if none is known.
 func (c *call) findRoute(ctx context.Context) (route, error) {
 	for ctx.Err() == nil {
@@ -55,8 +58,7 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	overdue := min(max(3*time.Duration(c.callTime.Load()), minOverdue), maxOverdue)
-	watch := time.AfterFunc(overdue, func() {
+	watch := time.AfterFunc(min(max(c.usualTime(), minOverdue), maxOverdue), func() {
 		c.search(ctx, to)
 		cancel()
 	})
@@ -104,7 +106,7 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 	if urgent {
 		pause = minPause
 	}
-	for ; urgent || sleep(ctx, c.probePacer.Reserve().Delay()); urgent = false {
+	for ; urgent || c.awaitProbe(ctx); urgent = false {
 		c.noteProbe(replica)
 		reply, err := c.ask(ctx, replica, request)
 		if err == nil && replica != old.replica && c.adopt(replica, reply, old) {
@@ -117,12 +119,22 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 	}
 }
 
+// awaitProbe waits for the pacer, and reports whether ctx is still live.
+func (c *call) awaitProbe(ctx context.Context) bool {
+	turn := c.probePacer.Reserve()
+	if !sleep(ctx, turn.Delay()) {
+		turn.Cancel()
+		return false
+	}
+	return true
+}
+
 func (c *call) noteProbe(replica int) {
 	c.probes.Inc()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.silentSince[replica].IsZero() {
-		c.silentSince[replica] = time.Now()
+	if a := &c.answers[replica]; a.silentSince.IsZero() {
+		a.silentSince = time.Now()
 	}
 }
 
@@ -147,8 +159,28 @@ func (c *call) isSilent(replica int) bool {
 	if replica == wire.NoLeader {
 		return false
 	}
-	since := c.silentSince[replica]
+	since := c.answers[replica].silentSince
 	return !since.IsZero() && time.Since(since) > relayAfter
+}
+
+// isLeaderless reports whether the replicas have shown that the shard has no leader. One that has not
+// been probed yet, as happens in an overload, shows nothing. It needs the queue's lock.
+func (c *call) isLeaderless() bool {
+	for replica, a := range c.answers {
+		if !a.leaderless && !c.isSilent(replica) {
+			return false
+		}
+	}
+	return true
+}
+
+// An answer is what a call has last heard from a replica.
+type answer struct {
+	text string
+	// leaderless says that the replica knew no leader, or could not serve.
+	leaderless bool
+	// silentSince is when the replica was first probed since it last answered, or zero.
+	silentSince time.Time
 }
 
 // ask calls a replica, and notes what its answer says about the shard's health.
@@ -163,22 +195,18 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err == nil || fault.Is(err, fault.MemoryBudget) {
-		c.silentSince[replica] = time.Time{}
-	}
-	switch {
+	switch a := &c.answers[replica]; {
 	case ctx.Err() != nil:
+	case fault.Is(err, fault.MemoryBudget):
+		*a = answer{text: fault.From(err).Message}
 	case err != nil:
-		c.problems[replica] = fault.From(err).Message
-		if fault.Is(err, fault.MemoryBudget) && replica == c.route.replica {
-			c.ledAt = time.Now()
-		}
+		a.text, a.leaderless = fault.From(err).Message, true
 	case reply.Leader == wire.NoLeader:
-		c.problems[replica] = "it knows no leader"
+		*a = answer{text: "it knows no leader", leaderless: true}
 	case reply.Leader == replica:
-		c.problems[replica], c.ledAt = "it leads, but is slow or lacks a follower", time.Now()
+		*a = answer{text: "it leads, but is slow or lacks a follower"}
 	default:
-		c.problems[replica], c.ledAt = "it follows "+c.replicas[reply.Leader].Name, time.Now()
+		*a = answer{text: "it follows " + c.replicas[reply.Leader].Name}
 	}
 	return reply, err
 }
