@@ -36,8 +36,9 @@ const (
 // the first such attempt left, the leader refuses it if there is a later one, and the requests fail.
 type call struct {
 	*queue
-	kind  wire.Kind
-	began time.Time
+	kind   wire.Kind
+	linger time.Duration
+	began  time.Time
 
 	// uncertain says that an attempt got no reply. From then on, lastEdit stays as that attempt had it.
 	uncertain bool
@@ -169,7 +170,8 @@ func (c *call) reserve(size int) (*flow.Reservation, error) {
 // encode returns the request that carries the first count parts.
 func (c *call) encode(to route, count, size int) []byte {
 	request := make([]byte, 0, wire.WriteHeaderBytes+size)
-	request = wire.WriteRequest{Kind: c.kind, LastEdit: c.lastEdit, Relay: to.isRelayed()}.Append(request)
+	header := wire.WriteRequest{Kind: c.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
+	request = header.Append(request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, p := range c.parts[:count] {

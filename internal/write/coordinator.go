@@ -29,10 +29,6 @@ import (
 )
 
 const (
-	// Calls that are not full are paced, or they would use whatever CPU and syncs the cluster has.
-	// A server makes at most minCallRate of them a second, or shardCallRate for each shard if that is more.
-	minCallRate   = 2000
-	shardCallRate = 2.5
 	// probeRate bounds the repeated probes for leaders, a second. In an overloaded cluster
 	// every call is overdue, and probes must not add much to the load.
 	probeRate = 1000
@@ -40,7 +36,7 @@ const (
 	// It is full sooner if the queues together would hold more than a queueShare-th of the memory for
 	// requests. A request takes 17 times what it queues, so pacing would then keep new ones out.
 	maxFullBytes = 60 << 10
-	queueShare   = 40
+	queueShare   = 24
 	// minCallBytes holds the largest item.
 	minCallBytes    = 128 << 10
 	lastResortCalls = 6
@@ -69,10 +65,11 @@ type Coordinator struct {
 	callBytes, fullBytes int
 	// lastResort pays for calls when new connections have filled the ledger, which only calls can drain.
 	// Its few calls' worth comes out of what a node's budget leaves beside the ledger.
-	lastResort            *flow.Ledger
-	queues                []*queue // by shard
-	callPacer, probePacer *rate.Limiter
-	splitters             sync.Pool
+	lastResort *flow.Ledger
+	queues     []*queue // by shard
+	pacer      *pacer
+	probePacer *rate.Limiter
+	splitters  sync.Pool
 	// callTime is a moving average of the time that shards take to save a call, in nanoseconds.
 	callTime atomic.Int64
 
@@ -92,7 +89,7 @@ func New(cfg Config) *Coordinator {
 		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(cfg.Topology)/256))),
 		fullBytes:  min(maxFullBytes, int(cfg.Ledger.Limit(flow.Work))/queueShare/shards),
 		queues:     make([]*queue, shards),
-		callPacer:  rate.NewLimiter(rate.Limit(max(minCallRate, shardCallRate*float64(shards))), shards),
+		pacer:      newPacer(shards),
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
 	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))

@@ -103,27 +103,32 @@ func (q *queue) work() {
 func (q *queue) next() *call {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	var linger time.Duration
 	if q.bytes < q.fullBytes && len(q.waiting) > 0 && q.running == 1 {
-		q.pace()
+		linger = q.pace()
 	}
 	if len(q.waiting) == 0 || q.bytes < q.fullBytes && q.running > 1 {
 		q.running--
 		return nil
 	}
-	return q.gather()
+	c := q.gather()
+	c.linger = linger
+	return c
 }
 
 // pace waits until a call is allowed or the queue is full. It gives up q.mu meanwhile.
-func (q *queue) pace() {
-	delay := q.callPacer.Reserve().Delay()
+// It returns how long the leader may wait for other servers' calls.
+func (q *queue) pace() (linger time.Duration) {
+	delay, linger := q.pacer.next(q.shard)
 	if delay == 0 {
-		return
+		return 0
 	}
 	q.pacing = true
 	q.mu.Unlock()
 	select {
 	case <-time.After(delay):
 	case <-q.filled:
+		linger = 0
 	case <-q.ctx.Done():
 	}
 	q.mu.Lock()
@@ -132,6 +137,7 @@ func (q *queue) pace() {
 	case <-q.filled:
 	default:
 	}
+	return linger
 }
 
 // gather takes the first parts that can share a call. It needs q.mu.

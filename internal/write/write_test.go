@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -56,6 +57,27 @@ func TestRequestsShareCallsAndKeepTheirOwnRefusals(t *testing.T) {
 			if s.entries > 5 {
 				t.Errorf("shard %d got %d entries from %d requests", i, s.entries, senders)
 			}
+		}
+	})
+}
+
+func TestBusyServersSendToAShardAtTheSameMoment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const shards = 800
+		var moments []time.Time
+		for server := range 3 {
+			p := newPacer(shards)
+			for shard := range shards {
+				if delay, linger := p.next(shard); delay != 0 || linger != 0 {
+					t.Fatalf("call %d of an idle server waits %v and %v", shard, delay, linger)
+				}
+			}
+			time.Sleep(time.Duration(1+server) * 7 * time.Millisecond)
+			delay, _ := p.next(700)
+			moments = append(moments, time.Now().Add(delay))
+		}
+		if len(slices.CompactFunc(slices.Clone(moments), time.Time.Equal)) != 1 {
+			t.Errorf("they send at %v", moments)
 		}
 	})
 }

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/batch"
@@ -46,12 +48,15 @@ type WriteRequest struct {
 	LastEdit uint64
 	// Relay asks a follower to pass the request on to its leader, which the sender cannot
 	// reach, and to return the leader's reply. The follower sends it on without Relay.
-	Relay   bool
+	Relay bool
+	// Linger is how long the leader may hold the request, so that others share its round of syncs.
+	// It travels in whole milliseconds, up to 255.
+	Linger  time.Duration
 	Payload []byte
 }
 
 // WriteHeaderBytes is what an encoded WriteRequest holds before its payload.
-const WriteHeaderBytes = 1 + 8 + 1
+const WriteHeaderBytes = 1 + 8 + 1 + 1
 
 // Append appends the encoded request to dst. The payload comes last, so more of it may be appended.
 func (r WriteRequest) Append(dst []byte) []byte {
@@ -61,7 +66,7 @@ func (r WriteRequest) Append(dst []byte) []byte {
 	if r.Relay {
 		relay = 1
 	}
-	dst = append(dst, relay)
+	dst = append(dst, relay, byte(min(r.Linger.Milliseconds(), math.MaxUint8)))
 	return append(dst, r.Payload...)
 }
 
@@ -71,7 +76,8 @@ func ParseWriteRequest(src []byte) (WriteRequest, error) {
 		return WriteRequest{}, malformed("write")
 	}
 	return WriteRequest{
-		Kind: Kind(src[0]), LastEdit: le.Uint64(src[1:]), Relay: src[9] == 1, Payload: src[WriteHeaderBytes:],
+		Kind: Kind(src[0]), LastEdit: le.Uint64(src[1:]), Relay: src[9] == 1,
+		Linger: time.Duration(src[10]) * time.Millisecond, Payload: src[WriteHeaderBytes:],
 	}, nil
 }
 

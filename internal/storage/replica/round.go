@@ -33,6 +33,8 @@ type proposal struct {
 	term uint64
 	// frees says that the command may free space, and so may use what a full disk holds back.
 	frees bool
+	// startBy is until when the command may wait for others to join its round.
+	startBy time.Time
 
 	position raft.Position
 	done     chan result
@@ -54,6 +56,8 @@ type queue struct {
 	mu      sync.Mutex
 	waiting []*proposal
 	bytes   int
+	// startBy is the earliest of the proposals that have waited since the queue was last empty.
+	startBy time.Time
 	// wakeAt is the size at which the loop must be woken. It looks at the queue anyway when a round ends.
 	wakeAt int
 }
@@ -98,7 +102,11 @@ func (q *queue) add(p *proposal) (wake bool) {
 	defer q.mu.Unlock()
 	q.waiting = append(q.waiting, p)
 	q.bytes += len(p.command)
-	return len(q.waiting) == 1 || q.wakeAt > 0 && q.bytes >= q.wakeAt
+	sooner := len(q.waiting) == 1 || p.startBy.Before(q.startBy)
+	if sooner {
+		q.startBy = p.startBy
+	}
+	return sooner || q.wakeAt > 0 && q.bytes >= q.wakeAt
 }
 
 func (q *queue) withdraw(p *proposal) {
@@ -110,12 +118,13 @@ func (q *queue) withdraw(p *proposal) {
 	}
 }
 
-// size returns how many proposals wait and their bytes, and has the loop woken when those reach wakeAt.
-func (q *queue) size(wakeAt int) (count, bytes int) {
+// size returns how many proposals wait, their bytes, and when the first is due.
+// It has the loop woken when the bytes reach wakeAt.
+func (q *queue) size(wakeAt int) (count, bytes int, startBy time.Time) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.wakeAt = wakeAt
-	return len(q.waiting), q.bytes
+	return len(q.waiting), q.bytes, q.startBy
 }
 
 // pop takes the first proposal, unless its command is larger than maxBytes.
@@ -153,12 +162,15 @@ func (s *session) startRound() {
 		return
 	}
 	fullBytes := s.cfg.limits.batchBytes / 4
-	count, bytes := s.queue.size(fullBytes)
+	count, bytes, startBy := s.queue.size(fullBytes)
 	if count == 0 || !s.isCurrent() || s.isHandingOver() {
 		return
 	}
 	if s.applier.fed < status.Last.Index {
 		r.shared = true
+		return
+	}
+	if bytes < fullBytes && !s.due(startBy) {
 		return
 	}
 	if r.shared && bytes < fullBytes && !s.due(r.began.Add(min(pacePerSync*s.syncTime, maxPace))) {

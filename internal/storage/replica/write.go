@@ -75,7 +75,11 @@ func (s *session) save(ctx context.Context, req wire.WriteRequest) (wire.WriteRe
 		case len(unknown) > 0:
 			return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, nil
 		}
-		result, err := s.propose(ctx, &proposal{command: command, lastEdit: req.LastEdit, frees: req.Kind == wire.Delete})
+		p := &proposal{command: command, lastEdit: req.LastEdit, frees: req.Kind == wire.Delete}
+		if req.Linger > 0 {
+			p.startBy = time.Now().Add(req.Linger)
+		}
+		result, err := s.propose(ctx, p)
 		if err != nil || !result.Stale {
 			return wire.WriteReply{Outcome: result.outcome, Refusals: result.Refusals, Cutoff: result.cutoff}, err
 		}

@@ -1,0 +1,68 @@
+package write
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A busy server sends each shard one call a period. The period is shardPeriod for each shard, so that
+	// a cluster of any size makes at most 8,000 syncs a second for such calls, but never above maxPeriod.
+	shardPeriod = 375 * time.Microsecond
+	maxPeriod   = 300 * time.Millisecond
+	// A server is busy while it makes over one call a shard in busyPeriods periods.
+	busyPeriods = 4
+	// A leader waits a lingerShare-th of the period for the calls of other servers.
+	lingerShare = 8
+)
+
+// A pacer says when a queue that is not full may send.
+//
+// Unpaced, calls shrink until they use all the CPU and syncs that the cluster has. Pacing each server
+// alone is not enough either, since a leader would still sync once for every server. So each shard
+// has a slot in the period, by the wall clock, and all busy servers send to it then:
+//
+//	root-0   ──0─1─2─3─────0─1─2─3──▶
+//	root-1   ──0─1─2─3─────0─1─2─3──▶
+//	shard 2  ───────▮───────────▮───▶   one round of syncs for both
+//
+// Clocks that disagree cost only more rounds.
+type pacer struct {
+	shards int
+	period time.Duration
+
+	mu sync.Mutex
+	// These count the calls of the window that began at windowStart, and of the one before.
+	windowStart     time.Time
+	calls, previous int
+}
+
+func newPacer(shards int) *pacer {
+	return &pacer{shards: shards, period: min(time.Duration(shards)*shardPeriod, maxPeriod)}
+}
+
+// next counts a call to a shard. It returns how long the call should wait here, and then at the leader.
+func (p *pacer) next(shard int) (delay, linger time.Duration) {
+	now := time.Now()
+	if !p.count(now) {
+		return 0, 0
+	}
+	slot := p.period * time.Duration(shard) / time.Duration(p.shards)
+	sinceSlot := (time.Duration(now.UnixNano()) - slot) % p.period
+	return p.period - sinceSlot, p.period / lingerShare
+}
+
+func (p *pacer) count(now time.Time) (busy bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	window := busyPeriods * p.period
+	if age := now.Sub(p.windowStart); age >= window {
+		p.previous = p.calls
+		if age >= 2*window {
+			p.previous = 0
+		}
+		p.windowStart, p.calls = now, 0
+	}
+	p.calls++
+	return max(p.calls, p.previous) > max(p.shards, 2*busyPeriods)
+}
