@@ -72,6 +72,9 @@ func (n *Node) lead() {
 		p := &n.peers[peer]
 		p.next, p.matched, p.takeOver = n.log.last.Index+1, false, false
 	}
+	if fenced := n.vouches(); fenced != None {
+		n.peers[fenced].answered = false // its last answer to this replica may be older than the fence
+	}
 	if absent := n.overridden(); absent != None {
 		n.append(Entry{Kind: Fence, Replica: absent})
 		return
