@@ -1,3 +1,5 @@
+Replaced by [Each shard is an ordered log](an-ordered-log.md).
+
 # Catching up by what differs
 
 Every start catches up, so its cost is the cost of a restart. It must follow what the replica missed, not what it stores.

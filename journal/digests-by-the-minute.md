@@ -1,3 +1,5 @@
+Replaced by [Each shard is an ordered log](an-ordered-log.md).
+
 # Digests by the minute
 
 A replica that missed one minute of 700,000 series must be ready in five seconds, with a billion samples in its store.

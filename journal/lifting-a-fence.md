@@ -1,3 +1,5 @@
+Replaced by [Recovering without trusting a disk](recovering-without-trusting-a-disk.md), which keeps its main rule.
+
 # Lifting a fence takes both fencers
 
 A and B fence C so that a restart of either need not wait for C. The plan was that from then on either recovers from the other alone,

@@ -1,3 +1,5 @@
+Replaced by [Each shard is an ordered log](an-ordered-log.md).
+
 # Settling casts the lost vote
 
 At first `sluice settle` overwrote every replica that differed with the operator's value. That undid confirmed settlements in three ways.

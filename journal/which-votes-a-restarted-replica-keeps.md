@@ -1,3 +1,5 @@
+Replaced by [Each shard is an ordered log](an-ordered-log.md).
+
 # Which votes a restarted replica keeps
 
 A recovering replica sees its own value and its peers', which may all differ after writers raced. Neither simple rule works.

@@ -220,6 +220,9 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 		if e.leaving && e.Kind == raft.Hello {
 			s.probeDisk(true) // the peer will need this disk to recover, so it must not take a hung one for present
 		}
+		if e.Kind == raft.PreVote {
+			s.checkLeader() // the peer misses it
+		}
 		s.hear(&e)
 		reply := s.node.Answer(e.Message)
 		return func() []byte { return s.seal(reply, true) }

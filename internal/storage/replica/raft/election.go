@@ -27,9 +27,9 @@ func (n *Node) answerPreVote(m Message) bool {
 	case n.role == Recovering || n.role == Leader || m.Term < n.state.Term:
 		return false
 	case m.Last.Less(n.log.last), n.role == PreCandidate && m.Last == n.log.last && n.self < m.From:
-		// The peer misses a leader, and this replica is the better one. Of two equals
-		// that ask at once only one goes on, so that they do not split the vote.
-		if n.role != Candidate {
+		// This replica is the better one, so it asks in turn if it misses a leader too.
+		// Of two equals that ask at once only one goes on, so that they do not split the vote.
+		if n.leader == None && n.role != Candidate {
 			n.Campaign()
 		}
 		return false

@@ -1,0 +1,40 @@
+# Each shard is an ordered log
+
+The first release voted on each sample by itself. A replica held one value for a series and time, and a value was saved once two held it.
+That needed no leader, and a lost replica cost a write nothing. But its data could only grow, and three things followed from that:
+
+- **Races needed an operator.** If A holds 230, B holds 110 and C is lost, no rule can tell which had its 204. Two senders and one `kill -9`
+  left up to 1,000 such samples, and every export of their day failed until each was settled by hand.
+- **Nothing could be deleted or corrected.** "Deleted, and then written again" and "written, and then deleted" leave the same votes.
+- **Catching up cost what was stored,** since a replica could only find what it lacked by comparing digests.
+
+All three want an order, and so does a retention cutoff.
+
+| Option | |
+|---|---|
+| Keep voting, and add a version to each sample, with tombstones | Bytes on every sample, and either a clock decides the order or a round trip does. Tombstones can go only when all three replicas have them. |
+| etcd-io/raft | It panics when a follower's log has gone back, which here is an old disk. It changes membership on apply, and a fence must count from its append. It has no copying between followers. Every dangerous rule would lie outside it. |
+| Raft of our own, for exactly three replicas, in that library's style | Chosen. The core is CORELINES lines. |
+
+## Side by side
+
+Both ran on one virtual machine of 8 cores, by turns, three times each, with one shard (`-bench 'SmallWrite|CatchUp' -series 100000` in `internal/dev/e2e/replicas`).
+The table has the medians. The rows on outages are from the first release's fault reports, and the tests that now cover them (`-full-size`, on a busy 32-core machine).
+
+TABLE
+
+## What got worse
+
+- **A lost leader pauses writes.** Voting had no pause at all. Now it is 9 ms at the median when the process dies and 0.56 s when it goes silent. A request
+  that touches every shard waits for any election in the fleet.
+- **A write takes two syncs in a row,** and a hop more. Beside a flood of backfill, a small write waits for the round before its own.
+- **A start takes a quarter of a second longer** after a crash, for the replay and an election.
+- **The writer that cannot reach the leader** needs a relay through a follower. Any two replicas used to do.
+- **An override now discards the absent replica's disk** if that returns, since a log has one history. Repair used to spread what it held. The disk is kept in a folder, but nothing reads it.
+- **A long absence costs a whole copy.** Digests fetched only what differed, however old. The log keeps what a peer lacks until that is larger than the store, so the copy is never the larger of the two.
+- **Fences come after 2 s, not 30.** So restarts block far less often, but the state in which C is fenced and B is needed comes more often.
+
+## What went
+
+Ballots, incarnations in every acknowledgement, corrections by the writer, the leaf's third-replica arbiter, digests by day and minute, and the merge that served catch-up, fencing and repair.
+The entries on those are marked as replaced. The proof in [lifting a fence](lifting-a-fence.md) still holds, and shaped the rules for fences.
