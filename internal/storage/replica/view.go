@@ -103,7 +103,7 @@ func (s *session) logChanges(old, v *view) {
 		log.Warn("the disk is older than the peers remember this replica")
 	}
 	if v.blocked && (!old.blocked || v.obstacle != old.obstacle) {
-		log.Warn("the replica is blocked", "reason", s.explain(v))
+		log.Info("the replica is blocked", "reason", s.explain(v))
 	}
 	if v.caughtUp && !old.caughtUp {
 		log.Info("caught up", "term", v.Term, "index", v.Commit.Index)
