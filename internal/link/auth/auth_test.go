@@ -93,6 +93,13 @@ func TestWithoutTokens(t *testing.T) {
 	}
 }
 
+func TestAProxyOnTheSameMachineIsNoOperator(t *testing.T) {
+	r := httptest.NewRequest(http.MethodPost, "http://127.0.0.1:7700/", nil)
+	r.RemoteAddr = "127.0.0.1:5000"
+	r.Header.Set("X-Forwarded-For", "192.0.2.1")
+	checkAccess(t, "a proxy", new(Guard), r, Read, Write, Inspect, Peer)
+}
+
 func TestOnlyTheClustersNodesArePeers(t *testing.T) {
 	dir, sibling, cluster := t.TempDir(), t.TempDir(), newTopology()
 	own := issue(t, dir, cluster)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -88,6 +89,9 @@ func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 		if from, err := netip.ParseAddrPort(r.RemoteAddr); err != nil || !from.Addr().IsLoopback() {
 			return refuse("a node without --credentials takes admin requests only over loopback")
 		}
+		if isForwarded(r) {
+			return refuse("a node without --credentials takes no admin requests through a proxy")
+		}
 	}
 	if access == Administer || access != Peer && !g.TrustedNetwork {
 		host := (&url.URL{Host: r.Host}).Hostname()
@@ -96,6 +100,13 @@ func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 		}
 	}
 	return nil
+}
+
+// isForwarded reports whether a proxy says that it sent r for another. On the node's own machine, it comes from loopback.
+func isForwarded(r *http.Request) bool {
+	return slices.ContainsFunc([]string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"}, func(name string) bool {
+		return r.Header.Get(name) != ""
+	})
 }
 
 func refuse(format string, args ...any) error { return fault.New(fault.Unauthorized, format, args...) }
