@@ -1,4 +1,4 @@
-// Package direct writes large files past the page cache, where the system allows it.
+// Package direct writes and reads large files past the page cache, where the system allows it.
 //
 // Writing is the one step of an export that can't be spread over cores. Through
 // the cache it costs the writer more time than the disk needs, most of all on a

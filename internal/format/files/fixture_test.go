@@ -11,6 +11,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/parquet-go/bitpack/unsafecast"
+
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/files"
@@ -31,9 +33,21 @@ type encoder interface {
 	Flush(dst []byte) []byte
 }
 
+// viaChunks gives a Parquet encoder its samples as an export would.
+type viaChunks struct{ *parquet.Encoder }
+
+func (e viaChunks) Add(key series.Key, s chunk.Samples) {
+	scaled, values, _, err := new(chunk.Decoder).DecodeScaled(new(chunk.Encoder).Append(nil, s))
+	if err != nil { // times that don't rise, which some tests write
+		values = s.Values
+		scaled = chunk.Scaled{Times: s.Times, Integers: unsafecast.Slice[int64](values), Scale: chunk.FloatBits}
+	}
+	e.Encoder.Add(key, scaled, values)
+}
+
 func check(tb testing.TB, err error) {
-	tb.Helper()
 	if err != nil {
+		tb.Helper()
 		tb.Fatal(err)
 	}
 }
@@ -118,7 +132,7 @@ func (f fixture) write(tb testing.TB, m files.Manifest) string {
 	case "parquet":
 		folder, err := parquet.OpenFolder(path, columns, "", nil)
 		check(tb, err)
-		for part := range slices.Chunk(f.blocks(parquet.NewEncoder(columns), seed), 3) {
+		for part := range slices.Chunk(f.blocks(viaChunks{parquet.NewEncoder(columns)}, seed), 3) {
 			for _, block := range part {
 				check(tb, folder.Write(block))
 			}

@@ -72,7 +72,7 @@ func (p *parts) Next() (key series.Key, s chunk.Samples, err error) {
 			p.group.Close()
 			p.group = nil
 		case p.part != nil && p.next < p.part.RowGroups():
-			p.group, p.next = p.part.RowGroup(p.next), p.next+1
+			p.group, p.next = p.part.RowGroup(p.next, p.part.file), p.next+1
 		case len(p.paths) == 0:
 			return nil, s, io.EOF
 		default:

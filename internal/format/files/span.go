@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // A span sums up a stretch of an export, and checks its order.
@@ -46,14 +47,19 @@ func each(ctx context.Context, from runs, visit Visitor) error {
 }
 
 func (s *span) add(key series.Key, samples chunk.Samples) error {
-	for i, t := range samples.Times[1:] {
-		if before := samples.Times[i]; t <= before {
-			return result.Disorder(series.Cursor{Key: key, Time: before}, series.Cursor{Key: key, Time: t})
-		}
+	if !vector.Rises(samples.Times[1:], samples.Times[0]) {
+		return findDisorder(key, samples.Times)
 	}
 	summary := samples.Summarize()
 	s.times.cover(timeRange{summary.MinTime, summary.MaxTime, true})
 	return s.Add(key, summary)
+}
+
+func findDisorder(key series.Key, times []int64) error {
+	for times[0] < times[1] {
+		times = times[1:]
+	}
+	return result.Disorder(series.Cursor{Key: key, Time: times[0]}, series.Cursor{Key: key, Time: times[1]})
 }
 
 // content sums up an export from its start.
@@ -61,6 +67,8 @@ type content struct {
 	result.State
 	first series.Cursor
 	times timeRange
+	// filesChecked says that each file's CRC was compared on the way.
+	filesChecked bool
 }
 
 // append adds the stretch that follows.

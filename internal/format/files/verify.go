@@ -31,10 +31,10 @@ type Verified struct {
 // VerifyAll verifies the exports at paths on all cores. A row group of Parquet is
 // read by one core, and so is a whole file of any other format.
 func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
-	cores := make(cores, runtime.GOMAXPROCS(0))
+	buffers := newBuffers()
 	verified, errs := make([]Verified, len(paths)), make([]error, len(paths))
 	var exports errgroup.Group // without a context, so that every bad export is named
-	exports.SetLimit(cap(cores))
+	exports.SetLimit(runtime.GOMAXPROCS(0))
 	for i, path := range paths {
 		if strings.HasSuffix(filepath.Clean(path), UnfinishedSuffix) {
 			errs[i] = fmt.Errorf("%s is an unfinished export; run its command again with --resume", path)
@@ -44,7 +44,7 @@ func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
 			var r *Reader
 			if r, errs[i] = Open(path); errs[i] == nil {
 				defer r.Close()
-				verified[i], errs[i] = r.verify(func(c *content) error { return r.sumUp(ctx, cores, c) })
+				verified[i], errs[i] = r.verify(func(c *content) error { return r.sumUp(ctx, buffers, c) })
 			}
 			return nil
 		})
@@ -92,7 +92,7 @@ func (r *Reader) verify(sumUp func(*content) error) (v Verified, err error) {
 		return v, nil
 	}
 	v.Query, v.Cluster = &r.Manifest.Query, r.Manifest.Cluster
-	if err := v.Query.check(&found); err != nil {
+	if err := v.Query.check(&found); err != nil || found.filesChecked {
 		return v, err
 	}
 	return v, r.checkContent()
@@ -159,15 +159,6 @@ func (q *Query) check(c *content) error {
 	return nil
 }
 
-// cores has a place for each stretch that is being read.
-type cores chan struct{}
-
-func (c cores) run(work func() error) error {
-	c <- struct{}{}
-	defer func() { <-c }()
-	return work()
-}
-
 func (r *Reader) readInOrder(ctx context.Context, whole *content, visit Visitor) error {
 	var all span
 	if err := all.read(ctx, r, visit); err != nil {
@@ -176,45 +167,12 @@ func (r *Reader) readInOrder(ctx context.Context, whole *content, visit Visitor)
 	return whole.append(&all)
 }
 
-func (r *Reader) sumUp(ctx context.Context, cores cores, whole *content) error {
+// sumUp is readInOrder, but on all cores where the format allows.
+func (r *Reader) sumUp(ctx context.Context, buffers buffers, whole *content) error {
 	parts, isParquet := r.runs.(*parts)
 	if !isParquet {
-		return cores.run(func() error { return r.readInOrder(ctx, whole, nil) })
+		return r.readInOrder(ctx, whole, nil)
 	}
-	for _, path := range parts.paths {
-		if err := sumUpPart(ctx, cores, path, whole); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func sumUpPart(ctx context.Context, cores cores, path string, whole *content) error {
-	part, err := openPart(path)
-	if err != nil {
-		return err
-	}
-	defer part.file.Close()
-	spans := make([]span, part.RowGroups())
-	groups, ctx := errgroup.WithContext(ctx)
-	groups.SetLimit(cap(cores))
-	for i := range spans {
-		groups.Go(func() error {
-			group := part.RowGroup(i)
-			defer group.Close()
-			if err := cores.run(func() error { return spans[i].read(ctx, group, nil) }); err != nil {
-				return part.errorIn(i, err)
-			}
-			return nil
-		})
-	}
-	if err := groups.Wait(); err != nil {
-		return err
-	}
-	for i := range spans {
-		if err := whole.append(&spans[i]); err != nil {
-			return part.errorIn(i, err)
-		}
-	}
-	return nil
+	whole.filesChecked = true
+	return sumUpParts(ctx, buffers, parts.paths, r.Manifest.Files, whole)
 }

@@ -11,6 +11,7 @@ import (
 // A column collects the finished pages of one column of a row group.
 type column struct {
 	element format.SchemaElement
+	codec   codec
 
 	dictionary, data pages
 	encodings        []format.Encoding
@@ -26,36 +27,52 @@ type pages struct {
 	uncompressed int
 }
 
-// A compressor appends page to dst in Snappy's block format.
-type compressor func(dst, page []byte) []byte
+// addPage adds a page as it is, which suits one that is bit-packed already.
+func (c *column) addPage(encoding format.Encoding, rows int, page []byte) {
+	if len(page) > maxLiteral {
+		c.compressPage(encoding, rows, page)
+		return
+	}
+	c.compressed = c.codec.literalPrefix(c.compressed[:0], len(page))
+	c.store(&c.data, c.nextHeader(encoding, rows, len(page)), c.compressed, page)
+}
 
-func (c *column) addPage(encoding format.Encoding, rows int, page []byte, compress compressor) {
+func (c *column) compressPage(encoding format.Encoding, rows int, page []byte) {
+	c.compressed = c.codec.compress(c.compressed[:0], page)
+	c.store(&c.data, c.nextHeader(encoding, rows, len(page)), c.compressed, nil)
+}
+
+// nextHeader counts a data page's rows, and returns its header.
+func (c *column) nextHeader(encoding format.Encoding, rows, size int) pageHeader {
 	c.rows += int64(rows)
-	// A column with nulls has one page.
-	c.store(&c.data, pageHeader{kind: format.DataPage, encoding: encoding, values: rows, nulls: c.statistics.NullCount}, page, compress)
+	nulls := c.statistics.NullCount // a column with nulls has one page
+	return pageHeader{kind: format.DataPage, encoding: encoding, values: rows, nulls: nulls, uncompressed: size}
 }
 
-func (c *column) setDictionary(entries int, page []byte, compress compressor) {
-	c.store(&c.dictionary, pageHeader{kind: format.DictionaryPage, encoding: format.Plain, values: entries}, page, compress)
+func (c *column) setDictionary(entries int, page []byte) {
+	c.compressed = c.codec.compress(c.compressed[:0], page)
+	header := pageHeader{kind: format.DictionaryPage, encoding: format.Plain, values: entries, uncompressed: len(page)}
+	c.store(&c.dictionary, header, c.compressed, nil)
 }
 
-func (c *column) store(to *pages, header pageHeader, page []byte, compress compressor) {
+// store appends a page, whose compressed form is head and then tail.
+func (c *column) store(to *pages, header pageHeader, head, tail []byte) {
 	if !slices.Contains(c.encodings, header.encoding) {
 		c.encodings = append(c.encodings, header.encoding)
 	}
-	c.compressed = compress(c.compressed[:0], page)
-	header.uncompressed, header.compressed, header.crc = len(page), len(c.compressed), crc32.ChecksumIEEE(c.compressed)
+	header.compressed = len(head) + len(tail)
+	header.crc = crc32.Update(crc32.ChecksumIEEE(head), crc32.IEEETable, tail)
 	start := len(to.stored)
 	to.stored = header.append(to.stored)
-	to.uncompressed += len(to.stored) - start + len(page)
-	to.stored = append(to.stored, c.compressed...)
+	to.uncompressed += len(to.stored) - start + header.uncompressed
+	to.stored = append(append(to.stored, head...), tail...)
 }
 
 // flush appends the pages to the block that begins at dst[start], and empties c.
 func (c *column) flush(dst []byte, start int) ([]byte, format.ColumnMetaData) {
 	metadata := format.ColumnMetaData{
 		Type: c.element.Type.V, PathInSchema: []string{c.element.Name},
-		Codec: format.Snappy, Encoding: c.encodings, NumValues: c.rows, Statistics: c.statistics,
+		Codec: c.codec.name(), Encoding: c.encodings, NumValues: c.rows, Statistics: c.statistics,
 		TotalUncompressedSize: int64(c.dictionary.uncompressed + c.data.uncompressed),
 		TotalCompressedSize:   int64(len(c.dictionary.stored) + len(c.data.stored)),
 		DataPageOffset:        int64(len(dst) - start + len(c.dictionary.stored)),

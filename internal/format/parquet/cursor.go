@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/encoding"
@@ -11,6 +12,8 @@ import (
 
 // A cursor walks through one column, a decoded page at a time.
 type cursor[T any] struct {
+	name    string
+	decode  func(dst []T, page parquet.Page) []T
 	pages   parquet.Pages
 	page    parquet.Page
 	decoded []T
@@ -18,22 +21,19 @@ type cursor[T any] struct {
 }
 
 // fill makes sure that rest is not empty.
-func (c *cursor[T]) fill(column parquet.ColumnChunk, name string, decode func([]T, parquet.Page) []T) error {
-	if c.pages == nil {
-		c.pages = column.Pages()
-	}
+func (c *cursor[T]) fill() error {
 	for len(c.rest) == 0 {
 		parquet.Release(c.page)
 		var err error
 		switch c.page, err = c.pages.ReadPage(); {
 		case errors.Is(err, io.EOF):
-			return fmt.Errorf("column %q ends before its row group", name)
+			return fmt.Errorf("column %q ends before its row group", c.name)
 		case err != nil:
-			return fmt.Errorf("column %q: %w", name, err)
+			return fmt.Errorf("column %q: %w", c.name, err)
 		case c.page.NumNulls() > 0:
-			return fmt.Errorf("column %q has a null", name)
+			return fmt.Errorf("column %q has a null", c.name)
 		}
-		c.decoded = decode(c.decoded[:0], c.page)
+		c.decoded = c.decode(c.decoded[:0], c.page)
 		// Bit-packed pages are padded.
 		c.rest = c.decoded[:min(len(c.decoded), int(c.page.NumValues()))]
 	}
@@ -62,20 +62,25 @@ func decodeNumbers[T any](dst []T, page parquet.Page, numbers func(*pageData) []
 	}
 	dictionary := page.Dictionary().Page().Data()
 	entries := numbers(&dictionary)
-	for _, i := range data.Int32() {
-		dst = append(dst, entries[i])
+	indices := data.Int32()
+	dst = slices.Grow(dst, len(indices))[:len(indices)]
+	for row, i := range indices {
+		dst[row] = entries[i]
 	}
 	return dst
 }
 
-func decodeBooleans(dst []bool, page parquet.Page) []bool {
-	data := page.Data()
-	bitmap := data.Boolean()
-	dst = append(dst, make([]bool, 8*len(bitmap))...)
-	for i, bits := range bitmap {
-		for row := 8 * i; bits != 0; row, bits = row+1, bits>>1 {
-			dst[row] = bits&1 != 0
+// decodeBooleans returns runs of 0 and 1.
+func decodeBooleans(dst []runLength, page parquet.Page) []runLength {
+	data, runs := page.Data(), runLengths(dst)
+	bitmap, rows := data.Boolean(), int(page.NumValues())
+	for row := 0; row < rows; {
+		n := 1
+		if row%64 == 0 && row+64 <= rows && le.Uint64(bitmap[row/8:]) == 0 {
+			n = 64
 		}
+		runs.add(uint32(bitmap[row/8]>>(row%8)&1), n)
+		row += n
 	}
-	return dst
+	return runs
 }

@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"github.com/parquet-go/bitpack/unsafecast"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 const (
@@ -21,22 +24,102 @@ type dictionary struct {
 	// slots is a hash table of indices, with linear probing. An empty slot is 0, so the
 	// first entry is found at any of them. It never fills, since the user gives up at maxEntries.
 	slots [slotCount]uint16
+	// shortcut spares most values the hash table.
+	shortcut integerTable
+}
+
+// An integerTable finds a dictionary's indices by the low 16 bits of a chunk's integers. These
+// identify a value as long as all integers have one scale, and lie within 65,536 of each other.
+type integerTable struct {
+	scale chunk.Scale
+	seen  bounds[int64]
+	// indices holds one more than each index, so that 0 means an integer that has not come yet.
+	indices [1 << 16]uint16
+}
+
+// admit reports whether t can take the integers. It forgets those of earlier pieces to make room.
+func (t *integerTable) admit(integers []int64, scale chunk.Scale) bool {
+	// A short piece would not repay clearing the table.
+	const longPiece = 256
+	fits := func(low, high int64) bool { return uint64(high-low) < uint64(len(t.indices)) }
+	low, high := vector.LineRange(integers, 0, 0)
+	if !fits(low, high) {
+		return false
+	}
+	if t.seen.any && (scale != t.scale || !fits(min(low, t.seen.low), max(high, t.seen.high))) {
+		if len(integers) < longPiece {
+			return false
+		}
+		t.reset()
+	}
+	t.scale = scale
+	t.seen.add(low)
+	t.seen.add(high)
+	return true
+}
+
+// find fills in indices for as long as the integers are in t, and returns how many were.
+func (t *integerTable) find(indices []int32, integers []int64) (found int) {
+	indices = indices[:len(integers)]
+	for ; found < len(integers)-3; found += 4 {
+		x, out := (*[4]int64)(integers[found:]), (*[4]int32)(indices[found:])
+		a, b := int32(t.indices[uint16(x[0])])-1, int32(t.indices[uint16(x[1])])-1
+		c, d := int32(t.indices[uint16(x[2])])-1, int32(t.indices[uint16(x[3])])-1
+		if a|b|c|d < 0 {
+			break
+		}
+		out[0], out[1], out[2], out[3] = a, b, c, d
+	}
+	for ; found < len(integers) && t.indices[uint16(integers[found])] > 0; found++ {
+		indices[found] = int32(t.indices[uint16(integers[found])]) - 1
+	}
+	return found
+}
+
+func (t *integerTable) reset() {
+	if from, to := int(uint16(t.seen.low)), int(uint16(t.seen.high)); from <= to {
+		clear(t.indices[from : to+1])
+	} else {
+		clear(t.indices[from:])
+		clear(t.indices[:to+1])
+	}
+	t.seen = bounds[int64]{}
 }
 
 func (d *dictionary) values() []float64 { return unsafecast.Slice[float64](d.entries[:d.size]) }
 
-// appendIndices takes from 1 to trialEntries values.
-func (d *dictionary) appendIndices(dst []int32, values []float64) []int32 {
+// appendIndices takes from 1 to trialEntries values, and the integers that stand for them.
+func (d *dictionary) appendIndices(dst []int32, values []float64, integers []int64, scale chunk.Scale) []int32 {
 	words := unsafecast.Slice[uint64](values)
 	if d.size == 0 {
 		d.entries[0], d.size = words[0], 1
 	}
 	start := len(dst)
 	dst = slices.Grow(dst, len(values))[:start+len(values)]
-	indices := dst[start:]
+	if d.shortcut.admit(integers, scale) {
+		d.indexByInteger(dst[start:], words, integers)
+	} else {
+		d.indexByHash(dst[start:], words)
+	}
+	return dst
+}
+
+func (d *dictionary) indexByInteger(indices []int32, words []uint64, integers []int64) {
 	for row := 0; ; row++ {
-		if row += d.findFirst(indices[row:], words[row:]); row == len(values) {
-			return dst
+		row += d.shortcut.find(indices[row:], integers[row:])
+		if row == len(words) {
+			return
+		}
+		indices[row] = d.findOrAdd(words[row])
+		d.shortcut.indices[uint16(integers[row])] = uint16(indices[row] + 1)
+	}
+}
+
+func (d *dictionary) indexByHash(indices []int32, words []uint64) {
+	for row := 0; ; row++ {
+		row += d.findFirst(indices[row:], words[row:])
+		if row == len(words) {
+			return
 		}
 		indices[row] = d.findOrAdd(words[row])
 	}
@@ -79,4 +162,5 @@ func (d *dictionary) pays(rows int) bool {
 func (d *dictionary) reset() {
 	d.size = 0
 	clear(d.slots[:])
+	d.shortcut.reset()
 }

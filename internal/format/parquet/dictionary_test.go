@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
 )
 
 func TestDictionaryNumbersEachValueOnce(t *testing.T) {
@@ -13,18 +15,27 @@ func TestDictionaryNumbersEachValueOnce(t *testing.T) {
 		func() float64 { return float64(r.IntN(9000)-500) / 100 },
 		func() float64 { return float64(r.IntN(9000) * slotCount) },
 		func() float64 { return float64(r.IntN(9000)) / 7e6 },
+		func() float64 { return float64(r.IntN(900)) },
+		func() float64 { return float64(r.IntN(900) + 1<<16) }, // the same low bits
+		func() float64 { return float64(r.IntN(900)-450) / 10 },
 		func() float64 { return odd[r.IntN(len(odd))] },
 	}
 	d := new(dictionary)
+	var encoder chunk.Encoder
+	var decoder chunk.Decoder
 	for first := range kinds {
 		d.reset()
 		want := map[uint64]int32{}
-		for turn := range 4 * len(kinds) {
-			values := make([]float64, trialEntries)
-			for i := range values {
-				values[i] = kinds[(first+turn)%len(kinds)]()
+		for turn := range 10 * len(kinds) {
+			var s chunk.Samples
+			for i := range []int64{chunk.MaxSamples, 1, 30, 700, 3}[turn%5] {
+				s.Append(i, kinds[(first+turn/2)%len(kinds)]())
 			}
-			for row, index := range d.appendIndices(nil, values) {
+			scaled, values, _, err := decoder.DecodeScaled(encoder.Append(nil, s))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for row, index := range d.appendIndices(nil, values, scaled.Integers, scaled.Scale) {
 				word := math.Float64bits(values[row])
 				if _, known := want[word]; !known {
 					want[word] = int32(len(want))

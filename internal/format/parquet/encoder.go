@@ -13,8 +13,6 @@ const (
 	BlockSamples = 1 << 20
 	// pageSamples is where a page of samples ends.
 	pageSamples = 16 << 10
-	// longRun is the number of timestamps that are worth a page of their own.
-	longRun = 256
 	// blockBytes holds a row group of values that don't compress. Buffers get that
 	// size at once: pages cost nothing until used, and growing by steps would use many.
 	blockBytes = 9 * BlockSamples
@@ -42,32 +40,32 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 		e.columns = append(e.columns, &e.promoted[i].column)
 	}
 	for i, element := range newSchema(labelColumns)[1:] {
-		e.columns[i].element = element
+		e.columns[i].element, e.columns[i].codec = element, snappyCodec{}
 	}
 	e.values.data.stored = make([]byte, 0, blockBytes)
 	return e
 }
 
-// NewPlainEncoder is NewEncoder without BYTE_STREAM_SPLIT, which some readers lack. Its blocks are larger.
+// NewPlainEncoder is NewEncoder without BYTE_STREAM_SPLIT, which some readers lack.
 func NewPlainEncoder(labelColumns table.Columns) *Encoder {
 	e := NewEncoder(labelColumns)
-	e.values.plain = true
+	e.values.plain, e.values.codec = true, newZstdCodec()
 	return e
 }
 
-// Add appends samples of a series to the block.
-func (e *Encoder) Add(key series.Key, s chunk.Samples) {
+// Add appends samples of a series to the block, as result.Decoder.DecodeScaled returns them.
+func (e *Encoder) Add(key series.Key, s chunk.Scaled, values []float64) {
 	if s.Len() == 0 {
 		return
 	}
 	e.runs.Add(key, s.Len())
-	e.times.add(s.Times)
-	e.values.add(s.Values)
-	if !e.values.sawNaN {
+	e.times.add(&s)
+	e.values.add(values, s.Integers, s.Scale)
+	if s.Scale != chunk.FloatBits || !e.values.sawNaN {
 		e.stale.add(false, s.Len())
 		return
 	}
-	for _, v := range s.Values {
+	for _, v := range values {
 		e.stale.add(series.IsStale(v), 1)
 	}
 }
@@ -113,42 +111,6 @@ func (e *Encoder) Flush(dst []byte) []byte {
 	return appendFooter(dst, &group)
 }
 
-// A timeColumn holds differences between timestamps. A long run gets its own
-// page: the step back in time to the next series would widen 128 differences.
-type timeColumn struct {
-	column
-	pending []int64
-	bounds  bounds[int64]
-}
-
-func (c *timeColumn) add(times []int64) {
-	c.bounds.add(times[0])
-	c.bounds.add(times[len(times)-1])
-	if len(times) >= longRun {
-		c.endPage()
-		c.encode(times)
-	} else if c.pending = append(c.pending, times...); len(c.pending) >= pageSamples {
-		c.endPage()
-	}
-}
-
-func (c *timeColumn) endPage() {
-	if len(c.pending) > 0 {
-		c.encode(c.pending)
-		c.pending = c.pending[:0]
-	}
-}
-
-func (c *timeColumn) encode(times []int64) {
-	c.scratch = appendDeltas(c.scratch[:0], times)
-	c.addPage(format.DeltaBinaryPacked, len(times), c.scratch, appendLiteral)
-}
-
-func (c *timeColumn) end() {
-	c.endPage()
-	c.statistics, c.bounds = c.bounds.statistics(plainInt), bounds[int64]{}
-}
-
 // A staleColumn holds booleans. They are stored plain, a bit each, because fastparquet
 // silently misreads run-length booleans. Snappy takes out most of the difference.
 type staleColumn struct {
@@ -168,7 +130,7 @@ func (c *staleColumn) add(stale bool, rows int) {
 
 func (c *staleColumn) end() {
 	c.scratch = c.runs.appendBits(c.scratch[:0])
-	c.addPage(format.Plain, c.runs.rows(), c.scratch, appendSnappy)
+	c.compressPage(format.Plain, c.runs.rows(), c.scratch)
 	c.statistics = c.bounds.statistics(func(bit int64) []byte { return []byte{byte(bit)} })
 	c.runs, c.bounds = c.runs[:0], bounds[int64]{}
 }

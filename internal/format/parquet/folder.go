@@ -116,7 +116,7 @@ func (f *Folder) begin() error {
 	}
 	f.next++
 	f.part = &part{file: file, metadata: format.FileMetaData{
-		Version: 2, Schema: f.schema, CreatedBy: "sluice version 1.0.0",
+		Version: 2, Schema: f.schema, CreatedBy: createdBy,
 		KeyValueMetadata: []format.KeyValue{{Key: table.VersionKey, Value: table.Version}},
 		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(f.schema)-1),
 	}}

@@ -41,9 +41,15 @@ func TestTheLibraryReadsDeltas(t *testing.T) {
 		"any":      func() int64 { return int64(r.Uint64()) >> r.IntN(64) },
 	} {
 		for want := []int64{-90_000}; len(want) < 2*evenBlockDeltas+3; want = append(want, want[len(want)-1]+step()) {
-			got, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, appendDeltas(nil, want))
-			if err != nil || !slices.Equal(got, want) {
-				t.Fatalf("%s: %d integers come back as %v (%v)", name, len(want), got, err)
+			pages := [][]byte{new(deltaEncoder).append(nil, want)}
+			if name == "even" {
+				pages = append(pages, appendEvenDeltas(nil, want[0], step(), len(want)))
+			}
+			for _, page := range pages {
+				got, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, page)
+				if err != nil || !slices.Equal(got, want) {
+					t.Fatalf("%s: %d integers come back as %v (%v)", name, len(want), got, err)
+				}
 			}
 		}
 	}

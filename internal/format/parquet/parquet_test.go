@@ -9,24 +9,55 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/zstd"
 
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-func FuzzSnappy(f *testing.F) {
+func FuzzCodecs(f *testing.F) {
 	f.Add(appendPlain(nil, []float64{1e8, 1e8 + 450, 1e8 + 901, 1e8 + 901, math.Pi, 0, 0}))
 	f.Add(make([]byte, 800))
 	f.Add([]byte{})
 	f.Add(append(bytes.Repeat([]byte("no eight repeat"), 80), make([]byte, 800)...))
+	decoder, err := zstd.NewReader(nil)
+	if err != nil {
+		f.Fatal(err)
+	}
+	defer decoder.Close()
+	decoders := map[codec]func([]byte) ([]byte, error){
+		snappyCodec{}:  func(src []byte) ([]byte, error) { return snappy.DecodeStrict(nil, src) },
+		newZstdCodec(): func(src []byte) ([]byte, error) { return decoder.DecodeAll(src, nil) },
+	}
+	f.Add(make([]byte, maxLiteral))
 	f.Fuzz(func(t *testing.T, page []byte) {
-		for _, compress := range []compressor{appendSnappy, appendLiteral} {
-			if got, err := snappy.DecodeStrict(nil, compress([]byte("x"), page)[1:]); err != nil || !bytes.Equal(got, page) {
-				t.Fatalf("%x comes back as %x, %v", page, got, err)
+		page = page[:min(len(page), maxLiteral)]
+		for c, decode := range decoders {
+			for _, stored := range [][]byte{
+				c.compress([]byte("x"), page), append(c.literalPrefix([]byte("x"), len(page)), page...),
+			} {
+				if got, err := decode(stored[1:]); err != nil || !bytes.Equal(got, page) {
+					t.Fatalf("%v: %x comes back as %x, %v", c.name(), page, got, err)
+				}
 			}
 		}
 	})
+}
+
+// add gives e a series piece by piece, as an export would.
+func add(t *testing.T, e *Encoder, key series.Key, s chunk.Samples) {
+	var encoder chunk.Encoder
+	var decoder chunk.Decoder
+	for s.Len() > 0 {
+		var piece chunk.Samples
+		piece, s = s.Cut()
+		scaled, values, _, err := decoder.DecodeScaled(encoder.Append(nil, piece))
+		if err != nil {
+			t.Fatal(err)
+		}
+		e.Add(key, scaled, values)
+	}
 }
 
 func TestValuesThatOutgrowTheDictionaryStayCompact(t *testing.T) {
@@ -44,7 +75,7 @@ func TestValuesThatOutgrowTheDictionaryStayCompact(t *testing.T) {
 			s.Append(int64(i), c.value(i))
 		}
 		e := NewEncoder(nil)
-		e.Add(series.Key("a\x00b\x00"), s)
+		add(t, e, series.Key("a\x00b\x00"), s)
 		if size := float64(len(e.Flush(nil))) / BlockSamples; size > c.most {
 			t.Errorf("%s takes %.2f bytes a sample, want at most %v", c.name, size, c.most)
 		}
@@ -53,7 +84,7 @@ func TestValuesThatOutgrowTheDictionaryStayCompact(t *testing.T) {
 
 func TestReopenedFolderKeepsOnlyClosedParts(t *testing.T) {
 	dir, e := t.TempDir(), NewEncoder(nil)
-	e.Add(series.Key("a\x00b\x00"), chunk.Samples{Times: []int64{1}, Values: []float64{1}})
+	add(t, e, series.Key("a\x00b\x00"), chunk.Samples{Times: []int64{1}, Values: []float64{1}})
 	block := e.Flush(nil)
 	writeParts := func(prefix string, closed []table.File, n int) []table.File {
 		folder, err := OpenFolder(dir, nil, prefix, closed)
@@ -93,7 +124,7 @@ func TestPartsAreModerate(t *testing.T) {
 		noise.Append(int64(i), float64(series.Mix(i)))
 	}
 	e := NewEncoder(nil)
-	e.Add(series.Key("a\x00b\x00"), noise)
+	add(t, e, series.Key("a\x00b\x00"), noise)
 	block := e.Flush(nil)
 	folder, err := OpenFolder(t.TempDir(), nil, "00-", nil)
 	for size := 0; err == nil && !folder.Full() && size < 1e9; size += len(block) {

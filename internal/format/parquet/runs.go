@@ -78,12 +78,12 @@ func (c *runColumn) end() {
 		page = c.present.appendSized(page)
 	}
 	if c.count == 0 {
-		c.addPage(format.Plain, c.present.rows(), page, appendLiteral)
+		c.addPage(format.Plain, c.present.rows(), page)
 	} else {
 		width := bits.Len(uint(c.count))
 		page = c.indices.append(append(page, byte(width)), width)
-		c.setDictionary(c.count, c.entries, appendSnappy)
-		c.addPage(format.RLEDictionary, c.present.rows(), page, appendLiteral)
+		c.setDictionary(c.count, c.entries)
+		c.addPage(format.RLEDictionary, c.present.rows(), page)
 	}
 	c.scratch = page
 	clear(c.known)
@@ -105,6 +105,14 @@ func (r *runLengths) add(value uint32, rows int) {
 		return
 	}
 	*r = append(*r, runLength{value, rows})
+}
+
+// skip drops some rows of the first run.
+func (r *runLengths) skip(rows int) {
+	(*r)[0].rows -= rows
+	if (*r)[0].rows == 0 {
+		*r = (*r)[1:]
+	}
 }
 
 func (r *runLengths) rows() (total int) {

@@ -17,6 +17,9 @@ import (
 // Magic starts and ends every file.
 const Magic = "PAR1"
 
+// createdBy tells a Reader that an Encoder laid out the pages.
+const createdBy = "sluice version 1.0.0"
+
 var le = binary.LittleEndian
 
 // newSchema returns the root, and then the columns in order.

@@ -9,6 +9,9 @@ import (
 	"github.com/parquet-go/parquet-go/encoding/plain"
 	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/format"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // A valueColumn begins each row group with a dictionary, which suits gauges and
@@ -26,32 +29,41 @@ type valueColumn struct {
 	gaveUp  bool // on the dictionary
 	plain   bool // values are never split
 
-	bounds bounds[float64]
-	sawNaN bool
+	bounds   bounds[float64]
+	sawNaN   bool
+	extremes [2]int64 // scratch space
 }
 
-func (c *valueColumn) add(values []float64) {
-	for part := range slices.Chunk(values, trialEntries) {
-		c.addPart(part)
-	}
-}
-
-// addPart takes few enough values that the dictionary can't overflow.
-func (c *valueColumn) addPart(values []float64) {
-	if !c.gaveUp {
-		before := c.known.size
-		c.indices = c.known.appendIndices(c.indices, values)
-		c.observe(c.known.values()[before:])
-		if giveUp := !c.known.pays(int(c.rows) + len(c.indices)); giveUp || len(c.indices) >= pageSamples {
+// add takes the values of one piece, and the integers that stand for them.
+func (c *valueColumn) add(values []float64, integers []int64, scale chunk.Scale) {
+	if c.gaveUp {
+		c.observePiece(values, integers, scale)
+		c.pending = append(c.pending, values...)
+		if len(c.pending) >= pageSamples {
 			c.endPage()
-			c.gaveUp = giveUp
 		}
 		return
 	}
-	c.observe(values)
-	if c.pending = append(c.pending, values...); len(c.pending) >= pageSamples {
+	before := c.known.size
+	c.indices = c.known.appendIndices(c.indices, values, integers, scale)
+	c.observe(c.known.values()[before:])
+	c.gaveUp = !c.known.pays(int(c.rows) + len(c.indices))
+	if c.gaveUp || len(c.indices) >= pageSamples {
 		c.endPage()
 	}
+}
+
+// observePiece is observe in less time. A scale keeps the order of its integers, and so
+// do the bits of floats from zero to infinity.
+func (c *valueColumn) observePiece(values []float64, integers []int64, scale chunk.Scale) {
+	const infinity = 0x7FF << 52
+	low, high := vector.LineRange(integers, 0, 0)
+	if scale == chunk.FloatBits && (low < 0 || high > infinity) {
+		c.observe(values)
+		return
+	}
+	c.extremes = [2]int64{low, high}
+	c.observe(scale.Floats(c.extremes[:]))
 }
 
 func (c *valueColumn) observe(values []float64) {
@@ -80,7 +92,7 @@ func (c *valueColumn) endPage() {
 		c.packed, err = encoding.EncodeInt32(c.packed, c.indices)
 		must(err)
 		c.scratch = append(append(c.scratch[:0], byte(encoding.BitWidth)), c.packed...)
-		c.addPage(format.RLEDictionary, len(c.indices), c.scratch, appendLiteral)
+		c.addPage(format.RLEDictionary, len(c.indices), c.scratch)
 	}
 	if len(c.pending) > 0 {
 		kind, encode := format.ByteStreamSplit, new(bytestreamsplit.Encoding).EncodeDouble
@@ -90,7 +102,7 @@ func (c *valueColumn) endPage() {
 		var err error
 		c.scratch, err = encode(c.scratch, c.pending)
 		must(err)
-		c.addPage(kind, len(c.pending), c.scratch, appendSnappy)
+		c.compressPage(kind, len(c.pending), c.scratch)
 	}
 	c.indices, c.pending = c.indices[:0], c.pending[:0]
 }
@@ -110,7 +122,7 @@ func mostlyHeld(values []float64) bool {
 func (c *valueColumn) end() {
 	c.endPage()
 	c.scratch = appendPlain(c.scratch[:0], c.known.values())
-	c.setDictionary(c.known.size, c.scratch, appendSnappy)
+	c.setDictionary(c.known.size, c.scratch)
 	// Readers disagree on where NaN sorts, so bounds beside one would hide rows.
 	if !c.sawNaN {
 		// The format asks that a bound of zero cover both zeros.

@@ -1,40 +1,12 @@
 package table
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
-	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
-
-// A KeyParser reads cells of the labels column, most of which repeat the one before.
-type KeyParser struct {
-	text string
-	key  series.Key
-}
-
-// Parse returns the key of a JSON object of labels. The key is never overwritten.
-func (p *KeyParser) Parse(text string) (series.Key, error) {
-	if p.key != nil && text == p.text {
-		return p.key, nil
-	}
-	if !utf8.ValidString(text) {
-		return nil, ErrNotUTF8
-	}
-	var labels map[string]string
-	if json.Unmarshal([]byte(text), &labels) != nil {
-		return nil, fmt.Errorf(`%s %.80q is not a JSON object of strings, like {"__name__":"grid_volts"}`, Labels, text)
-	}
-	key, err := series.ResultKeyFromMap(labels)
-	p.text, p.key = strings.Clone(text), key
-	return key, err
-}
-
-// ErrNotUTF8 is the error for labels in another encoding.
-var ErrNotUTF8 = errors.New("the labels are not UTF-8")
 
 // ToMillis converts times from a unit of which perMilli make a millisecond, as
 // other programs write them when they copy an export. It refuses to lose precision.
@@ -46,7 +18,11 @@ func ToMillis(times []int64, perMilli int64) error {
 			}
 		}
 	}
-	for _, t := range times {
+	if len(times) == 0 {
+		return nil
+	}
+	low, high := vector.LineRange(times, 0, 0)
+	for _, t := range [...]int64{low, high} {
 		if t < series.MinTime || t > series.MaxTime {
 			return fmt.Errorf("timestamp %d is not within the years 1 to 9999", t)
 		}

@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // Formats lists the values of Job.Format.
@@ -77,10 +78,10 @@ func newFormat(job Job) (format, error) {
 		f.newEncoder = func(emit emitter) encoder { return ndjson.NewEncoder(make([]byte, 4<<20), emit).Encode }
 	case "csv":
 		f.header = csv.Header(columns)
-		f.setRows(csv.BlockSamples, func() rows { return csv.NewEncoder(columns) })
+		f.setRows(csv.BlockSamples, func() (rows, adder) { return fromSamples(csv.NewEncoder(columns)) })
 	case "arrow":
 		f.header = arrow.Header(columns)
-		f.setRows(arrow.BlockSamples, func() rows { return arrow.NewEncoder(columns) })
+		f.setRows(arrow.BlockSamples, func() (rows, adder) { return fromSamples(arrow.NewEncoder(columns)) })
 		f.footer = func(t result.Trailer) []byte {
 			text, _ := json.Marshal(t) // a trailer always marshals
 			return arrow.Footer(columns, text)
@@ -91,7 +92,7 @@ func newFormat(job Job) (format, error) {
 			newEncoder = parquet.NewPlainEncoder
 		}
 		f.folder = true
-		f.setRows(parquet.BlockSamples, func() rows { return newEncoder(columns) })
+		f.setRows(parquet.BlockSamples, func() (rows, adder) { return fromIntegers(newEncoder(columns)) })
 	default:
 		return f, fmt.Errorf("--format is %q, and not one of %s", name, strings.Join(Formats(), ", "))
 	}
@@ -148,34 +149,66 @@ func newNativeEncoder(emit emitter) encoder {
 
 // rows is an encoder of the formats that have a row a sample.
 type rows interface {
-	Add(series.Key, chunk.Samples)
 	Full() bool
 	Flush(dst []byte) []byte
 }
 
-func (f *format) setRows(blockSamples int, newRows func() rows) {
+// An adder verifies a piece, and adds its samples to some rows.
+type adder func(piece stream.Record) error
+
+// sampleRows are rows that take times and values as they are.
+type sampleRows interface {
+	rows
+	Add(series.Key, chunk.Samples)
+}
+
+func fromSamples(to sampleRows) (rows, adder) {
+	var decoder result.Decoder
+	return to, func(piece stream.Record) error {
+		samples, err := decoder.Decode(piece)
+		if err == nil {
+			to.Add(piece.Key(), samples)
+		}
+		return err
+	}
+}
+
+func fromIntegers(to *parquet.Encoder) (rows, adder) {
+	var decoder result.Decoder
+	return to, func(piece stream.Record) error {
+		scaled, values, err := decoder.DecodeScaled(piece)
+		if err == nil {
+			to.Add(piece.Key(), scaled, values)
+		}
+		return err
+	}
+}
+
+func (f *format) setRows(blockSamples int, newRows func() (rows, adder)) {
 	// A batch overshoots by a series, and should still fit in one block.
 	f.batch = result.Size{Samples: blockSamples * 7 / 8, Bytes: blockSamples * 16}
 	f.newEncoder = func(emit emitter) encoder {
-		var decoder result.Decoder
 		var block []byte
-		rows, pending := newRows(), false
-		flush := func() []byte {
-			block, pending = rows.Flush(block[:0]), false
-			return block
-		}
+		rows, add := newRows()
 		return func(records []byte) ([]byte, error) {
-			err := decoder.Each(records, func(key series.Key, samples chunk.Samples) error {
-				if rows.Add(key, samples); rows.Full() {
-					return emit(flush())
+			pending := false
+			for record, err := range stream.All(records) {
+				if err == nil && record.Kind() == stream.Piece {
+					err, pending = add(record), true
 				}
-				pending = true
-				return nil
-			})
-			if err != nil || !pending {
-				return nil, err
+				if err == nil && rows.Full() {
+					block, pending = rows.Flush(block[:0]), false
+					err = emit(block)
+				}
+				if err != nil {
+					return nil, err
+				}
 			}
-			return flush(), nil
+			if !pending {
+				return nil, nil
+			}
+			block = rows.Flush(block[:0])
+			return block, nil
 		}
 	}
 }

@@ -1,0 +1,33 @@
+package direct
+
+import (
+	"os"
+	"unsafe"
+)
+
+// Open opens a file for Buffer.Read. Filling the cache would cost more than all that a reader does with the bytes.
+func Open(path string) (*os.File, error) {
+	file, err := os.Open(path)
+	if err == nil {
+		bypassCache(file)
+	}
+	return file, err
+}
+
+// A Buffer is memory that is aligned for direct reads. Its zero value is ready.
+type Buffer struct{ memory []byte }
+
+// Read returns a file's bytes from start up to end. They are valid until the next call.
+func (b *Buffer) Read(file *os.File, start, end int64) ([]byte, error) {
+	from := start / blockBytes * blockBytes
+	size := int(end-from+blockBytes-1) / blockBytes * blockBytes
+	if size > len(b.memory) {
+		memory := make([]byte, size+size/4+blockBytes)
+		b.memory = memory[-uintptr(unsafe.Pointer(&memory[0]))%blockBytes:]
+	}
+	n, err := file.ReadAt(b.memory[:size], from)
+	if from+int64(n) < end { // the last block may end early
+		return nil, err
+	}
+	return b.memory[start-from : end-from], nil
+}

@@ -1,0 +1,170 @@
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/base/direct"
+	"kestrelgrid.example/sluice/internal/base/ordered"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+// buffers has one for each row group that may be in memory, among all exports that are being verified.
+type buffers chan *direct.Buffer
+
+// newBuffers makes more than there are cores, since some wait for the disk.
+func newBuffers() buffers {
+	const most = 48
+	b := make(buffers, min(2*runtime.GOMAXPROCS(0), most))
+	for range cap(b) {
+		b <- new(direct.Buffer)
+	}
+	return b
+}
+
+// A partScan sums up Parquet files. It reads each byte once, for the samples and for the
+// file's CRC. Row groups are read side by side, and joined in order.
+type partScan struct {
+	buffers buffers
+	listed  []table.File
+	whole   *content
+	line    ordered.Line
+	workers *errgroup.Group
+	opened  []*os.File
+}
+
+func sumUpParts(ctx context.Context, buffers buffers, paths []string, listed []table.File, whole *content) error {
+	s := &partScan{buffers: buffers, listed: listed, whole: whole}
+	s.workers, ctx = errgroup.WithContext(ctx)
+	s.workers.SetLimit(2 * cap(buffers))
+	var err error
+	for i := 0; i < len(paths) && err == nil && ctx.Err() == nil; i++ {
+		err = s.startPart(ctx, paths[i])
+	}
+	stopped := context.Cause(ctx)
+	if failure := s.workers.Wait(); failure != nil {
+		err = failure
+	} else if err == nil {
+		err = stopped
+	}
+	for _, file := range s.opened {
+		_ = file.Close() // a part that was read to its end is closed already
+	}
+	return err
+}
+
+func (s *partScan) startPart(ctx context.Context, path string) error {
+	written := s.listed[slices.IndexFunc(s.listed, func(f table.File) bool { return f.Name == filepath.Base(path) })]
+	part, err := openPart(path)
+	if err != nil {
+		return err
+	}
+	defer part.file.Close()
+	borders, err := part.Borders()
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", written.Name, err)
+	case part.RowGroups() == 0 && written.CRC32C != 0:
+		return written.CheckContent(filepath.Dir(path))
+	case part.RowGroups() == 0:
+		return nil
+	}
+	file, err := direct.Open(path)
+	if err != nil {
+		return err
+	}
+	s.opened = append(s.opened, file)
+
+	var crc uint32 // belongs to whoever has the turn
+	for i := range part.RowGroups() {
+		turn, group := s.line.Take(), &rowGroup{part: part, index: i, start: borders[i], end: borders[i+1]}
+		s.workers.Go(func() error {
+			buffer := <-s.buffers
+			err := group.read(ctx, file, buffer)
+			s.buffers <- buffer
+			return turn.Finish(ctx, func() error {
+				if err == nil {
+					err = s.whole.append(&group.span)
+				}
+				if err != nil {
+					return part.errorIn(i, err)
+				}
+				crc = joinCRCs(crc, group.crc, group.end-group.start)
+				if i < part.RowGroups()-1 {
+					return nil
+				}
+				return errors.Join(file.Close(), checkCRC(written, crc))
+			})
+		})
+	}
+	return nil
+}
+
+func checkCRC(written table.File, crc uint32) error {
+	if written.CRC32C != 0 && crc != written.CRC32C {
+		return fmt.Errorf("%s has changed since it was written", written.Name)
+	}
+	return nil
+}
+
+// A rowGroup is the stretch of a part that holds one row group.
+type rowGroup struct {
+	part       *part
+	index      int
+	start, end int64
+
+	bytes []byte // only during read
+	span  span
+	crc   uint32
+}
+
+func (g *rowGroup) read(ctx context.Context, file *os.File, buffer *direct.Buffer) (err error) {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	g.bytes, err = buffer.Read(file, g.start, g.end)
+	if err != nil {
+		return err
+	}
+	g.crc = crc32.Checksum(g.bytes, crc32.MakeTable(crc32.Castagnoli))
+	rows := g.part.RowGroup(g.index, g)
+	defer rows.Close()
+	return g.span.read(ctx, rows, nil)
+}
+
+// ReadAt takes offsets in the part.
+func (g *rowGroup) ReadAt(dst []byte, offset int64) (int, error) {
+	if offset < g.start || offset > g.end-int64(len(dst)) {
+		return 0, errors.New("a column lies outside its row group")
+	}
+	return copy(dst, g.bytes[offset-g.start:]), nil
+}
+
+// joinCRCs returns the CRC-32C of two texts end to end, given their own and the second one's size.
+// A CRC is a remainder of polynomials, and each further byte multiplies the first one's by x^8.
+func joinCRCs(first, second uint32, secondBytes int64) uint32 {
+	const xToThe8 = 1 << (31 - 8)
+	for n, power := secondBytes, uint32(xToThe8); n > 0; n, power = n>>1, multiplyCRCs(power, power) {
+		if n&1 == 1 {
+			first = multiplyCRCs(first, power)
+		}
+	}
+	return first ^ second
+}
+
+// multiplyCRCs multiplies modulo Castagnoli's polynomial. The highest bit is the lowest power.
+func multiplyCRCs(a, b uint32) (product uint32) {
+	for ; a != 0; a <<= 1 {
+		product ^= b * (a >> 31)
+		b = b>>1 ^ crc32.Castagnoli*(b&1)
+	}
+	return product
+}
