@@ -186,3 +186,18 @@ func TestPartsJoin(t *testing.T) {
 		mustFail(t, err, wrong.cause)
 	}
 }
+
+func TestVerifyFindsAChangeInAnyByteOfAPart(t *testing.T) {
+	dir := awkward(t, 0, 40, 4).write(t, files.Manifest{Format: "parquet", LabelColumns: []string{"feeder"}})
+	path := filepath.Join(dir, "part-00000.parquet")
+	whole, err := os.ReadFile(path)
+	check(t, err)
+	for at := 0; at < len(whole); at += 7 {
+		whole[at] ^= 1
+		check(t, os.WriteFile(path, whole, 0o666))
+		if _, err := verify(t, dir); err == nil {
+			t.Fatalf("a change in byte %d of %d passes", at, len(whole))
+		}
+		whole[at] ^= 1
+	}
+}

@@ -11,9 +11,9 @@ import (
 // frames in which they lie until Gather is called. The zero Batch is empty.
 type Batch struct {
 	// records has a hole for each loan. Those up to whole are finished runs.
-	records        []byte
-	loans          []loan
-	whole, samples int
+	records                  []byte
+	loans                    []loan
+	whole, samples, keyBytes int
 }
 
 // A loan is the bytes from..to of a frame, which belong at some offset of a batch.
@@ -28,6 +28,11 @@ func (l *loan) end() int { return l.at + l.to - l.from }
 func (b *Batch) Gather() []byte {
 	b.copyFrom(0)
 	return b.records
+}
+
+func (b *Batch) reaches(size Size) bool {
+	manyKeys := size.KeyBytes > 0 && b.keyBytes >= size.KeyBytes && b.whole > 0
+	return manyKeys || b.samples >= size.Samples || b.whole >= size.Bytes
 }
 
 // borrow appends a hole for some bytes of a frame.

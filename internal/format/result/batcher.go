@@ -26,8 +26,12 @@ type Frames interface {
 // ErrStalled is what Frames may return in place of a frame that is long in coming. They go on afterwards.
 var ErrStalled = errors.New("the stream has stalled")
 
-// A Size bounds a batch. A batch ends with the run that reaches either figure.
-type Size struct{ Samples, Bytes int }
+// A Size bounds a batch. A batch ends with the run that reaches any figure.
+type Size struct {
+	Samples, Bytes int
+	// KeyBytes counts each series' key once. Zero means no bound.
+	KeyBytes int
+}
 
 // A Batcher regroups frames into batches of whole runs, which can be encoded
 // independently, and whose text does not depend on how series were chunked.
@@ -60,7 +64,7 @@ func (b *Batcher) Next(ctx context.Context, dst []byte, size Size) ([]byte, erro
 // a Batcher can thus copy side by side. Their Frames must take frames back from any goroutine.
 func (b *Batcher) Plan(ctx context.Context, out *Batch, size Size) error {
 	*out = Batch{records: append(out.records[:0], b.carry...), loans: out.loans[:0]}
-	for b.err == nil && out.samples < size.Samples && out.whole < size.Bytes {
+	for b.err == nil && !out.reaches(size) {
 		if b.frame != nil && b.read < len(b.frame.Bytes) {
 			b.err = b.take(ctx, out)
 			continue
@@ -131,6 +135,7 @@ func (b *Batcher) takePiece(ctx context.Context, out *Batch, piece stream.Record
 	if !bytes.Equal(b.key, piece.Key()) {
 		b.endRun(out)
 		b.key = append(b.key[:0], piece.Key()...)
+		out.keyBytes += len(b.key)
 	}
 	if b.Reserve != nil {
 		if err := b.Reserve(ctx, b.key, len(out.records)-out.whole+len(piece)); err != nil {

@@ -7,8 +7,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// maxKeyBytes bounds a block of very short series, which its rows alone would not.
-const maxKeyBytes = 4 << 20
+// MaxKeyBytes bounds a block of very short series, which its rows alone would not.
+const MaxKeyBytes = 4 << 20
 
 // Runs records which series each row of a block belongs to. Every column but
 // the samples' own is constant along a run, and costs nothing by the row.
@@ -49,7 +49,7 @@ func (r *Runs) Len() int { return len(r.runs) }
 func (r *Runs) Rows() int { return r.rows }
 
 // Full reports whether a block that should hold at most maxRows must end.
-func (r *Runs) Full(maxRows int) bool { return r.rows >= maxRows || len(r.keys) >= maxKeyBytes }
+func (r *Runs) Full(maxRows int) bool { return r.rows >= maxRows || len(r.keys) >= MaxKeyBytes }
 
 // Reset empties r and keeps its memory.
 func (r *Runs) Reset() { *r = Runs{keys: r.keys[:0], runs: r.runs[:0]} }

@@ -3,10 +3,12 @@ package series
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strconv"
@@ -234,6 +236,46 @@ func QuoteName(name string) string {
 
 // AppendJSON appends the labels to dst as a JSON object, in name order.
 func (k Key) AppendJSON(dst []byte) []byte {
+	if text, ok := k.appendPlainJSON(dst); ok {
+		return text
+	}
+	return k.appendAnyJSON(dst)
+}
+
+// appendPlainJSON takes a short key with nothing to escape, and copies it eight bytes at a time.
+// In an export of short series, the labels cost more than the samples.
+func (k Key) appendPlainJSON(dst []byte) (_ []byte, ok bool) {
+	const word, ones, highBits = 8, 0x0101010101010101, 0x8080808080808080
+	var padded [256 + word]byte
+	if len(k) < 2 || len(k) > len(padded)-word {
+		return nil, false
+	}
+	copy(padded[:], k)
+	dst = append(slices.Grow(dst, 3*len(k)+2*word), '{', '"')
+	text, end, fields := dst[:cap(dst)], len(dst), 0
+	for i := 0; i < len(k); {
+		w := binary.LittleEndian.Uint64(padded[i:])
+		binary.LittleEndian.PutUint64(text[end:], w)
+		// The lowest bit that is set marks the first control character, quote or backslash.
+		special := ((w - ' '*ones) | ((w ^ '"'*ones) - ones) | ((w ^ '\\'*ones) - ones)) &^ w & highBits
+		plain := bits.TrailingZeros64(special) / 8
+		i, end = i+plain, end+plain
+		if special == 0 {
+			continue
+		}
+		if i >= len(k) || k[i] != terminator {
+			return nil, false
+		}
+		text[end], text[end+1], text[end+2] = '"', ":,"[fields%2], '"'
+		i, end, fields = i+1, end+3, fields+1
+	}
+	if fields%2 == 1 || k[len(k)-1] != terminator {
+		return nil, false
+	}
+	return append(text[:end-2], '}'), true
+}
+
+func (k Key) appendAnyJSON(dst []byte) []byte {
 	dst = append(dst, '{')
 	start := len(dst)
 	for name, value := range k.All() {

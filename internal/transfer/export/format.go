@@ -185,8 +185,9 @@ func fromIntegers(to *parquet.Encoder) (rows, adder) {
 }
 
 func (f *format) setRows(blockSamples int, newRows func() (rows, adder)) {
-	// A batch overshoots by a series, and should still fit in one block.
-	f.batch = result.Size{Samples: blockSamples * 7 / 8, Bytes: blockSamples * 16}
+	// A batch overshoots by a series, and should still fit in one block: a worker
+	// can begin a second block only in its turn, while all the others wait.
+	f.batch = result.Size{Samples: blockSamples * 7 / 8, Bytes: blockSamples * 16, KeyBytes: table.MaxKeyBytes / 4}
 	f.newEncoder = func(emit emitter) encoder {
 		var block []byte
 		rows, add := newRows()
