@@ -42,6 +42,7 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 	for i, element := range newSchema(labelColumns)[1:] {
 		e.columns[i].element, e.columns[i].codec = element, snappyCodec{}
 	}
+	e.stale.codec = newZstdCodec()
 	e.values.data.stored = make([]byte, 0, blockBytes)
 	return e
 }
@@ -49,7 +50,7 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 // NewPlainEncoder is NewEncoder without BYTE_STREAM_SPLIT, which some readers lack.
 func NewPlainEncoder(labelColumns table.Columns) *Encoder {
 	e := NewEncoder(labelColumns)
-	e.values.plain, e.values.codec = true, newZstdCodec()
+	e.values.plain, e.values.codec = true, e.stale.codec
 	return e
 }
 
@@ -112,7 +113,7 @@ func (e *Encoder) Flush(dst []byte) []byte {
 }
 
 // A staleColumn holds booleans. They are stored plain, a bit each, because fastparquet
-// silently misreads run-length booleans. Snappy takes out most of the difference.
+// silently misreads run-length booleans. zstd takes out the difference.
 type staleColumn struct {
 	column
 	runs   runLengths
