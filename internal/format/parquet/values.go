@@ -38,10 +38,10 @@ type valueColumn struct {
 func (c *valueColumn) add(values []float64, integers []int64, scale chunk.Scale) {
 	if c.gaveUp {
 		c.observePiece(values, integers, scale)
-		c.pending = append(c.pending, values...)
-		if len(c.pending) >= pageSamples {
+		if len(c.pending)+len(values) > pageSamples { // a page that is one block of zstd is quicker
 			c.endPage()
 		}
+		c.pending = append(c.pending, values...)
 		return
 	}
 	before := c.known.size
