@@ -77,6 +77,8 @@ it is partial. The output has its final name only once it is verified.`,
 		"`labels` that get a column each in parquet, arrow and csv")
 	flags.BoolVar(&job.PlainValues, "plain-values", false,
 		"write larger parquet without BYTE_STREAM_SPLIT, for Spark 4.1 and earlier")
+	flags.IntVar(&job.NativeVersion, "native-version", 0,
+		"`version` of a native file: 2 is smaller, and 1 is read by every release (default 1)")
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
 	flags.Int64Var(&c.minSeries, "min-series", 0,
 		"fail, and publish nothing, below this `number` of series; 0 lets an empty export replace one with data")

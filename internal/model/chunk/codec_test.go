@@ -59,6 +59,7 @@ func roundTrip(t testing.TB, e *Encoder, d *Decoder, s Samples) int {
 	if summary, err := d.Summarize(encoded); err != nil || summary != want || s.Summarize() != want {
 		t.Fatalf("got %+v and %+v, %v, want %+v", summary, s.Summarize(), err, want)
 	}
+	requireVersion1(t, e, d, s)
 	scaled, values, summary, err := d.DecodeScaled(encoded)
 	if err != nil || summary != want || !slices.EqualFunc(values, s.Values, sameBits) {
 		t.Fatalf("got %v, %+v, %v\nwant %v, %+v", values, summary, err, s, want)
@@ -68,6 +69,16 @@ func roundTrip(t testing.TB, e *Encoder, d *Decoder, s Samples) int {
 		t.Fatalf("got %v\nwant %v", scaled, s)
 	}
 	return len(encoded)
+}
+
+// requireVersion1 checks AppendVersion1. The decoder refuses anything newer in a chunk that claims version 1.
+func requireVersion1(t testing.TB, e *Encoder, d *Decoder, s Samples) {
+	t.Helper()
+	encoded := e.AppendVersion1(nil, s)
+	got, err := d.Decode(encoded)
+	if encoded[0] != 1 || len(encoded) > MaxBytes || err != nil || !slices.Equal(got.Times, s.Times) || !slices.EqualFunc(got.Values, s.Values, sameBits) {
+		t.Fatalf("version %d in %d bytes: got %v, %v\nwant %v", encoded[0], len(encoded), got, err, s)
+	}
 }
 
 func TestRoundTripOfRandomChunks(t *testing.T) {
@@ -132,6 +143,10 @@ func TestJoinedChunksDecodeAsOne(t *testing.T) {
 		}
 		if got, err := new(Decoder).Summarize(joined); err != nil || got != summarizePlainly(want) {
 			t.Errorf("chunks of %d: got %+v, %v", size, got, err)
+		}
+		scaled, values, _, err := new(Decoder).DecodeScaled(joined)
+		if err != nil || !slices.Equal(scaled.Times, want.Times) || !slices.EqualFunc(values, want.Values, sameBits) {
+			t.Errorf("chunks of %d: got %v, %v", size, scaled, err)
 		}
 	}
 }
@@ -225,6 +240,9 @@ func TestDecodeRefusesDamage(t *testing.T) {
 		if s, err := new(Decoder).Decode(encoded); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: got %v, %v", name, s, err)
 		}
+		if _, _, _, err := new(Decoder).DecodeScaled(encoded); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%s: got %v", name, err)
+		}
 		if s, err := new(Decoder).Summarize(encoded); !errors.Is(err, ErrMalformed) {
 			t.Errorf("%s: got %+v, %v", name, s, err)
 		}
@@ -252,6 +270,12 @@ func FuzzDecode(f *testing.F) {
 		jittered := func(i int) int64 { return everyMinute(i) + int64(i*i%7) }
 		f.Add(new(Encoder).Append(nil, build(n, jittered, func(i int) float64 { return 1 / float64(i%5) })))
 		f.Add(new(Encoder).Append(nil, build(n, everyMinute, func(i int) float64 { return float64(i * i * 8) })))
+		f.Add(new(Encoder).Append(nil, build(n, everyMinute, func(i int) float64 { return float64(i%3+i/50*999) * 0.1 })))
+		f.Add(new(Encoder).Append(nil, build(n, everyMinute, func(i int) float64 { return float64(i*i%11) / 7 })))
+	}
+	for _, example := range examples2 {
+		encoded, _ := hex.DecodeString(example.hex)
+		f.Add(encoded)
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		encoded = slices.Clip(encoded)

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"math"
 	"math/bits"
 
 	"kestrelgrid.example/sluice/internal/model/vector"
@@ -25,33 +26,56 @@ func fitDeltas(x []int64) fit {
 	return fit{delta: true, start: x[0] - low, step: low, span: uint64(high - low)}
 }
 
-// bestFit returns the narrowest way to pack x, which is not a run.
+// bestFit returns a narrow way to pack x, which is not a run. A line rises by slope, unless x clearly has another.
 func bestFit(x []int64, slope int64) fit {
-	best := fitLine(x, slope)
-	if trend, drift := trendOf(x); trend != slope && drift > best.span/4 {
-		if sloping := fitLine(x, trend); sloping.width() < best.width() {
-			best = sloping
+	// Part of a block never needs more bits than all of it. So a glance at
+	// each shape mostly rules one out, and saves a pass.
+	deltas := fitDeltas(x[:min(len(x), 17)])
+	expected := slope
+	trend, drift := trendOf(x, expected)
+	if drift > deltas.span/4 {
+		slope = trend
+	}
+	line := glanceAtLine(x, slope)
+	if deltas.width() < line.width() {
+		deltas = fitDeltas(x)
+		if deltas.width() >= line.width() {
+			line = fitLine(x, slope)
+		}
+	} else {
+		line = fitLine(x, slope)
+		if deltas.width() < line.width() {
+			deltas = fitDeltas(x)
 		}
 	}
-	// Part of a block never needs more bits than all of it, so its first deltas mostly save a pass.
-	if fitDeltas(x[:min(len(x), 17)]).width() < best.width() {
-		if deltas := fitDeltas(x); deltas.width() < best.width() {
-			best = deltas
+	if deltas.width() < line.width() {
+		return deltas
+	}
+	if slope != expected && drift < line.span/2 { // the trend may be only noise
+		if level := fitLine(x, expected); level.width() <= line.width() {
+			return level
 		}
 	}
-	return best
+	return line
 }
 
-// trendOf estimates a whole block's slope from its two ends, and how far that takes it.
-func trendOf(x []int64) (slope int64, drift uint64) {
+// glanceAtLine returns the span that the ends and the middle of x need above a line.
+func glanceAtLine(x []int64, slope int64) fit {
+	above := func(i int) int64 { return x[i] - x[0] - int64(i)*slope }
+	middle, end := above(len(x)/2), above(len(x)-1)
+	return fit{span: uint64(max(0, middle, end) - min(0, middle, end))}
+}
+
+// trendOf estimates a whole block's slope from its two ends, and how far that takes it from the expected one.
+func trendOf(x []int64, expected int64) (slope int64, drift uint64) {
 	if len(x) < blockLen {
-		return 0, 0
+		return expected, 0
 	}
 	const ends, apart = 8, blockLen - 8
 	var rise int64
 	for i, v := range x[:ends] {
 		rise += x[apart+i] - v
 	}
-	slope = (2*rise/(ends*apart) + 1 + rise>>63*2) / 2 // rounded to the nearest
-	return slope, uint64(max(slope, -slope)) * blockLen
+	slope = int64(math.Round(float64(rise) / (ends * apart)))
+	return slope, uint64(max(slope-expected, expected-slope)) * blockLen
 }

@@ -1,7 +1,6 @@
 package chunk
 
 import (
-	"iter"
 	"math"
 
 	"kestrelgrid.example/sluice/internal/model/vector"
@@ -18,27 +17,26 @@ const (
 	largestCorrected, largestProduct = 1 << 32, 1 << 19
 )
 
-func probeStride(values []float64) int { return (len(values) + probeCount - 1) / probeCount }
-
-// probes yields a few evenly spread values, but none that every scale or no scale holds.
-func probes(values []float64) iter.Seq[float64] {
-	return func(yield func(float64) bool) {
-		for i, stride := 0, probeStride(values); i < len(values); i += stride {
-			if v := values[i]; v != 0 && !math.IsNaN(v) && !math.IsInf(v, 0) && !yield(v) {
-				return
-			}
+// probe returns a few evenly spread values in space, but none that every scale or no scale holds.
+func probe(space *[probeCount]float64, values []float64) []float64 {
+	probed := space[:0]
+	for i := 0; i < len(values); i += (len(values) + probeCount - 1) / probeCount {
+		if v := values[i]; v != 0 && math.Abs(v) <= math.MaxFloat64 {
+			probed = append(probed, v)
 		}
 	}
+	return probed
 }
 
 // guessScale picks a scale that divides, or FloatBits. If loose is set, values
 // that need corrections or the multiplied form of the scale count as held.
 func guessScale(values []float64, loose bool) Scale {
-	plain := fewestDecimals(values, 0, largestDecimal, loose)
+	probed := probe(new([probeCount]float64), values)
+	plain := fewestDecimals(probed, 0, largestDecimal, loose)
 	if plain == 0 {
 		return plain
 	}
-	narrow := fewestDecimals(values, narrowed, largestNarrowed, loose)
+	narrow := fewestDecimals(probed, narrowed, largestNarrowed, loose)
 	if narrow != FloatBits && narrow-narrowed < plain {
 		return narrow
 	}
@@ -47,17 +45,14 @@ func guessScale(values []float64, loose bool) Scale {
 
 // fewestDecimals returns the first scale from first on that suits three quarters
 // of the values probed, with integers below limit, or else FloatBits.
-func fewestDecimals(values []float64, first Scale, limit float64, loose bool) Scale {
-	best, spare := first, len(values)/probeStride(values)/4
-probing:
-	for v := range probes(values) {
-		for s := best; s <= first+maxDecimals && (s == 0 || math.Abs(v)*s.divisor() < limit); s++ {
-			if s.suits(v, loose) {
-				best = s
-				continue probing
-			}
+func fewestDecimals(probed []float64, first Scale, limit float64, loose bool) Scale {
+	best, spare := first, len(probed)/4
+	for _, v := range probed {
+		if s, found := best.firstToSuit(v, limit, loose); found {
+			best = s
+		} else {
+			spare--
 		}
-		spare--
 		if spare < 0 {
 			return FloatBits
 		}
@@ -65,26 +60,44 @@ probing:
 	return best
 }
 
-func (s Scale) suits(v float64, loose bool) bool {
-	nearest := s.nearest(v)
-	switch {
-	case nearest == v:
-		return true
-	case !loose || s == 0 || math.Abs(v)*s.divisor() >= largestCorrected:
-		return false
-	case isCorrection(int64(math.Float64bits(v) - math.Float64bits(nearest))):
-		return true
-	default:
-		return s&narrowed != 0 && math.Abs(v)*s.divisor() < largestProduct && isNear(v, nearest)
+// firstToSuit returns the first scale from s on that suits v with an integer below limit.
+func (s Scale) firstToSuit(v, limit float64, loose bool) (_ Scale, found bool) {
+	if s == 0 && float64(int64(v)) == v {
+		return s, true
 	}
+	if !isCorrection(ulpsApart(v, s.narrow(v))) {
+		return 0, false
+	}
+	for ; s&decimalsMask <= maxDecimals; s++ {
+		divisor := s.divisor()
+		scaled := v * divisor
+		size := math.Abs(scaled)
+		if size >= limit {
+			break
+		}
+		integer := float64(vector.Nearest(scaled))
+		if math.Abs(scaled-integer) > size/(1<<22) {
+			continue // so far off that it needs no division to tell
+		}
+		nearest := s.narrow(integer / divisor)
+		corrected := size < largestCorrected && isCorrection(ulpsApart(v, nearest))
+		product := s&narrowed != 0 && size < largestProduct && isNear(v, nearest)
+		if nearest == v || loose && s != 0 && (corrected || product) {
+			return s, true
+		}
+	}
+	return 0, false
 }
+
+// ulpsApart returns by how many units of the last place a lies beyond b.
+func ulpsApart(a, b float64) int64 { return int64(math.Float64bits(a) - math.Float64bits(b)) }
 
 // isNear reports whether a and b differ by no more than the last bit of a float32.
 func isNear(a, b float64) bool { return math.Abs(a-b) <= math.Abs(a)/(1<<23) }
 
-// guessMultiplied looks for a multiplied form of scale that holds the first few
+// guessMultiplied appends to dst the multiplied forms of scale that hold the first few
 // values that scale itself misses. decoded is what scale made of the values.
-func guessMultiplied(values, decoded []float64, scale Scale) (_ Scale, ok bool) {
+func guessMultiplied(dst []Scale, values, decoded []float64, scale Scale) []Scale {
 	var space [8]float64
 	missed := space[:0]
 	for i := 0; i < len(values) && len(missed) < len(space); i++ {
@@ -93,28 +106,31 @@ func guessMultiplied(values, decoded []float64, scale Scale) (_ Scale, ok bool) 
 		}
 	}
 	if len(missed) == 0 {
-		return 0, false
+		return dst
+	}
+	if plain := scale.times(1); plain.holdsAll(missed) {
+		dst = append(dst, plain)
 	}
 
 	// A factor of 0.05 leaves only multiples of 5.
 	var common int64
-	for v := range probes(values) {
+	for _, v := range probe(new([probeCount]float64), values) {
 		common = gcd(common, vector.Nearest(v*scale.divisor()))
 	}
 	for _, v := range missed {
 		common = gcd(common, vector.Nearest(v*scale.divisor()))
 	}
-	for _, multiplier := range [...]int64{1, min(max(common, 1), maxMultiplier)} {
-		if candidate := scale.times(multiplier); candidate.holdsAll(missed) {
-			return candidate, true
-		}
+	if common > 1 && common <= maxMultiplier && scale.times(common).holdsAll(missed) {
+		dst = append(dst, scale.times(common))
 	}
-	return 0, false
+	return dst
 }
 
+// holdsAll reports whether s, a multiplied scale, has each of the values.
 func (s Scale) holdsAll(values []float64) bool {
+	factor := s.factor()
 	for _, v := range values {
-		if s.nearest(v) != v {
+		if s.narrow(float64(vector.Nearest(v/factor))*factor) != v {
 			return false
 		}
 	}

@@ -90,17 +90,5 @@ func (s Scale) integers(integers []int64, values []float64) {
 	}
 }
 
-// nearest returns the value of s, a decimal scale, that integers and floats make of v.
-func (s Scale) nearest(v float64) float64 {
-	switch {
-	case s == 0:
-		return float64(int64(v))
-	case s.isMultiplied():
-		return s.narrow(float64(vector.Nearest(v/s.factor())) * s.factor())
-	default:
-		return s.narrow(float64(vector.Nearest(v*s.divisor())) / s.divisor())
-	}
-}
-
 func asIntegers(values []float64) []int64 { return unsafecast.Slice[int64](values)[:len(values)] }
 func asFloats(x []int64) []float64        { return unsafecast.Slice[float64](x)[:len(x)] }

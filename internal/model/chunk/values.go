@@ -57,13 +57,33 @@ func (c *conversion) convertDecimals(values []float64, scale Scale, loose bool) 
 	if !loose {
 		return c.patch(values, false)
 	}
-	if product, found := guessMultiplied(values, asFloats(c.decoded), scale); found {
-		if c.begin(values, product) || c.patch(values, c.worthCorrecting(values)) {
+	products := guessMultiplied(make([]Scale, 0, 2), values, asFloats(c.decoded), scale)
+	if len(products) == 0 {
+		return c.patch(values, c.worthCorrecting(values))
+	}
+	best, fewest := scale, len(values)/4 // a product that misses more is a wrong guess
+	for _, product := range products {
+		if c.begin(values, product) {
 			return true
 		}
-		c.begin(values, scale)
+		if misses := c.misses(values); misses < fewest {
+			best, fewest = product, misses
+		}
+	}
+	if c.scale != best {
+		c.begin(values, best)
 	}
 	return c.patch(values, c.worthCorrecting(values))
+}
+
+// misses counts the numbers among values that do not come back to the bit.
+func (c *conversion) misses(values []float64) (count int) {
+	for i, v := range asFloats(c.decoded)[:len(values)] {
+		if v != values[i] && !math.IsNaN(values[i]) {
+			count++
+		}
+	}
+	return count
 }
 
 // begin puts values on a scale, and reports whether they all come back to the bit.

@@ -101,7 +101,7 @@ func divideAndSum(values []float64, x []int64, divisor float64, times []int64, s
 }
 
 // divideAheadListed divides x into ahead, adds up as many terms of bits, and returns how many that is.
-func divideAheadListed(ahead []float64, x []int64, by float64, bits []uint64, times []int64) (total uint64, done int) {
+func divideAheadListed(ahead []float64, x []int64, by float64, bits []uint64, times []int64) (total uint64, n int) {
 	ahead, bits, times = ahead[:len(x)], bits[:len(x)], times[:len(x)]
 	for i := 0; i < len(x)-3; i += 4 {
 		ahead[i], total = float64(x[i])/by, total+series.Term(times[i], bits[i])
@@ -112,7 +112,7 @@ func divideAheadListed(ahead []float64, x []int64, by float64, bits []uint64, ti
 	return total, len(x) &^ 3
 }
 
-func divideAheadEven(ahead []float64, x []int64, by float64, bits []uint64, salt, step uint64) (total uint64, done int) {
+func divideAheadEven(ahead []float64, x []int64, by float64, bits []uint64, salt, step uint64) (total uint64, n int) {
 	ahead, bits = ahead[:len(x)], bits[:len(x)]
 	for i := 0; i < len(x)-3; i += 4 {
 		ahead[i], total, salt = float64(x[i])/by, total+series.Mix(bits[i]^salt), salt+step

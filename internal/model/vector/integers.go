@@ -62,6 +62,11 @@ func LineRange(x []int64, start, step int64) (low, high int64) {
 func lineRange(x []int64, v, step int64) (low, high int64) {
 	low, high = math.MaxInt64, math.MinInt64
 	i := 0
+	for ; step == 0 && i < len(x)-3; i += 4 {
+		a, b, c, d := x[i]-v, x[i+1]-v, x[i+2]-v, x[i+3]-v
+		low = min(low, min(min(a, b), min(c, d)))
+		high = max(high, max(max(a, b), max(c, d)))
+	}
 	for ; i < len(x)-3; i, v = i+4, v+4*step {
 		a, b, c, d := x[i]-v-step, x[i+1]-v-2*step, x[i+2]-v-3*step, x[i+3]-v-4*step
 		low = min(low, min(min(a, b), min(c, d)))

@@ -36,15 +36,16 @@ type laneState struct {
 
 // A spec is what decides an export's content.
 type spec struct {
-	Format       string      `json:"format"`
-	Compression  string      `json:"compression,omitempty"`
-	Query        files.Query `json:"query"`
-	LabelColumns []string    `json:"label_columns,omitempty"`
-	PlainValues  bool        `json:"plain_values,omitempty"`
+	Format        string      `json:"format"`
+	Compression   string      `json:"compression,omitempty"`
+	Query         files.Query `json:"query"`
+	LabelColumns  []string    `json:"label_columns,omitempty"`
+	PlainValues   bool        `json:"plain_values,omitempty"`
+	NativeVersion int         `json:"native_version,omitempty"`
 }
 
 func (j Job) spec() spec {
-	return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns, j.PlainValues}
+	return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns, j.PlainValues, j.NativeVersion}
 }
 
 func describe(q fetch.Query) files.Query {

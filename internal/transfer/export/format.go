@@ -13,7 +13,6 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
-	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/native"
@@ -71,7 +70,9 @@ func newFormat(job Job) (format, error) {
 	case "none":
 		f.newEncoder = newVerifier
 	case "native":
-		f.header, f.newEncoder = native.Preamble(1), newNativeEncoder
+		version := max(job.NativeVersion, 1)
+		f.header = native.Preamble(version)
+		f.newEncoder = func(emit emitter) encoder { return native.NewEncoder(version, emit).Encode }
 		f.footer = func(t result.Trailer) []byte { return native.AppendFrame(nil, native.End, 0, t.Line()) }
 	case "ndjson":
 		f.batch, f.footer = result.Size{Samples: 96 << 10, Bytes: 1 << 20}, result.Trailer.Line
@@ -102,6 +103,10 @@ func newFormat(job Job) (format, error) {
 		return f, errors.New("--label-columns goes with parquet, arrow and csv")
 	case job.PlainValues && name != "parquet":
 		return f, errors.New("--plain-values goes with parquet")
+	case job.NativeVersion != 0 && name != "native":
+		return f, errors.New("--native-version goes with native")
+	case job.NativeVersion < 0 || job.NativeVersion > native.Version:
+		return f, fmt.Errorf("--native-version is %d, and not 1 or 2", job.NativeVersion)
 	case compression == "":
 	case compression != "gzip" && compression != "zstd":
 		return f, fmt.Errorf("--compression is %q, and not gzip, zstd or none", compression)
@@ -116,35 +121,6 @@ func newFormat(job Job) (format, error) {
 func newVerifier(emitter) encoder {
 	var decoder result.Decoder
 	return func(records []byte) ([]byte, error) { return nil, decoder.Verify(records) }
-}
-
-// newNativeEncoder writes version 1, which every release reads. That can take several frames for one.
-func newNativeEncoder(emit emitter) encoder {
-	verify := newVerifier(nil)
-	var downgrader native.Downgrader
-	var frame, rewritten []byte
-	return func(records []byte) (_ []byte, err error) {
-		if _, err := verify(records); err != nil {
-			return nil, err
-		}
-		if !downgrader.Needed(records) {
-			frame = native.AppendFrame(frame[:0], native.Records, 0, records)
-			return frame, nil
-		}
-		rewritten = slices.Grow(rewritten[:0], flow.MaxBuffer)[:0:flow.MaxBuffer]
-		for {
-			if rewritten, records, err = downgrader.Append(rewritten[:0], records); err != nil {
-				return nil, err
-			}
-			frame = native.AppendFrame(frame[:0], native.Records, 0, rewritten)
-			if len(records) == 0 {
-				return frame, nil
-			}
-			if err := emit(frame); err != nil {
-				return nil, err
-			}
-		}
-	}
 }
 
 // rows is an encoder of the formats that have a row a sample.

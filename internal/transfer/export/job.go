@@ -42,6 +42,8 @@ type Job struct {
 	LabelColumns        []string
 	// PlainValues makes Parquet larger, for readers that lack BYTE_STREAM_SPLIT.
 	PlainValues bool
+	// NativeVersion is the version of a native file. Zero means 1, which every release reads.
+	NativeVersion int
 	// Out is a path. Empty and "-" mean Stdout.
 	Out    string
 	Stdout io.Writer
