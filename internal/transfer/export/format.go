@@ -13,7 +13,6 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 
-	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/native"
@@ -23,6 +22,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // Formats lists the values of Job.Format.
@@ -70,17 +70,19 @@ func newFormat(job Job) (format, error) {
 	case "none":
 		f.newEncoder = newVerifier
 	case "native":
-		f.header, f.newEncoder = native.Preamble(1), newNativeEncoder
+		version := max(job.NativeVersion, 1)
+		f.header = native.Preamble(version)
+		f.newEncoder = func(emit emitter) encoder { return native.NewEncoder(version, emit).Encode }
 		f.footer = func(t result.Trailer) []byte { return native.AppendFrame(nil, native.End, 0, t.Line()) }
 	case "ndjson":
 		f.batch, f.footer = result.Size{Samples: 96 << 10, Bytes: 1 << 20}, result.Trailer.Line
 		f.newEncoder = func(emit emitter) encoder { return ndjson.NewEncoder(make([]byte, 4<<20), emit).Encode }
 	case "csv":
 		f.header = csv.Header(columns)
-		f.setRows(csv.BlockSamples, func() rows { return csv.NewEncoder(columns) })
+		f.setRows(csv.BlockSamples, func() (rows, adder) { return fromSamples(csv.NewEncoder(columns)) })
 	case "arrow":
 		f.header = arrow.Header(columns)
-		f.setRows(arrow.BlockSamples, func() rows { return arrow.NewEncoder(columns) })
+		f.setRows(arrow.BlockSamples, func() (rows, adder) { return fromSamples(arrow.NewEncoder(columns)) })
 		f.footer = func(t result.Trailer) []byte {
 			text, _ := json.Marshal(t) // a trailer always marshals
 			return arrow.Footer(columns, text)
@@ -91,7 +93,7 @@ func newFormat(job Job) (format, error) {
 			newEncoder = parquet.NewPlainEncoder
 		}
 		f.folder = true
-		f.setRows(parquet.BlockSamples, func() rows { return newEncoder(columns) })
+		f.setRows(parquet.BlockSamples, func() (rows, adder) { return fromIntegers(newEncoder(columns)) })
 	default:
 		return f, fmt.Errorf("--format is %q, and not one of %s", name, strings.Join(Formats(), ", "))
 	}
@@ -101,6 +103,10 @@ func newFormat(job Job) (format, error) {
 		return f, errors.New("--label-columns goes with parquet, arrow and csv")
 	case job.PlainValues && name != "parquet":
 		return f, errors.New("--plain-values goes with parquet")
+	case job.NativeVersion != 0 && name != "native":
+		return f, errors.New("--native-version goes with native")
+	case job.NativeVersion < 0 || job.NativeVersion > native.Version:
+		return f, fmt.Errorf("--native-version is %d, and not 1 or 2", job.NativeVersion)
 	case compression == "":
 	case compression != "gzip" && compression != "zstd":
 		return f, fmt.Errorf("--compression is %q, and not gzip, zstd or none", compression)
@@ -117,65 +123,69 @@ func newVerifier(emitter) encoder {
 	return func(records []byte) ([]byte, error) { return nil, decoder.Verify(records) }
 }
 
-// newNativeEncoder writes version 1, which every release reads. That can take several frames for one.
-func newNativeEncoder(emit emitter) encoder {
-	verify := newVerifier(nil)
-	var downgrader native.Downgrader
-	var frame, rewritten []byte
-	return func(records []byte) (_ []byte, err error) {
-		if _, err := verify(records); err != nil {
-			return nil, err
-		}
-		if !downgrader.Needed(records) {
-			frame = native.AppendFrame(frame[:0], native.Records, 0, records)
-			return frame, nil
-		}
-		rewritten = slices.Grow(rewritten[:0], flow.MaxBuffer)[:0:flow.MaxBuffer]
-		for {
-			if rewritten, records, err = downgrader.Append(rewritten[:0], records); err != nil {
-				return nil, err
-			}
-			frame = native.AppendFrame(frame[:0], native.Records, 0, rewritten)
-			if len(records) == 0 {
-				return frame, nil
-			}
-			if err := emit(frame); err != nil {
-				return nil, err
-			}
-		}
-	}
-}
-
 // rows is an encoder of the formats that have a row a sample.
 type rows interface {
-	Add(series.Key, chunk.Samples)
 	Full() bool
 	Flush(dst []byte) []byte
 }
 
-func (f *format) setRows(blockSamples int, newRows func() rows) {
-	// A batch overshoots by a series, and should still fit in one block.
-	f.batch = result.Size{Samples: blockSamples * 7 / 8, Bytes: blockSamples * 16}
-	f.newEncoder = func(emit emitter) encoder {
-		var decoder result.Decoder
-		var block []byte
-		rows, pending := newRows(), false
-		flush := func() []byte {
-			block, pending = rows.Flush(block[:0]), false
-			return block
+// An adder verifies a piece, and adds its samples to some rows.
+type adder func(piece stream.Record) error
+
+// sampleRows are rows that take times and values as they are.
+type sampleRows interface {
+	rows
+	Add(series.Key, chunk.Samples)
+}
+
+func fromSamples(to sampleRows) (rows, adder) {
+	var decoder result.Decoder
+	return to, func(piece stream.Record) error {
+		samples, err := decoder.Decode(piece)
+		if err == nil {
+			to.Add(piece.Key(), samples)
 		}
+		return err
+	}
+}
+
+func fromIntegers(to *parquet.Encoder) (rows, adder) {
+	var decoder result.Decoder
+	return to, func(piece stream.Record) error {
+		scaled, values, err := decoder.DecodeScaled(piece)
+		if err == nil {
+			to.Add(piece.Key(), scaled, values)
+		}
+		return err
+	}
+}
+
+func (f *format) setRows(blockSamples int, newRows func() (rows, adder)) {
+	// A batch overshoots by a series, and should still fit in one block: a worker
+	// can begin a second block only in its turn, while all the others wait.
+	f.batch = result.Size{Samples: blockSamples * 7 / 8, Bytes: blockSamples * 16, KeyBytes: table.MaxKeyBytes / 4}
+	f.newEncoder = func(emit emitter) encoder {
+		var block []byte
+		rows, add := newRows()
 		return func(records []byte) ([]byte, error) {
-			err := decoder.Each(records, func(key series.Key, samples chunk.Samples) error {
-				if rows.Add(key, samples); rows.Full() {
-					return emit(flush())
+			pending := false
+			for record, err := range stream.All(records) {
+				if err == nil && record.Kind() == stream.Piece {
+					err, pending = add(record), true
 				}
-				pending = true
-				return nil
-			})
-			if err != nil || !pending {
-				return nil, err
+				if err == nil && rows.Full() {
+					block, pending = rows.Flush(block[:0]), false
+					err = emit(block)
+				}
+				if err != nil {
+					return nil, err
+				}
 			}
-			return flush(), nil
+			if !pending {
+				return nil, nil
+			}
+			block = rows.Flush(block[:0])
+			return block, nil
 		}
 	}
 }
