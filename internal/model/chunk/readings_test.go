@@ -86,7 +86,9 @@ func TestRoundTripOfRandomReadings(t *testing.T) {
 			func(n float64) float64 {
 				return math.Float64frombits(math.Float64bits(n*factor) + uint64(r.Int64N(ulps)))
 			},
-			func(n float64) float64 { return math.Float64frombits(math.Float64bits(n*factor) + uint64(r.IntN(60)/59)) },
+			func(n float64) float64 {
+				return math.Float64frombits(math.Float64bits(n*factor) + uint64(r.IntN(60)/59))
+			},
 		}[r.IntN(5)]
 		odd := []float64{math.Float64frombits(series.StaleNaN), math.NaN(), math.Copysign(0, -1), math.Inf(1), r.Float64()}
 		oddShare := math.Pow(r.Float64(), 12)

@@ -10,6 +10,8 @@ import (
 type view struct {
 	raft.Status
 	leader, excluded int
+	// alone says that the replica leads, and that every follower which could commit is away.
+	alone bool
 	// leaderHeard is when a follower last heard from its leader.
 	leaderHeard time.Time
 	// readable says that Commit covers all that the replica has helped to commit, and caughtUp that it has been ready.
@@ -48,10 +50,11 @@ func (s *session) publish() {
 	}
 	v.lost[s.self] = v.Lost
 	sources := v.sources[:0]
-	v.blocked = v.obstacle != raft.NoObstacle
+	v.blocked, v.alone = v.obstacle != raft.NoObstacle, v.leader == s.self
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
+		v.alone = v.alone && (s.isAway(peer) || peer == v.excluded)
 		switch {
 		case s.isAway(peer):
 			v.away[peer] = s.contacts[peer].err

@@ -31,6 +31,8 @@ func (r *Replica) write(ctx context.Context, _ *topology.Node, encoded []byte) (
 	switch v := s.view.Load(); {
 	case v.Role == raft.Recovering:
 		return nil, s.notReady()
+	case v.alone:
+		return nil, fault.New(fault.Unavailable, "it leads, but no follower that counts answers it")
 	case v.leader == s.self && req.Kind == wire.Locate:
 		reply.Outcome = wire.Leading
 	case v.leader == s.self:
