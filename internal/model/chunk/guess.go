@@ -32,21 +32,22 @@ func probe(space *[probeCount]float64, values []float64) []float64 {
 // that need corrections or the multiplied form of the scale count as held.
 func guessScale(values []float64, loose bool) Scale {
 	probed := probe(new([probeCount]float64), values)
-	plain := fewestDecimals(probed, 0, largestDecimal, loose)
+	spare := min(len(values), probeCount) / 4
+	plain := fewestDecimals(probed, spare, 0, largestDecimal, loose)
 	if plain == 0 {
 		return plain
 	}
-	narrow := fewestDecimals(probed, narrowed, largestNarrowed, loose)
+	narrow := fewestDecimals(probed, spare, narrowed, largestNarrowed, loose)
 	if narrow != FloatBits && narrow-narrowed < plain {
 		return narrow
 	}
 	return plain
 }
 
-// fewestDecimals returns the first scale from first on that suits three quarters
-// of the values probed, with integers below limit, or else FloatBits.
-func fewestDecimals(probed []float64, first Scale, limit float64, loose bool) Scale {
-	best, spare := first, len(probed)/4
+// fewestDecimals returns the first scale from first on that suits all but a spare
+// few of the values probed, with integers below limit, or else FloatBits.
+func fewestDecimals(probed []float64, spare int, first Scale, limit float64, loose bool) Scale {
+	best := first
 	for _, v := range probed {
 		if s, found := best.firstToSuit(v, limit, loose); found {
 			best = s
