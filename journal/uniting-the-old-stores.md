@@ -32,4 +32,17 @@ logs, so that 40 KB hold segments, logs and replaced votes.
 A test that cuts the power at each sync found the one bug in the switch. The new store was first built in a subfolder, and a cut between the
 syncs of the two folders lost it in the simulated file system. Now every rename stays within one folder.
 
-FIGURES
+## Speed
+
+The cluster is stopped meanwhile, so the time counts. These are one shard with 2 GiB nodes, written by the released binary, on a shared
+32-core machine. Each export had the same trailer before and after.
+
+| Version | Data | From start to ready |
+|---|---|---|
+| The peers load the union again, from a scan | 576 million samples, 915 MB | 53 s, of which the copies took 18 (one run, heavy load) |
+| They copy its files, and verify them | the same | 39 s, of which the copies took 7 (one run, heavy load) |
+| The same | 432 million samples, 685 MB | 23.4, 24.2 and 25.5 s |
+| The three old stores are read ahead, at once | the same, run alternately | 11.4, 9.3 and 13.4 s |
+
+We expected decoding to be the cost. A profile showed the uniting replica busy for only 31% of the time: it asked its three sources for one page after another.
+With the first version, 1.8 million series written a minute at a time took 72 s and 350 MB of memory, and 48,000 series under a cap of 64 MiB took 10 s and 38 MB.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -59,40 +60,66 @@ func (m *Migration) fetch(ctx context.Context, replica int, method string, reque
 	}
 }
 
-// A peerSource reads a replica's old store page by page.
+// A peerSource reads a replica's old store. It fetches ahead, so that the replicas read their disks at the same time.
 type peerSource struct {
-	fetch   func(readRequest) ([]byte, error)
-	request readRequest
-	page    []byte
+	pages chan []byte // closed at the end
+	err   error       // why, once it is closed
+	stop  context.CancelFunc
+	page  []byte
 }
 
 func (m *Migration) readFrom(ctx context.Context, replica int, start int64) stream.Source {
-	fetch := func(request readRequest) ([]byte, error) { return m.fetch(ctx, replica, readCall, request) }
-	return &peerSource{fetch: fetch, request: readRequest{Start: start}}
+	ctx, stop := context.WithCancel(ctx)
+	s := &peerSource{pages: make(chan []byte, 1), stop: stop}
+	go func() {
+		defer close(s.pages)
+		s.err = m.fetchPages(ctx, replica, readRequest{Start: start}, s.pages)
+	}()
+	return s
+}
+
+// fetchPages returns io.EOF after the last page.
+func (m *Migration) fetchPages(ctx context.Context, replica int, request readRequest, pages chan<- []byte) error {
+	for {
+		page, err := m.fetch(ctx, replica, readCall, request)
+		if err != nil {
+			return err
+		}
+		if len(page) == 0 {
+			return io.EOF
+		}
+		for piece, err := range stream.All(page) {
+			if err != nil {
+				return err
+			}
+			request.AfterKey, request.AfterTime = piece.Key(), piece.Position().Time
+		}
+		pages <- page
+	}
 }
 
 func (s *peerSource) Next() (piece stream.Record, err error) {
 	if len(s.page) == 0 {
-		if s.page, err = s.fetch(s.request); err != nil {
-			return nil, err
-		}
-		if len(s.page) == 0 {
-			return nil, io.EOF
+		if s.page = <-s.pages; s.page == nil {
+			return nil, s.err
 		}
 	}
-	if piece, s.page, err = stream.Cut(s.page); err != nil {
-		return nil, err
-	}
-	s.request.AfterKey, s.request.AfterTime = piece.Key(), piece.Position().Time
-	return piece, nil
+	piece, s.page, err = stream.Cut(s.page)
+	return piece, err
 }
 
-func (*peerSource) Close() {}
+func (s *peerSource) Close() {
+	s.stop()
+	for range s.pages { //nolint:revive // until the fetcher has ended
+	}
+}
 
 // A reader is the stream that one replica is reading from this one, between two of its calls.
 type reader struct {
 	source stream.Source
-	next   readRequest // the request that continues it
+	// A request with this start, after this position, continues it.
+	start    int64
+	position series.Cursor
 }
 
 // readers serves reads one at a time, and keeps the stores from changing meanwhile.
@@ -134,14 +161,16 @@ func (m *Migration) serveRead(ctx context.Context, from *topology.Node, encoded 
 // readPage continues the replica's stream. After a restart or a lost reply, it reads up to the position again.
 func (m *Migration) readPage(ctx context.Context, replica int, request readRequest) (page []byte, err error) {
 	r, after := &m.readers.open[replica], request.after()
-	if r.source == nil || r.next.Start != request.Start || r.next.after().Compare(after) != 0 {
+	if r.source == nil || r.start != request.Start || r.position.Compare(after) != 0 {
 		m.readers.drop(replica)
 		if r.source, err = m.openOld(); err != nil {
 			return nil, err
 		}
 	}
-	r.next = request
-	for len(page) < pageBytes {
+	r.start = request.Start
+	r.position.Set(after)
+	page = make([]byte, 0, pageBytes)
+	for len(page) < pageBytes-chunk.MaxBytes { // so that the last piece usually fits
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -154,7 +183,7 @@ func (m *Migration) readPage(ctx context.Context, replica int, request readReque
 		last := piece.Position()
 		if last.Time >= request.Start && !after.Covers(last) {
 			page = append(page, piece...)
-			r.next.AfterKey, r.next.AfterTime = append(r.next.AfterKey[:0:0], last.Key...), last.Time
+			r.position.Set(last)
 		}
 	}
 	return page, nil
