@@ -31,10 +31,9 @@ type delivery struct {
 	ready    chan struct{}
 	credit   *flow.Credit
 
-	// These belong to the run's goroutine.
-	runAccount *flow.Account
-	started    func() // frees the start slot
-	sent       int    // frames
+	runAccount *flow.Account // belongs to the run's goroutine
+	started    func()        // frees the start slot
+	sent       int           // frames; belongs to Send
 
 	mu       sync.Mutex
 	account  *flow.Account // the window's and the handler's
@@ -43,7 +42,6 @@ type delivery struct {
 	need     int   // the size of a next frame that is larger than the window wants
 	outcome  error // io.EOF if the run ended whole
 	waitsFor string
-	runBytes int64
 	progress progress
 }
 
@@ -51,7 +49,7 @@ type delivery struct {
 func (r *Result) deliver(req feed.OpenRequest, plan *promql.Plan, memory *flow.Reservation, window int) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), waitsFor: WaitsForTurn}
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
-	d.runAccount, d.runBytes = flow.NewAccount(memory), memory.Bytes()
+	d.runAccount = flow.NewAccount(memory)
 	// The account was made to cover both of these.
 	_ = d.account.Require(int(r.who.Overhead))
 	limits := flow.WindowLimits{
@@ -69,7 +67,7 @@ func (r *Result) deliver(req feed.OpenRequest, plan *promql.Plan, memory *flow.R
 		err := fault.Contain(func() error { return d.run(ctx, r, req, plan) })
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.outcome, d.runBytes = cmp.Or(err, io.EOF), 0
+		d.outcome = cmp.Or(err, io.EOF)
 		flow.Signal(d.ready)
 	}()
 	return d
@@ -155,19 +153,18 @@ func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
 	if d.sent == 2 { // by now every node below has begun
 		d.started()
 	}
-	// Credit pays for what the frame holds, not for what it could have held.
+	d.credit.Sent(frame)
+	// Credit has paid for what the frame holds, not for what it could have held.
 	if flow.BufferSize(len(frame.Bytes)) < cap(frame.Bytes) {
 		fitted := flow.NewBuffer(len(frame.Bytes))
 		fitted.Bytes = append(fitted.Bytes, frame.Bytes...)
 		frame.Release()
 		frame = fitted
 	}
-	d.credit.Spend(frame)
-	d.credit.Sent(frame)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.progress.add(frame.Bytes)
-	d.frames, d.need, d.runBytes = append(d.frames, frame), 0, d.runAccount.Bytes()
+	d.frames, d.need = append(d.frames, frame), 0
 	flow.Signal(d.ready)
 }
 

@@ -11,8 +11,11 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/model/vector"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
+
+const cacheLine = 64
 
 // An input is one logical stream from below, which outlives the nodes that serve it.
 // It changes node only between frames, so all that it holds is from one node.
@@ -87,6 +90,8 @@ func (in *input) peek() (stream.Record, error) {
 		in.last = record
 	}
 	in.head, in.unread = record, unread
+	// The frame has gone cold in its window, and the merge will want the next record's key soon.
+	vector.Prefetch(unread[:min(len(unread), stream.HeaderBytes+len(record.Key())+cacheLine)])
 	in.hedge.Consumed(record)
 	return record, nil
 }
@@ -124,7 +129,7 @@ func (in *input) releaseFrame() {
 		in.rest.After.Set(in.last.Position())
 	}
 	in.primary.window.Consume(cap(in.frame.Bytes), in.starved, time.Now())
-	in.frame.Release()
+	in.run.pump.Release(in.frame)
 	in.frame, in.last = nil, nil
 }
 
@@ -134,7 +139,7 @@ func (in *input) Close() {
 		return
 	}
 	if in.frame != nil {
-		in.frame.Release()
+		in.run.pump.Release(in.frame)
 	}
 	in.run.account.Return(in.keyBytes)
 	in.frame, in.unread, in.head, in.last, in.keyBytes = nil, nil, nil, nil, 0

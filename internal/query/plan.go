@@ -76,6 +76,9 @@ func (e *Engine) run(ctx context.Context, req feed.OpenRequest, plan *promql.Pla
 	if plan != nil || req.Stage != nil {
 		return r.evaluate(plan)
 	}
+	if req.Tier > 1 { // every record lies in an input's frame
+		r.pump.DeferCopies()
+	}
 	return r.pump.Run(req.Request, func(rest stream.Request) (stream.Source, error) { return r.merge(rest), nil })
 }
 

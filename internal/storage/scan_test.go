@@ -67,7 +67,7 @@ func (s *numbers) Next() (stream.Record, error) {
 
 func (s *numbers) Close() { clear(s.record) }
 
-// A reader checks that it gets each series once. Its credit never changes.
+// A reader checks that it gets each series once. It gives all credit back at once.
 type reader struct {
 	t      *testing.T
 	credit *flow.Credit
@@ -93,6 +93,12 @@ func (r *reader) Send(frame *flow.Buffer, _ time.Duration) {
 			r.next++
 		}
 	}
+	r.done(frame)
+}
+
+func (r *reader) done(frame *flow.Buffer) {
+	r.credit.Sent(frame)
+	r.credit.Add(flow.Grant{Bytes: flow.BufferSize(len(frame.Bytes)), Frame: frameBytes})
 	frame.Release()
 }
 

@@ -36,7 +36,7 @@ type recorder struct {
 }
 
 func (r *recorder) Send(frame *flow.Buffer, _ time.Duration) {
-	defer frame.Release()
+	defer r.done(frame)
 	for rest := frame.Bytes; len(rest) > 0; {
 		record, after, err := stream.Cut(rest)
 		if rest = after; err != nil {

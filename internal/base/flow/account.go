@@ -51,8 +51,12 @@ func (a *Account) FairShare() int { return int(2 * a.elastic.ledger.Free(Elastic
 // Borrowed returns the account's Elastic bytes.
 func (a *Account) Borrowed() int64 { return a.elastic.bytes }
 
-// Bytes returns all that the account holds.
-func (a *Account) Bytes() int64 { return a.floor.bytes + a.overdraft.bytes + a.elastic.bytes }
+// Bytes returns all that the account holds. Any goroutine may call it.
+func (a *Account) Bytes() int64 {
+	a.floor.ledger.mu.Lock()
+	defer a.floor.ledger.mu.Unlock()
+	return a.floor.bytes + a.overdraft.bytes + a.elastic.bytes
+}
 
 // Close releases everything.
 func (a *Account) Close() {

@@ -22,6 +22,7 @@ func main() {
 		packingLoops()
 		floatLoops()
 		checksumLoops()
+		prefetchLoop()
 	case "synthetic":
 		waveLoop()
 	default:

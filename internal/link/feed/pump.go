@@ -16,7 +16,7 @@ import (
 // An Outlet takes a stream's frames: a link to a parent, or the root's own client.
 type Outlet interface {
 	Credit() *flow.Credit
-	// Send takes over a frame that the credit covers.
+	// Send takes over a frame on which credit has been spent. Calls come in order, but from any goroutine.
 	Send(frame *flow.Buffer, starved time.Duration)
 	// Need asks for credit for a frame that is larger than the receiver wants.
 	Need(bytes int)
@@ -70,13 +70,31 @@ type Pump struct {
 	begun              time.Time     // of frame, or of the silence since the last one
 	starved            time.Duration
 	started            bool
+
+	copier copier
+	defers bool // the source allows copies to be left to the copier
 }
 
 // NewPump returns a pump whose frames and source draw on account.
 func NewPump(ctx context.Context, out Outlet, account *flow.Account, parking Parking) *Pump {
 	now := time.Now()
 	timer := time.NewTimer(time.Hour)
-	return &Pump{ctx: ctx, out: out, account: account, parking: parking, timer: timer, reviewed: now, begun: now}
+	return &Pump{
+		ctx: ctx, out: out, account: account, parking: parking, timer: timer, reviewed: now, begun: now,
+		copier: copier{account: account},
+	}
+}
+
+// DeferCopies lets the pump copy records on other cores. The caller promises that each
+// record of its source stays valid until the source passes the record's buffer to Release.
+func (p *Pump) DeferCopies() { p.defers = runtime.GOMAXPROCS(0) > 1 }
+
+// Release takes over a buffer that the source has finished with.
+func (p *Pump) Release(buffer *flow.Buffer) {
+	if p.defers {
+		p.advanceCursor() // last may lie in buffer
+	}
+	p.copier.release(buffer)
 }
 
 // Run sends all of req, and returns nil only if it did.
@@ -89,6 +107,7 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 	err := fault.Contain(func() error { return p.run(open) }) // so that the source is closed in any case
 	p.closeSource()
 	p.Flush() // what came before a failure is right, and need not be read again
+	p.copier.settle()
 	for err == nil {
 		// The frames' memory stays reserved until they have left.
 		if _, queued := p.out.Credit().State(); queued == 0 {
@@ -109,7 +128,7 @@ func (p *Pump) run(open Opener) error {
 			if err != nil {
 				return err
 			}
-			p.source, p.opened, p.sliceEnd = stream.Checked(source, rest.After), time.Now(), time.Time{}
+			p.source, p.opened, p.sliceEnd = stream.Checked(source, rest.After, !p.defers), time.Now(), time.Time{}
 		}
 		record, err := p.source.Next()
 		switch {
@@ -135,6 +154,11 @@ func (p *Pump) run(open Opener) error {
 func (p *Pump) put(record stream.Record) error {
 	if err := p.account.Raise(&p.keyBytes, KeyBytes(record)); err != nil {
 		return err
+	}
+	if p.fits(record) && p.mayDefer(record) {
+		p.copier.leaveHole(p.frame, record)
+		p.last = record
+		return nil
 	}
 	if !p.fits(record) {
 		p.Flush()
@@ -196,6 +220,11 @@ func (p *Pump) fits(record stream.Record) bool {
 	return p.frame != nil && len(record) <= cap(p.frame.Bytes)-len(p.frame.Bytes)
 }
 
+func (p *Pump) mayDefer(record stream.Record) bool {
+	return p.defers && cap(p.frame.Bytes) >= minDeferredFrame && len(record) >= minDeferredRecord &&
+		record.Kind() != stream.Gap
+}
+
 func (p *Pump) append(record stream.Record) {
 	at := len(p.frame.Bytes)
 	p.frame.Bytes = append(p.frame.Bytes, record...)
@@ -221,10 +250,13 @@ func (p *Pump) Flush() {
 	}
 	p.advanceCursor()
 	p.sent += int64(len(p.frame.Bytes))
-	p.out.Send(p.frame, p.starved)
+	frame, starved := p.frame, p.starved
 	p.frame, p.starved, p.begun, p.started = nil, 0, time.Now(), true
-	// With one processor, the frame would otherwise wait until the whole queue is full.
-	runtime.Gosched()
+	p.out.Credit().Spend(frame)
+	if !p.copier.finish(p.out, frame, starved) {
+		// With one processor, the frame would otherwise wait until the whole queue is full.
+		runtime.Gosched()
+	}
 }
 
 // Starved is how a source says that it has waited for another node, and may wait more.
@@ -244,6 +276,7 @@ func (p *Pump) room(n int) (int, error) {
 	if p.ctx.Err() != nil {
 		return 0, context.Cause(p.ctx)
 	}
+	p.copier.reclaim()
 	credit, queued := p.out.Credit().State()
 	least := flow.BufferSize(n)
 	if err := p.account.Raise(&p.required, least); err != nil {

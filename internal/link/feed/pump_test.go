@@ -17,7 +17,6 @@ import (
 type counter struct {
 	credit *flow.Credit
 	frames int
-	spends bool // its frames use up credit
 }
 
 func (c *counter) Credit() *flow.Credit { return c.credit }
@@ -27,10 +26,7 @@ func (*counter) WaitsFor(string)        {}
 
 func (c *counter) Send(frame *flow.Buffer, _ time.Duration) {
 	c.frames++
-	if c.spends {
-		c.credit.Spend(frame)
-		c.credit.Sent(frame)
-	}
+	c.credit.Sent(frame)
 	frame.Release()
 }
 
@@ -69,7 +65,7 @@ func TestWindowsThatAreTooLargeForTheReaderAreParked(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			account := flow.NewAccount(flow.NewLedger(1 << 30).Empty(flow.Pinned))
 			frame := flow.Grant{Bytes: PumpFloor, Frame: PumpFloor}
-			out := &counter{credit: flow.NewCredit(frame), spends: true}
+			out := &counter{credit: flow.NewCredit(frame)}
 			ctx, leave := context.WithCancel(t.Context())
 			opens, n := 0, 0
 			source := sourceFunc(func() (stream.Record, error) {

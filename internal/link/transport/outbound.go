@@ -35,9 +35,8 @@ type Outbound struct {
 // Credit returns what may be sent.
 func (out *Outbound) Credit() *flow.Credit { return out.credit }
 
-// Send queues a frame that the credit covers, and releases it once it is written.
+// Send queues a frame on which credit has been spent, and releases it once it is written.
 func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
-	out.credit.Spend(frame)
 	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}
 	out.link.outbox.put(message{header: h, payload: frame.Bytes, frame: frame, credit: out.credit})
 	out.frames++

@@ -137,6 +137,7 @@ func TestStripedFramesArriveInOrder(t *testing.T) {
 		for i := range frames {
 			frame := flow.NewBuffer(size)
 			frame.Bytes = le.AppendUint32(frame.Bytes, uint32(i))[:size>>(i%4)] // some overtake as urgent
+			out.Credit().Spend(frame)
 			out.Send(frame, 0)
 		}
 		return nil
@@ -178,6 +179,7 @@ func TestAFrameWithoutCreditBreaksTheLink(t *testing.T) {
 	storage.HandleStreams(func(_ context.Context, out *Outbound, _ []byte) error {
 		frame := flow.NewBuffer(2048)
 		frame.Bytes = frame.Bytes[:2048]
+		out.Credit().Spend(frame)
 		out.Send(frame, 0)
 		return nil
 	})

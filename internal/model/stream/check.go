@@ -7,17 +7,18 @@ import (
 )
 
 // Checked returns source itself, except in tests. There it fails if a record is out of order or not
-// beyond after, and it overwrites each record once it has expired, so that whoever keeps one comes to grief.
-func Checked(source Source, after series.Cursor) Source {
+// beyond after, and if records expire at the next call it overwrites them then, so that whoever keeps one comes to grief.
+func Checked(source Source, after series.Cursor, expire bool) Source {
 	if !invariants.Enabled {
 		return source
 	}
-	return &checked{source: source, cursor: after.Clone()}
+	return &checked{source: source, cursor: after.Clone(), expire: expire}
 }
 
 type checked struct {
 	source Source
 	cursor series.Cursor
+	expire bool
 	lent   Record
 }
 
@@ -38,6 +39,9 @@ func (c *checked) Next() (Record, error) {
 	}
 	if record.Kind() != Gap && !c.cursor.Covers(record.Position()) {
 		c.cursor.Set(record.Position())
+	}
+	if !c.expire {
+		return record, nil
 	}
 	c.lent = append(c.lent[:0], record...)
 	return c.lent, nil

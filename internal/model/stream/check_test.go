@@ -25,7 +25,7 @@ func (n *names) Next() (stream.Record, error) {
 
 func TestACheckedSourceFailsOutOfOrder(t *testing.T) {
 	for letters, wrong := range map[names]bool{"bcd": false, "bdc": true, "bb": true, "a": true} {
-		source := stream.Checked(new(letters), series.After(series.Key("a"), nil))
+		source := stream.Checked(new(letters), series.After(series.Key("a"), nil), true)
 		var err error
 		for err == nil {
 			_, err = source.Next()
@@ -37,7 +37,7 @@ func TestACheckedSourceFailsOutOfOrder(t *testing.T) {
 }
 
 func TestACheckedSourcePoisonsExpiredRecords(t *testing.T) {
-	source := stream.Checked(new(names("b")), series.Cursor{})
+	source := stream.Checked(new(names("b")), series.Cursor{}, true)
 	record, _ := source.Next()
 	key := record.Key()
 	if _, err := source.Next(); err == nil || string(key) == "b" {

@@ -66,3 +66,6 @@ func sumAVX512(values []float64, times []int64, start int64, step int64) (total 
 
 //go:noescape
 func divideAndSumAVX512(values []float64, x []int64, divisor float64, times []int64, start int64, step int64) uint64
+
+//go:noescape
+func prefetch(b []byte)

@@ -1750,3 +1750,20 @@ end:
 	MOVQ    AX, ret+96(FP)
 	VZEROUPPER
 	RET
+
+// func prefetch(b []byte)
+// Requires: MMX+
+TEXT ·prefetch(SB), NOSPLIT, $0-24
+	MOVQ b_base+0(FP), AX
+	MOVQ b_len+8(FP), CX
+
+loop:
+	CMPQ       CX, $0x00
+	JLE        done
+	PREFETCHT0 (AX)
+	ADDQ       $0x40, AX
+	SUBQ       $0x40, CX
+	JMP        loop
+
+done:
+	RET
