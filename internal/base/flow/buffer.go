@@ -57,6 +57,13 @@ func NewBuffer(n int) *Buffer {
 	return b
 }
 
+// Detach moves b's bytes to a new buffer, without copying them, and leaves b empty and as large as it was.
+func (b *Buffer) Detach() *Buffer {
+	other := NewBuffer(cap(b.Bytes))
+	other.Bytes, b.Bytes = b.Bytes, other.Bytes
+	return other
+}
+
 // Release returns b to the pool. Nothing may use its bytes afterwards.
 func (b *Buffer) Release() {
 	invariants.Poison(b.Bytes[:cap(b.Bytes)])

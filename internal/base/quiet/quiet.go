@@ -12,6 +12,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
 // A Conn can also send several buffers at once. One goroutine may read while another writes.
@@ -21,7 +23,34 @@ type Conn interface {
 	WriteBuffers(parts *net.Buffers) error
 }
 
-// An ordinary is a connection that is not a bare socket, or not on Linux.
+// Wrap returns a quiet form of conn, if it is a bare socket or has one below its TLS.
+// Its owner must always drain it.
+func Wrap(conn net.Conn) Conn {
+	below := socket.BatchingBelow(conn)
+	if below == nil {
+		return wrapSocket(conn)
+	}
+	below.Conn, below.ReadAhead = wrapSocket(below.Conn), true
+	return secure{conn, below}
+}
+
+// A secure is a TLS connection that sends the records of one write together.
+type secure struct {
+	net.Conn
+	below *socket.Batching
+}
+
+func (c secure) WriteBuffers(parts *net.Buffers) error {
+	total := 0
+	for _, part := range *parts {
+		total += len(part)
+	}
+	c.below.Expect(total)
+	_, err := parts.WriteTo(c.Conn)
+	return err
+}
+
+// An ordinary is a connection that is not a socket, or not on Linux.
 type ordinary struct{ net.Conn }
 
 func (c ordinary) WriteBuffers(parts *net.Buffers) error {

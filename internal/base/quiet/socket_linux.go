@@ -13,8 +13,7 @@ import (
 // WakeMonitor wakes the monitor, which stays awake until the process is idle.
 func WakeMonitor() { _, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0) }
 
-// Wrap returns a quiet form of conn, if it is a bare socket.
-func Wrap(conn net.Conn) Conn {
+func wrapSocket(conn net.Conn) Conn {
 	tcp, ok := conn.(*net.TCPConn)
 	if !ok {
 		return ordinary{conn}
@@ -23,14 +22,14 @@ func Wrap(conn net.Conn) Conn {
 	if err != nil {
 		return ordinary{conn} // whose first use reports it
 	}
-	s := &socket{Conn: conn, raw: raw}
+	s := &rawSocket{Conn: conn, raw: raw}
 	s.in.try, s.out.try = s.in.read, s.out.write
 	return s
 }
 
-// A socket keeps each direction's arguments and results in itself, since a
+// A rawSocket keeps each direction's arguments and results in itself, since a
 // closure for each call would be garbage for each message.
-type socket struct {
+type rawSocket struct {
 	net.Conn
 	raw syscall.RawConn
 	in  reading
@@ -45,7 +44,7 @@ type reading struct {
 	waited bool
 }
 
-func (s *socket) Read(dst []byte) (int, error) {
+func (s *rawSocket) Read(dst []byte) (int, error) {
 	if len(dst) == 0 {
 		return 0, nil
 	}
@@ -77,9 +76,24 @@ type writing struct {
 	rest   net.Buffers
 	errno  syscall.Errno
 	vector [4]unix.Iovec
+	single [1][]byte // the parts of a Write
 }
 
-func (s *socket) WriteBuffers(parts *net.Buffers) error {
+func (s *rawSocket) Write(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	s.out.single[0] = p
+	parts := net.Buffers(s.out.single[:])
+	err := s.WriteBuffers(&parts)
+	s.out.single[0] = nil
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+func (s *rawSocket) WriteBuffers(parts *net.Buffers) error {
 	KeepMonitorAwake()
 	w := &s.out
 	w.rest, w.errno = *parts, 0

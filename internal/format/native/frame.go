@@ -38,6 +38,8 @@ const (
 	HeartbeatsInBody = "body"
 	// StripeHeader, on a response, holds the id with which more connections can join it.
 	StripeHeader = "Sluice-Stripe"
+	// ResendHeader, on a response, says that a frame whose connection is stuck can be asked for again.
+	ResendHeader = "Sluice-Resend"
 	// ClusterHeader, on a response, names the cluster.
 	ClusterHeader = "Sluice-Cluster"
 )

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -62,6 +63,8 @@ type server struct {
 	formatters chan struct{}
 	// striped maps an id to the *nativeExport that connections may join with it.
 	striped sync.Map
+	// histories limits the bytes that all stripes keep, to send them again.
+	histories *semaphore.Weighted
 }
 
 // Register adds /api/v1/export, and the paths below it, to mux.
@@ -75,6 +78,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
 	formatters := min(2*int64(runtime.GOMAXPROCS(0)), config.Ledger.Limit(flow.Elastic)/2/formatterBytes)
 	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics)}
 	s.formatters = make(chan struct{}, formatters)
+	s.histories = semaphore.NewWeighted(config.Ledger.Limit(flow.Elastic) / historyShare)
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
 		mux.HandleFunc(method+" /api/v1/export/survey", s.serveSurvey)

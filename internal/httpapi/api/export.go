@@ -48,7 +48,7 @@ type export struct {
 
 func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
 	began := time.Now()
-	e := &export{server: s, response: w, out: NewWriter(w)}
+	e := &export{server: s, response: w, out: newBulkWriter(w, r)}
 	e.ctx, e.cancel = context.WithCancelCause(r.Context())
 	defer e.cancel(nil)
 
@@ -130,32 +130,54 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 // typicalKeyBytes is the largest label set that every deployment must allow.
 const typicalKeyBytes = series.MaxLabelBytes / 2
 
-// Next returns the next frame, or io.EOF. Calls must not overlap.
-func (e *export) Next(ctx context.Context) (*flow.Buffer, error) {
+// untallied is an export's frames, for a caller that adds them to the trailer itself.
+type untallied struct{ *export }
+
+func (e untallied) Next(ctx context.Context) (*flow.Buffer, error) {
 	frame, err := e.source.Next(ctx)
-	if err == io.EOF { //nolint:errorlint // an error that merely wraps io.EOF is a failure
-		return nil, io.EOF
-	}
-	if err != nil {
+	if err != nil && !isWhole(err) {
 		return nil, fault.From(e.explain(err))
 	}
-	before := e.samples()
-	if err := e.state.Add(frame.Bytes); err != nil {
+	return frame, err
+}
+
+// isWhole reports whether err is the good end of a result. An error that merely wraps io.EOF is a failure.
+func isWhole(err error) bool { return err == io.EOF } //nolint:errorlint // see above
+
+// Next returns the next frame, or io.EOF. Calls must not overlap.
+func (e *export) Next(ctx context.Context) (*flow.Buffer, error) {
+	frame, err := untallied{e}.Next(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var span result.Span
+	err = span.AddRecords(frame.Bytes)
+	if err == nil {
+		err = e.tally(&span)
+	}
+	if err != nil {
 		e.source.Done(frame)
 		return nil, err
 	}
-	e.metrics.samples.Add(float64(e.samples() - before))
 	return frame, nil
 }
 
 // Done gives a frame back.
 func (e *export) Done(frame *flow.Buffer) { e.source.Done(frame) }
 
+// tally adds the next stretch of the result to the trailer.
+func (e *export) tally(span *result.Span) error {
+	before := e.samples()
+	err := e.state.Append(span)
+	e.metrics.samples.Add(float64(e.samples() - before))
+	return err
+}
+
 func (e *export) samples() int64 { return e.state.Tally.Closed.Samples + e.state.Tally.Count }
 
 // ending returns the result's last line, given what ended its frames, and the failure if there is one.
 func (e *export) ending(err error) ([]byte, error) {
-	if errors.Is(err, io.EOF) {
+	if isWhole(err) {
 		return e.state.Trailer().Line(), nil
 	}
 	err = e.explain(err)

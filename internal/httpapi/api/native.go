@@ -2,36 +2,31 @@ package api
 
 import (
 	"cmp"
-	"context"
-	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// A nativeExport deals an export's frames to one or more connections, its stripes.
-// Each takes the next frame when it has written its last, so a slow connection
-// carries fewer. Frames go from the engine's buffers to the socket uncopied.
+// A nativeExport deals an export's frames to one or more connections, its stripes. Each takes the next
+// frame when it has written its last, so a slow connection carries fewer. The stripe's own goroutine
+// tallies, packs and writes the frame, in the engine's buffer. Only adding its tally to the trailer waits for a turn.
 type nativeExport struct {
 	*export
-	frames result.Frames
+	frames  result.Frames
+	stripes stripes
 
 	taking   sync.Mutex
 	sequence atomic.Uint64 // of the next frame
-	ended    bool
-	afterEnd frame
+	ended    error         // what ended the frames
 
-	joining      sync.Mutex
-	joined, keep int // connections, and how many of them the client wants
-	closed       bool
-	stripes      sync.WaitGroup
-	stripeErr    error // the first with which a joined stripe ended
+	// The state and failure belong to whoever has the turn.
+	line    ordered.Line
+	failure error
 }
 
 // A frame is what a stripe has taken to send. Its kind is 0 if there is none left.
@@ -39,21 +34,23 @@ type frame struct {
 	kind     native.Kind
 	sequence uint64
 	payload  []byte
-	records  *flow.Buffer // holds the payload of that kind
+	records  *flow.Buffer // holds the payload, unless this is an End frame
 	failure  error        // what an End frame reports
 }
 
 func (e *export) sendNative() error {
-	n := &nativeExport{export: e, frames: e, joined: 1}
+	n := &nativeExport{export: e, frames: untallied{e}}
 	if e.version == 1 {
-		frames := newVersion1Frames(e, e.Ledger)
+		frames := newVersion1Frames(n.frames, e.Ledger)
 		defer frames.close()
 		n.frames = frames
 	}
-	var first frame
-	e.waiting.during(func() { first = n.take() })
-	if first.failure != nil && e.out.Written() == 0 {
-		return first.failure
+	first := n.newStripe(e.out)
+	n.stripes.begin(first)
+	var f frame
+	e.waiting.during(func() { f = n.take(first) })
+	if f.failure != nil && e.out.Written() == 0 {
+		return f.failure
 	}
 
 	e.striped.Store(e.stripeID, n)
@@ -62,13 +59,8 @@ func (e *export) sendNative() error {
 	if e.inBand {
 		prefix = native.AppendFrame(prefix, native.Query, 0, []byte(e.source.ID()))
 	}
-	err := n.carry(e.out, prefix, first, &heartbeat{beat: func() { e.sendHeartbeat(n.sequence.Load()) }})
-
-	n.joining.Lock()
-	n.closed = true
-	n.joining.Unlock()
-	n.stripes.Wait()
-	return cmp.Or(err, n.stripeErr)
+	err := n.carry(first, prefix, f, &heartbeat{beat: func() { e.sendHeartbeat(n.sequence.Load()) }})
+	return cmp.Or(err, n.stripes.finish())
 }
 
 // beginNative sets the headers and returns the preamble, unless the response has begun.
@@ -78,6 +70,9 @@ func (e *export) beginNative() []byte {
 	}
 	e.setHeaders(e.response, native.ContentType)
 	e.response.Header().Set(native.StripeHeader, e.stripeID)
+	if e.version > 1 {
+		e.response.Header().Set(native.ResendHeader, "true")
+	}
 	return native.Preamble(e.version)
 }
 
@@ -86,119 +81,99 @@ func (e *export) sendHeartbeat(nextFrame uint64) {
 	_ = e.write(e.out, native.AppendHeader(e.beginNative(), native.Heartbeat, nextFrame, nil))
 }
 
-// serveStripe joins a connection to a running export, or retires some. Only its client knows the id.
-func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) {
-	form, err := ReadForm(w, r, s.Ledger)
-	if err != nil {
-		WriteError(w, err)
-		return
-	}
-	form.Release()
-	running, _ := s.striped.Load(form.Get("id"))
-	n, ok := running.(*nativeExport)
-	if keep, err := strconv.Atoi(form.Get("keep")); ok && err == nil {
-		n.joining.Lock()
-		defer n.joining.Unlock()
-		n.keep = keep
-		w.WriteHeader(http.StatusNoContent)
-		return
-	}
-	if !ok || !n.join() {
-		WriteError(w, badRequest("no export with that id can be joined"))
-		return
-	}
-	defer n.stripes.Done()
-
-	out := NewWriter(w)
-	defer out.Interrupt(n.ctx)()
-	// A stripe that breaks may take a frame with it, even one whose write succeeded.
-	defer context.AfterFunc(r.Context(), func() { n.cancel(errStripeLost()) })()
-	n.setHeaders(w, native.ContentType)
-	if n.write(out, native.Preamble(n.version)) != nil {
-		return
-	}
-	if err := n.carry(out, nil, n.take(), &heartbeat{}); err != nil {
-		n.joining.Lock()
-		n.stripeErr = cmp.Or(n.stripeErr, err)
-		n.joining.Unlock()
-		out.Abort()
-	}
-}
-
-func errStripeLost() error {
-	return fault.New(fault.Unavailable, "one of the export's connections broke")
-}
-
-func (n *nativeExport) join() bool {
-	n.joining.Lock()
-	defer n.joining.Unlock()
-	if n.closed || n.joined == native.MaxStripes {
-		return false
-	}
-	n.joined, n.keep = n.joined+1, native.MaxStripes
-	n.stripes.Add(1)
-	return true
-}
-
-// retire reports whether a joined stripe is one too many, and then counts it out.
-func (n *nativeExport) retire() bool {
-	n.joining.Lock()
-	defer n.joining.Unlock()
-	if n.joined <= n.keep {
-		return false
-	}
-	n.joined--
-	return true
-}
-
 // carry writes prefix, f, and then the frames that it can take, until there are no more.
-func (n *nativeExport) carry(out *Writer, prefix []byte, f frame, heartbeats *heartbeat) error {
+func (n *nativeExport) carry(s *stripe, prefix []byte, f frame, heartbeats *heartbeat) error {
 	for header := prefix; f.kind != 0; header = header[:0] {
-		if f.kind == native.Records && n.version > 1 {
-			f.kind, f.payload = native.Pack(f.payload)
-		}
 		header = native.AppendHeader(header, f.kind, f.sequence, f.payload)
-		err := n.write(out, header, f.payload)
-		if f.records != nil {
-			n.frames.Done(f.records)
-		}
-		if err != nil {
+		if err := n.send(s, header, f); err != nil {
 			n.cancel(errStripeLost())
 			return err
 		}
 		if f.kind == native.End {
 			return f.failure
 		}
-		if out != n.out && n.retire() {
+		if s.out != n.out && n.stripes.retire() {
 			return nil
 		}
-		heartbeats.during(func() { f = n.take() })
+		heartbeats.during(func() { f = n.take(s) })
 	}
 	return nil
 }
 
-func (n *nativeExport) take() frame {
+// send writes a frame and gives its buffer back.
+func (n *nativeExport) send(s *stripe, header []byte, f frame) error {
+	switch {
+	case f.records == nil:
+	case n.version > 1 && n.stripes.areSeveral() && s.history.keep(f):
+		n.frames.Done(f.records)
+		defer s.history.release()
+	default:
+		defer n.frames.Done(f.records)
+	}
+	return n.write(s.out, header, f.payload)
+}
+
+// take returns the next frame for s, tallied and ready to send.
+func (n *nativeExport) take(s *stripe) frame {
+	f, turn, err := n.claim()
+	if turn == nil {
+		return frame{}
+	}
+	if err == nil {
+		s.span.Reset()
+		err = s.span.AddRecords(f.payload)
+	}
+	if err == nil && n.version > 1 {
+		f.kind, f.payload = native.Pack(f.payload)
+	}
+
+	end := frame{kind: native.End, sequence: f.sequence}
+	cancelled := turn.Finish(n.ctx, func() error {
+		err = cmp.Or(n.failure, err)
+		if err == nil {
+			err = n.tally(&s.span)
+		}
+		if err != nil {
+			end.payload, end.failure = n.ending(err)
+			n.failure = end.failure
+		}
+		return nil
+	})
+	switch {
+	case cancelled != nil:
+		end.payload, end.failure = n.ending(cancelled)
+	case err == nil:
+		return f
+	}
+	if f.records != nil {
+		n.frames.Done(f.records)
+	}
+	return end
+}
+
+// claim takes the next records with their number and their turn, or what has ended them. Only one stripe
+// is told of a good end, and the others get no turn. All are told of a failure, or the client might first
+// see a stripe that is merely cut.
+func (n *nativeExport) claim() (frame, *ordered.Turn, error) {
 	n.taking.Lock()
 	defer n.taking.Unlock()
-	for !n.ended {
-		records, err := n.frames.Next(n.ctx)
-		if err != nil {
-			line, failure := n.ending(err)
-			end := frame{kind: native.End, sequence: n.sequence.Add(1) - 1, payload: line, failure: failure}
-			// Every stripe reports a failure, or the client might first see one that is merely cut.
-			n.ended = true
-			if failure != nil {
-				n.afterEnd = end
-			}
-			return end
-		}
-		if !onlyProgress(records.Bytes) {
-			sequence := n.sequence.Add(1) - 1
-			return frame{kind: native.Records, sequence: sequence, payload: records.Bytes, records: records}
-		}
-		n.frames.Done(records)
+	if isWhole(n.ended) {
+		return frame{}, nil, nil
 	}
-	return n.afterEnd
+	for n.ended == nil {
+		records, err := n.frames.Next(n.ctx)
+		switch {
+		case err != nil:
+			n.ended = err
+			n.sequence.Add(1)
+		case onlyProgress(records.Bytes):
+			n.frames.Done(records)
+		default:
+			f := frame{kind: native.Records, sequence: n.sequence.Add(1) - 1, payload: records.Bytes, records: records}
+			return f, n.line.Take(), nil
+		}
+	}
+	return frame{sequence: n.sequence.Load() - 1}, n.line.Take(), n.ended
 }
 
 // onlyProgress reports whether a frame holds nothing for the client, and so is no reason to send the status.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/httpapi/gate"
 )
 
 // A client is dropped if it takes longer than StallLimit to accept stallBytes.
@@ -21,6 +23,8 @@ type Writer struct {
 	response http.ResponseWriter
 	control  *http.ResponseController
 	written  int64
+	// request is the context of a request whose connection is told how much is coming.
+	request context.Context
 
 	mu          sync.Mutex
 	interrupted bool
@@ -31,11 +35,21 @@ func NewWriter(w http.ResponseWriter) *Writer {
 	return &Writer{response: w, control: http.NewResponseController(w)}
 }
 
+// newBulkWriter is NewWriter for a caller that flushes after each Write, or run of Writes.
+func newBulkWriter(w http.ResponseWriter, r *http.Request) *Writer {
+	out := NewWriter(w)
+	out.request = r.Context()
+	return out
+}
+
 // Write passes p to the response. Its last few kilobytes may stay buffered until Flush.
 func (w *Writer) Write(p []byte) (int, error) {
 	total := 0
 	for part := range slices.Chunk(p, stallBytes) {
 		w.extend()
+		if w.request != nil {
+			gate.Expect(w.request, len(part))
+		}
 		n, err := w.response.Write(part)
 		total, w.written = total+n, w.written+int64(n)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
 // A Lane is a kind of request, as far as its connection is concerned.
@@ -167,9 +168,11 @@ func headCost(r *http.Request) int64 {
 type linkWriter struct{ http.ResponseWriter }
 
 func (w linkWriter) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	socket, buffered, err := http.NewResponseController(w.ResponseWriter).Hijack()
-	if c, ok := socket.(*conn); ok {
-		socket = c.TCPConn
+	hijacked, buffered, err := http.NewResponseController(w.ResponseWriter).Hijack()
+	if c, ok := hijacked.(*conn); ok {
+		hijacked = c.TCPConn
+	} else if below := socket.BatchingBelow(hijacked); below != nil {
+		below.Conn = unwrap(hijacked).TCPConn
 	}
-	return socket, buffered, err
+	return hijacked, buffered, err
 }

@@ -20,7 +20,8 @@ const grace = 50 * time.Millisecond
 // as part of the first request.
 type conn struct {
 	*net.TCPConn
-	gate *Gate
+	gate     *Gate
+	batching *socket.Batching // between it and TLS, if there is any
 
 	// These belong to the goroutine that serves the connection.
 	hasSlot, hasLargeHead bool

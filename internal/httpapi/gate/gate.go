@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
 // MaxHeaderBytes limits a request's line and headers. It fits a 30 KiB label set
@@ -92,7 +93,7 @@ func New(listener net.Listener, cfg Config) *Gate {
 	}
 	g.slots = make(chan struct{}, max(8, cfg.Bytes*7/8/g.connBytes))
 	g.largeHeads = make(chan struct{}, max(1, cfg.Bytes/16/largeHeadBytes))
-	g.fastQueues = make(chan struct{}, max(1, cfg.Bytes/16/fastQueueBytes))
+	g.fastQueues = make(chan struct{}, max(1, cfg.Bytes/16/(fastQueueBytes+socket.BatchBytes)))
 	g.closed, g.close = context.WithCancel(context.Background())
 	return g
 }
@@ -120,25 +121,26 @@ func (g *Gate) Server(handler http.Handler) *http.Server {
 type connKey struct{}
 
 func unwrap(c net.Conn) *conn {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
+	if below := socket.BatchingBelow(c); below != nil {
+		c = below.Conn
 	}
 	return c.(*conn)
 }
 
 // Accept returns the next connection, once there is a slot for it.
 func (g *Gate) Accept() (net.Conn, error) {
-	socket, err := g.Listener.Accept()
+	accepted, err := g.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	c := newConn(g, socket.(*net.TCPConn))
+	c := newConn(g, accepted.(*net.TCPConn))
 	if !g.acquire(g.slots) {
-		_ = socket.Close()
+		_ = accepted.Close()
 		return nil, net.ErrClosed
 	}
 	if g.cfg.TLS != nil {
-		return tls.Server(c, g.cfg.TLS), nil
+		c.batching = &socket.Batching{Conn: c}
+		return tls.Server(c.batching, g.cfg.TLS), nil
 	}
 	return c, nil
 }

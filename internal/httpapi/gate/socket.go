@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/socket"
@@ -57,6 +58,20 @@ func (c *conn) pace(n int) {
 		}
 	}
 	q.bytes, q.since = 0, time.Now()
+}
+
+// Expect tells the connection of the request with the given context that n more bytes are about to be
+// written and flushed. Under TLS, a fast reader then gets them in few system calls.
+func Expect(ctx context.Context, n int) {
+	c, ok := ctx.Value(connKey{}).(*conn)
+	if !ok || c.batching == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.queue.fast { // whose share of memory covers the batch
+		c.batching.Expect(n)
+	}
 }
 
 func (c *conn) slowDown() {

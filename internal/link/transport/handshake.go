@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/socket"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -115,7 +116,7 @@ func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, er
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(to.Address) // it has just been dialled
 		}
-		conn = tls.Client(conn, config)
+		conn = tls.Client(&socket.Batching{Conn: conn}, config)
 	}
 	if err := upgrade(conn, to.Address); err != nil {
 		_ = raw.Close()

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
 // Config says which servers a Client talks to, and how.
@@ -83,13 +84,24 @@ func New(config Config) (*Client, error) {
 	// A bare Transport uses no proxy and follows no redirect. With a TLS
 	// configuration it also stays on HTTP/1.1, where each stripe is a connection.
 	return &Client{config: config, transport: &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		DialContext:         dialer(strings.HasPrefix(servers[0], "https:")),
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: 10 * time.Second,
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     30 * time.Second,
 	}}, nil
+}
+
+// dialer returns a transport's DialContext. Below TLS it reads ahead.
+func dialer(readAhead bool) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, network, address)
+		if err != nil || !readAhead {
+			return conn, err
+		}
+		return &socket.Batching{Conn: conn, ReadAhead: true}, nil
+	}
 }
 
 // Close closes c's idle connections.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"net/http"
 	"net/http/httptrace"
 	"net/url"
 	"strconv"
@@ -17,8 +16,12 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
-// reorderFrames is how far ahead of the next frame the stripes may read.
-const reorderFrames = 32
+const (
+	// reorderFrames is how far ahead of the next frame the stripes may read.
+	reorderFrames = 48
+	// A frame that lateFrames others have overtaken is asked for again. They can go on meanwhile.
+	lateFrames = 28
+)
 
 // A response is one server's answer to an export, over one or more connections.
 // Each connection carries rising frame numbers, so the one with the next frame is
@@ -27,6 +30,7 @@ type response struct {
 	client            *Client
 	server            string
 	cluster, stripeID string
+	resends           bool // the server can send a frame again
 	ctx               context.Context
 	cancel            context.CancelCauseFunc
 	watchdog          watchdog
@@ -38,6 +42,7 @@ type response struct {
 	arrived, passed sync.Cond
 	sequence        uint64 // of the next frame
 	newest          uint64 // the highest that any stripe has seen
+	asked           uint64 // frames before this one may come twice
 	window          [reorderFrames]arrival
 	connections     int // that may still deliver a frame
 	queryID         string
@@ -74,6 +79,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 		return nil, err
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
+	r.resends = answer.Header.Get(native.ResendHeader) != ""
 	r.pacer.stripes, r.pacer.began = 1, time.Now()
 	r.addConnection(func() {
 		defer answer.Body.Close()
@@ -127,75 +133,6 @@ func (r *response) close() {
 	r.readers.Wait()
 }
 
-// pace adds or retires stripes, as the pacer decides.
-func (r *response) pace(bytes int, waited time.Duration) {
-	had := r.pacer.stripes
-	want := r.pacer.observe(time.Now(), bytes, waited)
-	if had == 1 && want > 1 {
-		go r.watchStripes()
-	}
-	for range want - had {
-		r.addConnection(r.join)
-	}
-	if want < had {
-		r.readers.Go(func() { r.retire(want) })
-	}
-}
-
-// watchStripes ends the response if one connection holds up the rest, since asking
-// again is quicker than TCP's back-off. An answer on a further connection shows
-// that the cause is not a pause of the server, or of the client.
-func (r *response) watchStripes() {
-	for {
-		signs, silent := r.watchdog.awaitSilence(r.ctx, stuckSilence)
-		if !silent {
-			return
-		}
-		if !r.overtaken() || !r.serverAnswers() {
-			continue
-		}
-		select {
-		case <-time.After(stuckGrace):
-		case <-r.ctx.Done():
-		}
-		if r.watchdog.signs.Load() == signs {
-			r.cancel(fault.New(fault.Unavailable, "one of the export's connections is stuck"))
-		}
-	}
-}
-
-func (r *response) serverAnswers() bool {
-	answer, err := r.client.send(r.ctx, r.server, Request{Method: http.MethodGet, Path: "/-/ready"})
-	if err == nil {
-		answer.Body.Close()
-	}
-	return !fault.Is(err, fault.Unavailable)
-}
-
-// overtaken reports whether some connection has got past the next frame.
-func (r *response) overtaken() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.newest > r.sequence
-}
-
-// retire asks the server to end all but some stripes. Only it can do so without losing a frame.
-func (r *response) retire(keep int) {
-	request := Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}, "keep": {strconv.Itoa(keep)}})
-	if answer, err := r.client.send(r.ctx, r.server, request); err == nil {
-		answer.Body.Close()
-	}
-}
-
-// join adds a connection. If the server or a load balancer refuses it, there is one stripe fewer.
-func (r *response) join() {
-	request := Form("/api/v1/export/stripe", url.Values{"id": {r.stripeID}})
-	if answer, err := r.watchdog.send(r.ctx, r.client, r.server, request); err == nil {
-		defer answer.Body.Close()
-		r.read(answer.Body)
-	}
-}
-
 // read delivers one connection's frames. If it breaks, a frame may be lost, so the whole response fails.
 func (r *response) read(body io.Reader) {
 	if err := native.ReadPreamble(body); err != nil {
@@ -225,7 +162,12 @@ func (r *response) end(frame native.Frame, body io.Reader) {
 		r.cancel(err)
 		return
 	}
-	_, _ = body.Read(make([]byte, 1)) // reading to the end lets the connection be used again
+	r.mu.Lock()
+	alone := r.connections == 1
+	r.mu.Unlock()
+	if alone { // otherwise the server may wait for a stuck stripe before it ends this one
+		_, _ = body.Read(make([]byte, 1)) // reading to the end lets the connection be used again
+	}
 	r.deliver(frame)
 }
 
@@ -250,6 +192,9 @@ func (r *response) deliver(frame native.Frame) {
 		}
 		return
 	}
+	if r.resends && r.newest > lateFrames {
+		r.askAgain(r.newest - lateFrames)
+	}
 	for frame.Sequence >= r.sequence+reorderFrames && r.ctx.Err() == nil {
 		r.passed.Wait()
 	}
@@ -257,12 +202,15 @@ func (r *response) deliver(frame native.Frame) {
 		return
 	}
 	slot := &r.window[frame.Sequence%reorderFrames]
-	if frame.Sequence < r.sequence || slot.Kind != 0 {
+	switch {
+	case frame.Sequence >= r.sequence && slot.Kind == 0:
+		*slot = arrived
+		if frame.Sequence == r.sequence {
+			r.arrived.Signal()
+		}
+	case frame.Sequence < r.asked && frame.Kind == native.Records:
+		frame.Records.Release()
+	default:
 		r.cancel(fault.New(fault.Internal, "the server sent frame %d twice", frame.Sequence))
-		return
-	}
-	*slot = arrived
-	if frame.Sequence == r.sequence {
-		r.arrived.Signal()
 	}
 }

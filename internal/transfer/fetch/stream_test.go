@@ -197,6 +197,43 @@ func slowly(context.Context, int) error {
 	return nil
 }
 
+// A blackHole is a connection that loses all packets from some frame on. Its socket still has room for a few frames.
+type blackHole struct {
+	http.ResponseWriter
+	request    *http.Request
+	opens      func(sent int) bool
+	isOpen     bool
+	sent, room int
+}
+
+func (b *blackHole) Unwrap() http.ResponseWriter { return b.ResponseWriter }
+
+func (b *blackHole) Write(p []byte) (int, error) {
+	isPayload := len(p) > 100
+	b.isOpen = b.isOpen || isPayload && b.opens(b.sent)
+	b.sent += len(p)
+	if !b.isOpen {
+		return b.ResponseWriter.Write(p)
+	}
+	if isPayload {
+		b.room--
+	}
+	if b.room < 0 {
+		<-b.request.Context().Done()
+		return 0, io.ErrClosedPipe
+	}
+	return len(p), nil
+}
+
+// forgettingFrames makes a server that no longer has any frame that it is asked for again.
+func forgettingFrames(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(strings.NewReader(strings.Replace(string(body), "resend=", "resend=99999", 1)))
+		next.ServeHTTP(w, r)
+	})
+}
+
 func TestStripes(t *testing.T) {
 	data := apitest.Generate(7000, 1440)
 	isStripe := func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/stripe") }
@@ -281,10 +318,32 @@ func TestStripes(t *testing.T) {
 			t.Errorf("refused: %v; %d queries", refused.Load(), server.Opened.Load())
 		}
 	})
+	// The connection takes three more frames, which go nowhere, and then blocks for good.
+	for name, stuck := range map[string]func(*http.Request) bool{
+		"a stuck stripe's frames are sent again": isStripe,
+		"and those of the first connection":      func(r *http.Request) bool { return !isStripe(r) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			var joined, struck atomic.Bool
+			server := serve(t, func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					next.ServeHTTP(&blackHole{ResponseWriter: w, request: r, room: 3, opens: func(sent int) bool {
+						if isStripe(r) && sent > 200_000 {
+							joined.Store(true)
+						}
+						return stuck(r) && joined.Load() && sent > 200_000 && !struck.Swap(true)
+					}}, r)
+				})
+			})
+			if notices := requireWhole(t, data, server.URL); !struck.Load() || server.Opened.Load() != 1 {
+				t.Errorf("struck: %v; %d queries; %q", struck.Load(), server.Opened.Load(), notices)
+			}
+		})
+	}
 	for name, hang := range map[string]bool{"cut": false, "silent": true} {
 		t.Run(name, func(t *testing.T) {
 			var struck atomic.Bool
-			server := serve(t, tapping(func(r *http.Request, sent int, p []byte) []byte {
+			strike := tapping(func(r *http.Request, sent int, p []byte) []byte {
 				if !isStripe(r) || sent < 200_000 || struck.Swap(true) {
 					return p
 				}
@@ -292,7 +351,8 @@ func TestStripes(t *testing.T) {
 					<-r.Context().Done()
 				}
 				return nil
-			}))
+			})
+			server := serve(t, func(next http.Handler) http.Handler { return strike(forgettingFrames(next)) })
 			notices := requireWhole(t, data, server.URL)
 			if !struck.Load() || server.Opened.Load() < 2 || hang && !strings.Contains(notices[0], "stuck") {
 				t.Errorf("struck: %v; %d queries; %q", struck.Load(), server.Opened.Load(), notices)

@@ -18,6 +18,8 @@ import (
 const (
 	spareSilence = 4 * native.HeartbeatInterval
 	maxSilence   = 10 * time.Second
+	// A frame that others have overtaken is asked for again once all stripes are silent for resendSilence.
+	resendSilence = 60 * time.Millisecond
 	// A stripe is stuck if others have later frames, it is silent for stuckSilence, and
 	// it stays so for stuckGrace after the server has answered on another connection.
 	stuckSilence = 300 * time.Millisecond
