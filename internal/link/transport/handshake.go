@@ -224,7 +224,7 @@ func (n *Network) admit(h hello) (*link, error) {
 
 func writeHello(conn net.Conn, version uint32, payload []byte) error {
 	m := message{header: header{kind: kindHello, a: version}, payload: payload}
-	_, err := conn.Write(append(m.appendHead(nil), payload...))
+	_, err := conn.Write(append(m.appendHead(nil, false), payload...))
 	return err
 }
 

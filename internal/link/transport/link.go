@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -93,10 +94,11 @@ func (l *link) serve(plain net.Conn, first bool) {
 		socket.LimitSent(plain, nearBytes)
 		l.near.Store(true)
 	}
+	_, isSecure := plain.(*tls.Conn)
 	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
-	go func() { l.fail(l.outbox.drain(l.ctx, conn, first)) }()
-	r := newReader(&countingReader{conn: conn, link: l})
+	go func() { l.fail(l.outbox.drain(l.ctx, conn, first, isSecure)) }()
+	r := newReader(&countingReader{conn: conn, link: l}, isSecure)
 	for {
 		h, err := r.header()
 		if err == nil {

@@ -9,6 +9,8 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/zeebo/xxh3"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
@@ -49,7 +51,7 @@ const (
 )
 
 // A header precedes each payload: kind, length, exchange id, two arguments, and
-// the CRC-32C of all that and the payload.
+// the CRC-32C of all that and the payload. In a data message, see dataSum.
 type header struct {
 	kind   kind
 	length int
@@ -87,27 +89,44 @@ func (m *message) finish() {
 	}
 }
 
+// dataSum returns what a data message's payload adds to the CRC of its header, by exclusive or. These payloads
+// are nearly all the bytes, and XXH3 is three times as fast as the CRC. TLS has a stronger check of its own.
+func dataSum(payload []byte, isSecure bool) uint32 {
+	if isSecure {
+		return 0
+	}
+	return uint32(xxh3.Hash(payload))
+}
+
 // appendHead appends all of m but its payload.
-func (m *message) appendHead(dst []byte) []byte {
+func (m *message) appendHead(dst []byte, isSecure bool) []byte {
 	start := len(dst)
 	dst = le.AppendUint32(append(dst, byte(m.kind)), uint32(len(m.prefix)+len(m.payload)))
 	dst = le.AppendUint32(le.AppendUint32(le.AppendUint64(dst, m.id), m.a), m.b)
 	at := len(dst)
 	dst = append(le.AppendUint32(dst, 0), m.prefix...)
 	crc := crc32.Update(crc32.Checksum(dst[start:at], castagnoli), castagnoli, dst[at+4:])
-	le.PutUint32(dst[at:], crc32.Update(crc, castagnoli, m.payload))
+	if m.kind == kindData {
+		crc ^= dataSum(m.payload, isSecure)
+	} else {
+		crc = crc32.Update(crc, castagnoli, m.payload)
+	}
+	le.PutUint32(dst[at:], crc)
 	return dst
 }
 
 // A reader takes messages off one connection. After each header the caller
 // reads or skips the payload, so it decides what memory the payload may use.
 type reader struct {
-	in  io.Reader
-	raw [headerBytes]byte
+	in       io.Reader
+	isSecure bool
+	raw      [headerBytes]byte
 }
 
 // newReader buffers enough to take small messages in one system call.
-func newReader(r io.Reader) *reader { return &reader{in: bufio.NewReaderSize(r, 1<<10)} }
+func newReader(r io.Reader, isSecure bool) *reader {
+	return &reader{in: bufio.NewReaderSize(r, 1<<10), isSecure: isSecure}
+}
 
 func (r *reader) header() (header, error) {
 	if _, err := io.ReadFull(r.in, r.raw[:]); err != nil {
@@ -136,7 +155,13 @@ func (r *reader) fill(h header, dst []byte) error {
 	if _, err := io.ReadFull(r.in, dst); err != nil {
 		return err
 	}
-	if crc32.Update(r.headerCRC(), castagnoli, dst) != h.crc {
+	crc := r.headerCRC()
+	if h.kind == kindData {
+		crc ^= dataSum(dst, r.isSecure)
+	} else {
+		crc = crc32.Update(crc, castagnoli, dst)
+	}
+	if crc != h.crc {
 		return errChecksum
 	}
 	return nil
@@ -149,17 +174,25 @@ func (r *reader) payload(h header) ([]byte, error) {
 
 // skip checks what it drops, since damage to the header may be why nobody wants it.
 func (r *reader) skip(h header) error {
-	crc := r.headerCRC()
-	if h.length > 0 {
-		scratch := flow.NewBuffer(min(h.length, smallPayload))
-		defer scratch.Release()
-		for rest := h.length; rest > 0; rest -= smallPayload {
-			part := scratch.Bytes[:min(rest, smallPayload)]
-			if _, err := io.ReadFull(r.in, part); err != nil {
-				return err
-			}
+	if h.length == 0 {
+		return r.fill(h, nil)
+	}
+	crc, data := r.headerCRC(), xxh3.New()
+	scratch := flow.NewBuffer(min(h.length, smallPayload))
+	defer scratch.Release()
+	for rest := h.length; rest > 0; rest -= smallPayload {
+		part := scratch.Bytes[:min(rest, smallPayload)]
+		if _, err := io.ReadFull(r.in, part); err != nil {
+			return err
+		}
+		if h.kind == kindData {
+			_, _ = data.Write(part) // a hash takes all
+		} else {
 			crc = crc32.Update(crc, castagnoli, part)
 		}
+	}
+	if h.kind == kindData && !r.isSecure {
+		crc ^= uint32(data.Sum64())
 	}
 	if crc != h.crc {
 		return errChecksum

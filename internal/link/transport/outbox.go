@@ -120,13 +120,13 @@ func (o *outbox) take(dst []message, first bool) []message {
 }
 
 // drain writes messages to conn until that fails or ctx ends.
-func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first bool) error {
+func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure bool) error {
 	var wakeFirst <-chan struct{}
 	if first {
 		wakeFirst = o.wakeFirst
 	}
 	var batch []message
-	w := writer{conn: conn}
+	w := writer{conn: conn, isSecure: isSecure}
 	for {
 		batch = o.take(batch[:0], first)
 		if len(batch) == 0 {
@@ -152,9 +152,10 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first bool) error {
 
 // A writer puts messages on one connection.
 type writer struct {
-	conn  quiet.Conn
-	parts net.Buffers
-	space [4][]byte // for parts
+	conn     quiet.Conn
+	isSecure bool
+	parts    net.Buffers
+	space    [4][]byte // for parts
 }
 
 // write sends a batch in one system call, copying only its small payloads.
@@ -172,7 +173,7 @@ func (w *writer) write(batch []message) error {
 	parts, rest := w.space[:0], scratch.Bytes
 	for i := range batch {
 		m := &batch[i]
-		rest = m.appendHead(rest)
+		rest = m.appendHead(rest, w.isSecure)
 		if len(m.payload) <= smallPayload {
 			rest = append(rest, m.payload...)
 			continue

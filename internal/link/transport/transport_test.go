@@ -168,7 +168,7 @@ func TestStripedFramesArriveInOrder(t *testing.T) {
 
 func TestAHelloLeavesWhatFollowsIt(t *testing.T) {
 	hello := message{header: header{kind: kindHello}}
-	played := bytes.NewReader(append(hello.appendHead(nil), "frames"...))
+	played := bytes.NewReader(append(hello.appendHead(nil, false), "frames"...))
 	if _, err := readHello(tape{Reader: played}); err != nil || played.Len() != len("frames") {
 		t.Errorf("%d bytes are left, %v", played.Len(), err)
 	}
@@ -204,18 +204,18 @@ func (tape) Close() error                 { return nil }
 func FuzzLink(f *testing.F) {
 	for k := kindHello; k <= kindReply; k++ {
 		m := message{header: header{kind: k, id: 1, a: 2, b: 1024}, prefix: "{}"}
-		f.Add(m.appendHead(nil))
+		f.Add(m.appendHead(nil, false))
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		var mended []byte
-		for r := newReader(bytes.NewReader(raw)); ; {
+		for r := newReader(bytes.NewReader(raw), false); ; {
 			h, err := r.header()
 			if err != nil || h.length > len(raw) {
 				break
 			}
 			payload, _ := r.payload(h)
 			m := message{header: h, payload: payload}
-			mended = append(m.appendHead(mended), payload...)
+			mended = append(m.appendHead(mended, false), payload...)
 		}
 		for _, played := range [][]byte{raw, mended} {
 			n := newTestNetwork(t, small(), "root-0")
@@ -235,14 +235,16 @@ func FuzzLink(f *testing.F) {
 
 // A frame whose id is damaged belongs to no stream. Skipping it would leave its own waiting for ever.
 func TestADamagedIDBreaksTheLink(t *testing.T) {
-	m := message{header: header{kind: kindData, id: 1}, prefix: "records"}
-	played := m.appendHead(nil)
-	played[5] ^= 4
-	n := newTestNetwork(t, small(), "root-0")
-	l := newLink(n, n.cfg.Self, "", func() {})
-	l.serve(tape{Reader: bytes.NewReader(played)}, true)
-	if cause := context.Cause(l.ctx); !strings.Contains(cause.Error(), errChecksum.Error()) {
-		t.Errorf("the link ended with %v", cause)
+	m := message{header: header{kind: kindData, id: 1}, payload: []byte("records")}
+	for _, damage := range []byte{0, 4} {
+		played := append(m.appendHead(nil, false), m.payload...)
+		played[5] ^= damage
+		n := newTestNetwork(t, small(), "root-0")
+		l := newLink(n, n.cfg.Self, "", func() {})
+		l.serve(tape{Reader: bytes.NewReader(played)}, true)
+		if cause := context.Cause(l.ctx); strings.Contains(cause.Error(), errChecksum.Error()) != (damage != 0) {
+			t.Errorf("with damage %d, the link ended with %v", damage, cause)
+		}
 	}
 }
 
@@ -250,7 +252,7 @@ func TestADamagedIDBreaksTheLink(t *testing.T) {
 func TestAnEndDoesNotHideABrokenLink(t *testing.T) {
 	in := &Inbound{ready: make(chan struct{}, 1), ended: make(chan struct{})}
 	end := message{header: header{kind: kindEnd, a: 1}}
-	r := newReader(bytes.NewReader(end.appendHead(nil)))
+	r := newReader(bytes.NewReader(end.appendHead(nil, false)), false)
 	h, _ := r.header()
 	in.broken(errClosed)
 	if err := in.receive(h, r); err != nil {
