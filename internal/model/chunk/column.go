@@ -34,6 +34,7 @@ type columnWriter struct {
 
 	allowRice, usedRice bool
 	ricePause           int // blocks to write before Rice coding is tried again
+	riceLosses          int // how often it came out no smaller, since it was last used
 }
 
 // append encodes x. Line blocks rise by slope.
@@ -54,7 +55,7 @@ func (w *columnWriter) append(dst []byte, x []int64, slope int64) []byte {
 		x, slope = w.scaled, slope/unit
 		dst, done = appendRuns(dst, x, 0)
 	}
-	w.ricePause = 0
+	w.ricePause, w.riceLosses = 0, 0
 	for done < len(x) {
 		end := min(done+blockLen, len(x))
 		dst, done = appendRuns(w.appendBlock(dst, before(x, done), x[done:end], slope), x, end)

@@ -21,8 +21,6 @@ const (
 
 	// Rice blocks are slower to write and to read, so they must save a tenth.
 	riceMustSave = 10
-	// ricePause is how many blocks are not tried after one that came out no smaller.
-	ricePause = 3
 )
 
 // tryRice appends x as a Rice block, if that is enough smaller than its packed residuals.
@@ -37,13 +35,14 @@ func (w *columnWriter) tryRice(dst []byte, previous int64, x []int64, packedByte
 	step := usualStep(x)
 	var groups [groupsPerBlock]byte
 	size, ok := w.planRice(&groups, x, step)
-	if size >= packedBytes {
-		w.ricePause = ricePause
+	if size >= packedBytes { // even noise never gains, so each such loss in a row makes the pause longer
+		w.riceLosses++
+		w.ricePause = 4*w.riceLosses - 1
 	}
 	if !ok || size > packedBytes-packedBytes/riceMustSave {
 		return dst, false
 	}
-	w.usedRice = true
+	w.usedRice, w.riceLosses = true, 0
 	dst = appendHeader(dst, riceTag, x[0]-step-previous, step)
 	return appendResiduals(dst, groups[:groupCount(x)], w.residuals[:len(x)]), true
 }

@@ -17,70 +17,129 @@ GLOBL laneNumbers<>(SB), RODATA|NOPTR, $64
 // func fillBatchesAVX512(x []int64, curve []int32, line int64, slope int64, swing int64, base uint64, noise uint64, powers *[8]uint64)
 // Requires: AVX, AVX512DQ, AVX512F, BMI2
 TEXT ·fillBatchesAVX512(SB), NOSPLIT, $0-96
+	MOVQ         base+72(FP), AX
+	VPBROADCASTQ AX, Z0
+	SHRQ         $0x20, AX
+	JNZ          wideBase
 	MOVQ         x_base+0(FP), AX
 	MOVQ         x_len+8(FP), CX
 	MOVQ         noise+80(FP), BX
 	MOVQ         powers+88(FP), DX
-	VMOVDQU64    (DX), Z0
-	MOVQ         base+72(FP), DX
-	VPBROADCASTQ DX, Z1
-	MOVQ         $0x00000000ffffffff, DX
-	VPBROADCASTQ DX, Z3
-	VPSRLQ       $0x20, Z1, Z2
+	VMOVDQU64    (DX), Z1
+	VMOVDQU64    laneNumbers<>+0(SB), Z2
 	MOVQ         $0xa0761d6478bd642f, SI
 	MOVQ         $0xe7037ed1a0b428db, DI
 	MOVQ         curve_base+24(FP), R8
 	MOVQ         line+48(FP), R9
 	MOVQ         slope+56(FP), R10
 	MOVQ         swing+64(FP), R11
-	MOVLQSX      (R8), R12
-	IMULQ        R11, R12
-	SARQ         $0x0a, R12
-	ADDQ         R9, R12
+	MOVLQSX      (R8), DX
+	IMULQ        R11, DX
+	SARQ         $0x0a, DX
+	ADDQ         R9, DX
+	VPBROADCASTQ DX, Z3
 
-loop:
+narrow:
 	CMPQ         CX, $0x08
-	JL           done
+	JL           narrowDone
 	ADDQ         SI, BX
 	MOVQ         BX, DX
 	XORQ         DI, DX
-	MULXQ        BX, DX, R13
-	XORQ         R13, DX
+	MULXQ        BX, DX, R12
+	XORQ         R12, DX
 	VPBROADCASTQ DX, Z4
-	VPMULLQ      Z0, Z4, Z4
-	VPSRLQ       $0x20, Z4, Z5
-	VPMULUDQ     Z1, Z4, Z6
-	VPMULUDQ     Z1, Z5, Z7
-	VPMULUDQ     Z2, Z4, Z8
-	VPMULUDQ     Z2, Z5, Z4
-	VPSRLQ       $0x20, Z6, Z6
-	VPADDQ       Z6, Z7, Z7
-	VPANDQ       Z3, Z7, Z6
-	VPADDQ       Z6, Z8, Z8
-	VPSRLQ       $0x20, Z7, Z7
-	VPADDQ       Z7, Z4, Z4
-	VPSRLQ       $0x20, Z8, Z8
-	VPADDQ       Z8, Z4, Z4
+	VPMULLQ      Z1, Z4, Z4
+	VPMULUDQ     Z0, Z4, Z5
+	VPSRLQ       $0x20, Z5, Z5
+	VPSRLQ       $0x20, Z4, Z4
+	VPMULUDQ     Z0, Z4, Z4
+	VPADDQ       Z5, Z4, Z4
+	VPSRLQ       $0x20, Z4, Z4
 	ADDQ         $0x20, R8
 	ADDQ         R10, R9
 	MOVLQSX      (R8), DX
 	IMULQ        R11, DX
 	SARQ         $0x0a, DX
 	ADDQ         R9, DX
-	MOVQ         DX, R13
-	SUBQ         R12, R13
-	SARQ         $0x03, R13
-	VPBROADCASTQ R13, Z5
-	VPMULLQ      laneNumbers<>+0(SB), Z5, Z5
-	VPBROADCASTQ R12, Z6
-	VPADDQ       Z6, Z5, Z5
-	VPADDQ       Z5, Z4, Z4
-	MOVQ         DX, R12
+	VPBROADCASTQ DX, Z5
+	VPSUBQ       Z3, Z5, Z6
+	VPSRAQ       $0x03, Z6, Z6
+	VPMULLQ      Z2, Z6, Z6
+	VPADDQ       Z3, Z4, Z4
+	VPADDQ       Z6, Z4, Z4
+	VMOVDQA64    Z5, Z3
 	VMOVDQU64    Z4, (AX)
 	ADDQ         $0x40, AX
 	SUBQ         $0x08, CX
-	JMP          loop
+	JMP          narrow
 
-done:
+narrowDone:
+	JMP end
+
+wideBase:
+	MOVQ         $0x00000000ffffffff, AX
+	VPBROADCASTQ AX, Z2
+	VPSRLQ       $0x20, Z0, Z1
+	MOVQ         x_base+0(FP), AX
+	MOVQ         x_len+8(FP), CX
+	MOVQ         noise+80(FP), BX
+	MOVQ         powers+88(FP), DX
+	VMOVDQU64    (DX), Z3
+	VMOVDQU64    laneNumbers<>+0(SB), Z4
+	MOVQ         $0xa0761d6478bd642f, SI
+	MOVQ         $0xe7037ed1a0b428db, DI
+	MOVQ         curve_base+24(FP), R8
+	MOVQ         line+48(FP), R9
+	MOVQ         slope+56(FP), R10
+	MOVQ         swing+64(FP), R11
+	MOVLQSX      (R8), DX
+	IMULQ        R11, DX
+	SARQ         $0x0a, DX
+	ADDQ         R9, DX
+	VPBROADCASTQ DX, Z5
+
+wide:
+	CMPQ         CX, $0x08
+	JL           wideDone
+	ADDQ         SI, BX
+	MOVQ         BX, DX
+	XORQ         DI, DX
+	MULXQ        BX, DX, R12
+	XORQ         R12, DX
+	VPBROADCASTQ DX, Z6
+	VPMULLQ      Z3, Z6, Z6
+	VPSRLQ       $0x20, Z6, Z7
+	VPMULUDQ     Z0, Z6, Z8
+	VPMULUDQ     Z0, Z7, Z9
+	VPMULUDQ     Z1, Z6, Z10
+	VPMULUDQ     Z1, Z7, Z6
+	VPSRLQ       $0x20, Z8, Z8
+	VPADDQ       Z8, Z9, Z9
+	VPANDQ       Z2, Z9, Z8
+	VPADDQ       Z8, Z10, Z10
+	VPSRLQ       $0x20, Z9, Z9
+	VPADDQ       Z9, Z6, Z6
+	VPSRLQ       $0x20, Z10, Z10
+	VPADDQ       Z10, Z6, Z6
+	ADDQ         $0x20, R8
+	ADDQ         R10, R9
+	MOVLQSX      (R8), DX
+	IMULQ        R11, DX
+	SARQ         $0x0a, DX
+	ADDQ         R9, DX
+	VPBROADCASTQ DX, Z7
+	VPSUBQ       Z5, Z7, Z8
+	VPSRAQ       $0x03, Z8, Z8
+	VPMULLQ      Z4, Z8, Z8
+	VPADDQ       Z5, Z6, Z6
+	VPADDQ       Z8, Z6, Z6
+	VMOVDQA64    Z7, Z5
+	VMOVDQU64    Z6, (AX)
+	ADDQ         $0x40, AX
+	SUBQ         $0x08, CX
+	JMP          wide
+
+wideDone:
+end:
 	VZEROUPPER
 	RET
