@@ -19,9 +19,9 @@ import (
 // The fixed share of memory of a stream with a stage, which its server reserves.
 const (
 	// ShardBytes covers OpenShard: long keys, a decoder and an encoder, and a window's samples.
-	ShardBytes = 256 << 10
+	ShardBytes = 320 << 10
 	// FoldBytes covers Fold.
-	FoldBytes = 192 << 10
+	FoldBytes = 256 << 10
 )
 
 // A stage is what the tree computes from the series of one selector. It travels as JSON in Request.Stage.

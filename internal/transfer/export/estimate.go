@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -103,10 +104,11 @@ func probe(ctx context.Context, source *fetch.Stream, format format, enough int6
 		return nil
 	}
 	var (
-		encode     = format.newEncoder(count)
-		batcher    = result.Batcher{Frames: source}
-		state      result.State
-		run, batch []byte
+		encode      = format.newEncoder(count)
+		batcher     = result.Batcher{Frames: source}
+		state       result.State
+		run, batch  []byte
+		recordBytes int64
 	)
 	for more := true; more; {
 		run, err = batcher.Next(ctx, run, result.Size{Samples: 1, Bytes: 1})
@@ -119,11 +121,11 @@ func probe(ctx context.Context, source *fetch.Stream, format format, enough int6
 			return found, err
 		}
 		totals := state.Tally.Totals()
-		if totals.Series > found.Series && (found.Samples >= enough || found.WireBytes >= enough*bytesPerSample) {
+		if totals.Series > found.Series && (found.Samples >= enough || recordBytes >= enough*bytesPerSample) {
 			more = false
 		} else {
 			found.Series, found.Samples = totals.Series, totals.Samples
-			found.WireBytes += int64(len(run))
+			recordBytes += int64(len(run))
 			batch = append(batch, run...)
 		}
 		if !more || len(batch) >= batchBytes {
@@ -131,7 +133,10 @@ func probe(ctx context.Context, source *fetch.Stream, format format, enough int6
 			if err != nil {
 				return found, err
 			}
-			found.Bytes, batch = found.Bytes+int64(len(last)), batch[:0]
+			found.Bytes += int64(len(last))
+			_, packed := native.Pack(batch)
+			found.WireBytes += int64(len(packed))
+			batch = batch[:0]
 		}
 	}
 	return found, nil
