@@ -110,7 +110,7 @@ func (s *peerSource) Next() (piece stream.Record, err error) {
 
 func (s *peerSource) Close() {
 	s.stop()
-	for range s.pages { //nolint:revive // until the fetcher has ended
+	for range s.pages { // until the fetcher has ended
 	}
 }
 

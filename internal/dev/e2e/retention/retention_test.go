@@ -152,6 +152,35 @@ func TestASampleBeforeAFormerCutoffIsSavedOrRefused(t *testing.T) {
 	}
 }
 
+func TestALargeStepOfAllThreeCanBeTakenBack(t *testing.T) {
+	for fault, spoil := range map[string]func(*testing.T, *e2e.Cluster){
+		"setting": func(t *testing.T, c *e2e.Cluster) {
+			setRetention(t, c, "1d")
+			restart(c, replicas...)
+			setRetention(t, c, "30d")
+		},
+		"clock": func(t *testing.T, c *e2e.Cluster) {
+			for _, name := range replicas {
+				restartWithClock(t, c, name, 29*day)
+			}
+		},
+	} {
+		t.Run(fault, func(t *testing.T) {
+			c := up(t, "--retention", "30d")
+			saved := history(20)
+			c.Save(saved)
+			spoil(t, c)
+			awaitCutoff(t, c, daysAgo(1))
+			// What is deleted while it is hidden must not come back with the rest.
+			c.Sluice("delete", "--match", "meter0", "--all-time", "--yes").Succeeded()
+
+			restart(c, replicas...)
+			awaitCutoff(t, c, daysAgo(30))
+			requireUnharmed(c, saved.Only(func(p e2e.Point) bool { return p.Name != "meter0" }), "after")
+		})
+	}
+}
+
 func TestLessThanADayIsRefused(t *testing.T) {
 	c := up(t)
 	saved := history(3)
