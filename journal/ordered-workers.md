@@ -34,6 +34,8 @@ We think that the rest goes to copying text out of other cores' caches. These ar
 | No flush after each batch | 2.80 to 3.39 | 2.83 to 3.26 | No |
 | 4 MiB waiting in the kernel, not 1 | 2.80 to 3.39 | 3.14 to 3.27 | No |
 
+What the workers still did one at a time was later [moved out of their lock](tallying-side-by-side.md).
+
 ## Lines
 
 An ndjson line needs all of a series' timestamps before its values, so a line's pieces are held encoded, at a tenth of their text, and decoded
