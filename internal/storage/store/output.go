@@ -107,10 +107,14 @@ func (w *segmentWriter) add(row table.Row, summary chunk.Summary, encoded []byte
 	return part.writer.Add(row.Key, row.Number, summary, encoded)
 }
 
-// copy adds all that r holds in span, of the series in some parts of the table.
-func (w *segmentWriter) copy(parts []table.Cursor, r *reader, span piece.Range) error {
+// copy adds all that r holds in span. Its series must be in the table's files, or else in fresh.
+func (w *segmentWriter) copy(files []*tableFile, fresh []*table.Fresh, r *reader, span piece.Range) error {
+	parts, err := w.partsFor(files, r)
+	if err != nil {
+		return err
+	}
 	walk := walk{reader: r, chunks: true}
-	err := walk.seek(parts, nil)
+	err = walk.seek(append(parts, tableCursors(nil, fresh, r.numbers, nil)...), nil)
 	for err == nil && walk.row.Key != nil {
 		err = w.copySeries(walk.row, r, span)
 		if err == nil {
@@ -120,8 +124,41 @@ func (w *segmentWriter) copy(parts []table.Cursor, r *reader, span piece.Range) 
 	return err
 }
 
+// partsFor returns cursors over the table's files. If r holds few of their series, the cursors skip the others.
+func (w *segmentWriter) partsFor(files []*tableFile, r *reader) (parts []table.Cursor, _ error) {
+	files = tablesOf(files, r.numbers)
+	var surplus int64 // of half the files' series over the most that r can have
+	for _, f := range files {
+		surplus += f.Len() / 2
+	}
+	for _, f := range r.segments {
+		surplus -= f.Fragments
+	}
+	for _, m := range r.memtables {
+		surplus -= int64(m.samples.Len())
+	}
+	if surplus <= 0 {
+		return tableCursors(files, nil, r.numbers, nil), nil
+	}
+	subset := table.NewSubset(r.numbers.last-r.numbers.first+1, w.store.budget.job()/2)
+	for _, f := range r.segments {
+		if err := f.open().Newest(func(number uint64, _ int64) { subset.Add(number) }); err != nil {
+			return nil, err
+		}
+	}
+	for _, m := range r.memtables {
+		for number := range m.samples.Newest {
+			subset.Add(number)
+		}
+	}
+	for _, f := range files {
+		parts = append(parts, f.open().SubsetCursor(subset, tableReadAheadBytes/int64(len(files))))
+	}
+	return parts, nil
+}
+
 func (w *segmentWriter) copySeries(row table.Row, r *reader, span piece.Range) error {
-	if !r.numbers.has(row.Number) {
+	if !row.Selected || !r.numbers.has(row.Number) {
 		return nil
 	}
 	r.focus(row.Key, row.Number, span)

@@ -11,8 +11,11 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
-// readAheadBytes is shared by the segments of one scan or job, and a third as much by its tables.
-const readAheadBytes = 384 << 10
+// What the segments of one scan or job may read ahead together, and its tables.
+const (
+	readAheadBytes      = 384 << 10
+	tableReadAheadBytes = 128 << 10
+)
 
 // A reader reads one series at a time from some segments and memtables, without the samples
 // that tombstones hide. Series must come in the order of their keys, or else after a rewind.
@@ -224,12 +227,16 @@ func (r *reader) eachSegment(rows []table.Row, visit func(*segment.Cursor, *tree
 	return nil
 }
 
+func tablesOf(files []*tableFile, numbers numberRange) []*tableFile {
+	return slices.DeleteFunc(slices.Clone(files), func(f *tableFile) bool { return !f.numbers().overlaps(numbers) })
+}
+
 // tableCursors returns cursors over the parts of the table that hold some numbers.
 func tableCursors(files []*tableFile, fresh []*table.Fresh, numbers numberRange, selection *table.Selection) []table.Cursor {
-	files = slices.DeleteFunc(slices.Clone(files), func(f *tableFile) bool { return !f.numbers().overlaps(numbers) })
+	files = tablesOf(files, numbers)
 	var cursors []table.Cursor
 	for _, f := range files {
-		cursors = append(cursors, f.open().Cursor(selection, readAheadBytes/3/int64(len(files))))
+		cursors = append(cursors, f.open().Cursor(selection, tableReadAheadBytes/int64(len(files))))
 	}
 	for _, f := range fresh {
 		if first, next := f.Numbers(); first < next && numbers.overlaps(numberRange{first, next - 1}) {

@@ -25,7 +25,7 @@ func (s *Store) seal(c *contents, f *frozen) error {
 	r := newReader(nil, nil, 0)
 	r.addMemtable(f.memtable, false)
 	segments, err := s.writeSegments(sealCuts(&f.days), func(w *segmentWriter) error {
-		return w.copy(tableCursors(c.Tables, fresh, r.numbers, nil), r, allTimes)
+		return w.copy(c.Tables, fresh, r, allTimes)
 	})
 	writing.Wait()
 	added := append(filesOf(keys), filesOf(segments)...)
@@ -73,7 +73,7 @@ func (s *Store) mergeSegments(c *contents, r removals, inputs []*segmentFile) er
 	reader := newMergeReader(c, r, inputs)
 	outputs, err := s.writeSegments(nil, func(w *segmentWriter) error {
 		kept := piece.Range{Start: r.purged, End: series.MaxTime}
-		return w.copy(tableCursors(c.Tables, nil, reader.numbers, nil), reader, kept)
+		return w.copy(c.Tables, nil, reader, kept)
 	})
 	if err != nil {
 		return err

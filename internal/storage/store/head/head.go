@@ -106,9 +106,6 @@ func (h *Head) findOrAdd(number uint64) *slot {
 	return s
 }
 
-// Has reports whether the head holds samples of the series.
-func (h *Head) Has(number uint64) bool { return h.find(number) != nil }
-
 // MayHold is false only if the series has no sample from start on. Once it is true, it
 // stays so for as long as the series gets only samples for which it is false.
 func (h *Head) MayHold(number uint64, start int64) bool {
@@ -133,7 +130,7 @@ func (h *Head) Newest(yield func(number uint64, t int64) bool) {
 // WarmSeries is how many series are worth warming at once.
 const WarmSeries = 64
 
-// Warm loads up to WarmSeries series into the processor's cache: the last block of each, or whole tails.
+// Warm loads up to WarmSeries series into the processor's cache: the last block of each, or all that a reader starts with.
 //
 // The way to a tail is a chain of cache misses, which would be most of the cost of a write or a seal.
 // Taken a link at a time for many series, the misses overlap. Go has no prefetch instruction, so
@@ -147,22 +144,32 @@ func (h *Head) Warm(numbers []uint64, whole bool) (sum uint64) {
 	for _, number := range numbers {
 		sum += h.home(number).number
 	}
-	var room [WarmSeries]uint32
-	blocks := room[:0]
+	var blockRoom, foldedRoom [WarmSeries]uint32
+	blocks, folded := blockRoom[:0], foldedRoom[:0]
 	for _, number := range numbers {
-		blocks = append(blocks, h.probe(number).block)
+		s := h.probe(number)
+		blocks = append(blocks, s.block)
+		if whole && s.folded != 0 {
+			folded = append(folded, s.folded-1)
+		}
 	}
-	for len(blocks) > 0 {
+	for more := true; more; more = whole && len(blocks) > 0 {
 		blocks = slices.DeleteFunc(blocks, func(i uint32) bool { return i == 0 })
 		for j, i := range blocks {
 			blocks[j] = h.blocks.at(i).previous
-		}
-		if !whole {
-			break
+			sum += uint64(blocks[j])
 		}
 	}
-	for _, i := range blocks {
-		sum += uint64(i)
+	for _, i := range folded {
+		sum += uint64(h.folded[i].bytes)
+	}
+	for _, i := range folded {
+		sum += uint64(h.folded[i].fragments[0].Count + len(h.folded[i].fragments[0].encoded))
+	}
+	for _, i := range folded {
+		for _, f := range h.folded[i].fragments[:min(len(h.folded[i].fragments), 4)] {
+			sum += uint64(f.encoded[0])
+		}
 	}
 	return sum
 }

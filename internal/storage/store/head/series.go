@@ -24,7 +24,9 @@ func (h *Head) Load(number uint64, dst *Series) []piece.Layer {
 	}
 	if s.folded != 0 {
 		f := h.folded[s.folded-1]
-		f.lent.Store(true)
+		if !f.lent.Load() {
+			f.lent.Store(true)
+		}
 		dst.folded.fragments = f.fragments
 		layers = append(layers, &dst.folded)
 	}

@@ -80,8 +80,9 @@ func (at place) after(word uint64) place {
 
 // find returns a series' first row from the given one on.
 func (p *page) find(number uint64, at place) (_ place, found bool) {
-	for at.row < p.rows {
-		word := p.word(at.row)
+	words := p.data[headerBytes+at.row*wordBytes : headerBytes+p.rows*wordBytes]
+	for ; len(words) >= wordBytes; words = words[wordBytes:] {
+		word := le.Uint64(words)
 		if word>>22 == number {
 			return at, true
 		}

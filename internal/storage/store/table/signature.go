@@ -1,8 +1,6 @@
 package table
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -75,4 +73,11 @@ func (s sieve) require(name string, values []string) sieve {
 	return narrowed
 }
 
-func (s sieve) passes(candidate signature) bool { return slices.ContainsFunc(s, candidate.covers) }
+func (s sieve) passes(candidate signature) bool {
+	for i := range s {
+		if candidate.covers(s[i]) {
+			return true
+		}
+	}
+	return false
+}
