@@ -115,8 +115,10 @@ func (s *schedule) stopAny() {
 // doom cuts a replica's power in the middle of one of its next syncs.
 func (s *schedule) doom() {
 	i := s.victim()
-	s.note("doom", letter(i))
-	s.machines[i].faults.doomed.Store(1 + s.random.Int32N(6))
+	if syncs := 1 + s.random.Int32N(6); s.live(i) != nil {
+		s.note("doom", letter(i), syncs)
+		s.machines[i].faults.doomed.Store(syncs)
+	}
 }
 
 func (s *schedule) blackout() {
