@@ -1,3 +1,5 @@
+Partly replaced by [Mechanisms that earn their place](mechanisms-that-earn-their-place.md#small-queries-pass-once).
+
 # Pacing the starts of queries
 
 ## The problem

@@ -15,7 +15,7 @@ Each field was also written twice, in the struct and in a codec. Two features th
 | Protobuf | A schema, generated types, and code that copies between them and ours: each field three times. |
 | **CBOR with numbered fields** (`fxamacker/cbor`) | One struct tag for each field. Chosen. |
 
-Only the last was built. Small queries on the full tree send about 2,000 requests each, so they would show its cost; they are [compared here](mechanisms-that-earn-their-place.md#side-by-side).
+Only the last was built. Small queries on the full tree send about 2,000 requests each, and it costs them about 7% more CPU, as [measured here](mechanisms-that-earn-their-place.md#side-by-side).
 
 ## Unknown fields are refused
 
