@@ -192,7 +192,8 @@ func (s *Store) makeRoom(ctx context.Context) error {
 	v := s.view.Load()
 	m := v.active
 	limit, total := s.memtableLimits(v)
-	full := m.bytes.Load() > limit || m.replayCost > maxReplayCost || m.series.Len() >= table.MaxFresh || m.samples.Crowded()
+	full := m.bytes.Load() > limit || m.replayCost > maxReplayCost ||
+		m.series.Len() >= table.MaxFresh || m.samples.Crowded()
 	if full {
 		if err := s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) < maxFrozenByWrites }); err != nil {
 			return err

@@ -58,8 +58,9 @@ type fleet struct {
 
 func fleetKey(i int) (key series.Key) {
 	site := series.Mix(uint64(i / 20))
-	return fmt.Appendf(nil, "__name__\x00grid_measurement_%02d_units\x00device\x00ied-%07d\x00feeder\x00fdr-%04d-%02d\x00"+
-		"phase\x00%d\x00plan\x00p%02d\x00region\x00region-%02d\x00substation\x00sub-%04d\x00vendor\x00make%d\x00",
+	return fmt.Appendf(nil,
+		"__name__\x00grid_measurement_%02d_units\x00device\x00ied-%07d\x00feeder\x00fdr-%04d-%02d\x00"+
+			"phase\x00%d\x00plan\x00p%02d\x00region\x00region-%02d\x00substation\x00sub-%04d\x00vendor\x00make%d\x00",
 		i%20/2, i/20, site%2400, site>>32%24, i%2, series.Mix(uint64(i))%50, site%24, site%2400, site>>40%6)
 }
 
@@ -173,7 +174,8 @@ func usage() (cpu time.Duration, read, written float64) {
 	must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
 	self, _ := procfs.Self()
 	counters, _ := self.IO() // zero where there is no /proc
-	return time.Duration(used.Utime.Nano() + used.Stime.Nano()), float64(counters.ReadBytes), float64(counters.WriteBytes)
+	cpu = time.Duration(used.Utime.Nano() + used.Stime.Nano())
+	return cpu, float64(counters.ReadBytes), float64(counters.WriteBytes)
 }
 
 // rate reports the costs of work, which include making its batches and the merges that it sets off.
@@ -192,7 +194,8 @@ func (f *fleet) rate(name string, samples int, work func()) {
 }
 
 func (f *fleet) scan(day int64, match string, content stream.Content) (records, bytes int) {
-	req := stream.Request{Start: firstDay + day*chunk.Window, End: firstDay + (day+1)*chunk.Window - 1, Content: content}
+	start := firstDay + day*chunk.Window
+	req := stream.Request{Start: start, End: start + chunk.Window - 1, Content: content}
 	source := must(f.store.Scan(req, filterFor(match)))
 	defer source.Close()
 	for {

@@ -254,7 +254,7 @@ func (s *Store) replaceCheckpoint(added []file, sealed *frozen, change func(*con
 	c := old.contents
 	c.Tables, c.Segments, c.Tombstones = slices.Clone(c.Tables), slices.Clone(c.Segments), slices.Clone(c.Tombstones)
 	change(&c)
-	c.Tombstones = slices.DeleteFunc(c.Tombstones, func(t *tombstone) bool { return !slices.ContainsFunc(c.Segments, t.hides) })
+	c.Tombstones = where(c.Tombstones, func(t *tombstone) bool { return slices.ContainsFunc(c.Segments, t.hides) })
 	if err := s.writeManifest(&manifest{s.id, c}); err != nil {
 		return nil, err
 	}
@@ -284,3 +284,8 @@ func (s *Store) discardAll(files []file) {
 
 // sequential returns the descriptor for reading the whole file.
 func (h *handle) sequential() *disk.File { return cmp.Or(h.bulk, h.disk) }
+
+// where returns a new slice of the elements that keep accepts.
+func where[T any](all []T, keep func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(v T) bool { return !keep(v) })
+}

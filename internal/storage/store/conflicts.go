@@ -62,7 +62,8 @@ func (w *writer) settle() error {
 
 // compare marks the refused among the doubts of one series, and sets w.free to those that are new.
 func (w *writer) compare(doubts []doubt) error {
-	if err := w.focus(doubts[0].number, piece.Range{Start: doubts[0].time, End: doubts[len(doubts)-1].time}); err != nil {
+	span := piece.Range{Start: doubts[0].time, End: doubts[len(doubts)-1].time}
+	if err := w.focus(doubts[0].number, span); err != nil {
 		return err
 	}
 	w.free.Reset()
@@ -95,7 +96,8 @@ func (w *writer) compare(doubts []doubt) error {
 	return nil
 }
 
-// readSaved returns the saved samples from the first doubt's time up to a time that is at most that of its day's last doubt.
+// readSaved returns the saved samples from the first doubt's time on, and how far it has read.
+// That is at most to the last doubt of the same day.
 func (w *writer) readSaved(doubts []doubt) (saved chunk.Samples, through int64, err error) {
 	start := doubts[0].time
 	midnight := chunk.WindowStart(start) + chunk.Window

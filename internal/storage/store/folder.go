@@ -117,7 +117,8 @@ func (f folder) list() (paths []string, formatted bool, err error) {
 		stem, _, _ := strings.Cut(name, ".")
 		numbered := len(stem) >= 8 && strings.Trim(stem, "0123456789") == ""
 		suffix := name[len(stem):]
-		if numbered && (suffix == tableSuffix || suffix == segmentSuffix || strings.HasSuffix(suffix, table.ScratchSuffix)) {
+		ours := suffix == tableSuffix || suffix == segmentSuffix || strings.HasSuffix(suffix, table.ScratchSuffix)
+		if numbered && ours {
 			paths = append(paths, f.path(name))
 		}
 	}

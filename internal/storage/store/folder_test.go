@@ -152,7 +152,8 @@ func TestAnInterruptedRestoreLeavesAWholeStoreOrNone(t *testing.T) {
 		check(t, s.Close())
 	}
 	other := Identity{Cluster: "other", Shards: 1}
-	if err := Restore(vfs.NewMem(), testDir, other, io.NewSectionReader(snapshot, 0, snapshot.Size)); !errors.Is(err, ErrWrongDisk) {
+	err := Restore(vfs.NewMem(), testDir, other, io.NewSectionReader(snapshot, 0, snapshot.Size))
+	if !errors.Is(err, ErrWrongDisk) {
 		t.Errorf("another cluster's snapshot gave %v", err)
 	}
 }

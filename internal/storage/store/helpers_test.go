@@ -264,7 +264,8 @@ func compare(got, want []stream.Record) error {
 			return fmt.Errorf("record %d is one too many: %v %+v", i, record.Key(), record.Summary())
 		}
 		if !record.Agrees(want[i]) {
-			return fmt.Errorf("record %d is %v %+v, not %v %+v", i, record.Key(), record.Summary(), want[i].Key(), want[i].Summary())
+			return fmt.Errorf("record %d is %v %+v, not %v %+v",
+				i, record.Key(), record.Summary(), want[i].Key(), want[i].Summary())
 		}
 		if record.Kind() == stream.Piece {
 			if err := record.Verify(&decoder); err != nil {

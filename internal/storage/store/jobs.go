@@ -53,7 +53,8 @@ func (s *Store) startJobsLocked() {
 		if s.jobs.merges == maxMerges {
 			break
 		}
-		if !slices.ContainsFunc(j.inputs, func(h *handle) bool { return h.busy }) && !slices.Contains(s.jobs.failed, j.name()) {
+		busy := slices.ContainsFunc(j.inputs, func(h *handle) bool { return h.busy })
+		if !busy && !slices.Contains(s.jobs.failed, j.name()) {
 			s.startMerge(v.checkpoint, j)
 		}
 	}

@@ -50,11 +50,7 @@ func (s *Store) load(ctx context.Context, src stream.Source) error {
 			number = 0
 		}
 		last.Set(record.Position())
-		samples, err := record.Samples(&decoder)
-		if err != nil {
-			return err
-		}
-		number, err = s.loadPiece(ctx, number, record, samples)
+		number, err = s.loadPiece(ctx, number, record, &decoder)
 		if err != nil {
 			return err
 		}
@@ -63,7 +59,11 @@ func (s *Store) load(ctx context.Context, src stream.Source) error {
 }
 
 // loadPiece adds a piece of the series with the given number, or of a new one if that is 0. It returns the number.
-func (s *Store) loadPiece(ctx context.Context, number uint64, record stream.Record, samples chunk.Samples) (uint64, error) {
+func (s *Store) loadPiece(ctx context.Context, number uint64, record stream.Record, d *chunk.Decoder) (uint64, error) {
+	samples, err := record.Samples(d)
+	if err != nil {
+		return 0, err
+	}
 	if first, _ := samples.Cut(); first.Len() < samples.Len() {
 		return 0, fmt.Errorf("series %.200v: a piece crosses midnight", record.Key())
 	}

@@ -255,7 +255,8 @@ func (h *history) write(r *replica, replace bool) {
 		samples := evenly(pick(h, now, now, h.time()), minute, 1, 0)
 		samples.Values[0] = value
 		if h.rand.IntN(8) == 0 {
-			samples = evenly(h.time(), pick(h, int64(1), 1000, minute), pick(h, 3, 3, 20, 20, 40, 100, 100, h.longest), pick(h, 1, 1, math.E))
+			start, step := h.time(), pick(h, int64(1), 1000, minute)
+			samples = evenly(start, step, pick(h, 3, 3, 20, 20, 40, 100, 100, h.longest), pick(h, 1, 1, math.E))
 		}
 		items = append(items, itemsOf(pick(h, h.keys...), samples)...)
 	}

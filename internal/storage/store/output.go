@@ -176,3 +176,23 @@ func (w *segmentWriter) copySeries(row table.Row, r *reader, span piece.Range) e
 		from = p.MaxTime + 1
 	}
 }
+
+// A rowSource visits series in key order, until that fails.
+type rowSource func(visit func(table.Row) error) error
+
+// rowsOf returns the selected series of some parts of the table.
+func (s *Store) rowsOf(parts []table.Cursor) rowSource {
+	return func(visit func(table.Row) error) error {
+		var rows table.Merged
+		err := rows.Seek(parts, nil)
+		for err == nil && rows.Row().Key != nil {
+			if row := rows.Row(); row.Selected {
+				err = visit(row)
+			}
+			if err == nil {
+				err = cmp.Or(rows.Next(), s.stopped())
+			}
+		}
+		return err
+	}
+}

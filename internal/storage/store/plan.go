@@ -73,7 +73,7 @@ func (s *Store) plan(v *view) iter.Seq[job] {
 func (h *handle) available() bool { return !h.busy && !h.damaged.Load() }
 
 func available(segments []*segmentFile) []*segmentFile {
-	return slices.DeleteFunc(slices.Clone(segments), func(f *segmentFile) bool { return !f.available() })
+	return where(segments, func(f *segmentFile) bool { return f.available() })
 }
 
 // removals are the deletions and the purge that jobs may carry out: those up to an index.

@@ -8,7 +8,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
-	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // What the segments of one scan or job may read ahead together, and its tables.
@@ -52,8 +51,9 @@ type memtableReader struct {
 
 func newReader(segments []*segmentFile, tombstones []*tombstone, readAhead int64) *reader {
 	r := &reader{tombstones: tombstones, span: allTimes, numbers: noNumbers}
+	share := readAhead / int64(max(len(segments), 2))
 	for _, f := range segments {
-		r.segments = append(r.segments, &segmentReader{segmentFile: f, readAhead: readAhead / int64(max(len(segments), 2))})
+		r.segments = append(r.segments, &segmentReader{segmentFile: f, readAhead: share})
 		r.numbers = r.numbers.hull(f.numbers())
 	}
 	return r
@@ -61,8 +61,8 @@ func newReader(segments []*segmentFile, tombstones []*tombstone, readAhead int64
 
 // newViewReader returns a reader of all that v holds in span.
 func newViewReader(v *view, span piece.Range, readAhead int64) *reader {
-	segments := slices.DeleteFunc(slices.Clone(v.Segments), func(f *segmentFile) bool { return !f.Times.Overlaps(span) })
-	tombstones := slices.DeleteFunc(slices.Clone(v.tombstones()), func(t *tombstone) bool { return !t.times.Overlaps(span) })
+	segments := where(v.Segments, func(f *segmentFile) bool { return f.Times.Overlaps(span) })
+	tombstones := where(v.tombstones(), func(t *tombstone) bool { return t.times.Overlaps(span) })
 	r := newReader(segments, tombstones, readAhead)
 	r.span = span
 	for m := range v.memtables {
@@ -172,67 +172,14 @@ func (r *reader) rewind() {
 	}
 }
 
-// cold reports whether reads are waiting for the disk.
-func (r *reader) cold() bool {
-	return slices.ContainsFunc(r.segments, func(f *segmentReader) bool { return f.cursor != nil && f.cursor.Cold() })
-}
-
-// warmFrom is the number of series from which a memtable is larger than the processor's caches.
-const warmFrom = 8 << 10
-
-// warm loads some series of the large memtables into the processor's cache.
-func (r *reader) warm(rows []table.Row) {
-	var room [head.WarmSeries]uint64
-	numbers := room[:0]
-	for _, row := range rows {
-		numbers = append(numbers, row.Number)
-	}
-	for _, m := range r.large {
-		m.mu.RLock()
-		m.samples.Warm(numbers, true)
-		m.mu.RUnlock()
-	}
-}
-
-// prefetchBytes bounds the chunks that one prefetch asks for.
-const prefetchBytes = 8 << 20
-
-// prefetch has the kernel fetch what the next series need: first their pages in
-// every segment, and then, if wanted, the chunks that those name.
-func (r *reader) prefetch(rows []table.Row, chunks bool) error {
-	defer r.rewind()
-	err := r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error { return c.PrefetchPage(p, r.span.Start) })
-	if err != nil || !chunks {
-		return err
-	}
-	limit := prefetchBytes / int64(len(rows)*len(r.segments))
-	return r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
-		return c.PrefetchChunks(p, r.span, limit)
-	})
-}
-
-func (r *reader) eachSegment(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
-	for _, f := range r.segments {
-		prefetcher := tree.Prefetcher{File: f.disk}
-		for _, row := range rows {
-			if !row.Selected || !f.numbers().has(row.Number) {
-				continue
-			}
-			if err := visit(f.focus(row.Key, row.Number), &prefetcher); err != nil {
-				return err
-			}
-		}
-		prefetcher.Flush()
-	}
-	return nil
-}
-
 func tablesOf(files []*tableFile, numbers numberRange) []*tableFile {
-	return slices.DeleteFunc(slices.Clone(files), func(f *tableFile) bool { return !f.numbers().overlaps(numbers) })
+	return where(files, func(f *tableFile) bool { return f.numbers().overlaps(numbers) })
 }
 
 // tableCursors returns cursors over the parts of the table that hold some numbers.
-func tableCursors(files []*tableFile, fresh []*table.Fresh, numbers numberRange, selection *table.Selection) []table.Cursor {
+func tableCursors(
+	files []*tableFile, fresh []*table.Fresh, numbers numberRange, selection *table.Selection,
+) []table.Cursor {
 	files = tablesOf(files, numbers)
 	var cursors []table.Cursor
 	for _, f := range files {

@@ -212,7 +212,7 @@ func TestPrepareDeletionRefusesWhatNoReplicaCouldApply(t *testing.T) {
 		{{{Type: labels.MatchEqual, Name: "a", Value: strings.Repeat("x", MaxCommandBytes)}}},
 	} {
 		_, err := s.PrepareDeletion(selectors, 0, 1)
-		if refusal, ok := errors.AsType[*fault.Error](err); !ok || refusal.Code != fault.BadRequest {
+		if !fault.Is(err, fault.BadRequest) {
 			t.Errorf("%.50v gave %v", selectors, err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"testing"
@@ -31,12 +32,14 @@ func large(t *testing.T) {
 	}
 }
 
+// liveHeap returns what a collection finds alive.
+// The heap's size would also count the garbage that merges make afterwards.
 func liveHeap() int64 {
-	var stats runtime.MemStats
 	runtime.GC()
 	runtime.GC() // empties pools
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return int64(live[0].Value.Uint64())
 }
 
 func padded(i, size int) series.Key {
@@ -54,10 +57,14 @@ func TestMemoryIsBounded(t *testing.T) {
 		entry            func(i int) (key series.Key, start, step int64)
 	}{
 		{"a series within one day", 2000, 1000, func(i int) (series.Key, int64, int64) { return one, int64(i) * 4000, 4 }},
-		{"a series over decades", 2000, 1000, func(i int) (series.Key, int64, int64) { return one, int64(i) * 60e6, minute }},
+		{"a series over decades", 2000, 1000, func(i int) (series.Key, int64, int64) {
+			return one, int64(i) * 60e6, minute
+		}},
 		{"a sample a day", 280_000, 1, func(i int) (series.Key, int64, int64) { return one, int64(i) * day, 1 }},
 		{"many series", 200_000, 1, func(i int) (series.Key, int64, int64) { return padded(i, 288), 0, 1 }},
-		{"the largest labels", 2000, 1, func(i int) (series.Key, int64, int64) { return padded(i, series.MaxLabelBytes-64), 0, 1 }},
+		{"the largest labels", 2000, 1, func(i int) (series.Key, int64, int64) {
+			return padded(i, series.MaxLabelBytes-64), 0, 1
+		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			dir, entries := t.TempDir(), c.entries**scale
@@ -85,7 +92,8 @@ func TestMemoryIsBounded(t *testing.T) {
 			}
 			s.jobs.running.Wait()
 			samples, scanPeak := measureScan(s)
-			t.Logf("%d samples in %d files; the store held %d KiB and the scan %d KiB", samples, s.Stats().Files, peak>>10, scanPeak>>10)
+			t.Logf("%d samples in %d files; the store held %d KiB and the scan %d KiB",
+				samples, s.Stats().Files, peak>>10, scanPeak>>10)
 			if samples != int64(entries*c.samples) || peak > memory || scanPeak > ScanBytes {
 				t.Fail()
 			}
@@ -118,7 +126,8 @@ func TestCostFollowsTheResult(t *testing.T) {
 	flush(t, s)
 	scan := func(match string, start int64) (records int, pages int64) {
 		metered.pages.Store(0)
-		found := must(drain(s.Scan(stream.Request{Start: start, End: series.MaxTime, Content: stream.Digests}, filterFor(match))))
+		req := stream.Request{Start: start, End: series.MaxTime, Content: stream.Digests}
+		found := must(drain(s.Scan(req, filterFor(match))))
 		return len(found), metered.pages.Load()
 	}
 	_, whole := scan("*", 0)
@@ -127,7 +136,8 @@ func TestCostFollowsTheResult(t *testing.T) {
 	if groups > whole/10 {
 		t.Errorf("finding nothing takes %d reads, and finding everything %d", groups, whole)
 	}
-	for match, want := range map[string]int{`{id="meter-0054321"}`: 1, `{id=~"meter-005432.*"}`: 10, `{id=~"none.*"}`: 0} {
+	counts := map[string]int{`{id="meter-0054321"}`: 1, `{id=~"meter-005432.*"}`: 10, `{id=~"none.*"}`: 0}
+	for match, want := range counts {
 		if records, pages := scan(match, 0); records != want || pages > groups+4*int64(want) {
 			t.Errorf("%s gave %d records for %d reads, where finding nothing takes %d", match, records, pages, groups)
 		}

@@ -38,7 +38,10 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 		return nil, err
 	}
 	header := append(binary.LittleEndian.AppendUint32(nil, uint32(len(text))), text...)
-	snapshot := &Snapshot{Index: v.State.Index, Size: int64(len(header)), store: s, checkpoint: v.checkpoint, header: header}
+	snapshot := &Snapshot{
+		Index: v.State.Index, Size: int64(len(header)),
+		store: s, checkpoint: v.checkpoint, header: header,
+	}
 	for f := range v.files {
 		snapshot.Size += f.extent.Size
 	}

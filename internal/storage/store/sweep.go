@@ -77,7 +77,7 @@ func (s *Store) drop(
 }
 
 // findEmpty returns the series without samples. If it stops at sweepSeries of them, last is the key of the last.
-func (s *Store) findEmpty(ctx context.Context, req stream.Request) (empty *roaring64.Bitmap, last series.Key, err error) {
+func (s *Store) findEmpty(ctx context.Context, req stream.Request) (_ *roaring64.Bitmap, last series.Key, _ error) {
 	sc := newScan(s, req, everything)
 	sc.hidden, sc.listed = true, allNumbers
 	sc.list = func(sc *scan, row table.Row) (bool, error) {
@@ -88,7 +88,7 @@ func (s *Store) findEmpty(ctx context.Context, req stream.Request) (empty *roari
 		return nil, nil, err
 	}
 	defer sc.Close()
-	empty = roaring64.New()
+	empty := roaring64.New()
 	for count := 0; ctx.Err() == nil; {
 		record, err := sc.Next()
 		if errors.Is(err, io.EOF) {

@@ -48,7 +48,10 @@ type frozen struct {
 }
 
 func newMemtable(s state, expectSeries int) *memtable {
-	return &memtable{began: s.Index, series: table.NewFresh(s.NextNumber), samples: head.New(expectSeries), edit: s.LastEdit}
+	return &memtable{
+		began: s.Index, edit: s.LastEdit,
+		series: table.NewFresh(s.NextNumber), samples: head.New(expectSeries),
+	}
 }
 
 // An extent bounds the samples of a memtable, as of an edit.

@@ -1,9 +1,13 @@
 package store
 
 import (
+	"slices"
+
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // A walk goes through the table for a reader. It looks ahead if that lets the next series be fetched
@@ -88,5 +92,62 @@ func (w *walk) fill(count int) error {
 		w.queue = append(w.queue, row)
 	}
 	w.ahead = w.queue
+	return nil
+}
+
+// cold reports whether reads are waiting for the disk.
+func (r *reader) cold() bool {
+	return slices.ContainsFunc(r.segments, func(f *segmentReader) bool { return f.cursor != nil && f.cursor.Cold() })
+}
+
+// warmFrom is the number of series from which a memtable is larger than the processor's caches.
+const warmFrom = 8 << 10
+
+// warm loads some series of the large memtables into the processor's cache.
+func (r *reader) warm(rows []table.Row) {
+	var room [head.WarmSeries]uint64
+	numbers := room[:0]
+	for _, row := range rows {
+		numbers = append(numbers, row.Number)
+	}
+	for _, m := range r.large {
+		m.mu.RLock()
+		m.samples.Warm(numbers, true)
+		m.mu.RUnlock()
+	}
+}
+
+// prefetchBytes bounds the chunks that one prefetch asks for.
+const prefetchBytes = 8 << 20
+
+// prefetch has the kernel fetch what the next series need: first their pages in
+// every segment, and then, if wanted, the chunks that those name.
+func (r *reader) prefetch(rows []table.Row, chunks bool) error {
+	defer r.rewind()
+	err := r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+		return c.PrefetchPage(p, r.span.Start)
+	})
+	if err != nil || !chunks {
+		return err
+	}
+	limit := prefetchBytes / int64(len(rows)*len(r.segments))
+	return r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+		return c.PrefetchChunks(p, r.span, limit)
+	})
+}
+
+func (r *reader) eachSegment(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
+	for _, f := range r.segments {
+		prefetcher := tree.Prefetcher{File: f.disk}
+		for _, row := range rows {
+			if !row.Selected || !f.numbers().has(row.Number) {
+				continue
+			}
+			if err := visit(f.focus(row.Key, row.Number), &prefetcher); err != nil {
+				return err
+			}
+		}
+		prefetcher.Flush()
+	}
 	return nil
 }

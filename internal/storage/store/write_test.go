@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"io"
 	"math"
 	"reflect"
@@ -66,7 +65,7 @@ func TestPrepareRefusesBadInput(t *testing.T) {
 		"the limit is 104": make([]byte, batch.MaxBytes+1),
 	} {
 		_, _, err := s.Prepare(data, false)
-		if refusal, ok := errors.AsType[*fault.Error](err); !ok || refusal.Code != fault.BadRequest || !strings.Contains(err.Error(), want) {
+		if !fault.Is(err, fault.BadRequest) || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -129,7 +128,8 @@ func TestLiveWritesReadNoSegment(t *testing.T) {
 		allowed := int64(0)
 		if i == 1 {
 			check(t, s.Close())
-			s, allowed = openStore(t, Options{FS: metered}), 2*count/100 // one pass over the pages, and the reads that set it off
+			s = openStore(t, Options{FS: metered})
+			allowed = 2 * count / 100 // one pass over the pages, and the reads that set it off
 		}
 		metered.pages.Store(0)
 		saveMinute(t, s, m, count/2, count, epoch+i*minute)
@@ -164,7 +164,8 @@ func TestALoadKeepsContestedSamplesUntilTheyAreReplaced(t *testing.T) {
 		samples.Values[0] = math.Float64frombits(series.ContestedNaN)
 		m.add(numbered(i), samples)
 		for _, item := range itemsOf(numbered(i), samples) {
-			records = append(records, stream.AppendPiece(nil, item.key, item.samples.Summarize(), encoder.Append(nil, item.samples)))
+			encoded := encoder.Append(nil, item.samples)
+			records = append(records, stream.AppendPiece(nil, item.key, item.samples.Summarize(), encoded))
 		}
 	}
 	mem := vfs.NewCrashableMem()

@@ -47,7 +47,8 @@ type slot struct {
 
 // New returns an empty head, which makes room for so many series at its first write.
 func New(expect int) *Head {
-	return &Head{Times: piece.Range{Start: math.MaxInt64, End: math.MinInt64}, FirstNumber: math.MaxUint64, expect: expect}
+	none := piece.Range{Start: math.MaxInt64, End: math.MinInt64}
+	return &Head{Times: none, FirstNumber: math.MaxUint64, expect: expect}
 }
 
 // Len returns the number of series.
@@ -130,7 +131,8 @@ func (h *Head) Newest(yield func(number uint64, t int64) bool) {
 // WarmSeries is how many series are worth warming at once.
 const WarmSeries = 64
 
-// Warm loads up to WarmSeries series into the processor's cache: the last block of each, or all that a reader starts with.
+// Warm loads up to WarmSeries series into the processor's cache: the last block of each,
+// or if whole, all that a reader starts with.
 //
 // The way to a tail is a chain of cache misses, which would be most of the cost of a write or a seal.
 // Taken a link at a time for many series, the misses overlap. Go has no prefetch instruction, so

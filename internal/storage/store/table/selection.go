@@ -46,7 +46,10 @@ type ValueRange struct{ Label, From, Before series.Key }
 // NewSelection prepares filter, and values if not nil. If sampled, cursors may also pass
 // over the series without the piece.SampleLabel. It returns nil if every series is picked.
 func NewSelection(filter selector.Filter, values *ValueRange, sampled bool) *Selection {
-	s := &Selection{filter: filter, span: spanOf(filter), sieve: newSieve(filter, sampled), values: values, sampled: sampled}
+	s := &Selection{
+		filter: filter, values: values, sampled: sampled,
+		span: spanOf(filter), sieve: newSieve(filter, sampled),
+	}
 	for _, matchers := range filter {
 		if len(matchers) == 0 && values == nil && !sampled {
 			return nil

@@ -74,7 +74,7 @@ func (s sieve) require(name string, values []string) sieve {
 }
 
 func (s sieve) passes(candidate signature) bool {
-	for i := range s {
+	for i := range s { //nolint:modernize // a call for each series would double the cost of a scan
 		if candidate.covers(s[i]) {
 			return true
 		}

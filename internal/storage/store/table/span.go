@@ -21,7 +21,9 @@ type span struct{ from, before series.Key }
 func spanOf(filter selector.Filter) span {
 	var names []string
 	for _, matchers := range filter {
-		i := slices.IndexFunc(matchers, func(m *selector.Compiled) bool { return m.Name == "__name__" && required(m) != nil })
+		i := slices.IndexFunc(matchers, func(m *selector.Compiled) bool {
+			return m.Name == "__name__" && required(m) != nil
+		})
 		if i < 0 {
 			return span{}
 		}

@@ -32,7 +32,8 @@ func testRows(count int) (rows []Row, fresh *Fresh) {
 		i := n * 7919 % count
 		noise := series.Mix(uint64(i))
 		key := must(series.KeyFromMap(map[string]string{
-			"a": fmt.Sprintf("%06d", i), "run": fmt.Sprint(i / 1000), "b": []string{"", "x", "xy", "X", "\x00", "\x01y"}[noise%6],
+			"a": fmt.Sprintf("%06d", i), "run": fmt.Sprint(i / 1000),
+			"b":    []string{"", "x", "xy", "X", "\x00", "\x01y"}[noise%6],
 			"long": strings.Repeat("z", i%500/499*20_000),
 		}))
 		rows = append(rows, Row{Key: key, Number: fresh.Add(hasher.ID(key), key), Selected: true})
@@ -59,7 +60,7 @@ func TestCursorsAgreeWithTheFilter(t *testing.T) {
 	t.Parallel()
 	rows, fresh := testRows(groupSpan * 9 / 8)
 	manyGroups, fullGroups := writeFile(t, rows, 1<<16), writeFile(t, rows, 1<<30)
-	for _, op := range []labels.MatchType{labels.MatchEqual, labels.MatchNotEqual, labels.MatchRegexp, labels.MatchNotRegexp} {
+	for op := labels.MatchEqual; op <= labels.MatchNotRegexp; op++ {
 		for _, value := range []string{"", "x", "\x00", "x|xy", "x|", "x.*", "(?i)x.+", "\x01.*", ".+", "none"} {
 			m := selector.Matcher{Type: op, Name: "b", Value: value}
 			for _, selectors := range [][]selector.Selector{
@@ -70,7 +71,9 @@ func TestCursorsAgreeWithTheFilter(t *testing.T) {
 				from := rows[len(value)*499:]
 				want := slices.DeleteFunc(slices.Clone(from), func(row Row) bool { return !filter.Matches(row.Key) })
 				selection := NewSelection(filter, nil, false)
-				for i, c := range []Cursor{manyGroups.Cursor(selection, 0), fullGroups.Cursor(selection, 1<<16), fresh.Cursor(selection)} {
+				for i, c := range []Cursor{
+					manyGroups.Cursor(selection, 0), fullGroups.Cursor(selection, 1<<16), fresh.Cursor(selection),
+				} {
 					if !selects(c, from[0].Key, want) {
 						t.Errorf("cursor %d disagrees on %q", i, selectors)
 					}
@@ -101,7 +104,8 @@ func TestEverySeriesIsFoundByItsIDAndByItsNumber(t *testing.T) {
 	finder, filter := file.Finder(), must(file.ReadFilter())
 	for _, row := range rows {
 		id := hasher.ID(row.Key)
-		if !filter.MayContain(id) || must(finder.Number(id)) != row.Number || !bytes.Equal(must(finder.Key(row.Number)), row.Key) {
+		if !filter.MayContain(id) || must(finder.Number(id)) != row.Number ||
+			!bytes.Equal(must(finder.Key(row.Number)), row.Key) {
 			t.Fatalf("series %d is not found", row.Number)
 		}
 	}

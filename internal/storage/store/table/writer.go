@@ -46,7 +46,11 @@ func (w *Writer) Add(key series.Key, number uint64) error {
 	w.info.FirstNumber, w.info.LastNumber = min(w.info.FirstNumber, number), max(w.info.LastNumber, number)
 	w.info.LongestKey = max(w.info.LongestKey, len(key))
 	id := w.hasher.ID(key)
-	return errors.Join(w.ids.add(record{id.Hi, id.Lo, number}), w.numbers.add(record{number, uint64(ordinal)}), w.out.Err())
+	return errors.Join(
+		w.ids.add(record{id.Hi, id.Lo, number}),
+		w.numbers.add(record{number, uint64(ordinal)}),
+		w.out.Err(),
+	)
 }
 
 // Finish makes the file's contents durable, and closes it.

@@ -30,9 +30,12 @@ func (b *buffer) cursor(root Root) *Cursor {
 
 func TestFindsByKeyAndOrdinal(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
-	for _, shape := range []struct{ count, prefix, suffix int }{{0, 0, 0}, {1, 0, 0}, {100_000, 20, 0}, {300, 60_000, 0}, {300, 0, 60_000}, {300, 30_000, 30_000}} {
+	for _, shape := range []struct{ count, prefix, suffix int }{
+		{0, 0, 0}, {1, 0, 0}, {100_000, 20, 0}, {300, 60_000, 0}, {300, 0, 60_000}, {300, 30_000, 30_000},
+	} {
 		keyOf := func(i int) []byte {
-			return fmt.Appendf(nil, "%03d%s%07d%s", i/20%1000, strings.Repeat("p", shape.prefix), i, strings.Repeat("s", shape.suffix))
+			return fmt.Appendf(nil, "%03d%s%07d%s",
+				i/20%1000, strings.Repeat("p", shape.prefix), i, strings.Repeat("s", shape.suffix))
 		}
 		keys := make([][]byte, shape.count)
 		for i := range keys {

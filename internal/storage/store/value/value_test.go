@@ -6,7 +6,9 @@ import (
 )
 
 func FuzzRoundTrip(f *testing.F) {
-	for _, v := range []float64{0, math.Copysign(0, -1), -230.57, 1e-6, 1e-7, 1<<52 - 1, 1 << 52, math.Pi, math.Inf(-1), math.NaN()} {
+	for _, v := range []float64{
+		0, math.Copysign(0, -1), -230.57, 1e-6, 1e-7, 1<<52 - 1, 1 << 52, math.Pi, math.Inf(-1), math.NaN(),
+	} {
 		f.Add(math.Float64bits(v))
 	}
 	f.Fuzz(func(t *testing.T, bits uint64) {
