@@ -271,7 +271,7 @@ func FuzzDecode(f *testing.F) {
 		f.Add(new(Encoder).Append(nil, build(n, jittered, func(i int) float64 { return 1 / float64(i%5) })))
 		f.Add(new(Encoder).Append(nil, build(n, everyMinute, func(i int) float64 { return float64(i * i * 8) })))
 		f.Add(new(Encoder).Append(nil, build(n, everyMinute, func(i int) float64 { return float64(i%3+i/50*999) * 0.1 })))
-		f.Add(new(Encoder).Append(nil, build(n, everyMinute, func(i int) float64 { return float64(i*i%11) / 7 })))
+		f.Add(new(Encoder).Append(nil, build(2*n, everyMinute, func(i int) float64 { return float64(i*i%11) / 7 })))
 	}
 	for _, example := range examples2 {
 		encoded, _ := hex.DecodeString(example.hex)

@@ -13,7 +13,9 @@ const (
 	tableScale = 0xFE
 	maxEntries = 512
 	// A table rarely pays among fewer values, or if they take fewer bits each without it.
-	minTabled, minTabledBits = 64, 2
+	minTabled, minTabledBits = 256, 2
+	// A search for a table ends once it has found this many entries, and a third of the values seen besides.
+	earlyEntries = 64
 
 	slotBits = 11
 )
@@ -47,7 +49,7 @@ func (t *tableWriter) collect(values []float64) (ok bool) {
 	for i, bits := range asIntegers(values) {
 		slot := t.slot(bits)
 		if *slot == 0 {
-			if len(t.found) == most || len(t.found) > minTabled+i/3 {
+			if len(t.found) == most || len(t.found) > earlyEntries+i/3 {
 				return false
 			}
 			t.found = append(t.found, bits)
