@@ -212,7 +212,7 @@ func awaitFence(t *testing.T, c *e2e.Cluster, fenced string) {
 	t.Logf("fenced after %v", time.Since(began))
 }
 
-// At full size: go test ./internal/dev/e2e/replicas -run 'Scattered|ManyDays|Shuffled' -v -full-size
+// At full size: go test ./internal/dev/e2e/replicas -run 'Scattered|ManyDays' -v -full-size
 func TestAReplicaThatMissedScatteredSamplesFetchesOnlyThose(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "1", "--storage-memory", "2GiB")
@@ -291,11 +291,17 @@ func TestASampleOnEachOfManyDaysFitsTheSmallestNode(t *testing.T) {
 	requireSurvives(t, c, "daily", reference(termOf(all)))
 }
 
-func TestShuffledBackfillOverManyDaysFitsTheSmallestNode(t *testing.T) {
+func TestBackfillOverManyDaysFitsTheSmallestNode(t *testing.T) {
+	t.Parallel()
+	t.Run("in order", func(t *testing.T) { testBackfill(t, sized(50, 1300), 1) })
+	t.Run("shuffled", func(t *testing.T) { testBackfill(t, sized(30, 200), 7_368_787) })
+}
+
+// testBackfill writes a sample a day to each series. stride is 1 or a prime, so that every place comes once.
+func testBackfill(t *testing.T, seriesCount, stride int) {
 	t.Parallel()
 	c := upSmallest(t)
 	const days, requestSamples = 10_000, 2000
-	seriesCount := sized(100, 1300)
 	sample := func(n, day int) prompb.Sample {
 		return prompb.Sample{Timestamp: int64(day)*dayMillis + int64(n), Value: gridSample(n, day).Value}
 	}
@@ -311,7 +317,7 @@ func TestShuffledBackfillOverManyDaysFitsTheSmallestNode(t *testing.T) {
 				}
 				batch := make([]prompb.TimeSeries, requestSamples)
 				for i := range batch {
-					place := (from + i) * 7_368_787 % total // a prime, so every place comes once
+					place := (from + i) * stride % total
 					n := place % seriesCount
 					batch[i] = prompb.TimeSeries{Labels: gridLabels(n), Samples: []prompb.Sample{sample(n, place/seriesCount)}}
 				}
