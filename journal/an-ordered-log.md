@@ -14,21 +14,37 @@ All three want an order, and so does a retention cutoff.
 |---|---|
 | Keep voting, and add a version to each sample, with tombstones | Bytes on every sample, and either a clock decides the order or a round trip does. Tombstones can go only when all three replicas have them. |
 | etcd-io/raft | It panics when a follower's log has gone back, which here is an old disk. It changes membership on apply, and a fence must count from its append. It has no copying between followers. Every dangerous rule would lie outside it. |
-| Raft of our own, for exactly three replicas, in that library's style | Chosen. The core is CORELINES lines. |
+| Raft of our own, for exactly three replicas, in that library's style | Chosen. The core is 1,100 lines. |
 
 ## Side by side
 
 Both ran on one virtual machine of 8 cores, by turns, three times each, with one shard (`-bench 'SmallWrite|CatchUp' -series 100000` in `internal/dev/e2e/replicas`).
 The table has the medians. The rows on outages are from the first release's fault reports, and the tests that now cover them (`-full-size`, on a busy 32-core machine).
 
-TABLE
+| | Voting | The log |
+|---|---|---|
+| A lone write, median and 99th percentile | 1.3 and 1.9 ms | 1.7 and 2.5 ms |
+| The same, beside 20 connections of backfill | 8.3 and 46 ms | 15.7 and 53 ms |
+| A start after a crash, with 144 million samples stored | 0.24 s | 0.55 s |
+| The same, having missed a minute of writes | 0.43 s, fetching 16.4 MB | 0.64 s, fetching 0.9 MB |
+| A refill of an empty disk | 1.2 s | 1.2 s |
+| Having missed 1,000 samples over 400 days, beside a million series | 99 s or more | 0.19 s |
+| Rival writers and one `kill -9` | Up to 1,000 samples to settle by hand | Nothing to do |
+| C dies, and A is restarted 5 s later | Both wait for ever | Nothing to do |
+| A flipped bit on each replica | 53 to 73% of the samples are lost | Nothing is lost |
+| A's disk hangs or is full, and B is restarted | Writes stop | They go on |
+| One sample on each of 420,000 days, in 64 MiB | The nodes are killed at every start | Ready in 0.6 s |
+| The idle full tree | 0.38 cores | 0.50 cores |
+| Lines of code for replication and its log, without tests | 3,200 | 4,900, with the scrub, edits and retention's hold |
+
+The idle figure for the log is from a busy machine, and that for voting from a quiet one.
 
 ## What got worse
 
 - **A lost leader pauses writes.** Voting had no pause at all. Now it is 9 ms at the median when the process dies and 0.56 s when it goes silent. A request
   that touches every shard waits for any election in the fleet.
 - **A write takes two syncs in a row,** and a hop more. Beside a flood of backfill, a small write waits for the round before its own.
-- **A start takes a quarter of a second longer** after a crash, for the replay and an election.
+- **A start takes 0.3 s longer** after a crash. It replays the log and waits for an election.
 - **The writer that cannot reach the leader** needs a relay through a follower. Any two replicas used to do.
 - **An override now discards the absent replica's disk** if that returns, since a log has one history. Repair used to spread what it held. The disk is kept in a folder, but nothing reads it.
 - **A long absence costs a whole copy.** Digests fetched only what differed, however old. The log keeps what a peer lacks until that is larger than the store, so the copy is never the larger of the two.
