@@ -40,3 +40,14 @@ counted over all responses.
 - Cancelling all clients at the end of a round would have hidden a request that hangs. They now must finish.
 - Two storage nodes without streams once held memory a second after a cancellation. Repair shares that gauge, and was the likely cause,
   but the run had not recorded it. The probe now does, and is made again only if repair fetched data meanwhile and nothing else is busy.
+
+## Edits and mended damage
+
+A deletion breaks the record's rule that a sample, once saved, is due for ever. Teaching the audit of every export about edits in flight would have
+loosened it for all samples. So edits have series of their own, each with one client that makes one request at a time and never repeats it. A request
+without an answer may take effect at any later time, so it allows one more value for good, and after two of those the client starts a new series.
+Their deletions go to every shard, so the other clients' exports cross edits all the time.
+
+The checker used to replace a damaged disk, since damage that nobody had read was a second bad disk in waiting. It now waits for the scrub, and keeps
+the disk. Its first run found a replica that never got ready: an entry could not be applied over a damaged file, and the peers would not mend that
+file because they had applied later edits. Neither the store's tests nor the shard's simulation had shown it.

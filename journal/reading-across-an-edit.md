@@ -23,4 +23,4 @@ What got worse: two values for one sample used to be an alarm that called the th
 through a bug would go unnoticed by the leaf. The simulation of a shard compares their contents instead.
 
 The simulation of the tree gives some shards a replica with old values and deleted series, until it is asked for the edit. With the leaf's check
-taken out, it reports a wrong answer.
+taken out, it reports a wrong answer. So did `sluice-check` on such a binary: 11 samples that were wrong after an edit, in one run with 171 faults.
