@@ -1,5 +1,7 @@
 # Samples are stored as bit-packed decimals
 
+Extended by [version 2](real-readings.md) and [vector code](vector-code.md). The loops described here are now the fallback.
+
 The nightly export is 43.2 billion samples, and each passes three tiers. Bytes a sample set what the tiers
 cost, and a nanosecond a sample is 43 CPU-seconds. An earlier experiment, on data like the generated mix:
 
