@@ -45,6 +45,8 @@ type Engine struct {
 	subtrees   *feed.Server
 	health     *hedge.Health
 	spareCores int
+	// lastEdits has each shard's last edit as of this server's last read of it. A wrong one only costs a frame.
+	lastEdits []atomic.Uint64
 
 	waiting           atomic.Int64 // runs that wait for an input
 	fetches, refusals atomic.Int64
@@ -64,6 +66,7 @@ func NewEngine(cfg Config) *Engine {
 	e.health = hedge.NewHealth(func(s hedge.Suspect) {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
 	})
+	e.lastEdits = make([]atomic.Uint64, cfg.Topology.Shards)
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	return e

@@ -45,6 +45,7 @@ const (
 // The two may differ by later edits, and then either value will do: each was the saved one during the query.
 type quorum struct {
 	run    *run
+	shard  int
 	route  hedge.Route
 	req    stream.Request
 	cursor series.Cursor
@@ -59,7 +60,8 @@ type quorum struct {
 
 func (r *run) openQuorum(shard int, req stream.Request) *quorum {
 	req.Shards, req.AllowPartial, req.ShardWait = nil, false, 0
-	q := &quorum{run: r, route: r.route(0, shard), req: req, cursor: req.After.Clone()}
+	req.KnownEdit = r.lastEdits[shard].Load()
+	q := &quorum{run: r, shard: shard, route: r.route(0, shard), req: req, cursor: req.After.Clone()}
 	// The query's random id varies which replica sends the data.
 	q.route = q.route.Preferring(q.route.Nodes[(shard+int(r.req.Lineage[0]>>48))%len(q.route.Nodes)])
 	q.openInputs()
@@ -177,6 +179,7 @@ func (q *quorum) haveEdits(second *input) bool {
 		last := max(q.data.edit, second.edit)
 		q.req.MinEdit, q.data.rest.MinEdit, second.rest.MinEdit = last, last, last
 		q.editsKnown = true
+		q.run.lastEdits[q.shard].Store(last)
 	}
 	return min(q.data.edit, second.edit) >= q.req.MinEdit
 }

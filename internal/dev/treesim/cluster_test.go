@@ -113,7 +113,9 @@ func (c *cluster) start(name string) {
 			Scan: func(req stream.Request, filter selector.Filter) (stream.Source, error) {
 				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
 				s := newScan(held, req, filter, cut)
-				s.edit = edit
+				if edit != req.KnownEdit {
+					s.edit = stream.AppendEdit(nil, edit)
+				}
 				if c.warmUp > 0 {
 					return coldScan{s, time.Now().Add(c.warmUp)}, nil
 				}

@@ -156,7 +156,7 @@ type scan struct {
 	filter selector.Filter
 	rest   []stored
 	cut    int
-	edit   uint64 // 0 once it is sent
+	edit   stream.Record // until it is sent
 
 	key     series.Key
 	samples chunk.Samples
@@ -175,8 +175,8 @@ func (s *scan) Next() (stream.Record, error) {
 	for i := range s.record {
 		s.record[i] = 0xEE
 	}
-	if edit := s.edit; edit > 0 {
-		s.edit, s.record = 0, stream.AppendEdit(s.record[:0], edit)
+	if edit := s.edit; edit != nil {
+		s.edit, s.record = nil, edit
 		return s.record, nil
 	}
 	for s.samples.Len() == 0 {

@@ -385,6 +385,17 @@ func sample(values [3]float64) setup {
 	return s
 }
 
+// From its second query on, a leaf expects the last edit, and only the replica that lags says anything.
+func TestAReplicaThatLagsIsFoundInEveryQuery(t *testing.T) {
+	s := plain(20, 2, 1)
+	s.data.lagging = map[int]int{0: 0, 1: 2}
+	scenario(t, "twenty queries", s, func(_ *testing.T, c *cluster) {
+		for range 20 { // for every choice of replicas
+			c.mustRead(everything(), nil)
+		}
+	})
+}
+
 func TestValuesThatDiffer(t *testing.T) {
 	none, contested := math.NaN(), math.Float64frombits(series.ContestedNaN)
 	for name, test := range map[string]struct {

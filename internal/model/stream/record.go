@@ -29,7 +29,8 @@ const (
 	// Cell is what a subtree knows of one group of a PromQL aggregation, at a run of steps. Clients never see one.
 	Cell
 	// Edit opens a replica's stream, and names the last deletion or replacement that the
-	// replica had applied by then, if there is any. It has no position, and goes no further than the leaf.
+	// replica had applied by then, unless that is Request.KnownEdit. It has no position, and goes no
+	// further than the leaf.
 	Edit
 )
 

@@ -17,7 +17,7 @@ const barrierTimeout = 500 * time.Millisecond
 
 // Scan reads the written series, once the store has applied every entry that this replica knows to be committed.
 // Two replicas know that of each write before it is confirmed, so any two scans have it between them.
-// Its first record is an Edit, if the store has applied any, by which a leaf finds a replica that has missed one.
+// Its first record is an Edit, by which a leaf finds a replica that has missed one, unless the leaf knows it.
 // Scan fails with fault.Unavailable while the replica catches up.
 func (r *Replica) Scan(req stream.Request, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
@@ -45,7 +45,11 @@ func (r *Replica) Scan(req stream.Request, filter selector.Filter) (stream.Sourc
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	return &scan{opened, lastEdit}, nil
+	result := &scan{Source: opened}
+	if lastEdit != req.KnownEdit {
+		result.edit = stream.AppendEdit(nil, lastEdit)
+	}
+	return result, nil
 }
 
 // askPeers greets both peers, and so fetches whatever they know to be committed.
@@ -59,13 +63,13 @@ func (s *session) askPeers(ctx context.Context) {
 
 type scan struct {
 	stream.Source
-	lastEdit uint64 // 0 once it is sent
+	edit stream.Record // until it is sent
 }
 
 func (s *scan) Next() (stream.Record, error) {
-	if edit := s.lastEdit; edit > 0 {
-		s.lastEdit = 0
-		return stream.AppendEdit(nil, edit), nil
+	if edit := s.edit; edit != nil {
+		s.edit = nil
+		return edit, nil
 	}
 	record, err := s.Source.Next()
 	if err != nil {
