@@ -61,7 +61,10 @@ func (s Scale) Floats(integers []int64) []float64 {
 func (s Scale) floats(values []float64, integers []int64) {
 	switch {
 	case s == FloatBits:
-		copy(values, asFloats(integers))
+		// Samples.Summarize comes here with samples that other goroutines may be reading.
+		if len(integers) > 0 && &values[0] != &asFloats(integers)[0] {
+			copy(values, asFloats(integers))
+		}
 		return
 	case s == 0:
 		vector.Multiply(values, integers, 1)

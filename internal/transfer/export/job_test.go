@@ -437,17 +437,12 @@ func TestPartsAreBalancedByBytes(t *testing.T) {
 	for i := range plan.Parts() {
 		job := newJob(t, server, "part.native")
 		job.Query, _ = plan.Part(i)
-		if _, err := Run(t.Context(), job); err != nil {
-			t.Fatal(err)
-		}
-		file, err := os.Stat(job.Out)
-		if err != nil {
-			t.Fatal(err)
-		}
-		sizes = append(sizes, file.Size())
+		sizes = append(sizes, 0)
+		job.Progress = func(p Progress) { sizes[i] = p.WireBytes }
+		mustRun(t, job)
 	}
-	if slices.Max(sizes) > slices.Min(sizes)*5/4 {
-		t.Errorf("the parts have %d bytes", sizes)
+	if slices.Max(sizes) >= slices.Min(sizes)*5/4 {
+		t.Errorf("the parts have %d bytes on the wire", sizes)
 	}
 }
 
