@@ -47,7 +47,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"a scan does not wait for the store": {"scan.go",
 			"source.Applied() >= v.Commit.Index && ", ""},
 		"a scan does not name its edit": {"scan.go",
-			"edit > 0 {", "false {"},
+			"edit != nil {", "false {"},
 		"a repeated write passes a deletion": {"write.go",
 			"req, err := wire.ParseWriteRequest(encoded)", "req, err := wire.ParseWriteRequest(encoded)\nreq.LastEdit = 1 << 62"},
 		"the log is trimmed before the store is durable": {"session.go",
