@@ -62,7 +62,7 @@ func limitsFor(memory int64) limits {
 }
 
 // remountPause is the time between attempts to open a disk that has failed.
-const remountPause = 2 * time.Second
+const remountPause = time.Second
 
 // A Replica is one copy of one shard.
 type Replica struct {
@@ -130,12 +130,8 @@ func (r *Replica) run(ctx context.Context) error {
 			return closeErr
 		}
 		r.cfg.Log.Error("the replica starts again from its disk", "error", errors.Join(cause, closeErr))
-		pause := remountPause
-		if errors.Is(cause, errDiverged) {
-			pause = 0
-		}
-		for ; ; pause = remountPause {
-			if !sleep(ctx, pause) {
+		for {
+			if !sleep(ctx, remountPause) {
 				return nil
 			}
 			err := r.remount(ctx, cause)

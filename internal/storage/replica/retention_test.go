@@ -42,6 +42,7 @@ func (s *shard) awaitCutoff(cutoff, purged int64) {
 }
 
 func TestRetentionDeletesADayEachDay(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{retention: 5 * day}, func(s *shard) {
 		s.awaitCutoff(daysAgo(5), series.MinTime)
 		s.saveDays(6)
@@ -73,6 +74,7 @@ func TestOneWrongClockOrSettingMovesNothing(t *testing.T) {
 }
 
 func TestALargeStepCanBeTakenBack(t *testing.T) {
+	t.Parallel()
 	for name, wrong := range map[string]struct{ clockError, retention time.Duration }{
 		"clock":   {365 * day, 30 * day},
 		"setting": {0, 3 * day},
@@ -92,6 +94,7 @@ func TestALargeStepCanBeTakenBack(t *testing.T) {
 }
 
 func TestALargeStepIsFinalAfterADayOfRunningTime(t *testing.T) {
+	t.Parallel()
 	inShard(t, options{}, func(s *shard) {
 		s.saveDays(20)
 		s.reset(0, 3*day, A, B, C)

@@ -85,7 +85,8 @@ func (s *session) begin(opened *store.Store, log *wal.Log, contents wal.Contents
 func (s *session) run() error {
 	s.workers.Go(s.applyTasks)
 	s.workers.Go(s.scrub)
-	timer := time.NewTimer(0)
+	s.wakeLoop()
+	timer := time.NewTimer(greetEvery)
 	defer timer.Stop()
 	var armed time.Time
 	for s.ctx.Err() == nil {
@@ -101,7 +102,7 @@ func (s *session) run() error {
 		s.step(event)
 		if armed.IsZero() || s.wakeAt.Before(armed) {
 			armed = s.wakeAt
-			timer.Reset(time.Until(armed))
+			timer.Reset(max(time.Until(armed), 1))
 		}
 	}
 	return context.Cause(s.ctx)

@@ -35,6 +35,9 @@ func TestSimulation(t *testing.T) {
 		simulate(t, *replay, true)
 		return
 	}
+	if testing.Short() {
+		*schedules = 30
+	}
 	var mu sync.Mutex
 	total := map[string]int{}
 	t.Run("seed", func(t *testing.T) {

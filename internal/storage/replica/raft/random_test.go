@@ -14,6 +14,9 @@ var walks = flag.Int("walks", 3000, "how many seeded random walks to take")
 // TestRandomWalks takes the bare Nodes through any order of messages, crashes and bad disks, one bad disk at
 // a time. It has no clock, so it reaches races that a simulation of whole replicas needs far longer to find.
 func TestRandomWalks(t *testing.T) {
+	if testing.Short() {
+		*walks = 100
+	}
 	const groups = 32
 	var failed atomic.Bool
 	for group := range groups {
