@@ -52,7 +52,7 @@ func TestAWritePausesBrieflyWhenItsLeaderFails(t *testing.T) {
 					leader, second, third := s.leader()
 					fail(s, leader)
 					if pause := s.save(y.with(2)); pause > time.Second {
-						t.Errorf("seed %d: the write took %v of simulated time", seed, pause)
+						s.t.Errorf("seed %d: the write took %v of simulated time", seed, pause)
 					}
 					s.expect(values{x: 1, y: 2}, second, third)
 				})
@@ -70,7 +70,7 @@ func TestReadsNeverWaitForAnElection(t *testing.T) {
 		united := s.read(second, 0).values
 		maps.Copy(united, s.read(third, 0).values)
 		if united[x] != 1 || time.Since(began) > 0 {
-			t.Errorf("the followers show %v after %v", united, time.Since(began))
+			s.t.Errorf("the followers show %v after %v", united, time.Since(began))
 		}
 	})
 }
@@ -84,7 +84,7 @@ func TestRestartsInGoodOrderFailNoWrite(t *testing.T) {
 				began := time.Now()
 				_, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"x", int64(i)}.with(1)})
 				if took := time.Since(began); err != nil || took > 200*time.Millisecond {
-					t.Errorf("a write took %v: %v", took, err)
+					s.t.Errorf("a write took %v: %v", took, err)
 				}
 			}
 		})
@@ -122,11 +122,11 @@ func TestADeadPeerIsFencedWithinSeconds(t *testing.T) {
 			s.crash(dead)
 			s.save(x.with(1))
 			if took := s.awaitFence(dead); took > 3*time.Second {
-				t.Errorf("the fence took %v", took)
+				s.t.Errorf("the fence took %v", took)
 			}
 			s.start(dead)
 			if took := s.awaitReady(dead); took > time.Second {
-				t.Errorf("the lift took %v", took)
+				s.t.Errorf("the lift took %v", took)
 			}
 		})
 	}
@@ -143,7 +143,7 @@ func TestAReplicaWhoseDiskHangsIsNotReadyAndIsFenced(t *testing.T) {
 				}
 				s.awaitFence(hung)
 				if status := s.status(hung); status.Ready || !strings.Contains(status.Waiting, "disk") {
-					t.Errorf("the replica says %+v", status)
+					s.t.Errorf("the replica says %+v", status)
 				}
 				other := (hung + 1) % 3
 				s.crash(other)
@@ -164,7 +164,7 @@ func TestAFullDiskStopsNeitherWritesNorRestarts(t *testing.T) {
 			s.machines[full].fill(true)
 			written := s.fill("before", 200)
 			if status := s.status(full); !strings.Contains(status.Waiting, "full") || s.leading() == full {
-				t.Errorf("the replica says %+v", status)
+				s.t.Errorf("the replica says %+v", status)
 			}
 			other := (full + 1) % 3
 			for _, restarted := range []int{full, other} {
@@ -214,7 +214,7 @@ func TestADeletedSampleDoesNotReturnWithAReplicaThatWasAway(t *testing.T) {
 		s.start(C)
 		s.await("readable", func() bool { return s.read(C, 0) != nil })
 		if shown := s.read(C, 0).values; !maps.Equal(shown, written) || s.count(wire.Snapshot) == 0 {
-			t.Errorf("after %d calls for a snapshot, the replica first shows %v", s.count(wire.Snapshot), shown)
+			s.t.Errorf("after %d calls for a snapshot, the replica first shows %v", s.count(wire.Snapshot), shown)
 		}
 	})
 }
@@ -229,10 +229,10 @@ func TestAReplicaThatMissedAnEditFetchesItForAReader(t *testing.T) {
 		s.crash(leader)
 		edit := s.read(second, 0).edit
 		if stale := s.read(third, 0); stale.edit >= edit {
-			t.Fatalf("the replica has not missed the edit: %+v", stale)
+			s.t.Fatalf("the replica has not missed the edit: %+v", stale)
 		}
 		if shown := s.read(third, edit); shown == nil || shown.edit != edit || len(shown.values) > 0 {
-			t.Errorf("asked for edit %d, the replica shows %+v", edit, shown)
+			s.t.Errorf("asked for edit %d, the replica shows %+v", edit, shown)
 		}
 	})
 }
@@ -246,7 +246,7 @@ func TestADeposedLeadersNewSeriesTakesNoNumber(t *testing.T) {
 			s.cut(s.topology.Tier(1)[0], s.machines[second].node), s.cut(s.topology.Tier(1)[0], s.machines[third].node),
 		}
 		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}); err == nil {
-			t.Fatal("a leader saved a write alone")
+			s.t.Fatal("a leader saved a write alone")
 		}
 		time.Sleep(time.Minute)
 		_, err := s.writers[1].Write(s.t.Context(), []write.Series{z.with(3)})
@@ -275,7 +275,7 @@ func TestAWriteThatIsTriedAgainDoesNotUndoADeletion(t *testing.T) {
 		s.start(leader)
 		heal()
 		if err := <-failed; err == nil || !strings.Contains(err.Error(), "deletion") {
-			t.Errorf("the write ended with %v", err)
+			s.t.Errorf("the write ended with %v", err)
 		}
 		s.expect(values{{"x", 9000}: 9}, A, B, C)
 	})
@@ -288,7 +288,7 @@ func TestAnIdleShardOnlyGreets(t *testing.T) {
 		before, term := s.count(wire.Raft), s.status(A).Term
 		time.Sleep(100 * greetEvery)
 		if calls := s.count(wire.Raft) - before; calls > 3*101 || s.status(A).Term != term {
-			t.Errorf("three pairs made %d calls in 100 rounds, and went from term %d to %d", calls, term, s.status(A).Term)
+			s.t.Errorf("three pairs made %d calls in 100 rounds, and went from term %d to %d", calls, term, s.status(A).Term)
 		}
 	})
 }
@@ -306,7 +306,7 @@ func TestWritesThatComeTogetherShareARound(t *testing.T) {
 		}
 		writers.Wait()
 		if calls := s.count(wire.Raft) - before; calls > 10 {
-			t.Errorf("100 commands took %d calls", calls)
+			s.t.Errorf("100 commands took %d calls", calls)
 		}
 	})
 }
@@ -323,7 +323,7 @@ func TestAnOverrideGivesUpAPeerThatIsGone(t *testing.T) {
 		s.await("blocked", func() bool { return s.status(leader).Blocked })
 		for i, want := range map[int]bool{second: false, leader: true} {
 			if reply, err := s.live(i).override(s.topology.Tier(1)[0], struct{}{}); err != nil || reply.Taken != want {
-				t.Fatalf("%c answers the override with %+v, %v", 'A'+i, reply, err)
+				s.t.Fatalf("%c answers the override with %+v, %v", 'A'+i, reply, err)
 			}
 		}
 		s.awaitReady(leader)
@@ -332,7 +332,7 @@ func TestAnOverrideGivesUpAPeerThatIsGone(t *testing.T) {
 		s.start(third)
 		s.expect(values{y: 2}, A, B, C)
 		if _, err := s.machines[third].disk.Stat("/data/overridden/log"); err != nil {
-			t.Errorf("the disk that was given up is not kept: %v", err)
+			s.t.Errorf("the disk that was given up is not kept: %v", err)
 		}
 	})
 }
@@ -379,7 +379,7 @@ func TestDamageInTheWayOfTheLogIsOvercomeAfterLaterEdits(t *testing.T) {
 		s.must(s.writers[0].Delete(s.t.Context(), deletion("y", 0, 5000)))
 		s.start(C)
 		if took := s.awaitReady(C); took > 5*time.Second {
-			t.Errorf("the replica was ready after %v", took)
+			s.t.Errorf("the replica was ready after %v", took)
 		}
 		s.expect(written, C)
 	})
@@ -401,7 +401,7 @@ func TestARefillKeepsTheLastSoundCopy(t *testing.T) {
 		s.start(B)
 		time.Sleep(time.Minute)
 		if status := s.status(B); status.Voting || status.DamagedFiles > 0 || s.count(wire.Snapshot) == 0 {
-			t.Errorf("beside only a damaged peer, the replica says %+v", status)
+			s.t.Errorf("beside only a damaged peer, the replica says %+v", status)
 		}
 		s.start(A)
 		s.expect(written, A, B, C)

@@ -73,3 +73,40 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		})
 	}
 }
+
+// TestSchedulesCatchMutants does the same for the rules that have a schedule of their own. Most of them keep
+// a shard going through a fault, where the simulation only requires that it recovers afterwards.
+func TestSchedulesCatchMutants(t *testing.T) {
+	// Each is a test, a file, and pairs of its text and what replaces it.
+	for name, m := range map[string][]string{
+		"a stop fences nobody": {"TestAStopInGoodOrderFirstFencesADeadPeer", "leave.go",
+			" && s.fenceAbsent()", ""},
+		"work starts no election": {"TestAWritePausesBrieflyWhenItsLeaderFails", "write.go",
+			"	default:\n		s.checkLeader()\n", ""},
+		"an idle replica does not try its disk": {"TestAReplicaWhoseDiskHangsIsNotReadyAndIsFenced", "peers.go",
+			"s.probeDisk(false)", ""},
+		"a hung disk is ready": {"TestAReplicaWhoseDiskHangsIsNotReadyAndIsFenced", "status.go",
+			"!s.isStalled() && r.refilling", "r.refilling"},
+		"a full disk keeps the lead": {"TestAFullDiskStopsNeitherWritesNorRestarts", "lead.go",
+			"!s.isUnfit() && !s.leaving.fenced", "!s.leaving.fenced"},
+		"samples take the space that is held back": {"TestThreeFullDisksStillElectServeAndDelete", "round.go",
+			", !p.frees && (s.log.Full() || s.followersAreUnfit()):", ":"},
+		"followers do not fetch from each other": {"TestAReplicaThatMissedAnEditFetchesItForAReader",
+			"raft/replication.go", "return n.commit < p.wanted", "return false",
+			"case Follower, PreCandidate:", "case Follower:"},
+		"a damaged copy replaces a sound store": {"TestARefillKeepsTheLastSoundCopy", "refill.go",
+			"Sound: s.store.Load().Stats().Series > 0,", ""},
+		"an overridden replica keeps its disk": {"TestAnOverrideGivesUpAPeerThatIsGone", "session.go",
+			"s.node.Diverged() || ", ""},
+		"a hold counts time that the replica was down": {"TestALargeStepIsFinalAfterADayOfRunningTime", "retention.go",
+			"hold.For >= holdFor", "s.dueCutoff() > hold.Cutoff"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, m[1], m[2:]...)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Logf("%.300s", planted.Failures(t, m[0], "_test.go")[0])
+		})
+	}
+}

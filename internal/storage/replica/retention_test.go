@@ -8,6 +8,14 @@ import (
 	"kestrelgrid.example/sluice/internal/write"
 )
 
+// simulatesDays marks a test that takes seconds, since it runs through every greeting of a day.
+func simulatesDays(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates a whole day")
+	}
+	t.Parallel()
+}
+
 // saveDays saves a sample on each of the last days.
 func (s *shard) saveDays(days int) values {
 	written := values{}
@@ -42,7 +50,7 @@ func (s *shard) awaitCutoff(cutoff, purged int64) {
 }
 
 func TestRetentionDeletesADayEachDay(t *testing.T) {
-	t.Parallel()
+	simulatesDays(t)
 	inShard(t, options{retention: 5 * day}, func(s *shard) {
 		s.awaitCutoff(daysAgo(5), series.MinTime)
 		s.saveDays(6)
@@ -50,7 +58,7 @@ func TestRetentionDeletesADayEachDay(t *testing.T) {
 		s.awaitCutoff(daysAgo(5), daysAgo(5))
 		result, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"x", daysAgo(5) - 1}.with(1)})
 		if err != nil || result.Expired != 1 || result.Cutoff != daysAgo(5) {
-			t.Errorf("an expired sample got %+v, %v", result, err)
+			s.t.Errorf("an expired sample got %+v, %v", result, err)
 		}
 	})
 }
@@ -74,7 +82,7 @@ func TestOneWrongClockOrSettingMovesNothing(t *testing.T) {
 }
 
 func TestALargeStepCanBeTakenBack(t *testing.T) {
-	t.Parallel()
+	simulatesDays(t)
 	for name, wrong := range map[string]struct{ clockError, retention time.Duration }{
 		"clock":   {365 * day, 30 * day},
 		"setting": {0, 3 * day},
@@ -94,7 +102,7 @@ func TestALargeStepCanBeTakenBack(t *testing.T) {
 }
 
 func TestALargeStepIsFinalAfterADayOfRunningTime(t *testing.T) {
-	t.Parallel()
+	simulatesDays(t)
 	inShard(t, options{}, func(s *shard) {
 		s.saveDays(20)
 		s.reset(0, 3*day, A, B, C)

@@ -70,14 +70,16 @@ const smallestLedger = 12 << 20
 // inShard runs test on a new shard that is ready.
 func inShard(t *testing.T, o options, test func(*shard)) {
 	t.Helper()
-	synctest.Test(t, func(t *testing.T) {
-		s := newShard(t, o)
-		defer s.close()
-		time.Sleep(12 * time.Hour) // so that no day ends by chance
-		s.start(A, B, C)
-		s.awaitReady(A, B, C)
-		s.leader()
-		test(s)
+	t.Run(fmt.Sprint(o.seed), func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			s := newShard(t, o)
+			defer s.close()
+			time.Sleep(12 * time.Hour) // so that no day ends by chance
+			s.start(A, B, C)
+			s.awaitReady(A, B, C)
+			s.leader()
+			test(s)
+		})
 	})
 }
 

@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"flag"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -40,25 +40,20 @@ func TestSimulation(t *testing.T) {
 	}
 	var mu sync.Mutex
 	total := map[string]int{}
-	t.Run("seed", func(t *testing.T) {
-		var running sync.WaitGroup
-		turns := make(chan struct{}, runtime.GOMAXPROCS(0))
-		for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
-			turns <- struct{}{}
-			running.Go(func() {
-				defer func() { <-turns }()
-				t.Run(fmt.Sprint(seed), func(t *testing.T) {
-					seen := simulate(t, seed, false)
-					mu.Lock()
-					defer mu.Unlock()
-					for event, n := range seen {
-						total[event] += n
-					}
-				})
-			})
-		}
-		running.Wait()
-	})
+	var running errgroup.Group
+	running.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
+		running.Go(func() error {
+			seen := simulate(t, seed, false)
+			mu.Lock()
+			defer mu.Unlock()
+			for event, n := range seen {
+				total[event] += n
+			}
+			return nil
+		})
+	}
+	_ = running.Wait() // failures go to t
 	t.Log(total)
 	// A simulation in which nothing happens would pass.
 	for _, event := range []string{
