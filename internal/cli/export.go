@@ -76,7 +76,7 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.StringSliceVar(&job.LabelColumns, "label-columns", nil,
 		"`labels` that get a column each in parquet, arrow and csv")
 	flags.BoolVar(&job.PlainValues, "plain-values", false,
-		"write larger parquet without BYTE_STREAM_SPLIT, for Spark 4.1 and earlier")
+		"write parquet that fastparquet and Spark 4.1 or earlier can read; takes more CPU")
 	flags.IntVar(&job.NativeVersion, "native-version", 0,
 		"`version` of a native file: 2 is smaller, and 1 is read by every release (default 1)")
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")

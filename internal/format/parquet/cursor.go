@@ -55,19 +55,23 @@ func (c *cursor[T]) close() {
 
 type pageData = encoding.Values
 
-func decodeNumbers[T any](dst []T, page parquet.Page, numbers func(*pageData) []T) []T {
-	data := page.Data()
-	if page.Dictionary() == nil {
-		return append(dst, numbers(&data)...)
+// numberDecoder returns a cursor's decode function. It copies only from a dictionary.
+func numberDecoder[T any](numbers func(*pageData) []T) func([]T, parquet.Page) []T {
+	var looked []T
+	return func(_ []T, page parquet.Page) []T {
+		data := page.Data()
+		if page.Dictionary() == nil {
+			return numbers(&data)
+		}
+		dictionary := page.Dictionary().Page().Data()
+		entries, indices := numbers(&dictionary), data.Int32()
+		dst := slices.Grow(looked[:0], len(indices))[:len(indices)]
+		for row, i := range indices {
+			dst[row] = entries[i]
+		}
+		looked = dst
+		return dst
 	}
-	dictionary := page.Dictionary().Page().Data()
-	entries := numbers(&dictionary)
-	indices := data.Int32()
-	dst = slices.Grow(dst, len(indices))[:len(indices)]
-	for row, i := range indices {
-		dst[row] = entries[i]
-	}
-	return dst
 }
 
 // decodeBooleans returns runs of 0 and 1.

@@ -6,7 +6,6 @@ import (
 	"github.com/parquet-go/bitpack/unsafecast"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 const (
@@ -28,62 +27,64 @@ type dictionary struct {
 	shortcut integerTable
 }
 
-// An integerTable finds a dictionary's indices by the low 16 bits of a chunk's integers. These
-// identify a value as long as all integers have one scale, and lie within 65,536 of each other.
+// An integerTable finds a dictionary's indices by a chunk's integers, for a window of them at one scale.
+// Neighbouring series of a metric use a small part of it, which stays in the fastest cache.
 type integerTable struct {
 	scale chunk.Scale
-	seen  bounds[int64]
+	first int64 // of the window
+	used  bounds[int64]
 	// indices holds one more than each index, so that 0 means an integer that has not come yet.
-	indices [1 << 16]uint16
+	indices [windowIntegers]uint16
 }
 
-// admit reports whether t can take the integers. It forgets those of earlier pieces to make room.
-func (t *integerTable) admit(integers []int64, scale chunk.Scale) bool {
-	// A short piece would not repay clearing the table.
-	const longPiece = 256
-	fits := func(low, high int64) bool { return uint64(high-low) < uint64(len(t.indices)) }
-	low, high := vector.LineRange(integers, 0, 0)
-	if !fits(low, high) {
+const windowIntegers = 1 << 16
+
+func (t *integerTable) covers(integer int64) bool { return uint64(integer-t.first) < windowIntegers }
+
+// aim moves the window to a piece if need be, and reports whether it lies there.
+func (t *integerTable) aim(integers []int64, scale chunk.Scale) bool {
+	const longPiece = 256 // a shorter one would not repay clearing the table
+	switch {
+	case scale == chunk.FloatBits:
+		return false
+	case t.used.any && scale == t.scale && t.covers(integers[0]):
+		return true
+	case t.used.any && len(integers) < longPiece:
 		return false
 	}
-	if t.seen.any && (scale != t.scale || !fits(min(low, t.seen.low), max(high, t.seen.high))) {
-		if len(integers) < longPiece {
-			return false
-		}
-		t.reset()
-	}
-	t.scale = scale
-	t.seen.add(low)
-	t.seen.add(high)
+	t.reset()
+	t.scale, t.first = scale, integers[0]-windowIntegers/2
 	return true
 }
 
 // find fills in indices for as long as the integers are in t, and returns how many were.
 func (t *integerTable) find(indices []int32, integers []int64) (found int) {
 	indices = indices[:len(integers)]
+	first := t.first
 	for ; found < len(integers)-3; found += 4 {
 		x, out := (*[4]int64)(integers[found:]), (*[4]int32)(indices[found:])
-		a, b := int32(t.indices[uint16(x[0])])-1, int32(t.indices[uint16(x[1])])-1
-		c, d := int32(t.indices[uint16(x[2])])-1, int32(t.indices[uint16(x[3])])-1
-		if a|b|c|d < 0 {
+		p, q, r, s := x[0]-first, x[1]-first, x[2]-first, x[3]-first
+		a, b := int32(t.indices[uint16(p)])-1, int32(t.indices[uint16(q)])-1
+		c, d := int32(t.indices[uint16(r)])-1, int32(t.indices[uint16(s)])-1
+		if a|b|c|d < 0 || uint64(p|q|r|s) >= windowIntegers {
 			break
 		}
 		out[0], out[1], out[2], out[3] = a, b, c, d
 	}
-	for ; found < len(integers) && t.indices[uint16(integers[found])] > 0; found++ {
-		indices[found] = int32(t.indices[uint16(integers[found])]) - 1
+	for ; found < len(integers) && t.covers(integers[found]) && t.indices[integers[found]-first] > 0; found++ {
+		indices[found] = int32(t.indices[integers[found]-first]) - 1
 	}
 	return found
 }
 
+func (t *integerTable) add(integer int64, index int32) {
+	t.indices[integer-t.first] = uint16(index + 1)
+	t.used.add(integer - t.first)
+}
+
 func (t *integerTable) reset() {
-	if from, to := int(uint16(t.seen.low)), int(uint16(t.seen.high)); from <= to {
-		clear(t.indices[from : to+1])
-	} else {
-		clear(t.indices[from:])
-		clear(t.indices[:to+1])
-	}
-	t.seen = bounds[int64]{}
+	clear(t.indices[t.used.low : t.used.high+1])
+	t.used = bounds[int64]{}
 }
 
 func (d *dictionary) values() []float64 { return unsafecast.Slice[float64](d.entries[:d.size]) }
@@ -96,22 +97,23 @@ func (d *dictionary) appendIndices(dst []int32, values []float64, integers []int
 	}
 	start := len(dst)
 	dst = slices.Grow(dst, len(values))[:start+len(values)]
-	if d.shortcut.admit(integers, scale) {
-		d.indexByInteger(dst[start:], words, integers)
-	} else {
-		d.indexByHash(dst[start:], words)
+	done := 0
+	if d.shortcut.aim(integers, scale) {
+		done = d.indexByInteger(dst[start:], words, integers)
 	}
+	d.indexByHash(dst[start+done:], words[done:])
 	return dst
 }
 
-func (d *dictionary) indexByInteger(indices []int32, words []uint64, integers []int64) {
-	for row := 0; ; row++ {
-		row += d.shortcut.find(indices[row:], integers[row:])
-		if row == len(words) {
-			return
+// indexByInteger goes on until an integer lies outside the window, and returns how many it did.
+func (d *dictionary) indexByInteger(indices []int32, words []uint64, integers []int64) (done int) {
+	for ; ; done++ {
+		done += d.shortcut.find(indices[done:], integers[done:])
+		if done == len(words) || !d.shortcut.covers(integers[done]) {
+			return done
 		}
-		indices[row] = d.findOrAdd(words[row])
-		d.shortcut.indices[uint16(integers[row])] = uint16(indices[row] + 1)
+		indices[done] = d.findOrAdd(words[done])
+		d.shortcut.add(integers[done], indices[done])
 	}
 }
 

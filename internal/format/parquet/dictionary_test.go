@@ -16,7 +16,8 @@ func TestDictionaryNumbersEachValueOnce(t *testing.T) {
 		func() float64 { return float64(r.IntN(9000) * slotCount) },
 		func() float64 { return float64(r.IntN(9000)) / 7e6 },
 		func() float64 { return float64(r.IntN(900)) },
-		func() float64 { return float64(r.IntN(900) + 1<<16) }, // the same low bits
+		func() float64 { return float64(r.IntN(900) + r.IntN(200)/199<<16) }, // spikes
+		func() float64 { return float64(r.IntN(900) + 1<<16) },               // the same low bits
 		func() float64 { return float64(r.IntN(900)-450) / 10 },
 		func() float64 { return odd[r.IntN(len(odd))] },
 	}

@@ -140,12 +140,8 @@ func (r *Reader) begin() error {
 		return group.ColumnChunks()[column].(*parquet.FileColumnChunk).PagesFrom(r.src)
 	}
 	r.begun, r.left = true, group.NumRows()
-	r.times = cursor[int64]{name: table.Timestamp, pages: pages(r.file.times)}
-	r.times.decode = func(dst []int64, page parquet.Page) []int64 { return decodeNumbers(dst, page, (*pageData).Int64) }
-	r.values = cursor[float64]{name: table.Value, pages: pages(r.file.values)}
-	r.values.decode = func(dst []float64, page parquet.Page) []float64 {
-		return decodeNumbers(dst, page, (*pageData).Double)
-	}
+	r.times = cursor[int64]{name: table.Timestamp, pages: pages(r.file.times), decode: numberDecoder((*pageData).Int64)}
+	r.values = cursor[float64]{name: table.Value, pages: pages(r.file.values), decode: numberDecoder((*pageData).Double)}
 	if r.file.stale >= 0 {
 		r.stale = cursor[runLength]{name: table.Stale, pages: pages(r.file.stale), decode: decodeBooleans}
 	} else {

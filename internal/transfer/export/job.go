@@ -40,7 +40,7 @@ type Job struct {
 	// Format is one of Formats, and Compression is empty, gzip or zstd.
 	Format, Compression string
 	LabelColumns        []string
-	// PlainValues makes Parquet larger, for readers that lack BYTE_STREAM_SPLIT.
+	// PlainValues is for readers of Parquet that lack BYTE_STREAM_SPLIT. It takes more CPU.
 	PlainValues bool
 	// NativeVersion is the version of a native file. Zero means 1, which every release reads.
 	NativeVersion int

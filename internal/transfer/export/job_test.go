@@ -224,6 +224,17 @@ func TestResumeRefusesWhatIsNotItsOwn(t *testing.T) {
 }
 
 // In each case the data has changed too, which only a job that starts again can see.
+func TestResumeRefusesOtherEncodings(t *testing.T) {
+	data := apitest.Generate(120, 5000)
+	job := interrupt(t, apitest.Options{Data: data}, "out.parquet", 1)
+	plain := job
+	plain.PlainValues = true
+	if _, err := Run(t.Context(), plain); !fault.Is(err, fault.BadRequest) {
+		t.Errorf("resuming with other encodings gave %v", err)
+	}
+	requireRun(t, job, data)
+}
+
 func TestResumeStartsAgain(t *testing.T) {
 	damage := func(t *testing.T, path string) {
 		text, err := os.ReadFile(path)
