@@ -61,7 +61,7 @@ func TestWalksCatchMutants(t *testing.T) {
 			}
 			// Walks would need millions of seeds for this one. Its script finds it.
 			if name == "a fenced replica's vote counts" {
-				t.Log(planted.Failures(t, "TestScripts", "testdata/fence_election")[0])
+				t.Log(planted.Failures(t, "TestScripts", "broken promise")[0])
 				return
 			}
 			t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "200000")[0])
