@@ -13,6 +13,8 @@ const (
 	secondMultiple = 0x94D049BB133111EB
 )
 
+var mixShifts = []U8{30, 27, 31}
+
 const (
 	// ways is how many vectors take each step together, which hides the steps' latency.
 	ways = 6
@@ -117,7 +119,7 @@ func (s summer) loop(name string, n Register, pointers []Register, values loader
 
 // mix applies series.Mix to every lane.
 func (s summer) mix(terms []VecVirtual) {
-	for round, shift := range []U8{30, 27, 31} {
+	for round, shift := range mixShifts {
 		for _, z := range terms {
 			high := ZMM()
 			VPSRLQ(shift, z, high)

@@ -24,8 +24,10 @@ func defineLaneNumbers() {
 }
 
 // function writes the twin of the Go function with the given name.
-func function(name, signature string, body func()) {
-	TEXT(name+"AVX512", NOSPLIT, "func"+signature)
+func function(name, signature string, body func()) { routine(name+"AVX512", signature, body) }
+
+func routine(name, signature string, body func()) {
+	TEXT(name, NOSPLIT, "func"+signature)
 	Pragma("noescape")
 	body()
 	VZEROUPPER()

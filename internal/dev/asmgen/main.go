@@ -1,4 +1,4 @@
-// Asmgen writes Sluice's AVX-512 assembly. Run it with "go generate ./...".
+// Asmgen writes Sluice's vector assembly. Run it with "go generate ./...".
 //
 // Each function that it writes has a twin in plain Go, which documents it and is
 // its test's reference. The assembly checks no bounds: its Go caller does.
@@ -22,6 +22,7 @@ func main() {
 		packingLoops()
 		floatLoops()
 		checksumLoops()
+		avx2Loops()
 		prefetchLoop()
 	case "synthetic":
 		waveLoop()

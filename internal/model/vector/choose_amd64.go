@@ -11,15 +11,22 @@ var avx512 = loops{
 	sumAVX512, divideAndSumAVX512,
 }
 
-// choose picks the assembly on AMD's Zen 4, Intel's Ice Lake, and their successors.
-func choose() *loops {
-	x := &cpu.X86
+// available returns the implementations that this processor runs, from the slowest to the fastest.
+// AVX-512 takes AMD's Zen 4, Intel's Ice Lake, or a successor.
+func available() []*loops {
+	x, all := &cpu.X86, []*loops{&plain}
+	if x.HasAVX2 {
+		all = append(all, &avx2)
+	}
 	basics := x.HasAVX512F && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL && x.HasBMI1 && x.HasBMI2 && x.HasPOPCNT
 	if basics && x.HasAVX512VBMI && x.HasAVX512VBMI2 {
-		return &avx512
+		all = append(all, &avx512)
 	}
-	return &plain
+	return all
 }
+
+// UsesAVX512 reports whether this process runs the AVX-512 loops.
+func UsesAVX512() bool { return fastest == &avx512 }
 
 // packOrders tells packAVX512, for each width from 8 on, which byte of the even lanes
 // and which of the odd lanes make up each packed byte.

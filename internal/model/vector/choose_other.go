@@ -2,4 +2,4 @@
 
 package vector
 
-func choose() *loops { return &plain }
+func available() []*loops { return []*loops{&plain} }

@@ -2,15 +2,15 @@
 // and unpacking integers, turning them into floats, and the checksum.
 //
 // Each loop exists in plain Go, and in AVX-512 assembly that internal/dev/asmgen
-// writes. Both give the same bits. The assembly is used if the processor has
-// what it needs, unless the environment has GODEBUG=cpu.avx512f=off.
+// writes. The checksum also exists in AVX2. All give the same bits, and the fastest
+// that the processor has is used. GODEBUG=cpu.avx512f=off,cpu.avx2=off hides both.
 //
 // Integer arithmetic wraps. A line is the points start + (i+1)×step, from i = 0.
 // A loop's output may be the very memory of its input, but not overlap it otherwise.
 // The plain loops take four elements a turn, which the compiler does not do by itself.
 package vector
 
-//go:generate go run -C ../../dev/asmgen . -pkg vector -out ../../model/vector/avx512_amd64.s -stubs ../../model/vector/avx512_amd64.go
+//go:generate go run -C ../../dev/asmgen . -pkg vector -out ../../model/vector/assembly_amd64.s -stubs ../../model/vector/assembly_amd64.go
 
 // loops is one implementation of the package. The exported functions check
 // every length before they call it, because assembly does not.
@@ -50,7 +50,4 @@ var plain = loops{
 	sum, divideAndSum,
 }
 
-var fastest = choose()
-
-// Accelerated reports whether this process uses the assembly.
-func Accelerated() bool { return fastest != &plain }
+var fastest = available()[len(available())-1]

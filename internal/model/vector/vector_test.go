@@ -126,18 +126,20 @@ func (g guarded) input(seed uint64) *input {
 }
 
 func compareLoops(t *testing.T, a, b guarded, seed uint64) {
-	for name, call := range calls {
-		got, want := a.input(seed), b.input(seed)
-		gotResult, wantResult := call(fastest, got), call(&plain, want)
-		sameIntegers := slices.Equal(got.x, want.x) && slices.Equal(got.out, want.out)
-		if !reflect.DeepEqual(gotResult, wantResult) || !sameIntegers || !bytes.Equal(got.packed, want.packed) {
-			t.Fatalf("%s, seed %d:\ngot  %v, %+v\nwant %v, %+v", name, seed, gotResult, got, wantResult, want)
+	for level, assembly := range available()[1:] {
+		for name, call := range calls {
+			got, want := a.input(seed), b.input(seed)
+			gotResult, wantResult := call(assembly, got), call(&plain, want)
+			sameIntegers := slices.Equal(got.x, want.x) && slices.Equal(got.out, want.out)
+			if !reflect.DeepEqual(gotResult, wantResult) || !sameIntegers || !bytes.Equal(got.packed, want.packed) {
+				t.Fatalf("%s of level %d, seed %d:\ngot  %v, %+v\nwant %v, %+v", name, level, seed, gotResult, got, wantResult, want)
+			}
 		}
 	}
 }
 
 func requireAssembly(t testing.TB) {
-	if !Accelerated() {
+	if fastest == &plain {
 		t.Skip("this processor runs only the plain loops")
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
-//go:generate go run -C ../../dev/asmgen . -pkg synthetic -out ../../storage/synthetic/avx512_amd64.s -stubs ../../storage/synthetic/avx512_amd64.go
+//go:generate go run -C ../../dev/asmgen . -pkg synthetic -out ../../storage/synthetic/assembly_amd64.s -stubs ../../storage/synthetic/assembly_amd64.go
 
 const (
 	// A series' daily load is up to this many minutes early.

@@ -3,7 +3,7 @@ package synthetic
 import "kestrelgrid.example/sluice/internal/model/vector"
 
 func fastestFill(x []int64, curve []int32, line, slope, swing int64, base uint64, noise dice) {
-	if !vector.Accelerated() {
+	if !vector.UsesAVX512() {
 		fillBatches(x, curve, line, slope, swing, base, noise)
 		return
 	}
