@@ -107,7 +107,9 @@ func (c narrowConstants) sumTerms(n Register, load func(terms []VecVirtual, at f
 	VMOVDQU(at(integer("salts")), salts)
 	VMOVQ(integer("stride"), stride.AsX())
 	VPBROADCASTQ(stride.AsX(), stride)
-	element := func(slice Register, way int) Mem { return Mem{Base: slice, Index: done, Scale: 8, Disp: way * narrowBytes} }
+	element := func(slice Register, way int) Mem {
+		return Mem{Base: slice, Index: done, Scale: 8, Disp: way * narrowBytes}
+	}
 	terms := make([]VecVirtual, narrowWays)
 	for i := range terms {
 		terms[i] = YMM()
