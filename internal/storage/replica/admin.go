@@ -45,7 +45,8 @@ func (s *session) isAheadOfOverride() bool {
 // peek returns what the replica holds for one sample.
 func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, error) {
 	if len(req.Key) == 0 || req.Time < series.MinTime || req.Time > series.MaxTime {
-		return wire.PeekReply{}, fault.New(fault.BadRequest, "a sample needs a series and a time in the years 1 to 9999")
+		return wire.PeekReply{}, fault.New(fault.BadRequest,
+			"a sample needs a series and a time in the years 1 to 9999")
 	}
 	after := series.Cursor{Key: req.Key, Time: req.Time - 1}
 	one := stream.Request{Start: req.Time, End: req.Time, After: after, Through: req.Key}

@@ -22,7 +22,8 @@ func fullEnvelope(t testing.TB) envelope {
 			Joined: [raft.Size]uint64{1, 2, 3}, Override: raft.Override{Term: 1 << 32, Absent: 2},
 		},
 	}
-	e.Entries = []raft.Entry{{Position: raft.Position{Term: 4, Index: 41}, Kind: raft.Lift, Replica: 2, Data: []byte("x")}}
+	position := raft.Position{Term: 4, Index: 41}
+	e.Entries = []raft.Entry{{Position: position, Kind: raft.Lift, Replica: 2, Data: []byte("x")}}
 	e.notes = notes{due: -1 << 40, unfit: true, leaving: true, absent: 1}
 	requireNoZero(t, reflect.ValueOf(e), "envelope")
 	return e

@@ -242,7 +242,8 @@ func TestADeposedLeadersNewSeriesTakesNoNumber(t *testing.T) {
 		s.save(x.with(1))
 		leader, second, third := s.leader()
 		heals := []func(){
-			s.cut(s.machines[leader].node, s.machines[second].node), s.cut(s.machines[leader].node, s.machines[third].node),
+			s.cut(s.machines[leader].node, s.machines[second].node),
+			s.cut(s.machines[leader].node, s.machines[third].node),
 			s.cut(s.topology.Tier(1)[0], s.machines[second].node), s.cut(s.topology.Tier(1)[0], s.machines[third].node),
 		}
 		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}); err == nil {
@@ -288,7 +289,8 @@ func TestAnIdleShardOnlyGreets(t *testing.T) {
 		before, term := s.count(wire.Raft), s.status(A).Term
 		time.Sleep(100 * greetEvery)
 		if calls := s.count(wire.Raft) - before; calls > 3*101 || s.status(A).Term != term {
-			s.t.Errorf("three pairs made %d calls in 100 rounds, and went from term %d to %d", calls, term, s.status(A).Term)
+			s.t.Errorf("three pairs made %d calls in 100 rounds, and went from term %d to %d",
+				calls, term, s.status(A).Term)
 		}
 	})
 }

@@ -52,7 +52,8 @@ func (s *session) leave() {
 	if l.fenced {
 		l.absent = raft.None
 		leader := s.node.Leader()
-		elected := leader != s.self && (leader != raft.None || !s.isHandingOver()) // a successor may need this replica's vote
+		// A successor may need this replica's vote.
+		elected := leader != s.self && (leader != raft.None || !s.isHandingOver())
 		l.done = s.applier.pending.Load() == 0 && elected || s.successor() == raft.None
 	}
 }

@@ -68,7 +68,8 @@ func (s *shard) start(replicas ...int) {
 		e := s.newEndpoint(m.node)
 		s.plug(m.node, e)
 		r, err := Open(Config{
-			Topology: &own, Self: m.node, Network: e, Ledger: s.newLedger(), Log: slog.New(traceHandler{&s.trace, letter(i)}),
+			Topology: &own, Self: m.node, Network: e, Ledger: s.newLedger(),
+			Log:    slog.New(traceHandler{&s.trace, letter(i)}),
 			Memory: s.memoryBytes(), limits: s.limits,
 			fs:     errorfs.Wrap(m.disk, errorfs.InjectorFunc(s.inject(m))),
 			now:    func() time.Time { return time.Now().Add(clockError) },

@@ -49,12 +49,14 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"a scan does not name its edit": {"scan.go",
 			"edit != nil {", "false {"},
 		"a repeated write passes a deletion": {"write.go",
-			"req, err := wire.ParseWriteRequest(encoded)", "req, err := wire.ParseWriteRequest(encoded)\nreq.LastEdit = 1 << 62"},
+			"req, err := wire.ParseWriteRequest(encoded)",
+			"req, err := wire.ParseWriteRequest(encoded)\nreq.LastEdit = 1 << 62"},
 		"the log is trimmed before the store is durable": {"session.go",
 			"s.node.Stored(s.store.Load().Durable())", "s.node.Stored(s.store.Load().Applied())",
 			"	if s.trim() {", "	if s.node.Trim(s.store.Load().Applied()); true {"},
 		"a refill is skipped": {"apply.go",
-			"			s.refill(t.needed)", "			_, _ = s.store.Load().Apply(s.ctx, t.needed, nil)\n_ = s.store.Load().Flush(s.ctx)"},
+			"			s.refill(t.needed)",
+			"			_, _ = s.store.Load().Apply(s.ctx, t.needed, nil)\n_ = s.store.Load().Flush(s.ctx)"},
 		"a damaged entry is applied": {"wal/record.go",
 			"return h.Entry, disk.Checksum(h.Data) == h.checksum", "return h.Entry, true"},
 		"damage is not mended": {"session.go",
@@ -69,7 +71,8 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			t.Logf("%.300s", planted.Failures(t, "TestSimulation", "broken promise", "-schedules", "20000", "-failfast")[0])
+			t.Logf("%.300s",
+				planted.Failures(t, "TestSimulation", "broken promise", "-schedules", "20000", "-failfast")[0])
 		})
 	}
 }

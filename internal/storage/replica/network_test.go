@@ -65,7 +65,8 @@ func (f *fabric) impose(hold bool, catches func(route) bool) (lift func()) {
 // delays returns the times of a request and its reply. They do not depend on which
 // goroutine asks first. Most messages are quick, and a few are overtaken by much.
 func (f *fabric) delays(r route, request []byte) (there, home time.Duration) {
-	message := xxhash.Sum64String(r.from.Name+r.to.Name+r.method) + xxhash.Sum64(request) + uint64(time.Now().UnixNano())
+	message := xxhash.Sum64String(r.from.Name+r.to.Name+r.method) + xxhash.Sum64(request)
+	message += uint64(time.Now().UnixNano())
 	random := rand.New(rand.NewPCG(f.seed, series.Mix(message)))
 	f.mu.Lock()
 	defer f.mu.Unlock()

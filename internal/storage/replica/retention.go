@@ -68,7 +68,9 @@ func (s *session) expire() {
 	default:
 		return
 	}
-	s.start(&s.retention.move, "moving the retention cutoff", func() error { return s.proposeOwn(s.ctx, term, command) })
+	s.start(&s.retention.move, "moving the retention cutoff", func() error {
+		return s.proposeOwn(s.ctx, term, command)
+	})
 }
 
 // agreedCutoffs returns the latest cutoff that two replicas reach, and the earliest that two do not pass.

@@ -44,7 +44,8 @@ func (s *shard) awaitCutoff(cutoff, purged int64) {
 		held := s.live(i).session.Load().store.Load()
 		if held.Cutoff() != cutoff || held.Purged() != purged {
 			s.t.Fatalf("broken promise: %c has the cutoff %v and has purged up to %v, want %v and %v", 'A'+i,
-				time.UnixMilli(held.Cutoff()), time.UnixMilli(held.Purged()), time.UnixMilli(cutoff), time.UnixMilli(purged))
+				time.UnixMilli(held.Cutoff()), time.UnixMilli(held.Purged()),
+				time.UnixMilli(cutoff), time.UnixMilli(purged))
 		}
 	}
 }

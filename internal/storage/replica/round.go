@@ -69,9 +69,10 @@ type rounds struct {
 	term, gate uint64
 	// waiting holds the proposals that are in the log, and not yet with the applier.
 	waiting []*proposal
-	// shared says that commands gather. Then the next round rests first, unless it is full. The last one began at began.
+	// shared says that commands gather. Then the next round rests first, unless it is full.
 	shared bool
-	began  time.Time
+	// began is when the last round did.
+	began time.Time
 }
 
 // propose returns once p has been applied, or has been refused.

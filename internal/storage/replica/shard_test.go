@@ -281,7 +281,8 @@ func (s *shard) read(replica int, minEdit uint64) *reading {
 }
 
 func (shown *reading) scan(r *Replica, minEdit uint64) error {
-	source, err := r.Scan(stream.Request{Start: shown.cutoff, End: series.MaxTime, MinEdit: minEdit}, selector.Filter{{}})
+	req := stream.Request{Start: shown.cutoff, End: series.MaxTime, MinEdit: minEdit}
+	source, err := r.Scan(req, selector.Filter{{}})
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-// kept is the retention setting of the schedules that have one. Of the days that are written, it keeps all but the last.
+// kept is the retention setting of the schedules that have one. It keeps all of writtenDays but the last.
 const kept = 8 * day
 
 var writtenDays = []int{0, 1, 5, 7, 12}
@@ -171,7 +171,8 @@ func (s *schedule) check() {
 			continue
 		}
 		if s.tally("cutoff too far"); s.clocks != allWrong {
-			s.t.Errorf("broken promise: one replica has moved the cutoff of %c to %v", 'A'+i, time.UnixMilli(shown.cutoff))
+			s.t.Errorf("broken promise: one replica has moved the cutoff of %c to %v",
+				'A'+i, time.UnixMilli(shown.cutoff))
 		}
 	}
 	for i := range raft.Size {
@@ -309,7 +310,8 @@ func (s *schedule) submit(kind wire.Kind, writer int, value float64, points ...p
 		s.history.end(o, last)
 	}
 	if result.Expired > 0 && result.Cutoff > s.cutoff && s.clocks != allWrong {
-		s.t.Errorf("broken promise: one replica has made the shard refuse samples before %v", time.UnixMilli(result.Cutoff))
+		s.t.Errorf("broken promise: one replica has made the shard refuse samples before %v",
+			time.UnixMilli(result.Cutoff))
 	}
 	return last
 }

@@ -167,13 +167,13 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	flag("peer_fenced", "Whether a peer of the replica is fenced.", status.Fenced != "")
 	flag("disk_full", "Whether the disk has no room for more samples.", r.session.Load().isFull())
 	emit("term", "The term of the shard's log, which rises at each election and start.", gauge, int64(status.Term))
-	emit("applied_index", "Index of the last entry of the log that the store has applied.", gauge, int64(status.Applied))
+	emit("applied_index", "Index of the last entry that the store has applied.", gauge, int64(status.Applied))
 	emit("disk_bytes", "Size of the store and the log on disk.", gauge, status.DiskBytes)
 	emit("damaged_files", "Files of the store that are damaged, and not yet mended.", gauge, int64(status.DamagedFiles))
 	if status.Checked != nil {
-		emit("checked_timestamp_seconds", "When the scrub last finished a pass over the store.", gauge, status.Checked.Unix())
+		emit("checked_timestamp_seconds", "When the scrub last finished a pass.", gauge, status.Checked.Unix())
 	}
-	emit("fetched_bytes_total", "Bytes that catch-up and mending have fetched from peers.", counter, r.fetchedBytes.Load())
+	emit("fetched_bytes_total", "Bytes that catch-up and mending have fetched.", counter, r.fetchedBytes.Load())
 	emit("damaged_disks_total", "Times that corruption was found on disk.", counter, r.damages.Load())
 }
 

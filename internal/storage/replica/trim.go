@@ -64,7 +64,8 @@ func (s *session) trim() bool {
 func (s *session) eraseDeleted() {
 	t, source := &s.trimming, s.store.Load()
 	base := s.node.Base()
-	if t.erasing > base || source.LastEdit() <= base && source.Purged() == t.purged || !s.due(t.erased.Add(eraseEvery)) {
+	holdsDeleted := source.LastEdit() > base || source.Purged() != t.purged
+	if t.erasing > base || !holdsDeleted || !s.due(t.erased.Add(eraseEvery)) {
 		return
 	}
 	t.erased = s.now

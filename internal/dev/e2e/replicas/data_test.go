@@ -113,7 +113,8 @@ func post(ctx context.Context, url string, batch ...prompb.TimeSeries) (status i
 	if err != nil {
 		return 0, "", err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+"/api/v1/write", bytes.NewReader(snappy.Encode(nil, message)))
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+"/api/v1/write",
+		bytes.NewReader(snappy.Encode(nil, message)))
 	if err != nil {
 		return 0, "", err
 	}
@@ -201,7 +202,8 @@ func requireExport(tb testing.TB, c *e2e.Cluster, want trailer, args ...string) 
 
 func requireGrid(tb testing.TB, c *e2e.Cluster, want trailer) {
 	tb.Helper()
-	requireExport(tb, c, want, "--match", `{job="grid"}`, "--start", "2026-01-01T00:00:00Z", "--end", "2026-01-04T00:00:00Z", "--format", "none")
+	requireExport(tb, c, want, "--match", `{job="grid"}`,
+		"--start", "2026-01-01T00:00:00Z", "--end", "2026-01-04T00:00:00Z", "--format", "none")
 }
 
 // storage returns the names of one replica of each shard.

@@ -76,15 +76,18 @@ func TestTwoReplicasDownIsAnErrorThatNamesTheShard(t *testing.T) {
 	mustSave(t, c.URL, of("up", 1000, 1))
 	c.Kill("storage-0-a")
 	c.Kill("storage-0-c")
-	response, err := c.HTTP.PostForm(c.URL+"/api/v1/export", url.Values{"match[]": {"up"}, "start": {"0"}, "end": {"9"}, "shard_wait": {"0.2"}})
+	response, err := c.HTTP.PostForm(c.URL+"/api/v1/export",
+		url.Values{"match[]": {"up"}, "start": {"0"}, "end": {"9"}, "shard_wait": {"0.2"}})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(body), `"shards":[0]`) {
+	body, _ := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusServiceUnavailable || !strings.Contains(string(body), `"shards":[0]`) {
 		t.Errorf("an export: %d %s", response.StatusCode, body)
 	}
-	if status, text, err := post(t.Context(), c.URL, of("up", 2000, 1)); status != http.StatusServiceUnavailable || !strings.Contains(text, "shard 0") {
+	status, text, err := post(t.Context(), c.URL, of("up", 2000, 1))
+	if status != http.StatusServiceUnavailable || !strings.Contains(text, "shard 0") {
 		t.Errorf("a write: %d %s, %v", status, text, err)
 	}
 }

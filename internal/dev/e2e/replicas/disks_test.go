@@ -21,7 +21,8 @@ func moveToOwnDisk(t *testing.T, c *e2e.Cluster, name string) (dir string) {
 	c.Stop(name)
 	c.Wipe(name)
 	must(t, os.Mkdir(dir, 0o750))
-	for _, args := range [][]string{{"mkfs.ext4", "-q", "-m", "0", image, "128M"}, {"mount", "-o", "loop", image, dir}} {
+	commands := [][]string{{"mkfs.ext4", "-q", "-m", "0", image, "128M"}, {"mount", "-o", "loop", image, dir}}
+	for _, args := range commands {
 		if out, err := exec.Command(args[0], args[1:]...).CombinedOutput(); err != nil {
 			t.Skipf("this test needs to mount a file system: %v: %s", err, out)
 		}

@@ -70,7 +70,8 @@ func BenchmarkFailover(b *testing.B) {
 	})
 	clients.Go(func() {
 		form := url.Values{"match[]": {`{source="synthetic"}`}, "start": {"0"}, "end": {"86400"}, "format": {"native"}}
-		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.URL+"/api/v1/export", strings.NewReader(form.Encode()))
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, c.URL+"/api/v1/export",
+			strings.NewReader(form.Encode()))
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 		response, err := c.HTTP.Do(request)
 		if err == nil {
@@ -99,7 +100,8 @@ func BenchmarkFailover(b *testing.B) {
 				fault.undo(name)
 				c.AwaitReady(name)
 				time.Sleep(100 * time.Millisecond)
-				took["write"], took["export"] = append(took["write"], writes.take()), append(took["export"], export.take())
+				took["write"] = append(took["write"], writes.take())
+				took["export"] = append(took["export"], export.take())
 			}
 			for what, all := range took {
 				slices.Sort(all)

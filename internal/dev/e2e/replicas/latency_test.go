@@ -61,7 +61,8 @@ func BenchmarkSmallWrite(b *testing.B) {
 	b.Run("beside=flood", measure)
 	stop()
 	flood.Wait()
-	requireExport(b, c, reference(termOf(counting("small", int(next)))), "--match", "small", "--start", "0", "--end", "86400", "--format", "none")
+	requireExport(b, c, reference(termOf(counting("small", int(next)))),
+		"--match", "small", "--start", "0", "--end", "86400", "--format", "none")
 }
 
 func counting(name string, samples int) prompb.TimeSeries {

@@ -319,7 +319,7 @@ func testBackfill(t *testing.T, seriesCount, stride int) {
 				for i := range batch {
 					place := (from + i) * stride % total
 					n := place % seriesCount
-					batch[i] = prompb.TimeSeries{Labels: gridLabels(n), Samples: []prompb.Sample{sample(n, place/seriesCount)}}
+					batch[i].Labels, batch[i].Samples = gridLabels(n), []prompb.Sample{sample(n, place/seriesCount)}
 				}
 				if err := save(t.Context(), c.URL, batch...); err != nil {
 					t.Error(err)

@@ -63,7 +63,8 @@ func TestRollingRestartOfStorageFailsNoWrite(t *testing.T) {
 			c.AwaitReady(name)
 		}
 	}()
-	requireExport(t, c, reference(termOf(all)), "--match", "rolling", "--start", "0", "--end", "86400", "--format", "none")
+	requireExport(t, c, reference(termOf(all)),
+		"--match", "rolling", "--start", "0", "--end", "86400", "--format", "none")
 }
 
 func TestOverrideEndsTheWaitOfManyShards(t *testing.T) {

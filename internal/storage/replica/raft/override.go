@@ -47,7 +47,7 @@ func (n *Node) overridden() int {
 	return None
 }
 
-// learnOverride spreads an override. It returns false for a message to or from a replica that must first discard its disk.
+// learnOverride spreads an override. It returns false if either end of the message must first discard its disk.
 func (n *Node) learnOverride(m Message) bool {
 	own := n.state.Override
 	switch {

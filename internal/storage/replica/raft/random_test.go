@@ -90,7 +90,8 @@ func (w *walk) checkDisks() {
 		end, holds := r.disk.state.Base.Position, r.disk.state.Base.Index >= last.Index
 		if n := len(r.disk.entries); n > 0 {
 			end = r.disk.entries[n-1].Position
-			holds = holds || end.Index >= last.Index && r.disk.entries[last.Index-r.disk.entries[0].Index].Position == last
+			holds = holds ||
+				end.Index >= last.Index && r.disk.entries[last.Index-r.disk.entries[0].Index].Position == last
 		}
 		switch {
 		case i == w.bad:
@@ -171,7 +172,8 @@ func (w *walk) spoil(i int) {
 	w.bad = i
 	w.wipe(i)
 	if backups := w.backups[i]; len(backups) > 0 && w.random.IntN(3) > 0 {
-		w.replicas[i].disk = backups[max(w.random.IntN(2*len(backups))-len(backups), w.random.IntN(len(backups)))].clone()
+		recent := max(w.random.IntN(2*len(backups))-len(backups), w.random.IntN(len(backups)))
+		w.replicas[i].disk = backups[recent].clone()
 	}
 	w.start(i)
 }

@@ -116,7 +116,9 @@ func (s *script) step(verb string, args []string) {
 }
 
 func (s *script) oldest(from, to int, answered bool) int {
-	return slices.IndexFunc(s.held, func(c *call) bool { return c.from == from && c.to == to && c.answered == answered })
+	return slices.IndexFunc(s.held, func(c *call) bool {
+		return c.from == from && c.to == to && c.answered == answered
+	})
 }
 
 // forgetHistory gives up what no replica that runs has committed, as an override does.

@@ -149,7 +149,8 @@ func (l *Log) scan(s *segment, offset int64, log *raft.Log) (joined bool, _ erro
 		if _, err := io.ReadFull(r, data); err != nil {
 			return false, disk.ReadError(s.path, err)
 		}
-		// Bad data in a committed entry is damage, which a peer makes up for. Later, it is a write that a crash cut short.
+		// Bad data in a committed entry is damage, which a peer makes up for.
+		// In a later one, it is a write that a crash cut short.
 		if h.Index > l.commit.Index && disk.Checksum(data[2*headerBytes:]) != h.checksum {
 			return false, nil
 		}
@@ -169,7 +170,8 @@ func (l *Log) rewriteUncommitted(commit uint64) error {
 		return nil
 	}
 	from := int64(uncommitted[i].Offset)
-	if _, err := io.Copy(io.NewOffsetWriter(tail.file, from), io.NewSectionReader(tail.file, from, tail.end-from)); err != nil {
+	records := io.NewSectionReader(tail.file, from, tail.end-from)
+	if _, err := io.Copy(io.NewOffsetWriter(tail.file, from), records); err != nil {
 		return disk.WriteError(err)
 	}
 	return disk.WriteError(tail.file.SyncData())
@@ -194,7 +196,7 @@ func (l *Log) removeStrays() error {
 	return disk.SyncDir(l.opts.FS, l.opts.Dir)
 }
 
-// eraseTornEnd puts zeros after the last record. Whole records may lie there, which later ones would bring back to life.
+// eraseTornEnd puts zeros after the last record. Whole records may lie there, which later ones would revive.
 func (l *Log) eraseTornEnd() error {
 	const blockBytes = 64 << 10
 	tail := l.tail()

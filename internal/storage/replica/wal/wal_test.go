@@ -137,10 +137,13 @@ func TestACrashKeepsEverySavedUpdateAndInventsNothing(t *testing.T) {
 			got := model{found.State, readAll(t, l, 1<<20), found.Commit}
 			asBefore := got.state.Base == before.state.Base && equal(got.entries, before.entries)
 			partlyNew := got.state.Base == m.state.Base && got.last() >= before.commit && got.last() <= m.last() &&
-				equal(got.entries, m.entries[:len(got.entries)]) && (got.last() == m.last() || got.last() > commonEnd(before, m))
+				equal(got.entries, m.entries[:len(got.entries)]) &&
+				(got.last() == m.last() || got.last() > commonEnd(before, m))
 			term := max(found.State.Term, found.Log.Last().Term) // entries are saved before their term
-			if found.Damaged || !asBefore && !partlyNew || term < before.at(before.last()).Term || got.commit > m.commit {
-				t.Fatalf("seed %d: found %+v with %d entries, between %+v and %+v", seed, found, l.Len(), before.state, m.state)
+			if found.Damaged || !asBefore && !partlyNew ||
+				term < before.at(before.last()).Term || got.commit > m.commit {
+				t.Fatalf("seed %d: found %+v with %d entries, between %+v and %+v",
+					seed, found, l.Len(), before.state, m.state)
 			}
 			got.state.Term = m.state.Term + 1
 			m = got
@@ -210,7 +213,9 @@ func TestAFlippedBitCostsAtMostOneEntry(t *testing.T) {
 func TestALogThatLacksCommittedEntriesIsLostUntilToldOtherwise(t *testing.T) {
 	opts := smallLog(vfs.NewMem())
 	entries := threeEntries(t, opts)
-	rewrite(t, opts.FS, "/log/00000001.log", func(data []byte) { clear(data[RecordBytes(entries[0]):][:2*headerBytes]) })
+	rewrite(t, opts.FS, "/log/00000001.log", func(data []byte) {
+		clear(data[RecordBytes(entries[0]):][:2*headerBytes])
+	})
 	for _, wantDamaged := range []bool{true, false} {
 		l, found, err := Open(opts)
 		must(t, err)
