@@ -19,6 +19,11 @@ query began. So the greater of the first two numbers covers all earlier edits. F
 asks for that when it opens a stream. Whatever such a replica shows was the saved value at some time during the query, and whatever both lack was
 absent at some time during it. So the union needs no further rule, and of two values either will do. A lagging replica costs one reopening.
 
+We took that one record for free. But in a small query nearly every stream is empty, and the record made each send a frame. On 200 shards, the
+median of a ten-series query went from 12 to 14 ms before any deletion to 17 to 18 ms after one (three runs of 500 queries each, on a shared machine).
+So a leaf now remembers each shard's last edit and sends it along, and a replica names its own only if that differs. A wrong guess costs the frame and
+nothing else, which is why it is not sent as the floor: after an override, a remembered edit may never be reached again.
+
 What got worse: two values for one sample used to be an alarm that called the third replica, and now pass in silence. Replicas that diverged
 through a bug would go unnoticed by the leaf. The simulation of a shard compares their contents instead.
 

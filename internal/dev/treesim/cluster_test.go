@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ type cluster struct {
 	t        *testing.T
 	topology *topology.Topology
 	fabric   *fabric
+	// editRecords counts those that replicas have sent.
+	editRecords atomic.Int64
 
 	mu        sync.Mutex
 	running   map[string]*process
@@ -115,6 +118,7 @@ func (c *cluster) start(name string) {
 				s := newScan(held, req, filter, cut)
 				if edit != req.KnownEdit {
 					s.edit = stream.AppendEdit(nil, edit)
+					c.editRecords.Add(1)
 				}
 				if c.warmUp > 0 {
 					return coldScan{s, time.Now().Add(c.warmUp)}, nil

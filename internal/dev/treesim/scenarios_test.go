@@ -396,6 +396,19 @@ func TestAReplicaThatLagsIsFoundInEveryQuery(t *testing.T) {
 	})
 }
 
+func TestAnEditCostsOnlyTheNextQueryARecord(t *testing.T) {
+	s := plain(20, 2, 1)
+	s.data.lagging = map[int]int{0: -1, 1: -1} // both shards have an edit, and no replica lags
+	scenario(t, "five queries", s, func(t *testing.T, c *cluster) {
+		for range 5 {
+			c.mustRead(everything(), nil)
+		}
+		if n := c.editRecords.Load(); n != 4 {
+			t.Errorf("replicas named their edit %d times, want twice for each shard", n)
+		}
+	})
+}
+
 func TestValuesThatDiffer(t *testing.T) {
 	none, contested := math.NaN(), math.Float64frombits(series.ContestedNaN)
 	for name, test := range map[string]struct {
