@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -47,12 +48,15 @@ func (c *checker) requireIdle(ctx context.Context) bool {
 
 // cancelCrowd starts readers of all speeds and hangs up. It reports whether they had caused work, and who kept it too long.
 func (c *checker) cancelCrowd(ctx context.Context, r *rand.Rand) (working bool, busy []lab.Work) {
-	q := c.endless()
 	reading, hangUp := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	for _, rate := range []int{1, 1, 1 << 20, 1 << 20, 0} {
 		server := pick(r, c.roots)
-		readers.Go(func() { c.fetch(reading, "an endless export", server, q, rate, func(wire.Series) {}) })
+		readers.Go(func() { c.fetch(reading, "an endless export", server, c.endless(), rate, func(wire.Series) {}) })
+	}
+	for range 2 {
+		server, q, exported := pick(r, c.roots), c.endlessQuery(r), r.IntN(2) == 0
+		readers.Go(func() { c.runUntilCancelled(reading, server, q, exported) })
 	}
 	lab.Sleep(ctx, time.Duration(100+r.IntN(1000))*time.Millisecond)
 	working = len(c.lab.Busy(ctx, 0)) > 0
@@ -62,4 +66,26 @@ func (c *checker) cancelCrowd(ctx context.Context, r *rand.Rand) (working bool, 
 	c.history.Info("cancellation", "ms", time.Since(began).Milliseconds(), "busy", fmt.Sprint(busy))
 	readers.Wait()
 	return working, busy
+}
+
+// endlessQuery returns a query that reads a year of all generated series, and has little to send meanwhile.
+func (c *checker) endlessQuery(r *rand.Rand) wire.Query {
+	q := c.endless()
+	q.PromQL = fmt.Sprintf(pick(r, costlyQueries()), wire.Selector{wire.Is("source", "synthetic")})
+	q.Match, q.Step = nil, pick(r, []int64{hour, 24 * hour})
+	return q
+}
+
+// runUntilCancelled counts whether a query was still under way when its client hung up.
+func (c *checker) runUntilCancelled(ctx context.Context, server string, q wire.Query, exported bool) {
+	var o outcome
+	if exported {
+		o = c.fetch(ctx, "an endless query", server, q, 0, func(wire.Series) {})
+	} else {
+		_, o = c.postRangeQuery(ctx, server, q)
+	}
+	c.history.Info("endless query", "server", server, "query", q.Flags(), "exported", exported, "outcome", o.String())
+	if errors.Is(o.err, context.Canceled) {
+		c.tally.Count("queries that were cancelled while they ran", 1)
+	}
 }

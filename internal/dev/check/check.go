@@ -230,6 +230,7 @@ func (c *checker) clients() []paced {
 		{c.fastExport, 2000 * ms}, {c.slowExport, 100 * ms}, {c.slowExport, 100 * ms}, {c.slowExport, 100 * ms},
 		{c.cancelledExport, 500 * ms}, {c.pipedExport, 500 * ms}, {c.bulkExport, 3000 * ms},
 		{c.partialExport, 100 * ms}, {c.partialBulkExport, 1000 * ms}, {c.remoteRead, 1000 * ms},
+		{c.rangeQuery, 300 * ms}, {c.queryExport, 300 * ms}, {c.queryExport, 1000 * ms}, {c.pipedQuery, 1000 * ms},
 		{c.listSeries, 1000 * ms}, {c.editors[0].step, 100 * ms}, {c.editors[1].step, 1000 * ms},
 	}
 }

@@ -2,6 +2,7 @@ package check_test
 
 import (
 	"bufio"
+	"bytes"
 	"io"
 	"log"
 	"log/slog"
@@ -49,7 +50,8 @@ func TestShortRun(t *testing.T) {
 	}
 }
 
-// TestLyingServer checks a running cluster through a proxy that drops a series from each export of written data.
+// TestLyingServer checks a running cluster through a proxy that drops a series from each export of written data, and
+// changes a value in each answer to a range query.
 func TestLyingServer(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a cluster")
@@ -61,6 +63,9 @@ func TestLyingServer(t *testing.T) {
 	proxy := httputil.NewSingleHostReverseProxy(root)
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.Request.URL.Path == "/api/v1/query_range" {
+			return changeDigits(response)
+		}
 		if response.Header.Get("Content-Type") != "application/x-ndjson" {
 			return nil
 		}
@@ -86,7 +91,7 @@ func TestLyingServer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, p := range []record.Promise{record.Kept, record.Trailed} {
+	for _, p := range []record.Promise{record.Kept, record.Trailed, record.Evaluated} {
 		if report.Tally.Verdict(p).Violations == 0 {
 			t.Errorf("missed that this is broken: %s", p)
 		}
@@ -94,6 +99,14 @@ func TestLyingServer(t *testing.T) {
 	if report.Err() == nil {
 		t.Error("the run has passed")
 	}
+}
+
+// changeDigits turns the last digit of each value in Prometheus's JSON from 1 to 2.
+func changeDigits(response *http.Response) error {
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	response.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(`1"]`), []byte(`2"]`))))
+	return err
 }
 
 func TestImportsNothingOfTheProduct(t *testing.T) {

@@ -114,19 +114,28 @@ func (c *checker) runExport(ctx context.Context, r *rand.Rand, flags []string, r
 // pipedExport reads `sluice export`, slowly enough that it has to change roots now and then.
 func (c *checker) pipedExport(ctx context.Context, r *rand.Rand) {
 	q := c.largeQuery(r)
-	flags := append(q.Flags(), "--format=ndjson")
+	flags := q.Flags()
 	if !q.Partial { // key ranges lose their shards each on its own
 		flags = append(flags, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 3})))
 	}
-	c.audited("piped", "all roots", q, func(name string, take func(wire.Series)) (printed outcome) {
-		said := c.runExport(ctx, r, flags, func(stdout io.Reader) { printed = c.consume(name, throttled{ctx, stdout, 16 << 20, &c.ending}, take) })
-		if ctx.Err() == nil {
-			agree := said.trailer == nil && printed.trailer == nil || said.trailer != nil && printed.trailer != nil && said.trailer.Totals == printed.trailer.Totals
-			c.tally.Require(record.Explicit, agree, "%s: standard error says %v, but standard output %v", name, said, printed)
-		}
-		printed.failure = said.failure
-		return printed
+	c.audited("piped", "all roots", q, func(name string, take func(wire.Series)) outcome {
+		return c.pipe(ctx, r, name, flags, take)
 	})
+}
+
+// pipe runs `sluice export` to a pipe, and requires that both its outputs tell of the same end.
+func (c *checker) pipe(ctx context.Context, r *rand.Rand, name string, flags []string, take func(wire.Series)) outcome {
+	var printed outcome
+	said := c.runExport(ctx, r, append(flags, "--format=ndjson"), func(stdout io.Reader) {
+		printed = c.consume(name, throttled{ctx, stdout, 16 << 20, &c.ending}, take)
+	})
+	if ctx.Err() == nil {
+		agree := said.trailer == nil && printed.trailer == nil ||
+			said.trailer != nil && printed.trailer != nil && said.trailer.Totals == printed.trailer.Totals
+		c.tally.Require(record.Explicit, agree, "%s: standard error says %v, but standard output %v", name, said, printed)
+	}
+	printed.failure = said.failure
+	return printed
 }
 
 // bulkExport exports far more generated samples than the tree's windows hold, and compares with the reference.
@@ -134,6 +143,9 @@ func (c *checker) pipedExport(ctx context.Context, r *rand.Rand) {
 func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
 	q := c.generated()
 	q.Start = q.End - bulkRange
+	if r.IntN(3) == 0 {
+		q.PromQL, q.Match, q.Step = fmt.Sprintf(pick(r, costlyQueries()), q.Match[0]), nil, 2*minute
+	}
 	format, out := pick(r, []string{"none", "none", "native", "parquet"}), filepath.Join(c.cfg.Dir, "bulk", "export")
 	flags := append(q.Flags(), "--format="+format, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 4})))
 	if format != "none" {

@@ -59,7 +59,11 @@ func (e *editor) step(ctx context.Context, r *rand.Rand) {
 
 	short, cancel := context.WithTimeout(ctx, 2*time.Second) // so that edits go on while reads wait
 	defer cancel()
-	e.read(short, pick(r, e.servers), e.query(wire.Is("id", s.Labels.Get("id"))), s)
+	q := e.query(wire.Is("id", s.Labels.Get("id")))
+	if r.IntN(3) == 0 { // a step on each slot, whose look-back reaches no other
+		q = wire.Query{PromQL: q.Match[0].String(), Start: s.Times[0], End: s.Times[editedSlots-1], Step: 2 * hour}
+	}
+	e.read(short, pick(r, e.servers), q, s)
 }
 
 // change makes one request for the slots from first up to end, and does not repeat it.

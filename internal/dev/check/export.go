@@ -113,10 +113,15 @@ func (c *checker) export(ctx context.Context, purpose, server string, q wire.Que
 	o := c.audited(purpose, server, q, func(name string, take func(wire.Series)) outcome {
 		return c.fetch(ctx, name, server, q, rate, take)
 	})
-	if ctx.Err() == nil && c.lab != nil && c.lab.Unharmed(server, began) {
-		c.requireAvailable(purpose+" export on "+server, o)
-	}
+	c.requireServed(ctx, purpose+" export on "+server, server, began, o)
 	return o
+}
+
+// requireServed is requireAvailable for a request that was not given up, to a server that has met no fault since.
+func (c *checker) requireServed(ctx context.Context, name, server string, since time.Time, o outcome) {
+	if ctx.Err() == nil && c.lab != nil && c.lab.Unharmed(server, since) {
+		c.requireAvailable(name, o)
+	}
 }
 
 // audited passes a response through an audit, and writes its outcome to the history.

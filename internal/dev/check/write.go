@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -104,8 +105,7 @@ func (c *checker) write(ctx context.Context, r *rand.Rand, purpose string, parts
 		}
 	}
 	if r.IntN(30) == 0 {
-		labels := wire.FromMap(map[string]string{"run": c.run, "source": "synthetic"})
-		batch, forbidden = append(batch, wire.Series{Labels: labels, Samples: []wire.Sample{{Time: c.now}}}), 1
+		batch, forbidden = append(batch, c.forbiddenSeries(r)), 1
 	}
 	old := 0
 	if c.lab != nil && r.IntN(30) == 0 {
@@ -142,6 +142,27 @@ func (c *checker) write(ctx context.Context, r *rand.Rand, purpose string, parts
 		lab.Sleep(ctx, 50*time.Millisecond)
 	}
 	return false
+}
+
+// forbiddenSeries returns a series of one sample that must be refused. An export that shows it has invented it.
+func (c *checker) forbiddenSeries(r *rand.Rand) wire.Series {
+	const reservedNaN, year10000 = 0x7FF000C047E57ED0, 253402300800000
+	labels, sample := map[string]string{"run": c.run, "forbidden": "yes"}, wire.Sample{Time: c.now}
+	switch r.IntN(5) {
+	case 0:
+		labels["source"] = "synthetic"
+	case 1:
+		sample.Bits = reservedNaN
+	case 2:
+		sample.Time = year10000
+	case 3:
+		labels["long"] = strings.Repeat("x", 30<<10)
+	default:
+		for len(labels) <= 256 {
+			labels[fmt.Sprint("wide", len(labels))] = "w"
+		}
+	}
+	return wire.Series{Labels: wire.FromMap(labels), Samples: []wire.Sample{sample}}
 }
 
 // A receipt is the answer to a write. Its status is 0 if none came.

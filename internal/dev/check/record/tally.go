@@ -21,6 +21,7 @@ const (
 	Refused    Promise = "a refused value is never saved or shown"
 	Answered   Promise = "a write's answer says what was saved"
 	Resampled  Promise = "step and agg give Prometheus's points"
+	Evaluated  Promise = "PromQL gives the points that the saved samples make"
 	Trailed    Promise = "a trailer's counts and checksum are right"
 	Explicit   Promise = "a response ends in a trailer or fails visibly"
 	Gaps       Promise = "partial results are opt-in, and name their gaps exactly"
@@ -42,7 +43,7 @@ const (
 // Promises lists them all.
 func Promises() []Promise {
 	return []Promise{
-		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Trailed,
+		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Evaluated, Trailed,
 		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Expires,
 		Revised, Rewritable, Mended, Guarded,
 	}

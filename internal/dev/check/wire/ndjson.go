@@ -37,7 +37,7 @@ type Position struct {
 // Passed returns the time up to which a series' samples lie at or before the position.
 func (p Position) Passed(labels Labels) int64 {
 	switch order := labels.Compare(p.After); {
-	case order > 0:
+	case order > 0 || p.After == nil:
 		return math.MinInt64
 	case order == 0 && p.AfterTime != nil:
 		return *p.AfterTime
@@ -81,7 +81,7 @@ func ParseLine(text []byte) (Line, error) {
 		return Line{Trailer: object.Trailer, Failure: object.Error}, nil
 	}
 	times, values := elements(object.Timestamps), elements(object.Values)
-	if len(object.Metric) == 0 || len(times) == 0 || len(times) != len(values) || len(times) > LineSamples {
+	if object.Metric == nil || len(times) == 0 || len(times) != len(values) || len(times) > LineSamples {
 		return Line{}, fmt.Errorf("a line has %d labels, %d timestamps and %d values", len(object.Metric), len(times), len(values))
 	}
 	samples := make([]Sample, len(times))

@@ -49,6 +49,7 @@ func (s Selector) String() string {
 // A Query asks for an export. Times are in milliseconds.
 type Query struct {
 	Match      []Selector
+	PromQL     string // in place of Match
 	Start, End int64
 	Step       int64
 	Agg        string
@@ -71,6 +72,9 @@ func (q Query) Form() url.Values {
 	form := url.Values{}
 	for _, s := range q.Match {
 		form.Add("match[]", s.String())
+	}
+	if q.PromQL != "" {
+		form.Set("query", q.PromQL)
 	}
 	form.Set("start", time.UnixMilli(q.Start).UTC().Format(time.RFC3339Nano))
 	form.Set("end", time.UnixMilli(q.End).UTC().Format(time.RFC3339Nano))

@@ -1,0 +1,107 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/check/record"
+	"kestrelgrid.example/sluice/internal/dev/check/wire"
+)
+
+// The most steps of a query. An export's are enough for a small leaf to read its input several times.
+const rangeSteps, exportSteps = 1000, 8000
+
+// rangeQuery asks as Grafana does. There is no trailer, so an answer with the status success must be whole.
+func (c *checker) rangeQuery(ctx context.Context, r *rand.Rand) {
+	q, server, began := c.newQuestion(r, rangeSteps), pick(r, c.servers), time.Now()
+	name := "range query on " + server
+	evaluation := c.record.Evaluate(name, q.expr, q.Query)
+	series, o := c.postRangeQuery(ctx, server, q.Query)
+	c.tally.Require(record.Explicit, !errors.Is(o.err, wire.ErrMalformed), "%s of %q: %v", name, q.Flags(), o)
+	c.requireServed(ctx, name, server, began, o)
+	judged := 0
+	if o.trailer != nil {
+		for _, s := range series {
+			evaluation.Add(s)
+		}
+		judged = evaluation.Whole()
+	}
+	c.noteEvaluation(name, q, o, judged)
+}
+
+// postRangeQuery gives the outcome that an export would have had, with an empty trailer for success.
+func (c *checker) postRangeQuery(ctx context.Context, server string, q wire.Query) ([]wire.Series, outcome) {
+	response, err := c.postQuery(ctx, server+"/api/v1/query_range", q)
+	if err != nil {
+		return nil, outcome{err: err}
+	}
+	defer response.Body.Close()
+	series, failure, err := wire.ReadMatrix(throttled{ctx, response.Body, 8 << 20, &c.ending})
+	switch {
+	case err != nil:
+		return nil, outcome{err: err}
+	case failure == nil && response.StatusCode == http.StatusOK:
+		return series, outcome{trailer: &wire.Trailer{Status: "complete"}}
+	case failure != nil && response.StatusCode == http.StatusTooManyRequests:
+		failure.Code = "memory_budget"
+		return nil, outcome{failure: failure}
+	case failure != nil && response.StatusCode >= http.StatusInternalServerError:
+		return nil, outcome{failure: failure}
+	}
+	return nil, outcome{err: fmt.Errorf("%w: a clean end with %s and %+v", wire.ErrMalformed, response.Status, failure)}
+}
+
+// queryExport exports a query's result over HTTP. It may hang up, and goes on from there on any server.
+func (c *checker) queryExport(ctx context.Context, r *rand.Rand) {
+	q, rate := c.newQuestion(r, exportSteps), pick(r, []int{0, 2 << 20, 8 << 20})
+	for range 5 {
+		server, began := pick(r, pick(r, [][]string{c.roots, c.servers})), time.Now()
+		name := "export of a query on " + server
+		attempt, hangUp := context.WithTimeout(ctx, pick(r, []time.Duration{time.Second, time.Hour, time.Hour}))
+		o := c.evaluated(name, q, func(take func(wire.Series)) outcome {
+			o := c.fetch(attempt, name, server, q.Query, rate, take)
+			c.requireServed(attempt, name, server, began, o)
+			return o
+		})
+		hangUp()
+		if o.trailer != nil || ctx.Err() != nil {
+			return
+		}
+		q.From = o.position
+	}
+}
+
+// pipedQuery reads `sluice export --query`, which changes roots and resumes by itself.
+func (c *checker) pipedQuery(ctx context.Context, r *rand.Rand) {
+	const name = "piped export of a query"
+	q := c.newQuestion(r, exportSteps)
+	flags := slices.Concat(q.Flags(), []string{fmt.Sprint("--parallel=", pick(r, []int{1, 1, 3}))})
+	c.evaluated(name, q, func(take func(wire.Series)) outcome { return c.pipe(ctx, r, name, flags, take) })
+}
+
+// evaluated judges an export of a query by the oracle.
+func (c *checker) evaluated(name string, q question, respond func(take func(wire.Series)) outcome) outcome {
+	evaluation := c.record.Evaluate(name, q.expr, q.Query)
+	o := respond(evaluation.Add)
+	o.position = evaluation.Position()
+	if o.trailer != nil {
+		c.noteEvaluation(name, q, o, evaluation.End(*o.trailer))
+	} else {
+		c.noteEvaluation(name, q, o, evaluation.Cut())
+	}
+	return o
+}
+
+func (c *checker) noteEvaluation(name string, q question, o outcome, judged int) {
+	c.history.Info("query", "name", name, "query", q.Flags(), "outcome", o.String(), "judged", judged)
+	c.tally.Count("queries: "+o.kind(), 1)
+	c.tally.Count("points judged in "+q.kind, judged)
+	if o.trailer != nil && q.From.After != nil {
+		c.tally.Count("queries that were completed by resuming", 1)
+	}
+}
