@@ -11,11 +11,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/model/vector"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
-
-const cacheLine = 64
 
 // An input is one logical stream from below, which outlives the nodes that serve it.
 // It changes node only between frames, so all that it holds is from one node.
@@ -90,8 +87,7 @@ func (in *input) peek() (stream.Record, error) {
 		in.last = record
 	}
 	in.head, in.unread = record, unread
-	// The frame has gone cold in its window, and the merge will want the next record's key soon.
-	vector.Prefetch(unread[:min(len(unread), stream.HeaderBytes+len(record.Key())+cacheLine)])
+	stream.PrefetchHead(unread) // the frame has gone cold in its window
 	in.hedge.Consumed(record)
 	return record, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 // Kind says what a record is.
@@ -134,11 +135,20 @@ func All(records []byte) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for rest := records; len(rest) > 0; {
 			record, after, err := Cut(rest)
-			if rest = after; !yield(record, err) {
+			rest = after
+			PrefetchHead(rest)
+			if !yield(record, err) {
 				return
 			}
 		}
 	}
+}
+
+// PrefetchHead starts loading the header and the key of the first of a run of records. Each header
+// says where the next one is, so a walk through a cold frame would wait for memory at every record.
+func PrefetchHead(records []byte) {
+	const usualHead = 256
+	vector.Prefetch(records[:min(len(records), usualHead)])
 }
 
 // Kind returns what r is.
