@@ -11,6 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/model/vector"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
@@ -87,7 +88,11 @@ func (in *input) peek() (stream.Record, error) {
 		in.last = record
 	}
 	in.head, in.unread = record, unread
-	stream.PrefetchHead(unread) // the frame has gone cold in its window
+	// The frame has gone cold in its window. The merge needs this record only after some from other inputs.
+	if !in.run.pump.IsDeferring() {
+		vector.Prefetch(record.Chunk())
+	}
+	stream.PrefetchHead(unread)
 	in.hedge.Consumed(record)
 	return record, nil
 }

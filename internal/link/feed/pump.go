@@ -155,7 +155,7 @@ func (p *Pump) put(record stream.Record) error {
 	if err := p.account.Raise(&p.keyBytes, KeyBytes(record)); err != nil {
 		return err
 	}
-	if p.fits(record) && p.mayDefer(record) {
+	if p.IsDeferring() && p.fits(record) && len(record) >= minDeferredRecord && record.Kind() != stream.Gap {
 		p.copier.leaveHole(p.frame, record)
 		p.last = record
 		return nil
@@ -220,9 +220,9 @@ func (p *Pump) fits(record stream.Record) bool {
 	return p.frame != nil && len(record) <= cap(p.frame.Bytes)-len(p.frame.Bytes)
 }
 
-func (p *Pump) mayDefer(record stream.Record) bool {
-	return p.defers && cap(p.frame.Bytes) >= minDeferredFrame && len(record) >= minDeferredRecord &&
-		record.Kind() != stream.Gap
+// IsDeferring reports whether the frame being filled gets its records on another core.
+func (p *Pump) IsDeferring() bool {
+	return p.defers && p.frame != nil && cap(p.frame.Bytes) >= minDeferredFrame
 }
 
 func (p *Pump) append(record stream.Record) {
