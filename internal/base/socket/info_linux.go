@@ -15,12 +15,22 @@ func Age(conn net.Conn) time.Duration {
 	return 0
 }
 
-// shortestRoundTrip is the kernel's figure, which no busy process lengthens. It is zero where it is not kept.
-func shortestRoundTrip(conn net.Conn) (_ time.Duration, known bool) {
-	if info := tcpInfo(conn); info != nil && info.Min_rtt > 0 {
-		return time.Duration(info.Min_rtt) * time.Microsecond, true
+// RoundTrip returns the shortest that the kernel has seen, which no busy process lengthens, or zero.
+func RoundTrip(conn net.Conn) time.Duration {
+	if info := tcpInfo(conn); info != nil {
+		return time.Duration(info.Min_rtt) * time.Microsecond
 	}
-	return 0, false
+	return 0
+}
+
+// RetransmitSooner lowers TCP's least timeout from 200 ms to just above a delayed acknowledgement.
+// Each loss of the same packet doubles that wait, and an ordered stream waits with it.
+// Kernels before 6.15 keep their default.
+func RetransmitSooner(conn net.Conn) {
+	const tcpRTOMinMicroseconds, least = 45, 50 * time.Millisecond // package unix lacks the option's name
+	control(conn, func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMinMicroseconds, int(least.Microseconds()))
+	})
 }
 
 func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {

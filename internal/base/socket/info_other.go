@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-// Age is zero: only Linux tells how long a socket lay in the backlog.
+// Age is known only on Linux.
 func Age(net.Conn) time.Duration { return 0 }
 
-func shortestRoundTrip(net.Conn) (_ time.Duration, known bool) { return 0, false }
+// RoundTrip is known only on Linux.
+func RoundTrip(net.Conn) time.Duration { return 0 }
+
+// RetransmitSooner is possible only on Linux.
+func RetransmitSooner(net.Conn) {}

@@ -27,10 +27,13 @@ func LimitReceived(conn net.Conn, bytes int) {
 	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bytes/2) }) // Linux doubles it
 }
 
-// IsNear reports whether the path is so short that a small buffer keeps it full.
+// NearRoundTrip is the limit below which a path is so short that a small buffer keeps it full.
+const NearRoundTrip = 500 * time.Microsecond
+
+// IsNear reports whether the path is known to be that short.
 func IsNear(conn net.Conn) bool {
-	roundTrip, known := shortestRoundTrip(conn)
-	return known && roundTrip < 500*time.Microsecond
+	roundTrip := RoundTrip(conn)
+	return roundTrip > 0 && roundTrip < NearRoundTrip
 }
 
 // Pending reports whether a read would return at once.

@@ -48,6 +48,7 @@ func (c *conn) pace(n int) {
 		select {
 		case c.gate.fastQueues <- struct{}{}:
 			q.fast = true
+			socket.RetransmitSooner(c)
 			if socket.IsNear(c) {
 				socket.LimitUnsent(c, nearQueueBytes)
 				socket.LimitSent(c, 2*nearQueueBytes)

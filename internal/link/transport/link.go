@@ -94,6 +94,7 @@ func (l *link) serve(plain net.Conn, first bool) {
 		socket.LimitSent(plain, nearBytes)
 		l.near.Store(true)
 	}
+	socket.RetransmitSooner(plain)
 	_, isSecure := plain.(*tls.Conn)
 	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })

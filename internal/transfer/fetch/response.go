@@ -16,12 +16,8 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
-const (
-	// reorderFrames is how far ahead of the next frame the stripes may read.
-	reorderFrames = 48
-	// A frame that lateFrames others have overtaken is asked for again. They can go on meanwhile.
-	lateFrames = 28
-)
+// reorderFrames is how far ahead of the next frame the stripes may read.
+const reorderFrames = 48
 
 // A response is one server's answer to an export, over one or more connections.
 // Each connection carries rising frame numbers, so the one with the next frame is
@@ -30,13 +26,16 @@ type response struct {
 	client            *Client
 	server            string
 	cluster, stripeID string
-	resends           bool // the server can send a frame again
+	roundTrip         time.Duration // zero if it is not known
+	resends           bool          // the server can send a frame again
 	ctx               context.Context
 	cancel            context.CancelCauseFunc
 	watchdog          watchdog
 	readers           sync.WaitGroup
 
-	pacer pacer // belongs to the caller of next
+	// These belong to the caller of next.
+	pacer     pacer
+	isStriped bool
 
 	mu              sync.Mutex
 	arrived, passed sync.Cond
@@ -71,7 +70,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	values.Set("format", "native")
 	values.Set(native.VersionParameter, strconv.Itoa(native.Version))
 	traced := httptrace.WithClientTrace(r.ctx, &httptrace.ClientTrace{
-		GotConn: func(got httptrace.GotConnInfo) { r.pacer.near = socket.IsNear(got.Conn) },
+		GotConn: func(got httptrace.GotConnInfo) { r.roundTrip = socket.RoundTrip(got.Conn) },
 	})
 	answer, err := r.watchdog.send(traced, r.client, r.server, Form("/api/v1/export", values))
 	if err != nil {
@@ -80,7 +79,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
 	r.resends = answer.Header.Get(native.ResendHeader) != ""
-	r.pacer.stripes, r.pacer.began = 1, time.Now()
+	r.pacer.began = time.Now()
 	r.addConnection(func() {
 		defer answer.Body.Close()
 		r.read(answer.Body)
@@ -191,9 +190,6 @@ func (r *response) deliver(frame native.Frame) {
 			r.watchdog.signs.Add(1)
 		}
 		return
-	}
-	if r.resends && r.newest > lateFrames {
-		r.askAgain(r.newest - lateFrames)
 	}
 	for frame.Sequence >= r.sequence+reorderFrames && r.ctx.Err() == nil {
 		r.passed.Wait()

@@ -280,7 +280,10 @@ func TestStripes(t *testing.T) {
 			defer answer.Body.Close()
 			stripes = append(stripes, answer.Body)
 		}
-		r.retire(1)
+		retire := Form(stripePath, url.Values{"id": {r.stripeID}, "keep": {"1"}})
+		if answer, err := client.send(r.ctx, server.URL, retire); err != nil || answer.Body.Close() != nil {
+			t.Fatal(err)
+		}
 		var carried atomic.Int64
 		for _, stripe := range stripes {
 			joined.Done()

@@ -12,32 +12,42 @@ import (
 
 const stripePath = "/api/v1/export/stripe"
 
-// pace adds or retires stripes, as the pacer decides.
+// pace adds the stripes, once the pacer finds that one connection is too few. The caller holds r.mu.
 func (r *response) pace(bytes int, waited time.Duration) {
-	had := r.pacer.stripes
-	want := r.pacer.observe(time.Now(), bytes, waited)
-	if had == 1 && want > 1 {
-		go r.watchStripes()
-		if r.resends {
-			r.readers.Go(r.watchForHoles)
-		}
+	if r.isStriped || !r.pacer.isStarved(time.Now(), bytes, waited) {
+		return
 	}
-	for range want - had {
+	r.isStriped = true
+	for range stripesFor(r.roundTrip) - 1 {
 		r.addConnection(r.join)
 	}
-	if want < had {
-		r.readers.Go(func() { r.retire(want) })
+	go r.watchStripes()
+	if r.resends {
+		r.readers.Go(r.watchForHoles)
 	}
 }
 
-// watchForHoles asks again for the frames that others have overtaken, when nothing more is coming.
+// watchForHoles asks again for a frame that others overtook some time ago. It waits for
+// less if nothing else is coming, since the frame is then not merely behind in a queue.
 func (r *response) watchForHoles() {
-	for {
-		if _, silent := r.watchdog.awaitSilence(r.ctx, resendSilence); !silent {
+	ticker := time.NewTicker(resendTick)
+	defer ticker.Stop()
+	var newest [resendTicks]uint64 // at each of the last ticks
+	for tick, signs := 0, int64(0); ; tick++ {
+		select {
+		case <-ticker.C:
+		case <-r.ctx.Done():
 			return
 		}
+		before := signs
+		signs = r.watchdog.signs.Load()
 		r.mu.Lock()
-		r.askAgain(r.newest)
+		if signs == before && !r.watchdog.busy.Load() {
+			r.askAgain(r.newest)
+		} else if r.window[r.sequence%reorderFrames].Kind == 0 {
+			r.askAgain(newest[tick%resendTicks])
+		}
+		newest[tick%resendTicks] = r.newest
 		r.mu.Unlock()
 	}
 }
@@ -77,14 +87,6 @@ func (r *response) overtaken() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.newest > r.sequence
-}
-
-// retire asks the server to end all but some stripes. Only it can do so without losing a frame.
-func (r *response) retire(keep int) {
-	request := Form(stripePath, url.Values{"id": {r.stripeID}, "keep": {strconv.Itoa(keep)}})
-	if answer, err := r.client.send(r.ctx, r.server, request); err == nil {
-		answer.Body.Close()
-	}
 }
 
 // join adds a connection. If the server or a load balancer refuses it, there is one stripe fewer.

@@ -18,8 +18,9 @@ import (
 const (
 	spareSilence = 4 * native.HeartbeatInterval
 	maxSilence   = 10 * time.Second
-	// A frame that others have overtaken is asked for again once all stripes are silent for resendSilence.
-	resendSilence = 60 * time.Millisecond
+	// A frame that others have overtaken is asked for again after resendTicks, or after a tick in which nothing came.
+	resendTick  = 50 * time.Millisecond
+	resendTicks = 5
 	// A stripe is stuck if others have later frames, it is silent for stuckSilence, and
 	// it stays so for stuckGrace after the server has answered on another connection.
 	stuckSilence = 300 * time.Millisecond
