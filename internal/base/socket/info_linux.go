@@ -27,9 +27,9 @@ func RoundTrip(conn net.Conn) time.Duration {
 // Each loss of the same packet doubles that wait, and an ordered stream waits with it.
 // Kernels before 6.15 keep their default.
 func RetransmitSooner(conn net.Conn) {
-	const tcpRTOMinMicroseconds, least = 45, 50 * time.Millisecond // package unix lacks the option's name
+	const least = 50 * time.Millisecond
 	control(conn, func(fd int) {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMinMicroseconds, int(least.Microseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(least.Microseconds()))
 	})
 }
 

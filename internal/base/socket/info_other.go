@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Age is known only on Linux.
+// Age is zero: only Linux tells how long a socket lay in the backlog.
 func Age(net.Conn) time.Duration { return 0 }
 
 // RoundTrip is known only on Linux.

@@ -54,11 +54,10 @@ func (c *copier) leaveHole(frame *flow.Buffer, record stream.Record) {
 }
 
 // finish sends the frame that was being filled once it is whole, and all earlier ones have been sent.
-// It reports whether it left that to another goroutine.
-func (c *copier) finish(out Outlet, frame *flow.Buffer, starved time.Duration) (deferred bool) {
+func (c *copier) finish(out Outlet, frame *flow.Buffer, starved time.Duration) {
 	if len(c.holes) == 0 && c.isIdle() {
 		out.Send(frame, starved)
-		return false
+		return
 	}
 	holes, earlier, sent := c.holes, c.sent, make(chan struct{})
 	c.holes, c.sent = make([]hole, 0, len(holes)+len(holes)/8), sent
@@ -72,7 +71,6 @@ func (c *copier) finish(out Outlet, frame *flow.Buffer, starved time.Duration) (
 		c.copied.Add(1)
 		out.Send(frame, starved)
 	}()
-	return true
 }
 
 func fill(holes []hole) {

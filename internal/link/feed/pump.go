@@ -71,8 +71,9 @@ type Pump struct {
 	starved            time.Duration
 	started            bool
 
-	copier copier
-	defers bool // the source allows copies to be left to the copier
+	oneCore bool
+	copier  copier
+	defers  bool // the source allows copies to be left to the copier
 }
 
 // NewPump returns a pump whose frames and source draw on account.
@@ -81,13 +82,13 @@ func NewPump(ctx context.Context, out Outlet, account *flow.Account, parking Par
 	timer := time.NewTimer(time.Hour)
 	return &Pump{
 		ctx: ctx, out: out, account: account, parking: parking, timer: timer, reviewed: now, begun: now,
-		copier: copier{account: account},
+		oneCore: runtime.GOMAXPROCS(0) == 1, copier: copier{account: account},
 	}
 }
 
 // DeferCopies lets the pump copy records on other cores. The caller promises that each
 // record of its source stays valid until the source passes the record's buffer to Release.
-func (p *Pump) DeferCopies() { p.defers = runtime.GOMAXPROCS(0) > 1 }
+func (p *Pump) DeferCopies() { p.defers = !p.oneCore }
 
 // Release takes over a buffer that the source has finished with.
 func (p *Pump) Release(buffer *flow.Buffer) {
@@ -253,8 +254,8 @@ func (p *Pump) Flush() {
 	frame, starved := p.frame, p.starved
 	p.frame, p.starved, p.begun, p.started = nil, 0, time.Now(), true
 	p.out.Credit().Spend(frame)
-	if !p.copier.finish(p.out, frame, starved) {
-		// With one processor, the frame would otherwise wait until the whole queue is full.
+	p.copier.finish(p.out, frame, starved)
+	if p.oneCore { // the frame would otherwise wait until the whole queue is full
 		runtime.Gosched()
 	}
 }
