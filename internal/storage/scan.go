@@ -60,7 +60,7 @@ func (s *scan) await(class flow.Class, limit time.Duration) (err error) {
 // Next implements stream.Source. It thins a listing, if the request asks for that.
 func (s *scan) Next() (stream.Record, error) {
 	if cfg := &s.server.cfg; s.source == nil { // here and not in open, so that the pump can time the start
-		source, err := cfg.Scan(s.req, s.filter)
+		source, err := cfg.Scan(s.ctx, s.req, s.filter)
 		if err != nil {
 			return nil, err
 		}

@@ -41,7 +41,7 @@ type numbers struct {
 	record stream.Record
 }
 
-func (n *node) scan(req stream.Request, _ selector.Filter) (stream.Source, error) {
+func (n *node) scan(_ context.Context, req stream.Request, _ selector.Filter) (stream.Source, error) {
 	n.opens.Add(1)
 	time.Sleep(n.seek)
 	s := &numbers{req: req}

@@ -22,7 +22,7 @@ type Config struct {
 	Network *transport.Network
 	Ledger  *flow.Ledger
 	// Scan reads the written series. It fails while the replica may not answer.
-	Scan func(stream.Request, selector.Filter) (stream.Source, error)
+	Scan func(context.Context, stream.Request, selector.Filter) (stream.Source, error)
 	// ScanBytes is the most that one open Scan holds.
 	ScanBytes int64
 	// Generator is nil in a cluster without generated series.

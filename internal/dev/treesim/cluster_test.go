@@ -113,7 +113,7 @@ func (c *cluster) start(name string) {
 		}
 		p.storage = storage.NewServer(storage.Config{
 			Network: p.network, Ledger: p.ledger, Log: log,
-			Scan: func(req stream.Request, filter selector.Filter) (stream.Source, error) {
+			Scan: func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
 				s := newScan(held, req, filter, cut)
 				if edit != req.KnownEdit {

@@ -50,7 +50,9 @@ func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, 
 	}
 	after := series.Cursor{Key: req.Key, Time: req.Time - 1}
 	one := stream.Request{Start: req.Time, End: req.Time, After: after, Through: req.Key}
-	source, err := r.Scan(one, selector.Filter{{}})
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	source, err := r.Scan(ctx, one, selector.Filter{{}})
 	if err != nil {
 		return wire.PeekReply{}, err
 	}

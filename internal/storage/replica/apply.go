@@ -136,6 +136,7 @@ func (s *session) apply(e raft.Entry) (_ store.Result, ok bool) {
 			s.cfg.Log.Error("the store cannot apply an entry, and will try again", "index", e.Index, "error", err)
 		}
 		s.applier.failure.Store(&err)
+		s.changed.fire()
 		s.wakeLoop()
 		if !sleep(s.ctx, applyPause) {
 			return store.Result{}, false

@@ -75,6 +75,26 @@ func TestReadsNeverWaitForAnElection(t *testing.T) {
 	})
 }
 
+func TestAReadWaitsForASlowStore(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		written := s.fill("x", 3)
+		s.flush(A, B, C)
+		leader, second, third := s.leader()
+		s.crash(third)
+		s.machines[second].faults.slow.Store(true)
+		between := point{"x", -1} // applying it reads the files
+		s.save(between.with(7), point{"x", 1}.with(1))
+		written[between] = 7
+		if s.status(second).Applied >= s.status(leader).Applied {
+			s.t.Fatal("the follower's store is not behind")
+		}
+		s.patience = time.Minute
+		if shown := s.read(second, 0); shown == nil || !maps.Equal(shown.values, written) {
+			s.t.Errorf("the follower shows %+v", shown)
+		}
+	})
+}
+
 func TestRestartsInGoodOrderFailNoWrite(t *testing.T) {
 	inShard(t, options{syncTime: 5 * time.Millisecond}, func(s *shard) {
 		var writers sync.WaitGroup

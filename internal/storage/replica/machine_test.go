@@ -39,6 +39,8 @@ type diskFaults struct {
 	// full leaves the log what it has allocated. failing fails every write, as a broken device does.
 	full, failing atomic.Bool
 	hung          atomic.Pointer[chan struct{}]
+	// slow makes each read of the store take a second.
+	slow atomic.Bool
 	// doomed makes a sync a power cut, after so many others. remains is then what survives it.
 	doomed  atomic.Int32
 	remains atomic.Pointer[vfs.MemFS]
@@ -92,6 +94,9 @@ func (s *shard) inject(m *machine) func(errorfs.Op) error {
 		writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
 		if hung := faults.hung.Load(); hung != nil && (syncs || writes) {
 			<-*hung
+		}
+		if faults.slow.Load() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/store/") {
+			time.Sleep(time.Second)
 		}
 		switch {
 		case faults.failing.Load() && (syncs || writes):

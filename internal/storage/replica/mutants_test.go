@@ -45,7 +45,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"a replica vouches for its own fence": {"raft/fence.go",
 			"if f.Replica == n.self {", "if false {"},
 		"a scan does not wait for the store": {"scan.go",
-			"source.Applied() >= v.Commit.Index && ", ""},
+			"max(v.Commit.Index, req.MinEdit)", "req.MinEdit"},
 		"a scan does not name its edit": {"scan.go",
 			"edit != nil {", "false {"},
 		"a repeated write passes a deletion": {"write.go",

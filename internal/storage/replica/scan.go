@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -12,35 +13,35 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
-// barrierTimeout is how long a scan waits for the store to catch up with the log.
-const barrierTimeout = 500 * time.Millisecond
+// A scan waits fetchTimeout for an edit that the replica has missed, and applyTimeout for its store.
+const (
+	fetchTimeout = 500 * time.Millisecond
+	applyTimeout = 30 * time.Second
+)
 
 // Scan reads the written series, once the store has applied every entry that this replica knows to be committed.
 // Two replicas know that of each write before it is confirmed, so any two scans have it between them.
 // Its first record is an Edit, by which a leaf finds a replica that has missed one, unless the leaf knows it.
 // Scan fails with fault.Unavailable while the replica catches up.
-func (r *Replica) Scan(req stream.Request, filter selector.Filter) (stream.Source, error) {
+func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
 	v := s.view.Load()
 	if !v.readable || s.ctx.Err() != nil {
 		return nil, s.notReady()
 	}
-	var source *store.Store
-	current := func() bool {
-		source = s.store.Load()
-		return source.Applied() >= v.Commit.Index && source.LastEdit() >= req.MinEdit
+	if req.MinEdit > v.Commit.Index {
+		if err := s.fetchThrough(ctx, req.MinEdit); err != nil {
+			return nil, err
+		}
 	}
-	if !current() {
-		ctx, cancel := context.WithTimeout(s.ctx, barrierTimeout)
-		defer cancel()
-		if req.MinEdit > v.Commit.Index {
-			s.askPeers(ctx)
-		}
-		if err := s.await(ctx, current); err != nil {
-			return nil, fault.New(fault.Unavailable, "the store is behind the log")
-		}
+	source, err := s.awaitApplied(ctx, max(v.Commit.Index, req.MinEdit))
+	if err != nil {
+		return nil, err
 	}
 	lastEdit := source.LastEdit() // before the scan opens, so that the scan shows it
+	if lastEdit < req.MinEdit {
+		return nil, fault.New(fault.Unavailable, "the replica's log has no edit at entry %d", req.MinEdit)
+	}
 	opened, err := source.Scan(req, filter)
 	if err != nil {
 		return nil, unavailable(err)
@@ -52,13 +53,41 @@ func (r *Replica) Scan(req stream.Request, filter selector.Filter) (stream.Sourc
 	return result, nil
 }
 
-// askPeers greets both peers, and so fetches whatever they know to be committed.
-func (s *session) askPeers(ctx context.Context) {
-	_ = s.post(ctx, func() { // the caller notices if nothing comes of it
+// fetchThrough asks the peers what is committed, and waits briefly until the replica knows that of index.
+func (s *session) fetchThrough(ctx context.Context, index uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	err := s.post(ctx, func() {
 		for _, peer := range raft.Peers(s.self) {
 			s.node.Greet(peer)
 		}
 	})
+	if err == nil {
+		err = s.await(ctx, func() bool { return s.view.Load().Commit.Index >= index })
+	}
+	if err != nil {
+		return fault.New(fault.Unavailable, "the replica has missed a deletion or replacement")
+	}
+	return nil
+}
+
+// awaitApplied returns the store once it has applied index. It waits for a store that is slow, since all three
+// may be, and a leaf tries a spare meanwhile. It does not wait for one that has failed or is being refilled.
+func (s *session) awaitApplied(ctx context.Context, index uint64) (*store.Store, error) {
+	source := s.store.Load()
+	if source.Applied() >= index {
+		return source, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	_ = s.await(ctx, func() bool { // the store's own index says how that ended
+		source = s.store.Load()
+		return source.Applied() >= index || s.applier.failure.Load() != nil || s.refilling.Load() != nil
+	})
+	if source.Applied() < index {
+		return nil, fault.New(fault.Unavailable, "the store is behind the log: %s", cmp.Or(s.waiting(), "it is slow"))
+	}
+	return source, nil
 }
 
 type scan struct {

@@ -47,6 +47,8 @@ type shard struct {
 	writers  []*write.Coordinator
 	ledgers  []*flow.Ledger
 	trace    trace
+	// patience is how long a read waits for a replica.
+	patience time.Duration
 	// dying holds the replicas whose machines have crashed, while they wind down on a disk that nobody sees.
 	dying sync.WaitGroup
 }
@@ -84,7 +86,7 @@ func inShard(t *testing.T, o options, test func(*shard)) {
 }
 
 func newShard(t *testing.T, o options) *shard {
-	s := &shard{fabric: newFabric(o.seed), t: t, options: o}
+	s := &shard{fabric: newFabric(o.seed), t: t, options: o, patience: time.Second}
 	s.topology = topology.New(topology.Shape{Shards: 1, Tiers: []int{2}})
 	s.topology.Cluster = "simulated"
 	for i, node := range s.topology.Replicas(0) {
@@ -266,10 +268,12 @@ func (s *shard) read(replica int, minEdit uint64) *reading {
 		return nil
 	}
 	shown := &reading{values: map[point]float64{}, cutoff: series.MinTime}
-	err := shown.scan(r, minEdit)
+	ctx, cancel := context.WithTimeout(s.t.Context(), s.patience)
+	defer cancel()
+	err := shown.scan(ctx, r, minEdit)
 	if expired, ok := errors.AsType[*fault.Error](err); ok && expired.EarliestStart != nil {
 		shown = &reading{values: map[point]float64{}, cutoff: *expired.EarliestStart}
-		err = shown.scan(r, minEdit)
+		err = shown.scan(ctx, r, minEdit)
 	}
 	switch {
 	case err == nil && s.live(replica) == r:
@@ -280,9 +284,9 @@ func (s *shard) read(replica int, minEdit uint64) *reading {
 	return nil
 }
 
-func (shown *reading) scan(r *Replica, minEdit uint64) error {
+func (shown *reading) scan(ctx context.Context, r *Replica, minEdit uint64) error {
 	req := stream.Request{Start: shown.cutoff, End: series.MaxTime, MinEdit: minEdit}
-	source, err := r.Scan(req, selector.Filter{{}})
+	source, err := r.Scan(ctx, req, selector.Filter{{}})
 	if err != nil {
 		return err
 	}
