@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/synthetic"
@@ -59,6 +60,11 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	filter, err := selector.Compile(req.Selectors)
 	if err != nil {
 		return err
+	}
+	if req.Groups != nil {
+		if req.Wanted, err = promql.GroupFilter(req.Groups); err != nil {
+			return err
+		}
 	}
 	sc := &scan{ctx: ctx, server: s, costly: filter.Costly()}
 	sc.filter = filter.WithContext(ctx, func() { _ = sc.pump.Working() }) // it fails only when ctx has ended

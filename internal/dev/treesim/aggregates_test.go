@@ -4,10 +4,12 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -31,12 +33,17 @@ func TestAggregateSchedules(t *testing.T) {
 		}
 		req := everything()
 		req.Query, req.Start, req.End, req.Step = queries[r.IntN(len(queries))], 0, chunk.Window, 40_000+r.Int64N(40_000)
+		if r.IntN(3) == 0 { // as a client that resumes inside a block does
+			req.After = series.Cursor{Key: series.NoLabels, Time: r.Int64N(req.End)}
+		}
 		return req
 	})
 }
 
 // evaluateAlone computes a PromQL query from the saved samples, on one shard and in one pass.
 func (d *dataset) evaluateAlone(req stream.Request) []point {
+	after := req.After
+	req.After = series.Cursor{}
 	source := evaluate(req, func(raw stream.Request) stream.Source {
 		filter, _ := selector.Compile(raw.Selectors)
 		return newScan(d.saved, raw, filter, chunk.MaxSamples)
@@ -46,7 +53,7 @@ func (d *dataset) evaluateAlone(req stream.Request) []point {
 	for {
 		record, err := source.Next()
 		if errors.Is(err, io.EOF) {
-			return r.points
+			return slices.DeleteFunc(r.points, func(p point) bool { return after.Covers(p.Cursor) })
 		}
 		if err == nil {
 			err = r.add(record)

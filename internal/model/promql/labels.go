@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
 
@@ -44,17 +45,20 @@ func (g grouping) dropsName() bool {
 
 // apply appends the labels of key that g keeps.
 func (g grouping) apply(dst, key series.Key) series.Key {
-	if g.Without && len(g.Labels) == 0 {
-		return append(dst, key...)
-	}
-	for len(key) > 0 {
-		var label series.Key
-		label, key = key.CutLabel()
-		name, _ := label.CutField()
+	for unseen := len(g.Labels); len(key) > 0 && unseen > 0; {
+		name, rest := key.CutField()
+		_, rest = rest.CutEncodedField()
 		listed := slices.ContainsFunc(g.Labels, func(l string) bool { return l == string(name) })
-		if listed != g.Without {
-			dst = append(dst, label...)
+		if listed {
+			unseen--
 		}
+		if listed != g.Without {
+			dst = append(dst, key[:len(key)-len(rest)]...)
+		}
+		key = rest
+	}
+	if g.Without {
+		return append(dst, key...)
 	}
 	return dst
 }
@@ -76,6 +80,9 @@ func setLabel(dst, key series.Key, name string, value []byte) (series.Key, error
 		return append(dst, key...), nil
 	}
 	dst = append(series.AppendField(series.AppendField(dst, name), value), key...)
+	if len(dst) <= 4*series.MaxLabels && utf8.Valid(value) { // too short to pass any limit
+		return dst, nil
+	}
 	if err := dst.Validate(); err != nil {
 		return nil, fault.New(fault.BadRequest, "setting the label %.64q: %v", name, err)
 	}

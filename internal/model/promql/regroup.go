@@ -6,12 +6,11 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
-// A scan opens a stream of columns from its beginning. It may leave out a series that wanted refuses.
-type scan func(wanted func(series.Key) bool) columns
+// A scan opens a stream of columns from its beginning. It may leave out what lies outside the table's bounds.
+type scan func(*table) columns
 
 // regroup sorts columns that come in any order, and combines those that share a position.
 //
@@ -74,18 +73,15 @@ func (t *table) fill(input scan) error {
 		t.pruner = newPruner(t.env, t.layout.Rank)
 		defer t.pruner.close()
 	}
-	return input(t.wants)(t.add)
+	return input(t)(t.add)
 }
 
-// wants reports whether any column of a series can lie in the pass.
-func (t *table) wants(key series.Key) bool {
-	if t.least == nil && t.border == nil && t.greatest == nil {
-		return true
+// bounds returns the positions between which the pass lies.
+func (t *table) bounds() (least, greatest []byte) {
+	if t.border != nil {
+		return t.least, t.border
 	}
-	t.scratch = t.layout.Grouping.apply(t.scratch[:0], key)
-	return bytes.Compare(t.scratch, groupOf(t.least)) >= 0 &&
-		(t.border == nil || bytes.Compare(t.scratch, groupOf(t.border)) <= 0) &&
-		(t.greatest == nil || bytes.Compare(t.scratch, groupOf(t.greatest)) <= 0)
+	return t.least, t.greatest
 }
 
 func (t *table) holds(position []byte) bool {

@@ -43,12 +43,17 @@ type operation struct {
 
 func decodeStage(encoded []byte) (*stage, error) {
 	s := new(stage)
+	return s, decodeStrictly(encoded, s)
+}
+
+// decodeStrictly refuses unknown fields: a node must not leave out a part of a newer node's query.
+func decodeStrictly(encoded []byte, into any) error {
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	decoder.DisallowUnknownFields() // a node must not leave out a part of a newer node's query
-	if err := decoder.Decode(s); err != nil {
-		return nil, fault.New(fault.Unavailable, "this node cannot read the query's plan: %v", err)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return fault.New(fault.Unavailable, "this node cannot read the query's plan: %v", err)
 	}
-	return s, nil
+	return nil
 }
 
 // Fold combines the cells of in, which it owns. in is the merge of streams that answer req for different shards.
@@ -139,7 +144,9 @@ func (sh *shard) firstRequest() stream.Request {
 		if !after.IsZero() {
 			req.After = series.Cursor{Key: after.Key, Time: sh.lastUnneeded()}
 		}
-	case sh.onlyDropsName() && !after.IsZero():
+	case !sh.onlyDropsName():
+		req.Groups = sh.groupRange(sh.Layout.positions(sh.span)).encode()
+	case !after.IsZero():
 		req.After = series.Cursor{Key: sh.named(groupOf(after.Key)), Time: sh.lastUnneeded()}
 		if regular := sh.afterIrregular(); regular.Compare(req.After) > 0 {
 			req.After = regular
@@ -181,13 +188,7 @@ func (sh *shard) run(send func(stream.Record) error) error {
 	case sh.keepsLabels():
 		return sh.inOrder(sh.readFirst)(send)
 	case !sh.onlyDropsName():
-		passes := 0
-		return regroup(sh.env, &sh.Layout, sh.span, func(wanted func(series.Key) bool) columns {
-			if passes++; passes == 1 {
-				return sh.pass(sh.readFirst, wanted)
-			}
-			return sh.pass(sh.env.read(sh.open, sh.raw), wanted)
-		})(send)
+		return regroup(sh.env, &sh.Layout, sh.span, sh.passes(sh.raw, sh.readFirst))(send)
 	case !sh.span.after.IsZero():
 		return sh.withIrregular(sh.readFirst)(send)
 	}
@@ -223,45 +224,12 @@ func (sh *shard) withIrregular(regular records) records {
 		}
 		req := sh.raw
 		req.Through = sh.lastIrregular()
-		irregular := regroup(sh.env, &sh.Layout, sh.span, func(wanted func(series.Key) bool) columns {
-			return sh.pass(sh.env.read(sh.open, req), wanted)
-		})
+		irregular := regroup(sh.env, &sh.Layout, sh.span, sh.passes(req, nil))
 		merged := merge.New(irregular.source(), sh.inOrder(regular).source())
 		defer merged.Close()
 		both := func(emit func(stream.Record) error) error { return sh.env.drain(merged, emit) }
 		return fold(sh.env, sh.Layout.Grid, sh.span, both)(send)
 	}
-}
-
-// pass returns the values of raw's series, with their new labels. It does not decode those that wanted refuses.
-// A pass never waits for a reader, so it may have workers.
-func (sh *shard) pass(raw records, wanted func(series.Key) bool) columns {
-	selected := records(func(emit func(stream.Record) error) error {
-		return raw(func(piece stream.Record) error {
-			if err := sh.env.Working(); err != nil {
-				return err
-			}
-			if key, err := relabelAll(sh.Relabels, piece.Key()); err != nil || !wanted(key) {
-				return err
-			}
-			return emit(piece)
-		})
-	})
-	values := func(emit func(column) error) error {
-		rest := selected
-		if sh.canBatch() {
-			newJob := func() job { return &seriesJob{encoded: sh.encoded, emit: emit} }
-			rest = (&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).rest(selected)
-		}
-		return sh.values(sh.env, new(chunk.Decoder), rest)(emit)
-	}
-	return relabeled(values, sh.Relabels...)
-}
-
-// canBatch reports whether each series gives one column, which bounds the result of a pool's batch.
-func (s *stage) canBatch() bool {
-	hasSubquery := slices.ContainsFunc(s.Operations[1:], func(op operation) bool { return op.Window != nil })
-	return s.Layout.Grid.Steps <= blockSteps && !hasSubquery
 }
 
 // values applies the stage's operations to raw pieces.

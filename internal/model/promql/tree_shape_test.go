@@ -74,3 +74,18 @@ func TestWorkersChangeNoResult(t *testing.T) {
 		}
 	}
 }
+
+func TestPassesDoNotReadEverySeriesAgain(t *testing.T) {
+	t.Parallel()
+	const count = 6000
+	small := newTree(meters(count, 1, func(meter int) float64 { return float64(meter) }), 1)
+	req := stream.Request{Query: `sum by (g) (label_replace(m, "g", "$2$1", "id", "(.*)(.)"))`, Step: minute}
+	want := answer(newTree(small.series, 1), req)
+	small.tableBytes = 40 << 10 // for about 40 passes
+	if problem := difference(want, answer(small, req), false); problem != "" {
+		t.Error(problem)
+	}
+	if small.sent > 15*count {
+		t.Errorf("storage sent %d series for a query of %d", small.sent, count)
+	}
+}

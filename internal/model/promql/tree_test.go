@@ -38,6 +38,7 @@ type tree struct {
 
 	reserved, peak int64
 	open           int // raw streams
+	sent           int // raw records
 }
 
 func newTree(all []stored, shards int) *tree {
@@ -67,13 +68,18 @@ func (t *tree) raw(req stream.Request) stream.Source {
 	if err != nil {
 		panic(err)
 	}
+	if req.Groups != nil {
+		if req.Wanted, err = promql.GroupFilter(req.Groups); err != nil {
+			panic(err)
+		}
+	}
 	list := &recordList{tree: t}
 	t.open++
 	var encoder chunk.Encoder
 	for _, s := range t.series {
 		order := bytes.Compare(s.key, req.After.Key)
 		if order < 0 || len(req.Through) > 0 && bytes.Compare(s.key, req.Through) > 0 ||
-			!slices.Contains(req.Shards, s.key.Shard(t.shards)) || !filter.Matches(s.key) {
+			!slices.Contains(req.Shards, s.key.Shard(t.shards)) || !filter.Matches(s.key) || !req.Wants(s.key) {
 			continue
 		}
 		rest := s.Between(req.Start, req.End)
@@ -103,6 +109,7 @@ func (l *recordList) Next() (stream.Record, error) {
 	if len(l.records) == 0 {
 		return nil, io.EOF
 	}
+	l.tree.sent++
 	l.last, l.records = l.records[0], l.records[1:]
 	return l.last, nil
 }

@@ -85,7 +85,7 @@ func (v vector) regrouped(ev *evaluation, l *layout, s span) records {
 	case v.isInOrder(l):
 		return inOrder(l, s, v.open(ev, s))
 	}
-	return regroup(ev.Env, l, s, func(func(series.Key) bool) columns { return v.open(ev, span{}) })
+	return regroup(ev.Env, l, s, func(*table) columns { return v.open(ev, span{}) })
 }
 
 func (v vector) isInOrder(l *layout) bool {

@@ -54,6 +54,11 @@ type Request struct {
 	// Thin, if above 1, makes Keys list only one series in Thin, as Keeps says.
 	Thin int `cbor:"8,keyasint,omitzero"`
 
+	// Groups allows storage to leave out the series that one pass of a query does not need. Only a leaf
+	// sets it. A storage node turns it into Wanted, by promql.GroupFilter.
+	Groups []byte                `cbor:"11,keyasint,omitzero"`
+	Wanted func(series.Key) bool `cbor:"-"`
+
 	// MinEdit makes a replica wait until it has applied this entry of its log. Only a leaf sets it.
 	MinEdit uint64 `cbor:"20,keyasint,omitzero"`
 	// KnownEdit is the last edit that the leaf expects the replica to have applied. If
@@ -89,6 +94,9 @@ type Request struct {
 func (r *Request) Keeps(key series.Key) bool {
 	return r.Thin <= 1 || xxhash.Sum64(key)>>32%uint64(r.Thin) == 0
 }
+
+// Wants reports whether a series' samples are worth reading.
+func (r *Request) Wants(key series.Key) bool { return r.Wanted == nil || r.Wanted(key) }
 
 // DropShard takes a shard with a gap out of the rest of its stream, so that the
 // gap is exactly what a client has missed. Copies of r keep their list.

@@ -205,7 +205,7 @@ func (s *scan) read(row table.Row) (found bool, err error) {
 			s.record = stream.AppendDigest(s.record[:0], row.Key, number)
 		}
 		return found, err
-	case s.from > s.span.End:
+	case s.from > s.span.End, !s.focused && !s.req.Wants(row.Key):
 		return false, nil
 	case s.req.Content != stream.Keys:
 		return s.readPiece(row)

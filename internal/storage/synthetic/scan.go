@@ -64,7 +64,10 @@ func (s *seriesScan) Next() (stream.Record, error) {
 		}
 		if next, ok := s.walk.step(); ok {
 			s.series, s.key, s.from = next, s.g.fleet.AppendKey(s.key[:0], next), s.req.Start
-			if next.number == s.resumed {
+			switch {
+			case !s.req.Wants(s.key):
+				s.from = s.req.End + 1
+			case next.number == s.resumed:
 				s.from = s.resumeAt
 			}
 		}

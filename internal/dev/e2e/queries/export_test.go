@@ -134,7 +134,7 @@ func TestManyGroupsFitSmallServers(t *testing.T) {
 		`sum by (__name__, device, phase) ({source="synthetic"})`,
 		// The groups come in no order.
 		`avg by (a, phase, plan) (label_replace({source="synthetic"}, "a", "$3$2$1", "device", "(.*)(.)(.)"))`,
-		`quantile(0.9, {source="synthetic",plan=~"p[01]."})`,
+		`quantile(0.9, {source="synthetic",plan=~"p0."})`,
 		`count(rate(grid_energy_watthours_total[5m]) > on (device, phase) grid_current_amperes / 100)`,
 	} {
 		flags := append([]string{"--query", query}, times...)

@@ -1,0 +1,123 @@
+package promql
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// A groupRange picks the stored series that one pass needs. It travels as JSON in Request.Groups,
+// so that storage passes over the others without reading their samples.
+type groupRange struct {
+	Relabels []*relabel `json:",omitempty"`
+	Grouping grouping
+	// The positions between which the pass lies. Nil is no limit.
+	Least, Greatest []byte
+
+	group series.Key
+}
+
+// GroupFilter returns the test that Request.Groups stands for. One goroutine may use it at a time.
+func GroupFilter(encoded []byte) (func(series.Key) bool, error) {
+	r := new(groupRange)
+	return r.contains, decodeStrictly(encoded, r)
+}
+
+func (r *groupRange) contains(key series.Key) bool {
+	if r.Least == nil && r.Greatest == nil {
+		return true
+	}
+	key, err := relabelAll(r.Relabels, key)
+	if err != nil {
+		return true // the leaf meets the error again, and reports it
+	}
+	r.group = r.Grouping.apply(r.group[:0], key)
+	return bytes.Compare(r.group, groupOf(r.Least)) >= 0 &&
+		(r.Greatest == nil || bytes.Compare(r.group, groupOf(r.Greatest)) <= 0)
+}
+
+// encode returns nil if there is nothing to filter, or if the test could keep a storage node busy for long.
+func (r *groupRange) encode() []byte {
+	const maxRelabels, maxPattern = 4, 128
+	isCostly := func(l *relabel) bool { return len(l.Pattern) > maxPattern || strings.ContainsAny(l.Pattern, "{") }
+	if r.Least == nil && r.Greatest == nil || len(r.Relabels) > maxRelabels || slices.ContainsFunc(r.Relabels, isCostly) {
+		return nil
+	}
+	encoded, _ := json.Marshal(r) // it holds only text and bytes
+	return encoded
+}
+
+func (s *stage) groupRange(least, greatest []byte) *groupRange {
+	return &groupRange{Relabels: s.Relabels, Grouping: s.Layout.Grouping, Least: least, Greatest: greatest}
+}
+
+// passes returns the scan of req's series for regroup. opened, if set, answers req for the first pass.
+func (sh *shard) passes(req stream.Request, opened records) scan {
+	return func(t *table) columns {
+		raw := sh.readPass(req, opened, t)
+		opened = nil
+		values := func(emit func(column) error) error {
+			// A pass never waits for a reader, so it may hold the memory of workers.
+			if sh.canBatch() {
+				newJob := func() job { return &seriesJob{encoded: sh.encoded, emit: emit} }
+				raw = (&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).rest(raw)
+			}
+			return sh.values(sh.env, new(chunk.Decoder), raw)(emit)
+		}
+		return relabeled(values, sh.Relabels...)
+	}
+}
+
+// minWasted is how many unwanted pieces are worth a new stream.
+const minWasted = 256
+
+var errWasteful = errors.New("most of the stream lies outside the pass")
+
+// readPass returns the pieces of the series in t's range. That range narrows as the table fills.
+// Once most of what storage sends is wasted, the stream is opened again with the new range.
+func (sh *shard) readPass(req stream.Request, opened records, t *table) records {
+	return func(emit func(stream.Record) error) error {
+		var last series.Key
+		for {
+			groups := sh.groupRange(t.bounds())
+			if req.Groups = groups.encode(); opened == nil {
+				opened = sh.env.read(sh.open, req)
+			}
+			isWanted, wasted := false, 0 // wasted falls again with each piece that is used
+			err := opened(func(piece stream.Record) error {
+				if !bytes.Equal(piece.Key(), last) {
+					groups.Least, groups.Greatest = t.bounds()
+					if wasted >= minWasted {
+						if wasted = 0; !bytes.Equal(groups.encode(), req.Groups) {
+							return errWasteful
+						}
+					}
+					last = append(last[:0], piece.Key()...)
+					isWanted = groups.contains(last)
+				}
+				if !isWanted {
+					wasted++
+					return sh.env.Working()
+				}
+				wasted = max(wasted-1, 0)
+				return emit(piece)
+			})
+			if !errors.Is(err, errWasteful) {
+				return err
+			}
+			req.After, opened = series.Cursor{Key: bytes.Clone(last), Time: series.EndOfSeries}, nil
+		}
+	}
+}
+
+// canBatch reports whether each series gives one column, which bounds the result of a pool's batch.
+func (s *stage) canBatch() bool {
+	hasSubquery := slices.ContainsFunc(s.Operations[1:], func(op operation) bool { return op.Window != nil })
+	return s.Layout.Grid.Steps <= blockSteps && !hasSubquery
+}
