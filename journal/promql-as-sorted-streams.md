@@ -40,15 +40,22 @@ the key in a table and merges them with the rest.
 
 | Way | Cost for a series whose own work is 15 µs | |
 |---|---|---|
-| Passes over ranges of groups, filtered on the leaf | 4 to 6 µs a pass | Chosen: no state but the cursor. |
-| The same, filtered by storage | 0.4 µs a pass | Not built. It needs a new kind of predicate in the store's scan and the generator's. The full tree needs one pass, and four leaves of 64 MiB get through 4 million groups without it. |
+| Passes over ranges of groups, filtered on the leaf | 4 to 6 µs a pass | Built first, and kept for label functions that are too costly for storage. |
+| The same, filtered by storage | 0.4 µs a pass | Chosen: no state but the cursor. A pass starts with no upper border, and opens its input again once most of it lies beyond the border that it has found. |
 | Spilling to disk | 0.1 to 3 µs, once | Query servers have no disks, and a death repeats everything. |
 | A shuffle between leaves | 160,000 streams | No one cursor. |
 
 A full table drops a quarter of its cells and not half, so that a pass ends fuller. The border comes from a sample of 256 positions, since a sort for each drop would have cost more than the pass.
 
+The full tree needs one pass. Four leaves of 64 MiB need about 40 for 4 million groups, and each pass still tests every key, so the cost grows with the square: on a very busy machine,
+16 s for 1.5 million groups and 65 s for 4 million, and nearly three times that with a `label_replace` in the test.
+
+The merge waits while any shard refills its table, and shards refill at different borders, so partly in turn. I tried choosing round borders, so that shards would mostly agree.
+It gained nothing that showed (15.5 and 47.8 s against 16.5 and 43.1, one run each on that machine), and is not in. Filling the next table while the last is sent was not tried.
+
 ## What was wrong
 
+- The stream was first opened again after every third drop. Groups that come in order cause only one drop a pass, so the filter was never sent. It now counts wasted pieces.
 - The reference first read replica 0 of the generator, and differed from the cluster in three queries of four. Each generated replica has holes on purpose. The cluster was right.
 - One random expression in 1,500 differed from Prometheus. Its engine misplaces `@` in a subquery whose first step equals the query's. The test now avoids that start.
 - One of Prometheus's cases wants an error from `sum by (__name__) (rate({env="1"}[10m]))`. We don't look for duplicates below an aggregation, but here
