@@ -1,3 +1,5 @@
+Replaced by [A key is written once](a-table-of-series.md), apart from the signatures in place of postings.
+
 # Logging what was accepted, and a head without postings
 
 ## The log

@@ -1,3 +1,5 @@
+Replaced by [A key is written once](a-table-of-series.md): new series are now sealed early, so the first scan can afford to sort them.
+
 # Sorting new series
 
 A minute in which every series is new is written at a third of the usual rate: 0.98 million samples a second against 2.9, for 500,000 series in 2 shards on 8 cores. The three replicas together

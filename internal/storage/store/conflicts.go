@@ -24,6 +24,10 @@ type doubt struct {
 	refused bool
 }
 
+func (d doubt) sharesDay(other doubt) bool {
+	return d.number == other.number && chunk.WindowStart(d.time) == chunk.WindowStart(other.time)
+}
+
 // maxDoubts bounds the memory of those that wait.
 const maxDoubts = 8 << 10
 
@@ -32,12 +36,13 @@ func (w *writer) settle() error {
 	slices.SortFunc(w.doubts, func(a, b doubt) int {
 		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.time, b.time), cmp.Compare(a.item, b.item))
 	})
+	w.prefetched = 0
 	for rest := w.doubts; len(rest) > 0; {
 		number := rest[0].number
 		n := sort.Search(len(rest), func(i int) bool { return rest[i].number > number })
 		// Only this goroutine changes the memtable, so the answer still holds afterwards.
 		w.active.mu.Unlock()
-		err := w.compare(rest[:n])
+		err := w.compare(len(w.doubts)-len(rest), n)
 		w.active.mu.Lock()
 		if err != nil {
 			return err
@@ -60,8 +65,9 @@ func (w *writer) settle() error {
 	return nil
 }
 
-// compare marks the refused among the doubts of one series, and sets w.free to those that are new.
-func (w *writer) compare(doubts []doubt) error {
+// compare marks the refused among the n doubts of one series, from an index on, and sets w.free to those that are new.
+func (w *writer) compare(from, n int) error {
+	doubts := w.doubts[from:][:n]
 	span := piece.Range{Start: doubts[0].time, End: doubts[len(doubts)-1].time}
 	if err := w.focus(doubts[0].number, span); err != nil {
 		return err
@@ -75,8 +81,10 @@ func (w *writer) compare(doubts []doubt) error {
 	for i := range doubts {
 		d := &doubts[i]
 		if d.time > known {
-			var err error
-			saved, known, err = w.readSaved(doubts[i:])
+			err := w.prefetchIfCold(from+i, span)
+			if err == nil {
+				saved, known, err = w.readSaved(doubts[i:])
+			}
 			if err != nil {
 				return err
 			}
@@ -108,6 +116,39 @@ func (w *writer) readSaved(doubts []doubt) (saved chunk.Samples, through int64, 
 	}
 	w.active.replayCost += layerCost * int64(len(w.saved.layers))
 	return saved, through, err
+}
+
+// prefetchPages bounds what the page cache of the smallest node has to hold for a prefetch.
+const prefetchPages = 256
+
+// prefetchIfCold asks the disk for the pages of the doubts from an index on, once a read of this command has
+// waited for it. Then it turns back to the series of that doubt, in span.
+func (w *writer) prefetchIfCold(from int, span piece.Range) error {
+	if from < w.prefetched {
+		return nil
+	}
+	w.cold = w.cold || w.saved.cold()
+	if !w.cold {
+		return nil
+	}
+	w.prefetched = from
+	for pages := 0; pages < prefetchPages && w.prefetched < len(w.doubts); w.prefetched++ {
+		d := w.doubts[w.prefetched]
+		repeats := w.prefetched > from && d.sharesDay(w.doubts[w.prefetched-1])
+		if repeats || !w.sealedMayHold(d.number, piece.Range{Start: d.time, End: d.time}) {
+			continue
+		}
+		key, err := w.keyOf(d.number)
+		if err != nil {
+			return err
+		}
+		asked, err := w.saved.prefetchAt(key, d.number, d.time)
+		if err != nil {
+			return err
+		}
+		pages += asked
+	}
+	return w.focus(w.doubts[from].number, span)
 }
 
 // focus turns w.saved to a series, in those layers that may hold some of span.

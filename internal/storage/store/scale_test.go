@@ -273,3 +273,31 @@ func TestAColdScatteredScanAnnouncesItsReads(t *testing.T) {
 		}
 	})
 }
+
+func TestShuffledWritesToAColdDiskAnnounceTheirReads(t *testing.T) {
+	large(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const count, days = 40, 2000
+		mem, m := vfs.NewMem(), model{}
+		s := newStore(t, Options{FS: mem})
+		for i := range count {
+			save(t, s, numbered(i), evenly(0, 2*day, days, 1))
+			m.add(numbered(i), evenly(0, 2*day, days, 1))
+		}
+		flush(t, s)
+		check(t, s.Close())
+		slow := &slowDisk{FS: mem}
+		s = openStore(t, Options{FS: slow})
+		var items []write
+		for i := range count * 10 {
+			items = append(items, write{numbered(i % count), evenly(int64(i*7919%days*2+1)*day, 1, 1, 2)})
+			m.add(items[i].key, items[i].samples)
+		}
+		items = append(items, write{numbered(count - 1), evenly(100*day, 1, 1, 2)})
+		if refusals := must(put(s, items...)).Refusals; len(refusals) != 1 || slow.waits > len(items)/8 {
+			t.Errorf("%d samples took %d reads that were not announced, with the refusals %v", len(items), slow.waits, refusals)
+		}
+		holds(t, s, m)
+	})
+}

@@ -5,6 +5,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
@@ -134,6 +135,22 @@ func (r *reader) prefetch(rows []table.Row, chunks bool) error {
 	return r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
 		return c.PrefetchChunks(p, r.span, limit)
 	})
+}
+
+// prefetchAt has the kernel fetch the pages that would hold one sample, and returns how many they are.
+func (r *reader) prefetchAt(key series.Key, number uint64, t int64) (pages int, _ error) {
+	for _, f := range r.segments {
+		if !f.numbers().has(number) || !f.Times.Overlaps(piece.Range{Start: t, End: t}) {
+			continue
+		}
+		prefetcher := tree.Prefetcher{File: f.disk}
+		if err := f.focus(key, number).PrefetchPage(&prefetcher, t); err != nil {
+			return 0, err
+		}
+		prefetcher.Flush()
+		pages++
+	}
+	return pages, nil
 }
 
 func (r *reader) eachSegment(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {

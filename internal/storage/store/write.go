@@ -39,8 +39,10 @@ type writer struct {
 	// sealed bounds the times of all segments, and uncovered those that machine.newest leaves out.
 	sealed, uncovered piece.Range
 	// These are made when the first sample has to be compared with saved ones.
-	saved   *reader
-	finders []*table.Finder
+	saved      *reader
+	finders    []*table.Finder
+	cold       bool // a comparison has waited for the disk
+	prefetched int  // of the doubts
 
 	*writerScratch
 }
