@@ -269,6 +269,9 @@ func (s *Store) unpinScans() {
 }
 
 func (s *scan) release() {
+	if s.walk != nil {
+		s.walk.close()
+	}
 	if s.view != nil {
 		s.view.release()
 		s.view, s.reader, s.walk = nil, nil, nil

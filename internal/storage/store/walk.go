@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
@@ -13,31 +14,49 @@ import (
 
 // A walk goes through the table for a reader. It looks ahead if that lets the next series be fetched
 // together: from the disk while the reader waits for that, or from a large memtable into the cache.
+//
+// For the disk it keeps three batches of series under way. While the first is read, the kernel fetches
+// the chunks of the second and the pages of the third, which name its chunks.
 type walk struct {
 	rows   table.Merged
 	reader *reader
 	chunks bool // the reader needs more than summaries
 
-	row    table.Row
-	ahead  []table.Row // from the one after row up to that of rows
-	warmed int         // of ahead
-	passed int         // the series so far
-	queue  []table.Row // the memory of ahead
-	text   []byte      // and of its keys
+	row     table.Row
+	ahead   []table.Row // the rest of the first batch
+	batches [3]rowBatch
+	warmed  int // of ahead
+	passed  int // the series so far
+	// coldBatches is how many more are fetched ahead. Reads do not wait meanwhile, so they cannot tell.
+	coldBatches int
+	// asking makes the calls to the kernel, which cost three times as much as all the rest of a scan.
+	asking sync.WaitGroup
 }
 
-// Looking ahead ends at whichever of these comes first.
+// A rowBatch is some series, with their keys.
+type rowBatch struct {
+	rows []table.Row
+	text []byte
+}
+
+// A batch ends at whichever of these comes first.
 const (
-	aheadSeries     = 512
-	aheadKeyBytes   = 96 << 10
-	aheadUnselected = 8
+	batchSeries     = 256
+	batchKeyBytes   = 48 << 10
+	batchUnselected = 4
 )
+
+// maxColdBatches is how long a walk trusts that the disk is cold.
+const maxColdBatches = 32
 
 func (w *walk) seek(parts []table.Cursor, key series.Key) error {
 	err := w.rows.Seek(parts, key)
-	w.row, w.ahead = w.rows.Row(), nil
+	w.row = w.rows.Row()
 	return err
 }
+
+// close ends the walk's use of its files.
+func (w *walk) close() { w.asking.Wait() }
 
 func (w *walk) next() error {
 	w.passed++
@@ -60,24 +79,80 @@ func (w *walk) next() error {
 	return nil
 }
 
+// lookAhead sets w.ahead to the next batch, if there is one.
 func (w *walk) lookAhead() error {
-	switch {
-	case w.reader.cold():
-		if err := w.fill(aheadSeries); err != nil || len(w.ahead) == 0 {
+	if w.reader.cold() {
+		w.coldBatches = maxColdBatches
+	}
+	first, second, third := &w.batches[0], &w.batches[1], &w.batches[2]
+	first.rows = first.rows[:0]
+	for range w.batches {
+		if len(first.rows) > 0 || w.coldBatches == 0 && len(second.rows) == 0 && len(third.rows) == 0 {
+			break
+		}
+		*first, *second, *third = *second, *third, *first
+		if err := w.prefetch(second, third); err != nil {
 			return err
 		}
-		return w.reader.prefetch(w.ahead, w.chunks)
-	case len(w.reader.large) > 0:
-		// Many scans are closed after a few series.
-		return w.fill(min(w.passed/2, head.WarmSeries))
+	}
+	var err error
+	if len(first.rows) == 0 && len(w.reader.large) > 0 {
+		err = w.fill(first, min(w.passed/2, head.WarmSeries)) // many scans are closed after a few series
+	}
+	w.ahead = first.rows
+	return err
+}
+
+// prefetch asks for the chunks of second, and fills third and asks for its pages.
+func (w *walk) prefetch(second, third *rowBatch) error {
+	r := w.reader
+	defer r.rewind()
+	w.asking.Wait()
+	if w.chunks && len(second.rows) > 0 {
+		limit := prefetchBytes / int64(len(second.rows)*len(r.segments))
+		err := w.ask(second.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+			return c.PrefetchChunks(p, r.span, limit)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if w.coldBatches == 0 {
+		return nil
+	}
+	w.coldBatches--
+	if err := w.fill(third, batchSeries); err != nil {
+		return err
+	}
+	return w.ask(third.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+		return c.PrefetchPage(p, r.span.Start)
+	})
+}
+
+// ask has the kernel fetch, in the background, the blocks that visit finds for some series in each segment.
+func (w *walk) ask(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
+	for _, f := range w.reader.segments {
+		prefetcher := tree.Prefetcher{File: f.disk}
+		if f.cursor != nil {
+			f.cursor.Rewind()
+		}
+		for _, row := range rows {
+			if !row.Selected || !f.numbers().has(row.Number) {
+				continue
+			}
+			if err := visit(f.focus(row.Key, row.Number), &prefetcher); err != nil {
+				return err
+			}
+		}
+		w.asking.Go(prefetcher.Flush)
 	}
 	return nil
 }
 
-// fill sets w.ahead to at most count series.
-func (w *walk) fill(count int) error {
-	w.queue, w.text = w.queue[:0], w.text[:0]
-	for unselected := 0; len(w.queue) < count && len(w.text) < aheadKeyBytes && unselected < aheadUnselected; {
+// fill takes at most count series from the table.
+func (w *walk) fill(b *rowBatch, count int) error {
+	b.rows, b.text = b.rows[:0], b.text[:0]
+	for unselected := 0; len(b.rows) < count && len(b.text) < batchKeyBytes && unselected < batchUnselected; {
 		if err := w.rows.Next(); err != nil {
 			return err
 		}
@@ -88,11 +163,10 @@ func (w *walk) fill(count int) error {
 		if !row.Selected {
 			unselected++
 		}
-		w.text = append(w.text, row.Key...)
-		row.Key = w.text[len(w.text)-len(row.Key):]
-		w.queue = append(w.queue, row)
+		b.text = append(b.text, row.Key...)
+		row.Key = b.text[len(b.text)-len(row.Key):]
+		b.rows = append(b.rows, row)
 	}
-	w.ahead = w.queue
 	return nil
 }
 
@@ -118,24 +192,8 @@ func (r *reader) warm(rows []table.Row) {
 	}
 }
 
-// prefetchBytes bounds the chunks that one prefetch asks for.
-const prefetchBytes = 8 << 20
-
-// prefetch has the kernel fetch what the next series need: first their pages in
-// every segment, and then, if wanted, the chunks that those name.
-func (r *reader) prefetch(rows []table.Row, chunks bool) error {
-	defer r.rewind()
-	err := r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
-		return c.PrefetchPage(p, r.span.Start)
-	})
-	if err != nil || !chunks {
-		return err
-	}
-	limit := prefetchBytes / int64(len(rows)*len(r.segments))
-	return r.eachSegment(rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
-		return c.PrefetchChunks(p, r.span, limit)
-	})
-}
+// prefetchBytes bounds the chunks that are asked for with one batch.
+const prefetchBytes = 4 << 20
 
 // prefetchAt has the kernel fetch the pages that would hold one sample, and returns how many they are.
 func (r *reader) prefetchAt(key series.Key, number uint64, t int64) (pages int, _ error) {
@@ -151,20 +209,4 @@ func (r *reader) prefetchAt(key series.Key, number uint64, t int64) (pages int, 
 		pages++
 	}
 	return pages, nil
-}
-
-func (r *reader) eachSegment(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
-	for _, f := range r.segments {
-		prefetcher := tree.Prefetcher{File: f.disk}
-		for _, row := range rows {
-			if !row.Selected || !f.numbers().has(row.Number) {
-				continue
-			}
-			if err := visit(f.focus(row.Key, row.Number), &prefetcher); err != nil {
-				return err
-			}
-		}
-		prefetcher.Flush()
-	}
-	return nil
 }
