@@ -114,7 +114,6 @@ func (w *segmentWriter) copy(files []*tableFile, fresh []*table.Fresh, r *reader
 		return err
 	}
 	walk := walk{reader: r, chunks: true}
-	defer walk.close()
 	err = walk.seek(append(parts, tableCursors(nil, fresh, r.numbers, nil)...), nil)
 	for err == nil && walk.row.Key != nil {
 		err = w.copySeries(walk.row, r, span)

@@ -48,7 +48,9 @@ func (s *Store) plan(v *view) iter.Seq[job] {
 			byDay[f.day()] = append(byDay[f.day()], f)
 		}
 		for _, day := range slices.Sorted(maps.Keys(byDay)) {
-			if inputs := similar(byDay[day], s.isFinishedLocked(day)); inputs != nil && !yield(merge(inputs)) {
+			// A day's last samples may be in a memtable that is being sealed. It is merged once, with them.
+			finished := s.isFinishedLocked(day) && len(v.frozen) == 0
+			if inputs := similar(byDay[day], finished); inputs != nil && !yield(merge(inputs)) {
 				return
 			}
 		}

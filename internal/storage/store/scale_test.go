@@ -11,7 +11,6 @@ import (
 	"runtime/metrics"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -226,26 +225,24 @@ type slowDisk struct {
 
 func (d *slowDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := d.FS.Open(name, opts...)
-	return &slowFile{File: f, owner: d}, err
+	return &slowFile{File: f, owner: d, cached: make(map[int64]bool)}, err
 }
 
 type slowFile struct {
 	vfs.File
 	owner  *slowDisk
-	cached sync.Map // of pages
+	cached map[int64]bool
 }
 
 func (f *slowFile) Prefetch(offset, length int64) error {
 	for page := offset >> 12; page<<12 < offset+length; page++ {
-		f.cached.Store(page, nil)
+		f.cached[page] = true
 	}
 	return nil
 }
 
 func (f *slowFile) ReadAt(p []byte, offset int64) (int, error) {
-	_, first := f.cached.Load(offset >> 12)
-	_, last := f.cached.Load((offset + int64(len(p)) - 1) >> 12)
-	if !first || !last {
+	if !f.cached[offset>>12] || !f.cached[(offset+int64(len(p))-1)>>12] {
 		f.owner.waits++
 		time.Sleep(time.Millisecond)
 	}

@@ -269,9 +269,6 @@ func (s *Store) unpinScans() {
 }
 
 func (s *scan) release() {
-	if s.walk != nil {
-		s.walk.close()
-	}
 	if s.view != nil {
 		s.view.release()
 		s.view, s.reader, s.walk = nil, nil, nil

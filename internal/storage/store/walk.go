@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"sync"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
@@ -29,8 +28,6 @@ type walk struct {
 	passed  int // the series so far
 	// coldBatches is how many more are fetched ahead. Reads do not wait meanwhile, so they cannot tell.
 	coldBatches int
-	// asking makes the calls to the kernel, which cost three times as much as all the rest of a scan.
-	asking sync.WaitGroup
 }
 
 // A rowBatch is some series, with their keys.
@@ -54,9 +51,6 @@ func (w *walk) seek(parts []table.Cursor, key series.Key) error {
 	w.row = w.rows.Row()
 	return err
 }
-
-// close ends the walk's use of its files.
-func (w *walk) close() { w.asking.Wait() }
 
 func (w *walk) next() error {
 	w.passed++
@@ -107,7 +101,6 @@ func (w *walk) lookAhead() error {
 func (w *walk) prefetch(second, third *rowBatch) error {
 	r := w.reader
 	defer r.rewind()
-	w.asking.Wait()
 	if w.chunks && len(second.rows) > 0 {
 		limit := prefetchBytes / int64(len(second.rows)*len(r.segments))
 		err := w.ask(second.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
@@ -129,7 +122,7 @@ func (w *walk) prefetch(second, third *rowBatch) error {
 	})
 }
 
-// ask has the kernel fetch, in the background, the blocks that visit finds for some series in each segment.
+// ask has the kernel fetch the blocks that visit finds for some series in each segment.
 func (w *walk) ask(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
 	for _, f := range w.reader.segments {
 		prefetcher := tree.Prefetcher{File: f.disk}
@@ -144,7 +137,7 @@ func (w *walk) ask(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetche
 				return err
 			}
 		}
-		w.asking.Go(prefetcher.Flush)
+		prefetcher.Flush()
 	}
 	return nil
 }

@@ -2,39 +2,35 @@ package tree
 
 import "kestrelgrid.example/sluice/internal/storage/store/disk"
 
-// JoinBytes is the gap that costs about as much to fetch as another request.
-var JoinBytes int64 = 24 << 10
-
-// maxPrefetchBytes is what Linux fetches for one call, with its default settings.
-const maxPrefetchBytes = 128 << 10
+const (
+	// joinBytes is the gap that costs about as much to fetch as another request.
+	joinBytes = 24 << 10
+	// maxPrefetchBytes is what Linux fetches for one call, with its default settings.
+	maxPrefetchBytes = 128 << 10
+)
 
 // A Prefetcher asks the kernel for blocks, with one call for those that lie close together.
 // A disk serves many small reads at once almost as quickly as one, and this takes no memory
 // but the page cache.
 type Prefetcher struct {
-	File    *disk.File
-	extents []struct{ start, end int64 }
+	File       *disk.File
+	start, end int64 // of the blocks not yet asked for
 }
 
-// Add notes a block for Flush.
+// Add asks for a block, at the latest by Flush.
 func (p *Prefetcher) Add(b Block) {
 	end := b.Offset + int64(b.Size)
-	if n := len(p.extents); n > 0 {
-		last := &p.extents[n-1]
-		if last.start <= b.Offset && b.Offset <= last.end+JoinBytes && end <= last.start+maxPrefetchBytes {
-			last.end = max(last.end, end)
-			return
-		}
+	if p.end == p.start || b.Offset < p.start || b.Offset > p.end+joinBytes || end > p.start+maxPrefetchBytes {
+		p.Flush()
+		p.start = b.Offset
 	}
-	p.extents = append(p.extents, struct{ start, end int64 }{b.Offset, end})
+	p.end = end
 }
 
-// Flush asks for the blocks. It does not wait for them, but the kernel takes about 10 µs over each call.
+// Flush asks for the blocks that are left.
 func (p *Prefetcher) Flush() {
-	for _, e := range p.extents {
-		if e.end <= p.File.Size {
-			_ = p.File.Prefetch(e.start, e.end-e.start) // only advice; the read reports any failure
-		}
+	if p.start < p.end && p.end <= p.File.Size {
+		_ = p.File.Prefetch(p.start, p.end-p.start) // only advice; the read reports any failure
 	}
-	p.extents = nil
+	p.start = p.end
 }
