@@ -124,8 +124,16 @@ func TestManyGroupsFitSmallServers(t *testing.T) {
 	t.Parallel()
 	const memoryCap = 64 << 20
 	data := []string{"--synthetic-series", "300000"}
+	quantile := `quantile(0.9, {source="synthetic",plan=~"p[01]."})`
+	refusals := map[string]string{
+		`sort({source="synthetic"})`:                           "sorting the result",
+		`topk(1000000, {source="synthetic"})`:                  "ranking",
+		`stddev_over_time(grid_voltage_volts{plan="p07"}[2y])`: "range of one series",
+	}
 	if *full {
 		data[1] = "4000000"
+		refusals[quantile] = "one group at one step" // 1.6 million values
+		quantile = `quantile(0.9, {source="synthetic",plan=~"p0."})`
 	}
 	c := e2e.Up(t, append(data, "--memory", fmt.Sprint(memoryCap), "--storage-memory", fmt.Sprint(memoryCap))...)
 	peaks := c.WatchMemory()
@@ -134,7 +142,7 @@ func TestManyGroupsFitSmallServers(t *testing.T) {
 		`sum by (__name__, device, phase) ({source="synthetic"})`,
 		// The groups come in no order.
 		`avg by (a, phase, plan) (label_replace({source="synthetic"}, "a", "$3$2$1", "device", "(.*)(.)(.)"))`,
-		`quantile(0.9, {source="synthetic",plan=~"p0."})`,
+		quantile,
 		`count(rate(grid_energy_watthours_total[5m]) > on (device, phase) grid_current_amperes / 100)`,
 	} {
 		flags := append([]string{"--query", query}, times...)
@@ -144,11 +152,7 @@ func TestManyGroupsFitSmallServers(t *testing.T) {
 			t.Logf("%s: %s", query, got)
 		}
 	}
-	for query, cause := range map[string]string{
-		`sort({source="synthetic"})`:                           "sorting the result",
-		`topk(1000000, {source="synthetic"})`:                  "ranking",
-		`stddev_over_time(grid_voltage_volts{plan="p07"}[2y])`: "range of one series",
-	} {
+	for query, cause := range refusals {
 		if reply := post(t, c, "/api/v1/query", "query", query); reply.Status != http.StatusUnprocessableEntity || !strings.Contains(reply.Text, cause) {
 			t.Errorf("%s: got %d %.300s, want a refusal that names %q", query, reply.Status, reply.Text, cause)
 		}
