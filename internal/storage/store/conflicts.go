@@ -13,10 +13,10 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
 
-// A doubt is a sample whose time may be taken. Looking that up costs some microseconds for each
-// segment, so doubts are gathered, and settled in the order of the files: a series and a page are
-// then read once for all the doubts that they hold.
-type doubt struct {
+// A lookup is a sample that has to be compared with what is saved. That costs some microseconds for each
+// segment, so lookups are gathered, and resolved in the order of the files: a series and a page are
+// then read once for all the lookups that they hold.
+type lookup struct {
 	number  uint64
 	time    int64
 	value   float64
@@ -24,25 +24,25 @@ type doubt struct {
 	refused bool
 }
 
-func (d doubt) sharesDay(other doubt) bool {
-	return d.number == other.number && chunk.WindowStart(d.time) == chunk.WindowStart(other.time)
+func (l lookup) sharesDay(other lookup) bool {
+	return l.number == other.number && chunk.WindowStart(l.time) == chunk.WindowStart(other.time)
 }
 
-// maxDoubts bounds the memory of those that wait.
-const maxDoubts = 8 << 10
+// maxLookups bounds the memory of those that wait.
+const maxLookups = 8 << 10
 
-// settle adds the doubts whose times are free, and refuses those that differ from the value that came first.
-func (w *writer) settle() error {
-	slices.SortFunc(w.doubts, func(a, b doubt) int {
+// resolve adds the samples of the lookups whose times are free, and refuses those that differ from the value that came first.
+func (w *writer) resolve() error {
+	slices.SortFunc(w.lookups, func(a, b lookup) int {
 		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.time, b.time), cmp.Compare(a.item, b.item))
 	})
 	w.prefetched = 0
-	for rest := w.doubts; len(rest) > 0; {
+	for rest := w.lookups; len(rest) > 0; {
 		number := rest[0].number
 		n := sort.Search(len(rest), func(i int) bool { return rest[i].number > number })
 		// Only this goroutine changes the memtable, so the answer still holds afterwards.
 		w.active.mu.Unlock()
-		err := w.compare(len(w.doubts)-len(rest), n)
+		err := w.compare(len(w.lookups)-len(rest), n)
 		w.active.mu.Lock()
 		if err != nil {
 			return err
@@ -56,60 +56,61 @@ func (w *writer) settle() error {
 		}
 		rest = rest[n:]
 	}
-	refused := slices.DeleteFunc(w.doubts, func(d doubt) bool { return !d.refused })
-	slices.SortStableFunc(refused, func(a, b doubt) int { return cmp.Compare(a.item, b.item) })
-	for _, d := range refused {
-		w.refuse(int(d.item), batch.Conflict, d.time, 1)
+	refused := slices.DeleteFunc(w.lookups, func(l lookup) bool { return !l.refused })
+	slices.SortStableFunc(refused, func(a, b lookup) int { return cmp.Compare(a.item, b.item) })
+	for _, l := range refused {
+		w.refuse(int(l.item), batch.Conflict, l.time, 1)
 	}
-	w.doubts = w.doubts[:0]
+	w.lookups = w.lookups[:0]
 	return nil
 }
 
-// compare marks the refused among the n doubts of one series, from an index on, and sets w.free to those that are new.
+// compare marks the refused among the n lookups of one series, from an index on.
+// It sets w.free to the samples that are new.
 func (w *writer) compare(from, n int) error {
-	doubts := w.doubts[from:][:n]
-	span := piece.Range{Start: doubts[0].time, End: doubts[len(doubts)-1].time}
-	if err := w.focus(doubts[0].number, span); err != nil {
+	lookups := w.lookups[from:][:n]
+	span := piece.Range{Start: lookups[0].time, End: lookups[len(lookups)-1].time}
+	if err := w.focus(lookups[0].number, span); err != nil {
 		return err
 	}
 	w.free.Reset()
 	var (
 		saved chunk.Samples // all up to the time known
 		known = int64(math.MinInt64)
-		first float64 // the value that stands at the time of the last doubt
+		first float64 // the value that stands at the time of the last lookup
 	)
-	for i := range doubts {
-		d := &doubts[i]
-		if d.time > known {
+	for i := range lookups {
+		l := &lookups[i]
+		if l.time > known {
 			err := w.prefetchIfCold(from+i, span)
 			if err == nil {
-				saved, known, err = w.readSaved(doubts[i:])
+				saved, known, err = w.readSaved(lookups[i:])
 			}
 			if err != nil {
 				return err
 			}
 		}
-		for saved.Len() > 0 && saved.Times[0] < d.time {
+		for saved.Len() > 0 && saved.Times[0] < l.time {
 			saved = saved.Slice(1, saved.Len())
 		}
 		switch {
-		case saved.Len() > 0 && saved.Times[0] == d.time:
+		case saved.Len() > 0 && saved.Times[0] == l.time:
 			first = saved.Values[0]
-		case i == 0 || doubts[i-1].time != d.time:
-			first = d.value
-			w.free.Append(d.time, d.value)
+		case i == 0 || lookups[i-1].time != l.time:
+			first = l.value
+			w.free.Append(l.time, l.value)
 		}
-		d.refused = math.Float64bits(d.value) != math.Float64bits(first)
+		l.refused = math.Float64bits(l.value) != math.Float64bits(first)
 	}
 	return nil
 }
 
-// readSaved returns the saved samples from the first doubt's time on, and how far it has read.
-// That is at most to the last doubt of the same day.
-func (w *writer) readSaved(doubts []doubt) (saved chunk.Samples, through int64, err error) {
-	start := doubts[0].time
+// readSaved returns the saved samples from the first lookup's time on, and how far it has read.
+// That is at most to the last lookup of the same day.
+func (w *writer) readSaved(lookups []lookup) (saved chunk.Samples, through int64, err error) {
+	start := lookups[0].time
 	midnight := chunk.WindowStart(start) + chunk.Window
-	through = doubts[sort.Search(len(doubts), func(i int) bool { return doubts[i].time >= midnight })-1].time
+	through = lookups[sort.Search(len(lookups), func(i int) bool { return lookups[i].time >= midnight })-1].time
 	saved, err = w.saved.Samples(start, through)
 	if saved.Len() == chunk.MaxSamples {
 		through = saved.Times[chunk.MaxSamples-1]
@@ -121,8 +122,8 @@ func (w *writer) readSaved(doubts []doubt) (saved chunk.Samples, through int64, 
 // prefetchPages bounds what the page cache of the smallest node has to hold for a prefetch.
 const prefetchPages = 256
 
-// prefetchIfCold asks the disk for the pages of the doubts from an index on, once a read of this command has
-// waited for it. Then it turns back to the series of that doubt, in span.
+// prefetchIfCold asks the disk for the pages of the lookups from an index on, once a read of this command has
+// waited for it. Then it turns back to the series of that lookup, in span.
 func (w *writer) prefetchIfCold(from int, span piece.Range) error {
 	if from < w.prefetched {
 		return nil
@@ -132,23 +133,23 @@ func (w *writer) prefetchIfCold(from int, span piece.Range) error {
 		return nil
 	}
 	w.prefetched = from
-	for pages := 0; pages < prefetchPages && w.prefetched < len(w.doubts); w.prefetched++ {
-		d := w.doubts[w.prefetched]
-		repeats := w.prefetched > from && d.sharesDay(w.doubts[w.prefetched-1])
-		if repeats || !w.sealedMayHold(d.number, piece.Range{Start: d.time, End: d.time}) {
+	for pages := 0; pages < prefetchPages && w.prefetched < len(w.lookups); w.prefetched++ {
+		l := w.lookups[w.prefetched]
+		repeats := w.prefetched > from && l.sharesDay(w.lookups[w.prefetched-1])
+		if repeats || !w.sealedMayHold(l.number, piece.Range{Start: l.time, End: l.time}) {
 			continue
 		}
-		key, err := w.keyOf(d.number)
+		key, err := w.keyOf(l.number)
 		if err != nil {
 			return err
 		}
-		asked, err := w.saved.prefetchAt(key, d.number, d.time)
+		asked, err := w.saved.prefetchAt(key, l.number, l.time)
 		if err != nil {
 			return err
 		}
 		pages += asked
 	}
-	return w.focus(w.doubts[from].number, span)
+	return w.focus(w.lookups[from].number, span)
 }
 
 // focus turns w.saved to a series, in those layers that may hold some of span.
@@ -174,7 +175,7 @@ func (w *writer) focus(number uint64, span piece.Range) (err error) {
 	return w.coverIfWorthwhile(number, span)
 }
 
-// mayHold is false only if the series has no sample in span, and no doubt there that a new
+// mayHold is false only if the series has no sample in span, and no lookup there that a new
 // sample could overtake. It reads no file.
 func (w *writer) mayHold(number uint64, span piece.Range) bool {
 	for _, f := range w.view.frozen {
@@ -183,7 +184,7 @@ func (w *writer) mayHold(number uint64, span piece.Range) bool {
 		}
 	}
 	active := w.active.samples
-	if (len(w.doubts) > 0 || active.Times.Overlaps(span)) && active.MayHold(number, span.Start) {
+	if (len(w.lookups) > 0 || active.Times.Overlaps(span)) && active.MayHold(number, span.Start) {
 		return true
 	}
 	return w.sealedMayHold(number, span)

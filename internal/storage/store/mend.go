@@ -125,7 +125,7 @@ func (s *Store) Mend(ctx context.Context, d Damage, supplied stream.Source) erro
 		return err
 	}
 	defer s.unclaim(c, h)
-	in := &delivery{ctx: ctx, source: supplied}
+	in := &supplyReader{ctx: ctx, source: supplied}
 	if i := slices.IndexFunc(c.Tables, func(f *tableFile) bool { return f.handle == h }); i >= 0 {
 		err = s.mendTable(&c.contents, c.Tables[i], in)
 	} else {
@@ -166,7 +166,7 @@ func (s *Store) unclaim(c *checkpoint, h *handle) {
 	s.announceLocked()
 }
 
-func (s *Store) mendTable(c *contents, f *tableFile, in *delivery) error {
+func (s *Store) mendTable(c *contents, f *tableFile, in *supplyReader) error {
 	return s.replaceTables(c, []*tableFile{f}, func(add func(table.Row) error) error {
 		for {
 			if err := in.next(); err != nil || in.record == nil {
@@ -186,7 +186,7 @@ func (s *Store) mendTable(c *contents, f *tableFile, in *delivery) error {
 	})
 }
 
-func (s *Store) mendSegment(c *contents, f *segmentFile, d Damage, in *delivery) error {
+func (s *Store) mendSegment(c *contents, f *segmentFile, d Damage, in *supplyReader) error {
 	inputs := []*segmentFile{f}
 	r := newReader(inputs, nil, 0) // reading ahead could run into the damage
 	outputs, err := s.writeSegments(nil, func(w *segmentWriter) error {
@@ -212,8 +212,8 @@ func (s *Store) mendSegment(c *contents, f *segmentFile, d Damage, in *delivery)
 	})
 }
 
-// A delivery reads what a peer supplies.
-type delivery struct {
+// A supplyReader reads what a peer supplies.
+type supplyReader struct {
 	ctx     context.Context
 	source  stream.Source
 	record  stream.Record // nil at the end
@@ -222,7 +222,7 @@ type delivery struct {
 	encoded []byte
 }
 
-func (d *delivery) next() error {
+func (d *supplyReader) next() error {
 	for d.ctx.Err() == nil {
 		record, err := d.source.Next()
 		switch {
@@ -245,7 +245,7 @@ func (d *delivery) next() error {
 }
 
 // copySeries passes over the series before row, and adds the pieces of that one.
-func (d *delivery) copySeries(w *segmentWriter, row table.Row, span piece.Range) error {
+func (d *supplyReader) copySeries(w *segmentWriter, row table.Row, span piece.Range) error {
 	for d.record != nil && bytes.Compare(d.record.Key(), row.Key) <= 0 {
 		if bytes.Equal(d.record.Key(), row.Key) {
 			if err := d.copyPiece(w, row, span); err != nil {
@@ -259,7 +259,7 @@ func (d *delivery) copySeries(w *segmentWriter, row table.Row, span piece.Range)
 	return nil
 }
 
-func (d *delivery) copyPiece(w *segmentWriter, row table.Row, span piece.Range) error {
+func (d *supplyReader) copyPiece(w *segmentWriter, row table.Row, span piece.Range) error {
 	if err := d.record.Verify(&d.decoder); err != nil {
 		return err
 	}

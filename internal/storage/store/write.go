@@ -42,7 +42,7 @@ type writer struct {
 	saved      *reader
 	finders    []*table.Finder
 	cold       bool // a comparison has waited for the disk
-	prefetched int  // of the doubts
+	prefetched int  // of the lookups
 
 	*writerScratch
 }
@@ -54,7 +54,7 @@ type writerScratch struct {
 	ids      []series.ID
 	runs     batch.Decoder
 	head     head.Scratch
-	doubts   []doubt
+	lookups  []lookup
 	free     chunk.Samples
 }
 
@@ -84,7 +84,7 @@ func (w *writer) measureSegments() {
 func (w *writer) close() {
 	w.active.bytes.Store(w.active.samples.Bytes() + w.active.series.Bytes())
 	w.view.release()
-	w.doubts = w.doubts[:0]
+	w.lookups = w.lookups[:0]
 	writerScratches.Put(w.writerScratch)
 }
 
@@ -158,7 +158,7 @@ func (w *writer) addItems() error {
 			return err
 		}
 		if len(items) == 0 {
-			return w.settle()
+			return w.resolve()
 		}
 		for i := range items {
 			w.numbers[i] = items[i].Number
@@ -194,9 +194,9 @@ func (w *writer) addItem(item *command.Item) error {
 		return w.active.samples.Add(item.Number, item.Time, item.Value, &w.head)
 	default:
 		v, _ := value.Read(item.Value)
-		w.doubts = append(w.doubts, doubt{number: item.Number, time: item.Time, value: v, item: int32(w.item)})
-		if len(w.doubts) >= maxDoubts {
-			return w.settle()
+		w.lookups = append(w.lookups, lookup{number: item.Number, time: item.Time, value: v, item: int32(w.item)})
+		if len(w.lookups) >= maxLookups {
+			return w.resolve()
 		}
 	}
 	return nil
@@ -218,9 +218,9 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 		return nil
 	case !w.replace && w.mayHold(number, piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}):
 		for i, t := range samples.Times {
-			w.doubts = append(w.doubts, doubt{number: number, time: t, value: samples.Values[i], item: int32(w.item)})
+			w.lookups = append(w.lookups, lookup{number: number, time: t, value: samples.Values[i], item: int32(w.item)})
 		}
-		return w.settle()
+		return w.resolve()
 	case run.Encoded && expired == 0:
 		return w.addRun(number, samples, run.Data)
 	default:

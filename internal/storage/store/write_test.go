@@ -93,7 +93,7 @@ func FuzzPrepare(f *testing.F) {
 	})
 }
 
-// A doubt waits until the end of its command. Meanwhile its series' tail is folded, which
+// A lookup waits until the end of its command. Meanwhile its series' tail is folded, which
 // must not let a later item with the same time pass for new.
 func TestAnItemNeverOvertakesAnEarlierOne(t *testing.T) {
 	s, m := newStore(t, Options{}), model{}
