@@ -132,7 +132,7 @@ func (c *checker) onCluster(ctx context.Context) (err error) {
 		return err
 	}
 	c.roots, c.servers = c.lab.Servers("root"), c.lab.Servers("root", "mid", "leaf")
-	c.awaitCutoffs(ctx)
+	c.awaitCutoffs(ctx, expired, http.StatusBadRequest)
 	return errors.Join(c.rounds(ctx), c.lab.Close())
 }
 
@@ -141,6 +141,9 @@ func (c *checker) rounds(ctx context.Context) error {
 	c.plan = newPlan(fork(r), c.run, c.now, c.cfg.Samples)
 	generated, err := c.loadGenerated(ctx, fork(r))
 	if err != nil {
+		return err
+	}
+	if err := c.requireAdmin(ctx); err != nil {
 		return err
 	}
 	if c.cfg.Token != "" {
@@ -199,6 +202,11 @@ func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, stor
 	c.tally.Require(record.Recovers, hang.Stop(), "at %v, a request still hung %v after the last fault", time.Now(), c.cfg.Patience)
 	c.tolerable.Store(false)
 	c.ending.Store(false)
+	if storm.Fence && c.lab != nil {
+		if err := c.mistypeRetention(ctx, fork(r)); err != nil {
+			return err
+		}
+	}
 	if err := c.readAll(ctx, fork(r)); err != nil {
 		return err
 	}
@@ -231,7 +239,8 @@ func (c *checker) clients() []paced {
 		{c.cancelledExport, 500 * ms}, {c.pipedExport, 500 * ms}, {c.bulkExport, 3000 * ms},
 		{c.partialExport, 100 * ms}, {c.partialBulkExport, 1000 * ms}, {c.remoteRead, 1000 * ms},
 		{c.rangeQuery, 300 * ms}, {c.queryExport, 300 * ms}, {c.queryExport, 1000 * ms}, {c.pipedQuery, 1000 * ms},
-		{c.listSeries, 1000 * ms}, {c.editors[0].step, 100 * ms}, {c.editors[1].step, 1000 * ms},
+		{c.listSeries, 1000 * ms}, {c.listValues, 1000 * ms},
+		{c.editors[0].step, 100 * ms}, {c.editors[1].step, 1000 * ms},
 	}
 }
 

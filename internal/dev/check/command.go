@@ -146,7 +146,7 @@ func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
 	if r.IntN(3) == 0 {
 		q.PromQL, q.Match, q.Step = fmt.Sprintf(pick(r, costlyQueries()), q.Match[0]), nil, 2*minute
 	}
-	format, out := pick(r, []string{"none", "none", "native", "parquet"}), filepath.Join(c.cfg.Dir, "bulk", "export")
+	format, out := pick(r, []string{"none", "native", "parquet", "arrow", "csv"}), filepath.Join(c.cfg.Dir, "bulk", "export")
 	flags := append(q.Flags(), "--format="+format, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 4})))
 	if format != "none" {
 		defer os.RemoveAll(filepath.Dir(out))

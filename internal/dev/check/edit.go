@@ -25,8 +25,9 @@ const (
 type editor struct {
 	*checker
 	name             string
-	series           []*record.Edited // the last one is being edited
-	requests, doubts int              // on that one
+	series           []*record.Edited // mostly the last one is edited
+	requests, doubts int              // since that one was begun
+	sent             int              // requests in all, which numbers their values
 }
 
 func (e *editor) query(matchers ...wire.Matcher) wire.Query {
@@ -50,6 +51,9 @@ func (e *editor) step(ctx context.Context, r *rand.Rand) {
 		e.nextSeries()
 	}
 	s := e.series[len(e.series)-1]
+	if r.IntN(4) == 0 { // its samples have had time to move from memory into files
+		s = pick(r, e.series)
+	}
 	first := r.IntN(editedSlots)
 	end := first + 1 + r.IntN(editedSlots-first)
 	if r.IntN(4) == 0 {
@@ -69,7 +73,8 @@ func (e *editor) step(ctx context.Context, r *rand.Rand) {
 // change makes one request for the slots from first up to end, and does not repeat it.
 func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, first, end int) {
 	e.requests++
-	kind, server, value := pick(r, []string{"write", "replace", "delete"}), pick(r, e.servers), float64(e.requests)
+	e.sent++
+	kind, server, value := pick(r, []string{"write", "replace", "delete"}), pick(r, e.servers), float64(e.sent)
 	ctx, cancel := context.WithTimeout(ctx, 12*time.Second)
 	defer cancel()
 	var answer receipt
@@ -112,6 +117,15 @@ func (c *checker) postDeletion(ctx context.Context, server string, q wire.Query)
 	defer response.Body.Close()
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 400)) // only for the history
 	return receipt{status: response.StatusCode, text: string(reason)}
+}
+
+// requireAdmin fails if a server refuses the editors' requests for their token. It deletes nothing that exists.
+func (c *checker) requireAdmin(ctx context.Context) error {
+	answer := c.postDeletion(ctx, c.roots[0], (&editor{checker: c, name: "none"}).query())
+	if answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden {
+		return fmt.Errorf("the run deletes its own series, so it needs the admin token: %s", answer.text)
+	}
+	return nil
 }
 
 // read exports q, which selects just the given series, and judges them if the export is complete.

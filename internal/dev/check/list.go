@@ -12,7 +12,8 @@ import (
 // listSeries lists the run's series. A list that ends in success must be whole.
 func (c *checker) listSeries(ctx context.Context, r *rand.Rand) {
 	q, server, began := c.written(), pick(r, c.servers), c.record.Now()
-	listed, err := c.postListing(ctx, server, q)
+	var listed []wire.Labels
+	err := c.postListing(ctx, server+"/api/v1/series", q, &listed)
 	c.history.Info("listing", "server", server, "sent", began, "series", len(listed), "error", err)
 	if err != nil {
 		c.tally.Count("listings: failed", 1)
@@ -22,25 +23,33 @@ func (c *checker) listSeries(ctx context.Context, r *rand.Rand) {
 	c.record.JudgeListing("listing on "+server, q, began, listed)
 }
 
-func (c *checker) postListing(ctx context.Context, server string, q wire.Query) ([]wire.Labels, error) {
-	response, err := c.postQuery(ctx, server+"/api/v1/series", q)
+// listValues lists the values of a label among the run's series.
+func (c *checker) listValues(ctx context.Context, r *rand.Rand) {
+	q, server, label, began := c.written(), pick(r, c.servers), pick(r, []string{"id", "twin", "__name__"}), c.record.Now()
+	var listed []string
+	err := c.postListing(ctx, server+"/api/v1/label/"+label+"/values", q, &listed)
+	c.history.Info("listing", "server", server, "sent", began, "label", label, "values", len(listed), "error", err)
+	if err == nil {
+		c.record.JudgeValues("values of "+label+" on "+server, q, began, label, listed)
+	}
+}
+
+// postListing decodes the data of a successful answer into list.
+func (c *checker) postListing(ctx context.Context, url string, q wire.Query, list any) error {
+	response, err := c.postQuery(ctx, url, q)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
-	var answer struct {
-		Data          []map[string]string
+	answer := struct {
+		Data          any
 		Status, Error string
-	}
+	}{Data: list}
 	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
-		return nil, err
+		return err
 	}
 	if answer.Status != "success" {
-		return nil, fmt.Errorf("%s: %s", response.Status, answer.Error)
+		return fmt.Errorf("%s: %s", response.Status, answer.Error)
 	}
-	listed := make([]wire.Labels, len(answer.Data))
-	for i, labels := range answer.Data {
-		listed[i] = wire.FromMap(labels)
-	}
-	return listed, nil
+	return nil
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -22,20 +23,46 @@ const (
 
 func retention() time.Duration { return time.Since(time.UnixMilli(cutoff)) }
 
-// awaitCutoffs returns when every shard refuses to be read from before the cutoff.
-func (c *checker) awaitCutoffs(ctx context.Context) {
+// awaitCutoffs returns when every shard answers an export from a time with a status: 400 before its cutoff, or 200.
+func (c *checker) awaitCutoffs(ctx context.Context, start int64, want int) {
 	for shard := range c.cfg.Shards {
-		q, refused := c.written(), false
-		q.Start, q.Shard = expired, &shard
-		for began := time.Now(); !refused && ctx.Err() == nil && time.Since(began) < c.cfg.Patience; {
+		q, status := c.written(), 0
+		q.Start, q.End, q.Shard = start, start, &shard
+		for began := time.Now(); status != want && ctx.Err() == nil && time.Since(began) < c.cfg.Patience; {
 			if response, err := c.postQuery(ctx, c.roots[0]+"/api/v1/export", q); err == nil {
-				refused = response.StatusCode == http.StatusBadRequest
+				status = response.StatusCode
 				response.Body.Close()
 			}
 			lab.Sleep(ctx, 20*time.Millisecond)
 		}
-		c.tally.Require(record.Expires, refused, "shard %d can be read from before its retention cutoff", shard)
+		c.tally.Require(record.Expires, status == want, "shard %d answers an export from %d with %d, not %d", shard, start, status, want)
 	}
+}
+
+// mistypeRetention gives all replicas a retention that hides the older samples, and replaces a disk of each shard
+// meanwhile. Then it corrects the setting, after which the round's readings require that every sample is back.
+func (c *checker) mistypeRetention(ctx context.Context, r *rand.Rand) error {
+	const typo = 2 * 24 * hour
+	if err := c.lab.SetRetention(ctx, r, typo*time.Millisecond); err != nil {
+		return err
+	}
+	c.awaitCutoffs(ctx, c.now-2*typo, http.StatusBadRequest)
+	if err := c.lab.ReplaceDisks(ctx, r); err != nil {
+		return err
+	}
+	recent := c.written()
+	recent.Start = time.Now().UnixMilli() - typo + hour
+	err := c.persist(ctx, "reading what has not expired", func(ctx context.Context) outcome {
+		return c.export(ctx, "recent", pick(r, c.roots), recent, 0)
+	})
+	if err != nil {
+		return err
+	}
+	if err := c.lab.SetRetention(ctx, r, retention()); err != nil {
+		return err
+	}
+	c.awaitCutoffs(ctx, earliest, http.StatusOK)
+	return c.lab.ReplaceDisks(ctx, r)
 }
 
 // expiredSeries returns a series whose one sample lies before the cutoff. Its group spreads it over the shards.

@@ -108,6 +108,16 @@ func (l *Lab) Harm(ctx context.Context, seeds *rand.Rand, storm Storm) error {
 	return l.strike(ctx, seeds, l.nodes, kind{"kill the whole cluster", len(l.nodes), strike.kill})
 }
 
+// ReplaceDisks wipes one replica of each shard in turn, and returns when all are ready again.
+func (l *Lab) ReplaceDisks(ctx context.Context, r *rand.Rand) error {
+	for replicas := range slices.Chunk(l.having("storage"), 3) {
+		if err := l.strike(ctx, r, replicas, kind{"wipe", 1, strike.wipe}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // strike causes one fault, and waits until its group is ready, which keeps a shard to one bad disk.
 func (l *Lab) strike(ctx context.Context, r *rand.Rand, group []*node, k kind) error {
 	group = shuffled(r, group)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -74,6 +75,15 @@ func (s strike) misconfigure(ctx context.Context, startWrong func(*node) error) 
 	Sleep(ctx, s.length)
 	s.length = 0
 	return s.kill(ctx)
+}
+
+// SetRetention restarts all storage nodes at once with another retention, and returns when they are ready.
+func (l *Lab) SetRetention(ctx context.Context, r *rand.Rand, retention time.Duration) error {
+	nodes := l.having("storage")
+	change := func(s strike, ctx context.Context) error {
+		return s.restart(ctx, syscall.SIGKILL, func(n *node) error { return n.setRetention(retention) })
+	}
+	return l.strike(ctx, r, nodes, kind{"retention changed everywhere", len(nodes), change})
 }
 
 // setRetention changes the setting in the node's topology file, and in the copy that `sluice up` has made.

@@ -22,3 +22,13 @@ func TestPlantedListings(t *testing.T) {
 		}
 	}
 }
+
+func TestListsOfValues(t *testing.T) {
+	for listed, wrong := range map[string]bool{"abc": false, "ab": true, "abbc": true, "acb": true, "abcd": true} {
+		s := newScene()
+		s.record.JudgeValues("test", s.query, s.record.Now(), "name", strings.Split(listed, ""))
+		if v := s.tally.Verdict(record.Listed); (v.Violations > 0) != wrong {
+			t.Errorf("%s: got the violations %q, want any: %t", listed, v.Examples, wrong)
+		}
+	}
+}
