@@ -57,22 +57,31 @@ func (c *checker) postRangeQuery(ctx context.Context, server string, q wire.Quer
 }
 
 // queryExport exports a query's result over HTTP. It may hang up, and goes on from there on any server.
+// It may also go back to a point inside a series, as a client does whose files end there.
 func (c *checker) queryExport(ctx context.Context, r *rand.Rand) {
 	q, rate := c.newQuestion(r, exportSteps), pick(r, []int{0, 2 << 20, 8 << 20})
-	for range 5 {
+	for attempts := 0; attempts < 5 && ctx.Err() == nil; attempts++ {
 		server, began := pick(r, pick(r, [][]string{c.roots, c.servers})), time.Now()
 		name := "export of a query on " + server
 		attempt, hangUp := context.WithTimeout(ctx, pick(r, []time.Duration{time.Second, time.Hour, time.Hour}))
+		var inside []wire.Position
 		o := c.evaluated(name, q, func(take func(wire.Series)) outcome {
-			o := c.fetch(attempt, name, server, q.Query, rate, take)
+			o := c.fetch(attempt, name, server, q.Query, rate, func(s wire.Series) {
+				inside = append(inside, wire.Position{After: s.Labels, AfterTime: new(pick(r, s.Samples).Time)})
+				take(s)
+			})
 			c.requireServed(attempt, name, server, began, o)
 			return o
 		})
 		hangUp()
-		if o.trailer != nil || ctx.Err() != nil {
+		switch {
+		case len(inside) > 0 && r.IntN(3) == 0:
+			q.From = pick(r, inside)
+		case o.trailer == nil:
+			q.From = o.position
+		default:
 			return
 		}
-		q.From = o.position
 	}
 }
 
