@@ -213,6 +213,9 @@ func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, stor
 	if err := c.readEdited(ctx, fork(r)); err != nil {
 		return err
 	}
+	if err := c.queryAtRest(ctx, fork(r)); err != nil {
+		return err
+	}
 	if c.lab != nil {
 		c.checkFreeing(ctx, fork(r))
 	}

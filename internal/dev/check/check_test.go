@@ -60,7 +60,8 @@ func TestLyingServer(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	proxy := httputil.NewSingleHostReverseProxy(root)
+	// It adds no forwarding headers, for which a node without credentials would refuse the run's deletions.
+	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(root) }}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if response.Request.URL.Path == "/api/v1/query_range" {

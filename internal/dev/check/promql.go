@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/check/oracle"
 	"kestrelgrid.example/sluice/internal/dev/check/record"
 	"kestrelgrid.example/sluice/internal/dev/check/wire"
 )
@@ -16,10 +17,23 @@ import (
 // The most steps of a query. An export's are enough for a small leaf to read its input several times.
 const rangeSteps, exportSteps = 1000, 8000
 
-// rangeQuery asks as Grafana does. There is no trailer, so an answer with the status success must be whole.
 func (c *checker) rangeQuery(ctx context.Context, r *rand.Rand) {
-	q, server, began := c.newQuestion(r, rangeSteps), pick(r, c.servers), time.Now()
-	name := "range query on " + server
+	c.askRange(ctx, pick(r, c.servers), c.newQuestion(r, rangeSteps))
+}
+
+// queryAtRest requires that a query is answered once faults have ended.
+func (c *checker) queryAtRest(ctx context.Context, r *rand.Rand) error {
+	data := c.generated()
+	expr := oracle.Aggregate{Op: "sum", By: []string{"feeder"}, Of: oracle.Read{Selector: data.Match[0]}}
+	query := wire.Query{PromQL: expr.String(), Start: data.Start + hour, End: data.End, Step: 10 * minute}
+	return c.persist(ctx, "a query", func(ctx context.Context) outcome {
+		return c.askRange(ctx, pick(r, c.roots), question{query, expr, "aggregates of generated series"})
+	})
+}
+
+// askRange asks as Grafana does. There is no trailer, so an answer with the status success must be whole.
+func (c *checker) askRange(ctx context.Context, server string, q question) outcome {
+	name, began := "range query on "+server, time.Now()
 	evaluation := c.record.Evaluate(name, q.expr, q.Query)
 	series, o := c.postRangeQuery(ctx, server, q.Query)
 	c.tally.Require(record.Explicit, !errors.Is(o.err, wire.ErrMalformed), "%s of %q: %v", name, q.Flags(), o)
@@ -32,6 +46,7 @@ func (c *checker) rangeQuery(ctx context.Context, r *rand.Rand) {
 		judged = evaluation.Whole()
 	}
 	c.noteEvaluation(name, q, o, judged)
+	return o
 }
 
 // postRangeQuery gives the outcome that an export would have had, with an empty trailer for success.
