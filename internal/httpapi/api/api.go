@@ -4,7 +4,6 @@
 package api
 
 import (
-	"context"
 	"log/slog"
 	"net/http"
 	"runtime"
@@ -15,8 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -30,29 +27,6 @@ type Config struct {
 	Metrics  prometheus.Registerer
 	// Cancelled may be nil.
 	Cancelled *Cancellations
-}
-
-// A Source is a running query: a *query.Result, except in tests.
-type Source interface {
-	result.Frames
-	ID() string
-	// Context ends when the query is cancelled.
-	Context() context.Context
-	Close()
-}
-
-// An Opener starts a query.
-type Opener func(context.Context, stream.Request, query.Client) (Source, error)
-
-// EngineOpener returns the Opener of a real query server.
-func EngineOpener(engine *query.Engine) Opener {
-	return func(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
-		source, err := engine.Open(ctx, req, who)
-		if err != nil {
-			return nil, err // and not a Source that holds nil
-		}
-		return source, nil
-	}
 }
 
 type server struct {
@@ -81,11 +55,11 @@ func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
 	s.histories = semaphore.NewWeighted(config.Ledger.Limit(flow.Elastic) / historyShare)
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
-		mux.HandleFunc(method+" /api/v1/export/survey", s.serveSurvey)
-		mux.HandleFunc(method+" "+CountPath, s.serveCount)
+		mux.HandleFunc(method+" /api/v1/export/survey", orError(s.serveSurvey))
+		mux.HandleFunc(method+" "+CountPath, orError(s.serveCount))
 	}
 	mux.HandleFunc("POST /api/v1/export/stripe", s.serveStripe)
-	mux.HandleFunc("GET "+RetentionPath, s.serveRetention)
+	mux.HandleFunc("GET "+RetentionPath, orError(s.serveRetention))
 }
 
 type metrics struct {

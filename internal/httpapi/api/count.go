@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"time"
 
@@ -30,11 +29,10 @@ type Count struct {
 	Error    *fault.Error `json:"error,omitempty"`
 }
 
-func (s *server) serveCount(w http.ResponseWriter, r *http.Request) {
+func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 	source, err := s.openCount(w, r)
 	if err != nil {
-		WriteError(w, err)
-		return
+		return err
 	}
 	defer source.Close()
 	w.Header().Set("Content-Type", "application/x-ndjson")
@@ -42,21 +40,22 @@ func (s *server) serveCount(w http.ResponseWriter, r *http.Request) {
 	send := func(line Count) error { return errors.Join(json.NewEncoder(out).Encode(line), out.Flush()) }
 
 	var c counter
-	for err == nil {
+	for !c.Complete && err == nil {
 		second, cancel := context.WithTimeout(r.Context(), time.Second)
 		err = c.read(second, source)
 		cancel()
+		c.Complete = err == nil
 		if errors.Is(err, context.DeadlineExceeded) {
 			err = send(c.Count)
 		}
 	}
-	c.Complete = errors.Is(err, io.EOF)
-	if !c.Complete {
+	if err != nil {
 		c.Error = fault.From(err)
 	}
 	if send(c.Count) != nil || !c.Complete {
 		out.Abort()
 	}
+	return nil
 }
 
 func (s *server) openCount(w http.ResponseWriter, r *http.Request) (Source, error) {
@@ -85,24 +84,9 @@ type counter struct {
 	last series.Key
 }
 
-// read counts until ctx or source ends.
+// read counts the rest of source, unless ctx ends first.
 func (c *counter) read(ctx context.Context, source Source) error {
-	for ctx.Err() == nil {
-		frame, err := source.Next(ctx)
-		if err != nil {
-			return err
-		}
-		err = c.add(frame.Bytes)
-		source.Done(frame)
-		if err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-func (c *counter) add(records []byte) error {
-	for record, err := range stream.All(records) {
+	for record, err := range Records(ctx, source) {
 		if err != nil {
 			return err
 		}

@@ -41,6 +41,15 @@ func WriteError(w http.ResponseWriter, err error) {
 	_ = json.NewEncoder(w).Encode(map[string]any{"error": failure}) // fails only if the client is gone
 }
 
+// orError answers with the error that handler returns, which it may do only before it has written anything.
+func orError(handler func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if err := handler(w, r); err != nil {
+			WriteError(w, err)
+		}
+	}
+}
+
 func badRequest(format string, args ...any) error {
 	return fault.New(fault.BadRequest, format, args...)
 }

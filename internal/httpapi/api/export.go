@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -140,9 +139,6 @@ func (e untallied) Next(ctx context.Context) (*flow.Buffer, error) {
 	}
 	return frame, err
 }
-
-// isWhole reports whether err is the good end of a result. An error that merely wraps io.EOF is a failure.
-func isWhole(err error) bool { return err == io.EOF } //nolint:errorlint // see above
 
 // Next returns the next frame, or io.EOF. Calls must not overlap.
 func (e *export) Next(ctx context.Context) (*flow.Buffer, error) {

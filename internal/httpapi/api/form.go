@@ -100,9 +100,9 @@ func (f *Form) Bytes() int64 { return f.memory.Bytes() }
 // Release gives f's reservation back. It may be called again.
 func (f *Form) Release() { f.memory.Release() }
 
-// Selectors parses the match[] parameters, of which there may be none.
-func (f *Form) Selectors() ([]selector.Selector, error) {
-	texts := f.Values["match[]"]
+// reserveParser checks texts against the limits, and takes the memory that parsing them needs.
+// The check needs memory too, and only the check can tell how much more the parser will.
+func (f *Form) reserveParser(texts []string, check func(lexed) (int64, error)) (*flow.Reservation, error) {
 	cost, err := parseCost(texts)
 	if err != nil {
 		return nil, err
@@ -111,33 +111,28 @@ func (f *Form) Selectors() ([]selector.Selector, error) {
 	if err != nil {
 		return nil, err
 	}
-	grown, err := checkSelectorTexts(texts)
+	more, err := check(lex(texts))
 	memory.Release()
 	if err != nil {
 		return nil, err
 	}
-	if memory, err = f.reserve(cost + grown.Bytes); err != nil {
+	return f.reserve(cost + more)
+}
+
+// Selectors parses the match[] parameters, of which there may be none.
+func (f *Form) Selectors() ([]selector.Selector, error) {
+	memory, err := f.reserveParser(f.Values["match[]"], lexed.checkAsSelectors)
+	if err != nil {
 		return nil, err
 	}
 	defer memory.Release()
-	return selector.Parse(texts...)
+	return selector.Parse(f.Values["match[]"]...)
 }
 
 // Plan compiles req.Query, and sets req.Selectors to those that it reads.
 func (f *Form) Plan(req *stream.Request) (*promql.Plan, error) {
-	cost, err := parseCost([]string{req.Query})
+	memory, err := f.reserveParser([]string{req.Query}, lexed.checkAsQuery)
 	if err != nil {
-		return nil, err
-	}
-	memory, err := f.reserve(cost)
-	if err != nil {
-		return nil, err
-	}
-	more, err := checkQueryText(req.Query)
-	if memory.Release(); err != nil {
-		return nil, err
-	}
-	if memory, err = f.reserve(cost + more); err != nil {
 		return nil, err
 	}
 	defer memory.Release()
@@ -148,10 +143,10 @@ func (f *Form) Plan(req *stream.Request) (*promql.Plan, error) {
 	return plan, err
 }
 
-// Duration returns the named parameter, or zero if it is absent.
-func (f *Form) Duration(name string) (time.Duration, error) {
+// Duration returns the named parameter, or otherwise if it is absent.
+func (f *Form) Duration(name string, otherwise time.Duration) (time.Duration, error) {
 	if f.Get(name) == "" {
-		return 0, nil
+		return otherwise, nil
 	}
 	d, err := ParseDuration(f.Get(name))
 	if err != nil {

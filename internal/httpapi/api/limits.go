@@ -2,7 +2,6 @@ package api
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -55,58 +54,51 @@ func parseCost(texts []string) (int64, error) {
 	return 256<<10 + 4<<10*int64(min(patterns, MaxMatchers)) + 128*int64(size), checkSize(len(texts), size)
 }
 
-// checkSelectorTexts applies the limits before the parser compiles anything.
-// It leaves mistakes of syntax to the parser, which explains them better.
-func checkSelectorTexts(texts []string) (selector.Expansion, error) {
-	var matchers int
-	var patterns []string
+// lexed is what the limits need to know of PromQL texts before the parser compiles their regular expressions.
+type lexed struct {
+	tokens, strings int
+	patterns        []string
+}
+
+// lex leaves mistakes of syntax to the parser, which explains them better.
+func lex(texts []string) (l lexed) {
 	for _, text := range texts {
-		lexer := parser.Lex(text)
 		var previous, item parser.Item
+		lexer := parser.Lex(text)
+		insideReplace := 0 // parentheses open since a label_replace, any of whose strings may be a pattern
 		for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
-			if item.Typ == parser.COMMENT {
+			l.tokens++
+			switch {
+			case item.Typ == parser.COMMENT:
 				continue
-			}
-			if item.Typ == parser.STRING {
-				matchers++
-				if previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX {
+			case item.Typ == parser.LEFT_PAREN && (insideReplace > 0 || previous.Val == "label_replace"):
+				insideReplace++
+			case item.Typ == parser.RIGHT_PAREN && insideReplace > 0:
+				insideReplace--
+			case item.Typ == parser.STRING:
+				l.strings++
+				if insideReplace > 0 || previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX {
 					pattern, _ := strutil.Unquote(item.Val)
-					patterns = append(patterns, pattern)
+					l.patterns = append(l.patterns, pattern)
 				}
 			}
 			previous = item
 		}
 	}
-	return checkMatchers(matchers, patterns)
+	return l
 }
 
-// checkQueryText is checkSelectorTexts for a PromQL query. It returns the memory that compiling the query takes.
-func checkQueryText(text string) (int64, error) {
+// checkAsSelectors applies the limits, and returns the memory that compiling takes beyond parseCost.
+func (l lexed) checkAsSelectors() (int64, error) { return checkMatchers(l.strings, l.patterns) }
+
+// checkAsQuery is the same for a query.
+func (l lexed) checkAsQuery() (int64, error) {
 	const tokenBytes = 512
-	var patterns []string // any string inside label_replace may be one
-	var calls []string    // the names before the open parentheses
-	var previous, item parser.Item
-	lexer, tokens := parser.Lex(text), 0
-	for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
-		if tokens++; tokens > MaxQueryTokens {
-			return 0, badRequest("the query has more than %d names, numbers and signs", MaxQueryTokens)
-		}
-		switch {
-		case item.Typ == parser.LEFT_PAREN:
-			calls = append(calls, previous.Val)
-		case item.Typ == parser.RIGHT_PAREN && len(calls) > 0:
-			calls = calls[:len(calls)-1]
-		case item.Typ == parser.STRING && slices.Contains(calls, "label_replace"),
-			item.Typ == parser.STRING && (previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX):
-			pattern, _ := strutil.Unquote(item.Val)
-			patterns = append(patterns, pattern)
-		}
-		if item.Typ != parser.COMMENT {
-			previous = item
-		}
+	if l.tokens > MaxQueryTokens {
+		return 0, badRequest("the query has more than %d names, numbers and signs", MaxQueryTokens)
 	}
-	grown, err := checkMatchers(0, patterns)
-	return int64(tokens)*tokenBytes + grown.Bytes, err
+	bytes, err := checkMatchers(0, l.patterns)
+	return int64(l.tokens)*tokenBytes + bytes, err
 }
 
 func checkSize(selectors, size int) error {
@@ -119,19 +111,21 @@ func checkSize(selectors, size int) error {
 	return nil
 }
 
-func checkMatchers(matchers int, patterns []string) (grown selector.Expansion, err error) {
+// checkMatchers returns the memory that the patterns expand to.
+func checkMatchers(matchers int, patterns []string) (int64, error) {
 	if matchers > MaxMatchers {
-		return grown, badRequest("the selectors have %d matchers; the limit is %d", matchers, MaxMatchers)
+		return 0, badRequest("the selectors have %d matchers; the limit is %d", matchers, MaxMatchers)
 	}
 	classes := 0
 	for _, pattern := range patterns {
 		classes += unicodeClasses(pattern)
 		if classes > MaxUnicodeClasses {
-			return grown, badRequest(`the regular expressions have more than %d Unicode classes such as \pL`,
+			return 0, badRequest(`the regular expressions have more than %d Unicode classes such as \pL`,
 				MaxUnicodeClasses)
 		}
 	}
-	return selector.Expand(patterns)
+	grown, err := selector.Expand(patterns)
+	return grown.Bytes, err
 }
 
 var (

@@ -23,7 +23,7 @@ func (f *Form) exportRequest(cluster *topology.Topology) (stream.Request, error)
 	if id := f.Get("cluster"); id != "" && id != cluster.Cluster {
 		return req, badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
 	}
-	for _, read := range []func(*stream.Request) error{f.ReadRange, f.readStep, f.readKeyRange, f.readPatience} {
+	for _, read := range []func(*stream.Request) error{f.ReadRange, f.readStep, f.readKeyRange, f.readMissingShards} {
 		if err := read(&req); err != nil {
 			return req, err
 		}
@@ -60,22 +60,19 @@ func (f *Form) ReadRange(req *stream.Request) (err error) {
 }
 
 func (f *Form) readStep(req *stream.Request) error {
-	if text := f.Get("step"); text != "" {
-		step, err := ParseDuration(text)
-		if err != nil {
-			return badRequest("step: %v", err)
-		}
-		req.Step = step.Milliseconds()
-		if req.Step == 0 {
-			return badRequest("step must be 1ms or more")
-		}
-		// Only steps near a sample cost anything, so a request for all time needs just a sane step.
-		allTime := req.End == series.MaxTime && step >= time.Second
-		if steps := (req.End-req.Start)/req.Step + 1; steps > MaxSteps && !allTime {
-			return badRequest("the range has %d steps; the limit is %d", steps, MaxSteps)
-		}
+	step, err := f.Duration("step", 0)
+	req.Step, req.Agg = step.Milliseconds(), stream.Agg(f.Get("agg"))
+	if err != nil || f.Get("step") == "" {
+		return err
 	}
-	req.Agg = stream.Agg(f.Get("agg"))
+	if req.Step == 0 {
+		return badRequest("step must be 1ms or more")
+	}
+	// Only steps near a sample cost anything, so a request for all time needs just a sane step.
+	allTime := req.End == series.MaxTime && step >= time.Second
+	if steps := (req.End-req.Start)/req.Step + 1; steps > MaxSteps && !allTime {
+		return badRequest("the range has %d steps; the limit is %d", steps, MaxSteps)
+	}
 	return nil
 }
 
@@ -131,22 +128,18 @@ func (f *Form) key(name string) (key series.Key, err error) {
 	return key, nil
 }
 
-func (f *Form) readPatience(req *stream.Request) (err error) {
+// readMissingShards reads what is to happen when a shard has no quorum.
+func (f *Form) readMissingShards(req *stream.Request) (err error) {
 	if text := f.Get("allow_partial"); text != "" {
 		if req.AllowPartial, err = strconv.ParseBool(text); err != nil {
 			return badRequest("allow_partial is %.64q, and not true or false", text)
 		}
 	}
-	req.ShardWait = stream.DefaultShardWait
-	if text := f.Get("shard_wait"); text != "" {
-		if req.ShardWait, err = ParseDuration(text); err != nil {
-			return badRequest("shard_wait: %v", err)
-		}
-		if req.ShardWait > MaxShardWait {
-			return badRequest("shard_wait is %v; the limit is %v", req.ShardWait, MaxShardWait)
-		}
+	req.ShardWait, err = f.Duration("shard_wait", stream.DefaultShardWait)
+	if req.ShardWait > MaxShardWait {
+		return badRequest("shard_wait is %v; the limit is %v", req.ShardWait, MaxShardWait)
 	}
-	return nil
+	return err
 }
 
 func (f *Form) shardsToRead(cluster *topology.Topology) ([]int, error) {

@@ -5,13 +5,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"strconv"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -31,22 +29,19 @@ const (
 	sampleBytes = 1 << 20
 )
 
-func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) {
+func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
 	form, err := ReadForm(w, r, s.Ledger)
 	if err != nil {
-		WriteError(w, err)
-		return
+		return err
 	}
 	defer form.Release()
 	req, err := form.exportRequest(s.Topology)
 	if err != nil {
-		WriteError(w, err)
-		return
+		return err
 	}
 	parts, err := strconv.Atoi(cmp.Or(form.Get("parts"), "1"))
 	if err != nil || parts < 1 || parts > result.MaxParts {
-		WriteError(w, badRequest("parts must be a number from 1 to %d", result.MaxParts))
-		return
+		return badRequest("parts must be a number from 1 to %d", result.MaxParts)
 	}
 
 	var survey result.Survey
@@ -62,10 +57,11 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) {
 	case err == nil:
 		_ = json.NewEncoder(out).Encode(survey)
 	case out.Written() == 0:
-		WriteError(w, cmp.Or(context.Cause(r.Context()), err))
+		return cmp.Or(context.Cause(r.Context()), err)
 	default:
 		_, _ = out.Write(result.ErrorLine(cmp.Or(context.Cause(r.Context()), err)))
 	}
+	return nil
 }
 
 // survey takes a thin sample of req's keys, and a denser one if that proves too small.
@@ -121,15 +117,15 @@ func (s *server) sampleKeys(ctx context.Context, req stream.Request, who query.C
 		return nil, err
 	}
 	defer source.Close()
-	for err == nil {
-		var frame *flow.Buffer
-		if frame, err = source.Next(ctx); err == nil {
-			err = sample.addAll(frame.Bytes)
-			source.Done(frame)
+	for record, err := range Records(ctx, source) {
+		switch {
+		case err != nil:
+			return nil, err
+		case record.Kind() == stream.Name, record.Kind() == stream.Piece:
+			sample.add(record.Key())
+		case record.Kind() == stream.Gap:
+			sample.gaps++
 		}
-	}
-	if !errors.Is(err, io.EOF) {
-		return nil, err
 	}
 	return sample, nil
 }
@@ -140,20 +136,6 @@ type keySample struct {
 	keys                []series.Key
 	seen, stride, bytes int
 	gaps                int // shards that were missing
-}
-
-func (k *keySample) addAll(records []byte) error {
-	for record, err := range stream.All(records) {
-		if err != nil {
-			return err
-		}
-		if record.Kind() == stream.Name || record.Kind() == stream.Piece {
-			k.add(record.Key())
-		} else if record.Kind() == stream.Gap {
-			k.gaps++
-		}
-	}
-	return nil
 }
 
 func (k *keySample) add(key series.Key) {

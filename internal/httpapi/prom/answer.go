@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
-	"io"
 	"math"
 	"net/http"
 	"slices"
@@ -85,33 +83,15 @@ func (a *answer) begin(query string, plan *promql.Plan, at int64) {
 }
 
 func (a *answer) copy(ctx context.Context, result api.Source) error {
-	for !a.truncated {
-		frame, err := result.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			break
+	for record, err := range api.Records(ctx, result) {
+		if err == nil && record.Kind() == stream.Piece {
+			err = a.add(record)
 		}
-		if err != nil {
-			return err
-		}
-		err = a.addAll(frame.Bytes)
-		result.Done(frame)
-		if err != nil {
+		if err != nil || a.truncated {
 			return err
 		}
 	}
 	return a.addSorted()
-}
-
-func (a *answer) addAll(records []byte) error {
-	for record, err := range stream.All(records) {
-		if err == nil && record.Kind() == stream.Piece && !a.truncated {
-			err = a.add(record)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (a *answer) add(piece stream.Record) error {
@@ -133,7 +113,8 @@ func (a *answer) add(piece stream.Record) error {
 
 // beginSeries reports whether the limit allows one more.
 func (a *answer) beginSeries() bool {
-	if a.truncated = a.limit > 0 && a.count == a.limit; a.truncated {
+	if a.limit > 0 && a.count == a.limit {
+		a.truncated = true
 		return false
 	}
 	if a.count > 0 {
@@ -147,7 +128,8 @@ func (a *answer) beginSeries() bool {
 func (a *answer) addRun(key series.Key, points chunk.Samples) {
 	opening := ",["
 	if !bytes.Equal(key, a.key) {
-		if a.endRun(); !a.beginSeries() {
+		a.endRun()
+		if !a.beginSeries() {
 			return
 		}
 		a.key, opening = append(a.key, key...), `,"values":[[`

@@ -3,7 +3,6 @@ package prom
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -108,7 +107,8 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if req.Start > req.End {
 		return nil
 	}
-	result, err := s.open(r.Context(), req, query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes()})
+	who := query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes()}
+	result, err := s.open(r.Context(), req, who)
 	if err != nil {
 		return err
 	}
@@ -180,50 +180,40 @@ func (l *list) copy(ctx context.Context, result api.Source) error {
 	defer buffer.Release()
 	l.text = buffer.Bytes
 	l.text = append(l.text, listOpening...)
-	for !l.truncated {
-		frame, err := result.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return err
+	for record, err := range api.Records(ctx, result) {
+		if err == nil && record.Kind() == stream.Name {
+			err = l.add(record.Key())
 		}
-		err = l.add(frame.Bytes)
-		result.Done(frame)
 		if err != nil {
 			return err
+		}
+		if l.truncated {
+			break
 		}
 	}
 	return l.flush()
 }
 
-func (l *list) add(records []byte) error {
-	for record, err := range stream.All(records) {
-		if err != nil {
-			return err
-		}
-		if record.Kind() != stream.Name {
-			continue
-		}
-		if l.truncated = l.limit > 0 && l.count == l.limit; l.truncated {
-			return nil
-		}
-		if l.count++; l.count > 1 {
-			l.text = append(l.text, ',')
-		}
-		if l.content == stream.Keys {
-			l.text = record.Key().AppendJSON(l.text)
-		} else {
-			text, _ := record.Key().CutField()
-			quoted, _ := json.Marshal(string(text)) // a string always marshals
-			l.text = append(l.text, quoted...)
-		}
-		if len(l.text) >= listFlushBytes {
-			if err := l.flush(); err != nil {
-				return err
-			}
-		}
+func (l *list) add(name series.Key) error {
+	if l.limit > 0 && l.count == l.limit {
+		l.truncated = true
+		return nil
 	}
-	return nil
+	if l.count > 0 {
+		l.text = append(l.text, ',')
+	}
+	l.count++
+	if l.content == stream.Keys {
+		l.text = name.AppendJSON(l.text)
+	} else {
+		text, _ := name.CutField()
+		quoted, _ := json.Marshal(string(text)) // a string always marshals
+		l.text = append(l.text, quoted...)
+	}
+	if len(l.text) < listFlushBytes {
+		return nil
+	}
+	return l.flush()
 }
 
 func (l *list) flush() error {

@@ -66,7 +66,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if answer.limit, err = limitOf(form); err != nil {
 		return err
 	}
-	timeout, err := form.Duration("timeout")
+	timeout, err := form.Duration("timeout", 0)
 	if err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func queryRequest(form *api.Form, isRange bool) (req stream.Request, err error) 
 	if req.Query == "" {
 		return req, fault.New(fault.BadRequest, "query is missing: give a PromQL expression")
 	}
-	lookback, err := form.Duration("lookback_delta")
+	lookback, err := form.Duration("lookback_delta", 0)
 	if err != nil {
 		return req, err
 	}
@@ -113,7 +113,7 @@ func queryRequest(form *api.Form, isRange bool) (req stream.Request, err error) 
 	if err := form.ReadRange(&req); err != nil {
 		return req, err
 	}
-	step, err := form.Duration("step")
+	step, err := form.Duration("step", 0)
 	switch req.Step = step.Milliseconds(); {
 	case err != nil:
 		return req, err

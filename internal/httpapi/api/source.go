@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"io"
+	"iter"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// A Source is a running query: a *query.Result, except in tests.
+type Source interface {
+	result.Frames
+	ID() string
+	// Context ends when the query is cancelled.
+	Context() context.Context
+	Close()
+}
+
+// An Opener starts a query.
+type Opener func(context.Context, stream.Request, query.Client) (Source, error)
+
+// EngineOpener returns the Opener of a real query server.
+func EngineOpener(engine *query.Engine) Opener {
+	return func(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+		source, err := engine.Open(ctx, req, who)
+		if err != nil {
+			return nil, err // and not a Source that holds nil
+		}
+		return source, nil
+	}
+}
+
+// isWhole reports whether err is the good end of a result. An error that merely wraps io.EOF is a failure.
+func isWhole(err error) bool { return err == io.EOF } //nolint:errorlint // see above
+
+// Records yields the records of source, each valid until the next. A failure is its last element.
+// If that is only the end of ctx, nothing has been skipped, and Records may be called again.
+func Records(ctx context.Context, source Source) iter.Seq2[stream.Record, error] {
+	return func(yield func(stream.Record, error) bool) {
+		for ctx.Err() == nil {
+			frame, err := source.Next(ctx)
+			if err != nil {
+				if !isWhole(err) {
+					yield(nil, err)
+				}
+				return
+			}
+			for record, err := range stream.All(frame.Bytes) {
+				if !yield(record, err) || err != nil {
+					source.Done(frame)
+					return
+				}
+			}
+			source.Done(frame)
+		}
+		yield(nil, context.Cause(ctx))
+	}
+}
+
+// Unexpired opens the part of req that retention has not deleted, and returns where that starts.
+// Only the shards know their cutoffs: a query server's clock and setting may be wrong.
+//
+// A merge yields nothing until every shard has answered. So a refusal comes before the
+// first frame, and the query can be opened again from the cutoff that the refusal names.
+func (open Opener) Unexpired(ctx context.Context, req stream.Request, who query.Client) (Source, int64, error) {
+	for {
+		source, err := open.peek(ctx, req, who)
+		if err == nil {
+			return source, req.Start, nil
+		}
+		cutoff := fault.From(err).EarliestStart
+		if cutoff == nil || *cutoff <= req.Start {
+			return nil, 0, err
+		}
+		req.Start = *cutoff
+		if req.Start > req.End {
+			return emptySource{ctx}, req.Start, nil
+		}
+	}
+}
+
+// peek opens a query, and waits for its first frame or its end.
+func (open Opener) peek(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+	source, err := open(ctx, req, who)
+	if err != nil {
+		return nil, err
+	}
+	first, err := source.Next(ctx)
+	if err == nil {
+		return &peekedSource{source, first}, nil
+	}
+	source.Close()
+	if isWhole(err) {
+		return emptySource{ctx}, nil
+	}
+	return nil, err
+}
+
+// A peekedSource yields a frame that was already taken from its Source, and then the rest.
+type peekedSource struct {
+	Source
+	first *flow.Buffer
+}
+
+func (s *peekedSource) Next(ctx context.Context) (*flow.Buffer, error) {
+	if frame := s.first; frame != nil {
+		s.first = nil
+		return frame, nil
+	}
+	return s.Source.Next(ctx)
+}
+
+func (s *peekedSource) Close() {
+	if s.first != nil {
+		s.Done(s.first)
+		s.first = nil
+	}
+	s.Source.Close()
+}
+
+// An emptySource is a whole result without records.
+type emptySource struct{ ctx context.Context }
+
+func (emptySource) Next(context.Context) (*flow.Buffer, error) { return nil, io.EOF }
+func (emptySource) Done(*flow.Buffer)                          {}
+func (emptySource) ID() string                                 { return "" }
+func (s emptySource) Context() context.Context                 { return s.ctx }
+func (emptySource) Close()                                     {}
