@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -47,40 +48,22 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	if bytes.Equal(key, q.cursor.Key) {
 		from = q.cursor.Time + 1
 	}
-	if err := u.merge(key, sides[0].Between(from, to), sides[1].Between(from, to)); err != nil {
-		return nil, err
+	// The two differ in a value only if it was replaced during the query, and then either will do.
+	u.samples.Reset()
+	u.samples.AppendUnion(sides[1].Between(from, to), sides[0].Between(from, to))
+	samples := u.samples.Slice(0, min(u.samples.Len(), chunk.MaxSamples))
+	if i := slices.IndexFunc(samples.Values, isContested); i >= 0 {
+		return nil, fault.New(fault.Internal, "the value of %s at %d is contested: before the upgrade, "+
+			"a replica lost it and the others disagreed; choose one with `sluice settle`", key, samples.Times[i])
 	}
 
-	u.encoded = u.encoder.Append(u.encoded[:0], u.samples)
+	u.encoded = u.encoder.Append(u.encoded[:0], samples)
 	size := flow.BufferSize(stream.HeaderBytes + len(key) + len(u.encoded))
 	if err := q.run.account.Require(size); err != nil {
 		return nil, err
 	}
 	q.united = flow.NewBuffer(size)
-	return stream.AppendPiece(q.united.Bytes, key, u.samples.Summarize(), u.encoded), nil
+	return stream.AppendPiece(q.united.Bytes, key, samples.Summarize(), u.encoded), nil
 }
 
-// merge fills u.samples with up to a chunk of the union of a and b. They have different
-// values for a sample only if it was replaced during the query, and then either will do.
-func (u *union) merge(key series.Key, a, b chunk.Samples) error {
-	u.samples.Reset()
-	for i, j := 0, 0; (i < a.Len() || j < b.Len()) && u.samples.Len() < chunk.MaxSamples; {
-		var t int64
-		var value float64
-		if j == b.Len() || i < a.Len() && a.Times[i] <= b.Times[j] {
-			t, value = a.Times[i], a.Values[i]
-			i++
-		} else {
-			t, value = b.Times[j], b.Values[j]
-		}
-		if j < b.Len() && b.Times[j] == t {
-			j++
-		}
-		if math.Float64bits(value) == series.ContestedNaN {
-			return fault.New(fault.Internal, "the value of %s at %d is contested: before the upgrade, "+
-				"a replica lost it and the others disagreed; choose one with `sluice settle`", key, t)
-		}
-		u.samples.Append(t, value)
-	}
-	return nil
-}
+func isContested(value float64) bool { return math.Float64bits(value) == series.ContestedNaN }

@@ -130,7 +130,7 @@ func (d *Decoder) readSamples(count int, scaleByte byte) {
 	}
 
 	if d.wanted.summary {
-		d.summary.join(s.summarize(values))
+		d.summary.Join(s.summarize(values))
 	} else {
 		s.Scale.floats(values, s.Integers)
 	}

@@ -31,6 +31,21 @@ func (s *Samples) Append(t int64, v float64) {
 	s.Times, s.Values = append(s.Times, t), append(s.Values, v)
 }
 
+// AppendUnion adds the samples of a and b, which must all lie after those of s.
+// Where both have one for the same time, it takes b's.
+func (s *Samples) AppendUnion(a, b Samples) {
+	j := 0
+	for i, t := range a.Times {
+		for ; j < b.Len() && b.Times[j] < t; j++ {
+			s.Append(b.Times[j], b.Values[j])
+		}
+		if j == b.Len() || b.Times[j] != t {
+			s.Append(t, a.Values[i])
+		}
+	}
+	s.Times, s.Values = append(s.Times, b.Times[j:]...), append(s.Values, b.Values[j:]...)
+}
+
 // Slice returns samples i up to j, sharing s's memory.
 func (s Samples) Slice(i, j int) Samples { return Samples{s.Times[i:j], s.Values[i:j]} }
 
@@ -83,8 +98,8 @@ func (s Samples) bits() Scaled {
 	return Scaled{Times: s.Times, Integers: asIntegers(s.Values), Scale: FloatBits}
 }
 
-// join appends the run that follows s, which may be empty.
-func (s *Summary) join(next Summary) {
+// Join makes s, which may be empty, also describe the run that follows it.
+func (s *Summary) Join(next Summary) {
 	if s.Count == 0 {
 		s.MinTime = next.MinTime
 	}

@@ -64,7 +64,7 @@ func (u *Union) Piece(start, end int64, form Form) (Piece, error) {
 				return u.recode(start, end, form)
 			}
 		}
-		extend(&sum, next)
+		sum.Join(*next)
 		if *next, err = u.current[i].At(sum.MaxTime + 1); err != nil {
 			return Piece{}, err
 		}
@@ -98,15 +98,6 @@ func (u *Union) earliest() (index int, rival int64) {
 		}
 	}
 	return index, rival
-}
-
-func extend(sum, next *chunk.Summary) {
-	if sum.Count == 0 {
-		sum.MinTime = next.MinTime
-	}
-	sum.Count, sum.MaxTime = sum.Count+next.Count, next.MaxTime
-	sum.Sum, sum.NaNSum = sum.Sum+next.Sum, sum.NaNSum+next.NaNSum
-	sum.Contested = sum.Contested || next.Contested
 }
 
 func (u *Union) recode(start, end int64, form Form) (Piece, error) {
@@ -177,19 +168,11 @@ func (u *Union) Has(start, end int64) (bool, error) {
 // Overlay adds top to base, where it replaces samples of the same time. It may
 // exchange the memory of base and spare.
 func Overlay(base, spare *chunk.Samples, top chunk.Samples) {
+	var overlapping chunk.Samples
 	if n := base.Len(); n > 0 && top.Len() > 0 && top.Times[0] <= base.Times[n-1] {
 		*base, *spare = *spare, *base
 		base.Reset()
-		j := 0
-		for i, t := range spare.Times {
-			for ; j < top.Len() && top.Times[j] < t; j++ {
-				base.Append(top.Times[j], top.Values[j])
-			}
-			if j == top.Len() || top.Times[j] != t {
-				base.Append(t, spare.Values[i])
-			}
-		}
-		top = top.Slice(j, top.Len())
+		overlapping = *spare
 	}
-	base.Times, base.Values = append(base.Times, top.Times...), append(base.Values, top.Values...)
+	base.AppendUnion(overlapping, top)
 }
