@@ -39,6 +39,22 @@ The nightly export starts just after midnight, and pays for each segment of the 
 
 Each merge writes about 2 bytes a sample, and the budget was 20. Over 1,000 seals, as on a small node, a limit of five would merge each sample 8 times, and over 5,000 seals 26 times. So it lapses past 200.
 
+## The cold export
+
+The 2% of a whole day (38,000 series, 89 MB), scanned on one replica with a cold cache, on a virtual machine of 8 cores. At midnight the day was in five segments, three of them large.
+
+| | Midnight | Merged |
+|---|---|---|
+| Ask for 512 series' pages, then their chunks, then read them | 2.2 to 2.5 s | |
+| Three batches under way, so that asking and reading overlap | 2.2 to 2.5 s | |
+| The same, with the calls to the kernel on other goroutines (commit 32e62ad) | 2.2 to 2.4 s, 1,108 MB read | 0.51 to 0.53 s, 380 MB |
+| That, reading over gaps of 24 KiB and not 12 | 1.6 s, 1,507 MB | 0.51 s, 432 MB |
+
+A scan's CPU time equalled its wall time, so we took it for bound by the calls, and moved them aside. It was the disk, at about 15 µs a request whatever its size: only fewer requests helped.
+So gaps are now read over where blocks lie close, as they do in the day's parts, and not in a merged day, where that would only add bytes. The goroutines went again. The three batches stayed, so that the disk works while the result is sent.
+
+The first whole day was merged twice, for 1.6 bytes a sample: the tick that found it finished also froze its last samples, and the merge started before their seal.
+
 ## Cliffs that we found
 
 | Shape, with the 18 MiB store of a 64 MiB node | At first | Cause | Now |
@@ -49,6 +65,7 @@ Each merge writes about 2 bytes a sample, and the budget was 20. Over 1,000 seal
 The first store took 163,000 on the first shape, in a run at another time: it wrote every key anyway, and never had to find one. That loss begins where the bounds no longer fit, at 500,000 series in 64 MiB, or 16 million in 2 GiB.
 
 Random order stays bound by the disk once the segments' pages outgrow the page cache, since every sample must be checked in each segment that overlaps it. Those reads are now announced together.
+We also tried LevelDB's remedy, merging the segments in which lookups have cost more than the merge would. With 1,300 series over 1,500 days it gave 53,000 samples a second against 51,000, for twice the disk writes, and was dropped.
 
 Deferring checks nearly cost determinism. A sample waited for its check while its series' tail was folded, and a later rival then passed for new. Which replica did so depended on its memory.
 The model test had not found it in 100 histories; reading the code did, and `TestAnItemNeverOvertakesAnEarlierOne` keeps it.
