@@ -8,13 +8,13 @@ import (
 )
 
 // A reader is fast while it takes paceBytes within paceTime. A few such readers
-// may have fastQueueBytes waiting in the kernel, which keeps a long path full
-// between the server's wake-ups.
+// may have fastQueueBytes in the kernel. What waits to be sent keeps the path full
+// between the server's wake-ups, and more would only let one stripe fall behind the others.
 const (
-	paceBytes      = 8 << 20
-	paceTime       = 500 * time.Millisecond
-	fastQueueBytes = 1 << 20
-	nearQueueBytes = 256 << 10 // on a short path
+	paceBytes       = 8 << 20
+	paceTime        = 500 * time.Millisecond
+	fastQueueBytes  = 1 << 20
+	fastUnsentBytes = 256 << 10
 	// The kernel exceeds the limit by up to one 64 KiB segment.
 	slowQueueBytes = socketBytes - 64<<10
 )
@@ -49,11 +49,9 @@ func (c *conn) pace(n int) {
 		case c.gate.fastQueues <- struct{}{}:
 			q.fast = true
 			socket.RetransmitSooner(c)
+			socket.LimitUnsent(c, fastUnsentBytes)
 			if socket.IsNear(c) {
-				socket.LimitUnsent(c, nearQueueBytes)
-				socket.LimitSent(c, 2*nearQueueBytes)
-			} else {
-				socket.LimitUnsent(c, fastQueueBytes)
+				socket.LimitSent(c, 2*fastUnsentBytes)
 			}
 		default:
 		}
