@@ -2,6 +2,8 @@
 
 ## Stripes
 
+The trials, and what happens to a stuck stripe, are replaced by [Stuck frames and slow links](stuck-frames-and-slow-links.md).
+
 In an earlier experiment one TCP connection between two machines carried 192 MB/s, three 420 and nine 543. With default flags, one export
 must fill the link.
 

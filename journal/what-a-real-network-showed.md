@@ -18,6 +18,8 @@ Loopback had hidden it. In a simulation of 200 shards at 20 ms, 36 MB took 4.6 s
 
 ## Lost packets on the client's connections
 
+Replaced by [Stuck frames and slow links](stuck-frames-and-slow-links.md).
+
 With twelve connections, the root sent up to a fifth of its bytes twice: they overflow the link. When a packet is lost twice, TCP's back-off pauses the export for about 0.7 s.
 If it stays stuck, the client asks again. Every pause above 1 s came in a run where that happened, with or without a fault.
 
@@ -28,6 +30,8 @@ The opposite, keeping all twelve without a trial, gave a mean of 31 s against 33
 nothing changed; but the trials have yet to show that they pay. Not tried: sending a stuck connection's frame again on another, which would spare the client from asking again.
 
 ## A wrong guess: TLS's small writes
+
+Replaced by [What TLS costs](what-tls-costs.md).
 
 Go's TLS makes a system call for each 16 KiB record, and we expected to need a buffer below it. But a root at about 400 MB/s used 0.7 of its 8 cores, under a tenth of that
 below TLS's writes, and the kernel joined the records into packets of 50 KB. We left it.
