@@ -21,11 +21,11 @@ With `--parallel 2` through two roots, the last client got 435 and 483 MB/s. We 
 The client used to add four connections, and retire four if the rate had not risen. The server retired whichever next finished a frame, so the fastest went first.
 That mattered, since the slow links here seem to be two paths of 78 MB/s, to which connections are dealt by hash. Four connections at times all shared one, and two exports ran at 77 and 99 MB/s on links of 150.
 
-| Connections | Share of the link | Longest pauses, ms |
+| Connections | Rate | Longest pauses, ms |
 |---|---|---|
-| 4 | All of it, but under half in two runs of seven | 86 to 381, and once 1,164 |
-| **8** | All of it | 160 to 476 |
-| 12 | All of it, with a tenth or more of the packets sent twice | 230 to 1,560 |
+| 4 | Full, but under half in two runs of eight | 86 to 381, and once 1,164 |
+| **8** | Full | 160 to 476 |
+| 12 | Full, with a tenth or more of the packets sent twice | 230 to 1,560 |
 
 The row for 8 also has the two cures below, and that for 4 the first form of one. The number is now fixed by the round trip, and the trials are gone.
 
@@ -45,7 +45,7 @@ That is in "Tally on each stripe, send stuck frames again, and batch TLS records
 
 Two smaller changes help. Linux 6.15 lets a socket lower that first wait, and links and fast clients now have 50 ms. And only 256 KiB may wait unsent on a connection, not 1 MiB.
 
-CUBIC in place of BBR shortened the longest pause in six of eight pairs, from 347 ms to 196 at the median, at the same rate. We left the choice to the operator, since CUBIC does badly on long paths that lose packets.
+CUBIC in place of BBR shortened the longest pause in six of eight pairs, from 330 ms to 198 at the median, at the same rate. We left the choice to the operator, since CUBIC does badly on long paths that lose packets.
 
 ## Parts that finish early
 
