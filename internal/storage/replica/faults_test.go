@@ -61,6 +61,33 @@ func TestAWritePausesBrieflyWhenItsLeaderFails(t *testing.T) {
 	}
 }
 
+func TestAFollowerAloneDeposesNoLeader(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		leader, second, _ := s.leader()
+		term := s.status(leader).Term
+		s.cut(s.machines[leader].node, s.machines[second].node)
+		time.Sleep(time.Minute)
+		if s.leading() != leader || s.status(leader).Term != term {
+			s.t.Errorf("from term %d, the shard has gone to\n%s", term, s.describe())
+		}
+	})
+}
+
+func TestALeaderThatSlowsDownIsKept(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		leader, _, _ := s.leader()
+		term := s.status(leader).Term
+		for delay := 50 * time.Millisecond; delay < 700*time.Millisecond; delay += 10 * time.Millisecond {
+			s.setMaxDelay(delay)
+			s.fill(fmt.Sprint("x", delay.Milliseconds()), 5)
+		}
+		if elections := s.status(leader).Term - term; elections > 0 {
+			s.t.Errorf("the shard has had %d elections", elections)
+		}
+	})
+}
+
 func TestReadsNeverWaitForAnElection(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.save(x.with(1))

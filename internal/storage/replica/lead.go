@@ -1,20 +1,12 @@
 package replica
 
 import (
-	"context"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 const (
-	// A follower that is asked for its leader pings it, unless it has heard from it within pingAfter.
-	pingAfter   = 100 * time.Millisecond
-	pingTimeout = 250 * time.Millisecond
-	// stallAfter is how long a step of the loop may take before the replica counts its disk as hung.
-	stallAfter = 2 * time.Second
 	// The wait for another replica to win an election doubles between these.
 	minElectionWait, maxElectionWait = 100 * time.Millisecond, 2 * time.Second
 	// A peer is fenced once its calls have failed for fenceAfter. It must have missed two, which discounts
@@ -72,53 +64,6 @@ func (s *session) awaitsVote() bool {
 		}
 	}
 	return false
-}
-
-// checkLeader pings the leader in the background, and has the loop start an election if it is silent.
-// An idle shard has no heartbeats, so it is work that finds out that a leader is gone.
-func (s *session) checkLeader() {
-	v := s.view.Load()
-	if v.leader == raft.None || v.leader == s.self || time.Since(v.leaderHeard) < pingAfter {
-		return
-	}
-	if !s.pinging.CompareAndSwap(false, true) {
-		return
-	}
-	go func() {
-		defer s.pinging.Store(false)
-		began := time.Now()
-		ctx, cancel := context.WithTimeout(s.ctx, pingTimeout)
-		defer cancel()
-		_, err := s.cfg.Network.Call(ctx, s.nodes[v.leader], wire.Ping, nil)
-		if err == nil || fault.Is(err, fault.MemoryBudget) {
-			sleep(s.ctx, pingAfter)
-			return
-		}
-		_ = s.post(s.ctx, func() { // fails only if the session has ended
-			if s.contacts[v.leader].heard.Before(began) {
-				s.miss(v.leader, began, err)
-			}
-		})
-	}()
-}
-
-// answerPing does not go through the loop, so that a leader with a busy disk is not taken for dead.
-func (s *session) answerPing(context.Context, int, []byte) ([]byte, error) {
-	switch {
-	case s.ctx.Err() != nil:
-		return nil, s.ended()
-	case s.isStalled():
-		return nil, fault.New(fault.Unavailable, "its disk hangs")
-	case s.view.Load().leader != s.self:
-		return nil, fault.New(fault.Unavailable, "it no longer leads")
-	default:
-		return nil, nil
-	}
-}
-
-func (s *session) isStalled() bool {
-	since := s.busySince.Load()
-	return since != nil && time.Since(*since) > stallAfter
 }
 
 // fence makes a leader fence a peer that is away, or that a replica which is leaving cannot reach.

@@ -220,11 +220,14 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 		if e.leaving && e.Kind == raft.Hello {
 			s.probeDisk(true) // the peer will need this disk to recover, so it must not take a hung one for present
 		}
-		if e.Kind == raft.PreVote {
-			s.checkLeader() // the peer misses it
-		}
 		s.hear(&e)
+		asked := e.Kind
+		if asked == raft.PreVote && s.defendsLeader(from) {
+			s.checkLeader()
+			e.Kind = raft.Hello // whose reply grants nothing
+		}
 		reply := s.node.Answer(e.Message)
+		reply.Kind = asked
 		return func() []byte { return s.seal(reply, true) }
 	})
 }

@@ -32,7 +32,7 @@ type session struct {
 	store     atomic.Pointer[store.Store] // replaced by a refill
 	changed   broadcast                   // by a new view, or an applied entry
 	busySince atomic.Pointer[time.Time]   // when the loop began the step that it is in
-	pinging   atomic.Bool
+	pinger    pinger
 	suspected [raft.Size]atomic.Bool
 	queue     queue
 	applier   applier
