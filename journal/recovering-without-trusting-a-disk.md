@@ -26,7 +26,7 @@ a reply that nothing asked for, and a fence was lifted only if the fenced peer w
 It also found a loss, once in 100,800. A refill first wiped the store, to save space. C had a damaged range, B refilled from C, and later A, with the last sound copy, did too.
 A copy now lands beside the old store, and replaces one that holds anything only if it is sound. Only a disk without room for both still wipes first.
 
-Each of 18 mutants of the core and 31 of the whole replica fails, 10 of the latter in a schedule of their own. One of the core needs its script, since 200,000 walks missed it: a fenced replica's vote matters only after two elections that B never hears of.
+Each of 18 mutants of the core and 32 of the whole replica fails, 11 of the latter in a schedule of their own. One of the core needs its script, since 200,000 walks missed it: a fenced replica's vote matters only after two elections that B never hears of.
 Two guards have no mutant, because 200,000 walks pass without them: that a candidate takes no fetched entries, and that a fetch checks again that the peer's log is better. Both have a schedule on paper, and stay.
 
 ## A fenced replica recovers from one peer

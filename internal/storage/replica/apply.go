@@ -75,6 +75,9 @@ func (s *session) feedApplier() {
 		for count < len(s.rounds.waiting) && s.rounds.waiting[count].position.Index <= a.fed {
 			count++
 		}
+		if leader := s.node.Leader(); count > 0 && leader != s.self && leader != raft.None {
+			s.node.Greet(leader) // to hear that it knows of the commit too
+		}
 		a.pending.Add(1)
 		a.tasks <- task{entries: entries, proposals: s.rounds.waiting[:count:count]}
 		s.rounds.waiting = append([]*proposal(nil), s.rounds.waiting[count:]...)
@@ -109,13 +112,13 @@ func (s *session) applyBatch(t task) {
 			if t.proposals[0].position == e.Position {
 				t.proposals[0].done <- result{outcome: wire.Saved, Result: outcome, cutoff: s.store.Load().Cutoff()}
 			} else {
-				t.proposals[0].done <- result{err: errDeposed}
+				t.proposals[0].done <- result{outcome: wire.NotLeader} // another leader's entry has its place
 			}
 			t.proposals = t.proposals[1:]
 		}
 	}
 	for _, p := range t.proposals {
-		p.done <- result{err: errDeposed}
+		p.done <- result{err: errRefilled}
 	}
 }
 

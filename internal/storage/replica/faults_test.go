@@ -146,6 +146,37 @@ func TestRestartsInGoodOrderFailNoWrite(t *testing.T) {
 	})
 }
 
+// Beside deletions, a write fails if the outcome of any of its attempts is unknown.
+func TestRestartsInGoodOrderLeaveNoOutcomeUnknown(t *testing.T) {
+	for seed := range uint64(10) {
+		inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond}, func(s *shard) {
+			var clients sync.WaitGroup
+			var stopped atomic.Bool
+			clients.Go(func() {
+				for ; !stopped.Load(); time.Sleep(30 * time.Millisecond) {
+					if err := s.writers[1].Delete(s.t.Context(), deletion("y", 0, 5000)); err != nil {
+						s.t.Error(err)
+					}
+				}
+			})
+			clients.Go(func() {
+				for i := int64(0); !stopped.Load(); i++ {
+					if _, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"x", i}.with(1)}); err != nil {
+						s.t.Error(err)
+					}
+				}
+			})
+			for round := range 6 {
+				s.stop(round % 3)
+				s.start(round % 3)
+				s.awaitReady(round % 3)
+			}
+			stopped.Store(true)
+			clients.Wait()
+		})
+	}
+}
+
 func TestAStopInGoodOrderFirstFencesADeadPeer(t *testing.T) {
 	for dead := range 3 {
 		for _, stopped := range []int{(dead + 1) % 3, (dead + 2) % 3} {

@@ -12,6 +12,9 @@ const (
 	// rollCallTimeout is how long a replica that is leaving waits for its peers to answer.
 	rollCallTimeout = time.Second
 	leaveTimeout    = 4 * time.Second
+	// redirectTime is how long a former leader stays to send writers on. A call that its stop cuts off
+	// has an unknown outcome, and then fails if there has been an edit.
+	redirectTime = 500 * time.Millisecond
 	// closeFlushTimeout bounds the flush that spares the next start a replay.
 	closeFlushTimeout = 10 * time.Second
 )
@@ -31,12 +34,16 @@ func (r *Replica) Leave() {
 	s := r.session.Load()
 	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
 	defer cancel()
+	led := s.view.Load().leader == r.self
 	err := s.post(ctx, func() { s.leaving.since = s.now })
 	if err == nil {
 		err = s.await(ctx, func() bool { return s.view.Load().mayStop })
 	}
 	if err != nil {
 		r.cfg.Log.Warn("stopping without having handed over", "error", err)
+	}
+	if led {
+		sleep(ctx, redirectTime)
 	}
 }
 

@@ -84,6 +84,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 	for name, m := range map[string][]string{
 		"a stop fences nobody": {"TestAStopInGoodOrderFirstFencesADeadPeer", "leave.go",
 			" && s.fenceAbsent()", ""},
+		"a stop hands nothing over": {"TestRestartsInGoodOrderLeaveNoOutcomeUnknown", "leave.go",
+			"	s := r.session.Load()\n", "	s := r.session.Load()\nif s != nil { return }\n"},
 		"work starts no election": {"TestAWritePausesBrieflyWhenItsLeaderFails", "write.go",
 			"	default:\n		s.checkLeader()\n", ""},
 		"an idle replica does not try its disk": {"TestAReplicaWhoseDiskHangsIsNotReadyAndIsFenced", "peers.go",

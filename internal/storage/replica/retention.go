@@ -26,9 +26,9 @@ const (
 
 // retention is the loop's state for moving the cutoff.
 type retention struct {
-	hold        wal.Hold
-	counted     time.Time // up to when hold.For has been counted
-	move, sweep job
+	hold    wal.Hold
+	counted time.Time // up to when hold.For has been counted
+	sweep   job
 }
 
 // dueCutoff returns the cutoff by this replica's own clock and setting: a midnight in UTC.
@@ -39,16 +39,15 @@ func (s *session) dueCutoff() int64 {
 	return max(series.MinTime, s.cfg.now().Add(-s.cfg.Topology.Retention).Truncate(day).UnixMilli())
 }
 
-// expire makes a leader move the cutoff, or make it final.
+// expire makes a leader move the cutoff, or make it final. That comes before any further samples.
 func (s *session) expire() {
-	if !s.readiness.caughtUp {
-		return // a store that replays passes through old cutoffs
+	if s.readiness.caughtUp || s.rounds.current { // a store that replays passes through old cutoffs
+		s.countHold()
 	}
-	s.countHold()
-	if !s.isCurrent() {
+	if !s.rounds.current || s.isHandingOver() {
 		return
 	}
-	source, hold, term := s.store.Load(), s.retention.hold, s.rounds.term
+	source, hold := s.store.Load(), s.retention.hold
 	cutoff, purged := source.Cutoff(), source.Purged()
 	forward, back, known := s.agreedCutoffs()
 	var command []byte
@@ -68,9 +67,9 @@ func (s *session) expire() {
 	default:
 		return
 	}
-	s.start(&s.retention.move, "moving the retention cutoff", func() error {
-		return s.proposeOwn(s.ctx, term, command)
-	})
+	if s.log.Reserve(wal.RecordBytes(raft.Entry{Data: command})) {
+		s.rounds.gate, s.rounds.current = s.node.Propose(command).Index, false
+	}
 }
 
 // agreedCutoffs returns the latest cutoff that two replicas reach, and the earliest that two do not pass.
@@ -135,7 +134,7 @@ func (s *session) logRetention(source *store.Store, cutoff, purged int64) {
 // sweep makes a leader drop the series that deletions and retention have left without samples.
 func (s *session) sweep() {
 	source := s.store.Load()
-	if s.retention.sweep.running || !s.isCurrent() || !source.SweepDue() {
+	if s.retention.sweep.running || !s.rounds.current || !source.SweepDue() {
 		return
 	}
 	term := s.rounds.term

@@ -64,6 +64,23 @@ func TestRetentionDeletesADayEachDay(t *testing.T) {
 	})
 }
 
+func TestANewLeaderLogsADueCutoffBeforeAnySample(t *testing.T) {
+	for seed := range uint64(20) {
+		inShard(t, options{seed: seed, syncTime: 50 * time.Millisecond}, func(s *shard) {
+			s.save(x.with(1), point{"x", daysAgo(0)}.with(1))
+			s.crash(A, B, C)
+			for _, m := range s.machines {
+				m.retention = 5 * day
+			}
+			s.start(A, B, C)
+			result, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"x", daysAgo(9)}.with(1)})
+			if err != nil || result.Expired != 1 {
+				s.t.Errorf("an expired sample got %+v, %v", result, err)
+			}
+		})
+	}
+}
+
 func TestOneWrongClockOrSettingMovesNothing(t *testing.T) {
 	inShard(t, options{retention: 30 * day}, func(s *shard) {
 		written := s.saveDays(20)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -49,7 +50,7 @@ type result struct {
 	err error
 }
 
-var errDeposed = fault.New(fault.Unavailable, "the replica lost the lead while it saved the write")
+var errRefilled = fault.New(fault.Unavailable, "the replica's store was refilled while it saved the write")
 
 // A queue holds the proposals that wait for a round.
 type queue struct {
@@ -65,8 +66,10 @@ type queue struct {
 // rounds is the loop's side of the proposals.
 type rounds struct {
 	// term is that in which this replica last led. No round starts until the store has applied gate:
-	// the leader's first entry, or its latest edit. So the store always knows the log's last edit.
+	// the leader's first entry, or its latest edit or cutoff. So the store always knows the log's last of each.
 	term, gate uint64
+	// current says that the replica leads, and that the store had applied gate when the loop's step began.
+	current bool
 	// waiting holds the proposals that are in the log, and not yet with the applier.
 	waiting []*proposal
 	// shared says that commands gather. Then the next round rests first, unless it is full.
@@ -86,7 +89,11 @@ func (s *session) propose(ctx context.Context, p *proposal) (result, error) {
 		s.queue.withdraw(p)
 		return result{}, err
 	}
-	return r, r.err
+	if r.outcome == wire.Saved {
+		// A deposed leader may be the only one to know of the commit, and readers need two that do.
+		err = s.await(ctx, func() bool { return s.view.Load().peerCommit >= p.position.Index })
+	}
+	return r, cmp.Or(r.err, err)
 }
 
 // proposeOwn saves a command of the leader's own, which is right only in the given term.
@@ -141,16 +148,13 @@ func (q *queue) pop(maxBytes int) *proposal {
 	return p
 }
 
-// isCurrent reports whether the replica leads, with a store that holds every edit and cutoff of earlier leaders.
-func (s *session) isCurrent() bool {
-	status := s.node.Status()
-	if status.Role != raft.Leader {
-		return false
+// checkGate sets rounds.current.
+func (s *session) checkGate() {
+	r, status := &s.rounds, s.node.Status()
+	if status.Role == raft.Leader && r.term != status.Term {
+		r.term, r.gate = status.Term, status.Last.Index
 	}
-	if s.rounds.term != status.Term {
-		s.rounds.term, s.rounds.gate = status.Term, status.Last.Index
-	}
-	return s.store.Load().Applied() >= s.rounds.gate
+	r.current = status.Role == raft.Leader && s.store.Load().Applied() >= r.gate
 }
 
 // startRound appends the proposals that wait, if it is time.
@@ -164,7 +168,7 @@ func (s *session) startRound() {
 	}
 	fullBytes := s.cfg.limits.batchBytes / 4
 	count, bytes, startBy := s.queue.size(fullBytes)
-	if count == 0 || !s.isCurrent() || s.isHandingOver() {
+	if count == 0 || !r.current || s.isHandingOver() {
 		return
 	}
 	if s.applier.fed < status.Last.Index {
@@ -224,13 +228,14 @@ func (s *session) followersAreUnfit() bool {
 	return s.contacts[peers[0]].notes.unfit && s.contacts[peers[1]].notes.unfit
 }
 
-// abandonWaiting fails the proposals in the log that this replica will not see through as a leader. Another leader
-// may still commit them, but this replica could be the only one to know that, so it may not confirm them.
-func (s *session) abandonWaiting(commit uint64) {
+// refuseReplaced answers the proposals whose entries can no longer be committed, because a later leader's are.
+// The other entries of a deposed leader may still be saved, so their writers go on waiting.
+func (s *session) refuseReplaced(commit raft.Position) {
 	s.rounds.waiting = slices.DeleteFunc(s.rounds.waiting, func(p *proposal) bool {
-		if p.position.Index > commit {
-			p.done <- result{err: errDeposed}
+		replaced := p.position.Index > commit.Index && p.position.Term < commit.Term
+		if replaced {
+			p.done <- result{outcome: wire.NotLeader}
 		}
-		return p.position.Index > commit
+		return replaced
 	})
 }

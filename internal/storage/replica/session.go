@@ -127,6 +127,7 @@ func (s *session) step(event func()) {
 	s.leave()
 	s.fence()
 	s.handOver()
+	s.checkGate()
 	s.expire()
 	s.sweep()
 	s.mend()

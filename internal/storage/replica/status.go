@@ -109,6 +109,8 @@ func (s *session) waiting() string {
 		return "waits for a leader to decide the end of the log"
 	case v.excluded == s.self:
 		return "fenced; waits for its peers to lift that"
+	case !v.caughtUp && v.leader == raft.None:
+		return "waits for a leader"
 	case !v.caughtUp:
 		return fmt.Sprintf("applying the log, at entry %d of %d", s.store.Load().Applied(), v.Commit.Index)
 	case s.store.Load().Stats().DamagedFiles > 0:

@@ -12,6 +12,8 @@ type view struct {
 	leader, excluded int
 	// alone says that the replica leads, and that every follower which could commit is away.
 	alone bool
+	// peerCommit is the highest commit index that a peer has been known to have.
+	peerCommit uint64
 	// leaderHeard is when a follower last heard from its leader.
 	leaderHeard time.Time
 	// readable says that Commit covers all that the replica has helped to commit, and caughtUp that it has been ready.
@@ -48,12 +50,17 @@ func (s *session) publish() {
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
 		full: s.log.Full(), mayStop: s.leaving.done, logBytes: s.log.Bytes(),
 	}
+	old := s.view.Load()
+	if old != nil {
+		v.peerCommit = old.peerCommit
+	}
 	v.lost[s.self] = v.Lost
 	sources := v.sources[:0]
 	v.blocked, v.alone = v.obstacle != raft.NoObstacle, v.leader == s.self
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
+		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.alone = v.alone && (s.isAway(peer) || peer == v.excluded)
 		switch {
 		case s.isAway(peer):
@@ -73,31 +80,39 @@ func (s *session) publish() {
 	}
 	v.caughtUp = s.isCaughtUp(&v)
 
-	old := s.view.Load()
 	if old != nil && *old == v {
 		return
 	}
 	if old != nil {
 		s.logChanges(old, &v)
-		if v.leader != s.self && v.leader != raft.None || v.Role != raft.Leader && v.Last != old.Last {
-			s.abandonWaiting(old.Commit.Index)
-		}
+		s.refuseReplaced(v.Commit)
 	}
 	s.view.Store(new(v))
 	s.changed.fire()
 }
 
-// isCaughtUp reports whether the replica has been ready. A fenced one first waits for the lift, if that can come:
-// whoever restarts replicas one at a time takes readiness as leave to stop the next.
+// isCaughtUp reports whether the replica has been ready. It first waits for a leader, and for the lift of its fence,
+// if those can come: operators take readiness as leave to send writes, and to stop the next replica.
 func (s *session) isCaughtUp(v *view) bool {
 	r := &s.readiness
 	if v.readable && !r.readable {
 		r.readable, r.commit = true, v.Commit.Index
 	}
 	if !r.caughtUp && r.readable && s.store.Load().Applied() >= r.commit {
-		r.caughtUp = v.excluded != s.self || v.blocked
+		r.caughtUp = v.blocked || v.excluded != s.self && (v.leader != raft.None || !s.hasVoter())
 	}
 	return r.caughtUp
+}
+
+// hasVoter reports whether a peer is there that could vote for this replica.
+func (s *session) hasVoter() bool {
+	for _, peer := range raft.Peers(s.self) {
+		status, reachable := s.node.Peer(peer)
+		if reachable && status.Role != raft.Recovering && peer != s.node.Excluded() {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *session) logChanges(old, v *view) {

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
 
@@ -54,8 +56,20 @@ func TestRollingRestartOfStorageFailsNoWrite(t *testing.T) {
 			all.Samples = append(all.Samples, one.Samples...)
 		}
 	}()
+	// Beside deletions, a write fails if the outcome of any of its attempts is unknown.
+	var deleter sync.WaitGroup
+	deleter.Go(func() {
+		for !flow.IsClosed(stop) {
+			response, err := c.HTTP.Post(c.URL+"/api/v1/admin/tsdb/delete_series?match[]=other", "", nil)
+			if err != nil || response.Body.Close() != nil || response.StatusCode != http.StatusNoContent {
+				t.Errorf("a deletion: %v, %v", response, err)
+				return
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
 	func() {
-		defer func() { close(stop); <-done }()
+		defer func() { close(stop); <-done; deleter.Wait() }()
 		for _, replica := range "abcacb" {
 			name := storage(1, replica)[0]
 			c.Stop(name)
