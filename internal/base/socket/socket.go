@@ -19,12 +19,14 @@ func LimitUnsent(conn net.Conn, bytes int) {
 
 // LimitSent caps those in flight too, and with them the rate on a long path.
 func LimitSent(conn net.Conn, bytes int) {
-	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bytes/2) }) // Linux doubles it
+	// Linux doubles the figure.
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bytes/2) })
 }
 
 // LimitReceived caps the bytes that wait to be read, and with them the rate on a long path.
 func LimitReceived(conn net.Conn, bytes int) {
-	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bytes/2) }) // Linux doubles it
+	// Linux doubles the figure.
+	control(conn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bytes/2) })
 }
 
 // NearRoundTrip is the limit below which a path is so short that a small buffer keeps it full.

@@ -84,7 +84,8 @@ func fill(holes []hole) {
 
 func (c *copier) isIdle() bool { return c.sent == nil || flow.IsClosed(c.sent) }
 
-// release frees one of the source's buffers once no hole needs it. Without memory to hold it, it finishes the copies now.
+// release frees one of the source's buffers once no hole needs it.
+// Without memory to hold it, it finishes the copies now.
 func (c *copier) release(buffer *flow.Buffer) {
 	c.reclaim()
 	until := c.begun

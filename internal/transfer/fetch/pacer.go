@@ -34,7 +34,8 @@ type pacer struct {
 	waited time.Duration
 }
 
-// isStarved notes a frame for which the client has waited, and reports whether it could read a large result much faster.
+// isStarved notes a frame for which the client has waited, and reports whether
+// it could read a large result much faster.
 func (p *pacer) isStarved(now time.Time, bytes int, waited time.Duration) bool {
 	p.bytes, p.waited = p.bytes+bytes, p.waited+waited
 	if p.bytes < largeBytes {
