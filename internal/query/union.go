@@ -52,7 +52,7 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	u.samples.Reset()
 	u.samples.AppendUnion(sides[1].Between(from, to), sides[0].Between(from, to))
 	samples := u.samples.Slice(0, min(u.samples.Len(), chunk.MaxSamples))
-	if i := slices.IndexFunc(samples.Values, isContested); i >= 0 {
+	if i := slices.IndexFunc(samples.Values, series.IsContested); i >= 0 {
 		return nil, fault.New(fault.Internal, "the value of %s at %d is contested: before the upgrade, "+
 			"a replica lost it and the others disagreed; choose one with `sluice settle`", key, samples.Times[i])
 	}
@@ -65,5 +65,3 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	q.united = flow.NewBuffer(size)
 	return stream.AppendPiece(q.united.Bytes, key, samples.Summarize(), u.encoded), nil
 }
-
-func isContested(value float64) bool { return math.Float64bits(value) == series.ContestedNaN }

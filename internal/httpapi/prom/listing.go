@@ -29,43 +29,6 @@ const (
 	endOfTime       = "292277025-08-18T07:12:54.999999999Z"
 )
 
-// An outcome is the part of Prometheus's JSON envelope that is not its data.
-// It is sent after the data, because only then is it known.
-type outcome struct {
-	Status    string   `json:"status"`
-	Warnings  []string `json:"warnings,omitempty"`
-	Infos     []string `json:"infos,omitempty"`
-	ErrorType string   `json:"errorType,omitempty"`
-	Error     string   `json:"error,omitempty"`
-	// Fault is the failure as Sluice's own clients read it.
-	Fault *fault.Error `json:"fault,omitempty"`
-}
-
-func outcomeOf(err error, truncated bool) outcome {
-	switch {
-	case err != nil:
-		failure := fault.From(err)
-		return outcome{Status: "error", ErrorType: errorType(failure.Code), Error: failure.Error(), Fault: failure}
-	case truncated:
-		return outcome{Status: "success", Warnings: []string{"results truncated due to limit"}}
-	default:
-		return outcome{Status: "success"}
-	}
-}
-
-func errorType(code fault.Code) string {
-	switch code {
-	case fault.BadRequest:
-		return "bad_data"
-	case fault.MemoryBudget, fault.ShardUnavailable, fault.Unavailable:
-		return "unavailable"
-	case fault.Cancelled:
-		return "canceled"
-	default:
-		return "internal"
-	}
-}
-
 // listing returns the handler of an endpoint that lists names.
 func (s *server) listing(endpoint string, content stream.Content) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {

@@ -2,14 +2,10 @@ package prom
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
-
-	"github.com/prometheus/common/version"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
@@ -136,25 +132,4 @@ func limitOf(form *api.Form) (int, error) {
 		return 0, fault.New(fault.BadRequest, "limit: %.64q is not a whole number of 0 or more", text)
 	}
 	return limit, nil
-}
-
-// registerConstants adds the endpoints that Grafana and promtool call, and for which Sluice has nothing to list.
-func registerConstants(mux *http.ServeMux) {
-	for path, data := range map[string]any{
-		// Grafana takes a server that lists "features" here for Mimir.
-		"/api/v1/status/buildinfo": map[string]string{"application": "Sluice", "version": promql.Version, "goVersion": version.GoVersion},
-		"/api/v1/metadata":         struct{}{},
-		"/api/v1/rules":            map[string][]any{"groups": {}},
-		"/api/v1/alerts":           map[string][]any{"alerts": {}},
-		"/api/v1/query_exemplars":  []any{},
-	} {
-		body, _ := json.Marshal(map[string]any{"status": "success", "data": data}) // it holds only text
-		handler := func(w http.ResponseWriter, r *http.Request) {
-			_, _ = io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, api.MaxFormBytes)) // the answer does not depend on it
-			w.Header().Set("Content-Type", "application/json")
-			_, _ = w.Write(body) // fails only if the client is gone
-		}
-		mux.HandleFunc("GET "+path, handler)
-		mux.HandleFunc("POST "+path, handler)
-	}
 }

@@ -136,8 +136,8 @@ func cutJob(records []byte) (first, rest []byte, outputBytes int, err error) {
 			return nil, nil, 0, err
 		}
 		// A label takes two bytes more than its texts in a key, and at most twelve more in a message.
-		key := len(record.Key())
-		size := 8 + key + 10*min(key/4, series.MaxLabels) + readproto.MaxDataBytes(min(record.Summary().Count, chunk.MaxSamples))
+		key, samples := len(record.Key()), min(record.Summary().Count, chunk.MaxSamples)
+		size := 8 + key + 10*min(key/4, series.MaxLabels) + readproto.MaxDataBytes(samples)
 		if outputBytes+size > jobOutputBytes {
 			break
 		}

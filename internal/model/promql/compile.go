@@ -29,7 +29,8 @@ func (c *compiler) fail(format string, args ...any) {
 	}
 }
 
-// unwrap removes what does not change a value. What is the same at every step is simply computed at each.
+// unwrap removes parentheses, and the parser's mark on an expression that is the same at every step.
+// Such an expression is simply computed at each.
 func unwrap(expr parser.Expr) parser.Expr {
 	for {
 		switch e := expr.(type) {
@@ -59,7 +60,8 @@ func (c *compiler) vector(expr parser.Expr, g grid) vector {
 		if e.Op != parser.SUB {
 			return v
 		}
-		return v.then(operation{Pointwise: &pointwise{Grid: g, Operator: "*", Args: []*scalar{constant(g, -1)}}}).dropName()
+		negate := &pointwise{Grid: g, Operator: "*", Args: []*scalar{constant(g, -1)}}
+		return v.then(operation{Pointwise: negate}).dropName()
 	}
 	c.fail("%.200s is not supported", expr)
 	return asVector(constant(g, 0))
@@ -102,7 +104,7 @@ func (c *compiler) scalarOf(v vector) *scalar {
 	}
 	c.prepare = append(c.prepare, func(ev *evaluation) error {
 		var values []uint64
-		err := single.whole(ev)(func(c column) error {
+		err := single.everyBlock(ev)(func(c column) error {
 			for _, value := range c.values {
 				values = append(values, series.Bits(value)) // an absent value is a NaN too
 			}
@@ -231,7 +233,7 @@ func joined(j *join, left, right vector) vector {
 		s = s.ofMembers(v.grid)
 		result := j.over(ev.Env, left.members(ev, matching, nil, s), right.members(ev, matching, nil, s))
 		if v.sorted {
-			return united(result)
+			return joinNeighbours(result)
 		}
 		return result
 	}
@@ -240,8 +242,9 @@ func joined(j *join, left, right vector) vector {
 
 func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 	v, groups := c.vector(e.Expr, g), groupingOf(e.Without, e.Grouping)
-	// Series that came to have the same labels are simply added up, since finding them would take
-	// each to the root. But whoever groups by a name that is gone must not get different metrics mixed.
+	// Two series may have the same labels once their names are dropped. They are simply added up, since
+	// finding them would take every series to the root. But a query that groups by the dropped name wants
+	// the metrics apart, so then the series do go to the root, which refuses such a pair.
 	if v.mayCollide && v.nameless && !groups.dropsName() {
 		v = v.sort()
 	}

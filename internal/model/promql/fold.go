@@ -50,20 +50,21 @@ func (c *cell) write(codec *codec, key series.Key, first int, send func(stream.R
 	return nil
 }
 
-// A folder combines the neighbours of a merged stream that have the same key and block.
-type folder struct {
+// A cellFolder combines the neighbours of a merged stream that have the same key and block.
+type cellFolder struct {
 	env   *Env
 	codec codec
 	key   series.Key // empty before the first record
 	first int
 	cell  cell
-	// gaps wait for the cell. Once a gap is sent, its shard is not read again, so nothing of that shard may be left behind.
+	// gaps are held back until the cell has been sent. A shard is not read again after its
+	// gap, so a stream that broke between the two would lose that shard's part of the cell.
 	gaps []stream.Record
 }
 
 // run calls flush for each cell once the merge has shown a record beyond it, which
 // means that every input is past it. It passes gaps to send.
-func (f *folder) run(in records, flush func() error, send func(stream.Record) error) error {
+func (f *cellFolder) run(in records, flush func() error, send func(stream.Record) error) error {
 	memory := f.env.hold("one group's sums")
 	defer memory.release()
 	finishCell := func() error {
@@ -109,7 +110,7 @@ const freeCellBytes = 48 << 10
 // fold returns in, which is a merge of streams, with one cell for each key and block.
 func fold(env *Env, g grid, s span, in records) records {
 	return func(send func(stream.Record) error) error {
-		f := &folder{env: env, codec: codec{grid: g, span: s}}
+		f := &cellFolder{env: env, codec: codec{grid: g, span: s}}
 		return f.run(in, func() error { return f.cell.write(&f.codec, f.key, f.first, send) }, send)
 	}
 }
@@ -117,7 +118,7 @@ func fold(env *Env, g grid, s span, in records) records {
 // finish folds in for the last time, and returns the values. With l.Members, a column's key is its position.
 func finish(env *Env, l *layout, in records) columns {
 	return func(emit func(column) error) error {
-		f := &folder{env: env, codec: codec{grid: l.Grid}}
+		f := &cellFolder{env: env, codec: codec{grid: l.Grid}}
 		var finished []float64
 		flush := func() (err error) {
 			c := column{key: f.key, first: f.first}

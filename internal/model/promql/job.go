@@ -62,14 +62,14 @@ func (j *groupJob) finished(env *Env, cells records) records {
 	return inOrder(&layout{Grid: j.layout.Grid, Grouping: allLabels}, j.span, finish(env, j.layout, cells))
 }
 
-func (j *groupJob) deliver() error { return listed(j.pieces)(j.send) }
+func (j *groupJob) deliver() error { return recordsIn(j.pieces)(j.send) }
 
-// finishGroups is finish, with Piece records as its result. Small groups do not shrink on
-// their way up the tree, so the root may have to add up as many cells as there are series.
+// finishGroups is finish, with Piece records as its result. It uses several cores: if each series of a
+// group lies under another mid, no tier below can combine them, and the root gets a cell for every series.
 func finishGroups(env *Env, l *layout, s span, cells records) records {
 	return func(send func(stream.Record) error) error {
 		newJob := func() job { return &groupJob{layout: l, span: s, send: send} }
-		rest := (&pool{env: env, steps: l.Grid.Steps, newJob: newJob}).rest(cells)
+		rest := (&pool{env: env, steps: l.Grid.Steps, newJob: newJob}).process(cells)
 		return (&groupJob{layout: l, span: s}).finished(env, rest)(send)
 	}
 }

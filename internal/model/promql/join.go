@@ -17,19 +17,19 @@ import (
 // so it merges them. It holds one block of one match group's "one" side, and
 // streams the "many" side past that.
 type join struct {
-	operator operator // or and, or, unless
+	operator operator // also "and", "or" or "unless"
 	verdict  verdict
 	matching *parser.VectorMatching
 }
 
-// isSwapped reports whether the left side is the one that is held. For or, the right side is filtered by the left.
+// isSwapped reports whether the left side is the one that is held. For "or", the left side filters the right.
 func (j *join) isSwapped() bool { return j.matching.Card == parser.CardOneToMany || j.operator == "or" }
 
 func (j *join) isSet() bool { return j.matching.Card == parser.CardManyToMany }
 
 func (j *join) dropsName() bool { return arithmetic[j.operator] != nil || j.verdict == asBool }
 
-// over takes the members of both sides.
+// over returns the join of two sides, each sorted by match group as vector.members returns it.
 func (j *join) over(env *Env, left, right columns) columns {
 	many, one := left, right
 	if j.isSwapped() {
@@ -48,6 +48,7 @@ func (j *join) over(env *Env, left, right columns) columns {
 	}
 }
 
+// A matcher is the state of one run of a join.
 type matcher struct {
 	*join
 	emit   func(column) error
@@ -113,7 +114,7 @@ func (m *matcher) peek() (err error) {
 	return err
 }
 
-// hold adds a series to the "one" side. Several may take turns.
+// hold adds a series to the "one" side. That may have several, if no two have a point at the same step.
 func (m *matcher) hold(c column) error {
 	if len(m.keys) == 0 {
 		m.values = blank(m.values, len(c.values))
@@ -179,7 +180,7 @@ func (m *matcher) match(c column) error {
 	return nil
 }
 
-// filter is and, or and unless.
+// filter applies a set operator: "and", "or" or "unless".
 func (m *matcher) filter(c column) error {
 	for i := range c.values {
 		hasMatch := len(m.keys) > 0 && !isAbsent(m.values[i])
@@ -231,8 +232,9 @@ func (m *matcher) label(many, one series.Key) (err error) {
 	return nil
 }
 
-// united joins neighbouring columns of one series and block, which series that took turns have left.
-func united(in columns) columns {
+// joinNeighbours joins neighbouring columns of one series and block. A result has several
+// if different series stood for one side of its match at different steps.
+func joinNeighbours(in columns) columns {
 	return func(emit func(column) error) error {
 		var key series.Key
 		var first int

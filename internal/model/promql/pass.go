@@ -63,10 +63,10 @@ func (sh *shard) passes(req stream.Request, opened records) scan {
 		raw := sh.readPass(req, opened, t)
 		opened = nil
 		values := func(emit func(column) error) error {
-			// A pass never waits for a reader, so it may hold the memory of workers.
+			// A pass fills its table without waiting for the client, so workers hold their memory only briefly.
 			if sh.canBatch() {
 				newJob := func() job { return &seriesJob{encoded: sh.encoded, emit: emit} }
-				raw = (&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).rest(raw)
+				raw = (&pool{env: sh.env, steps: sh.Layout.Grid.Steps, newJob: newJob}).process(raw)
 			}
 			return sh.values(sh.env, new(chunk.Decoder), raw)(emit)
 		}
@@ -86,7 +86,8 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 		var last series.Key
 		for {
 			groups := sh.groupRange(t.bounds())
-			if req.Groups = groups.encode(); opened == nil {
+			req.Groups = groups.encode()
+			if opened == nil {
 				opened = sh.env.read(sh.open, req)
 			}
 			isWanted, wasted := false, 0 // wasted falls again with each piece that is used

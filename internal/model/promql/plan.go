@@ -100,7 +100,8 @@ func Compile(req stream.Request) (*Plan, error) {
 func (p *Plan) compileQuery(q stream.Request) error {
 	expr, err := parser.NewParser(parser.Options{}).ParseExpr(q.Query)
 	if err == nil {
-		expr, err = prometheus.PreprocessExpr(expr, time.UnixMilli(q.Start), time.UnixMilli(q.End), milliseconds(q.Step))
+		start, end := time.UnixMilli(q.Start), time.UnixMilli(q.End)
+		expr, err = prometheus.PreprocessExpr(expr, start, end, milliseconds(q.Step))
 	}
 	if err != nil {
 		return fault.New(fault.BadRequest, "%.1000v", err)
@@ -193,7 +194,7 @@ type evaluation struct {
 	*Env
 	plan *Plan
 	tree Opener
-	// template has the shards and the patience of every request to the tree.
+	// template has the fields that all requests to the tree share: the shards, and what to do if one is missing.
 	template stream.Request
 }
 

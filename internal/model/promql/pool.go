@@ -54,8 +54,8 @@ type batch struct {
 
 func (p *pool) newBatch() *batch { return &batch{job: p.newJob(), done: make(chan error, 1)} }
 
-// rest feeds raw to the workers, and returns the records that they leave.
-func (p *pool) rest(raw records) records {
+// process feeds raw to the workers, and returns the records that the caller must handle itself.
+func (p *pool) process(raw records) records {
 	if p.env.Workers == 0 {
 		return raw
 	}
@@ -117,7 +117,7 @@ func (p *pool) start() (started bool, err error) {
 	}
 	b := p.filling
 	go func() {
-		b.done <- fault.Contain(func() error { return b.compute(unlimited(p.checkStopped), listed(b.records)) })
+		b.done <- fault.Contain(func() error { return b.compute(unlimited(p.checkStopped), recordsIn(b.records)) })
 	}()
 	p.running, p.filling = append(p.running, b), next
 	return true, nil
@@ -161,7 +161,7 @@ func (p *pool) finish(handBack func(stream.Record) error) error {
 	left := p.filling.records
 	p.filling = nil
 	defer p.memory.release()
-	return listed(left)(handBack)
+	return recordsIn(left)(handBack)
 }
 
 func (p *pool) close() {
@@ -172,8 +172,8 @@ func (p *pool) close() {
 	p.memory.release()
 }
 
-// listed returns the records in a buffer.
-func listed(buffer []byte) records {
+// recordsIn returns the records in a buffer.
+func recordsIn(buffer []byte) records {
 	return func(emit func(stream.Record) error) error {
 		for record, err := range stream.All(buffer) {
 			if err == nil {

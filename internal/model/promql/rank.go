@@ -20,43 +20,43 @@ type rank struct {
 // among equals the lower labels win, so the order in which series come does not matter.
 type ranking struct {
 	*rank
-	steps []podium
+	steps []pointHeap
 	bytes int
 }
 
-// A podium is the best points of one step, as a heap with the worst of them on top.
-type podium []contender
+// A pointHeap is the best points of one step, as a heap with the worst of them on top.
+type pointHeap []rankedPoint
 
-type contender struct {
+type rankedPoint struct {
 	score  float64 // the value, negated for bottomk
 	member *member
 }
 
 type member struct {
 	key    series.Key
-	places int // on podiums
+	places int // the number of steps at which it is among the best
 }
 
 const (
-	contenderBytes = 48 // with room for its slice to grow, and for the list of winners
-	memberBytes    = 48
+	rankedPointBytes = 48 // with room for its slice to grow, and for the list of winners
+	memberBytes      = 48
 )
 
-func (c contender) isWorse(score float64, key series.Key) bool {
+func (c rankedPoint) isWorse(score float64, key series.Key) bool {
 	return cmp.Or(cmp.Compare(c.score, score), bytes.Compare(key, c.member.key)) < 0
 }
 
-func (p podium) Len() int           { return len(p) }
-func (p podium) Less(i, j int) bool { return p[i].isWorse(p[j].score, p[j].member.key) }
-func (p podium) Swap(i, j int)      { p[i], p[j] = p[j], p[i] }
-func (p *podium) Push(c any)        { *p = append(*p, c.(contender)) }
-func (p *podium) Pop() (c any) {
+func (p pointHeap) Len() int           { return len(p) }
+func (p pointHeap) Less(i, j int) bool { return p[i].isWorse(p[j].score, p[j].member.key) }
+func (p pointHeap) Swap(i, j int)      { p[i], p[j] = p[j], p[i] }
+func (p *pointHeap) Push(c any)        { *p = append(*p, c.(rankedPoint)) }
+func (p *pointHeap) Pop() (c any) {
 	c, *p = (*p)[len(*p)-1], (*p)[:len(*p)-1]
 	return c
 }
 
 func newRanking(r *rank, steps int) *ranking {
-	return &ranking{rank: r, steps: make([]podium, steps), bytes: entryBytes + 24*steps}
+	return &ranking{rank: r, steps: make([]pointHeap, steps), bytes: entryBytes + 24*steps}
 }
 
 func (r *rank) score(value float64) float64 {
@@ -68,7 +68,7 @@ func (r *rank) score(value float64) float64 {
 
 // offer enters a series' points, and blanks those that are not among the best so far.
 func (r *ranking) offer(key series.Key, first int, values []float64) {
-	var entrant *member
+	var added *member
 	for i, k := range r.K.column(first) {
 		p, score := &r.steps[i], r.score(values[i])
 		isFull := float64(len(*p)) >= math.Floor(k)
@@ -76,21 +76,21 @@ func (r *ranking) offer(key series.Key, first int, values []float64) {
 			values[i] = absent
 			continue
 		}
-		if entrant == nil {
-			entrant = &member{key: bytes.Clone(key)}
+		if added == nil {
+			added = &member{key: bytes.Clone(key)}
 			r.bytes += memberBytes + len(key)
 		}
-		entrant.places++
+		added.places++
 		if !isFull {
-			heap.Push(p, contender{score, entrant})
-			r.bytes += contenderBytes
+			heap.Push(p, rankedPoint{score, added})
+			r.bytes += rankedPointBytes
 			continue
 		}
-		loser := (*p)[0].member
-		if loser.places--; loser.places == 0 {
-			r.bytes -= memberBytes + len(loser.key)
+		evicted := (*p)[0].member
+		if evicted.places--; evicted.places == 0 {
+			r.bytes -= memberBytes + len(evicted.key)
 		}
-		(*p)[0] = contender{score, entrant}
+		(*p)[0] = rankedPoint{score, added}
 		heap.Fix(p, 0)
 	}
 }
@@ -98,7 +98,7 @@ func (r *ranking) offer(key series.Key, first int, values []float64) {
 // winners emits a column for each series that has a place.
 func (r *ranking) winners(first int, emit func(column) error) error {
 	type place struct {
-		contender
+		rankedPoint
 		step int
 	}
 	var places []place

@@ -22,7 +22,7 @@ type vector struct {
 
 	// open is set if stage is not. A vector that is not sorted is always opened whole.
 	open func(*evaluation, span) columns
-	// pieces, if set, is a faster way than open to the vector as a query's result.
+	// pieces, if set, gives the vector as Piece records. It is faster than open, but only for a final result.
 	pieces func(*evaluation, span) records
 	// sorted says that open gives each series and block once, in order.
 	sorted bool
@@ -182,8 +182,8 @@ func (v vector) byValue(label string) vector {
 	return split
 }
 
-// whole returns the one series of a vector that was reduced over everything, with a column for every block.
-func (v vector) whole(ev *evaluation) columns {
+// everyBlock returns the one series of a vector that was reduced over everything, with a column for every block.
+func (v vector) everyBlock(ev *evaluation) columns {
 	return func(emit func(column) error) error {
 		var values []float64
 		next := 0
@@ -215,9 +215,10 @@ func (v vector) absence(labels series.Key) vector {
 	present := v.reduce(grouping{}, "group")
 	open := func(ev *evaluation, _ span) columns {
 		return func(emit func(column) error) error {
-			return present.whole(ev)(func(c column) error {
+			return present.everyBlock(ev)(func(c column) error {
 				for i, value := range c.values {
-					if c.values[i] = absent; isAbsent(value) {
+					c.values[i] = absent
+					if isAbsent(value) {
 						c.values[i] = 1
 					}
 				}

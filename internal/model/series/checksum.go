@@ -20,6 +20,9 @@ const (
 	ContestedNaN uint64 = 0x7FF000C0_47E57ED0
 )
 
+// IsContested reports whether v is ContestedNaN.
+func IsContested(v float64) bool { return math.Float64bits(v) == ContestedNaN }
+
 // IsStale reports whether v is a staleness marker.
 func IsStale(v float64) bool { return math.Float64bits(v) == StaleNaN }
 

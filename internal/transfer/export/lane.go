@@ -197,7 +197,8 @@ func (l *lane) count(b *batch) error {
 		return err
 	}
 	after := l.state.Tally.Totals()
-	l.job.report(Progress{after.Series - before.Series, after.Samples - before.Samples, l.intake.stream.TakeWireBytes()})
+	wireBytes := l.intake.stream.TakeWireBytes()
+	l.job.report(Progress{after.Series - before.Series, after.Samples - before.Samples, wireBytes})
 	l.columns.Or(b.columns)
 	l.cluster, l.unmarked = b.cluster, true
 	return nil

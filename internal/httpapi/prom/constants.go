@@ -1,0 +1,35 @@
+package prom
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"github.com/prometheus/common/version"
+
+	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/model/promql"
+)
+
+// registerConstants adds the endpoints that Grafana and promtool call, and for which Sluice has nothing to list.
+func registerConstants(mux *http.ServeMux) {
+	// Grafana takes a server that lists "features" here for Mimir.
+	build := map[string]string{"application": "Sluice", "version": promql.Version, "goVersion": version.GoVersion}
+	for path, data := range map[string]any{
+		"/api/v1/status/buildinfo": build,
+		"/api/v1/metadata":         struct{}{},
+		"/api/v1/rules":            map[string][]any{"groups": {}},
+		"/api/v1/alerts":           map[string][]any{"alerts": {}},
+		"/api/v1/query_exemplars":  []any{},
+	} {
+		body, _ := json.Marshal(map[string]any{"status": "success", "data": data}) // it holds only text
+		handler := func(w http.ResponseWriter, r *http.Request) {
+			// The answer does not depend on the parameters.
+			_, _ = io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, api.MaxFormBytes))
+			w.Header().Set("Content-Type", "application/json")
+			_, _ = w.Write(body) // fails only if the client is gone
+		}
+		mux.HandleFunc("GET "+path, handler)
+		mux.HandleFunc("POST "+path, handler)
+	}
+}

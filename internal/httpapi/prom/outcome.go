@@ -1,0 +1,42 @@
+package prom
+
+import (
+	"kestrelgrid.example/sluice/internal/base/fault"
+)
+
+// An outcome is the part of Prometheus's JSON envelope that is not its data.
+// It is sent after the data, because only then is it known.
+type outcome struct {
+	Status    string   `json:"status"`
+	Warnings  []string `json:"warnings,omitempty"`
+	Infos     []string `json:"infos,omitempty"`
+	ErrorType string   `json:"errorType,omitempty"`
+	Error     string   `json:"error,omitempty"`
+	// Fault is the failure as Sluice's own clients read it.
+	Fault *fault.Error `json:"fault,omitempty"`
+}
+
+func outcomeOf(err error, truncated bool) outcome {
+	switch {
+	case err != nil:
+		failure := fault.From(err)
+		return outcome{Status: "error", ErrorType: errorType(failure.Code), Error: failure.Error(), Fault: failure}
+	case truncated:
+		return outcome{Status: "success", Warnings: []string{"results truncated due to limit"}}
+	default:
+		return outcome{Status: "success"}
+	}
+}
+
+func errorType(code fault.Code) string {
+	switch code {
+	case fault.BadRequest:
+		return "bad_data"
+	case fault.MemoryBudget, fault.ShardUnavailable, fault.Unavailable:
+		return "unavailable"
+	case fault.Cancelled:
+		return "canceled"
+	default:
+		return "internal"
+	}
+}
