@@ -19,7 +19,9 @@ func newCancelCommand() *cobra.Command {
 		Long:  `Ends the query that "sluice status" lists under ID. Its client gets the error "cancelled".`,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			request := fetch.Request{Method: http.MethodPost, Path: status.CancelPath + "?id=" + url.QueryEscape(args[0])}
+			request := fetch.Request{
+				Method: http.MethodPost, Path: status.CancelPath + "?id=" + url.QueryEscape(args[0]),
+			}
 			var done status.Cancelled
 			if err := askServer(cmd, &server, request, &done); err != nil {
 				return err

@@ -41,7 +41,8 @@ again after adding nodes or aliases.`,
 	flags := cmd.Flags()
 	flags.StringVar(&file, "topology", "", "the cluster's topology `file`")
 	flags.StringVar(&out, "out", "", "the `folder` to fill")
-	flags.StringSliceVar(&aliases, "alias", nil, "another `host` name or address by which clients reach the query servers")
+	flags.StringSliceVar(&aliases, "alias", nil,
+		"another `host` name or address by which clients reach the query servers")
 	flags.BoolVar(&renew, "renew", false, "replace the nodes' certificates, which last two years")
 	_ = cmd.MarkFlagRequired("topology")
 	_ = cmd.MarkFlagRequired("out")

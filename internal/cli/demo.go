@@ -78,10 +78,13 @@ func (d *demo) run(ctx context.Context) (err error) {
 
 	d.spec = cluster.DefaultSpec()
 	d.spec.Memory, d.spec.Synthetic.Series = 128<<20, d.series*demoShare
-	fmt.Fprintf(d.out, "1. Starting a root, %d mids and %d leaves with %s each, and %d storage nodes with %s generated series.\n",
-		d.spec.Mids, d.spec.Leaves, humanize.IBytes(uint64(d.spec.Memory)), d.spec.Shards*topology.Replicas, humanize.Comma(d.spec.Synthetic.Series))
+	fmt.Fprintf(d.out,
+		"1. Starting a root, %d mids and %d leaves with %s each, and %d storage nodes with %s generated series.\n",
+		d.spec.Mids, d.spec.Leaves, humanize.IBytes(uint64(d.spec.Memory)), d.spec.Shards*topology.Replicas,
+		humanize.Comma(d.spec.Synthetic.Series))
 	warn := func(err error) { d.meter.notify(err.Error()) }
-	if d.state, err = cluster.Up(ctx, cluster.Options{Dir: d.dir, Program: program, Spec: d.spec, Warn: warn}); err != nil {
+	d.state, err = cluster.Up(ctx, cluster.Options{Dir: d.dir, Program: program, Spec: d.spec, Warn: warn})
+	if err != nil {
 		return err
 	}
 	defer func() {
@@ -102,14 +105,17 @@ func (d *demo) run(ctx context.Context) (err error) {
 func (d *demo) export(ctx context.Context) (result.Trailer, error) {
 	const day = 24 * time.Hour
 	yesterday := time.Now().UTC().Truncate(day).Add(-day)
-	d.query = fetch.Query{Match: []string{demoMatch}, Start: yesterday.UnixMilli(), End: yesterday.Add(day).UnixMilli() - 1}
+	d.query = fetch.Query{
+		Match: []string{demoMatch}, Start: yesterday.UnixMilli(), End: yesterday.Add(day).UnixMilli() - 1,
+	}
 	client, err := fetch.New(fetch.Config{Servers: []string{d.state.URL}, Notify: d.meter.notify})
 	if err != nil {
 		return result.Trailer{}, err
 	}
 	defer client.Close()
 
-	fmt.Fprintf(d.out, "2. Exporting %s for %s, and killing a leaf a third of the way in.\n", demoMatch, yesterday.Format(time.DateOnly))
+	fmt.Fprintf(d.out, "2. Exporting %s for %s, and killing a leaf a third of the way in.\n",
+		demoMatch, yesterday.Format(time.DateOnly))
 	watching, stopWatching := context.WithCancel(ctx)
 	var killErr error
 	var killer sync.WaitGroup
@@ -121,8 +127,8 @@ func (d *demo) export(ctx context.Context) (result.Trailer, error) {
 	if err != nil {
 		return trailer, err
 	}
-	fmt.Fprintf(d.out, "   %s series and %s samples came in %v. The longest pause was %v.\n", humanize.Comma(trailer.Series),
-		humanize.Comma(trailer.Samples), took.Round(10*time.Millisecond), d.meter.longestPause.Round(time.Millisecond))
+	fmt.Fprintf(d.out, "   %s series and %s samples came in %v. The longest pause was %v.\n",
+		humanize.Comma(trailer.Series), humanize.Comma(trailer.Samples), took.Round(10*time.Millisecond), d.meter.longestPause.Round(time.Millisecond))
 	return trailer, killErr
 }
 

@@ -43,7 +43,8 @@ type exportCommand struct {
 func newExportCommand() *cobra.Command {
 	var c exportCommand
 	cmd := &cobra.Command{
-		Use:   "export --server URL (--match SELECTOR | --query EXPR --step D) (--day DATE | --start T --end T | --all-time) [--out PATH]",
+		Use: "export --server URL (--match SELECTOR | --query EXPR --step D) " +
+			"(--day DATE | --start T --end T | --all-time) [--out PATH]",
 		Short: "Export series, and verify every sample",
 		Long: `Export series, and verify every sample.
 
@@ -62,7 +63,8 @@ it is partial. The output has its final name only once it is verified.`,
 	c.times.register(cmd)
 	flags, job := cmd.Flags(), &c.job
 	flags.StringArrayVar(&job.Query.Match, "match", nil, "PromQL series `selector`; repeat it for the union")
-	flags.StringVar(&job.Query.PromQL, "query", "", "PromQL `expression` to evaluate at each --step, in place of --match")
+	flags.StringVar(&job.Query.PromQL, "query", "",
+		"PromQL `expression` to evaluate at each --step, in place of --match")
 	flags.StringVar(&c.step, "step", "", "give a point every `duration`, such as 60s, in place of the raw samples")
 	flags.StringVar(&job.Query.Agg, "agg", "",
 		"combine each step's samples with this `function`: min, max, avg, sum, count or last")
@@ -225,7 +227,9 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 		return usagef("--%v", err)
 	}
 	if query.PromQL != "" {
-		req := stream.Request{Query: query.PromQL, Start: query.Start, End: query.End, Step: query.Step, AllowPartial: query.AllowPartial}
+		req := stream.Request{
+			Query: query.PromQL, Start: query.Start, End: query.End, Step: query.Step, AllowPartial: query.AllowPartial,
+		}
 		if _, err := promql.Compile(req); err != nil {
 			return usagef("--query: %v", err)
 		}
@@ -274,7 +278,8 @@ func (c *exportCommand) readKeyRange(query *fetch.Query, inside bool) error {
 
 func (c *exportCommand) readPart(given func(flag string) bool) error {
 	ofQuery := []string{
-		"match", "query", "start", "end", "day", "all-time", "tz", "step", "agg", "shards", "after", "after-time", "through",
+		"match", "query", "start", "end", "day", "all-time", "tz", "step", "agg", "shards",
+		"after", "after-time", "through",
 	}
 	if i := slices.IndexFunc(ofQuery, given); i >= 0 {
 		return usagef("the plan holds the query, so --part takes no --%s", ofQuery[i])
@@ -300,7 +305,8 @@ func (c *exportCommand) chooseFormat() {
 		otherwise = "ndjson"
 	}
 	job.Format = cmp.Or(job.Format, format, otherwise)
-	if job.Compression = cmp.Or(job.Compression, compression); job.Compression == "none" {
+	job.Compression = cmp.Or(job.Compression, compression)
+	if job.Compression == "none" {
 		job.Compression = ""
 	}
 }

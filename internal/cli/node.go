@@ -39,7 +39,8 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 			if cfg.Topology, err = topology.Load(file); err != nil {
 				return err
 			}
-			if cfg.Self = cfg.Topology.Node(name); cfg.Self == nil {
+			cfg.Self = cfg.Topology.Node(name)
+			if cfg.Self == nil {
 				return fmt.Errorf("%s names no node %q", file, name)
 			}
 			if (cfg.Self.Role == topology.Storage) != (kind == "storage") {
@@ -53,9 +54,12 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 	flags.StringVar(&file, "topology", "", "the cluster's topology `file`")
 	flags.StringVar(&name, "name", "", "this node's name in the topology")
 	flags.StringVar(&cfg.Listen, "listen", "", "listen on this `host:port` instead of the topology's address")
-	flags.StringVar(&cfg.Credentials, "credentials", "", "`folder` from \"sluice certs\"; turns on TLS, mutual TLS and tokens")
-	flags.BoolVar(&cfg.TrustedNetwork, "trusted-network", false, "listen beyond loopback without credentials: all who reach the port may read and write")
-	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout, "how long running exports get to finish after SIGTERM")
+	flags.StringVar(&cfg.Credentials, "credentials", "",
+		"`folder` from \"sluice certs\"; turns on TLS, mutual TLS and tokens")
+	flags.BoolVar(&cfg.TrustedNetwork, "trusted-network", false,
+		"listen beyond loopback without credentials: all who reach the port may read and write")
+	flags.DurationVar(&cfg.DrainTimeout, "drain-timeout", node.DefaultDrainTimeout,
+		"how long running exports get to finish after SIGTERM")
 	flags.StringVar(&level, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", "text", "text or json")
 	_ = cmd.MarkFlagRequired("topology")

@@ -50,7 +50,8 @@ Replicas that are not waiting are left alone.`,
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: %s: %s\n", r.Node, verb, r.Waiting)
 			}
 			if !taken {
-				return errors.New("nothing was overridden: no replica of these shards is blocked and has a peer that answers")
+				return errors.New("nothing was overridden: " +
+					"no replica of these shards is blocked and has a peer that answers")
 			}
 			return nil
 		},
@@ -58,7 +59,8 @@ Replicas that are not waiting are left alone.`,
 	servers.register(cmd)
 	cmd.Flags().IntSliceVar(&request.Shards, "shards", nil, "the shards to override, as a `list` such as 7,12")
 	cmd.Flags().BoolVar(&request.All, "all", false, "override every shard that waits")
-	cmd.Flags().BoolVar(&accept, "accept-data-loss", false, "confirm that writes held only by the missing replicas may be lost")
+	cmd.Flags().BoolVar(&accept, "accept-data-loss", false,
+		"confirm that writes held only by the missing replicas may be lost")
 	return cmd
 }
 
@@ -74,7 +76,8 @@ func postAdmin[Reply any](cmd *cobra.Command, servers *serverFlags, path string,
 		return reply, err
 	}
 	header := http.Header{"Content-Type": {"application/json"}}
-	response, err := conn.Do(cmd.Context(), fetch.Request{Method: http.MethodPost, Path: path, Header: header, Body: body.Bytes()})
+	response, err := conn.Do(cmd.Context(),
+		fetch.Request{Method: http.MethodPost, Path: path, Header: header, Body: body.Bytes()})
 	if err != nil {
 		return reply, err
 	}

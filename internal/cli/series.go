@@ -87,10 +87,13 @@ func (f *searchFlags) resolve(cmd *cobra.Command) (*client.Client, client.Search
 }
 
 // printList prints up to limit items, or all if limit is 0.
-func printList[T any](cmd *cobra.Command, items iter.Seq2[T, error], limit uint, printLine func(io.Writer, T) error) error {
+func printList[T any](
+	cmd *cobra.Command, items iter.Seq2[T, error], limit uint, printLine func(io.Writer, T) error,
+) error {
 	out, count := bufio.NewWriter(cmd.OutOrStdout()), uint(0)
 	for item, err := range items {
-		if count++; err == nil && limit > 0 && count > limit {
+		count++
+		if err == nil && limit > 0 && count > limit {
 			defer cmd.PrintErrf("sluice: stopped at --limit %d; there are more\n", limit)
 			break
 		}

@@ -25,7 +25,8 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var cluster status.Cluster
-			if err := askServer(cmd, &server, fetch.Request{Method: http.MethodGet, Path: status.Path}, &cluster); err != nil {
+			request := fetch.Request{Method: http.MethodGet, Path: status.Path}
+			if err := askServer(cmd, &server, request, &cluster); err != nil {
 				return err
 			}
 			var err error
@@ -65,7 +66,8 @@ func askServer(cmd *cobra.Command, server *serverFlags, request fetch.Request, a
 	}
 	defer conn.Close()
 	limit := server.config.RetryFor + 20*time.Second
-	ctx, cancel := context.WithTimeoutCause(cmd.Context(), limit, fmt.Errorf("no answer within %v; try another query server", limit))
+	ctx, cancel := context.WithTimeoutCause(cmd.Context(), limit,
+		fmt.Errorf("no answer within %v; try another query server", limit))
 	defer cancel()
 	response, err := conn.Do(ctx, request)
 	if err != nil {

@@ -31,7 +31,8 @@ each other in the list, so list the machines by turns from three racks or zones.
 			}
 			if out != "" {
 				if _, err := os.Lstat(out); err == nil {
-					return errors.New(out + " exists, and a running cluster's disks would not accept a new topology; remove it first if you mean to replace it")
+					return errors.New(out + " exists, and a running cluster's disks would not accept a new topology; " +
+						"remove it first if you mean to replace it")
 				}
 				return t.Save(out)
 			}
@@ -45,9 +46,11 @@ each other in the list, so list the machines by turns from three racks or zones.
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&out, "out", "", "write to this `file`, instead of standard output")
-	flags.StringSliceVar(&fleet.RootHosts, "root-hosts", nil, "further `machines`, which run the roots and nothing else")
+	flags.StringSliceVar(&fleet.RootHosts, "root-hosts", nil,
+		"further `machines`, which run the roots and nothing else")
 	flags.IntVar(&fleet.BasePort, "base-port", 9400, "first `port` on each machine")
-	flags.StringVar(&fleet.DataDir, "data-dir", "/var/lib/sluice", "`folder` that holds the storage nodes' data on each machine")
+	flags.StringVar(&fleet.DataDir, "data-dir", "/var/lib/sluice",
+		"`folder` that holds the storage nodes' data on each machine")
 	flags.AddFlagSet(spec.Flags())
 	return cmd
 }

@@ -73,9 +73,11 @@ and returns when those nodes listen. Their disks come from "sluice init".`,
 	flags.SortFlags = false
 	addDirFlag(cmd, &opts.Dir)
 	flags.AddFlagSet(specFlags)
-	flags.DurationVar(&wait, "wait", 5*time.Minute, "how long to wait for the nodes to be ready; with --host, only if given")
+	flags.DurationVar(&wait, "wait", 5*time.Minute,
+		"how long to wait for the nodes to be ready; with --host, only if given")
 	flags.BoolVar(&opts.Secure, "secure", false, "turn on TLS and tokens, with new credentials in DIR/credentials")
-	flags.StringVar(&opts.Credentials, "credentials", "", "turn on TLS and tokens, with this `folder` from \"sluice certs\"")
+	flags.StringVar(&opts.Credentials, "credentials", "",
+		"turn on TLS and tokens, with this `folder` from \"sluice certs\"")
 	flags.StringVar(&opts.TopologyFile, "topology", "", "topology `file` of a cluster on several machines")
 	flags.StringVar(&opts.Host, "host", "", "this machine's `name` in the topology's addresses")
 	cmd.MarkFlagsRequiredTogether("topology", "host")

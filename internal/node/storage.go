@@ -41,7 +41,9 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	}
 	server := storage.NewServer(cfg)
 	n.metrics.MustRegister(prometheus.NewCounterFunc(
-		prometheus.CounterOpts{Name: "sluice_samples_read_total", Help: "Samples read for queries, as data or for a digest."},
+		prometheus.CounterOpts{
+			Name: "sluice_samples_read_total", Help: "Samples read for queries, as data or for a digest.",
+		},
 		func() float64 { return float64(server.Samples()) }))
 	s.server = server
 	return s, nil

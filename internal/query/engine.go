@@ -94,7 +94,8 @@ func (e *Engine) check(req feed.OpenRequest) error {
 	}
 	for i, shard := range req.Shards {
 		if shard < 0 || shard >= t.Shards {
-			return fault.New(fault.BadRequest, "there is no shard %d: the cluster has shards 0 to %d", shard, t.Shards-1)
+			return fault.New(fault.BadRequest, "there is no shard %d: the cluster has shards 0 to %d",
+				shard, t.Shards-1)
 		}
 		if i > 0 && shard <= req.Shards[i-1] {
 			return fault.New(fault.BadRequest, "shard %d is repeated or out of order", shard)

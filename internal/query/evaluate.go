@@ -14,7 +14,8 @@ const (
 	maxShardPasses, maxRootPasses = 256, 16
 	// With more than maxWorkers, a run's own goroutine is the limit.
 	maxWorkers = 8
-	// operatorFloor is the memory for tables that a run is admitted with, so that a small query cannot be refused halfway.
+	// operatorFloor is the memory for tables that a run is admitted with, so
+	// that a small query cannot be refused halfway.
 	operatorFloor = 128 << 10
 )
 
@@ -26,7 +27,8 @@ func compile(req stream.Request) (*promql.Plan, error) {
 	return promql.Compile(req)
 }
 
-// spareCores returns how many workers a leaf's job may have. Leaves on one machine all work at once, and share its cores.
+// spareCores returns how many workers a leaf's job may have.
+// Leaves on one machine all work at once, and share its cores.
 func spareCores(cfg Config) int {
 	leaves := 0
 	for _, leaf := range cfg.Topology.Tier(1) {

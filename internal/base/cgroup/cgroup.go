@@ -122,7 +122,8 @@ func (g Group) delegateMemory() error {
 		}
 	}
 	if err := g.write("cgroup.subtree_control", "+memory"); err != nil {
-		return fmt.Errorf("%w; for a cgroup of its own, run the command under `systemd-run --user --scope -p Delegate=yes`", err)
+		return fmt.Errorf("%w; for a cgroup of its own, "+
+			"run the command under `systemd-run --user --scope -p Delegate=yes`", err)
 	}
 	return nil
 }

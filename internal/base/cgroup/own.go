@@ -39,12 +39,14 @@ func locate(memberships, mounts string) (Group, error) {
 	for line := range strings.Lines(mounts) {
 		before, after, _ := strings.Cut(line, " - ")
 		mount, filesystem := strings.Fields(before), strings.Fields(after)
-		if len(mount) < 5 || len(filesystem) < 3 || filesystem[0] != fsType || fsType == "cgroup" && !hasMemory(filesystem[2]) {
+		if len(mount) < 5 || len(filesystem) < 3 || filesystem[0] != fsType ||
+			fsType == "cgroup" && !hasMemory(filesystem[2]) {
 			continue
 		}
 		// A container may see only a subtree of the hierarchy.
 		root, mountPoint := mount[3], mount[4]
-		if below, err := filepath.Rel(root, path); err == nil && filepath.IsLocal(below) && !strings.HasPrefix(path, "/..") {
+		below, err := filepath.Rel(root, path)
+		if err == nil && filepath.IsLocal(below) && !strings.HasPrefix(path, "/..") {
 			return Group(filepath.Join(mountPoint, below)), nil
 		}
 	}

@@ -85,7 +85,8 @@ func (f *File) Append(data []byte) error {
 			f.filling = <-f.queue.free
 		}
 		n := min(len(data), bufferBytes-len(f.filling))
-		if f.filling, data = append(f.filling, data[:n]...), data[n:]; len(f.filling) == bufferBytes {
+		f.filling, data = append(f.filling, data[:n]...), data[n:]
+		if len(f.filling) == bufferBytes {
 			f.send()
 		}
 	}

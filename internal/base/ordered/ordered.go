@@ -33,7 +33,8 @@ func (l *Line) Take() *Turn {
 	t := &Turn{line: l, come: make(chan struct{}), finished: make(chan error, 1)}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t.current = l.last == nil; t.current {
+	t.current = l.last == nil
+	if t.current {
 		close(t.come)
 	} else {
 		l.last.next = t
@@ -85,7 +86,8 @@ func (t *Turn) leave(step func() error) bool {
 // run finishes t, and returns the next turn with the step that it has left, if any.
 func (t *Turn) run(step func() error) (*Turn, func() error) {
 	err := step()
-	if t.finished <- err; err != nil {
+	t.finished <- err
+	if err != nil {
 		return nil, nil
 	}
 	t.line.mu.Lock()

@@ -51,7 +51,8 @@ func (s *rawSocket) Read(dst []byte) (int, error) {
 	r := &s.in
 	r.dst, r.waited = dst, false
 	err := s.raw.Read(r.try)
-	switch r.dst = nil; {
+	r.dst = nil
+	switch {
 	case err != nil:
 		return 0, err
 	case r.errno != 0:

@@ -162,7 +162,8 @@ func (c *textColumn) build(runs *table.Runs, text func(series.Key) []byte) arrow
 		}
 		c.indices = appendRepeated(c.indices, index, n)
 	}
-	indices := array.NewData(arrow.PrimitiveTypes.Int32, runs.Rows(), buffers(c.present, arrow.GetBytes(c.indices)), nil, nulls, 0)
+	indices := array.NewData(arrow.PrimitiveTypes.Int32, runs.Rows(), buffers(c.present, arrow.GetBytes(c.indices)),
+		nil, nulls, 0)
 	return array.NewDictionaryArray(textType(), array.MakeFromData(indices), dictionary.NewArray())
 }
 

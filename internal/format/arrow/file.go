@@ -48,7 +48,8 @@ func FileAsStream(file io.ReaderAt, size int64) (_ io.Reader, err error) {
 		}
 	}
 	schemaBytes := schemaEnd - int64(len(FileMagic))
-	schema, err := guard{io.NewSectionReader(file, int64(len(FileMagic)), schemaBytes)}.read(schemaBytes, maxMetadataBytes)
+	section := io.NewSectionReader(file, int64(len(FileMagic)), schemaBytes)
+	schema, err := guard{section}.read(schemaBytes, maxMetadataBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -64,7 +64,8 @@ func (g guard) Message() (_ *ipc.Message, err error) {
 
 func (g guard) read(size, limit int64) ([]byte, error) {
 	if size < 0 || size > limit {
-		return nil, fmt.Errorf("the file is damaged, or a batch is too large: it has %d bytes, and the limit is %d", size, limit)
+		return nil, fmt.Errorf("the file is damaged, or a batch is too large: it has %d bytes, and the limit is %d",
+			size, limit)
 	}
 	data := make([]byte, size)
 	_, err := io.ReadFull(g.stream, data)
@@ -87,13 +88,15 @@ func checkLengths(kind ipc.MessageType, metadata []byte) error {
 		fallthrough
 	case ipc.MessageRecordBatch:
 		for i := range header.length(batchVariadicCounts) {
-			if count := header.GetUint64(header.element(batchVariadicCounts, i, flatbuffers.SizeInt64)); count > maxListLength {
+			count := header.GetUint64(header.element(batchVariadicCounts, i, flatbuffers.SizeInt64))
+			if count > maxListLength {
 				longest = maxListLength + 1
 			}
 		}
 	}
 	if longest > maxListLength {
-		return fmt.Errorf("the file is damaged, or has too many columns: a list in its metadata has more than %d entries", maxListLength)
+		return fmt.Errorf("the file is damaged, or has too many columns: "+
+			"a list in its metadata has more than %d entries", maxListLength)
 	}
 	return nil
 }
@@ -121,7 +124,8 @@ func (o object) at(position flatbuffers.UOffsetT) object {
 
 // offset returns 0 for an absent slot.
 func (o object) offset(slot int) flatbuffers.UOffsetT {
-	return flatbuffers.UOffsetT(o.Offset(flatbuffers.VOffsetT((flatbuffers.VtableMetadataFields + slot) * flatbuffers.SizeVOffsetT)))
+	entry := flatbuffers.VOffsetT((flatbuffers.VtableMetadataFields + slot) * flatbuffers.SizeVOffsetT)
+	return flatbuffers.UOffsetT(o.Offset(entry))
 }
 
 func (o object) child(slot int) object { return o.at(o.Indirect(o.Pos + o.offset(slot))) }

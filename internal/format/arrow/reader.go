@@ -59,7 +59,8 @@ func (r *Reader) Next() (key series.Key, s chunk.Samples, err error) {
 		}
 	}
 	start, text := r.row, r.row
-	if r.row++; r.indices != nil {
+	r.row++
+	if r.indices != nil {
 		text = r.indices.GetValueIndex(start)
 		for r.row < r.rows && r.indices.GetValueIndex(r.row) == text {
 			r.row++
@@ -94,14 +95,16 @@ func (r *Reader) nextBatch() error {
 	}
 
 	labels, _ := column[arrow.Array](batch, table.Labels)
-	if r.indices, _ = labels.(*array.Dictionary); r.indices != nil {
+	r.indices, _ = labels.(*array.Dictionary)
+	if r.indices != nil {
 		labels = r.indices.Dictionary()
 	}
 	r.texts, _ = labels.(array.StringLike)
 	times, timesErr := column[*array.Timestamp](batch, table.Timestamp)
 	values, valuesErr := column[*array.Float64](batch, table.Value)
 	err := errors.Join(timesErr, valuesErr)
-	if r.stale = nil; err == nil && batch.Schema().HasField(table.Stale) {
+	r.stale = nil
+	if err == nil && batch.Schema().HasField(table.Stale) {
 		r.stale, err = column[*array.Boolean](batch, table.Stale)
 	}
 	if err != nil {

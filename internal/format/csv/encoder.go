@@ -84,7 +84,8 @@ func (e *Encoder) Flush(dst []byte) []byte {
 		for end := row + r.rows; row < end; row++ {
 			dst = append(e.clock.append(append(dst, before...), e.samples.Times[row]), ',')
 			v := e.samples.Values[row]
-			if dst = appendValue(dst, v); series.IsStale(v) {
+			dst = appendValue(dst, v)
+			if series.IsStale(v) {
 				dst = append(dst, ",true,"...)
 			} else {
 				dst = append(dst, ",false,"...)
@@ -104,7 +105,8 @@ func appendText(dst, text []byte) []byte {
 		dst = append(dst, textMark)
 	}
 	for _, c := range text {
-		if dst = append(dst, c); c == '"' {
+		dst = append(dst, c)
+		if c == '"' {
 			dst = append(dst, c)
 		}
 	}
@@ -118,7 +120,8 @@ func appendValue(dst []byte, v float64) []byte {
 		return append(dst, "Inf"...) // a spreadsheet would take +Inf for a formula
 	}
 	// Larger numbers have an exponent, and negative zero has a fraction.
-	if dst = number.AppendFloat(dst, v); math.Abs(v) < 1e15 && v == float64(int64(v)) && (v != 0 || !math.Signbit(v)) {
+	dst = number.AppendFloat(dst, v)
+	if math.Abs(v) < 1e15 && v == float64(int64(v)) && (v != 0 || !math.Signbit(v)) {
 		dst = append(dst, ".0"...)
 	}
 	return dst

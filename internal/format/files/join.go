@@ -31,7 +31,8 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 			return whole, fmt.Errorf("%s and %s come from different clusters", first.Name, part.Name)
 		}
 		if !part.Query.sameJob(parts[0].Query) {
-			return whole, fmt.Errorf("%s and %s are not parts of one job: their selectors, times, steps or shards differ",
+			return whole, fmt.Errorf("%s and %s are not parts of one job: "+
+				"their selectors, times, steps or shards differ",
 				parts[0].Name, part.Name)
 		}
 	}
@@ -51,7 +52,8 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 			case len(before.Query.Through) == 0 || bytes.Compare(before.Query.Through, part.Query.After) > 0:
 				return whole, fmt.Errorf("overlap: %s begins before %s ends", part.Name, before.Name)
 			case !bytes.Equal(before.Query.Through, part.Query.After):
-				return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends, up to %v, where %s begins",
+				return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends, "+
+					"up to %v, where %s begins",
 					before.Query.Through, before.Name, part.Query.After, part.Name)
 			}
 		}

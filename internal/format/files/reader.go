@@ -216,7 +216,8 @@ func (r *Reader) trailer() (trailer result.Trailer, err error) {
 		return r.Manifest.Trailer, nil // checkFiles has made sure that there is one
 	}
 	if r.Manifest != nil && !bytes.Equal(trailer.Line(), r.Manifest.Trailer.Line()) {
-		return trailer, fmt.Errorf("its trailer is not the one in %s, which may belong to another export", ManifestPath(r.Name))
+		return trailer, fmt.Errorf("its trailer is not the one in %s, which may belong to another export",
+			ManifestPath(r.Name))
 	}
 	return trailer, nil
 }

@@ -42,7 +42,8 @@ func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
 		}
 		exports.Go(func() error {
 			var r *Reader
-			if r, errs[i] = Open(path); errs[i] == nil {
+			r, errs[i] = Open(path)
+			if errs[i] == nil {
 				defer r.Close()
 				verified[i], errs[i] = r.verify(func(c *content) error { return r.sumUp(ctx, buffers, c) })
 			}
@@ -85,7 +86,8 @@ func (r *Reader) verify(sumUp func(*content) error) (v Verified, err error) {
 		return v, err
 	}
 	if got, want := found.Tally.Totals(), v.Trailer.Totals; got != want {
-		return v, fmt.Errorf("it holds %d series and %d samples with the checksum %016x, but its trailer says %d, %d and %016x",
+		return v, fmt.Errorf("it holds %d series and %d samples with the checksum %016x, "+
+			"but its trailer says %d, %d and %016x",
 			got.Series, got.Samples, got.Checksum, want.Series, want.Samples, want.Checksum)
 	}
 	if r.Manifest == nil {

@@ -127,7 +127,8 @@ func ReadPreamble(r io.Reader) error {
 		return ErrForeign
 	}
 	if version := preamble[len(Magic)]; version == 0 || version > Version {
-		return fmt.Errorf("%w: it is in version %d, and this program reads up to version %d", ErrForeign, version, Version)
+		return fmt.Errorf("%w: it is in version %d, and this program reads up to version %d",
+			ErrForeign, version, Version)
 	}
 	return nil
 }

@@ -51,7 +51,8 @@ func (r *Reader) nextPiece() (stream.Record, error) {
 			}
 		}
 		record, rest, err := stream.Cut(r.unread)
-		if r.unread = rest; err != nil || record.Kind() == stream.Piece {
+		r.unread = rest
+		if err != nil || record.Kind() == stream.Piece {
 			return record, err
 		}
 	}

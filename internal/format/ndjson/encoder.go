@@ -47,7 +47,8 @@ func (e *Encoder) Encode(batch []byte) (rest []byte, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if batch = batch[len(run):]; key != nil {
+		batch = batch[len(run):]
+		if key != nil {
 			if err := e.line(key, run); err != nil {
 				return nil, err
 			}
@@ -102,7 +103,8 @@ func (e *Encoder) array(opening string, run []byte, elements func(*Encoder, chun
 	empty := true
 	for len(run) > 0 {
 		piece, rest, _ := stream.Cut(run) // firstRun has cut these before
-		if run = rest; piece.Kind() != stream.Piece {
+		run = rest
+		if piece.Kind() != stream.Piece {
 			continue
 		}
 		if err := e.decode(piece); err != nil {
@@ -137,7 +139,8 @@ func (e *Encoder) values(s chunk.Samples) {
 	for rest := s.Values; ; rest = rest[1:] {
 		var finite int
 		e.text, finite = number.AppendFloats(e.text, rest)
-		if rest = rest[finite:]; len(rest) == 0 {
+		rest = rest[finite:]
+		if len(rest) == 0 {
 			return
 		}
 		e.text = append(number.AppendFloat(append(e.text, `,"`...), rest[0]), '"')

@@ -55,7 +55,8 @@ func NewReader(r io.Reader) *Reader {
 // It returns io.EOF only after a trailer.
 func (r *Reader) Next() (series.Key, chunk.Samples, error) {
 	for r.lines.Scan() {
-		if r.number++; len(bytes.TrimSpace(r.lines.Bytes())) == 0 {
+		r.number++
+		if len(bytes.TrimSpace(r.lines.Bytes())) == 0 {
 			continue
 		}
 		if err := r.parse(r.lines.Bytes()); err != nil {
@@ -69,7 +70,8 @@ func (r *Reader) Next() (series.Key, chunk.Samples, error) {
 		return nil, chunk.Samples{}, fmt.Errorf("line %d: %w", r.number+1, err)
 	}
 	if r.trailer == nil && !r.Foreign {
-		return nil, chunk.Samples{}, fmt.Errorf("no trailer after line %d, so the export is not whole: %w", r.number, io.ErrUnexpectedEOF)
+		return nil, chunk.Samples{}, fmt.Errorf("no trailer after line %d, so the export is not whole: %w",
+			r.number, io.ErrUnexpectedEOF)
 	}
 	return nil, chunk.Samples{}, io.EOF
 }

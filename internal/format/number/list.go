@@ -19,7 +19,8 @@ func AppendFloats(dst []byte, values []float64) (_ []byte, done int) {
 	for ; ; done++ {
 		var short int
 		dst, short = texts.appendShort(dst, values[done:])
-		if done += short; done == len(values) || !(math.Abs(values[done]) <= math.MaxFloat64) {
+		done += short
+		if done == len(values) || !(math.Abs(values[done]) <= math.MaxFloat64) {
 			return dst, done
 		}
 		dst = AppendFloat(append(dst, ','), values[done])

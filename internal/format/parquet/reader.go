@@ -141,7 +141,9 @@ func (r *Reader) begin() error {
 	}
 	r.begun, r.left = true, group.NumRows()
 	r.times = cursor[int64]{name: table.Timestamp, pages: pages(r.file.times), decode: numberDecoder((*pageData).Int64)}
-	r.values = cursor[float64]{name: table.Value, pages: pages(r.file.values), decode: numberDecoder((*pageData).Double)}
+	r.values = cursor[float64]{
+		name: table.Value, pages: pages(r.file.values), decode: numberDecoder((*pageData).Double),
+	}
 	if r.file.stale >= 0 {
 		r.stale = cursor[runLength]{name: table.Stale, pages: pages(r.file.stale), decode: decodeBooleans}
 	} else {

@@ -87,7 +87,9 @@ func (c *runColumn) end() {
 	}
 	c.scratch = page
 	clear(c.known)
-	*c = runColumn{column: c.column, known: c.known, entries: c.entries[:0], indices: c.indices[:0], present: c.present[:0]}
+	*c = runColumn{
+		column: c.column, known: c.known, entries: c.entries[:0], indices: c.indices[:0], present: c.present[:0],
+	}
 }
 
 // runLengths is a sequence in Parquet's run-length encoding. The library's encoder

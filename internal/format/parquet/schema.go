@@ -35,7 +35,9 @@ func newSchema(columns table.Columns) []format.SchemaElement {
 	}
 	timestamp := leaf(table.Timestamp, format.Int64)
 	timestamp.ConvertedType = thrift.New(deprecated.TimestampMillis)
-	timestamp.LogicalType.Value = &format.TimestampType{IsAdjustedToUTC: true, Unit: format.TimeUnit{Value: &format.MilliSeconds{}}}
+	timestamp.LogicalType.Value = &format.TimestampType{
+		IsAdjustedToUTC: true, Unit: format.TimeUnit{Value: &format.MilliSeconds{}},
+	}
 
 	schema := []format.SchemaElement{
 		{Name: "sample", NumChildren: thrift.New(int32(len(columns.Names())))},

@@ -61,7 +61,8 @@ func Decode(message []byte) (Request, error) {
 	var r Request
 	offered, chosen, matchers := false, false, 0
 	offer := func(number uint64) {
-		if offered = true; !chosen && ResponseType(number) <= StreamedChunks {
+		offered = true
+		if !chosen && ResponseType(number) <= StreamedChunks {
 			r.Response, chosen = ResponseType(number), true
 		}
 	}

@@ -44,7 +44,8 @@ func appendXOR(dst []byte, s chunk.Samples) []byte {
 			continue
 		}
 		code, n := uint64(0b10), uint(2)
-		if l, t := min(bits.LeadingZeros64(difference), 31), bits.TrailingZeros64(difference); l < leading || t < trailing {
+		l, t := min(bits.LeadingZeros64(difference), 31), bits.TrailingZeros64(difference)
+		if l < leading || t < trailing {
 			leading, trailing = l, t
 			code, n = 0b11<<11|uint64(l)<<6|uint64(64-l-t)&63, 13
 		}

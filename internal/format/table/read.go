@@ -13,7 +13,8 @@ import (
 func ToMillis(times []int64, perMilli int64) error {
 	if perMilli != 1 {
 		for i, t := range times {
-			if times[i] = t / perMilli; t%perMilli != 0 {
+			times[i] = t / perMilli
+			if t%perMilli != 0 {
 				return errors.New("a timestamp is finer than a millisecond")
 			}
 		}

@@ -126,7 +126,8 @@ func (d *Decoder) open(entry []byte) error {
 	for err == nil && fields.Next() {
 		switch tag := fields.Tag; {
 		case tag == protofield.SeriesSample:
-			if samples++; samples == 1 {
+			samples++
+			if samples == 1 {
 				d.samples = fields
 			}
 			if !usualSample(fields.Bytes) {
@@ -268,7 +269,8 @@ func usualSample(m []byte) bool {
 
 func decodeSample(message []byte) (t int64, bits uint64, err error) {
 	if m := message; usualSample(m) {
-		t = int64(m[10]&0x7F) | int64(m[11]&0x7F)<<7 | int64(m[12]&0x7F)<<14 | int64(m[13]&0x7F)<<21 | int64(m[14]&0x7F)<<28 | int64(m[15])<<35
+		t = int64(m[10]&0x7F) | int64(m[11]&0x7F)<<7 | int64(m[12]&0x7F)<<14 |
+			int64(m[13]&0x7F)<<21 | int64(m[14]&0x7F)<<28 | int64(m[15])<<35
 		return t, binary.LittleEndian.Uint64(m[1:]), nil
 	}
 	fields := protofield.Scan(message)

@@ -31,7 +31,8 @@ func VersionOf(contentType string) (Version, error) {
 			return V2, nil
 		}
 	}
-	return 0, fmt.Errorf("the Content-Type %.100q is neither application/x-protobuf nor application/x-protobuf;proto=io.prometheus.write.v2.Request", contentType)
+	return 0, fmt.Errorf("the Content-Type %.100q is neither application/x-protobuf nor "+
+		"application/x-protobuf;proto=io.prometheus.write.v2.Request", contentType)
 }
 
 const (
@@ -67,7 +68,8 @@ func Survey(version Version, message []byte) (Request, error) {
 		case tag == v1Series || tag == v2Series:
 			foreign = true
 		case tag == v2Symbol && version == V2:
-			if r.Symbols++; r.Symbols == 1 && len(fields.Bytes) > 0 {
+			r.Symbols++
+			if r.Symbols == 1 && len(fields.Bytes) > 0 {
 				return r, errors.New("the first symbol must be the empty string")
 			}
 		}

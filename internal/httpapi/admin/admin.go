@@ -83,7 +83,8 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 		return nil, fault.New(fault.BadRequest, `give either "shards" or "all"`)
 	}
 	if i := slices.IndexFunc(req.Shards, func(s int) bool { return s < 0 || s >= cfg.Topology.Shards }); i >= 0 {
-		return nil, fault.New(fault.BadRequest, "there is no shard %d; the last is %d", req.Shards[i], cfg.Topology.Shards-1)
+		return nil, fault.New(fault.BadRequest, "there is no shard %d; the last is %d",
+			req.Shards[i], cfg.Topology.Shards-1)
 	}
 	var nodes []*topology.Node
 	for shard := range cfg.Topology.Shards {
@@ -105,7 +106,9 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	return waiting, nil
 }
 
-func askEach[Reply any](ctx context.Context, network wire.Network, nodes []*topology.Node, method string, request any) ([]Reply, []error) {
+func askEach[Reply any](
+	ctx context.Context, network wire.Network, nodes []*topology.Node, method string, request any,
+) ([]Reply, []error) {
 	replies, errs := make([]Reply, len(nodes)), make([]error, len(nodes))
 	var calls errgroup.Group
 	calls.SetLimit(maxCalls)

@@ -21,7 +21,8 @@ const (
 	MaxUnicodeClasses = 32
 	// MaxSteps limits the points of one series.
 	MaxSteps = promql.MaxSteps
-	// MaxQueryTokens limits the names, numbers, strings and signs of a PromQL query, which Prometheus parses recursively.
+	// MaxQueryTokens limits the names, numbers, strings and signs of a
+	// PromQL query, which Prometheus parses recursively.
 	MaxQueryTokens = 4000
 )
 

@@ -61,7 +61,8 @@ func newServer(cfg Config, open api.Opener, save saveFunc) *server {
 		bodies: cfg.Ledger.NewQuota(cfg.Ledger.Limit(flow.Work)/5, "the server's"),
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",
-			Help: "Requests to the Prometheus endpoints, by the status that they earned. A response that was cut counts with its failure's status.",
+			Help: "Requests to the Prometheus endpoints, by the status that they earned. " +
+				"A response that was cut counts with its failure's status.",
 		}, []string{"endpoint", "code"}),
 	}
 }

@@ -110,7 +110,8 @@ func queryRequest(form *api.Form, isRange bool) (req stream.Request, err error) 
 		return req, err
 	}
 	step, err := form.Duration("step", 0)
-	switch req.Step = step.Milliseconds(); {
+	req.Step = step.Milliseconds()
+	switch {
 	case err != nil:
 		return req, err
 	case req.Step == 0:

@@ -85,7 +85,9 @@ func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (requ
 }
 
 // answer adds one query's series to the response.
-func (s *server) answer(ctx context.Context, address string, q readproto.Query, response *response, out *api.Writer) error {
+func (s *server) answer(
+	ctx context.Context, address string, q readproto.Query, response *response, out *api.Writer,
+) error {
 	req := s.request([]selector.Selector{q.Selector}, q.Start, q.End)
 	if req.Start > req.End {
 		return nil

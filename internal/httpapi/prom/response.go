@@ -128,7 +128,8 @@ func (r *response) endSeries() error {
 		readproto.EndElement(r.buffer[r.seriesStart:])
 		return nil
 	}
-	if r.buffer = readproto.EndFrame(r.buffer, r.seriesStart, r.query); len(r.buffer) < flushBytes {
+	r.buffer = readproto.EndFrame(r.buffer, r.seriesStart, r.query)
+	if len(r.buffer) < flushBytes {
 		return nil
 	}
 	return r.flush()

@@ -89,7 +89,8 @@ func (t *transcoder) take() job {
 	j := job{turn: t.line.Take()}
 	if t.end == nil && len(t.unread) == 0 {
 		var frame *flow.Buffer
-		if frame, t.end = t.result.Next(t.ctx); t.end == nil {
+		frame, t.end = t.result.Next(t.ctx)
+		if t.end == nil {
 			t.unread = frame.Bytes
 			t.frames <- frame
 		}

@@ -174,7 +174,8 @@ func (s *Service) answer(ctx context.Context, q question) []Report {
 // clip cuts text after the given number of characters.
 func clip(text string, runes int) string {
 	for i := range text {
-		if runes--; runes < 0 {
+		runes--
+		if runes < 0 {
 			return text[:i] + "…"
 		}
 	}

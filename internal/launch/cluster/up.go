@@ -106,7 +106,8 @@ func (f *folder) requireStopped(ctx context.Context) error {
 			return err
 		}
 		if pid != 0 {
-			return fmt.Errorf("the cluster in %s is already running (%s has pid %d); `sluice down` stops it, and `sluice start` starts one stopped node",
+			return fmt.Errorf("the cluster in %s is already running (%s has pid %d); "+
+				"`sluice down` stops it, and `sluice start` starts one stopped node",
 				f.path, file.node(), pid)
 		}
 	}

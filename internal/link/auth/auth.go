@@ -84,7 +84,8 @@ func Load(dir string, t *topology.Topology, node *topology.Node) (*Credentials, 
 		return nil, fmt.Errorf("load the certificate of %s: %w", node.Name, err)
 	}
 	if _, err := c.certificate.Leaf.Verify(x509.VerifyOptions{Roots: authority, DNSName: c.peerName}); err != nil {
-		return nil, fmt.Errorf("%s is no valid certificate of this cluster (`sluice certs --renew` issues one): %w", file, err)
+		return nil, fmt.Errorf("%s is no valid certificate of this cluster (`sluice certs --renew` issues one): %w",
+			file, err)
 	}
 
 	file = filepath.Join(dir, GrantsFile)

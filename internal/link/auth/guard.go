@@ -46,7 +46,8 @@ func (g *Guard) Check(r *http.Request, access Access) error {
 	case g.Credentials == nil:
 		return g.checkOrigin(r, access)
 	case access == Peer:
-		if r.TLS == nil || len(r.TLS.VerifiedChains) == 0 || r.TLS.VerifiedChains[0][0].VerifyHostname(g.Credentials.peerName) != nil {
+		if r.TLS == nil || len(r.TLS.VerifiedChains) == 0 ||
+			r.TLS.VerifiedChains[0][0].VerifyHostname(g.Credentials.peerName) != nil {
 			return refuse("links between nodes need a certificate of this cluster")
 		}
 		return nil
@@ -65,7 +66,8 @@ func (g *Guard) checkToken(r *http.Request, access Access) error {
 	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		return refuse("this request needs the %s token, as \"Authorization: Bearer TOKEN\"; commands read it from SLUICE_TOKEN", need)
+		return refuse("this request needs the %s token, as \"Authorization: Bearer TOKEN\"; "+
+			"commands read it from SLUICE_TOKEN", need)
 	}
 	role, known := g.Credentials.grants[sha256.Sum256([]byte(strings.TrimSpace(token)))]
 	if !known {
@@ -96,13 +98,15 @@ func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 	if access == Administer || access != Peer && !g.TrustedNetwork {
 		host := (&url.URL{Host: r.Host}).Hostname()
 		if _, err := netip.ParseAddr(host); err != nil && host != "" && !strings.EqualFold(host, "localhost") {
-			return refuse("a node without --credentials serves this only as localhost or by IP address, not as %.100q", host)
+			return refuse("a node without --credentials serves this only as localhost or by IP address, not as %.100q",
+				host)
 		}
 	}
 	return nil
 }
 
-// isForwarded reports whether a proxy says that it sent r for another. On the node's own machine, it comes from loopback.
+// isForwarded reports whether a proxy says that it sent r for another.
+// On the node's own machine, it comes from loopback.
 func isForwarded(r *http.Request) bool {
 	return slices.ContainsFunc([]string{"Forwarded", "X-Forwarded-For", "X-Real-Ip", "Via"}, func(name string) bool {
 		return r.Header.Get(name) != ""

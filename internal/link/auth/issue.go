@@ -138,7 +138,8 @@ func sign(template *x509.Certificate, authority *tls.Certificate) (certificatePE
 		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	template.NotBefore = time.Now().Add(-clockSkew)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(),
+		authority.PrivateKey)
 	if err != nil {
 		return nil, nil, err
 	}

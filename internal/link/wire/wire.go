@@ -47,7 +47,9 @@ func CallJSON[Reply any](ctx context.Context, n Network, to *topology.Node, meth
 }
 
 // HandleJSON is the other end of CallJSON.
-func HandleJSON[Request, Reply any](n Network, method string, h func(from *topology.Node, request Request) (Reply, error)) {
+func HandleJSON[Request, Reply any](
+	n Network, method string, h func(from *topology.Node, request Request) (Reply, error),
+) {
 	n.Handle(method, func(_ context.Context, from *topology.Node, encoded []byte) ([]byte, error) {
 		var request Request
 		if err := json.Unmarshal(encoded, &request); err != nil {

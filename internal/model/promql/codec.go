@@ -67,7 +67,9 @@ func (c *codec) writePartial(key series.Key, first int, p *partial, send func(st
 		if len(c.body) == 0 {
 			continue
 		}
-		summary := chunk.Summary{Count: to - from, MinTime: c.grid.time(first + from), MaxTime: c.grid.time(first + to - 1)}
+		summary := chunk.Summary{
+			Count: to - from, MinTime: c.grid.time(first + from), MaxTime: c.grid.time(first + to - 1),
+		}
 		c.record = stream.AppendCell(c.record[:0], key, summary, c.body)
 		if err := send(c.record); err != nil {
 			return err

@@ -99,7 +99,8 @@ const maxScalarSteps = 24_000
 // scalarOf returns a scalar whose values the root computes before anything else.
 func (c *compiler) scalarOf(v vector) *scalar {
 	s, single := constant(v.grid, math.NaN()), v.reduce(grouping{}, only)
-	if c.scalarSteps += v.grid.Steps; c.scalarSteps > maxScalarSteps {
+	c.scalarSteps += v.grid.Steps
+	if c.scalarSteps > maxScalarSteps {
 		c.fail("the calls of scalar() have more than %d steps in all; use a longer step", maxScalarSteps)
 	}
 	c.prepare = append(c.prepare, func(ev *evaluation) error {
@@ -221,7 +222,8 @@ func joined(j *join, left, right vector) vector {
 	m := j.matching
 	matching := groupingOf(!m.On, m.MatchingLabels)
 	v := vector{grid: left.grid}
-	v.nameless = left.nameless && (right.nameless || m.Card == parser.CardOneToOne) || j.dropsName() && len(m.Include) == 0
+	v.nameless = left.nameless && (right.nameless || m.Card == parser.CardOneToOne) ||
+		j.dropsName() && len(m.Include) == 0
 	// A result is in order if its labels are those of its match group.
 	switch {
 	case m.Card == parser.CardOneToOne:

@@ -59,7 +59,8 @@ func (h *holding) set(bytes int64, optional bool) error {
 	e := h.env
 	held := e.held + bytes - h.bytes
 	if held > e.MaxBytes {
-		return tooLarge(held, e.MaxBytes, "%s needs more than the %d bytes of memory that one query may hold", h.what, e.MaxBytes)
+		return tooLarge(held, e.MaxBytes, "%s needs more than the %d bytes of memory that one query may hold",
+			h.what, e.MaxBytes)
 	}
 	if held > e.reserved || held < e.reserved-2*reserveStep || held == 0 && e.reserved > 0 {
 		reserved := min((held+reserveStep-1)/reserveStep*reserveStep, e.MaxBytes)

@@ -34,7 +34,8 @@ func (c *cell) add(codec *codec, record stream.Record) error {
 
 func (c *cell) decode(codec *codec) error {
 	record := c.record
-	if c.record = record[:0]; len(record) == 0 {
+	c.record = record[:0]
+	if len(record) == 0 {
 		return nil
 	}
 	return codec.readInto(&c.partial, record)

@@ -167,7 +167,8 @@ func (m *matcher) match(c column) error {
 				continue
 			}
 			if m.matched[i] {
-				return fault.New(fault.BadRequest, "multiple matches for labels: many-to-one matching must be explicit (group_left/group_right)")
+				return fault.New(fault.BadRequest,
+					"multiple matches for labels: many-to-one matching must be explicit (group_left/group_right)")
 			}
 			m.matched[i] = true
 		}

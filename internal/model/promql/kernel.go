@@ -155,7 +155,8 @@ func hasDrop(values []float64) bool {
 	return false
 }
 
-// A coverage says how a range's samples lie in it: the milliseconds before the first and after the last, and their count.
+// A coverage says how a range's samples lie in it: the milliseconds
+// before the first and after the last, and their count.
 type coverage struct {
 	before, after int64
 	samples       int

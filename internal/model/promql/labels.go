@@ -40,7 +40,9 @@ func (g grouping) equal(other grouping) bool {
 
 // dropsName reports whether no key that g gives has a metadata label.
 func (g grouping) dropsName() bool {
-	return !slices.ContainsFunc(metadata, func(name string) bool { return slices.Contains(g.Labels, name) != g.Without })
+	return !slices.ContainsFunc(metadata, func(name string) bool {
+		return slices.Contains(g.Labels, name) != g.Without
+	})
 }
 
 // apply appends the labels of key that g keeps.
@@ -147,7 +149,8 @@ func (r *relabel) replace(key series.Key) (matched bool, err error) {
 	}
 	template := []byte(r.Text)
 	if copies := bytes.Count(template, []byte("$")); copies*len(source) > maxExpansionBytes {
-		return false, fault.New(fault.BadRequest, "label_replace: %d references to a value of %d bytes are too many", copies, len(source))
+		return false, fault.New(fault.BadRequest, "label_replace: %d references to a value of %d bytes are too many",
+			copies, len(source))
 	}
 	r.value = r.compiled.Expand(r.value[:0], template, source, match)
 	return true, nil

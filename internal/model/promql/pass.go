@@ -46,7 +46,8 @@ func (r *groupRange) contains(key series.Key) bool {
 func (r *groupRange) encode() []byte {
 	const maxRelabels, maxPattern = 4, 128
 	isCostly := func(l *relabel) bool { return len(l.Pattern) > maxPattern || strings.ContainsAny(l.Pattern, "{") }
-	if r.Least == nil && r.Greatest == nil || len(r.Relabels) > maxRelabels || slices.ContainsFunc(r.Relabels, isCostly) {
+	if r.Least == nil && r.Greatest == nil || len(r.Relabels) > maxRelabels ||
+		slices.ContainsFunc(r.Relabels, isCostly) {
 		return nil
 	}
 	encoded, _ := json.Marshal(r) // it holds only text and bytes
@@ -95,7 +96,8 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 				if !bytes.Equal(piece.Key(), last) {
 					groups.Least, groups.Greatest = t.bounds()
 					if wasted >= minWasted {
-						if wasted = 0; !bytes.Equal(groups.encode(), req.Groups) {
+						wasted = 0
+						if !bytes.Equal(groups.encode(), req.Groups) {
 							return errWasteful
 						}
 					}

@@ -115,7 +115,8 @@ func (p *Plan) compileQuery(q stream.Request) error {
 	case c.Type == parser.ValueTypeScalar:
 		c.result = asVector(c.scalar(expr, g))
 	case q.Step != 0:
-		c.fail("invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(c.Type))
+		c.fail("invalid expression type %q for range query, must be Scalar or instant Vector",
+			parser.DocumentedType(c.Type))
 	case c.Type == parser.ValueTypeString:
 		c.Text, c.result = text(expr), asVector(constant(grid{Step: 1}, 0))
 	default:

@@ -16,7 +16,8 @@ const (
 	// maxBatchedSamples limits a series in a batch, and so a worker's window.
 	maxBatchedSamples = 32 << 10
 	// WorkerBytes bounds what one worker holds: a full batch and one more series, their values, and a window.
-	WorkerBytes = 2*(batchBytes+maxBatchedSamples*20) + 16*(batchValues+blockSteps) + maxBatchedSamples*sampleBytes + ShardBytes
+	WorkerBytes = 2*(batchBytes+maxBatchedSamples*20) + 16*(batchValues+blockSteps) + maxBatchedSamples*sampleBytes +
+		ShardBytes
 )
 
 // A pool spreads the work on a stream of records over several cores. It cuts the stream

@@ -33,7 +33,8 @@ func quantile(env *Env, q *scalar, s span, members func(span) columns) columns {
 		for {
 			again := false
 			err := eachGroup(members(s), x.add, func(group series.Key, first int) error {
-				if x.finishSteps(first); x.from < len(x.result) {
+				x.finishSteps(first)
+				if x.from < len(x.result) {
 					again = true
 					s.after = series.Cursor{Key: appendPosition(bytes.Clone(group), first), Time: series.MinTime - 1}
 					return errStopped
@@ -45,8 +46,10 @@ func quantile(env *Env, q *scalar, s span, members func(span) columns) columns {
 			if !again {
 				return err
 			}
-			if x.passes++; x.passes == env.MaxPasses {
-				return tooLarge(env.TableBytes+1, env.TableBytes, "the quantile of one group would take more than %d passes", x.passes)
+			x.passes++
+			if x.passes == env.MaxPasses {
+				return tooLarge(env.TableBytes+1, env.TableBytes,
+					"the quantile of one group would take more than %d passes", x.passes)
 			}
 		}
 	}

@@ -87,7 +87,8 @@ func (r *ranking) offer(key series.Key, first int, values []float64) {
 			continue
 		}
 		evicted := (*p)[0].member
-		if evicted.places--; evicted.places == 0 {
+		evicted.places--
+		if evicted.places == 0 {
 			r.bytes -= memberBytes + len(evicted.key)
 		}
 		(*p)[0] = rankedPoint{score, added}

@@ -148,7 +148,8 @@ func (t *table) fit() error {
 func (t *table) lowerBorder() {
 	sample := make([]string, 0, borderSample)
 	for position := range t.cells { // in random order
-		if sample = append(sample, position); len(sample) == borderSample {
+		sample = append(sample, position)
+		if len(sample) == borderSample {
 			break
 		}
 	}
@@ -205,7 +206,8 @@ func (t *table) refuse(passes int) error {
 		return t.crowded
 	}
 	limit := t.env.TableBytes
-	return tooLarge(limit+1, limit, "the query's groups would take more than %d passes through a table of %d bytes", passes, limit)
+	return tooLarge(limit+1, limit, "the query's groups would take more than %d passes through a table of %d bytes",
+		passes, limit)
 }
 
 // inOrder is regroup for columns that come in the order of their positions already.

@@ -104,7 +104,8 @@ func (r *runningTotal) addTerm(v float64) {
 // kernel counts what r holds already as part of the first range.
 func (r *runningTotal) kernel(run chunk.Samples, ranges []indexRange, _ int, out []float64) {
 	for i, samples := range ranges {
-		if r.add(run.Values[samples.lo:samples.hi]); r.count > 0 {
+		r.add(run.Values[samples.lo:samples.hi])
+		if r.count > 0 {
 			out[i] = r.finish()
 		}
 	}

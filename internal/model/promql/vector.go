@@ -89,7 +89,8 @@ func (v vector) regrouped(ev *evaluation, l *layout, s span) records {
 }
 
 func (v vector) isInOrder(l *layout) bool {
-	return v.sorted && l.Reducer == unique && (l.Grouping.equal(allLabels) || v.nameless && l.Grouping.equal(withoutName))
+	return v.sorted && l.Reducer == unique &&
+		(l.Grouping.equal(allLabels) || v.nameless && l.Grouping.equal(withoutName))
 }
 
 // read asks the tree for v's stage in a layout, or without one for the samples that it selects.
@@ -121,7 +122,9 @@ func (v vector) reduce(g grouping, r reducer) vector {
 	result := vector{grid: v.grid, sorted: true, nameless: v.nameless || g.dropsName()}
 	result.open = func(ev *evaluation, s span) columns { return finish(ev.Env, l, v.regrouped(ev, l, s)) }
 	if r != unique {
-		result.pieces = func(ev *evaluation, s span) records { return finishGroups(ev.Env, l, s, v.regrouped(ev, l, s)) }
+		result.pieces = func(ev *evaluation, s span) records {
+			return finishGroups(ev.Env, l, s, v.regrouped(ev, l, s))
+		}
 	}
 	return result
 }

@@ -243,7 +243,8 @@ func firstAfter(times []int64, t int64, from, guess int) int {
 
 // report counts samples visited, and calls env.Working now and then.
 func (s *slider) report(work int) error {
-	if s.work += work; s.work < workPerReport {
+	s.work += work
+	if s.work < workPerReport {
 		return nil
 	}
 	s.work = 0

@@ -188,7 +188,8 @@ func (r Record) check(got chunk.Summary, err error) error {
 		return fmt.Errorf("series %.200v: %w", r.Key(), err)
 	}
 	if want := r.Summary(); got != want {
-		return fmt.Errorf("series %.200v: the samples from %d to %d do not match their checksum", r.Key(), want.MinTime, want.MaxTime)
+		return fmt.Errorf("series %.200v: the samples from %d to %d do not match their checksum",
+			r.Key(), want.MinTime, want.MaxTime)
 	}
 	return nil
 }

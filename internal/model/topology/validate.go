@@ -35,7 +35,8 @@ func (t *Topology) Validate() error {
 	case t.Shards < 1 || t.Shards > MaxShards:
 		return fmt.Errorf(`"shards" is %d, but must be from 1 to %d`, t.Shards, MaxShards)
 	case t.Synthetic.Series < 0 || t.Synthetic.Series > MaxSyntheticSeries:
-		return fmt.Errorf("the number of synthetic series is %d, but must be from 0 to %d", t.Synthetic.Series, MaxSyntheticSeries)
+		return fmt.Errorf("the number of synthetic series is %d, but must be from 0 to %d",
+			t.Synthetic.Series, MaxSyntheticSeries)
 	case t.Retention != 0 && t.Retention < MinRetention:
 		return fmt.Errorf(`"retention" is %v, but must be at least 1d, or 0 to keep all; "m" is minutes, so write `+
 			`months as days, such as 180d`, t.Retention)
@@ -128,7 +129,8 @@ func (t *Topology) validateClaims() error {
 	for shard, nodes := range replicas {
 		for replica, n := range nodes {
 			if n == nil {
-				return fmt.Errorf("shard %d has no replica %d; each shard needs %d storage nodes", shard, replica, Replicas)
+				return fmt.Errorf("shard %d has no replica %d; each shard needs %d storage nodes",
+					shard, replica, Replicas)
 			}
 		}
 	}
@@ -152,7 +154,8 @@ func (t *Topology) validateTiers() error {
 	}
 	for _, n := range t.Nodes {
 		if want := roleAt(n.Tier, height); n.Role != Storage && n.Role != want {
-			return fmt.Errorf(`node %s: "role" is %s, but tier %d of %d holds the role %s`, n.Name, n.Role, n.Tier, height, want)
+			return fmt.Errorf(`node %s: "role" is %s, but tier %d of %d holds the role %s`,
+				n.Name, n.Role, n.Tier, height, want)
 		}
 	}
 	return nil

@@ -86,7 +86,8 @@ func makePlan(all reports, nodes [topology.Replicas]*topology.Node) (*plan, erro
 		return nil, fmt.Errorf("waits for %s to run this release; if one is gone for good, start it on an empty disk",
 			strings.Join(absent, " and "))
 	case len(p.sources) < 2:
-		return nil, errors.New(strings.Join(lost, " and ") + " have empty, old or damaged disks, so saved writes may be " +
+		return nil, errors.New(strings.Join(lost, " and ") +
+			" have empty, old or damaged disks, so saved writes may be " +
 			"lost; restore one, or run the previous release on empty disks for them and see its `sluice override`")
 	}
 	return p, nil

@@ -139,7 +139,8 @@ func verify(ctx context.Context, s *store.Store) error {
 		}
 	}
 	if s.Stats().DamagedFiles > 0 {
-		return fmt.Errorf("the new store: %w; if this repeats, restart the replica that it is copied from", store.ErrCorrupt)
+		return fmt.Errorf("the new store: %w; if this repeats, restart the replica that it is copied from",
+			store.ErrCorrupt)
 	}
 	return nil
 }

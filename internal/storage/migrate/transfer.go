@@ -100,7 +100,8 @@ func (m *Migration) fetchPages(ctx context.Context, replica int, request readReq
 
 func (s *peerSource) Next() (piece stream.Record, err error) {
 	if len(s.page) == 0 {
-		if s.page = <-s.pages; s.page == nil {
+		s.page = <-s.pages
+		if s.page == nil {
 			return nil, s.err
 		}
 	}

@@ -43,7 +43,9 @@ type Copy struct {
 func CopyTotals(
 	ctx context.Context, cfg topology.Synthetic, of Copy, selectors []string, start, end int64,
 ) (series.Totals, error) {
-	q := query{Copy: of, fleet: synthetic.NewFleet(cfg), start: max(start, series.MinTime), end: min(end, series.MaxTime)}
+	q := query{
+		Copy: of, fleet: synthetic.NewFleet(cfg), start: max(start, series.MinTime), end: min(end, series.MaxTime),
+	}
 	for _, text := range selectors {
 		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
 		if err != nil {
@@ -152,7 +154,8 @@ func (q *query) selects(s synthetic.Series, text []byte) bool {
 selectors:
 	for _, selector := range q.selectors {
 		for _, c := range selector {
-			if text = text[:0]; c.label < synthetic.Labels {
+			text = text[:0]
+			if c.label < synthetic.Labels {
 				text = q.appendValue(text, s, c.label)
 			}
 			// A matcher does not keep its argument, so the value needs no copy.

@@ -68,7 +68,8 @@ func (g *Generator) hole(s Series, day int64) span {
 	if d.below(1000) != g.replica {
 		return span{}
 	}
-	if d = d.at(day); d.below(8) == 0 {
+	d = d.at(day)
+	if d.below(8) == 0 {
 		return span{0, dayMinutes}
 	}
 	return randomSpan(&d)

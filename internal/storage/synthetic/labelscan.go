@@ -61,7 +61,8 @@ func newLabelScan(g *Generator, req stream.Request, patterns []pattern) *labelSc
 		from, to := g.fleet.firstDevice(s.label, s.place), g.fleet.firstDevice(s.label, s.end)
 		for i := range g.fleet.sections {
 			section := &g.fleet.sections[i]
-			s.lanes = append(s.lanes, lane{newWalk(&g.placement, patterns, section.firstOf(from), section.firstOf(to)), -1})
+			s.lanes = append(s.lanes,
+				lane{newWalk(&g.placement, patterns, section.firstOf(from), section.firstOf(to)), -1})
 		}
 	}
 	return s
@@ -121,7 +122,8 @@ func (s *labelScan) stepListed() bool {
 	}
 	l, found := &s.lanes[0], false
 	if !l.done() {
-		if _, found = s.evidence(l); !found {
+		_, found = s.evidence(l)
+		if !found {
 			return false
 		}
 	}
@@ -134,7 +136,9 @@ func (s *labelScan) patternsAtPlace() []pattern {
 	if s.req.Content == stream.LabelNames {
 		return s.patterns
 	}
-	patterns := slices.DeleteFunc(slices.Clone(s.patterns), func(p pattern) bool { return p.banned[s.label]>>s.place&1 == 1 })
+	patterns := slices.DeleteFunc(slices.Clone(s.patterns), func(p pattern) bool {
+		return p.banned[s.label]>>s.place&1 == 1
+	})
 	for i := range patterns {
 		patterns[i].banned[s.label] = ^(uint64(1) << s.place)
 	}

@@ -35,7 +35,8 @@ func (d *domain) seeker(m *selector.Compiled) (_ seeker, steps int) {
 	}
 	var text []byte
 	return func(from int64) int64 {
-		if text = d.append(text[:0], from); m.Matches(string(text)) {
+		text = d.append(text[:0], from)
+		if m.Matches(string(text)) {
 			return from
 		}
 		return from + 1
@@ -104,7 +105,8 @@ func newAutomaton(d *domain, m *selector.Compiled) (*automaton, bool) {
 	b := builder{
 		automaton: automaton{nodes: make([][10]int32, accepted+1), unit: int64(math.Pow10(d.digits - 1))},
 		program:   program, negated: m.Type == labels.MatchNotRegexp, example: d.append(nil, 0),
-		known: make(map[string]int32), spare: 64 + len(m.Value), work: 256 * (64 + len(m.Value)), seen: make([]int, len(program.Inst)),
+		known: make(map[string]int32), spare: 64 + len(m.Value), work: 256 * (64 + len(m.Value)),
+		seen: make([]int, len(program.Inst)),
 	}
 	b.round++
 	threads := b.follow(nil, uint32(program.Start), 0)
@@ -132,7 +134,8 @@ type builder struct {
 // node returns the node for the threads that are alive before the character at an index.
 func (b *builder) node(threads []uint32, at int) int32 {
 	if at == len(b.example) || len(threads) == 0 {
-		if slices.ContainsFunc(threads, func(pc uint32) bool { return b.program.Inst[pc].Op == syntax.InstMatch }) != b.negated {
+		isMatch := func(pc uint32) bool { return b.program.Inst[pc].Op == syntax.InstMatch }
+		if slices.ContainsFunc(threads, isMatch) != b.negated {
 			return accepted
 		}
 		return refused
@@ -145,7 +148,8 @@ func (b *builder) node(threads []uint32, at int) int32 {
 	if node, ok := b.known[string(name)]; ok {
 		return node
 	}
-	if b.spare--; b.spare < 0 || b.work < 0 {
+	b.spare--
+	if b.spare < 0 || b.work < 0 {
 		return refused
 	}
 	var children [10]int32
@@ -173,7 +177,8 @@ func (b *builder) step(threads []uint32, c rune, at int) (next []uint32) {
 
 // follow appends the threads that an instruction leads to without reading a character.
 func (b *builder) follow(threads []uint32, pc uint32, at int) []uint32 {
-	if b.work--; b.work < 0 || b.seen[pc] == b.round {
+	b.work--
+	if b.work < 0 || b.seen[pc] == b.round {
 		return threads
 	}
 	b.seen[pc] = b.round

@@ -70,7 +70,8 @@ func (s *share) seek(from int64) int64 {
 		s.end, s.tested, s.listed = (s.deal+1)*s.dealSize(), 0, false
 	}
 	if !s.listed {
-		if s.tested++; s.tested <= s.patience {
+		s.tested++
+		if s.tested <= s.patience {
 			if s.holds(from) {
 				return from
 			}

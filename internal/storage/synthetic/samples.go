@@ -31,7 +31,8 @@ type span struct{ from, to int }
 func (f *Fleet) Fill(d *Day, s Series, day int64) {
 	samples := f.fill(d, s, day, span{0, dayMinutes}, span{})
 	samples.ListTimes(d.times[:])
-	d.Times, d.Integers, d.Decimals, d.Bits = samples.Times, samples.Integers, s.signal.decimals, samples.Scale == chunk.FloatBits
+	d.Times, d.Integers = samples.Times, samples.Integers
+	d.Decimals, d.Bits = s.signal.decimals, samples.Scale == chunk.FloatBits
 }
 
 // AppendSamples appends s's samples from start to end, both inclusive, to dst. It uses d as scratch.

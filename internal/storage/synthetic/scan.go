@@ -31,12 +31,14 @@ func newSeriesScan(g *Generator, req stream.Request, patterns []pattern) *series
 	first, end := int64(0), g.fleet.size
 	var found bool
 	if len(patterns) > 0 && len(req.Through) > 0 {
-		if end, found = g.fleet.search(req.Through); found {
+		end, found = g.fleet.search(req.Through)
+		if found {
 			end++
 		}
 	}
 	if len(patterns) > 0 && !req.After.IsZero() {
-		switch first, found = g.fleet.search(req.After.Key); {
+		first, found = g.fleet.search(req.After.Key)
+		switch {
 		case found && req.After.Time == series.EndOfSeries:
 			first++
 		case found && req.Content != stream.Keys:

@@ -105,7 +105,9 @@ type walk struct {
 }
 
 func newWalk(p *placement, patterns []pattern, from, end int64) walk {
-	w := walk{share: share{placement: p}, patterns: patterns, bounds: make([]int64, len(patterns)), number: from, end: end}
+	w := walk{
+		share: share{placement: p}, patterns: patterns, bounds: make([]int64, len(patterns)), number: from, end: end,
+	}
 	byDevice := true
 	for i := range patterns {
 		w.share.planSet |= ^patterns[i].banned[planLabel] & (1<<plans - 1)

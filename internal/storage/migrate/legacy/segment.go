@@ -57,7 +57,8 @@ func openSegment(fs vfs.FS, path string, record segmentRecord) (*segment, error)
 		return nil, err
 	}
 	if file.Size != record.Info.Size {
-		return nil, errors.Join(disk.Corrupt(path, "it has %d bytes, not %d", file.Size, record.Info.Size), file.Close())
+		return nil, errors.Join(disk.Corrupt(path, "it has %d bytes, not %d", file.Size, record.Info.Size),
+			file.Close())
 	}
 	s := &segment{file: file, chunks: tree.NewReader(file, nil, readAheadBytes)}
 	s.index.Reset(file, record.Info.Index, readAheadBytes)

@@ -90,7 +90,8 @@ func Open(fs vfs.FS, dir string, id store.Identity) (*Store, error) {
 		return nil, err
 	}
 	if s.manifest.Identity != id {
-		return nil, fmt.Errorf("%w: %s holds %+v, but this node is %+v", store.ErrWrongDisk, dir, s.manifest.Identity, id)
+		return nil, fmt.Errorf("%w: %s holds %+v, but this node is %+v",
+			store.ErrWrongDisk, dir, s.manifest.Identity, id)
 	}
 	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
 	if err != nil {
