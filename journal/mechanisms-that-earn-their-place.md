@@ -18,7 +18,8 @@ With 14 tuning mechanisms turned off at once, one subtest noticed. "Let small qu
 | Parking a slow reader's scan | It holds 2 MiB between frames. |
 | Parking oversized windows | A reader at 1 MiB/s keeps 100 MiB. |
 | Keeping the runtime's monitor awake | On one processor, a cancellation is still unread after 3 s. |
-| Both budgets for spares, longer ticks, going back from a slower spare, trying a suspect | A script in `query/hedge` changes. That pins the rule, but does not show its gain. |
+| Trying a suspect | A script in `query/hedge` changes. The gain was [measured earlier](telling-slow-from-busy.md): one run in five took twice as long. |
+| Both budgets for spares, longer ticks, going back from a slower spare | A script changes. That pins the rule, but does not show its gain. The first three guard against a lack of CPU, which the simulation does not have. |
 | Inheriting a window's size | **Gone.** A window doubles each round trip, and no test noticed. |
 | A forced collection every 256 fetches | **Gone.** A few MiB of garbage break no promise. This undoes one row of [flat memory](flat-memory.md). |
 | The round trip's part in the mismatch score | **Gone.** It was never measured. |

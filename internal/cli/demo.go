@@ -128,7 +128,8 @@ func (d *demo) export(ctx context.Context) (result.Trailer, error) {
 		return trailer, err
 	}
 	fmt.Fprintf(d.out, "   %s series and %s samples came in %v. The longest pause was %v.\n",
-		humanize.Comma(trailer.Series), humanize.Comma(trailer.Samples), took.Round(10*time.Millisecond), d.meter.longestPause.Round(time.Millisecond))
+		humanize.Comma(trailer.Series), humanize.Comma(trailer.Samples),
+		took.Round(10*time.Millisecond), d.meter.longestPause.Round(time.Millisecond))
 	return trailer, killErr
 }
 

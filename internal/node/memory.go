@@ -26,7 +26,7 @@ type budget struct {
 
 const (
 	bytesPerCore = 16 << 20
-	// repairBytes lets the smallest storage node repair beside the costliest queries that it is sent.
+	// repairBytes lets the smallest storage node refill or mend its store beside the costliest queries that it is sent.
 	repairBytes = 3 << 20
 )
 
@@ -42,9 +42,9 @@ func divide(self *topology.Node) budget {
 	return b
 }
 
-// selectorRation returns how much of a storage node's memory one query server lets
+// selectorQuota returns how much of a storage node's memory one query server lets
 // its clients' selectors take. It leaves the smallest node room to scan, save and repair.
-func selectorRation(t *topology.Topology) int64 {
+func selectorQuota(t *topology.Topology) int64 {
 	least := int64(math.MaxInt64)
 	for shard := range t.Shards {
 		for _, replica := range t.Replicas(shard) {

@@ -21,7 +21,7 @@ func newQueryServer(n *node) *queryServer {
 	q := &queryServer{
 		engine: query.NewEngine(query.Config{
 			Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
-			SelectorBytes: selectorRation(n.Topology),
+			SelectorBytes: selectorQuota(n.Topology),
 		}),
 		writer: write.New(write.Config{Topology: n.Topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
 	}

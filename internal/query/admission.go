@@ -36,12 +36,12 @@ const (
 	// One sample or small run at a time is allowed for each bytesPerBriefRun of Work memory.
 	bytesPerBriefRun = 8 << 20
 
-	// A machine is kept busy by starting streams on so many of its storage nodes at a time.
+	// startsPerMachine is how many streams may be starting at once on the storage nodes of one machine.
 	startsPerMachine = 8192
 	// startTime frees the slot of a query that waits for something other than cores, such as a dead shard.
 	startTime = time.Second
 
-	// Selectors are cheap if the storage nodes' quota takes this many of them.
+	// A query's selectors skip the queue if the storage nodes' quota could hold cheapSelectors such queries.
 	cheapSelectors = 64
 )
 

@@ -62,7 +62,7 @@ func (a *attempt) poll() (transport.Frame, error) {
 	return frame, a.window.Fit(a.stream.Need())
 }
 
-// probe returns what the node has shown since the last call, and asks it for more.
+// probe returns the node's signs of life since the last call, and sends it a new probe.
 func (a *attempt) probe() hedge.Signs {
 	if a == nil {
 		return hedge.Signs{}

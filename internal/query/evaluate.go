@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// A shard's pass reads its samples again, but the root's repeats the work of the whole tree.
+	// A query whose groups do not fit memory takes several passes. A leaf's pass only reads one
+	// shard again. The root's repeats the work of the whole tree, so it is allowed fewer.
 	maxShardPasses, maxRootPasses = 256, 16
-	// With more than maxWorkers, a run's own goroutine is the limit.
+	// A run's own goroutine cannot feed more than maxWorkers.
 	maxWorkers = 8
 	// operatorFloor is the memory for tables that a run is admitted with, so
 	// that a small query cannot be refused halfway.

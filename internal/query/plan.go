@@ -19,12 +19,13 @@ const (
 	// A tier's windows divide tierWindows by their shards, within these bounds.
 	tierWindows          = 768 << 20
 	windowMin, windowMax = 1 << 20, 8 << 20
-	// secondShare divides the window of a shard's second replica. It holds for samples as for
-	// digests, so that a leaf's memory does not depend on how its replicas differ.
+	// secondShare divides the window of a shard's second replica. It applies whether that sends
+	// digests or samples, so that a leaf's memory does not depend on how its replicas differ.
 	secondShare = 4
-	// Larger frames save nothing once they go in bursts, and each size fills a pool of its own.
+	// Frames above frameMax would save no wake-ups, since credit is granted in bursts,
+	// and each further size would keep a pool of idle buffers.
 	frameMax = 128 << 10
-	// windowHorizon outlasts a switch, so one below is rarely felt above.
+	// windowHorizon is longer than it takes to replace a node, so the tiers above rarely notice that.
 	windowHorizon = 500 * time.Millisecond
 	// runBytes covers a run's stack, and the state of its inputs is inputBytes each.
 	runBytes   = 16 << 10
@@ -58,7 +59,7 @@ type run struct {
 	inputs  int         // that divide the account's share
 	// attempts holds every open stream from below.
 	attempts map[*attempt]struct{}
-	// missedShard says that some input has already been waited for in vain.
+	// missedShard says that the wait for some input has already failed.
 	missedShard bool
 }
 

@@ -93,7 +93,7 @@ func (q *quorum) openFetch(through series.Key) {
 	req := q.req
 	req.Through = bytes.Clone(through)
 	q.fetch.Close()
-	// The witness has shown that it keeps up, which the spare has not.
+	// The witness's replica is asked first: it is known to keep up, and the third one may be slow.
 	q.fetch = q.openSecond(req, q.route.Preferring(q.witness.hedge.Primary()))
 	q.run.fetches.Add(1)
 }
@@ -121,7 +121,7 @@ func (q *quorum) Next() (stream.Record, error) {
 		case a == nil && b == nil:
 			return nil, io.EOF
 		case a != nil && b != nil && a.Agrees(b) && q.isWhole(a):
-			if b.Kind() == stream.Name { // a may be mere progress
+			if b.Kind() == stream.Name { // a may be a Progress record with the same key
 				a = b
 			}
 			q.data.pop()

@@ -16,7 +16,7 @@ const (
 	// scanWait is how long a stream queues for a scan's memory.
 	scanWait = 5 * time.Second
 	// backgroundWait is how long a long stream queues as Background, before it joins the
-	// queue of new streams. Repair can keep the Background queue still for seconds.
+	// queue of new streams. A refill can hold up the Background queue for seconds.
 	backgroundWait = 500 * time.Millisecond
 )
 
@@ -40,8 +40,8 @@ type scan struct {
 	begun            bool // it has yielded a record
 }
 
-// open is the scan's feed.Opener. A stream that has used up a time slice is
-// no small query, so it queues apart, where it does not hold up new ones.
+// open is the scan's feed.Opener. A stream that has used up a time slice is not
+// a small query, so it queues as Background, where it does not hold up new streams.
 func (s *scan) open(rest stream.Request) (_ stream.Source, err error) {
 	if s.held < feed.MinSlice || s.await(flow.Background, backgroundWait) != nil {
 		err = s.await(flow.Work, scanWait)
@@ -81,7 +81,7 @@ func (s *scan) Next() (stream.Record, error) {
 			s.pump.Starved(0, time.Now()) // a frame would take too long to fill
 		}
 		if record.Kind() == stream.Edit && s.begun {
-			continue // the leaf needs only that of the first opening
+			continue // the scan was parked and opened again, and the leaf has had its Edit record
 		}
 		s.begun = true
 		s.samples += record.Summary().Count

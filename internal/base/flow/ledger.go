@@ -20,7 +20,7 @@ const (
 	Elastic
 	// Work is held briefly: by writes, calls between nodes, new scans and interactive queries.
 	Work
-	// Background is for work that can wait: large writes, long scans and repair.
+	// Background is for work that can wait: large writes, long scans, refills and mending.
 	Background
 	classes
 )

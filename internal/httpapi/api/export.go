@@ -25,7 +25,7 @@ type export struct {
 	*server
 	response http.ResponseWriter
 	out      *Writer
-	// waiting beats until the first frame.
+	// waiting sends heartbeats until the first frame.
 	waiting *heartbeat
 	// inBand says that the client takes heartbeats, its query's id and any error as frames.
 	inBand   bool
@@ -41,7 +41,7 @@ type export struct {
 
 	format, match string
 	req           stream.Request
-	// lineBytes is admitted with a request that was refused before for its long lines.
+	// lineBytes is extra memory for the retry of a request that was refused because its ndjson lines are long.
 	lineBytes int64
 }
 
@@ -66,7 +66,7 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
 
 func (e *export) run(r *http.Request) error {
 	send, err := e.admit(r)
-	if err != nil && e.out.Written() > 0 { // heartbeats have used up the status
+	if err != nil && e.out.Written() > 0 { // a heartbeat has already sent the HTTP status
 		return cmp.Or(err, e.write(e.out, native.AppendFrame(nil, native.End, 0, result.ErrorLine(err))))
 	}
 	if err != nil {

@@ -95,7 +95,7 @@ func (s *server) survey(ctx context.Context, req stream.Request, who query.Clien
 				Series: int64(sample.seen) * int64(thin) * int64(len(all)) / int64(max(shards-sample.gaps, 1)),
 			}, nil
 		}
-		// Thinning less comes first, as it has the same shards do the same scan.
+		// The sample grows first by thinning less, which costs no further scans, and only then by more shards.
 		more := wanted/(sample.seen+1) + 1
 		shards, thin = min(shards*max(more/thin, 1), len(all)), max(thin/more, 1)
 	}

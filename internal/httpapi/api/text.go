@@ -112,7 +112,7 @@ func (t *textExport) reserveLine(ctx context.Context, key series.Key, runBytes i
 		deadline = t.refuseAt
 		ticket := t.Ledger.TicketOf(ctx)
 		ticket.Extra = min(fullLineBytes, t.Ledger.Limit(flow.Pinned)/8)
-		if ticket.Retry { // if it asked piece by piece, later requests would get part of what is freed
+		if ticket.Retry { // it asks for a whole line, or later requests would take part of what is freed
 			need = max(need, ticket.Extra-t.lineBytes)
 		}
 	}
@@ -194,7 +194,7 @@ func (f *formatter) step() bool {
 		return false
 	}
 	if err := fault.Contain(f.format); err != nil {
-		f.cancel(err) // which frees the lock, if another waits for the tree with it
+		f.cancel(err) // another formatter may hold the lock while it waits for a frame
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.end = context.Cause(f.ctx)
@@ -209,7 +209,7 @@ func (f *formatter) format() error {
 	if err != nil {
 		return err
 	}
-	return f.turn.Finish(f.patience(), func() error { return f.send(rest) })
+	return f.turn.Finish(f.turnContext(), func() error { return f.send(rest) })
 }
 
 func (f *formatter) take() bool {
@@ -228,16 +228,16 @@ func (f *formatter) take() bool {
 }
 
 func (f *formatter) emit(text []byte) error {
-	if err := f.turn.Wait(f.patience()); err != nil {
+	if err := f.turn.Wait(f.turnContext()); err != nil {
 		return err
 	}
 	f.sending = true
 	return f.send(text)
 }
 
-// patience lets a batch that is partly sent go on after a cancellation, for as
+// turnContext lets a batch that is partly sent go on after a cancellation, for as
 // long as the writer allows, so that the error can follow a whole line.
-func (f *formatter) patience() context.Context {
+func (f *formatter) turnContext() context.Context {
 	if f.sending {
 		return context.WithoutCancel(f.ctx)
 	}

@@ -50,7 +50,7 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 		c.capBuffers()
 	}
 	if g.Open() > g.Slots()*7/8 {
-		w.Header().Set("Connection", "close") // better than to drop it while a request is under way
+		w.Header().Set("Connection", "close") // slots are short, and a later hang-up could cross the next request
 	}
 	if lane == Brief {
 		_ = c.SetWriteDeadline(time.Now().Add(briefTimeout))

@@ -157,8 +157,8 @@ func (g *Gate) Open() int { return len(g.slots) }
 // Slots returns the number of slots.
 func (g *Gate) Slots() int { return cap(g.slots) }
 
-// acquire takes a place in a semaphore, and hurries all who owe a request if it
-// has to wait. It fails only when the gate is closed.
+// acquire takes a place in a semaphore. If it has to wait, it first shortens the deadlines
+// of the connections that hold a slot without having sent a request. It fails only when the gate is closed.
 func (g *Gate) acquire(semaphore chan<- struct{}) bool {
 	select {
 	case semaphore <- struct{}{}:

@@ -55,7 +55,7 @@ func Cut(batch []byte) (item Item, rest []byte, err error) {
 	return item, rest, err
 }
 
-// Append appends a series' samples to the batch dst, as an item for each chunk border.
+// Append appends a series' samples to the batch dst, as an item for each chunk.
 // Only the first item carries key, which may be nil.
 func (e *Encoder) Append(dst []byte, id series.ID, key series.Key, samples chunk.Samples) []byte {
 	for samples.Len() > 0 {

@@ -17,7 +17,7 @@ const (
 	MaxRunBytes = 32 << 10
 )
 
-// A Run is the samples of one series within one chunk border. It begins with the
+// A Run is samples of one series that fit one chunk. It begins with the
 // uvarint 2×size+1 if an encoded chunk of that size follows. After 2×size follow,
 // for each sample, a varint difference in time and the value's 8 bytes.
 type Run struct {
@@ -60,7 +60,7 @@ type Encoder struct {
 	data   []byte
 }
 
-// Run encodes samples that lie within one chunk border. The result is valid until the next call.
+// Run encodes samples that fit one chunk. The result is valid until the next call.
 func (e *Encoder) Run(s chunk.Samples) Run {
 	if s.Len() >= minEncoded {
 		e.data = e.chunks.Append(e.data[:0], s)

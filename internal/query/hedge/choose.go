@@ -30,7 +30,7 @@ type candidate struct {
 	ticks, idle, quiet int
 }
 
-// observe counts a tick, and returns how many times over the node has been quiet for too long.
+// observe counts a tick. It returns how long the node has been quiet, in multiples of the time that means silence.
 func (c *candidate) observe(s Signs) (silences int) {
 	c.ticks++
 	c.idle++

@@ -149,8 +149,8 @@ func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Dur
 	m.reviewPace(now, linkBytes)
 }
 
-// Failed reports that node ended its stream with err. A refusal for lack of memory is no death:
-// it ends a new query at once, but only slows one that is running.
+// Failed reports that node ended its stream with err. A node that lacks memory is not blamed. Its
+// refusal ends a new query at once, while a running query tries the other nodes.
 func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, running bool) error {
 	m.countWaiting(now)
 	if m.wait.failures == nil {

@@ -10,8 +10,8 @@ import (
 
 const (
 	period = 100 * time.Millisecond
-	// slowPeriods in a row earn a node a trial of a spare. It gets one more for each tier below it,
-	// whose own trials cause dips, and twice as many if it says that the fault lies down there.
+	// A spare is tried once a node has held up the merge for slowPeriods in a row. Trials in the tiers below
+	// cause dips, so each of those tiers adds one period, or slowPeriods if the node says that it is waiting too.
 	slowPeriods = 2
 	// lastingPeriods in a row make even a suspect worth trying, since it may have recovered.
 	lastingPeriods = 6

@@ -28,7 +28,7 @@ import (
 const (
 	// MaxParallel limits Job.Parallel.
 	MaxParallel = 64
-	// maxWorkers bounds a job's memory on a large machine. They outrun any link.
+	// maxWorkers bounds a job's memory on a large machine. That many workers outrun any link.
 	maxWorkers = 32
 )
 

@@ -6,7 +6,7 @@ import (
 	"os"
 )
 
-// An output is a destination that cannot be renamed or gone on from. The first
+// An output is a destination that cannot be renamed or resumed, such as a pipe. The first
 // lane writes straight to it, and the others wait in temporary files.
 type output struct {
 	format format

@@ -25,8 +25,8 @@ func isIncidental(name string) bool {
 	return strings.HasPrefix(name, ".") || slices.Contains(others, name)
 }
 
-// An earlier is what a new export would replace at its final name.
-type earlier struct {
+// An earlierExport is what a new export would replace at its final name.
+type earlierExport struct {
 	// paths lists the earlier export's files, with the manifest first.
 	paths []string
 	// shared says that the folder also has incidental entries, which must stay.
@@ -34,28 +34,28 @@ type earlier struct {
 }
 
 // findEarlier fails if the final name is taken by anything but a file or an earlier export's folder.
-func (s *staging) findEarlier() (earlier, error) {
+func (s *staging) findEarlier() (earlierExport, error) {
 	info, err := os.Stat(s.out)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return earlier{}, nil
+		return earlierExport{}, nil
 	case err != nil:
-		return earlier{}, err
+		return earlierExport{}, err
 	case s.format.folder && info.IsDir():
 		return s.findEarlierParts()
 	case s.format.folder:
-		return earlier{}, fault.New(fault.BadRequest, "%s is a file, and this format writes a folder", s.out)
+		return earlierExport{}, fault.New(fault.BadRequest, "%s is a file, and this format writes a folder", s.out)
 	case info.IsDir():
-		return earlier{}, fault.New(fault.BadRequest,
+		return earlierExport{}, fault.New(fault.BadRequest,
 			"%s is a folder, and this format writes a file; name a file inside it", s.out)
 	case isMountPoint(s.out):
-		return earlier{}, fault.New(fault.BadRequest,
+		return earlierExport{}, fault.New(fault.BadRequest,
 			"%s is mounted by itself, so it cannot be replaced; mount its folder", s.out)
 	}
-	return earlier{paths: []string{files.ManifestPath(s.out), s.out}}, nil
+	return earlierExport{paths: []string{files.ManifestPath(s.out), s.out}}, nil
 }
 
-func (s *staging) findEarlierParts() (earlier, error) {
+func (s *staging) findEarlierParts() (earlierExport, error) {
 	manifestPath := files.ManifestPath(s.out)
 	listed := map[string]bool{}
 	if manifest, err := files.LoadManifest(manifestPath); err == nil {
@@ -64,7 +64,7 @@ func (s *staging) findEarlierParts() (earlier, error) {
 		}
 	}
 	interrupted := exists(filepath.Join(s.out, incompleteName))
-	found := earlier{paths: []string{manifestPath}}
+	found := earlierExport{paths: []string{manifestPath}}
 	entries, err := os.ReadDir(s.out)
 	for _, entry := range entries {
 		switch name := entry.Name(); {
@@ -74,7 +74,7 @@ func (s *staging) findEarlierParts() (earlier, error) {
 		case isIncidental(name):
 			found.shared = true
 		default:
-			return earlier{}, fault.New(fault.BadRequest,
+			return earlierExport{}, fault.New(fault.BadRequest,
 				"%s holds %q, which is no part of an export; choose a new or an empty folder", s.out, name)
 		}
 	}
@@ -110,7 +110,7 @@ func (s *staging) publish(c *checkpoint) error {
 	return s.renameData()
 }
 
-func (s *staging) publishFile(c *checkpoint, old earlier) error {
+func (s *staging) publishFile(c *checkpoint, old earlierExport) error {
 	slices.Reverse(old.paths) // the file goes before its manifest
 	if err := s.setAside(old.paths...); err != nil {
 		return err
@@ -132,7 +132,7 @@ func (s *staging) renameData() error {
 
 // publishParts exchanges the content of a folder that must itself stay. That takes
 // many steps, so the old manifest leaves first and the new one comes last.
-func (s *staging) publishParts(c *checkpoint, old earlier) error {
+func (s *staging) publishParts(c *checkpoint, old earlierExport) error {
 	marker := filepath.Join(s.out, incompleteName)
 	if err := os.WriteFile(marker, nil, 0o666); err != nil {
 		return err

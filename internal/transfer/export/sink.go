@@ -32,7 +32,7 @@ type stored struct {
 	Parts []table.File `json:"parts,omitempty"`
 }
 
-// A streamSink writes where nothing can be taken back or gone on from.
+// A streamSink writes to an output, so it has nothing to make durable.
 type streamSink struct{ out io.Writer }
 
 func (s streamSink) write(block []byte) error {
@@ -113,7 +113,7 @@ func (s *fileSink) close() { _ = s.file.Close() } // what counts has been synced
 // defaultPartInterval ends a part early in a slow export, which would else lose much work in a crash.
 const defaultPartInterval = 30 * time.Second
 
-// A folderSink writes Parquet parts. Only a closed part can be gone on from.
+// A folderSink writes Parquet parts. A job can resume only after a closed part.
 type folderSink struct {
 	folder   *parquet.Folder
 	parts    []table.File

@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// The choices between two of a kind, for Config.Duplicates and Config.RepeatedHour.
+// The values of Config.Duplicates and Config.RepeatedHour.
 const (
 	Fail  = "fail"
 	First = "first"
@@ -29,7 +29,7 @@ type resolver struct {
 
 	key  series.Key
 	out  chunk.Samples
-	last mapping.Sample // of key, if out is not empty: the one that stands at out's last time
+	last mapping.Sample // the last sample in out, with its line
 	hour repeatedHour
 }
 

@@ -9,8 +9,8 @@ import (
 	"kestrelgrid.example/sluice/internal/format/mapping"
 )
 
-// A repeatedHour gathers one series' samples in the hour that the clocks show twice, both
-// times. Those with local times all lie in the first, until settleHour moves some.
+// A repeatedHour gathers one series' samples in the hour that the clocks show twice. Local
+// times are first read as the earlier of the two passes, and settleHour moves those of the later one.
 type repeatedHour struct {
 	samples []mapping.Sample
 	// shift is how far the clocks go back, and end is when the second pass is over.
