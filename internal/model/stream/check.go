@@ -7,8 +7,7 @@ import (
 )
 
 // Checked returns source itself, except in tests. There it fails if a record is out of order or not
-// beyond after, and if records expire at the next call it overwrites them then, so that
-// whoever keeps one comes to grief.
+// beyond after. With expire it also overwrites each record at the next call, to expose a caller that keeps one.
 func Checked(source Source, after series.Cursor, expire bool) Source {
 	if !invariants.Enabled {
 		return source
