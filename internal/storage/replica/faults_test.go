@@ -238,7 +238,7 @@ func TestAReplicaWhoseDiskHangsIsNotReadyAndIsFenced(t *testing.T) {
 
 func TestAFullDiskStopsNeitherWritesNorRestarts(t *testing.T) {
 	for full := range 3 {
-		inShard(t, options{limits: limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10}}, func(s *shard) {
+		inShard(t, options{limits: limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 4 << 10}}, func(s *shard) {
 			s.machines[full].fill(true)
 			written := s.fill("before", 200)
 			if status := s.status(full); !strings.Contains(status.Waiting, "full") || s.leading() == full {
@@ -260,7 +260,7 @@ func TestAFullDiskStopsNeitherWritesNorRestarts(t *testing.T) {
 }
 
 func TestThreeFullDisksStillElectServeAndDelete(t *testing.T) {
-	inShard(t, options{limits: limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10}}, func(s *shard) {
+	inShard(t, options{limits: limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 4 << 10}}, func(s *shard) {
 		s.save(x.with(1))
 		for _, m := range s.machines {
 			m.fill(true)
@@ -501,6 +501,21 @@ func TestTheScrubMendsWhatNobodyReads(t *testing.T) {
 		})
 		s.crash(A, C)
 		s.expect(written, B)
+	})
+}
+
+func TestTheLogStaysShortWhileTheMemtableHasRoom(t *testing.T) {
+	const unflushed, writes = 8 << 10, 2000
+	roomy := limits{batchBytes: 64 << 10, entries: 10 * writes, unflushedBytes: unflushed, segmentBytes: 4 << 10}
+	inShard(t, options{memory: 64 << 20, limits: roomy}, func(s *shard) {
+		for at := range int64(writes) {
+			s.save(point{"x", at}.with(1))
+		}
+		for i := range s.machines {
+			if files := len(s.files(i, "log/*.log")); files == 0 || files > 2*unflushed/int(roomy.segmentBytes)+2 {
+				s.t.Errorf("replica %d has %d files of log", i, files)
+			}
+		}
 	})
 }
 

@@ -49,6 +49,8 @@ type limits struct {
 	entries int
 	// spareBytes of log may always be kept for a peer that is behind.
 	spareBytes int64
+	// unflushedBytes of log may always wait for the store's next seal.
+	unflushedBytes int64
 	// These are those of wal.Options.
 	segmentBytes, heldBackBytes int64
 }
@@ -58,7 +60,9 @@ const logShare = 8
 
 func limitsFor(memory int64) limits {
 	share := memory / logShare
-	return limits{batchBytes: int(min(share/8, 2<<20)), entries: int(share / 64), spareBytes: 64 << 20}
+	return limits{
+		batchBytes: int(min(share/8, 2<<20)), entries: int(share / 64), spareBytes: 64 << 20, unflushedBytes: 64 << 20,
+	}
 }
 
 // remountPause is the time between attempts to open a disk that has failed.

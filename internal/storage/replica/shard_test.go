@@ -64,7 +64,9 @@ type options struct {
 }
 
 // tinyLimits make a few writes enough to fill a batch, a file and the log.
-var tinyLimits = limits{batchBytes: 200, entries: 8, spareBytes: 1, segmentBytes: 500, heldBackBytes: 1 << 10}
+var tinyLimits = limits{
+	batchBytes: 200, entries: 8, spareBytes: 1, unflushedBytes: 1000, segmentBytes: 500, heldBackBytes: 1 << 10,
+}
 
 // smallestLedger is that of a storage node with 64 MiB.
 const smallestLedger = 12 << 20

@@ -113,7 +113,7 @@ func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 		seed: seed, verbose: verbose,
 		retention: pick(random, 0, kept),
 		memory:    pick[int64](random, 64<<10, 1<<20),
-		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 4 << 10, 1 << 10}),
+		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
 		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
 	}
 	inShard(t, o, func(shard *shard) {

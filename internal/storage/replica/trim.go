@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -35,6 +36,9 @@ func (s *session) trim() bool {
 	if crowded {
 		wanted = max(wanted, base+uint64(s.log.Len()/2))
 	}
+	if s.isOverdueForAFlush(durable) {
+		wanted = max(wanted, durable+1)
+	}
 	if durable < wanted && source.Applied() >= wanted {
 		s.start(&t.flush, "a flush", func() error { return source.Flush(s.ctx) })
 	}
@@ -58,6 +62,18 @@ func (s *session) trim() bool {
 	}
 	s.node.Trim(through)
 	return s.node.Base() > base
+}
+
+// isOverdueForAFlush reports whether the entries after durable take too much of the disk. A store with few
+// series and much memory would keep a whole day in its memtable, and the log takes five times its bytes.
+func (s *session) isOverdueForAFlush(durable uint64) bool {
+	// A seal has a cost for each series, so the limit is never below about an hour of their live samples.
+	const bytesPerSeries = 512
+	// Replicas fill at one rate, and many may share a machine. Each waits for its own multiple, from 1 to 2.
+	dice := series.Mix(durable ^ uint64(s.cfg.Self.Shard*raft.Size+s.self)<<40)
+	bytes := s.log.BytesThrough(s.node.Status().Last.Index) - s.log.BytesThrough(durable)
+	bytes = bytes * 64 / int64(64+dice%64)
+	return bytes > s.cfg.limits.unflushedBytes && bytes > bytesPerSeries*s.store.Load().Stats().Series
 }
 
 // eraseDeleted ends the log's current file after an edit or a purge, so that trimming frees it soon.

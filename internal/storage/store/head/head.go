@@ -181,7 +181,7 @@ func (h *Head) Add(number uint64, t int64, encoded []byte, scratch *Scratch) err
 	s := h.findOrAdd(number)
 	h.Times = piece.Range{Start: min(h.Times.Start, t), End: max(h.Times.End, t)}
 	h.appendToTail(s, t, encoded)
-	if s.length < maxTail {
+	if !s.isTailFull() {
 		return nil
 	}
 	return h.foldTail(s, scratch)

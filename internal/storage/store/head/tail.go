@@ -11,6 +11,12 @@ import (
 // maxTail is the length at which a tail is folded. Every scan encodes the tail anew.
 const maxTail = 64
 
+// isTailFull reports whether the tail should be folded. Live series grow in step, and folding all of them
+// in one minute would stall the writes. So a series' first tail has a length of its own.
+func (s *slot) isTailFull() bool {
+	return s.length >= maxTail || s.folded == 0 && uint64(s.length) >= maxTail-s.number%(maxTail*3/4)
+}
+
 // A block is part of a tail. For each sample it holds the varint by which the time differs from
 // the one before plus the step before that, and the value. A live sample takes about 5 bytes.
 type block struct {
