@@ -42,19 +42,13 @@ func newPacer(shards int) *pacer {
 }
 
 // next counts a call to a shard. It returns how long the call should wait here, and then at the leader.
-// If the call follows straight on another, that one left at previous, and otherwise previous is zero.
-func (p *pacer) next(shard int, previous time.Time) (delay, linger time.Duration) {
+func (p *pacer) next(shard int) (delay, linger time.Duration) {
 	now := time.Now()
 	if !p.count(now) {
 		return 0, 0
 	}
 	slot := p.period * time.Duration(shard) / time.Duration(p.shards)
 	sinceSlot := (time.Duration(now.UnixNano()) - slot) % p.period
-	// A request waits for its slowest shard, so a slot that a slow call has overrun is made up at once.
-	// The other servers got their replies from the same round, and do the same.
-	if !previous.IsZero() && now.Sub(previous) > sinceSlot {
-		return 0, p.period / lingerShare
-	}
 	return p.period - sinceSlot, p.period / lingerShare
 }
 

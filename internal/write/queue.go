@@ -93,19 +93,19 @@ func (q *queue) shed(before time.Time, err error) {
 }
 
 func (q *queue) work() {
-	for c := q.next(time.Time{}); c != nil; c = q.next(c.began) {
+	for c := q.next(); c != nil; c = q.next() {
 		c.deliver()
 	}
 }
 
-// next returns the next call, or nil if the worker should end. Its last call began at previous.
-// Only the last worker takes a call that is not full, and only when the pacer allows.
-func (q *queue) next(previous time.Time) *call {
+// next returns the next call, or nil if the worker should end. Only the last worker
+// takes a call that is not full, and only when the pacer allows.
+func (q *queue) next() *call {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var linger time.Duration
 	if q.bytes < q.fullBytes && len(q.waiting) > 0 && q.running == 1 {
-		linger = q.pace(previous)
+		linger = q.pace()
 	}
 	if len(q.waiting) == 0 || q.bytes < q.fullBytes && q.running > 1 {
 		q.running--
@@ -118,10 +118,10 @@ func (q *queue) next(previous time.Time) *call {
 
 // pace waits until a call is allowed or the queue is full. It gives up q.mu meanwhile.
 // It returns how long the leader may wait for other servers' calls.
-func (q *queue) pace(previous time.Time) (linger time.Duration) {
-	delay, linger := q.pacer.next(q.shard, previous)
+func (q *queue) pace() (linger time.Duration) {
+	delay, linger := q.pacer.next(q.shard)
 	if delay == 0 {
-		return linger
+		return 0
 	}
 	q.pacing = true
 	q.mu.Unlock()

@@ -68,16 +68,13 @@ func TestBusyServersSendToAShardAtTheSameMoment(t *testing.T) {
 		for server := range 3 {
 			p := newPacer(shards)
 			for shard := range shards {
-				if delay, linger := p.next(shard, time.Time{}); delay != 0 || linger != 0 {
+				if delay, linger := p.next(shard); delay != 0 || linger != 0 {
 					t.Fatalf("call %d of an idle server waits %v and %v", shard, delay, linger)
 				}
 			}
 			time.Sleep(time.Duration(1+server) * 7 * time.Millisecond)
-			delay, _ := p.next(700, time.Time{})
+			delay, _ := p.next(700)
 			moments = append(moments, time.Now().Add(delay))
-			if delay, _ := p.next(700, time.Now().Add(-maxPeriod)); delay != 0 {
-				t.Errorf("after a call that overran the slot, the next waits %v", delay)
-			}
 		}
 		if len(slices.CompactFunc(slices.Clone(moments), time.Time.Equal)) != 1 {
 			t.Errorf("they send at %v", moments)
