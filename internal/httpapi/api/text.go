@@ -75,12 +75,12 @@ func (e *export) sendText() error {
 	buffer := flow.NewBuffer(slowBuffer)
 	defer buffer.Release()
 	solo := t.newFormatter(buffer.Bytes, result.Size{Samples: result.MaxRun, Bytes: slowRecords})
-	for since, sent := time.Now(), int64(0); solo.step(); {
-		if e.out.Written()-sent >= fastBytes {
-			if time.Since(since) < fastPeriod {
-				t.runPool()
-			}
-			since, sent = time.Now(), e.out.Written()
+	meter := flow.Meter{Began: time.Now()}
+	for before := e.out.Written(); solo.step(); before = e.out.Written() {
+		took, complete := meter.Add(time.Now(), int(e.out.Written()-before), fastBytes)
+		if complete && took < fastPeriod {
+			t.runPool()
+			meter.Began = time.Now()
 		}
 	}
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
@@ -22,8 +23,7 @@ const (
 // A sendQueue is the state of a socket's send buffer.
 type sendQueue struct {
 	fast  bool
-	bytes int // written since the pace was last judged
-	since time.Time
+	meter flow.Meter
 }
 
 // capBuffers stops the kernel from growing a client's buffers to megabytes.
@@ -38,11 +38,11 @@ func (c *conn) capBuffers() {
 // pace notes that n bytes are being written. The caller holds c.mu.
 func (c *conn) pace(n int) {
 	q := &c.queue
-	q.bytes += n
-	if q.bytes < paceBytes || !c.capped {
+	took, complete := q.meter.Add(time.Now(), n, paceBytes)
+	if !complete || !c.capped {
 		return
 	}
-	if time.Since(q.since) > paceTime {
+	if took > paceTime {
 		c.slowDown()
 	} else if !q.fast {
 		select {
@@ -56,7 +56,6 @@ func (c *conn) pace(n int) {
 		default:
 		}
 	}
-	q.bytes, q.since = 0, time.Now()
 }
 
 // Expect tells the connection of the request with the given context that n more bytes are about to be
@@ -78,5 +77,5 @@ func (c *conn) slowDown() {
 		socket.LimitUnsent(c, slowQueueBytes)
 		<-c.gate.fastQueues
 	}
-	c.queue = sendQueue{since: time.Now()}
+	c.queue = sendQueue{meter: flow.Meter{Began: time.Now()}}
 }

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
 
 // One TCP connection does not fill a fast network, so a link that carries more
 // than stripeRate on each of its connections gets another. Frames are numbered,
@@ -15,20 +19,17 @@ const (
 
 type stripes struct {
 	count int // connections beyond the first
-	bytes int
-	since time.Time
+	meter flow.Meter
 }
 
 // widen counts a received frame, and dials when that is due. It needs l.mu.
 func (l *link) widen(bytes int) {
 	s := &l.stripes
-	s.bytes += bytes
-	if s.bytes < stripeSample || s.count == maxStripes || s.count >= nearStripes && l.near.Load() {
+	if s.count == maxStripes || s.count >= nearStripes && l.near.Load() {
 		return
 	}
-	rate := float64(s.bytes) / time.Since(s.since).Seconds()
-	s.bytes, s.since = 0, time.Now()
-	if rate < float64((s.count+1)*stripeRate) {
+	took, complete := s.meter.Add(time.Now(), bytes, stripeSample)
+	if !complete || stripeSample/took.Seconds() < float64((s.count+1)*stripeRate) {
 		return
 	}
 	s.count++

@@ -3,6 +3,7 @@ package fetch
 import (
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/socket"
 	"kestrelgrid.example/sluice/internal/format/native"
 )
@@ -28,21 +29,18 @@ func stripesFor(roundTrip time.Duration) int {
 
 // A pacer tells when a response is worth more than one connection.
 type pacer struct {
-	// The present measurement.
-	began  time.Time
-	bytes  int
-	waited time.Duration
+	meter  flow.Meter
+	waited time.Duration // in this lap
 }
 
 // isStarved notes a frame for which the client has waited, and reports whether
 // it could read a large result much faster.
 func (p *pacer) isStarved(now time.Time, bytes int, waited time.Duration) bool {
-	p.bytes, p.waited = p.bytes+bytes, p.waited+waited
-	if p.bytes < largeBytes {
+	p.waited += waited
+	took, complete := p.meter.Add(now, bytes, largeBytes)
+	if !complete {
 		return false
 	}
-	took := now.Sub(p.began)
-	starved := took < fastTime && p.waited > took/3
-	*p = pacer{began: now}
-	return starved
+	waited, p.waited = p.waited, 0
+	return took < fastTime && waited > took/3
 }

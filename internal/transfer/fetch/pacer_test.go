@@ -3,6 +3,8 @@ package fetch
 import (
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
 func TestOnlyAClientThatWaitsForAFastResultIsStarved(t *testing.T) {
@@ -18,7 +20,7 @@ func TestOnlyAClientThatWaitsForAFastResultIsStarved(t *testing.T) {
 		"a long, wide link": {10, 5000, true},
 	} {
 		now, starved := time.Now(), false
-		p := pacer{began: now}
+		p := pacer{meter: flow.Meter{Began: now}}
 		for range 1000 {
 			took := time.Duration(frame / min(c.connection, c.client) * 1e3)
 			now = now.Add(took)

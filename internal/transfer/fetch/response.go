@@ -79,7 +79,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
 	r.resends = answer.Header.Get(native.ResendHeader) != ""
-	r.pacer.began = time.Now()
+	r.pacer.meter.Began = time.Now()
 	r.addConnection(func() {
 		defer answer.Body.Close()
 		r.read(answer.Body)
