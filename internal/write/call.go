@@ -243,7 +243,8 @@ func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) 
 	wanted := time.Now()
 	for ok := true; ok; ok = sleep(ctx, shedEvery) {
 		c.mu.Lock()
-		if c.missed.Swap(false) || len(c.waiting) > 0 || slices.ContainsFunc(c.parts, func(p sentPart) bool { return !p.isOver() }) {
+		pending := slices.ContainsFunc(c.parts, func(p sentPart) bool { return !p.isOver() })
+		if c.missed.Swap(false) || len(c.waiting) > 0 || pending {
 			wanted = time.Now()
 		}
 		if age := time.Since(c.began); age > callTimeout || age >= patience+c.usualTime() && c.isLeaderless() {

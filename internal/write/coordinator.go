@@ -129,7 +129,7 @@ func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, er
 }
 
 // WritePrepaid is Write for a caller that has reserved prepaid bytes for it. Such a write
-// has had its turn, so if it needs more it waits, where Write fails at once.
+// has already queued once, so it waits for any further memory, where Write fails at once.
 func (c *Coordinator) WritePrepaid(ctx context.Context, samples []Series, prepaid int64) (Result, error) {
 	return c.save(ctx, wire.Samples, samples, prepaid)
 }

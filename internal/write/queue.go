@@ -12,11 +12,9 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-const (
-	// maxWorkers bounds the calls to one shard at a time. With more than one, the leader
-	// prepares a batch while it syncs and applies the one before.
-	maxWorkers = 3
-)
+// maxWorkers bounds the calls to one shard at a time. With more than one, the leader
+// prepares a batch while it syncs and applies the one before.
+const maxWorkers = 3
 
 // A queue holds the parts that wait for one shard. Their requests have paid for them.
 // Each queue has its own workers, so a shard that is stuck holds up no other.

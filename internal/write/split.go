@@ -2,7 +2,6 @@ package write
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"unsafe"
 
@@ -92,7 +91,7 @@ func (s *splitter) addSeries(index int32) error {
 	if err := s.memory.charge(samples.Len() * unsortedBytes); err != nil {
 		return err
 	}
-	// A time that repeats begins a new item, so the shard judges it like any other rival.
+	// A time that repeats begins a new item, so the shard compares it with the first value, as for any conflict.
 	sorted, from := s.sort(key, samples), 0
 	for to := 1; to <= sorted.Len(); to++ {
 		if to < sorted.Len() && sorted.Times[to] > sorted.Times[to-1] {
@@ -110,7 +109,7 @@ func (s *splitter) addSeries(index int32) error {
 func isTidy(samples chunk.Samples) bool {
 	previous := series.MinTime - 1
 	for i, t := range samples.Times {
-		if t <= previous || math.Float64bits(samples.Values[i]) == series.ContestedNaN {
+		if t <= previous || series.IsContested(samples.Values[i]) {
 			return false
 		}
 		previous = t
@@ -125,7 +124,7 @@ func (s *splitter) sort(key series.Key, samples chunk.Samples) chunk.Samples {
 		switch {
 		case t < series.MinTime || t > series.MaxTime:
 			s.refuse(key, samples.Slice(i, i+1), reasonTime)
-		case math.Float64bits(samples.Values[i]) == series.ContestedNaN:
+		case series.IsContested(samples.Values[i]):
 			s.refuse(key, samples.Slice(i, i+1), reasonContested)
 		default:
 			order = append(order, i)
@@ -145,10 +144,12 @@ func (s *splitter) refuse(key series.Key, samples chunk.Samples, reason string) 
 	})
 }
 
-// addRising adds an item for each chunk border.
+// addRising adds samples that rise in time, as an item for each chunk.
 func (s *splitter) addRising(index int32, id series.ID, samples chunk.Samples) error {
 	key := s.request.series[index].Key
-	d := draft{item: item{series: index}, shard: int32(key.Shard(len(s.queues))), keyBytes: int32(len(key) + keyLengthBytes)}
+	d := draft{
+		item: item{series: index}, shard: int32(key.Shard(len(s.queues))), keyBytes: int32(len(key) + keyLengthBytes),
+	}
 	for samples.Len() > 0 {
 		if n := len(s.drafts); n > 0 && s.drafts[n-1].series == index {
 			if err := s.memory.charge(extraItemBytes); err != nil {
@@ -186,7 +187,8 @@ func (s *splitter) formParts() {
 		}
 		data, items = append(data, s.data[d.from:d.to]...), append(items, d.item)
 		open.data, open.items = open.data[:len(open.data)+int(d.to-d.from)], open.items[:len(open.items)+1]
-		if d.to-d.from > liveItemBytes+d.keyBytes { // backfill, whose series are often new, and where a key adds little
+		if d.to-d.from > liveItemBytes+d.keyBytes {
+			// This is backfill. Its series are often new, and the key adds little to the samples.
 			open.includeKey(len(open.items) - 1)
 		}
 	}

@@ -52,8 +52,6 @@ func (b *block) release() {
 	if b.pooled != nil {
 		b.pooled.Release()
 	}
-	if b.memory != nil {
-		b.memory.Release()
-	}
+	b.memory.Release()
 	*b = block{}
 }

@@ -31,7 +31,8 @@ const (
 )
 
 func tooLarge(what string, limit int) error {
-	return reject(http.StatusRequestEntityTooLarge, "%s exceeds this server's limit of %s; send smaller requests", what, humanize.IBytes(uint64(limit)))
+	return reject(http.StatusRequestEntityTooLarge, "%s exceeds this server's limit of %s; send smaller requests",
+		what, humanize.IBytes(uint64(limit)))
 }
 
 // A bodyReader reads a request's body under the time limits.
@@ -81,9 +82,12 @@ type compressed struct {
 // bytes when decompressed.
 func (s *server) begin(reader *bodyReader, limit int) (*compressed, error) {
 	if encoding := reader.request.Header.Get("Content-Encoding"); encoding != "" && encoding != "snappy" {
-		return nil, reject(http.StatusUnsupportedMediaType, "the Content-Encoding is %.64q; only snappy is supported", encoding)
+		return nil, reject(http.StatusUnsupportedMediaType, "the Content-Encoding is %.64q; only snappy is supported",
+			encoding)
 	}
-	c := &compressed{ledger: s.ledger, bodies: s.bodies, reader: reader, most: min(limit, int(s.ledger.Limit(flow.Work)/3)>>20<<20)}
+	c := &compressed{
+		ledger: s.ledger, bodies: s.bodies, reader: reader, most: min(limit, int(s.ledger.Limit(flow.Work)/3)>>20<<20),
+	}
 	if announced := reader.request.ContentLength; announced > int64(c.most) {
 		return nil, tooLarge("the body", c.most)
 	} else if announced >= 0 {
@@ -127,10 +131,12 @@ func (c *compressed) queue(await func(context.Context) (*flow.Reservation, error
 	return memory, err
 }
 
-// readAhead reads the rest, so that a slow sender does not hold the far larger memory of its turn.
+// readAhead reads the rest, so that a slow sender does not hold the far larger memory for decoding and saving.
 func (c *compressed) readAhead() (err error) {
 	if size := blockSize(c.most + 1); size > smallBodyBytes && !c.whole {
-		c.share, err = c.queue(func(ctx context.Context) (*flow.Reservation, error) { return c.bodies.Await(ctx, size) })
+		c.share, err = c.queue(func(ctx context.Context) (*flow.Reservation, error) {
+			return c.bodies.Await(ctx, size)
+		})
 		if err != nil {
 			return err
 		}
@@ -170,11 +176,12 @@ func (c *compressed) fill(size int) error {
 	return nil
 }
 
-// decompress waits for the request's turn, and returns the body's content. The
+// decompress queues for the request's memory, and returns the body's content. The
 // block's surplus is work bytes, or as many as class allows. It releases c.
 func (c *compressed) decompress(class flow.Class, work int64) (block, error) {
 	defer c.release()
-	if class == flow.Background { // its body is too large to wait with, but gone before the work begins
+	if class == flow.Background {
+		// Such a body is read only after the wait. It is freed before the work begins, so the two share memory.
 		work = max(work, blockSize(c.most+1))
 	} else if err := c.readAhead(); err != nil {
 		return block{}, err

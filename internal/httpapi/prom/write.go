@@ -38,7 +38,8 @@ type receipt struct {
 }
 
 func (r *receipt) refuse(reason error) {
-	if r.refusals++; r.refusals <= shownRefusals {
+	r.refusals++
+	if r.refusals <= shownRefusals {
 		r.reasons = append(r.reasons, reason.Error())
 	}
 }
@@ -51,7 +52,8 @@ func (r *receipt) err() error {
 	if more := r.refusals - len(r.reasons); more > 0 {
 		r.reasons = append(r.reasons, fmt.Sprintf("and %d more", more))
 	}
-	return fault.New(fault.BadRequest, "%d samples were saved, and the rest refused:\n%s", r.saved, strings.Join(r.reasons, "\n"))
+	return fault.New(fault.BadRequest, "%d samples were saved, and the rest refused:\n%s",
+		r.saved, strings.Join(r.reasons, "\n"))
 }
 
 func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) { s.receive(w, r, "write", s.save) }
@@ -112,7 +114,7 @@ func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error 
 	}
 	defer body.release()
 
-	// A turn covers all that the write will need.
+	// The write queues once, for all the memory that it will need.
 	size, maxSymbols := s.batchSize(version, body.decodedLen), limit/bytesPerSymbol
 	decoding := batchBytes(size)
 	if version == writeproto.V2 {
@@ -133,7 +135,8 @@ func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error 
 		return fault.New(fault.BadRequest, "%v", err)
 	}
 	if request.Symbols > maxSymbols {
-		return reject(http.StatusRequestEntityTooLarge, "the request has %d symbols; this server's limit is %d; send smaller requests", request.Symbols, maxSymbols)
+		return reject(http.StatusRequestEntityTooLarge,
+			"the request has %d symbols; this server's limit is %d; send smaller requests", request.Symbols, maxSymbols)
 	}
 	b := s.batches.get(size)
 	defer s.batches.put(b)

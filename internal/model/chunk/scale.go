@@ -22,7 +22,8 @@ const (
 	decimalsMask Scale = 0x1F
 	// maxDecimals is the largest exponent whose power of ten a float64 holds exactly.
 	maxDecimals Scale = 22
-	// multiplied, in a decimal scale, multiplies the integer by a factor such as 0.01, as a gateway does with a register.
+	// multiplied, in a decimal scale, multiplies the integer by a factor
+	// such as 0.01, as a gateway does with a register.
 	multiplied Scale = 0x40
 	// narrowed, in a decimal scale, rounds the factor and the result to a float32.
 	narrowed Scale = 0x80

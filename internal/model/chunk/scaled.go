@@ -31,7 +31,8 @@ func (s *Scaled) Time(i int) int64 {
 
 // Keep drops all but samples i up to j.
 func (s *Scaled) Keep(i, j int) {
-	if s.First, s.Integers = s.First+int64(i)*s.Step, s.Integers[i:j]; s.Times != nil {
+	s.First, s.Integers = s.First+int64(i)*s.Step, s.Integers[i:j]
+	if s.Times != nil {
 		s.Times = s.Times[i:j]
 	}
 }

@@ -23,7 +23,8 @@ func (r *Replica) override(from *topology.Node, _ struct{}) (wire.OverrideReply,
 	defer cancel()
 	return ask(ctx, s, func() func() wire.OverrideReply {
 		reply := wire.OverrideReply{Waiting: s.waiting()}
-		if reply.Taken = s.view.Load().blocked && s.node.Override(); reply.Taken {
+		reply.Taken = s.view.Load().blocked && s.node.Override()
+		if reply.Taken {
 			r.cfg.Log.Warn("an operator overrides the wait; saved writes may be lost",
 				"through", from.Name, "wait", reply.Waiting)
 			s.readiness.overridden = s.node.Status().Role == raft.Recovering

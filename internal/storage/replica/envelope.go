@@ -14,7 +14,7 @@ type envelope struct {
 	notes
 }
 
-// notes say what a replica's clock, disk and operator have to say.
+// notes are what a replica tells its peers beside Raft: its retention cutoff, its health, and whether it is stopping.
 type notes struct {
 	// due is the retention cutoff by the sender's own clock and setting.
 	due int64

@@ -135,7 +135,8 @@ func (u *supply) Next() (stream.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if u.page = rest; len(rest) == 0 {
+	u.page = rest
+	if len(rest) == 0 {
 		after := record.Position().Clone()
 		u.request.AfterKey, u.request.AfterTime = after.Key, after.Time
 	}

@@ -19,7 +19,7 @@ const (
 	// A call to a peer gets callTimeout, and the time that its entries take at slowestLink bytes a second.
 	callTimeout = 2 * time.Second
 	slowestLink = 512 << 10
-	// The pause before a request is repeated in vain doubles between these.
+	// The pause before repeating a request that had no effect doubles between these.
 	minPause, maxPause = 10 * time.Millisecond, 2 * time.Second
 )
 
@@ -43,7 +43,7 @@ type contact struct {
 	greeted      time.Time
 }
 
-// A request is what makes two requests the same one again.
+// A request identifies a Raft request, so that a repeat of it can be told from a new one.
 type request struct {
 	kind raft.Kind
 	term uint64
@@ -194,7 +194,7 @@ func (s *session) hear(e *envelope) {
 	before, reachable := s.node.Peer(e.From)
 	if !reachable || before.Incarnation != e.Incarnation || before.Role != e.Role || before.Lost != e.Lost ||
 		before.Vouches != e.Vouches || c.notes != e.notes {
-		c.pause, c.notBefore = 0, time.Time{} // what was in vain may not be any more
+		c.pause, c.notBefore = 0, time.Time{} // the peer has changed, so a request that had no effect may have one now
 	}
 	c.heard, c.notes, c.failures = s.now, e.notes, 0
 

@@ -18,7 +18,7 @@ import (
 // A leader appends commands in rounds: it syncs all that wait, sends them, and starts the next round once
 // a follower has committed them. So a lone write leaves at once, and many share a sync and two messages.
 //
-// A sync that is slow shows a disk that is short of them, perhaps because thousands of logs share it.
+// A slow sync means that the disk gets more syncs than it can do, perhaps because thousands of logs share it.
 // So while commands keep gathering, the leader rests between rounds for pacePerSync times its last sync.
 const (
 	pacePerSync = 4

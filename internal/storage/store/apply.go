@@ -144,7 +144,8 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 
 	case command.Purge:
 		t, err := command.Integer(cmd)
-		if t = min(t, s.Cutoff); t > s.Purged {
+		t = min(t, s.Cutoff)
+		if t > s.Purged {
 			s.Purged, s.Removed = t, s.Index
 		}
 		return err

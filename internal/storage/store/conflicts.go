@@ -31,7 +31,8 @@ func (l lookup) sharesDay(other lookup) bool {
 // maxLookups bounds the memory of those that wait.
 const maxLookups = 8 << 10
 
-// resolve adds the samples of the lookups whose times are free, and refuses those that differ from the value that came first.
+// resolve adds the samples of the lookups whose times are free, and refuses
+// those that differ from the value that came first.
 func (w *writer) resolve() error {
 	slices.SortFunc(w.lookups, func(a, b lookup) int {
 		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.time, b.time), cmp.Compare(a.item, b.item))
@@ -203,8 +204,8 @@ func (w *writer) sealedMayHold(number uint64, span piece.Range) bool {
 	})
 }
 
-// coverIfWorthwhile enters a segment in machine.newest once the reads that this would have
-// spared have cost about as much. Only segments from before the last start are not covered.
+// coverIfWorthwhile adds a segment's newest times to machine.newest, which after a start has none. That takes
+// a scan of the segment's index, so it waits until the lookups that it would have spared have cost as much.
 func (w *writer) coverIfWorthwhile(number uint64, span piece.Range) error {
 	m := &w.store.machine
 	if !w.uncovered.Overlaps(span) || !m.newest.before(number, span.Start) {

@@ -194,7 +194,8 @@ func (s *Store) mendSegment(c *contents, f *segmentFile, d Damage, in *supplyRea
 			return err
 		}
 		return s.rowsOf(tableCursors(c.Tables, nil, r.numbers, nil))(func(row table.Row) error {
-			lost := bytes.Compare(row.Key, d.From) >= 0 && (len(d.Through) == 0 || bytes.Compare(row.Key, d.Through) <= 0)
+			lost := bytes.Compare(row.Key, d.From) >= 0 &&
+				(len(d.Through) == 0 || bytes.Compare(row.Key, d.Through) <= 0)
 			if lost && r.numbers.has(row.Number) {
 				return in.copySeries(w, row, f.Times)
 			}

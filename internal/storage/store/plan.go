@@ -60,7 +60,7 @@ func (s *Store) plan(v *view) iter.Seq[job] {
 			}
 		}
 		for _, f := range available(c.Segments) {
-			if (r.touch(f) || c.overriders(f) != nil) && !yield(purge(f)) {
+			if (r.mayAffect(f) || c.overriders(f) != nil) && !yield(purge(f)) {
 				return
 			}
 		}
@@ -95,8 +95,8 @@ func (s *Store) removalsLocked(v *view) removals {
 	return removals{v.State.Index, v.Tombstones, v.State.Purged}
 }
 
-// touch reports whether f may hold samples that have been removed.
-func (r removals) touch(f *segmentFile) bool {
+// mayAffect reports whether f may hold samples that have been removed.
+func (r removals) mayAffect(f *segmentFile) bool {
 	return f.Times.Start < r.purged || slices.ContainsFunc(r.tombstones, func(t *tombstone) bool { return t.hides(f) })
 }
 
@@ -154,7 +154,7 @@ func similar(segments []*segmentFile, finished bool) (chosen []*segmentFile) {
 		}
 		smaller += f.Samples
 	}
-	// Over many more seals than a full node makes in a day, keeping so few would write each sample dozens of times.
+	// If a day has hundreds of small seals, holding it to dayParts would rewrite each sample dozens of times.
 	if chosen != nil || len(segments) <= dayParts || smaller > 200*segments[1].Samples {
 		return chosen
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"sync"
 
@@ -40,7 +39,8 @@ var preparations = sync.Pool{New: func() any { return &preparation{indexes: make
 // A bad batch fails with fault.BadRequest. The command does not share the batch's memory.
 func (s *Store) Prepare(items []byte, replace bool) (cmd []byte, unknown []int, err error) {
 	if len(items) > batch.MaxBytes {
-		return nil, nil, fault.New(fault.BadRequest, "a batch has %d bytes; the limit is %d", len(items), batch.MaxBytes)
+		return nil, nil, fault.New(fault.BadRequest, "a batch has %d bytes; the limit is %d",
+			len(items), batch.MaxBytes)
 	}
 	v, err := s.acquire()
 	if err != nil {
@@ -139,7 +139,7 @@ func (p *preparation) encode(kind command.Kind, generation uint64, items []byte)
 		if number == 0 {
 			number = w.UseKey(p.indexes[item.ID])
 		}
-		if t, v, single := item.Run.Single(); single && !isContested(v) {
+		if t, v, single := item.Run.Single(); single && !series.IsContested(v) {
 			w.AddSample(number, t, v)
 			continue
 		}
@@ -157,13 +157,11 @@ func (p *preparation) checkRun(run batch.Run) error {
 	if err != nil {
 		return fault.New(fault.BadRequest, "%v", err)
 	}
-	if slices.ContainsFunc(samples.Values, isContested) {
+	if slices.ContainsFunc(samples.Values, series.IsContested) {
 		return fault.New(fault.BadRequest, "the NaN %#x is reserved", series.ContestedNaN)
 	}
 	return nil
 }
-
-func isContested(v float64) bool { return math.Float64bits(v) == series.ContestedNaN }
 
 // PrepareDeletion returns the command that deletes the selected series' samples from start to end, inclusive.
 func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64) ([]byte, error) {

@@ -26,7 +26,8 @@ type walk struct {
 	batches [3]rowBatch
 	warmed  int // of ahead
 	passed  int // the series so far
-	// coldBatches is how many more are fetched ahead. Reads do not wait meanwhile, so they cannot tell.
+	// coldBatches is how many more batches are prefetched. Prefetched reads never wait,
+	// so only by stopping can the walk find out whether the disk is still cold.
 	coldBatches int
 }
 

@@ -218,7 +218,8 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 		return nil
 	case !w.replace && w.mayHold(number, piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}):
 		for i, t := range samples.Times {
-			w.lookups = append(w.lookups, lookup{number: number, time: t, value: samples.Values[i], item: int32(w.item)})
+			w.lookups = append(w.lookups,
+				lookup{number: number, time: t, value: samples.Values[i], item: int32(w.item)})
 		}
 		return w.resolve()
 	case run.Encoded && expired == 0:
@@ -228,7 +229,7 @@ func (w *writer) addRunItem(number uint64, run batch.Run) error {
 	}
 }
 
-// addRun adds samples within one chunk border. Their chunk may be given.
+// addRun adds samples that fit one chunk. encoded is that chunk, or nil.
 func (w *writer) addRun(number uint64, samples chunk.Samples, encoded []byte) error {
 	w.count(samples.Times[0], samples.Len())
 	return w.active.samples.AddRun(number, samples, encoded, &w.head)

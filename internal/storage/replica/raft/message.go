@@ -55,7 +55,7 @@ const (
 	Recovering Role = iota
 	// Follower takes entries from a leader, if it knows one.
 	Follower
-	// PreCandidate asks whether it would be elected. A replica that is cut off so never raises the term.
+	// PreCandidate asks whether it would be elected. That keeps a replica which is cut off from raising the term.
 	PreCandidate
 	// Candidate asks for votes.
 	Candidate

@@ -9,7 +9,7 @@ type Override struct {
 	Absent int
 }
 
-// overrideStep parts the terms after an override from any that the absent replica can have reached.
+// overrideStep separates the terms after an override from any that the absent replica can have reached.
 const overrideStep = 1 << 32
 
 // Override ends the wait that Obstacle reports, and returns true. Committed entries may be lost by it.

@@ -95,7 +95,8 @@ func (l *Log) load() (Contents, error) {
 	}
 	// The commit position was written only once its entry was durable.
 	commit := l.commit
-	if found.Damaged = !found.Log.Holds(commit); found.Damaged {
+	found.Damaged = !found.Log.Holds(commit)
+	if found.Damaged {
 		found.State.Lost, commit = true, found.State.Base.Position
 	}
 	found.Commit = commit.Index

@@ -24,7 +24,7 @@ const (
 	maxJoinedBytes = 32 << 10
 )
 
-// A Piece is the run of a series' samples up to a chunk border.
+// A Piece is a run of one series' samples that fits one chunk.
 type Piece struct {
 	chunk.Summary // with a Count of 0 if there is no such run
 	// Encoded is valid until the Union is used again.
@@ -79,7 +79,8 @@ func (u *Union) pick(start, end int64) (limit int64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		if u.picked = append(u.picked, s); s.Count > 0 && s.MinTime < limit {
+		u.picked = append(u.picked, s)
+		if s.Count > 0 && s.MinTime < limit {
 			limit = min(limit, chunk.WindowStart(s.MinTime)+chunk.Window-1)
 		}
 	}
@@ -132,7 +133,8 @@ func (u *Union) Samples(start, end int64) (chunk.Samples, error) {
 				u.merged = u.merged.Slice(0, chunk.MaxSamples)
 				limit = u.merged.Times[chunk.MaxSamples-1]
 			}
-			if from = s.MaxTime + 1; from > limit {
+			from = s.MaxTime + 1
+			if from > limit {
 				break
 			}
 			if s, err = c.At(from); err != nil {

@@ -36,7 +36,8 @@ func (b *bitmap) addList(list []byte) bool {
 		if n > 0 && gap&1 == 1 {
 			length, m = binary.Uvarint(list[n:])
 		}
-		if at += gap >> 1; n <= 0 || m < 0 || length > groupSpan || at+length > groupSpan {
+		at += gap >> 1
+		if n <= 0 || m < 0 || length > groupSpan || at+length > groupSpan {
 			return false
 		}
 		for end := at + length; at < end; {

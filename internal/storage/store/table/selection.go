@@ -57,7 +57,8 @@ func NewSelection(filter selector.Filter, values *ValueRange, sampled bool) *Sel
 		var exact, searched []condition
 		for _, m := range matchers {
 			c := condition{Compiled: m, excludes: m.Matches("")}
-			if c.values = m.SetMatches(); m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
+			c.values = m.SetMatches()
+			if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual {
 				c.values = []string{m.Value}
 			}
 			if len(c.values) > 0 && !slices.Contains(c.values, "") {

@@ -31,10 +31,12 @@ type Writer struct {
 func NewWriter(out *tree.Output, fs vfs.FS, path string, hasher series.Hasher, memory int64) *Writer {
 	return &Writer{
 		out: out, hasher: hasher, memory: memory, info: Info{FirstNumber: math.MaxUint64},
-		keys:     keysWriter{tree: tree.NewWriter(out, 0)},
-		postings: postingsWriter{tree: tree.NewWriter(out, 0), maxBytes: memory / 2, byLabel: make(map[string]*posting)},
-		ids:      sorter{fs: fs, path: path + ".ids" + ScratchSuffix, memory: memory / 4},
-		numbers:  sorter{fs: fs, path: path + ".numbers" + ScratchSuffix, memory: memory / 4},
+		keys: keysWriter{tree: tree.NewWriter(out, 0)},
+		postings: postingsWriter{
+			tree: tree.NewWriter(out, 0), maxBytes: memory / 2, byLabel: make(map[string]*posting),
+		},
+		ids:     sorter{fs: fs, path: path + ".ids" + ScratchSuffix, memory: memory / 4},
+		numbers: sorter{fs: fs, path: path + ".numbers" + ScratchSuffix, memory: memory / 4},
 	}
 }
 

@@ -53,7 +53,8 @@ func (c *Cursor) Next() error { return c.Goto(c.ordinal + 1) }
 
 // Goto moves to the entry with the given ordinal.
 func (c *Cursor) Goto(ordinal int64) error {
-	if c.ordinal = ordinal; !c.Valid() {
+	c.ordinal = ordinal
+	if !c.Valid() {
 		return nil
 	}
 	leaf := &c.path[0]

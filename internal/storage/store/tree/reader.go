@@ -73,7 +73,8 @@ func (r *Reader) fetch(buf []byte, offset, size int64) ([]byte, error) {
 	}
 	began := time.Now()
 	data, err := r.file.Fetch(buf, offset, int(size))
-	if r.slowReads++; time.Since(began) < cacheTime(size) {
+	r.slowReads++
+	if time.Since(began) < cacheTime(size) {
 		r.slowReads = 0
 	}
 	return data, err
