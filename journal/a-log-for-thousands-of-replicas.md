@@ -18,6 +18,11 @@ call of its own. It works even with a different entry damaged on each of three r
 2,400 nodes that tick ten times a second would use cores. So work finds a dead leader: a query server whose call is overdue asks a follower, which pings the leader.
 The ping is answered outside the goroutine that syncs, or a slow disk would look like a death, and a busy machine would hold elections. It fails only after a sync has taken 2 s.
 
+That was not enough. With 2,000 senders on the full tree, on a 32-core machine that other work had already filled, every write was overdue and pings missed their 250 ms: about 3,900 elections in a minute,
+at a load average of 1,250. Now a follower's timeout grows with the round trips and its own late timers of the last 20 s, and it takes both followers to depose a leader. The same run then had about 170,
+at a load average of 850. Those are single runs under different loads, so they show only the direction. Doubling the timeout after each false alarm was not chosen: a leader that is really frozen
+for a moment looks the same, and would slow the next failover.
+
 With greetings alone, an idle shard took up to 12 s to fence a killed replica. A standing call to each peer would fail at once, but links with an open call are pinged every 2 s.
 So the transport now reports when an idle link breaks, and the fence comes after 2.0 s.
 

@@ -27,3 +27,11 @@ The leader then learns that the lift is committed, counts C, and confirms x, of 
 
 One round is in flight at a time, which is all the group commit there is: what arrives meanwhile is the next round. A leader that is cut off thus has at most one undecided round,
 and can tell all later writers that nothing was appended.
+
+## Two things that we got wrong
+
+A scan at first waited only 500 ms for its store, and then failed so that the leaf would take the spare. But under a slow backfill all three stores lag by more, and no scan could have started.
+It now waits in silence, and the leaf races a spare as it does for any slow node.
+
+A deposed leader at first failed its waiting writes, because it may be the only one to know that they were committed. Beside deletions, a write with an unknown outcome gets 503, and an outside check
+saw that in 4 of 71 stops in good order. The old leader now keeps them: it confirms one once a peer knows of the commit too, and refuses one whose place another entry has taken. A stopping leader also stays for half a second, to send writers on.
