@@ -6,12 +6,12 @@ equal, down to their series' numbers. The replicas are on different machines, so
 | Option | |
 |---|---|
 | Export with the old release, and import with the new | Needs a second cluster, and a contested sample stops the export. |
-| Write the union through the new log | The replica would need a state in which it takes writes and refuses reads, for ever after, for one upgrade. |
+| Write the union through the new log | The replica would need a state in which it takes writes and refuses reads. That code would stay for good, to serve one upgrade. |
 | Each replica unites all three by itself | Six copies cross the network. If a disk is lost midway, two replicas can end with different stores at the same index, and no rule repairs that. |
-| One replica converts, and the others refill as lost disks | For a while there is one copy, and two lost disks must block. |
+| One replica converts, and the others refill as lost disks | For a while there would be only one copy. And a shard with two lost disks has to wait for an operator. |
 | One replica unites, the others copy, and all switch together | Chosen. Four copies cross the network, in two passes. The log knows nothing of it. |
 
-The old stores are only read, and are retired by one rename once every source has the new store. So there is no progress to record: a crash
+The old stores are only read, and are retired by one rename once every replica that contributed has the new store. So there is no progress to record: a crash
 starts the unfinished store again. The price is room for a second copy, and lost time after a crash.
 
 Three schedules shaped the rules, all found by reasoning:
@@ -26,11 +26,17 @@ Three schedules shaped the rules, all found by reasoning:
 The old logs are sorted through scratch files. A log holds up to 13 million samples, which the old head kept compressed, and which would not
 fit a 64 MiB node once decoded.
 
-The tests use disks that the old binary wrote, in scripted schedules with frozen and wiped replicas. It is built with a lower limit on its
-logs, so that 40 KB hold segments, logs and replaced votes.
+The tests use disks that the old binary wrote, in scripted schedules with frozen and wiped replicas. For that it is built with a lower limit on its
+logs, so that a disk of only 40 KB has segments, logs and replaced votes.
 
 A test that cuts the power at each sync found the one bug in the switch. The new store was first built in a subfolder, and a cut between the
 syncs of the two folders lost it in the simulated file system. Now every rename stays within one folder.
+
+## The old binary on a new disk
+
+We had assumed that the first release would refuse a converted disk, since it checks the manifest's version. Running it showed otherwise. It verifies a checksum over the whole file first,
+and the new manifest, which is two checksummed copies, failed that. So one start of the old binary moved all three stores to `damaged`, and the new binary then found three bad disks and waited.
+The manifest now ends with a checksum over both copies. The first release reads the version, and exits with the disk untouched.
 
 ## Speed
 

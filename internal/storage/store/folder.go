@@ -52,19 +52,20 @@ type manifest struct {
 	contents
 }
 
-// encode returns the manifest twice over, so that it survives a damaged block.
+// encode returns the manifest twice over, so that it survives a damaged block. A last checksum covers both copies.
+// The first release checks that one before it reads the version, and would otherwise take a newer store for damaged.
 func (m *manifest) encode() ([]byte, error) {
 	text, err := json.Marshal(m)
 	if err != nil {
 		return nil, err
 	}
 	header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), FormatVersion)
-	return bytes.Repeat(disk.Seal(append(header, text...)), 2), nil
+	return disk.Seal(bytes.Repeat(disk.Seal(append(header, text...)), 2)), nil
 }
 
 func decodeManifest(path string, data []byte) (*manifest, error) {
-	half := len(data) / 2
-	for _, sealed := range [][]byte{data[:half], data[half:], data} { // version 1 has one copy
+	size := max(0, len(data)-disk.ChecksumBytes) / 2
+	for _, sealed := range [][]byte{data[:size], data[size : 2*size], data} { // version 1 has one copy
 		text, intact := disk.Unseal(sealed)
 		text, known := bytes.CutPrefix(text, []byte(manifestMagic))
 		if !intact || !known || len(text) < 4 {

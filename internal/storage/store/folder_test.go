@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -63,6 +64,17 @@ func TestOpenSaysWhyItRefuses(t *testing.T) {
 	check(t, Wipe(vfs.Default, dir))
 	refuses(testID, ErrUnformatted, dir)
 	must(os.Stat(foreign))
+}
+
+// The first release reads a manifest as this test does. If the checksum failed, it would set the store aside as damaged.
+func TestTheFirstReleaseCanReadTheManifestsVersion(t *testing.T) {
+	dir := t.TempDir()
+	check(t, Format(vfs.Default, dir, testID))
+	text, intact := disk.Unseal(must(os.ReadFile(filepath.Join(dir, manifestName))))
+	header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), FormatVersion)
+	if !intact || !bytes.HasPrefix(text, header) {
+		t.Fatalf("the whole file's checksum holds: %v; it begins with %.20q", intact, text)
+	}
 }
 
 // powerCuts wraps a disk, and keeps what a power cut would leave before each change to it.

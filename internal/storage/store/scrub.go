@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
@@ -87,8 +86,7 @@ func (s *Store) scrubManifest() error {
 	if err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	first, second := data[:len(data)/2], data[len(data)/2:]
-	if _, intact := disk.Unseal(first); intact && bytes.Equal(first, second) {
+	if _, intact := disk.Unseal(data); intact {
 		return nil
 	}
 	s.opts.Log.Warn("the store's manifest is damaged, and is written again")
