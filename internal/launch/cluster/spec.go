@@ -66,6 +66,9 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 	return func(existing Spec) error {
 		var errs []error
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
+			if has.Hidden {
+				return // A hidden flag has no effect, so it contradicts nothing.
+			}
 			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
 				errs = append(errs, SpecError{fmt.Errorf("--%s %v contradicts the existing cluster, which has %v",
 					f.Name, f.Value, has.Value)})
