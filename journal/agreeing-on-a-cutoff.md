@@ -8,8 +8,8 @@ judged their age by its own clock, and the store dropped them by its cutoff, and
 | Option | |
 |---|---|
 | Refuse to start if the clock has jumped | A clock can be wrong from the first start, and a setting has no such check. |
-| The earliest cutoff of the three | One node that is down, or has retention off, fills all disks. |
-| The furthest that two replicas find due | Chosen. It is the median, so it lies between two right opinions whichever one is wrong. |
+| The earliest cutoff of the three | One node that is down, or has retention off, would stop all deletion until the disks fill. |
+| The furthest that two replicas find due | Chosen. It is the median, so whichever replica is wrong, it lies between the two that are right. |
 
 The cutoff that the replicas report is now the only thing that refuses a write. Query servers no longer look at their clocks. Remote read used to
 cut its range to the server's idea of the retention, and so was silently short on a server with a wrong clock. It now asks for the whole range, and

@@ -3,7 +3,7 @@
 The first release voted on each sample by itself. A replica held one value for a series and time, and a value was saved once two held it.
 That needed no leader, and a lost replica cost a write nothing. But its data could only grow, and three things followed from that:
 
-- **Races needed an operator.** If A holds 230, B holds 110 and C is lost, no rule can tell which had its 204. Two senders and one `kill -9`
+- **Races needed an operator.** If A holds 230, B holds 110 and C is lost, no rule can tell which value's writer got a 204. Two senders and one `kill -9`
   left up to 1,000 such samples, and every export of their day failed until each was settled by hand.
 - **Nothing could be deleted or corrected.** "Deleted, and then written again" and "written, and then deleted" leave the same votes.
 - **Catching up cost what was stored,** since a replica could only find what it lacked by comparing digests.
@@ -18,7 +18,7 @@ All three want an order, and so does a retention cutoff.
 
 ## Side by side
 
-Both ran on one virtual machine of 8 cores, by turns, three times each, with one shard (`-bench 'SmallWrite|CatchUp' -series 100000` in `internal/dev/e2e/replicas`).
+Both ran on one virtual machine of 8 cores, alternately, three times each, with one shard (`-bench 'SmallWrite|CatchUp' -series 100000` in `internal/dev/e2e/replicas`).
 The table has the medians. The rows on outages are from the first release's fault reports, and the tests that now cover them (`-full-size`, on a busy 32-core machine).
 
 | | Voting | The log |
@@ -47,8 +47,8 @@ The idle figure for the log is from a busy machine, and that for voting from a q
 - **A start takes 0.3 s longer** after a crash. It replays the log and waits for an election.
 - **The writer that cannot reach the leader** needs a relay through a follower. Any two replicas used to do.
 - **An override now discards the absent replica's disk** if that returns, since a log has one history. Repair used to spread what it held. The disk is kept in a folder, but nothing reads it.
-- **A long absence costs a whole copy.** Digests fetched only what differed, however old. The log keeps what a peer lacks until that is larger than the store, so the copy is never the larger of the two.
-- **Fences come after 2 s, not 30.** So restarts block far less often, but the state in which C is fenced and B is needed comes more often.
+- **A long absence costs a whole copy.** Digests fetched only what differed, however old. The log keeps what a peer lacks until that is larger than the store, so the copy is never larger than the entries that it stands in for.
+- **Fences come after 2 s, not 30.** (A *fence* is two replicas' agreement to stop counting a silent third.) So restarts block far less often. But a shard more often has one replica fenced, and then cannot spare either of the others.
 
 ## What went
 

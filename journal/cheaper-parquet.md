@@ -1,6 +1,6 @@
 # Cheaper Parquet, and which readers the default serves
 
-Once the tree had vector code, the client was the dearest part of an export to Parquet: 6 to 8 ns a sample, of which decoding took 34%, the dictionary 13%, Snappy 11%, timestamps 10% and copies 8%.
+Once the tree had vector code, the client was the costliest part of an export to Parquet: 6 to 8 ns a sample, of which decoding took 34%, the dictionary 13%, Snappy 11%, timestamps 10% and copies 8%.
 `verify` took 17 ns, over twice the writing. And the default files fail in Spark 4.1 and fastparquet.
 
 Unless it says otherwise, a figure is for 3 million generated series (4.3 billion samples) from `sluice up --shards 16 --leaves 8 --mids 2 --synthetic-series 150000000`, on an idle virtual EPYC with 32 threads.
@@ -35,16 +35,16 @@ The next things to try are pages written straight into an aligned block that goe
 
 ## From the chunk's integers
 
-The encoder gets integers and unlisted times. Even times cost a few bytes a series and no loop; others go through the vector loops. A dictionary index comes from a table of 65,536 integers at one scale,
+The encoder gets a chunk's integers in place of floats, and evenly spaced times as a start and a step. Such times cost a few bytes a series and no loop; others go through the vector loops. A dictionary index comes from a table of 65,536 integers at one scale,
 and the hash table behind it sees each value once.
 
 | Option | Verdict |
 |---|---|
-| A dictionary of every decimal from the least to the greatest, so that an index is a subtraction | 2.0 ns against 3.2 in an experiment, which had no way on once a series did not fit. Sparse values, a staleness marker or a second scale need the hashed dictionary beside it. Not built; the table's look-ups and misses are a quarter of what encoding takes now. |
+| A dictionary of every decimal from the least to the greatest, so that an index is a subtraction | 2.0 ns against 3.2 in an experiment, which had no fallback for a series that did not fit. Sparse values, a staleness marker or a second scale need the hashed dictionary beside it. Not built; the table's look-ups and misses are a quarter of what encoding takes now. |
 | The table, after a pass that finds the piece's range | That pass was a tenth of the time without AVX-512. The figures without AVX-512 above were taken with it. |
 | **The table, with the range checked in the look-up** | Kept |
 
-## The default stays split
+## The default stays byte-stream-split
 
 One form is read by DuckDB, pyarrow, Polars, fastparquet and Spark 4.1.2 alike, and all gave the same bits from it: plain values. With zstd in place of Snappy it is no larger.
 
@@ -56,8 +56,7 @@ One form is read by DuckDB, pyarrow, Polars, fastparquet and Spark 4.1.2 alike, 
 | Floats with 48 | 6.48 | 7.20 | 4.5 |
 | The mix, with all columns | 2.23 | 2.20 | 2 |
 
-As the default it would cost every nightly export 21 to 25% more time and 1.8 times the client's CPU, and make full floats larger than the first release did. Its gain would be two readers that
-fail at once and by name, one of which has the encoding in its source. So it stays behind `--plain-values`. If disks are the limit and cores are idle, it costs nothing; that is the case in which to decide again.
+As the default it would cost every nightly export 21 to 25% more time and 1.8 times the client's CPU, and make full floats larger than the first release did. It would help only Spark and fastparquet. Both fail at once with an error that names the encoding, and one already supports it in its unreleased source. So it stays behind `--plain-values`. If disks are the limit and cores are idle, it costs nothing; that is the case in which to decide again.
 
 We also worked out, and did not build, a zstd writer of our own whose sequences are all alike and so take no bits. Counters would take about 2.7 and 2.4 bytes, but zstd's shortest match is 3 bytes, which leaves floats at 8. The mix would be larger than before.
 
@@ -69,5 +68,5 @@ which only the CRC had covered. The library still decodes times and values, so t
 
 ## Short series
 
-These were the worst gap: 2.5 times as long as an export to nowhere, where PromQL's results took 1.06 times. The cause was [a batch that outgrew its block](tallying-side-by-side.md).
+These were the worst case: Parquet took 2.5 times as long as `--format none`, where PromQL's results took 1.06 times. The cause was [a batch that outgrew its block](tallying-side-by-side.md).
 Labels are also turned into JSON a word at a time, and the timestamps of short series, which repeat each other, are compressed: 1.0 bytes a sample, from about 2.7 by calculation.

@@ -17,14 +17,14 @@ Sealing waits for that lock, so small nodes also stopped taking writes. And one 
 
 ## The choice
 
-Both duties are in the matcher, which every loop has to call.
+The matcher, which every loop has to call, now both ends cancelled work and limits the time under the lock.
 
 - `Filter.WithContext` makes regular expressions match nothing once the context has ended, so any loop over them ends quickly. The one caller checks the
   context before it trusts a record or the end of the stream. A long match reads its value through `regexp.MatchReader`, from a reader that ends with the context.
 - A `Prefilter` matches exactly for 50 ms, and then accepts every value untried. The store confirms each series after it has released its lock, and reports progress for those that fail.
   So postings still serve every cheap query, and a costly one pays by reading one piece of some series that it does not want.
 
-The generator has no lock. It weighs each step by the size of the program, and so reports progress as often as before.
+The generator of synthetic series has no lock. It counts each match as more work the larger the compiled expression is, and so reports progress as often as before.
 
 A long match also tells the stream's parent that the node is working, so that no spare is raced against it.
 
@@ -36,6 +36,6 @@ Three cheaper selectors on the same data, five alternating runs each, took as lo
 
 ## Memory
 
-The first estimate of a compiled expression's size followed the syntax tree through the rules of both package regexp and Prometheus's optimiser. It is now flat rates on the compiled
-program: for each instruction, each entry of a short program's table, and each choice. A test compares them with the heap for 30 expressions.
-The rates are looser. A list of 9,000 names in parentheses holds 3.4 MB and is charged 59 MB, where the old model charged about 16 MB. Plain lists, without parentheses, are charged as before.
+The first estimate of a compiled expression's size followed the syntax tree through the rules of both package regexp and Prometheus's optimiser. It now charges the compiled
+program a flat number of bytes for each instruction, each entry of a short program's table, and each choice. A test compares them with the heap for 30 expressions.
+The new estimate errs further on the high side. A list of 9,000 names in parentheses holds 3.4 MB and is charged 59 MB, where the old model charged about 16 MB. Plain lists, without parentheses, are charged as before.

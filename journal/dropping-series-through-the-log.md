@@ -12,18 +12,18 @@ But a replica that forgets a key by itself can no longer apply a command that na
 | **Freeze the memtable, and keep a tombstone that applies to all older layers** | Chosen. Applying it takes no time and no disk space. A scan decodes only the fragments that a tombstone cuts through. |
 
 A replacement needs no tombstone, because the newer layer wins. The old store kept that order by dragging every overriding segment into any merge that jumped over it.
-Now a merge subtracts those segments from its inputs instead, with the same mask that applies tombstones. So one job purges a segment of both, and it
+Now a merge subtracts those segments from its inputs instead, with the same mask that applies tombstones. So one job removes both deleted and replaced samples from a segment, and it
 rewrites the file only if its pages show that it is affected.
 
-Jobs carry out only the deletions that are durable, so that a crash leaves exactly the state of one index. That deadlocks on a full disk: the deletion that would make room
-cannot be sealed. There, and only there, jobs run ahead. A replay then meets fewer conflicts, but ends in the same state, because it applies the same deletion again.
+Merges carry out only deletions that have been sealed, so that after a crash the store is exactly as it was at one index of the log. That deadlocks on a full disk: the deletion that would make room
+cannot be sealed. Only on a full disk may a merge carry out a deletion that is not sealed yet. A replay then meets fewer conflicts, but ends in the same state, because it applies the same deletion again.
 
 ## Series
 
 | Option | Why not |
 |---|---|
 | Never drop a key | A deleted customer's name stays on disk, and with churn the table grows for ever under any retention. |
-| Commands carry 128-bit IDs, and numbers are local | 16 bytes a sample in the log, of a budget of 20. |
+| Commands carry 128-bit IDs, and numbers are local | That takes 16 bytes a sample in the log, and the budget for all disk writes was 20. |
 | The leader gives numbers, in the command | A command is then right only in the term that prepared it. |
 | Numbers expire daily, and keys are sent again | Every shard would send all its keys at once, in the hour of the export. |
 | Each replica finds the empty series when it applies a "drop" | Applying would read every segment. It could fail on one replica's damage, and a mend that ran ahead would change the outcome. |
@@ -40,7 +40,7 @@ the one it was prepared in, and an older one has no effect and is prepared again
 Replicas seal and merge at different moments, so a damaged file has no twin. A peer sends all that it holds for the damaged pages' keys in the file's range of time, and the file is rewritten around them.
 The result may repeat samples of other files, or hold some that the replica has not applied yet. With the same edits applied, both are harmless: a series has one value for a time, wherever it is found.
 
-A peer that is ahead in *edits* would converge too, and we considered allowing it, since damage can keep a replica from applying the entry before an edit. But that replica might then answer a writer from a value
-of the future. It takes a snapshot instead. The outside check found this case within minutes of first running, before the replica did so.
+Damage can stop a replica at an entry before a deletion or replacement, while its peers have applied that edit. We considered mending from such a peer, since the replicas would still end up equal.
+But the mended replica might judge a write against a value from later in the log. So it takes a snapshot instead. Before it did that, the outside check ran into this case within minutes.
 
 The manifest is written twice over in one file. It is the only block whose loss would set the whole store aside.

@@ -3,7 +3,7 @@
 ## Heartbeats
 
 The first release sent `102 Processing` until an export's status was known. It had never run behind a proxy. Behind nginx, any wait before the first
-frame broke the client, in one of two ways. With HTTP/1.1 towards the root, nginx took the 102 for the answer, and buffered what followed. With HTTP/1.0 the root may send none,
+frame broke the client, in one of two ways. With HTTP/1.1 towards the root, nginx took the 102 for the answer, and buffered what followed. With HTTP/1.0 the root may not send a 102 at all,
 so the client took it for frozen. HAProxy passed them.
 
 | Option | Verdict |
@@ -21,7 +21,7 @@ HTTP/1.0 ends a body by closing, so `curl` behind nginx 1.22 exited with 0 when 
 But `SO_LINGER` of 0, set when such a request arrives and cleared when its handler returns, makes the kernel reset the connection even after SIGKILL. nginx takes the
 reset for an error, and cuts its client. A reset can discard the last bytes, so a client with heartbeats in the body gets its error and then an orderly end.
 
-The client had a related flaw: an orderly end between two frames looked like a retired stripe, and it waited 10 s for the rest. It now counts its connections.
+The client had a related flaw: it took an orderly end between two frames for one of its extra connections being closed, and waited 10 s for the rest. It now counts its connections.
 
 ## Cancelling a stalled export
 

@@ -1,3 +1,5 @@
+Replaced by [Mechanisms that earn their place](mechanisms-that-earn-their-place.md) in one detail: the forced collection every 256 fetches is gone.
+
 # A long export in the memory of a short one
 
 ## The problem

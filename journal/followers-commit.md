@@ -1,7 +1,7 @@
 # Followers commit, so reads never wait for an election
 
-A leaf reads any two replicas, and does not go through the leader. The plan was that each serves once all that it had accepted is applied or discarded:
-every saved write is in one of the two logs. But in textbook Raft only the leader learns of a commit. When it dies under load, both followers have an undecided tail,
+A leaf reads any two replicas, and does not go through the leader. Every saved write is in one of those two logs.
+So the plan was that a replica serves a scan once every entry in its log has been applied or discarded. But in textbook Raft only the leader learns of a commit. When it dies under load, both followers have an undecided tail,
 and every scan waits for an election. The aim for an export's pause was 250 ms, and noticing a frozen leader alone takes that long. Worse, if C is fenced and B dies, no election is
 possible, and reads were promised to go on.
 
@@ -20,12 +20,12 @@ The price is two syncs in a row. On a virtual machine whose sync takes under a m
 
 - One rule covers all messages: save, then send. The core tracks no entries that are not yet durable, and one goroutine does it all.
 - A hung disk needs no detector of its own, since that goroutine then answers nobody.
-- The leader counts nothing, and a lone write needs no second message to announce its commit.
+- The leader counts no acknowledgements, and a lone write needs no second message to announce its commit.
 
 At first the leader was to count acknowledgements too, as a second way to commit. That has a hole. C acknowledges x while it still thinks itself fenced, so it does not commit.
-The leader then learns that the lift is committed, counts C, and confirms x, of which only it knows. So the leader never counts.
+The leader then learns that the lift is committed, counts C, and confirms x, although no other replica knows that x is committed. So the leader never counts.
 
-One round is in flight at a time, which is all the group commit there is: what arrives meanwhile is the next round. A leader that is cut off thus has at most one undecided round,
+Only one round of entries is in flight at a time, and what arrives meanwhile forms the next round. That is the whole of group commit. A leader that is cut off thus has at most one undecided round,
 and can tell all later writers that nothing was appended.
 
 ## Two things that we got wrong

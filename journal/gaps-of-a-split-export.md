@@ -12,6 +12,6 @@ The manual admitted that, but a user had no way to tell which series those were.
 | **An entry for each gap, with `through`** | Each entry is one command, with flags that exist. |
 
 Gaps that meet at a border become one. So a shard that is away throughout gives the same single entry as before, and a trailer changes only where the old one misled.
-A root's own trailer never has `through`: it answers one range, whose end the asker knows. `verify` gives the ends to parts of the first release from their manifests.
+A root's own trailer never has `through`: it answers one range, whose end the asker knows. For parts that the first release wrote, `verify` takes the ends from their manifests.
 
 The test takes a shard away from every other range, fetches each entry, and counts every series' samples.

@@ -24,8 +24,8 @@ The key comes from the cluster's random id. A series' shard is still XXH64 of it
 | The leader saves what it knows, and asks for the other keys | A request with one new series would wait for two rounds of syncs, and with churn many requests have one. |
 | **The leader appends nothing, and lists the items whose keys it needs** | Kept. It costs a round trip without a sync, and no state. |
 
-The second attempt holds the same parts as the first. If it gathered newcomers too, they could bring new series for ever.
-A run that is longer than its key carries the key at once: that is backfill, whose series are often new, and where sending the samples twice would cost more.
+The second attempt holds the same requests as the first. If it also took in requests that had arrived since, those could bring new series each time, and it might never finish.
+Where a series' samples take more bytes than its key, the key is sent with the first attempt. That is backfill, whose series are often new, and where sending the samples twice would cost more.
 
 ## Decoding
 

@@ -1,4 +1,4 @@
-Replaced by [Import sorts before it sends](import-sorts-before-it-sends.md)
+Replaced by [Import sorts before it sends](import-sorts-before-it-sends.md).
 
 # Import reads everything first
 

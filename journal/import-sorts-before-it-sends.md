@@ -1,7 +1,7 @@
 # Import sorts before it sends
 
-The first import read a file twice: once to check each row, and once to send. That can't see two values for one time, so such a file was half saved: with the clash
-in the first rows of 3,000,001, it stopped at 58,367. It also could not settle the hour that repeats in autumn, and a bad row in a pipe left the rows before it saved.
+The first import read a file twice: once to check each row, and once to send. That can't see two values for one time, so such a file was half saved: in a file of 3,000,001 rows with the clash
+near the top, it stopped after saving 58,367. It also could not settle the hour that repeats in autumn, and a bad row in a pipe left the rows before it saved.
 
 | Option | Why not, or why |
 |---|---|
@@ -19,7 +19,7 @@ without remembering anything: it can happen only if that label differs between t
 ## Reading once, on all cores
 
 Any cell may settle the decimal mark or the order of dates, which seemed to force one core. Now each block is parsed with what was known when it was read, and again if the blocks
-before it taught something else. Only a doubt that outlasts the blocks in memory opens the file a second time, and reads until one cell settles it.
+before it taught something else. Only if no block in memory settles the question is the file opened a second time, and read until one cell does.
 
 Five million samples into four shards on one machine of 32 cores, three alternating runs each:
 
@@ -39,4 +39,4 @@ The export got slower. Its checking pass now looks at every key, on one core, so
 
 I first meant to keep a flag for each series, "the clocks have stepped back". That fails for files with the newest row first, which utilities often give, and for files sorted by local time.
 After the sort, the hour's rows and both their neighbours are at hand with their lines, so direction and step can be read off, and anything else refused. Empty cells keep their place there,
-or a gap in the first pass would move the second pass's reading an hour back.
+since otherwise a gap in the first of the two hours would move the second's reading an hour back.

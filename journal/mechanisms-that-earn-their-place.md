@@ -2,7 +2,7 @@
 
 ## The problem
 
-With 14 tuning mechanisms turned off at once, one subtest noticed. "Let small queries pass" was built four times, and the ledger had eight classes. Nobody could tell which parts mattered.
+We turned off 14 tuning mechanisms at once, and only one subtest noticed. "Let small queries pass" was built four times, and the ledger had eight classes. Nobody could tell which parts mattered.
 
 ## Each mechanism has a test, or is gone
 
@@ -24,7 +24,7 @@ With 14 tuning mechanisms turned off at once, one subtest noticed. "Let small qu
 | A forced collection every 256 fetches | **Gone.** A few MiB of garbage break no promise. This undoes one row of [flat memory](flat-memory.md). |
 | The round trip's part in the mismatch score | **Gone.** It was never measured. |
 
-A wrong guess: that the simulated tree would show the parking of oversized windows. There the rule for a stalled client fires first, or the windows are too small. Its test is at the pump.
+We wrongly expected the simulated tree to show the worth of parking oversized windows. There, either the rule for a stalled client fires first, or the windows are too small. So that test runs on the pump alone, which sends a stream's frames.
 
 ## Small queries pass once
 
@@ -36,9 +36,10 @@ This replaces the turns of [pacing starts](pacing-starts.md). There, a small que
 | The client says which class it is | Prometheus and `curl` would not. Not built. |
 | **Run it on one shard first** | That wakes 4 nodes and not 2,040, and only for a query that would otherwise wait. Chosen. |
 
-The same class now passes both the start slots and a full ledger, and the gate only marks a request as unable to wait. A storage node still slices its scans by time, which also shares it among bulk queries; that moved into the pump.
+A query that this trial shows to be small now skips both the queue for starting and the queue for memory. The limit on connections has no rule of its own for small queries any more: it only marks a request as unable to wait.
+A storage node still gives its scans turns, which also shares it among bulk queries. That code moved into the pump.
 
-The classes became four. An overdraft on Pinned replaces Stretch, Work takes in writes and bodies, and two quotas replace Remote and the cap on bodies.
+The ledger's eight classes became [four](../docs/architecture.md#memory). Pinned may now be overdrawn, which replaces the class Stretch. Work also holds writes and request bodies. Two quotas replace the class Remote and the cap on bodies.
 
 ## Side by side
 

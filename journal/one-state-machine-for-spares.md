@@ -29,9 +29,9 @@ A leaf that evaluates an aggregate may work for seconds with nothing to send. It
 |---|---|
 | Send empty frames as heartbeats | A frame is a delivery, so a spare's first heartbeat would win the race against a primary that is nearly done. Frames also need credit. |
 | Longer timeouts for such queries | A hung disk would then hold them as long. |
-| **A count of work in the answer to a probe** | It costs no message, and a parent that sees it move moves its own. Chosen. |
+| **A count of work in the answer to a probe** | It costs no message, and a parent that sees a child's count rise raises its own. Chosen. |
 
-Only work that has no position counts. A scan that passes over series has a position, sends it, and can be taken over there. If that counted too, a slow disk under a sparse selector would never be replaced.
-A period in which only such positions came is not measured either, since they come at a fixed interval whatever the node's speed.
+Only work that cannot be resumed midway counts. A scan that skips series reports its position, so a spare can take over from there. If that counted too, a slow disk under a sparse selector would never be replaced.
+Nor is a node's speed measured while it sends only such positions, since they come at a fixed interval however fast it is.
 
 In the simulation, a scan that works for 5 s below three tiers now causes no race. It caused 7 without the count, and 3 if the tiers did not pass it up.

@@ -1,3 +1,5 @@
+Replaced by [Mechanisms that earn their place](mechanisms-that-earn-their-place.md#small-queries-pass-once) in the classes of memory, and in how small queries get ahead. The queues and kept places hold.
+
 # Overload in order of arrival
 
 With all six loads of `internal/dev/e2e/memory` on nodes of 64 MiB, one of 32 writers of 9 MiB, or one of 40 costly queries, could be refused for over two minutes while

@@ -1,3 +1,5 @@
+Replaced by [A key is written once](a-table-of-series.md) in the layout of segments, and by [the ordered log](an-ordered-log.md) in digests and repair. The choice against Pebble holds.
+
 # Own segments, not Pebble
 
 The plan was Pebble for sealed chunks, and an earlier experiment showed that it scans well enough: 0.8 µs a series for a day from the page cache. The store uses only

@@ -1,4 +1,4 @@
-Partly replaced by [Mechanisms that earn their place](mechanisms-that-earn-their-place.md#small-queries-pass-once).
+Replaced by [Mechanisms that earn their place](mechanisms-that-earn-their-place.md#small-queries-pass-once) in how small queries get ahead. Large ones still start in turn.
 
 # Pacing the starts of queries
 

@@ -1,6 +1,6 @@
-# Parquet pages written by the run
+Replaced by [Cheaper Parquet](cheaper-parquet.md) in its section on Spark. That entry also has later changes to the encoder.
 
-Later changes are in [Cheaper Parquet](cheaper-parquet.md), which replaces the section on Spark.
+# Parquet pages written by the run
 
 Planners want a row a sample. Verified Parquet on disk should take at most 1.6 times as long as an export to nowhere, at 3.2 bytes a sample or less. The whole
 tree spends some 22 ns of CPU a sample, which leaves about 8 ns for encoding. An earlier experiment had the libraries' row writers at 150 to 200 ns with eight label columns.

@@ -19,11 +19,11 @@ the `rate` family and six `_over_time` functions. Its engine is the oracle in te
 
 ## Three simplifications of the first design
 
-The first design had four operators, and cells that were lists of columns. A large cell went as several records, which a parent had to stage and drop if a spare won.
+A *cell* is a subtree's partial result for one group of an aggregation. The first design had four operators, and cells that were lists of columns. A large cell went as several records, which a parent had to stage and drop if a spare won.
 
 - **A large cell is cut by time, not by column.** Each record then holds everything about its own steps, and is as atomic as a piece. The cursor already has a time, so nothing is staged.
 - **Operators that need every member only sort.** For `quantile`, `topk`, histograms and joins, a record's key is the group, the block and the series' own labels. These are
-  ordinary pieces, which mids forward undecoded. `topk` on a leaf is just a filter that blanks points which k others have beaten. A spare filters only among members after the cursor,
+  ordinary pieces, which mids forward undecoded. `topk` on a leaf is just a filter that drops a point once k other series are higher at that step. A spare filters only among members after the cursor,
   so it sends more candidates than the first leaf would have, and never fewer.
 - **`quantile` needs no survey.** If a group's values don't fit, the root keeps the first steps, and asks for that group again.
 
@@ -41,21 +41,21 @@ the key in a table and merges them with the rest.
 | Way | Cost for a series whose own work is 15 µs | |
 |---|---|---|
 | Passes over ranges of groups, filtered on the leaf | 4 to 6 µs a pass | Built first, and kept for label functions that are too costly for storage. |
-| The same, filtered by storage | 0.4 µs a pass | Chosen: no state but the cursor. A pass starts with no upper border, and opens its input again once most of it lies beyond the border that it has found. |
+| The same, filtered by storage | 0.4 µs a pass | Chosen: no state but the cursor. A pass starts with no upper border, and finds one as its table fills. Once most of its input lies beyond that border, it reopens the input with the border as a filter. |
 | Spilling to disk | 0.1 to 3 µs, once | Query servers have no disks, and a death repeats everything. |
-| A shuffle between leaves | 160,000 streams | No one cursor. |
+| A shuffle between leaves | 160,000 streams | No single cursor could resume it. |
 
 A full table drops a quarter of its cells and not half, so that a pass ends fuller. The border comes from a sample of 256 positions, since a sort for each drop would have cost more than the pass.
 
 The full tree needs one pass. Four leaves of 64 MiB need about 40 for 4 million groups, and each pass still tests every key, so the cost grows with the square: on a very busy machine,
 16 s for 1.5 million groups and 65 s for 4 million, and nearly three times that with a `label_replace` in the test.
 
-The merge waits while any shard refills its table, and shards refill at different borders, so partly in turn. I tried choosing round borders, so that shards would mostly agree.
+The merge waits while any shard refills its table, and shards refill at different borders, so their passes run partly one after another. I tried choosing round borders, so that shards would mostly agree.
 It gained nothing that showed (15.5 and 47.8 s against 16.5 and 43.1, one run each on that machine), and is not in. Filling the next table while the last is sent was not tried.
 
 ## What was wrong
 
-- The stream was first opened again after every third drop. Groups that come in order cause only one drop a pass, so the filter was never sent. It now counts wasted pieces.
+- At first, the input was reopened after every third time that the table dropped cells. Groups that come in order cause only one drop a pass, so the filter was never sent. The leaf now counts the pieces that it reads in vain.
 - The reference first read replica 0 of the generator, and differed from the cluster in three queries of four. Each generated replica has holes on purpose. The cluster was right.
 - One random expression in 1,500 differed from Prometheus. Its engine misplaces `@` in a subquery whose first step equals the query's. The test now avoids that start.
 - One of Prometheus's cases wants an error from `sum by (__name__) (rate({env="1"}[10m]))`. We don't look for duplicates below an aggregation, but here
@@ -74,5 +74,5 @@ I expected decoding to lead. It was a twentieth of the profile; `rate`'s seven d
 ranges are now computed and not searched for.
 
 On the full tree, hourly averages by feeder over the nightly 30 million series took 41 s on the leaves, and then 34 s on the root, where the raw export took 47 s (one run, on a busy machine).
-The 8 million groups are small, so they reach the root almost unfolded, and one goroutine added and encoded them. The root's merge now only cuts batches of whole groups for a pool of workers.
+The 8 million groups are small, so the lower tiers can hardly combine them, and one goroutine added and encoded them. The root's merge now only cuts batches of whole groups for a pool of workers.
 The same pool computes series on a leaf that has cores to spare. The two phases cannot overlap, since no group is known to be whole until every leaf has read everything.

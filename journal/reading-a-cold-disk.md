@@ -1,3 +1,5 @@
+Replaced by [A key is written once](a-table-of-series.md#the-cold-export) in its sizes and figures, which are of the first store. Scans still ask the kernel ahead.
+
 # Reading a cold disk
 
 A scattered 2% of a store that was not in the page cache came at 15 to 24 million samples a second, for five to eight times the CPU of a whole day. We assumed that each scan waited

@@ -6,7 +6,7 @@ household's readings that gives another float. Each became an exception of 9 byt
 
 ## What was built, and what each part gave
 
-Bytes a sample in chunks of up to 1,440, with even times. Each column adds to the one before it.
+Bytes a sample in chunks of up to 1,440, with evenly spaced times. Each column adds to the one before it.
 
 | Data | Version 1 | Multiplied scales, corrections | Rice blocks | Tables |
 |---|---|---|---|---|
@@ -33,12 +33,12 @@ Bytes a sample in chunks of up to 1,440, with even times. Each column adds to th
 
 We made the rows that begin with × ourselves. The sets in italics had no part in the design, and gained 5 to 12%. All sets are small, from 4,000 to 400,000 samples, and none is a utility's own fleet.
 
-- **A scale that multiplies** removes the cliff altogether, and costs a byte. It has a multiplier, since 0.05 and 0.004 are as usual as 0.01.
+- **A scale that multiplies** makes multiplied readings as small as decimals, and costs a byte. It has a multiplier, since 0.05 and 0.004 are as usual as 0.01.
 - **Corrections** take any other small error, at 1 to 2 bits a sample. They are stored as a running total, so that the column's own deltas and Rice blocks code them, and need no codec of their own.
 - **Rice blocks** suit readings that creep and sometimes jump. They take 0.3 to 0.4 ns more to decode, and 1 to 2 ns without AVX-512, so a block must save a tenth.
 - **Tables** suit sensors whose step is not round. The entries are values like any others, so they get scales and corrections too, once for each entry.
 
-A factor that is no short decimal, on registers with over 512 values in a chunk, still costs the float's bits. That is the one cliff that we know to be left.
+A factor that is no short decimal, on registers with over 512 values in a chunk, still costs the float's bits. That is the one bad case that we know to be left.
 
 ## Not built
 
@@ -63,11 +63,11 @@ Ns a sample on one core of a busy Zen 5, best of 75, version 1 and version 2 in 
 | NAB, half with tables | 7.3, **13.3** | 2.4, 1.3 | 7.3, **17.7** | 2.4, **4.0** |
 | ETT, mostly with tables | 10.5, **22.7** | 3.4, 1.7 | 10.2, **27.0** | 2.8, **5.1** |
 
-So a chunk with a table takes twice as long to encode as before, in return for 17 to 75% of its bytes. A third of that is hashing and sorting, and a quarter is encoding it without the table too.
+So a chunk with a table takes twice as long to encode as before, and saves 17 to 75% of its bytes. A third of that is hashing and sorting, and a quarter is encoding it without the table too.
 The store hardly notices its encoder: `BenchmarkLive` with 15,000 generated series took 627 to 631 ns a sample with the old one and 616 to 645 with the new, and `BenchmarkBackfill` 36 to 38 and 33 to 35.
 
-Three rules keep the encoder from trying what won't pay. A table is not tried on fewer than 256 samples, if neighbours often differ by one unit, if the chunk is under 2 bits a sample already,
-or once too many early values are distinct. In these sets, a table that passed them nearly always won. Rice coding pauses after each block on which it came out no smaller.
+Three rules keep the encoder from trying what won't pay. It tries no table if there are fewer than 256 samples, if neighbours often differ by one unit, or if the chunk is under 2 bits a sample already.
+It gives a table up once too many early values are distinct. In these sets, a table that got past those tests nearly always won. Rice coding pauses after each block on which it came out no smaller.
 Pausing after near misses too cost 1 to 3% of the bytes of real data, and was dropped.
 
 - **Wrong guess: the first few misses tell the factor.** With × 0.05, eight of them sometimes fit × 0.01 as well, and the rest then needed corrections: 17% more. The encoder now counts each candidate's misses.

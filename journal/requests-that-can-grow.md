@@ -29,4 +29,4 @@ Answers grow by the same rule: a child sends a new kind of record only if a fiel
 ## Versions
 
 A change to the messages themselves needs a version. Each end names a range, and the listener answers with the newest that both speak. Nothing reads that number yet, since there is only one version,
-but it must be on the wire one release before it is needed. Version 1 is not spoken any more, so the upgrade from the first release is the last that stops every node.
+but it must be on the wire one release before it is needed. Nodes no longer speak the first release's version, so the upgrade from the first release is the last that stops every node.

@@ -1,6 +1,6 @@
-# Resampling like PromQL
-
 Replaced by [PromQL as sorted streams](promql-as-sorted-streams.md), whose engine now runs `step` and `agg`.
+
+# Resampling like PromQL
 
 `step` and `agg` must give Prometheus 3's values. They run on the leaves, after the replicas are united, since an
 aggregate of one replica would miss the samples that it lacks.

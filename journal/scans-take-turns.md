@@ -1,3 +1,5 @@
+Replaced by [Each shard is an ordered log](an-ordered-log.md) where it speaks of repair, which is gone. Scans still take turns.
+
 # Scans take turns
 
 With all loads of `internal/dev/e2e/memory` on nodes of 64 MiB, a ten-series query, read in two formats, took over a second at the median and up to 34 s. [Fair queues](overload-in-order-of-arrival.md) had not helped it.

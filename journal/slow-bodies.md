@@ -15,8 +15,8 @@ the ledger until their bodies timed out. The refused ones then held the spare sl
 
 ## The choice
 
-While the server is crowded, a body must come at 64 KiB/s, and may fall 1 s behind that. Time in the kernel's backlog counts against the second, so a backlog of slow clients clears in 50 ms for each,
-and time in the server's own queues does not. The rule sits in the connection, below TLS, so it covers writes, forms, refusals and unknown routes alike.
+While the server is crowded, a body must come at 64 KiB/s, and may fall 1 s behind that. Time in the server's own queues does not count. Time in the kernel's backlog does,
+so slow clients that have waited there are dropped after 50 ms each. The rule sits in the connection, below TLS, so it covers writes, forms, refusals and unknown routes alike.
 Writers' connections may also take only half of their class of memory, so that clients which come straight back cannot lock small queries out.
 
 With 200 such clients on each of four routes, the probe was answered after 1.0 to 1.3 s, and a query and a write within 25 ms of it (one run of `TestDrippingBodiesHoldUpNobody`, on a busy 32-core machine).

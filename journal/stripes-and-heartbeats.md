@@ -1,3 +1,5 @@
+Replaced by [Heartbeats that pass a proxy](exports-behind-a-proxy.md) in how `sluice` gets heartbeats before the first frame. The rest holds.
+
 # Filling the client's link, and noticing a frozen root
 
 ## Stripes
@@ -23,7 +25,7 @@ stripe carried the error. The client could then see a cut stripe first, and resu
 
 ## Heartbeats
 
-For `sluice` itself, the choice below is replaced by [Heartbeats that pass a proxy](exports-behind-a-proxy.md).
+`sluice` itself no longer uses the choice below; see [Heartbeats that pass a proxy](exports-behind-a-proxy.md).
 
 The status must wait for the first frame, or a shard without a quorum could not be a 503. That can take 15 s, and a client with a spare root should
 leave a frozen one in half a second.

@@ -1,12 +1,13 @@
 # Tallying side by side
 
-A root that copies on several cores can send about 7 GB/s. The client had three steps that ran one at a time, and each would have stopped it near that or below:
+A root that copies on several cores can send about 7 GB/s. The client had three steps that ran on one core, and each would have limited it to about that rate or less.
+Two were *tallies*, which check the order and add up the counts and the checksum.
 
 | Step | Seconds a GB |
 |---|---|
 | The stream's tally, for the root's trailer: order, and a hash of every key | about 0.1 |
 | The batcher, under the workers' lock: a copy of every record | 0.16 to 0.27 |
-| The lane's tally, in each worker's turn: the same hashes again | about 0.1 |
+| The tally of what was written, in each worker's turn: the same hashes again | about 0.1 |
 
 **Tallies.** The checksum of whole series can be joined, but a frame begins and ends inside a series. `verify` had a type for that already, which keeps a stretch's first and last series apart.
 It became `result.Span`. A connection's goroutine makes one for each frame while the frame is in its cache, and a worker makes one for its batch. Joining costs the same however long the span is.
@@ -18,7 +19,7 @@ The two tallies stay separate: one checks what a response brought, and the other
 |---|---|
 | Batches of whole frames, with no walk at all | A frame of constant series holds several row groups, or over a gigabyte of CSV. Its worker would encode them in its turn. |
 | Encoding straight from the frames | It would save a copy that is parallel already, but every encoder would have to take a list of slices. Not built. |
-| **Walk the headers under the lock, and copy outside it** | Below |
+| **Walk the headers under the lock, and copy outside it** | Chosen. Its figures follow. |
 
 `go test ./internal/format/files -bench Batching -cpu 1`, three runs on an idle virtual EPYC, with frames that are in no cache:
 

@@ -12,9 +12,9 @@ its own advice turned 17,420 rows of seven readings into 17,037 series. Parquet 
 The rule that does most is structural. A label earns its place by telling apart rows that have the same time. A column that changes within a series and tells nothing apart would
 only cut the series up, so it is a reading, or import asks. Names are a second opinion, for files whose first rows show only one meter.
 
-Only the first rows decide, since a pipe can't be read twice. What they can't prove is guarded: a number that was constant or absent there is a label only for as long as it stays so.
+Only the first rows decide, since a pipe can't be read twice. Later rows are checked against that guess: if a column of numbers became a label because it was constant or empty, a later change in it is an error.
 
-Formats give batches of typed columns and nothing else. Turning every cell into text would have been less code, but it makes Parquet pay for parsing. Arrow's own Parquet reader would
+Each format's reader only yields batches of typed columns, and one mapping serves them all. Turning every cell into text would have been less code, but it makes Parquet pay for parsing. Arrow's own Parquet reader would
 have left one converter in place of two, but it is a second Parquet library. Neither was built.
 
 ## What real files showed
@@ -22,7 +22,7 @@ have left one converter in place of two, but it is a second Parquet library. Nei
 28 public files were used to find faults, and each is now equal to a reading with pandas.
 
 - **One silent misread:** a column for each of 288 periods became 288 series, because I had listed the counts of periods that I knew. Any count that fills a day is now recognised.
-- Columns named `15:00-15:15` and later were left out, since `-15:15` is no offset and the earlier ones had passed as times with one.
+- Columns with names like `08:00-08:15` had been read as a time with a zone offset. From `15:00-15:15` on that offset is impossible, so those columns were left out.
 - Times that end their interval repeat 02:00 in New York, not 01:00. No rule can tell that from a duplicate, hence `--interval-end`.
 - A file with a column in UTC and one in local time would have had `--tz` applied to the UTC one. That came up in reasoning about them, not from a file.
 - Utilities repeat names such as `Usage`, and leave the last empty cell out of a row.
@@ -36,4 +36,4 @@ The tenth has two tables with the same header and times, which nothing but their
 A null is an absent sample. But pandas writes NaN as null, so an export would lose its NaNs on the way through it. An export has no absent samples, so a null is NaN if
 pandas wrote the file and it has the columns `labels` and `value`.
 
-One column of readings adds no label `column` to a series that has a name, although several do. Otherwise a nightly `--label __name__=kw --value-column P` would have begun a new series.
+If a series has a name already, several columns of readings are told apart by the label `column`, but a single column adds no such label. Otherwise a nightly `--label __name__=kw --value-column P` would have begun a new series.

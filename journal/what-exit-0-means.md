@@ -12,7 +12,7 @@ A finished export is always made again. An unfinished one is harder, since a cro
 | Always go on | A backup that failed last night would lack a day of writes in its first series, with exit status 0. |
 | Refuse anything unexpected, as before | One bad night then fails every later one, until somebody comes. |
 | Limit the age of the job | A slow export could never be resumed. |
-| **Start again after 12 idle hours, another range of time, or damage; refuse only another selector, format or cluster** | Starting again costs time, never a right answer. What is refused is probably a mistake, or somebody else's work. |
+| **Start again if the unfinished export is damaged, has another range of time, or has lain for 12 hours. Refuse only another selector, format or cluster.** | Starting again costs time, never a right answer. What is refused is probably a mistake, or somebody else's work. |
 
 The manifest's `began` says what a resumed export covers. We also found that checkpoints survived a trailer that did not match, so a resumed run would have published the doubtful data. They are now dropped.
 
@@ -40,4 +40,4 @@ file, with the manifest last. Doing that everywhere would have been less code, a
 ## "From the beginning", with retention
 
 Cutting every range silently to the cutoff would break the promise that an export is never short. Asking for the cutoff first would fail any backup that runs across midnight.
-So only a start at or before 0 gives way, and the client asks again from whichever cutoff a refusal names, at any point of the stream.
+So only a start at or before 0 is moved up to the cutoff, and the client asks again from whichever cutoff a refusal names, at any point of the stream.

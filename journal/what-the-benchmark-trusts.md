@@ -1,3 +1,5 @@
+Replaced by [Each shard is an ordered log](an-ordered-log.md) in one detail: the benchmark can no longer make replicas differ.
+
 # What the benchmark trusts
 
 A figure from a wrong answer is worthless, and so is one that the benchmark's own method flatters. These were the choices.
