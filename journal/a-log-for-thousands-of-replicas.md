@@ -19,7 +19,7 @@ Heartbeats ten times a second on 2,400 nodes would keep whole cores busy. So a d
 The ping is answered outside the goroutine that syncs, or a slow disk would look like a death, and a busy machine would hold elections. It fails only after a sync has taken 2 s.
 
 That was not enough. With 2,000 senders on the full tree, on a 32-core machine that other work had already filled, every write was overdue and pings missed their 250 ms: about 3,900 elections in a minute,
-at a load average of 1,250. Now a follower's timeout grows with the round trips and its own late timers of the last 20 s, and it takes both followers to depose a leader. The same run then had about 170,
+at a load average of 1,250. Now a follower's timeout grows if, in the last 20 s, round trips were slow or its own timers fired late, and it takes both followers to depose a leader. The same run then had about 170,
 at a load average of 850. Those are single runs under different loads, so they show only the direction. Doubling the timeout after each false alarm was not chosen: a leader that is really frozen
 for a moment looks the same, and would slow the next failover.
 

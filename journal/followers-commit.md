@@ -34,4 +34,4 @@ A scan at first waited only 500 ms for its store, and then failed so that the le
 It now waits in silence, and the leaf races a spare as it does for any slow node.
 
 A deposed leader at first failed its waiting writes, because it may be the only one to know that they were committed. Beside deletions, a write with an unknown outcome gets 503, and an outside check
-saw that in 4 of 71 stops in good order. The old leader now keeps them: it confirms one once a peer knows of the commit too, and refuses one whose place another entry has taken. A stopping leader also stays for half a second, to send writers on.
+saw that in 4 of 71 stops in good order. The old leader now keeps them: it confirms one once a peer knows of the commit too, and refuses one whose place another entry has taken. A stopping leader also stays for half a second, to point writers to its successor.

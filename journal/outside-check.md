@@ -43,7 +43,7 @@ counted over all responses.
 
 ## Edits and mended damage
 
-A deletion breaks the record's rule that a sample, once saved, is due for ever. Teaching the audit of every export about edits in flight would have
+A deletion breaks the record's rule that a sample, once saved, must appear in every later export. Teaching the audit of every export about edits in flight would have
 loosened it for all samples. So edits have series of their own, each with one client that makes one request at a time and never repeats it. A request
 without an answer may take effect at any later time, so it allows one more value for good, and after two of those the client starts a new series.
 Their deletions go to every shard, so the other clients' exports cross edits all the time.

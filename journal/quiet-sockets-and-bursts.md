@@ -1,3 +1,5 @@
+Replaced by [A root that uses its cores](a-root-that-uses-its-cores.md) in its last section, on the root's merge. The rest holds.
+
 # Quiet sockets, and credit in bursts
 
 ## The problem
@@ -47,7 +49,7 @@ The wrong guess was that larger frames are what saves CPU. They had only been sa
 
 ## The next limit is the root's merge
 
-Replaced by [A root that uses its cores](a-root-that-uses-its-cores.md).
+[A root that uses its cores](a-root-that-uses-its-cores.md) has since removed this limit.
 
 With the tiers this cheap, a fast machine has idle cores again: 24 to 26 of 32 are busy. The root's one merging goroutine then runs nine tenths of the time, and `--parallel 2` fills the machine.
 Half of that goroutine's time is copying records, which have gone cold in their windows. Loading 8 KiB of each frame ahead of the merge halved the copy, and cost as much itself: 36.4 s against 32.8 to 35.3.

@@ -1,4 +1,4 @@
-Replaced by [Heartbeats that pass a proxy](exports-behind-a-proxy.md) in how `sluice` gets heartbeats before the first frame. The rest holds.
+Replaced by [Heartbeats that pass a proxy](exports-behind-a-proxy.md) and [Stuck frames and slow links](stuck-frames-and-slow-links.md) in the parts that say so. The rest holds.
 
 # Filling the client's link, and noticing a frozen root
 

@@ -14,11 +14,11 @@ A bare relay of ten lines on the root's machine does little better than Sluice:
 | The same bytes, relayed from the tree's machines | 312 | 340 | 340 | 376 |
 | Sluice, over 6 to 7 s with its start | 282 | 292 | 313 | 359 |
 
-With `--parallel 2` through two roots, the last client got 435 and 483 MB/s. We had guessed at the client's window of frames, and at the root's of 8 MiB.
+With `--parallel 2` through two roots, the last client got 435 and 483 MB/s. We had wrongly suspected the client's window of frames, and the root's window of 8 MiB.
 
 ## The trials kept the wrong stripes
 
-The client used to add four connections, and retire four if the rate had not risen. The server retired whichever next finished a frame, so the fastest went first.
+A *stripe* is one of an export's connections. The client used to add four, and retire four if the rate had not risen. The server retired whichever next finished a frame, so the fastest went first.
 That mattered, since the slow links here seem to be two paths of 78 MB/s, to which connections are dealt by hash. Four connections at times all shared one, and two exports ran at 77 and 99 MB/s on links of 150.
 
 | Connections | Rate | Longest pauses, ms |
@@ -27,7 +27,7 @@ That mattered, since the slow links here seem to be two paths of 78 MB/s, to whi
 | **8** | Full | 160 to 476 |
 | 12 | Full, with a tenth or more of the packets sent twice | 230 to 1,560 |
 
-The row for 8 also has the two cures below, and that for 4 the first form of one. The number is now fixed by the round trip, and the trials are gone.
+The runs with 8 connections also had the two fixes below, and those with 4 had an early form of one of them. The number is now fixed by the round trip, and the trials are gone.
 
 ## Sending a frame again
 
@@ -43,7 +43,7 @@ TCP waits 200 ms before it sends a lost packet again, and twice as long each fur
 At first the client asked for any frame that 28 others had overtaken. With 12 connections that sent up to an eighth of all frames twice, since most were only behind in a queue, and cost up to 16% of the rate.
 That is in "Tally on each stripe, send stuck frames again, and batch TLS records". Now a frame must have been overtaken for 250 ms, or for 50 ms in which nothing came. Mostly under 1% are sent twice, and at worst 3%.
 
-Two smaller changes help. Linux 6.15 lets a socket lower that first wait, and links and fast clients now have 50 ms. And only 256 KiB may wait unsent on a connection, not 1 MiB.
+Two smaller changes help. Linux 6.15 lets a socket lower TCP's first wait of 200 ms, and links and fast clients now use 50 ms. And only 256 KiB may wait unsent on a connection, not 1 MiB.
 
 CUBIC in place of BBR shortened the longest pause in six of eight pairs, from 330 ms to 198 at the median, at the same rate. We left the choice to the operator, since CUBIC does badly on long paths that lose packets.
 

@@ -1,3 +1,5 @@
+Replaced by [Stuck frames and slow links](stuck-frames-and-slow-links.md) and [What TLS costs](what-tls-costs.md) in the two sections that say so.
+
 # What a real network showed
 
 The full tree ran on 40 machines at the first attempt, and at the rate of the client's link. [Performance](../docs/performance.md#on-separate-machines) has

@@ -3,7 +3,7 @@
 Every real cluster uses TLS, and it added 60 to 85% to the CPU of the nightly export. The aim was an export that takes at most 1.35 times as long as without.
 
 Each byte crosses four connections, so it is encrypted or decrypted eight times. But the cipher was only about half of the cost. Go's TLS makes a system call for each record of 16 KiB,
-each of which runs the kernel's whole sending path and wakes the peer. Those are ordinary calls too, so links under TLS had lost their [quiet sockets](quiet-sockets-and-bursts.md).
+each of which runs the kernel's whole sending path and wakes the peer. They also go through Go's scheduler, unlike our raw calls, so links under TLS had lost their [quiet sockets](quiet-sockets-and-bursts.md).
 We had once [dismissed this](what-a-real-network-showed.md#a-wrong-guess-tlss-small-writes), on machines that were bound by their links.
 
 | Option | Verdict |
@@ -21,7 +21,7 @@ Each is the median of two runs, and the first lacks the other changes of [that d
 ## Knowing when to send
 
 The layer must not hold the last record of a message. A flush by the caller would run outside TLS's lock, and a `Close` would then wait behind it for as long as the peer is stuck.
-So the caller says beforehand how many bytes are coming. TLS only adds bytes, so once that many have passed, the layer sends all that it has, from within TLS's own write.
+So the caller says beforehand how many bytes are coming. Encryption only makes them more, so once that many have passed, the layer sends all that it has, from within TLS's own write.
 
 A client's connection gets this only once it has proved fast, and so has a share of the memory for large queues.
 
