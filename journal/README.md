@@ -1,77 +1,117 @@
 # Journal
 
 One file for each key decision: the problem, the options with their figures, the choice, and what failed. Figures here are from the time of
-the decision; [Performance](../docs/performance.md) has the current ones.
+the decision; [Performance](../docs/performance.md) has the current ones. The entries use the words of the architecture's [glossary](../docs/architecture.md#glossary).
+
+A † marks an entry of which a later one has replaced a part; its first line says which part. Entries that are wholly [replaced](#replaced) come last.
 
 ## The tree
 
-- [Own frames on shared links](own-frames-on-shared-links.md)
-- [Switching where the merge runs dry](switching-where-the-merge-runs-dry.md)
-- [Telling a slow node from a busy one](telling-slow-from-busy.md)
-- [A witness, or two data streams](witness-or-two-streams.md)
-- [Windows that follow the reader](windows-that-follow-the-reader.md)
-- [Slow readers in crowds](slow-readers-in-crowds.md)
-- [Pacing the starts of queries](pacing-starts.md)
-- [A long export in the memory of a short one](flat-memory.md)
-- [Resampling like PromQL](resampling-like-promql.md)
+- [Own frames on shared links](own-frames-on-shared-links.md): the protocol between nodes, and why it is not a library's.
+- [Requests that can grow](requests-that-can-grow.md): adding a field without stopping the cluster.
+- [Switching where the merge runs dry](switching-where-the-merge-runs-dry.md): replacing a dead or frozen node in the middle of a stream.
+- [Telling a slow node from a busy one](telling-slow-from-busy.md): when a node that still answers is worth replacing.
+- [One state machine for spares](one-state-machine-for-spares.md): those two sets of rules, in a form that can be tested alone.
+- [A witness, or two data streams](witness-or-two-streams.md): how the second replica confirms the first.
+- [Reading two replicas across an edit](reading-across-an-edit.md): a replica that missed a deletion must not bring the samples back.
+- [Windows that follow the reader](windows-that-follow-the-reader.md): large buffers for fast clients, and small ones for slow clients.
+- [Slow readers in crowds](slow-readers-in-crowds.md): 1,000 clients on one root.
+- [Pacing the starts of queries](pacing-starts.md) †: keeping writes fast while 200 exports begin.
+- [A long export in the memory of a short one](flat-memory.md) †: why peaks grew with the size of an export.
+- [Mechanisms that earn their place](mechanisms-that-earn-their-place.md): a test for each tuning rule, and how small queries get ahead.
+
+## PromQL
+
+- [PromQL as sorted streams](promql-as-sorted-streams.md): the whole language, in bounded memory and resumable.
+- [Sums that ignore the tree](exact-sums.md): the same bits, whichever node added what.
 
 ## Samples and storage
 
-- [Samples are stored as bit-packed decimals](decimal-codec.md)
-- [Generated series are numbered in key order and dealt to shards](generated-series.md)
-- [Own segments, not Pebble](own-segments-not-pebble.md)
-- [Logging what was accepted, and a head without postings](logging-what-was-accepted.md)
-- [Joining fragments without decoding them](joining-fragments.md)
-- [Digests by the minute](digests-by-the-minute.md)
-- [Reading a cold disk](reading-a-cold-disk.md)
-- [Sorting new series](sorting-new-series.md)
+- [Samples are stored as bit-packed decimals](decimal-codec.md): version 1 of chunks.
+- [Chunk version 2, for real readings](real-readings.md): values that a gateway has multiplied.
+- [Generated series are numbered in key order and dealt to shards](generated-series.md): 1.5 billion series without storing them.
+- [Own segments, not Pebble](own-segments-not-pebble.md) †: why the store has its own files.
+- [A key is written once](a-table-of-series.md): the store names series by number.
+- [Deleting samples, and dropping series through the log](dropping-series-through-the-log.md): tombstones, removing keys, and mending a damaged file.
+- [Joining fragments without decoding them](joining-fragments.md): reading a day that is stored in several parts.
+- [Reading a cold disk](reading-a-cold-disk.md) †: read-ahead for a scattered 2% of the series.
+- [Costly regular expressions](costly-regular-expressions.md): ending them with their client, and keeping them from holding up writes.
 
 ## Writes and recovery
 
-- [Ordering racing writes](ordering-racing-writes.md)
-- [Which votes a restarted replica keeps](which-votes-a-restarted-replica-keeps.md)
-- [Lifting a fence takes both fencers](lifting-a-fence.md)
-- [Catching up by what differs](catching-up-by-what-differs.md)
-- [Settling casts the lost vote](settling-casts-the-lost-vote.md)
-- [The memory of a write request](memory-of-a-write-request.md)
+- [Each shard is an ordered log](an-ordered-log.md): Raft in place of a vote on each sample, with the two side by side.
+- [Followers commit, so reads never wait for an election](followers-commit.md): where this Raft differs from the textbook.
+- [Recovering without trusting a disk](recovering-without-trusting-a-disk.md): how a replica rejoins, when its disk may be an old copy.
+- [A log for thousands of replicas on one disk](a-log-for-thousands-of-replicas.md): cheap syncs, full disks, and no heartbeats.
+- [A retry behind a deletion](a-retry-behind-a-deletion.md): a repeated write must not undo a deletion.
+- [IDs in place of keys](ids-in-place-of-keys.md): writes name a series by a hash.
+- [The memory of a write request](memory-of-a-write-request.md): bounding it before the body is decoded.
+- [Two replicas agree on a retention cutoff](agreeing-on-a-cutoff.md): one wrong clock must delete nothing.
+- [Uniting the old stores](uniting-the-old-stores.md): the upgrade from the first release.
 
 ## Clients and files
 
-- [Filling the client's link, and noticing a frozen root](stripes-and-heartbeats.md)
-- [Encoding on all cores, in order and in bounded memory](ordered-workers.md)
-- [Heartbeats that pass a proxy, and a cancellation that sticks](exports-behind-a-proxy.md)
-- [What an export's exit status 0 means](what-exit-0-means.md)
-- [Borders for parallel exports, and estimates](splitting-an-export.md)
-- [Parquet pages written by the run](parquet-pages-by-the-run.md)
-- [Parquet past the page cache](parquet-past-the-page-cache.md)
-- [Arrow as a stream](arrow-as-a-stream.md)
-- [Import reads everything first](import-reads-everything-first.md)
-- [An XOR encoder of our own for remote read](own-xor-encoder.md)
+- [Filling the client's link, and noticing a frozen root](stripes-and-heartbeats.md) †: several connections for one export.
+- [Stuck frames and slow links](stuck-frames-and-slow-links.md): lost packets, and how many connections to use.
+- [Keys go to the client as differences](packed-frames.md): fewer bytes for labels.
+- [Heartbeats that pass a proxy, and a cancellation that sticks](exports-behind-a-proxy.md): what nginx broke.
+- [Encoding on all cores, in order and in bounded memory](ordered-workers.md): the client's workers.
+- [Tallying side by side](tallying-side-by-side.md): the client's last steps that ran on one core.
+- [What an export's exit status 0 means](what-exit-0-means.md): `--resume`, checkpoints and publishing a folder.
+- [Borders for parallel exports, and estimates](splitting-an-export.md): cutting a result into equal key ranges.
+- [Each gap of a split export has an end](gaps-of-a-split-export.md): fetching exactly what a partial export missed.
+- [Parquet pages written by the run](parquet-pages-by-the-run.md) †: why Sluice has its own Parquet encoder.
+- [Parquet past the page cache](parquet-past-the-page-cache.md): when the disk is the limit.
+- [Cheaper Parquet, and which readers the default serves](cheaper-parquet.md): encodings, Spark, and a faster `verify`.
+- [Arrow as a stream](arrow-as-a-stream.md): why not Arrow's file format.
+- [Import sorts before it sends](import-sorts-before-it-sends.md): a bad file saves nothing.
+- [What a column is](what-a-column-is.md): how import tells labels from readings.
+- [An XOR encoder of our own for remote read](own-xor-encoder.md): Prometheus's chunks, encoded on the way out.
 
 ## Running nodes
 
-- [Running nodes without a supervisor](running-nodes-without-a-supervisor.md)
-- [Connections have slots](connections-have-slots.md)
-- [Renting links](renting-links.md)
-- [Overload in order of arrival](overload-in-order-of-arrival.md)
-- [Scans take turns](scans-take-turns.md)
-- [What a small node can hold](what-a-small-node-can-hold.md)
-- [The collector stays at its default pace](collector-at-its-default-pace.md)
-- [One switch for security](one-switch-for-security.md)
-- [Status through the tree](status-through-the-tree.md)
+- [Running nodes without a supervisor](running-nodes-without-a-supervisor.md): how `up`, `start` and `down` find their processes.
+- [Connections have slots](connections-have-slots.md): counting sockets against the memory cap.
+- [Slow bodies](slow-bodies.md): senders that would hold every slot.
+- [Renting links](renting-links.md): bounding the memory of links between nodes.
+- [Overload in order of arrival](overload-in-order-of-arrival.md) †: fair queues, and keeping a refused request's place.
+- [Scans take turns](scans-take-turns.md) †: small queries on a storage node that is short of memory.
+- [What a small node can hold](what-a-small-node-can-hold.md): the ways to pass a 64 MiB cap.
+- [The collector stays at its default pace](collector-at-its-default-pace.md): why `GOGC` is not tuned.
+- [One switch for security](one-switch-for-security.md): TLS, node certificates and tokens come together.
+- [Status through the tree](status-through-the-tree.md): asking thousands of nodes, some of them frozen.
 
 ## Speed and scale
 
-- [The baseline](baseline.md)
-- [2,841 processes on 32 cores](a-crowded-machine.md)
-- [Quiet sockets, and credit in bursts](quiet-sockets-and-bursts.md)
-- [A small cluster on one machine](a-small-cluster-on-one-machine.md)
-- [What a real network showed](what-a-real-network-showed.md)
-- [A fleet ten times as large](a-fleet-ten-times-as-large.md)
+- [The baseline](baseline.md): the commit that others are timed against.
+- [2,841 processes on 32 cores](a-crowded-machine.md): the whole tree on one machine.
+- [Quiet sockets, and credit in bursts](quiet-sockets-and-bursts.md) †: fewer wake-ups and system calls.
+- [A root that uses its cores](a-root-that-uses-its-cores.md): copying outside the merge.
+- [What TLS costs](what-tls-costs.md): fewer system calls under TLS.
+- [A small cluster on one machine](a-small-cluster-on-one-machine.md): the profile behind the comparison with other systems.
+- [What a real network showed](what-a-real-network-showed.md) †: the first runs on 40 machines.
+- [A fleet ten times as large](a-fleet-ten-times-as-large.md): what would break first.
 
 ## Checking
 
-- [Simulating the tree](simulating-the-tree.md)
-- [Judging responses as they stream, through relays](outside-check.md)
-- [What the benchmark trusts](what-the-benchmark-trusts.md)
-- [What the code assumed, and which of it was wrong](what-we-assumed.md)
+- [Simulating the tree](simulating-the-tree.md): seeded schedules of faults.
+- [Judging responses as they stream, through relays](outside-check.md): how `sluice-check` works.
+- [What the benchmark trusts](what-the-benchmark-trusts.md) †: checking every answer that is timed.
+- [What the code assumed, and which of it was wrong](what-we-assumed.md): the code, read against the libraries that it relies on.
+
+## Replaced
+
+These describe designs that are gone. Their figures and failures still explain the designs that followed.
+
+| Entry | Replaced by |
+|---|---|
+| [Ordering racing writes](ordering-racing-writes.md) | [gathering-writes](gathering-writes.md) |
+| [Which votes a restarted replica keeps](which-votes-a-restarted-replica-keeps.md) | [Each shard is an ordered log](an-ordered-log.md) |
+| [Lifting a fence takes both fencers](lifting-a-fence.md) | [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) |
+| [Catching up by what differs](catching-up-by-what-differs.md) | [Each shard is an ordered log](an-ordered-log.md) |
+| [Digests by the minute](digests-by-the-minute.md) | [Each shard is an ordered log](an-ordered-log.md) |
+| [Settling casts the lost vote](settling-casts-the-lost-vote.md) | [Each shard is an ordered log](an-ordered-log.md) |
+| [Logging what was accepted, and a head without postings](logging-what-was-accepted.md) | [A key is written once](a-table-of-series.md) |
+| [Sorting new series](sorting-new-series.md) | [A key is written once](a-table-of-series.md) |
+| [Resampling like PromQL](resampling-like-promql.md) | [PromQL as sorted streams](promql-as-sorted-streams.md) |
+| [Import reads everything first](import-reads-everything-first.md) | [Import sorts before it sends](import-sorts-before-it-sends.md) |
