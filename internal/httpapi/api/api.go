@@ -58,7 +58,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
 		mux.HandleFunc(method+" /api/v1/export/survey", orError(s.serveSurvey))
 		mux.HandleFunc(method+" "+CountPath, orError(s.serveCount))
 	}
-	mux.HandleFunc("POST /api/v1/export/stripe", s.serveStripe)
+	mux.HandleFunc("POST /api/v1/export/stripe", orError(s.serveStripe))
 	mux.HandleFunc("GET "+RetentionPath, orError(s.serveRetention))
 }
 

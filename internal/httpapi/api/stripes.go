@@ -115,36 +115,32 @@ func (s *stripes) finish() error {
 
 // serveStripe joins a connection to a running export, retires some, or sends one frame again.
 // Only the export's client knows its id.
-func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) {
+func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) error {
 	form, err := ReadForm(w, r, s.Ledger)
 	if err != nil {
-		WriteError(w, err)
-		return
+		return err
 	}
 	form.Release()
 	running, _ := s.striped.Load(form.Get("id"))
 	n, ok := running.(*nativeExport)
 	if !ok {
-		WriteError(w, errCannotJoin())
-		return
+		return errCannotJoin()
 	}
 	if keep, err := strconv.Atoi(form.Get("keep")); err == nil {
 		n.stripes.setKeep(keep)
 		w.WriteHeader(http.StatusNoContent)
-		return
+		return nil
 	}
 	if sequence, err := strconv.ParseUint(form.Get("resend"), 10, 64); err == nil {
-		n.resend(w, sequence)
-		return
+		return n.resend(w, sequence)
 	}
-	n.serveJoined(w, r)
+	return n.serveJoined(w, r)
 }
 
-func (n *nativeExport) serveJoined(w http.ResponseWriter, r *http.Request) {
+func (n *nativeExport) serveJoined(w http.ResponseWriter, r *http.Request) error {
 	s := n.newStripe(newBulkWriter(w, r))
 	if !n.stripes.join(s) {
-		WriteError(w, errCannotJoin())
-		return
+		return errCannotJoin()
 	}
 	var err error
 	defer func() { n.stripes.leave(s, err) }()
@@ -153,34 +149,34 @@ func (n *nativeExport) serveJoined(w http.ResponseWriter, r *http.Request) {
 	defer context.AfterFunc(r.Context(), func() { n.cancel(errStripeLost()) })()
 	n.setHeaders(w, native.ContentType)
 	if n.write(s.out, native.Preamble(n.version)) != nil {
-		return
+		return nil
 	}
 	err = n.carry(s, nil, n.take(s), &heartbeat{})
 	if err != nil {
 		s.out.Abort()
 	}
+	return nil
 }
 
 // resend answers with one frame that a stripe has sent, or is stuck on.
-func (n *nativeExport) resend(w http.ResponseWriter, sequence uint64) {
+func (n *nativeExport) resend(w http.ResponseWriter, sequence uint64) error {
 	memory, err := n.Ledger.Reserve(flow.Elastic, flow.MaxBuffer)
 	if err != nil {
-		WriteError(w, err)
-		return
+		return err
 	}
 	defer memory.Release()
 	payload := flow.NewBuffer(flow.MaxBuffer)
 	defer payload.Release()
 	kind, ok := n.stripes.find(sequence, payload)
 	if !ok {
-		WriteError(w, badRequest("frame %d is not among those sent lately", sequence))
-		return
+		return badRequest("frame %d is not among those sent lately", sequence)
 	}
 	out := NewWriter(w)
 	defer out.Interrupt(n.ctx)()
 	n.setHeaders(w, native.ContentType)
 	header := native.AppendHeader(native.Preamble(n.version), kind, sequence, payload.Bytes)
 	_ = n.write(out, header, payload.Bytes) // the frame is still on its first way too
+	return nil
 }
 
 func errCannotJoin() error { return badRequest("no export with that id can be joined") }

@@ -51,7 +51,7 @@ const (
 )
 
 // A header precedes each payload: kind, length, exchange id, two arguments, and
-// the CRC-32C of all that and the payload. In a data message, see dataSum.
+// the checksum of all that and the payload.
 type header struct {
 	kind   kind
 	length int
@@ -89,13 +89,17 @@ func (m *message) finish() {
 	}
 }
 
-// dataSum returns what a data message's payload adds to the CRC of its header, by exclusive or. These payloads
-// are nearly all the bytes, and XXH3 is three times as fast as the CRC. TLS has a stronger check of its own.
-func dataSum(payload []byte, isSecure bool) uint32 {
-	if isSecure {
-		return 0
+// checksum returns a message's checksum, given the CRC of all that precedes its payload. Data payloads are
+// nearly all the bytes, so they use XXH3, which is three times as fast. TLS has a stronger check of its own.
+func checksum(k kind, crc uint32, payload []byte, isSecure bool) uint32 {
+	switch {
+	case k != kindData:
+		return crc32.Update(crc, castagnoli, payload)
+	case isSecure:
+		return crc
+	default:
+		return crc ^ uint32(xxh3.Hash(payload))
 	}
-	return uint32(xxh3.Hash(payload))
 }
 
 // appendHead appends all of m but its payload.
@@ -106,12 +110,7 @@ func (m *message) appendHead(dst []byte, isSecure bool) []byte {
 	at := len(dst)
 	dst = append(le.AppendUint32(dst, 0), m.prefix...)
 	crc := crc32.Update(crc32.Checksum(dst[start:at], castagnoli), castagnoli, dst[at+4:])
-	if m.kind == kindData {
-		crc ^= dataSum(m.payload, isSecure)
-	} else {
-		crc = crc32.Update(crc, castagnoli, m.payload)
-	}
-	le.PutUint32(dst[at:], crc)
+	le.PutUint32(dst[at:], checksum(m.kind, crc, m.payload, isSecure))
 	return dst
 }
 
@@ -155,13 +154,7 @@ func (r *reader) fill(h header, dst []byte) error {
 	if _, err := io.ReadFull(r.in, dst); err != nil {
 		return err
 	}
-	crc := r.headerCRC()
-	if h.kind == kindData {
-		crc ^= dataSum(dst, r.isSecure)
-	} else {
-		crc = crc32.Update(crc, castagnoli, dst)
-	}
-	if crc != h.crc {
+	if checksum(h.kind, r.headerCRC(), dst, r.isSecure) != h.crc {
 		return errChecksum
 	}
 	return nil
