@@ -19,12 +19,26 @@ We turned off 14 tuning mechanisms at once, and only one subtest noticed. "Let s
 | Parking oversized windows | A reader at 1 MiB/s keeps 100 MiB. |
 | Keeping the runtime's monitor awake | On one processor, a cancellation is still unread after 3 s. |
 | Trying a suspect | A script in `query/hedge` changes. The gain was [measured earlier](telling-slow-from-busy.md): one run in five took twice as long. |
-| Both budgets for spares, longer ticks, going back from a slower spare | A script changes. That pins the rule, but does not show its gain. The first three guard against a lack of CPU, which the simulation does not have. |
+| Going back from a slower spare | A script changes. The gain is mixed: see [below](#going-back-from-a-slower-spare). |
+| Both budgets for spares, and longer ticks | A script changes. That pins the rule, but does not show its gain. They guard against a lack of CPU, which the simulation does not have. |
 | Inheriting a window's size | **Gone.** A window doubles each round trip, and no test noticed. |
 | A forced collection every 256 fetches | **Gone.** A few MiB of garbage break no promise. This undoes one row of [flat memory](flat-memory.md). |
 | The round trip's part in the mismatch score | **Gone.** It was never measured. |
 
 We wrongly expected the simulated tree to show the worth of parking oversized windows. There, either the rule for a stalled client fires first, or the windows are too small. So that test runs on the pump alone, which sends a stream's frames.
+
+### Going back from a slower spare
+
+This is the setup of `TestASlowDiskIsReplaced`: one simulated shard whose export takes 10.6 s, with replica a, b or c slowed. Times are in seconds, the worst of three runs.
+
+| The slow replica's speed | With the rule | Without it |
+|---|---|---|
+| A tenth | 11.3, 11.0, 11.3 | 11.3, 11.0, **12.4** |
+| A half | 15.6, 13.1, **15.4** | 15.7, 12.8, 13.1 |
+| 1/1.3 | 11.7, 11.4, 11.5 | 11.7, 11.4, 12.1 |
+
+The rule stays, because of the first row. The second shows a weakness either way: a replica at half speed costs up to 47%, far more than one at a tenth.
+Our guess is that a trial of one input is measured while the other input is on the slow replica, so that the low rate comes to count as normal. That has not been traced.
 
 ## Small queries pass once
 
@@ -65,3 +79,10 @@ A generated or hand-written decoder for the same bytes should win that back. It 
 
 The aim was a serving path 800 lines shorter. These changes removed 199, counting all lines but tests in `query`, `base/flow`, `link/{feed,transport}`, `storage/*.go`, `httpapi/{api,gate}` and `prom/transcode.go`.
 We had expected most mechanisms to go. But nearly all showed their worth once they had a test, and worked examples and shorter lines added to the count.
+
+A second pass merged what was still written twice: the loop over a result's records, the limits on PromQL texts, uniting samples, joining summaries, and timing a fast reader.
+It removed only 19 more lines from that path, since each shared piece needs its own comment and imports. Three things stayed:
+
+- **Counting silence** in ticks is three lines each in the hedge, the links and the client, and they count different signs.
+- **Remote read and ndjson** share `base/ordered`, but not their workers. One cuts its jobs by the size of their output, and the other at the ends of lines.
+- **Retiring stripes** (`keep=N`) is no longer used by the client, but it is part of the documented format.
