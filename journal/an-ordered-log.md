@@ -41,7 +41,7 @@ The idle figure for the log is from a busy machine, and that for voting from a q
 
 ## What got worse
 
-- **A lost leader pauses writes.** Voting had no pause at all. Now it is 9 ms at the median when the process dies and 0.56 s when it goes silent. A request
+- **A lost leader pauses writes.** Voting had no pause at all. Now it is 12 ms at the median when the process dies and 0.56 s when it goes silent. A request
   that touches every shard waits for any election in the fleet.
 - **A write takes two syncs in a row,** and a hop more. Beside a flood of backfill, a small write waits for the round before its own.
 - **A start takes 0.3 s longer** after a crash. It replays the log and waits for an election.

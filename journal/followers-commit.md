@@ -14,7 +14,7 @@ possible, and reads were promised to go on.
 
 With three replicas, the leader and any follower are a quorum. If the leader sends only what is on its disk, a follower that has synced an entry of the current term knows that it is committed.
 So the follower commits, and the leader only learns of it from the reply. Two replicas know of each commit before any writer does, and a scan waits only for its own store.
-An export's longest pause when its leader was frozen was 81 ms at the median of 100 faults and 100 ms at the 99th percentile.
+An export's longest pause when its leader was frozen was 81 ms at the median of 100 faults and 85 ms at the 99th percentile.
 
 The price is two syncs in a row. On a virtual machine whose sync takes under a millisecond, a lone write went from 1.3 to 1.7 ms. It also made the code smaller than expected:
 
