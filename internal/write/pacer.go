@@ -7,13 +7,13 @@ import (
 
 const (
 	// A busy server sends each shard one call a period. The period is shardPeriod for each shard, so that
-	// a cluster of any size makes at most 8,000 syncs a second for such calls, but never above maxPeriod.
-	shardPeriod = 375 * time.Microsecond
-	maxPeriod   = 300 * time.Millisecond
+	// such calls cost a cluster about 5,400 syncs a second. It stops growing at 800 shards.
+	shardPeriod = 560 * time.Microsecond
+	maxPeriod   = 450 * time.Millisecond
 	// A server is busy while it makes over one call a shard in busyPeriods periods.
 	busyPeriods = 4
 	// A leader waits a lingerShare-th of the period for the calls of other servers.
-	lingerShare = 8
+	lingerShare = 6
 )
 
 // A pacer says when a queue that is not full may send.
