@@ -50,6 +50,9 @@ func blockOf(step int) int { return step - step%blockSteps }
 // blockLen returns the number of steps in the block that begins at first.
 func (g grid) blockLen(first int) int { return min(blockSteps, g.Steps-first) }
 
+// columnBytes returns the size of the longest column.
+func (g grid) columnBytes() int { return 8 * g.blockLen(0) }
+
 // A column is the values of one series at one block of steps.
 type column struct {
 	key    series.Key // empty for the series without labels

@@ -44,8 +44,25 @@ func unwrap(expr parser.Expr) parser.Expr {
 	}
 }
 
-func (c *compiler) vector(expr parser.Expr, g grid) vector {
+// count adds an operator to the plan, with the memory that it may hold on the root.
+func (c *compiler) count(expr parser.Expr, g grid) {
+	// An operator that combines series has a cell in each of its forms: read, folded, encoded and finished.
+	const fewColumns, cellColumns = 4, 24
+	columns := fewColumns
+	switch e := unwrap(expr).(type) {
+	case *parser.AggregateExpr:
+		columns = cellColumns
+	case *parser.BinaryExpr:
+		if e.VectorMatching != nil {
+			columns = cellColumns
+		}
+	}
 	c.operators++
+	c.operatorBytes += pointwiseBytes + columns*g.columnBytes()
+}
+
+func (c *compiler) vector(expr parser.Expr, g grid) vector {
+	c.count(expr, g)
 	switch e := unwrap(expr).(type) {
 	case *parser.VectorSelector:
 		return c.instant(e, g, selectValue)
@@ -68,7 +85,7 @@ func (c *compiler) vector(expr parser.Expr, g grid) vector {
 }
 
 func (c *compiler) scalar(expr parser.Expr, g grid) *scalar {
-	c.operators++
+	c.count(expr, g)
 	switch e := unwrap(expr).(type) {
 	case *parser.NumberLiteral:
 		return constant(g, e.Val)
@@ -194,6 +211,7 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, w *window) vector {
 	if g.Steps > MaxSteps {
 		c.fail("a subquery has %d steps; the limit is %d", g.Steps, MaxSteps)
 	}
+	c.operatorBytes += windowBytes
 	return c.vector(e.Expr, g)
 }
 

@@ -119,8 +119,8 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 	}
 }
 
-// canBatch reports whether each series gives one column, which bounds the result of a pool's batch.
+// canBatch reports whether each series gives one column, and the operations fit WorkerBytes.
 func (s *stage) canBatch() bool {
-	hasSubquery := slices.ContainsFunc(s.Operations[1:], func(op operation) bool { return op.Window != nil })
-	return s.Layout.Grid.Steps <= blockSteps && !hasSubquery
+	// A subquery's window alone exceeds the free share.
+	return s.Layout.Grid.Steps <= blockSteps && s.extraBytes() == 0
 }

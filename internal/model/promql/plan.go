@@ -68,7 +68,7 @@ type Plan struct {
 	// mustCover is the time from which samples that retention has deleted are an error.
 	mustCover int64
 
-	operators, streams, scalarSteps int
+	operators, operatorBytes, streams, scalarSteps int
 	// prepare is what must still be done before the result is opened. Each is done once,
 	// so that a stream which is opened again sees the same scalars.
 	prepare []func(*evaluation) error
@@ -166,10 +166,7 @@ func (p *Plan) Streams() int { return p.streams }
 
 // Bytes returns the plan's fixed share of memory on the root, beyond one FoldBytes.
 func (p *Plan) Bytes() int {
-	const operatorBytes = 4 << 10
-	// An operator may hold a few columns, and each stream is folded.
-	columnBytes := 8 * min(p.result.grid.Steps, blockSteps)
-	return p.operators*(operatorBytes+4*columnBytes) + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps
+	return p.operatorBytes + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps
 }
 
 // StageBytes bounds the size of all the plan's stages, as they are sent to one child.

@@ -52,6 +52,9 @@ type pointwiseCall struct {
 // maxBatch keeps Prometheus's samples, which are large, in the processor's cache.
 const maxBatch = 128
 
+// pointwiseBytes covers a batch of them and its results.
+const pointwiseBytes = 16 << 10
+
 func newPointwiseCall(p *pointwise) *pointwiseCall {
 	call := &pointwiseCall{
 		pointwise: p, function: prometheus.FunctionCalls[p.Function], batch: maxBatch,

@@ -20,6 +20,16 @@ func constant(g grid, v float64) *scalar {
 	return &scalar{Grid: g, Values: []uint64{math.Float64bits(v)}}
 }
 
+// scalarBytes returns the memory that the scalars and their operands hold once they are evaluated.
+func scalarBytes(scalars ...*scalar) (bytes int) {
+	for _, s := range scalars {
+		if s != nil {
+			bytes += s.Grid.columnBytes() + 8*len(s.Values) + scalarBytes(s.Left, s.Right)
+		}
+	}
+	return bytes
+}
+
 // column returns the values of the block that begins at first. The caller must not change them.
 func (s *scalar) column(first int) []float64 {
 	if s.block != nil && s.first == first {

@@ -108,6 +108,26 @@ func (s *stage) lastIrregular() series.Key {
 	return s.named(append(series.Key(model.MetricUnitLabel), 1))
 }
 
+// freeOperationBytes is the part of ShardBytes that is for operations, which few queries exceed.
+const freeOperationBytes = 64 << 10
+
+// extraBytes returns what the operations hold beyond ShardBytes.
+func (s *stage) extraBytes() int64 {
+	bytes := -windowBytes - freeOperationBytes
+	for _, op := range s.Operations {
+		bytes += op.bytes()
+	}
+	return int64(max(bytes, 0))
+}
+
+// bytes returns op's fixed share of memory.
+func (op operation) bytes() int {
+	if op.Window != nil {
+		return windowBytes + scalarBytes(op.Window.Args...)
+	}
+	return pointwiseBytes + scalarBytes(op.Pointwise.Args...)
+}
+
 // values applies the stage's operations to raw pieces.
 func (s *stage) values(env *Env, decoder *chunk.Decoder, raw records) columns {
 	first := s.Operations[0].Window
@@ -131,7 +151,14 @@ func (s *stage) values(env *Env, decoder *chunk.Decoder, raw records) columns {
 	for _, op := range s.Operations[1:] {
 		values, g = op.over(env, g, values)
 	}
-	return values
+	return func(emit func(column) error) error {
+		memory := env.hold("the query's operators")
+		defer memory.release()
+		if err := memory.resize(s.extraBytes()); err != nil {
+			return err
+		}
+		return values(emit)
+	}
 }
 
 // over applies op to columns on the grid g, and returns the result with its grid.

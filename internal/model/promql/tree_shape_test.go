@@ -5,8 +5,11 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"runtime"
+	"strings"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -88,4 +91,47 @@ func TestPassesDoNotReadEverySeriesAgain(t *testing.T) {
 	if small.sent > 15*count {
 		t.Errorf("storage sent %d series for a query of %d", small.sent, count)
 	}
+}
+
+// It is not parallel, since it measures the heap.
+func TestOperatorsHoldNoMoreThanTheyDeclare(t *testing.T) {
+	all := meters(120, 1600, func(meter int) float64 { return float64(meter) + 0.1 })
+	nest := func(before, inner, after string) string {
+		return strings.Repeat(before, 100) + inner + strings.Repeat(after, 100)
+	}
+	for name, query := range map[string]string{
+		"windows on leaves":   nest("max_over_time(", "m", "[10m:1m])"),
+		"scalars on leaves":   nest("clamp(", "m", ", 0, time())"),
+		"windows on the root": nest("max_over_time(", "sum by (id) (m)", "[10m:1m])"),
+		"sums on the root":    nest("sum by (id) (", "m", ")"),
+		"sums in a subquery":  "last_over_time(" + nest("sum by (id) (", "m", ")") + "[1d:1m])",
+		"joins":               nest("(", "m", " or vector(2))"),
+	} {
+		req := stream.Request{Query: query, End: 1599 * minute, Step: minute}
+		if name == "sums in a subquery" {
+			req.Start = req.End
+		}
+		const shards = 1
+		tree, before, most, calls := newTree(all, shards), liveHeap(), 0, 0
+		tree.onWorking = func() {
+			if calls++; calls%64 == 1 {
+				most = max(most, liveHeap()-before)
+			}
+		}
+		_, plan, err := tree.query(req)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		declared := plan.Bytes() + shards*(promql.ShardBytes+promql.FoldBytes) + int(tree.peak)
+		if most > declared || most < 1<<20 {
+			t.Errorf("%s: the operators held %d bytes, and declared %d", name, most, declared)
+		}
+	}
+}
+
+func liveHeap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
 }

@@ -31,6 +31,7 @@ type tree struct {
 	// tableBytes limits every table. A tiny one takes a pass for each group.
 	tableBytes int64
 	workers    int
+	onWorking  func()
 	// faults, if set, drops streams at random on every tier and opens them again at their
 	// cursors. It also cuts the stored series into pieces of a few samples.
 	faults *rand.Rand
@@ -54,7 +55,13 @@ func (t *tree) harsh(seed uint64, tableBytes int64) *tree {
 func (t *tree) env() *promql.Env {
 	var held int64
 	return &promql.Env{
-		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Workers: t.workers, Working: func() error { return nil },
+		MaxBytes: 1 << 30, TableBytes: t.tableBytes, Workers: t.workers,
+		Working: func() error {
+			if t.onWorking != nil {
+				t.onWorking()
+			}
+			return nil
+		},
 		Reserve: func(bytes int64, _ bool) error {
 			t.reserved, held = t.reserved+bytes-held, bytes
 			t.peak = max(t.peak, t.reserved)

@@ -91,6 +91,8 @@ type slider struct {
 const (
 	// freeSamples is the samples that a stream's fixed share of memory covers.
 	freeSamples = 2 * chunk.MaxSamples
+	// windowBytes is that share: those samples and their copy, a column, and its points for the next window.
+	windowBytes = 192 << 10
 	// sampleBytes covers a held sample, and its copy for Prometheus's functions and theirs.
 	sampleBytes = 64
 	// workPerReport is the samples that take about a millisecond in the slowest function.
