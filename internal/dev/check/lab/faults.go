@@ -11,7 +11,11 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/check/record"
 )
+
+var peerFenced = regexp.MustCompile(`(?m)^sluice_replica_peer_fenced.* 1$`)
 
 // A strike is one fault under way. Each of its kinds does the harm, and undoes it before it returns.
 type strike struct {
@@ -104,6 +108,16 @@ func (n *node) copyDisk() error {
 // mislay starts several replicas of a shard on empty disks, and later gives them their own back. Meanwhile the shard
 // must refuse to answer, which the exports of the round show.
 func (s strike) mislay(ctx context.Context) error {
+	// If one of them is still fenced, both may rightly refill from the third. Their own disks would then be two old ones.
+	err := each(slices.Concat(s.victims, s.others), func(n *node) error {
+		return n.await(ctx, "/metrics", func(text string) bool { return !peerFenced.MatchString(text) })
+	})
+	if ctx.Err() == nil {
+		s.lab.cfg.Tally.Require(record.Recovers, err == nil, "a fence is not lifted: %v", err)
+	}
+	if err != nil {
+		return err
+	}
 	aside := func(n *node) string { return n.DataDir + ".aside" }
 	length := s.length
 	s.length = 0
@@ -125,10 +139,9 @@ func (s strike) fence(ctx context.Context) error {
 	} else {
 		defer s.impair(held, true, true)()
 	}
-	fenced := regexp.MustCompile(`(?m)^sluice_replica_peer_fenced.* 1$`)
 	wait, cancel := context.WithTimeout(ctx, 45*time.Second)
 	defer cancel()
-	if each(s.others, func(n *node) error { return n.await(wait, "/metrics", fenced.MatchString) }) != nil {
+	if each(s.others, func(n *node) error { return n.await(wait, "/metrics", peerFenced.MatchString) }) != nil {
 		s.lab.cfg.Tally.Count("fences that were not reached", 1)
 		return nil
 	}
