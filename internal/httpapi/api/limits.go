@@ -45,14 +45,19 @@ func CheckSelectors(selectors []selector.Selector) error {
 // parseCost bounds the memory that parsing texts takes, but for their Expansion.
 // The PromQL parser compiles every regular expression that it meets.
 func parseCost(texts []string) (int64, error) {
-	size, patterns := 0, 0
+	size, patterns, operators := 0, 0, 0
 	for _, text := range texts {
-		size, patterns = size+len(text), patterns+strings.Count(text, "~")
+		size += len(text)
+		patterns += strings.Count(text, "~") + strings.Count(text, "label_replace")
+		for _, operator := range ".*+?^$(" { // each becomes a node of the pattern's tree
+			operators += strings.Count(text, string(operator))
+		}
 	}
 	if patterns == 0 {
 		return 16 * int64(size), checkSize(len(texts), size)
 	}
-	return 256<<10 + 4<<10*int64(min(patterns, MaxMatchers)) + 128*int64(size), checkSize(len(texts), size)
+	cost := 256<<10 + 4<<10*int64(min(patterns, MaxMatchers)) + 128*int64(size) + 384*int64(operators)
+	return cost, checkSize(len(texts), size)
 }
 
 // lexed is what the limits need to know of PromQL texts before the parser compiles their regular expressions.

@@ -2,7 +2,6 @@ package promql
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -111,7 +110,8 @@ func (c *compiler) histogram(e *parser.Call, args []*scalar, g grid) vector {
 
 func (c *compiler) labelReplace(args parser.Expressions) *relabel {
 	r := &relabel{Text: text(args[2]), Sources: []string{text(args[3])}, Pattern: "^(?s:" + text(args[4]) + ")$"}
-	if _, err := regexp.Compile(r.Pattern); err != nil {
+	var err error
+	if r.Bytes, err = patternBytes(r.Pattern); err != nil {
 		c.fail("invalid regular expression in label_replace(): %.200s", text(args[4]))
 	}
 	r.Target = c.labelName(args[1], "invalid destination label name in label_replace(): %s")

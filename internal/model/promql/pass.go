@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-	"strings"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -26,26 +26,34 @@ type groupRange struct {
 // GroupFilter returns the test that Request.Groups stands for. One goroutine may use it at a time.
 func GroupFilter(encoded []byte) (func(series.Key) bool, error) {
 	r := new(groupRange)
-	return r.contains, decodeStrictly(encoded, r)
+	if err := decodeStrictly(encoded, r); err != nil {
+		return nil, err
+	}
+	relabels := newRelabeler(unlimited(func() error { return nil }), r.Relabels) // encode allows only cheap ones
+	return func(key series.Key) bool {
+		contains, err := r.contains(relabels, key)
+		return contains || err != nil // the leaf meets the error again, and reports it
+	}, nil
 }
 
-func (r *groupRange) contains(key series.Key) bool {
+// contains reports whether a stored series is in the range. relabels applies r.Relabels.
+func (r *groupRange) contains(relabels *relabeler, key series.Key) (bool, error) {
 	if r.Least == nil && r.Greatest == nil {
-		return true
+		return true, nil
 	}
-	key, err := relabelAll(r.Relabels, key)
+	key, err := relabels.apply(key)
 	if err != nil {
-		return true // the leaf meets the error again, and reports it
+		return false, err
 	}
 	r.group = r.Grouping.apply(r.group[:0], key)
 	return bytes.Compare(r.group, groupOf(r.Least)) >= 0 &&
-		(r.Greatest == nil || bytes.Compare(r.group, groupOf(r.Greatest)) <= 0)
+		(r.Greatest == nil || bytes.Compare(r.group, groupOf(r.Greatest)) <= 0), nil
 }
 
 // encode returns nil if there is nothing to filter, or if the test could keep a storage node busy for long.
 func (r *groupRange) encode() []byte {
-	const maxRelabels, maxPattern = 4, 128
-	isCostly := func(l *relabel) bool { return len(l.Pattern) > maxPattern || strings.ContainsAny(l.Pattern, "{") }
+	const maxRelabels, maxBytes, maxText = 4, 128 << 10, 128
+	isCostly := func(l *relabel) bool { return l.Bytes > maxBytes || len(l.Text)+len(l.Sources) > maxText }
 	if r.Least == nil && r.Greatest == nil || len(r.Relabels) > maxRelabels ||
 		slices.ContainsFunc(r.Relabels, isCostly) {
 		return nil
@@ -71,7 +79,7 @@ func (sh *shard) passes(req stream.Request, opened records) scan {
 			}
 			return sh.values(sh.env, new(chunk.Decoder), raw)(emit)
 		}
-		return relabeled(values, sh.Relabels...)
+		return relabeled(sh.env, values, sh.Relabels...)
 	}
 }
 
@@ -84,6 +92,8 @@ var errWasteful = errors.New("most of the stream lies outside the pass")
 // Once most of what storage sends is wasted, the stream is opened again with the new range.
 func (sh *shard) readPass(req stream.Request, opened records, t *table) records {
 	return func(emit func(stream.Record) error) error {
+		relabels := newRelabeler(sh.env, sh.Relabels)
+		defer relabels.close()
 		var last series.Key
 		for {
 			groups := sh.groupRange(t.bounds())
@@ -92,7 +102,7 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 				opened = sh.env.read(sh.open, req)
 			}
 			isWanted, wasted := false, 0 // wasted falls again with each piece that is used
-			err := opened(func(piece stream.Record) error {
+			err := opened(func(piece stream.Record) (err error) {
 				if !bytes.Equal(piece.Key(), last) {
 					groups.Least, groups.Greatest = t.bounds()
 					if wasted >= minWasted {
@@ -102,7 +112,11 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 						}
 					}
 					last = append(last[:0], piece.Key()...)
-					isWanted = groups.contains(last)
+					isWanted, err = groups.contains(relabels, last)
+					if err != nil && !fault.Is(err, fault.BadRequest) {
+						return err
+					}
+					isWanted = isWanted || err != nil // a bad label is an error only if its series has a point
 				}
 				if !isWanted {
 					wasted++

@@ -112,7 +112,7 @@ func (sh *shard) readFirst(emit func(stream.Record) error) error {
 }
 
 func (sh *shard) inOrder(raw records) records {
-	return inOrder(&sh.Layout, sh.span, relabeled(sh.values(sh.env, new(chunk.Decoder), raw), sh.Relabels...))
+	return inOrder(&sh.Layout, sh.span, relabeled(sh.env, sh.values(sh.env, new(chunk.Decoder), raw), sh.Relabels...))
 }
 
 // withIrregular sorts the irregular series, and merges them with the regular ones.

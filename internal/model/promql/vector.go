@@ -70,7 +70,7 @@ func (v vector) relabel(r *relabel) vector {
 		v.mayCollide = v.mayCollide || !r.dropsName() || v.stage.Name == ""
 		return v
 	}
-	v.open = func(ev *evaluation, _ span) columns { return relabeled(inner.open(ev, span{}), r) }
+	v.open = func(ev *evaluation, _ span) columns { return relabeled(ev.Env, inner.open(ev, span{}), r) }
 	return v
 }
 
