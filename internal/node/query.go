@@ -23,7 +23,7 @@ func newQueryServer(n *node) *queryServer {
 			Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log,
 			SelectorBytes: selectorQuota(n.Topology),
 		}),
-		writer: write.New(write.Config{Topology: n.Topology, Network: write.NewTree(n.network, n.Topology, n.Self), Ledger: n.ledger, Log: n.Log}),
+		writer: write.New(write.Config{Topology: n.Topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
 	}
 	q.registerMetrics(n)
 	cancelled := new(api.Cancellations)

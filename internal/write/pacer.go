@@ -44,7 +44,7 @@ func newPacer(shards int) *pacer {
 // next counts a call to a shard. It returns how long the call should wait here, and then at the leader.
 func (p *pacer) next(shard int) (delay, linger time.Duration) {
 	now := time.Now()
-	if leavesPace := true; leavesPace || !p.count(now) {
+	if !p.count(now) {
 		return 0, 0
 	}
 	slot := p.period * time.Duration(shard) / time.Duration(p.shards)
