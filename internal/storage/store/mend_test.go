@@ -125,4 +125,9 @@ func TestTheManifestSurvivesAFlippedBit(t *testing.T) {
 		holds(t, s, m)
 		scrubAll(t, s)
 	}
+	sound := s.view.Load()
+	scrubAll(t, s)
+	if s.view.Load() != sound {
+		t.Error("a scrub has written a sound manifest again")
+	}
 }

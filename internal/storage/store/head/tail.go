@@ -12,9 +12,10 @@ import (
 const maxTail = 64
 
 // isTailFull reports whether the tail should be folded. Live series grow in step, and folding all of them
-// in one minute would stall the writes. So a series' first tail has a length of its own.
+// in one minute would stall the writes. So a series' first tail has a length of its own,
+// though no less than a full node has when it seals.
 func (s *slot) isTailFull() bool {
-	return s.length >= maxTail || s.folded == 0 && uint64(s.length) >= maxTail-s.number%(maxTail*3/4)
+	return s.length >= maxTail || s.folded == 0 && uint64(s.length) >= maxTail-s.number%(maxTail/2)
 }
 
 // A block is part of a tail. For each sample it holds the varint by which the time differs from
