@@ -29,6 +29,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 
 - [Samples are stored as bit-packed decimals](decimal-codec.md): version 1 of chunks.
 - [Chunk version 2, for real readings](real-readings.md): values that a gateway has multiplied.
+- [The codec's loops are generated AVX-512 assembly](vector-code.md): decoding and checksums.
 - [Generated series are numbered in key order and dealt to shards](generated-series.md): 1.5 billion series without storing them.
 - [Own segments, not Pebble](own-segments-not-pebble.md) †: why the store has its own files.
 - [A key is written once](a-table-of-series.md): the store names series by number.

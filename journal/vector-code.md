@@ -1,7 +1,7 @@
 # The codec's loops are generated AVX-512 assembly
 
 On one machine the nightly export was bound by the cores, and two thirds of their time went to loops that touch every sample: generating, packing and summing on
-the storage nodes, and unpacking and summing in the client. [Unrolling them by hand](decimal-codec.md#speed) had reached its end, at 20 instructions a sample for the checksum alone.
+the storage nodes, and unpacking and summing in the client. [Unrolling them by hand](decimal-codec.md#speed) could gain no more, at 20 instructions a sample for the checksum alone.
 
 ## Options
 
