@@ -120,7 +120,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	switch {
 	case fault.Is(err, fault.BadRequest):
 		return false, err
-	case fault.Is(err, fault.MemoryBudget), transport.IsUnsent(err):
+	case fault.Is(err, fault.MemoryBudget), fault.Is(err, fault.ShardUnavailable), transport.IsUnsent(err):
 		return false, ctx.Err()
 	case err != nil:
 		c.uncertain = true

@@ -14,7 +14,8 @@ import (
 // Write is the call from a query server to a shard's leader: WriteRequest → WriteReply.
 //
 // An error in place of a reply means that the outcome is unknown: the entry may be saved, now or
-// later. The exceptions are fault.BadRequest and fault.MemoryBudget, after which nothing was appended.
+// later. The exceptions are fault.BadRequest, fault.MemoryBudget and fault.ShardUnavailable, after
+// which nothing was appended.
 const Write = "shard.write"
 
 // A Kind says what a WriteRequest asks for.

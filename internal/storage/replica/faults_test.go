@@ -177,6 +177,22 @@ func TestRestartsInGoodOrderLeaveNoOutcomeUnknown(t *testing.T) {
 	}
 }
 
+// A server that sat idle through a restart still takes the former leader for the leader.
+func TestARefusalByARecoveringReplicaLeavesNoOutcomeUnknown(t *testing.T) {
+	inShard(t, options{syncTime: 5 * time.Millisecond}, func(s *shard) {
+		s.save(x.with(1))
+		leader, second, third := s.leader()
+		s.stop(leader)
+		s.must(s.writers[1].Delete(s.t.Context(), deletion("other", 0, 5000)))
+		s.cut(s.machines[leader].node, s.machines[second].node) // so that it is still recovering
+		s.cut(s.machines[leader].node, s.machines[third].node)
+		s.start(leader)
+		_, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)})
+		s.must(err)
+		s.expect(values{x: 1, y: 2}, second, third)
+	})
+}
+
 func TestAStopInGoodOrderFirstFencesADeadPeer(t *testing.T) {
 	for dead := range 3 {
 		for _, stopped := range []int{(dead + 1) % 3, (dead + 2) % 3} {

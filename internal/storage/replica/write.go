@@ -25,14 +25,14 @@ func (r *Replica) write(ctx context.Context, _ *topology.Node, encoded []byte) (
 	}
 	s := r.session.Load()
 	if s.ctx.Err() != nil {
-		return nil, s.ended()
+		return nil, refusal(s.ended())
 	}
 	reply := wire.WriteReply{Outcome: wire.NotLeader}
 	switch v := s.view.Load(); {
 	case v.Role == raft.Recovering:
-		return nil, s.notReady()
+		return nil, refusal(s.notReady())
 	case v.alone:
-		return nil, fault.New(fault.Unavailable, "it leads, but no follower that counts answers it")
+		return nil, fault.New(fault.ShardUnavailable, "it leads, but no follower that counts answers it")
 	case v.leader == s.self && req.Kind == wire.Locate:
 		reply.Outcome = wire.Leading
 	case v.leader == s.self:
@@ -51,6 +51,11 @@ func (r *Replica) write(ctx context.Context, _ *topology.Node, encoded []byte) (
 	v := s.view.Load()
 	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, s.store.Load().LastEdit()
 	return reply.Append(nil), nil
+}
+
+// refusal returns err with the code which tells a writer that nothing was appended.
+func refusal(err error) error {
+	return fault.New(fault.ShardUnavailable, "%s", fault.From(err).Message)
 }
 
 // save takes a request through the log.
@@ -73,7 +78,7 @@ func (s *session) save(ctx context.Context, req wire.WriteRequest) (wire.WriteRe
 		case err != nil:
 			s.applier.prepareFailed(err)
 			s.wakeLoop()
-			return wire.WriteReply{}, fault.New(fault.Unavailable, "%v", err)
+			return wire.WriteReply{}, refusal(err)
 		case len(unknown) > 0:
 			return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, nil
 		}
