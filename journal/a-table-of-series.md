@@ -13,6 +13,8 @@ So keys go into a table, once, and everything else names a series by number. The
 | In key order, with an index by number | One look-up | Writing the index means sorting it, and a full export reads it at random. | Not built |
 | **In key order, with one key for each page, and numbers within it** | Reads in order. Files and table are merged without regard to each other. | A seal or merge walks the table to learn the order. A conflict check needs the number's key. | Built |
 
+A whole day then went in at 3.4 and 3.1 million samples a second, for at most 0.87 µs a sample on any replica. The second run wrote 18.3 bytes a sample to disk, the log included.
+
 A page has about 150 rows of 26 bytes, so the keys that remain are 4% of the index.
 
 ## What made it fast
@@ -52,6 +54,7 @@ The 2% of a whole day (38,000 series, 89 MB), scanned on one replica with a cold
 
 A scan's CPU time equalled its wall time, so we thought that the calls to the kernel were the limit, and moved them to other goroutines. The limit was the disk, at about 15 µs a request whatever its size: only fewer requests helped.
 So one read now spans several blocks where they lie close, as they do before the day is merged. In a merged day that would only add bytes. The goroutines were removed again. The three batches stayed, so that the disk works while the result is sent.
+Through a real network, the export at midnight took 4.1 s before these changes, and 2.0 to 2.8 s in a second run after them.
 
 The first whole day was merged twice, for 1.6 bytes a sample: the tick that found it finished also froze its last samples, and the merge started before their seal.
 
@@ -65,6 +68,7 @@ The first whole day was merged twice, for 1.6 bytes a sample: the tick that foun
 The first store took 163,000 on the first shape, in a run at another time: it wrote every key anyway, and never had to find one. That loss begins where the bounds no longer fit, at 500,000 series in 64 MiB, or 16 million in 2 GiB.
 
 Random order stays bound by the disk once the segments' pages outgrow the page cache, since every sample must be checked in each segment that overlaps it. The kernel is now asked for those pages together.
+Even so, nodes of 64 MiB on a crowded machine took 2 million such samples at only 13,600 a second, and had not finished 4 million after 220 s.
 We also tried LevelDB's remedy, merging the segments in which lookups have cost more than the merge would. With 1,300 series over 1,500 days it gave 53,000 samples a second against 51,000, for twice the disk writes, and was dropped.
 
 Sorting the checks means putting them off, and that nearly let replicas diverge. While a sample waited for its check, its series' newest samples could be compressed into a chunk.
