@@ -22,8 +22,8 @@ So [avo](https://github.com/mmcloughlin/avo) writes the assembly, which is commi
 
 ## How it is built
 
-- `model/vector` has a table of the same 21 functions for each level, and picks one at start. A test runs each beside the plain one on the same random memory, which ends at a page that may not be touched, and fails
-  if a function has no test. A loop that reads one byte too far crashes there.
+- `model/vector` has the same 21 functions for each instruction set, and picks one set at start. A test runs each beside the plain Go one on the same random memory, and fails if a function is not covered.
+  That memory ends at a protected page, so a loop that reads one byte too far crashes.
 - The assembly does only the inside of a block. Headers, lengths and all checks stay in Go, so damaged input meets the same code on every machine. That costs a call for each 128 samples.
 - Eight integers of width `w` are exactly `w` bytes. So one masked load, one byte permutation, a shift and a mask unpack them, for widths to 56. Wider blocks take the plain loop.
 - Masks handle the last few elements, so there is no scalar tail to get wrong.
