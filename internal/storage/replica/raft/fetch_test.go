@@ -1,0 +1,29 @@
+package raft
+
+import "testing"
+
+// The answer to a fetch may come late. No random walk has depended on these guards, so each is tested by itself.
+func TestALateFetchIsTakenOnlyIfItIsStillWanted(t *testing.T) {
+	for name, test := range map[string]struct {
+		change func(*Node, *Message)
+		taken  bool
+	}{
+		"as asked for":       {func(*Node, *Message) {}, true},
+		"by a candidate":     {change: func(n *Node, _ *Message) { n.role = Candidate }},
+		"by a leader":        {change: func(n *Node, _ *Message) { n.role = Leader }},
+		"in a later term":    {change: func(n *Node, _ *Message) { n.state.Term++ }},
+		"after a better log": {change: func(n *Node, _ *Message) { n.log.Add(Entry{Position: Position{Term: 2, Index: 1}}) }},
+	} {
+		s := newShard()
+		s.start(0)
+		n, fetched := s.replicas[0].node, Entry{Position: Position{Term: 1, Index: 1}}
+		n.state.Term = 2
+		m := Message{Entries: []Entry{fetched}}
+		m.From, m.Term, m.OK, m.Last = 1, 2, true, fetched.Position
+		test.change(n, &m)
+		n.fetched(m)
+		if taken := n.log.last == fetched.Position; taken != test.taken {
+			t.Errorf("%s: the log ends at %+v", name, n.log.last)
+		}
+	}
+}
