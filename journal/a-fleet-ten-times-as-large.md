@@ -1,6 +1,6 @@
 # A fleet ten times as large
 
-What would 24,000 storage nodes (8,000 shards, 15 billion series) cost, and what breaks first? We have run 2,400 on 40 machines, and four tiers only at
+What would 24,000 storage nodes (8,000 shards, 15 billion series) cost, and what breaks first? We have run 2,400 on 34 to 40 machines, and four tiers only at
 small scale (`TestFourTiersOutliveALossInEach`). The rest is simulation and arithmetic.
 
 ## Simulated
@@ -32,18 +32,29 @@ that served several tiers is lost. A 2 GiB root has room for about 170 such read
 | An idle storage node, whose only timer greets its two peers every 10 s | 0.2 ms of CPU a second, 26 MB resident | 4.7 cores in the whole fleet; the same a node, plus the topology |
 | A root that relays | 0.7 cores at about 400 MB/s, with TLS on both sides | The same: its link is the limit |
 | The nightly export | 72 GB, at 260 to 390 MB/s a client | 720 GB: 31 to 46 minutes through one client, or 4 to 6 through eight |
-| A query server that takes writes | A link to every storage node: 2,400 files, 86 MB | 24,000 files, 860 MB |
-| Its first write, which dials them all | 3.3 CPU-s | 33 CPU-s |
-| A write of 10,000 series, one sample each | 2,400 calls, 0.5 CPU-s | about 17,000 calls, 3.6 CPU-s |
+| Live writes, in the servers that take them | 1.3 µs a sample with TLS: 33 cores for 25 million a second | 330 cores |
+| The same, in storage | 0.5 µs a sample on each replica: 40 cores | 400 cores, and the same for each node |
+| Requests under way | 12,000, of 1.1 MiB each | 120,000, of 1.3 MiB: 150 GiB |
+| Calls to leaders | Servers × shards ÷ 0.45 s: 28,000 a second from 16 servers, at about 0.2 ms for both ends | See below |
+| Syncs | At best 2.2 a second on each node | The same |
+| A server's links to storage | 2,400 files, 86 MB | 24,000 files, 860 MB |
+
+Before writes were [gathered](gathering-writes.md), this fleet would have needed 90,000 cores for them. Now only the calls grow faster than the fleet, with the number of servers that take writes:
+
+| Servers that take writes | Calls a second | Their cores, both ends | Samples in a call |
+|---|---|---|---|
+| 160 of 2 GiB: today's, ten times over | 2.8 million | 570 | 90 |
+| **16 of 16 GiB and 32 cores** | 280,000 | 57 | 880 |
+
+So grow those servers and not their number. Each then takes 16 million samples a second and 6 Gbit/s. The most that we have seen one process take is 4.3 million, on 8 cores; **that it scales to 32 is a guess**.
 
 ## What breaks first
 
-1. **Writes.** Reads go down a tree, but the server that receives a write calls the replicas itself, and series are placed by hash. So a batch smaller than
-   the number of shards costs nearly three calls and three disk syncs a series, at 0.2 ms of the sender's CPU a call. Ten times the series is 250 million
-   samples a second, which in batches of 10,000 would be 90,000 cores; today's 25 million would be 1,250. Batches of 100,000 series need a seventh and a tenth of that.
-   The cure is to send writes down the tree, or to gather concurrent writes by shard. Neither is built.
-2. **Their links.** A 2 GiB server keeps 3,276 idle links, so most of those calls would begin with a TLS handshake. It needs 15 GiB to keep them all. A storage node
-   accepts a link from every server that takes writes, outside its ledger: about 160 MB if all 4,421 do. So give writes to a few large servers.
+1. **Small servers that take writes.** A 2 GiB server keeps 3,276 idle links, so with 8,000 leaders most of its calls would begin with a TLS handshake. It needs 15 GiB to keep a link to every
+   storage node. If large servers are not to be had, give each group of small ones a tenth of the shards, behind a tier that only splits requests. That is the route down the tree, which lost at today's size.
+2. **The slowest machine.** A request waits for the slowest of 1,770 shards, and [the night](the-real-night.md) showed that the slowest of 34 machines sets the whole fleet's rate.
+   With thousands, one is always slow or electing. A request misses a given shard 78% of the time, where today it misses it 8% of the time, but a lost machine takes many leaders with it.
+   Plan for waits of 1 to 2 s, and so for twice the memory above.
 3. **The topology**, which every node holds whole: a tenth of a 64 MiB budget, and 170 GiB over 28,421 processes. Changing a query server means
    copying 4 MiB to every machine.
 4. **The client's link**, as today. `--plan` has up to 1,024 parts, each of which opens a stream on every leaf and two in every shard.
