@@ -71,7 +71,7 @@ func (r *runner) send() *cobra.Command {
 		s       bench.Remote
 		servers []string
 	)
-	cmd := r.remoteCommand("send", "Send live traffic to a cluster that runs elsewhere", &s, func(cmd *cobra.Command) error {
+	cmd := r.remoteCommand("send", "Send live traffic to a cluster elsewhere", &s, func(cmd *cobra.Command) error {
 		if err := require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"); err != nil {
 			return err
 		}

@@ -149,7 +149,8 @@ func TestRefusesWhatNoShardCouldSave(t *testing.T) {
 		mixed := one(keyOf(1), series.MaxTime+1, 1)
 		mixed.Append(5, math.Float64frombits(series.ContestedNaN))
 		mixed.Append(6, 1)
-		result, err := f.Write(f.t.Context(), []Series{mixed, one(series.Key("source\x00synthetic\x00"), 1, 1), {Key: keyOf(2)}})
+		generated := one(series.Key("source\x00synthetic\x00"), 1, 1)
+		result, err := f.Write(f.t.Context(), []Series{mixed, generated, {Key: keyOf(2)}})
 		if err != nil || result.Saved != 1 || result.Refused != 3 {
 			t.Fatalf("%v: %v", result, err)
 		}

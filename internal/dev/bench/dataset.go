@@ -99,7 +99,8 @@ func (c *cursor) key(number int64) series.Key {
 func (c *cursor) samples(number, start, end int64) chunk.Samples {
 	c.samplesBuffer.Reset()
 	born, gone := c.lifetime(number)
-	c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, c.fleet.Series(number), max(start, born), min(end, gone))
+	start, end = max(start, born), min(end, gone)
+	c.samplesBuffer = c.fleet.AppendSamples(c.samplesBuffer, &c.day, c.fleet.Series(number), start, end)
 	return c.samplesBuffer
 }
 
