@@ -41,3 +41,5 @@ We had expected the wake-ups to be the next gain, since they are a tenth of the 
 
 The remaining profile has no hot spot. Storage takes 44% of the CPU, most of it the generator and its encoder. Leaves take 16%, mids 11, the root 15 and the client 15.
 A quarter of all that is the kernel, moving each byte through four sockets.
+
+Without AVX-512 the cores were the limit already, so the gain is smaller. On such a machine the export keeps 30 of 32 cores busy, and takes 0.84 of the released time.

@@ -18,6 +18,8 @@ We had once [dismissed this](what-a-real-network-showed.md#a-wrong-guess-tlss-sm
 On a quarter of the full tree, on one 8-core machine, an export under TLS took 241 CPU-seconds before and 174 after, the second with a profiler running. Without TLS it took 122.
 Each is the median of two runs, and the first lacks the other changes of [that day](a-root-that-uses-its-cores.md).
 
+On the full tree, two exports under TLS took 1,087 and 1,093 CPU-seconds, and two without took 837 and 775. That is 1.30 to 1.41 times. The machine was busy with other work, so their wall times say nothing.
+
 ## Knowing when to send
 
 The layer must not hold the last record of a message. A flush by the caller would run outside TLS's lock, and a `Close` would then wait behind it for as long as the peer is stuck.
