@@ -45,8 +45,9 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Recovering without trusting a disk](recovering-without-trusting-a-disk.md): how a replica rejoins, when its disk may be an old copy.
 - [A log for thousands of replicas on one disk](a-log-for-thousands-of-replicas.md): cheap syncs, full disks, and no heartbeats.
 - [A retry behind a deletion](a-retry-behind-a-deletion.md): a repeated write must not undo a deletion.
+- [Gathering writes](gathering-writes.md): one call to each shard for many requests.
 - [IDs in place of keys](ids-in-place-of-keys.md): writes name a series by a hash.
-- [The memory of a write request](memory-of-a-write-request.md): bounding it before the body is decoded.
+- [The memory of a write request](memory-of-a-write-request.md) †: bounding it before the body is decoded.
 - [Two replicas agree on a retention cutoff](agreeing-on-a-cutoff.md): one wrong clock must delete nothing.
 - [Uniting the old stores](uniting-the-old-stores.md): the upgrade from the first release.
 
@@ -106,7 +107,7 @@ These describe designs that are gone. Their figures and failures still explain t
 
 | Entry | Replaced by |
 |---|---|
-| [Ordering racing writes](ordering-racing-writes.md) | [gathering-writes](gathering-writes.md) |
+| [Ordering racing writes](ordering-racing-writes.md) | [Gathering writes](gathering-writes.md) |
 | [Which votes a restarted replica keeps](which-votes-a-restarted-replica-keeps.md) | [Each shard is an ordered log](an-ordered-log.md) |
 | [Lifting a fence takes both fencers](lifting-a-fence.md) | [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) |
 | [Catching up by what differs](catching-up-by-what-differs.md) | [Each shard is an ordered log](an-ordered-log.md) |

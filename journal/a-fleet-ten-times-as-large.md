@@ -53,7 +53,7 @@ So grow those servers and not their number. Each then takes 16 million samples a
 1. **Small servers that take writes.** A 2 GiB server keeps 3,276 idle links, so with 8,000 leaders most of its calls would begin with a TLS handshake. It needs 15 GiB to keep a link to every
    storage node. If large servers are not to be had, give each group of small ones a tenth of the shards, behind a tier that only splits requests. That is the route down the tree, which lost at today's size.
 2. **The slowest machine.** A request waits for the slowest of 1,770 shards, and [the night](the-real-night.md) showed that the slowest of 34 machines sets the whole fleet's rate.
-   With thousands, one is always slow or electing. A request misses a given shard 78% of the time, where today it misses it 8% of the time, but a lost machine takes many leaders with it.
+   With thousands, one is always slow or electing. A request would touch a given shard only 22% of the time, against 92% today, but a lost machine takes many leaders with it.
    Plan for waits of 1 to 2 s, and so for twice the memory above.
 3. **The topology**, which every node holds whole: a tenth of a 64 MiB budget, and 170 GiB over 28,421 processes. Changing a query server means
    copying 4 MiB to every machine.

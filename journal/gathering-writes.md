@@ -33,15 +33,15 @@ We expected queues with one call in flight to pace themselves. They do, but only
 | Each root limited to 2,000 calls a second, and a leader that rests after a shared round | 1.6 and 1.7. The disk made 19,000 writes a second, and a call held 350 samples. |
 | **A slot for each shard by the wall clock, and a leader that waits a little for the other roots** | 3.1 |
 
-Roots that pace alone drift apart, so a leader synced for nearly every call. Having the leader alone rest for a whole period would also share the syncs, but a part would wait
+Roots that pace alone drift apart, so a leader synced for nearly every call. Having only the leader pace them, by resting for a whole period, would also share the syncs. But a request would then wait
 one period in the root and another at the leader. With 2,000 senders that halves the rate. Slots need no agreement, and bad clocks cost only syncs.
 
 A server must count as idle until it is really busy, or a lone write would wait for a slot. A token bucket would send a share of a busy server's calls outside their slots,
-so the test is the number of calls in the last four periods.
+so a server counts as busy by the number of its calls in the last four periods.
 
-**The period** began at 300 ms. On 34 machines the slowest overran their slots and skipped the next. With 450 ms, the fleet held 26 million a second while it folded and sealed, where it had
+**The period** began at 300 ms. On 34 machines the slowest overran their slots and skipped the next. With 450 ms, the fleet held 26 million a second while the stores compressed and sealed their memtables, where it had
 moved between 21 and 27. We also tried making up an overrun slot at once (commit bc6f57a). The rate fell to 17 million and we took it out, but it had climbed back to 27 before the roots were restarted.
-The stores' first folds fell in the same minutes, so **that trial proves nothing**, and the choice of 450 ms rests on one run on one fleet.
+The stores compressed their first samples in those same minutes, so **that trial proves nothing**, and the choice of 450 ms rests on one run on one fleet.
 
 ## What overload found
 
@@ -49,11 +49,11 @@ The stores' first folds fell in the same minutes, so **that trial proves nothing
 |---|---|---|
 | The full tree saved nothing for 20 s, and answered 1,200 requests a second with 503. | Probes waited for their own rate limit. A shard that had not been heard from counted as leaderless, and its requests failed and came again. | Only answers, or probes that went unanswered, count as evidence. |
 | Hundreds of elections, with no node lost. | A call that took 250 ms set off probes, and starved leaders missed their followers' pings. | A call is overdue after three times the recent average. |
-| On a 64 MiB root, a shard without a quorum made writes to other shards fail. | Its senders' requests and connections filled the ledger, and calls could not be paid for either. | Such requests fail at once when memory is short, and calls have a small allowance of their own. |
+| On a 64 MiB root, a shard without a quorum made writes to other shards fail. | Its senders' requests and connections filled the ledger, and left no memory for calls either. | Such requests fail at once when memory is short, and calls have a small allowance of their own. |
 
 A cold start is still rough. When 2,000 senders begin at the same instant on the full tree, with every link to dial and every series new, some get 503 in the first ten seconds.
 
 ## Order
 
 The first of a request's values for a time must win, also when the request is larger than a call. So its parts for one shard go one after the other, while other requests' parts
-fill up to three calls at once. Repeated times simply become further items, which the shard judges like any rival. That removed the receiver's index of series.
+fill up to three calls at once. Repeated times simply become further items, which the shard checks like any other conflicting value. That removed the receiver's index of series.

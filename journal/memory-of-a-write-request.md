@@ -1,3 +1,5 @@
+Replaced by [IDs in place of keys](ids-in-place-of-keys.md#decoding) in the decoder's times, and in how much memory a request holds. The rest holds.
+
 # The memory of a write request
 
 ## The problem
