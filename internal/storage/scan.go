@@ -77,8 +77,11 @@ func (s *scan) Next() (stream.Record, error) {
 		if err != nil {
 			return nil, err
 		}
+		// A frame would take too long to fill, and so few records have no rate that a spare could be tried against.
 		if s.costly {
-			s.pump.Starved(0, time.Now()) // a frame would take too long to fill
+			if err := s.pump.Working(); err != nil {
+				return nil, err
+			}
 		}
 		if record.Kind() == stream.Edit && s.begun {
 			continue // the scan was parked and opened again, and the leaf has had its Edit record
