@@ -36,6 +36,7 @@ type scan struct {
 	source stream.Source // nil until the first Next
 
 	samples, skipped int
+	fruitless        int // Progress records in a row
 	progress         stream.Record
 	begun            bool // it has yielded a record
 }
@@ -77,11 +78,8 @@ func (s *scan) Next() (stream.Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		// A frame would take too long to fill, and so few records have no rate that a spare could be tried against.
 		if s.costly {
-			if err := s.pump.Working(); err != nil {
-				return nil, err
-			}
+			s.reportCostly(record)
 		}
 		if record.Kind() == stream.Edit && s.begun {
 			continue // the scan was parked and opened again, and the leaf has had its Edit record
@@ -96,6 +94,20 @@ func (s *scan) Next() (stream.Record, error) {
 			s.progress = stream.AppendProgress(s.progress[:0], record.Key())
 			return s.progress, nil
 		}
+	}
+}
+
+// reportCostly keeps the leaf informed during a scan with a costly filter.
+func (s *scan) reportCostly(record stream.Record) {
+	s.pump.Starved(0, time.Now()) // a frame would take too long to fill
+	if record.Kind() != stream.Progress {
+		s.fruitless = 0
+		return
+	}
+	// Results that are this far apart have no steady rate, so the leaf must not try spares against it.
+	const longSearch = 16
+	if s.fruitless++; s.fruitless >= longSearch {
+		_ = s.pump.Working() // it fails only when s.ctx has ended
 	}
 }
 
