@@ -86,6 +86,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 ## Speed and scale
 
 - [The baseline](baseline.md): the commit that others are timed against.
+- [The first release in figures](first-release-figures.md): what the first release measured, against more peers.
 - [2,841 processes on 32 cores](a-crowded-machine.md): the whole tree on one machine.
 - [Quiet sockets, and credit in bursts](quiet-sockets-and-bursts.md) †: fewer wake-ups and system calls.
 - [A root that uses its cores](a-root-that-uses-its-cores.md): copying outside the merge.

@@ -76,3 +76,11 @@ ranges are now computed and not searched for.
 On the full tree, hourly averages by feeder over the nightly 30 million series took 41 s on the leaves, and then 34 s on the root, where the raw export took 47 s (one run, on a busy machine).
 The 8 million groups are small, so the lower tiers can hardly combine them, and one goroutine added and encoded them. The root's merge now only cuts batches of whole groups for a pool of workers.
 The same pool computes series on a leaf that has cores to spare. The two phases cannot overlap, since no group is known to be whole until every leaf has read everything.
+
+With the pool, on an idle machine, the query takes 1.1 to 1.24 times the raw export; [Performance](../docs/performance.md#promql) has the runs. On a busy one the leaves took 36 s and the root 24.
+Summed by vendor, into six groups, the same input took 31 s, so the root's phase is the whole miss. Scattered groups cost no more than ordered ones, since a leaf's table holds all of its groups either way.
+
+## Memory that was not counted
+
+A stream had a fixed share for its operators, however many there were. A hundred nested subqueries held 6.8 MB on a leaf and 9.3 MB on the root, more than they had reserved.
+Each operator now counts, on the grid that it really runs on. The shares are generous: the same queries now reserve three to seven times what they hold.
