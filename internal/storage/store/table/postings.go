@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -96,6 +97,8 @@ type postingsWriter struct {
 	all         []*posting
 	previous    []*posting // those of the series before, which mostly has the same labels
 	key         []byte
+	copies      [][]byte // of long labels
+	usedCopies  int
 }
 
 func (w *postingsWriter) add(key series.Key, ordinal int64) {
@@ -136,11 +139,28 @@ func (w *postingsWriter) find(key series.Key) *posting {
 	label, _ := key.CutLabel()
 	p := w.byLabel[string(label)]
 	if p == nil {
-		p = &posting{label: string(label)}
+		p = &posting{label: w.copyLabel(label)}
 		w.byLabel[p.label], w.all = p, append(w.all, p)
 		w.bytes += postingBytes + int64(len(label))
 	}
 	return p
+}
+
+// copyLabel returns a string that is valid until the next flush. Long labels reuse their memory:
+// as garbage, they would double what a seal of such series holds before the collector could follow.
+func (w *postingsWriter) copyLabel(label []byte) string {
+	const longLabel = 4 << 10
+	if len(label) < longLabel {
+		return string(label)
+	}
+	if w.usedCopies == len(w.copies) {
+		w.copies = append(w.copies, nil)
+	}
+	copied := append(w.copies[w.usedCopies][:0], label...)
+	w.copies[w.usedCopies] = copied
+	w.usedCopies++
+	w.bytes += int64(cap(copied) - len(copied))
+	return unsafe.String(&copied[0], len(copied))
 }
 
 func (w *postingsWriter) flush() {
@@ -157,5 +177,7 @@ func (w *postingsWriter) flush() {
 	}
 	clear(w.byLabel)
 	clear(w.all)
+	clear(w.copies[w.usedCopies:])
+	w.usedCopies = 0
 	w.all, w.previous, w.bytes = w.all[:0], w.previous[:0], 0
 }
