@@ -163,7 +163,7 @@ func (k Key) Map() map[string]string {
 
 // Validate reports why k is not the key of a storable series.
 func (k Key) Validate() error {
-	if len(k) == 0 {
+	if len(k) == 0 || k.IsNoLabels() {
 		return errors.New("a series needs at least one label")
 	}
 	if k[len(k)-1] != terminator || !k.wellEscaped() {

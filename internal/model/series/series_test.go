@@ -100,6 +100,7 @@ func TestTotalsJoinAnywhere(t *testing.T) {
 func FuzzKey(f *testing.F) {
 	f.Add([]byte("a\x00b\x01\x01\x00"))
 	f.Add([]byte("a\x00\x01"))
+	f.Add([]byte(series.NoLabels))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		key := series.Key(raw)
 		_, _, _ = key.String(), key.Hash(), key.AppendJSON(nil)
