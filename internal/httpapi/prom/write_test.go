@@ -222,9 +222,12 @@ func TestLargeWritesAreSavedInOrderAndSmallOnesPassThem(t *testing.T) {
 		const writers, saveTime = 40, time.Second
 		f := newIdleFixture(t)
 		var saved []int64
+		var mu sync.Mutex
 		f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
 			if first := batch[0].Times[0]; first < writers {
+				mu.Lock()
 				saved = append(saved, first)
+				mu.Unlock()
 				time.Sleep(saveTime)
 			}
 			return saveNothing(ctx, batch, 0)

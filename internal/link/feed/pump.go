@@ -140,8 +140,9 @@ func (p *Pump) run(open Opener) error {
 		case record.Kind() == stream.Progress:
 			err = p.progress(record)
 		default:
+			isEdit := record.Kind() == stream.Edit // put may park the source, which owns the record
 			err = p.put(record)
-			if record.Kind() != stream.Edit && p.mustYield() {
+			if !isEdit && p.mustYield() {
 				p.Flush()
 				p.closeSource()
 			}
