@@ -51,3 +51,30 @@ Their deletions go to every shard, so the other clients' exports cross edits all
 The checker used to replace a damaged disk, since damage that nobody had read was a second bad disk in waiting. It now waits for the scrub, and keeps
 the disk. Its first run found a replica that never got ready: an entry could not be applied over a damaged file, and the peers would not mend that
 file because they had applied later edits. Neither the store's tests nor the shard's simulation had shown it.
+
+## PromQL, and the check after the log
+
+**Problem.** `sluice reference` shares the engine, so it shows that the tree changes nothing, but not that a result is right. Prometheus's engine rounds sums differently, so comparing
+with it needs a tolerance, which would hide one small series that is counted twice. The checker therefore has a small evaluator of its own, with exact sums. A point is
+absent, present or unknown, and a write in doubt makes everything that depends on it unknown. A response is held until it ends, since only then is it known which writes could show in it.
+
+| Found | How | Outcome |
+|---|---|---|
+| `label_replace` and `label_join` killed 64 MiB servers, and kept a root busy for 29 s after a hang-up. | About 50 costly queries by hand, from six clients each. A pattern of 3,000 groups gives each of its threads 6,000 positions, and a chain of steps kept a buffer for each. | They reserve their memory, and can be cancelled. |
+| A storage node's stop in good order failed writes with 503, beside deletions: 4 in 71 stops. | The history, since the checker allows any 503. | A deposed leader now answers for its entries, but 5 writes in 19 stops still failed. A server that had been idle called the closing node, and took its refusal for an unknown outcome. With a code of its own for that, none failed in 59 stops. |
+| `avg` was one bit off the exactly rounded mean. | The first run. | It divides the rounded sum, as Prometheus does. The manual was wrong, and the checker holds it to that rule. |
+
+Three things that looked like findings or passes were not:
+
+- A planted fault, which dropped the rest of a block after a cursor, survived the first version. A line of ndjson is a whole series, so a cut response always resumed between two series.
+  With resumes from a random point inside one, it was caught 7 times in 90 s.
+- One shard waited for good (seed 41). The checker had emptied two disks while one of them was still fenced, so both rightly refilled from the third. Giving them their own disks
+  back then made two old disks, which the guarantees exclude. That fault now waits until the fence is lifted.
+- A build with the race detector showed no race in 165 faults, but the overload probe took a root past its cap of 1 GiB. The detector's own memory is in no ledger.
+
+| Commit | Seeds | Where | Minutes | Faults | Violations |
+|---|---|---|---|---|---|
+| 4bcb9b1 | 11, 12, 13 | One shared machine, with wrong clocks | 46 | 4,092 | 0 |
+| From 679a4c6 to 32b9af8 | 21, 31, 41, 51, 52, 71, 72, 81, 82 | The same | 98 | 7,760 | 1, the checker's own |
+| 924ccf4 | 1155, 1156, 1157 | One 8-core virtual machine each | 19 | 1,984 | 0 |
+| 924ccf4 | 11, 12 | Two checkers at once, on one cluster of four machines | 6 | 41, of which 20 were power cuts | 0 |
