@@ -78,3 +78,6 @@ Three things that looked like findings or passes were not:
 | From 679a4c6 to 32b9af8 | 21, 31, 41, 51, 52, 71, 72, 81, 82 | The same | 98 | 7,760 | 1, the checker's own |
 | 924ccf4 | 1155, 1156, 1157 | One 8-core virtual machine each | 19 | 1,984 | 0 |
 | 924ccf4 | 11, 12 | Two checkers at once, on one cluster of four machines | 6 | 41, of which 20 were power cuts | 0 |
+| 1dbc6fa | 91, 92, 93 | One shared machine, with wrong clocks | 23 | 2,020 | 0 |
+| 1dbc6fa | 2155, 2156, 2157 | One 8-core virtual machine each | 24 | 2,285 | 0 |
+| 1dbc6fa | 21, 22 | Two checkers at once, on one cluster of four machines | 7 | 28, of which 20 were power cuts | 0 |
