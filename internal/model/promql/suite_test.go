@@ -33,6 +33,9 @@ const (
 // TestPrometheusSuite runs Prometheus's own cases, from its module. Each runs on a
 // sound tree, and on one with faults and tables of one cell, which must give the same bits.
 func TestPrometheusSuite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too large for -short")
+	}
 	t.Parallel()
 	s := &suite{counts: make(map[string]int)}
 	promqltest.RunBuiltinTests(t, s)

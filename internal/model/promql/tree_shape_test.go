@@ -95,6 +95,9 @@ func TestPassesDoNotReadEverySeriesAgain(t *testing.T) {
 
 // It is not parallel, since it measures the heap.
 func TestOperatorsHoldNoMoreThanTheyDeclare(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too large for -short")
+	}
 	all := meters(120, 1600, func(meter int) float64 { return float64(meter) + 0.1 })
 	nest := func(before, inner, after string) string {
 		return strings.Repeat(before, 100) + inner + strings.Repeat(after, 100)
