@@ -46,6 +46,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A log for thousands of replicas on one disk](a-log-for-thousands-of-replicas.md): cheap syncs, full disks, and no heartbeats.
 - [A retry behind a deletion](a-retry-behind-a-deletion.md): a repeated write must not undo a deletion.
 - [Gathering writes](gathering-writes.md): one call to each shard for many requests.
+- [The real night](the-real-night.md): a day written at Kestrel's rate, and exported under writes.
 - [IDs in place of keys](ids-in-place-of-keys.md): writes name a series by a hash.
 - [The memory of a write request](memory-of-a-write-request.md) †: bounding it before the body is decoded.
 - [Two replicas agree on a retention cutoff](agreeing-on-a-cutoff.md): one wrong clock must delete nothing.

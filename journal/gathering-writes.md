@@ -41,7 +41,8 @@ so a server counts as busy by the number of its calls in the last four periods.
 
 **The period** began at 300 ms. On 34 machines the slowest overran their slots and skipped the next. With 450 ms, the fleet held 26 million a second while the stores compressed and sealed their memtables, where it had
 moved between 21 and 27. We also tried making up an overrun slot at once (commit bc6f57a). The rate fell to 17 million and we took it out, but it had climbed back to 27 before the roots were restarted.
-The stores compressed their first samples in those same minutes, so **that trial proves nothing**, and the choice of 450 ms rests on one run on one fleet.
+The stores compressed their first samples in those same minutes, so **that trial proves nothing**, and on separate machines the choice of 450 ms rests on one run.
+On one machine it gave 6.1 and 5.4 million a second, but on a newer processor than the table above, so we have no figures of both periods side by side.
 
 ## What overload found
 
