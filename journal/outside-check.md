@@ -81,3 +81,4 @@ Three things that looked like findings or passes were not:
 | 1dbc6fa | 91, 92, 93 | One shared machine, with wrong clocks | 23 | 2,020 | 0 |
 | 1dbc6fa | 2155, 2156, 2157 | One 8-core virtual machine each | 24 | 2,285 | 0 |
 | 1dbc6fa | 21, 22 | Two checkers at once, on one cluster of four machines | 7 | 28, of which 20 were power cuts | 0 |
+| 69fd32d | 3155, 3156, 3157 | One 8-core virtual machine each | 9 | 900 | 0 |
