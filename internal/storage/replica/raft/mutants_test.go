@@ -60,15 +60,12 @@ func TestWalksCatchMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			switch name {
-			case "a fenced replica's vote counts": // walks would need millions of seeds
+			// Walks would need millions of seeds for this one. Its script finds it.
+			if name == "a fenced replica's vote counts" {
 				t.Log(planted.Failures(t, "TestScripts", "broken promise")[0])
-			case "a replica vouches until the lift is committed":
-				// Minutes of walks broke no promise without this rule, so a script pins it.
-				t.Log(planted.Failures(t, "TestScripts", "testdata/fence_lifted")[0])
-			default:
-				t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "200000")[0])
+				return
 			}
+			t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "200000")[0])
 		})
 	}
 }
