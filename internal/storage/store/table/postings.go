@@ -156,8 +156,8 @@ func (w *postingsWriter) copyLabel(label []byte) string {
 	if w.usedCopies == len(w.copies) {
 		w.copies = append(w.copies, nil)
 	}
-	copied := append(w.copies[w.usedCopies][:0], label...)
-	w.copies[w.usedCopies] = copied
+	w.copies[w.usedCopies] = append(w.copies[w.usedCopies][:0], label...)
+	copied := w.copies[w.usedCopies]
 	w.usedCopies++
 	w.bytes += int64(cap(copied) - len(copied))
 	return unsafe.String(&copied[0], len(copied))
