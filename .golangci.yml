@@ -45,6 +45,14 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+        promql:
+          list-mode: lax
+          files: ["**/internal/promql/**", "!$test"]
+          deny: *internal
+          allow:
+            - kestrelgrid.example/sluice/internal/base
+            - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
         link:
           list-mode: lax
           files: ["**/internal/link/**", "!$test"]
@@ -68,6 +76,7 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/storage
@@ -78,6 +87,7 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/query
@@ -88,6 +98,7 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/write
@@ -98,6 +109,7 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/transfer
@@ -108,6 +120,7 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/storage
@@ -122,6 +135,7 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/storage
@@ -137,6 +151,7 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/storage
@@ -152,6 +167,7 @@ linters:
           allow:
             - kestrelgrid.example/sluice/internal/base
             - kestrelgrid.example/sluice/internal/model
+            - kestrelgrid.example/sluice/internal/promql
             - kestrelgrid.example/sluice/internal/link
             - kestrelgrid.example/sluice/internal/format
             - kestrelgrid.example/sluice/internal/storage

@@ -10,9 +10,9 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // Only the root queues a query. Lower tiers refuse at once, so none waits while another holds memory for it.

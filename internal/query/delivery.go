@@ -11,7 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
-	"kestrelgrid.example/sluice/internal/model/promql"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // The window between the root's merge and its client's handler. No network lies

@@ -12,9 +12,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 

@@ -43,16 +43,16 @@ var mutations = map[string]mutation{
 		"return min(q.data.edit, second.edit) >= q.req.MinEdit", "return true", here, "TestSchedules", "wrong answer"},
 	"a parked source's record is kept": {"link/feed/pump.go", "record = append(held.Bytes, record...)", "",
 		"storage", "TestAParkedScanGoesOnWhereItStopped", "got series"},
-	"a cell is cut by column, not by time": {"model/promql/codec.go", "seen[column.quantity] = true",
+	"a cell is cut by column, not by time": {"promql/codec.go", "seen[column.quantity] = true",
 		`seen[column.quantity] = true
 		if len(c.body) > 0 && len(p.columns) > 1 {
 			s := chunk.Summary{Count: to - from, MinTime: c.grid.time(first + from), MaxTime: c.grid.time(first + to - 1)}
 			if err := send(stream.AppendCell(nil, key, s, c.body)); err != nil { return err }
 			c.body = c.body[:0]
 		}`, here, "TestAggregateSchedules", "out of order"},
-	"a fold sends a cell before every input is past it": {"model/promql/fold.go",
+	"a fold sends a cell before every input is past it": {"promql/fold.go",
 		"if first != f.first || !bytes.Equal(record.Key(), f.key) {", "if true {", here, "TestAggregateSchedules", "out of order"},
-	"a spare leaves out the rest of the cursor's block": {"model/promql/layout.go",
+	"a spare leaves out the rest of the cursor's block": {"promql/layout.go",
 		"appendPosition(bytes.Clone(group), blockOf(next))", "appendPosition(bytes.Clone(group), next)",
 		here, "TestAggregateSchedules", "wrong answer"},
 

@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // Limits on one request.

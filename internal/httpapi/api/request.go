@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // MaxShardWait limits shard_wait.

@@ -15,9 +15,9 @@ import (
 	"kestrelgrid.example/sluice/internal/format/number"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 const (

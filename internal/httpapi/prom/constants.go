@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/common/version"
 
 	"kestrelgrid.example/sluice/internal/httpapi/api"
-	"kestrelgrid.example/sluice/internal/model/promql"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // registerConstants adds the endpoints that Grafana and promtool call, and for which Sluice has nothing to list.

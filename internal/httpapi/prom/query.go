@@ -9,8 +9,8 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/api"
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
 

@@ -3,11 +3,11 @@ package reference
 import (
 	"context"
 
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/storage/synthetic"
 )
 

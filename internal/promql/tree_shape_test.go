@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 func meters(count, samples int, value func(meter int) float64) (all []stored) {

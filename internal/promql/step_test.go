@@ -17,9 +17,9 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/promql"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 var aggs = []stream.Agg{"", "min", "max", "avg", "sum", "count", "last"}
