@@ -14,7 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -90,15 +90,15 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 }
 
 // countSamples reads a count to its last line.
-func countSamples(cmd *cobra.Command, conn *fetch.Client, form url.Values) (api.Count, error) {
-	response, err := conn.Do(cmd.Context(), formRequest(api.CountPath, form))
+func countSamples(cmd *cobra.Command, conn *fetch.Client, form url.Values) (export.Count, error) {
+	response, err := conn.Do(cmd.Context(), formRequest(export.CountPath, form))
 	if err != nil {
-		return api.Count{}, err
+		return export.Count{}, err
 	}
 	defer response.Body.Close()
 	lines := json.NewDecoder(response.Body)
 	for {
-		var count api.Count
+		var count export.Count
 		if err := lines.Decode(&count); err != nil || count.Complete {
 			return count, err
 		}

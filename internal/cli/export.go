@@ -14,7 +14,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -223,7 +223,7 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := api.CheckQuery(query.PromQL, len(query.Match), query.Step, query.Agg); err != nil {
+	if err := params.CheckQuery(query.PromQL, len(query.Match), query.Step, query.Agg); err != nil {
 		return usagef("--%v", err)
 	}
 	if query.PromQL != "" {
@@ -239,7 +239,7 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 
 // parseStep returns the milliseconds of --step, or zero if it is empty.
 func parseStep(text string) (int64, error) {
-	step, err := api.ParseDuration(cmp.Or(text, "0"))
+	step, err := params.ParseDuration(cmp.Or(text, "0"))
 	if err != nil || step == 0 && text != "" {
 		return 0, usagef("--step: %q is not a duration of 1ms or more, such as 60s or 1h", text)
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -101,7 +101,7 @@ func parseTime(text string, now time.Time) (first, last int64, err error) {
 			return first, first, nil
 		}
 	}
-	first, err = api.ParseTime(text)
+	first, err = params.ParseTime(text)
 	if err != nil {
 		return 0, 0, fmt.Errorf("%w; a date, now and -7d work too", err)
 	}

@@ -4,7 +4,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/query"
@@ -26,12 +26,12 @@ func newQueryServer(n *node) *queryServer {
 		writer: write.New(write.Config{Topology: n.Topology, Network: n.network, Ledger: n.ledger, Log: n.Log}),
 	}
 	q.registerMetrics(n)
-	cancelled := new(api.Cancellations)
+	cancelled := new(export.Cancellations)
 	cancel := func(id string) bool {
 		cancelled.Add(id)
 		return q.engine.Cancel(id)
 	}
-	api.Register(n.mux, api.Config{
+	export.Register(n.mux, export.Config{
 		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
 	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger,

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/link/transport"
@@ -99,7 +99,7 @@ func (n *node) refuse(w http.ResponseWriter, r *http.Request, lane gate.Lane, er
 	case lane == gate.Write:
 		w = sendAgain{w}
 	}
-	api.WriteError(w, err)
+	respond.Error(w, err)
 }
 
 // sendAgain turns a refusal into a 503. Prometheus drops a batch on 429.

@@ -15,7 +15,8 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -58,7 +59,7 @@ type Server struct {
 func Serve(t testing.TB, options Options) *Server {
 	s := &Server{options: options, Ledger: flow.NewLedger(cmp.Or(options.Memory, 256<<20))}
 	mux := http.NewServeMux()
-	api.RegisterOpener(mux, api.Config{
+	export.RegisterOpener(mux, export.Config{
 		Topology: &topology.Topology{Cluster: cmp.Or(options.Cluster, "test"), Shards: Shards},
 		Ledger:   s.Ledger, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 	}, s.open)
@@ -96,7 +97,7 @@ type source struct {
 	frames int
 }
 
-func (s *Server) open(ctx context.Context, req stream.Request, who query.Client) (api.Source, error) {
+func (s *Server) open(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
 	floor, err := s.Ledger.Reserve(flow.Pinned, who.Overhead)
 	if err != nil {
 		return nil, err

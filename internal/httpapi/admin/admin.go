@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
@@ -52,12 +52,12 @@ func handle[Request, Reply any](do func(context.Context, Request) (Reply, error)
 		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
 		body.DisallowUnknownFields()
 		if err := body.Decode(&request); err != nil {
-			api.WriteError(w, fault.New(fault.BadRequest, "the body: %v", err))
+			respond.Error(w, fault.New(fault.BadRequest, "the body: %v", err))
 			return
 		}
 		reply, err := do(r.Context(), request)
 		if err != nil {
-			api.WriteError(w, err)
+			respond.Error(w, err)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")

@@ -13,7 +13,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/number"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -30,7 +31,7 @@ const (
 // An answer writes a query's result as Prometheus's JSON. The status comes last, since only then is it known.
 type answer struct {
 	response http.ResponseWriter
-	out      *api.Writer
+	out      *respond.Writer
 	ledger   *flow.Ledger
 	isRange  bool
 	limit    int // of series; 0 means none
@@ -60,7 +61,7 @@ func newAnswer(w http.ResponseWriter, ledger *flow.Ledger, isRange bool) *answer
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	return &answer{
-		response: w, out: api.NewWriter(w), ledger: ledger, isRange: isRange, sorting: ledger.Empty(flow.Background),
+		response: w, out: respond.NewWriter(w), ledger: ledger, isRange: isRange, sorting: ledger.Empty(flow.Background),
 		held: int(min(max(ledger.Limit(flow.Pinned)/512, minHeldBytes), maxHeldBytes)),
 	}
 }
@@ -82,8 +83,8 @@ func (a *answer) begin(query string, plan *promql.Plan, at int64) {
 	}
 }
 
-func (a *answer) copy(ctx context.Context, result api.Source) error {
-	for record, err := range api.Records(ctx, result) {
+func (a *answer) copy(ctx context.Context, result backend.Source) error {
+	for record, err := range backend.Records(ctx, result) {
 		if err == nil && record.Kind() == stream.Piece {
 			err = a.add(record)
 		}

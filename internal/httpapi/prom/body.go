@@ -14,11 +14,11 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 )
 
 const (
-	// bodySilence is how long a body may pause. All of it must come within api.BodyLimit.
+	// bodySilence is how long a body may pause. All of it must come within params.BodyLimit.
 	bodySilence = 10 * time.Second
 
 	// memoryWait is how long a request queues before it is told to come again. It keeps its place.
@@ -44,7 +44,7 @@ type bodyReader struct {
 }
 
 func newBodyReader(w http.ResponseWriter, r *http.Request) *bodyReader {
-	return &bodyReader{request: r, control: http.NewResponseController(w), deadline: time.Now().Add(api.BodyLimit)}
+	return &bodyReader{request: r, control: http.NewResponseController(w), deadline: time.Now().Add(params.BodyLimit)}
 }
 
 func (b *bodyReader) Read(p []byte) (int, error) {
@@ -168,7 +168,7 @@ func (c *compressed) fill(size int) error {
 			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return fault.New(fault.Unavailable, "the body must arrive within %v and pause for less than %v, "+
-				"or keep up 64 KiB/s while the server is crowded", api.BodyLimit, bodySilence)
+				"or keep up 64 KiB/s while the server is crowded", params.BodyLimit, bodySilence)
 		case err != nil:
 			return fault.New(fault.Unavailable, "reading the body: %v", err)
 		}

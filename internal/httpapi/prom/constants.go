@@ -7,7 +7,7 @@ import (
 
 	"github.com/prometheus/common/version"
 
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
@@ -25,7 +25,7 @@ func registerConstants(mux *http.ServeMux) {
 		body, _ := json.Marshal(map[string]any{"status": "success", "data": data}) // it holds only text
 		handler := func(w http.ResponseWriter, r *http.Request) {
 			// The answer does not depend on the parameters.
-			_, _ = io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, api.MaxFormBytes))
+			_, _ = io.Copy(io.Discard, http.MaxBytesReader(w, r.Body, params.MaxFormBytes))
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = w.Write(body) // fails only if the client is gone
 		}

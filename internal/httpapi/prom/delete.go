@@ -7,7 +7,7 @@ import (
 	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -30,7 +30,7 @@ func (s *server) serveDelete(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
-	form, err := api.ReadForm(w, r, s.ledger)
+	form, err := params.Read(w, r, s.ledger)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -78,7 +78,7 @@ func saveNothing(_ context.Context, batch []write.Series, _ int64) (result write
 	return result, nil
 }
 
-func (f *fixture) openScripted(_ context.Context, req stream.Request, _ query.Client) (api.Source, error) {
+func (f *fixture) openScripted(_ context.Context, req stream.Request, _ query.Client) (backend.Source, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.requests = append(f.requests, req)

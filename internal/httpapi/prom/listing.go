@@ -12,7 +12,9 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -34,7 +36,7 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		l := &list{out: api.NewWriter(w), content: content}
+		l := &list{out: respond.NewWriter(w), content: content}
 		err := s.list(w, r, l)
 		s.conclude(w, r, endpoint, statusOf(err), err)
 
@@ -55,7 +57,7 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 }
 
 func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
-	form, err := api.ReadForm(w, r, s.ledger)
+	form, err := params.Read(w, r, s.ledger)
 	if err != nil {
 		return err
 	}
@@ -81,7 +83,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	return l.copy(r.Context(), result)
 }
 
-func (s *server) listRequest(form *api.Form, content stream.Content, label string) (req stream.Request, err error) {
+func (s *server) listRequest(form *params.Form, content stream.Content, label string) (req stream.Request, err error) {
 	selectors, err := form.Selectors()
 	if err != nil {
 		return req, err
@@ -114,7 +116,7 @@ func (s *server) listRequest(form *api.Form, content stream.Content, label strin
 	return req, nil
 }
 
-func listTime(form *api.Form, name string, otherwise int64) (int64, error) {
+func listTime(form *params.Form, name string, otherwise int64) (int64, error) {
 	switch form.Get(name) {
 	case beginningOfTime:
 		return series.MinTime, nil
@@ -129,7 +131,7 @@ const listOpening = `{"data":[`
 
 // A list writes the envelope's data, up to its closing bracket.
 type list struct {
-	out     *api.Writer
+	out     *respond.Writer
 	content stream.Content
 	limit   int // 0 means none
 
@@ -138,12 +140,12 @@ type list struct {
 	truncated bool
 }
 
-func (l *list) copy(ctx context.Context, result api.Source) error {
+func (l *list) copy(ctx context.Context, result backend.Source) error {
 	buffer := flow.NewBuffer(listBytes)
 	defer buffer.Release()
 	l.text = buffer.Bytes
 	l.text = append(l.text, listOpening...)
-	for record, err := range api.Records(ctx, result) {
+	for record, err := range backend.Records(ctx, result) {
 		if err == nil && record.Kind() == stream.Name {
 			err = l.add(record.Key())
 		}

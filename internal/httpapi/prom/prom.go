@@ -12,7 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -34,7 +34,7 @@ type Config struct {
 
 // Register adds the endpoints to mux.
 func Register(mux *http.ServeMux, cfg Config) {
-	s := newServer(cfg, api.EngineOpener(cfg.Engine), cfg.Coordinator.WritePrepaid)
+	s := newServer(cfg, backend.EngineOpener(cfg.Engine), cfg.Coordinator.WritePrepaid)
 	s.replace, s.delete = cfg.Coordinator.ReplacePrepaid, cfg.Coordinator.Delete
 	s.register(mux)
 }
@@ -43,7 +43,7 @@ func Register(mux *http.ServeMux, cfg Config) {
 type saveFunc func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error)
 
 type server struct {
-	open     api.Opener
+	open     backend.Opener
 	save     saveFunc
 	replace  saveFunc
 	delete   func(context.Context, wire.Deletion) error
@@ -55,7 +55,7 @@ type server struct {
 	batches  batchPool
 }
 
-func newServer(cfg Config, open api.Opener, save saveFunc) *server {
+func newServer(cfg Config, open backend.Opener, save saveFunc) *server {
 	return &server{
 		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, log: cfg.Log,
 		bodies: cfg.Ledger.NewQuota(cfg.Ledger.Limit(flow.Work)/5, "the server's"),

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
@@ -50,7 +50,7 @@ func isPermanent(err error) bool {
 }
 
 func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer) error {
-	form, err := api.ReadForm(w, r, s.ledger)
+	form, err := params.Read(w, r, s.ledger)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	return err
 }
 
-func queryRequest(form *api.Form, isRange bool) (req stream.Request, err error) {
+func queryRequest(form *params.Form, isRange bool) (req stream.Request, err error) {
 	req = stream.Request{Query: form.Get("query"), ShardWait: stream.DefaultShardWait, SkipExpired: true}
 	if req.Query == "" {
 		return req, fault.New(fault.BadRequest, "query is missing: give a PromQL expression")
@@ -123,7 +123,7 @@ func queryRequest(form *api.Form, isRange bool) (req stream.Request, err error) 
 	return req, nil
 }
 
-func limitOf(form *api.Form) (int, error) {
+func limitOf(form *params.Form) (int, error) {
 	text := form.Get("limit")
 	if text == "" {
 		return 0, nil

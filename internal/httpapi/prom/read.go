@@ -7,7 +7,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/readproto"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -16,7 +17,7 @@ import (
 const maxReadRequestBytes = 1 << 20
 
 func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
-	reader, out := newBodyReader(w, r), api.NewWriter(w)
+	reader, out := newBodyReader(w, r), respond.NewWriter(w)
 	err := s.read(w, reader, out)
 	status := statusOf(err)
 	s.conclude(w, r, "read", status, err)
@@ -32,7 +33,7 @@ func (s *server) serveRead(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *api.Writer) error {
+func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Writer) error {
 	// The reader sets the pace from here on, so the memory is not of the short-lived class.
 	memory := s.ledger.Empty(flow.Pinned)
 	defer memory.Release()
@@ -81,12 +82,12 @@ func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (requ
 	for i, q := range request.Queries {
 		selectors[i] = q.Selector
 	}
-	return request, api.CheckSelectors(selectors)
+	return request, params.CheckSelectors(selectors)
 }
 
 // answer adds one query's series to the response.
 func (s *server) answer(
-	ctx context.Context, address string, q readproto.Query, response *response, out *api.Writer,
+	ctx context.Context, address string, q readproto.Query, response *response, out *respond.Writer,
 ) error {
 	req := s.request([]selector.Selector{q.Selector}, q.Start, q.End)
 	if req.Start > req.End {

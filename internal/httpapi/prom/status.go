@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
 // A rejection is a failure that has an HTTP status but no fault.Code.
@@ -29,7 +29,7 @@ func statusOf(err error) int {
 	if r, ok := errors.AsType[*rejection](err); ok {
 		return r.status
 	}
-	return api.Status(fault.From(err).Code)
+	return respond.Status(fault.From(err).Code)
 }
 
 // conclude records how a request ended, and tells an overloaded server's clients when to return.

@@ -16,7 +16,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/format/readproto"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -43,7 +43,7 @@ type job struct {
 // A transcoder turns a result into a response. Its workers encode jobs side by side, and write them in order.
 type transcoder struct {
 	ctx     context.Context
-	result  api.Source
+	result  backend.Source
 	workers *errgroup.Group
 	frames  chan *flow.Buffer // taken from result and not given back, oldest first
 
@@ -58,7 +58,7 @@ type transcoder struct {
 }
 
 // transcode adds all of result to response. The caller has reserved one worker.
-func transcode(ctx context.Context, result api.Source, response *response, ledger *flow.Ledger) error {
+func transcode(ctx context.Context, result backend.Source, response *response, ledger *flow.Ledger) error {
 	t := &transcoder{result: result, response: response, extra: ledger.Empty(flow.Elastic)}
 	t.frames = make(chan *flow.Buffer, maxWorkers)
 	defer t.extra.Release()

@@ -27,7 +27,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -354,7 +354,7 @@ func TestUnfinishedBodiesHoldUpNoOthersAndAreDropped(t *testing.T) {
 		trickle := begin(2 * firstBodyBytes)
 		synctest.Wait()
 		turn := f.ledger.Reserved()
-		for range api.BodyLimit/time.Second - 1 {
+		for range params.BodyLimit/time.Second - 1 {
 			time.Sleep(time.Second)
 			_, _ = trickle.Write([]byte{0})
 		}

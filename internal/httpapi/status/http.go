@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
 // The routes of a query server.
@@ -56,7 +56,7 @@ func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
 		defer func() { <-s.gathering }()
 		writeJSON(w, s.Gather(r.Context()))
 	case <-time.After(sendLimit):
-		api.WriteError(w, fault.New(fault.MemoryBudget, "too many clients ask for the status at once; retry later"))
+		respond.Error(w, fault.New(fault.MemoryBudget, "too many clients ask for the status at once; retry later"))
 	case <-r.Context().Done():
 	}
 }
@@ -64,12 +64,12 @@ func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
 func (s *Service) serveCancel(w http.ResponseWriter, r *http.Request) {
 	id := r.URL.Query().Get("id")
 	if id == "" {
-		api.WriteError(w, fault.New(fault.BadRequest, "the URL needs the parameter id"))
+		respond.Error(w, fault.New(fault.BadRequest, "the URL needs the parameter id"))
 		return
 	}
 	server, err := s.Cancel(r.Context(), id)
 	if err != nil {
-		api.WriteError(w, err)
+		respond.Error(w, err)
 		return
 	}
 	writeJSON(w, Cancelled{ID: id, Server: server})

@@ -11,7 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/browser"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
 func TestPageInBrowser(t *testing.T) {
@@ -23,7 +23,7 @@ func TestPageInBrowser(t *testing.T) {
 		c.services["root-0"].Register(mux)
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if strings.HasPrefix(r.URL.Path, "/api/") && r.Header.Get("Authorization") != "Bearer secret" {
-				api.WriteError(w, fault.New(fault.Unauthorized, "unknown token"))
+				respond.Error(w, fault.New(fault.Unauthorized, "unknown token"))
 				return
 			}
 			mux.ServeHTTP(w, r)

@@ -14,7 +14,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	endpoints "kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -64,8 +65,8 @@ func serveReplay(b *testing.B) (url string, samples int) {
 	}
 
 	mux := http.NewServeMux()
-	config := api.Config{Topology: &topology.Topology{Shards: 1}, Ledger: flow.NewLedger(1 << 30), Log: slog.New(slog.DiscardHandler)}
-	api.RegisterOpener(mux, config, func(ctx context.Context, _ stream.Request, _ query.Client) (api.Source, error) {
+	config := endpoints.Config{Topology: &topology.Topology{Shards: 1}, Ledger: flow.NewLedger(1 << 30), Log: slog.New(slog.DiscardHandler)}
+	endpoints.RegisterOpener(mux, config, func(ctx context.Context, _ stream.Request, _ query.Client) (backend.Source, error) {
 		return &replay{ctx, frames}, nil
 	})
 	server := httptest.NewServer(mux)

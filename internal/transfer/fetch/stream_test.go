@@ -24,7 +24,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -438,11 +438,11 @@ func TestFailuresThatAreFinal(t *testing.T) {
 			http.Redirect(w, r, elsewhere.URL+r.URL.Path, http.StatusTemporaryRedirect)
 		},
 		fault.ShardUnavailable: func(w http.ResponseWriter, _ *http.Request) {
-			api.WriteError(w, fault.New(fault.ShardUnavailable, "no quorum"))
+			respond.Error(w, fault.New(fault.ShardUnavailable, "no quorum"))
 		},
 		fault.MemoryBudget: func(w http.ResponseWriter, _ *http.Request) {
 			_, err := flow.NewLedger(100).Reserve(flow.Pinned, 1000)
-			api.WriteError(w, err)
+			respond.Error(w, err)
 		},
 		fault.Unavailable: func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) },
 	} {

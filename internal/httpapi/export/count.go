@@ -1,4 +1,4 @@
-package api
+package export
 
 import (
 	"bytes"
@@ -11,6 +11,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -36,7 +39,7 @@ func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer source.Close()
 	w.Header().Set("Content-Type", "application/x-ndjson")
-	out := NewWriter(w)
+	out := respond.NewWriter(w)
 	send := func(line Count) error { return errors.Join(json.NewEncoder(out).Encode(line), out.Flush()) }
 
 	var c counter
@@ -58,13 +61,13 @@ func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (s *server) openCount(w http.ResponseWriter, r *http.Request) (Source, error) {
-	form, err := ReadForm(w, r, s.Ledger)
+func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Source, error) {
+	form, err := params.Read(w, r, s.Ledger)
 	if err != nil {
 		return nil, err
 	}
 	defer form.Release()
-	parsed, err := form.exportRequest(s.Topology)
+	parsed, err := form.ExportRequest(s.Topology)
 	if err != nil {
 		return nil, err
 	}
@@ -85,8 +88,8 @@ type counter struct {
 }
 
 // read counts the rest of source, unless ctx ends first.
-func (c *counter) read(ctx context.Context, source Source) error {
-	for record, err := range Records(ctx, source) {
+func (c *counter) read(ctx context.Context, source backend.Source) error {
+	for record, err := range backend.Records(ctx, source) {
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package api
+package export
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -157,7 +158,7 @@ func (n *nativeExport) take(s *stripe) frame {
 func (n *nativeExport) claim() (frame, *ordered.Turn, error) {
 	n.taking.Lock()
 	defer n.taking.Unlock()
-	if isWhole(n.ended) {
+	if backend.IsWhole(n.ended) {
 		return frame{}, nil, nil
 	}
 	for n.ended == nil {

@@ -1,4 +1,5 @@
-package api
+// Package backend is the query engine as handlers see it, so that their tests can replace it.
+package backend
 
 import (
 	"context"
@@ -35,8 +36,8 @@ func EngineOpener(engine *query.Engine) Opener {
 	}
 }
 
-// isWhole reports whether err is the good end of a result. An error that merely wraps io.EOF is a failure.
-func isWhole(err error) bool { return err == io.EOF } //nolint:errorlint // see above
+// IsWhole reports whether err is the good end of a result. An error that merely wraps io.EOF is a failure.
+func IsWhole(err error) bool { return err == io.EOF } //nolint:errorlint // see above
 
 // Records yields the records of source, each valid until the next. A failure is its last element.
 // If that is only the end of ctx, nothing has been skipped, and Records may be called again.
@@ -45,7 +46,7 @@ func Records(ctx context.Context, source Source) iter.Seq2[stream.Record, error]
 		for ctx.Err() == nil {
 			frame, err := source.Next(ctx)
 			if err != nil {
-				if !isWhole(err) {
+				if !IsWhole(err) {
 					yield(nil, err)
 				}
 				return
@@ -95,7 +96,7 @@ func (open Opener) peek(ctx context.Context, req stream.Request, who query.Clien
 		return &peekedSource{source, first}, nil
 	}
 	source.Close()
-	if isWhole(err) {
+	if IsWhole(err) {
 		return emptySource{ctx}, nil
 	}
 	return nil, err

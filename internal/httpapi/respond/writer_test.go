@@ -1,4 +1,4 @@
-package api
+package respond
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 )
 
 // A pipeListener accepts one connection in memory, where a test's clock is its own.
@@ -93,11 +94,11 @@ func TestAnUnfinishedRequestIsDropped(t *testing.T) {
 			ledger := flow.NewLedger(1 << 20)
 			request := "POST / HTTP/1.1\r\nHost: h\r\nContent-Type: " + contentType + "\r\nContent-Length: 100\r\n\r\nstart="
 			took := converse(t, request, func(net.Conn) {}, func(w http.ResponseWriter, r *http.Request) {
-				if _, err := ReadForm(w, r, ledger); !fault.Is(err, fault.Unavailable) {
+				if _, err := params.Read(w, r, ledger); !fault.Is(err, fault.Unavailable) {
 					t.Errorf("%s: got %v", contentType, err)
 				}
 			})
-			if took != BodyLimit || ledger.Reserved() != 0 {
+			if took != params.BodyLimit || ledger.Reserved() != 0 {
 				t.Errorf("%s: after %v, %d bytes are reserved", contentType, took, ledger.Reserved())
 			}
 		})

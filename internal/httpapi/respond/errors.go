@@ -1,4 +1,5 @@
-package api
+// Package respond writes HTTP responses: errors, and streams whose readers may stall.
+package respond
 
 import (
 	"encoding/json"
@@ -28,9 +29,9 @@ func Status(code fault.Code) int {
 	}
 }
 
-// WriteError answers with err's status and the body {"error":{...}}.
+// Error answers with err's status and the body {"error":{...}}.
 // Nothing may have been written to w before.
-func WriteError(w http.ResponseWriter, err error) {
+func Error(w http.ResponseWriter, err error) {
 	failure := fault.From(err)
 	if failure.Code == fault.MemoryBudget || failure.Code == fault.Unavailable {
 		w.Header().Set("Retry-After", "1")
@@ -41,15 +42,11 @@ func WriteError(w http.ResponseWriter, err error) {
 	_ = json.NewEncoder(w).Encode(map[string]any{"error": failure}) // fails only if the client is gone
 }
 
-// orError answers with the error that handler returns, which it may do only before it has written anything.
-func orError(handler func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
+// OrError answers with the error that handler returns, which it may do only before it has written anything.
+func OrError(handler func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if err := handler(w, r); err != nil {
-			WriteError(w, err)
+			Error(w, err)
 		}
 	}
-}
-
-func badRequest(format string, args ...any) error {
-	return fault.New(fault.BadRequest, format, args...)
 }

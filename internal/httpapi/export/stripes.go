@@ -1,4 +1,4 @@
-package api
+package export
 
 import (
 	"cmp"
@@ -11,16 +11,18 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
 // A stripe is one of a native export's connections.
 type stripe struct {
-	out     *Writer
+	out     *respond.Writer
 	span    result.Span // of the frame at hand
 	history *history
 }
 
-func (n *nativeExport) newStripe(out *Writer) *stripe {
+func (n *nativeExport) newStripe(out *respond.Writer) *stripe {
 	return &stripe{out: out, history: newHistory(n.Ledger, n.histories)}
 }
 
@@ -116,7 +118,7 @@ func (s *stripes) finish() error {
 // serveStripe joins a connection to a running export, retires some, or sends one frame again.
 // Only the export's client knows its id.
 func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) error {
-	form, err := ReadForm(w, r, s.Ledger)
+	form, err := params.Read(w, r, s.Ledger)
 	if err != nil {
 		return err
 	}
@@ -138,7 +140,7 @@ func (s *server) serveStripe(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (n *nativeExport) serveJoined(w http.ResponseWriter, r *http.Request) error {
-	s := n.newStripe(newBulkWriter(w, r))
+	s := n.newStripe(respond.NewBulkWriter(w, r))
 	if !n.stripes.join(s) {
 		return errCannotJoin()
 	}
@@ -169,9 +171,9 @@ func (n *nativeExport) resend(w http.ResponseWriter, sequence uint64) error {
 	defer payload.Release()
 	kind, ok := n.stripes.find(sequence, payload)
 	if !ok {
-		return badRequest("frame %d is not among those sent lately", sequence)
+		return fault.New(fault.BadRequest, "frame %d is not among those sent lately", sequence)
 	}
-	out := NewWriter(w)
+	out := respond.NewWriter(w)
 	defer out.Interrupt(n.ctx)()
 	n.setHeaders(w, native.ContentType)
 	header := native.AppendHeader(native.Preamble(n.version), kind, sequence, payload.Bytes)
@@ -179,7 +181,9 @@ func (n *nativeExport) resend(w http.ResponseWriter, sequence uint64) error {
 	return nil
 }
 
-func errCannotJoin() error { return badRequest("no export with that id can be joined") }
+func errCannotJoin() error {
+	return fault.New(fault.BadRequest, "no export with that id can be joined")
+}
 
 func errStripeLost() error {
 	return fault.New(fault.Unavailable, "one of the export's connections broke")

@@ -1,4 +1,4 @@
-package api_test
+package backend_test
 
 import (
 	"context"
@@ -8,14 +8,14 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // A nameSource has a frame for each of its strings, with a Name record for each letter.
 type nameSource struct {
-	api.Source
+	backend.Source
 	frames []string
 	end    error
 	lent   int
@@ -53,7 +53,7 @@ func TestRecordsEnds(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var got string
 		var gotErr error
-		for record, err := range api.Records(ctx, source) {
+		for record, err := range backend.Records(ctx, source) {
 			if err != nil {
 				gotErr = err
 				continue

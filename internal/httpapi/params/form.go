@@ -1,4 +1,5 @@
-package api
+// Package params reads the parameters of HTTP requests, within limits on their size and on the cost of parsing them.
+package params
 
 import (
 	"context"
@@ -45,8 +46,8 @@ func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
 	return f.ledger.Take(ctx, flow.Work, bytes)
 }
 
-// ReadForm reads r's parameters from its URL and its body. The caller releases the Form.
-func ReadForm(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
+// Read reads r's parameters from its URL and its body. The caller releases the Form.
+func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
 	body := r.ContentLength
 	if size := max(body, 0) + int64(len(r.URL.RawQuery)); size > MaxFormBytes {
 		return nil, badRequest("the parameters take %d bytes; the limit is %d", size, MaxFormBytes)
@@ -165,4 +166,8 @@ func (f *Form) Time(name string, otherwise int64) (int64, error) {
 		return 0, badRequest("%s: %v", name, err)
 	}
 	return t, nil
+}
+
+func badRequest(format string, args ...any) error {
+	return fault.New(fault.BadRequest, format, args...)
 }

@@ -1,4 +1,4 @@
-package api
+package export
 
 import (
 	"cmp"
@@ -14,6 +14,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
@@ -24,7 +27,7 @@ import (
 type export struct {
 	*server
 	response http.ResponseWriter
-	out      *Writer
+	out      *respond.Writer
 	// waiting sends heartbeats until the first frame.
 	waiting *heartbeat
 	// inBand says that the client takes heartbeats, its query's id and any error as frames.
@@ -35,7 +38,7 @@ type export struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	source Source // nil if the request was refused
+	source backend.Source // nil if the request was refused
 	state  result.State
 	sent   atomic.Int64
 
@@ -47,7 +50,7 @@ type export struct {
 
 func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
 	began := time.Now()
-	e := &export{server: s, response: w, out: newBulkWriter(w, r)}
+	e := &export{server: s, response: w, out: respond.NewBulkWriter(w, r)}
 	e.ctx, e.cancel = context.WithCancelCause(r.Context())
 	defer e.cancel(nil)
 
@@ -56,7 +59,7 @@ func (s *server) serveExport(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err == nil:
 	case e.out.Written() == 0:
-		WriteError(w, err)
+		respond.Error(w, err)
 	case e.inBand:
 		// The client reads the error from the last frame, which a proxy might drop if the response were cut.
 	default:
@@ -82,9 +85,9 @@ func (e *export) run(r *http.Request) error {
 // admit opens the request's query, and returns the function that sends its format.
 func (e *export) admit(r *http.Request) (send func() error, err error) {
 	if r.Method == http.MethodHead {
-		return nil, badRequest("use GET or POST")
+		return nil, fault.New(fault.BadRequest, "use GET or POST")
 	}
-	form, err := ReadForm(e.response, r, e.Ledger)
+	form, err := params.Read(e.response, r, e.Ledger)
 	if err != nil {
 		return nil, err
 	}
@@ -105,17 +108,17 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	case "native":
 		e.format, send, heartbeatFrame = format, e.sendNative, func() { e.sendHeartbeat(0) }
 		e.stripeID, e.inBand = rand.Text(), r.Header.Get(native.HeartbeatHeader) == native.HeartbeatsInBody
-		if e.version, err = form.nativeVersion(); err != nil {
+		if e.version, err = nativeVersion(form); err != nil {
 			return nil, err
 		}
 		if e.version == 1 {
 			who.Overhead += version1Bytes
 		}
 	default:
-		return nil, badRequest("format is %.64q, and not ndjson or native; sluice export writes the others", format)
+		return nil, fault.New(fault.BadRequest, "format is %.64q, and not ndjson or native; sluice export writes the others", format)
 	}
 	who.Purpose = "export " + e.format
-	if e.req, err = form.exportRequest(e.Topology); err != nil {
+	if e.req, err = form.ExportRequest(e.Topology); err != nil {
 		return nil, err
 	}
 	if err := e.Cancelled.check(form.Get("continues")); err != nil {
@@ -134,7 +137,7 @@ type untallied struct{ *export }
 
 func (e untallied) Next(ctx context.Context) (*flow.Buffer, error) {
 	frame, err := e.source.Next(ctx)
-	if err != nil && !isWhole(err) {
+	if err != nil && !backend.IsWhole(err) {
 		return nil, fault.From(e.explain(err))
 	}
 	return frame, err
@@ -173,7 +176,7 @@ func (e *export) samples() int64 { return e.state.Tally.Closed.Samples + e.state
 
 // ending returns the result's last line, given what ended its frames, and the failure if there is one.
 func (e *export) ending(err error) ([]byte, error) {
-	if isWhole(err) {
+	if backend.IsWhole(err) {
 		return e.state.Trailer().Line(), nil
 	}
 	err = e.explain(err)
@@ -198,7 +201,7 @@ func (s *server) setHeaders(w http.ResponseWriter, contentType string) {
 }
 
 // write sends parts to one of the export's connections.
-func (e *export) write(out *Writer, parts ...[]byte) error {
+func (e *export) write(out *respond.Writer, parts ...[]byte) error {
 	var err error
 	for _, part := range parts {
 		if err == nil {
@@ -215,7 +218,7 @@ func (e *export) write(out *Writer, parts ...[]byte) error {
 	case err == nil:
 		return nil
 	case out.Stalled(err):
-		return fault.New(fault.Cancelled, "the client stopped reading for %v", StallLimit)
+		return fault.New(fault.Cancelled, "the client stopped reading for %v", respond.StallLimit)
 	case e.ctx.Err() != nil:
 		return context.Cause(e.ctx)
 	default:

@@ -1,4 +1,4 @@
-package api
+package params
 
 import (
 	"net/http"
@@ -31,8 +31,8 @@ func FuzzExportRequest(f *testing.F) {
 		ledger := flow.NewLedger(64 << 20)
 		r := httptest.NewRequest(http.MethodGet, "/", nil)
 		r.URL.RawQuery = parameters
-		if form, err := ReadForm(httptest.NewRecorder(), r, ledger); err == nil {
-			req, err := form.exportRequest(&topology.Topology{Shards: 4})
+		if form, err := Read(httptest.NewRecorder(), r, ledger); err == nil {
+			req, err := form.ExportRequest(&topology.Topology{Shards: 4})
 			form.Release()
 			sound := len(req.Selectors) > 0 && series.MinTime <= req.Start && req.Start <= req.End && req.End <= series.MaxTime &&
 				req.Step >= 0 && req.ShardWait >= 0 && slices.IsSorted(req.Shards)

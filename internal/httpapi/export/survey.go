@@ -1,4 +1,4 @@
-package api
+package export
 
 import (
 	"bytes"
@@ -10,7 +10,11 @@ import (
 	"strconv"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
@@ -30,23 +34,23 @@ const (
 )
 
 func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
-	form, err := ReadForm(w, r, s.Ledger)
+	form, err := params.Read(w, r, s.Ledger)
 	if err != nil {
 		return err
 	}
 	defer form.Release()
-	req, err := form.exportRequest(s.Topology)
+	req, err := form.ExportRequest(s.Topology)
 	if err != nil {
 		return err
 	}
 	parts, err := strconv.Atoi(cmp.Or(form.Get("parts"), "1"))
 	if err != nil || parts < 1 || parts > result.MaxParts {
-		return badRequest("parts must be a number from 1 to %d", result.MaxParts)
+		return fault.New(fault.BadRequest, "parts must be a number from 1 to %d", result.MaxParts)
 	}
 
 	var survey result.Survey
 	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 2 * sampleBytes}
-	out := NewWriter(w)
+	out := respond.NewWriter(w)
 	s.setHeaders(w, "application/json")
 	space := func() { // JSON may begin with any number of them; writing fails only if the client is gone
 		_, _ = io.WriteString(out, " ")
@@ -117,7 +121,7 @@ func (s *server) sampleKeys(ctx context.Context, req stream.Request, who query.C
 		return nil, err
 	}
 	defer source.Close()
-	for record, err := range Records(ctx, source) {
+	for record, err := range backend.Records(ctx, source) {
 		switch {
 		case err != nil:
 			return nil, err

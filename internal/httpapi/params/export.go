@@ -1,4 +1,4 @@
-package api
+package params
 
 import (
 	"encoding/json"
@@ -16,9 +16,9 @@ import (
 // MaxShardWait limits shard_wait.
 const MaxShardWait = time.Hour
 
-// exportRequest reads an export's parameters. Its Shards is empty but not nil
+// ExportRequest reads an export's parameters. Its Shards is empty but not nil
 // if they leave no shard to read.
-func (f *Form) exportRequest(cluster *topology.Topology) (stream.Request, error) {
+func (f *Form) ExportRequest(cluster *topology.Topology) (stream.Request, error) {
 	var req stream.Request
 	if id := f.Get("cluster"); id != "" && id != cluster.Cluster {
 		return req, badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)

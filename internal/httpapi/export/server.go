@@ -1,7 +1,5 @@
-// Package api serves exports over HTTP, and holds what all of a query server's
-// endpoints share: parameters and their limits, error responses, and a writer
-// that drops stalled readers.
-package api
+// Package export serves /api/v1/export, and what its clients ask beside it: surveys, counts and the retention cutoff.
+package export
 
 import (
 	"log/slog"
@@ -14,6 +12,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -31,7 +31,7 @@ type Config struct {
 
 type server struct {
 	Config
-	open    Opener
+	open    backend.Opener
 	metrics metrics
 	// formatters counts the extra goroutines that format text, for all exports together.
 	formatters chan struct{}
@@ -43,11 +43,11 @@ type server struct {
 
 // Register adds /api/v1/export, and the paths below it, to mux.
 func Register(mux *http.ServeMux, config Config) {
-	RegisterOpener(mux, config, EngineOpener(config.Engine))
+	RegisterOpener(mux, config, backend.EngineOpener(config.Engine))
 }
 
 // RegisterOpener is Register with open in place of config.Engine.
-func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
+func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 	// More would find no core, and stalled readers could use them to hold all Elastic memory.
 	formatters := min(2*int64(runtime.GOMAXPROCS(0)), config.Ledger.Limit(flow.Elastic)/2/formatterBytes)
 	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics)}
@@ -55,11 +55,11 @@ func RegisterOpener(mux *http.ServeMux, config Config, open Opener) {
 	s.histories = semaphore.NewWeighted(config.Ledger.Limit(flow.Elastic) / historyShare)
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
-		mux.HandleFunc(method+" /api/v1/export/survey", orError(s.serveSurvey))
-		mux.HandleFunc(method+" "+CountPath, orError(s.serveCount))
+		mux.HandleFunc(method+" /api/v1/export/survey", respond.OrError(s.serveSurvey))
+		mux.HandleFunc(method+" "+CountPath, respond.OrError(s.serveCount))
 	}
-	mux.HandleFunc("POST /api/v1/export/stripe", orError(s.serveStripe))
-	mux.HandleFunc("GET "+RetentionPath, orError(s.serveRetention))
+	mux.HandleFunc("POST /api/v1/export/stripe", respond.OrError(s.serveStripe))
+	mux.HandleFunc("GET "+RetentionPath, respond.OrError(s.serveRetention))
 }
 
 type metrics struct {

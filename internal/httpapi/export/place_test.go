@@ -1,4 +1,4 @@
-package api_test
+package export_test
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/httpapi/api"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 )
 
 func TestARequestForOtherTimesTakesNobodysPlace(t *testing.T) {
@@ -23,7 +23,7 @@ func TestARequestForOtherTimesTakesNobodysPlace(t *testing.T) {
 		ask := func(parameters string) error {
 			ctx, cancel := context.WithTimeout(ledger.Arrive(t.Context(), "host"), time.Second)
 			defer cancel()
-			form, err := api.ReadForm(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/?"+parameters, nil), ledger)
+			form, err := params.Read(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/?"+parameters, nil), ledger)
 			if err == nil {
 				form.Release()
 				_, err = ledger.Await(ctx, flow.Pinned, all)

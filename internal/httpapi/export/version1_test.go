@@ -1,4 +1,4 @@
-package api_test
+package export_test
 
 import (
 	"bytes"

@@ -1,4 +1,4 @@
-package api
+package respond
 
 import (
 	"context"
@@ -35,8 +35,8 @@ func NewWriter(w http.ResponseWriter) *Writer {
 	return &Writer{response: w, control: http.NewResponseController(w)}
 }
 
-// newBulkWriter is NewWriter for a caller that flushes after each Write, or run of Writes.
-func newBulkWriter(w http.ResponseWriter, r *http.Request) *Writer {
+// NewBulkWriter is NewWriter for a caller that flushes after each Write, or run of Writes.
+func NewBulkWriter(w http.ResponseWriter, r *http.Request) *Writer {
 	out := NewWriter(w)
 	out.request = r.Context()
 	return out

@@ -1,4 +1,4 @@
-package api
+package export
 
 import (
 	"cmp"
@@ -6,9 +6,11 @@ import (
 	"strconv"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
@@ -20,11 +22,11 @@ var (
 )
 
 // nativeVersion returns the newest version of the native format that both the client and this server know.
-func (f *Form) nativeVersion() (int, error) {
-	text := cmp.Or(f.Get(native.VersionParameter), "1")
+func nativeVersion(form *params.Form) (int, error) {
+	text := cmp.Or(form.Get(native.VersionParameter), "1")
 	version, err := strconv.Atoi(text)
 	if err != nil || version < 1 {
-		return 0, badRequest("%s is %.64q, and not a version such as 1 or 2", native.VersionParameter, text)
+		return 0, fault.New(fault.BadRequest, "%s is %.64q, and not a version such as 1 or 2", native.VersionParameter, text)
 	}
 	return min(version, native.Version), nil
 }
