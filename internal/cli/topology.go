@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -18,16 +19,20 @@ func newTopologyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "topology [flags] HOST...",
 		Short: "Write the topology of a new cluster on a list of machines",
-		Long: `Write the topology of a new cluster on three or more machines. Every tier is spread
-evenly, and the replicas of a shard are on different machines: on three that follow
-each other in the list, so list the machines by turns from three racks or zones.`,
-		Example: `  sluice topology --shards 12 --leaves 6 --mids 2 --out fleet.json db1 db2 db3 db4`,
+		Long: `Write the topology of a new cluster on three or more machines. List the machines by
+turns from three racks or zones: each shard gets one replica in each of them.`,
+		Example: `  sluice topology --shards 12 --leaves 6 --mids 2 --out fleet.json db1 db2 db3 db4 db5 db6`,
 		Args:    cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, hosts []string) error {
 			fleet.Hosts = hosts
 			t, err := fleet.Plan(spec)
 			if err != nil {
 				return usageError{err}
+			}
+			if fleet.HasUnequalRacks() {
+				warner(cmd)(fmt.Errorf("%d machines make three racks of unequal size, and each rack holds a replica of "+
+					"every shard, so the machines of a smaller rack hold more; if there are no racks, add --no-racks",
+					len(hosts)))
 			}
 			if out != "" {
 				if _, err := os.Lstat(out); err == nil {
@@ -48,6 +53,8 @@ each other in the list, so list the machines by turns from three racks or zones.
 	flags.StringVar(&out, "out", "", "write to this `file`, instead of standard output")
 	flags.StringSliceVar(&fleet.RootHosts, "root-hosts", nil,
 		"further `machines`, which run the roots and nothing else")
+	flags.BoolVar(&fleet.NoRacks, "no-racks", false,
+		"the machines share no racks or zones, so spread the replicas evenly over all")
 	flags.IntVar(&fleet.BasePort, "base-port", 9400, "first `port` on each machine")
 	flags.StringVar(&fleet.DataDir, "data-dir", "/var/lib/sluice",
 		"`folder` that holds the storage nodes' data on each machine")

@@ -12,6 +12,8 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
+const racks = topology.Replicas
+
 // A Fleet is a set of machines to spread a cluster over.
 type Fleet struct {
 	Hosts []string
@@ -21,12 +23,14 @@ type Fleet struct {
 	BasePort int
 	// DataDir holds a folder for each storage node, on every machine.
 	DataDir string
+	// NoRacks says that the machines fail independently. Otherwise Hosts takes turns among three racks.
+	NoRacks bool
 }
 
 // Plan returns the topology of a new cluster on the fleet.
 //
-// It deals the nodes out to the machines in turn. So every tier is spread evenly,
-// and a shard's replicas, which are neighbours in the list, land on different machines.
+// It deals the nodes out to the machines in turn, and storage nodes to the racks in turn. So every tier
+// is spread evenly, and a shard's replicas, which are neighbours in the list, land in different racks.
 func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 	if err := errors.Join(spec.Validate(), f.validate()); err != nil {
 		return nil, err
@@ -40,7 +44,7 @@ func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 			host = f.RootHosts[roots%len(f.RootHosts)]
 			roots++
 		} else {
-			host = f.Hosts[dealt%len(f.Hosts)]
+			host = f.deal(n.Role, dealt)
 			dealt++
 		}
 		port := f.BasePort + placed[host]
@@ -55,6 +59,19 @@ func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 	}
 	return t, t.Validate()
 }
+
+// deal returns the machine that gets the node of the given turn.
+func (f Fleet) deal(role topology.Role, turn int) string {
+	if role != topology.Storage || f.NoRacks {
+		return f.Hosts[turn%len(f.Hosts)]
+	}
+	rack := turn % racks
+	machines := (len(f.Hosts) - rack + racks - 1) / racks
+	return f.Hosts[rack+racks*(turn/racks%machines)]
+}
+
+// HasUnequalRacks reports whether some machines get more storage nodes than others, since their rack has fewer.
+func (f Fleet) HasUnequalRacks() bool { return !f.NoRacks && len(f.Hosts)%racks != 0 }
 
 func (f Fleet) validate() error {
 	switch {

@@ -40,7 +40,7 @@ func (f *folder) adopt(path string, earlier *topology.Topology, state *State) (*
 	}
 	if earlier != nil && earlier.Fingerprint() != t.Fingerprint() {
 		return nil,
-			fmt.Errorf("%s belongs to another cluster than %s (its id, shard count or generated series differ); "+
+			fmt.Errorf("%s belongs to another cluster than %s (its id, shard count, shard_by or generated series differ); "+
 				"use another folder", f.path, path)
 	}
 	state.Source = source

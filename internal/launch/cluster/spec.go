@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -18,6 +19,12 @@ import (
 // maxTierServers catches a slip of the finger before it fills memory.
 const maxTierServers = 1 << 16
 
+// The flags that a restart may change.
+const (
+	colocateFlag = "colocate"
+	exportToFlag = "export-to"
+)
+
 // A Spec is what a user chooses about a cluster.
 type Spec struct {
 	Shards int
@@ -27,6 +34,9 @@ type Spec struct {
 	Memory, StorageMemory int64
 	Synthetic             topology.Synthetic
 	Retention             time.Duration
+	ShardBy               string
+	// Colocate and ExportTo may change at any restart. Nil keeps what the cluster has.
+	Colocate, ExportTo []string
 }
 
 // DefaultSpec returns a small cluster with three tiers.
@@ -56,6 +66,12 @@ func (s *Spec) Flags() *pflag.FlagSet {
 		"generated values: mix, or noise, which does not compress")
 	f.Uint64Var(&s.Synthetic.Seed, "seed", s.Synthetic.Seed, "seed of the generated series")
 	f.Var((*model.Duration)(&s.Retention), "retention", "delete samples older than this, such as 90d; 0 keeps all")
+	f.StringVar(&s.ShardBy, "shard-by", s.ShardBy,
+		"series with the same value of this `label` share a shard; fixed for the cluster's life")
+	f.StringArrayVar(&s.Colocate, colocateFlag, s.Colocate,
+		"store the series of this `selector` together, for a large export that recurs; repeat it, or give '' for none")
+	f.StringArrayVar(&s.ExportTo, exportToFlag, s.ExportTo,
+		"let the servers write exports below this `URL` of an S3 store; repeat it, or give '' for none")
 	f.Bool("hold-repair", false, "no effect")
 	_ = f.MarkHidden("hold-repair") // scripts for the first release may still pass it
 	return f
@@ -66,12 +82,12 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 	return func(existing Spec) error {
 		var errs []error
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
-			if has.Hidden {
-				return // A hidden flag has no effect, so it contradicts nothing.
+			if has.Hidden || has.Name == colocateFlag || has.Name == exportToFlag {
+				return // These have no effect, or amend the cluster, so they contradict nothing.
 			}
 			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
-				errs = append(errs, SpecError{fmt.Errorf("--%s %v contradicts the existing cluster, which has %v",
-					f.Name, f.Value, has.Value)})
+				errs = append(errs, SpecError{fmt.Errorf("--%s %v contradicts the existing cluster, which has %s",
+					f.Name, f.Value, cmp.Or(has.Value.String(), "none"))})
 			}
 		})
 		return errors.Join(errs...)
@@ -109,7 +125,23 @@ func (s *Spec) firstMistake() error {
 	case s.Synthetic.Series < 0 || s.Synthetic.Series > topology.MaxSyntheticSeries:
 		return fmt.Errorf("--synthetic-series must be from 0 to %d", topology.MaxSyntheticSeries)
 	}
-	return nil
+	settings := &topology.Topology{Synthetic: s.Synthetic, ShardBy: s.ShardBy}
+	s.amend(settings)
+	return settings.ValidateSettings()
+}
+
+// amend gives t those of s's settings that a restart may change, and reports whether that changed it.
+func (s *Spec) amend(t *topology.Topology) (changed bool) {
+	replace := func(list *[]string, given []string) {
+		if given != nil {
+			given = slices.DeleteFunc(slices.Clone(given), func(entry string) bool { return entry == "" })
+			changed = changed || !slices.Equal(*list, given)
+			*list = given
+		}
+	}
+	replace(&t.Colocate, s.Colocate)
+	replace(&t.ExportTo, s.ExportTo)
+	return changed
 }
 
 func (s *Spec) tiers() []int { return []int{s.Leaves, s.Mids, s.UpperMids, s.Roots} }
@@ -118,7 +150,8 @@ func (s *Spec) tiers() []int { return []int{s.Leaves, s.Mids, s.UpperMids, s.Roo
 func (s *Spec) newTopology() *topology.Topology {
 	tiers := slices.DeleteFunc(s.tiers(), func(servers int) bool { return servers == 0 })
 	t := topology.New(topology.Shape{Shards: s.Shards, Tiers: tiers})
-	t.Synthetic, t.Retention = s.Synthetic, s.Retention
+	t.Synthetic, t.Retention, t.ShardBy = s.Synthetic, s.Retention, s.ShardBy
+	s.amend(t)
 	for _, n := range t.Nodes {
 		n.Memory = s.Memory
 		if n.Role == topology.Storage {
@@ -135,6 +168,7 @@ func SpecOf(t *topology.Topology) Spec {
 		Shards: t.Shards, Roots: len(roots),
 		Memory: roots[0].Memory, StorageMemory: t.Replicas(0)[0].Memory,
 		Synthetic: t.Synthetic, Retention: t.Retention,
+		ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
 	}
 	for i, servers := range []*int{&s.Leaves, &s.Mids, &s.UpperMids} {
 		if tier := i + 1; tier < t.Height() {

@@ -19,7 +19,7 @@ type Options struct {
 	// Program is the sluice binary.
 	Program string
 
-	// Spec is the loopback cluster to make, if Dir has none yet.
+	// Spec is the loopback cluster to make, if Dir has none yet. Otherwise it only amends that one.
 	Spec Spec
 	// Accept, if it is set, may refuse the cluster that Dir has already.
 	Accept func(existing Spec) error
@@ -74,6 +74,9 @@ func Up(ctx context.Context, opts Options) (*State, error) {
 		if t, err = f.followSource(t, state, opts.Warn); err == nil {
 			err = f.reopen(t, state.Host, opts.Accept)
 		}
+	}
+	if err == nil {
+		err = f.amend(t, state.Host, opts.Spec)
 	}
 	if err != nil {
 		return nil, err
@@ -174,6 +177,20 @@ func (f *folder) reopen(t *topology.Topology, host string, accept func(Spec) err
 	}
 	// A folder that was moved or copied must use its own disks, not those of the original.
 	f.placeDisks(t)
+	return t.Save(f.file(TopologyFile))
+}
+
+// amend saves the settings that this start changes.
+func (f *folder) amend(t *topology.Topology, host string, spec Spec) error {
+	if !spec.amend(t) {
+		return nil
+	}
+	if host != "" {
+		return SpecError{errors.New(`on several machines, set "colocate" and "export_to" in the topology file`)}
+	}
+	if err := t.ValidateSettings(); err != nil {
+		return SpecError{err}
+	}
 	return t.Save(f.file(TopologyFile))
 }
 

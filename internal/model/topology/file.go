@@ -23,6 +23,9 @@ type file struct {
 	Shards     int            `json:"shards"`
 	Synthetic  Synthetic      `json:"synthetic,omitzero"`
 	Retention  model.Duration `json:"retention,omitempty"`
+	ShardBy    string         `json:"shard_by,omitempty"`
+	Colocate   []string       `json:"colocate,omitempty"`
+	ExportTo   []string       `json:"export_to,omitempty"`
 	HoldRepair bool           `json:"hold_repair,omitempty"` // ignored; files of the first release may have it
 	Nodes      []*Node        `json:"nodes,omitempty"`
 }
@@ -59,7 +62,8 @@ func Parse(text []byte) (*Topology, error) {
 	}
 	t := &Topology{
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
-		Retention: time.Duration(f.Retention), Nodes: f.Nodes,
+		Retention: time.Duration(f.Retention), ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo,
+		Nodes: f.Nodes,
 	}
 	if err := t.Validate(); err != nil {
 		return nil, err
@@ -87,7 +91,7 @@ func (t *Topology) Format() ([]byte, error) {
 	}
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
-		Retention: model.Duration(t.Retention),
+		Retention: model.Duration(t.Retention), ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
 	}, "", "  ")
 	if err != nil {
 		return nil, err

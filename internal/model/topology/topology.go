@@ -60,7 +60,13 @@ type Topology struct {
 	Synthetic Synthetic
 	// Retention is the age at which samples are deleted. Zero keeps them all.
 	Retention time.Duration
-	Nodes     []*Node
+	// ShardBy, if set, is the label whose value alone places the series that have it.
+	ShardBy string
+	// Colocate holds selectors, whose series a store keeps in files of their own. It changes only speed.
+	Colocate []string
+	// ExportTo holds the addresses below which query servers may write exports.
+	ExportTo []string
+	Nodes    []*Node
 
 	byName   map[string]*Node
 	replicas [][Replicas]*Node
@@ -71,7 +77,11 @@ type Topology struct {
 // whose fingerprints differ must not work together; addresses and budgets may differ.
 func (t *Topology) Fingerprint() uint64 {
 	s := t.Synthetic
-	return xxhash.Sum64(fmt.Appendf(nil, "%q %d %d %d %t", t.Cluster, t.Shards, s.Series, s.Seed, s.Noise))
+	settings := fmt.Appendf(nil, "%q %d %d %d %t", t.Cluster, t.Shards, s.Series, s.Seed, s.Noise)
+	if t.ShardBy != "" { // without it, the sum is that of releases that lack the setting
+		settings = fmt.Appendf(settings, " %q", t.ShardBy)
+	}
+	return xxhash.Sum64(settings)
 }
 
 // Node returns the named node, or nil.

@@ -41,6 +41,9 @@ func (t *Topology) Validate() error {
 		return fmt.Errorf(`"retention" is %v, but must be at least 1d, or 0 to keep all; "m" is minutes, so write `+
 			`months as days, such as 180d`, t.Retention)
 	}
+	if err := t.ValidateSettings(); err != nil {
+		return err
+	}
 	for i, n := range t.Nodes {
 		if n == nil || !isName(n.Name) {
 			return fmt.Errorf(`node number %d needs a "name" of %s`, i+1, nameRule)

@@ -1,0 +1,44 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+)
+
+// maxColocateBytes bounds the selectors that every storage node keeps compiled.
+const maxColocateBytes = 16 << 10
+
+// ValidateSettings checks ShardBy, Colocate and ExportTo, which needs no nodes.
+func (t *Topology) ValidateSettings() error {
+	switch {
+	case !utf8.ValidString(t.ShardBy) || strings.TrimSpace(t.ShardBy) != t.ShardBy ||
+		strings.ContainsAny(t.ShardBy, `,={}"`):
+		return fmt.Errorf(`"shard_by" is %q, but must be the name of one label, such as device`, t.ShardBy)
+	case t.ShardBy != "" && t.Synthetic.Series > 0:
+		return errors.New(`"shard_by" cannot go with generated series, which no label places`)
+	}
+	if size := len(strings.Join(t.Colocate, "")); size > maxColocateBytes {
+		return fmt.Errorf(`the selectors of "colocate" have %d bytes, but may have %d`, size, maxColocateBytes)
+	}
+	if _, err := selector.Parse(t.Colocate...); err != nil {
+		return fmt.Errorf(`"colocate": %w`, err)
+	}
+	if i := slices.IndexFunc(t.ExportTo, isBadExportAddress); i >= 0 {
+		// The address is not quoted, since it may hold a password or a signature.
+		return fmt.Errorf(`address number %d of "export_to" must be an http or https URL with no user, query or `+
+			`fragment, such as https://s3.example.net/lake/ for s3://lake`, i+1)
+	}
+	return nil
+}
+
+func isBadExportAddress(address string) bool {
+	u, err := url.Parse(address)
+	return err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" ||
+		u.User != nil || strings.ContainsAny(address, "?#")
+}
