@@ -2,35 +2,25 @@ package cli
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/httpapi/params"
-	"kestrelgrid.example/sluice/internal/model/selector"
-	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/transfer/export"
-	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 type exportCommand struct {
 	servers serverFlags
-	times   rangeFlags
+	query   queryFlags
 	job     export.Job
 
-	step, after, through string
-	afterTime            int64
-	shardWait            time.Duration
+	shardWait time.Duration
 
 	plan            string
 	parts, part     int
@@ -53,21 +43,15 @@ The exit status is 0 if it is complete, 1 if it failed, 2 for wrong usage, and 3
 it is partial. The output has its final name only once it is verified.`,
 		Example: `  sluice export --server $URL --match '{plan="p07"}' --day yesterday --tz Europe/Oslo --out night/{day} --resume
   sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
-  sluice export --server $URL --query 'sum by (feeder) (avg_over_time(grid_kilowatts[1h]))' --day yesterday --step 1h --out load
+` + queryExample + `
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
   sluice export --server $URL --plan job.json --part 3 --out parts/3`,
 		RunE: c.run,
 	}
 	cmd.SetFlagErrorFunc(exportUsage)
 	c.servers.register(cmd)
-	c.times.register(cmd)
+	c.query.register(cmd)
 	flags, job := cmd.Flags(), &c.job
-	flags.StringArrayVar(&job.Query.Match, "match", nil, "PromQL series `selector`; repeat it for the union")
-	flags.StringVar(&job.Query.PromQL, "query", "",
-		"PromQL `expression` to evaluate at each --step, in place of --match")
-	flags.StringVar(&c.step, "step", "", "give a point every `duration`, such as 60s, in place of the raw samples")
-	flags.StringVar(&job.Query.Agg, "agg", "",
-		"combine each step's samples with this `function`: min, max, avg, sum, count or last")
 	flags.StringVar(&job.Format, "format", "",
 		"one of "+strings.Join(export.Formats(), ", ")+
 			" (default: --out's extension, else parquet; ndjson on standard output)")
@@ -89,12 +73,6 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
 		"leave out shards that have no quorum, and name them in the trailer")
 	flags.DurationVar(&c.shardWait, "shard-wait", stream.DefaultShardWait, "how long to wait for a shard's quorum")
-	flags.IntSliceVar(&job.Query.Shards, "shards", nil,
-		"read only these `shards`, to fetch what a partial export missed")
-	flags.StringVar(&c.after, "after", "", "start after this series, a JSON object of `labels`")
-	flags.Int64Var(&c.afterTime, "after-time", 0,
-		"start inside the --after series, after this time in Unix `milliseconds`")
-	flags.StringVar(&c.through, "through", "", "end with this series, a JSON object of `labels`")
 	flags.BoolVar(&c.estimate, "estimate", false, "print the export's estimated size, and export nothing")
 	flags.StringVar(&c.plan, "plan", "",
 		"`file` that splits one job among several clients: --parts writes it, and --part reads it")
@@ -203,47 +181,13 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 }
 
 func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
-	query := &c.job.Query
-	if len(query.Match) == 0 && query.PromQL == "" {
-		return usagef("--match is needed, such as --match '{plan=\"p07\"}', or else --query")
-	}
-	if _, err := selector.Parse(query.Match...); err != nil {
-		return usagef("--match: %v", err)
-	}
-	query.Start, query.End, err = c.times.resolve(time.Now())
-	if err != nil {
+	c.query.AllowPartial = c.job.Query.AllowPartial
+	if c.job.Query, err = c.query.resolve(given, time.Now()); err != nil {
 		return err
 	}
-	c.day = c.times.date(query.Start)
+	c.day = c.query.date()
 	c.plan, err = c.expandPath("plan", c.plan)
-	if err != nil {
-		return err
-	}
-	query.Step, err = parseStep(c.step)
-	if err != nil {
-		return err
-	}
-	if err := params.CheckQuery(query.PromQL, len(query.Match), query.Step, query.Agg); err != nil {
-		return usagef("--%v", err)
-	}
-	if query.PromQL != "" {
-		req := stream.Request{
-			Query: query.PromQL, Start: query.Start, End: query.End, Step: query.Step, AllowPartial: query.AllowPartial,
-		}
-		if _, err := promql.Compile(req); err != nil {
-			return usagef("--query: %v", err)
-		}
-	}
-	return c.readKeyRange(query, given("after-time"))
-}
-
-// parseStep returns the milliseconds of --step, or zero if it is empty.
-func parseStep(text string) (int64, error) {
-	step, err := params.ParseDuration(cmp.Or(text, "0"))
-	if err != nil || step == 0 && text != "" {
-		return 0, usagef("--step: %q is not a duration of 1ms or more, such as 60s or 1h", text)
-	}
-	return step.Milliseconds(), nil
+	return err
 }
 
 // expandPath checks the value of a flag that names a path to write, and fills in {day}.
@@ -258,45 +202,6 @@ func (c *exportCommand) expandPath(flag, path string) (string, error) {
 	return strings.ReplaceAll(path, placeholder, c.day), nil
 }
 
-func (c *exportCommand) readKeyRange(query *fetch.Query, inside bool) error {
-	if err := json.Unmarshal([]byte(cmp.Or(c.through, "null")), &query.Through); err != nil {
-		return usagef("--through must be a JSON object of labels: %v", err)
-	}
-	if err := json.Unmarshal([]byte(cmp.Or(c.after, "null")), &query.After.Key); err != nil {
-		return usagef("--after must be a JSON object of labels: %v", err)
-	}
-	switch {
-	case inside && query.After.IsZero():
-		return usagef("--after-time needs --after")
-	case inside:
-		query.After.Time = c.afterTime
-	case !query.After.IsZero():
-		query.After.Time = series.EndOfSeries
-	}
-	return nil
-}
-
-func (c *exportCommand) readPart(given func(flag string) bool) error {
-	ofQuery := []string{
-		"match", "query", "start", "end", "day", "all-time", "tz", "step", "agg", "shards",
-		"after", "after-time", "through",
-	}
-	if i := slices.IndexFunc(ofQuery, given); i >= 0 {
-		return usagef("the plan holds the query, so --part takes no --%s", ofQuery[i])
-	}
-	plan, err := export.LoadPlan(c.plan)
-	if err != nil {
-		return usagef("--plan: %v", err)
-	}
-	query, err := plan.Part(c.part)
-	if err != nil {
-		return usagef("--part: %v", err)
-	}
-	query.AllowPartial = c.job.Query.AllowPartial
-	c.job.Query, c.day = query, plan.Day
-	return nil
-}
-
 func (c *exportCommand) chooseFormat() {
 	job := &c.job
 	format, compression := export.Guess(job.Out)
@@ -309,33 +214,4 @@ func (c *exportCommand) chooseFormat() {
 	if job.Compression == "none" {
 		job.Compression = ""
 	}
-}
-
-func (c *exportCommand) printEstimate(cmd *cobra.Command) error {
-	estimate, err := export.EstimateSize(cmd.Context(), c.job)
-	if err != nil {
-		return err
-	}
-	if !c.quiet {
-		cmd.PrintErrf("About %s series and %s samples: %s as %s, and %s over the network.\n",
-			humanize.Comma(estimate.Series), humanize.Comma(estimate.Samples),
-			humanize.Bytes(uint64(estimate.Bytes)), c.job.Format, humanize.Bytes(uint64(estimate.WireBytes)))
-	}
-	return json.NewEncoder(cmd.OutOrStdout()).Encode(map[string]any{"estimate": estimate})
-}
-
-func (c *exportCommand) writePlan(cmd *cobra.Command) error {
-	plan, err := export.NewPlan(cmd.Context(), c.job.Client, c.job.Query, c.parts)
-	if err != nil {
-		return err
-	}
-	plan.Day = c.day
-	if err := plan.Save(c.plan); err != nil {
-		return err
-	}
-	if !c.quiet {
-		cmd.PrintErrf("%s has parts 0 to %d, with about %s series in all.\n",
-			c.plan, c.parts-1, humanize.Comma(plan.Series))
-	}
-	return nil
 }

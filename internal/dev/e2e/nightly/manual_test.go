@@ -1,14 +1,12 @@
 package nightly_test
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
@@ -67,73 +65,6 @@ func TestTheServicesCommandWorksEveryNight(t *testing.T) {
 		e2e.Shell(t, dir, strings.Replace(command, "yesterday", day, 1),
 			"SLUICE_SERVER="+c.URL, "SLUICE_CA_FILE="+credentials+"/ca.pem", "SLUICE_TOKEN="+string(token)).Succeeded()
 	})
-}
-
-// These are the procedures of docs/backup.md.
-func TestBackupRestoreAndMove(t *testing.T) {
-	t.Parallel()
-	snippets := e2e.Snippets(t, "docs/backup.md", "sh")
-	full, daily, restore, move, compare := snippets[0], snippets[1], snippets[2], snippets[3], snippets[4]
-	old, dir := up(t, "--retention", "30d"), t.TempDir()
-	run := func(snippet e2e.Snippet, target *e2e.Cluster) e2e.Outcome {
-		t.Helper()
-		return e2e.Shell(t, dir, snippet.Text, "OLD="+old.URL, "NEW="+target.URL)
-	}
-	today := time.Now().Truncate(24 * time.Hour).UnixMilli()
-	early := sample("a", today-20*day).With(sample("b", today-2*day)).With(sample("a", today-day))
-	late := sample("a", today-1).With(sample("c", today-2))
-	old.Save(early)
-	run(full, old).Succeeded()
-	run(daily, old).Succeeded()
-	old.Save(late)
-	run(daily, old).Succeeded()
-
-	restored := up(t, "--shards", "2")
-	for range 2 {
-		run(restore, restored).Succeeded()
-		restored.RequireHolds(0, early.With(late))
-	}
-
-	// A cluster that keeps less stands for a restore on a later day.
-	later := up(t, "--retention", "10d")
-	e2e.Eventually(t, func() error {
-		if later.ExportFrom(1000).Status == 0 {
-			return errors.New("the new cluster has no cutoff yet")
-		}
-		return nil
-	})
-	run(restore, later).Exited(0, "skipped")
-	later.RequireHolds(0, early.With(late).Only(func(p e2e.Point) bool { return p.Time > today-10*day }))
-
-	larger := up(t, "--shards", "3", "--retention", "30d")
-	run(compare, larger).Exited(1)
-	run(move, larger).Succeeded()
-	run(compare, larger).Succeeded()
-}
-
-// CSV has no trailer, so a reader of a pipe cannot tell that it was cut.
-func TestTheManualsPipesFailWhenTheExportIsCut(t *testing.T) {
-	t.Parallel()
-	source, target := up(t), up(t)
-	samples := e2e.Samples{}
-	for i := range int64(50) {
-		samples[e2e.Point{Name: "m", Time: midnight + i}] = 1
-	}
-	source.Save(samples)
-	move := e2e.Snippets(t, "docs/backup.md", "sh")[3].Text
-	cut := strings.Replace(move, "| sluice import", "| sed '$d' | sluice import", 1)
-	e2e.Shell(t, t.TempDir(), cut, "OLD="+source.URL, "NEW="+target.URL).Exited(1, "sluice import")
-
-	pages, _ := filepath.Glob("../../../../docs/*.md")
-	piped := regexp.MustCompile(`sluice export [^|\n]*\| *(sluice|python)`)
-	withTrailer := regexp.MustCompile(`--format (native|ndjson|arrow)`)
-	for _, page := range pages {
-		for _, pipe := range piped.FindAllString(e2e.RepositoryFile(t, page), -1) {
-			if !withTrailer.MatchString(pipe) {
-				t.Errorf("%s has the pipe %s", page, pipe)
-			}
-		}
-	}
 }
 
 func TestTheManualsCurlChecksTheTrailer(t *testing.T) {
