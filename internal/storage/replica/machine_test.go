@@ -24,7 +24,9 @@ import (
 
 // A machine runs one replica, with a disk and a clock that can go wrong.
 type machine struct {
+	// node is its address on the fabric, and name what the trace calls it.
 	node    *topology.Node
+	name    string
 	disk    *vfs.MemFS
 	replica *Replica // nil while it is down
 	starts  uint64
@@ -32,22 +34,49 @@ type machine struct {
 	retention, clockError time.Duration
 	// faults are those of the disk since the last start.
 	faults *diskFaults
-	full   bool
+	// These outlast a restart. size is that of the disk, or 0 for no limit, and space counts what is taken of it.
+	full        bool
+	size        int64
+	space       *sizedDisk
+	interceptor atomic.Pointer[func(errorfs.Op) error]
 }
 
 type diskFaults struct {
 	// full leaves the log what it has allocated. failing fails every write, as a broken device does.
 	full, failing atomic.Bool
-	hung          atomic.Pointer[chan struct{}]
-	// slow makes each read of the store take a second.
-	slow atomic.Bool
+	// hung holds up every write, and stuck whatever reads or writes the store's files.
+	hung, stuck stall
+	// slow makes each read of the store take a second, and slowSync is a time.Duration that each sync takes longer.
+	slow     atomic.Bool
+	slowSync atomic.Int64
 	// doomed makes a sync a power cut, after so many others. remains is then what survives it.
 	doomed  atomic.Int32
 	remains atomic.Pointer[vfs.MemFS]
 }
 
+// A stall holds up those who pass it, from its begin to its end.
+type stall struct{ ended atomic.Pointer[chan struct{}] }
+
+func (s *stall) begin()     { s.ended.CompareAndSwap(nil, new(make(chan struct{}))) }
+func (s *stall) isOn() bool { return s.ended.Load() != nil }
+
+func (s *stall) end() {
+	if ended := s.ended.Swap(nil); ended != nil {
+		close(*ended)
+	}
+}
+
+func (s *stall) pass() {
+	if ended := s.ended.Load(); ended != nil {
+		<-*ended
+	}
+}
+
 func newMachine(node *topology.Node, retention time.Duration) *machine {
-	return &machine{node: node, disk: vfs.NewCrashableMem(), retention: retention, faults: new(diskFaults)}
+	return &machine{
+		node: node, name: letter(node.Replica), disk: vfs.NewCrashableMem(), retention: retention,
+		faults: new(diskFaults),
+	}
 }
 
 // start starts replicas. One whose disk is too full to be opened stays down.
@@ -55,47 +84,80 @@ func (s *shard) start(replicas ...int) {
 	s.t.Helper()
 	for _, i := range replicas {
 		m := s.machines[i]
-		if s.live(i) != nil {
-			continue
+		if err := s.boot(m); !errors.Is(err, store.ErrFull) || !m.full && m.size == 0 {
+			s.must(err)
 		}
-		s.crash(i) // it may have lost its power at a sync
-		m.starts++
-		m.faults = new(diskFaults)
-		m.faults.full.Store(m.full)
-		own, clockError := *s.topology, m.clockError
-		own.Retention = m.retention
-		var draws atomic.Uint64
-		draws.Store(series.Mix(s.options.seed) + m.starts<<32 + uint64(i)<<24)
-
-		e := s.newEndpoint(m.node)
-		s.plug(m.node, e)
-		r, err := Open(Config{
-			Topology: &own, Self: m.node, Network: e, Ledger: s.newLedger(),
-			Log:    slog.New(traceHandler{&s.trace, letter(i)}),
-			Memory: s.memoryBytes(), limits: s.limits,
-			fs:     errorfs.Wrap(m.disk, errorfs.InjectorFunc(s.inject(m))),
-			now:    func() time.Time { return time.Now().Add(clockError) },
-			random: func() uint64 { return series.Mix(draws.Add(1)) },
-		})
-		if m.full && errors.Is(err, store.ErrFull) {
-			s.plug(m.node, nil)
-			continue
-		}
-		s.must(err)
-		m.replica = r
-		synctest.Wait()
 	}
 }
+
+// boot starts a machine's replica, unless that runs. After an error it stays down.
+func (s *shard) boot(m *machine) error {
+	if m.replica != nil && s.process(m.node) != nil {
+		return nil
+	}
+	s.halt(m, 0) // it may have lost its power at a sync
+	m.starts++
+	m.faults = new(diskFaults)
+	m.faults.full.Store(m.full)
+	m.space = newSizedDisk(m.disk, m.size, m.space)
+	own, clockError := *s.topology, m.clockError
+	own.Retention = m.retention
+	var draws atomic.Uint64
+	draws.Store(series.Mix(s.options.seed) + m.starts<<32 + uint64(m.node.Replica)<<24)
+
+	e := s.newEndpoint(m.node)
+	e.claims = s.machines[m.node.Replica].node
+	s.plug(m.node, e)
+	r, err := Open(Config{
+		Topology: &own, Self: e.claims, Network: e, Ledger: s.newLedger(),
+		Log:    slog.New(traceHandler{&s.trace, m.name}),
+		Memory: s.memoryBytes(), limits: s.limits,
+		fs:     errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m))),
+		now:    func() time.Time { return time.Now().Add(clockError) },
+		random: func() uint64 { return series.Mix(draws.Add(1)) },
+	})
+	if err != nil {
+		s.plug(m.node, nil)
+		return err
+	}
+	m.replica = r
+	synctest.Wait()
+	return nil
+}
+
+// startTwin starts a second process of a replica's name, on a copy of disk, as a machine that was replaced does
+// when it boots. It can call others, but is not at the address that they call. Rules catch it by its own node.
+func (s *shard) startTwin(replica int, disk *vfs.MemFS) *machine {
+	s.t.Helper()
+	twin := newMachine(new(*s.machines[replica].node), s.retention)
+	twin.name, twin.disk = "old "+twin.name, survivors(disk, 0, 0)
+	s.twins = append(s.twins, twin)
+	twin.starts = uint64(len(s.twins)) << 16 // so that it draws other numbers
+	s.must(s.boot(twin))
+	return twin
+}
+
+// intercept has f asked first about every operation on the disk, also after a restart. Nil ends that.
+func (m *machine) intercept(f func(errorfs.Op) error) { m.interceptor.Store(&f) }
 
 func (s *shard) inject(m *machine) func(errorfs.Op) error {
 	disk, faults := m.disk, m.faults
 	return func(op errorfs.Op) error {
+		if f := m.interceptor.Load(); f != nil && *f != nil {
+			if err := (*f)(op); err != nil {
+				return err
+			}
+		}
 		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
 		writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
-		if hung := faults.hung.Load(); hung != nil && (syncs || writes) {
-			<-*hung
+		reads, inStore := op.Kind == errorfs.OpFileReadAt, strings.Contains(op.Path, "/store/")
+		if syncs || writes {
+			faults.hung.pass()
 		}
-		if faults.slow.Load() && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/store/") {
+		if inStore && (reads || writes) {
+			faults.stuck.pass()
+		}
+		if inStore && reads && faults.slow.Load() {
 			time.Sleep(time.Second)
 		}
 		switch {
@@ -108,9 +170,11 @@ func (s *shard) inject(m *machine) func(errorfs.Op) error {
 			return nil
 		}
 		draw := series.Mix(s.options.seed + xxhash.Sum64String(m.node.Name+op.Path) + uint64(time.Now().UnixNano()))
+		took := time.Duration(faults.slowSync.Load())
 		if s.syncTime > 0 {
-			time.Sleep(logUniform(rand.New(rand.NewPCG(draw, 0)), s.syncTime/100, s.syncTime))
+			took += logUniform(rand.New(rand.NewPCG(draw, 0)), s.syncTime/100, s.syncTime)
 		}
+		time.Sleep(took)
 		if faults.doomed.Load() > 0 && faults.doomed.Add(-1) == 0 {
 			s.plug(m.node, nil)
 			faults.remains.Store(survivors(disk, int(draw%3)*50, draw))
@@ -132,9 +196,10 @@ func (s *shard) crash(replicas ...int) {
 }
 
 // end stops a replica at once, and keeps so many percent of what it has not synced.
-func (s *shard) end(replica, percent int) {
+func (s *shard) end(replica, percent int) { s.halt(s.machines[replica], percent) }
+
+func (s *shard) halt(m *machine, percent int) {
 	synctest.Wait()
-	m := s.machines[replica]
 	r := m.replica
 	if r == nil {
 		return
@@ -146,7 +211,7 @@ func (s *shard) end(replica, percent int) {
 	} else {
 		m.disk = survivors(m.disk, percent, s.options.seed+m.starts)
 	}
-	m.replica = nil
+	m.replica, m.space = nil, newSizedDisk(m.disk, m.size, m.space)
 	r.stop()
 	m.resume()
 	s.dying.Go(func() { <-r.done }) //nolint:errcheck // nobody sees that disk again
@@ -166,15 +231,32 @@ func (s *shard) stop(replica int) {
 // hang holds up every write to the disk, until resume or a crash.
 func (m *machine) hang() {
 	if m.replica != nil {
-		m.faults.hung.CompareAndSwap(nil, new(make(chan struct{})))
+		m.faults.hung.begin()
+	}
+}
+
+// stickStore holds up reads and writes of the store's files, but not of the log's, until resume or a crash.
+func (m *machine) stickStore() {
+	if m.replica != nil {
+		m.faults.stuck.begin()
 	}
 }
 
 func (m *machine) resume() {
-	if hung := m.faults.hung.Swap(nil); hung != nil {
-		close(*hung)
+	m.faults.hung.end()
+	m.faults.stuck.end()
+}
+
+// resize gives the disk a size, or with 0 takes its limit away. It keeps what it holds.
+func (m *machine) resize(size int64) {
+	m.size = size
+	if m.space != nil {
+		m.space.resize(size)
 	}
 }
+
+// leaveFree gives the disk the size at which it has so many bytes free now.
+func (m *machine) leaveFree(bytes int64) { m.resize(newSizedDisk(m.disk, 0, m.space).used + bytes) }
 
 func (m *machine) fill(full bool) {
 	m.full = full
@@ -194,7 +276,7 @@ func (s *shard) backup(replica int) *vfs.MemFS {
 // restore stops a replica, and gives it a copy of disk.
 func (s *shard) restore(replica int, disk *vfs.MemFS) {
 	s.crash(replica)
-	s.machines[replica].disk = survivors(disk, 0, 0)
+	s.machines[replica].disk, s.machines[replica].space = survivors(disk, 0, 0), nil
 }
 
 func (s *shard) wipe(replicas ...int) {

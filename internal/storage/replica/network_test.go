@@ -28,6 +28,7 @@ type fabric struct {
 	endpoints map[*topology.Node]*endpoint
 	rules     map[*rule]bool
 	calls     map[string]int
+	distances map[*topology.Node]time.Duration
 }
 
 type route struct {
@@ -46,6 +47,7 @@ func newFabric(seed uint64) *fabric {
 	return &fabric{
 		seed: seed, maxDelay: time.Millisecond, closed: make(chan struct{}), calls: map[string]int{},
 		endpoints: map[*topology.Node]*endpoint{}, rules: map[*rule]bool{},
+		distances: map[*topology.Node]time.Duration{},
 	}
 }
 
@@ -70,7 +72,9 @@ func (f *fabric) delays(r route, request []byte) (there, home time.Duration) {
 	random := rand.New(rand.NewPCG(f.seed, series.Mix(message)))
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return logUniform(random, 100*time.Microsecond, f.maxDelay), logUniform(random, 100*time.Microsecond, f.maxDelay)
+	distance := f.distances[r.from] + f.distances[r.to]
+	there = distance + logUniform(random, 100*time.Microsecond, f.maxDelay)
+	return there, distance + logUniform(random, 100*time.Microsecond, f.maxDelay)
 }
 
 func logUniform(random *rand.Rand, least, most time.Duration) time.Duration {
@@ -110,12 +114,13 @@ func (f *fabric) travel(r route, beat time.Duration) bool {
 // An endpoint is one process's end of the fabric.
 type endpoint struct {
 	*fabric
-	node     *topology.Node
-	handlers map[string]transport.CallHandler
+	// node is its address, and claims the node that it says it is. They differ for a twin.
+	node, claims *topology.Node
+	handlers     map[string]transport.CallHandler
 }
 
 func (f *fabric) newEndpoint(node *topology.Node) *endpoint {
-	return &endpoint{f, node, map[string]transport.CallHandler{}}
+	return &endpoint{f, node, node, map[string]transport.CallHandler{}}
 }
 
 // plug makes e the process that answers for node. With nil, none does.
@@ -174,7 +179,7 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 			}
 			o := outcome{err: fault.New(fault.Unavailable, "connection refused")}
 			if peer := e.process(to); peer.handler(method) != nil {
-				reply, err := peer.handler(method)(context.WithoutCancel(ctx), e.node, bytes.Clone(request))
+				reply, err := peer.handler(method)(context.WithoutCancel(ctx), e.claims, bytes.Clone(request))
 				if e.process(to) == peer {
 					o = outcome{reply, err}
 				}
@@ -200,6 +205,13 @@ func (f *fabric) breakLink() error {
 	case <-f.closed:
 	}
 	return fault.New(fault.Unavailable, "no answer for 8 s")
+}
+
+// setDistance makes every message to or from a node take so much longer.
+func (f *fabric) setDistance(node *topology.Node, d time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.distances[node] = d
 }
 
 func (f *fabric) setMaxDelay(d time.Duration) {

@@ -44,6 +44,7 @@ type shard struct {
 	t        *testing.T
 	topology *topology.Topology
 	machines [raft.Size]*machine
+	twins    []*machine
 	writers  []*write.Coordinator
 	ledgers  []*flow.Ledger
 	trace    trace
@@ -113,6 +114,9 @@ func (s *shard) newLedger() *flow.Ledger {
 
 func (s *shard) close() {
 	s.crash(A, B, C)
+	for _, twin := range s.twins {
+		s.halt(twin, 0)
+	}
 	for _, w := range s.writers {
 		w.Close()
 	}
