@@ -12,7 +12,12 @@ import (
 type envelope struct {
 	raft.Message
 	notes
+	// extended says that it has an extension, which holds the fields that version 2 lacks.
+	extended bool
 }
+
+// extendedKind is added to the kind of an envelope that has an extension.
+const extendedKind = 64
 
 // notes are what a replica tells its peers beside Raft: its retention cutoff, its health, and whether it is stopping.
 type notes struct {
@@ -27,7 +32,16 @@ type notes struct {
 
 // code passes every field through c, so that one list serves both directions.
 func (e *envelope) code(c *codec) {
-	codeNumber(c, &e.Kind, uint64(raft.TakeOver))
+	kind := e.Kind
+	if e.extended {
+		kind += extendedKind
+	}
+	codeNumber(c, &kind, uint64(extendedKind+raft.TakeOver))
+	e.Kind, e.extended = kind%extendedKind, kind >= extendedKind
+	c.bad = c.bad || e.Kind > raft.TakeOver
+	if e.extended {
+		c.extension(&e.Knows, &e.Version)
+	}
 	codeNumber(c, &e.Role, uint64(raft.Leader))
 	c.numbers(&e.Incarnation, &e.Term, &e.Joined[0], &e.Joined[1], &e.Joined[2], &e.Override.Term)
 	c.numbers(&e.Last.Term, &e.Last.Index, &e.Commit.Term, &e.Commit.Index, &e.Prev.Term, &e.Prev.Index)
@@ -61,15 +75,20 @@ func (e *envelope) encode() []byte {
 	return c.buf
 }
 
+var errMalformed = fault.New(fault.BadRequest, "malformed message from a peer")
+
 // parseEnvelope reads what a peer has encoded. The entries share src's memory.
 func parseEnvelope(from int, src []byte) (envelope, error) {
 	var e envelope
 	c := codec{buf: src, decoding: true}
 	e.code(&c)
 	if c.bad {
-		return envelope{}, fault.New(fault.BadRequest, "malformed message from a peer")
+		return envelope{}, errMalformed
 	}
 	e.From = from
+	if !e.extended {
+		e.Knows = impliedVersion(e.Incarnation)
+	}
 	return e, nil
 }
 
@@ -95,6 +114,17 @@ func codeNumber[T ~uint8 | ~int | ~int64 | ~uint64](c *codec, field *T, limit ui
 func (c *codec) numbers(fields ...*uint64) {
 	for _, field := range fields {
 		codeNumber(c, field, math.MaxUint64)
+	}
+}
+
+// extension codes a count and so many numbers. A later version may add some, which this one skips.
+// Those that an earlier one did not send stay zero.
+func (c *codec) extension(fields ...*uint64) {
+	count := len(fields)
+	codeNumber(c, &count, math.MaxUint8)
+	c.numbers(fields[:min(count, len(fields))]...)
+	for range count - len(fields) {
+		c.numbers(new(uint64))
 	}
 }
 

@@ -106,7 +106,7 @@ func (s *session) callPeers() {
 			continue
 		}
 		c.calling, c.called = true, s.now
-		encoded := s.seal(m, false)
+		encoded := s.seal(envelope{Message: m, extended: s.readsExtension(peer)}, false)
 		bytes := len(encoded)
 		if m.Kind == raft.Fetch {
 			bytes = s.cfg.limits.batchBytes
@@ -116,14 +116,21 @@ func (s *session) callPeers() {
 }
 
 // seal encodes a message, with its entries and this replica's notes.
-func (s *session) seal(m raft.Message, isReply bool) []byte {
-	if m.WantsEntries(isReply) {
-		m.Entries = s.read(m.Prev.Index+1, m.Last.Index)
+func (s *session) seal(e envelope, isReply bool) []byte {
+	if e.WantsEntries(isReply) {
+		e.Entries = s.read(e.Prev.Index+1, e.Last.Index)
 	}
-	e := envelope{m, notes{
-		due: s.dueCutoff(), unfit: s.isUnfit(), leaving: s.isLeaving(), absent: s.leaving.absent,
-	}}
+	e.notes = notes{due: s.dueCutoff(), unfit: s.isUnfit(), leaving: s.isLeaving(), absent: s.leaving.absent}
 	return e.encode()
+}
+
+// decode reads a peer's message, and refuses it if the peer's release is too old.
+func (s *session) decode(from int, encoded []byte) (envelope, error) {
+	e, err := parseEnvelope(from, encoded)
+	if err != nil {
+		return envelope{}, err
+	}
+	return e, s.checkVersion(e)
 }
 
 // read returns a batch of the entries from first to last, or none if the first cannot be read.
@@ -149,7 +156,7 @@ func (s *session) call(peer int, request []byte, timeout time.Duration) {
 	var reply envelope
 	encoded, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Raft, request)
 	if err == nil {
-		reply, err = parseEnvelope(peer, encoded)
+		reply, err = s.decode(peer, encoded)
 	}
 	_ = s.post(s.ctx, func() { s.endCall(peer, reply, err) }) // fails only if the session has ended
 }
@@ -212,7 +219,7 @@ func (s *session) hear(e *envelope) {
 }
 
 func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]byte, error) {
-	e, err := parseEnvelope(from, request)
+	e, err := s.decode(from, request)
 	if err != nil {
 		return nil, err
 	}
@@ -226,7 +233,7 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 			s.checkLeader()
 			e.Kind = raft.Hello // whose reply grants nothing
 		}
-		reply := s.node.Answer(e.Message)
+		reply := envelope{Message: s.node.Answer(e.Message), extended: min(e.Knows, s.cfg.knows) >= version3}
 		reply.Kind = asked
 		return func() []byte { return s.seal(reply, true) }
 	})

@@ -39,6 +39,8 @@ type Config struct {
 	now    func() time.Time
 	random func() uint64
 	limits limits
+	// knows is the newest version that the replica knows. A simulation lowers it to play an older release.
+	knows uint64
 }
 
 // limits bound what the log takes.
@@ -76,6 +78,8 @@ type Replica struct {
 
 	// session is the latest one. It may have ended.
 	session atomic.Pointer[session]
+	// version is the one that the shard uses, as the log has saved it.
+	version atomic.Uint64
 	counters
 
 	stop context.CancelFunc
@@ -87,6 +91,7 @@ type Replica struct {
 func Open(cfg Config) (*Replica, error) {
 	cfg.fs = cmp.Or(cfg.fs, vfs.Default)
 	cfg.limits = cmp.Or(cfg.limits, limitsFor(cfg.Memory))
+	cfg.knows = cmp.Or(cfg.knows, newestVersion)
 	if cfg.now == nil {
 		cfg.now = time.Now
 	}

@@ -67,7 +67,7 @@ func (s *session) begin(opened *store.Store, log *wal.Log, contents wal.Contents
 	s.store.Store(opened)
 	s.log, s.now = log, time.Now()
 	s.node = raft.New(raft.Config{
-		Self: s.self, Incarnation: s.cfg.random() | 1,
+		Self: s.self, Incarnation: s.newIncarnation(), Knows: s.cfg.knows,
 		State: contents.State, Log: contents.Log, Commit: contents.Commit,
 	})
 	s.node.Stored(opened.Durable())

@@ -32,6 +32,8 @@ type Status struct {
 	Applied uint64 `json:"applied"`
 	// Fenced names a peer without which the third replica may restart.
 	Fenced string `json:"fenced,omitempty"`
+	// Version is the one that the shard uses. It rises once all three replicas know a newer one.
+	Version uint64 `json:"version"`
 
 	Series int64 `json:"series"`
 	// No sample is older than OldestSample. Cutoff is that of retention. Both are Unix milliseconds, or 0 for none.
@@ -66,7 +68,8 @@ func (r *Replica) Status() Status {
 	status := Status{
 		Ready: r.Ready(), Waiting: s.waiting(), Blocked: v.blocked,
 		Leader: r.name(v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v.Vouches),
-		Series: stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
+		Version: r.version.Load(),
+		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 	}
 	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
@@ -169,6 +172,7 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	flag("peer_fenced", "Whether a peer of the replica is fenced.", status.Fenced != "")
 	flag("disk_full", "Whether the disk has no room for more samples.", r.session.Load().isFull())
 	emit("term", "The term of the shard's log, which rises at each election and start.", gauge, int64(status.Term))
+	emit("version", "The version that the shard uses. Older releases cannot rejoin it.", gauge, int64(status.Version))
 	emit("applied_index", "Index of the last entry that the store has applied.", gauge, int64(status.Applied))
 	emit("disk_bytes", "Size of the store and the log on disk.", gauge, status.DiskBytes)
 	emit("damaged_files", "Files of the store that are damaged, and not yet mended.", gauge, int64(status.DamagedFiles))

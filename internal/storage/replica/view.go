@@ -50,6 +50,7 @@ func (s *session) publish() {
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
 		full: s.log.Full(), mayStop: s.leaving.done, logBytes: s.log.Bytes(),
 	}
+	s.version.Store(max(v.Version, version2))
 	old := s.view.Load()
 	if old != nil {
 		v.peerCommit = old.peerCommit
@@ -126,6 +127,9 @@ func (s *session) logChanges(old, v *view) {
 	if v.caughtUp && !old.caughtUp {
 		log.Info("caught up", "term", v.Term, "index", v.Commit.Index)
 		s.workers.Go(func() { s.discard(damagedDir) })
+	}
+	if v.Version > max(old.Version, version2) {
+		log.Info("all three replicas know a newer version, so there is no way back", "version", v.Version)
 	}
 	if v.leader != old.leader && v.leader != raft.None {
 		log.Info("the shard has a leader", "leader", s.name(v.leader), "term", v.Term)

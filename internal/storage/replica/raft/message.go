@@ -77,10 +77,12 @@ type Status struct {
 	Last, Commit Position
 	// Vouches names a replica whose fence is committed and has no Lift in this log, or is None.
 	Vouches int
-	// Lost, Joined and Override are those of its State.
+	// Knows is that of its Config. Lost, Joined, Override and Version are those of its State.
+	Knows    uint64
 	Lost     bool
 	Joined   [Size]uint64
 	Override Override
+	Version  uint64
 }
 
 // A Kind says what a message asks or answers.

@@ -12,6 +12,8 @@ type State struct {
 	// A replica whose peers know of a later term than its own disk does has an old disk.
 	Joined   [Size]uint64
 	Override Override
+	// Version is one that all three replicas know, or 0.
+	Version uint64
 }
 
 // NewState returns the state of a blank disk. In a cluster that is not new, such a disk is lost.
@@ -22,8 +24,10 @@ type Config struct {
 	Self int
 	// Incarnation is a random number other than 0.
 	Incarnation uint64
-	State       State
-	Log         Log
+	// Knows is the newest version that its release knows.
+	Knows uint64
+	State State
+	Log   Log
 	// Commit is an index in Log that is known to be committed. It may be too low.
 	Commit uint64
 }
@@ -45,6 +49,7 @@ type Update struct {
 type Node struct {
 	self        int
 	incarnation uint64
+	knows       uint64
 	state       State
 	log         Log
 	commit      uint64
@@ -83,7 +88,7 @@ type peer struct {
 // New returns a Node in the role Recovering.
 func New(cfg Config) *Node {
 	n := &Node{
-		self: cfg.Self, incarnation: cfg.Incarnation, state: cfg.State, log: cfg.Log,
+		self: cfg.Self, incarnation: cfg.Incarnation, knows: cfg.Knows, state: cfg.State, log: cfg.Log,
 		commit: max(cfg.Commit, cfg.State.Base.Index), leader: None,
 	}
 	// A crash may have come between saving entries and saving their term.
@@ -106,6 +111,7 @@ func (n *Node) Status() Status {
 	return Status{
 		Role: n.role, Incarnation: n.incarnation, Term: n.state.Term, Last: n.log.last, Commit: n.log.At(n.commit),
 		Vouches: n.vouches(), Lost: n.state.Lost, Joined: n.state.Joined, Override: n.state.Override,
+		Knows: n.knows, Version: n.state.Version,
 	}
 }
 
@@ -241,6 +247,7 @@ func (n *Node) observe(m Message) bool {
 
 	p := &n.peers[m.From]
 	p.status, p.reachable = m.Status, true
+	n.agreeOnVersion(m.Version)
 	if m.Kind != Fetch && m.From != n.leader {
 		p.wanted = m.Commit.Index
 	}

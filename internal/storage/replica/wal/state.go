@@ -13,9 +13,12 @@ import (
 
 const (
 	stateName = "state"
-	// format is the version of the log's files. Version 1 of a replica's disk had no such log.
-	format = 2
-	// The state file is one slot, twice, so that damage to either is harmless. A slot holds the format,
+	// The log's files carry the version that the shard uses, so that a release which does not know it refuses
+	// the disk. Version 1 of a replica's disk had no such log.
+	oldestVersion = 2
+	// NewestVersion is the newest that this release knows.
+	NewestVersion = 3
+	// The state file is one slot, twice, so that damage to either is harmless. A slot holds the version,
 	// the commit position, the length of the state, the state in JSON, zeros, and a checksum.
 	slotBytes       = 1024
 	slotHeaderBytes = 4 + 8 + 8 + 4
@@ -84,7 +87,7 @@ func (l *Log) saveState(next state, commit raft.Position) error {
 // writeState does not sync. Alone it saves a later commit position, which may be lost without harm.
 func (l *Log) writeState() error {
 	slot := make([]byte, slotBytes-disk.ChecksumBytes, 2*slotBytes)
-	le.PutUint32(slot, format)
+	le.PutUint32(slot, uint32(max(oldestVersion, l.state.Raft.Version)))
 	le.PutUint64(slot[4:], l.commit.Term)
 	le.PutUint64(slot[12:], l.commit.Index)
 	le.PutUint32(slot[20:], uint32(len(l.encoded)))
@@ -105,7 +108,7 @@ func (l *Log) readState(path string) error {
 		if !ok {
 			continue
 		}
-		if le.Uint32(slot) > format {
+		if le.Uint32(slot) > NewestVersion {
 			return ErrNewerFormat
 		}
 		l.commit = raft.Position{Term: le.Uint64(slot[4:]), Index: le.Uint64(slot[12:])}

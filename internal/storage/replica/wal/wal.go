@@ -64,6 +64,13 @@ func (e *DamageError) Error() string { return fmt.Sprintf("entry %d of the log i
 
 // Save makes an update durable.
 func (l *Log) Save(update raft.Update) error {
+	if update.State.Version > l.state.Raft.Version && len(update.Entries) > 0 { // they may be of that version
+		next := l.state
+		next.Raft.Version = update.State.Version
+		if err := l.saveState(next, l.commit); err != nil {
+			return err
+		}
+	}
 	if err := l.append(update.Entries, update.PrevTerm); err != nil {
 		return err
 	}

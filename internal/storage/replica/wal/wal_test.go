@@ -257,7 +257,7 @@ func TestOpenRefusesWhatIsNotItsOwn(t *testing.T) {
 		t.Errorf("another's log: %v", err)
 	}
 	rewrite(t, opts.FS, "/log/state", func(data []byte) {
-		le.PutUint32(data, format+1)
+		le.PutUint32(data, NewestVersion+1)
 		disk.Seal(data[:slotBytes-disk.ChecksumBytes])
 	})
 	if _, _, err := Open(opts); !errors.Is(err, ErrNewerFormat) {

@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
+)
+
+// The versions of what replicas log, say to each other and keep in their stores. raft/version.go has the rule.
+const (
+	// version2 is the first with a log. It has no way to name itself, and refuses a message that does.
+	version2 = 2
+	version3 = 3
+
+	newestVersion = wal.NewestVersion
+)
+
+// uses reports whether all three replicas know a version, so that its entries, calls and files may be used.
+// Once true it stays so, unless the log is lost: then it is false until a peer has been heard.
+func (r *Replica) uses(version uint64) bool { return r.version.Load() >= version }
+
+// newIncarnation returns a number for one start. Those of version 2 are odd, so an even one tells
+// a peer that it may send more, in a message that version 2 can still read.
+func (r *Replica) newIncarnation() uint64 {
+	if r.cfg.knows == version2 {
+		return r.cfg.random() | 1
+	}
+	return r.cfg.random()&^1 | 2
+}
+
+// impliedVersion returns the least version that a replica with this incarnation knows.
+func impliedVersion(incarnation uint64) uint64 {
+	if incarnation%2 == 1 {
+		return version2
+	}
+	return version3
+}
+
+// readsExtension reports whether a request to a peer may have an extension.
+func (s *session) readsExtension(peer int) bool {
+	status, reachable := s.node.Peer(peer)
+	return s.cfg.knows >= version3 && (s.uses(version3) || reachable && status.Knows >= version3)
+}
+
+// checkVersion refuses a peer that has gone back to a release which could not read this replica's entries.
+func (s *session) checkVersion(peer envelope) error {
+	if peer.extended && s.cfg.knows == version2 {
+		return errMalformed
+	}
+	if version := s.version.Load(); peer.Knows < version {
+		return fault.New(fault.Unavailable, "%s knows only version %d, and its shard uses %d; upgrade it",
+			s.name(peer.From), peer.Knows, version)
+	}
+	return nil
+}
