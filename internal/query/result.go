@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"strings"
@@ -24,6 +25,9 @@ type Client struct {
 	Overhead int64
 	// Plan is set if the caller has compiled the request itself, to read the plan's notes later.
 	Plan *promql.Plan
+	// Tier, if not zero, is the tier whose job this server does, in place of a root's. At 1 it reads
+	// the storage nodes itself, which saves two hops, but takes a window for every replica that it reads.
+	Tier int
 }
 
 // A Result is a client's query, from its admission to its end.
@@ -52,7 +56,8 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 		}
 	}
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
-	r.req = feed.OpenRequest{Request: req, Tier: e.cfg.Topology.Height(), Lineage: []uint64{e.newStreamID()}}
+	height := e.cfg.Topology.Height()
+	r.req = feed.OpenRequest{Request: req, Tier: min(cmp.Or(who.Tier, height), height), Lineage: []uint64{e.newStreamID()}}
 	r.isInteractive = sync.OnceValue(r.sample)
 	if err := e.check(r.req); err != nil {
 		return nil, err
