@@ -13,7 +13,7 @@ type State struct {
 	Joined   [Size]uint64
 	Override Override
 	// Version is one that all three replicas know, or 0.
-	Version uint64
+	Version uint64 `json:",omitempty"`
 }
 
 // NewState returns the state of a blank disk. In a cluster that is not new, such a disk is lost.
