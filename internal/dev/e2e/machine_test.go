@@ -18,7 +18,7 @@ func unshared(t *testing.T, script string, args ...string) *exec.Cmd {
 	t.Helper()
 	flags := []string{"--pid", "--mount-proc", "--kill-child"}
 	if out, err := exec.Command(e2e.Tool(t, "unshare"), append(flags, "true")...).CombinedOutput(); err != nil {
-		t.Skipf("this user may not make namespaces: %s", out)
+		e2e.Lacks(t, "this user may not make namespaces: %s", out)
 	}
 	flags = append(flags, "sh", "-ec", script, e2e.Program(t))
 	return exec.CommandContext(t.Context(), "unshare", append(flags, args...)...)

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -80,12 +81,32 @@ func Program(t testing.TB) string {
 func Tool(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skipf("%s is not on PATH", name)
-	} else if err != nil {
-		t.Fatal(err)
+	if err != nil {
+		Lacks(t, "%v", err)
 	}
 	return path
+}
+
+// Lacks ends a test for which this machine lacks something. It skips the test, but fails it in CI.
+func Lacks(t testing.TB, format string, args ...any) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf(format, args...)
+	}
+	t.Skipf(format, args...)
+}
+
+// Release builds the binary of an earlier commit from the repository's history, and returns its path.
+func Release(t testing.TB, commit string) string {
+	t.Helper()
+	if out, err := exec.CommandContext(t.Context(), "git", "cat-file", "-e", commit).CombinedOutput(); err != nil {
+		Lacks(t, "this copy of the repository lacks commit %s: %v: %s", commit, err, out)
+	}
+	const script = `git -C "$(git rev-parse --show-toplevel)" archive "$0" | tar -x -C "$1"
+		go -C "$1" build -o sluice ./cmd/sluice`
+	dir := t.TempDir()
+	Finish(t, exec.CommandContext(t.Context(), "sh", "-ec", script, commit, dir)).Succeeded()
+	return filepath.Join(dir, "sluice")
 }
 
 // Command returns a sluice command that is not started yet, and that is killed when the test ends.

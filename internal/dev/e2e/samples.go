@@ -66,11 +66,10 @@ func Post(t testing.TB, url string, header http.Header, body []byte) Reply {
 	return Reply{response.StatusCode, response.Header, string(text)}
 }
 
-// Send posts samples to a remote write endpoint, again for as long as the answer is 503.
-func Send(t testing.TB, endpoint string, samples Samples) (reply Reply) {
-	t.Helper()
+// RemoteWrite returns the header and body of a request that writes the samples.
+func (s Samples) RemoteWrite() (http.Header, []byte) {
 	byName := map[string][]prompb.Sample{}
-	for p, value := range samples {
+	for p, value := range s {
 		byName[p.Name] = append(byName[p.Name], prompb.Sample{Timestamp: p.Time, Value: value})
 	}
 	var request prompb.WriteRequest
@@ -79,13 +78,17 @@ func Send(t testing.TB, endpoint string, samples Samples) (reply Reply) {
 		labels := []prompb.Label{{Name: "__name__", Value: name}}
 		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: labels, Samples: list})
 	}
-	message, err := request.Marshal()
-	if err != nil {
-		t.Fatal(err)
-	}
+	message, _ := request.Marshal() // it cannot fail
 	header := http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}}
+	return header, snappy.Encode(nil, message)
+}
+
+// Send posts samples to a remote write endpoint, again for as long as the answer is 503.
+func Send(t testing.TB, endpoint string, samples Samples) (reply Reply) {
+	t.Helper()
+	header, body := samples.RemoteWrite()
 	Eventually(t, func() error {
-		reply = Post(t, endpoint, header, snappy.Encode(nil, message))
+		reply = Post(t, endpoint, header, body)
 		if reply.Status == http.StatusServiceUnavailable {
 			return fmt.Errorf("remote write: %s", reply.Text)
 		}
@@ -109,28 +112,47 @@ func (c *Cluster) ExportFrom(start int64) Outcome {
 		"--start", time.UnixMilli(start).UTC().Format(time.RFC3339Nano), "--end", "9999-01-01T00:00:00Z")
 }
 
-// RequireHolds ends the test unless an export from start on gives exactly the wanted samples.
-func (c *Cluster) RequireHolds(start int64, want Samples) {
-	c.t.Helper()
-	got := Samples{}
-	for line := range strings.Lines(c.ExportFrom(start).Succeeded().Stdout) {
+// ParseSamples reads an export in ndjson.
+func ParseSamples(ndjson string) (Samples, error) {
+	samples := Samples{}
+	for line := range strings.Lines(ndjson) {
 		var s struct {
 			Metric     map[string]string
 			Timestamps []int64
 			Values     []float64
 		}
-		c.check(json.Unmarshal([]byte(line), &s))
+		if err := json.Unmarshal([]byte(line), &s); err != nil {
+			return nil, err
+		}
 		for i, t := range s.Timestamps {
-			got[Point{s.Metric["__name__"], t}] = s.Values[i]
+			p := Point{s.Metric["__name__"], t}
+			if _, twice := samples[p]; twice {
+				return nil, fmt.Errorf("the export has %v twice", p)
+			}
+			samples[p] = s.Values[i]
 		}
 	}
-	for p := range got.With(want) {
-		value, shown := got[p]
+	return samples, nil
+}
+
+// Diff names a difference between the samples of an export and the wanted ones, if there is one.
+func (s Samples) Diff(want Samples) error {
+	for p := range s.With(want) {
+		value, shown := s[p]
 		if wanted, due := want[p]; shown != due || value != wanted {
-			c.t.Fatalf("the export has %d samples, want %d; at %v it has %v (%t), want %v (%t)",
-				len(got), len(want), p, value, shown, wanted, due)
+			return fmt.Errorf("the export has %d samples, want %d; at %v it has %v (%t), want %v (%t)",
+				len(s), len(want), p, value, shown, wanted, due)
 		}
 	}
+	return nil
+}
+
+// RequireHolds ends the test unless an export from start on gives exactly the wanted samples.
+func (c *Cluster) RequireHolds(start int64, want Samples) {
+	c.t.Helper()
+	got, err := ParseSamples(c.ExportFrom(start).Succeeded().Stdout)
+	c.check(err)
+	c.check(got.Diff(want))
 }
 
 // RequireEveryPairHolds is RequireHolds through each pair of every shard's replicas, with the third frozen.

@@ -26,7 +26,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
-var seeds = flag.Int("seeds", 24, "how many random histories each model test runs")
+var seeds = flag.Int("seeds", 40, "how many random histories each model test runs")
 
 // TestModel applies one random log to two replicas that differ in memory and lag, and that crash, are
 // restored and are damaged at different moments. Both must agree with a map, and on every series' number.

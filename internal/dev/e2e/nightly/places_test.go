@@ -40,7 +40,7 @@ func TestIncidentalFilesStayInTheFolder(t *testing.T) {
 // withMounts runs a script in a mount namespace of its own, so that nothing stays mounted.
 func withMounts(t *testing.T, script string, environment ...string) e2e.Outcome {
 	if out, err := exec.CommandContext(t.Context(), "unshare", "--mount", "true").CombinedOutput(); err != nil {
-		t.Skipf("this user cannot mount: %v: %s", err, out)
+		e2e.Lacks(t, "this user cannot mount: %v: %s", err, out)
 	}
 	return e2e.Shell(t, t.TempDir(), `unshare --mount bash -eu -c "$SCRIPT"`, append(environment, "SCRIPT="+script)...)
 }
@@ -61,7 +61,7 @@ func TestTheOutputMayLieOnFUSE(t *testing.T) {
 	e2e.Tool(t, "bindfs")
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
-		t.Skip(err)
+		e2e.Lacks(t, "this user cannot mount FUSE: %v", err)
 	}
 	device.Close()
 	c := up(t, "--synthetic-series", "10")

@@ -24,7 +24,7 @@ func moveToOwnDisk(t *testing.T, c *e2e.Cluster, name string) (dir string) {
 	commands := [][]string{{"mkfs.ext4", "-q", "-m", "0", image, "128M"}, {"mount", "-o", "loop", image, dir}}
 	for _, args := range commands {
 		if out, err := exec.Command(args[0], args[1:]...).CombinedOutput(); err != nil {
-			t.Skipf("this test needs to mount a file system: %v: %s", err, out)
+			e2e.Lacks(t, "this test needs to mount a file system: %v: %s", err, out)
 		}
 	}
 	t.Cleanup(func() {

@@ -1,4 +1,5 @@
-// Package upgrade_test starts today's binary on disks that the last release of format 1 wrote.
+// Package upgrade_test upgrades clusters of the earlier releases: node by node from the last one, and on disks
+// that the last release of format 1 wrote.
 package upgrade_test
 
 import (

@@ -1,0 +1,171 @@
+package upgrade_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+// lastRelease is the commit from which clusters upgrade node by node.
+const lastRelease = "a9136c6"
+
+// A fleet is a cluster of two shards and two of each query server, under traffic. Each node runs either release.
+type fleet struct {
+	*e2e.Cluster
+	t        *testing.T
+	old, new string
+	traffic  *traffic
+	history  e2e.Samples
+}
+
+// upOld starts a fleet that the last release has made, and that runs it.
+func upOld(t *testing.T, old string) *fleet {
+	t.Parallel()
+	f := &fleet{Cluster: e2e.New(t), t: t, old: old, new: e2e.Program(t), history: batches(2)}
+	e2e.Finish(t, exec.Command(old, "up", "--dir", f.Dir, "--wait", e2e.Patience.String(),
+		"--shards", "2", "--leaves", "2", "--mids", "2", "--roots", "2", "--storage-memory", "128MiB")).Succeeded()
+	f.URL, f.HTTP = f.State().URL, http.DefaultClient
+	f.Save(f.history)
+	f.traffic = startTraffic(t, f.URL, [2]string{f.old, f.new})
+	f.traffic.awaitRounds()
+	return f
+}
+
+// restart stops a node as the manual says, and starts a program in its place. Meanwhile it may change the disk.
+func (f *fleet) restart(name, program string, meanwhile ...func(name string)) {
+	f.t.Helper()
+	if other, isRoot := map[string]string{"root-0": "root-1", "root-1": "root-0"}[name]; isRoot {
+		f.traffic.sendTo(f.Node(other).URL)
+	}
+	f.Stop(name)
+	for _, change := range meanwhile {
+		change(name)
+	}
+	e2e.Finish(f.t, exec.Command(program, "start", "--dir", f.Dir, name)).Succeeded()
+	f.AwaitReady(name)
+}
+
+// move restarts nodes with a program, one at a time, and sees that the traffic goes on after each.
+func (f *fleet) move(program string, names ...string) {
+	f.t.Helper()
+	for _, name := range names {
+		f.t.Log(name, "goes to", map[string]string{f.old: lastRelease, f.new: "this release"}[program])
+		f.restart(name, program)
+		f.traffic.awaitRounds()
+	}
+}
+
+// refill gives a replica an empty disk, and requires that it copies a peer's store.
+func (f *fleet) refill(name, program string) {
+	f.t.Helper()
+	f.t.Log(name, "is refilled")
+	const refilled = "refilled the store"
+	before := strings.Count(f.Log(name), refilled)
+	e2e.Eventually(f.t, func() error {
+		if f.restart(name, program, f.Wipe); strings.Count(f.Log(name), refilled) == before {
+			return fmt.Errorf("%s was filled from a log that is still whole", name)
+		}
+		return nil
+	})
+	f.traffic.awaitRounds()
+}
+
+// mend damages a file of a replica, and requires that it is mended without a refill.
+// The last release mends only between edits, so those pause.
+func (f *fleet) mend(name, program string) {
+	f.t.Helper()
+	f.t.Log(name, "is mended")
+	defer f.traffic.awaitRounds()
+	f.traffic.editing.Lock()
+	defer f.traffic.editing.Unlock()
+	refills := strings.Count(f.Log(name), "refilling the store")
+	f.restart(name, program, f.damage)
+	e2e.Eventually(f.t, func() error {
+		if f.Metric(name, "sluice_replica_damaged_disks_total") == 0 {
+			return fmt.Errorf("%s has not found its damage", name)
+		}
+		if f.Metric(name, "sluice_replica_damaged_files") > 0 {
+			return fmt.Errorf("%s has not mended its damage", name)
+		}
+		return nil
+	})
+	if strings.Count(f.Log(name), "refilling the store") > refills {
+		f.t.Fatalf("%s was refilled instead", name)
+	}
+}
+
+// damage flips a bit in the largest file of samples.
+func (f *fleet) damage(name string) {
+	paths, err := filepath.Glob(filepath.Join(f.Node(name).DataDir, "store", "*.samples"))
+	must(f.t, err)
+	var path string
+	var largest []byte
+	for _, candidate := range paths {
+		content, err := os.ReadFile(candidate)
+		if must(f.t, err); len(content) > len(largest) {
+			path, largest = candidate, content
+		}
+	}
+	if path == "" {
+		f.t.Fatalf("%s has no file of samples", name)
+	}
+	largest[len(largest)/2] ^= 1
+	must(f.t, os.WriteFile(path, largest, 0o644))
+}
+
+// finish stops the traffic, and requires that every pair of replicas has all that was saved.
+func (f *fleet) finish() {
+	f.t.Helper()
+	f.traffic.stop()
+	f.t.Logf("%d writes, %d rounds of edits and %d exports",
+		f.traffic.writes.Load(), f.traffic.edits.Load(), f.traffic.exports.Load())
+	f.RequireEveryPairHolds(allTime, f.history.With(f.traffic.saved()))
+	f.RequireAlive()
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	t.Parallel()
+	old := e2e.Release(t, lastRelease)
+	storage := []string{replicaA, "storage-1-b", replicaB, "storage-1-c", replicaC, "storage-1-a"}
+	servers := []string{"leaf-0", "leaf-1", "mid-0", "mid-1", "root-0", "root-1"}
+
+	t.Run("storage first", func(t *testing.T) {
+		f := upOld(t, old)
+		f.move(f.new, storage...)
+		f.move(f.new, servers...)
+		f.finish()
+	})
+	t.Run("roots first", func(t *testing.T) {
+		f := upOld(t, old)
+		f.move(f.new, "root-0", "root-1", "mid-0", "mid-1", "leaf-0", "leaf-1")
+		f.move(f.new, storage...)
+		f.finish()
+	})
+	t.Run("back while each shard has an old replica", func(t *testing.T) {
+		f := upOld(t, old)
+		upgraded := append([]string{"mid-0", "root-1", "leaf-1", "root-0"}, storage[:4]...)
+		f.move(f.new, upgraded...)
+		f.move(f.new, storage[:4]...) // so that the new release has opened a disk that it wrote, and each has led
+		f.move(f.old, upgraded...)
+		f.finish()
+	})
+	t.Run("repair between releases", func(t *testing.T) {
+		f := upOld(t, old)
+		f.move(f.new, "leaf-0", "root-1", replicaA)
+		f.refill(replicaA, f.new) // both of its peers are old
+		f.mend(replicaA, f.new)
+		f.move(f.new, replicaB)
+		f.refill(replicaC, f.old) // both of its peers are new
+		f.mend(replicaC, f.old)
+		f.move(f.old, replicaA) // the old release opens what the new one has copied and mended
+		f.refill(replicaC, f.new)
+		f.move(f.new, replicaA)
+		f.finish()
+	})
+}
