@@ -26,7 +26,6 @@ type exportCommand struct {
 	parts, part     int
 	estimate, stats bool
 	quiet           bool
-	minSeries       int64
 	day             string // the date that {day} stands for
 }
 
@@ -64,10 +63,10 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.BoolVar(&job.PlainValues, "plain-values", false,
 		"write parquet that fastparquet and Spark 4.1 or earlier can read; takes more CPU")
 	flags.IntVar(&job.NativeVersion, "native-version", 0,
-		"`version` of a native file: 2 is smaller, and 1 is read by every release (default 1)")
+		"`version` of a native file: 2 is smaller, and 1 is read by every release (default 2)")
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
-	flags.Int64Var(&c.minSeries, "min-series", 0,
-		"fail, and publish nothing, below this `number` of series; 0 lets an empty export replace one with data")
+	registerMinimum(cmd, &job.Minimum, "fail, and publish nothing,")
+	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export that another cluster made")
 	flags.BoolVar(&c.quiet, "quiet", false, "print only errors, and the trailer of a partial export")
 	flags.IntVar(&job.Parallel, "parallel", 1, "split the export into this many key ranges, spread over the servers")
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
@@ -141,12 +140,10 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 		return usagef("--plan goes with either --parts, to write it, or --part, to export one part")
 	case given("parts") && (c.parts < 1 || c.parts > result.MaxParts):
 		return usagef("--parts must be from 1 to %d", result.MaxParts)
-	case given("parts") && (given("out") || given("after-time") || given("min-series") || c.estimate):
-		return usagef("--parts only writes the plan, and takes no --out, --after-time, --min-series or --estimate")
+	case given("parts") && (given("out") || given("after-time") || c.estimate):
+		return usagef("--parts only writes the plan, and takes no --out, --after-time or --estimate")
 	case c.job.Parallel < 1:
 		return usagef("--parallel must be from 1 to %d", export.MaxParallel)
-	case c.minSeries < 0:
-		return usagef("--min-series must be 0 or more")
 	case given("out") && c.job.Out == "":
 		return usagef("--out is empty; for standard output, leave it out or give -")
 	case given("part"):
@@ -159,9 +156,6 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	}
 	if given("shard-wait") {
 		c.job.Query.ShardWait = &c.shardWait
-	}
-	if given("min-series") {
-		c.job.MinSeries = &c.minSeries
 	}
 	c.job.Out, err = c.expandPath("out", c.job.Out)
 	if err != nil {
@@ -181,11 +175,16 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 }
 
 func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
+	now := time.Now()
 	c.query.AllowPartial = c.job.Query.AllowPartial
-	if c.job.Query, err = c.query.resolve(given, time.Now()); err != nil {
+	if c.job.Query, err = c.query.resolve(given, now); err != nil {
 		return err
 	}
 	c.day = c.query.date()
+	if c.day != "" && c.query.times.day != "today" && c.job.Query.End >= now.UnixMilli() && !c.estimate {
+		return usagef("--day: %s has not ended, and an export of it would pass for the whole day; "+
+			"--day today gives what there is so far", c.day)
+	}
 	c.plan, err = c.expandPath("plan", c.plan)
 	return err
 }

@@ -24,7 +24,7 @@ func (c *exportCommand) readPart(given func(flag string) bool) error {
 		return usagef("--part: %v", err)
 	}
 	query.AllowPartial = c.job.Query.AllowPartial
-	c.job.Query, c.day = query, plan.Day
+	c.job.Query, c.job.JobMinimum, c.day = query, plan.Minimum, plan.Day
 	return nil
 }
 
@@ -46,7 +46,7 @@ func (c *exportCommand) writePlan(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	plan.Day = c.day
+	plan.Day, plan.Minimum = c.day, c.job.Minimum
 	if err := plan.Save(c.plan); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -10,16 +12,19 @@ import (
 )
 
 func newVerifyCommand() *cobra.Command {
-	return &cobra.Command{
+	var minimum files.Minimum
+	cmd := &cobra.Command{
 		Use:   "verify PATH...",
 		Short: "Check an export's order, counts and checksum against its trailer",
 		Long: `Verify reads exports back, in any format and compressed or not, recomputes their
 checksums and prints their trailers. A PATH of - is standard input.
 
 Given the parts of a job that was split by key, it also proves that they join with
-no gap or overlap, and prints the one trailer of the whole.
+no gap or overlap, and prints the one trailer of the whole. That must not be empty,
+nor below the --min-series or --min-samples of the job's plan.
 
-Exit status: 0 complete, 1 damaged or cut short, 3 sound but with shards missing.`,
+Exit status: 0 complete, 1 damaged, cut short or too small,
+3 sound but with shards missing.`,
 		Example: `  sluice verify night.parquet
   sluice verify night-part-*.parquet`,
 		Args: cobra.MinimumNArgs(1),
@@ -28,7 +33,7 @@ Exit status: 0 complete, 1 damaged or cut short, 3 sound but with shards missing
 			if err != nil {
 				return err
 			}
-			trailers, err := trailersOf(cmd, verified)
+			trailers, err := trailersOf(cmd, verified, minimum)
 			if err != nil {
 				return err
 			}
@@ -43,6 +48,8 @@ Exit status: 0 complete, 1 damaged or cut short, 3 sound but with shards missing
 			return nil
 		},
 	}
+	registerMinimum(cmd, &minimum, "fail")
+	return cmd
 }
 
 func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
@@ -59,16 +66,35 @@ func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
 }
 
 // trailersOf returns a trailer for each export, or one for all parts of a job.
-func trailersOf(cmd *cobra.Command, verified []files.Verified) (trailers []result.Trailer, err error) {
+func trailersOf(cmd *cobra.Command, verified []files.Verified, minimum files.Minimum) ([]result.Trailer, error) {
 	if slices.ContainsFunc(verified, files.Verified.IsPart) {
 		if len(verified) > 1 {
-			whole, err := files.Join(verified)
+			whole, err := joinParts(verified, minimum)
 			return []result.Trailer{whole}, err
 		}
 		cmd.PrintErrf("%s holds one range of keys; name all parts at once to verify the whole job\n", verified[0].Name)
 	}
+	var trailers []result.Trailer
 	for _, v := range verified {
+		if err := minimum.Check(v.Trailer.Totals); err != nil {
+			return nil, fmt.Errorf("%s: %w", v.Name, err)
+		}
 		trailers = append(trailers, v.Trailer)
 	}
 	return trailers, nil
+}
+
+// joinParts also applies the guards that no single part could, since any one may rightly be empty.
+func joinParts(parts []files.Verified, minimum files.Minimum) (result.Trailer, error) {
+	whole, err := files.Join(parts)
+	if err != nil {
+		return whole, err
+	}
+	for _, part := range parts {
+		minimum = minimum.Or(part.Manifest.JobMinimum)
+	}
+	if minimum.IsZero() && whole.Samples == 0 {
+		return whole, errors.New("the job is empty: no series matches in its range (--min-samples 0 accepts that)")
+	}
+	return whole, minimum.Check(whole.Totals)
 }

@@ -11,7 +11,7 @@ import (
 
 // IsPart reports whether v holds only a range of keys of its query.
 func (v Verified) IsPart() bool {
-	return v.Query != nil && (len(v.Query.After) > 0 || len(v.Query.Through) > 0)
+	return v.Manifest != nil && (len(v.Manifest.Query.After) > 0 || len(v.Manifest.Query.Through) > 0)
 }
 
 // Join proves that parts, in any order, are one job with no gap and no overlap,
@@ -20,50 +20,63 @@ func (v Verified) IsPart() bool {
 // Each part was checked to lie within its range of keys and to match its trailer.
 // So it remains to show that the ranges, laid end to end, cover all keys.
 func Join(parts []Verified) (whole result.Trailer, err error) {
-	for _, part := range parts {
-		if part.Query == nil {
-			return whole, fmt.Errorf("%s has no manifest, so its range of keys is unknown", part.Name)
-		}
-		if part.Query.AfterTime != nil {
-			return whole, fmt.Errorf("%s begins inside a series, and trailers join only between two", part.Name)
-		}
-		if first := parts[0]; part.Cluster != first.Cluster && part.Cluster != "" && first.Cluster != "" {
-			return whole, fmt.Errorf("%s and %s come from different clusters", first.Name, part.Name)
-		}
-		if !part.Query.sameJob(parts[0].Query) {
-			return whole, fmt.Errorf("%s and %s are not parts of one job: "+
-				"their selectors, times, steps or shards differ",
-				parts[0].Name, part.Name)
-		}
+	if err := checkOneJob(parts); err != nil {
+		return whole, err
 	}
 	parts = slices.SortedStableFunc(slices.Values(parts), func(a, b Verified) int {
-		if order := bytes.Compare(a.Query.After, b.Query.After); order != 0 {
+		if order := bytes.Compare(a.Manifest.Query.After, b.Manifest.Query.After); order != 0 {
 			return order
 		}
-		return compareEnds(a.Query.Through, b.Query.Through)
+		return compareEnds(a.Manifest.Query.Through, b.Manifest.Query.Through)
 	})
 	for i, part := range parts {
-		if i == 0 && len(part.Query.After) > 0 {
+		if i == 0 && len(part.Manifest.Query.After) > 0 {
 			return whole, fmt.Errorf("gap: no part holds the series up to %v, where %s begins",
-				part.Query.After, part.Name)
+				part.Manifest.Query.After, part.Name)
 		}
 		if i > 0 {
 			switch before := parts[i-1]; {
-			case len(before.Query.Through) == 0 || bytes.Compare(before.Query.Through, part.Query.After) > 0:
+			case len(before.Manifest.Query.Through) == 0 || bytes.Compare(before.Manifest.Query.Through, part.Manifest.Query.After) > 0:
 				return whole, fmt.Errorf("overlap: %s begins before %s ends", part.Name, before.Name)
-			case !bytes.Equal(before.Query.Through, part.Query.After):
+			case !bytes.Equal(before.Manifest.Query.Through, part.Manifest.Query.After):
 				return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends, "+
 					"up to %v, where %s begins",
-					before.Query.Through, before.Name, part.Query.After, part.Name)
+					before.Manifest.Query.Through, before.Name, part.Manifest.Query.After, part.Name)
 			}
 		}
-		if i == len(parts)-1 && len(part.Query.Through) > 0 {
+		if i == len(parts)-1 && len(part.Manifest.Query.Through) > 0 {
 			return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends",
-				part.Query.Through, part.Name)
+				part.Manifest.Query.Through, part.Name)
 		}
-		whole.Join(part.Trailer.Through(part.Query.Through))
+		whole.Join(part.Trailer.Through(part.Manifest.Query.Through))
 	}
 	return whole, nil
+}
+
+// checkOneJob reports how parts differ in more than their ranges of keys.
+func checkOneJob(parts []Verified) error {
+	var table Verified // the first part that has columns
+	for _, part := range parts {
+		first, m := parts[0], part.Manifest
+		switch {
+		case m == nil:
+			return fmt.Errorf("%s has no manifest, so its range of keys is unknown", part.Name)
+		case m.Query.AfterTime != nil:
+			return fmt.Errorf("%s begins inside a series, and trailers join only between two", part.Name)
+		case m.Cluster != first.Manifest.Cluster && m.Cluster != "" && first.Manifest.Cluster != "":
+			return fmt.Errorf("%s and %s come from different clusters", first.Name, part.Name)
+		case !m.Query.sameJob(&first.Manifest.Query):
+			return fmt.Errorf("%s and %s are not parts of one job: their selectors, times, steps or shards differ",
+				first.Name, part.Name)
+		case m.Format == "ndjson" || m.Format == "native":
+		case table.Manifest == nil:
+			table = part
+		case !slices.Equal(m.LabelColumns, table.Manifest.LabelColumns):
+			return fmt.Errorf("%s and %s have different label columns: %q and %q",
+				table.Name, part.Name, table.Manifest.LabelColumns, m.LabelColumns)
+		}
+	}
+	return nil
 }
 
 // compareEnds orders the ends of ranges, where an empty one lies after all keys.

@@ -40,6 +40,13 @@ type Manifest struct {
 	PlainValues  bool           `json:"plain_values,omitempty"`
 	Trailer      result.Trailer `json:"trailer"`
 	Files        []table.File   `json:"files"`
+	// BeganMillis is Began to the millisecond, which orders backups that began in the same second.
+	BeganMillis int64 `json:"began_ms,omitempty"`
+	// WholeFrom is the query's start, or the retention cutoff if the export skipped expired time.
+	// The releases before wrote neither of the two.
+	WholeFrom *int64 `json:"whole_from_ms,omitempty"`
+	// JobMinimum is what the parts of a split job must hold together.
+	JobMinimum Minimum `json:"job_minimum,omitzero"`
 }
 
 // A Query is what an export was asked for. Times are in milliseconds.

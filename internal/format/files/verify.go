@@ -22,10 +22,8 @@ import (
 type Verified struct {
 	Name    string
 	Trailer result.Trailer
-	// Query is nil for an export without a manifest.
-	Query *Query
-	// Cluster is empty if no manifest names it.
-	Cluster string
+	// Manifest is nil if there is none.
+	Manifest *Manifest
 }
 
 // VerifyAll verifies the exports at paths on all cores. A row group of Parquet is
@@ -93,8 +91,8 @@ func (r *Reader) verify(sumUp func(*content) error) (v Verified, err error) {
 	if r.Manifest == nil {
 		return v, nil
 	}
-	v.Query, v.Cluster = &r.Manifest.Query, r.Manifest.Cluster
-	if err := v.Query.check(&found); err != nil || found.filesChecked {
+	v.Manifest = r.Manifest
+	if err := r.Manifest.Query.check(&found); err != nil || found.filesChecked {
 		return v, err
 	}
 	return v, r.checkContent()

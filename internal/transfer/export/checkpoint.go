@@ -22,6 +22,9 @@ type checkpoint struct {
 	Cluster string      `json:"cluster"`
 	Began   time.Time   `json:"began,omitzero"`
 	Lanes   []laneState `json:"lanes"`
+	// WholeFrom and JobMinimum are the manifest's.
+	WholeFrom  *int64        `json:"whole_from_ms,omitempty"`
+	JobMinimum files.Minimum `json:"job_minimum,omitzero"`
 	// Sealed says that the output is whole, and lacks at most its final name.
 	Sealed bool `json:"sealed,omitempty"`
 }
@@ -45,7 +48,11 @@ type spec struct {
 }
 
 func (j Job) spec() spec {
-	return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns, j.PlainValues, j.NativeVersion}
+	return spec{j.Format, j.Compression, describe(j.Query), j.LabelColumns, j.PlainValues, j.nativeVersion()}
+}
+
+func (j Job) newCheckpoint() checkpoint {
+	return checkpoint{Spec: j.spec(), Cluster: j.Query.Cluster, Began: time.Now().UTC(), WholeFrom: new(j.Query.Start)}
 }
 
 func describe(q fetch.Query) files.Query {
@@ -64,6 +71,13 @@ func (s spec) String() string {
 func (s spec) withoutTimes() spec {
 	s.Query.Start, s.Query.End = 0, 0
 	return s
+}
+
+func (c *checkpoint) noteOrigin(origin fetch.Origin) {
+	c.Cluster = origin.Cluster
+	if c.WholeFrom != nil { // or else an earlier release began the job, and kept no record
+		c.WholeFrom = new(max(*c.WholeFrom, origin.WholeFrom))
+	}
 }
 
 // trailer returns the trailer of all that c covers.
@@ -85,14 +99,15 @@ func (c *checkpoint) parts() (parts []table.File) {
 
 func (c *checkpoint) manifest(content []table.File) files.Manifest {
 	return files.Manifest{
-		Cluster: c.Cluster, Began: c.Began, Finished: manifestTime(),
+		Cluster: c.Cluster, Began: manifestTime(c.Began), Finished: manifestTime(time.Now()),
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
+		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, JobMinimum: c.JobMinimum,
 	}
 }
 
-// manifestTime returns the present time, as a manifest gives it.
-func manifestTime() time.Time { return time.Now().UTC().Truncate(time.Second) }
+// manifestTime returns t as a manifest gives it.
+func manifestTime(t time.Time) time.Time { return t.UTC().Truncate(time.Second) }
 
 func (c *checkpoint) load(path string) error {
 	text, err := os.ReadFile(path)

@@ -1,18 +1,32 @@
 package export
 
-import "os"
+import (
+	"os"
+
+	"kestrelgrid.example/sluice/internal/format/files"
+)
 
 // A destination is where a job's lanes write, and where their outputs become one.
 type destination interface {
 	// open returns a lane's sink, which goes on after what was stored.
 	open(lane int, was stored) (sink, error)
 	save(*checkpoint) error
-	// holdsData reports whether finish would replace an earlier output that has samples.
-	holdsData() bool
+	// earlier describes the output that finish would replace.
+	earlier() earlier
 	// finish joins the lanes, once all are done.
 	finish(*checkpoint) error
 	// close frees the destination. With keep, it leaves what a later run can go on from.
 	close(keep bool) error
+}
+
+// earlier is what is known of an output that has a job's final name. It is zero if there is none.
+type earlier struct {
+	cluster   string // empty if no manifest names it
+	holdsData bool
+}
+
+func earlierOf(manifest *files.Manifest) earlier {
+	return earlier{manifest.Cluster, manifest.Trailer.Samples > 0}
 }
 
 // streams reports whether the output is standard output, a pipe or a device.

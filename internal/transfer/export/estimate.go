@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,8 @@ const (
 	// bytesPerSample ends a probe of series that are nearly all labels.
 	bytesPerSample = 8
 	batchBytes     = 16 << 20
+	// longSeries ends a probe inside a series, whose rest is then guessed from its start.
+	longSeries = 1 << 20
 )
 
 // An Estimate is the size that an export will have, roughly.
@@ -60,7 +63,7 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 		for _, e := range found {
 			total += float64(figure(e)) / float64(e.Series) * float64(survey.Series) / float64(len(found))
 		}
-		return int64(math.Round(total))
+		return int64(math.Round(min(total, 1<<62)))
 	}
 	return Estimate{
 		Series:    survey.Series,
@@ -89,15 +92,17 @@ func probeRanges(
 	group.SetLimit(probesAtOnce)
 	for i := range found {
 		group.Go(func() (err error) {
-			found[i], err = probe(ctx, client.Open(keyRange(query, borders, i), nil, i), format, samples)
+			found[i], err = probe(ctx, client.Open(keyRange(query, borders, i), nil, i), query.End, format, samples)
 			return err
 		})
 	}
 	return found, group.Wait()
 }
 
-// probe measures the first whole series of source, until they have enough samples.
-func probe(ctx context.Context, source *fetch.Stream, format format, enough int64) (found Estimate, err error) {
+// probe measures the first whole series of source, until they have enough samples. Its range ends at end.
+func probe(
+	ctx context.Context, source *fetch.Stream, end int64, format format, enough int64,
+) (found Estimate, err error) {
 	defer source.Close()
 	count := func(block []byte) error {
 		found.Bytes += int64(len(block))
@@ -109,6 +114,8 @@ func probe(ctx context.Context, source *fetch.Stream, format format, enough int6
 		state       result.State
 		run, batch  []byte
 		recordBytes int64
+		halfway     series.Cursor // where the present series was when it had half of longSeries
+		unread      float64       // samples
 	)
 	for more := true; more; {
 		run, err = batcher.Next(ctx, run, result.Size{Samples: 1, Bytes: 1})
@@ -127,6 +134,12 @@ func probe(ctx context.Context, source *fetch.Stream, format format, enough int6
 			found.Series, found.Samples = totals.Series, totals.Samples
 			recordBytes += int64(len(run))
 			batch = append(batch, run...)
+			switch count := state.Tally.Count; {
+			case count <= longSeries/2:
+				halfway.Set(state.Position)
+			case count >= longSeries:
+				more, unread = false, float64(count-longSeries/2)*restOf(halfway, state.Position, end)
+			}
 		}
 		if !more || len(batch) >= batchBytes {
 			last, err := encode(batch)
@@ -139,5 +152,24 @@ func probe(ctx context.Context, source *fetch.Stream, format format, enough int6
 			batch = batch[:0]
 		}
 	}
-	return found, nil
+	return found.extended(unread), nil
+}
+
+// restOf guesses how long a series goes on after reached, as a multiple of the time from before.
+// A generated series never ends, and any other is taken to be still written.
+func restOf(before, reached series.Cursor, end int64) float64 {
+	if !reached.Key.Generated() {
+		end = min(end, time.Now().UnixMilli())
+	}
+	return float64(max(end-reached.Time, 0)) / float64(reached.Time-before.Time)
+}
+
+// extended returns e as it would be with more samples of the same kind.
+func (e Estimate) extended(samples float64) Estimate {
+	if samples == 0 {
+		return e
+	}
+	factor := 1 + samples/float64(e.Samples)
+	grow := func(n int64) int64 { return int64(float64(n) * factor) }
+	return Estimate{e.Series, grow(e.Samples), grow(e.Bytes), grow(e.WireBytes)}
 }

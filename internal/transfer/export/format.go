@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -70,7 +71,7 @@ func newFormat(job Job) (format, error) {
 	case "none":
 		f.newEncoder = newVerifier
 	case "native":
-		version := max(job.NativeVersion, 1)
+		version := job.nativeVersion()
 		f.header = native.Preamble(version)
 		f.newEncoder = func(emit emitter) encoder { return native.NewEncoder(version, emit).Encode }
 		f.footer = func(t result.Trailer) []byte { return native.AppendFrame(nil, native.End, 0, t.Line()) }
@@ -116,6 +117,14 @@ func newFormat(job Job) (format, error) {
 		f = f.compressed(compression)
 	}
 	return f, nil
+}
+
+// nativeVersion is zero for other formats.
+func (j Job) nativeVersion() int {
+	if j.Format != "native" {
+		return 0
+	}
+	return cmp.Or(j.NativeVersion, native.Version)
 }
 
 func newVerifier(emitter) encoder {

@@ -24,20 +24,20 @@ type intake struct {
 	arrivals chan arrival
 
 	// These belong to the caller of Next.
-	cluster string
+	origin  fetch.Origin
 	flowing bool // a frame has come since the last stall
 	err     error
 }
 
 // An arrival is the outcome of one call of Stream.Next.
 type arrival struct {
-	frame   *flow.Buffer
-	cluster string
-	err     error
+	frame  *flow.Buffer
+	origin fetch.Origin
+	err    error
 }
 
 func newIntake(stream *fetch.Stream) *intake {
-	return &intake{stream: stream, arrivals: make(chan arrival, intakeFrames), cluster: stream.Cluster()}
+	return &intake{stream: stream, arrivals: make(chan arrival, intakeFrames), origin: stream.Origin()}
 }
 
 // fill reads the stream until it or ctx ends.
@@ -47,7 +47,7 @@ func (in *intake) fill(ctx context.Context) {
 	for {
 		frame, err := in.stream.Next(ctx)
 		select {
-		case in.arrivals <- arrival{frame, in.stream.Cluster(), err}:
+		case in.arrivals <- arrival{frame, in.stream.Origin(), err}:
 		case <-ctx.Done():
 			return
 		}
@@ -73,7 +73,7 @@ func (in *intake) Next(context.Context) (*flow.Buffer, error) {
 			in.err = context.Canceled
 			return nil, in.err
 		}
-		in.flowing, in.cluster, in.err = true, next.cluster, next.err
+		in.flowing, in.origin, in.err = true, next.origin, next.err
 		return next.frame, next.err
 	case <-stall:
 		in.flowing = false

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
@@ -42,7 +43,7 @@ type Job struct {
 	LabelColumns        []string
 	// PlainValues is for readers of Parquet that lack BYTE_STREAM_SPLIT. It takes more CPU.
 	PlainValues bool
-	// NativeVersion is the version of a native file. Zero means 1, which every release reads.
+	// NativeVersion is the version of a native file. Zero means the newest.
 	NativeVersion int
 	// Out is a path. Empty and "-" mean Stdout.
 	Out    string
@@ -52,9 +53,13 @@ type Job struct {
 	Parallel int
 	// Resume goes on from an unfinished run of the same job. A finished export is made again.
 	Resume bool
-	// MinSeries is the fewest series that may be published. If it is nil, a result
-	// without any is published too, but not in place of one that has data.
-	MinSeries *int64
+	// Minimum is the least that may be published. If it is zero, an empty
+	// result is published too, but not in place of one that has data.
+	Minimum files.Minimum
+	// JobMinimum goes into the manifest of a split job's part, for the check of all parts together.
+	JobMinimum files.Minimum
+	// Overwrite allows replacing an export that another cluster made.
+	Overwrite bool
 	// Notify, if set, is told of warnings, and of what Resume does.
 	Notify func(message string)
 	// Progress, if set, is called after each batch. Calls do not overlap.
@@ -75,6 +80,7 @@ type run struct {
 	Job
 	format      format
 	destination destination
+	earlier     earlier // as the run found it
 
 	reporting sync.Mutex
 	progress  Progress
@@ -129,7 +135,7 @@ func (j Job) check() (format, error) {
 }
 
 func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
-	r.checkpoint = checkpoint{Spec: r.spec(), Cluster: r.Query.Cluster, Began: manifestTime()}
+	r.checkpoint = r.newCheckpoint()
 	if r.streams() {
 		r.destination, err = openOutput(r.Job, r.format)
 	} else {
@@ -138,6 +144,7 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	if err != nil {
 		return trailer, err
 	}
+	r.earlier, r.checkpoint.JobMinimum = r.destination.earlier(), r.JobMinimum
 	err = r.produce(ctx)
 	if err = errors.Join(err, r.destination.close(r.resumable(err))); err != nil {
 		return trailer, err
@@ -243,9 +250,13 @@ func (r *run) report(more Progress) {
 }
 
 // save records what a lane has made durable.
-func (r *run) save(index int, state laneState, cluster string) error {
+func (r *run) save(index int, state laneState, origin fetch.Origin) error {
 	r.saving.Lock()
 	defer r.saving.Unlock()
-	r.checkpoint.Lanes[index], r.checkpoint.Cluster = state, cluster
+	r.checkpoint.Lanes[index] = state
+	r.checkpoint.noteOrigin(origin)
+	if err := r.checkOwner(r.earlier); err != nil { // now, and not after hours
+		return err
+	}
 	return r.destination.save(&r.checkpoint)
 }

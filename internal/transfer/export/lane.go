@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // A lane exports one range of keys. Each worker takes the next batch, verifies and
@@ -34,7 +35,7 @@ type lane struct {
 	// These belong to whoever has the turn.
 	sink       sink
 	state      result.State
-	cluster    string
+	origin     fetch.Origin
 	unmarked   bool           // records were written since the last mark
 	background errgroup.Group // at most one checkpoint, on its way to the disk
 	saving     atomic.Bool
@@ -73,7 +74,7 @@ func (l *lane) run(ctx context.Context, workers int) (err error) {
 		return err
 	}
 
-	l.cluster = l.intake.cluster
+	l.origin = l.intake.origin
 	switch {
 	case errors.Is(l.end, io.EOF):
 		return l.mark(true)()
@@ -92,7 +93,7 @@ type batch struct {
 
 	span    result.Span
 	turn    *ordered.Turn
-	cluster string
+	origin  fetch.Origin
 	columns columnSet
 	// stalled says that a stall of the stream ended the batch, which may then be empty.
 	stalled bool
@@ -159,7 +160,7 @@ func (l *lane) take(ctx context.Context, b *batch) bool {
 		l.end = err
 		return false
 	}
-	b.turn, b.cluster = l.line.Take(), l.intake.cluster
+	b.turn, b.origin = l.line.Take(), l.intake.origin
 	return true
 }
 
@@ -200,20 +201,20 @@ func (l *lane) count(b *batch) error {
 	wireBytes := l.intake.stream.TakeWireBytes()
 	l.job.report(Progress{after.Series - before.Series, after.Samples - before.Samples, wireBytes})
 	l.columns.Or(b.columns)
-	l.cluster, l.unmarked = b.cluster, true
+	l.origin, l.unmarked = b.origin, true
 	return nil
 }
 
 // mark returns the function that makes everything up to here durable, and then says so in the checkpoint.
 func (l *lane) mark(done bool) (save func() error) {
 	state := laneState{Through: l.saved.Through, State: l.state.Clone(), Columns: l.columns.Load(), Done: done}
-	persist, cluster := l.sink.mark(), l.cluster
+	persist, origin := l.sink.mark(), l.origin
 	l.unmarked = false
 	return func() (err error) {
 		state.Stored, err = persist()
 		if err != nil {
 			return err
 		}
-		return l.job.save(l.index, state, cluster)
+		return l.job.save(l.index, state, origin)
 	}
 }

@@ -26,6 +26,8 @@ type Plan struct {
 	Query   files.Query `json:"query"`
 	// Day is the date that the query's range stands for, if it was given as one.
 	Day string `json:"day,omitempty"`
+	// Minimum is what the parts must hold together.
+	Minimum files.Minimum `json:"minimum,omitzero"`
 	// Series is an estimate for all parts together.
 	Series  int64        `json:"estimated_series"`
 	Borders []series.Key `json:"borders"`

@@ -25,8 +25,8 @@ func isIncidental(name string) bool {
 	return strings.HasPrefix(name, ".") || slices.Contains(others, name)
 }
 
-// An earlierExport is what a new export would replace at its final name.
-type earlierExport struct {
+// occupants are what a new export would replace at its final name.
+type occupants struct {
 	// paths lists the earlier export's files, with the manifest first.
 	paths []string
 	// shared says that the folder also has incidental entries, which must stay.
@@ -34,28 +34,28 @@ type earlierExport struct {
 }
 
 // findEarlier fails if the final name is taken by anything but a file or an earlier export's folder.
-func (s *staging) findEarlier() (earlierExport, error) {
+func (s *staging) findEarlier() (occupants, error) {
 	info, err := os.Stat(s.out)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return earlierExport{}, nil
+		return occupants{}, nil
 	case err != nil:
-		return earlierExport{}, err
+		return occupants{}, err
 	case s.format.folder && info.IsDir():
 		return s.findEarlierParts()
 	case s.format.folder:
-		return earlierExport{}, fault.New(fault.BadRequest, "%s is a file, and this format writes a folder", s.out)
+		return occupants{}, fault.New(fault.BadRequest, "%s is a file, and this format writes a folder", s.out)
 	case info.IsDir():
-		return earlierExport{}, fault.New(fault.BadRequest,
+		return occupants{}, fault.New(fault.BadRequest,
 			"%s is a folder, and this format writes a file; name a file inside it", s.out)
 	case isMountPoint(s.out):
-		return earlierExport{}, fault.New(fault.BadRequest,
+		return occupants{}, fault.New(fault.BadRequest,
 			"%s is mounted by itself, so it cannot be replaced; mount its folder", s.out)
 	}
-	return earlierExport{paths: []string{files.ManifestPath(s.out), s.out}}, nil
+	return occupants{paths: []string{files.ManifestPath(s.out), s.out}}, nil
 }
 
-func (s *staging) findEarlierParts() (earlierExport, error) {
+func (s *staging) findEarlierParts() (occupants, error) {
 	manifestPath := files.ManifestPath(s.out)
 	listed := map[string]bool{}
 	if manifest, err := files.LoadManifest(manifestPath); err == nil {
@@ -64,7 +64,7 @@ func (s *staging) findEarlierParts() (earlierExport, error) {
 		}
 	}
 	interrupted := exists(filepath.Join(s.out, incompleteName))
-	found := earlierExport{paths: []string{manifestPath}}
+	found := occupants{paths: []string{manifestPath}}
 	entries, err := os.ReadDir(s.out)
 	for _, entry := range entries {
 		switch name := entry.Name(); {
@@ -74,22 +74,22 @@ func (s *staging) findEarlierParts() (earlierExport, error) {
 		case isIncidental(name):
 			found.shared = true
 		default:
-			return earlierExport{}, fault.New(fault.BadRequest,
+			return occupants{}, fault.New(fault.BadRequest,
 				"%s holds %q, which is no part of an export; choose a new or an empty folder", s.out, name)
 		}
 	}
 	return found, err
 }
 
-func (s *staging) holdsData() bool {
+func (s *staging) earlier() earlier {
 	info, err := os.Stat(s.out)
 	if err != nil {
-		return false
+		return earlier{}
 	}
 	if manifest, err := files.LoadManifest(files.ManifestPath(s.out)); err == nil {
-		return manifest.Trailer.Samples > 0
+		return earlierOf(manifest)
 	}
-	return !info.IsDir() && info.Size() > 0
+	return earlier{holdsData: !info.IsDir() && info.Size() > 0}
 }
 
 // publish gives the sealed output its final name. Whatever has that name has its manifest too.
@@ -110,7 +110,7 @@ func (s *staging) publish(c *checkpoint) error {
 	return s.renameData()
 }
 
-func (s *staging) publishFile(c *checkpoint, old earlierExport) error {
+func (s *staging) publishFile(c *checkpoint, old occupants) error {
 	slices.Reverse(old.paths) // the file goes before its manifest
 	if err := s.setAside(old.paths...); err != nil {
 		return err
@@ -132,7 +132,7 @@ func (s *staging) renameData() error {
 
 // publishParts exchanges the content of a folder that must itself stay. That takes
 // many steps, so the old manifest leaves first and the new one comes last.
-func (s *staging) publishParts(c *checkpoint, old earlierExport) error {
+func (s *staging) publishParts(c *checkpoint, old occupants) error {
 	marker := filepath.Join(s.out, incompleteName)
 	if err := os.WriteFile(marker, nil, 0o666); err != nil {
 		return err

@@ -14,13 +14,16 @@ var errRejected = errors.New("nothing is published")
 
 // review looks for the signs of a mistyped selector or label in a whole result, before it is published.
 func (r *run) review() error {
-	found := r.checkpoint.trailer().Series
-	switch {
-	case r.MinSeries != nil && found < *r.MinSeries:
-		return reject("the export has %d series, and --min-series is %d", found, *r.MinSeries)
-	case r.MinSeries == nil && found == 0 && r.destination.holdsData():
+	found, replaced := r.checkpoint.trailer().Totals, r.destination.earlier()
+	if err := r.checkOwner(replaced); err != nil {
+		return err
+	}
+	switch err := r.Minimum.Check(found); {
+	case err != nil:
+		return reject("%v", err)
+	case r.Minimum.IsZero() && found.Series == 0 && replaced.holdsData:
 		return reject("no series matches in this range, and %s holds data (--min-series 0 replaces it)", r.Out)
-	case found == 0:
+	case found.Series == 0:
 		r.Notify("warning: no series matches in this range, so the export is empty")
 		return nil
 	}
@@ -34,6 +37,15 @@ func (r *run) review() error {
 		}
 	}
 	return nil
+}
+
+// checkOwner keeps what may be another cluster's only backup.
+func (r *run) checkOwner(replaced earlier) error {
+	if r.Overwrite || replaced.cluster == "" || replaced.cluster == r.checkpoint.Cluster {
+		return nil
+	}
+	return reject("%s is an export of another cluster, %.64q; choose another --out, or add --overwrite",
+		r.Out, replaced.cluster)
 }
 
 func reject(format string, args ...any) error {

@@ -47,8 +47,15 @@ func (c *Client) Open(query Query, missing []result.MissingShard, lane int) *Str
 	return &Stream{query: query, attempts: c.newAttempts(lane), state: state, cutoff: series.MinTime}
 }
 
-// Cluster returns the id of the cluster, once Next has returned a frame or io.EOF.
-func (s *Stream) Cluster() string { return s.query.Cluster }
+// An Origin says where a result comes from.
+type Origin struct {
+	Cluster string `json:"cluster"`
+	// WholeFrom is the query's start, or a later one if the result skips expired time.
+	WholeFrom int64 `json:"whole_from_ms"`
+}
+
+// Origin returns what is known so far. It has the cluster once Next has returned a frame or io.EOF.
+func (s *Stream) Origin() Origin { return Origin{s.query.Cluster, s.start()} }
 
 // Next returns the next frame, or io.EOF once the result is whole. Calls must
 // not overlap, and ctx must be the same in all.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/format/files"
 )
 
 func sample(name string, time int64) e2e.Samples { return e2e.Samples{{Name: name, Time: time}: 1} }
@@ -43,7 +44,7 @@ func TestABackupThatIsRunAgainBacksUpAgain(t *testing.T) {
 	holds("with the cluster down", 2)
 
 	other.Save(sample("c", midnight))
-	other.Sluice("export", flags...).Succeeded()
+	other.Sluice("export", append(flags, "--overwrite")...).Succeeded()
 	holds("from another cluster", 1)
 }
 
@@ -139,6 +140,13 @@ func TestABackupWithRetention(t *testing.T) {
 				t.Errorf("got %d samples, want %d", got.Samples, samples)
 			}
 		})
+	}
+	backup := filepath.Join(t.TempDir(), "backup.native")
+	c.Sluice("export", "--match", "*", "--all-time", "--out", backup).Succeeded()
+	manifest, err := files.LoadManifest(files.ManifestPath(backup))
+	must(t, err)
+	if from := time.UnixMilli(*manifest.WholeFrom).UTC().Format(time.RFC3339); from != earliest {
+		t.Errorf("the backup is whole from %s, and the cutoff is %s", from, earliest)
 	}
 	c.Sluice("export", "--match", "*", "--all-time", "--estimate").Exited(0, "have expired, and are skipped")
 }
