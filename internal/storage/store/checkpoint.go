@@ -25,6 +25,8 @@ type contents struct {
 	// edit or a mend. Then a tombstone hides the older, or else the newer wins.
 	Segments   []*segmentFile
 	Tombstones []*tombstone
+	// Mended is the last entry whose effects a mend may have brought into the files.
+	Mended uint64 `json:",omitzero"`
 }
 
 // A record is what the manifest says of any file.

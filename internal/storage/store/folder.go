@@ -40,10 +40,20 @@ type Identity struct {
 	Shards  int    `json:"shards"`
 	Shard   int    `json:"shard"`
 	Replica int    `json:"replica"`
+	ShardBy string `json:"shard_by,omitempty"`
 }
 
 func (id Identity) String() string {
-	return fmt.Sprintf("replica %d of shard %d of %d in cluster %q", id.Replica, id.Shard, id.Shards, id.Cluster)
+	text := fmt.Sprintf("replica %d of shard %d of %d in cluster %q", id.Replica, id.Shard, id.Shards, id.Cluster)
+	if id.ShardBy != "" {
+		text += fmt.Sprintf(", sharded by %q", id.ShardBy)
+	}
+	return text
+}
+
+// holds reports whether a series belongs to this shard.
+func (id Identity) holds(key series.Key) bool {
+	return series.Placement{Shards: id.Shards, By: id.ShardBy}.Shard(key) == id.Shard
 }
 
 // A manifest names the files that make up the store. Any other is debris.

@@ -34,7 +34,7 @@ func TestOpenSaysWhyItRefuses(t *testing.T) {
 	if err := Format(vfs.Default, dir, testID); !errors.Is(err, os.ErrExist) {
 		t.Fatalf("formatting a store gave %v", err)
 	}
-	for _, id := range []Identity{{"other", 1, 0, 0}, {"test", 3, 0, 0}, {"test", 1, 1, 0}, {"test", 1, 0, 2}} {
+	for _, id := range []Identity{{"other", 1, 0, 0, ""}, {"test", 3, 0, 0, ""}, {"test", 1, 1, 0, ""}, {"test", 1, 0, 2, ""}} {
 		refuses(id, ErrWrongDisk, id.String())
 	}
 

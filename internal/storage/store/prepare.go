@@ -124,7 +124,7 @@ func (s *Store) checkKey(item batch.Item) error {
 	switch {
 	case item.Key.Generated():
 		return fault.New(fault.BadRequest, "series %.200q is generated, and cannot be written", item.Key.String())
-	case item.Key.Shard(s.id.Shards) != s.id.Shard:
+	case !s.id.holds(item.Key):
 		return fault.New(fault.BadRequest, "series %.200q does not belong to shard %d", item.Key.String(), s.id.Shard)
 	case s.hasher.ID(item.Key) != item.ID:
 		return fault.New(fault.BadRequest, "series %.200q came with the ID of another", item.Key.String())

@@ -25,6 +25,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -59,6 +60,11 @@ type Options struct {
 	OnDurable func()
 	OnDamage  func(error)
 	Log       *slog.Logger
+	// Colocate picks the series that are kept in files of their own.
+	Colocate selector.Filter
+	// Version3 reports whether all replicas of the shard know that format. Until then the store writes
+	// only what a peer of the last release can copy. The default is that they do.
+	Version3 func() bool
 }
 
 // A Store is an open disk. It is safe for concurrent use, but only one goroutine may call Apply.

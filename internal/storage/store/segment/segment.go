@@ -33,6 +33,8 @@ type Info struct {
 	FirstNumber, LastNumber uint64
 	Samples, Fragments      int64
 	LongestKey              int
+	// Sum adds up the sums of all fragments. It is 0 in the segments of earlier releases.
+	Sum uint64 `json:",omitzero"`
 	// Directory leads from the key and end time of each page's last row to that page.
 	Directory tree.Root
 }

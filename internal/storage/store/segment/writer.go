@@ -48,6 +48,7 @@ func (w *Writer) Add(key series.Key, number uint64, s chunk.Summary, encoded []b
 	info.FirstNumber, info.LastNumber = min(info.FirstNumber, number), max(info.LastNumber, number)
 	info.Samples += int64(s.Count)
 	info.Fragments++
+	info.Sum += s.Sum + s.NaNSum
 	info.LongestKey = max(info.LongestKey, len(key))
 	return w.out.Err()
 }
