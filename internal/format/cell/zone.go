@@ -12,6 +12,9 @@ const DayMillis = 24 * 60 * 60 * 1000
 type Zone struct {
 	// Location is nil for UTC.
 	Location *time.Location
+	// IntervalEnd says that local times end their intervals, so that the instant at which the clocks change
+	// belongs to the offset before it.
+	IntervalEnd bool
 
 	// The local times from one to the other have this offset, and are far from a change of the clocks.
 	from, to, offset int64
@@ -20,6 +23,22 @@ type Zone struct {
 // Instant returns t in Unix milliseconds. If the clocks show t twice, it returns
 // the first time, and reports that.
 func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
+	// Some mark summer time with DST, and some the hour that repeats, which is winter time. So it shows nothing.
+	if t.Abbreviation == "DST" && z.Location != nil {
+		t.Abbreviation = ""
+	}
+	if z.IntervalEnd {
+		inside := t
+		inside.Millis--
+		// If there is no such time, the file may give the end by the new offset: 03:00 for the hour from 01:00.
+		if instant, repeated, err := z.instant(inside); err == nil {
+			return instant + 1, repeated, nil
+		}
+	}
+	return z.instant(t)
+}
+
+func (z *Zone) instant(t Time) (instant int64, repeated bool, err error) {
 	switch {
 	case !t.Local || z.Location == nil && t.Abbreviation == "":
 		return t.Millis, false, nil
@@ -48,9 +67,11 @@ func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
 	if t.Abbreviation != "" {
 		return 0, false, fmt.Errorf("time %s %s does not exist in %v", wall, t.Abbreviation, z.Location)
 	}
-	return 0, false, fmt.Errorf("time %s does not exist in %v, where the clocks skip it; if times mark the end of "+
-		"an interval, add --interval-end, and if the file keeps winter time "+
-		"all year, name a fixed zone, such as --tz Etc/GMT-1 for UTC+1", wall, z.Location)
+	advice := "if the file keeps winter time all year, name a fixed zone, such as --tz Etc/GMT-1 for UTC+1"
+	if !z.IntervalEnd {
+		advice = "if times mark the end of an interval, add --interval-end, and " + advice
+	}
+	return 0, false, fmt.Errorf("time %s does not exist in %v, where the clocks skip it; %s", wall, z.Location, advice)
 }
 
 // exampleZone returns a zone that has the abbreviation, if a well-known one does.

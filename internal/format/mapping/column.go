@@ -112,12 +112,18 @@ func (c *column) classify(kind table.Kind) content {
 	return text
 }
 
-var spellings = sync.OnceValue(func() (s struct{ offset, quantity, dayTime, timeRange, camelID *regexp.Regexp }) {
+type patterns struct{ offset, quantity, dayTime, timeRange, camelID, camelBreak, namedZone *regexp.Regexp }
+
+var spellings = sync.OnceValue(func() (s patterns) {
 	s.offset = regexp.MustCompile(`^(UTC|GMT)?[-+]\d\d:\d\d$`)
 	s.quantity = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?\d+([.,]\d+ ?| )[\pL\p{Sc}°/²³]{1,5}$|^-?[\d.,]+ ?%$`)
 	s.dayTime = regexp.MustCompile(`(?i)[T _](\d\d?:\d\d|\d\d?\.\d\d\b[^.]*$|\d{2}$|\d{6}Z?$)`)
 	s.timeRange = regexp.MustCompile(`(?:^| )(\d\d?:\d\d(?::\d\d)?)-(\d\d?:\d\d(?::\d\d)?)$`)
 	s.camelID = regexp.MustCompile(`[a-z]I[dD]$`)
+	s.camelBreak = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
+	// The letters must begin a word or follow one for a time, since Dutch and mgmt have them too.
+	s.namedZone = regexp.MustCompile(`(?:^|\PL|time|date|stamp|hour|start|end|begin|ts|dt|zeit)(?:utc|gmt)` +
+		`(?:(?:[ _]?([-+]|plus|minus)[ _]?)?(\d\d?)(?:[:_]?(\d\d))?(?:h|[^a-z0-9]|$))?`)
 	return s
 })
 
@@ -212,6 +218,21 @@ func (c *column) lookalikes() []string {
 		seen[plain] = text
 	}
 	return nil
+}
+
+// offsetInName returns the offset from UTC, in milliseconds, that a name like HourUTC or "Time (GMT+1)" gives.
+func (c *column) offsetInName() (millis int64, ok bool) {
+	name := spellings().camelBreak.ReplaceAllString(c.name, "$1 $2")
+	m := spellings().namedZone.FindStringSubmatch(strings.ToLower(name))
+	if m == nil {
+		return 0, false
+	}
+	hours, _ := strconv.ParseInt(m[2], 10, 64) // digits, or nothing
+	minutes, _ := strconv.ParseInt(m[3], 10, 64)
+	if millis = hours*hourMillis + minutes*minuteMillis; m[1] == "-" || m[1] == "minus" {
+		millis = -millis
+	}
+	return millis, true
 }
 
 // bounds returns the least and the greatest of the cells that are whole numbers.

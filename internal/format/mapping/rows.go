@@ -89,7 +89,7 @@ func (e rowError) Unwrap() error { return e.error }
 // after an ambiguous cell, since a later one may settle it, and returns that error last.
 func (p *plan) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
 	m := &mapper{
-		plan: p, batch: batch, parser: parser, zone: cell.Zone{Location: p.Zone},
+		plan: p, batch: batch, parser: parser, zone: cell.Zone{Location: p.Zone, IntervalEnd: p.IntervalEnd},
 		lastLabelRow: -1, firstSeries: make(map[*[]series.Key]int32),
 	}
 	m.out = Samples{File: batch.File, List: make([]Sample, 0, len(batch.Lines)*len(p.values))}
@@ -170,13 +170,7 @@ func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) 
 	if t.Local {
 		m.out.LocalTimes++
 	}
-	if m.IntervalEnd {
-		t.Millis--
-	}
 	instant, repeated, err = m.zone.Instant(t)
-	if m.IntervalEnd {
-		instant++
-	}
 	if err == nil && (instant < series.MinTime || instant > series.MaxTime) {
 		err = errors.New("the time is not within the years 1 to 9999")
 	}

@@ -30,7 +30,7 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 	if err == nil && columns.clock != nil {
 		t, err = m.addClock(t, row)
 	}
-	t.Local = t.Local && (!columns.inUTC || t.Abbreviation != "")
+	t = columns.inNamedZone(t)
 	if err != nil || columns.zone == nil || !t.Local {
 		return t, err
 	}
@@ -133,6 +133,7 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 // startOfPeriod counts the time that has passed since midnight, so a day on which
 // the clocks change has more periods or fewer.
 func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
+	day = m.times.inNamedZone(day)
 	midnight, _, err := m.instant(day)
 	day.Millis += cell.DayMillis
 	next, _, nextErr := m.instant(day)

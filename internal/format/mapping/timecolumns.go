@@ -14,7 +14,8 @@ const (
 	minuteMillis = 60 * 1000
 	hourMillis   = 60 * minuteMillis
 
-	hourNames   = "hour hr he hh hour_ending hourending hr_end hour_beginning hour_of_day stunde heure hora uur time"
+	hourNames = "hour hr he hh hour_ending hourending hr_end hour_beginning hour_of_day stunde heure hora uur time " +
+		"hourutc hour_utc utc_hour"
 	periodNames = "period settlement_period settlementperiod trading_period tradingperiod " +
 		"interval slot position ptu isp"
 )
@@ -29,8 +30,16 @@ type timeColumns struct {
 	zone *column
 	// packedClock says that 30 means 00:30, as it does beside 2330.
 	packedClock bool
-	// inUTC says that main's name gives its zone, as in time_utc.
-	inUTC bool
+	// namedOffset is how far ahead of UTC a column's name says that the times are, as in time_utc.
+	namedOffset *int64
+}
+
+// inNamedZone turns a time that names no zone into an instant, if a column's name gives the zone.
+func (t *timeColumns) inNamedZone(local cell.Time) cell.Time {
+	if t.namedOffset == nil || !local.Local || local.Abbreviation != "" {
+		return local
+	}
+	return cell.Time{Millis: local.Millis - *t.namedOffset}
 }
 
 func (t *timeColumns) all() []*column {
@@ -74,7 +83,12 @@ func (p *plan) findTimes() error {
 			return err
 		}
 	}
-	t.inUTC = t.main != nil && t.main.mentions("utc gmt") && !strings.ContainsAny(t.main.name, "123456789")
+	for _, c := range t.all() {
+		// Files that say UTC+1 often follow summer time all the same, so --tz overrules that.
+		if offset, ok := c.offsetInName(); ok && (offset == 0 || p.Zone == nil) {
+			t.namedOffset = &offset
+		}
+	}
 	t.zone = p.take(func(c *column) bool {
 		abbreviates := c.content == text && c.named("tz timezone time_zone") && cell.IsClock("0:00 "+c.sample[0])
 		return c.content == offset || abbreviates || c.named("utc_offset tz_offset gmt_offset") && c.content != empty
@@ -136,7 +150,7 @@ func (p *plan) takeOne(wanted func(*column) bool) (*column, error) {
 		func(c *column) bool {
 			return strings.Contains(c.word, "start") || c.mentions("from begin beginning von van fra")
 		},
-		func(c *column) bool { return strings.Contains(c.word, "utc") || strings.Contains(c.word, "gmt") },
+		func(c *column) bool { offset, ok := c.offsetInName(); return ok && offset == 0 },
 	} {
 		if slices.ContainsFunc(found, preferred) {
 			found = slices.DeleteFunc(found, func(c *column) bool { return !preferred(c) })

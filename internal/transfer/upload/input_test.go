@@ -199,3 +199,23 @@ func TestSpoolSortsAcrossRuns(t *testing.T) {
 		t.Errorf("%d runs don't merge into the sorted input: %v", len(s.runs), err)
 	}
 }
+
+func TestHourEndingAsGridOperatorsWriteIt(t *testing.T) {
+	chicago, err := time.LoadLocation("America/Chicago")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for rows, want := range map[string]string{
+		"2026-11-01 01:00,1\n2026-11-01 02:00,2\n2026-11-01 02:00 DST,3\n2026-11-01 03:00,4":     "06:00=1 07:00=2 08:00=3 09:00=4",
+		"2026-11-01 01:00 DST,1\n2026-11-01 02:00 DST,2\n2026-11-01 02:00,3\n2026-11-01 03:00,4": "06:00=1 07:00=2 08:00=3 09:00=4",
+		"2026-03-08 01:00,1\n2026-03-08 03:00,2\n2026-03-08 04:00,3":                             "07:00=1 08:00=2 09:00=3",
+		"2026-03-08 01:00,1\n2026-03-08 02:00,2\n2026-03-08 03:00,3":                             "!two values",
+		"2026-03-08 02:30,1":     "!02:30:00 does not exist in America/Chicago, where the clocks skip it; if the file",
+		"2026-07-01 02:00 EET,1": "!02:00:00 EET does not exist",
+	} {
+		cfg := piped("Hour Ending,kw\n" + rows)
+		cfg.Mapping.Zone, cfg.Mapping.IntervalEnd = chicago, true
+		got, _ := delivered(t, cfg)
+		require(t, strings.TrimPrefix(got, `{__name__="kw"} `), want)
+	}
+}
