@@ -33,7 +33,8 @@ func newImportCommand() *cobra.Command {
 		Long: `Import writes exports of any format, or tables in CSV, Parquet or Arrow, into a
 cluster. All input is read and checked first, so a bad file saves nothing. Only an
 export from a pipe is checked as it is sent. A FILE may be a folder, or - for standard
-input. Importing the same samples again is harmless.
+input. Importing the same samples again is harmless. Where backups of one cluster
+overlap, the one that began last decides.
 
 A table needs times, and one or more columns of readings, each of which becomes a
 series. Other columns become labels. Import says what it takes each column for, and
@@ -142,6 +143,7 @@ func endImport(cmd *cobra.Command, outcome string, report upload.Report, err err
 		noun, cause string
 	}{
 		{report.Expired, "expired sample", " (the cluster keeps nothing before " + utcText(report.Cutoff) + ")"},
+		{report.Superseded, "sample", " that a later backup covers"},
 		{report.Absent, "empty cell", ""},
 		{report.Duplicates, "duplicate", ""},
 		{report.Untimed, "row", " without a time"},

@@ -20,6 +20,9 @@ type input struct {
 	path   string
 	isPipe bool
 	unread *files.Reader // opened to learn the format; nil once open has returned it
+	// spool is nil for an export that is sent in its own order.
+	spool  func(context.Context, *input) error
+	backup *backup // nil for any other input
 }
 
 func (j *job) newInput(path string) (in *input, err error) {
@@ -46,43 +49,59 @@ func (in *input) open() (*files.Reader, error) {
 func (in *input) close() {
 	if in.unread != nil {
 		in.unread.Close()
+		in.unread = nil
 	}
 }
 
-// take puts an input into the spool, or checks it and keeps it for later.
-func (j *job) take(ctx context.Context, path string) error {
-	in, err := j.newInput(path)
-	if err != nil {
-		return err
-	}
+// inspect decides how an input is to be read. It verifies an export, unless that is in a pipe.
+func (j *job) inspect(ctx context.Context, in *input) error {
 	r := in.unread
 	switch remapped := j.Mapping.NamesColumns(); {
 	case r.IsTable() && (!r.Exported() || j.Unchecked):
-		return j.spoolTable(ctx, in)
+		in.spool = j.spoolTable
 	case remapped && !r.IsTable():
-		in.close()
 		return fmt.Errorf("%s has no columns to name; the flags for that are for CSV, Parquet and Arrow", r.Name)
 	case remapped && in.isPipe:
-		in.close()
 		return fmt.Errorf("%s is an export in a pipe; to name its columns, add --unchecked", r.Name)
 	case r.JSONLines() != nil && j.Unchecked:
-		return j.spoolJSONLines(ctx, in)
-	case in.isPipe:
-		j.exports = append(j.exports, in)
-		return nil
+		in.spool = j.spoolJSONLines
+	case !in.isPipe:
+		return j.inspectExport(ctx, in)
 	}
+	if !in.isPipe {
+		in.close() // there may be more files than descriptors
+	}
+	return nil
+}
+
+func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
+	manifest, oldest := in.unread.Manifest, series.MaxTime
 	labels := relabeler{labels: j.Mapping.Labels}
-	switch err := j.readExport(ctx, in, labels.before(ignore)); {
+	err = j.readExport(ctx, in, labels.before(func(_ series.Key, samples chunk.Samples) error {
+		oldest = min(oldest, samples.Times[0])
+		return nil
+	}))
+	switch {
 	case err != nil:
 		return err
 	case j.Mapping.NamesColumns():
-		return j.spoolTable(ctx, in)
+		in.spool = j.spoolTable
+		return nil
 	case labels.mayJoin || j.Duplicates == First || j.Duplicates == Last:
-		var row int64
-		return j.readExport(ctx, in, j.spooler(origin{name: r.Name}, func() int64 { row++; return row }))
+		in.spool = j.spoolExport
 	}
-	j.exports = append(j.exports, in)
-	return nil
+	if j.Unchecked { // its manifest may no longer describe it
+		return nil
+	}
+	if in.backup, err = newBackup(in.path, manifest, oldest); in.backup != nil {
+		j.backups = append(j.backups, in.backup)
+	}
+	return err
+}
+
+func (j *job) spoolExport(ctx context.Context, in *input) error {
+	var row int64
+	return j.readCurrent(ctx, in, j.spooler(origin{name: in.path}, func() int64 { row++; return row }))
 }
 
 // spooler returns a Visitor that relabels samples and spools them. It asks line for each one's place.

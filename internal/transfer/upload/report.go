@@ -15,6 +15,8 @@ type Report struct {
 	Unconfirmed int64
 	// Expired counts those that the cluster skipped for being older than Cutoff, in milliseconds.
 	Expired, Cutoff int64
+	// Superseded counts those of a backup for which a later one decides.
+	Superseded int64
 	Skipped
 	// Partial says that some export lacks shards.
 	Partial bool

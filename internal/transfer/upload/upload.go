@@ -33,7 +33,8 @@ type Config struct {
 	// Duplicates chooses between two values for one series and time. RepeatedHour chooses between
 	// the two meanings of a local time, if the order of rows doesn't. Empty means Fail.
 	Duplicates, RepeatedHour string
-	// Replace makes the values replace saved ones. Where exports overlap, the later one wins, and tables come last.
+	// Replace makes the values replace saved ones. Where exports overlap, the later path wins, unless
+	// they are backups of one cluster. Tables come last.
 	Replace bool
 	// Requests is how many may be under way at once.
 	Requests int
@@ -53,9 +54,9 @@ type job struct {
 	report  Report
 	spool   *spool
 	origins origins
-	// exports are the inputs that are not in the spool. They have been checked, unless they are pipes.
-	exports []*input
-	// afterExport, if set, is called when one of them has been delivered.
+	inputs  []*input
+	backups []*backup
+	// afterExport, if set, is called when an export that is not in the spool has been delivered.
 	afterExport func() error
 }
 
@@ -92,7 +93,20 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 
 func (j *job) check(ctx context.Context) error {
 	for _, path := range j.Paths {
-		if err := j.take(ctx, path); err != nil {
+		in, err := j.newInput(path)
+		if err != nil {
+			return err
+		}
+		j.inputs = append(j.inputs, in)
+		if err := j.inspect(ctx, in); err != nil {
+			return err
+		}
+	}
+	for _, in := range j.inputs { // only now, since any backup may supersede samples of any other
+		if in.spool == nil {
+			continue
+		}
+		if err := in.spool(ctx, in); err != nil {
 			return err
 		}
 	}
@@ -108,9 +122,12 @@ func (j *job) check(ctx context.Context) error {
 func ignore(series.Key, chunk.Samples) error { return nil }
 
 func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
-	for _, in := range j.exports {
+	for _, in := range j.inputs {
+		if in.spool != nil {
+			continue
+		}
 		labels := relabeler{labels: j.Mapping.Labels}
-		if err := j.readExport(ctx, in, labels.before(visit)); err != nil {
+		if err := j.readCurrent(ctx, in, labels.before(visit)); err != nil {
 			return err
 		}
 		if j.afterExport == nil {
@@ -121,6 +138,15 @@ func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
 		}
 	}
 	_, err := j.resolve(ctx, visit)
+	return err
+}
+
+// readCurrent is readExport without the samples that a later backup has superseded.
+func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) error {
+	sieve := newSieve(in.backup, j.backups)
+	defer sieve.close()
+	err := j.readExport(ctx, in, sieve.before(visit))
+	j.report.Superseded += sieve.skipped
 	return err
 }
 
@@ -155,7 +181,7 @@ func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) er
 
 func (j *job) close() {
 	j.spool.close()
-	for _, in := range j.exports {
+	for _, in := range j.inputs {
 		in.close()
 	}
 }
