@@ -149,7 +149,8 @@ func TestALaterFullBackupDecidesForAllButExpiredTime(t *testing.T) {
 	o.delete("a", today-30*day) // each time the oldest sample, so that only the manifest shows why it is gone
 	o.run(full, o.old).Succeeded()
 	o.old.Down()
-	o.old.Up("--retention", "10d")
+	o.shell(`sed -i '1a "retention": "10d",' `+o.old.TopologyFile(), o.old).Succeeded()
+	o.old.Up()
 	awaitCutoff(t, o.old, today-20*day)
 	o.delete("a", today-5*day)
 	o.run(full, o.old).Succeeded()

@@ -3,6 +3,7 @@
 package prometheus_test
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,13 +53,19 @@ func isVersion3(t *testing.T) bool {
 // startPrometheus returns the URL of a Prometheus that runs until the test ends.
 func startPrometheus(t *testing.T, config string, flags ...string) string {
 	t.Helper()
+	return runPrometheus(t.Context(), t, config, flags...)
+}
+
+// runPrometheus is startPrometheus for one that is killed when ctx ends.
+func runPrometheus(ctx context.Context, t *testing.T, config string, flags ...string) string {
+	t.Helper()
 	dir := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
 	log, err := os.Create(filepath.Join(dir, "log"))
 	check(t, err)
 	address := freeAddress(t)
 
-	cmd := exec.CommandContext(t.Context(), e2e.Tool(t, "prometheus"), "--web.listen-address", address, "--web.enable-remote-write-receiver")
+	cmd := exec.CommandContext(ctx, e2e.Tool(t, "prometheus"), "--web.listen-address", address, "--web.enable-remote-write-receiver")
 	cmd.Args = append(cmd.Args, flags...)
 	cmd.Dir, cmd.Stderr = dir, log
 	check(t, cmd.Start())
