@@ -28,6 +28,10 @@ type Query struct {
 	// that function of the samples up to the next point.
 	Step time.Duration
 	Agg  string
+	// Zone, such as Europe/Oslo, makes a Step of whole days follow that zone's calendar.
+	Zone string
+	// Lookback is how far a step looks back for a series' newest sample. The default is 5 minutes.
+	Lookback time.Duration
 
 	// AllowPartial leaves out shards that have no quorum, and names them in the trailer.
 	AllowPartial bool
@@ -52,6 +56,8 @@ type Trailer struct {
 	Checksum        uint64
 	// MissingShards is empty unless the query allowed a partial result and got one.
 	MissingShards []MissingShard
+	// Warnings says why the result may not be what was meant, as when Lookback is too short for some series.
+	Warnings []string
 }
 
 // A MissingShard is a shard whose data is whole only up to After.
@@ -87,7 +93,7 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 		// A batch of this size is one run.
 		records, err = batcher.Next(ctx, records, result.Size{Samples: 1, Bytes: 1})
 		if errors.Is(err, io.EOF) {
-			return newTrailer(state.Trailer()), nil
+			return newTrailer(state.Trailer(), stream.Warnings()), nil
 		}
 		run = run.emptied()
 		if err := cmp.Or(err, state.Add(records), decoder.Each(records, run.add)); err != nil {
@@ -119,6 +125,7 @@ func (q Query) request() (fetch.Query, error) {
 	request := fetch.Query{
 		Match: q.Match, PromQL: q.PromQL, Start: q.Start.UnixMilli(), End: q.End.UnixMilli(),
 		Step: q.Step.Milliseconds(), Agg: q.Agg, AllowPartial: q.AllowPartial, Shards: q.Shards,
+		Zone: q.Zone, Lookback: q.Lookback.Milliseconds(),
 	}
 	if q.Step%time.Millisecond != 0 {
 		return request, fmt.Errorf("the step %v is not a whole number of milliseconds", q.Step)
@@ -136,8 +143,8 @@ func (q Query) request() (fetch.Query, error) {
 	return request, nil
 }
 
-func newTrailer(t result.Trailer) Trailer {
-	trailer := Trailer{Series: t.Series, Samples: t.Samples, Checksum: t.Checksum}
+func newTrailer(t result.Trailer, warnings []string) Trailer {
+	trailer := Trailer{Series: t.Series, Samples: t.Samples, Checksum: t.Checksum, Warnings: warnings}
 	for _, gap := range t.Missing {
 		missing := MissingShard{Shard: gap.Shard}
 		if !gap.After.IsZero() {

@@ -2,15 +2,14 @@ package cli
 
 import (
 	"fmt"
-	"sort"
 	"strings"
 	"time"
-	_ "time/tzdata" // --tz must work on machines without a zone database
 
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -28,7 +27,7 @@ func (f *rangeFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.day, "day", "",
 		"a `date` such as 2027-01-03, yesterday or today: from midnight up to, but without, the next")
 	flags.BoolVar(&f.allTime, "all-time", false, "all the time that the cluster keeps")
-	flags.StringVar(&f.zone, "tz", "", "time `zone` of dates, such as Europe/Oslo (default UTC)")
+	flags.StringVar(&f.zone, "tz", "", "time `zone` of dates and of steps of whole days, such as Europe/Oslo (default UTC)")
 }
 
 func (f *rangeFlags) given() bool { return *f != rangeFlags{} }
@@ -121,20 +120,11 @@ func parseDate(text string, now time.Time) (date time.Time, ok bool) {
 }
 
 func dayRange(date time.Time, location *time.Location) (first, last int64) {
-	return firstInstant(date, location), firstInstant(date.AddDate(0, 0, 1), location) - 1
+	zone := calendar.In(location)
+	return zone.Reaches(date.UnixMilli()), zone.Reaches(date.UnixMilli()+calendar.Day) - 1
 }
 
 // dateOf returns the date on t's clock, as a midnight in UTC.
 func dateOf(t time.Time) time.Time {
 	return time.Date(t.Year(), t.Month(), t.Day(), 0, 0, 0, 0, time.UTC)
-}
-
-// firstInstant returns when date begins. Some zones change their clocks at
-// midnight, which then comes twice or not at all, and time.Date may pick either side.
-func firstInstant(date time.Time, location *time.Location) int64 {
-	const span = 24 * 60 * 60 // no clock is a day from UTC
-	seconds := sort.Search(2*span, func(i int) bool {
-		return !dateOf(time.Unix(date.Unix()-span+int64(i), 0).In(location)).Before(date)
-	})
-	return (date.Unix() - span + int64(seconds)) * 1000
 }

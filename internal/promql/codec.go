@@ -68,7 +68,7 @@ func (c *codec) writePartial(key series.Key, first int, p *partial, send func(st
 			continue
 		}
 		summary := chunk.Summary{
-			Count: to - from, MinTime: c.grid.time(first + from), MaxTime: c.grid.time(first + to - 1),
+			Count: to - from, MinTime: c.grid.Time(first + from), MaxTime: c.grid.Time(first + to - 1),
 		}
 		c.record = stream.AppendCell(c.record[:0], key, summary, c.body)
 		if err := send(c.record); err != nil {
@@ -99,7 +99,7 @@ var errMalformed = fault.New(fault.Internal, "a record does not fit the query's 
 
 // stepOf returns the step at which a record begins.
 func (c *codec) stepOf(record stream.Record) int {
-	return int((record.First().Time - c.grid.Start) / c.grid.Step)
+	return c.grid.Through(record.First().Time) - 1
 }
 
 // readColumn returns the values of a Piece's block, which are valid until the next call.
@@ -108,9 +108,10 @@ func (c *codec) readColumn(record stream.Record) ([]float64, error) {
 	if err != nil {
 		return nil, err
 	}
-	first := blockOf(c.stepOf(record))
-	steps, start := c.grid.blockLen(first), c.grid.time(first)
-	if first < 0 || points.Times[0] < start || points.Times[points.Len()-1] > c.grid.time(first+steps-1) {
+	step := c.stepOf(record)
+	first := blockOf(step)
+	steps := c.grid.blockLen(first)
+	if step < 0 || points.Times[points.Len()-1] > c.grid.Time(first+steps-1) {
 		return nil, errMalformed
 	}
 	if points.Len() == steps {
@@ -118,7 +119,7 @@ func (c *codec) readColumn(record stream.Record) ([]float64, error) {
 	}
 	c.values = blank(c.values, steps)
 	for i, t := range points.Times {
-		c.values[(t-start)/c.grid.Step] = points.Values[i]
+		c.values[c.grid.Through(t)-1-first] = points.Values[i]
 	}
 	return c.values, nil
 }

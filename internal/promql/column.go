@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -19,29 +20,21 @@ func isAbsent(v float64) bool { return series.IsStale(v) }
 // A grid is the times at which an expression is evaluated. Its steps are numbered from
 // 0, and blocks are counted from there, so all nodes cut a series alike.
 type grid struct {
-	Start, Step int64
-	Steps       int
+	calendar.Ticks
+	Steps int
 }
 
-func newGrid(start, end, step int64) grid {
-	if end < start {
-		return grid{Start: start, Step: 1}
-	}
-	step = max(step, 1)
-	return grid{start, step, int((end-start)/step) + 1}
+func newGrid(ticks calendar.Ticks, end int64) grid {
+	ticks.Step = max(ticks.Step, 1)
+	return grid{ticks, ticks.Through(end)}
 }
-
-func (g grid) time(step int) int64 { return g.Start + int64(step)*g.Step }
 
 // after returns the first step later than t, or g.Steps if there is none.
 func (g grid) after(t int64) int {
-	switch {
-	case t < g.Start:
-		return 0
-	case t >= g.time(g.Steps-1):
+	if t >= g.Time(g.Steps-1) {
 		return g.Steps
 	}
-	return int((t-g.Start)/g.Step) + 1
+	return g.Through(t)
 }
 
 // blockOf returns the first step of the block that holds step.
@@ -78,7 +71,15 @@ func isBlank(values []float64) bool {
 
 // appendPoints appends the points of values, which begin at the step first.
 func (g grid) appendPoints(points *chunk.Samples, first int, values []float64) {
-	t := g.time(first)
+	if g.Zone != nil {
+		for i, v := range values {
+			if !isAbsent(v) {
+				points.Append(g.Time(first+i), v)
+			}
+		}
+		return
+	}
+	t := g.Time(first)
 	for _, v := range values {
 		if !isAbsent(v) {
 			points.Append(t, v)

@@ -2,6 +2,7 @@ package promql
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -19,8 +21,7 @@ import (
 // A compiler turns a parsed expression into a Plan. It goes on after an error, and keeps the first.
 type compiler struct {
 	*Plan
-	lookback int64
-	err      error
+	err error
 }
 
 func (c *compiler) fail(format string, args ...any) {
@@ -204,7 +205,7 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, w *window) vector {
 	_, last := w.reach(w.Grid.Steps - 1)
 	// A subquery's steps are the multiples of its step since 1970.
 	start := before - (before%step+step)%step + step
-	g := newGrid(start, last, step)
+	g := newGrid(calendar.Ticks{Start: start, Step: step}, last)
 	if w.Grid.Steps == 0 {
 		g.Steps = 0
 	}
@@ -262,12 +263,7 @@ func joined(j *join, left, right vector) vector {
 
 func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 	v, groups := c.vector(e.Expr, g), groupingOf(e.Without, e.Grouping)
-	// Two series may have the same labels once their names are dropped. They are simply added up, since
-	// finding them would take every series to the root. But a query that groups by the dropped name wants
-	// the metrics apart, so then the series do go to the root, which refuses such a pair.
-	if v.mayCollide && v.nameless && !groups.dropsName() {
-		v = v.sort()
-	}
+	v = c.refuseDuplicates(v, groups)
 	switch e.Op {
 	case parser.COUNT_VALUES:
 		label := c.labelName(e.Param, "invalid label name %q")
@@ -288,6 +284,27 @@ func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 		return vector{grid: g, open: open, nameless: v.nameless}
 	}
 	return v.reduce(groups, reducer(e.Op.String()))
+}
+
+var errMayCountTwice = errors.New("a selector without a metric's name is aggregated after the name was dropped, " +
+	`so series that differ only in their names all count; add __name__=~".+" to have them refused`)
+
+// refuseDuplicates guards an aggregation against two series that have the same labels once their names
+// are dropped, as a metric's old and new name do. Finding them takes every series to the root. That is done
+// if the query lists names, or groups by them. A selector without names may pick millions, and gets a warning.
+func (c *compiler) refuseDuplicates(v vector, groups grouping) vector {
+	if !v.mayCollide || !slices.ContainsFunc(v.stage.Relabels, (*relabel).dropsName) {
+		return v
+	}
+	isOnName := func(m selector.Matcher) bool { return m.Name == model.MetricNameLabel }
+	switch hasOneName := v.stage.Name != ""; {
+	case v.nameless && !groups.dropsName(), !hasOneName && slices.ContainsFunc(v.selectors[0], isOnName):
+		return v.sort()
+	case !hasOneName && !c.mayCountTwice:
+		c.mayCountTwice = true
+		c.note(errMayCountTwice)
+	}
+	return v
 }
 
 func checkK(_ *evaluation, k float64) error {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"iter"
 	"math"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -23,6 +24,9 @@ type Env struct {
 	Workers int
 	// Working is called often while there is nothing to return. Its error ends the stream.
 	Working func() error
+	// Sparse, if set, is told the interval of each series that misses steps for want of look-back.
+	// Any goroutine may call it.
+	Sparse func(interval time.Duration)
 
 	held, reserved int64
 }

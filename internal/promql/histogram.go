@@ -62,7 +62,7 @@ func (h *histogram) compute(ev *evaluation, group series.Key, step int, buckets 
 	}
 	result, wasMended, _, least, greatest, difference := prometheus.BucketQuantile(h.args[0].at(step), buckets)
 	if wasMended {
-		name, t := string(group.Get(model.MetricNameLabel)), h.args[0].Grid.time(step)
+		name, t := string(group.Get(model.MetricNameLabel)), h.args[0].Grid.Time(step)
 		ev.note(annotations.NewHistogramQuantileForcedMonotonicityInfo(name, h.at, t, least, greatest, difference))
 	}
 	return result

@@ -39,7 +39,8 @@ func (s *slider) chooseKernel() {
 	case isTotal:
 		s.total = &runningTotal{op: op}
 		s.kernel = s.total.kernel
-	case !s.Anchored && !s.Smoothed && slices.Contains([]string{"rate", "increase", "delta"}, s.Function):
+	case !s.Anchored && !s.Smoothed && !s.followsCalendar() &&
+		slices.Contains([]string{"rate", "increase", "delta"}, s.Function):
 		s.kernel = s.extrapolate
 	default:
 		s.kernel = s.fromTable().kernel
@@ -85,7 +86,7 @@ func (w *window) fromTable() stepFunc {
 	var (
 		function = prometheus.FunctionCalls[w.Function]
 		selector = &parser.VectorSelector{Anchored: w.Anchored, Smoothed: w.Smoothed}
-		ranged   = &parser.MatrixSelector{VectorSelector: selector, Range: milliseconds(w.Range)}
+		ranged   = &parser.MatrixSelector{VectorSelector: selector}
 		exprs    = slices.Repeat(parser.Expressions{ranged}, 1+len(w.Args))
 		helper   = &prometheus.EvalNodeHelper{LookbackDelta: milliseconds(w.Lookback)}
 		matrix   = make(prometheus.Matrix, 1)
@@ -100,8 +101,9 @@ func (w *window) fromTable() stepFunc {
 		for i, arg := range w.Args {
 			args[i] = append(args[i][:0], prometheus.Sample{F: arg.at(step)})
 		}
-		helper.Ts = w.Grid.time(step)
-		selector.Offset = milliseconds(helper.Ts - w.end(step))
+		helper.Ts = w.Grid.Time(step)
+		start, end := w.bounds(step)
+		selector.Offset, ranged.Range = milliseconds(helper.Ts-end), milliseconds(end-start)
 		out, _ := function(args, matrix, exprs, helper)
 		helper.Out = out[:0]
 		if len(out) == 0 {

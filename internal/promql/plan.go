@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -68,6 +69,11 @@ type Plan struct {
 	// mustCover is the time from which samples that retention has deleted are an error.
 	mustCover int64
 
+	lookback       int64
+	checksLookback bool
+	// mayCountTwice says that errMayCountTwice applies.
+	mayCountTwice bool
+
 	operators, operatorBytes, streams, scalarSteps int
 	// prepare is what must still be done before the result is opened. Each is done once,
 	// so that a stream which is opened again sees the same scalars.
@@ -75,6 +81,8 @@ type Plan struct {
 
 	mu    sync.Mutex
 	notes annotations.Annotations
+	// sparse is the longest interval of the series that missed steps for want of look-back.
+	sparse time.Duration
 }
 
 // Compile plans a request with a Query or a Step. Its errors are fault.BadRequest.
@@ -83,11 +91,16 @@ func Compile(req stream.Request) (*Plan, error) {
 	if req.SkipExpired {
 		plan.mustCover = math.MaxInt64
 	}
+	plan.lookback, plan.checksLookback = cmp.Or(req.Lookback, DefaultLookback), req.CheckLookback
+	ticks, err := calendar.NewTicks(req.Start, req.Step, req.Zone)
+	if err != nil {
+		return nil, fault.New(fault.BadRequest, "tz: %.100v; names look like Europe/Oslo", err)
+	}
 	compile := plan.compileQuery
 	if req.Query == "" {
 		compile = plan.compileStep
 	}
-	if err := compile(req); err != nil {
+	if err := compile(req, ticks); err != nil {
 		return nil, err
 	}
 	if req.AllowPartial && (plan.result.stage == nil || plan.scalarSteps > 0) {
@@ -97,7 +110,7 @@ func Compile(req stream.Request) (*Plan, error) {
 	return plan, nil
 }
 
-func (p *Plan) compileQuery(q stream.Request) error {
+func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 	expr, err := parser.NewParser(parser.Options{}).ParseExpr(q.Query)
 	if err == nil {
 		start, end := time.UnixMilli(q.Start), time.UnixMilli(q.End)
@@ -107,8 +120,8 @@ func (p *Plan) compileQuery(q stream.Request) error {
 		return fault.New(fault.BadRequest, "%.1000v", err)
 	}
 	p.Type = expr.Type()
-	c := &compiler{Plan: p, lookback: cmp.Or(q.Lookback, DefaultLookback)}
-	g := newGrid(q.Start, q.End, q.Step)
+	c := &compiler{Plan: p}
+	g := newGrid(ticks, q.End)
 	switch {
 	case c.Type == parser.ValueTypeVector:
 		c.result, c.Order = c.vector(expr, g), orderOf(expr)
@@ -118,7 +131,7 @@ func (p *Plan) compileQuery(q stream.Request) error {
 		c.fail("invalid expression type %q for range query, must be Scalar or instant Vector",
 			parser.DocumentedType(c.Type))
 	case c.Type == parser.ValueTypeString:
-		c.Text, c.result = text(expr), asVector(constant(grid{Step: 1}, 0))
+		c.Text, c.result = text(expr), asVector(constant(grid{Ticks: g.Ticks}, 0))
 	default:
 		c.matrix(unwrap(expr), g)
 	}
@@ -141,10 +154,13 @@ func orderOf(expr parser.Expr) Order {
 
 // compileStep plans the points of req's series at a fixed step. With Agg, the point at t is that
 // function of the samples in [t, t+step). Without, it is what the selector gives in PromQL.
-func (p *Plan) compileStep(req stream.Request) error {
-	// Every step beyond the range gives the same points, and this one cannot overflow.
-	g := newGrid(req.Start, req.End, min(req.Step, req.End-req.Start+1))
-	w := &window{Grid: g, Function: selectValue, Range: DefaultLookback}
+func (p *Plan) compileStep(req stream.Request, ticks calendar.Ticks) error {
+	if ticks.Zone == nil {
+		// Every step beyond the range gives the same points, and this one cannot overflow.
+		ticks.Step = min(ticks.Step, req.End-req.Start+1)
+	}
+	g := newGrid(ticks, req.End)
+	w := &window{Grid: g, Function: selectValue, Range: p.lookback}
 	if req.Agg != "" {
 		w.Function, w.Range, w.Offset = string(req.Agg)+"_over_time", g.Step, 1-g.Step
 	}

@@ -79,7 +79,7 @@ func (p *pointwiseCall) applyBatch(first int, values []float64) {
 	in := p.vectors[0][:0]
 	for i, v := range values {
 		if !isAbsent(v) {
-			in = append(in, prometheus.Sample{T: p.Grid.time(first + i), F: v})
+			in = append(in, prometheus.Sample{T: p.Grid.Time(first + i), F: v})
 		}
 	}
 	p.vectors[0] = in

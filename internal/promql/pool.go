@@ -118,7 +118,9 @@ func (p *pool) start() (started bool, err error) {
 	}
 	b := p.filling
 	go func() {
-		b.done <- fault.Contain(func() error { return b.compute(unlimited(p.checkStopped), recordsIn(b.records)) })
+		env := unlimited(p.checkStopped)
+		env.Sparse = p.env.Sparse
+		b.done <- fault.Contain(func() error { return b.compute(env, recordsIn(b.records)) })
 	}()
 	p.running, p.filling = append(p.running, b), next
 	return true, nil

@@ -42,7 +42,7 @@ func (s *scalar) column(first int) []float64 {
 	}
 	for i := range s.block {
 		if len(s.Values) == 0 {
-			s.block[i] = float64(s.Grid.time(first+i)) / 1000
+			s.block[i] = float64(s.Grid.Time(first+i)) / 1000
 		} else {
 			s.block[i] = math.Float64frombits(s.Values[min(first+i, len(s.Values)-1)])
 		}

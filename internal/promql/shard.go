@@ -22,7 +22,8 @@ func OpenShard(env *Env, req stream.Request, open Opener) stream.Source {
 	sh := &shard{stage: s, encoded: req.Stage, env: env, open: open, span: spanOf(req), raw: req}
 	sh.raw.Stage, sh.raw.After, sh.raw.Through = nil, series.Cursor{}, nil
 	// The first request goes out now, so that a leaf's shards all start together.
-	sh.first = &peeked{Source: open(sh.firstRequest())}
+	first := sh.firstRequest()
+	sh.first, s.Operations[0].Window.resumed = &peeked{Source: open(first)}, first.After.Key
 	return owner{records(sh.run).source(), sh.first}
 }
 

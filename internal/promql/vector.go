@@ -105,6 +105,9 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 		if w.Grid.Steps == 0 {
 			return nil
 		}
+		if ev.plan.checksLookback && w.selectsNewest() {
+			req.Start = w.watchedAfter() + 1
+		}
 		if l != nil {
 			stage := *v.stage
 			stage.Layout = *l

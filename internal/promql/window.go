@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -22,6 +23,9 @@ type window struct {
 	// These modifiers add the samples up to Lookback before the range. Smoothed adds those after it too.
 	Anchored, Smoothed bool `json:",omitempty"`
 	Lookback           int64
+
+	// resumed is the series whose first samples are not read, since a cursor lies in it.
+	resumed series.Key
 }
 
 // The functions of a selector without a range.
@@ -31,18 +35,52 @@ const (
 	selectSmoothed = "select_smoothed"
 )
 
+// followsCalendar reports whether the steps, and so their ranges, may differ in length.
+func (w *window) followsCalendar() bool { return w.Grid.Zone != nil && w.At == nil }
+
+// bounds returns a step's range: the times after start, up to and including end.
+func (w *window) bounds(step int) (start, end int64) {
+	switch {
+	case w.At != nil:
+		end = *w.At - w.Offset
+	case w.followsCalendar():
+		offsetDays, offset := splitDays(w.Offset)
+		rangeDays, length := splitDays(w.Range)
+		g := w.Grid
+		day := int64(step)*g.Step/calendar.Day - offsetDays
+		return g.Zone.AddDays(g.Start, day-rangeDays) - offset - length, g.Zone.AddDays(g.Start, day) - offset
+	default:
+		end = w.Grid.Time(step) - w.Offset
+	}
+	return end - w.Range, end
+}
+
+// splitDays finds the days of the calendar in a duration. It has some only if it is whole days, give or take the
+// millisecond by which an offset turns a range that includes its end into one that includes its start.
+func splitDays(duration int64) (days, rest int64) {
+	for rest := int64(-1); rest <= 1; rest++ {
+		if (duration-rest)%calendar.Day == 0 {
+			return (duration - rest) / calendar.Day, rest
+		}
+	}
+	return 0, duration
+}
+
 // end returns the end of a step's range.
 func (w *window) end(step int) int64 {
-	if w.At != nil {
-		return *w.At - w.Offset
-	}
-	return w.Grid.time(step) - w.Offset
+	_, end := w.bounds(step)
+	return end
+}
+
+// isDisjoint reports whether no two steps' ranges overlap.
+func (w *window) isDisjoint() bool {
+	isSure := !w.followsCalendar() || w.Range%calendar.Day == 0
+	return w.Grid.Steps == 1 || w.At == nil && w.Range <= w.Grid.Step && isSure
 }
 
 // reach returns the times of the samples that a step needs: those after start, up to and including end.
 func (w *window) reach(step int) (start, end int64) {
-	end = w.end(step)
-	start = end - w.Range
+	start, end = w.bounds(step)
 	if w.Anchored || w.Smoothed {
 		start -= w.Lookback
 	}
@@ -86,6 +124,7 @@ type slider struct {
 	held   chunk.Samples // the samples that it and later steps need
 	column column        // has no values until the block has a point
 	work   int           // samples visited since env.Working was called
+	pace   pace          // of the series, if the window has a look-back
 }
 
 const (
@@ -108,6 +147,10 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 			return err
 		}
 		s.open, s.step, s.column.key = true, 0, append(s.column.key[:0], key...)
+		s.pace = pace{}
+	}
+	if s.selectsNewest() {
+		s.pace.add(s.window, run)
 	}
 	if err := s.report(runWork + run.Len()); err != nil {
 		return err
@@ -139,7 +182,7 @@ func (s *slider) keep(rest chunk.Samples) {
 		rest = chunk.Samples{}
 	case s.selectsNewest():
 		rest = rest.Slice(max(rest.Len()-1, 0), rest.Len())
-	case s.total != nil && (s.Grid.Steps == 1 || s.At == nil && s.Range <= s.Grid.Step):
+	case s.total != nil && s.isDisjoint():
 		s.total.add(rest.Values)
 		rest = chunk.Samples{}
 	}
@@ -206,6 +249,9 @@ func (s *slider) findRanges(times []int64, known int64, perStep, limit int) (_ [
 	if s.At != nil {
 		stride = 0
 	}
+	if s.followsCalendar() {
+		limit = 1 // there is no stride to the next
+	}
 	ranges := s.ranges[:min(limit, rangesPerCall)]
 	lo, hi, moved := 0, 0, 0
 	for i := 0; i < len(ranges); i++ {
@@ -259,6 +305,9 @@ func (s *slider) skipTo(gap int64) {
 		s.step = s.Grid.Steps
 		return
 	}
+	if s.followsCalendar() {
+		gap = max(gap-2*calendar.Day, 1) // no change of the clocks is that large
+	}
 	s.step += int(min((gap-1)/s.Grid.Step+1, int64(s.Grid.Steps-s.step)))
 }
 
@@ -284,6 +333,11 @@ func (s *slider) flush() error {
 func (s *slider) endSeries() error {
 	if !s.open {
 		return nil
+	}
+	if s.selectsNewest() && s.env.Sparse != nil && !bytes.Equal(s.column.key, s.resumed) {
+		if interval, isSparse := s.pace.end(s.window); isSparse {
+			s.env.Sparse(milliseconds(interval))
+		}
 	}
 	_, err := s.slide(s.held, math.MaxInt64)
 	s.held.Reset()

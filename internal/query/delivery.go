@@ -30,6 +30,7 @@ type delivery struct {
 	finished chan struct{}
 	ready    chan struct{}
 	credit   *flow.Credit
+	plan     *promql.Plan // nil if the request asks for what is stored
 
 	runAccount *flow.Account // belongs to the run's goroutine
 	started    func()        // frees the start slot
@@ -47,7 +48,7 @@ type delivery struct {
 
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
 func (r *Result) deliver(req feed.OpenRequest, plan *promql.Plan, memory *flow.Reservation, window int) *delivery {
-	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), waitsFor: WaitsForTurn}
+	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: plan, waitsFor: WaitsForTurn}
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
 	d.runAccount = flow.NewAccount(memory)
 	// The account was made to cover both of these.
@@ -147,6 +148,8 @@ func (d *delivery) close() {
 func (d *delivery) Credit() *flow.Credit { return d.credit }
 
 func (d *delivery) Worked() {}
+
+func (d *delivery) Sparse(interval time.Duration) { d.plan.NoteSparse(interval) }
 
 func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
 	d.sent++

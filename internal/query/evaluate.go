@@ -65,7 +65,7 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *
 	}
 	return &promql.Env{
 		Reserve: reserve, MaxBytes: limit, TableBytes: limit * 3 / 4 / int64(tables), MaxPasses: maxPasses,
-		Working: r.pump.Working, Workers: min(workers, int(limit/8/promql.WorkerBytes)),
+		Working: r.pump.Working, Sparse: r.out.Sparse, Workers: min(workers, int(limit/8/promql.WorkerBytes)),
 	}
 }
 

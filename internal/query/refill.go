@@ -125,6 +125,9 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
 	if in.ended {
+		if interval := a.stream.Sparse(); interval > 0 {
+			in.run.out.Sparse(interval)
+		}
 		in.hangUp()
 		return nil
 	}

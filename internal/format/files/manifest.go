@@ -57,7 +57,10 @@ type Query struct {
 	End    int64    `json:"end_ms"` // inclusive
 	Step   int64    `json:"step_ms,omitempty"`
 	Agg    string   `json:"agg,omitempty"`
-	Shards []int    `json:"shards,omitempty"`
+	// Zone is set if the steps are days of its calendar.
+	Zone     string `json:"tz,omitempty"`
+	Lookback int64  `json:"lookback_ms,omitempty"`
+	Shards   []int  `json:"shards,omitempty"`
 	// After and Through bound one part of a job that was split by key: it holds the
 	// series after the first, up to and with the second. Empty means no bound.
 	After   series.Key `json:"after,omitempty"`

@@ -42,6 +42,8 @@ const (
 	ResendHeader = "Sluice-Resend"
 	// ClusterHeader, on a response, names the cluster.
 	ClusterHeader = "Sluice-Cluster"
+	// StepsHeader, on a response, says that the server follows tz and lookback_delta. Earlier releases ignore them.
+	StepsHeader = "Sluice-Steps"
 )
 
 // Kind says what a frame holds.

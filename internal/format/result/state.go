@@ -47,7 +47,7 @@ func (s *State) Append(span *Span) error {
 }
 
 // Trailer returns the trailer of a result that ends here.
-func (s *State) Trailer() Trailer { return Trailer{s.Tally.Totals(), s.Missing} }
+func (s *State) Trailer() Trailer { return Trailer{Totals: s.Tally.Totals(), Missing: s.Missing} }
 
 // Clone returns a copy that later records do not change.
 func (s *State) Clone() State {

@@ -74,7 +74,7 @@ func TestSpansJoinWhereverTheyAreCut(t *testing.T) {
 			tally.Add(r.Key(), r.Summary().Count, r.Summary().Sum)
 		}
 	}
-	want := Trailer{tally.Totals(), []MissingShard{{Shard: 3, After: series.Cursor{Key: key("b"), Time: 1}}}}
+	want := Trailer{Totals: tally.Totals(), Missing: []MissingShard{{Shard: 3, After: series.Cursor{Key: key("b"), Time: 1}}}}
 	for cuts := range 1 << len(records) {
 		var state State
 		var span Span
@@ -95,7 +95,7 @@ func TestSpansJoinWhereverTheyAreCut(t *testing.T) {
 }
 
 func FuzzEnding(f *testing.F) {
-	f.Add(Trailer{series.Totals{Series: 1, Samples: 2, Checksum: 1 << 63}, []MissingShard{{1, series.Cursor{Key: key("<"), Time: 5}, key("z")}, {Shard: 2}}}.Line())
+	f.Add(Trailer{Totals: series.Totals{Series: 1, Samples: 2, Checksum: 1 << 63}, Missing: []MissingShard{{1, series.Cursor{Key: key("<"), Time: 5}, key("z")}, {Shard: 2}}}.Line())
 	f.Add([]byte(`{"error":{"code":"internal","message":"x"}}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		trailer, err := ParseEnding(text)

@@ -19,6 +19,8 @@ type Trailer struct {
 	// Missing lists the shards that are not whole, in rising order. In a result that was
 	// fetched as several ranges of keys, a shard is listed once for each stretch that lacks it.
 	Missing []MissingShard
+	// Warnings says why a whole result may not be what its user meant. Only a server's response has any.
+	Warnings []string
 }
 
 // A MissingShard is a stretch of a result that lacks all of a shard's data.
@@ -126,12 +128,14 @@ type trailerJSON struct {
 	Samples  int64          `json:"samples"`
 	Checksum string         `json:"checksum"`
 	Missing  []MissingShard `json:"missing_shards"`
+	Warnings []string       `json:"warnings,omitempty"`
 }
 
 // MarshalJSON writes the public form of a trailer.
 func (t Trailer) MarshalJSON() ([]byte, error) {
 	missing := append([]MissingShard{}, t.Missing...) // [] and not null
-	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, fmt.Sprintf("%016x", t.Checksum), missing})
+	checksum := fmt.Sprintf("%016x", t.Checksum)
+	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, checksum, missing, t.Warnings})
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.
@@ -144,7 +148,7 @@ func (t *Trailer) UnmarshalJSON(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("the checksum %.40q is not 16 hex digits", j.Checksum)
 	}
-	*t = Trailer{Totals: series.Totals{Series: j.Series, Samples: j.Samples, Checksum: checksum}}
+	*t = Trailer{Totals: series.Totals{Series: j.Series, Samples: j.Samples, Checksum: checksum}, Warnings: j.Warnings}
 	t.Missing = append(t.Missing, j.Missing...)
 	if j.Status != t.Status() {
 		return fmt.Errorf("the status is %.40q, but %d shards are missing", j.Status, len(t.Missing))

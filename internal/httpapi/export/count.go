@@ -67,6 +67,9 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Sour
 		return nil, err
 	}
 	defer form.Release()
+	if err := params.RefuseOthers(form.Values, "match[]", "start", "end", "shard_wait", "cluster"); err != nil {
+		return nil, err
+	}
 	parsed, err := form.ExportRequest(s.Topology)
 	if err != nil {
 		return nil, err

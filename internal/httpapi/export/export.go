@@ -19,6 +19,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -44,6 +45,7 @@ type export struct {
 
 	format, match string
 	req           stream.Request
+	plan          *promql.Plan // nil for raw samples
 	// lineBytes is extra memory for the retry of a request that was refused because its ndjson lines are long.
 	lineBytes int64
 }
@@ -118,12 +120,13 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 		return nil, fault.New(fault.BadRequest, "format is %.64q, and not ndjson or native; sluice export writes the others", format)
 	}
 	who.Purpose = "export " + e.format
-	if e.req, err = form.ExportRequest(e.Topology); err != nil {
+	if e.req, e.plan, err = form.ExportPlan(e.Topology); err != nil {
 		return nil, err
 	}
 	if err := e.Cancelled.check(form.Get("continues")); err != nil {
 		return nil, err
 	}
+	who.Plan = e.plan
 	e.waiting = newHeartbeat(e.response, r, heartbeatFrame)
 	e.waiting.during(func() { e.source, err = e.open(e.ctx, e.req, who) })
 	return send, e.explain(err)
@@ -177,7 +180,9 @@ func (e *export) samples() int64 { return e.state.Tally.Closed.Samples + e.state
 // ending returns the result's last line, given what ended its frames, and the failure if there is one.
 func (e *export) ending(err error) ([]byte, error) {
 	if backend.IsWhole(err) {
-		return e.state.Trailer().Line(), nil
+		trailer := e.state.Trailer()
+		trailer.Warnings = e.plan.ExportWarnings()
+		return trailer.Line(), nil
 	}
 	err = e.explain(err)
 	return result.ErrorLine(err), err
@@ -198,6 +203,7 @@ func (s *server) setHeaders(w http.ResponseWriter, contentType string) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds heartbeats back, and spools results to its disk
 	w.Header().Set(native.ClusterHeader, s.Topology.Cluster)
+	w.Header().Set(native.StepsHeader, "tz, lookback_delta")
 }
 
 // write sends parts to one of the export's connections.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -21,6 +22,9 @@ type Retention struct {
 
 // serveRetention learns the cutoffs from the shards, by a query of all time that selects next to nothing.
 func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
+	if err := params.RefuseOthers(r.URL.Query()); err != nil {
+		return err
+	}
 	probe, err := selector.Parse("sluice_retention_probe")
 	if err != nil {
 		return err

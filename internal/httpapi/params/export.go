@@ -19,30 +19,45 @@ const MaxShardWait = time.Hour
 // ExportRequest reads an export's parameters. Its Shards is empty but not nil
 // if they leave no shard to read.
 func (f *Form) ExportRequest(cluster *topology.Topology) (stream.Request, error) {
-	var req stream.Request
-	if id := f.Get("cluster"); id != "" && id != cluster.Cluster {
-		return req, badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
+	req, _, err := f.ExportPlan(cluster)
+	return req, err
+}
+
+// ExportPlan is ExportRequest, with the request's plan if it has a step.
+func (f *Form) ExportPlan(cluster *topology.Topology) (req stream.Request, plan *promql.Plan, err error) {
+	if err := RefuseOthers(f.Values, exportNames...); err != nil {
+		return req, nil, err
 	}
-	for _, read := range []func(*stream.Request) error{f.ReadRange, f.readStep, f.readKeyRange, f.readMissingShards} {
+	if id := f.Get("cluster"); id != "" && id != cluster.Cluster {
+		return req, nil,
+			badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
+	}
+	for _, read := range []func(*stream.Request) error{
+		f.ReadRange, f.readStep, f.ReadLookback, f.readKeyRange, f.readMissingShards,
+	} {
 		if err := read(&req); err != nil {
-			return req, err
+			return req, nil, err
 		}
 	}
-	var err error
 	if req.Shards, err = f.shardsToRead(cluster); err != nil {
-		return req, err
+		return req, nil, err
 	}
-	req.Query = f.Get("query")
+	req.Query, req.Zone, req.CheckLookback = f.Get("query"), f.Get("tz"), true
 	if req.Selectors, err = f.Selectors(); err != nil {
-		return req, err
+		return req, nil, err
 	}
-	if err := CheckQuery(req.Query, len(req.Selectors), req.Step, string(req.Agg)); err != nil {
-		return req, badRequest("%v", err)
+	if err := CheckExport(req); err != nil || req.Step == 0 {
+		return req, nil, err
 	}
-	if req.Query != "" {
-		_, err = f.Plan(&req)
-	}
-	return req, err
+	plan, err = f.Plan(&req)
+	return req, plan, err
+}
+
+// ReadLookback reads lookback_delta into req.
+func (f *Form) ReadLookback(req *stream.Request) error {
+	lookback, err := f.Duration("lookback_delta", 0)
+	req.Lookback = lookback.Milliseconds()
+	return err
 }
 
 // ReadRange reads start and end into req.
@@ -76,19 +91,23 @@ func (f *Form) readStep(req *stream.Request) error {
 	return nil
 }
 
-// CheckQuery reports why an export cannot have this PromQL query, number of selectors, step and agg together.
-func CheckQuery(query string, selectors int, step int64, agg string) error {
-	switch {
-	case query == "" && selectors == 0:
+// CheckExport reports why an export cannot have req's query, selectors, step, agg and look-back together.
+func CheckExport(req stream.Request) error {
+	switch hasQuery := req.Query != ""; {
+	case !hasQuery && len(req.Selectors) == 0:
 		return badRequest("match[] is missing: give one or more selectors, or a query")
-	case query != "" && selectors > 0:
+	case hasQuery && len(req.Selectors) > 0:
 		return badRequest("query takes the place of match, so give only one of them")
-	case query != "" && step == 0:
+	case hasQuery && req.Step == 0:
 		return badRequest("query needs a step")
-	case query != "" && agg != "":
+	case hasQuery && req.Agg != "":
 		return badRequest("agg does not go with a query; write it there, as in max_over_time(m[1h])")
+	case req.Lookback != 0 && req.Step == 0:
+		return badRequest("lookback needs a step")
+	case req.Lookback != 0 && req.Agg != "":
+		return badRequest("lookback does not go with agg, which takes the samples of each step and no others")
 	}
-	if err := promql.CheckAgg(agg); err != nil || agg == "" || step != 0 {
+	if err := promql.CheckAgg(string(req.Agg)); err != nil || req.Agg == "" || req.Step != 0 {
 		return err
 	}
 	return badRequest("agg needs a step")

@@ -4,7 +4,6 @@ package params
 import (
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -64,12 +63,7 @@ func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, e
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(BodyLimit)) // a closed connection fails the read
 	r.Body = http.MaxBytesReader(w, r.Body, body)
-	if err = r.ParseForm(); err == nil {
-		// That leaves any other kind of body unread. net/http would then miss a
-		// hang-up, and wait for the body without a deadline at the first write.
-		_, err = io.Copy(io.Discard, r.Body)
-	}
-	if err != nil {
+	if f.Values, err = readValues(r); err != nil {
 		f.Release()
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			return nil, badRequest("the parameters take more than the limit of %d bytes", MaxFormBytes)
@@ -80,7 +74,6 @@ func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, e
 		return nil, badRequest("reading the parameters: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
-	f.Values = r.Form
 	ledger.Identify(r.Context(), f.content()...)
 	return f, nil
 }
@@ -130,7 +123,7 @@ func (f *Form) Selectors() ([]selector.Selector, error) {
 	return selector.Parse(f.Values["match[]"]...)
 }
 
-// Plan compiles req.Query, and sets req.Selectors to those that it reads.
+// Plan compiles a request with a Query or a Step, and sets req.Selectors to those that it reads.
 func (f *Form) Plan(req *stream.Request) (*promql.Plan, error) {
 	memory, err := f.reserveParser([]string{req.Query}, lexed.checkAsQuery)
 	if err != nil {

@@ -39,6 +39,12 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 		if name != "match[]" && name != "start" && name != "end" { // a misspelt bound would mean all time
 			return fault.New(fault.BadRequest, "unknown parameter %.64q; a deletion takes match[], start and end", name)
 		}
+		if slices.Contains(form.Values[name], "") { // so would a shell's variable that is not set
+			return fault.New(fault.BadRequest, "%s is empty; to leave the range open on a side, leave its bound out", name)
+		}
+	}
+	if err := params.RefuseOthers(form.Values, "match[]", "start", "end"); err != nil {
+		return err
 	}
 	req, err := s.listRequest(form, stream.Keys, "")
 	if err != nil || req.Start > req.End {

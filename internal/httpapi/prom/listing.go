@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -25,10 +26,6 @@ const (
 	listFlushBytes = 32 << 10
 	// listBytes is a list's buffer: JSON may spell each byte of a label in six.
 	listBytes = flow.MaxBuffer / 4
-
-	// Prometheus's clients send these for "no bound".
-	beginningOfTime = "-292273086-05-16T16:47:06Z"
-	endOfTime       = "292277025-08-18T07:12:54.999999999Z"
 )
 
 // listing returns the handler of an endpoint that lists names.
@@ -62,6 +59,16 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 		return err
 	}
 	defer form.Release()
+	// Grafana adds a data source's parameters to every call. The last two cannot change a list.
+	err = params.RefuseOthers(form.Values, "match[]", "start", "end", "limit", "timeout", "lookback_delta", "tz")
+	if err != nil {
+		return err
+	}
+	ctx, cancel, err := withTimeout(r.Context(), form)
+	if err != nil {
+		return err
+	}
+	defer cancel()
 	req, err := s.listRequest(form, l.content, r.PathValue("name"))
 	if err != nil {
 		return err
@@ -73,14 +80,17 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 		return nil
 	}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "listing", Overhead: listBytes + form.Bytes()}
-	result, err := s.open(r.Context(), req, who)
+	result, err := s.open(ctx, req, who)
 	if err != nil {
 		return err
 	}
 	defer result.Close()
 	defer l.out.Interrupt(result.Context())()
 	form.Release()
-	return l.copy(r.Context(), result)
+	if err = l.copy(ctx, result); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 func (s *server) listRequest(form *params.Form, content stream.Content, label string) (req stream.Request, err error) {
@@ -116,15 +126,17 @@ func (s *server) listRequest(form *params.Form, content stream.Content, label st
 	return req, nil
 }
 
+// listTime reads a bound. For "no bound", Prometheus's clients send its least or greatest time, in either spelling.
 func listTime(form *params.Form, name string, otherwise int64) (int64, error) {
-	switch form.Get(name) {
-	case beginningOfTime:
+	const endOfTime = 9223309901257974 // seconds
+	seconds, _ := strconv.ParseFloat(form.Get(name), 64)
+	switch text := form.Get(name); {
+	case text == "-292273086-05-16T16:47:06Z", seconds <= -endOfTime:
 		return series.MinTime, nil
-	case endOfTime:
+	case text == "292277025-08-18T07:12:54.999999999Z", seconds >= endOfTime:
 		return series.MaxTime, nil
-	default:
-		return form.Time(name, otherwise)
 	}
+	return form.Time(name, otherwise)
 }
 
 const listOpening = `{"data":[`

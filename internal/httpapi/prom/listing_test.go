@@ -36,7 +36,7 @@ func TestListEnvelopes(t *testing.T) {
 	f.get("/api/v1/label/x/values?limit=1").expect(t, 200, `{"data":["a\u0000\""],"status":"success","warnings":["results truncated due to limit"]}`)
 
 	f.records = []stream.Record{stream.AppendName(nil, keyOf(1))}
-	form := strings.NewReader("match[]=a&match[]=b&start=1.5&end=" + endOfTime)
+	form := strings.NewReader("match[]=a&match[]=b&start=1.5&end=" + "292277025-08-18T07:12:54.999999999Z")
 	f.do(http.MethodPost, "/api/v1/series", form, "Content-Type", "application/x-www-form-urlencoded").
 		expect(t, 200, `{"data":[{"__name__":"volts","id":"0000001"}],"status":"success"}`)
 	if req := f.lastRequest(); req.Content != stream.Keys || len(req.Selectors) != 2 || req.Start != 1500 || req.End != series.MaxTime {

@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -62,16 +63,11 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if answer.limit, err = limitOf(form); err != nil {
 		return err
 	}
-	timeout, err := form.Duration("timeout", 0)
+	ctx, cancel, err := withTimeout(r.Context(), form)
 	if err != nil {
 		return err
 	}
-	ctx := r.Context()
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, timeout, errTimeout)
-		defer cancel()
-	}
+	defer cancel()
 	plan, err := form.Plan(&req)
 	if err != nil {
 		return err
@@ -96,11 +92,15 @@ func queryRequest(form *params.Form, isRange bool) (req stream.Request, err erro
 	if req.Query == "" {
 		return req, fault.New(fault.BadRequest, "query is missing: give a PromQL expression")
 	}
-	lookback, err := form.Duration("lookback_delta", 0)
-	if err != nil {
+	// vmalert sends a step with each instant query, whose one point it cannot change.
+	takes := []string{"query", "time", "timeout", "limit", "lookback_delta", "step", "tz"}
+	if isRange {
+		takes = []string{"query", "start", "end", "step", "timeout", "limit", "lookback_delta", "tz"}
+	}
+	if err := cmp.Or(params.RefuseOthers(form.Values, takes...), form.ReadLookback(&req)); err != nil {
 		return req, err
 	}
-	req.Lookback = lookback.Milliseconds()
+	req.Zone = form.Get("tz")
 	if !isRange {
 		req.Start, err = form.Time("time", time.Now().UnixMilli())
 		req.End = req.Start
@@ -133,4 +133,14 @@ func limitOf(form *params.Form) (int, error) {
 		return 0, fault.New(fault.BadRequest, "limit: %.64q is not a whole number of 0 or more", text)
 	}
 	return limit, nil
+}
+
+// withTimeout returns a context that ends at the request's timeout, if it has one.
+func withTimeout(ctx context.Context, form *params.Form) (context.Context, context.CancelFunc, error) {
+	timeout, err := form.Duration("timeout", 0)
+	if err != nil || timeout == 0 {
+		return ctx, func() {}, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
+	return ctx, cancel, nil
 }

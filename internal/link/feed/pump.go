@@ -24,6 +24,8 @@ type Outlet interface {
 	WaitsFor(node string)
 	// Worked says that the source is at work, although it has nothing to send.
 	Worked()
+	// Sparse says that a series with this interval misses steps for want of look-back. Any goroutine may call it.
+	Sparse(interval time.Duration)
 }
 
 // An Opener opens the source of a request. A pump calls it again, for the rest

@@ -33,6 +33,7 @@ type Inbound struct {
 	last    uint32 // the number of frames in all, once outcome is set
 	outcome error  // io.EOF, or what went wrong
 	endedAt time.Time
+	sparse  time.Duration
 	closed  bool
 
 	needFrame uint32
@@ -149,6 +150,13 @@ func (in *Inbound) Liveness() Liveness {
 	return p
 }
 
+// Sparse returns what the sender gave to Outbound.Sparse, once the stream has ended.
+func (in *Inbound) Sparse() time.Duration {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.sparse
+}
+
 // LinkBytes counts the bytes that have come over the stream's link, for any stream.
 func (in *Inbound) LinkBytes() uint64 { return in.link.received.Load() }
 
@@ -184,7 +192,7 @@ func (in *Inbound) receive(h header, r *reader) error {
 		if in.outcome != nil { // another connection has broken the link, and may have taken frames with it
 			return nil
 		}
-		in.last = h.a
+		in.last, in.sparse = h.a, time.Duration(h.b)*time.Second
 		if len(payload) == 0 {
 			in.end(io.EOF)
 		} else {

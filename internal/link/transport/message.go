@@ -43,7 +43,7 @@ const (
 
 	// The listening side sends these.
 	kindData   // sequence number, microseconds starved; records
-	kindEnd    // sequence number; an error or nothing
+	kindEnd    // sequence number, seconds as for Outbound.Sparse; an error or nothing
 	kindNeed   // sequence number, size of that frame
 	kindStatus // a count of work done; the node waited for, or nothing
 	kindReply  // 1 if it failed; the reply or the error

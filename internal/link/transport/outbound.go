@@ -30,6 +30,7 @@ type Outbound struct {
 	frames   uint32
 	waitsFor atomic.Value // a string
 	work     atomic.Uint32
+	sparse   atomic.Uint32 // seconds
 }
 
 // Credit returns what may be sent.
@@ -50,6 +51,15 @@ func (out *Outbound) WaitsFor(node string) { out.waitsFor.Store(node) }
 
 // Worked makes the next answer to a probe show that the stream is being worked on.
 func (out *Outbound) Worked() { out.work.Add(1) }
+
+// Sparse gives the end message the interval of a series that a query's look-back is too short for.
+// The longest wins. Any goroutine may call it.
+func (out *Outbound) Sparse(interval time.Duration) {
+	seconds := uint32(min(math.Ceil(interval.Seconds()), math.MaxUint32))
+	for old := out.sparse.Load(); seconds > old && !out.sparse.CompareAndSwap(old, seconds); {
+		old = out.sparse.Load()
+	}
+}
 
 func (out *Outbound) receive(h header, r *reader) error {
 	if _, err := r.payload(h); err != nil {
@@ -130,5 +140,6 @@ func (l *link) acceptStream(h header, r *reader) error {
 // end sends the end message. It counts the frames, so a lost one cannot go unnoticed.
 func (out *Outbound) end(err error) {
 	payload := encodeError(err, out.link.network.cfg.Self.Name)
-	out.link.outbox.put(message{header: header{kind: kindEnd, id: out.id, a: out.frames}, payload: payload})
+	h := header{kind: kindEnd, id: out.id, a: out.frames, b: out.sparse.Load()}
+	out.link.outbox.put(message{header: h, payload: payload})
 }

@@ -81,10 +81,14 @@ type Request struct {
 	// Step, in milliseconds, replaces the raw samples by points at Start + i×Step.
 	Step int64 `cbor:"-"`
 	Agg  Agg   `cbor:"-"`
+	// Zone names the time zone whose calendar a Step of whole days follows.
+	Zone string `cbor:"-"`
 	// Query is a PromQL expression, in place of Selectors. Without a Step it is an instant query at Start.
 	Query string `cbor:"-"`
 	// Lookback, in milliseconds, is how long a sample stands for its series, if not the usual five minutes.
 	Lookback int64 `cbor:"-"`
+	// CheckLookback reads enough of a short range to tell whether Lookback is too short for some series.
+	CheckLookback bool `cbor:"-"`
 	// SkipExpired takes what retention has deleted as empty. Otherwise a Start in that time is an error.
 	SkipExpired bool `cbor:"-"`
 }

@@ -58,6 +58,7 @@ func (j Job) newCheckpoint() checkpoint {
 func describe(q fetch.Query) files.Query {
 	return files.Query{
 		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
+		Zone: q.Zone, Lookback: q.Lookback,
 		Shards: q.Shards, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
 	}
 }

@@ -16,6 +16,8 @@ type Query struct {
 	Start, End   int64
 	Step         int64
 	Agg          string
+	Zone         string
+	Lookback     int64
 	AllowPartial bool
 	Shards       []int
 	After        series.Cursor
@@ -36,6 +38,8 @@ func (q Query) values() url.Values {
 	set("query", q.PromQL != "", q.PromQL)
 	set("step", q.Step != 0, seconds(q.Step))
 	set("agg", q.Agg != "", q.Agg)
+	set("tz", q.Zone != "", q.Zone)
+	set("lookback_delta", q.Lookback != 0, seconds(q.Lookback))
 	set("allow_partial", q.AllowPartial, "true")
 	set("shards", len(q.Shards) > 0, list(q.Shards))
 	set("after", !q.After.IsZero(), string(q.After.Key.AppendJSON(nil)))

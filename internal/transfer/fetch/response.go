@@ -55,6 +55,9 @@ type arrival struct {
 	err  error // why the records have no summary
 }
 
+var errOlderServer = fault.New(fault.Unavailable,
+	"the server runs an older release, which would ignore the look-back and the calendar")
+
 func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*response, error) {
 	r := &response{client: attempts.client, server: attempts.server()}
 	r.arrived.L, r.passed.L = &r.mu, &r.mu
@@ -76,6 +79,11 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	if err != nil {
 		r.cancel(err)
 		return nil, err
+	}
+	if answer.Header.Get(native.StepsHeader) == "" && (values.Has("tz") || values.Has("lookback_delta")) {
+		r.cancel(errOlderServer)
+		answer.Body.Close()
+		return nil, errOlderServer
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
 	r.resends = answer.Header.Get(native.ResendHeader) != ""

@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -35,6 +36,7 @@ type Stream struct {
 	gaps     []byte       // Gap records that the reader has yet to see
 	queryID  string       // of the last response that had one
 	cutoff   int64        // the latest retention cutoff that a server has named
+	warnings []string
 	err      error
 
 	wireBytes atomic.Int64
@@ -56,6 +58,9 @@ type Origin struct {
 
 // Origin returns what is known so far. It has the cluster once Next has returned a frame or io.EOF.
 func (s *Stream) Origin() Origin { return Origin{s.query.Cluster, s.start()} }
+
+// Warnings returns those of the server's trailer, once Next has returned io.EOF.
+func (s *Stream) Warnings() []string { return s.warnings }
 
 // Next returns the next frame, or io.EOF once the result is whole. Calls must
 // not overlap, and ctx must be the same in all.
@@ -102,8 +107,9 @@ func (s *Stream) start() int64 {
 	if s.query.Start > 0 || s.query.Start >= s.cutoff {
 		return s.query.Start
 	}
-	step := max(s.query.Step, 1)
-	return s.query.Start + (s.cutoff-s.query.Start+step-1)/step*step
+	// A zone that is unknown here counts as UTC, and the server then refuses or follows it.
+	ticks, _ := calendar.NewTicks(s.query.Start, max(s.query.Step, 1), s.query.Zone)
+	return ticks.Time(ticks.Through(s.cutoff - 1))
 }
 
 // TakeWireBytes returns the size of the frames that have arrived since its last call. Any goroutine may call it.
@@ -198,6 +204,10 @@ func (s *Stream) finish(ending []byte) error {
 	}
 	if s.state.Trailer().Partial() && !s.query.AllowPartial {
 		return fault.New(fault.Internal, "the server left out shards, which was not allowed")
+	}
+	s.warnings = sent.Warnings
+	for _, warning := range s.warnings {
+		s.attempts.client.config.Notify("warning: " + warning)
 	}
 	return io.EOF
 }

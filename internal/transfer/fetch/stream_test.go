@@ -591,6 +591,7 @@ func TestOnlyAnExportFromTheBeginningFollowsTheCutoff(t *testing.T) {
 			Wrap: func(next http.Handler) http.Handler {
 				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 					starts = append(starts, r.FormValue("start"))
+					r.URL.RawQuery = r.PostForm.Encode() // since the body has now been read
 					next.ServeHTTP(w, r)
 				})
 			},

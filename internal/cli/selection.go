@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
+)
+
+// selectionFlags say which series and times a result holds, and how its points are made.
+type selectionFlags struct {
+	match                      []string
+	query, step, agg, lookback string
+	times                      rangeFlags
+}
+
+func (f *selectionFlags) register(cmd *cobra.Command) {
+	f.times.register(cmd)
+	flags := cmd.Flags()
+	flags.StringArrayVar(&f.match, "match", nil, "PromQL series `selector`; repeat it for the union")
+	flags.StringVar(&f.query, "query", "", "PromQL `expression` to evaluate at each --step, in place of --match")
+	flags.StringVar(&f.step, "step", "", "give a point every `duration`, such as 60s, in place of the raw samples")
+	flags.StringVar(&f.agg, "agg", "",
+		"combine each step's samples with this `function`: min, max, avg, sum, count or last")
+	flags.StringVar(&f.lookback, "lookback", "",
+		"how far a step looks back for a series' newest sample, a `duration` (default 5m)")
+}
+
+// request returns what the flags describe. Its errors are mistakes of usage.
+func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.Request, err error) {
+	if len(f.match) == 0 && f.query == "" {
+		return req, usagef("--match is needed, such as --match '{plan=\"p07\"}', or else --query")
+	}
+	req = stream.Request{Query: f.query, Agg: stream.Agg(f.agg), AllowPartial: allowPartial}
+	if req.Selectors, err = selector.Parse(f.match...); err != nil {
+		return req, usagef("--match: %v", err)
+	}
+	if req.Start, req.End, err = f.times.resolve(now); err != nil {
+		return req, err
+	}
+	if req.Step, err = parseMillis("step", f.step); err != nil {
+		return req, err
+	}
+	if req.Lookback, err = parseMillis("lookback", f.lookback); err != nil {
+		return req, err
+	}
+	if err := params.CheckExport(req); err != nil {
+		return req, usagef("--%v", err)
+	}
+	if err := f.followCalendar(&req); err != nil || req.Query == "" {
+		return req, err
+	}
+	if _, err := promql.Compile(req); err != nil {
+		return req, usagef("--query: %v", err)
+	}
+	return req, nil
+}
+
+// followCalendar gives req a Zone if that changes its steps.
+func (f *selectionFlags) followCalendar(req *stream.Request) error {
+	if req.Step == 0 || req.Step%calendar.Day != 0 {
+		return nil
+	}
+	ticks, err := calendar.NewTicks(req.Start, req.Step, f.times.zone)
+	if err != nil {
+		return usagef("--tz: %v; names look like Europe/Oslo", err)
+	}
+	if ticks.Zone != nil {
+		req.Zone = f.times.zone
+		if f.times.allTime { // which begins at a midnight in UTC
+			req.Start = ticks.Zone.Reaches(req.Start + calendar.Day)
+		}
+	}
+	return nil
+}
+
+// parseMillis returns the milliseconds of a flag that is a duration, or zero if it is empty.
+func parseMillis(flag, text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	duration, err := params.ParseDuration(text)
+	if err != nil || duration == 0 {
+		return 0, usagef("--%s: %q is not a duration of 1ms or more, such as 60s or 1h", flag, text)
+	}
+	return duration.Milliseconds(), nil
+}

@@ -1,0 +1,113 @@
+package promql
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// watchedTime is the least time of which a series must be seen to judge its pace: four readings of a common meter.
+const watchedTime = 60 * 60 * 1000
+
+// watchedAfter returns the time after which w's samples are read, if its look-back is to be checked.
+func (w *window) watchedAfter() int64 {
+	start, _ := w.reach(0)
+	return min(start, w.end(w.Grid.Steps-1)-watchedTime)
+}
+
+// firstFrom returns the end of the first range that ends at t or later, or math.MaxInt64 if there is none.
+func (w *window) firstFrom(t int64) int64 {
+	step := 0
+	if w.At == nil {
+		step = w.Grid.after(t + w.Offset - 1)
+	}
+	if step == w.Grid.Steps || w.end(step) < t {
+		return math.MaxInt64
+	}
+	return w.end(step)
+}
+
+// A pace tells a series that is too sparse for a selector's look-back from one that only has outages.
+//
+// Say a meter reports at 10:07 and 10:22, and the look-back is 5 minutes. The step at 10:15 misses it, when its
+// sample is 8 minutes old. That is less than its interval, so nothing was wrong with the meter.
+type pace struct {
+	seen    bool
+	last    int64 // the newest sample's time
+	isStale bool  // that sample ends the series
+	// near and far count the gaps between samples that the look-back bridges, and those that it does not.
+	near, far int
+	// interval is the shortest far gap, and age the least age of a sample at a step that missed it. Zero is none.
+	interval, age int64
+}
+
+func (p *pace) add(w *window, run chunk.Samples) {
+	gaps := run.Len() - 1
+	if gaps > 0 && run.Times[gaps]-run.Times[0] <= int64(gaps)*(w.Range/2) {
+		// Most of its gaps are near, as in almost all series, which therefore need no loop.
+		p.near, p.seen = p.near+gaps, false
+		run = run.Slice(gaps, gaps+1)
+	}
+	for i, t := range run.Times {
+		switch gap := t - p.last; {
+		case !p.seen:
+		case gap <= w.Range:
+			p.near++
+		default:
+			p.far, p.interval = p.far+1, min(cmp.Or(p.interval, gap), gap)
+			p.noteMiss(w, t)
+		}
+		p.seen, p.last, p.isStale = true, t, series.IsStale(run.Values[i])
+	}
+}
+
+// noteMiss looks for a step that the newest sample is too old for, before the next sample.
+func (p *pace) noteMiss(w *window, next int64) {
+	if missed := w.firstFrom(p.last + w.Range); missed < next && !p.isStale {
+		p.age = min(cmp.Or(p.age, missed-p.last), missed-p.last)
+	}
+}
+
+// end reports whether the series missed steps although it kept its pace, and the least that its interval can be.
+func (p *pace) end(w *window) (interval int64, isSparse bool) {
+	if p.near > p.far {
+		return 0, false
+	}
+	p.noteMiss(w, math.MaxInt64)
+	if p.far > 0 {
+		return p.interval, p.age > 0 && p.age < p.interval
+	}
+	// A lone sample counts if no step has it, and if a neighbour within the look-back would have been read.
+	return p.age, p.age > 0 && w.firstFrom(p.last) >= p.last+w.Range && p.last-w.watchedAfter() > w.Range
+}
+
+// NoteSparse takes what Env.Sparse was told, on any node.
+func (p *Plan) NoteSparse(interval time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sparse = max(p.sparse, interval)
+}
+
+// ExportWarnings returns, for a result that has ended, why it may not be what its user meant. It accepts nil.
+func (p *Plan) ExportWarnings() (warnings []string) {
+	if p == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.sparse > 0 {
+		warnings = append(warnings, fmt.Sprintf("matching series are left out at some or all steps: their samples "+
+			"lie %v or more apart, and a step looks back only %v; set --lookback (lookback_delta) to their interval",
+			model.Duration(p.sparse), model.Duration(milliseconds(p.lookback))))
+	}
+	if p.mayCountTwice {
+		warnings = append(warnings, errMayCountTwice.Error())
+	}
+	return warnings
+}
