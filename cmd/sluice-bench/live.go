@@ -20,7 +20,7 @@ func addTrafficFlags(flags *pflag.FlagSet, t *bench.Traffic) {
 	flags.Int64Var(&t.Series, "series", 500_000, "number of series")
 	flags.IntVar(&t.Senders, "senders", 100, "number of connections")
 	flags.Float64Var(&t.Churn, "churn", 0.03, "`share` of the series that begin in a day, and that end")
-	flags.Float64Var(&t.Rate, "rate", 0, "`samples` a second (default: as fast as they are saved)")
+	flags.Float64Var(&t.Rate, "rate", 0, "`samples` that are due a second; waits count from then (default: as fast as they are saved)")
 }
 
 func checkTraffic(t bench.Traffic) error {
@@ -31,9 +31,18 @@ func checkTraffic(t bench.Traffic) error {
 	)
 }
 
+// showTimeline has senders at a fixed rate print their waits second by second.
+func showTimeline(cmd *cobra.Command, t *bench.Traffic) {
+	if t.Rate > 0 {
+		t.Timeline = cmd.ErrOrStderr()
+	}
+}
+
 func (r *runner) live() *cobra.Command {
 	var s bench.Live
-	cmd := r.command("live", "Time senders that behave as Prometheus does, for --minutes of data", &s, func() error {
+	var cmd *cobra.Command
+	cmd = r.command("live", "Time senders that behave as Prometheus does, for --minutes of data", &s, func() error {
+		showTimeline(cmd, &s.Traffic)
 		return errors.Join(checkTraffic(s.Traffic), require(r.config.Data.Minutes > 1, "--minutes must be 2 or more"))
 	})
 	flags := cmd.Flags()
@@ -75,6 +84,7 @@ func (r *runner) send() *cobra.Command {
 		if err := require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"); err != nil {
 			return err
 		}
+		showTimeline(cmd, &s.Traffic)
 		figures, err := s.Send(cmd.Context(), servers, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 		if err != nil {
 			return err
@@ -84,6 +94,23 @@ func (r *runner) send() *cobra.Command {
 	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
 	cmd.Flags().IntVar(&s.Parts, "parts", 1, "number of processes that share the series")
 	cmd.Flags().IntVar(&s.Part, "part", 0, "this process's share, from 0")
+	return cmd
+}
+
+func (r *runner) check() *cobra.Command {
+	var (
+		s       bench.Remote
+		servers []string
+	)
+	cmd := r.remoteCommand("check", "Check that a cluster elsewhere holds exactly what `send` wrote", &s,
+		func(cmd *cobra.Command) error {
+			figures, err := s.Check(cmd.Context(), servers)
+			if err != nil {
+				return err
+			}
+			return r.print(cmd, bench.Report{Args: os.Args[1:], Runs: []bench.Figures{figures}})
+		})
+	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
 	return cmd
 }
 

@@ -55,6 +55,24 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
+func TestSendersAtAFixedRateAreChecked(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
+	traffic := " --series 9000 --minutes 3 --churn 0 --server " + c.URL
+	for _, part := range []string{"0", "1"} {
+		if _, err := run(t, "check"+traffic); err == nil || !strings.Contains(err.Error(), "WRONG ANSWER") {
+			t.Errorf("before part %s: got %v", part, err)
+		}
+		figures, err := run(t, "send --rate 1e5 --senders 3 --parts 2 --part "+part+traffic)
+		if err != nil || figures["rate_kept_percent"] <= 0 {
+			t.Fatalf("got %v, %v", figures, err)
+		}
+	}
+	if figures, err := run(t, "check"+traffic); err != nil || figures["series"] != 9000 {
+		t.Errorf("got %v, %v", figures, err)
+	}
+}
+
 func TestCompare(t *testing.T) {
 	t.Parallel()
 	e2e.Tool(t, "victoria-metrics")

@@ -85,7 +85,7 @@ func (l Live) timeWrites(ctx context.Context, r *Rig, s *senders, f *Figures) (*
 	s.retried.Store(0)
 	meter, before := r.startMeter(ctx), r.storageUse()
 	clientBefore, _ := processCPU(os.Getpid()) // zero where there is no /proc, like the nodes'
-	record, err := s.send(ctx, 1, r.Data.Minutes, l.Rate)
+	record, err := s.sendTimed(ctx, 1, r.Data.Minutes, l.Traffic)
 	clientAfter, _ := processCPU(os.Getpid())
 	used, after := meter.stop(), r.storageUse()
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/transfer/export"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -34,7 +35,7 @@ func (r Remote) Send(ctx context.Context, servers []string, log *slog.Logger) (F
 	}
 	defer s.close()
 	before, _ := processCPU(os.Getpid()) // zero where there is no /proc
-	record, err := s.send(ctx, r.From, r.To, r.Rate)
+	record, err := s.sendTimed(ctx, r.From, r.To, r.Traffic)
 	if err != nil {
 		return nil, err
 	}
@@ -54,4 +55,27 @@ func (r Remote) Totals(ctx context.Context, match []string) (series.Totals, erro
 		match = data.all()
 	}
 	return data.totals(ctx, match)
+}
+
+// Check exports the minutes, and fails unless the cluster holds exactly what all parts have sent.
+func (r Remote) Check(ctx context.Context, servers []string) (Figures, error) {
+	client, err := fetch.New(fetch.Config{Servers: servers})
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	data := r.dataset().during(r.From, r.To)
+	query := fetch.Query{Match: data.all(), Start: data.start, End: data.end}
+	got, err := export.Run(ctx, export.Job{Client: client, Query: query, Format: "none"})
+	if err != nil {
+		return nil, err
+	}
+	want, err := r.Totals(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	var f Figures
+	f.add("series", float64(want.Series))
+	f.add("samples", float64(want.Samples))
+	return f, check("the export of what was written", got.Totals, want)
 }

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"net/http"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,6 @@ const (
 	// These are the defaults of Prometheus.
 	minBackoff, maxBackoff = 30 * time.Millisecond, 5 * time.Second
 
-	progressEvery = 10 * time.Second
 	// The generator computes aheadMinutes of a series for the price of one.
 	aheadMinutes = 8
 )
@@ -41,8 +41,10 @@ type Traffic struct {
 	Senders int
 	// Churn is the share of the series that begin in a day, and also the share that end.
 	Churn float64
-	// Rate, unless it is zero, holds the senders to so many samples a second.
+	// Rate, unless it is zero, is the samples that are due a second. A wait then counts from when its request was due.
 	Rate float64
+	// Timeline, if set, gets a row of CSV for each second.
+	Timeline io.Writer
 	// Part, of Parts, is the share of the series that this process sends.
 	Part, Parts int
 }
@@ -56,6 +58,7 @@ type group struct {
 	ahead     chunk.Samples
 	aheadFrom int64
 	minute    int64 // the next to send
+	owed      int64 // the minutes that are due, and not saved
 	// phase is how far into each minute the group is due, as a share.
 	phase float64
 }
@@ -154,51 +157,35 @@ func (g *group) encodeLabels(c *cursor) {
 
 func (s *senders) close() { closeAll(s.clients) }
 
-// A sending is the record of one call of send.
-type sending struct {
-	began time.Time
-	wall  time.Duration
-
-	mu             sync.Mutex
-	samples, bytes int64
-	waits          []time.Duration
-}
-
 // send writes the minutes from one up to, but without, another, at rate samples a second or, for zero, at once.
 func (s *senders) send(ctx context.Context, from, to int64, rate float64) (*sending, error) {
-	record := &sending{began: time.Now()}
+	var period time.Duration
+	if rate > 0 {
+		period = time.Duration(float64(s.series) / rate * float64(time.Second))
+	}
+	plan := newSchedule(s.groups, from, to, period)
+	record := &sending{began: plan.began, fixedRate: rate > 0}
 	if from >= to || len(s.groups) == 0 {
 		return record, nil
 	}
-	due := make(chan *group, len(s.groups))
-	for _, g := range s.groups {
-		g.minute = from
-		due <- g
-	}
-	var unfinished atomic.Int64
-	unfinished.Store(int64(len(s.groups)))
 
 	running, ctx := errgroup.WithContext(ctx)
-	go s.logProgress(ctx, record)
+	go record.logProgress(ctx, s.log)
+	running.Go(func() error {
+		plan.run(ctx)
+		return nil
+	})
 	for _, client := range s.clients {
 		running.Go(func() error {
 			for {
-				g, err := nextGroup(ctx, due)
+				g, err := plan.next(ctx)
 				if g == nil {
 					return err
 				}
-				if rate > 0 {
-					before := (float64(g.minute-from) + g.phase) * float64(s.series)
-					sleep(ctx, time.Duration(before/rate*float64(time.Second))-time.Since(record.began))
-				}
-				if err := s.sendMinute(ctx, client, g, record); err != nil {
+				if err := s.sendMinute(ctx, client, g, plan.due(g, g.minute), record); err != nil {
 					return err
 				}
-				if g.minute++; g.minute < to {
-					due <- g
-				} else if unfinished.Add(-1) == 0 {
-					close(due)
-				}
+				plan.saved(g)
 			}
 		})
 	}
@@ -207,38 +194,41 @@ func (s *senders) send(ctx context.Context, from, to int64, rate float64) (*send
 	return record, err
 }
 
-// nextGroup returns nil once all is sent.
-func nextGroup(ctx context.Context, due <-chan *group) (*group, error) {
-	select {
-	case g := <-due:
-		return g, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// sendTimed is send for the minutes that a scenario measures.
+func (s *senders) sendTimed(ctx context.Context, from, to int64, traffic Traffic) (*sending, error) {
+	record, err := s.send(ctx, from, to, traffic.Rate)
+	if err == nil && traffic.Timeline != nil {
+		err = record.writeTimeline(traffic.Timeline)
 	}
+	return record, err
 }
 
-func (s *senders) sendMinute(ctx context.Context, client *fetch.Client, g *group, record *sending) error {
+func (s *senders) sendMinute(ctx context.Context, client *fetch.Client, g *group, due time.Time, record *sending) error {
 	body, samples := s.encode(g)
 	if samples == 0 {
 		return nil
 	}
-	began := time.Now()
+	left := time.Now()
+	if !record.fixedRate {
+		due = left
+	}
 	if err := s.write(ctx, client, body); err != nil {
 		return fmt.Errorf("writing minute %d: %w", g.minute, err)
 	}
-	record.mu.Lock()
-	defer record.mu.Unlock()
-	record.waits = append(record.waits, time.Since(began))
-	record.samples += int64(samples)
-	record.bytes += int64(len(body))
+	record.add(due, left, samples, len(body))
 	return nil
 }
 
 // write sends a request until it is saved, or refused for good.
 func (s *senders) write(ctx context.Context, client *fetch.Client, body []byte) error {
 	began := time.Now()
+	request := fetch.Request{Method: http.MethodPost, Path: writeproto.Path, Header: http.Header{}, Body: body}
+	writeproto.SetHeaders(request.Header)
 	for pause := minBackoff; ; pause = min(2*pause, maxBackoff) {
-		err := client.Write(ctx, body)
+		response, err := client.Do(ctx, request) // unlike client.Write, Prometheus does not wait to be asked for the body
+		if err == nil {
+			return response.Body.Close()
+		}
 		if !fault.Is(err, fault.Unavailable) || time.Since(began) > senderPatience {
 			return err
 		}
@@ -291,22 +281,6 @@ func (g *group) generate(c *cursor, from int64) {
 	}
 }
 
-func (s *senders) logProgress(ctx context.Context, record *sending) {
-	var samples int64
-	for requests := 0; sleep(ctx, progressEvery); {
-		record.mu.Lock()
-		more, waits := record.samples-samples, record.waits[requests:]
-		samples, requests = record.samples, len(record.waits)
-		record.mu.Unlock()
-		var median, tail time.Duration
-		if len(waits) > 0 {
-			median, tail = quantile(waits, 0.5), quantile(waits, 0.99)
-		}
-		s.log.Info("sending", "samples", samples, "per_second", int64(float64(more)/progressEvery.Seconds()),
-			"wait_p50", median.Round(time.Millisecond), "wait_p99", tail.Round(time.Millisecond))
-	}
-}
-
 // keepSending sends from a minute on, at rate samples a second. Its result stops that, and returns any failure.
 func (s *senders) keepSending(ctx context.Context, from int64, rate float64) (stop func() error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -322,12 +296,4 @@ func (s *senders) keepSending(ctx context.Context, from int64, rate float64) (st
 		cancel()
 		return running.Wait()
 	}
-}
-
-func (f *Figures) addSending(record *sending) {
-	f.add("samples", float64(record.samples))
-	f.add("body_bytes_per_sample", float64(record.bytes)/float64(record.samples))
-	f.addSpread("wait", record.waits)
-	f.add("million_samples_per_second", float64(record.samples)/1e6/record.wall.Seconds())
-	f.add("wall_seconds", record.wall.Seconds())
 }

@@ -1,0 +1,77 @@
+package bench
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A schedule hands groups to senders. At a fixed rate, each request is due at a moment that is set
+// beforehand, so a cluster that falls behind gets no rest, and its waits show the whole delay.
+type schedule struct {
+	groups   []*group
+	from, to int64 // minutes
+	began    time.Time
+	// period is the time that a minute of data takes, or zero if all is due at once.
+	period time.Duration
+	// ready holds the groups whose next minute is due, and whose last is saved. It is closed at the end.
+	ready chan *group
+
+	mu         sync.Mutex
+	unfinished int
+}
+
+func newSchedule(groups []*group, from, to int64, period time.Duration) *schedule {
+	for _, g := range groups {
+		g.minute, g.owed = from, 0
+	}
+	return &schedule{
+		groups: groups, from: from, to: to, began: time.Now(), period: period,
+		ready: make(chan *group, len(groups)), unfinished: len(groups),
+	}
+}
+
+// due returns when a group's request for a minute is.
+func (s *schedule) due(g *group, minute int64) time.Time {
+	return s.began.Add(time.Duration((float64(minute-s.from) + g.phase) * float64(s.period)))
+}
+
+// run releases each request when it is due.
+func (s *schedule) run(ctx context.Context) {
+	for minute := s.from; minute < s.to; minute++ {
+		for _, g := range s.groups {
+			if wait := time.Until(s.due(g, minute)); wait > 0 && !sleep(ctx, wait) {
+				return
+			}
+			s.mu.Lock()
+			if g.owed++; g.owed == 1 {
+				s.ready <- g
+			}
+			s.mu.Unlock()
+		}
+	}
+}
+
+// next returns nil once all is saved.
+func (s *schedule) next(ctx context.Context) (*group, error) {
+	select {
+	case g := <-s.ready:
+		return g, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// saved moves a group on to its next minute.
+func (s *schedule) saved(g *group) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g.minute++
+	if g.owed--; g.owed > 0 {
+		s.ready <- g
+	} else if g.minute == s.to {
+		if s.unfinished--; s.unfinished == 0 {
+			close(s.ready)
+		}
+	}
+}
