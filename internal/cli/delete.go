@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -81,7 +80,7 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 		return errors.New("nothing was deleted; answer y, or add --yes")
 	}
 
-	response, err := conn.Do(cmd.Context(), formRequest(prom.DeletePath, form))
+	response, err := conn.Change(cmd.Context(), fetch.Form(prom.DeletePath, form))
 	if err != nil {
 		return err
 	}
@@ -91,7 +90,7 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 
 // countSamples reads a count to its last line.
 func countSamples(cmd *cobra.Command, conn *fetch.Client, form url.Values) (export.Count, error) {
-	response, err := conn.Do(cmd.Context(), formRequest(export.CountPath, form))
+	response, err := conn.Do(cmd.Context(), fetch.Form(export.CountPath, form))
 	if err != nil {
 		return export.Count{}, err
 	}
@@ -106,11 +105,6 @@ func countSamples(cmd *cobra.Command, conn *fetch.Client, form url.Values) (expo
 			return count, count.Error
 		}
 	}
-}
-
-func formRequest(path string, form url.Values) fetch.Request {
-	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
-	return fetch.Request{Method: http.MethodPost, Path: path, Header: header, Body: []byte(form.Encode())}
 }
 
 func rfc3339(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }

@@ -63,6 +63,7 @@ type node struct {
 	gate          *gate.Gate
 	guard         auth.Guard
 	mux           *http.ServeMux
+	handler       http.Handler // mux, and what the role puts around it
 	metrics       *prometheus.Registry
 	refusals      *prometheus.CounterVec
 	refusedWrites *refusalLog
@@ -74,6 +75,7 @@ type node struct {
 func Run(ctx context.Context, cfg Config) error {
 	slog.SetDefault(cfg.Log) // for fault.Contain
 	n := &node{Config: cfg, mux: http.NewServeMux(), metrics: prometheus.NewRegistry()}
+	n.handler = n.mux
 	n.guard.TrustedNetwork = cfg.TrustedNetwork
 	var serverTLS, peerTLS *tls.Config
 	if cfg.Credentials != "" {

@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/httpapi/withdraw"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -36,6 +37,8 @@ func newQueryServer(n *node) *queryServer {
 	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics})
+	n.handler = withdraw.Register(n.mux, withdraw.Config{Topology: n.Topology, Self: n.Self, Network: n.network}).
+		Track(n.mux)
 	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: cancel,

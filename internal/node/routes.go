@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
@@ -59,6 +60,8 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 		return auth.Inspect, gate.Brief
 	case path == "/api/v1/write":
 		return auth.Write, gate.Write
+	case path == writeproto.WithdrawPath:
+		return auth.Write, gate.Brief
 	case path == "/api/v1/admin/replace":
 		return auth.Administer, gate.Write
 	case strings.HasPrefix(path, "/api/v1/") && !strings.HasPrefix(path, "/api/v1/admin/"):
@@ -81,7 +84,7 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	err := n.guard.Check(r, access)
 	if err == nil {
-		err = n.gate.Enter(lane, w, r, n.mux)
+		err = n.gate.Enter(lane, w, r, n.handler)
 	}
 	if err != nil {
 		n.refuse(w, r, lane, fault.From(err))

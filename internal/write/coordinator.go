@@ -11,6 +11,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -146,7 +147,7 @@ func (c *Coordinator) save(ctx context.Context, kind wire.Kind, samples []Series
 	r := newRequest(kind, samples)
 	err := c.split(r, memory)
 	if err == nil {
-		err = c.failFast(r)
+		err = cmp.Or(ctx.Err(), c.failFast(r))
 	}
 	if err == nil {
 		r.start()
@@ -186,6 +187,9 @@ func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error 
 	if len(payload) > minCallBytes {
 		return fault.New(fault.BadRequest, "the selectors take %d bytes, and a deletion's limit is %d; split it",
 			len(payload), minCallBytes)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
 	}
 	requests := make([]*request, len(c.queues))
 	for shard, q := range c.queues {

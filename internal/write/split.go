@@ -148,7 +148,7 @@ func (s *splitter) refuse(key series.Key, samples chunk.Samples, reason string) 
 func (s *splitter) addRising(index int32, id series.ID, samples chunk.Samples) error {
 	key := s.request.series[index].Key
 	d := draft{
-		item: item{series: index}, shard: int32(key.Shard(len(s.queues))), keyBytes: int32(len(key) + keyLengthBytes),
+		item: item{series: index}, shard: int32(s.cfg.Topology.Placement().Shard(key)), keyBytes: int32(len(key) + keyLengthBytes),
 	}
 	for samples.Len() > 0 {
 		if n := len(s.drafts); n > 0 && s.drafts[n-1].series == index {

@@ -62,6 +62,17 @@ func IsUnsent(err error) bool {
 	return unsent
 }
 
+// A refusedError is the failure of a link at whose address nothing listens.
+type refusedError struct{ error }
+
+func (e refusedError) Unwrap() error { return e.error }
+
+// IsRefused reports whether a call failed because nothing listens at its peer's address.
+func IsRefused(err error) bool {
+	_, refused := errors.AsType[refusedError](err)
+	return refused
+}
+
 func tooLarge(what string, payload []byte) error {
 	return fault.New(fault.Internal, "%s of %d bytes is over the limit of %d", what, len(payload), MaxCallBytes)
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -197,11 +198,20 @@ func (l *link) remove(id uint64) {
 	delete(l.exchanges, id)
 }
 
-func (l *link) fail(cause error) {
+// failure returns what l's exchanges are told when it breaks.
+func (l *link) failure(cause error) error {
 	err := &fault.Error{Code: fault.Unavailable, Node: l.peer.Name, Message: fmt.Sprintf("unreachable: %v", cause)}
-	if fault.Is(cause, fault.MemoryBudget) { // the peer could not rent the link, and is only busy
+	switch {
+	case fault.Is(cause, fault.MemoryBudget): // the peer could not rent the link, and is only busy
 		err.Code, err.Message = fault.MemoryBudget, cause.Error()
+	case errors.Is(cause, syscall.ECONNREFUSED):
+		return refusedError{err}
 	}
+	return err
+}
+
+func (l *link) fail(cause error) {
+	err := l.failure(cause)
 	l.mu.Lock()
 	if l.ctx.Err() != nil {
 		l.mu.Unlock()

@@ -18,6 +18,9 @@ import (
 // which nothing was appended.
 const Write = "shard.write"
 
+// Withdraw is a call between query servers: an attempt's ID → nothing, once no more will be done for it.
+const Withdraw = "write.withdraw"
+
 // A Kind says what a WriteRequest asks for.
 type Kind uint8
 

@@ -16,7 +16,7 @@ func TestAQueuedWriteIsSentAgainLongerThanOneThatFailed(t *testing.T) {
 			c := &Client{config: Config{Servers: []string{"a"}, RetryFor: DefaultRetryFor, Notify: func(string) {}}}
 			c.answered.Store(true)
 			header := http.Header{writeproto.WrittenHeader: {"0"}, "Retry-After": {retryAfter}}
-			refusal := &StatusError{fault.New(fault.Unavailable, "send again"), http.StatusServiceUnavailable, header}
+			refusal := &StatusError{fault.New(fault.Unavailable, "send again"), http.StatusServiceUnavailable, header, true}
 			began, attempts := time.Now(), c.newAttempts(0)
 			for err := error(nil); err == nil; {
 				err = attempts.failed(t.Context(), refusal)

@@ -23,6 +23,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/socket"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
 // Config says which servers a Client talks to, and how.
@@ -90,6 +91,8 @@ func New(config Config) (*Client, error) {
 		DisableCompression:  true,
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     30 * time.Second,
+		// A body that waits for the server's word never leaves without it.
+		ExpectContinueTimeout: 2 * answerLimit,
 	}}, nil
 }
 
@@ -134,9 +137,13 @@ const answerLimit = time.Minute
 // Do sends request until a server accepts it or fails it for good. A status
 // other than 2xx becomes a *fault.Error. The caller closes the response's body.
 func (c *Client) Do(ctx context.Context, request Request) (*http.Response, error) {
-	for attempts := c.newAttempts(0); ; {
+	return c.do(ctx, c.newAttempts(0), answerLimit, request)
+}
+
+func (c *Client) do(ctx context.Context, attempts *attempts, limit time.Duration, request Request) (*http.Response, error) {
+	for {
 		attempt, cancel := context.WithCancelCause(ctx)
-		timer := time.AfterFunc(answerLimit, func() { cancel(silence(answerLimit)) })
+		timer := time.AfterFunc(limit, func() { cancel(silence(limit)) })
 		response, err := c.send(attempt, attempts.server(), request)
 		timer.Stop()
 		if err == nil {
@@ -163,6 +170,14 @@ func (c cancelOnClose) Close() error {
 
 // send makes one attempt on one server.
 func (c *Client) send(ctx context.Context, server string, request Request) (*http.Response, error) {
+	r, err := c.newRequest(ctx, server, request)
+	if err != nil {
+		return nil, err
+	}
+	return c.roundTrip(r)
+}
+
+func (c *Client) newRequest(ctx context.Context, server string, request Request) (*http.Request, error) {
 	r, err := http.NewRequestWithContext(ctx, request.Method, server+request.Path, bytes.NewReader(request.Body))
 	if err != nil {
 		return nil, err
@@ -171,6 +186,10 @@ func (c *Client) send(ctx context.Context, server string, request Request) (*htt
 	if c.config.Token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
+	return r, nil
+}
+
+func (c *Client) roundTrip(r *http.Request) (*http.Response, error) {
 	response, err := c.transport.RoundTrip(r)
 	if err != nil {
 		return nil, connectionError(err)
@@ -178,7 +197,7 @@ func (c *Client) send(ctx context.Context, server string, request Request) (*htt
 	c.answered.Store(true)
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
-		return nil, &StatusError{statusError(response), response.StatusCode, response.Header}
+		return nil, newStatusError(response)
 	}
 	return response, nil
 }
@@ -204,22 +223,31 @@ type StatusError struct {
 	error
 	Status int
 	Header http.Header
+	// fromServer says that a query server gave this answer, and not a proxy in its place.
+	fromServer bool
 }
 
 func (e *StatusError) Unwrap() error { return e.error }
 
-// statusError returns the failure that a response describes. Remote write and
-// proxies answer in plain text, so there the status decides.
-func statusError(response *http.Response) error {
+// newStatusError returns the failure that a response describes.
+func newStatusError(response *http.Response) *StatusError {
 	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<20)) // what came is the best account there is
+	e := &StatusError{Status: response.StatusCode, Header: response.Header, fromServer: true}
 	var own struct{ Error *fault.Error }
-	if json.Unmarshal(body, &own) == nil && own.Error != nil && own.Error.Code != "" {
-		return own.Error
-	}
 	var beside struct{ Fault *fault.Error } // in Prometheus's envelope, "error" is text
-	if json.Unmarshal(body, &beside) == nil && beside.Fault != nil {
-		return beside.Fault
+	switch {
+	case json.Unmarshal(body, &own) == nil && own.Error != nil && own.Error.Code != "":
+		e.error = own.Error
+	case json.Unmarshal(body, &beside) == nil && beside.Fault != nil:
+		e.error = beside.Fault
+	default:
+		e.error, e.fromServer = plainError(response, body), response.Header.Get(writeproto.WrittenHeader) != ""
 	}
+	return e
+}
+
+// plainError is for remote write and proxies. They answer in plain text, so the status decides.
+func plainError(response *http.Response, body []byte) error {
 	code := fault.Internal
 	switch status := response.StatusCode; {
 	case status == http.StatusUnauthorized || status == http.StatusForbidden:

@@ -8,7 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
-// Write sends the body of a remote write request, and again for as long as the server asks.
+// Write sends the body of a remote write request, as Change does.
 func (c *Client) Write(ctx context.Context, body []byte) error {
 	return c.postSamples(ctx, writeproto.Path, body)
 }
@@ -21,7 +21,7 @@ func (c *Client) Replace(ctx context.Context, body []byte) error {
 func (c *Client) postSamples(ctx context.Context, path string, body []byte) error {
 	request := Request{Method: http.MethodPost, Path: path, Header: http.Header{}, Body: body}
 	writeproto.SetHeaders(request.Header)
-	response, err := c.Do(ctx, request)
+	response, err := c.Change(ctx, request)
 	if err != nil {
 		return err
 	}

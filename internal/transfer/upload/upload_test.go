@@ -59,6 +59,7 @@ func TestOverloadIsRetried(t *testing.T) {
 	_, needed, _ := run(t, rows(20_000), false, accept)
 	report, requests, err := run(t, rows(20_000), false, func(n int64, w http.ResponseWriter) {
 		if n == 2 {
+			w.Header().Set(writeproto.WrittenHeader, "0") // as a query server does
 			http.Error(w, "busy", http.StatusServiceUnavailable)
 		}
 	})

@@ -1,0 +1,213 @@
+package edits_test
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+// A delay is a way in which a request gets stuck before its server.
+type delay string
+
+const (
+	// delayRequest keeps all of it, and says nothing, as a frozen server does.
+	delayRequest delay = "the request"
+	// delayBuffered asks for the body in the server's place, as some proxies do, and keeps all of it.
+	delayBuffered delay = "the buffered request"
+	// delayBody lets the server ask for the body, and keeps that.
+	delayBody delay = "the body"
+)
+
+// A relay stands before a server. It keeps the first request that changes data, cuts its client off,
+// and does not tell the server of that.
+type relay struct {
+	url, target string
+	delay       delay
+	beforeCut   func()
+
+	caught             atomic.Bool
+	released, answered chan struct{}
+}
+
+func startRelay(t *testing.T, target string, delay delay, beforeCut func()) *relay {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	r := &relay{
+		url: "http://" + listener.Addr().String(), target: strings.TrimPrefix(target, "http://"),
+		delay: delay, beforeCut: beforeCut, released: make(chan struct{}), answered: make(chan struct{}),
+	}
+	var connections sync.WaitGroup
+	t.Cleanup(func() {
+		listener.Close()
+		connections.Wait()
+	})
+	connections.Go(func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			connections.Go(func() { r.serve(t, client) })
+		}
+	})
+	return r
+}
+
+func (r *relay) serve(t *testing.T, client net.Conn) {
+	defer client.Close()
+	server, err := net.Dial("tcp", r.target)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	var holding atomic.Bool
+	go func() {
+		for chunk := read(server); chunk != nil; chunk = read(server) {
+			if holding.Load() && string(chunk) != sendBody {
+				break
+			}
+			_, _ = client.Write(chunk)
+		}
+		if holding.Load() {
+			close(r.answered)
+		}
+	}()
+	for chunk := read(client); chunk != nil; chunk = read(client) {
+		if changesData(chunk) && !r.caught.Swap(true) {
+			holding.Store(true)
+			r.hold(t, chunk, client, server)
+			return
+		}
+		_, _ = server.Write(chunk)
+	}
+}
+
+const sendBody = "HTTP/1.1 100 Continue\r\n\r\n"
+
+// hold keeps a small request, of which the client has sent the head, and perhaps the body.
+func (r *relay) hold(t *testing.T, request []byte, client, server net.Conn) {
+	headBytes := bytes.Index(request, []byte("\r\n\r\n")) + 4
+	lacksBody := len(request) == headBytes
+	switch r.delay {
+	case delayRequest:
+	case delayBuffered:
+		_, _ = io.WriteString(client, sendBody)
+	case delayBody:
+		_, _ = server.Write(request[:headBytes])
+		request = request[headBytes:]
+	}
+	if lacksBody && r.delay != delayRequest {
+		request, lacksBody = append(request, read(client)...), false
+	}
+	r.beforeCut()
+	client.Close()
+
+	select {
+	case <-r.released:
+	case <-t.Context().Done():
+		return
+	}
+	_, _ = server.Write(request)
+	if lacksBody {
+		_ = server.(*net.TCPConn).CloseWrite()
+	}
+	<-r.answered
+}
+
+func changesData(request []byte) bool {
+	line, _, _ := strings.Cut(string(request), " HTTP/")
+	return line == "POST "+deletePath || line == "POST "+replacePath || line == "POST /api/v1/write"
+}
+
+func read(conn io.Reader) []byte {
+	chunk := make([]byte, 64<<10)
+	n, err := conn.Read(chunk)
+	if err != nil {
+		return nil
+	}
+	return chunk[:n]
+}
+
+// release lets the server have the request, and returns when it has answered.
+func (r *relay) release(t *testing.T) {
+	t.Helper()
+	if !r.caught.Load() {
+		t.Fatal("the relay has held no request")
+	}
+	close(r.released)
+	select {
+	case <-r.answered:
+	case <-time.After(e2e.Patience):
+		t.Fatal("the server does not answer the late request")
+	}
+}
+
+// A correctedCommand changes one sample. Its correction changes that again, and returns what the cluster then holds.
+type correctedCommand struct {
+	args    []string
+	correct func(*testing.T, *e2e.Cluster) e2e.Samples
+}
+
+func correctedCommands(t *testing.T) map[string]correctedCommand {
+	file := filepath.Join(t.TempDir(), "reading.csv")
+	must(t, os.WriteFile(file, []byte("timestamp,__name__,value\n2026-01-01T00:00:00Z,meter,7\n"), 0o644))
+	right := e2e.Samples{{Name: "meter", Time: newYear}: 8}
+	deleteAll := []string{"delete", "--match", "*", "--all-time", "--yes"}
+	return map[string]correctedCommand{
+		"delete": {deleteAll, func(_ *testing.T, c *e2e.Cluster) e2e.Samples {
+			c.Save(right)
+			return right
+		}},
+		"import": {[]string{"import", file}, func(_ *testing.T, c *e2e.Cluster) e2e.Samples {
+			c.Sluice(deleteAll[0], deleteAll[1:]...).Succeeded()
+			return e2e.Samples{}
+		}},
+		"replace": {[]string{"import", "--replace", file}, func(t *testing.T, c *e2e.Cluster) e2e.Samples {
+			replace(t, c, right)
+			return right
+		}},
+	}
+}
+
+// run tries the relay first, and then the cluster's first root.
+func (command correctedCommand) run(t *testing.T, c *e2e.Cluster, r *relay, flags ...string) e2e.Outcome {
+	args := append([]string{command.args[0], "--server", r.url, "--server", c.URL}, command.args[1:]...)
+	return e2e.Run(t, append(args, flags...)...)
+}
+
+func TestACommandThatSucceededHasNoLaterEffect(t *testing.T) {
+	c := oneShard(t, "--roots", "2")
+	for name, command := range correctedCommands(t) {
+		for _, delay := range []delay{delayRequest, delayBuffered, delayBody} {
+			t.Logf("%s, with %s delayed", name, delay)
+			c.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+			r := startRelay(t, c.Node("root-1").URL, delay, func() {})
+			command.run(t, c, r).Succeeded()
+			want := command.correct(t, c)
+			r.release(t)
+			c.RequireHolds(0, want)
+		}
+	}
+}
+
+func TestACommandGoesOnWhenItsServerDies(t *testing.T) {
+	c := oneShard(t, "--roots", "2")
+	r := startRelay(t, c.Node("root-1").URL, delayBody, func() { c.Kill("root-1") })
+	correctedCommands(t)["import"].run(t, c, r).Succeeded()
+	r.release(t)
+	c.RequireHolds(0, e2e.Samples{{Name: "meter", Time: newYear}: 7})
+}
+
+func TestACommandFailsWhileAFrozenServerHoldsItsRequest(t *testing.T) {
+	c := oneShard(t, "--roots", "2")
+	r := startRelay(t, c.Node("root-1").URL, delayBody, func() { c.Pause("root-1") })
+	command := correctedCommands(t)["delete"]
+	command.run(t, c, r, "--retry-for", "1ms").Exited(1, r.url, "may still carry it out")
+	c.Resume("root-1")
+	r.release(t)
+}
