@@ -110,7 +110,8 @@ func (r *Result) admit() (*delivery, error) {
 	}
 }
 
-// sample reports whether one shard's part of the result is small. Series are placed by hash, so any shard will do.
+// sample reports whether one shard's part of the result is small. Any shard will do: under shard_by a large
+// result may lie elsewhere, but all that it then gains is an earlier start, and a small run that it soon outgrows.
 func (r *Result) sample() bool {
 	req := r.req
 	if len(req.Shards) <= fewShards {

@@ -92,12 +92,17 @@ func (e *Engine) check(req feed.OpenRequest) error {
 	if req.Tier < 1 || req.Tier > t.Height() || len(req.Lineage) == 0 {
 		return fault.New(fault.Unavailable, "there is no tier %d in this node's topology", req.Tier)
 	}
-	for i, shard := range req.Shards {
+	return e.checkShards(req.Shards)
+}
+
+func (e *Engine) checkShards(shards []int) error {
+	t := e.cfg.Topology
+	for i, shard := range shards {
 		if shard < 0 || shard >= t.Shards {
 			return fault.New(fault.BadRequest, "there is no shard %d: the cluster has shards 0 to %d",
 				shard, t.Shards-1)
 		}
-		if i > 0 && shard <= req.Shards[i-1] {
+		if i > 0 && shard <= shards[i-1] {
 			return fault.New(fault.BadRequest, "shard %d is repeated or out of order", shard)
 		}
 	}

@@ -46,8 +46,8 @@ type Result struct {
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
 // fit after a short wait. Ending ctx cancels the query on every tier. The caller closes the result.
 func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Result, error) {
-	if req.Shards == nil {
-		req.Shards = e.cfg.Topology.AllShards()
+	if err := e.checkShards(req.Shards); err != nil {
+		return nil, err
 	}
 	if who.Plan == nil {
 		var err error
@@ -55,13 +55,14 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 			return nil, err
 		}
 	}
-	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
-	height := e.cfg.Topology.Height()
-	r.req = feed.OpenRequest{Request: req, Tier: min(cmp.Or(who.Tier, height), height), Lineage: []uint64{e.newStreamID()}}
-	r.isInteractive = sync.OnceValue(r.sample)
-	if err := e.check(r.req); err != nil {
-		return nil, err
+	if who.Plan != nil {
+		req.Selectors = who.Plan.Selectors
 	}
+	req.Shards = e.shardsOf(req)
+	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
+	tier := min(cmp.Or(who.Tier, e.tierFor(req, who.Plan)), e.cfg.Topology.Height())
+	r.req = feed.OpenRequest{Request: req, Tier: tier, Lineage: []uint64{e.newStreamID()}}
+	r.isInteractive = sync.OnceValue(r.sample)
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if err := e.register(r); err != nil {
 		r.cancel(err)

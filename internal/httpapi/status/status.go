@@ -100,10 +100,13 @@ type Shard struct {
 
 // A Cluster is the state of all nodes, as one query server gathered it.
 type Cluster struct {
-	Cluster     string    `json:"cluster"`
-	Server      string    `json:"server"`
-	Time        time.Time `json:"time"`
-	Shards      int       `json:"shards"`
+	Cluster string    `json:"cluster"`
+	Server  string    `json:"server"`
+	Time    time.Time `json:"time"`
+	Shards  int       `json:"shards"`
+	ShardBy string    `json:"shard_by,omitempty"`
+	// Skew is set once some shard has reported written series.
+	Skew        *Skew     `json:"skew,omitempty"`
 	Degraded    []Shard   `json:"degraded_shards"`
 	Suspects    []Suspect `json:"suspects"`
 	Queries     []Query   `json:"queries"`
@@ -114,7 +117,7 @@ type Cluster struct {
 // summarise joins the reports, in the topology's order.
 func summarise(t *topology.Topology, server *topology.Node, reports []Report) *Cluster {
 	c := &Cluster{
-		Cluster: t.Cluster, Server: server.Name, Time: time.Now(), Shards: t.Shards,
+		Cluster: t.Cluster, Server: server.Name, Time: time.Now(), Shards: t.Shards, ShardBy: t.ShardBy,
 		Degraded: []Shard{}, Suspects: []Suspect{}, Queries: []Query{},
 	}
 	byName := make(map[string]Node, len(reports))
@@ -146,6 +149,8 @@ func summarise(t *topology.Topology, server *topology.Node, reports []Report) *C
 	for _, n := range t.Nodes {
 		c.Nodes = append(c.Nodes, byName[n.Name])
 	}
+
+	c.Skew = skewOf(c.seriesByShard())
 
 	for shard := range t.Shards {
 		var waits []string

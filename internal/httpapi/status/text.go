@@ -47,7 +47,7 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	}
 
 	fmt.Fprintf(&text, "Cluster %s, as %s sees it\n%s\n", printable(c.Cluster), printable(c.Server), c.headline())
-	fmt.Fprintf(&text, "%s\n%s\n", printable(c.versions()), printable(c.holdings()))
+	fmt.Fprintf(&text, "%s\n%s\n%s", printable(c.versions()), printable(c.holdings()), c.placement())
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
 	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER",
 		"CLIENT", "QUERY"), c.queryRows())
@@ -105,12 +105,10 @@ func (c *Cluster) versions() string {
 // holdings sums up the disks, which the text of a large cluster does not list.
 func (c *Cluster) holdings() string {
 	var fullest *Node
-	byShard := make(map[int]int64)
 	for _, n := range c.Nodes {
 		if n.Disk == nil || n.Shard == nil {
 			continue
 		}
-		byShard[*n.Shard] = max(byShard[*n.Shard], n.Disk.Series)
 		if fullest == nil || n.Disk.FreeBytes < fullest.Disk.FreeBytes {
 			fullest = &n
 		}
@@ -119,7 +117,7 @@ func (c *Cluster) holdings() string {
 		return "No storage node has reported its disk."
 	}
 	var series int64
-	for _, count := range byShard {
+	for _, count := range c.seriesByShard() {
 		series += count
 	}
 	return fmt.Sprintf("Written series: %s. Least free disk: %s, on %s.",
