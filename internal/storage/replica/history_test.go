@@ -57,6 +57,26 @@ func (h *history) end(o *op, how outcome) {
 	o.ended, o.outcome = time.Now(), how
 }
 
+// forgive lets all that began from a time on be lost, as an operator does by an override.
+func (h *history) forgive(since time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, ops := range h.ops {
+		for _, o := range ops {
+			if o.outcome == saved && !o.began.Before(since) {
+				o.outcome = unknown
+			}
+		}
+	}
+}
+
+// mayBeReplaced reports whether a replacement at p may take effect from the given time on.
+func (h *history) mayBeReplaced(p point, from time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(h.ops[p], func(o *op) bool { return o.kind == wire.Replace && !o.savedBefore(from) })
+}
+
 func (o *op) savedBefore(t time.Time) bool { return o.outcome == saved && o.ended.Before(t) }
 
 // precedes reports whether o cannot take effect after edit. A write that has failed may still take effect
@@ -70,7 +90,7 @@ func (h *history) judge(shown map[point]float64, cutoff int64, began time.Time) 
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for p := range shown {
-		if h.ops[p] == nil {
+		if h.ops[p] == nil && p.series != fillerName {
 			return fmt.Errorf("%v was never written", p)
 		}
 	}

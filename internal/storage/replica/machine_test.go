@@ -30,8 +30,9 @@ type machine struct {
 	disk    *vfs.MemFS
 	replica *Replica // nil while it is down
 	starts  uint64
-	// retention and clockError take effect at the next start.
+	// retention, clockError and knows take effect at the next start.
 	retention, clockError time.Duration
+	knows                 uint64
 	// faults are those of the disk since the last start.
 	faults *diskFaults
 	// These outlast a restart. size is that of the disk, or 0 for no limit, and space counts what is taken of it.
@@ -39,6 +40,8 @@ type machine struct {
 	size        int64
 	space       *sizedDisk
 	interceptor atomic.Pointer[func(errorfs.Op) error]
+	// readErrors counts reads down. The last two fail, though no byte on the disk is wrong.
+	readErrors atomic.Int32
 }
 
 type diskFaults struct {
@@ -79,12 +82,15 @@ func newMachine(node *topology.Node, retention time.Duration) *machine {
 	}
 }
 
-// start starts replicas. One whose disk is too full to be opened stays down.
+// start starts replicas. One whose disk is too full to be opened, or fails a read, may stay down.
 func (s *shard) start(replicas ...int) {
 	s.t.Helper()
 	for _, i := range replicas {
 		m := s.machines[i]
-		if err := s.boot(m); !errors.Is(err, store.ErrFull) || !m.full && m.size == 0 {
+		reads := m.readErrors.Load()
+		err := s.boot(m)
+		tooFull := errors.Is(err, store.ErrFull) && (m.full || m.size > 0)
+		if misread := reads > 0 && m.readErrors.Load() < 2; !tooFull && !misread {
 			s.must(err)
 		}
 	}
@@ -111,7 +117,7 @@ func (s *shard) boot(m *machine) error {
 	r, err := Open(Config{
 		Topology: &own, Self: e.claims, Network: e, Ledger: s.newLedger(),
 		Log:    slog.New(traceHandler{&s.trace, m.name}),
-		Memory: s.memoryBytes(), limits: s.limits,
+		Memory: s.memoryBytes(), limits: s.limits, knows: m.knows,
 		fs:     errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m))),
 		now:    func() time.Time { return time.Now().Add(clockError) },
 		random: func() uint64 { return series.Mix(draws.Add(1)) },
@@ -141,7 +147,7 @@ func (s *shard) startTwin(replica int, disk *vfs.MemFS) *machine {
 func (m *machine) intercept(f func(errorfs.Op) error) { m.interceptor.Store(&f) }
 
 func (s *shard) inject(m *machine) func(errorfs.Op) error {
-	disk, faults := m.disk, m.faults
+	disk, faults, process := m.disk, m.faults, s.process(m.node)
 	return func(op errorfs.Op) error {
 		if f := m.interceptor.Load(); f != nil && *f != nil {
 			if err := (*f)(op); err != nil {
@@ -161,7 +167,8 @@ func (s *shard) inject(m *machine) func(errorfs.Op) error {
 			time.Sleep(time.Second)
 		}
 		switch {
-		case faults.failing.Load() && (syncs || writes):
+		case faults.failing.Load() && (syncs || writes),
+			reads && m.readErrors.Load() > 0 && s.process(m.node) == process && m.readErrors.Add(-1) < 2:
 			return syscall.EIO
 		case faults.full.Load() && op.Kind == errorfs.OpFilePreallocate,
 			faults.full.Load() && writes && !strings.Contains(op.Path, "/log/"):
@@ -263,6 +270,17 @@ func (m *machine) fill(full bool) {
 	m.faults.full.Store(full)
 }
 
+// repair ends the faults of the disk.
+func (m *machine) repair() {
+	m.resume()
+	m.fill(false)
+	m.resize(0)
+	m.readErrors.Store(0)
+	m.faults.failing.Store(false)
+	m.faults.slow.Store(false)
+	m.faults.slowSync.Store(0)
+}
+
 // backup returns a copy of a replica's disk as it is now.
 func (s *shard) backup(replica int) *vfs.MemFS {
 	synctest.Wait()
@@ -287,6 +305,7 @@ func (s *shard) wipe(replicas ...int) {
 
 // files lists a replica's files whose names match a pattern such as "log/*.log".
 func (s *shard) files(replica int, pattern string) (paths []string) {
+	synctest.Wait()
 	for _, dir := range []string{logDir, storeDir} {
 		names, _ := s.machines[replica].disk.List("/data/" + dir) // a blank disk has none
 		for _, name := range names {

@@ -1,12 +1,13 @@
 package replica
 
 import (
-	"bytes"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -19,6 +20,20 @@ func (s *schedule) chooseMoves() []func() {
 		s.partition, s.holdReplies, s.troubleDisk, s.flushAny, s.missetClock, s.calm,
 	} {
 		moves = append(moves, slices.Repeat([]func(){move}, s.random.IntN(4))...)
+	}
+	rarer := map[string]func(){
+		"removeSeries": s.removeSeries, "editInARow": s.editInARow, "flipLive": s.flipLive, "spoilHalf": s.spoilHalf,
+		"misread": s.misread, "shrinkDisk": s.shrinkDisk, "lagStore": s.lagStore, "slowDisk": s.slowDisk,
+		"moveAway": s.moveAway, "split": s.split, "bootOldMachine": s.bootOldMachine, "loseTwo": s.loseTwo,
+		"endure": s.endure, "writeBesideEdits": s.writeBesideEdits, "fillAll": s.fillAll,
+	}
+	for _, name := range slices.Sorted(maps.Keys(rarer)) {
+		if count := pick(s.random, 0, 0, 1, 2); !slices.Contains(strings.Split(*without, ","), name) {
+			moves = append(moves, slices.Repeat([]func(){rarer[name]}, count)...)
+		}
+	}
+	if s.knows == version2 {
+		moves = append(moves, s.changeRelease, s.changeRelease, s.changeRelease)
 	}
 	return moves
 }
@@ -36,7 +51,8 @@ func letter(replica int) string { return string(rune('A' + replica)) }
 // somePoints picks distinct points, of which about half were written before.
 func (s *schedule) somePoints() (points []point) {
 	for range 1 + s.random.IntN(3) {
-		p := point{pick(s.random, "a", "b", "c", "d"), daysAgo(pick(s.random, writtenDays...)) + s.random.Int64N(50)}
+		p := point{pick(s.random, seriesNames...), daysAgo(pick(s.random, writtenDays...))}
+		p.time += s.random.Int64N(timesPerDay)
 		if len(s.points) > 0 && s.random.IntN(2) == 0 {
 			p = s.points[len(s.points)-1-s.random.IntN(min(len(s.points), 8))]
 		}
@@ -56,24 +72,51 @@ func (s *schedule) submitLater(kind wire.Kind) {
 	s.clients.Go(func() { s.submit(kind, writer, value, points...) })
 }
 
+// editInARow replaces samples back to back.
+func (s *schedule) editInARow() {
+	writer, points := s.random.IntN(len(s.writers)), s.somePoints()
+	var values []float64
+	for range 2 + s.random.IntN(8) {
+		values = append(values, s.newValue())
+	}
+	s.clients.Go(func() {
+		for _, value := range values {
+			if s.submit(wire.Replace, writer, value, points...) == unknown {
+				return
+			}
+		}
+	})
+}
+
 // remove deletes one point, or its series' day.
 func (s *schedule) remove() {
 	writer, p := s.random.IntN(len(s.writers)), s.somePoints()[0]
 	start, end := p.time, p.time
 	if s.random.IntN(2) == 0 {
 		start = p.time - p.time%day.Milliseconds()
-		end = start + 49
+		end = start + timesPerDay - 1
 	}
+	s.deleteLater(writer, p.series, start, end)
+}
+
+// removeSeries deletes a whole series, so that it is swept, and gets a new number when it returns.
+func (s *schedule) removeSeries() {
+	s.deleteLater(s.random.IntN(len(s.writers)), pick(s.random, seriesNames...), 0, daysAgo(-1))
+}
+
+func (s *schedule) deleteLater(writer int, name string, start, end int64) {
 	var ops []*op
-	for t := start; t <= end; t++ {
-		ops = append(ops, s.begin(point{p.series, t}, wire.Delete, 0))
+	for _, n := range writtenDays {
+		for t := max(start, daysAgo(n)); t <= min(end, daysAgo(n)+timesPerDay-1); t++ {
+			ops = append(ops, s.begin(point{name, t}, wire.Delete, 0))
+		}
 	}
-	s.note("delete", p.series, start, end)
+	s.note("delete", name, start, end)
 	s.clients.Go(func() {
 		outcome := unknown
-		if err := s.writers[writer].Delete(s.t.Context(), deletion(p.series, start, end)); err == nil {
+		if err := s.writers[writer].Delete(s.t.Context(), deletion(name, start, end)); err == nil {
 			outcome = saved
-			s.note("deleted", p.series, start, end)
+			s.note("deleted", name, start, end)
 		}
 		for _, o := range ops {
 			s.history.end(o, outcome)
@@ -130,94 +173,77 @@ func (s *schedule) blackout() {
 	}
 }
 
-// claimBadDisk returns the replica whose disk may go bad.
-func (s *schedule) claimBadDisk() int {
-	if s.bad == raft.None {
-		s.bad = s.victim()
-	}
-	return s.bad
-}
-
-func (s *schedule) spoil() {
-	i := s.claimBadDisk()
-	if len(s.backups[i]) > 0 && s.random.IntN(3) > 0 {
-		s.note("old disk", letter(i))
-		s.restore(i, pick(s.random, s.backups[i]...))
-		s.damaged = s.seen["damage"] > 0 // the copy may have some
-	} else {
-		s.note("wipe", letter(i))
-		s.wipe(i)
-	}
-	s.start(i)
-}
-
-func (s *schedule) backUp() {
-	i := s.random.IntN(raft.Size)
-	s.note("backup", letter(i))
-	s.backups[i] = append(s.backups[i], s.backup(i))
-}
-
-// flip damages a bit or a stretch of any file.
-func (s *schedule) flip() {
-	i := s.claimBadDisk()
-	s.crashOne(i)
-	if paths := s.files(i, pick(s.random, "log/*", "store/0*", "*/*")); len(paths) > 0 {
-		path := pick(s.random, paths...)
-		offset := s.random.IntN(1 + len(bytes.TrimRight(s.contents(i, path), "\x00")))
-		length := pick(s.random, 1, 1, 2000)
-		s.note("damage", letter(i), path, offset, length)
-		s.damage(i, path, offset, length)
-		s.damaged = true
-	}
-	s.start(i)
-}
-
 // partition loses or holds the messages of one replica, or of one of its links, perhaps in one direction only.
 func (s *schedule) partition() {
 	i := s.victim()
 	node, other := s.machines[i].node, pick(s.random, s.topology.Nodes...)
 	hold, all, oneWay := s.random.IntN(2) == 0, s.random.IntN(2) == 0, s.random.IntN(4) == 0
 	s.note("partition", letter(i), other.Name, "hold", hold, "all", all, "one way", oneWay)
-	s.heals = append(s.heals, s.impose(hold, func(r route) bool {
+	s.disturb(i, hold, func(r route) bool {
 		return r.from == node && (all || r.to == other) || !oneWay && r.to == node && (all || r.from == other)
-	}))
+	})
 }
 
 // holdReplies makes a writer miss its answers, so that it tries again what is saved already.
 func (s *schedule) holdReplies() {
-	from := s.machines[s.victim()].node
+	i := s.victim()
+	from := s.machines[i].node
 	s.note("lose replies to writes", from.Name)
-	s.heals = append(s.heals, s.impose(false, func(r route) bool {
+	s.disturb(i, false, func(r route) bool {
 		return r.from == from && r.to == s.topology.Tier(1)[0] && strings.HasPrefix(r.method, "reply")
-	}))
+	})
+}
+
+// split parts the processes into two sides, which lose each other's messages.
+func (s *schedule) split() {
+	var side []*topology.Node
+	var names []string
+	for _, m := range slices.Concat(s.machines[:], s.twins) {
+		if s.random.IntN(2) == 0 {
+			side, names = append(side, m.node), append(names, m.name)
+		}
+	}
+	side = append(side, s.topology.Tier(1)[s.random.IntN(len(s.writers))])
+	s.note("split", names, side[len(side)-1].Name)
+	s.disturb(raft.None, false, func(r route) bool {
+		return slices.Contains(side, r.from) != slices.Contains(side, r.to)
+	})
+}
+
+// moveAway gives a node a new distance from all others, which no healing takes back.
+func (s *schedule) moveAway() {
+	node, distance := pick(s.random, s.topology.Nodes...), logUniform(s.random, time.Millisecond, 25*time.Millisecond)
+	s.note("distance", node.Name, distance)
+	s.setDistance(node, distance)
+}
+
+// A disturbance is a fault of the network that touches only one replica's links, or with raft.None any.
+type disturbance struct {
+	replica int
+	lift    func()
+}
+
+func (s *schedule) disturb(replica int, hold bool, catches func(route) bool) {
+	s.disturbances = append(s.disturbances, disturbance{replica, s.impose(hold, catches)})
+}
+
+// healNetwork ends the faults of the network, but for those of one replica, unless that is raft.None.
+func (s *schedule) healNetwork(but int) {
+	s.disturbances = slices.DeleteFunc(s.disturbances, func(d disturbance) bool {
+		ends := but == raft.None || d.replica != but
+		if ends {
+			d.lift()
+		}
+		return ends
+	})
 }
 
 // heal ends the faults of the network, and perhaps those of a disk.
 func (s *schedule) heal() {
-	s.note("heal")
-	for _, heal := range s.heals {
-		heal()
-	}
-	s.heals = nil
-	m := s.machines[s.random.IntN(raft.Size)]
-	m.resume()
-	m.fill(false)
-	m.faults.failing.Store(false)
-}
-
-func (s *schedule) troubleDisk() {
-	i := s.victim()
-	m := s.machines[i]
-	trouble := pick(s.random, "disk hangs", "disk is full", "disk fails")
-	s.note(trouble, letter(i))
-	switch trouble {
-	case "disk hangs":
-		m.hang()
-	case "disk is full":
-		m.fill(true)
-	default:
-		m.faults.failing.Store(true)
-	}
+	i := s.random.IntN(raft.Size)
+	s.note("heal", letter(i))
+	s.healNetwork(raft.None)
+	s.machines[i].repair()
 }
 
 // flushAny makes a store durable, so that its log can be trimmed and its files damaged.
@@ -246,31 +272,4 @@ func (s *schedule) missetClock() {
 	s.note("clock and setting", letter(i), m.clockError, m.retention)
 	s.crashOne(i)
 	s.start(i)
-}
-
-// calm ends the faults but for replicas that are down. If two replicas then count, they must take writes.
-// If they do so without the third, they must fence it, and then either may restart.
-func (s *schedule) calm() {
-	s.note("calm")
-	s.soothe()
-	time.Sleep(greetEvery + 2*callTimeout)
-	down := slices.IndexFunc(s.machines[:], func(m *machine) bool { return s.process(m.node) == nil })
-	if down < 0 {
-		s.awaitReady(A, B, C)
-		s.insist()
-		return
-	}
-	peers := raft.Peers(down)
-	for _, peer := range peers {
-		if status := s.status(peer); !status.Voting || status.Blocked || s.bad != raft.None {
-			return
-		}
-	}
-	s.tally("calm with one down")
-	s.insist()
-	s.awaitFence(down)
-	restarted := pick(s.random, peers[:]...)
-	s.crashOne(restarted)
-	s.start(restarted)
-	s.awaitReady(restarted)
 }

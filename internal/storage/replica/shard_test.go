@@ -61,7 +61,9 @@ type options struct {
 	limits    limits
 	// syncTime is the most that a sync takes.
 	syncTime time.Duration
-	verbose  bool
+	// knows is the version of the replicas, or 0 for the newest.
+	knows   uint64
+	verbose bool
 }
 
 // tinyLimits make a few writes enough to fill a batch, a file and the log.
@@ -95,6 +97,7 @@ func newShard(t *testing.T, o options) *shard {
 	for i, node := range s.topology.Replicas(0) {
 		node.DataDir = "/data"
 		s.machines[i] = newMachine(node, o.retention)
+		s.machines[i].knows = o.knows
 		s.must(format(s.machines[i].disk, s.topology, node))
 	}
 	for _, node := range s.topology.Tier(1) {

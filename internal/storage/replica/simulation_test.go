@@ -25,6 +25,8 @@ var (
 	schedules = flag.Uint64("schedules", 300, "how many seeded schedules the simulation runs")
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
 	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
+	without   = flag.String("without", "bootOldMachine,endure,fillAll,lagStore,loseTwo,misread,writeBesideEdits",
+		"rarer moves to leave out, with commas between them")
 )
 
 // TestSimulation takes one shard through random faults, within the promise: any number of crashes, cuts,
@@ -69,7 +71,10 @@ func TestSimulation(t *testing.T) {
 // kept is the retention setting of the schedules that have one. It keeps all of writtenDays but the last.
 const kept = 8 * day
 
-var writtenDays = []int{0, 1, 5, 7, 12}
+// Clients write to the first timesPerDay milliseconds of writtenDays, in a few series.
+var writtenDays, seriesNames = []int{0, 1, 5, 7, 12}, []string{"a", "b", "c", "d"}
+
+const timesPerDay = 50
 
 // clocks says how the clocks and settings of a schedule go wrong.
 type clocks int
@@ -90,15 +95,15 @@ type schedule struct {
 	began  time.Time
 	clocks clocks
 	// cutoff is the one that is truly due.
-	cutoff  int64
-	points  []point
-	values  float64
-	backups [raft.Size][]*vfs.MemFS
-	// bad is the replica whose disk is empty, old or damaged, or raft.None.
-	bad     int
-	damaged bool
-	heals   []func()
-	clients sync.WaitGroup
+	cutoff       int64
+	points       []point
+	values       float64
+	backups      [raft.Size][]*vfs.MemFS
+	bad          badDisk
+	disturbances []disturbance
+	// upgraded says which replicas have ever run the newest release, in a schedule that begins with the last one.
+	upgraded [raft.Size]bool
+	clients  sync.WaitGroup
 
 	seenMu sync.Mutex
 	seen   map[string]int
@@ -106,7 +111,7 @@ type schedule struct {
 
 func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := &schedule{random: random, bad: raft.None, seen: map[string]int{}, cutoff: series.MinTime}
+	s := &schedule{random: random, bad: badDisk{replica: raft.None}, seen: map[string]int{}, cutoff: series.MinTime}
 	s.ops = map[point][]*op{}
 	s.clocks = pick(random, allRight, allRight, oneWrong, allWrong)
 	o := options{
@@ -115,6 +120,7 @@ func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 		memory:    pick[int64](random, 64<<10, 1<<20),
 		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
 		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
+		knows:     pick[uint64](random, 0, 0, 0, 0, version2),
 	}
 	inShard(t, o, func(shard *shard) {
 		defer func() {
@@ -165,7 +171,7 @@ func (s *schedule) note(event string, details ...any) {
 func (s *schedule) check() {
 	synctest.Wait()
 	began := time.Now()
-	readings := [raft.Size]*reading{s.read(A, 0), s.read(B, 0), s.read(C, 0)}
+	readings := [raft.Size]*reading{s.glance(A), s.glance(B), s.glance(C)}
 	for i, shown := range readings {
 		if shown == nil || shown.cutoff <= s.cutoff {
 			continue
@@ -181,13 +187,24 @@ func (s *schedule) check() {
 			s.checkPair(i, j, readings, began)
 		}
 	}
-	// A disk is good again once its replica has caught up, and has found and mended all damage.
-	if s.bad != raft.None {
-		status := s.status(s.bad)
-		if status.Ready && status.Voting && (!s.damaged || status.Checked != nil && status.DamagedFiles == 0) {
-			s.bad, s.damaged = raft.None, false
-		}
+	if s.bad.replica != raft.None && s.isGoodAgain() {
+		s.bad = badDisk{replica: raft.None}
 	}
+}
+
+// glance is read, but leaves out a store that is stuck, and mostly one that is slow, as a leaf with a spare would.
+func (s *schedule) glance(replica int) *reading {
+	if faults := s.machines[replica].faults; faults.stuck.isOn() || faults.slow.Load() && s.random.IntN(4) > 0 {
+		return nil
+	}
+	return s.read(replica, 0)
+}
+
+// read suspends a store's slowness. A scan holds a mutex, and whoever waits for that stops the bubble's clock.
+func (s *schedule) read(replica int, minEdit uint64) *reading {
+	slow := &s.machines[replica].faults.slow
+	defer slow.Store(slow.Swap(false))
+	return s.shard.read(replica, minEdit)
 }
 
 func (s *schedule) checkPair(i, j int, readings [raft.Size]*reading, began time.Time) {
@@ -210,33 +227,23 @@ func (s *schedule) checkPair(i, j int, readings [raft.Size]*reading, began time.
 	if s.status(i).Fenced != "" {
 		s.tally("read under a fence")
 	}
-	united := maps.Clone(other.values)
 	for p, value := range lagging.values {
-		if held, ok := united[p]; ok && held != value {
+		if held, ok := other.values[p]; ok && held != value && !s.mayBeReplaced(p, began) {
 			s.t.Errorf("broken promise: %c holds %v for %v, and %c holds %v", 'A'+i, value, p, 'A'+j, held)
 		}
-		united[p] = value
 	}
-	if err := s.judge(united, max(lagging.cutoff, other.cutoff), began); err != nil {
-		s.t.Errorf("broken promise: through %c and %c at %s, %v", 'A'+i, 'A'+j, began.Format("04:05.000000"), err)
+	// A scan may show an edit that comes while it runs. Then either value must do.
+	for _, pair := range [][2]*reading{{lagging, other}, {other, lagging}} {
+		united := maps.Clone(pair[0].values)
+		maps.Copy(united, pair[1].values)
+		if err := s.judge(united, max(lagging.cutoff, other.cutoff), began); err != nil {
+			s.t.Errorf("broken promise: through %c and %c at %s, %v", 'A'+i, 'A'+j, began.Format("04:05.000000"), err)
+			return
+		}
+		if maps.Equal(lagging.values, other.values) {
+			return
+		}
 	}
-}
-
-// soothe ends the faults of the network and the disks, and leaves down what is down.
-func (s *schedule) soothe() {
-	s.heal()
-	for _, m := range s.machines {
-		m.resume()
-		m.fill(false)
-		m.faults.failing.Store(false)
-		m.faults.doomed.Store(0)
-	}
-}
-
-// insist requires that a write is answered soon, if it is sent again after each failure.
-func (s *schedule) insist() {
-	p := point{"probe", daysAgo(0) + int64(s.values)}
-	s.await("written to", func() bool { return s.send(0, s.newValue(), p) != unknown })
 }
 
 // finish ends all faults. The shard must then recover by itself, and its replicas become equal.
@@ -248,17 +255,15 @@ func (s *schedule) finish() {
 			s.crash(i)
 			m.clockError, m.retention = 0, s.retention
 		}
-		s.start(i)
 	}
-	s.clients.Wait()
-	s.awaitReady(A, B, C)
-	s.insist()
-	s.await("equal, with the true cutoff", func() bool {
-		a, b, c := s.read(A, 0), s.read(B, 0), s.read(C, 0)
-		return a != nil && b != nil && c != nil && maps.Equal(a.values, b.values) && maps.Equal(b.values, c.values) &&
-			a.cutoff == s.cutoff && b.cutoff == s.cutoff && c.cutoff == s.cutoff
-	})
+	s.recover()
+	s.awaitEqual(func(shown *reading) bool { return shown.cutoff == s.cutoff })
 	s.check()
+	for _, m := range s.machines {
+		if _, err := m.disk.Stat("/data/" + overriddenDir); err == nil && s.seen["override"] == 0 {
+			s.t.Errorf("broken promise: %s has set its disk aside, and nobody has overridden anything", m.name)
+		}
+	}
 	s.seen["refill"] += s.count(wire.Snapshot)
 	s.seen["mend"] += s.count(wire.Supply)
 }

@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// These moves require that the shard gets on, wherever docs/guarantees.md says that it does.
+
+// noticeTime is enough for every replica to have tried its peers and its disk.
+const noticeTime = greetEvery + 2*callTimeout
+
+// soothe ends the faults of the network and the disks, and leaves down what is down.
+func (s *schedule) soothe() { s.sootheAllBut(raft.None) }
+
+func (s *schedule) sootheAllBut(replica int) {
+	s.healNetwork(replica)
+	for i, m := range s.machines {
+		m.faults.doomed.Store(0)
+		if i != replica {
+			m.repair()
+		}
+	}
+}
+
+// probe returns a point that nobody has written to.
+func (s *schedule) probe() point { return point{"probe", daysAgo(0) + int64(s.newValue())} }
+
+// insist requires that a write is answered soon, if it is sent again after each failure.
+func (s *schedule) insist() { s.insistOn("written to", 0, s.probe()) }
+
+func (s *schedule) insistOn(what string, writer int, p point) {
+	s.t.Helper()
+	s.await(what, func() bool { return s.send(writer, s.newValue(), p) != unknown })
+}
+
+// awaitEqual waits until all three replicas show the same, and that satisfies right.
+func (s *schedule) awaitEqual(right func(*reading) bool) {
+	s.t.Helper()
+	s.await("equal, with the true cutoff", func() bool {
+		a, b, c := s.read(A, 0), s.read(B, 0), s.read(C, 0)
+		return a != nil && b != nil && c != nil && maps.Equal(a.values, b.values) && maps.Equal(b.values, c.values) &&
+			right(a) && right(b) && right(c)
+	})
+}
+
+// recover ends every fault, and waits until the shard is whole.
+func (s *schedule) recover() {
+	s.t.Helper()
+	s.soothe()
+	s.start(A, B, C)
+	s.clients.Wait()
+	s.awaitReady(A, B, C)
+	s.insist()
+}
+
+// calm ends the faults but for replicas that are down. If two replicas then count, they must take writes.
+// If they do so without the third, they must fence it, and then either may restart.
+func (s *schedule) calm() {
+	s.note("calm")
+	s.soothe()
+	time.Sleep(noticeTime)
+	down := slices.IndexFunc(s.machines[:], func(m *machine) bool { return s.process(m.node) == nil })
+	if down < 0 {
+		s.awaitReady(A, B, C)
+		s.insist()
+		return
+	}
+	peers := raft.Peers(down)
+	for _, peer := range peers {
+		if status := s.status(peer); !status.Voting || status.Blocked || s.bad.replica != raft.None {
+			return
+		}
+	}
+	s.tally("calm with one down")
+	s.insist()
+	s.awaitFence(down)
+	restarted := pick(s.random, peers[:]...)
+	s.crashOne(restarted)
+	s.start(restarted)
+	s.awaitReady(restarted)
+}
+
+// isSilent reports whether a replica's faults may keep it from answering a peer.
+func (s *schedule) isSilent(replica int) bool {
+	faults := s.machines[replica].faults
+	return s.live(replica) == nil || faults.hung.isOn() || faults.failing.Load() ||
+		slices.ContainsFunc(s.disturbances, func(d disturbance) bool { return d.replica == replica })
+}
+
+// isAiling reports whether a replica has a fault with which it can still answer its peers.
+func (s *schedule) isAiling(replica int) bool {
+	m := s.machines[replica]
+	return m.full || m.size > 0 || m.faults.stuck.isOn() || m.faults.slow.Load() || m.faults.slowSync.Load() > 0
+}
+
+// endure leaves one replica all its faults, and ends those of the other two. They must then serve while the faults
+// last. Their one excuse is that they wait for a replica which is silent, and then they must say so.
+func (s *schedule) endure() {
+	order := s.random.Perm(raft.Size)
+	at := slices.IndexFunc(order, func(i int) bool { return s.isAiling(i) || s.isSilent(i) })
+	if at < 0 {
+		return
+	}
+	sick := order[at]
+	peers := raft.Peers(sick)
+	if slices.Contains(peers[:], s.bad.replica) {
+		return // what it has lost may be only on the sick one
+	}
+	s.note("endure", letter(sick))
+	s.sootheAllBut(sick)
+	s.start(peers[:]...)
+	time.Sleep(noticeTime)
+	isExcused := func() bool { return s.isSilent(sick) && (s.status(peers[0]).Blocked || s.status(peers[1]).Blocked) }
+	insist := func(what string, done func() bool) {
+		s.t.Helper()
+		s.await(fmt.Sprintf("%s beside %s", what, letter(sick)), func() bool { return isExcused() || done() })
+	}
+	for writer := range s.writers {
+		// An old point makes the stores read their files, and an edit holds up a leader until it is applied.
+		for _, kind := range []wire.Kind{wire.Samples, wire.Replace} {
+			points := append(s.somePoints(), s.probe())
+			insist("written to", func() bool { return s.submit(kind, writer, s.newValue(), points...) != unknown })
+		}
+	}
+	insist("read", func() bool { return s.countReadable() >= 2 })
+	switch {
+	case isExcused():
+		s.tally("waits for a silent replica")
+	case s.isSilent(sick):
+		s.tally("serves beside a silent replica")
+	default:
+		s.tally("serves beside an ailing replica")
+	}
+}
+
+func (s *schedule) countReadable() (count int) {
+	for i := range raft.Size {
+		if s.glance(i) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// writeBesideEdits requires that edits through one server, back to back, do not starve one that is farther away.
+func (s *schedule) writeBesideEdits() {
+	if s.isMixed() {
+		return
+	}
+	s.recover()
+	near, far := s.topology.Tier(1)[0], s.topology.Tier(1)[1]
+	distance := logUniform(s.random, 2*time.Millisecond, 25*time.Millisecond)
+	s.note("write beside edits", distance)
+	s.setDistance(near, 0)
+	s.setDistance(far, distance)
+	defer s.setMaxDelay(s.maxDelay)
+	s.setMaxDelay(time.Millisecond)
+
+	var written atomic.Bool
+	edited, base := point{"edited", daysAgo(0)}, s.newValue()
+	s.clients.Go(func() {
+		for n := 0.0; !written.Load(); n++ {
+			s.submit(wire.Replace, 0, base+n/(1<<20), edited)
+		}
+	})
+	time.Sleep(10 * s.syncTime)
+	outcome := s.send(1, s.newValue(), s.probe())
+	if written.Store(true); outcome == unknown {
+		s.t.Errorf("broken promise: with no fault, a write has failed beside edits of another series")
+	}
+}
+
+// fillAll writes until three equal disks are full. The shard must then say so, answer reads, and take the
+// deletion of a whole day.
+func (s *schedule) fillAll() {
+	if s.bad.replica != raft.None || s.isMixed() || s.seen["all disks are full"] > 0 {
+		return
+	}
+	s.recover()
+	s.awaitEqual(func(*reading) bool { return true })
+	free := pick[int64](s.random, 0, 5000, 50_000)
+	s.note("fill all disks", free)
+	for _, m := range s.machines {
+		m.leaveFree(free)
+	}
+	const filledDay = 2
+	for batchSize, failures := pick(s.random, 50, 500), 0; ; {
+		if s.writeFiller(daysAgo(filledDay), batchSize) == nil {
+			failures = 0
+			continue
+		}
+		if slices.ContainsFunc(s.machines[:], func(m *machine) bool { return m.replica.session.Load().isFull() }) {
+			break
+		}
+		if failures++; failures == 10 {
+			s.t.Fatalf("broken promise: writes fail, and no replica says that its disk is full:\n%s", s.describe())
+		}
+	}
+	s.note("all disks are full")
+	s.await("read on full disks", func() bool { return s.countReadable() >= 2 })
+	wholeDay := deletion(".+", daysAgo(filledDay), daysAgo(filledDay-1)-1)
+	wholeDay.Selectors[0][0].Type = labels.MatchRegexp
+	s.await("deleted on full disks", func() bool { return s.writers[0].Delete(s.t.Context(), wholeDay) == nil })
+	s.await("read after a deletion on full disks", func() bool { return s.countReadable() >= 2 })
+}
+
+// fillerName names a series that only takes space. The history knows nothing of it.
+const fillerName = "filler"
+
+func (s *schedule) writeFiller(dayStart int64, count int) error {
+	filler := point{fillerName, dayStart + int64(s.newValue())*1000}.with(0)
+	for i := range count - 1 {
+		filler.Times = append(filler.Times, filler.Times[i]+1)
+		filler.Values = append(filler.Values, s.random.Float64())
+	}
+	_, err := s.writers[0].Write(s.t.Context(), []write.Series{filler})
+	s.note("filler", count, err)
+	return err
+}
