@@ -36,7 +36,6 @@ const (
 // the first such attempt left, the leader refuses it if there is a later one, and the requests fail.
 type call struct {
 	*queue
-	kind   wire.Kind
 	linger time.Duration
 	began  time.Time
 
@@ -112,7 +111,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	}
 	defer memory.Release()
 	request := c.encode(to, count, size)
-	if len(request) == wire.WriteHeaderBytes { // all were withdrawn
+	if request == nil {
 		return true, nil
 	}
 
@@ -167,13 +166,16 @@ func (c *call) reserve(size int) (*flow.Reservation, error) {
 	return memory, nil
 }
 
-// encode returns the request that carries the first count parts.
+// encode returns the request that carries the first count parts, or nil if all have been withdrawn.
 func (c *call) encode(to route, count, size int) []byte {
 	request := make([]byte, 0, wire.WriteHeaderBytes+size)
 	header := wire.WriteRequest{Kind: c.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
 	request = header.Append(request)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if !slices.ContainsFunc(c.parts[:count], func(p sentPart) bool { return !p.isOver() }) {
+		return nil
+	}
 	for i, p := range c.parts[:count] {
 		request = p.appendTo(request)
 		c.parts[i].itemCount = len(p.items)

@@ -67,7 +67,8 @@ type Coordinator struct {
 	// lastResort pays for calls when new connections have filled the ledger, which only calls can drain.
 	// Its few calls' worth comes out of what a node's budget leaves beside the ledger.
 	lastResort *flow.Ledger
-	queues     []*queue // by shard
+	// Each kind has a queue for each shard, so that an edit which must wait holds up no write.
+	queues     [wire.Delete + 1][]*queue
 	pacer      *pacer
 	probePacer *rate.Limiter
 	splitters  sync.Pool
@@ -89,15 +90,16 @@ func New(cfg Config) *Coordinator {
 		hasher:     series.NewHasher(cfg.Topology.Cluster),
 		callBytes:  min(batch.MaxBytes, max(minCallBytes, int(smallestBudget(cfg.Topology)/256))),
 		fullBytes:  min(maxFullBytes, int(cfg.Ledger.Limit(flow.Work))/queueShare/shards),
-		queues:     make([]*queue, shards),
 		pacer:      newPacer(shards),
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
 	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))
 	c.splitters.New = func() any { return &splitter{Coordinator: c} }
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	for shard := range c.queues {
-		c.queues[shard] = newQueue(c, shard)
+	for kind := wire.Samples; kind <= wire.Delete; kind++ {
+		for shard := range shards {
+			c.queues[kind] = append(c.queues[kind], newQueue(c, kind, shard))
+		}
 	}
 	return c
 }
@@ -177,7 +179,7 @@ func (c *Coordinator) failFast(r *request) error {
 	return nil
 }
 
-// Delete saves a deletion on every shard that it can reach. If it misses any, the error is
+// Delete saves a deletion on every shard that could hold its series. If it misses any, the error is
 // a fault.ShardUnavailable that lists them, and they may or may not have saved it.
 func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error {
 	payload, err := json.Marshal(deletion)
@@ -188,30 +190,41 @@ func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error 
 		return fault.New(fault.BadRequest, "the selectors take %d bytes, and a deletion's limit is %d; split it",
 			len(payload), minCallBytes)
 	}
+	return c.saveOnEach(ctx, c.cfg.Topology.ShardsFor(deletion.Selectors), wire.Delete, payload,
+		"the deletion may have missed shards %v, so run it again: %v")
+}
+
+// Probe takes an empty write through every shard's log. If any does not save
+// it, the error is a fault.ShardUnavailable that lists them.
+func (c *Coordinator) Probe(ctx context.Context) error {
+	return c.saveOnEach(ctx, c.cfg.Topology.AllShards(), wire.Samples, nil, "shards %v take no writes: %v")
+}
+
+// saveOnEach sends shards the same payload. format makes the error from the shards that failed, and one cause.
+func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Kind, payload []byte, format string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	requests := make([]*request, len(c.queues))
-	for shard, q := range c.queues {
-		r := newRequest(wire.Delete, nil)
-		r.parts = []part{{queue: q, request: r, data: payload}}
+	requests := make([]*request, len(shards))
+	for i, shard := range shards {
+		r := newRequest(kind, nil)
+		r.parts = []part{{queue: c.queues[kind][shard], request: r, data: payload}}
 		r.start()
-		requests[shard] = r
+		requests[i] = r
 	}
 
 	var missed []int
 	var cause error
-	for shard, r := range requests {
+	for i, r := range requests {
 		if err := r.wait(ctx); err != nil {
-			missed = append(missed, shard)
+			missed = append(missed, shards[i])
 			cause = err
 		}
 	}
 	if cause == nil || ctx.Err() != nil || fault.Is(cause, fault.BadRequest) {
 		return cause
 	}
-	failure := fault.New(fault.ShardUnavailable, "the deletion may have missed shards %v, so run it again: %v",
-		missed, cause)
+	failure := fault.New(fault.ShardUnavailable, format, missed, cause)
 	failure.Shards = missed
 	return failure
 }

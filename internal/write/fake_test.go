@@ -37,6 +37,8 @@ type fakeShard struct {
 	term, lastEdit uint64
 	cutoff         int64
 	frozen         [topology.Replicas]bool
+	// putsOffDeletions answers them with Busy.
+	putsOffDeletions bool
 
 	values         map[series.ID]map[int64]uint64
 	entries, bytes int
@@ -116,6 +118,8 @@ func (f *fakeCluster) answer(s *fakeShard, replica int, request wire.WriteReques
 		return wire.WriteReply{Outcome: wire.Leading}
 	case request.LastEdit < s.lastEdit:
 		return wire.WriteReply{Outcome: wire.EditSince}
+	case request.Kind == wire.Delete && s.putsOffDeletions:
+		return wire.WriteReply{Outcome: wire.Busy}
 	case request.Kind == wire.Delete:
 		s.deleteAll()
 		return wire.WriteReply{Outcome: wire.Saved}

@@ -13,13 +13,14 @@ import (
 )
 
 // maxWorkers bounds the calls to one shard at a time. With more than one, the leader
-// prepares a batch while it syncs and applies the one before.
+// prepares a batch while it syncs and applies the one before. Edits go one at a time, since each makes the others stale.
 const maxWorkers = 3
 
 // A queue holds the parts that wait for one shard. Their requests have paid for them.
 // Each queue has its own workers, so a shard that is stuck holds up no other.
 type queue struct {
 	*Coordinator
+	kind     wire.Kind
 	shard    int
 	replicas [topology.Replicas]*topology.Node
 	filled   chan struct{} // wakes a worker that waits for the pacer
@@ -36,9 +37,9 @@ type queue struct {
 	route   route
 }
 
-func newQueue(c *Coordinator, shard int) *queue {
+func newQueue(c *Coordinator, kind wire.Kind, shard int) *queue {
 	return &queue{
-		Coordinator: c, shard: shard, replicas: c.cfg.Topology.Replicas(shard),
+		Coordinator: c, kind: kind, shard: shard, replicas: c.cfg.Topology.Replicas(shard),
 		filled: make(chan struct{}, 1), route: noRoute(),
 	}
 }
@@ -58,7 +59,7 @@ func (q *queue) push(p *part) {
 		if q.bytes >= q.fullBytes {
 			flow.Signal(q.filled)
 		}
-	case q.running == 0, q.running < maxWorkers && q.bytes >= q.running*q.callBytes/4:
+	case q.running == 0, q.kind == wire.Samples && q.running < maxWorkers && q.bytes >= q.running*q.callBytes/4:
 		q.running++
 		q.workers.Go(q.work)
 	}
@@ -140,10 +141,10 @@ func (q *queue) pace() (linger time.Duration) {
 
 // gather takes the first parts that can share a call. It needs q.mu.
 func (q *queue) gather() *call {
-	c := &call{queue: q, kind: q.waiting[0].request.kind, parts: make([]sentPart, 0, len(q.waiting))}
+	c := &call{queue: q, parts: make([]sentPart, 0, len(q.waiting))}
 	size := 0
 	for _, p := range q.waiting {
-		if size > 0 && (p.request.kind != c.kind || c.kind == wire.Delete || size+p.size() > q.callBytes) {
+		if size > 0 && (c.kind == wire.Delete || size+p.size() > q.callBytes) {
 			break
 		}
 		size += p.size()

@@ -54,7 +54,7 @@ func (c *Coordinator) split(r *request, memory *reservation) error {
 	for i := range r.series {
 		r.result.Saved += r.series[i].Len()
 	}
-	if err := memory.charge(Bytes(len(c.queues), len(r.series), r.result.Saved)); err != nil {
+	if err := memory.charge(Bytes(c.cfg.Topology.Shards, len(r.series), r.result.Saved)); err != nil {
 		return err
 	}
 	s := c.splitters.Get().(*splitter)
@@ -172,12 +172,12 @@ func (s *splitter) addRising(index int32, id series.ID, samples chunk.Samples) e
 // formParts deals the items to the request's parts, which share two arrays.
 func (s *splitter) formParts() {
 	r := s.request
-	r.parts = make([]part, 0, min(len(s.queues), len(s.drafts)))
+	r.parts = make([]part, 0, min(s.cfg.Topology.Shards, len(s.drafts)))
 	data, items := make([]byte, 0, len(s.data)), make([]item, 0, len(s.drafts))
 	var open *part
 	keyBytes := 0 // of all the series in open
 	for _, i := range s.orderByShard() {
-		d, q := &s.drafts[i], s.queues[s.drafts[i].shard]
+		d, q := &s.drafts[i], s.queues[r.kind][s.drafts[i].shard]
 		if open == nil || open.queue != q || len(open.data)+keyBytes+int(d.to-d.from+d.keyBytes) > s.callBytes {
 			r.parts = append(r.parts, part{queue: q, request: r, data: data[len(data):], items: items[len(items):]})
 			open, keyBytes = &r.parts[len(r.parts)-1], 0
@@ -201,11 +201,11 @@ func (s *splitter) formParts() {
 
 // orderByShard returns the drafts' indexes in a stable order by shard.
 func (s *splitter) orderByShard() []int32 {
-	order, starts := make([]int32, len(s.drafts)), make([]int32, len(s.queues)+1)
+	order, starts := make([]int32, len(s.drafts)), make([]int32, s.cfg.Topology.Shards+1)
 	for i := range s.drafts {
 		starts[s.drafts[i].shard+1]++
 	}
-	for shard := range s.queues {
+	for shard := range s.cfg.Topology.Shards {
 		starts[shard+1] += starts[shard]
 	}
 	for i := range s.drafts {

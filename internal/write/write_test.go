@@ -260,6 +260,42 @@ func TestReplaceAndDelete(t *testing.T) {
 	})
 }
 
+func TestADeletionThatMustWaitHoldsUpNoWrite(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
+		f.change(0, func(s *fakeShard) { s.putsOffDeletions = true })
+		var deletions sync.WaitGroup
+		for range 2 * maxWorkers {
+			deletions.Go(func() {
+				if err := f.Delete(f.t.Context(), wire.Deletion{}); !fault.Is(err, fault.ShardUnavailable) {
+					t.Errorf("a deletion that was put off gave %v", err)
+				}
+			})
+		}
+		for second := range int64(2 * callTimeout / time.Second) {
+			time.Sleep(time.Second)
+			began := time.Now()
+			f.mustSave(one(keyOf(1), 2+second, 1))
+			if took := time.Since(began); took != commitTime {
+				t.Fatalf("the write of second %d took %v", second, took)
+			}
+		}
+		deletions.Wait()
+	})
+}
+
+func TestProbeNamesTheShardsThatTakeNoWrites(t *testing.T) {
+	withCluster(t, 3, func(f *fakeCluster) {
+		if err := f.Probe(f.t.Context()); err != nil || f.shards[2].entries != 1 {
+			t.Errorf("shard 2 has logged %d entries: %v", f.shards[2].entries, err)
+		}
+		f.change(1, func(s *fakeShard) { s.leader = wire.NoLeader })
+		if err := f.Probe(f.t.Context()); err == nil || !slices.Equal(fault.From(err).Shards, []int{1}) {
+			t.Errorf("without a leader on shard 1: %v", err)
+		}
+	})
+}
+
 func TestShardWithoutQuorumHoldsUpNoOther(t *testing.T) {
 	withCluster(t, 8, func(f *fakeCluster) {
 		f.mustSave(scrape(0, 100, 1, 1)...)

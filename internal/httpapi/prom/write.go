@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -59,7 +61,17 @@ func (r *receipt) err() error {
 func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) { s.receive(w, r, "write", s.save) }
 
 func (s *server) serveReplace(w http.ResponseWriter, r *http.Request) {
-	s.receive(w, r, "replace", s.replace)
+	s.receive(w, r, "replace", func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
+		result, err := s.replace(ctx, batch, prepaid)
+		start, end := series.MaxTime, series.MinTime
+		for _, one := range batch {
+			start, end = min(start, slices.Min(one.Times)), max(end, slices.Max(one.Times))
+		}
+		s.log.Warn("an operator replaces samples", "client", r.RemoteAddr,
+			"first_series", fmt.Sprintf("%.300s", batch[0].Key.String()), "series", len(batch), "start", start, "end", end,
+			"samples", result.Saved, "error", err)
+		return result, err
+	})
 }
 
 // receive answers a remote write request, whose samples go to save.

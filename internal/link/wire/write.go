@@ -48,7 +48,8 @@ type WriteRequest struct {
 	Kind Kind
 	// LastEdit is the index of the latest saved edit that the sender knows of. A leader whose
 	// log holds a later edit appends nothing. So an attempt that was delayed, or is repeated
-	// inside the cluster, cannot undo a deletion that followed its first copy.
+	// inside the cluster, cannot undo an edit that followed its first copy.
+	// Samples cannot undo a replacement, so for them only a later deletion need count.
 	LastEdit uint64
 	// Relay asks a follower to pass the request on to its leader, which the sender cannot
 	// reach, and to return the leader's reply. The follower sends it on without Relay.

@@ -54,6 +54,8 @@ var errRefilled = fault.New(fault.Unavailable, "the replica's store was refilled
 
 // A queue holds the proposals that wait for a round.
 type queue struct {
+	turns turns
+
 	mu      sync.Mutex
 	waiting []*proposal
 	bytes   int
@@ -212,7 +214,7 @@ func (s *session) refuse(p *proposal, bytes int) (_ wire.Outcome, refused bool) 
 	switch {
 	case p.term != 0 && p.term != s.rounds.term:
 		return wire.NotLeader, true
-	case s.store.Load().LastEdit() > p.lastEdit:
+	case s.couldUndo(store.IsEdit(p.command), p.lastEdit):
 		return wire.EditSince, true
 	case !s.log.Reserve(bytes), !p.frees && (s.log.Full() || s.followersAreUnfit()):
 		s.wakeLoop() // to hand over

@@ -18,7 +18,7 @@ import (
 const relayTimeout = 30 * time.Second
 
 // write answers wire.Write.
-func (r *Replica) write(ctx context.Context, _ *topology.Node, encoded []byte) ([]byte, error) {
+func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte) ([]byte, error) {
 	req, err := wire.ParseWriteRequest(encoded)
 	if err != nil {
 		return nil, err
@@ -36,7 +36,7 @@ func (r *Replica) write(ctx context.Context, _ *topology.Node, encoded []byte) (
 	case v.leader == s.self && req.Kind == wire.Locate:
 		reply.Outcome = wire.Leading
 	case v.leader == s.self:
-		if reply, err = s.save(ctx, req); err != nil {
+		if reply, err = s.saveInTurn(ctx, writer{from.Name, req.Kind}, req); err != nil {
 			return nil, err
 		}
 	case v.leader != raft.None && req.Relay:
@@ -58,16 +58,43 @@ func refusal(err error) error {
 	return fault.New(fault.ShardUnavailable, "%s", fault.From(err).Message)
 }
 
+// couldUndo reports whether a late copy of a call could undo an edit after the last that it knows of.
+// Plain samples cannot undo a replacement, since they never change a saved value.
+func (s *session) couldUndo(isEdit bool, knownEdit uint64) bool {
+	if isEdit {
+		return s.store.Load().LastEdit() > knownEdit
+	}
+	return s.store.Load().LastDeletion() > knownEdit
+}
+
+// saveInTurn is save, and keeps the turn of a writer that must come again.
+func (s *session) saveInTurn(ctx context.Context, from writer, req wire.WriteRequest) (wire.WriteReply, error) {
+	reply, err := s.save(ctx, from, req)
+	switch reply.Outcome {
+	case wire.EditSince:
+		s.queue.turns.give(from)
+	case wire.KeysNeeded:
+	default:
+		s.queue.turns.end(from)
+	}
+	return reply, err
+}
+
 // save takes a request through the log.
-func (s *session) save(ctx context.Context, req wire.WriteRequest) (wire.WriteReply, error) {
+func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) (wire.WriteReply, error) {
 	memory, err := s.cfg.Ledger.Reserve(flow.Work, int64(len(req.Payload))) // for the command
 	if err != nil {
 		return wire.WriteReply{}, err
 	}
 	defer memory.Release()
-	for {
-		if s.store.Load().LastEdit() > req.LastEdit {
+	for isEdit := req.Kind != wire.Samples; ; {
+		if s.couldUndo(isEdit, req.LastEdit) {
 			return wire.WriteReply{Outcome: wire.EditSince}, nil
+		}
+		if isEdit {
+			if err := s.queue.turns.await(ctx, from); err != nil {
+				return wire.WriteReply{}, refusal(err)
+			}
 		}
 		command, unknown, err := s.prepare(req)
 		switch {
@@ -75,6 +102,8 @@ func (s *session) save(ctx context.Context, req wire.WriteRequest) (wire.WriteRe
 			return wire.WriteReply{}, err
 		case errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrClosed):
 			return wire.WriteReply{Outcome: wire.Busy}, nil
+		case errors.Is(err, store.ErrFull):
+			return wire.WriteReply{}, refusal(err)
 		case err != nil:
 			s.applier.prepareFailed(err)
 			s.wakeLoop()

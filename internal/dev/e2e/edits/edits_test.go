@@ -281,10 +281,22 @@ func TestImportReplaces(t *testing.T) {
 
 	later := filepath.Join(t.TempDir(), "later.native")
 	c.Sluice("export", "--match", "*", "--all-time", "--format", "native", "--out", later).Succeeded()
-	c.Sluice("import", "--replace", later, backup).Succeeded()
-	c.RequireHolds(0, saved.With(added))
-	c.Sluice("import", "--replace", backup, later).Succeeded()
-	c.RequireHolds(0, revised)
+	for _, backups := range [][]string{{later, backup}, {backup, later}} {
+		c.Sluice("import", "--replace", backup).Succeeded()
+		c.RequireHolds(0, saved.With(added))
+		c.Sluice("import", "--replace", backups[0], backups[1]).Succeeded()
+		c.RequireHolds(0, revised)
+	}
+}
+
+func TestReplacementsAreLogged(t *testing.T) {
+	c := oneShard(t)
+	replace(t, c, e2e.Samples{{Name: "meter", Time: 1000}: 1, {Name: "meter", Time: 2000}: 1})
+	for _, fact := range []string{"replaces samples", "client=127.0.0.1", "meter", "start=1000 end=2000 samples=2"} {
+		if log := c.Log("root-0"); !strings.Contains(log, fact) {
+			t.Errorf("the log lacks %q:\n%s", fact, log)
+		}
+	}
 }
 
 func TestSettleChangesNoSavedValue(t *testing.T) {
