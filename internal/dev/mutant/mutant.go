@@ -51,8 +51,11 @@ func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (f
 			t.Fatal(err)
 		}
 	}
-	args := append([]string{"test", "-overlay", overlay, "-vet=off", "-run", "^" + test + "$", m.pkg}, flags...)
-	out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput() // it is meant to fail
+	args := append([]string{"test", "-vet=off", "-run", "^" + test + "$", m.pkg}, flags...)
+	cmd := exec.CommandContext(t.Context(), "go", args...)
+	// In the environment, the overlay also reaches a binary that the test builds.
+	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)
+	out, _ := cmd.CombinedOutput() // it is meant to fail
 	symptomLine := regexp.MustCompile(".*" + regexp.QuoteMeta(symptom) + ".*")
 	for _, failure := range strings.Split(string(out), "--- FAIL: "+test)[1:] {
 		if line := symptomLine.FindString(failure); line != "" {

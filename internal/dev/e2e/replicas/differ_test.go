@@ -34,38 +34,65 @@ func upOneShard(t *testing.T) *e2e.Cluster {
 	return e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "1")
 }
 
+// requireUnited runs exports while one replica of each shard is frozen, and another lags behind the third.
+// It requires that the lag lasts, and that the leaves have met it.
+func requireUnited(t *testing.T, c *e2e.Cluster, shards int, lagging, frozen rune, exports func()) {
+	t.Helper()
+	without(c, storage(shards, frozen), func(string) { exports() })
+	whole := 'a' + 'b' + 'c' - lagging - frozen
+	for shard, name := range storage(shards, lagging) {
+		if applied(c, name) >= applied(c, storage(shards, whole)[shard]) {
+			t.Errorf("%s has missed nothing", name)
+		}
+	}
+	fetches := 0.0
+	for _, node := range c.State().Nodes {
+		if !strings.HasPrefix(node.Name, "storage-") {
+			fetches += c.Metric(node.Name, "sluice_witness_fetches_total")
+		}
+	}
+	if fetches == 0 {
+		t.Error("no leaf has found that two replicas differ")
+	}
+}
+
 func TestReplicasThatMissedWritesGiveOneAnswer(t *testing.T) {
 	t.Parallel()
-	for _, down := range []string{"none", "storage-0-a", "storage-0-b", "storage-0-c"} {
-		t.Run("down="+down, func(t *testing.T) {
+	missed := map[rune][]prompb.TimeSeries{
+		'a': {of("merged", 3*minute, 3, 6*minute, 6), of("rolled", 3000, 9), of("cut", 3000, 3)},
+		'b': {of("merged", 1*minute, 1, 4*minute, 4), of("rolled", 1000, 5), of("cut", 1000, 1, 3000, 3)},
+		'c': {of("merged", 2*minute, 2, 5*minute, 5), of("rolled", 2000, 7), of("cut", 1000, 1, 2000, 2)},
+	}
+	// Each replica misses its writes in turn, and the last one still lacks them.
+	for _, order := range [][]rune{[]rune("abc"), []rune("bca"), []rune("cab")} {
+		t.Run(string(order), func(t *testing.T) {
 			t.Parallel()
 			c := upOneShard(t)
-			for replica, missed := range map[rune][]prompb.TimeSeries{
-				'a': {of("merged", 3*minute, 3, 6*minute, 6), of("rolled", 3000, 9), of("cut", 3000, 3)},
-				'b': {of("merged", 1*minute, 1, 4*minute, 4), of("rolled", 1000, 5), of("cut", 1000, 1, 3000, 3)},
-				'c': {of("merged", 2*minute, 2, 5*minute, 5), of("rolled", 2000, 7), of("cut", 1000, 1, 2000, 2)},
-			} {
-				without(c, storage(1, replica), func(url string) { mustSave(t, url, missed...) })
+			board := rewire(t, c)
+			for _, replica := range order {
+				board.partOnly(t, c, 1, replica)
+				mustSave(t, c.URL, missed[replica]...)
 			}
-			cut := of("cut", 1000, 1, 2000, 2, 3000, 3) // each replica now has it, from other writes
+			cut := of("cut", 1000, 1, 2000, 2, 3000, 3)
 			mustSave(t, c.URL, cut)
-			if down != "none" {
-				c.Kill(down)
-			}
 
 			merged := of("merged", 1*minute, 1, 2*minute, 2, 3*minute, 3, 4*minute, 4, 5*minute, 5, 6*minute, 6)
 			query := []string{"--match", "merged", "--match", "cut", "--start", "0", "--end", "600", "--format"}
 			want := reference(termOf(merged), termOf(cut))
-			requireExport(t, c, want, append(query, "none")...)
-			for _, format := range []string{"ndjson", "native", "csv", "arrow", "parquet"} {
-				out := filepath.Join(t.TempDir(), "out."+format)
-				requireExport(t, c, want, append(query, format, "--out", out)...)
-				e2e.Run(t, "verify", out).Succeeded()
+			exports := func() {
+				requireExport(t, c, want, append(query, "none")...)
+				for _, format := range []string{"ndjson", "native", "csv", "arrow", "parquet"} {
+					out := filepath.Join(t.TempDir(), "out."+format)
+					requireExport(t, c, want, append(query, format, "--out", out)...)
+					e2e.Run(t, "verify", out).Succeeded()
+				}
+				for agg, value := range map[string]float64{"count": 3, "sum": 21, "max": 9} {
+					requireExport(t, c, reference(termOf(of("rolled", 0, value))), "--match", "rolled",
+						"--start", "0", "--end", "9", "--step", "10", "--agg", agg, "--format", "none")
+				}
 			}
-			for agg, value := range map[string]float64{"count": 3, "sum": 21, "max": 9} {
-				requireExport(t, c, reference(termOf(of("rolled", 0, value))),
-					"--match", "rolled", "--start", "0", "--end", "9", "--step", "10", "--agg", agg, "--format", "none")
-			}
+			exports()
+			requireUnited(t, c, 1, order[2], order[0], exports)
 		})
 	}
 }
@@ -97,25 +124,25 @@ func TestMissedWritesAreExportedThroughSmallServers(t *testing.T) {
 	t.Parallel()
 	const shards = 4
 	c := e2e.Up(t, "--shards", "4", "--leaves", "4", "--mids", "2", "--memory", "128MiB")
-	// In a fifth of the series each replica misses an hour of its own, one of them across midnight.
+	board := rewire(t, c)
+	// In a fifth of the series each replica in turn misses an hour of its own, and the last one still lacks it.
 	missing := func(n, m int) rune {
 		if hour := (m + 30) / 60; n%5 == 0 && hour >= 11 && hour <= 13 {
-			return 'a' + rune(hour-11)
+			return rune("acb"[hour-11]) // the second lies across midnight
 		}
 		return 0
 	}
 	began := time.Now()
 	writeGrid(t, c.URL, dayMinutes, func(n, m int) bool { return missing(n, m) == 0 })
 	for _, replica := range "abc" {
-		without(c, storage(shards, replica), func(url string) {
-			writeGrid(t, url, dayMinutes, func(n, m int) bool { return missing(n, m) == replica })
-		})
+		board.partOnly(t, c, shards, replica)
+		writeGrid(t, c.URL, dayMinutes, func(n, m int) bool { return missing(n, m) == replica })
 	}
 	t.Logf("written in %v", time.Since(began))
 
 	want := gridReference(dayMinutes)
 	began = time.Now()
-	requireGrid(t, c, want)
+	requireUnited(t, c, shards, 'c', 'a', func() { requireGrid(t, c, want) })
 	t.Logf("exported %+v in %v", want, time.Since(began))
 	for _, name := range []string{"root-0", "mid-0", "leaf-1"} {
 		if usage, ok := c.Usage(name); ok {
