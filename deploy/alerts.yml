@@ -38,6 +38,13 @@ groups:
           summary: "{{ $labels.instance }} cannot recover without a peer or an override."
           runbook_url: docs/runbooks.md#sluicereplicablocked
 
+      - alert: SluiceReplicaHalted
+        expr: sluice_replica_halted == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} contradicts a peer, or another process has its name. Its /-/ready says which."
+          runbook_url: docs/runbooks.md#sluicereplicahalted
+
       - alert: SluiceDiskFilling
         expr: |
           sluice_disk_free_bytes < sluice_disk_size_bytes / 10

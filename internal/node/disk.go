@@ -11,7 +11,7 @@ import (
 // disk describes what the replica holds, and the room that it has left.
 func (s *storageNode) disk(dataDir string) *status.Disk {
 	replica := s.replica.Status()
-	disk := &status.Disk{Series: replica.Series, UsedBytes: replica.DiskBytes}
+	disk := &status.Disk{Series: replica.Series, UsedBytes: replica.DiskBytes, Version: replica.Version}
 	if replica.Checked != nil {
 		disk.Checked = new(replica.Checked.UTC())
 	}

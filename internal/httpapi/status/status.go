@@ -49,6 +49,8 @@ type Disk struct {
 	UsedBytes       int64      `json:"used_bytes"`
 	FreeBytes       int64      `json:"free_bytes"`
 	SizeBytes       int64      `json:"size_bytes"`
+	// Version is that of the shard's log and files. It rises once all three replicas run a newer release.
+	Version uint64 `json:"version,omitempty"`
 	// Checked is when the scrub last read all of the store, if it has since the node started.
 	Checked *time.Time `json:"checked,omitempty"`
 }

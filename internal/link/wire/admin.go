@@ -1,6 +1,11 @@
 package wire
 
-import "kestrelgrid.example/sluice/internal/model/series"
+import (
+	"errors"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
 
 // A PeekRequest asks what a replica holds for one sample.
 type PeekRequest struct {
@@ -18,4 +23,22 @@ type PeekReply struct {
 type OverrideReply struct {
 	Taken   bool   `json:"taken"`
 	Waiting string `json:"waiting,omitempty"`
+}
+
+// ErrUpgrading answers Raft while a node's disk is of format 1. An override must not take that node for gone.
+var ErrUpgrading = fault.New(fault.Unavailable, "it is upgrading its disk")
+
+// IsUpgrading reports whether a node has answered with ErrUpgrading.
+func IsUpgrading(err error) bool { return hasMessage(err, ErrUpgrading) }
+
+// ErrTwin answers Raft if the caller is not the process that answers at its address.
+var ErrTwin = fault.New(fault.Unavailable, "another process answers at the address that its peers have for this node")
+
+// IsTwin reports whether a node has answered with ErrTwin.
+func IsTwin(err error) bool { return hasMessage(err, ErrTwin) }
+
+// hasMessage stands in for errors.Is, since an error that has crossed a link is a copy.
+func hasMessage(err error, of *fault.Error) bool {
+	failure, ok := errors.AsType[*fault.Error](err)
+	return ok && failure.Message == of.Message
 }

@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// The calls. A change of encoding needs a new name.
+// The calls. A change of encoding needs a new name, unless both ends are known to read it.
 const (
 	Peek     = "shard.peek"     // PeekRequest → PeekReply
 	Override = "shard.override" // nothing → OverrideReply
@@ -20,6 +20,7 @@ const (
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply
 	Ping     = "shard.ping"     // nothing → nothing, from a leader whose disk works
+	Identify = "shard.identify" // nothing → the incarnation of the process that answers
 	Snapshot = "shard.snapshot" // a range of a snapshot of the store → its bytes
 	Supply   = "shard.supply"   // what a damaged file has lost → a page of its records
 )

@@ -13,14 +13,16 @@ import (
 // The names in a node's data folder.
 const (
 	storeDir   = "store"
-	damagedDir = "damaged"  // a store that the old release had set aside
-	recordName = "MIGRATED" // describes the new store, once it is complete
+	damagedDir = "damaged"    // a store that the old release had set aside
+	recordName = "MIGRATED"   // describes the new store, once it is complete
+	keptDir    = "overridden" // old stores that may hold the only copy of a write
 
 	// These lie side by side, so that one sync of the data folder makes a rename durable.
 	stagedDir    = "migration.new"
 	stagedRecord = "migration.record"
 	scratchDir   = "migration.scratch"
 	retiredDir   = "migration.old"
+	droppedDir   = "migration.dropped"
 )
 
 // A folder is a node's data folder. The old store is untouched until one rename retires it.
@@ -75,8 +77,19 @@ func (f folder) unstage() error {
 	return f.remove(stagedDir)
 }
 
-// retire gives up the old store. The staged one takes its place, if there is one.
+// retire gives up the old store. The staged one takes its place.
 func (f folder) retire() error { return f.move(storeDir, retiredDir) }
+
+// drop gives up an old store of which a peer has every saved write.
+func (f folder) drop() error { return f.move(storeDir, droppedDir) }
+
+// keep sets a folder aside for an operator, if it is there.
+func (f folder) keep(name string) error {
+	if present, err := f.has(name); !present {
+		return err
+	}
+	return disk.SetAside(f.fs, f.path(name), f.path(keptDir))
+}
 
 // finish does what remains once the old store is retired, or has vanished.
 // It calls startLog when a staged store is in place.
@@ -100,10 +113,28 @@ func (f folder) finish(startLog func(index uint64, fenced int) error) error {
 			return err
 		}
 	}
-	if err := errors.Join(f.unstage(), f.remove(scratchDir)); err != nil || !retired {
+	if retired {
+		if err := f.releaseRetired(); err != nil {
+			return err
+		}
+	}
+	return errors.Join(f.unstage(), f.remove(scratchDir), f.remove(droppedDir))
+}
+
+// releaseRetired deletes the old store if a whole one has taken its place, and otherwise keeps it.
+func (f folder) releaseRetired() error {
+	record, err := f.readRecord(recordName)
+	if err != nil {
 		return err
 	}
-	return errors.Join(f.remove(damagedDir), f.remove(retiredDir))
+	release := f.remove
+	if record == nil || record.Partial {
+		release = f.keep
+	}
+	if err := release(damagedDir); err != nil {
+		return err
+	}
+	return release(retiredDir)
 }
 
 // move durably renames, unless that is done.

@@ -9,7 +9,8 @@
 //  4. Once all sources have it, each retires its old store, and starts its log.
 //
 // No old store changes before step 4, so a crash costs only time. A replica that is no source waits
-// until a peer has finished, drops its old store, and is refilled like any that has lost its disk.
+// until a peer has finished, and is refilled like any that has lost its disk. It drops its old store if that peer
+// vouches for every saved write, and otherwise sets it aside.
 package migrate
 
 import (
@@ -58,7 +59,9 @@ func (cfg Config) folder() folder { return folder{cmp.Or(cfg.FS, vfs.Default), c
 
 func (cfg Config) identity() store.Identity {
 	t := cfg.Topology
-	return store.Identity{Cluster: t.Cluster, Shards: t.Shards, Shard: cfg.Self.Shard, Replica: cfg.Self.Replica}
+	return store.Identity{
+		Cluster: t.Cluster, Shards: t.Shards, Shard: cfg.Self.Shard, Replica: cfg.Self.Replica, ShardBy: t.ShardBy,
+	}
 }
 
 // A Migration is one node's part in upgrading its shard.
@@ -73,6 +76,9 @@ type Migration struct {
 	fresh    *store.Store    // the staged one, if any
 	snapshot *store.Snapshot // of fresh
 	report   atomic.Pointer[report]
+
+	// isOnlySource says that the migration waits because both peers have bad disks.
+	isOnlySource atomic.Bool
 
 	activity atomic.Pointer[string]
 	loaded   atomic.Int64 // samples in the store that is being built
@@ -90,7 +96,23 @@ func Begin(cfg Config) (*Migration, error) {
 	m := &Migration{cfg: cfg, nodes: cfg.Topology.Replicas(cfg.Self.Shard), folder: f, old: old}
 	m.activity.Store(new("greets its peers"))
 	m.report.Store(&report{Old: &old.State, Cutoff: old.Cutoff})
+	cfg.Network.Handle(wire.Raft, func(context.Context, *topology.Node, []byte) ([]byte, error) {
+		return nil, wire.ErrUpgrading
+	})
+	wire.HandleJSON(cfg.Network, wire.Override, m.override)
 	return m, nil
+}
+
+// override lets the only sound old store stand for the shard. Any other replica ignores it.
+func (m *Migration) override(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
+	reply := wire.OverrideReply{Waiting: m.Status(), Taken: m.isOnlySource.Load()}
+	if reply.Taken {
+		m.cfg.Log.Warn("an operator overrides the wait; saved writes may be lost", "through", from.Name)
+		m.readers.Lock()
+		defer m.readers.Unlock()
+		m.revise(func(r *report) { r.Overridden = true })
+	}
+	return reply, nil
 }
 
 // resume offers the store that an earlier start has staged, and only then answers the peers.
@@ -144,9 +166,10 @@ func (m *Migration) Run(ctx context.Context) error {
 	if err := m.resume(ctx); err != nil {
 		return errors.Join(err, m.close())
 	}
+	var giveUp func() error
 	for {
-		done, wait, err := m.step(ctx)
-		if done {
+		next, wait, err := m.step(ctx)
+		if giveUp = next; giveUp != nil {
 			break
 		}
 		if err != nil && ctx.Err() == nil {
@@ -159,7 +182,7 @@ func (m *Migration) Run(ctx context.Context) error {
 	}
 	err := m.close()
 	if err == nil {
-		err = m.folder.retire()
+		err = giveUp()
 	}
 	if err == nil {
 		err = m.folder.finish(m.cfg.StartLog)
@@ -167,8 +190,8 @@ func (m *Migration) Run(ctx context.Context) error {
 	return err
 }
 
-// step does what the replicas' reports call for. It is done when the old store can be retired.
-func (m *Migration) step(ctx context.Context) (done bool, wait time.Duration, _ error) {
+// step does what the replicas' reports call for. At the end it returns the way to give up the old store.
+func (m *Migration) step(ctx context.Context) (giveUp func() error, wait time.Duration, _ error) {
 	self, all := m.cfg.Self.Replica, m.gatherReports(ctx)
 	sameStore := func(r *report) bool {
 		own := all[self].Staged
@@ -176,16 +199,27 @@ func (m *Migration) step(ctx context.Context) (done bool, wait time.Duration, _ 
 	}
 	if slices.ContainsFunc(all[:], func(r *report) bool { return r != nil && r.Upgraded }) {
 		if slices.ContainsFunc(all[:], func(r *report) bool { return sameStore(r) && r.Upgraded }) {
-			return true, 0, nil
+			return m.folder.retire, 0, nil
 		}
-		m.describe("drops its old store, since the shard was upgraded without it")
-		err := m.unstage()
-		return err == nil, 0, err
+		if err := m.unstage(); err != nil {
+			return nil, 0, err
+		}
+		if slices.ContainsFunc(all[:], (*report).isWhole) {
+			m.describe("drops its old store, since the shard was upgraded without it")
+			return m.folder.drop, 0, nil
+		}
+		m.describe("moves its old store to the folder %q, since it may hold writes that the shard lacks", keptDir)
+		return func() error { return m.folder.keep(storeDir) }, 0, nil
 	}
 	p, err := makePlan(all, m.nodes)
+	withOverride := all
+	withOverride[self] = new(*all[self])
+	withOverride[self].Overridden = true
+	_, stillBlocked := makePlan(withOverride, m.nodes)
+	m.isOnlySource.Store(err != nil && stillBlocked == nil)
 	if err != nil {
 		m.describe("%v", err)
-		return false, pollInterval, nil
+		return nil, pollInterval, nil
 	}
 	holder, held := p.holder()
 	switch {
@@ -193,18 +227,18 @@ func (m *Migration) step(ctx context.Context) (done bool, wait time.Duration, _ 
 		m.describe("waits for its peers, which will refill it")
 	case !held && self == p.sources[0]:
 		m.describe("unites the shard's old stores")
-		return false, 0, m.unite(ctx, p)
+		return nil, 0, m.unite(ctx, p)
 	case !held:
 		m.describe("waits for %s to unite the shard's old stores", m.nodes[p.sources[0]].Name)
 	case !sameStore(all[holder]):
 		m.describe("copies the new store from %s", m.nodes[holder].Name)
-		return false, 0, m.copyFrom(ctx, holder, all[holder])
+		return nil, 0, m.copyFrom(ctx, holder, all[holder])
 	case slices.ContainsFunc(p.sources, func(i int) bool { return !sameStore(all[i]) }):
 		m.describe("waits for its peers to copy the new store")
 	default:
-		return true, 0, nil
+		return m.folder.retire, 0, nil
 	}
-	return false, pollInterval, nil
+	return nil, pollInterval, nil
 }
 
 func (m *Migration) gatherReports(ctx context.Context) (all reports) {

@@ -15,6 +15,9 @@ import (
 // noReplica is the Fenced of a shard without a fence.
 const noReplica = -1
 
+var errLostDisks = errors.New(
+	"have empty, old or damaged disks, so saved writes may be lost; restore one, or see `sluice override`")
+
 // A report is what a replica tells its peers about its disk. A blank one gives the zero report.
 type report struct {
 	// Upgraded says that it holds the shard's data in the new format.
@@ -22,10 +25,17 @@ type report struct {
 	// Old is the record of its store of format 1, unless that is damaged, and Cutoff is that store's.
 	Old    *legacy.State `json:"old,omitempty"`
 	Cutoff int64         `json:"cutoff,omitempty"`
+	// Overridden says that an operator accepts the loss of what its old store lacks.
+	Overridden bool `json:"overridden,omitempty"`
 	// Staged describes the new store that it has ready, or has switched to.
 	Staged *staged `json:"staged,omitempty"`
 	// Snapshot names the bytes that it offers of that store, which differ after a restart.
 	Snapshot uint64 `json:"snapshot,omitempty"`
+}
+
+// isWhole reports whether the replica was upgraded from old stores that had every saved write.
+func (r *report) isWhole() bool {
+	return r != nil && r.Upgraded && r.Staged != nil && !r.Staged.Partial
 }
 
 // reports holds each replica's report, or nil if it did not answer.
@@ -43,6 +53,8 @@ type staged struct {
 	Fenced int    `json:"fenced"`
 	// View is what the old stores knew. If that has risen, the old release has run again, and may have saved more.
 	View view `json:"view"`
+	// Partial says that it was made under an override, so that other old stores may hold more.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // A plan says which old stores hold every saved write between them.
@@ -53,6 +65,8 @@ type plan struct {
 	view    view // what the sources know
 	// fenced is the replica that the sources had fenced, and covering one that holds all that was saved with it.
 	fenced, covering int
+	// partial says that an override has let one source do.
+	partial bool
 }
 
 // makePlan applies the old release's rules for a restart of the whole shard: it takes all three
@@ -85,10 +99,10 @@ func makePlan(all reports, nodes [topology.Replicas]*topology.Node) (*plan, erro
 	case len(absent) > 0:
 		return nil, fmt.Errorf("waits for %s to run this release; if one is gone for good, start it on an empty disk",
 			strings.Join(absent, " and "))
+	case len(p.sources) == 1 && all[p.sources[0]].Overridden:
+		p.partial = true
 	case len(p.sources) < 2:
-		return nil, errors.New(strings.Join(lost, " and ") +
-			" have empty, old or damaged disks, so saved writes may be " +
-			"lost; restore one, or run the previous release on empty disks for them and see its `sluice override`")
+		return nil, fmt.Errorf("%s %w", strings.Join(lost, " and "), errLostDisks)
 	}
 	return p, nil
 }

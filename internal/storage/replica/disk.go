@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -21,16 +23,12 @@ const (
 	logDir   = "log"
 	// refillDir receives a copy of a peer's store, which then takes the place of storeDir.
 	refillDir = "refill"
-	// damagedDir keeps a store that could not be opened, until the peers have replaced it.
-	damagedDir = "damaged"
-	// overriddenDir keeps the store and the log of a replica that its shard went on without, for an operator.
-	overriddenDir = "overridden"
 )
 
-var errDiverged = errors.New("after an override, the shard has gone on without what this disk holds")
-
 func identity(t *topology.Topology, node *topology.Node) store.Identity {
-	return store.Identity{Cluster: t.Cluster, Shards: t.Shards, Shard: node.Shard, Replica: node.Replica}
+	return store.Identity{
+		Cluster: t.Cluster, Shards: t.Shards, Shard: node.Shard, Replica: node.Replica, ShardBy: t.ShardBy,
+	}
 }
 
 func logOptions(fs vfs.FS, t *topology.Topology, node *topology.Node) wal.Options {
@@ -43,10 +41,33 @@ func logOptions(fs vfs.FS, t *topology.Topology, node *topology.Node) wal.Option
 func Init(t *topology.Topology, node *topology.Node) error { return format(vfs.Default, t, node) }
 
 func format(fs vfs.FS, t *topology.Topology, node *topology.Node) error {
-	if err := store.Format(fs, fs.PathJoin(node.DataDir, storeDir), identity(t, node)); err != nil {
-		return err
+	dir, id, opts := fs.PathJoin(node.DataDir, storeDir), identity(t, node), logOptions(fs, t, node)
+	err := store.Format(fs, dir, id)
+	if errors.Is(err, store.ErrLocked) {
+		return fmt.Errorf("%w; stop the node first", err)
 	}
-	return wal.Create(logOptions(fs, t, node), raft.NewState(false))
+	if errors.Is(err, os.ErrExist) && isEmptyStore(fs, dir, id) || err == nil {
+		if isUnusedLog(opts) {
+			return wal.Create(opts, raft.NewState(false))
+		}
+		return fmt.Errorf("%s holds a log: %w", opts.Dir, os.ErrExist)
+	}
+	return err
+}
+
+// A node that is started before Init makes itself an empty store, and an empty log that is lost.
+
+func isEmptyStore(fs vfs.FS, dir string, id store.Identity) bool {
+	opened, err := store.Open(dir, id, store.Options{FS: fs})
+	return err == nil && opened.Close() == nil && opened.Applied() == 0
+}
+
+func isUnusedLog(opts wal.Options) bool {
+	if _, err := opts.FS.Stat(opts.Dir); errors.Is(err, os.ErrNotExist) {
+		return true
+	}
+	log, contents, err := wal.Open(opts)
+	return err == nil && log.Close() == nil && contents.State.Lost && contents.Log.Last().Index == 0
 }
 
 // Adopt makes the log of a node whose store was filled by other means, up to index, and equally on its peers.
@@ -83,7 +104,7 @@ func (r *Replica) mount(ctx context.Context) error {
 
 // remount is mount after a session that ended with cause.
 func (r *Replica) remount(ctx context.Context, cause error) error {
-	if errors.Is(cause, errDiverged) {
+	if errors.Is(cause, errOverridden) {
 		// The log goes last, since it shows the divergence again after a crash.
 		if err := r.setAside(overriddenDir, storeDir, logDir); err != nil {
 			return err
@@ -92,89 +113,89 @@ func (r *Replica) remount(ctx context.Context, cause error) error {
 	return r.mount(ctx)
 }
 
+// A disk that seems damaged is opened openAttempts times, openPause apart, since a read error may pass.
+const (
+	openAttempts = 3
+	openPause    = 300 * time.Millisecond
+)
+
+// persistently calls open until that does not find damage, or has done so every time.
+func persistently(open func() error) error {
+	err := open()
+	for attempt := 1; attempt < openAttempts && errors.Is(err, disk.ErrCorrupt); attempt++ {
+		time.Sleep(openPause)
+		err = open()
+	}
+	return err
+}
+
 // openStore opens the store. One that is blank or cannot be opened becomes an empty one, which the log or a peer fills.
-func (s *session) openStore() (*store.Store, error) {
+func (s *session) openStore() (opened *store.Store, _ error) {
 	cfg := &s.cfg
 	id := identity(cfg.Topology, cfg.Self)
-	open := func() (*store.Store, error) {
-		return store.Open(s.path(storeDir), id, store.Options{
+	selectors, err := selector.Parse(cfg.Topology.Colocate...)
+	if err != nil {
+		return nil, err
+	}
+	colocate, err := selector.Compile(selectors)
+	if err != nil {
+		return nil, err
+	}
+	open := func() (err error) {
+		opened, err = store.Open(s.path(storeDir), id, store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log,
 			OnDurable: s.wakeLoop, OnDamage: s.onDamage,
+			Colocate: colocate, Version3: func() bool { return s.uses(version3) },
 		})
+		return err
 	}
-	opened, err := open()
-	switch {
+	switch err := persistently(open); {
 	case errors.Is(err, store.ErrCorrupt):
 		s.noteDamage(err)
-		if err := s.setAside(damagedDir, storeDir); err != nil {
-			return nil, err
-		}
 	case !errors.Is(err, store.ErrUnformatted):
 		return opened, err
 	}
-	if err := store.Wipe(cfg.fs, s.path(storeDir)); err != nil { // its removal may have been cut short
-		return nil, err
+	err = store.Format(cfg.fs, s.path(storeDir), id)
+	if errors.Is(err, os.ErrExist) { // files without a manifest that can be read
+		if err = s.setAside(damagedDir, storeDir); err == nil {
+			err = store.Format(cfg.fs, s.path(storeDir), id)
+		}
 	}
-	if err := store.Format(cfg.fs, s.path(storeDir), id); err != nil {
-		return nil, err
+	if err == nil {
+		err = open()
 	}
-	return open()
+	return opened, err
 }
 
 // openLog opens the log. One that is blank or cannot be opened becomes an empty one that knows that it is lost.
-func (r *Replica) openLog() (*wal.Log, wal.Contents, error) {
+func (r *Replica) openLog() (log *wal.Log, contents wal.Contents, _ error) {
 	opts := logOptions(r.cfg.fs, r.cfg.Topology, r.cfg.Self)
 	opts.SegmentBytes, opts.HeldBackBytes = r.cfg.limits.segmentBytes, r.cfg.limits.heldBackBytes
-	log, contents, err := wal.Open(opts)
-	if contents.Damaged {
-		r.noteDamage(errors.New("saved entries are missing from the log"))
+	open := func() (err error) {
+		log, contents, err = wal.Open(opts)
+		return err
 	}
-	switch {
-	case errors.Is(err, disk.ErrCorrupt):
+	err := persistently(open)
+	if errors.Is(err, disk.ErrCorrupt) {
 		r.noteDamage(err)
-	case !errors.Is(err, wal.ErrBlank):
+		opts.SalvageDir = r.path(damagedDir)
+		err = open()
+	}
+	if !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, wal.ErrBlank) {
 		return log, contents, err
 	}
-	if err := wal.Create(opts, raft.NewState(true)); err != nil {
+	if err := r.setAside(damagedDir, logDir); err != nil {
 		return nil, wal.Contents{}, err
 	}
-	return wal.Open(opts)
+	if err = wal.Create(opts, raft.NewState(true)); err == nil {
+		err = open()
+	}
+	return log, contents, err
 }
 
 func (r *Replica) noteDamage(err error) {
 	r.cfg.Log.Error("the disk is damaged, and will be mended from the peers", "error", err)
 	r.damages.Add(1)
-}
-
-// setAside moves folders into another, in place of any of their names that are there.
-func (r *Replica) setAside(into string, folders ...string) error {
-	fs := r.cfg.fs
-	if err := disk.MakeDir(fs, r.path(into)); err != nil {
-		return err
-	}
-	for _, folder := range folders {
-		if _, err := fs.Stat(r.path(folder)); errors.Is(err, os.ErrNotExist) {
-			continue
-		}
-		target := fs.PathJoin(r.path(into), folder)
-		if err := fs.RemoveAll(target); err != nil {
-			return err
-		}
-		if err := fs.Rename(r.path(folder), target); err != nil {
-			return err
-		}
-		if err := errors.Join(disk.SyncDir(fs, r.path(into)), disk.SyncDir(fs, r.cfg.Self.DataDir)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// discard deletes a folder that was set aside.
-func (r *Replica) discard(folder string) {
-	if err := r.cfg.fs.RemoveAll(r.path(folder)); err != nil {
-		r.cfg.Log.Warn("a folder that was set aside cannot be deleted", "error", err)
-	}
 }
 
 func (r *Replica) path(name string) string { return r.cfg.fs.PathJoin(r.cfg.Self.DataDir, name) }

@@ -158,6 +158,9 @@ func (s *session) call(peer int, request []byte, timeout time.Duration) {
 	if err == nil {
 		reply, err = s.decode(peer, encoded)
 	}
+	if err == nil {
+		s.incarnations[peer].Store(reply.Incarnation)
+	}
 	_ = s.post(s.ctx, func() { s.endCall(peer, reply, err) }) // fails only if the session has ended
 }
 
@@ -170,6 +173,8 @@ func (s *session) endCall(peer int, reply envelope, err error) {
 		c.answered = c.called
 		s.hear(&reply)
 		progress = s.node.Step(reply.Message)
+	case wire.IsTwin(err):
+		s.end(err)
 	case !fault.Is(err, fault.MemoryBudget): // such a peer is only busy
 		s.miss(peer, c.called, err)
 	}
@@ -220,6 +225,9 @@ func (s *session) hear(e *envelope) {
 
 func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]byte, error) {
 	e, err := s.decode(from, request)
+	if err == nil && s.cfg.knows >= version3 {
+		err = s.recognise(ctx, e.Header)
+	}
 	if err != nil {
 		return nil, err
 	}

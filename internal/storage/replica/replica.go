@@ -80,6 +80,8 @@ type Replica struct {
 	session atomic.Pointer[session]
 	// version is the one that the shard uses, as the log has saved it.
 	version atomic.Uint64
+	// pendingOverride is one that the next session must take again. The loops hand it on.
+	pendingOverride *raft.Override
 	counters
 
 	stop context.CancelFunc
@@ -107,6 +109,7 @@ func Open(cfg Config) (*Replica, error) {
 		stop()
 		return nil, fmt.Errorf("%s: %w", cfg.Self.DataDir, err)
 	}
+	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	r.handlePeer(wire.Raft, (*session).answerPeer)
 	r.handlePeer(wire.Ping, (*session).answerPing)
 	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
@@ -138,7 +141,13 @@ func (r *Replica) run(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return closeErr
 		}
-		r.cfg.Log.Error("the replica starts again from its disk", "error", errors.Join(cause, closeErr))
+		r.cfg.Log.Error(s.ended().Error(), "closing", closeErr)
+		switch {
+		case errors.Is(cause, errContradicted): // an operator decides which disk is right
+			<-ctx.Done()
+		case wire.IsTwin(cause):
+			sleep(ctx, twinPause)
+		}
 		for {
 			if !sleep(ctx, remountPause) {
 				return nil

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -34,10 +35,12 @@ type session struct {
 	busySince atomic.Pointer[time.Time]   // when the loop began the step that it is in
 	pinger    pinger
 	suspected [raft.Size]atomic.Bool
-	queue     queue
-	applier   applier
-	snapshots snapshots
-	mending   mending
+	// incarnations holds the one that last answered at each peer's address.
+	incarnations [raft.Size]atomic.Uint64
+	queue        queue
+	applier      applier
+	snapshots    snapshots
+	mending      mending
 
 	// The rest belongs to the loop.
 	node     *raft.Node
@@ -51,6 +54,7 @@ type session struct {
 	election  election
 	rounds    rounds
 	trimming  trimming
+	logScrub  logScrub
 	retention retention
 	leaving   leaving
 	readiness readiness
@@ -68,9 +72,8 @@ func (s *session) begin(opened *store.Store, log *wal.Log, contents wal.Contents
 	s.log, s.now = log, time.Now()
 	s.node = raft.New(raft.Config{
 		Self: s.self, Incarnation: s.newIncarnation(), Knows: s.cfg.knows,
-		State: contents.State, Log: contents.Log, Commit: contents.Commit,
+		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(),
 	})
-	s.node.Stored(opened.Durable())
 	s.applier.tasks = make(chan task, maxTasks)
 	s.trimming.purged = opened.Purged()
 	s.retention.hold = log.Hold()
@@ -78,7 +81,7 @@ func (s *session) begin(opened *store.Store, log *wal.Log, contents wal.Contents
 	for i := range s.contacts {
 		s.contacts[i].notes.absent = raft.None
 	}
-	s.readiness.probed, s.readiness.appliedAtStart = s.now, opened.Applied()
+	s.readiness.probed = s.now
 	s.publish()
 }
 
@@ -122,6 +125,7 @@ func (s *session) step(event func()) {
 	if !s.settle() {
 		return
 	}
+	s.repeatOverride()
 	s.greet()
 	s.elect()
 	s.leave()
@@ -131,6 +135,7 @@ func (s *session) step(event func()) {
 	s.expire()
 	s.sweep()
 	s.mend()
+	s.scrubLog()
 	s.startRound()
 	if !s.settle() {
 		return
@@ -143,9 +148,7 @@ func (s *session) step(event func()) {
 
 // settle makes the node's changes durable, and then lets others see them. It returns false if the session has ended.
 func (s *session) settle() bool {
-	if s.node.Diverged() || s.isAheadOfOverride() {
-		s.end(errDiverged)
-	}
+	s.checkConflict()
 	if s.ctx.Err() != nil {
 		return false
 	}
@@ -237,10 +240,20 @@ func (s *session) await(ctx context.Context, done func() bool) error {
 // ended returns the error for a caller of a session that has ended.
 func (s *session) ended() error {
 	cause := context.Cause(s.ctx)
-	if errors.Is(cause, context.Canceled) {
+	switch {
+	case errors.Is(cause, context.Canceled):
 		return fault.New(fault.Unavailable, "the replica is stopping")
+	case s.isHalted():
+		return fault.New(fault.Unavailable, "the replica has halted: %v", cause)
+	default:
+		return fault.New(fault.Unavailable, "the replica starts again from its disk: %v", cause)
 	}
-	return fault.New(fault.Unavailable, "the replica starts again from its disk: %v", cause)
+}
+
+// isHalted reports whether the session has ended for a reason that starting again does not remove.
+func (s *session) isHalted() bool {
+	cause := context.Cause(s.ctx)
+	return errors.Is(cause, errContradicted) || wire.IsTwin(cause)
 }
 
 // A job is background work of which one instance runs at a time.

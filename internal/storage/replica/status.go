@@ -25,6 +25,8 @@ type Status struct {
 	Waiting string `json:"waiting,omitempty"`
 	// Blocked says that the wait ends only when a peer returns, or by an override.
 	Blocked bool `json:"blocked,omitempty"`
+	// Halted says that it takes no part, because it contradicts a peer, or another process has its name.
+	Halted bool `json:"halted,omitempty"`
 	// Leader names the replica that leads in Term, if one is known.
 	Leader string `json:"leader,omitempty"`
 	Term   uint64 `json:"term"`
@@ -66,7 +68,7 @@ func (r *Replica) Status() Status {
 	v, source := s.view.Load(), s.store.Load()
 	stats := source.Stats()
 	status := Status{
-		Ready: r.Ready(), Waiting: s.waiting(), Blocked: v.blocked,
+		Ready: r.Ready(), Waiting: s.waiting(), Blocked: v.blocked && s.ctx.Err() == nil, Halted: s.isHalted(),
 		Leader: r.name(v.leader), Term: v.Term, Applied: source.Applied(), Fenced: r.name(v.Vouches),
 		Version: r.version.Load(),
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
@@ -135,11 +137,14 @@ func (r *Replica) explain(v *view) string {
 		}
 	}
 	absent := strings.Join(away, " and ")
-	switch v.obstacle {
-	case raft.TwoLost:
+	switch {
+	case v.neverUsed:
+		return "all three disks of its shard are empty; if the cluster is new, stop its storage nodes, " +
+			"run `sluice init`, and start them again; if the disks were lost, see `sluice override`"
+	case v.obstacle == raft.TwoLost:
 		return strings.Join(lost, " and ") +
 			" have empty or old disks, so saved writes may be lost; restore one, or see `sluice override`"
-	case raft.FencerAway:
+	case v.obstacle == raft.FencerAway:
 		return fmt.Sprintf("%s is fenced, so writes wait for %s; if that is gone for good, see `sluice override`",
 			r.name(v.excluded), absent)
 	default:
@@ -169,6 +174,7 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	flag("voting", "Whether the replica has caught up and counts for writes.", status.Voting)
 	flag("leading", "Whether the replica leads its shard.", status.Leader == r.cfg.Self.Name)
 	flag("blocked", "Whether the replica cannot go on without a peer or an override.", status.Blocked)
+	flag("halted", "Whether the replica contradicts a peer, or another process has its name.", status.Halted)
 	flag("peer_fenced", "Whether a peer of the replica is fenced.", status.Fenced != "")
 	flag("disk_full", "Whether the disk has no room for more samples.", r.session.Load().isFull())
 	emit("term", "The term of the shard's log, which rises at each election and start.", gauge, int64(status.Term))

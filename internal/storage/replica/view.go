@@ -24,6 +24,8 @@ type view struct {
 	// away holds the error of each peer whose last call failed, and lost says which disks are known to be lost.
 	away [raft.Size]error
 	lost [raft.Size]bool
+	// neverUsed says that all three disks are blank.
+	neverUsed bool
 	// sources lists the peers to refill from, the best first, and then raft.None.
 	sources  [raft.Size - 1]int
 	full     bool
@@ -38,9 +40,8 @@ type readiness struct {
 	commit             uint64
 	// probed is when the disk was last tried.
 	probed time.Time
-	// overridden says that an operator has forced the recovery that is under way.
-	overridden     bool
-	appliedAtStart uint64
+	// overridden says that an operator has ended a wait of this session.
+	overridden bool
 }
 
 // publish replaces the view, and logs what has changed.
@@ -55,19 +56,23 @@ func (s *session) publish() {
 	if old != nil {
 		v.peerCommit = old.peerCommit
 	}
-	v.lost[s.self] = v.Lost
-	sources := v.sources[:0]
+	v.lost[s.self], v.neverUsed = v.Lost, v.Lost && v.Last.Index == 0 && s.store.Load().Applied() == 0
+	sources, answering := v.sources[:0], 0
 	v.blocked, v.alone = v.obstacle != raft.NoObstacle, v.leader == s.self
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
+		v.neverUsed = v.neverUsed && reachable && status.Lost && status.Last.Index == 0
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.alone = v.alone && (s.isAway(peer) || peer == v.excluded)
 		switch {
 		case s.isAway(peer):
 			v.away[peer] = s.contacts[peer].err
 		case reachable:
-			sources = append(sources, peer)
+			answering++
+			if !status.HasDoubtfulStore() {
+				sources = append(sources, peer)
+			}
 		default:
 			v.blocked = false // it has yet to be asked
 		}
@@ -75,7 +80,7 @@ func (s *session) publish() {
 			v.leaderHeard = s.contacts[peer].heard
 		}
 	}
-	v.blocked = v.blocked && (v.obstacle == raft.TwoLost || len(sources) < 2)
+	v.blocked = v.blocked && (v.obstacle == raft.TwoLost || answering < 2)
 	if v.sources[1] != raft.None && v.sources[1] == v.leader {
 		v.sources[0], v.sources[1] = v.sources[1], v.sources[0] // the leader's log is the one that must be kept
 	}
@@ -126,7 +131,7 @@ func (s *session) logChanges(old, v *view) {
 	}
 	if v.caughtUp && !old.caughtUp {
 		log.Info("caught up", "term", v.Term, "index", v.Commit.Index)
-		s.workers.Go(func() { s.discard(damagedDir) })
+		s.workers.Go(s.discardDamaged)
 	}
 	if v.Version > max(old.Version, version2) {
 		log.Info("all three replicas know a newer version, so there is no way back", "version", v.Version)

@@ -65,9 +65,11 @@ func (l *Log) lastFence(index uint64) FenceEntry {
 	return l.base.LastFence
 }
 
+func (l *Log) baseAt(index uint64) Base { return Base{l.At(index), l.lastFence(index)} }
+
 // trim moves the base forward to index.
 func (l *Log) trim(index uint64) {
-	base := Base{l.At(index), l.lastFence(index)}
+	base := l.baseAt(index)
 	var terms []Position
 	if index < l.last.Index {
 		terms = append(terms, l.At(index+1))

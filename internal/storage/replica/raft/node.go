@@ -30,6 +30,8 @@ type Config struct {
 	Log   Log
 	// Commit is an index in Log that is known to be committed. It may be too low.
 	Commit uint64
+	// Stored is the index through which the store holds the entries durably.
+	Stored uint64
 }
 
 // An Update is what must be durable before anything else happens: first Entries, then State.
@@ -43,6 +45,8 @@ type Update struct {
 	// Commit may be saved lazily, unless SaveCommit is set.
 	Commit     Position
 	SaveCommit bool
+	// Stored is the base that the log would have, if it were trimmed as far as the store allows.
+	Stored Base
 }
 
 // A Node is one replica's state machine. It is not safe for concurrent use.
@@ -60,9 +64,11 @@ type Node struct {
 	// stored is the index through which the store holds the entries durably.
 	stored uint64
 	// needed is the index that the store must reach before the log can go on.
-	needed   uint64
-	diverged bool
-	unsaved  Update
+	needed uint64
+	// inherited is what stored was at the start, or when the current era began.
+	inherited uint64
+	conflict  Conflict
+	unsaved   Update
 }
 
 // A peer is what a Node knows of another replica.
@@ -90,6 +96,7 @@ func New(cfg Config) *Node {
 	n := &Node{
 		self: cfg.Self, incarnation: cfg.Incarnation, knows: cfg.Knows, state: cfg.State, log: cfg.Log,
 		commit: max(cfg.Commit, cfg.State.Base.Index), leader: None,
+		stored: cfg.Stored, inherited: cfg.Stored,
 	}
 	// A crash may have come between saving entries and saving their term.
 	if n.log.last.Term > n.state.Term {
@@ -102,6 +109,7 @@ func New(cfg Config) *Node {
 func (n *Node) Update() Update {
 	update := n.unsaved
 	update.State, update.Commit = n.state, n.log.At(n.commit)
+	update.Stored = n.log.baseAt(max(n.log.base.Index, min(n.commit, n.stored)))
 	n.unsaved = Update{}
 	return update
 }
@@ -255,6 +263,9 @@ func (n *Node) observe(m Message) bool {
 }
 
 func (n *Node) enterTerm(term uint64) {
+	if era(term) > era(n.state.Term) {
+		n.inherited = n.stored
+	}
 	n.state.Term, n.state.Vote = term, None
 	n.follow(None)
 }
@@ -280,6 +291,7 @@ func (n *Node) commitTo(index uint64) {
 
 // add puts an entry in the log, in place of any that were at its index or later.
 func (n *Node) add(e Entry) {
+	n.checkStore(e.Position)
 	if len(n.unsaved.Entries) == 0 {
 		n.unsaved.PrevTerm = n.log.At(e.Index - 1).Term
 	}

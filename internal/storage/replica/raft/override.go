@@ -1,38 +1,54 @@
 package raft
 
-// An Override records that an operator has made two replicas go on without the third. The log may
-// then differ from what the third has committed, so that one must discard its disk if it returns.
+// An override gives up committed entries, and later entries take their indexes. So a disk that still has the old
+// ones, in its log or applied to its store, must not go on. Each override begins a new era of terms, which tells such
+// a disk from one that contradicts its shard for no known reason.
+
+// An Override records that an operator has made a shard go on without some disks.
 type Override struct {
 	// Term is the first term after the override, or 0 if there has been none.
 	Term uint64
-	// Absent is the replica that was given up, or None.
+	// Absent is the replica that was given up, or None if all three take part.
 	Absent int
 }
 
 // overrideStep separates the terms after an override from any that the absent replica can have reached.
 const overrideStep = 1 << 32
 
+// era returns how many overrides came before a term.
+func era(term uint64) uint64 { return term / overrideStep }
+
+// A Conflict is a difference between what a replica and its shard have committed.
+// The caller must stop using a Node that has one, and must not save its Update.
+type Conflict int
+
+const (
+	// NoConflict is the usual case.
+	NoConflict Conflict = iota
+	// Overridden means that an override has given up entries that this disk may hold.
+	// The replica may start again with a blank disk.
+	Overridden
+	// Contradicted means that no override explains the difference, so nobody knows which side is right.
+	Contradicted
+)
+
+// Conflict returns the first that the Node has met.
+func (n *Node) Conflict() Conflict { return n.conflict }
+
 // Override ends the wait that Obstacle reports, and returns true. Committed entries may be lost by it.
-// It needs one peer that answers.
-func (n *Node) Override() bool {
-	absent := None
-	for _, peer := range Peers(n.self) {
-		if n.peers[peer].reachable {
-			continue
-		}
-		if absent != None {
-			return false
-		}
-		absent = peer
+// absent is the peer to give up, which must be the only one that does not answer.
+// With None, the replica gives up only what lost disks held, and still waits for both peers.
+func (n *Node) Override(absent int) bool {
+	possible := n.role == Recovering
+	if absent != None {
+		possible = !n.peers[absent].reachable && n.peers[Third(n.self, absent)].reachable
 	}
-	if n.Obstacle() == NoObstacle {
+	if !possible || n.Obstacle() == NoObstacle {
 		return false
 	}
 	n.recovery.forced, n.recovery.absent = true, absent
-	if absent != None {
-		n.enterTerm((n.state.Term/overrideStep + 1) * overrideStep)
-		n.state.Override = Override{n.state.Term, absent}
-	}
+	n.enterTerm((era(n.state.Term) + 1) * overrideStep)
+	n.state.Override = Override{n.state.Term, absent}
 	for _, peer := range Peers(n.self) {
 		n.Greet(peer)
 	}
@@ -51,18 +67,42 @@ func (n *Node) overridden() int {
 func (n *Node) learnOverride(m Message) bool {
 	own := n.state.Override
 	switch {
-	case n.diverged:
-	case m.Override.Term < own.Term:
-		return own.Absent != m.From
-	case m.Override.Term == own.Term:
+	case n.conflict != NoConflict:
+	case m.Override.Term < own.Term && own.Absent == m.From:
+		n.welcome(m) // its disk may be blank, and then it recovers from this reply
+		return false
+	case m.Override.Term < own.Term, m.Override.Term == own.Term && own.Absent != None, m.Override == own:
 	case m.Override.Absent == n.self && (n.log.last.Index > 0 || n.stored > 0):
-		n.diverged = true
+		n.conflict = Overridden
 	default:
 		n.state.Override = m.Override
 	}
-	return !n.diverged
+	// The peer's log has all that an override kept, and ends before what this one has committed.
+	if m.Last.Index <= n.commit && era(m.Last.Term) > era(n.log.At(n.commit).Term) {
+		n.conflict = Overridden
+	}
+	return n.conflict == NoConflict
 }
 
-// Diverged reports whether the shard has gone on without entries that this replica may have committed.
-// The caller must then stop using the Node, and start again with a blank disk.
-func (n *Node) Diverged() bool { return n.diverged }
+// contradict notes that the replica has committed what the shard, whose log is in the given term, has not.
+func (n *Node) contradict(term uint64) {
+	switch {
+	case n.conflict != NoConflict:
+	case era(term) > era(n.log.At(n.commit).Term):
+		n.conflict = Overridden
+	default:
+		n.conflict = Contradicted
+	}
+}
+
+// checkStore is called before the log goes on to p. If that lies in a later era, the store must not have got so far
+// before the override: it would skip the entries that take the place of those that it has applied.
+func (n *Node) checkStore(p Position) {
+	if era(p.Term) > era(n.log.last.Term) && p.Index <= n.inherited {
+		n.conflict = Overridden
+	}
+}
+
+// HasDoubtfulStore reports whether the replica's store may hold entries that an override has given up.
+// Nobody may copy it.
+func (s Status) HasDoubtfulStore() bool { return s.Lost && s.Override.Term > s.Last.Term }

@@ -133,6 +133,10 @@ func (n *Node) recover() {
 	if n.role != Recovering || !r.planned || n.log.last.Less(r.target) || n.stored < n.log.base.Index {
 		return
 	}
+	if n.inherited > n.log.last.Index {
+		n.contradict(n.state.Term) // the store has applied entries that no log has
+		return
+	}
 	n.role = Follower
 	n.state.Lost, n.state.Joined[n.self] = false, max(r.term, n.state.Joined[n.self])
 	r.undecided = n.log.last

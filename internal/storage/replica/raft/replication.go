@@ -42,9 +42,7 @@ func (n *Node) answerAppend(m Message) (matched Position, ok bool) {
 	for _, peer := range Peers(n.self) {
 		n.peers[peer].wanted = 0 // the leader brings everything
 	}
-	matched, outcome := n.accept(m)
-	n.diverged = n.diverged || outcome == contradicted
-	if outcome != accepted {
+	if matched, ok = n.accept(m); !ok {
 		return Position{}, false
 	}
 	// The entry is on the leader's disk, and will be on this one before anybody hears of it.
@@ -70,19 +68,8 @@ func (n *Node) appended(m Message) {
 	p.next = min(agreed.Index, n.log.last.Index) + 1
 }
 
-// An outcome says what became of the entries in a message.
-type outcome int
-
-const (
-	accepted outcome = iota
-	// refused entries do not join on to this log.
-	refused
-	// contradicted entries differ from some that are committed.
-	contradicted
-)
-
 // accept copies the entries of a leader, or of a better log. It returns a position up to which the logs are equal.
-func (n *Node) accept(m Message) (Position, outcome) {
+func (n *Node) accept(m Message) (_ Position, ok bool) {
 	matched := m.Prev
 	if m.Trimmed {
 		matched = m.Base.Position
@@ -90,13 +77,15 @@ func (n *Node) accept(m Message) (Position, outcome) {
 	switch {
 	case matched.Index < n.log.base.Index || n.log.Holds(matched):
 	case matched.Index <= n.commit:
-		return Position{}, contradicted
+		n.contradict(m.Last.Term)
+		return Position{}, false
 	case !m.Trimmed:
-		return Position{}, refused
+		return Position{}, false
 	case n.stored < m.Base.Index:
 		n.needed = m.Base.Index
-		return Position{}, refused
+		return Position{}, false
 	default:
+		n.checkStore(m.Base.Position)
 		n.state.Base, n.log, n.commit = m.Base, NewLog(m.Base), m.Base.Index
 		n.unsaved.Reset = true
 	}
@@ -104,14 +93,15 @@ func (n *Node) accept(m Message) (Position, outcome) {
 		switch {
 		case e.Index < n.log.base.Index || n.log.Holds(e.Position):
 		case e.Index <= n.commit:
-			return Position{}, contradicted
+			n.contradict(m.Last.Term)
+			return Position{}, false
 		default:
 			n.add(e)
 		}
 		matched = e.Position
 	}
 	n.commitTo(min(m.Commit.Index, matched.Index))
-	return matched, accepted
+	return matched, true
 }
 
 // fetchesFrom reports whether to copy entries from a peer that does not send them as a leader.

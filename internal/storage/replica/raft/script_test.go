@@ -13,6 +13,8 @@ import (
 // afterwards. A file begins with three replicas that run, and A leading. The steps, for replicas A, B and C:
 //
 //	crash A, wipe A, start A   a power cut, a blank disk, a start
+//	wipe-log A                 a blank log beside the store
+//	upgrade A                  start again, with a release that knows version 3
 //	backup A, restore A        copy the disk, and stop A and put the copy back
 //	campaign A, greet A, trim A, override A
 //	write A x                  the leader A appends the command x
@@ -66,6 +68,14 @@ func (s *script) step(verb string, args []string) {
 		s.crash(a, true)
 	case "wipe":
 		s.wipe(a)
+	case "wipe-log":
+		stored := s.replicas[a].disk.stored
+		s.wipe(a)
+		s.replicas[a].disk.stored = stored
+	case "upgrade":
+		s.crash(a, true)
+		s.replicas[a].knows = 3
+		s.start(a)
 	case "backup":
 		s.backups[a] = s.replicas[a].disk.clone()
 	case "restore":
@@ -78,7 +88,8 @@ func (s *script) step(verb string, args []string) {
 	case "trim":
 		s.trim(a)
 	case "override":
-		s.do(a, func(n *Node) { require(n.Override(), "the override was not taken") })
+		absent := slices.IndexFunc(s.replicas[:], func(r replica) bool { return r.node == nil }) // or None
+		s.do(a, func(n *Node) { require(n.Override(absent), "the override was not taken") })
 		s.forgetHistory()
 	case "write":
 		s.do(a, func(n *Node) { n.Propose([]byte(args[1])) })
@@ -147,6 +158,8 @@ func (s *script) describe() string {
 			set  bool
 		}{
 			{"lost", status.Lost},
+			{"discarded a disk", r.discards > 0},
+			{fmt.Sprint("version ", status.Version), status.Version > 2},
 			{"unreadable", !r.node.Readable() && status.Role != Recovering},
 			{"excludes " + name(r.node.Excluded()), r.node.Excluded() != None},
 			{"vouches", status.Vouches != None},

@@ -22,6 +22,9 @@ type shard struct {
 type replica struct {
 	node *Node // nil while it is down
 	disk disk
+	// knows is its release's version. discards counts the disks that overrides have cost it.
+	knows    uint64
+	discards int
 	// calls holds the one in flight to each peer.
 	calls [Size]*call
 }
@@ -76,8 +79,10 @@ func (s *shard) start(i int) {
 		log.Add(e)
 	}
 	s.incarnations++
-	r.node = New(Config{Self: i, Incarnation: s.incarnations, State: r.disk.state, Log: log, Commit: r.disk.hint.Index})
-	r.node.Stored(r.disk.stored)
+	r.node = New(Config{
+		Self: i, Incarnation: s.incarnations, State: r.disk.state, Log: log, Commit: r.disk.hint.Index,
+		Stored: r.disk.stored, Knows: max(r.knows, 2),
+	})
 }
 
 // crash stops a replica. Its requests stay on their way, and their replies are lost.
@@ -101,7 +106,9 @@ func (s *shard) do(i int, change func(*Node)) {
 		return
 	}
 	change(r.node)
-	if r.node.Diverged() {
+	require(r.node.Conflict() != Contradicted, "%s meets a contradiction", name(i))
+	if r.node.Conflict() == Overridden {
+		r.discards++
 		s.wipe(i)
 		s.start(i)
 		return

@@ -49,7 +49,7 @@ type Contents struct {
 	State  raft.State
 	Log    raft.Log
 	Commit uint64
-	// Damaged says that committed entries are missing. State.Lost is then set.
+	// Damaged says that saved entries may be missing. State.Lost is then set.
 	Damaged bool
 }
 
@@ -59,6 +59,8 @@ func Open(opts Options) (*Log, Contents, error) {
 	_, err := opts.FS.Stat(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, Contents{}, ErrBlank
+	} else if err != nil {
+		return nil, Contents{}, err
 	}
 	l := &Log{opts: opts}
 	if l.stateFile, err = opts.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
@@ -75,27 +77,15 @@ func Open(opts Options) (*Log, Contents, error) {
 }
 
 func (l *Log) load() (Contents, error) {
-	found := Contents{State: l.state.Raft, Log: raft.NewLog(l.state.Raft.Base)}
-	for at := l.state.Start; ; at = (place{Segment: at.Segment + 1}) {
-		s, err := openSegment(l.opts, at.Segment)
-		if errors.Is(err, os.ErrNotExist) && len(l.segments) > 0 {
-			break
-		}
-		if err != nil {
-			return Contents{}, disk.ReadError(segmentPath(l.opts, at.Segment), err)
-		}
-		l.segments = append(l.segments, s)
-		joined, err := l.scan(s, int64(at.Offset), &found.Log)
-		if err != nil {
-			return Contents{}, err
-		}
-		if !joined {
-			break
-		}
+	found := Contents{State: l.state.Raft}
+	err := l.scanAll(&found.Log)
+	if errors.Is(err, disk.ErrCorrupt) && l.opts.SalvageDir != "" {
+		found, err = l.salvage()
 	}
-	// The commit position was written only once its entry was durable.
+	if err != nil {
+		return Contents{}, err
+	}
 	commit := l.commit
-	found.Damaged = !found.Log.Holds(commit)
 	if found.Damaged {
 		found.State.Lost, commit = true, found.State.Base.Position
 	}
@@ -117,6 +107,36 @@ func (l *Log) load() (Contents, error) {
 	return found, l.eraseTornEnd()
 }
 
+// scanAll reads the log from its start. With disk.ErrCorrupt, log has the entries before the damage.
+func (l *Log) scanAll(log *raft.Log) error {
+	if err := l.closeSegments(); err != nil {
+		return err
+	}
+	*log, l.places = raft.NewLog(l.state.Raft.Base), nil
+	for at := l.state.Start; ; at = (place{Segment: at.Segment + 1}) {
+		s, err := openSegment(l.opts, at.Segment)
+		if errors.Is(err, os.ErrNotExist) && len(l.segments) > 0 {
+			break
+		}
+		if err != nil {
+			return disk.ReadError(segmentPath(l.opts, at.Segment), err)
+		}
+		l.segments = append(l.segments, s)
+		joined, err := l.scan(s, int64(at.Offset), log)
+		if err != nil {
+			return err
+		}
+		if !joined {
+			break
+		}
+	}
+	// The commit position was written only once its entry was durable.
+	if !log.Holds(l.commit) {
+		return disk.Corrupt(l.opts.Dir, "the saved entries %d to %d are missing", log.Last().Index+1, l.commit.Index)
+	}
+	return nil
+}
+
 func openSegment(opts Options, number uint32) (*segment, error) {
 	s := &segment{number: number, path: segmentPath(opts, number)}
 	info, err := opts.FS.Stat(s.path)
@@ -135,8 +155,8 @@ func (l *Log) scan(s *segment, offset int64, log *raft.Log) (joined bool, _ erro
 	var data []byte
 	for s.end = offset; ; {
 		headers, err := r.Peek(2 * headerBytes)
-		if err != nil && !errors.Is(disk.ReadError(s.path, err), disk.ErrCorrupt) {
-			return false, err
+		if err != nil && !errors.Is(err, io.EOF) {
+			return false, disk.ReadError(s.path, err)
 		}
 		h, ok := parseHeader(headers, s.place())
 		size := int64(2*headerBytes + h.size)

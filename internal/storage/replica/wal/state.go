@@ -37,6 +37,14 @@ type state struct {
 	// Start is the place of the entry after Raft.Base.
 	Start place
 	Hold  Hold
+	// Stored is where the log could begin, if it did not keep entries for its peers.
+	Stored checkpoint `json:",omitzero"`
+}
+
+// A checkpoint is a base, with the place of the entry after it.
+type checkpoint struct {
+	Base  raft.Base
+	Start place
 }
 
 // A Hold is what a replica remembers in order to delay a large step of the retention cutoff.

@@ -28,6 +28,9 @@ type Options struct {
 	// HeldBackBytes are kept allocated beyond the last record, so that a full disk can still take
 	// elections, fences and deletions. The default is 256 KiB.
 	HeldBackBytes int64
+	// SalvageDir lets Open go on with what is sound of a damaged log, once it has copied the rest to that folder.
+	// Without it, Open fails with disk.ErrCorrupt, and changes nothing.
+	SalvageDir string
 }
 
 func (o Options) segmentBytes() int64  { return cmp.Or(o.SegmentBytes, 16<<20) }
@@ -81,7 +84,10 @@ func (l *Log) Save(update raft.Update) error {
 			trimmed = len(l.places)
 		}
 		l.places = slices.Delete(l.places, 0, trimmed)
-		next.Start = l.start()
+		next.Start = l.placeAfter(0)
+	}
+	if update.Stored.Index > max(next.Stored.Base.Index, next.Raft.Base.Index) {
+		next.Stored = checkpoint{update.Stored, l.placeAfter(int(update.Stored.Index - next.Raft.Base.Index))}
 	}
 	switch {
 	case next != l.state || update.SaveCommit:
@@ -94,10 +100,10 @@ func (l *Log) Save(update raft.Update) error {
 	}
 }
 
-// start returns the place of the first entry, or where it will be.
-func (l *Log) start() place {
-	if len(l.places) > 0 {
-		return l.places[0]
+// placeAfter returns the place of the entry that follows the first count, or where it will be.
+func (l *Log) placeAfter(count int) place {
+	if count < len(l.places) {
+		return l.places[count]
 	}
 	return l.tail().place()
 }
@@ -220,10 +226,12 @@ func (l *Log) Boundary(limit uint64) uint64 {
 }
 
 // Close closes the files. Everything that Save was given is durable already.
-func (l *Log) Close() error {
-	err := l.stateFile.Close()
+func (l *Log) Close() error { return errors.Join(l.stateFile.Close(), l.closeSegments()) }
+
+func (l *Log) closeSegments() (err error) {
 	for _, s := range l.segments {
 		err = errors.Join(err, s.file.Close())
 	}
+	l.segments = nil
 	return err
 }

@@ -216,6 +216,10 @@ func TestALogThatLacksCommittedEntriesIsLostUntilToldOtherwise(t *testing.T) {
 	rewrite(t, opts.FS, "/log/00000001.log", func(data []byte) {
 		clear(data[RecordBytes(entries[0]):][:2*headerBytes])
 	})
+	if _, _, err := Open(opts); !errors.Is(err, disk.ErrCorrupt) {
+		t.Fatalf("without leave to salvage: %v", err)
+	}
+	opts.SalvageDir = "/damaged"
 	for _, wantDamaged := range []bool{true, false} {
 		l, found, err := Open(opts)
 		must(t, err)

@@ -13,35 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
-
-// override lets a blocked replica go on with the peers that answer. One that is not blocked ignores it.
-func (r *Replica) override(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
-	s := r.session.Load()
-	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
-	defer cancel()
-	return ask(ctx, s, func() func() wire.OverrideReply {
-		reply := wire.OverrideReply{Waiting: s.waiting()}
-		reply.Taken = s.view.Load().blocked && s.node.Override()
-		if reply.Taken {
-			r.cfg.Log.Warn("an operator overrides the wait; saved writes may be lost",
-				"through", from.Name, "wait", reply.Waiting)
-			s.readiness.overridden = s.node.Status().Role == raft.Recovering
-		}
-		return func() wire.OverrideReply { return reply }
-	})
-}
-
-// isAheadOfOverride reports whether recovery by an override has ended with a log that is shorter than the store.
-// The store would then skip the entries that come to take the place of those that it has applied.
-func (s *session) isAheadOfOverride() bool {
-	if !s.readiness.overridden || s.node.Status().Role == raft.Recovering {
-		return false
-	}
-	s.readiness.overridden = false
-	return s.readiness.appliedAtStart > s.node.Status().Last.Index
-}
 
 // peek returns what the replica holds for one sample.
 func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, error) {

@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// failReads makes so many reads of the files whose paths end in suffix fail, and returns how many are left.
+func (m *machine) failReads(suffix string, count int64) *atomic.Int64 {
+	left := new(atomic.Int64)
+	left.Store(count)
+	m.intercept(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, suffix) && left.Add(-1) >= 0 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	return left
+}
+
+// saveOnTwo saves writes that only two replicas have, and stops all three.
+func (s *shard) saveOnTwo() (written values, holders [2]int) {
+	leader, second, third := s.leader()
+	s.crash(third)
+	s.awaitFence(third)
+	written = s.fill("only_on_two", 20)
+	s.end(leader, 100)
+	s.end(second, 100)
+	return written, [2]int{leader, second}
+}
+
+func TestAPassingReadErrorLosesNothing(t *testing.T) {
+	for _, suffix := range []string{"log/state", "00000001.log", "store/MANIFEST"} {
+		t.Run(suffix, func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				written, holders := s.saveOnTwo()
+				for _, i := range holders {
+					left := s.machines[i].failReads(suffix, 1)
+					if s.start(i); left.Load() > 0 {
+						s.t.Fatal("no read has failed")
+					}
+					if s.has(i, damagedDir) {
+						s.t.Errorf("%s takes its disk for damaged", letter(i))
+					}
+				}
+				s.start(A, B, C)
+				s.expect(written, A, B, C)
+			})
+		})
+	}
+}
+
+func TestALogThatCannotBeReadIsKept(t *testing.T) {
+	for name, spoil := range map[string]func(s *shard, replica int){
+		"its state cannot be read": func(s *shard, i int) { s.machines[i].failReads("data/log/state", 4) },
+		"its state is gone":        func(s *shard, i int) { s.must(s.machines[i].disk.Remove("/data/log/state")) },
+		"it has a bad sector":      func(s *shard, i int) { s.damage(i, "/data/log/00000001.log", 0, 200) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				_, holders := s.saveOnTwo()
+				for _, i := range holders {
+					spoil(s, i)
+				}
+				s.start(A, B, C)
+				s.override(holders[0])
+				s.awaitReady(A, B, C)
+				time.Sleep(24 * time.Hour)
+				for _, i := range holders {
+					if kept := s.contents(i, "/data/damaged/log/00000001.log"); !bytes.Contains(kept, []byte("only_on_two")) {
+						s.t.Errorf("%s has not kept the writes that the shard has lost", letter(i))
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAStoreWithoutAManifestIsKeptUntilItIsReplaced(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		written := s.fill("x", 30)
+		s.flush(A, B, C)
+		s.crash(A, B, C)
+		files := s.files(A, "store/*.samples")
+		s.must(s.machines[A].disk.Remove("/data/store/MANIFEST"))
+		s.start(A)
+		time.Sleep(time.Hour)
+		if kept := strings.Replace(files[0], "/data", damagedDir, 1); !s.has(A, kept) {
+			s.t.Errorf("%s is gone", kept)
+		}
+		s.start(B, C)
+		s.expect(written, A)
+		s.await("cleared away", func() bool { return !s.has(A, damagedDir) })
+	})
+}
+
+func TestBadSectorsInEntriesThatTheStoresHoldCostNothing(t *testing.T) {
+	for _, running := range []time.Duration{0, 3 * time.Hour} {
+		inShard(t, options{}, func(s *shard) {
+			written := s.fill("x", 100)
+			s.flush(A, B, C)
+			s.save(y.with(1)) // only the logs have this
+			written[y] = 1
+			for i, offset := range []int{1024, 4096} {
+				s.damage(i, s.files(i, "log/*.log")[0], offset, 512)
+			}
+			if time.Sleep(running); running > 0 && (s.live(A).damages.Load() == 0 || s.live(B).damages.Load() == 0) {
+				s.t.Error("no scrub has found the damage")
+			}
+			for i := range s.machines {
+				s.end(i, 100)
+			}
+			s.start(A, B, C)
+			s.expect(written, A, B, C)
+		})
+	}
+}
+
+func TestInitMayFollowAStartThatForgotIt(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		initialise := func(i int) error { return format(s.machines[i].disk, s.topology, s.machines[i].node) }
+		s.wipe(A, B, C)
+		s.start(A, B, C)
+		s.await("told to run init", func() bool { return strings.Contains(s.status(A).Waiting, "sluice init") })
+		for i := range s.machines {
+			s.stop(i)
+			s.must(initialise(i))
+			s.start(i)
+		}
+		s.awaitReady(A, B, C)
+		s.save(x.with(1))
+		s.crash(A)
+		if err := initialise(A); !errors.Is(err, os.ErrExist) {
+			s.t.Errorf("init on a disk in use: %v", err)
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A machine that was replaced may boot again, and then two processes have one name. If both counted, each could
+// make a quorum with another peer. So a replica takes requests only from the incarnation that answers its own calls,
+// which go to the address in its topology.
+
+// twinPause is how long a process that was refused stays out of its shard, before it asks again.
+const twinPause = 30 * time.Second
+
+// recognise returns nil if a request has come from the process that answers at its sender's address.
+func (s *session) recognise(ctx context.Context, sender raft.Header) error {
+	known := &s.incarnations[sender.From]
+	if known.Load() == sender.Incarnation {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	identify := s.identify
+	if sender.Knows == version2 {
+		identify = s.identifyByGreeting
+	}
+	answering, err := identify(ctx, sender.From)
+	if err != nil {
+		return fault.New(fault.Unavailable, "%s cannot call this node back at %s, its address there: %s",
+			s.cfg.Self.Name, s.nodes[sender.From].Address, fault.From(err).Message)
+	}
+	known.Store(answering)
+	if answering != sender.Incarnation {
+		return wire.ErrTwin
+	}
+	return nil
+}
+
+// identify returns the incarnation that answers at a peer's address.
+func (s *session) identify(ctx context.Context, peer int) (uint64, error) {
+	reply, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Identify, nil)
+	if err != nil {
+		return 0, err
+	}
+	if len(reply) != 8 {
+		return 0, errMalformed
+	}
+	return binary.LittleEndian.Uint64(reply), nil
+}
+
+// identifyByGreeting is identify for version 2, which lacks that call. Two later replicas cannot
+// use it to recognise each other, since each would wait to recognise the other before it answered.
+func (s *session) identifyByGreeting(ctx context.Context, peer int) (uint64, error) {
+	greeting, err := ask(ctx, s, func() func() []byte {
+		return func() []byte {
+			hello := raft.Header{Kind: raft.Hello, Status: s.node.Status()}
+			return s.seal(envelope{Message: raft.Message{Header: hello}}, false)
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	encoded, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Raft, greeting)
+	if err != nil {
+		return 0, err
+	}
+	reply, err := parseEnvelope(peer, encoded)
+	return reply.Incarnation, err
+}
+
+func (s *session) answerIdentify(context.Context, int, []byte) ([]byte, error) {
+	return binary.LittleEndian.AppendUint64(nil, s.view.Load().Incarnation), nil
+}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// has reports whether a replica's data folder has a file or folder.
+func (s *shard) has(replica int, name string) bool {
+	_, err := s.machines[replica].disk.Stat("/data/" + name)
+	return err == nil
+}
+
+func TestAReplacedMachineThatBootsIsRefused(t *testing.T) {
+	for seed := range uint64(6) {
+		inShard(t, options{seed: seed}, func(s *shard) {
+			moved, partner, other := int(seed%3), int(seed+1)%3, int(seed+2)%3
+			written := s.fill("before", 3)
+			oldDisk := s.backup(moved)
+			s.wipe(moved)
+			s.start(moved)
+			s.awaitReady(moved)
+			term := s.status(other).Term
+
+			old := s.startTwin(moved, oldDisk)
+			time.Sleep(5 * time.Second)
+			if status := old.replica.Status(); status.Ready || !strings.Contains(status.Waiting, "another process") {
+				s.t.Errorf("the old machine says %+v", status)
+			}
+			if now := s.status(other).Term; now != term {
+				s.t.Errorf("the old machine has moved the shard from term %d to %d", term, now)
+			}
+
+			for _, side := range []*machine{old, s.machines[partner]} {
+				s.cut(side.node, s.machines[moved].node)
+				s.cut(side.node, s.machines[other].node)
+			}
+			s.cut(s.topology.Tier(1)[0], s.machines[partner].node)
+			time.Sleep(time.Minute)
+			maps.Copy(written, s.fill("during", 20))
+			s.healAll()
+			s.expect(written, A, B, C)
+			for i := range raft.Size {
+				if s.has(i, overriddenDir) {
+					s.t.Errorf("%s has set its disk aside", letter(i))
+				}
+			}
+		})
+	}
+}
+
+// healAll lifts every rule that loses messages.
+func (f *fabric) healAll() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	clear(f.rules)
+}
+
+// Two disks go back to copies that the shard cannot tell from current ones, and save other entries than the third has.
+func TestAContradictionHaltsAReplicaAndDiscardsNothing(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		time.Sleep(time.Minute)
+		var copies [raft.Size]*vfs.MemFS
+		for i := range copies {
+			copies[i] = s.backup(i)
+		}
+		s.fill("first", 5)
+		s.flush(A, B, C)
+		first := s.backup(C)
+		for i, disk := range copies {
+			s.restore(i, disk)
+		}
+		s.start(A, B, C)
+		s.awaitReady(A, B, C)
+		s.crash(C)
+		written := s.fill("second", 20)
+		s.awaitFence(C)
+
+		s.restore(C, first)
+		files := s.files(C, "store/*")
+		s.start(C)
+		time.Sleep(10 * time.Minute)
+		if status := s.status(C); status.Ready || !strings.Contains(status.Waiting, "halted") {
+			s.t.Errorf("the replica says %+v", status)
+		}
+		if now := s.files(C, "store/*"); s.has(C, overriddenDir) || len(now) != len(files) {
+			s.t.Errorf("of %v, its store has %v", files, now)
+		}
+		s.save(y.with(2))
+		written[x], written[y] = 1, 2
+		s.expect(written, A, B)
+	})
+}

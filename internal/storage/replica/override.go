@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// The ends of a session whose log conflicts with its shard's.
+var (
+	errOverridden   = errors.New("after an override, the shard has gone on without what this disk holds")
+	errContradicted = errors.New("this disk and a peer's have saved different entries, and no override explains it")
+)
+
+// lastCallTimeout is how long an override waits for a peer that it is about to give up.
+const lastCallTimeout = 1500 * time.Millisecond
+
+// override lets a blocked replica go on with the peers that answer. One that is not blocked ignores it.
+func (r *Replica) override(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
+	s := r.session.Load()
+	v, reply := s.view.Load(), wire.OverrideReply{Waiting: s.waiting()}
+	if !v.blocked {
+		return reply, nil
+	}
+	absent, away := raft.None, 0
+	for peer, err := range v.away {
+		if err != nil {
+			absent, away = peer, away+1
+		}
+	}
+	if away > 1 {
+		return reply, nil
+	}
+	if absent != raft.None {
+		switch err := s.callOnceMore(absent); {
+		case err == nil:
+			return wire.OverrideReply{Waiting: s.name(absent) + " is running, and is not given up"}, nil
+		case wire.IsUpgrading(err): // it may have everything
+			absent = raft.None
+		}
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	// The answer must not wait for the outcome, which may be to start again.
+	taken := make(chan bool, 1)
+	if err := s.post(ctx, func() { taken <- s.takeOverride(absent) }); err != nil {
+		return wire.OverrideReply{}, err
+	}
+	if reply.Taken = <-taken; reply.Taken {
+		r.cfg.Log.Warn("an operator overrides the wait; saved writes may be lost",
+			"through", from.Name, "wait", reply.Waiting)
+	}
+	return reply, nil
+}
+
+// callOnceMore returns nil if a peer that was away is running now, even if it is still opening its disk again.
+func (s *session) callOnceMore(peer int) error {
+	ctx, cancel := context.WithTimeout(s.ctx, lastCallTimeout)
+	defer cancel()
+	_, err := s.identifyByGreeting(ctx, peer)
+	if err != nil && !wire.IsUpgrading(err) {
+		_, err = s.identify(ctx, peer)
+	}
+	return err
+}
+
+// takeOverride gives up a peer, or none, and reports whether the replica was blocked and no longer is.
+func (s *session) takeOverride(absent int) bool {
+	taken := s.view.Load().blocked && s.node.Override(absent)
+	s.readiness.overridden = s.readiness.overridden || taken
+	return taken
+}
+
+// repeatOverride carries an override over to the blank disk that has taken the place of one which it gave up.
+func (s *session) repeatOverride() {
+	v := s.view.Load()
+	if s.pendingOverride == nil || !v.blocked && v.Role == raft.Recovering {
+		return
+	}
+	s.takeOverride(s.pendingOverride.Absent)
+	s.pendingOverride = nil
+}
+
+// checkConflict ends the session if the log or the store differs from what the shard has committed.
+func (s *session) checkConflict() {
+	switch s.node.Conflict() {
+	case raft.NoConflict:
+	case raft.Contradicted:
+		s.end(errContradicted)
+	case raft.Overridden:
+		if status := s.node.Status(); s.readiness.overridden && status.Role == raft.Recovering {
+			s.pendingOverride = &status.Override
+		}
+		s.end(errOverridden)
+	}
+}
