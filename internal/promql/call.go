@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -19,7 +20,7 @@ func (c *compiler) call(e *parser.Call, g grid) vector {
 	switch name := e.Func.Name; name {
 	case "vector":
 		return asVector(c.scalar(e.Args[0], g))
-	case "sort", "sort_desc":
+	case "sort", "sort_desc", "sort_by_label", "sort_by_label_desc":
 		if g.Steps > 1 {
 			c.note(annotations.NewSortInRangeQueryWarning(e.PositionRange()))
 		}
@@ -66,6 +67,10 @@ func (c *compiler) overRange(e *parser.Call, function string, g grid) vector {
 			ranged = unwrap(arg)
 		case function == "quantile_over_time":
 			w.Args = append(w.Args, c.quantileArg(arg, g))
+		case function == "double_exponential_smoothing":
+			w.Args = append(w.Args, c.factorArg(arg, []string{"smoothing", "trend"}[len(w.Args)], g))
+		case function == "integral":
+			w.Args = append(w.Args, c.ruleArg(arg, g))
 		default:
 			w.Args = append(w.Args, c.scalar(arg, g))
 		}
@@ -85,6 +90,30 @@ func (c *compiler) overRange(e *parser.Call, function string, g grid) vector {
 		c.note(annotations.NewPossibleNonCounterInfo(name, matrix.PositionRange()))
 	}
 	return v
+}
+
+// factorArg compiles an argument of double_exponential_smoothing, which panics at a bad one.
+func (c *compiler) factorArg(expr parser.Expr, name string, g grid) *scalar {
+	s := c.scalar(expr, g)
+	c.check(s, func(_ *evaluation, factor float64) error {
+		if factor <= 0 || factor >= 1 {
+			return fault.New(fault.BadRequest, "invalid %s factor. Expected: 0 < %cf < 1, got: %f", name, name[0], factor)
+		}
+		return nil
+	})
+	return s
+}
+
+// ruleArg compiles the argument that makes integral use left points, right points or trapezoids.
+func (c *compiler) ruleArg(expr parser.Expr, g grid) *scalar {
+	s := c.scalar(expr, g)
+	c.check(s, func(ev *evaluation, rule float64) error {
+		if rule != 0 && rule != 1 && rule != 2 {
+			ev.note(annotations.NewInvalidIntegralStrategyWarning(rule, expr.PositionRange()))
+		}
+		return nil
+	})
+	return s
 }
 
 func looksLikeCounter(name string) bool {

@@ -31,7 +31,7 @@ func (c *compiler) fail(format string, args ...any) {
 }
 
 // unwrap removes parentheses, and the parser's mark on an expression that is the same at every step.
-// Such an expression is simply computed at each.
+// A window finds that out for itself, and what follows it costs no more than for any series.
 func unwrap(expr parser.Expr) parser.Expr {
 	for {
 		switch e := expr.(type) {
@@ -103,6 +103,9 @@ func (c *compiler) scalar(expr parser.Expr, g grid) *scalar {
 			return &scalar{Grid: g}
 		case "pi":
 			return constant(g, math.Pi)
+		case "min_of", "max_of":
+			left, right := c.scalar(e.Args[0], g), c.scalar(e.Args[1], g)
+			return &scalar{Grid: g, Operator: operator(e.Func.Name), Left: left, Right: right}
 		case "scalar":
 			return c.scalarOf(c.vector(e.Args[0], g))
 		}

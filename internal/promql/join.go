@@ -36,8 +36,9 @@ func (j *join) over(env *Env, left, right columns) columns {
 		many, one = right, left
 	}
 	return func(emit func(column) error) error {
-		m := &matcher{join: j, emit: emit, memory: env.hold("the labels of one match group")}
+		m := &matcher{join: j, emit: emit, memory: env.hold("the labels of one match group"), clashes: newClashes(env)}
 		defer m.memory.release()
+		defer m.clashes.close()
 		var stop func()
 		m.nextOne, stop = pull(one)
 		defer stop()
@@ -51,8 +52,9 @@ func (j *join) over(env *Env, left, right columns) columns {
 // A matcher is the state of one run of a join.
 type matcher struct {
 	*join
-	emit   func(column) error
-	memory *holding
+	emit    func(column) error
+	memory  *holding
+	clashes *clashes
 
 	nextOne func() (column, error)
 	head    column // the next of the "one" side
@@ -132,7 +134,10 @@ func (m *matcher) hold(c column) error {
 		case isAbsent(m.values[i]) || m.isSet():
 			m.values[i], m.owners[i] = v, len(m.keys)-1
 		default:
-			return m.duplicate(m.keys[m.owners[i]], c.key)
+			duplicate := func() error { return m.duplicate(m.keys[m.owners[i]], c.key) }
+			if err := m.clashes.addDuplicate(c.first+i, duplicate); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -160,6 +165,9 @@ func (m *matcher) match(c column) error {
 	c.key = member
 	if m.isSet() {
 		return m.filter(c)
+	}
+	if err := m.clashes.addPoints(c); err != nil {
+		return err
 	}
 	if len(m.keys) > 0 && m.matching.Card == parser.CardOneToOne {
 		for i, v := range c.values {

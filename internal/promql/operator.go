@@ -22,6 +22,9 @@ var arithmetic = map[operator]func(a, b float64) float64{
 	"%":     math.Mod,
 	"^":     math.Pow,
 	"atan2": math.Atan2,
+	// These two are functions of scalars.
+	"min_of": math.Min,
+	"max_of": math.Max,
 }
 
 var comparisons = map[operator]func(a, b float64) bool{

@@ -31,33 +31,13 @@ const (
 	maxNotes = 20
 )
 
-// An Order says how the series of an instant query should be listed. A stream is always in the order of its labels.
-type Order uint8
-
-// The orders. NaN comes last in both of those by value.
-const (
-	ByLabels Order = iota
-	Ascending
-	Descending
-)
-
-// Compare orders two series by their values. It finds all equal if they are listed by labels.
-func (o Order) Compare(a, b float64) int {
-	switch o {
-	case Ascending:
-		return cmp.Compare(-b, -a)
-	case Descending:
-		return cmp.Compare(b, a)
-	}
-	return 0
-}
-
 // A Plan is a compiled query, for one run of it.
 type Plan struct {
 	// Type is the type of the expression. A scalar is the series without labels, and a string is Text.
-	Type  parser.ValueType
-	Text  string
-	Order Order
+	Type parser.ValueType
+	Text string
+	// Order is how an instant vector should be listed, or nil if that is by labels, as a stream always is.
+	Order *Order
 	// Selectors lists what the query reads.
 	Selectors []selector.Selector
 
@@ -111,7 +91,7 @@ func Compile(req stream.Request) (*Plan, error) {
 }
 
 func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
-	expr, err := parser.NewParser(parser.Options{}).ParseExpr(q.Query)
+	expr, err := Parser.ParseExpr(q.Query)
 	if err == nil {
 		start, end := time.UnixMilli(q.Start), time.UnixMilli(q.End)
 		expr, err = prometheus.PreprocessExpr(expr, start, end, milliseconds(q.Step))
@@ -139,17 +119,6 @@ func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 		c.fail("the query has %d operators; the limit is %d", c.operators, MaxOperators)
 	}
 	return c.err
-}
-
-func orderOf(expr parser.Expr) Order {
-	var name string
-	switch e := unwrap(expr).(type) {
-	case *parser.Call:
-		name = e.Func.Name
-	case *parser.AggregateExpr:
-		name = e.Op.String()
-	}
-	return map[string]Order{"sort": Ascending, "bottomk": Ascending, "sort_desc": Descending, "topk": Descending}[name]
 }
 
 // compileStep plans the points of req's series at a fixed step. With Agg, the point at t is that

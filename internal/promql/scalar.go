@@ -1,6 +1,9 @@
 package promql
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A scalar is an expression with one number at each step. Any node can evaluate it,
 // a block at a time. It is time() unless one of Values and Operator is set.
@@ -28,6 +31,14 @@ func scalarBytes(scalars ...*scalar) (bytes int) {
 		}
 	}
 	return bytes
+}
+
+// varies reports whether s may differ from step to step.
+func (s *scalar) varies() bool {
+	if s.Operator != "" {
+		return s.Left.varies() || s.Right.varies()
+	}
+	return len(s.Values) == 0 || slices.ContainsFunc(s.Values, func(bits uint64) bool { return bits != s.Values[0] })
 }
 
 // column returns the values of the block that begins at first. The caller must not change them.

@@ -19,6 +19,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // Why a case of Prometheus's suite does not apply.
@@ -62,7 +63,7 @@ func newEngine(options parser.Options, delayNames, useStarts bool) *prometheus.E
 var (
 	suiteEngine   = newEngine(promqltest.TestParserOpts, true, true)
 	withoutStarts = newEngine(promqltest.TestParserOpts, true, false)
-	defaultEngine = newEngine(parser.Options{}, false, false)
+	defaultEngine = newEngine(parser.Options{EnableExperimentalFunctions: true}, false, false)
 )
 
 func (s *suite) NewInstantQuery(ctx context.Context, q storage.Queryable, _ prometheus.QueryOpts, text string, at time.Time) (prometheus.Query, error) {
@@ -96,7 +97,7 @@ func classify(ctx context.Context, q storage.Queryable, req stream.Request) ([]s
 		return describe(got) != describe(expected) || engine == withoutStarts && len(got.Warnings) != len(expected.Warnings)
 	}
 	_, suiteErr := parser.NewParser(promqltest.TestParserOpts).ParseExpr(req.Query)
-	_, defaultErr := parser.NewParser(parser.Options{}).ParseExpr(req.Query)
+	_, defaultErr := promql.Parser.ParseExpr(req.Query)
 	switch {
 	case watched.seen:
 		return nil, histograms
@@ -197,7 +198,13 @@ func answer(t *tree, req stream.Request) *prometheus.Result {
 		for _, s := range matrix {
 			vector = append(vector, prometheus.Sample{Metric: s.Metric, T: s.Floats[0].T, F: s.Floats[0].F})
 		}
-		slices.SortStableFunc(vector, func(a, b prometheus.Sample) int { return plan.Order.Compare(a.F, b.F) })
+		if order := plan.Order; order != nil {
+			element := func(s prometheus.Sample) promql.Element {
+				key, _ := series.KeyFromMap(s.Metric.Map())
+				return order.Element(key, s.F)
+			}
+			slices.SortStableFunc(vector, func(a, b prometheus.Sample) int { return order.Compare(element(a), element(b)) })
+		}
 		result.Value = vector
 	}
 	return result

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	prometheus "github.com/prometheus/prometheus/promql"
+
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -72,6 +74,12 @@ func (w *window) end(step int) int64 {
 	return end
 }
 
+// isSameAtEachStep reports whether @ pins the range, and the function looks at nothing that moves.
+func (w *window) isSameAtEachStep() bool {
+	_, usesTime := prometheus.AtModifierUnsafeFunctions[w.Function]
+	return w.At != nil && !usesTime && !slices.ContainsFunc(w.Args, (*scalar).varies)
+}
+
 // isDisjoint reports whether no two steps' ranges overlap.
 func (w *window) isDisjoint() bool {
 	isSure := !w.followsCalendar() || w.Range%calendar.Day == 0
@@ -99,6 +107,7 @@ func (w *window) over(env *Env, in samples) columns {
 		s := &slider{window: w, env: env, emit: emit, memory: env.hold("the range of one series")}
 		defer s.memory.release()
 		s.chooseKernel()
+		s.isPinned = w.isSameAtEachStep()
 		if err := in(s.add); err != nil {
 			return err
 		}
@@ -118,6 +127,9 @@ type slider struct {
 	ranges [rangesPerCall]indexRange
 	// total is the kernel's state, if the kernel can take a range in parts.
 	total *runningTotal
+	// pinned is the series' value at every step, if the window isPinned.
+	isPinned bool
+	pinned   float64
 
 	open   bool
 	step   int           // the first one that is not decided
@@ -227,6 +239,12 @@ func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err 
 			}
 		}
 		out := s.column.values[s.step-s.column.first:]
+		if s.isPinned {
+			if err := s.repeat(run, out); err != nil {
+				return chunk.Samples{}, err
+			}
+			continue
+		}
 		ranges, work := s.findRanges(run.Times, known, perStep, len(out))
 		s.kernel(run, ranges, s.step, out[:len(ranges)])
 		s.step += len(ranges)
@@ -235,6 +253,22 @@ func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err 
 		}
 	}
 	return run, nil
+}
+
+// repeat fills out with the value of a pinned window, which it computes at the series' first step.
+func (s *slider) repeat(run chunk.Samples, out []float64) error {
+	work := 0
+	if s.step == 0 {
+		var ranges []indexRange
+		ranges, work = s.findRanges(run.Times, math.MaxInt64, 0, 1)
+		s.kernel(run, ranges, 0, out[:1])
+		s.pinned = out[0]
+	}
+	for i := range out {
+		out[i] = s.pinned
+	}
+	s.step += len(out)
+	return s.report(work)
 }
 
 // An indexRange is the samples of one step, from lo up to but without hi. It may be empty.

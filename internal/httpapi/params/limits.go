@@ -15,7 +15,7 @@ import (
 const (
 	MaxSelectors     = 1000
 	MaxMatchers      = 4000
-	MaxSelectorBytes = 128 << 10 // all selectors together
+	MaxSelectorBytes = 384 << 10 // all selectors together
 	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes,
 	// and wide ranges that ignore case, each of which takes milliseconds to fold.
 	MaxUnicodeClasses = 32

@@ -31,13 +31,13 @@ const (
 // An answer writes a query's result as Prometheus's JSON. The status comes last, since only then is it known.
 type answer struct {
 	response http.ResponseWriter
-	out      *respond.Writer
+	out      *respond.Compressor
 	ledger   *flow.Ledger
 	isRange  bool
 	limit    int // of series; 0 means none
 	held     int // bytes
 
-	query string
+	req   stream.Request
 	plan  *promql.Plan // nil until the query has compiled
 	shape parser.ValueType
 
@@ -47,21 +47,21 @@ type answer struct {
 	count     int
 	truncated bool
 
-	// An instant vector that is ordered by value waits here until it is whole.
+	// An instant vector that has a ranking waits here until it is whole.
 	unsorted []element
 	sorting  *flow.Reservation
 }
 
 type element struct {
-	value float64
-	text  []byte
+	promql.Element
+	text []byte
 }
 
-func newAnswer(w http.ResponseWriter, ledger *flow.Ledger, isRange bool) *answer {
+func newAnswer(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, isRange bool) *answer {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	return &answer{
-		response: w, out: respond.NewWriter(w), ledger: ledger, isRange: isRange, sorting: ledger.Empty(flow.Background),
+		response: w, out: respond.NewCompressor(w, r, ledger), ledger: ledger, isRange: isRange, sorting: ledger.Empty(flow.Background),
 		held: int(min(max(ledger.Limit(flow.Pinned)/512, minHeldBytes), maxHeldBytes)),
 	}
 }
@@ -69,17 +69,20 @@ func newAnswer(w http.ResponseWriter, ledger *flow.Ledger, isRange bool) *answer
 // bytes returns the memory that a holds, but for sorting.
 func (a *answer) bytes() int64 { return int64(2*a.held + pieceTextBytes) }
 
-func (a *answer) close() { a.sorting.Release() }
+func (a *answer) close() {
+	a.sorting.Release()
+	a.out.Release()
+}
 
-func (a *answer) begin(query string, plan *promql.Plan, at int64) {
-	a.query, a.plan, a.shape = query, plan, plan.Type
+func (a *answer) begin(req stream.Request, plan *promql.Plan) {
+	a.req, a.plan, a.shape = req, plan, plan.Type
 	if a.isRange {
 		a.shape = parser.ValueTypeMatrix
 	}
 	a.text = append(a.text, `{"data":{"resultType":"`+a.shape+`","result":[`...)
 	if a.shape == parser.ValueTypeString {
 		quoted, _ := json.Marshal(plan.Text) // a string always marshals
-		a.text = append(append(appendSeconds(a.text, at), ','), quoted...)
+		a.text = append(append(appendSeconds(a.text, req.Start), ','), quoted...)
 	}
 }
 
@@ -104,8 +107,9 @@ func (a *answer) add(piece stream.Record) error {
 		a.text = appendPoint(a.text, points.Times[0], points.Values[0])
 	case a.shape == parser.ValueTypeMatrix:
 		a.addRun(piece.Key(), points)
-	case a.plan.Order != promql.ByLabels:
-		return a.hold(element{points.Values[0], appendElement(nil, piece.Key(), points)})
+	case a.plan.Order != nil:
+		rank := a.plan.Order.Element(piece.Key(), points.Values[0])
+		return a.hold(element{rank, appendElement(nil, piece.Key(), points)})
 	case a.beginSeries():
 		a.text = appendElement(a.text, piece.Key(), points)
 	}
@@ -171,8 +175,8 @@ func appendSeconds(dst []byte, millis int64) []byte {
 }
 
 func (a *answer) hold(e element) error {
-	const elementBytes = 64 // with room for the list to grow
-	bytes, limit := a.sorting.Bytes()+int64(cap(e.text)+elementBytes), a.ledger.Limit(flow.Background)/4
+	const elementBytes = 160 // with room for the list to grow
+	bytes, limit := a.sorting.Bytes()+int64(cap(e.text)+e.Bytes()+elementBytes), a.ledger.Limit(flow.Background)/4
 	if bytes > limit {
 		err := fault.New(fault.MemoryBudget, "sorting the result by value needs more than %d bytes of memory; "+
 			"use topk with a smaller k, or leave the sorting out", limit)
@@ -184,7 +188,7 @@ func (a *answer) hold(e element) error {
 }
 
 func (a *answer) addSorted() error {
-	slices.SortStableFunc(a.unsorted, func(x, y element) int { return a.plan.Order.Compare(x.value, y.value) })
+	slices.SortStableFunc(a.unsorted, func(x, y element) int { return a.plan.Order.Compare(x.Element, y.Element) })
 	for _, e := range a.unsorted {
 		if !a.beginSeries() {
 			break
@@ -209,15 +213,12 @@ func (a *answer) flushIfFull() error {
 // finish sends the rest. After a failure it cuts the connection if the status has been sent already.
 func (a *answer) finish(status int, o outcome) {
 	ending, _ := json.Marshal(o) // it holds only text and numbers
-	failed, begun := status != http.StatusOK, a.out.Written() > 0
+	failed, begun := status != http.StatusOK, a.out.HasBegun()
 	if failed && !begun {
 		a.response.WriteHeader(status)
-	} else {
-		a.endRun()
-		ending = append(append(a.text, "]},"...), ending[1:]...)
+		_, _ = a.response.Write(ending) // fails only if the client is gone
+		return
 	}
-	_, _ = a.out.Write(ending) // fails only if the client is gone
-	if failed && begun {
-		a.out.Abort()
-	}
+	a.endRun()
+	a.out.End(append(append(a.text, "]},"...), ending[1:]...), failed)
 }

@@ -3,7 +3,6 @@ package prom
 import (
 	"context"
 	"encoding/json"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -33,22 +32,20 @@ func (s *server) listing(endpoint string, content stream.Content) http.HandlerFu
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		l := &list{out: respond.NewWriter(w), content: content}
+		l := &list{out: respond.NewCompressor(w, r, s.ledger), content: content}
+		defer l.out.Release()
 		err := s.list(w, r, l)
 		s.conclude(w, r, endpoint, statusOf(err), err)
 
 		ending, _ := json.Marshal(outcomeOf(err, l.truncated)) // it holds only text and numbers
-		if l.out.Written() == 0 {
+		switch {
+		case l.out.HasBegun():
+			l.out.End(append([]byte("],"), ending[1:]...), err != nil)
+		case err == nil:
+			l.out.End(append([]byte(listOpening+"],"), ending[1:]...), false)
+		default:
 			w.WriteHeader(statusOf(err))
-			if err != nil {
-				_, _ = l.out.Write(ending) // fails only if the client is gone
-				return
-			}
-			_, _ = io.WriteString(l.out, listOpening)
-		}
-		_, _ = l.out.Write(append([]byte("],"), ending[1:]...))
-		if err != nil {
-			l.out.Abort()
+			_, _ = w.Write(ending) // fails only if the client is gone
 		}
 	}
 }
@@ -64,7 +61,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request, l *list) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel, err := withTimeout(r.Context(), form)
+	ctx, cancel, err := withTimeout(r.Context(), form, 0)
 	if err != nil {
 		return err
 	}
@@ -143,7 +140,7 @@ const listOpening = `{"data":[`
 
 // A list writes the envelope's data, up to its closing bracket.
 type list struct {
-	out     *respond.Writer
+	out     *respond.Compressor
 	content stream.Content
 	limit   int // 0 means none
 

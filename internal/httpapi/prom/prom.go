@@ -52,13 +52,15 @@ type server struct {
 	shards   int
 	log      *slog.Logger
 	requests *prometheus.CounterVec
+	queryLog queryLog
 	batches  batchPool
 }
 
 func newServer(cfg Config, open backend.Opener, save saveFunc) *server {
 	return &server{
 		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, log: cfg.Log,
-		bodies: cfg.Ledger.NewQuota(cfg.Ledger.Limit(flow.Work)/5, "the server's"),
+		bodies:   cfg.Ledger.NewQuota(cfg.Ledger.Limit(flow.Work)/5, "the server's"),
+		queryLog: newQueryLog(cfg.Log, cfg.Metrics),
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "sluice_prometheus_requests_total",
 			Help: "Requests to the Prometheus endpoints, by the status that they earned. " +

@@ -18,12 +18,10 @@ import (
 // maxRangeSteps is Prometheus's limit on the steps of a range query. Exports have a far higher one.
 const maxRangeSteps = 11_000
 
-var errTimeout = fault.New(fault.Unavailable, "the query timed out")
-
 // query returns the handler of /api/v1/query, or of /api/v1/query_range.
 func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		answer := newAnswer(w, s.ledger, isRange)
+		began, answer := time.Now(), newAnswer(w, r, s.ledger, isRange)
 		defer answer.close()
 		err := s.evaluate(w, r, answer)
 		status, ending := statusOf(err), outcomeOf(err, answer.truncated)
@@ -33,10 +31,11 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		case answer.plan != nil && isPermanent(err):
 			status, ending.ErrorType = http.StatusUnprocessableEntity, "execution"
 		case err == nil:
-			warnings, infos := answer.plan.Notes().AsStrings(answer.query, 0, 0)
+			warnings, infos := answer.plan.Notes().AsStrings(answer.req.Query, 0, 0)
 			ending.Warnings, ending.Infos = append(ending.Warnings, warnings...), infos
 		}
 		s.conclude(w, r, endpoint, status, err)
+		s.queryLog.note(endpoint, r, answer, time.Since(began), err)
 		answer.finish(status, ending)
 	}
 }
@@ -63,7 +62,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if answer.limit, err = limitOf(form); err != nil {
 		return err
 	}
-	ctx, cancel, err := withTimeout(r.Context(), form)
+	ctx, cancel, err := withTimeout(r.Context(), form, defaultTimeout)
 	if err != nil {
 		return err
 	}
@@ -72,7 +71,7 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	if err != nil {
 		return err
 	}
-	answer.begin(req.Query, plan, req.Start)
+	answer.begin(req, plan)
 	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan}
 	result, err := s.open(ctx, req, who)
 	if err != nil {
@@ -133,14 +132,4 @@ func limitOf(form *params.Form) (int, error) {
 		return 0, fault.New(fault.BadRequest, "limit: %.64q is not a whole number of 0 or more", text)
 	}
 	return limit, nil
-}
-
-// withTimeout returns a context that ends at the request's timeout, if it has one.
-func withTimeout(ctx context.Context, form *params.Form) (context.Context, context.CancelFunc, error) {
-	timeout, err := form.Duration("timeout", 0)
-	if err != nil || timeout == 0 {
-		return ctx, func() {}, err
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errTimeout)
-	return ctx, cancel, nil
 }

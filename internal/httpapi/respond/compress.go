@@ -1,0 +1,104 @@
+package respond
+
+import (
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
+
+const (
+	// minCompressed is about one packet, which compression cannot make fewer.
+	minCompressed = 1400
+	// gzipBytes covers the tables and the window of a gzip.Writer at its best speed.
+	gzipBytes = 1 << 20
+)
+
+var gzipWriters = sync.Pool{New: func() any {
+	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
+	return w
+}}
+
+// A Compressor sends a response of status 200 with gzip, if its client accepts that, its first Write is large
+// enough to gain, and the server has memory to spare. Otherwise it sends the response as it is.
+type Compressor struct {
+	*Writer
+	ledger   *flow.Ledger
+	accepted bool
+
+	body   io.Writer // nil before the first Write
+	gzip   *gzip.Writer
+	memory *flow.Reservation
+}
+
+// NewCompressor returns a Compressor for the response to r. The caller releases it.
+func NewCompressor(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) *Compressor {
+	w.Header().Add("Vary", "Accept-Encoding")
+	return &Compressor{Writer: NewWriter(w), ledger: ledger, accepted: acceptsGzip(r.Header)}
+}
+
+func acceptsGzip(header http.Header) bool {
+	for coding := range strings.SplitSeq(strings.ToLower(strings.Join(header.Values("Accept-Encoding"), ",")), ",") {
+		name, weight, _ := strings.Cut(coding, ";")
+		if strings.TrimSpace(name) == "gzip" {
+			q, err := strconv.ParseFloat(strings.TrimPrefix(strings.TrimSpace(weight), "q="), 64)
+			return err != nil || q > 0
+		}
+	}
+	return false
+}
+
+// HasBegun reports whether anything has been written, so that the status is no longer open.
+func (c *Compressor) HasBegun() bool { return c.body != nil }
+
+func (c *Compressor) Write(p []byte) (int, error) {
+	if c.body == nil {
+		c.begin(len(p))
+	}
+	return c.body.Write(p)
+}
+
+func (c *Compressor) begin(size int) {
+	c.body = c.Writer
+	if !c.accepted || size < minCompressed {
+		return
+	}
+	var err error
+	if c.memory, err = c.ledger.Reserve(flow.Elastic, gzipBytes); err != nil {
+		return
+	}
+	c.response.Header().Set("Content-Encoding", "gzip")
+	c.gzip = gzipWriters.Get().(*gzip.Writer)
+	c.gzip.Reset(c.Writer)
+	c.body = c.gzip
+}
+
+// End sends the last of the response. If that reports a failure, it then aborts the response, and does not return.
+func (c *Compressor) End(last []byte, failed bool) {
+	// These fail only if the client is gone.
+	_, _ = c.Write(last)
+	switch {
+	case c.gzip != nil && failed:
+		_ = c.gzip.Flush()
+	case c.gzip != nil:
+		_ = c.gzip.Close()
+	}
+	if failed {
+		c.Abort()
+	}
+}
+
+// Release gives c's memory back.
+func (c *Compressor) Release() {
+	if c.gzip != nil {
+		c.gzip.Reset(nil)
+		gzipWriters.Put(c.gzip)
+		c.gzip = nil
+	}
+	c.memory.Release()
+}

@@ -1,0 +1,122 @@
+package promql
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/facette/natsort"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// An Order lists the series of an instant query as its ranking asks: by group, and then by value or by some labels.
+type Order struct {
+	groups     grouping
+	descending bool
+	byLabels   bool
+	labels     []string
+}
+
+// An Element is a series of an instant vector, as an Order sees it.
+type Element struct {
+	group, key series.Key
+	value      float64
+}
+
+// Element returns what o needs of a series. It keeps none of key's memory.
+func (o *Order) Element(key series.Key, value float64) Element {
+	if o.byLabels {
+		return Element{key: bytes.Clone(key)}
+	}
+	return Element{group: o.groups.apply(nil, key), value: value}
+}
+
+// Bytes returns the memory that e refers to.
+func (e Element) Bytes() int { return cap(e.group) + cap(e.key) }
+
+// Compare orders two series. NaN comes last in either direction.
+func (o *Order) Compare(a, b Element) int {
+	switch {
+	case o.byLabels && o.descending:
+		return o.compareLabels(b.key, a.key)
+	case o.byLabels:
+		return o.compareLabels(a.key, b.key)
+	case o.descending:
+		return cmp.Or(bytes.Compare(a.group, b.group), cmp.Compare(b.value, a.value))
+	}
+	return cmp.Or(bytes.Compare(a.group, b.group), cmp.Compare(-b.value, -a.value))
+}
+
+func (o *Order) compareLabels(a, b series.Key) int {
+	for _, name := range o.labels {
+		switch x, y := string(a.Get(name)), string(b.Get(name)); {
+		case x == y:
+		case natsort.Compare(x, y):
+			return -1
+		default:
+			return 1
+		}
+	}
+	return bytes.Compare(a, b)
+}
+
+// orderOf returns the order of the ranking that expr is, or that its series come from one by one.
+//
+// Prometheus keeps a ranking's order through such operations. A stream has lost it by then, so the results
+// are ranked again. That gives the same order after a filter, a relabelling, a change of unit and a join for labels.
+func orderOf(expr parser.Expr) *Order {
+	switch e := unwrap(expr).(type) {
+	case *parser.AggregateExpr:
+		if e.Op == parser.TOPK || e.Op == parser.BOTTOMK {
+			return &Order{groups: groupingOf(e.Without, e.Grouping), descending: e.Op == parser.TOPK}
+		}
+	case *parser.UnaryExpr:
+		return orderOf(e.Expr).reversedIf(e.Op == parser.SUB)
+	case *parser.BinaryExpr:
+		return orderOfBinary(e)
+	case *parser.Call:
+		return orderOfCall(e)
+	}
+	return nil
+}
+
+func orderOfCall(e *parser.Call) *Order {
+	switch name := e.Func.Name; name {
+	case "sort", "sort_desc":
+		return &Order{descending: name == "sort_desc"}
+	case "sort_by_label", "sort_by_label_desc":
+		o := &Order{byLabels: true, descending: name == "sort_by_label_desc"}
+		for _, arg := range e.Args[1:] {
+			o.labels = append(o.labels, text(arg))
+		}
+		return o
+	case "scalar", "absent":
+		return nil
+	}
+	if len(e.Args) == 0 {
+		return nil
+	}
+	return orderOf(e.Args[0])
+}
+
+func orderOfBinary(e *parser.BinaryExpr) *Order {
+	ranked, other := e.LHS, e.RHS
+	isOnRight := e.LHS.Type() == parser.ValueTypeScalar ||
+		e.VectorMatching != nil && e.VectorMatching.Card == parser.CardOneToMany
+	if isOnRight {
+		ranked, other = other, ranked
+	}
+	number, isNumber := unwrap(other).(*parser.NumberLiteral)
+	negates := isNumber && number.Val < 0 && (e.Op == parser.MUL || e.Op == parser.DIV)
+	inverts := isOnRight && (e.Op == parser.SUB || e.Op == parser.DIV)
+	return orderOf(ranked).reversedIf(negates != inverts)
+}
+
+// reversedIf returns the order that keeps o after an operation which may turn large values into small ones.
+func (o *Order) reversedIf(turns bool) *Order {
+	if o != nil && turns && !o.byLabels {
+		o.descending = !o.descending
+	}
+	return o
+}

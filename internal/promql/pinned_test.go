@@ -1,0 +1,37 @@
+package promql_test
+
+import (
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// Operators report at a steady rate of work, so their reports measure it without a clock.
+func TestAPinnedRangeIsComputedOnce(t *testing.T) {
+	const steps = 1440
+	var all []stored
+	for meter := range 50 {
+		key, _ := series.KeyFromMap(map[string]string{"__name__": "kw", "meter": string(rune('A' + meter))})
+		s := stored{key: key}
+		for i := range int64(steps) {
+			s.Append(i*minute, float64(i))
+		}
+		all = append(all, s)
+	}
+	work := func(query string) (reports int) {
+		tree := newTree(all, 1)
+		tree.onWorking = func() { reports++ }
+		result, _, err := tree.query(stream.Request{Query: query, End: (steps - 1) * minute, Step: minute})
+		if err != nil || len(result) != len(all) || len(result[0].Floats) != steps {
+			t.Fatalf("%s gives %d series, %v", query, len(result), err)
+		}
+		return reports
+	}
+	plain := work("kw")
+	for _, query := range []string{"avg_over_time(kw[1d] @ end())", "quantile_over_time(1 - 0.05, kw[1d:1m] @ end())"} {
+		if got := work(query); got > 3*plain {
+			t.Errorf("%s makes %d reports, and a plain selector %d", query, got, plain)
+		}
+	}
+}
