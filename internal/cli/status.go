@@ -24,8 +24,11 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show nodes, shards without a quorum, and what each query waits for",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			var cluster status.Cluster
+			cluster := status.Checked{Cluster: new(status.Cluster)}
 			request := fetch.Request{Method: http.MethodGet, Path: status.Path}
+			if check {
+				request.Path += "?" + status.CheckParameter + "=true"
+			}
 			if err := askServer(cmd, &server, request, &cluster); err != nil {
 				return err
 			}
@@ -46,7 +49,8 @@ func newStatusCommand() *cobra.Command {
 	server.registerForOperator(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print everything as JSON")
 	cmd.Flags().BoolVar(&all, "all", false, "list every node and query, however many")
-	cmd.Flags().BoolVar(&check, "check", false, "exit with status 1 if a shard lacks its quorum")
+	cmd.Flags().BoolVar(&check, "check", false,
+		"also try an empty write on every shard; exit with 1 if one fails, or a shard lacks its quorum")
 	return cmd
 }
 

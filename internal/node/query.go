@@ -41,7 +41,7 @@ func newQueryServer(n *node) *queryServer {
 		Track(n.mux)
 	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
 	status.New(status.Config{
-		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: cancel,
+		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: cancel, ProbeWrites: q.writer.Probe,
 		Report: func() status.Report { return q.report(n.state()) },
 	}).Register(n.mux)
 	return q

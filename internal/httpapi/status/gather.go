@@ -38,6 +38,8 @@ type Config struct {
 	Report func() Report
 	// Cancel ends the query with that id, if it runs here. It is nil on storage nodes.
 	Cancel func(id string) bool
+	// ProbeWrites takes an empty write through every shard. It is nil on storage nodes.
+	ProbeWrites func(context.Context) error
 }
 
 // A Service is one node's part in gathering the status of the cluster.

@@ -54,7 +54,11 @@ func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
 	select {
 	case s.gathering <- struct{}{}:
 		defer func() { <-s.gathering }()
-		writeJSON(w, s.Gather(r.Context()))
+		if r.URL.Query().Get(CheckParameter) == "true" {
+			writeJSON(w, s.check(r.Context()))
+		} else {
+			writeJSON(w, s.Gather(r.Context()))
+		}
 	case <-time.After(sendLimit):
 		respond.Error(w, fault.New(fault.MemoryBudget, "too many clients ask for the status at once; retry later"))
 	case <-r.Context().Done():
