@@ -199,14 +199,3 @@ func TestOneLiveNodeHoldsItsBlock(t *testing.T) {
 		t.Error("another cluster could take the ports of this one's stopped nodes")
 	}
 }
-
-func TestAFlagWithoutEffectContradictsNoCluster(t *testing.T) {
-	spec := DefaultSpec()
-	flags := spec.Flags()
-	if err := flags.Parse([]string{"--hold-repair"}); err != nil {
-		t.Fatal(err)
-	}
-	if err := Agreeing(flags)(DefaultSpec()); err != nil {
-		t.Error(err)
-	}
-}

@@ -72,8 +72,6 @@ func (s *Spec) Flags() *pflag.FlagSet {
 		"store the series of this `selector` together, for a large export that recurs; repeat it, or give '' for none")
 	f.StringArrayVar(&s.ExportTo, exportToFlag, s.ExportTo,
 		"let the servers write exports below this `URL` of an S3 store; repeat it, or give '' for none")
-	f.Bool("hold-repair", false, "no effect")
-	_ = f.MarkHidden("hold-repair") // scripts for the first release may still pass it
 	return f
 }
 
@@ -82,8 +80,8 @@ func Agreeing(given *pflag.FlagSet) func(existing Spec) error {
 	return func(existing Spec) error {
 		var errs []error
 		existing.Flags().VisitAll(func(has *pflag.Flag) {
-			if has.Hidden || has.Name == colocateFlag || has.Name == exportToFlag {
-				return // These have no effect, or amend the cluster, so they contradict nothing.
+			if has.Name == colocateFlag || has.Name == exportToFlag {
+				return // These amend the cluster, so they contradict nothing.
 			}
 			if f := given.Lookup(has.Name); f.Changed && f.Value.String() != has.Value.String() {
 				errs = append(errs, SpecError{fmt.Errorf("--%s %v contradicts the existing cluster, which has %s",
