@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -39,6 +40,18 @@ func Snippets(t testing.TB, page string, languages ...string) (snippets []Snippe
 		t.Fatalf("%s has no block in %q", page, languages)
 	}
 	return snippets
+}
+
+// Recipe returns the first shell block of a page that has the text.
+func Recipe(t testing.TB, page, text string) string {
+	t.Helper()
+	for _, snippet := range Snippets(t, page, "sh", "console") {
+		if strings.Contains(snippet.Text, text) {
+			return snippet.Text
+		}
+	}
+	t.Fatalf("%s has no block with %q", page, text)
+	return ""
 }
 
 // Shell runs a script in dir, with sluice on its PATH and more in its environment. It stops at the first failure.

@@ -163,12 +163,12 @@ func TestALaterFullBackupDecidesForAllButExpiredTime(t *testing.T) {
 func TestBackupsAfterAWrongDeletionLeaveTheEarlierOnes(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t)
-	saved := sample("a", today()-day).With(sample("a", today()-3*day))
+	saved := sample("a", today()-day).With(sample("a", today()-3*day)).With(sample("b", today()-day))
 	o.old.Save(saved)
 	o.run(full, o.old).Succeeded()
 	o.run(daily, o.old).Succeeded()
 	before := o.backups()
-	o.old.Sluice("delete", "--match", "*", "--all-time", "--yes").Succeeded()
+	o.old.Sluice("delete", "--match", "a", "--all-time", "--yes").Succeeded()
 	o.run(full, o.old).Succeeded()
 	o.run(daily, o.old).Succeeded()
 

@@ -20,7 +20,7 @@ import (
 
 const (
 	power    = "grid_active_power_kilowatts"
-	lookback = 5 * time.Minute
+	lookback = 16 * time.Minute
 )
 
 // needPython skips the test unless python3 has the modules. In CI the test goes on, and fails.
@@ -137,7 +137,7 @@ func TestThePlannersPageRunsFromTopToBottom(t *testing.T) {
 	requireAnswers(t, answers, out, strings.Join(top, ", "), strings.Join(byDay, ", "), readings, highest)
 }
 
-// Each feeder has two meters of 100 kW, which never report at the same moment. They peak
+// Each feeder has two meters of 100 kW, which report every 15 minutes, and never at one moment. They peak
 // at times that a day in UTC, or one of 24 hours, would give to another date.
 func TestThePlannersPageOnMetersWithKnownPeaks(t *testing.T) {
 	t.Parallel()
@@ -149,7 +149,7 @@ func TestThePlannersPageOnMetersWithKnownPeaks(t *testing.T) {
 		{utc(25, 22, 15): 400}, {utc(26, 8, 0): 350},
 	} {
 		s := client.Series{Labels: map[string]string{"__name__": power, "feeder": fmt.Sprint("fdr-", i/2), "device": fmt.Sprint(i)}}
-		for at := utc(24, 0, 0); at.Before(utc(29, 0, 0)); at = at.Add(lookback) {
+		for at := utc(24, 0, 0); at.Before(utc(29, 0, 0)); at = at.Add(15 * time.Minute) {
 			s.Timestamps, s.Values = append(s.Timestamps, at.UnixMilli()+int64(1000+7000*i)), append(s.Values, cmp.Or(odd[at], 100))
 		}
 		meters = append(meters, s)
@@ -160,5 +160,5 @@ func TestThePlannersPageOnMetersWithKnownPeaks(t *testing.T) {
 	answers, out := follow(t, t.TempDir(), keepsTheCluster, "SLUICE_SERVER="+c.URL)
 	requireAnswers(t, answers, out, "fdr-0=900, fdr-1=751, fdr-2=500",
 		"fdr-0 2025-10-25=200, fdr-0 2025-10-26=900, fdr-0 2025-10-27=1050, "+
-			"fdr-1 2025-10-25=600, fdr-1 2025-10-26=751, fdr-1 2025-10-27=200", len(meters)*int(24*time.Hour/lookback), 950)
+			"fdr-1 2025-10-25=600, fdr-1 2025-10-26=751, fdr-1 2025-10-27=200", len(meters)*96, 950)
 }
