@@ -8,7 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// CheckParameter, set to true on a request for Path, asks for a Checked.
+// CheckParameter asks Path for a Checked, if it is true.
 const CheckParameter = "check"
 
 // Checked is the state of a cluster, and whether it saved a write just then. Nodes can all be
