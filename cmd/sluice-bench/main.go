@@ -64,10 +64,11 @@ func newRootCommand() *cobra.Command {
 	flags.Int64Var(&cfg.Data.StoredSeries, "stored-series", 0, "write this many series by remote write, and measure on those")
 	flags.IntVar(&cfg.Data.Days, "stored-days", 1, "days of the stored series, ending with --day")
 	flags.BoolVar(&cfg.Data.Live, "stored-live", false, "write --day a minute at a time, and not a series at a time")
+	flags.Int64Var(&cfg.Data.HugeDevice, "huge-device", 0, "give one device the written series of this many `devices`")
 	flags.IntVar(&r.repeat, "repeat", 1, "number of runs")
 	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
 	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare(), r.promql())
-	root.AddCommand(r.live(), r.send(), r.check(), r.totals())
+	root.AddCommand(r.devices(), r.live(), r.send(), r.check(), r.totals())
 	return root
 }
 
@@ -116,6 +117,8 @@ func (r *runner) prepare() (err error) {
 		require(r.repeat > 0 && cfg.Data.Days > 0, "--repeat and --stored-days must be 1 or more"),
 		require(cfg.Data.Minutes > 0 && cfg.Data.Minutes <= 1440, "--minutes must be from 1 to 1440"),
 		require(cfg.Data.StoredSeries >= 0, "--stored-series must not be negative"),
+		require(cfg.Data.HugeDevice >= 0 && (cfg.Data.StoredSeries == 0 || cfg.Data.HugeDevice < cfg.Data.StoredSeries/20),
+			"--huge-device must leave some other device, and each has 20 series"),
 		require(!cfg.Keep || cfg.Dir != "", "--keep needs --dir"),
 	)
 }

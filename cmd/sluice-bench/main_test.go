@@ -42,6 +42,8 @@ func TestScenarios(t *testing.T) {
 		"crowd":     {"crowd --synthetic-series 1000000 --clients 3 --format ndjson --duration 100ms --probes 3", "clients_served", 3},
 		"cancel":    {"cancel --synthetic-series 1000000000 --queries 8 --wave 2", "goroutines_after", 1},
 		"small":     {"small --synthetic-series 1000000 --queries 5 --idle 10ms", "query_max_ms", 0},
+		"devices":   {"devices --stored-series 400 --minutes 70 --huge-device 3 --shard-by device --clients 2 --duration 50ms", "queries_per_second", 1},
+		"huge":      {"export --stored-series 400 --minutes 5 --huge-device 3 --shard-by device", "series", 400},
 		"live":      {"live --series 9000 --senders 3 --minutes 4 --churn 20 --roots 2 --night --quiet-for 1ms --crash", "samples", 24000},
 		"write":     {"write --series 3000 --live-minutes 3 --export", "samples", 5900},
 	} {

@@ -81,6 +81,20 @@ func (r *runner) small() *cobra.Command {
 	return cmd
 }
 
+func (r *runner) devices() *cobra.Command {
+	var s bench.Devices
+	cmd := r.command("devices", "Time queries for one device's hour, from one client and from many", &s, func() error {
+		return errors.Join(
+			require(s.Clients > 0 && s.Duration > 0, "--clients and --duration must be above 0"),
+			require(s.Endpoint == "export" || s.Endpoint == "query_range", "--endpoint must be export or query_range"),
+		)
+	})
+	cmd.Flags().StringVar(&s.Endpoint, "endpoint", "query_range", "query_range or export")
+	cmd.Flags().IntVar(&s.Clients, "clients", 64, "number of clients at once")
+	cmd.Flags().DurationVar(&s.Duration, "duration", 5*time.Second, "how long to time one client, and then all")
+	return cmd
+}
+
 func (r *runner) writes() *cobra.Command {
 	var s bench.Writes
 	cmd := r.command("write", "Time remote write, as backfill or as live traffic", &s, func() error {

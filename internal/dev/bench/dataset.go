@@ -21,6 +21,9 @@ const (
 	storedSource    = "written"
 )
 
+// hugeDevice is the name of the joined devices. It sorts before all others, as they do.
+const hugeDevice = "ied"
+
 const (
 	minute     = int64(time.Minute / time.Millisecond)
 	dayMinutes = 24 * 60
@@ -37,6 +40,8 @@ type dataset struct {
 	// churn is the share of the series that begin, and the share that end, between churnStart and churnEnd.
 	churn                float64
 	churnStart, churnEnd int64
+	// joined is the number of devices, from the first on, that report as one. The label device_part tells them apart.
+	joined int64
 }
 
 func newDataset(cfg topology.Synthetic, source string, day time.Time, minutes int64) *dataset {
@@ -86,9 +91,13 @@ func (c *cursor) key(number int64) series.Key {
 	s, key := c.fleet.Series(number), c.keyBuffer[:0]
 	for label := range synthetic.Labels {
 		key = series.AppendField(key, label.String())
-		if label.String() == "source" {
+		switch {
+		case label.String() == "source":
 			key = series.AppendField(key, c.source)
-		} else {
+		case label.String() == "device" && s.Device() < c.joined:
+			key = series.AppendField(series.AppendField(key, hugeDevice), "device_part")
+			fallthrough
+		default:
 			key = append(c.fleet.AppendValue(key, s, label), 0)
 		}
 	}
@@ -113,8 +122,21 @@ func (c *cursor) add(totals *series.Totals, number int64) {
 
 // totals returns what an export of the measured day must give.
 func (d *dataset) totals(ctx context.Context, match []string) (series.Totals, error) {
+	if d.joined > 0 { // the reference does not know these labels
+		return d.addUp(match)
+	}
 	written := reference.Copy{Source: d.source, Lifetime: d.lifetime}
 	return reference.CopyTotals(ctx, d.config, written, match, d.start, d.end)
+}
+
+func (d *dataset) addUp(match []string) (totals series.Totals, err error) {
+	filter, err := compile(match)
+	for c, n := d.cursor(), int64(0); n < d.size && err == nil; n++ {
+		if filter.Matches(c.key(n)) {
+			c.add(&totals, n)
+		}
+	}
+	return totals, err
 }
 
 // all returns the selector of every series.

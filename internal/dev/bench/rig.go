@@ -166,6 +166,7 @@ func (r *Rig) provide(ctx context.Context) (err error) {
 	} else {
 		cfg.Series = r.Data.StoredSeries
 		r.data = newDataset(cfg, storedSource, r.Data.Day, r.Data.Minutes)
+		r.data.joined = r.Data.HugeDevice
 		err = r.store(ctx)
 	}
 	if len(r.Match) == 0 {

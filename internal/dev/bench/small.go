@@ -13,6 +13,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -30,11 +31,13 @@ func (s Small) Run(ctx context.Context, r *Rig) (Figures, error) {
 		return nil, err
 	}
 	f.add("first_query_ms", milliseconds(first[0]))
+	cpu := r.cpuSeconds()
 	queries, err := r.timeQueries(ctx, pace{count: s.Requests})
 	if err != nil {
 		return nil, err
 	}
 	f.addSpread("query", queries)
+	f.addQueryCPU(cpu, r.cpuSeconds(), len(queries))
 
 	if _, err := r.awaitIdle(ctx); err != nil {
 		return nil, err
@@ -44,6 +47,17 @@ func (s Small) Run(ctx context.Context, r *Rig) (Figures, error) {
 	after := usage{cpu: r.cpuSeconds()}
 	f.add("idle_cores", (after.totalCPU()-before.totalCPU())/time.Since(began).Seconds())
 	return f, ctx.Err()
+}
+
+// addQueryCPU adds the CPU time of one query, given each role's seconds before and after so many.
+func (f *Figures) addQueryCPU(before, after map[topology.Role]float64, queries int) {
+	total := 0.0
+	for _, role := range roles() {
+		each := (after[role] - before[role]) * 1e3 / float64(queries)
+		f.add("cpu_"+string(role)+"_ms_per_query", each)
+		total += each
+	}
+	f.add("cpu_ms_per_query", total)
 }
 
 // A pace is a number of requests that go one after the other.

@@ -22,6 +22,8 @@ type Data struct {
 	Days int
 	// Live sends the measured day a minute at a time, and not a series at a time.
 	Live bool
+	// HugeDevice, unless it is zero, gives one device the written series of that many.
+	HugeDevice int64
 }
 
 const (

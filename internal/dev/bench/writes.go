@@ -28,6 +28,7 @@ func (w Writes) Run(ctx context.Context, r *Rig) (Figures, error) {
 	cfg := r.topology.Synthetic
 	cfg.Series = w.Series
 	data := newDataset(cfg, "load-"+rand.Text()[:4], r.Data.Day, cmp.Or(w.LiveMinutes, r.Data.Minutes))
+	data.joined = r.Data.HugeDevice
 	clients, err := r.writeClients(w.Writers)
 	if err != nil {
 		return nil, err

@@ -66,7 +66,11 @@ type identity struct {
 
 func (n *Network) identify(node *topology.Node) identity {
 	t := n.cfg.Topology
-	return identity{t.Cluster, t.Shards, t.Synthetic, node.Name, node.Shard, node.Replica}
+	cluster := t.Cluster
+	if t.ShardBy != "" { // a field of its own would not do: a release that lacks it would ignore it, and agree
+		cluster += fmt.Sprintf(" with shard_by %q", t.ShardBy)
+	}
+	return identity{cluster, t.Shards, t.Synthetic, node.Name, node.Shard, node.Replica}
 }
 
 // dial makes one connection for l, and has the peer agree to it.

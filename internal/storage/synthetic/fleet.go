@@ -131,6 +131,9 @@ func (f *Fleet) Series(number int64) Series {
 	return Series{number, place / phases, s, &s.signals[place%phases]}
 }
 
+// Device returns the number of the device that reports s.
+func (s Series) Device() int64 { return s.device }
+
 // firstOf returns the number of the device's first series in s, or s.end.
 func (s *section) firstOf(device int64) int64 {
 	return min(s.first+min(device, s.end-s.first)*int64(len(s.signals)), s.end)
