@@ -63,6 +63,7 @@ type segmentFile struct {
 	// The segment has no sample that a deletion up to the index Deleted has taken, and none that a
 	// replacement up to Replaced has overwritten. Overrides is the index of its own last replacement.
 	Deleted, Replaced, Overrides uint64
+	Half                         half `json:",omitzero"`
 }
 
 func (f *segmentFile) open() *segment.File {

@@ -66,9 +66,26 @@ func (w *writer) resolve() error {
 	return nil
 }
 
+// openSaved makes w.saved reach the times of all lookups.
+func (w *writer) openSaved() {
+	span := noTimes
+	for _, l := range w.lookups {
+		span = span.Hull(piece.Range{Start: l.time, End: l.time})
+	}
+	switch {
+	case w.saved == nil:
+		w.saved = newViewReader(w.view, wholeDays(span), 0)
+	case w.saved.span.Hull(span) != w.saved.span:
+		w.saved = newViewReader(w.view, allTimes, 0)
+	}
+}
+
 // compare marks the refused among the n lookups of one series, from an index on.
 // It sets w.free to the samples that are new.
 func (w *writer) compare(from, n int) error {
+	if from == 0 {
+		w.openSaved()
+	}
 	lookups := w.lookups[from:][:n]
 	span := piece.Range{Start: lookups[0].time, End: lookups[len(lookups)-1].time}
 	if err := w.focus(lookups[0].number, span); err != nil {
@@ -155,9 +172,6 @@ func (w *writer) prefetchIfCold(from int, span piece.Range) error {
 
 // focus turns w.saved to a series, in those layers that may hold some of span.
 func (w *writer) focus(number uint64, span piece.Range) (err error) {
-	if w.saved == nil {
-		w.saved = newViewReader(w.view, allTimes, 0)
-	}
 	var key series.Key
 	inFiles := w.sealedMayHold(number, span)
 	if inFiles || len(w.saved.tombstones) > 0 {
@@ -199,9 +213,22 @@ func (w *writer) sealedMayHold(number uint64, span piece.Range) bool {
 	if late && !w.uncovered.Overlaps(span) {
 		return false
 	}
-	return slices.ContainsFunc(w.view.Segments, func(f *segmentFile) bool {
+	return slices.ContainsFunc(w.segmentsNear(span), func(f *segmentFile) bool {
 		return f.Times.Overlaps(span) && f.numbers().has(number) && (!late || !f.covered.Load())
 	})
+}
+
+// segmentsNear returns those that overlap the days of span. Most commands ask only for one day.
+func (w *writer) segmentsNear(span piece.Range) []*segmentFile {
+	if days := wholeDays(span); days != w.nearDays {
+		w.near, w.nearDays = w.near[:0], days
+		for _, f := range w.view.Segments {
+			if f.Times.Overlaps(days) {
+				w.near = append(w.near, f)
+			}
+		}
+	}
+	return w.near
 }
 
 // coverIfWorthwhile adds a segment's newest times to machine.newest, which after a start has none. That takes
@@ -211,7 +238,7 @@ func (w *writer) coverIfWorthwhile(number uint64, span piece.Range) error {
 	if !w.uncovered.Overlaps(span) || !m.newest.before(number, span.Start) {
 		return nil
 	}
-	for _, f := range w.view.Segments {
+	for _, f := range w.segmentsNear(span) {
 		if f.covered.Load() || f.damaged.Load() || !f.Times.Overlaps(span) {
 			continue
 		}

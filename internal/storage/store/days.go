@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
 // dayCounts finds the days that hold a large share of some samples, in fixed memory. It is Misra
@@ -52,4 +53,9 @@ func (d *dayCounts) above(share int64) (days []int64) {
 	}
 	slices.Sort(days)
 	return days
+}
+
+// wholeDays widens r to midnights.
+func wholeDays(r piece.Range) piece.Range {
+	return piece.Range{Start: chunk.WindowStart(r.Start), End: chunk.WindowStart(r.End) + chunk.Window - 1}
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -16,44 +17,70 @@ const (
 	tableReadAheadBytes = 128 << 10
 )
 
+// cursorBytes is what the cursors of one reader's segments may hold, apart from what they read ahead.
+const cursorBytes = ScanBytes / 2
+
 // A reader reads one series at a time from some segments and memtables, without the samples
 // that tombstones hide. Series must come in the order of their keys, or else after a rewind.
 type reader struct {
-	piece.Union
 	segments   []*segmentReader
+	windows    windows
+	cursors    *segment.Pool
 	memtables  []*memtableReader
 	large      []*memtable // those that are worth warming
 	tombstones []*tombstone
 	overriders []*segment.Cursor // segments that take samples away, and add none
+	colocation *colocation       // nil unless it tells some of the segments apart
 
 	span    piece.Range
 	numbers numberRange // of all that it reads
 	edit    uint64      // the last one that the current series reflects
 
-	layers  []piece.Layer
+	series  focusedSeries
 	matched []*tombstone
+
+	// The union has the layers of the current series in one window.
+	union   piece.Union
+	window  *window
+	layers  []piece.Layer
 	masks   []*piece.Mask // the first masked are in use
 	masked  int
 	scratch piece.MaskScratch
 }
 
+// A focusedSeries is what a reader was last turned to.
+type focusedSeries struct {
+	key    series.Key
+	number uint64
+	half   half
+	span   piece.Range
+	turn   uint64 // counts the calls of focus
+}
+
 type segmentReader struct {
 	*segmentFile
+	half         half
+	pool         *segment.Pool
 	readAhead    int64
 	cursor       *segment.Cursor // nil until it is needed
+	turn         uint64          // in which the cursor was focused
 	replacements []piece.Layer   // some of reader.overriders
 }
 
 type memtableReader struct {
 	*memtable
 	loaded head.Series
+	layers []piece.Layer // of loaded
 }
 
 func newReader(segments []*segmentFile, tombstones []*tombstone, readAhead int64) *reader {
-	r := &reader{tombstones: tombstones, span: allTimes, numbers: noNumbers}
+	r := &reader{
+		windows: newWindows(segments), tombstones: tombstones, span: allTimes, numbers: noNumbers,
+		cursors: segment.NewPool(max(cursorBytes-len(segments)*segment.IdleCursorBytes, cursorBytes/4)),
+	}
 	share := readAhead / int64(max(len(segments), 2))
 	for _, f := range segments {
-		r.segments = append(r.segments, &segmentReader{segmentFile: f, readAhead: share})
+		r.segments = append(r.segments, &segmentReader{segmentFile: f, pool: r.cursors, readAhead: share})
 		r.numbers = r.numbers.hull(f.numbers())
 	}
 	return r
@@ -65,6 +92,11 @@ func newViewReader(v *view, span piece.Range, readAhead int64) *reader {
 	tombstones := where(v.tombstones(), func(t *tombstone) bool { return t.times.Overlaps(span) })
 	r := newReader(segments, tombstones, readAhead)
 	r.span = span
+	for _, f := range r.segments {
+		if f.half = v.colocation.halfOfSegment(f.segmentFile); f.half != (half{}) {
+			r.colocation = v.colocation
+		}
+	}
 	for m := range v.memtables {
 		r.addMemtable(m, m == v.active)
 	}
@@ -98,7 +130,7 @@ func (r *reader) subtractOverriders(c *contents) {
 				continue
 			}
 			if cursors[later] == nil {
-				cursors[later] = later.open().Cursor(0)
+				cursors[later] = r.cursors.Cursor(later.open(), 0)
 				r.overriders = append(r.overriders, cursors[later])
 			}
 			f.replacements = append(f.replacements, cursors[later])
@@ -108,7 +140,8 @@ func (r *reader) subtractOverriders(c *contents) {
 
 // focus turns to a series, in the memtables and in the segments that overlap span. It reads no file.
 func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
-	r.layers, r.matched, r.masked = r.layers[:0], r.matched[:0], 0
+	r.series = focusedSeries{key, number, r.halfOf(key), span, r.series.turn + 1}
+	r.matched = r.matched[:0]
 	for _, t := range r.tombstones {
 		if t.filter.Matches(key) {
 			r.matched = append(r.matched, t)
@@ -117,27 +150,94 @@ func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
 	for _, c := range r.overriders {
 		c.Focus(key, number)
 	}
-	for _, f := range r.segments {
-		if f.numbers().has(number) && f.Times.Overlaps(span) {
-			r.add(f.focus(key, number), f.Deleted, f.replacements)
-		}
-	}
 	for _, m := range r.memtables {
 		m.mu.RLock()
+		m.layers = nil
 		if m.samples.Times.Overlaps(r.span) {
-			for _, layer := range m.samples.Load(number, &m.loaded) {
-				r.add(layer, m.began, nil)
-			}
+			m.layers = m.samples.Load(number, &m.loaded)
 		}
 		r.edit = m.edit
 		m.mu.RUnlock()
 	}
-	r.Focus(r.layers)
+	r.window = nil
+	r.enter(span.Start)
+}
+
+// halfOf returns a series' half, if that lets r pass over any segment.
+func (r *reader) halfOf(key series.Key) half {
+	if r.colocation == nil {
+		return half{}
+	}
+	return r.colocation.halfOfSeries(key)
+}
+
+// enter gives the union the layers of the window that t lies in, and returns its end.
+func (r *reader) enter(t int64) (end int64) {
+	w, s := r.windows.at(t), &r.series
+	if w == r.window {
+		return w.end
+	}
+	r.window, r.layers, r.masked = w, r.layers[:0], 0
+	for _, i := range w.segments {
+		f := r.segments[i]
+		if !f.mayHold(s.number, s.half) || !f.Times.Overlaps(s.span) {
+			continue
+		}
+		if f.turn != s.turn {
+			f.focus(s.key, s.number)
+			f.turn = s.turn
+		}
+		r.add(f.cursor, f.Deleted, f.replacements)
+	}
+	for _, m := range r.memtables {
+		for _, layer := range m.layers {
+			r.add(layer, m.began, nil)
+		}
+	}
+	r.union.Focus(r.layers)
+	return w.end
+}
+
+// Piece returns the current series' first piece from start to end.
+func (r *reader) Piece(start, end int64, form piece.Form) (piece.Piece, error) {
+	for {
+		limit := min(r.enter(start), end)
+		p, err := r.union.Piece(start, limit, form)
+		if err != nil || limit == end {
+			return p, err
+		}
+		if p.Count > 0 {
+			p.Last = false
+			return p, nil
+		}
+		start = limit + 1
+	}
+}
+
+// Samples is Piece, decoded, for a range within one day.
+func (r *reader) Samples(start, end int64) (chunk.Samples, error) {
+	r.enter(start)
+	return r.union.Samples(start, end)
+}
+
+// Has reports whether the current series has a sample from start to end.
+func (r *reader) Has(start, end int64) (bool, error) {
+	for {
+		limit := min(r.enter(start), end)
+		if has, err := r.union.Has(start, limit); has || err != nil || limit == end {
+			return has, err
+		}
+		start = limit + 1
+	}
+}
+
+func (f *segmentReader) mayHold(number uint64, h half) bool {
+	return f.numbers().has(number) && f.half.includes(h)
 }
 
 func (f *segmentReader) focus(key series.Key, number uint64) *segment.Cursor {
 	if f.cursor == nil {
-		f.cursor = f.open().Cursor(f.readAhead)
+		f.cursor = f.pool.Cursor(f.open(), f.readAhead)
 	}
 	f.cursor.Focus(key, number)
 	return f.cursor
@@ -164,13 +264,7 @@ func (r *reader) add(layer piece.Layer, deleted uint64, replacements []piece.Lay
 }
 
 // rewind lets the next focus go anywhere.
-func (r *reader) rewind() {
-	for _, f := range r.segments {
-		if f.cursor != nil {
-			f.cursor.Rewind()
-		}
-	}
-}
+func (r *reader) rewind() { r.cursors.Rewind() }
 
 func tablesOf(files []*tableFile, numbers numberRange) []*tableFile {
 	return where(files, func(f *tableFile) bool { return f.numbers().overlaps(numbers) })

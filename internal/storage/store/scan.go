@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -56,10 +57,11 @@ type scan struct {
 	list   func(*scan, table.Row) (bool, error)
 	listed numberRange
 
-	mu     sync.Mutex // against unpinScans
-	view   *view
-	reader *reader
-	walk   *walk
+	outdated atomic.Bool // the store has a newer view
+	mu       sync.Mutex  // against unpin
+	view     *view
+	reader   *reader
+	walk     *walk
 
 	span     piece.Range
 	from     int64 // where the current series goes on
@@ -79,6 +81,7 @@ func (s *scan) start() error {
 	s.store.scans.Store(s, nil)
 	err := s.open()
 	s.mu.Unlock()
+	s.unpin()
 	if err != nil {
 		s.Close()
 	}
@@ -137,10 +140,11 @@ func (s *scan) tableCursors() []table.Cursor {
 }
 
 // Next implements stream.Source. Costly regular expressions run here, without the
-// lock: sealing waits for that lock, and writes wait for sealing.
+// lock, so that they keep no sealed memtable in memory.
 func (s *scan) Next() (stream.Record, error) {
 	s.filter.Renew()
 	record, err := s.nextCandidate()
+	s.unpin()
 	if err != nil || record.Kind() == stream.Progress || s.filter.Confirm(record.Key()) {
 		return record, err
 	}
@@ -187,7 +191,7 @@ func (s *scan) advance() error {
 		} else if found, err := s.read(row); found || err != nil {
 			return err
 		}
-		effort += emptyEffort * (1 + len(s.reader.layers) + len(s.reader.tombstones))
+		effort += emptyEffort * (1 + len(s.reader.windows)*len(s.reader.layers) + len(s.reader.tombstones))
 		if effort > maxEffort {
 			s.record = stream.AppendProgress(s.record[:0], row.Key)
 			return nil
@@ -260,11 +264,19 @@ func (s *scan) Close() {
 func (s *Store) unpinScans() {
 	for key := range s.scans.Range {
 		sc := key.(*scan)
-		sc.mu.Lock()
-		if sc.view != s.view.Load() {
-			sc.release()
+		sc.outdated.Store(true)
+		sc.unpin()
+	}
+}
+
+// unpin never waits, since a scan holds its lock while it reads the disk. It then calls unpin itself.
+func (s *scan) unpin() {
+	for s.outdated.Load() && s.mu.TryLock() {
+		s.outdated.Store(false)
+		if s.view != s.store.view.Load() {
+			s.release()
 		}
-		sc.mu.Unlock()
+		s.mu.Unlock()
 	}
 }
 

@@ -126,7 +126,9 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	s.applied.Store(c.State.Index)
 	s.lastEdit.Store(c.State.LastEdit)
 	s.cache.generation = c.State.Generation
-	s.view.Store(&view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State})
+	s.view.Store(&view{
+		checkpoint: c, active: newMemtable(c.State, 0), state: c.State, colocation: newColocation(opts.Colocate),
+	})
 	for f := range c.files {
 		if f.Suspect || f.disk.Size != f.extent.Size {
 			s.reportDamage(f.handle, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))

@@ -17,7 +17,8 @@ type view struct {
 	frozen []*frozen // oldest first; they wait to be sealed
 	active *memtable
 	// state is as of the last command that was not a Write or a Replace. Its Marked is not for reading.
-	state state
+	state      state
+	colocation *colocation
 }
 
 // A memtable holds what the commands after the index began have added.

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"slices"
-
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -42,6 +40,7 @@ const (
 	batchSeries     = 256
 	batchKeyBytes   = 48 << 10
 	batchUnselected = 4
+	batchReads      = 8 << 10 // one for each series in each segment
 )
 
 // maxColdBatches is how long a walk trusts that the disk is cold.
@@ -115,7 +114,7 @@ func (w *walk) prefetch(second, third *rowBatch) error {
 		return nil
 	}
 	w.coldBatches--
-	if err := w.fill(third, batchSeries); err != nil {
+	if err := w.fill(third, min(batchSeries, 1+batchReads/len(r.segments))); err != nil {
 		return err
 	}
 	return w.ask(third.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
@@ -125,13 +124,17 @@ func (w *walk) prefetch(second, third *rowBatch) error {
 
 // ask has the kernel fetch the blocks that visit finds for some series in each segment.
 func (w *walk) ask(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
+	halves := make([]half, len(rows))
+	for i, row := range rows {
+		halves[i] = w.reader.halfOf(row.Key)
+	}
 	for _, f := range w.reader.segments {
 		prefetcher := tree.Prefetcher{File: f.disk}
 		if f.cursor != nil {
 			f.cursor.Rewind()
 		}
-		for _, row := range rows {
-			if !row.Selected || !f.numbers().has(row.Number) {
+		for i, row := range rows {
+			if !row.Selected || !f.mayHold(row.Number, halves[i]) {
 				continue
 			}
 			if err := visit(f.focus(row.Key, row.Number), &prefetcher); err != nil {
@@ -165,9 +168,7 @@ func (w *walk) fill(b *rowBatch, count int) error {
 }
 
 // cold reports whether reads are waiting for the disk.
-func (r *reader) cold() bool {
-	return slices.ContainsFunc(r.segments, func(f *segmentReader) bool { return f.cursor != nil && f.cursor.Cold() })
-}
+func (r *reader) cold() bool { return r.cursors.Cold() }
 
 // warmFrom is the number of series from which a memtable is larger than the processor's caches.
 const warmFrom = 8 << 10
@@ -191,8 +192,10 @@ const prefetchBytes = 4 << 20
 
 // prefetchAt has the kernel fetch the pages that would hold one sample, and returns how many they are.
 func (r *reader) prefetchAt(key series.Key, number uint64, t int64) (pages int, _ error) {
-	for _, f := range r.segments {
-		if !f.numbers().has(number) || !f.Times.Overlaps(piece.Range{Start: t, End: t}) {
+	h := r.halfOf(key)
+	for _, i := range r.windows.at(t).segments {
+		f := r.segments[i]
+		if !f.mayHold(number, h) || !f.Times.Overlaps(piece.Range{Start: t, End: t}) {
 			continue
 		}
 		prefetcher := tree.Prefetcher{File: f.disk}

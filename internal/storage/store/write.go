@@ -38,6 +38,8 @@ type writer struct {
 
 	// sealed bounds the times of all segments, and uncovered those that machine.newest leaves out.
 	sealed, uncovered piece.Range
+	near              []*segmentFile // those that overlap nearDays
+	nearDays          piece.Range
 	// These are made when the first sample has to be compared with saved ones.
 	saved      *reader
 	finders    []*table.Finder

@@ -19,21 +19,21 @@ import (
 // bound is no less than (key, t). The cursor stays on a page for as long as that is the one.
 type Cursor struct {
 	file          *File
-	directory     tree.Cursor
 	pages, chunks tree.Reader
-	probe         bound
+	pool          *Pool
+	rewinds       uint64 // those of the pool that it has followed
+	*buffers             // nil while the pool has given them to another
 
 	// The cursor is on a page, past the last one, or nowhere.
 	onPage, past bool
 	block        tree.Block
-	page         page
 	bound        bound
 
 	key     series.Key
 	number  uint64
 	floor   int64 // no earlier page has a fragment of the series that ends at or after this time
-	located bool  // the following fields are set for this series and page
 	ends    bool  // the page ends with this series
+	located bool  // the following fields are set for this series and page
 	present bool
 	first   place // the series' first row in the page, or that of an earlier series
 	picked  place
@@ -42,16 +42,25 @@ type Cursor struct {
 
 // Cursor returns a cursor that holds Info.CursorBytes, and readAhead bytes of pages and chunks.
 func (f *File) Cursor(readAhead int64) *Cursor {
-	c := &Cursor{file: f}
-	c.pages = tree.NewReader(f.Disk, nil, readAhead/4)
-	c.chunks = tree.NewReader(f.Disk, f.Bulk, readAhead*3/4)
-	c.directory.Reset(f.Disk, f.Directory, 0)
+	c := NewPool(0).Cursor(f, readAhead)
+	c.hold()
 	return c
+}
+
+// hold makes sure that c has buffers. They may be without its page.
+func (c *Cursor) hold() {
+	if c.buffers == nil {
+		c.pool.lend(c)
+	}
 }
 
 // Focus turns to a series, whose key must stay valid. It reads nothing.
 // Keys must rise from call to call, unless Rewind is called between.
 func (c *Cursor) Focus(key series.Key, number uint64) {
+	if c.rewinds != c.pool.rewinds {
+		c.rewinds = c.pool.rewinds
+		c.Rewind()
+	}
 	c.key, c.number, c.floor, c.located = key, number, math.MinInt64, false
 }
 
@@ -84,35 +93,54 @@ func (c *Cursor) At(t int64) (chunk.Summary, error) {
 
 // reach moves to the page for time t, and finds the series in it.
 func (c *Cursor) reach(t int64) error {
-	if t >= c.floor && (c.past || c.onPage && c.locate() && (!c.ends || t <= c.bound.time())) {
+	if t < c.floor || !c.past && !c.isOnPageFor(t) {
+		if err := c.enter(c.seek(t)); err != nil {
+			return err
+		}
+		c.floor = t
+	}
+	if c.past {
 		return nil
 	}
-	c.probe = appendBound(c.probe[:0], c.key, t)
-	if err := c.enter(c.directory.Seek(c.probe)); err != nil {
+	if err := c.loadPage(); err != nil {
 		return err
 	}
-	c.floor = t
-	if c.onPage {
-		c.locate()
-	}
+	c.locate()
 	return nil
 }
 
-// locate looks for the series in the page, unless it returns false because the page ends before it.
-func (c *Cursor) locate() bool {
-	if c.located {
-		return true
-	}
-	order := bytes.Compare(c.key, c.bound.key())
-	if order > 0 {
+// isOnPageFor reports whether c is on a page that does not end before the series' time t.
+func (c *Cursor) isOnPageFor(t int64) bool {
+	if !c.onPage {
 		return false
 	}
-	c.located, c.ends, c.passed = true, order == 0, math.MinInt64
+	if !c.located {
+		order := bytes.Compare(c.key, c.bound.key())
+		if order > 0 {
+			return false
+		}
+		c.ends = order == 0
+	}
+	return !c.ends || t <= c.bound.time()
+}
+
+// seek moves the directory to the page for the series' time t.
+func (c *Cursor) seek(t int64) error {
+	c.hold()
+	c.pool.probe = appendBound(c.pool.probe[:0], c.key, t)
+	return c.directory.Seek(c.pool.probe)
+}
+
+// locate looks for the series in the page.
+func (c *Cursor) locate() {
+	if c.located {
+		return
+	}
+	c.located, c.passed = true, math.MinInt64
 	c.picked, c.present = c.page.find(c.number, c.first)
 	if c.present {
 		c.first = c.picked
 	}
-	return true
 }
 
 // enter takes the outcome of a move of the directory, and reads the page there.
@@ -130,22 +158,35 @@ func (c *Cursor) enter(moved error) error {
 		c.bound = appendBound(nil, nil, 0)
 		return c.malformed("directory")
 	}
-	if block := tree.ReadBlock(c.directory.Value()); block != c.block || c.page.rows == 0 {
-		data, err := c.pages.Read(block, c.page.data)
-		c.page, c.block = page{data: data}, block
-		if err != nil {
-			return err
-		}
-		if !c.page.parse() {
-			return c.malformed("page")
-		}
+	if block := tree.ReadBlock(c.directory.Value()); block != c.block {
+		c.block, c.page.rows = block, 0
 	}
-	c.onPage, c.first = true, c.page.start()
+	if err := c.loadPage(); err != nil {
+		return err
+	}
+	c.onPage, c.first, c.ends = true, c.page.start(), bytes.Equal(c.key, c.bound.key())
 	return nil
+}
+
+// loadPage reads the page of c.block, unless c has it.
+func (c *Cursor) loadPage() error {
+	c.hold()
+	if c.page.rows > 0 {
+		return nil
+	}
+	data, err := c.pages.Read(c.block, c.page.data)
+	c.page = page{data: data}
+	if err == nil && !c.page.parse() {
+		err = c.malformed("page")
+	}
+	return err
 }
 
 // AppendEncoded implements piece.Layer.
 func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
+	if err := c.loadPage(); err != nil {
+		return dst, err
+	}
 	block := c.page.chunk(c.picked)
 	dst = slices.Grow(dst, int(block.Size))
 	data, err := c.chunks.Read(block, dst[len(dst):])
@@ -168,8 +209,7 @@ func (c *Cursor) Samples(codec *piece.Codec) (s chunk.Samples, err error) {
 // PrefetchPage asks for the page that At(t) would read. It ends with a Rewind.
 func (c *Cursor) PrefetchPage(p *tree.Prefetcher, t int64) error {
 	c.Rewind()
-	c.probe = appendBound(c.probe[:0], c.key, t)
-	if err := c.directory.Seek(c.probe); err != nil {
+	if err := c.seek(t); err != nil {
 		return err
 	}
 	if c.directory.Valid() && len(c.directory.Value()) == tree.BlockBytes {

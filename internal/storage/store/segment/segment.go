@@ -41,7 +41,9 @@ type Info struct {
 
 // CursorBytes returns the most that a Cursor holds, apart from what it reads ahead.
 func (i *Info) CursorBytes() int {
-	return int(i.Directory.CursorBytes) + i.LongestKey*5/2 + pageBytes*9/8
+	// A key that is longer than the directory's pages is in none of them, and so is never a cursor's bound.
+	directory := int(i.Directory.CursorBytes)
+	return directory + min(i.LongestKey, directory)*5/4 + pageBytes*9/8
 }
 
 // A File is an open segment. It is safe for concurrent use.
