@@ -137,6 +137,8 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 				"shard %d: the write was interrupted, and a deletion or replacement has come since", c.shard)
 		}
 		return reply.LastEdit != c.lastEdit, nil
+	case wire.NotLeader:
+		return reply.Leader != wire.NoLeader && reply.Term > to.term, nil
 	default:
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -36,7 +37,8 @@ type fakeShard struct {
 	leader         int
 	term, lastEdit uint64
 	cutoff         int64
-	frozen         [topology.Replicas]bool
+	// A replica that is frozen does not answer this server. One that is cut off does not answer its peers either.
+	frozen, cutOff [topology.Replicas]bool
 	// putsOffDeletions answers them with Busy.
 	putsOffDeletions bool
 
@@ -44,7 +46,10 @@ type fakeShard struct {
 	entries, bytes int
 }
 
-const commitTime = 5 * time.Millisecond
+const (
+	commitTime  = 5 * time.Millisecond
+	linkTimeout = 9 * time.Second
+)
 
 // withCluster runs test on a fake clock, and checks that nothing stays reserved.
 func withCluster(t *testing.T, shards int, test func(*fakeCluster)) {
@@ -85,16 +90,17 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, enc
 		return nil, fault.New(fault.BadRequest, "malformed")
 	}
 	f.mu.Lock()
-	frozen, intercept := f.shards[to.Shard].frozen[to.Replica], f.intercept
+	s, intercept := f.shards[to.Shard], f.intercept
+	frozen := s.frozen[to.Replica] || request.Relay && s.leader != wire.NoLeader && s.cutOff[s.leader]
+	frozen = frozen || s.cutOff[to.Replica]
 	f.mu.Unlock()
 	if frozen {
-		<-ctx.Done()
-		return nil, ctx.Err()
+		sleep(ctx, linkTimeout)
+		return nil, cmp.Or(ctx.Err(), error(fault.New(fault.Unavailable, "no answer")))
 	}
 	answer := func() []byte {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		s := f.shards[to.Shard]
 		reply := f.answer(s, to.Replica, request)
 		reply.Leader, reply.Term, reply.LastEdit, reply.Cutoff = s.leader, s.term, s.lastEdit, s.cutoff
 		return reply.Append(nil)

@@ -12,9 +12,10 @@ import (
 const (
 	// A call is overdue after the usual time, within these bounds. The replicas are then
 	// asked whether another leads now. A fixed time would have a busy cluster probe, and elect, for every call.
-	minOverdue, maxOverdue = 250 * time.Millisecond, 2 * time.Second
-	// callTimeWeight is about how many calls the average time covers.
+	minOverdue, maxOverdue = 250 * time.Millisecond, time.Second
+	// callTimeWeight is about how many calls the average time covers. None counts for more than maxCallTime.
 	callTimeWeight = 64
+	maxCallTime    = 2 * time.Second
 	// relayAfter is how long a leader may ignore probes, while a follower still follows it,
 	// before writes go through that follower. A follower would have noticed a dead leader by then.
 	relayAfter = 500 * time.Millisecond
@@ -35,6 +36,10 @@ func noRoute() route { return route{replica: wire.NoLeader} }
 
 func (r route) isKnown() bool   { return r.replica != wire.NoLeader }
 func (r route) isRelayed() bool { return !r.relayUntil.IsZero() }
+
+func (r route) sameWay(other route) bool {
+	return r.replica == other.replica && r.isRelayed() == other.isRelayed()
+}
 
 // usualTime returns a time within which nearly all calls have lately been saved.
 func (c *Coordinator) usualTime() time.Duration { return 3 * time.Duration(c.callTime.Load()) }
@@ -58,7 +63,11 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	watch := time.AfterFunc(min(max(c.usualTime(), minOverdue), maxOverdue), func() {
+	overdue := min(max(c.usualTime(), minOverdue), maxOverdue)
+	if to.isRelayed() { // the leader may well be gone, and the follower only slow to notice
+		overdue = minOverdue
+	}
+	watch := time.AfterFunc(overdue, func() {
 		c.search(ctx, to)
 		cancel()
 	})
@@ -68,13 +77,15 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	began := time.Now()
 	reply, err := c.ask(ctx, to.replica, request)
 	if err == nil && reply.Outcome == wire.Saved {
-		c.callTime.Add((int64(min(time.Since(began), maxOverdue)) - c.callTime.Load()) / callTimeWeight)
+		c.callTime.Add((int64(min(time.Since(began), maxCallTime)) - c.callTime.Load()) / callTimeWeight)
 	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.route.replica != to.replica, fault.Is(err, fault.MemoryBudget):
+	case !c.route.sameWay(to), fault.Is(err, fault.MemoryBudget):
+	case err == nil && reply.Outcome == wire.NotLeader && reply.Leader != wire.NoLeader && reply.Term > to.term:
+		c.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
 	case err != nil, reply.Outcome == wire.NotLeader, to.isRelayed() && time.Now().After(to.relayUntil):
 		c.route = noRoute()
 	default:
@@ -109,7 +120,7 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 	for ; urgent || c.awaitProbe(ctx); urgent = false {
 		c.noteProbe(replica)
 		reply, err := c.ask(ctx, replica, request)
-		if err == nil && replica != old.replica && c.adopt(replica, reply, old) {
+		if err == nil && c.adopt(replica, reply, old) {
 			return
 		}
 		if !sleep(ctx, pause) {
@@ -144,6 +155,8 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 	defer c.mu.Unlock()
 	found := route{replica: replica, term: reply.Term, lastEdit: reply.LastEdit}
 	switch {
+	case replica == old.replica && !old.isRelayed(): // the call is on its way there already
+		return false
 	case reply.Outcome == wire.Leading && (!old.isKnown() || reply.Term > old.term):
 	case c.isSilent(reply.Leader) && (!old.isKnown() || c.isSilent(old.replica)):
 		found.relayUntil = time.Now().Add(relayFor)

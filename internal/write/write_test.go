@@ -190,6 +190,37 @@ func TestReachesALeaderThroughItsFollower(t *testing.T) {
 	})
 }
 
+// On a busy cluster the followers take so long to miss their leader that the call goes through one of them first.
+func TestFindsTheSuccessorOfALeaderThatIsCutOff(t *testing.T) {
+	const election = 1500 * time.Millisecond
+	for successor := 1; successor <= 2; successor++ {
+		withCluster(t, 1, func(f *fakeCluster) {
+			f.mustSave(one(keyOf(1), 1, 1))
+			f.change(0, func(s *fakeShard) { s.cutOff[0], s.frozen[3-successor] = true, true })
+			time.AfterFunc(election, func() { f.change(0, func(s *fakeShard) { s.leader, s.term = successor, 2 }) })
+			began := time.Now()
+			f.mustSave(one(keyOf(1), 2, 1))
+			if took := time.Since(began); took > election+maxPause+2*commitTime {
+				t.Errorf("the write took %v", took)
+			}
+		})
+	}
+}
+
+func TestFollowsAMovedLeadAtOnce(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
+		for move := 1; move <= 3; move++ {
+			f.change(0, func(s *fakeShard) { s.leader, s.term = move%3, s.term+1 })
+			began := time.Now()
+			f.mustSave(one(keyOf(1), int64(1+move), 1))
+			if took := time.Since(began); took != 2*commitTime {
+				t.Errorf("the write after move %d took %v", move, took)
+			}
+		}
+	})
+}
+
 func TestSlowLeaderIsWaitedFor(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
 		f.mustSave(one(keyOf(1), 1, 1))

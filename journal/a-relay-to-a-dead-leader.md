@@ -1,0 +1,21 @@
+# A relay to a dead leader
+
+On eight machines, cutting one off during an export stalled all seven roots for 9 s. Without an export, five stalled for 1.2 s and one for 9.9. A killed machine cost only 1.5 s.
+
+Nine seconds is about when a silent link is closed. So some call was waiting for that, although the shard had long had a new leader.
+
+1. A root's call is overdue, and it probes the three replicas. The leader is silent, and a follower says that it still follows it.
+2. After half a second of that, the root concludes that only its own path is broken, and sends the call through the follower. We had assumed that a follower notices a dead leader sooner. But its patience grows with the delays that it sees, up to 2 s, which is why an export made it common.
+3. The follower passes the call on to the dead leader, and waits. Then it wins the election itself.
+4. The root's probes now hear "I lead" from that follower, and **ignored it, because the call was already on its way to that replica**.
+
+A request touches nearly every shard, so one such shard among the hundred that the machine led stops the whole root.
+
+We found it by reading, and then scripted it: `TestFindsTheSuccessorOfALeaderThatIsCutOff` took 9.86 s with an election after 1.5 s. A root now tells a relay from a direct route to the same replica, and the write ends within 0.11 s of the election.
+
+| Also changed | Why |
+|---|---|
+| A relayed call is overdue after 250 ms, and a direct one after at most 1 s, not 2. | The two waits came one after the other, on top of the wait for the shard's slot and the election. |
+| A refusal that names a newer leader is followed without probing. | Leaders now move on purpose, and each move cost every root three probes and a pause. |
+
+A longer wait before relaying would only have made the case rarer, and would slow the case that relays are for.
