@@ -66,8 +66,23 @@ groups:
         expr: increase(sluice_replica_damaged_disks_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} found corruption, and refills from its peers. Check its disk."
+          summary: "{{ $labels.instance }} found corruption, and mends it from its peers. Check its disk."
           runbook_url: docs/runbooks.md#sluicediskdamaged
+
+      - alert: SluiceDamageNotMended
+        expr: sluice_replica_unmendable == 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has damage that no peer can mend. `sluice status` names the samples."
+          runbook_url: docs/runbooks.md#sluicedamagenotmended
+
+      - alert: SluiceReplicasDiffer
+        expr: sluice_replica_diverged == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} and a peer hold different samples. `sluice status` says where."
+          runbook_url: docs/runbooks.md#sluicereplicasdiffer
 
       - alert: SluiceWritesFailing
         expr: rate(sluice_refused_writes_total{code="503"}[5m]) > 0

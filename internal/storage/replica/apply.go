@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -18,6 +19,8 @@ const (
 	// mendTimeout is how long an entry waits for the damage in its way to be mended, before the store is refilled.
 	mendTimeout = 2 * time.Minute
 )
+
+var errMended = fault.New(fault.Unavailable, "the replica's store was mended while it saved the write")
 
 // A task is a batch of committed entries to apply, or else a refill.
 type task struct {
@@ -37,10 +40,8 @@ type applier struct {
 	failure atomic.Pointer[error]
 	// fed is the last index that was handed over. It belongs to the loop.
 	fed uint64
-	// suspects says which peers' last copies were damaged, and copyBytes is the size of the last copy.
-	// They belong to the applier's goroutine.
-	suspects  [raft.Size]bool
-	copyBytes int64
+	// refiller belongs to the applier's goroutine.
+	refiller refiller
 }
 
 // feedApplier hands over the next committed entries, or a refill if the log cannot supply them.
@@ -54,6 +55,11 @@ func (s *session) feedApplier() {
 		needed := s.node.Needed()
 		if s.trimming.damaged == a.fed+1 {
 			needed = max(needed, s.trimming.damaged)
+		}
+		if idle && needed <= a.fed && s.mending.needsCopy.Swap(false) {
+			a.pending.Add(1)
+			a.tasks <- task{needed: a.fed}
+			return
 		}
 		if needed > a.fed {
 			if idle {
@@ -95,6 +101,7 @@ func (s *session) applyTasks() {
 			s.refill(t.needed)
 		}
 		s.applyBatch(t)
+		s.dropNeedlessCopy()
 		s.applier.pending.Add(-1)
 		s.changed.fire()
 		s.wakeLoop()
@@ -109,10 +116,13 @@ func (s *session) applyBatch(t task) {
 		}
 		outcome, ok := s.apply(e)
 		for ok && len(t.proposals) > 0 && t.proposals[0].position.Index <= e.Index {
-			if t.proposals[0].position == e.Position {
-				t.proposals[0].done <- result{outcome: wire.Saved, Result: outcome, cutoff: s.store.Load().Cutoff()}
-			} else {
-				t.proposals[0].done <- result{outcome: wire.NotLeader} // another leader's entry has its place
+			switch p := t.proposals[0]; {
+			case p.position != e.Position:
+				p.done <- result{outcome: wire.NotLeader} // another leader's entry has its place
+			case outcome.Unsure:
+				p.done <- result{err: errMended}
+			default:
+				p.done <- result{outcome: wire.Saved, Result: outcome, cutoff: s.store.Load().Cutoff()}
 			}
 			t.proposals = t.proposals[1:]
 		}
@@ -144,8 +154,7 @@ func (s *session) apply(e raft.Entry) (_ store.Result, ok bool) {
 		if !sleep(s.ctx, applyPause) {
 			return store.Result{}, false
 		}
-		// Peers that have applied a later edit cannot mend this store, which cannot reach that edit unmended.
-		hopeless := s.mending.outOfStep.Swap(false) || time.Since(failingSince) > mendTimeout
+		hopeless := s.mending.needsCopy.Swap(false) || time.Since(failingSince) > mendTimeout
 		if errors.Is(err, store.ErrCorrupt) && hopeless {
 			s.refill(e.Index)
 			return store.Result{}, false

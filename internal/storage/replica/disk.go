@@ -91,7 +91,6 @@ func (r *Replica) mount(ctx context.Context) error {
 		s.end(err)
 		return err
 	}
-	r.discard(refillDir)
 	log, contents, err := r.openLog()
 	if err != nil {
 		s.end(err)

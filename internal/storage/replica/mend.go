@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
+	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -13,29 +16,33 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 const (
-	// The scrub checks scrubBytes every scrubStep. It begins a pass after each start and refill,
-	// and then rests restPerPass times as long as the pass took, within the bounds below.
-	scrubBytes       = 8 << 20
-	scrubStep        = time.Second
-	restPerPass      = 60
-	minRest, maxRest = time.Minute, 24 * time.Hour
 	// supplyTimeout bounds a call for one page of a damaged range.
 	supplyTimeout = 30 * time.Second
+	// stepTimeout is how long a replica waits to apply an entry that its peer has, before it says that it is behind.
+	stepTimeout = time.Second
 )
 
 // mending is the state of finding damage in the store, and of mending it.
 type mending struct {
 	// wanted says that the store has reported damage which may not be mended yet.
 	wanted atomic.Bool
-	// outOfStep says that the last attempt failed because a peer has applied other edits.
-	outOfStep atomic.Bool
-	hurry     chan struct{} // ends the scrub's rest
-	job       job
+	// failure is why the last attempt has left damage, if it has.
+	failure atomic.Pointer[error]
+	// needsCopy says that only a refill can mend it.
+	needsCopy atomic.Bool
+	// acceptLoss lets the next attempt give up what no peer can supply.
+	acceptLoss atomic.Bool
+	// differences holds, for each peer, where the scrub has found that its samples are not this replica's.
+	differences [raft.Size]atomic.Pointer[store.Slice]
+
+	hurry chan struct{} // ends the scrub's rest
+	job   job
 }
 
 // onDamage is called by the store.
@@ -45,68 +52,75 @@ func (s *session) onDamage(error) {
 	s.wakeLoop()
 }
 
-// scrub reads the whole store again and again, so that damage is found while the peers can still mend it.
-func (s *session) scrub() {
-	steps := 0
-	for pause := scrubStep; ; {
-		select {
-		case <-time.After(pause):
-		case <-s.mending.hurry:
-		case <-s.ctx.Done():
-			return
-		}
-		finished, err := s.store.Load().Scrub(s.ctx, scrubBytes)
-		steps++
-		switch {
-		case errors.Is(err, store.ErrClosed), s.ctx.Err() != nil:
-		case err != nil:
-			s.cfg.Log.Warn("the scrub has failed, and will go on", "error", err)
-			pause = minRest
-		case finished:
-			s.checked.Store(new(s.cfg.now()))
-			steps, pause = 0, min(max(time.Duration(steps)*restPerPass*scrubStep, minRest), maxRest)
-		default:
-			pause = scrubStep
-		}
-	}
-}
-
 // mend starts to mend the damage that the store knows of.
 func (s *session) mend() {
-	if !s.mending.wanted.Load() {
+	m := &s.mending
+	if !m.wanted.Load() {
 		return
 	}
-	s.start(&s.mending.job, "mending", func() error {
-		s.mending.wanted.Store(false)
-		s.mending.outOfStep.Store(false)
-		err := s.mendAll(s.store.Load())
-		if err != nil {
-			s.mending.wanted.Store(true)
+	s.start(&m.job, "mending", func() error {
+		m.wanted.Store(false)
+		began := time.Now()
+		err := s.mendAll()
+		if err == nil {
+			m.failure.Store(nil)
+			m.acceptLoss.Store(false)
+			return nil
 		}
+		m.failure.Store(&err)
+		m.wanted.Store(true)
+		m.needsCopy.Store(errors.Is(err, store.ErrOutOfStep))
+		s.wakeLoop()
+		sleep(s.ctx, min(time.Since(began), maxJobPause)) // a failed attempt may have copied most of a large file
 		return err
 	})
 }
 
-func (s *session) mendAll(target *store.Store) error {
-	memory, err := s.cfg.Ledger.Await(s.ctx, flow.Background, int64(s.cfg.limits.batchBytes))
+func (s *session) mendAll() error {
+	memory, err := s.cfg.Ledger.Await(s.ctx, flow.Background, 2*int64(s.cfg.limits.batchBytes))
 	if err != nil {
 		return err
 	}
 	defer memory.Release()
-	damages, err := target.Damage(s.ctx)
-	for _, d := range damages {
-		supplied := &supply{session: s, request: supplyRequest{Damage: d, Bytes: s.cfg.limits.batchBytes}}
-		err = errors.Join(err, target.Mend(s.ctx, d, supplied))
+	opts := store.MendOptions{PageBytes: s.cfg.limits.batchBytes, AcceptLoss: s.mending.acceptLoss.Swap(false)}
+	for _, peer := range raft.Peers(s.self) {
+		opts.Peers = append(opts.Peers, peerStore{s, peer})
 	}
-	return err
+	return s.store.Load().Mend(s.ctx, opts)
 }
 
-// A supplyRequest asks for the next page of what a damaged file has lost.
-// The reply is a run of records, and is empty after the last page. Or it is outOfStepReply.
+// unmendable says why the store has damage that the last attempt could not mend, if it has.
+func (s *session) unmendable() string {
+	failure := s.mending.failure.Load()
+	if failure == nil || s.store.Load().Stats().DamagedFiles == 0 {
+		return ""
+	}
+	first, _, _ := strings.Cut((*failure).Error(), "\n")
+	return first
+}
+
+// giveUpDamage is an operator's override of a mend that has failed, and reports whether there is one.
+// It is not taken while a peer is away, since that may have the samples.
+func (s *session) giveUpDamage(through *topology.Node) bool {
+	loss := s.unmendable()
+	if loss == "" || slices.Contains(s.view.Load().sources[:], raft.None) {
+		return false
+	}
+	s.cfg.Log.Warn("an operator gives up samples that no replica can read", "through", through.Name, "damage", loss)
+	s.mending.acceptLoss.Store(true)
+	_ = s.post(s.ctx, func() { s.mending.job.notBefore = time.Time{} }) // fails only if the session has ended
+	return true
+}
+
+// A supplyRequest asks for a page of what a damaged file has lost. The reply is outOfStepReply, or the page's
+// records. If the request has AnyEdit, they follow an Edit record with the page's Reach. Version 2 ignores AnyEdit.
 type supplyRequest struct {
-	Damage store.Damage
-	// AfterKey and AfterTime are the position of the last record so far.
-	AfterKey  []byte
+	Damage struct {
+		store.Want
+		// From, which only version 2 sends, is the first series if there is no AfterKey.
+		From series.Key `json:",omitzero"`
+	}
+	AfterKey  series.Key
 	AfterTime int64
 	Bytes     int
 }
@@ -114,95 +128,98 @@ type supplyRequest struct {
 // outOfStepReply stands for store.ErrOutOfStep. No record is that short.
 const outOfStepReply = "\x00"
 
-// A supply reads a damaged range from the peers. Where one fails, perhaps on damage of its own, the other goes on.
-type supply struct {
-	*session
-	request supplyRequest
-	turn    int
-	page    []byte
+var errUnknownStore = errors.New("its store is not known to be of this shard's history")
+
+// A peerStore is the store of another replica, over the network.
+type peerStore struct {
+	session *session
+	replica int
 }
 
-func (u *supply) Next() (stream.Record, error) {
-	if len(u.page) == 0 {
-		if err := u.fetch(); err != nil {
-			return nil, err
-		}
+// Supply implements store.Peer.
+func (p peerStore) Supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+	page, err := p.supply(ctx, w, bytes)
+	if err != nil {
+		return store.Page{}, fmt.Errorf("%s: %w", p.session.name(p.replica), err)
 	}
-	if len(u.page) == 0 {
-		return nil, io.EOF
+	p.session.fetchedBytes.Add(int64(len(page.Records)))
+	return page, nil
+}
+
+func (p peerStore) supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
+	req := supplyRequest{AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes}
+	req.Damage.Want = w
+	reply, err := p.call(ctx, wire.Supply, req)
+	if err != nil {
+		return store.Page{}, err
 	}
-	record, rest, err := stream.Cut(u.page)
+	if first, records, err := stream.Cut(reply); err == nil && first.Kind() == stream.Edit {
+		return store.Page{Records: records, Reach: first.EditIndex()}, nil
+	}
+	// Version 2 does not say how far it is, so its samples are of use only where they must match what was lost.
+	if string(reply) == outOfStepReply || w.AnyEdit && w.Durable > 0 {
+		return store.Page{}, store.ErrOutOfStep
+	}
+	return store.Page{Records: reply}, nil
+}
+
+// check fails if the peer is away, or its store may hold what an override has given up.
+func (p peerStore) check() error {
+	v := p.session.view.Load()
+	if slices.Contains(v.sources[:], p.replica) {
+		return nil
+	}
+	return cmp.Or(v.away[p.replica], errUnknownStore)
+}
+
+func (p peerStore) call(ctx context.Context, method string, request any) ([]byte, error) {
+	s := p.session
+	if err := p.check(); err != nil {
+		return nil, err
+	}
+	encoded, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
-	u.page = rest
-	if len(rest) == 0 {
-		after := record.Position().Clone()
-		u.request.AfterKey, u.request.AfterTime = after.Key, after.Time
-	}
-	return record, nil
+	ctx, cancel := context.WithTimeout(ctx, supplyTimeout)
+	defer cancel()
+	return s.cfg.Network.Call(ctx, s.nodes[p.replica], method, encoded)
 }
 
-func (u *supply) fetch() error {
-	request, err := json.Marshal(u.request)
-	if err != nil {
-		return err
-	}
-	var failures error
-	for peers, tried := raft.Peers(u.self), 0; tried < len(peers); tried++ {
-		ctx, cancel := context.WithTimeout(u.ctx, supplyTimeout)
-		u.page, err = u.cfg.Network.Call(ctx, u.nodes[peers[u.turn%len(peers)]], wire.Supply, request)
-		cancel()
-		if string(u.page) == outOfStepReply {
-			u.page, err = nil, store.ErrOutOfStep
-		}
-		if err == nil {
-			u.fetchedBytes.Add(int64(len(u.page)))
-			return nil
-		}
-		failures = errors.Join(failures, err)
-		u.turn++
-	}
-	if errors.Is(failures, store.ErrOutOfStep) {
-		u.mending.outOfStep.Store(true)
-	}
-	return failures
-}
-
-func (*supply) Close() {}
-
+// answerSupply also serves while the replica catches up, since an old store may hold the last good copy.
 func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]byte, error) {
 	var req supplyRequest
 	if err := json.Unmarshal(encoded, &req); err != nil || req.Bytes <= 0 {
 		return nil, fault.New(fault.BadRequest, "malformed request for a damaged range")
 	}
-	req.Bytes = min(req.Bytes, s.cfg.limits.batchBytes)
-	memory, err := s.cfg.Ledger.Await(ctx, flow.Background, store.ScanBytes+2*int64(req.Bytes))
+	want, bytes := req.Damage.Want, min(req.Bytes, s.cfg.limits.batchBytes)
+	want.After = series.Cursor{Key: req.AfterKey, Time: req.AfterTime}
+	if want.After.IsZero() {
+		want.After = series.Cursor{Key: req.Damage.From, Time: series.MinTime - 1}
+	}
+	source := s.stepUpTo(ctx, want.Durable)
+	memory, err := s.cfg.Ledger.Await(ctx, flow.Background, store.ScanBytes+2*int64(bytes))
 	if err != nil {
 		return nil, err
 	}
 	defer memory.Release()
-	source, err := s.store.Load().Supply(req.Damage, series.Cursor{Key: req.AfterKey, Time: req.AfterTime})
-	if errors.Is(err, store.ErrOutOfStep) {
+	page, err := source.Supply(ctx, want, bytes)
+	switch {
+	case errors.Is(err, store.ErrOutOfStep):
 		return []byte(outOfStepReply), nil
-	}
-	if err != nil {
+	case err != nil:
 		return nil, fault.New(fault.Unavailable, "%v", err)
+	case want.AnyEdit:
+		return append(stream.AppendEdit(nil, page.Reach), page.Records...), nil
+	default:
+		return page.Records, nil
 	}
-	defer source.Close()
-	var page []byte
-	for len(page) < req.Bytes {
-		record, err := source.Next()
-		switch {
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		case errors.Is(err, io.EOF), err != nil && len(page) > 0: // the next call will meet the error
-			return page, nil
-		case err != nil:
-			return nil, fault.New(fault.Unavailable, "%v", err)
-		case record.Kind() != stream.Progress:
-			page = append(page, record...)
-		}
-	}
-	return page, nil
+}
+
+// stepUpTo waits briefly until the store has applied an entry, unless it is stuck. It returns the store either way.
+func (s *session) stepUpTo(ctx context.Context, index uint64) *store.Store {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	_ = s.await(ctx, func() bool { return s.store.Load().Applied() >= index || s.applier.failure.Load() != nil })
+	return s.store.Load()
 }

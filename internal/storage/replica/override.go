@@ -19,11 +19,13 @@ var (
 // lastCallTimeout is how long an override waits for a peer that it is about to give up.
 const lastCallTimeout = 1500 * time.Millisecond
 
-// override lets a blocked replica go on with the peers that answer. One that is not blocked ignores it.
+// override lets a blocked replica go on with the peers that answer. One that is not blocked
+// gives up the samples that all three have lost, and otherwise ignores it.
 func (r *Replica) override(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
 	s := r.session.Load()
 	v, reply := s.view.Load(), wire.OverrideReply{Waiting: s.waiting()}
 	if !v.blocked {
+		reply.Taken = s.giveUpDamage(from)
 		return reply, nil
 	}
 	absent, away := raft.None, 0

@@ -1,89 +1,115 @@
 package replica
 
 import (
-	"context"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"io"
-	"math"
-	"sync"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // A replica that needs entries which no log holds any more copies a snapshot of one peer's store, in place of
 // its own. So what was deleted meanwhile is gone from it too. The peer keeps the entries after the snapshot.
 //
-// The old store may hold the last sound copy of a range that is damaged on the peer. So it gives way only to a
-// copy without damage. An empty store has nothing to lose: it takes any copy, and mends it from the third replica.
+// The old store may hold the last good copy of a range that is damaged on the peer. So it gives way only to a
+// snapshot whose every byte has been checked, and supplies the peer's mend meanwhile. An empty store has nothing
+// to lose: it takes any copy, knows which files of it are damaged, and mends those from the third replica.
+//
+// What has been copied outlasts a failed call and a restart of either side. It is of use only with the same peer,
+// whose files differ from the other's. So the replica waits for that peer, the longer the more it has.
 const (
-	// snapshotTimeout bounds a call, which may have to wait for a flush. A snapshot unread for that long is dropped.
-	snapshotTimeout = 30 * time.Second
-	refillPause     = 200 * time.Millisecond
-	// sizeBytes precede the data in each reply, and hold the size of the whole snapshot.
-	sizeBytes = 8
+	refillPause = 200 * time.Millisecond
+	// maxRefillPatience is enough for a machine to boot.
+	maxRefillPatience = 10 * time.Minute
 )
 
-// A snapshotRequest asks for part of a snapshot. The first with a new ID makes one, which must reach Needed.
-type snapshotRequest struct {
-	ID, Needed uint64
-	// Sound refuses a snapshot with known damage. Suspect says that the last copy had damage, so a scrub is due.
-	Sound, Suspect bool
-	Offset         int64
-	Bytes          int
+// refiller is what the applier's goroutine remembers from one attempt at a refill to the next.
+type refiller struct {
+	// copy is what has come from the peer source, if anything. It last grew, to bytes, at grew.
+	copy   *store.Copy
+	source int
+	bytes  int64
+	grew   time.Time
+	// damaged is the file of each peer's last snapshot that did not match its checksum, if one did not.
+	damaged [raft.Size]tree.Extent
+	// tidy says that the disk is known to hold no copy.
+	tidy bool
 }
 
-var errDamagedCopy = errors.New("the copy of a peer's store is damaged")
-
-// refill tries each peer once. The loop asks again if that was not enough.
+// refill makes one attempt with each peer that is worth it. The loop asks again if that was not enough.
 func (s *session) refill(needed uint64) {
 	var failures error
-	for _, peer := range s.view.Load().sources {
-		if peer == raft.None {
-			continue
-		}
+	for _, peer := range s.refillSources() {
 		err := s.refillFrom(peer, needed)
 		s.refilling.Store(nil)
-		s.applier.suspects[peer] = errors.Is(err, errDamagedCopy)
 		if err == nil {
 			s.applier.failure.Store(nil)
 			return
 		}
-		s.discard(refillDir)
-		failures = errors.Join(failures, err)
+		failures = errors.Join(failures, fmt.Errorf("copying from %s: %w", s.name(peer), err))
+		if s.applier.refiller.waitsForSource() {
+			break
+		}
 	}
 	if failures != nil && s.ctx.Err() == nil && s.applier.failure.Swap(&failures) == nil {
 		s.cfg.Log.Warn("a refill has failed, and will be tried again", "error", failures)
 	}
 	pause := refillPause
 	if errors.Is(failures, store.ErrFull) {
-		s.makeRoom()
 		pause = maxPause
 	}
 	sleep(s.ctx, pause)
 }
 
-// makeRoom deletes what was set aside. If there is no such thing, it gives up the store that is to be replaced.
-func (s *session) makeRoom() {
-	for _, folder := range []string{damagedDir, overriddenDir} {
-		if _, err := s.cfg.fs.Stat(s.path(folder)); err == nil {
-			s.discard(folder)
-			return
+// refillSources returns the peers to try, the best first.
+func (s *session) refillSources() []int {
+	r, reachable := &s.applier.refiller, s.view.Load().sources
+	for _, peer := range raft.Peers(s.self) {
+		if _, err := s.cfg.fs.Stat(s.copyPath(peer)); r.copy == nil && err == nil { // from before a restart
+			s.beginCopy(peer)
 		}
 	}
-	// Unless the store's space would do, giving it up gains nothing.
-	stats := s.store.Load().Stats()
-	usage, err := s.cfg.fs.GetDiskUsage(s.cfg.Self.DataDir)
-	if err == nil && stats.Files > 0 && int64(usage.AvailBytes)+stats.DiskBytes > s.applier.copyBytes {
-		s.cfg.Log.Warn("the disk has no room for two stores, so the old one goes before the copy")
-		s.replaceStore(func() error { return nil })
+	sources := slices.DeleteFunc(reachable[:], func(peer int) bool { return peer == raft.None })
+	if r.copy != nil && r.bytes > 0 && (r.waitsForSource() || slices.Contains(sources, r.source)) {
+		others := slices.DeleteFunc(sources, func(peer int) bool { return peer == r.source })
+		return slices.Insert(others, 0, r.source)
+	}
+	return sources
+}
+
+// waitsForSource reports whether it is too soon to begin again with another peer.
+func (r *refiller) waitsForSource() bool {
+	patience := min(time.Duration(r.bytes/slowestLink)*time.Second, maxRefillPatience)
+	return r.copy != nil && time.Since(r.grew) < patience
+}
+
+func (s *session) copyPath(peer int) string {
+	return s.cfg.fs.PathJoin(s.path(refillDir), strconv.Itoa(peer))
+}
+
+func (s *session) beginCopy(peer int) {
+	r := &s.applier.refiller
+	r.copy, r.source = store.NewCopy(s.cfg.fs, s.copyPath(peer), identity(s.cfg.Topology, s.cfg.Self)), peer
+	r.bytes, r.grew, r.tidy = r.copy.Bytes(), time.Now(), false
+}
+
+// dropCopy deletes what has been copied.
+func (s *session) dropCopy() {
+	s.discard(refillDir)
+	s.applier.refiller = refiller{damaged: s.applier.refiller.damaged, tidy: true}
+}
+
+// dropNeedlessCopy deletes what a refill has left, if the replica has caught up without it.
+func (s *session) dropNeedlessCopy() {
+	if !s.applier.refiller.tidy && s.Ready() && s.store.Load().Stats().DamagedFiles == 0 {
+		s.dropCopy()
 	}
 }
 
@@ -93,34 +119,75 @@ func (s *session) refillFrom(peer int, needed uint64) error {
 		return err
 	}
 	defer memory.Release()
+	r := &s.applier.refiller
 	from := &download{session: s, peer: peer, request: snapshotRequest{
 		ID: s.cfg.random(), Needed: needed, Bytes: s.cfg.limits.batchBytes,
-		Sound: s.store.Load().Stats().Series > 0, Suspect: s.applier.suspects[peer],
+		Sound: s.store.Load().Stats().Series > 0, Suspect: r.damaged[peer].Size > 0, Damaged: r.damaged[peer],
 	}}
+	r.damaged[peer] = tree.Extent{}
 	if err := from.fetch(); err != nil {
 		return err
 	}
-	s.applier.copyBytes = from.size
-	s.cfg.Log.Info("refilling the store", "from", s.name(peer), "bytes", from.size)
-
-	fs, id := s.cfg.fs, identity(s.cfg.Topology, s.cfg.Self)
-	if err := store.Restore(fs, s.path(refillDir), id, from); err != nil {
-		return err
+	if r.copy == nil || r.source != peer {
+		s.dropCopy()
+		s.beginCopy(peer)
 	}
-	copied, err := store.Open(s.path(refillDir), id, store.Options{FS: fs, Memory: s.cfg.Memory / logShare})
+	s.cfg.Log.Info("refilling the store", "from", s.name(peer), "bytes", from.size, "kept", r.bytes)
+
+	err = r.copy.Fill(from.from, from.request.Sound)
+	if bytes := r.copy.Bytes(); bytes != r.bytes {
+		r.bytes, r.grew = bytes, time.Now()
+	}
+	if errors.Is(err, store.ErrFull) {
+		err = errors.Join(err, s.makeRoom(from))
+	}
+	if damage, ok := errors.AsType[*store.DamagedCopyError](err); ok {
+		r.damaged[peer] = damage.File
+	}
 	if err != nil {
 		return err
 	}
-	damaged := copied.Stats().DamagedFiles > 0
-	if err := copied.Close(); err != nil {
-		return err
-	}
-	if damaged && from.request.Sound {
-		return errDamagedCopy
-	}
-	s.replaceStore(func() error { return fs.Rename(s.path(refillDir), s.path(storeDir)) })
+	s.replaceStore(func() error { return s.cfg.fs.Rename(s.copyPath(peer), s.path(storeDir)) })
+	s.dropCopy()
 	s.cfg.Log.Info("refilled the store", "index", s.store.Load().Applied())
 	return s.ctx.Err()
+}
+
+// makeRoom deletes a store that could not be opened, or else the one that is to be replaced.
+// Either may hold the last good copy of something, so it first reads the peer's whole snapshot.
+func (s *session) makeRoom(from *download) error {
+	setAside := s.damagedStores()
+	if len(setAside) == 0 && !s.storeIsInTheWay(from.size-s.applier.refiller.bytes) {
+		return nil
+	}
+	if err := s.applier.refiller.copy.Verify(from.from); err != nil {
+		return err
+	}
+	if len(setAside) > 0 {
+		s.discard(setAside[0])
+		return nil
+	}
+	s.cfg.Log.Warn("the disk has no room for two stores, and the peer's is whole, so the old one goes before the copy")
+	s.replaceStore(func() error { return nil })
+	return nil
+}
+
+// damagedStores lists the stores in damagedDir. After an override they may hold what no peer has, so they don't count.
+func (s *session) damagedStores() (folders []string) {
+	names, _ := s.cfg.fs.List(s.path(damagedDir)) // usually there is no such folder
+	for _, name := range names {
+		if strings.HasPrefix(name, storeDir) && s.view.Load().Override.Term == 0 {
+			folders = append(folders, s.cfg.fs.PathJoin(damagedDir, name))
+		}
+	}
+	return folders
+}
+
+// storeIsInTheWay reports whether so many more bytes would fit the disk without the store.
+func (s *session) storeIsInTheWay(bytes int64) bool {
+	stats := s.store.Load().Stats()
+	usage, err := s.cfg.fs.GetDiskUsage(s.cfg.Self.DataDir)
+	return err == nil && stats.Files > 0 && int64(usage.AvailBytes)+stats.DiskBytes > bytes
 }
 
 // replaceStore deletes the store, and opens what install puts in its place. A failure ends the session.
@@ -145,177 +212,4 @@ func (s *session) replaceStore(install func() error) {
 	}
 	s.store.Store(opened)
 	flow.Signal(s.mending.hurry)
-}
-
-// A download reads a peer's snapshot.
-type download struct {
-	*session
-	peer    int
-	request snapshotRequest
-	size    int64
-	unread  []byte
-}
-
-// A refillProgress says how far a download is.
-type refillProgress struct {
-	peer       int
-	done, size int64
-}
-
-func (d *download) Read(p []byte) (int, error) {
-	if len(d.unread) == 0 {
-		if d.request.Offset >= d.size {
-			return 0, io.EOF
-		}
-		if err := d.fetch(); err != nil {
-			return 0, err
-		}
-	}
-	n := copy(p, d.unread)
-	d.unread = d.unread[n:]
-	return n, nil
-}
-
-func (d *download) fetch() error {
-	request, err := json.Marshal(d.request)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(d.ctx, snapshotTimeout)
-	defer cancel()
-	reply, err := d.cfg.Network.Call(ctx, d.nodes[d.peer], wire.Snapshot, request)
-	for fault.Is(err, fault.MemoryBudget) && sleep(ctx, refillPause) {
-		reply, err = d.cfg.Network.Call(ctx, d.nodes[d.peer], wire.Snapshot, request)
-	}
-	if err != nil {
-		return err
-	}
-	if len(reply) <= sizeBytes {
-		return fault.New(fault.Internal, "%s sent an empty part of a snapshot", d.name(d.peer))
-	}
-	d.size, d.unread = int64(binary.LittleEndian.Uint64(reply)), reply[sizeBytes:]
-	d.request.Offset += int64(len(d.unread))
-	d.fetchedBytes.Add(int64(len(d.unread)))
-	d.refilling.Store(&refillProgress{d.peer, d.request.Offset, d.size})
-	return nil
-}
-
-// snapshots holds the one that each peer is reading.
-type snapshots struct {
-	mu     sync.Mutex
-	lent   [raft.Size]loan
-	closed bool
-}
-
-type loan struct {
-	*store.Snapshot
-	id   uint64
-	used time.Time
-}
-
-func (s *session) answerSnapshot(ctx context.Context, from int, encoded []byte) ([]byte, error) {
-	var req snapshotRequest
-	if err := json.Unmarshal(encoded, &req); err != nil || req.Offset < 0 || req.Bytes <= 0 {
-		return nil, fault.New(fault.BadRequest, "malformed request for a snapshot")
-	}
-	req.Bytes = min(req.Bytes, s.cfg.limits.batchBytes)
-	memory, err := s.cfg.Ledger.Await(ctx, flow.Background, int64(req.Bytes))
-	if err != nil {
-		return nil, err
-	}
-	defer memory.Release()
-	if req.Offset == 0 {
-		if err := s.lendSnapshot(ctx, from, req); err != nil {
-			return nil, fault.New(fault.Unavailable, "no snapshot: %v", err)
-		}
-	}
-	snapshot := s.snapshots.use(from, req.ID)
-	if snapshot == nil || req.Offset >= snapshot.Size {
-		return nil, fault.New(fault.Unavailable, "the snapshot is no longer kept")
-	}
-	reply := make([]byte, sizeBytes+min(int64(req.Bytes), snapshot.Size-req.Offset))
-	binary.LittleEndian.PutUint64(reply, uint64(snapshot.Size))
-	if n, err := snapshot.ReadAt(reply[sizeBytes:], req.Offset); n < len(reply)-sizeBytes {
-		return nil, fault.New(fault.Unavailable, "reading a snapshot: %v", err)
-	}
-	return reply, nil
-}
-
-func (s *session) lendSnapshot(ctx context.Context, to int, req snapshotRequest) error {
-	source := s.store.Load()
-	switch {
-	case source.Applied() < req.Needed:
-		return errors.New("this replica is behind too")
-	case req.Sound && source.Stats().DamagedFiles > 0:
-		return errors.New("this replica's store is damaged")
-	case req.Suspect:
-		flow.Signal(s.mending.hurry)
-		return errors.New("this replica checks its store first")
-	}
-	if source.Durable() < req.Needed {
-		if err := source.Flush(ctx); err != nil {
-			return err
-		}
-	}
-	snapshot, err := source.Snapshot()
-	if err != nil {
-		return err
-	}
-	s.snapshots.set(to, loan{snapshot, req.ID, time.Now()})
-	return nil
-}
-
-func (s *snapshots) set(peer int, next loan) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.closed {
-		next.Close()
-		return
-	}
-	s.drop(peer)
-	s.lent[peer] = next
-}
-
-// drop needs s.mu.
-func (s *snapshots) drop(peer int) {
-	if s.lent[peer].Snapshot != nil {
-		s.lent[peer].Close()
-	}
-	s.lent[peer] = loan{}
-}
-
-func (s *snapshots) use(peer int, id uint64) *store.Snapshot {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.lent[peer].id != id {
-		return nil
-	}
-	s.lent[peer].used = time.Now()
-	return s.lent[peer].Snapshot
-}
-
-// pinned drops the snapshots that are no longer read, and returns the lowest index of the others.
-func (s *snapshots) pinned(now time.Time) uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	lowest := uint64(math.MaxUint64)
-	for peer, l := range s.lent {
-		switch {
-		case l.Snapshot == nil:
-		case now.Sub(l.used) > snapshotTimeout:
-			s.drop(peer)
-		default:
-			lowest = min(lowest, l.Index)
-		}
-	}
-	return lowest
-}
-
-func (s *snapshots) close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.closed = true
-	for peer := range s.lent {
-		s.drop(peer)
-	}
 }

@@ -114,6 +114,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Ping, (*session).answerPing)
 	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
 	r.handlePeer(wire.Supply, (*session).answerSupply)
+	r.handlePeer(tallyCall, (*session).answerTally)
 	cfg.Network.Handle(wire.Write, r.write)
 	wire.HandleJSON(cfg.Network, wire.Peek, r.peek)
 	wire.HandleJSON(cfg.Network, wire.Override, r.override)

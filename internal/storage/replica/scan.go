@@ -34,7 +34,7 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 			return nil, err
 		}
 	}
-	source, err := s.awaitApplied(ctx, max(v.Commit.Index, req.MinEdit))
+	source, err := s.awaitApplied(ctx, max(v.Commit.Index, req.MinEdit, s.store.Load().Mended()))
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +109,10 @@ func (s *scan) Next() (stream.Record, error) {
 
 // unavailable turns the store's failures into those on which a caller tries another replica.
 func unavailable(err error) error {
-	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrClosed) || errors.Is(err, store.ErrFull) {
-		return fault.New(fault.Unavailable, "%v", err)
+	for _, passing := range [...]error{store.ErrCorrupt, store.ErrClosed, store.ErrFull, store.ErrOutOfStep} {
+		if errors.Is(err, passing) {
+			return fault.New(fault.Unavailable, "%v", err)
+		}
 	}
 	return err
 }

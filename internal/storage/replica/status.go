@@ -45,6 +45,10 @@ type Status struct {
 	// Checked is when the scrub last finished a pass over the store, or nil if it has not since the start.
 	Checked      *time.Time `json:"checked,omitempty"`
 	DamagedFiles int        `json:"damaged_files,omitempty"`
+	// Unmendable says why the last attempt to mend them has failed, if it has.
+	Unmendable string `json:"unmendable,omitempty"`
+	// Differences say from which peers the scrub has found its samples to differ, and where.
+	Differences []string `json:"differences,omitempty"`
 }
 
 // counters outlast sessions.
@@ -73,6 +77,7 @@ func (r *Replica) Status() Status {
 		Version: r.version.Load(),
 		Series:  stats.Series, DiskBytes: stats.DiskBytes + v.logBytes,
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
+		Unmendable: s.unmendable(), Differences: s.differences(),
 	}
 	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
 	if cutoff := source.Cutoff(); cutoff != series.MinTime {
@@ -104,6 +109,8 @@ func (s *session) waiting() string {
 		return s.explain(v)
 	case v.full:
 		return "the disk is full; it takes no samples until there is room"
+	case s.unmendable() != "":
+		return "has damage that it cannot mend yet: " + s.unmendable()
 	case failure != nil:
 		return (*failure).Error()
 	case v.obstacle == raft.PeerAway:
@@ -120,6 +127,8 @@ func (s *session) waiting() string {
 		return fmt.Sprintf("applying the log, at entry %d of %d", s.store.Load().Applied(), v.Commit.Index)
 	case s.store.Load().Stats().DamagedFiles > 0:
 		return "mending damaged files from its peers"
+	case len(s.differences()) > 0:
+		return "its samples differ " + strings.Join(s.differences(), ", and ")
 	default:
 		return ""
 	}
@@ -176,6 +185,8 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	flag("blocked", "Whether the replica cannot go on without a peer or an override.", status.Blocked)
 	flag("halted", "Whether the replica contradicts a peer, or another process has its name.", status.Halted)
 	flag("peer_fenced", "Whether a peer of the replica is fenced.", status.Fenced != "")
+	flag("unmendable", "Whether the store has damage that the last attempt could not mend.", status.Unmendable != "")
+	flag("diverged", "Whether the scrub has found that a peer's samples differ.", len(status.Differences) > 0)
 	flag("disk_full", "Whether the disk has no room for more samples.", r.session.Load().isFull())
 	emit("term", "The term of the shard's log, which rises at each election and start.", gauge, int64(status.Term))
 	emit("version", "The version that the shard uses. Older releases cannot rejoin it.", gauge, int64(status.Version))

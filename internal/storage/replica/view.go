@@ -131,7 +131,6 @@ func (s *session) logChanges(old, v *view) {
 	}
 	if v.caughtUp && !old.caughtUp {
 		log.Info("caught up", "term", v.Term, "index", v.Commit.Index)
-		s.workers.Go(s.discardDamaged)
 	}
 	if v.Version > max(old.Version, version2) {
 		log.Info("all three replicas know a newer version, so there is no way back", "version", v.Version)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
@@ -20,6 +21,8 @@ type machine struct {
 	state  state
 	newest newestTimes
 	recent dayCounts // the samples since the last tick
+	// begun is the last entry of which a part may show. Any goroutine may read it.
+	begun atomic.Uint64
 }
 
 // A Result is the outcome of a command. It is the same on every replica.
@@ -28,6 +31,8 @@ type Result struct {
 	// Stale says that the command had no effect, because a Sweep dropped series after it
 	// was prepared. Prepare the batch again. A stale replacement still counts as an edit.
 	Stale bool
+	// Unsure says that the refusals may not be those of the other replicas, since a mend had brought later samples.
+	Unsure bool
 }
 
 // Apply carries out the command of the log's entry with the given index. Indexes must rise, and
@@ -42,11 +47,13 @@ func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (result Res
 	if index <= s.machine.state.Index {
 		return Result{}, fmt.Errorf("entry %d comes after entry %d", index, s.machine.state.Index)
 	}
+	s.machine.begun.Store(index)
 	switch kind := command.KindOf(cmd); kind {
 	case command.None:
 		s.advance(index)
 	case command.Write, command.Replace:
 		result, err = s.applySamples(ctx, index, cmd)
+		result.Unsure = kind == command.Write && index <= s.Mended()
 	default:
 		err = s.applyDecision(ctx, index, cmd)
 	}

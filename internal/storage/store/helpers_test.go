@@ -288,58 +288,9 @@ func holds(t testing.TB, s *Store, m model) {
 	check(t, compare(got, m.records(req, everything)))
 }
 
-// mend mends all the damage that s knows of, from its peers in turns.
-func mend(s *Store, peers ...*Store) error {
-	all, err := s.Damage(context.Background())
-	if err != nil {
-		return err
-	}
-	for _, d := range all {
-		source := &relay{damage: d, peers: peers}
-		err := s.Mend(context.Background(), d, source)
-		source.Close()
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// A relay goes on from the next peer when one fails.
-type relay struct {
-	damage Damage
-	peers  []*Store
-	turn   int
-	source stream.Source
-	after  series.Cursor
-}
-
-func (r *relay) Next() (record stream.Record, err error) {
-	for range len(r.peers) + 1 {
-		err = nil
-		if r.source == nil {
-			r.source, err = r.peers[r.turn%len(r.peers)].Supply(r.damage, r.after)
-		}
-		if err == nil {
-			record, err = r.source.Next()
-		}
-		if err == nil {
-			r.after.Set(record.Position())
-		}
-		if err == nil || errors.Is(err, io.EOF) {
-			break
-		}
-		r.Close()
-		r.turn++
-	}
-	return record, err
-}
-
-func (r *relay) Close() {
-	if r.source != nil {
-		r.source.Close()
-		r.source = nil
-	}
+// mend mends all the damage that s knows of.
+func mend(s *Store, peers ...Peer) error {
+	return s.Mend(context.Background(), MendOptions{Peers: peers, PageBytes: 2 << 10})
 }
 
 // scrubAll makes a whole pass.

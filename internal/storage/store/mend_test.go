@@ -46,8 +46,8 @@ func TestReplicasThatAreAllDamagedMendOneAnother(t *testing.T) {
 	}
 	m.set(numbered(0), epoch+20*day, 1)
 	for r, s := range stores {
-		if d := must(s.Damage(t.Context())); len(d) != 1 || d[0].Through == nil {
-			t.Fatalf("the damage is %+v", d)
+		if n := s.Stats().DamagedFiles; n != 1 {
+			t.Fatalf("%d files count as damaged", n)
 		}
 		check(t, mend(s, stores[(r+1)%3], stores[(r+2)%3]))
 		scrubAll(t, s)
@@ -84,35 +84,6 @@ func TestLostFilesAreMendedAlsoInACopy(t *testing.T) {
 	}
 }
 
-func TestAMendNeedsTheSameEdits(t *testing.T) {
-	t.Parallel()
-	stores, m := threeReplicas(t)
-	s, peer := stores[0], stores[1]
-	flipBit(t, s.fs, segmentPath(s), 0.5)
-	scrubAll(t, s)
-	cmd := deletion(s, "metric1", epoch, epoch+3*day)
-	must(apply(s, cmd))
-	m.remove(filterFor("metric1"), epoch, epoch+3*day)
-	if _, err := peer.Supply(must(s.Damage(t.Context()))[0], series.Cursor{}); !errors.Is(err, ErrOutOfStep) {
-		t.Fatalf("a peer that lacks the deletion answers %v", err)
-	}
-
-	must(apply(peer, cmd))
-	flush(t, s)
-	source := must(peer.Supply(must(s.Damage(t.Context()))[0], series.Cursor{}))
-	must(source.Next())
-	replacement := must(prepare(peer, []write{{numbered(2), evenly(epoch, 1, 1, 9)}}, true))
-	must(apply(peer, replacement))
-	if _, err := drain(source, nil); !errors.Is(err, ErrOutOfStep) {
-		t.Fatalf("a peer that has gone on to another edit answers %v", err)
-	}
-
-	must(apply(s, replacement))
-	m.set(numbered(2), epoch, 9)
-	check(t, mend(s, peer))
-	holds(t, s, m)
-}
-
 func TestTheManifestSurvivesAFlippedBit(t *testing.T) {
 	fs, m := vfs.NewMem(), model{}
 	s := newStore(t, Options{FS: fs})
@@ -129,5 +100,120 @@ func TestTheManifestSurvivesAFlippedBit(t *testing.T) {
 	scrubAll(t, s)
 	if s.view.Load() != sound {
 		t.Error("a scrub has written a sound manifest again")
+	}
+}
+
+// damagedStores is threeReplicas, of which the first knows of a flipped bit.
+func damagedStores(t *testing.T, share float64) (s, peer, other *Store, m model) {
+	stores, m := threeReplicas(t)
+	flipBit(t, stores[0].fs, segmentPath(stores[0]), share)
+	scrubAll(t, stores[0])
+	return stores[0], stores[1], stores[2], m
+}
+
+func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	s, peer, _, m := damagedStores(t, 0)
+	first := numbered(0)
+	log := [][]byte{
+		must(prepare(peer, []write{{first, evenly(epoch, 1, 1, 99)}}, false)), // refused, before the deletion
+		deletion(peer, `{id="meter-0000000"}`, epoch, epoch+minute),
+		must(prepare(peer, []write{{first, evenly(epoch+10*minute, 1, 1, 7)}}, true)),
+	}
+	m.remove(filterFor(`{id="meter-0000000"}`), epoch, epoch+minute)
+	m.set(first, epoch+10*minute, 7)
+	for _, cmd := range log {
+		must(apply(peer, cmd))
+	}
+	check(t, mend(s, peer))
+	check(t, s.Close())
+	s = openStore(t, Options{FS: s.fs})
+
+	for i, cmd := range log {
+		if _, err := s.Snapshot(); !errors.Is(err, ErrOutOfStep) {
+			t.Fatalf("a snapshot gave %v", err)
+		}
+		if result := must(apply(s, cmd)); i == 0 && !result.Unsure {
+			t.Errorf("a write that the peer refused ends with %+v", result)
+		}
+	}
+	holds(t, s, m)
+}
+
+// A mend may bring a sample that the replica has yet to apply. Applying it then adds nothing to the memtable.
+func TestASecondMendKeepsWhatTheFirstHasBrought(t *testing.T) {
+	t.Parallel()
+	s, ahead, lagging, m := damagedStores(t, 0.4)
+	late := evenly(epoch+minute, 1, 1, 42) // between two samples that the segment has
+	var items []write
+	for i := range 40 {
+		for d := range int64(10) {
+			items = append(items, write{numbered(i), evenly(late.Times[0]+d*day, 1, 1, 42)})
+			m.add(numbered(i), items[len(items)-1].samples)
+		}
+	}
+	cmd := must(prepare(ahead, items, false))
+	must(apply(ahead, cmd))
+	check(t, mend(s, ahead))
+	must(apply(s, cmd))
+	holds(t, s, m)
+
+	flipBit(t, s.fs, segmentPath(s), 0.4)
+	scrubAll(t, s)
+	if mend(s, lagging) == nil {
+		t.Error("a peer that lacks a lost sample has mended the segment")
+	}
+	must(apply(lagging, cmd))
+	check(t, mend(s, lagging))
+	holds(t, s, m)
+}
+
+func TestAPeerThatIsBehindMendsOnlyWhatItHasExactly(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		share   float64
+		deleted string
+		mends   bool
+	}{
+		"a chunk, after a deletion elsewhere": {0, `{id="meter-0000001"}`, true},
+		"a chunk, after a deletion in it":     {0, `{id="meter-0000000"}`, false},
+		"all pages, after a deletion in one":  {0.99999, `{id="meter-0000001"}`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stores, m := threeReplicas(t)
+			s, behind := stores[0], stores[1]
+			must(apply(s, deletion(s, c.deleted, epoch+minute, epoch+60*minute)))
+			m.remove(filterFor(c.deleted), epoch+minute, epoch+60*minute)
+			flush(t, s)
+			flipBit(t, s.fs, segmentPath(s), c.share)
+			scrubAll(t, s)
+			if err := mend(s, behind); (err == nil) != c.mends {
+				t.Fatalf("the mend ended with %v", err)
+			}
+			if c.mends {
+				holds(t, s, m)
+			}
+		})
+	}
+}
+
+func TestTwoTablesThatHaveLostDifferentKeysMendEachOther(t *testing.T) {
+	t.Parallel()
+	var stores [2]*Store
+	m := model{}
+	for r := range stores {
+		s := newStore(t, Options{})
+		saveMinute(t, s, m, 0, 20_000, epoch)
+		flush(t, s)
+		flipBit(t, s.fs, s.view.Load().Tables[0].disk.Path, 0.02+0.05*float64(r))
+		scrubAll(t, s)
+		if _, err := drain(s.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("a scan of replica %d gave %v", r, err)
+		}
+		stores[r] = s
+	}
+	for r, s := range stores {
+		check(t, mend(s, stores[1-r]))
+		holds(t, s, m)
 	}
 }

@@ -432,7 +432,7 @@ func (h *history) finish() {
 		want.series += int64(min(len(samples), 1))
 		want.samples += int64(len(samples))
 	}
-	var tables [2][]stream.Record
+	var tables [2][]byte
 	for i, r := range h.replicas {
 		h.catchUp(r)
 		time.Sleep(20 * time.Minute)
@@ -450,8 +450,10 @@ func (h *history) finish() {
 		if stats := r.Stats(); stats.Series != want.series || samples != want.samples && !mended {
 			h.t.Fatalf("replica %d has %d series and %d samples on disk, not %+v", i, stats.Series, samples, want)
 		}
-		all := Damage{FirstNumber: 1, LastNumber: math.MaxUint64, Generation: v.State.Generation}
-		tables[i] = must(drain(r.Supply(all, series.Cursor{})))
+		all := Want{FirstNumber: 1, LastNumber: math.MaxUint64, Generation: v.State.Generation}
+		tables[i] = must(r.Supply(context.Background(), all, math.MaxInt)).Records
 	}
-	check(h.t, compare(tables[0], tables[1]))
+	if !slices.Equal(tables[0], tables[1]) {
+		h.t.Fatal("the replicas number their series differently")
+	}
 }

@@ -5,18 +5,58 @@ import (
 	"errors"
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
 // scrub is the position of a pass over the files, which goes in the order of their numbers.
 type scrub struct {
-	last     int64 // the number of the pass's last file, or 0 between passes
-	file     int64 // earlier files are done
-	checked  int64 // the bytes of that file so far
-	checksum uint32
+	Last int64 // the number of the pass's last file, or 0 between passes
+	File int64 // earlier files are done
+	// Checked is the size and checksum of that file so far, and Whole what they must come to.
+	Checked, Whole tree.Extent
+}
+
+// ScrubProgress is what a scrub should remember across a restart. It knows
+// files by their sizes and checksums, since a number may be given again.
+type ScrubProgress struct {
+	Position scrub
+	Damaged  []tree.Extent
+}
+
+// ScrubProgress waits for a running Scrub, and returns how far the pass is.
+func (s *Store) ScrubProgress() ScrubProgress {
+	s.scrubbing.Lock()
+	defer s.scrubbing.Unlock()
+	progress := ScrubProgress{Position: s.scrub}
+	for f := range s.view.Load().files {
+		if f.damaged.Load() {
+			progress.Damaged = append(progress.Damaged, f.extent)
+		}
+	}
+	return progress
+}
+
+// ResumeScrub makes the next Scrub go on from where an earlier process was.
+func (s *Store) ResumeScrub(progress ScrubProgress) {
+	s.scrubbing.Lock()
+	defer s.scrubbing.Unlock()
+	s.scrub = progress.Position
+	for _, extent := range progress.Damaged {
+		s.Suspect(extent, "it was damaged before the restart")
+	}
+}
+
+// Suspect has the file with this size and checksum mended, if there is one.
+func (s *Store) Suspect(extent tree.Extent, why string) {
+	for f := range s.view.Load().files {
+		if f.extent == extent {
+			s.reportDamage(f.handle, disk.Corrupt(s.filePath(f.Number, f.suffix), "%s", why))
+		}
+	}
 }
 
 // Scrub checks about so many more bytes against their checksums. It reports whether it has finished a
-// pass over all files; the next call then starts another. What it finds goes to OnDamage and Damage.
+// pass over all files; the next call then starts another. What it finds goes to OnDamage.
 func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err error) {
 	if err := s.scrubbing.Enter(ctx); err != nil {
 		return false, err
@@ -27,19 +67,19 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 		return false, err
 	}
 	defer v.release()
-	if s.scrub.last == 0 {
-		s.scrub = scrub{last: s.lastFile.Load()}
+	if s.scrub.Last == 0 {
+		s.scrub = scrub{Last: s.lastFile.Load()}
 	}
 	var buffer []byte
 	for bytes > 0 && ctx.Err() == nil {
 		f, found := s.scrub.next(&v.contents)
 		if !found {
-			s.scrub.last = 0
+			s.scrub.Last = 0
 			return true, s.scrubManifest()
 		}
-		size := min(f.extent.Size-s.scrub.checked, 256<<10)
+		size := min(f.extent.Size-s.scrub.Checked.Size, 256<<10)
 		bytes -= size
-		buffer, err = f.sequential().Fetch(buffer, s.scrub.checked, int(size))
+		buffer, err = f.sequential().Fetch(buffer, s.scrub.Checked.Size, int(size))
 		if err == nil {
 			err = s.scrub.add(f, buffer)
 		}
@@ -55,25 +95,26 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 // next returns the file to go on with.
 func (s *scrub) next(c *contents) (next file, found bool) {
 	for f := range c.files {
-		if s.file <= f.Number && f.Number <= s.last && (!found || f.Number < next.Number) {
+		if s.File <= f.Number && f.Number <= s.Last && (!found || f.Number < next.Number) {
 			next, found = f, true
 		}
 	}
-	if found && next.Number != s.file {
+	if found && (next.Number != s.File || next.extent != s.Whole) {
 		s.skipTo(next.Number)
+		s.Whole = next.extent
 	}
 	return next, found
 }
 
-func (s *scrub) skipTo(file int64) { *s = scrub{last: s.last, file: file} }
+func (s *scrub) skipTo(file int64) { *s = scrub{Last: s.Last, File: file} }
 
 func (s *scrub) add(f file, data []byte) error {
-	s.checked += int64(len(data))
-	s.checksum = disk.Extend(s.checksum, data)
-	if s.checked < f.extent.Size {
+	s.Checked.Size += int64(len(data))
+	s.Checked.Checksum = disk.Extend(s.Checked.Checksum, data)
+	if s.Checked.Size < f.extent.Size {
 		return nil
 	}
-	if s.checksum != f.extent.Checksum {
+	if s.Checked.Checksum != f.extent.Checksum {
 		return disk.Corrupt(f.disk.Path, "wrong checksum")
 	}
 	s.skipTo(f.Number + 1)

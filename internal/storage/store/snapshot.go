@@ -5,14 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"kestrelgrid.example/sluice/internal/storage/store/disk"
-	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
-// A Snapshot is the store at Index, as Size bytes for Restore. It keeps its files open until Close.
+// A Snapshot is the store at Index, as Size bytes for a Copy. It keeps its files open until Close.
 // Damage travels with it. The copy knows at Open which of its files are damaged, and is then mended.
 //
 // The bytes are the uint32 size of a manifest, the manifest, and the files in its order.
@@ -27,10 +22,15 @@ type Snapshot struct {
 }
 
 // Snapshot returns the store as it is at Durable. Flush first for a recent one.
+// It fails with ErrOutOfStep while that is before Mended.
 func (s *Store) Snapshot() (*Snapshot, error) {
 	v, err := s.acquire()
 	if err != nil {
 		return nil, err
+	}
+	if v.State.Index < v.Mended {
+		v.release()
+		return nil, ErrOutOfStep
 	}
 	text, err := (&manifest{s.id, v.contents}).encode()
 	if err != nil {
@@ -113,64 +113,4 @@ func (s *Snapshot) Close() {
 	if wasOpen {
 		s.checkpoint.release()
 	}
-}
-
-// Restore wipes dir, and durably fills it from any replica's snapshot. The store must not be open.
-// If it is interrupted, Open finds the old store or fails with ErrUnformatted.
-func Restore(fs vfs.FS, dir string, id Identity, snapshot io.Reader) error {
-	m, err := readSnapshotHeader(snapshot)
-	if err != nil {
-		return err
-	}
-	source := m.Identity
-	m.Identity.Replica = id.Replica
-	if m.Identity != id {
-		return fmt.Errorf("%w: the snapshot is of %v, but this node is %v", ErrWrongDisk, source, id)
-	}
-	folder := folder{fs, dir}
-	return folder.locked(func() error {
-		if err := folder.wipe(); err != nil {
-			return err
-		}
-		buffer := make([]byte, 256<<10)
-		for f := range m.files {
-			if err := folder.restoreFile(f, snapshot, buffer); err != nil {
-				return err
-			}
-		}
-		if err := disk.SyncDir(fs, dir); err != nil {
-			return err
-		}
-		return folder.writeManifest(m)
-	})
-}
-
-func readSnapshotHeader(snapshot io.Reader) (*manifest, error) {
-	var size uint32
-	if err := binary.Read(snapshot, binary.LittleEndian, &size); err != nil {
-		return nil, fmt.Errorf("reading a snapshot: %w", err)
-	}
-	text, err := io.ReadAll(io.LimitReader(snapshot, int64(size)))
-	if err != nil {
-		return nil, fmt.Errorf("reading a snapshot: %w", err)
-	}
-	return decodeManifest("the snapshot", text)
-}
-
-func (f folder) restoreFile(target file, snapshot io.Reader, buffer []byte) error {
-	out, err := tree.Create(f.fs, f.filePath(target.Number, target.suffix), 4<<10)
-	if err != nil {
-		return err
-	}
-	defer out.Abandon()
-	for out.Size() < target.extent.Size && out.Err() == nil {
-		part := buffer[:min(int64(len(buffer)), target.extent.Size-out.Size())]
-		if _, err := io.ReadFull(snapshot, part); err != nil {
-			return fmt.Errorf("reading a snapshot: %w", err)
-		}
-		out.Append(part)
-	}
-	extent, err := out.Finish()
-	target.Suspect = extent != target.extent
-	return err
 }

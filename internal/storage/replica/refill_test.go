@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"maps"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestARefillResumes(t *testing.T) {
+	for name, interrupt := range map[string]func(s *shard, source int){
+		"a call is lost": func(s *shard, source int) {
+			heal := s.cut(s.machines[source].node, s.machines[C].node)
+			time.Sleep(time.Second)
+			heal()
+		},
+		"the source restarts": func(s *shard, source int) {
+			s.crash(source)
+			time.Sleep(5 * time.Second)
+			s.start(source)
+		},
+		"the replica restarts": func(s *shard, _ int) {
+			s.end(C, 100)
+			s.start(C)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			limits := limitsFor(64 << 20)
+			limits.spareBytes, limits.entries = 1, 8
+			inShard(t, options{memory: 64 << 20, limits: limits}, func(s *shard) {
+				s.largeDays()
+				want, size := s.status(A).Series, s.live(A).session.Load().store.Load().Stats().DiskBytes
+				s.setDistance(s.machines[C].node, 50*time.Millisecond)
+				s.wipe(C)
+				s.start(C)
+				first := s.live(C)
+				s.await("mostly copied", func() bool { return first.fetchedBytes.Load() > size*2/3 })
+				interrupt(s, first.refilling.Load().peer)
+				s.awaitReady(C)
+				fetched := first.fetchedBytes.Load()
+				if second := s.live(C); second != first {
+					fetched += second.fetchedBytes.Load()
+				}
+				if status := s.status(C); fetched > size*5/4 || status.Series != want || status.DamagedFiles > 0 {
+					s.t.Errorf("a store of %d bytes took %d, and is %+v", size, fetched, status)
+				}
+			})
+		})
+	}
+}
+
+func TestAFullDiskGivesUpItsStoreOnlyForAWholeOne(t *testing.T) {
+	limits := tinyLimits
+	limits.batchBytes = 64 << 10
+	inShard(t, options{limits: limits}, func(s *shard) {
+		want, day := values{}, newMeterDay(daysAgo(10), 100, 1000)
+		day.addTo(want)
+		for batch := range day.inBatches {
+			s.save(batch...)
+		}
+		time.Sleep(time.Hour)                 // the day becomes one segment
+		maps.Copy(want, s.fill("filler", 30)) // so that no log holds the day
+		s.flush(A, B, C)
+		s.leaveBehind(C, want)
+		s.machines[C].leaveFree(300 << 10)
+
+		// Neither peer knows of its damage, which lies beyond what C has room for.
+		s.await("just checked", func() bool { return time.Since(*s.status(A).Checked) < 2*time.Second })
+		for _, i := range []int{A, B} {
+			for _, path := range s.files(i, "store/*.samples") {
+				if len(s.contents(i, path)) > 600<<10 {
+					s.damage(i, path, 500<<10, 1)
+				}
+			}
+		}
+		s.start(C)
+		s.awaitWhole(want, A, B, C)
+		if trace := s.trace.String(); s.live(A).damages.Load() == 0 || !strings.Contains(trace, "no room for two stores") {
+			s.t.Error("there was no damage, or room for two stores")
+		}
+	})
+}

@@ -1,0 +1,289 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// A segmentMend copies what is readable of a segment, and fills the rest from the peers.
+// No peer need be at the same place in the log, which under edits it never is.
+//
+// A peer that has applied all that went into the segment is trusted. It may have gone further, so its
+// samples may show later edits and writes. The store converges as it applies those too: a later edit decides
+// its samples whatever was there before, and a sample without one has the value that its write will
+// bring. Until then the store must not be read, so the manifest records how far that is, as Mended.
+//
+// A peer that is behind may lack samples, or have some that were deleted since. Yet it may hold the last good
+// copy. What it supplies is taken only if the new segment has exactly the old one's count and sum.
+type segmentMend struct {
+	*mender
+	file *segmentFile
+	gaps []segment.Gap
+	// total is the old segment's. Its Sum is unknown if that was not recorded, and pages are lost.
+	total    segment.Total
+	knowsSum bool
+}
+
+// An attempt is one try at writing the new segment.
+type attempt struct {
+	*segmentMend
+	terms Want // what a peer must have applied
+	// trusting takes what such a peer supplies, even if that does not match.
+	trusting bool
+	// others, if set, reads the rest of the store. A peer also supplies what lies there, which a match must leave out.
+	others *reader
+	// lossy leaves out what no peer can supply.
+	lossy bool
+
+	out     *segmentWriter
+	written segment.Total
+	cursor  *segment.Cursor
+	ahead   []segment.Gap // those that it has not passed
+	inGap   *supply       // for the first of them
+	codec   piece.Codec
+	kept    chunk.Samples
+}
+
+func (m *mender) mendSegment(f *segmentFile) (err error) {
+	s := m.store
+	mend := &segmentMend{mender: m, file: f}
+	if mend.gaps, mend.total, err = f.open().FindGaps(m.stopped); err != nil {
+		return err
+	}
+	mend.knowsSum = len(mend.gaps) == 0 || f.Sum != 0
+	if len(mend.gaps) > 0 {
+		mend.total = segment.Total{Samples: f.Samples, Sum: f.Sum}
+	}
+
+	// A write that finds its sample in the segment adds it nowhere else. So the entries that
+	// went into the segment include those that an earlier mend has brought, once they are applied.
+	if s.Applied() < s.Mended() {
+		if err := s.enter(m.ctx); err != nil {
+			return err
+		}
+		defer s.applying.Unlock()
+	}
+	trusted := Want{AnyEdit: true, Durable: max(m.contents.State.Index, f.Deleted, min(s.Mended(), s.Applied()))}
+
+	err = mend.try(&attempt{terms: trusted, trusting: true})
+	loss, lacking := errors.AsType[*LossError](err)
+	switch {
+	case !lacking:
+		return err
+	case loss.OutOfStep() && mend.match() == nil:
+		return nil
+	case m.acceptLoss:
+		return mend.try(&attempt{terms: trusted, trusting: true, lossy: true})
+	default:
+		return loss
+	}
+}
+
+// match tries for an exact copy of the old segment, beginning with each peer in turn.
+func (m *segmentMend) match() error {
+	v, err := m.store.acquire()
+	if err != nil {
+		return err
+	}
+	defer v.release()
+	// A peer at the same edit has no sample that is wrong. So without a sum, it is enough that none is missing.
+	terms := Want{AnyEdit: m.knowsSum, LastEdit: m.store.LastEdit()}
+	if !m.knowsSum && m.store.Applied() < v.Mended {
+		return ErrOutOfStep
+	}
+	for range m.peers {
+		m.peers = rotate(m.peers)
+		if err = m.try(&attempt{terms: terms, others: m.othersIn(v)}); err == nil {
+			return nil
+		}
+		// After a replacement or a mend, the segment may share samples with the others.
+		if errors.Is(err, errIncomplete) && m.knowsSum && m.try(&attempt{terms: terms}) == nil {
+			return nil
+		}
+	}
+	return err
+}
+
+// othersIn returns a reader of all that v has beside the segment, deleted or not.
+func (m *segmentMend) othersIn(v *view) *reader {
+	r := newReader(where(v.Segments, func(f *segmentFile) bool {
+		return f.handle != m.file.handle && f.Times.Overlaps(m.file.Times)
+	}), nil, 0)
+	for memtable := range v.memtables {
+		r.addMemtable(memtable, false)
+	}
+	return r
+}
+
+// try writes a new segment, and puts it in the place of the old.
+func (m *segmentMend) try(a *attempt) error {
+	s, f := m.store, m.file
+	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.gaps, 0
+	exact := false
+	outputs, err := s.writeSegments(nil, func(w *segmentWriter) error {
+		a.out = w
+		err := s.rowsOf(tableCursors(m.contents.Tables, nil, f.numbers(), nil))(a.copySeries)
+		exact = m.knowsSum && a.written == m.total
+		complete := exact || !m.knowsSum && a.written.Samples == m.total.Samples
+		if err == nil && !a.trusting && !complete {
+			return errIncomplete
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.commit(filesOf(outputs), nil, func(c *contents) {
+		for _, out := range outputs {
+			out.Deleted, out.Replaced, out.Overrides = f.Deleted, f.Replaced, f.Overrides
+		}
+		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, outputs)
+		if !exact {
+			c.Mended = max(c.Mended, m.reach)
+		}
+	})
+}
+
+func (a *attempt) copySeries(row table.Row) error {
+	if !a.file.numbers().has(row.Number) {
+		return nil
+	}
+	a.cursor.Focus(row.Key, row.Number)
+	for t := a.file.Times.Start; t <= a.file.Times.End; t++ {
+		var err error
+		if gap := a.gapAt(series.Cursor{Key: row.Key, Time: t}); gap != nil {
+			t, err = a.fillGap(row, t, gap)
+		} else {
+			t, err = a.copyFragment(row, t)
+		}
+		if err := cmp.Or(err, a.stopped()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// gapAt returns the gap that holds a position, or nil. Positions must rise.
+func (a *attempt) gapAt(position series.Cursor) *segment.Gap {
+	for len(a.ahead) > 0 && a.ahead[0].EndsBefore(position) {
+		a.ahead, a.inGap = a.ahead[1:], nil
+	}
+	if len(a.ahead) == 0 || a.ahead[0].After.Covers(position) {
+		return nil
+	}
+	return &a.ahead[0]
+}
+
+// fillGap fetches a series from t to the end of a gap, and returns where that is.
+func (a *attempt) fillGap(row table.Row, t int64, gap *segment.Gap) (end int64, _ error) {
+	end = a.file.Times.End
+	if bytes.Equal(row.Key, gap.Through.Key) {
+		end = gap.Through.Time
+	}
+	if a.inGap == nil {
+		a.inGap = a.ask(series.Cursor{Key: row.Key, Time: t - 1}, gap.Through.Key, a.file.Times)
+	}
+	return end, a.fill(a.inGap, row, end)
+}
+
+// copyFragment copies a series' first fragment from t on, and returns where that ends.
+func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
+	summary, err := a.cursor.At(t)
+	if err != nil || summary.Count == 0 {
+		return a.file.Times.End, err
+	}
+	a.codec.Buffer, err = a.cursor.AppendEncoded(a.codec.Buffer[:0], &a.codec)
+	if errors.Is(err, ErrCorrupt) {
+		times := piece.Range{Start: summary.MinTime, End: summary.MaxTime}
+		return times.End, a.fill(a.ask(series.Cursor{Key: row.Key, Time: times.Start - 1}, row.Key, times), row, times.End)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return summary.MaxTime, a.add(row, summary, a.codec.Buffer)
+}
+
+func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range) *supply {
+	want := a.terms
+	want.After, want.Through, want.Start, want.End = after.Clone(), through, times.Start, times.End
+	return a.supply(want)
+}
+
+// fill passes over the series before row, and adds the samples of that one up to end.
+func (a *attempt) fill(in *supply, row table.Row, end int64) error {
+	for {
+		record, err := in.peek()
+		if _, lacking := errors.AsType[*LossError](err); lacking && a.lossy {
+			return a.giveUp(row, err)
+		}
+		if record == nil || bytes.Compare(record.Key(), row.Key) > 0 {
+			return err
+		}
+		in.pop()
+		if !bytes.Equal(record.Key(), row.Key) {
+			continue
+		}
+		samples, err := record.Samples(&a.codec.Decoder)
+		if err == nil {
+			err = a.addSupplied(row, samples.Between(a.file.Times.Start, end))
+		}
+		if err != nil || record.Summary().MaxTime >= end {
+			return err
+		}
+	}
+}
+
+// giveUp goes on with the next series. The loss lies in this one or a later one, so the next may be lost too.
+func (a *attempt) giveUp(row table.Row, loss error) error {
+	a.store.opts.Log.Warn("samples are given up for good", "series", formatKey(row.Key, ""), "error", loss)
+	a.inGap = nil
+	return nil
+}
+
+func (a *attempt) addSupplied(row table.Row, samples chunk.Samples) (err error) {
+	if a.others != nil && samples.Len() > 0 {
+		samples, err = a.withoutOthers(row, samples)
+	}
+	if err != nil || samples.Len() == 0 {
+		return err
+	}
+	a.codec.Buffer = a.codec.Append(a.codec.Buffer[:0], samples)
+	return a.add(row, samples.Summarize(), a.codec.Buffer)
+}
+
+// withoutOthers leaves out the times at which the rest of the store has a sample.
+func (a *attempt) withoutOthers(row table.Row, samples chunk.Samples) (chunk.Samples, error) {
+	span := piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}
+	a.others.rewind()
+	a.others.focus(row.Key, row.Number, span)
+	a.kept.Reset()
+	for samples.Len() > 0 {
+		held, err := a.others.Samples(samples.Times[0], span.End)
+		if err != nil {
+			return chunk.Samples{}, err
+		}
+		known := span.End // held has all up to this time
+		if held.Len() == chunk.MaxSamples {
+			known = held.Times[held.Len()-1]
+		}
+		for ; samples.Len() > 0 && samples.Times[0] <= known; samples = samples.Slice(1, samples.Len()) {
+			if _, found := slices.BinarySearch(held.Times, samples.Times[0]); !found {
+				a.kept.Append(samples.Times[0], samples.Values[0])
+			}
+		}
+	}
+	return a.kept, nil
+}
+
+func (a *attempt) add(row table.Row, summary chunk.Summary, encoded []byte) error {
+	a.written.Add(summary)
+	return a.out.add(row, summary, encoded)
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+var errIncomplete = errors.New("the peers hold other data than the file has lost")
+
+// mendTable needs a peer only for lost keys, since all else in a table follows from those.
+//
+// A peer of the same generation has the same series. Any other has some too many or too few. Then the
+// table's own tree of IDs tells which belong to it, and its count whether those are all.
+func (m *mender) mendTable(f *tableFile) error {
+	state := &m.contents.State
+	want := Want{FirstNumber: f.FirstNumber, LastNumber: f.LastNumber, Durable: state.Index, Generation: state.Generation}
+	err := m.rewriteTable(f, want)
+	loss, lacking := errors.AsType[*LossError](err)
+	if !lacking || !loss.OutOfStep() {
+		return err
+	}
+	want.Durable, want.AnyEdit = 0, true
+	for range m.peers {
+		m.peers = rotate(m.peers)
+		if m.rewriteTable(f, want) == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrOutOfStep, loss)
+}
+
+func (m *mender) rewriteTable(f *tableFile, want Want) error {
+	dropped := m.contents.Dropped
+	missing := f.Len() - dropped.len() + dropped.without(dropped, f.numbers()).len()
+	return m.store.replaceTables(m.contents, []*tableFile{f}, func(add func(table.Row) error) error {
+		keep := func(row table.Row) error {
+			if dropped.has(row.Number) {
+				return nil
+			}
+			missing--
+			return cmp.Or(add(row), m.stopped())
+		}
+		err := f.open().Salvage(keep, func(after, before series.Key) error {
+			want.After, want.Through = series.After(bytes.Clone(after), nil), before
+			return m.fetchRows(f, want, keep)
+		})
+		if err == nil && missing != 0 {
+			return errIncomplete
+		}
+		return err
+	})
+}
+
+// fetchRows visits the series of f that lie between want's bounds.
+func (m *mender) fetchRows(f *tableFile, want Want, visit func(table.Row) error) error {
+	in, own := m.supply(want), f.open().Finder()
+	for ; ; in.pop() {
+		record, err := in.peek()
+		if record == nil || bytes.Equal(record.Key(), want.Through) {
+			return err
+		}
+		row := table.Row{Key: record.Key(), Number: record.Summary().Sum}
+		if record.Kind() != stream.Digest || !f.numbers().has(row.Number) {
+			return fmt.Errorf("a peer supplied series %.200v, which the table did not hold", row.Key)
+		}
+		number := row.Number
+		if want.AnyEdit {
+			number, err = own.Number(m.store.hasher.ID(row.Key))
+		}
+		if err == nil && number == row.Number {
+			err = visit(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,256 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// A Want asks a peer for the next page of what a damaged file has lost. Replicas lay their files
+// out differently, so it names a range, and the peer supplies all that it holds there.
+type Want struct {
+	// The range is the series from After to Through, where an empty key is no bound.
+	After   series.Cursor `json:"-"`
+	Through series.Key
+	// A segment wants their pieces from Start to End.
+	Start, End int64
+	// A table wants those with these numbers, each as a Digest whose Sum is its number. They are 0 for a segment.
+	FirstNumber, LastNumber uint64
+
+	// The peer must have applied the entry Durable. Unless AnyEdit is set, it must
+	// also be at the same LastEdit for a segment, and in the same Generation for a table.
+	Durable, LastEdit, Generation uint64
+	AnyEdit                       bool `json:",omitzero"`
+}
+
+func (w *Want) inTable() bool { return w.LastNumber != 0 }
+
+// A Page is the answer to a Want.
+type Page struct {
+	// Records are empty at the end of the range.
+	Records []byte
+	// Reach is the last entry whose effects they may show.
+	Reach uint64
+}
+
+// A Peer is the store of another replica.
+type Peer interface {
+	Supply(ctx context.Context, w Want, bytes int) (Page, error)
+}
+
+// Supply returns about so many bytes of what a peer wants. It holds as much as a scan. It reads nothing
+// ahead and nothing outside the range, so damage in this store stops it only where both have lost the same.
+func (s *Store) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
+	applied := s.Applied() // before the view, which then shows as much
+	v, err := s.acquire()
+	if err != nil {
+		return Page{}, err
+	}
+	defer v.release()
+	if applied < w.Durable || !s.isAtEdit(&w) {
+		return Page{}, ErrOutOfStep
+	}
+	var records stream.Record
+	if w.inTable() {
+		err = s.visitRows(ctx, v, &w, numberRange{w.FirstNumber, w.LastNumber}, func(row table.Row) (bool, error) {
+			number := chunk.Summary{MinTime: series.EndOfSeries, MaxTime: series.EndOfSeries, Sum: row.Number}
+			records = stream.AppendDigest(records, row.Key, number)
+			return len(records) < bytes, nil
+		})
+	} else {
+		err = s.visitPieces(ctx, v, &w, piece.Joined, func(key series.Key, p piece.Piece) bool {
+			records = stream.AppendPiece(records, key, p.Summary, p.Encoded)
+			return len(records) < bytes
+		})
+	}
+	switch {
+	case err != nil && len(records) == 0: // otherwise the next request will meet it
+		return Page{}, err
+	case !s.isAtEdit(&w):
+		return Page{}, ErrOutOfStep
+	}
+	return Page{records, s.reach()}, nil
+}
+
+func (s *Store) isAtEdit(w *Want) bool {
+	v := s.view.Load()
+	switch {
+	case w.AnyEdit:
+		return true
+	case w.inTable():
+		return v.state.Generation == w.Generation
+	default:
+		return v.active.extent().edit == w.LastEdit && s.Applied() >= v.Mended
+	}
+}
+
+// reach returns the last entry whose effects the store may show.
+func (s *Store) reach() uint64 { return max(s.machine.begun.Load(), s.Applied(), s.Mended()) }
+
+// visitRows calls visit for the series in w's range of keys that have one of some numbers, until that returns false.
+func (s *Store) visitRows(
+	ctx context.Context, v *view, w *Want, numbers numberRange, visit func(table.Row) (more bool, _ error),
+) error {
+	var fresh []*table.Fresh
+	for m := range v.memtables {
+		fresh = append(fresh, m.series)
+	}
+	var rows table.Merged
+	err := rows.Seek(tableCursors(v.Tables, fresh, numbers, nil), w.After.Key)
+	for ; err == nil; err = cmp.Or(ctx.Err(), s.stopped(), rows.Next()) {
+		row, order := rows.Row(), -1
+		if len(w.Through) > 0 {
+			order = bytes.Compare(row.Key, w.Through)
+		}
+		if row.Key == nil || order > 0 {
+			return nil
+		}
+		more := true
+		passed := w.After.Covers(series.Cursor{Key: row.Key, Time: series.EndOfSeries})
+		if row.Selected && !passed && numbers.has(row.Number) && !v.isDropped(row.Number) {
+			more, err = visit(row)
+		}
+		if err != nil || !more || order == 0 {
+			break
+		}
+	}
+	return s.notice(err)
+}
+
+// visitPieces calls visit for the pieces in w's range, until that returns false.
+// It sees past the cutoff, back to what has been purged.
+func (s *Store) visitPieces(
+	ctx context.Context, v *view, w *Want, form piece.Form, visit func(series.Key, piece.Piece) (more bool),
+) error {
+	span := piece.Range{Start: max(w.Start, v.state.Purged), End: min(w.End, series.MaxTime)}
+	r := newViewReader(v, span, 0)
+	return s.visitRows(ctx, v, w, r.numbers, func(row table.Row) (bool, error) {
+		from := span.Start
+		if bytes.Equal(row.Key, w.After.Key) {
+			from = max(from, w.After.Time+1)
+		}
+		r.focus(row.Key, row.Number, span)
+		for from <= span.End {
+			p, err := r.Piece(from, span.End, form)
+			if err != nil || p.Count == 0 {
+				return true, err
+			}
+			if more := visit(row.Key, p); !more || p.Last {
+				return more, nil
+			}
+			from = p.MaxTime + 1
+		}
+		return true, nil
+	})
+}
+
+// A supply reads one range from the peers. Where one fails, perhaps on damage of its own, the next goes on.
+type supply struct {
+	mender *mender
+	peers  []Peer // one that fails goes to the end
+	want   Want
+
+	record stream.Record // peeked, and not yet popped
+	unread []byte
+	ended  bool
+}
+
+func (m *mender) supply(want Want) *supply { return &supply{mender: m, peers: m.peers, want: want} }
+
+// peek returns the next record, or nil at the end.
+func (in *supply) peek() (_ stream.Record, err error) {
+	if in.record == nil && len(in.unread) == 0 && !in.ended {
+		err = in.fetch()
+	}
+	if err != nil || in.record != nil || in.ended {
+		return in.record, err
+	}
+	record, unread, err := stream.Cut(in.unread)
+	if err != nil {
+		return nil, err
+	}
+	if in.want.After.Covers(record.First()) {
+		return nil, fmt.Errorf("a peer supplied series %.200v out of order", record.Key())
+	}
+	in.record, in.unread = record, unread
+	in.want.After.Set(record.Position())
+	return record, nil
+}
+
+func (in *supply) pop() { in.record = nil }
+
+func (in *supply) fetch() error {
+	m := in.mender
+	lacking := &LossError{After: in.want.After.Clone(), Through: bytes.Clone(in.want.Through)}
+	for range in.peers {
+		page, err := in.peers[0].Supply(m.ctx, in.want, m.pageBytes)
+		if err == nil {
+			in.unread, in.ended = page.Records, len(page.Records) == 0
+			m.reach = max(m.reach, page.Reach)
+			return nil
+		}
+		if err := m.stopped(); err != nil {
+			return err
+		}
+		lacking.Answers = append(lacking.Answers, err)
+		in.peers = rotate(in.peers)
+	}
+	if !in.want.inTable() {
+		lacking.Times = &piece.Range{Start: in.want.Start, End: in.want.End}
+	}
+	return lacking
+}
+
+func rotate(peers []Peer) []Peer { return slices.Concat(peers[1:], peers[:1]) }
+
+// A LossError says what no peer could supply. It does not wrap their
+// answers, or a peer's damage might be taken for this store's.
+type LossError struct {
+	After   series.Cursor
+	Through series.Key
+	Times   *piece.Range // nil for a table
+	Answers []error
+}
+
+func (e *LossError) Error() string {
+	what := "the keys of"
+	if e.Times != nil {
+		what = fmt.Sprintf("the samples from %s to %s of", formatTime(e.Times.Start), formatTime(e.Times.End))
+	}
+	which := fmt.Sprintf("%.200v", e.Through)
+	if len(e.Through) == 0 || !bytes.Equal(e.After.Key, e.Through) {
+		which = fmt.Sprintf("the series from %s to %s",
+			formatKey(e.After.Key, "the first"), formatKey(e.Through, "the last"))
+	}
+	var answers []string
+	for _, err := range e.Answers {
+		answers = append(answers, err.Error())
+	}
+	slices.Sort(answers)
+	return fmt.Sprintf("no peer can supply %s %s (%s)", what, which, strings.Join(answers, "; "))
+}
+
+// OutOfStep reports whether some peer has refused only because of its place in the log.
+func (e *LossError) OutOfStep() bool {
+	return slices.ContainsFunc(e.Answers, func(err error) bool { return errors.Is(err, ErrOutOfStep) })
+}
+
+func formatTime(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
+
+func formatKey(key series.Key, ifEmpty string) string {
+	if len(key) == 0 {
+		return ifEmpty
+	}
+	return fmt.Sprintf("%.200v", key)
+}
