@@ -158,6 +158,7 @@ func (s *schedule) writeBesideEdits() {
 		return
 	}
 	s.recover()
+	s.insistOn("written to", 1, s.probe()) // for a moment, a server may still turn away writes after an earlier fault
 	near, far := s.topology.Tier(1)[0], s.topology.Tier(1)[1]
 	distance := logUniform(s.random, 2*time.Millisecond, 25*time.Millisecond)
 	s.note("write beside edits", distance)

@@ -25,7 +25,7 @@ var (
 	schedules = flag.Uint64("schedules", 300, "how many seeded schedules the simulation runs")
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
 	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
-	without   = flag.String("without", "bootOldMachine,endure,fillAll,lagStore,loseTwo,misread,writeBesideEdits",
+	without   = flag.String("without", "endure,fillAll",
 		"rarer moves to leave out, with commas between them")
 )
 
