@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,6 +47,8 @@ type call struct {
 	// These belong to the queue's lock.
 	parts   []sentPart
 	answers [topology.Replicas]answer
+	// refusals say why replicas would not append the call, which their answers to probes do not.
+	refusals [topology.Replicas]string
 }
 
 // A sentPart remembers how many items a part put in a batch, since the part may be withdrawn before the reply.
@@ -273,10 +276,7 @@ func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) 
 func (c *call) stalled() *fault.Error {
 	causes := make([]string, len(c.replicas))
 	for i, node := range c.replicas {
-		problem := c.answers[i].text
-		if problem == "" {
-			problem = "no answer"
-		}
+		problem := cmp.Or(c.refusals[i], c.answers[i].text, "no answer")
 		causes[i] = fmt.Sprintf("%s: %s", node.Name, problem)
 	}
 	err := fault.New(fault.ShardUnavailable, "shard %d: no two replicas have saved the write; %s",

@@ -208,6 +208,9 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if fault.Is(err, fault.ShardUnavailable) && wire.Kind(request[0]) != wire.Locate {
+		c.refusals[replica] = fault.From(err).Message
+	}
 	switch a := &c.answers[replica]; {
 	case ctx.Err() != nil:
 	case fault.Is(err, fault.MemoryBudget):

@@ -361,6 +361,18 @@ func TestShardWithoutQuorumHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestAFailureKeepsTheLeadersReason(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.intercept = func(context.Context, *topology.Node, func() []byte) ([]byte, error) {
+			return nil, fault.New(fault.ShardUnavailable, "its disk is full")
+		}
+		_, err := f.Write(f.t.Context(), []Series{one(keyOf(1), 1, 1)})
+		if err == nil || !strings.Contains(err.Error(), "storage-0-a: its disk is full") {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 func TestAdmittedWriteFinishesOnAFullLedger(t *testing.T) {
 	withCluster(t, 50, func(f *fakeCluster) {
 		all, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work))

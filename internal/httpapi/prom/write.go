@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -115,6 +116,9 @@ func writeStatus(err error) int {
 
 func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error {
 	ctx := reader.request.Context()
+	if err := params.RefuseOthers(reader.request.URL.Query()); err != nil {
+		return err
+	}
 	version, err := writeproto.VersionOf(reader.request.Header.Get("Content-Type"))
 	if err != nil {
 		return reject(http.StatusUnsupportedMediaType, "%v", err)

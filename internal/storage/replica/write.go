@@ -41,16 +41,28 @@ func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte
 		}
 	case v.leader != raft.None && req.Relay:
 		s.checkLeader()
-		req.Relay = false
-		ctx, cancel := context.WithTimeout(ctx, relayTimeout)
-		defer cancel()
-		return r.cfg.Network.Call(ctx, r.nodes[v.leader], wire.Write, req.Append(nil))
+		return s.relay(ctx, v.leader, req)
 	default:
 		s.checkLeader()
 	}
 	v := s.view.Load()
 	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, s.store.Load().LastEdit()
 	return reply.Append(nil), nil
+}
+
+// relay passes a request on. It gives up when another replica leads, since a dead leader's link stays open for seconds.
+func (s *session) relay(ctx context.Context, leader int, req wire.WriteRequest) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	defer cancel()
+	go func() {
+		defer cancel()
+		_ = s.await(ctx, func() bool { // whatever ends the wait ends the call
+			now := s.view.Load().leader
+			return now != leader && now != raft.None
+		})
+	}()
+	req.Relay = false
+	return s.cfg.Network.Call(ctx, s.nodes[leader], wire.Write, req.Append(nil))
 }
 
 // refusal returns err with the code which tells a writer that nothing was appended.
