@@ -83,7 +83,7 @@ func Compile(req stream.Request) (*Plan, error) {
 	if err := compile(req, ticks); err != nil {
 		return nil, err
 	}
-	if req.AllowPartial && (plan.result.stage == nil || plan.scalarSteps > 0) {
+	if req.AllowPartial && plan.CombinesSeries() {
 		return nil, fault.New(fault.BadRequest, "allow_partial cannot be used with a query that combines series: "+
 			"a result that lacks a shard would look whole")
 	}
@@ -145,6 +145,9 @@ func CheckAgg(agg string) error {
 	}
 	return nil
 }
+
+// CombinesSeries reports whether a series of the result can depend on more than one stored series.
+func (p *Plan) CombinesSeries() bool { return p.result.stage == nil || p.scalarSteps > 0 }
 
 // Streams returns the most streams that the plan has open from the tree at once.
 func (p *Plan) Streams() int { return p.streams }
@@ -211,8 +214,14 @@ func (ev *evaluation) readRetained(req stream.Request, emit func(stream.Record) 
 // For a request with a Stage, tree must return the merge of the streams that answer it.
 func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 	template := stream.Request{Shards: req.Shards, AllowPartial: req.AllowPartial, ShardWait: req.ShardWait}
+	if !p.CombinesSeries() {
+		template.Thin = req.Thin // storage can thin the result by thinning what it reads
+	}
 	ev := &evaluation{Env: env, plan: p, tree: tree, template: template}
 	return records(func(send func(stream.Record) error) error {
+		if req.Thin != template.Thin {
+			send = thinned(req, send)
+		}
 		for ; len(p.prepare) > 0; p.prepare = p.prepare[1:] {
 			if err := p.prepare[0](ev); err != nil {
 				return err
@@ -231,4 +240,14 @@ func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 		}
 		return result(send)
 	}).source()
+}
+
+// thinned leaves out the pieces of the series that req does not keep.
+func thinned(req stream.Request, send func(stream.Record) error) func(stream.Record) error {
+	return func(record stream.Record) error {
+		if record.Kind() == stream.Piece && !req.Keeps(record.Key()) {
+			return nil
+		}
+		return send(record)
+	}
 }

@@ -180,10 +180,13 @@ func (s *Server) candidates(req stream.Request) iter.Seq2[series.Cursor, func() 
 	return func(yield func(series.Cursor, func() stream.Record) bool) {
 		var encoder chunk.Encoder
 		for _, one := range s.options.Data {
+			if !req.Keeps(one.Key) {
+				continue
+			}
 			samples := inRange(req, one)
 			if req.Content == stream.Keys && samples.Len() > 0 {
 				name := func() stream.Record { return stream.AppendName(nil, one.Key) }
-				if req.Keeps(one.Key) && !yield(series.Cursor{Key: one.Key}, name) {
+				if !yield(series.Cursor{Key: one.Key}, name) {
 					return
 				}
 				continue

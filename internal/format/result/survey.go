@@ -11,6 +11,19 @@ import (
 // MaxParts limits the key ranges that one Survey cuts a result into.
 const MaxParts = 1024
 
+// A Measure says what the parts of a Survey have equal shares of. Equal numbers of series seldom take equally
+// long: the order begins with the metric's name, and one metric can have 30 times the bytes of another.
+type Measure string
+
+// The measures.
+const (
+	BySeries Measure = "series"
+	// ByBytes suits parts that are each bound by a link.
+	ByBytes Measure = "bytes"
+	// ByWork suits parts that are bound by cores. A sample costs them about as much as a byte does.
+	ByWork Measure = "work"
+)
+
 // A Survey describes a result from a sample of its series.
 type Survey struct {
 	Cluster string `json:"cluster"`
@@ -22,6 +35,8 @@ type Survey struct {
 	Borders []series.Key `json:"borders"`
 	// Shards lists the shards that were sampled.
 	Shards []int `json:"shards"`
+	// SeriesOnShards is the part of Series that lies on those.
+	SeriesOnShards int64 `json:"series_on_shards"`
 }
 
 // CheckBorders reports why borders do not cut a result into that many parts.

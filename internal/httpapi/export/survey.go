@@ -1,7 +1,6 @@
 package export
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -21,16 +20,22 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
-// Series are placed on shards by hash, and thinned by another, so a few thinned
-// shards are a uniform sample of a result, however skewed its labels are.
+// Series are placed on shards by hash, and thinned by another, so a few thinned shards are a uniform sample of a
+// result, however skewed its labels are. Where a label places them, it takes all shards, thinned all the more.
 const (
 	firstShards = 8
 	// firstThin is the sample that the store lists without visiting the other series.
 	firstThin = piece.SampleThin
 	// keysPerPart makes a part's size good to about 5%.
 	keysPerPart = 500
-	// sampleBytes bounds the keys that a survey keeps.
-	sampleBytes = 1 << 20
+
+	// Of the sampled series, up to weighedSeries are read for their last weighedTime, to learn their sizes.
+	weighedSeries = 4096
+	weighedTime   = 24 * time.Hour
+	// pieceBytes is about what a piece takes on the wire beside its chunk, with a key much like the one before.
+	pieceBytes = 24
+	// weighTimeout gives up on that, and cuts by series.
+	weighTimeout = 5 * time.Second
 )
 
 func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
@@ -39,7 +44,7 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer form.Release()
-	req, err := form.ExportRequest(s.Topology)
+	req, plan, err := form.ExportPlan(s.Topology)
 	if err != nil {
 		return err
 	}
@@ -48,15 +53,24 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
 		return fault.New(fault.BadRequest, "parts must be a number from 1 to %d", result.MaxParts)
 	}
 
+	by := cmp.Or(result.Measure(form.Get("by")), result.BySeries)
+	if by != result.BySeries && by != result.ByBytes && by != result.ByWork {
+		return fault.New(fault.BadRequest, "by is %.64q, and not series, bytes or work", by)
+	}
+	if req.Thin > 1 {
+		return fault.New(fault.BadRequest, "a survey chooses its own sample, and takes no thin")
+	}
+
 	var survey result.Survey
-	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 2 * sampleBytes}
+	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 3 * sampleBytes}
 	out := respond.NewWriter(w)
 	s.setHeaders(w, "application/json")
 	space := func() { // JSON may begin with any number of them; writing fails only if the client is gone
 		_, _ = io.WriteString(out, " ")
 		_ = out.Flush()
 	}
-	newHeartbeat(w, r, space).during(func() { survey, err = s.survey(r.Context(), req, who, parts) })
+	surveyor := surveyor{server: s, who: who, combines: plan != nil && plan.CombinesSeries()}
+	newHeartbeat(w, r, space).during(func() { survey, err = surveyor.survey(r.Context(), req, parts, by) })
 	switch {
 	case err == nil:
 		_ = json.NewEncoder(out).Encode(survey)
@@ -68,18 +82,29 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// A surveyor samples one result.
+type surveyor struct {
+	server *server
+	who    query.Client
+	// combines says that the result's series are known only once its query has read all shards.
+	combines bool
+}
+
 // survey takes a thin sample of req's keys, and a denser one if that proves too small.
-func (s *server) survey(ctx context.Context, req stream.Request, who query.Client, parts int) (result.Survey, error) {
-	all := req.Shards
+func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by result.Measure) (result.Survey, error) {
+	cluster, all := s.server.Topology, req.Shards
 	if all == nil {
-		all = s.Topology.AllShards()
+		all = cluster.AllShards()
 	}
 	shards, thin := min(firstShards, len(all)), firstThin
+	switch {
+	case s.combines:
+		shards, thin = len(all), 1
+	case cluster.ShardBy != "":
+		shards, thin = len(all), firstThin*max(len(all)/firstShards, 1)
+	}
 	if req.Query == "" {
-		req.Content, req.Step, req.Agg = stream.Keys, 0, ""
-	} else {
-		// A query's series are known only once it has run, so it runs whole, for its last step.
-		req.Start, shards, thin = req.End-(req.End-req.Start)%req.Step, len(all), 1
+		req.Step, req.Agg = 0, ""
 	}
 	if req.AllowPartial { // then the other shards will do as a sample
 		req.ShardWait = min(req.ShardWait, time.Second)
@@ -87,21 +112,28 @@ func (s *server) survey(ctx context.Context, req stream.Request, who query.Clien
 	wanted := min(max(parts, 4), 64) * keysPerPart
 	for {
 		req.Shards, req.Thin = spread(all, shards), thin
-		sample, err := s.sampleKeys(ctx, req, who)
+		sample, err := s.sampleKeys(ctx, req)
 		if err != nil {
 			return result.Survey{}, err
 		}
 		whole := thin == 1 && shards == len(all)
 		if whole || sample.seen >= wanted/2 {
+			if by != result.BySeries && parts > 1 && req.Query == "" { // a query's series have the same steps
+				s.weigh(ctx, req, sample, by)
+			}
+			found := int64(sample.seen) * int64(thin)
 			return result.Survey{
-				Cluster: s.Topology.Cluster, Shards: req.Shards, Borders: sample.borders(parts),
+				Cluster: cluster.Cluster, Shards: req.Shards, SeriesOnShards: found, Borders: sample.borders(parts),
 				Exact:  whole && sample.gaps == 0,
-				Series: int64(sample.seen) * int64(thin) * int64(len(all)) / int64(max(shards-sample.gaps, 1)),
+				Series: found * int64(len(all)) / int64(max(shards-sample.gaps, 1)),
 			}, nil
 		}
 		// The sample grows first by thinning less, which costs no further scans, and only then by more shards.
 		more := wanted/(sample.seen+1) + 1
 		shards, thin = min(shards*max(more/thin, 1), len(all)), max(thin/more, 1)
+		if thin > firstThin {
+			thin -= thin % firstThin
+		}
 	}
 }
 
@@ -114,60 +146,69 @@ func spread(shards []int, n int) []int {
 	return picked
 }
 
-func (s *server) sampleKeys(ctx context.Context, req stream.Request, who query.Client) (*keySample, error) {
+func (s surveyor) sampleKeys(ctx context.Context, req stream.Request) (*keySample, error) {
+	if req.Query == "" {
+		req.Content = stream.Keys
+	} else {
+		req.Start = req.End - (req.End-req.Start)%req.Step // the last step stands for all
+	}
 	sample := &keySample{stride: 1}
-	source, err := s.open(ctx, req, who)
+	return sample, s.read(ctx, req, func(record stream.Record) {
+		switch record.Kind() {
+		case stream.Name, stream.Piece:
+			sample.add(record.Key())
+		case stream.Gap:
+			sample.gaps++
+		}
+	})
+}
+
+// weigh reads some of the series that req has sampled, and gives the sample their sizes.
+// Any borders give the same export, so a failure only leaves the sample as it is.
+func (s surveyor) weigh(ctx context.Context, req stream.Request, sample *keySample, by result.Measure) {
+	ctx, cancel := context.WithTimeout(ctx, weighTimeout)
+	defer cancel()
+	req.Thin *= sample.seen/weighedSeries + 1
+	if req.End-req.Start > 2*weighedTime.Milliseconds() {
+		recent := req
+		recent.End = max(req.Start, min(req.End, time.Now().UnixMilli()))
+		recent.Start = max(req.Start, recent.End-weighedTime.Milliseconds())
+		sample.weights = s.weights(ctx, recent, sample.keys, by)
+	}
+	if sample.weights == nil { // the range is short, or its series ended earlier
+		sample.weights = s.weights(ctx, req, sample.keys, by)
+	}
+}
+
+func (s surveyor) weights(ctx context.Context, req stream.Request, keys []series.Key, by result.Measure) []int64 {
+	scale := newScale(keys)
+	err := s.read(ctx, req, func(record stream.Record) {
+		if record.Kind() != stream.Piece {
+			return
+		}
+		weight := len(record.Chunk()) + pieceBytes
+		if by == result.ByWork {
+			weight += record.Summary().Count
+		}
+		scale.add(record.Key(), weight)
+	})
 	if err != nil {
-		return nil, err
+		return nil
+	}
+	return scale.weights()
+}
+
+func (s surveyor) read(ctx context.Context, req stream.Request, visit func(stream.Record)) error {
+	source, err := s.server.open(ctx, req, s.who)
+	if err != nil {
+		return err
 	}
 	defer source.Close()
 	for record, err := range backend.Records(ctx, source) {
-		switch {
-		case err != nil:
-			return nil, err
-		case record.Kind() == stream.Name, record.Kind() == stream.Piece:
-			sample.add(record.Key())
-		case record.Kind() == stream.Gap:
-			sample.gaps++
+		if err != nil {
+			return err
 		}
+		visit(record)
 	}
-	return sample, nil
-}
-
-// A keySample keeps every stride-th key of a sorted stream, and doubles the
-// stride whenever they take more than sampleBytes.
-type keySample struct {
-	keys                []series.Key
-	seen, stride, bytes int
-	gaps                int // shards that were missing
-}
-
-func (k *keySample) add(key series.Key) {
-	const sliceBytes = 24
-	k.seen++
-	if (k.seen-1)%k.stride != 0 {
-		return
-	}
-	k.keys, k.bytes = append(k.keys, bytes.Clone(key)), k.bytes+sliceBytes+len(key)
-	for k.bytes > sampleBytes {
-		kept := k.keys[:0]
-		k.stride, k.bytes = 2*k.stride, 0
-		for i := 0; i < len(k.keys); i += 2 {
-			kept, k.bytes = append(kept, k.keys[i]), k.bytes+sliceBytes+len(k.keys[i])
-		}
-		clear(k.keys[len(kept):])
-		k.keys = kept
-	}
-}
-
-func (k *keySample) borders(parts int) []series.Key {
-	keys := k.keys
-	if len(keys) == 0 { // any key cuts an empty result
-		keys = []series.Key{series.AppendField(series.AppendField(nil, "__name__"), "m")}
-	}
-	borders := make([]series.Key, parts-1)
-	for i := range borders {
-		borders[i] = keys[((i+1)*len(keys)-1)/parts]
-	}
-	return borders
+	return nil
 }

@@ -2,6 +2,7 @@ package params
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,7 +34,7 @@ func (f *Form) ExportPlan(cluster *topology.Topology) (req stream.Request, plan 
 			badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
 	}
 	for _, read := range []func(*stream.Request) error{
-		f.ReadRange, f.readStep, f.ReadLookback, f.readKeyRange, f.readMissingShards,
+		f.ReadRange, f.readStep, f.ReadLookback, f.readKeyRange, f.readThin, f.readMissingShards,
 	} {
 		if err := read(&req); err != nil {
 			return req, nil, err
@@ -145,6 +146,19 @@ func (f *Form) key(name string) (key series.Key, err error) {
 		}
 	}
 	return key, nil
+}
+
+func (f *Form) readThin(req *stream.Request) error {
+	text := f.Get("thin")
+	if text == "" {
+		return nil
+	}
+	thin, err := strconv.ParseInt(text, 10, 32)
+	if err != nil || thin < 1 {
+		return badRequest("thin is %.64q, and not a number from 1 to %d", text, math.MaxInt32)
+	}
+	req.Thin = int(thin)
+	return nil
 }
 
 // readMissingShards reads what is to happen when a shard has no quorum.

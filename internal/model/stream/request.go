@@ -51,7 +51,7 @@ type Request struct {
 	Content Content `cbor:"6,keyasint,omitzero"`
 	// Label is the label whose values LabelValues lists.
 	Label string `cbor:"7,keyasint,omitzero"`
-	// Thin, if above 1, makes Keys list only one series in Thin, as Keeps says.
+	// Thin, if above 1, leaves only one series in Thin, as Keeps says. It does not go with lists of labels.
 	Thin int `cbor:"8,keyasint,omitzero"`
 
 	// Groups allows storage to leave out the series that one pass of a query does not need. Only a leaf
@@ -93,14 +93,16 @@ type Request struct {
 	SkipExpired bool `cbor:"-"`
 }
 
-// Keeps reports whether a thinned listing holds the series. The choice is
+// Keeps reports whether a thinned stream holds the series. The choice is
 // independent of the series' shard.
 func (r *Request) Keeps(key series.Key) bool {
 	return r.Thin <= 1 || xxhash.Sum64(key)>>32%uint64(r.Thin) == 0
 }
 
 // Wants reports whether a series' samples are worth reading.
-func (r *Request) Wants(key series.Key) bool { return r.Wanted == nil || r.Wanted(key) }
+func (r *Request) Wants(key series.Key) bool {
+	return r.Keeps(key) && (r.Wanted == nil || r.Wanted(key))
+}
 
 // DropShard takes a shard with a gap out of the rest of its stream, so that the
 // gap is exactly what a client has missed. Copies of r keep their list.

@@ -213,8 +213,6 @@ func (s *scan) read(row table.Row) (found bool, err error) {
 		return false, nil
 	case s.req.Content != stream.Keys:
 		return s.readPiece(row)
-	case !s.req.Keeps(row.Key):
-		return false, nil
 	}
 	found, err = s.hasSamples(row)
 	if found {

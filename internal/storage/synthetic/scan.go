@@ -80,7 +80,7 @@ func (s *seriesScan) Next() (stream.Record, error) {
 func (s *seriesScan) compute() bool {
 	if s.req.Content == stream.Keys {
 		s.from, s.record = s.req.End+1, stream.AppendName(s.record[:0], s.key)
-		return s.req.Keeps(s.key) && s.g.hasSample(s.series, s.req.Start, s.req.End)
+		return s.g.hasSample(s.series, s.req.Start, s.req.End)
 	}
 	space := s.g.scratch.Get().(*scratch)
 	defer s.g.scratch.Put(space)

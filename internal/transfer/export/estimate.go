@@ -5,10 +5,8 @@ import (
 	"errors"
 	"io"
 	"math"
-	"slices"
+	"math/bits"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -16,18 +14,17 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
-// An estimate cuts the result into equal ranges, and encodes the start of each.
-// Single series from all over would not do: neighbours are alike, and compress together.
+// An estimate encodes a thinned copy of the result. It begins with pilotSeries,
+// which show how many more it can afford: enough to fill blocks as the export will.
 const (
-	probes       = 48
-	probesAtOnce = 4
-	// rangeSeries is the least that a range should have, to fill a block. Fewer ranges are probed further.
-	rangeSeries  = 1000
-	probeSamples = 100_000
-	// bytesPerSample ends a probe of series that are nearly all labels.
+	pilotSeries = 64
+	// An estimate reads about estimateBlocks of its format, each taken for blockSamples at least.
+	estimateBlocks = 48
+	blockSamples   = 100_000
+	// bytesPerSample makes series that are nearly all labels count as much as their samples would.
 	bytesPerSample = 8
 	batchBytes     = 16 << 20
-	// longSeries ends a probe inside a series, whose rest is then guessed from its start.
+	// longSeries ends the reading of a series, whose rest is then guessed from its start.
 	longSeries = 1 << 20
 )
 
@@ -46,64 +43,48 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 	if err != nil {
 		return Estimate{}, err
 	}
-	survey, err := job.Client.Survey(ctx, job.Query, probes)
+	survey, err := job.Client.Survey(ctx, job.Query, 1)
 	if err != nil || survey.Series == 0 {
 		return Estimate{}, err
 	}
-
-	samples := int64(max(format.batch.Samples, probeSamples) * probes / rangesToProbe(survey))
-	found, err := probeRanges(ctx, job.Client, job.Query, survey, format, samples)
-	if err != nil {
-		return Estimate{}, err
-	}
-
-	found = slices.DeleteFunc(found, func(e Estimate) bool { return e.Series == 0 })
-	scale := func(figure func(Estimate) int64) int64 {
-		var total float64
-		for _, e := range found {
-			total += float64(figure(e)) / float64(e.Series) * float64(survey.Series) / float64(len(found))
+	query, budget := job.Query, int64(max(format.batch.Samples, blockSamples)*estimateBlocks)
+	query.Shards, query.Thin = survey.Shards, powerOfTwo(survey.SeriesOnShards/pilotSeries)
+	for {
+		var p probe
+		if err := p.measure(ctx, job.Client, query, format); err != nil {
+			return Estimate{}, err
 		}
-		return int64(math.Round(min(total, 1<<62)))
+		affordable := powerOfTwo(budget / max(p.cost, 1))
+		if query.Thin == 1 || affordable <= 2 {
+			return p.found.scaled(survey.Series), nil
+		}
+		query.Thin = max(query.Thin/affordable, 1)
 	}
-	return Estimate{
-		Series:    survey.Series,
-		Samples:   scale(func(e Estimate) int64 { return e.Samples }),
-		Bytes:     scale(func(e Estimate) int64 { return e.Bytes }),
-		WireBytes: scale(func(e Estimate) int64 { return e.WireBytes }),
-	}, nil
 }
 
-// rangesToProbe is the number of a survey's parts, or fewer if they are small.
-func rangesToProbe(survey result.Survey) int {
-	return int(min(max(survey.Series/rangeSeries, 1), int64(len(survey.Borders)+1)))
+// powerOfTwo rounds n down to one, or up to 1. Storage is fastest at such a thinning.
+func powerOfTwo(n int64) int { return 1 << (bits.Len64(uint64(min(max(n, 1), 1<<30))) - 1) }
+
+// A probe measures a thinned result.
+type probe struct {
+	found Estimate
+	cost  int64 // what was read, in samples
 }
 
-// probeRanges probes rangesToProbe ranges with equal numbers of series, on the survey's shards.
-func probeRanges(
-	ctx context.Context, client *fetch.Client, query fetch.Query, survey result.Survey, format format, samples int64,
-) ([]Estimate, error) {
-	query.Shards = survey.Shards
-	found := make([]Estimate, rangesToProbe(survey))
-	var borders []series.Key
-	for i := 1; i < len(found); i++ {
-		borders = append(borders, survey.Borders[i*(len(survey.Borders)+1)/len(found)-1])
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(probesAtOnce)
-	for i := range found {
-		group.Go(func() (err error) {
-			found[i], err = probe(ctx, client.Open(keyRange(query, borders, i), nil, i), query.End, format, samples)
+func (p *probe) measure(ctx context.Context, client *fetch.Client, query fetch.Query, format format) error {
+	for {
+		cut, err := p.read(ctx, client.Open(query, nil, 0), query.End, format)
+		if err != nil || cut == nil {
 			return err
-		})
+		}
+		query.After = series.After(cut, nil)
 	}
-	return found, group.Wait()
 }
 
-// probe measures the first whole series of source, until they have enough samples. Its range ends at end.
-func probe(
-	ctx context.Context, source *fetch.Stream, end int64, format format, enough int64,
-) (found Estimate, err error) {
+// read adds the series of source, whose range ends at end. It stops inside the first long one, and returns its key.
+func (p *probe) read(ctx context.Context, source *fetch.Stream, end int64, format format) (cut series.Key, err error) {
 	defer source.Close()
+	var found Estimate
 	count := func(block []byte) error {
 		found.Bytes += int64(len(block))
 		return nil
@@ -125,26 +106,21 @@ func probe(
 			more, err = false, nil
 		}
 		if err != nil {
-			return found, err
+			return nil, err
 		}
-		totals := state.Tally.Totals()
-		if totals.Series > found.Series && (found.Samples >= enough || recordBytes >= enough*bytesPerSample) {
-			more = false
-		} else {
-			found.Series, found.Samples = totals.Series, totals.Samples
-			recordBytes += int64(len(run))
-			batch = append(batch, run...)
-			switch count := state.Tally.Count; {
-			case count <= longSeries/2:
-				halfway.Set(state.Position)
-			case count >= longSeries:
-				more, unread = false, float64(count-longSeries/2)*restOf(halfway, state.Position, end)
-			}
+		recordBytes += int64(len(run))
+		batch = append(batch, run...)
+		switch count := state.Tally.Count; {
+		case count <= longSeries/2:
+			halfway.Set(state.Position)
+		case count >= longSeries:
+			more, cut = false, state.Position.Key
+			unread = float64(count-longSeries/2) * restOf(halfway, state.Position, end)
 		}
-		if !more || len(batch) >= batchBytes {
+		if len(batch) > 0 && (!more || len(batch) >= batchBytes) {
 			last, err := encode(batch)
 			if err != nil {
-				return found, err
+				return nil, err
 			}
 			found.Bytes += int64(len(last))
 			_, packed := native.Pack(batch)
@@ -152,7 +128,11 @@ func probe(
 			batch = batch[:0]
 		}
 	}
-	return found.extended(unread), nil
+	totals := state.Tally.Totals()
+	found.Series, found.Samples = totals.Series, totals.Samples
+	p.cost += max(found.Samples, recordBytes/bytesPerSample)
+	p.found = p.found.plus(found.extended(unread))
+	return cut, nil
 }
 
 // restOf guesses how long a series goes on after reached, as a multiple of the time from before.
@@ -172,4 +152,15 @@ func (e Estimate) extended(samples float64) Estimate {
 	factor := 1 + samples/float64(e.Samples)
 	grow := func(n int64) int64 { return int64(float64(n) * factor) }
 	return Estimate{e.Series, grow(e.Samples), grow(e.Bytes), grow(e.WireBytes)}
+}
+
+func (e Estimate) plus(other Estimate) Estimate {
+	return Estimate{e.Series + other.Series, e.Samples + other.Samples, e.Bytes + other.Bytes, e.WireBytes + other.WireBytes}
+}
+
+// scaled returns e as it would be with so many series of the same kind.
+func (e Estimate) scaled(series int64) Estimate {
+	factor := float64(series) / float64(max(e.Series, 1))
+	scale := func(n int64) int64 { return int64(math.Round(min(float64(n)*factor, 1<<62))) }
+	return Estimate{series, scale(e.Samples), scale(e.Bytes), scale(e.WireBytes)}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
 
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -12,12 +11,7 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
-const (
-	planVersion = 1
-	// Parts are put together from slices, which are weighed by their first weighSamples.
-	slicesPerPart = 64
-	weighSamples  = 16_000
-)
+const planVersion = 1
 
 // A Plan cuts one job into key ranges, for several clients. Its borders are chosen
 // once, so the parts meet exactly, whatever is written afterwards.
@@ -33,56 +27,10 @@ type Plan struct {
 	Borders []series.Key `json:"borders"`
 }
 
-// NewPlan cuts query into parts of about the same number of bytes, since each is
-// bound by its client's link. Equal numbers of series would not do: the order
-// begins with the metric's name, and one metric can take 30 times the bytes of another.
+// NewPlan cuts query into parts of about the same number of bytes, since each is bound by its client's link.
 func NewPlan(ctx context.Context, client *fetch.Client, query fetch.Query, parts int) (Plan, error) {
-	survey, err := client.Survey(ctx, query, max(parts, min(parts*slicesPerPart, result.MaxParts)))
-	if err != nil {
-		return Plan{}, err
-	}
-	weights, err := weighSlices(ctx, client, query, survey)
-	if err != nil {
-		return Plan{}, err
-	}
-	borders := balance(survey.Borders, weights, parts)
-	return Plan{Cluster: survey.Cluster, Query: describe(query), Series: survey.Series, Borders: borders}, nil
-}
-
-// weighSlices returns the bytes of a typical series in each of a survey's parts.
-func weighSlices(ctx context.Context, client *fetch.Client, query fetch.Query, survey result.Survey) ([]int64, error) {
-	weights := slices.Repeat([]int64{1}, len(survey.Borders)+1)
-	if rangesToProbe(survey) == 1 {
-		return weights, nil
-	}
-	found, err := probeRanges(ctx, client, query, survey, format{newEncoder: newVerifier}, weighSamples)
-	if err != nil {
-		return nil, err
-	}
-	for i := range weights {
-		if e := found[i*len(found)/len(weights)]; e.Series > 0 {
-			weights[i] = e.WireBytes / e.Series
-		}
-	}
-	return weights, nil
-}
-
-// balance picks, from the borders between slices, those that give parts of equal weight.
-func balance(between []series.Key, weights []int64, parts int) []series.Key {
-	var total int64
-	for _, w := range weights {
-		total += w
-	}
-	borders, last, weight := make([]series.Key, parts-1), 0, weights[0]
-	for i := range borders {
-		// A slice goes to the part that its middle lies in.
-		share := total * int64(i+1) / int64(parts)
-		for ; last+1 < len(between) && weight+weights[last+1]/2 < share; last++ {
-			weight += weights[last+1]
-		}
-		borders[i] = between[last]
-	}
-	return borders
+	survey, err := client.SurveyBy(ctx, query, parts, result.ByBytes)
+	return Plan{Cluster: survey.Cluster, Query: describe(query), Series: survey.Series, Borders: survey.Borders}, err
 }
 
 // LoadPlan reads what Save wrote.

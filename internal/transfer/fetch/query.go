@@ -22,6 +22,7 @@ type Query struct {
 	Shards       []int
 	After        series.Cursor
 	Through      series.Key
+	Thin         int
 	// ShardWait is the server's default if it is nil.
 	ShardWait *time.Duration
 	// Cluster, if set, is the id of the only cluster that may answer.
@@ -45,6 +46,7 @@ func (q Query) values() url.Values {
 	set("after", !q.After.IsZero(), string(q.After.Key.AppendJSON(nil)))
 	set("after_time", q.After.AfterTime() != nil, strconv.FormatInt(q.After.Time, 10))
 	set("through", len(q.Through) > 0, string(q.Through.AppendJSON(nil)))
+	set("thin", q.Thin > 1, strconv.Itoa(q.Thin))
 	set("cluster", q.Cluster != "", q.Cluster)
 	if q.ShardWait != nil {
 		v.Set("shard_wait", seconds(q.ShardWait.Milliseconds()))

@@ -19,5 +19,5 @@ func InSample(key series.Key) bool { return (&stream.Request{Thin: SampleThin}).
 
 // WithinSample reports whether req lists only series that have the SampleLabel.
 func WithinSample(req *stream.Request) bool {
-	return req.Content == stream.Keys && req.Thin > 0 && req.Thin%SampleThin == 0
+	return req.Thin > 0 && req.Thin%SampleThin == 0
 }
