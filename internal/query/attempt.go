@@ -7,6 +7,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
@@ -21,6 +22,7 @@ type attempt struct {
 	stream *transport.Inbound
 	window *flow.Window
 	seen   transport.Liveness // at the last tick, or when the wait began
+	edit   uint64             // the last that its replica had applied when it opened, as far as is known
 }
 
 // open asks node for the rest of the input.
@@ -30,7 +32,7 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &attempt{run: r, node: node, id: r.newStreamID(), window: window}
+	a := &attempt{run: r, node: node, id: r.newStreamID(), window: window, edit: in.rest.KnownEdit}
 	a.tier, a.shards = in.hedge.Route.Tier, in.rest.Shards
 	req := feed.OpenRequest{Request: in.rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
 	a.stream = r.cfg.Network.Open(node, req.Encode(), grant)
@@ -56,10 +58,26 @@ func (a *attempt) ready() <-chan struct{} {
 // poll returns the next frame if it has come. If that frame is too large for the window, it makes room.
 func (a *attempt) poll() (transport.Frame, error) {
 	frame, ok, err := a.stream.Poll()
+	if ok && a.takeLoneEdit(frame) {
+		frame, ok, err = a.stream.Poll()
+	}
 	if ok || err != nil {
 		return frame, err
 	}
 	return frame, a.window.Fit(a.stream.Need())
+}
+
+// takeLoneEdit consumes a frame that has nothing but the stream's opening Edit. That is no delivery:
+// replicas that all open and then fail would otherwise begin the wait anew, for ever.
+func (a *attempt) takeLoneEdit(frame transport.Frame) bool {
+	record, rest, err := stream.Cut(frame.Bytes)
+	if err != nil || record.Kind() != stream.Edit || len(rest) > 0 {
+		return false
+	}
+	a.edit = record.EditIndex()
+	a.window.Consume(cap(frame.Bytes), false, time.Now())
+	a.run.pump.Release(frame.Buffer)
+	return true
 }
 
 // probe returns the node's signs of life since the last call, and sends it a new probe.

@@ -121,7 +121,7 @@ func (in *input) poll(a *attempt) error {
 func (in *input) accept(a *attempt, frame transport.Frame) error {
 	in.hedge.Delivered(time.Now(), a.node, frame.Starved, a.stream.LinkBytes())
 	if a.id != in.streamID {
-		in.streamID, in.edit = a.id, in.rest.KnownEdit
+		in.streamID, in.edit = a.id, a.edit
 	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
 	if in.ended {

@@ -139,11 +139,11 @@ type peerStore struct {
 // Supply implements store.Peer.
 func (p peerStore) Supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
 	page, err := p.supply(ctx, w, bytes)
-	if err != nil {
-		return store.Page{}, fmt.Errorf("%s: %w", p.session.name(p.replica), err)
+	if name := p.session.name(p.replica); err != nil && !strings.HasPrefix(err.Error(), name) {
+		err = fmt.Errorf("%s: %w", name, err)
 	}
 	p.session.fetchedBytes.Add(int64(len(page.Records)))
-	return page, nil
+	return page, err
 }
 
 func (p peerStore) supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {

@@ -102,13 +102,18 @@ func TestReplicasDamagedInDifferentDaysMendUnderEdits(t *testing.T) {
 		for day, i := range []int{second, third, leader} {
 			s.damage(i, paths[day][i], 10, 1)
 		}
-		// Each follower stops at its day, before a replacement that the others apply.
+		// Each follower stops at its day, and learns of that only once the others have applied a replacement.
+		s.machines[second].stickStore()
+		s.machines[third].stickStore()
 		for day := range 2 {
 			s.save(days[day]...)
 			_, err := s.writers[0].Replace(s.t.Context(), []write.Series{x.with(float64(day))})
 			s.must(err)
 			want[x] = float64(day)
 		}
+		s.machines[third].resume()
+		time.Sleep(time.Second)
+		s.machines[second].resume()
 		s.awaitWhole(want, A, B, C)
 		s.save(y.with(1))
 		for i := range s.machines {

@@ -130,6 +130,9 @@ func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
 	s = openStore(t, Options{FS: s.fs})
 
 	for i, cmd := range log {
+		if _, err := drain(s.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrOutOfStep) {
+			t.Fatalf("%d entries before the peer's place, a scan gave %v", len(log)-i, err)
+		}
 		if _, err := s.Snapshot(); !errors.Is(err, ErrOutOfStep) {
 			t.Fatalf("a snapshot gave %v", err)
 		}

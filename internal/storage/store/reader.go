@@ -34,7 +34,8 @@ type reader struct {
 
 	span    piece.Range
 	numbers numberRange // of all that it reads
-	edit    uint64      // the last one that the current series reflects
+	// skipsDeleted gives no layer, rather than an empty Mask, to a segment that has nothing left of a series.
+	skipsDeleted bool
 
 	series  focusedSeries
 	matched []*tombstone
@@ -91,7 +92,7 @@ func newViewReader(v *view, span piece.Range, readAhead int64) *reader {
 	segments := where(v.Segments, func(f *segmentFile) bool { return f.Times.Overlaps(span) })
 	tombstones := where(v.tombstones(), func(t *tombstone) bool { return t.times.Overlaps(span) })
 	r := newReader(segments, tombstones, readAhead)
-	r.span = span
+	r.span, r.skipsDeleted = span, true
 	for _, f := range r.segments {
 		if f.half = v.colocation.halfOfSegment(f.segmentFile); f.half != (half{}) {
 			r.colocation = v.colocation
@@ -117,7 +118,6 @@ func (r *reader) addMemtable(m *memtable, active bool) {
 	if overlaps || active {
 		r.memtables = append(r.memtables, &memtableReader{memtable: m})
 	}
-	r.edit = e.edit
 }
 
 // subtractOverriders also hides what the later segments of c have replaced. A scan reads those
@@ -156,7 +156,6 @@ func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
 		if m.samples.Times.Overlaps(r.span) {
 			m.layers = m.samples.Load(number, &m.loaded)
 		}
-		r.edit = m.edit
 		m.mu.RUnlock()
 	}
 	r.window = nil
@@ -180,7 +179,7 @@ func (r *reader) enter(t int64) (end int64) {
 	r.window, r.layers, r.masked = w, r.layers[:0], 0
 	for _, i := range w.segments {
 		f := r.segments[i]
-		if !f.mayHold(s.number, s.half) || !f.Times.Overlaps(s.span) {
+		if !f.mayHold(s.number, s.half) || !f.Times.Overlaps(s.span) || r.skipsDeleted && r.isDeletedFrom(f) {
 			continue
 		}
 		if f.turn != s.turn {
@@ -196,6 +195,14 @@ func (r *reader) enter(t int64) (end int64) {
 	}
 	r.union.Focus(r.layers)
 	return w.end
+}
+
+// isDeletedFrom reports whether one deletion has taken all that f has of the current series.
+// Its pages are then not read, so a deletion also ends their damage.
+func (r *reader) isDeletedFrom(f *segmentReader) bool {
+	return slices.ContainsFunc(r.matched, func(t *tombstone) bool {
+		return t.Index > f.Deleted && t.times.Start <= f.Times.Start && f.Times.End <= t.times.End
+	})
 }
 
 // Piece returns the current series' first piece from start to end.

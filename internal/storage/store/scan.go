@@ -68,7 +68,6 @@ type scan struct {
 	focused  bool  // the reader is at the current series
 	finished bool  // with the current series
 	record   stream.Record
-	edit     uint64 // the last one that the records so far may reflect
 	err      error
 }
 
@@ -91,9 +90,13 @@ func (s *scan) start() error {
 // open takes the current view, and goes to what follows the last record.
 func (s *scan) open() (err error) {
 	s.release()
+	applied := s.store.Applied() // before the view, which then shows as much
 	s.view, err = s.store.acquire()
 	if err != nil {
 		return err
+	}
+	if applied < s.view.Mended {
+		return ErrOutOfStep
 	}
 	earliest := s.view.state.Cutoff
 	switch {
@@ -104,7 +107,6 @@ func (s *scan) open() (err error) {
 	}
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
 	s.reader = newViewReader(s.view, s.span, readAheadBytes)
-	s.edit = s.reader.edit
 
 	after := s.req.After
 	if s.record != nil {
@@ -163,7 +165,6 @@ func (s *scan) nextCandidate() (stream.Record, error) {
 	}
 	if s.err == nil {
 		s.err = s.advance()
-		s.edit = s.reader.edit
 	}
 	if s.err != nil {
 		s.release()

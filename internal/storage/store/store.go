@@ -45,9 +45,8 @@ var (
 	ErrClosed      = errors.New("the store is closed")
 	// ErrBusy refuses a deletion while too many earlier ones wait to be purged.
 	ErrBusy = errors.New("too many deletions wait to be purged")
-	// ErrOutOfStep means that a peer cannot supply a damaged range now. It passes as both apply their
-	// logs, unless the damage itself keeps this replica from applying. Then only a Restore helps.
-	ErrOutOfStep = errors.New("the two replicas have not applied the same edits")
+	// ErrOutOfStep means that the store has yet to apply entries which a request needs, or has applied other edits.
+	ErrOutOfStep = errors.New("it is at another place in the log")
 )
 
 // Options configure a store. The zero value is usable.

@@ -11,9 +11,7 @@
 package segment
 
 import (
-	"bytes"
 	"encoding/binary"
-	"errors"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -76,51 +74,6 @@ func (f *File) Newest(visit func(number uint64, t int64)) error {
 		}
 		for at := c.page.start(); at.row < c.page.rows; at = c.page.next(at) {
 			visit(c.page.number(at), c.page.maxTime(at))
-		}
-	}
-	return nil
-}
-
-// FindDamage reads the whole segment, and returns bounds on the keys of the series that cannot be read.
-// An empty key is no bound. If it finds nothing, it vouches for nothing.
-func (f *File) FindDamage(stop func() error) (from, through series.Key, err error) {
-	var (
-		c        = f.Cursor(0)
-		previous series.Key
-		found    bool
-	)
-	for i := range f.Directory.Entries {
-		if err := stop(); err != nil {
-			return nil, nil, err
-		}
-		moved := c.directory.Goto(i)
-		err := c.checkPage(moved)
-		if err != nil && !errors.Is(err, disk.ErrCorrupt) {
-			return nil, nil, err
-		}
-		if err != nil && !found {
-			from, found = previous, true
-		}
-		if moved != nil {
-			return from, nil, nil
-		}
-		previous = bytes.Clone(c.bound.key())
-		if err != nil {
-			through = previous
-		}
-	}
-	return from, through, nil
-}
-
-// checkPage takes the outcome of a move of the directory, and reads the page there with its chunks.
-func (c *Cursor) checkPage(moved error) (err error) {
-	if err := c.enter(moved); err != nil {
-		return err
-	}
-	var buf []byte
-	for at := c.page.start(); at.row < c.page.rows; at = c.page.next(at) {
-		if buf, err = c.chunks.Read(c.page.chunk(at), buf); err != nil {
-			return err
 		}
 	}
 	return nil
