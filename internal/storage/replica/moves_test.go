@@ -25,7 +25,7 @@ func (s *schedule) chooseMoves() []func() {
 		"removeSeries": s.removeSeries, "editInARow": s.editInARow, "flipLive": s.flipLive, "spoilHalf": s.spoilHalf,
 		"misread": s.misread, "shrinkDisk": s.shrinkDisk, "lagStore": s.lagStore, "slowDisk": s.slowDisk,
 		"moveAway": s.moveAway, "split": s.split, "bootOldMachine": s.bootOldMachine, "loseTwo": s.loseTwo,
-		"endure": s.endure, "writeBesideEdits": s.writeBesideEdits, "fillAll": s.fillAll,
+		"endure": s.endure, "writeBesideEdits": s.writeBesideEdits, "fillAll": s.fillAll, "damageTwo": s.damageTwo,
 	}
 	for _, name := range slices.Sorted(maps.Keys(rarer)) {
 		if count := pick(s.random, 0, 0, 1, 2); !slices.Contains(strings.Split(*without, ","), name) {

@@ -34,11 +34,15 @@ func (s *schedule) claimBadDisk() int {
 // expectDamage keeps the disk bad for a whole pass of the scrub. The pass that is under way may be past the place.
 func (s *schedule) expectDamage() { s.bad.passes, s.bad.checked = 2, time.Now() }
 
-// isGoodAgain reports whether the bad disk's replica has caught up, and has found and mended all damage.
-func (s *schedule) isGoodAgain() bool {
-	bad, status := &s.bad, s.status(s.bad.replica)
-	if status.Checked != nil && status.Checked.After(bad.checked) {
-		bad.passes, bad.checked = bad.passes-1, *status.Checked
+// isGoodAgain reports whether a bad disk's replica has caught up, and has found and mended all damage.
+func (s *schedule) isGoodAgain(bad *badDisk) bool {
+	status := s.status(bad.replica)
+	if status.Checked != nil {
+		// One from before a restart may be by another clock.
+		checked := status.Checked.Add(-s.machines[bad.replica].clockError)
+		if checked.After(bad.checked) && !checked.After(time.Now()) {
+			bad.passes, bad.checked = bad.passes-1, checked
+		}
 	}
 	isRead := bad.passes <= 0 && s.machines[bad.replica].starts >= bad.unreadUntil
 	return isRead && status.Ready && status.Voting && status.DamagedFiles == 0
@@ -100,21 +104,72 @@ func (s *shard) replaceFolder(replica int, folder string, backup *vfs.MemFS) {
 func (s *schedule) flip() {
 	i := s.claimBadDisk()
 	s.crashOne(i)
-	s.damageAny("damage", pick(s.random, "log/*", "store/0*", "*/*"), pick(s.random, 1, 1, 2000))
+	s.damageAny(i, "damage", pick(s.random, "log/*", "store/0*", "*/*"), pick(s.random, 1, 1, 2000))
+	s.expectDamage()
 	s.start(i)
 }
 
 // flipLive damages a bit or a sector under a replica that runs.
 func (s *schedule) flipLive() {
-	m, pattern := s.machines[s.claimBadDisk()], pick(s.random, "log/*.log", "store/0*", "store/*.samples")
-	if s.damageAny("live damage", pattern, pick(s.random, 1, 1, 512)) && pattern == "log/*.log" {
-		s.bad.unreadUntil = m.starts + 1
+	i, pattern := s.claimBadDisk(), pick(s.random, "log/*.log", "store/0*", "store/*.samples")
+	if s.damageAny(i, "live damage", pattern, pick(s.random, 1, 1, 512)) && pattern == "log/*.log" {
+		s.bad.unreadUntil = s.machines[i].starts + 1
 	}
+	s.expectDamage()
 }
 
-// damageAny damages one of the bad disk's files that match a pattern, and reports whether there was any.
-func (s *schedule) damageAny(event, pattern string, length int) bool {
-	i := s.bad.replica
+// damageTwo leaves some samples only one sound copy: it damages two stores, or damages one and empties another.
+// The sound one may miss what follows, until no log has that any more. All three must become whole, under edits.
+func (s *schedule) damageTwo() {
+	if s.bad.replica != raft.None || s.isMixed() || s.seen["damage two"] > 0 {
+		return
+	}
+	s.recover()
+	s.awaitEqual(func(*reading) bool { return true })
+	s.flush(A, B, C)
+	order := s.random.Perm(raft.Size)
+	sound, damaged, third := order[0], order[1], order[2]
+	s.note("damage two", "sound", letter(sound))
+	s.damageAny(damaged, "live damage", pick(s.random, "store/*.samples", "store/0*"), 1)
+	emptied := s.random.IntN(2) == 0
+	if !emptied {
+		s.damageAny(third, "live damage", pick(s.random, "store/*.samples", "store/0*"), 1)
+	}
+	if s.random.IntN(2) == 0 {
+		s.crashOne(sound)
+	}
+	for range s.random.IntN(12) {
+		pick(s.random, s.write, s.write, s.replace, s.remove, s.flushAny)()
+		time.Sleep(s.pause())
+	}
+	if emptied {
+		s.note("wipe", letter(third))
+		s.wipe(third)
+	}
+	s.start(A, B, C)
+
+	var scrubs [raft.Size]badDisk
+	for i := range scrubs {
+		scrubs[i] = badDisk{replica: i, passes: 2, checked: time.Now()}
+	}
+	edited := time.Now()
+	s.await("whole after damage on two", func() bool {
+		if time.Since(edited) > 15*time.Second {
+			edited = time.Now()
+			s.replace()
+		}
+		good := 0
+		for i := range scrubs {
+			if s.isGoodAgain(&scrubs[i]) {
+				good++
+			}
+		}
+		return good == raft.Size
+	})
+}
+
+// damageAny damages one of a replica's files that match a pattern, and reports whether there was any.
+func (s *schedule) damageAny(i int, event, pattern string, length int) bool {
 	paths := s.files(i, pattern)
 	if len(paths) == 0 {
 		return false
@@ -123,7 +178,6 @@ func (s *schedule) damageAny(event, pattern string, length int) bool {
 	offset := s.random.IntN(1 + len(bytes.TrimRight(s.contents(i, path), "\x00")))
 	s.note(event, letter(i), path, offset, length)
 	s.damage(i, path, offset, length)
-	s.expectDamage()
 	return true
 }
 

@@ -187,7 +187,7 @@ func (s *schedule) check() {
 			s.checkPair(i, j, readings, began)
 		}
 	}
-	if s.bad.replica != raft.None && s.isGoodAgain() {
+	if s.bad.replica != raft.None && s.isGoodAgain(&s.bad) {
 		s.bad = badDisk{replica: raft.None}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -119,6 +120,34 @@ func (f *fleet) damage(name string) {
 	must(f.t, os.WriteFile(path, largest, 0o644))
 }
 
+// requireVersion waits until the shards of upgraded replicas use a version.
+func (f *fleet) requireVersion(version float64, names ...string) {
+	f.t.Helper()
+	e2e.Eventually(f.t, func() error {
+		for _, name := range names {
+			if used := f.Metric(name, "sluice_replica_version"); used != version {
+				return fmt.Errorf("%s uses version %v, want %v", name, used, version)
+			}
+		}
+		return nil
+	})
+}
+
+// requireRefused requires that the last release refuses a stopped node's disk, and loses nothing of it.
+func (f *fleet) requireRefused(name string) {
+	f.t.Helper()
+	files := func() []string {
+		paths, err := filepath.Glob(filepath.Join(f.Node(name).DataDir, "*", "*"))
+		must(f.t, err)
+		return paths
+	}
+	before := files()
+	e2e.Finish(f.t, exec.Command(f.old, "start", "--dir", f.Dir, name)).Exited(1, "newer version")
+	if after := files(); !slices.Equal(before, after) {
+		f.t.Fatalf("the last release has changed %v to %v", before, after)
+	}
+}
+
 // finish stops the traffic, and requires that every pair of replicas has all that was saved.
 func (f *fleet) finish() {
 	f.t.Helper()
@@ -137,8 +166,12 @@ func TestRollingUpgrade(t *testing.T) {
 
 	t.Run("storage first", func(t *testing.T) {
 		f := upOld(t, old)
-		f.move(f.new, storage...)
+		f.move(f.new, storage[:4]...)
+		f.requireVersion(2, storage[:4]...)
+		f.move(f.new, storage[4:]...)
+		f.requireVersion(3, storage...)
 		f.move(f.new, servers...)
+		f.restart(replicaB, f.new, f.requireRefused)
 		f.finish()
 	})
 	t.Run("roots first", func(t *testing.T) {
