@@ -124,7 +124,7 @@ func (c *cluster) start(name string) {
 					return coldScan{s, time.Now().Add(c.warmUp)}, nil
 				}
 				if c.work != nil {
-					return labour{s, c.work(name)}, nil
+					return labour{s, func() time.Duration { return c.work(name) }}, nil
 				}
 				return s, nil
 			},
@@ -141,11 +141,11 @@ func (c *cluster) start(name string) {
 // A labour is a scan that takes time.
 type labour struct {
 	stream.Source
-	each time.Duration
+	each func() time.Duration
 }
 
 func (l labour) Next() (stream.Record, error) {
-	time.Sleep(l.each)
+	time.Sleep(l.each())
 	return l.Source.Next()
 }
 

@@ -57,8 +57,11 @@ var mutations = map[string]mutation{
 		here, "TestAggregateSchedules", "wrong answer"},
 
 	// These only cost time or memory.
-	"a slow replica is kept": {pace, "if p.lag.periods < enough {", "if enough > 0 {",
-		here, "TestASlowDiskIsReplaced", "a tenth of its speed"},
+	"a slow replica is kept": {pace, "if lag.length < time.Duration(enough)*period {", "if enough > 0 {",
+		here, "TestASlowDiskIsReplaced", "1/10 of its speed"},
+	"a slow scan fills its frames": {"link/feed/pump.go", "			p.flushIfDue()\n", "",
+		here, "TestASlowDiskIsReplaced", "a healthy export"},
+	"a late frame is waited for": script(pace, "p.overdue = soonest", "", "slow"),
 	"a stuck node is kept": {machine, "&& !m.wait.racedStuck:", "&& false:",
 		here, "TestAHungScanIsReplaced", "no answer"},
 	"work is not reported": {"link/feed/pump.go", "p.out.Worked()", "",
@@ -73,7 +76,7 @@ var mutations = map[string]mutation{
 	"trials have no budget":    script(pace, "m.Health.trialBudget.AllowN(now, 1)", "true", "overload"),
 	"ticks do not stretch":     script(machine, "min(1+waiting/16, 16)", "1", "overload"),
 	"a slower spare is kept":   script(pace, "p.revertTo = t.replaced", "", "slow"),
-	"a suspect is never tried": script(pace, "|| rank <= slow && p.lag.periods >= lastingPeriods", "", "slow"),
+	"a suspect is never tried": script(pace, "|| rank <= slow && lag.length >= lastingPeriods*period", "", "slow"),
 	"the witness never sends data": {"query/quorum.go", "frequent := q.mismatch > mismatchLimit", "frequent := false",
 		here, "TestReplicasThatOftenDifferBothSendData", "one by one"},
 	"large windows are never parked": {"link/feed/parking.go", "excess > 1<<20", "false",

@@ -1,7 +1,6 @@
 package treesim
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -161,25 +160,37 @@ func TestASlowDiskIsReplaced(t *testing.T) {
 	const work = time.Millisecond
 	s := plain(10000, 1, 1)
 	s.rate = 100e6
-	var healthy time.Duration
-	for _, victim := range []string{"none", "storage-0-a", "storage-0-b", "storage-0-c"} { // with one seed: the data, the witness and the spare
-		s.work = func(node string) time.Duration {
-			if node == victim {
-				return 10 * work
-			}
-			return work
-		}
-		t.Run(victim, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				began := time.Now()
-				startCluster(t, s).mustRead(everything(), nil)
-				took := time.Since(began)
-				healthy = cmp.Or(healthy, took)
-				if t.Logf("took %v", took); took > healthy*11/10 {
-					t.Errorf("at a tenth of its speed: %v, against %v", took, healthy)
+	export := func(t *testing.T, victim string, factor, from time.Duration) (took time.Duration) {
+		synctest.Test(t, func(t *testing.T) {
+			s, began := s, time.Now()
+			s.work = func(node string) time.Duration {
+				if node == victim && time.Since(began) >= from {
+					return factor * work
 				}
-			})
+				return work
+			}
+			startCluster(t, s).mustRead(everything(), nil)
+			took = time.Since(began)
 		})
+		return took
+	}
+	healthy := export(t, "", 1, 0)
+	if t.Logf("healthy: %v", healthy); healthy > 10000*work*103/100 {
+		t.Errorf("trials of spares make a healthy export take %v", healthy)
+	}
+	// With one seed, these are the data, the witness and the spare.
+	for _, victim := range []string{"storage-0-a", "storage-0-b", "storage-0-c"} {
+		for _, factor := range []time.Duration{2, 10} {
+			for _, from := range []time.Duration{0, 2 * time.Second} {
+				t.Run(fmt.Sprintf("%s at 1/%d from %v", victim, factor, from), func(t *testing.T) {
+					t.Parallel()
+					took := export(t, victim, factor, from)
+					if t.Logf("took %v", took); took > healthy*11/10 {
+						t.Errorf("at 1/%d of its speed: %v, against %v", factor, took, healthy)
+					}
+				})
+			}
+		}
 	}
 }
 

@@ -72,6 +72,7 @@ type Pump struct {
 	begun              time.Time     // of frame, or of the silence since the last one
 	starved            time.Duration
 	started            bool
+	records            uint // put so far
 
 	oneCore bool
 	copier  copier
@@ -144,6 +145,7 @@ func (p *Pump) run(open Opener) error {
 		default:
 			isEdit := record.Kind() == stream.Edit // put may park the source, which owns the record
 			err = p.put(record)
+			p.flushIfDue()
 			if !isEdit && p.mustYield() {
 				p.Flush()
 				p.closeSource()
@@ -181,6 +183,14 @@ func (p *Pump) put(record stream.Record) error {
 	}
 	p.append(record)
 	return nil
+}
+
+// flushIfDue sends a frame that a slow source has not filled in time. The parent judges the source by its frames,
+// and a spare has to make again whatever is not sent. Only some calls read the clock.
+func (p *Pump) flushIfDue() {
+	if p.records++; p.records%8 == 0 && time.Since(p.begun) >= maxDelay {
+		p.Flush()
+	}
 }
 
 // progress tells a parent that has heard nothing for a while how far the source

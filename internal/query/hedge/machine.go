@@ -117,6 +117,7 @@ func (m *Machine) Spare() *topology.Node { return m.spare.node }
 
 // Dry reports that the input has run out of records. An error, here and below, ends the input.
 func (m *Machine) Dry(now time.Time) error {
+	m.finishFrame(now)
 	m.state, m.wait = Waiting, wait{began: now, lastEvent: now}
 	m.primary.ticks, m.primary.idle, m.primary.quiet = 0, 0, 0
 	if m.primary.node == nil {
@@ -128,7 +129,11 @@ func (m *Machine) Dry(now time.Time) error {
 
 // Delivered reports a frame, or the end, from node. It had waited for its own inputs for blocked.
 func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Duration, linkBytes uint64) {
+	if m.state == Flowing {
+		m.finishFrame(now)
+	}
 	m.countWaiting(now)
+	m.pace.delivered, m.pace.frameWork = mark{now, linkBytes}, 0
 	old := m.primary.node
 	if node != old {
 		m.primary, m.replaced = m.spare, true
@@ -143,10 +148,10 @@ func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Dur
 		if !m.primary.onTrial {
 			old = nil
 		}
-		m.pace.restart(now, linkBytes, old)
+		m.pace.restart(m.pace.delivered, old)
 	}
 	m.pace.own -= blocked
-	m.reviewPace(now, linkBytes)
+	m.pace.overdue = measure{}
 }
 
 // Failed reports that node ended its stream with err. A node that lacks memory is not blamed. Its
@@ -191,11 +196,11 @@ func (m *Machine) Tick(now time.Time, primary, spare Signs) (Action, error) {
 	}
 	switch {
 	case primary.Worked: // its work cannot be measured, and a spare would have to do it all again
-		m.pace.restart(now, primary.LinkBytes, nil)
+		m.pace.restart(mark{now, primary.LinkBytes}, nil)
 	case primary.Blocked:
 		m.pace.own = 0
 	}
-	m.reviewPace(now, primary.LinkBytes)
+	m.reviewWait(mark{now, primary.LinkBytes})
 
 	if m.state != Waiting && m.spare.observe(spare) > 0 && m.hasNext(now) {
 		m.wait.tried = append(m.wait.tried, m.spare.node)

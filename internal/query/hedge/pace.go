@@ -19,30 +19,50 @@ const (
 
 // A pace finds a node that is merely slow. Some input always sets the merge's pace, so being
 // waited for proves nothing. The only test is to try a spare, and compare the two rates.
+//
+// A period runs from one frame's delivery to another's, and has the work of the frames that came in it. Periods of
+// a fixed length would cut a slow node's frames apart, and show it at twice its rate and at none, in turn.
 type pace struct {
-	// The period so far.
-	since      time.Time // zero until the first frame
-	work       int
-	progressed bool   // a Progress record came
-	linkBytes  uint64 // the link's count at since
-	waited     time.Duration
-	own        time.Duration // the part of waited for which the node was not itself waiting
+	// The period so far runs from began to delivered. Both are zero until the first frame.
+	began, delivered mark
+	work             int
+	progressed       bool // a Progress record came
+	waited           time.Duration
+	own              time.Duration // the part of waited for which the node was not itself waiting
+	frameWork        int           // of the latest frame
 
 	best float64
 	// tolerated is the rate above which the node is not questioned, since a spare did no better.
 	tolerated float64
-	lag       measure // the latest periods in a row in which the input held up the merge
-	trial     *trial
+	// lag sums the latest periods in a row in which the input held up the merge. overdue is the period
+	// so far, if it does so even with a frame that came now.
+	lag, overdue measure
+	trial        *trial
 	// revertTo is a node that was replaced in a trial, and was the faster one.
 	revertTo *topology.Node
 }
 
-// A measure is the mean of some periods.
+// A mark is a moment, and all that the node had sent on its link by then.
+type mark struct {
+	at        time.Time
+	linkBytes uint64
+}
+
+// A measure is what happened in some time.
 type measure struct {
-	periods  int
-	rate     float64 // work a second
-	linkRate float64 // bytes a second, of all streams from the node
-	ownShare float64 // of the time
+	length, waited, own time.Duration
+	work                int
+	linkBytes           uint64 // of all streams from the node
+}
+
+func (m measure) rate() float64     { return float64(m.work) / m.length.Seconds() }
+func (m measure) linkRate() float64 { return float64(m.linkBytes) / m.length.Seconds() }
+
+// ownShare returns the part of the time for which the merge waited, and the node did not.
+func (m measure) ownShare() float64 { return m.own.Seconds() / m.length.Seconds() }
+
+func (m measure) plus(o measure) measure {
+	return measure{m.length + o.length, m.waited + o.waited, m.own + o.own, m.work + o.work, m.linkBytes + o.linkBytes}
 }
 
 // A trial is a spare's first periods, after it replaced a node that seemed slow.
@@ -55,18 +75,28 @@ type trial struct {
 func newPace() pace { return pace{tolerated: math.Inf(1)} }
 
 // restart begins the measurements anew. If they are a trial, replaced is the node that seemed slow.
-func (p *pace) restart(now time.Time, linkBytes uint64, replaced *topology.Node) {
+func (p *pace) restart(now mark, replaced *topology.Node) {
 	p.trial = nil
 	if replaced != nil {
-		p.trial = &trial{replaced: replaced, before: p.lag}
+		p.trial = &trial{replaced: replaced, before: p.lag.plus(p.overdue)}
 	}
-	p.lag = measure{}
-	p.beginPeriod(now, linkBytes)
+	p.lag, p.delivered = measure{}, now
+	p.beginPeriod()
 }
 
-func (p *pace) beginPeriod(now time.Time, linkBytes uint64) {
-	p.since, p.linkBytes = now, linkBytes
+func (p *pace) beginPeriod() {
+	p.began, p.overdue = p.delivered, measure{}
 	p.work, p.progressed, p.waited, p.own = 0, false, 0, 0
+}
+
+func (p *pace) until(end mark) measure {
+	return measure{end.at.Sub(p.began.at), p.waited, p.own, p.work, end.linkBytes - p.began.linkBytes}
+}
+
+// holdsUp reports whether the input has kept the merge from a rate that it might have.
+// A node that says it is waiting too may only have a slow link, so a steep fall counts even then.
+func (p *pace) holdsUp(m measure) bool {
+	return m.ownShare() > 1./3 && m.rate() < p.tolerated || m.waited > m.length/2 && m.rate() < p.best/4
 }
 
 // Consumed reports a record that the merge has taken. Its weight is about what it costs to make and
@@ -75,37 +105,54 @@ func (m *Machine) Consumed(record stream.Record) {
 	if record.Kind() == stream.Progress {
 		m.pace.progressed = true
 	} else {
-		m.pace.work += 2<<10 + len(record)
+		m.pace.frameWork += 2<<10 + len(record)
 	}
 }
 
-// reviewPace ends the period if it is over.
-func (m *Machine) reviewPace(now time.Time, linkBytes uint64) {
+// finishFrame adds a frame that has been consumed to the period, and ends that if it is long enough.
+func (m *Machine) finishFrame(now time.Time) {
 	p := &m.pace
-	if p.since.IsZero() || now.Sub(p.since) < period {
+	if p.delivered.at.After(p.began.at) { // or the frame was made before the period
+		p.work += p.frameWork
+	}
+	last := p.until(p.delivered)
+	if last.length < period {
 		return
 	}
 	if p.progressed && p.work == 0 { // the node works, at a rate that cannot be measured
-		p.restart(now, linkBytes, nil)
+		p.restart(p.delivered, nil)
 		return
 	}
-	seconds := now.Sub(p.since).Seconds()
-	share := p.waited.Seconds() / seconds
-	last := measure{1, float64(p.work) / seconds, float64(linkBytes-p.linkBytes) / seconds, p.own.Seconds() / seconds}
-	p.beginPeriod(now, linkBytes)
+	p.beginPeriod()
 	switch {
 	case p.trial != nil:
 		m.judgeTrial(now, last)
-	// A node that says it is waiting too may only have a slow link, so a steep fall counts even then.
-	case last.ownShare > 1./3 && last.rate < p.tolerated, share > 1./2 && last.rate < p.best/4:
-		p.lag.periods++
-		n := float64(p.lag.periods)
-		p.lag.rate += (last.rate - p.lag.rate) / n
-		p.lag.linkRate += (last.linkRate - p.lag.linkRate) / n
-		p.lag.ownShare += (last.ownShare - p.lag.ownShare) / n
+	case p.holdsUp(last):
+		p.lag = p.lag.plus(last)
 	default:
-		p.lag, p.best, p.tolerated = measure{}, max(p.best, last.rate), max(p.tolerated, m.tolerate(last.rate))
+		p.lag, p.best, p.tolerated = measure{}, max(p.best, last.rate()), max(p.tolerated, m.tolerate(last.rate()))
 	}
+}
+
+// reviewWait judges a frame that has not come yet, as if it came now. Frames grow, so it may be twice the last.
+func (m *Machine) reviewWait(now mark) {
+	p := &m.pace
+	soonest := p.until(now)
+	soonest.work += 2 * p.frameWork
+	p.overdue = measure{}
+	switch {
+	case p.began.at.IsZero() || soonest.length < period || p.progressed && soonest.work == 0:
+	case p.trial != nil:
+		if p.trial.isMuchSlower(soonest) && (m.Route.Tier == 0 || soonest.length >= 2*period) {
+			m.judgeTrial(now.at, soonest)
+		}
+	case p.holdsUp(soonest):
+		p.overdue = soonest
+	}
+}
+
+func (t *trial) isMuchSlower(after measure) bool {
+	return after.rate() < t.before.rate()/3 && after.ownShare() > 3./4
 }
 
 // tolerate returns how far rate must drop before another trial. Trying a replica costs
@@ -122,23 +169,23 @@ func (m *Machine) judgeTrial(now time.Time, after measure) {
 	p, tier := &m.pace, m.Route.Tier
 	t, before := p.trial, p.trial.before
 	t.periods++
-	slower := after.rate < before.rate*0.9
-	muchSlower := after.rate < before.rate/3 && after.ownShare > 3./4
+	slower := after.rate() < before.rate()*0.9
+	muchSlower := t.isMuchSlower(after)
 	// The first period goes into filling windows, which only for a replica is quickly done.
 	// A new subtree then tries out its own children, and going back would start that anew.
 	if t.periods < 2 && (tier > 0 || !muchSlower) || slower && !muchSlower && t.periods < 2+tier*lastingPeriods {
 		return
 	}
 	// Both nodes may be on one slow machine. So the best rate is only halved, and a few more trials follow.
-	p.trial, p.best, p.tolerated = nil, max(p.best/2, after.rate), m.tolerate(max(before.rate, after.rate))
+	p.trial, p.best, p.tolerated = nil, max(p.best/2, after.rate()), m.tolerate(max(before.rate(), after.rate()))
 	if slower {
 		p.revertTo = t.replaced
 	}
 	// A node is not to blame if its link was busy with other streams, or if other inputs held the rate down.
 	switch {
-	case after.rate > 3*before.rate && after.linkRate > 2*before.linkRate && before.ownShare > 3./4:
+	case after.rate() > 3*before.rate() && after.linkRate() > 2*before.linkRate() && before.ownShare() > 3./4:
 		m.Health.blame(now, t.replaced, slow, "it is slow")
-	case muchSlower && after.linkRate < before.linkRate/2:
+	case muchSlower && after.linkRate() < before.linkRate()/2:
 		m.Health.blame(now, m.primary.node, slow, "it is slow")
 	}
 }
@@ -153,15 +200,15 @@ func (m *Machine) considerTrial(now time.Time) {
 		}
 		return
 	}
-	enough := slowPeriods * (1 + tier)
-	if p.lag.ownShare > 1./3 {
+	lag, enough := p.lag.plus(p.overdue), slowPeriods*(1+tier)
+	if lag.ownShare() > 1./3 {
 		enough = slowPeriods + tier
 	}
-	if p.lag.periods < enough {
+	if lag.length < time.Duration(enough)*period {
 		return
 	}
 	node, rank := m.next(now)
-	worthTrying := rank == healthy || rank <= slow && p.lag.periods >= lastingPeriods
+	worthTrying := rank == healthy || rank <= slow && lag.length >= lastingPeriods*period
 	if node != nil && worthTrying && m.Health.trialBudget.AllowN(now, 1) {
 		m.compete(Trying, node)
 		m.spare.onTrial = true
