@@ -108,7 +108,7 @@ const launchScript = `trap '' HUP
 if [ -n "$1" ]; then echo 0 >"$1" || exit; fi
 if [ "$2" != 0 ] && [ -w /proc/self/timerslack_ns ]; then echo "$2" >/proc/self/timerslack_ns; fi
 shift 2
-exec nice -n "$@" 4>&- 5>&- 6>&- 7>&- 8>&- 9>&-`
+exec "$@" 4>&- 5>&- 6>&- 7>&- 8>&- 9>&-`
 
 // start starts a process that outlives the caller, and returns its pid.
 func (l launch) start() (int, error) {
@@ -130,15 +130,14 @@ func (l launch) start() (int, error) {
 	if l.cgroup != "" {
 		joinFile = l.cgroup.JoinFile()
 	}
-	cmd := exec.Command("/bin/sh", "-c", launchScript, "sh", joinFile, fmt.Sprint(l.schedule.slack.Nanoseconds()),
-		strconv.Itoa(l.schedule.nice))
+	cmd := exec.Command("/bin/sh", "-c", launchScript, "sh", joinFile, fmt.Sprint(l.schedule.slack.Nanoseconds()))
 	cmd.Args = append(cmd.Args, l.argv...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{lock}
 	if l.schedule.procs > 0 {
 		cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(min(l.schedule.procs, runtime.GOMAXPROCS(0))))
 	}
 	// A process group keeps the terminal's Ctrl-C away. A session would too, but
-	// Linux shares the processors between sessions first, which undoes niceness.
+	// Linux shares the processors between sessions first, which would give a crowd of nodes the whole machine.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if err := cmd.Start(); err != nil {
 		return 0, err

@@ -10,8 +10,6 @@ import (
 type schedule struct {
 	// procs is GOMAXPROCS. Zero leaves it to the runtime, which uses every core.
 	procs int
-	// nice is added to the process's niceness.
-	nice int
 	// slack is how late Linux may fire the process's timers. Each time that a Go
 	// process wakes, its monitor thread polls every 20 µs for a while, which adds
 	// up in a crowd.
@@ -27,20 +25,15 @@ const leastProcs = 4
 // each gets twice its share. A root also formats text, and keeps them all.
 //
 // In a crowd, the nodes themselves fill the cores, and more threads in each only
-// cost wake-ups and process ids. The few servers that all the data passes through
-// must then not queue for a core behind the thousands that feed them.
+// cost wake-ups and process ids. All have one niceness: storage nodes take the
+// writes, and leaves serve small queries, so neither may rank below an export.
 func scheduleFor(role topology.Role, nodes, cores int) schedule {
-	if crowded := nodes > max(4*cores, 32); !crowded && role != topology.Root {
-		return schedule{procs: max(leastProcs, 2*cores/nodes)}
-	}
-	switch role {
-	case topology.Storage:
-		return schedule{procs: 1, nice: 15, slack: time.Millisecond}
-	case topology.Leaf:
-		return schedule{procs: 1, nice: 7, slack: time.Millisecond}
-	case topology.Mid:
+	switch crowded := nodes > max(4*cores, 32); {
+	case role == topology.Root:
+		return schedule{}
+	case crowded:
 		return schedule{procs: 1, slack: time.Millisecond}
 	default:
-		return schedule{}
+		return schedule{procs: max(leastProcs, 2*cores/nodes)}
 	}
 }
