@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/link/yield"
 	"kestrelgrid.example/sluice/internal/storage"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -25,6 +26,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	}
 	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r)
+	yield.Serve(n.network, func() yield.Load { return yield.Load{Served: r.Status().Applied} })
 	s := &storageNode{replica: r}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{

@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/link/yield"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
@@ -43,6 +44,7 @@ type Engine struct {
 	admission
 	cfg        Config
 	subtrees   *feed.Server
+	brake      *yield.Brake
 	health     *hedge.Health
 	spareCores int
 	// lastEdits has each shard's last edit as of this server's last read of it. A wrong one only costs a frame.
@@ -68,6 +70,7 @@ func NewEngine(cfg Config) *Engine {
 	})
 	e.lastEdits = make([]atomic.Uint64, cfg.Topology.Shards)
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
+	e.brake = yield.NewBrake(cfg.Topology, cfg.Self, cfg.Network, cmp.Or(cfg.Seed, rand.Uint64()))
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	return e
 }
@@ -137,6 +140,7 @@ func (e *Engine) Drain() {
 // Close drains, and ends clients' queries too, with an error that says to resume.
 func (e *Engine) Close() {
 	e.Drain()
+	e.brake.Close()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, r := range e.results {

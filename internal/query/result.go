@@ -41,6 +41,10 @@ type Result struct {
 	cancel        context.CancelCauseFunc
 	isInteractive func() bool              // samples the query, the first time
 	delivery      atomic.Pointer[delivery] // nil while queued
+
+	taken  int       // bytes; belongs to Next
+	heldTo time.Time // likewise
+	isHeld atomic.Bool
 }
 
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
@@ -91,8 +95,12 @@ func (r *Result) Context() context.Context { return r.ctx }
 // Next returns the next frame: whole records, confirmed and in order. io.EOF means that the
 // result is whole. If ctx ends first, Next returns its error and may be called again. Calls must not overlap.
 func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
+	if err := r.awaitBrake(ctx); err != nil {
+		return nil, err
+	}
 	for d := r.delivery.Load(); r.ctx.Err() == nil; {
 		if frame, err := d.poll(); frame != nil || err != nil {
+			r.tellBrake(frame, err)
 			return frame, err
 		}
 		select {

@@ -18,6 +18,8 @@ const (
 	WaitsForClient = "client"
 	WaitsForBudget = "budget"
 	WaitsForTurn   = "turn"
+	// WaitsForPriority is for a large result that yields to writes and small queries.
+	WaitsForPriority = "priority"
 )
 
 // QueryStatus describes a client's query.
@@ -73,7 +75,9 @@ func (r *Result) status() QueryStatus {
 		s.Position = fmt.Sprintf("%.500s", d.progress.key)
 	}
 	s.MemoryBytes, s.WaitsFor = d.runAccount.Bytes()+d.account.Bytes(), d.waitsFor
-	if s.WaitsFor == "" && (d.isFull() || d.outcome != nil) {
+	if r.isHeld.Load() {
+		s.WaitsFor = WaitsForPriority
+	} else if s.WaitsFor == "" && (d.isFull() || d.outcome != nil) {
 		s.WaitsFor = WaitsForClient
 	}
 	return s

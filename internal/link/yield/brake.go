@@ -1,0 +1,130 @@
+package yield
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+const (
+	// While results yield, each member of the panel is called every callGap, on average.
+	// Otherwise the calls only watch for other work, once a period.
+	callGap = 30 * time.Millisecond
+	// idleTime after the last frame of a large result, the calls end.
+	idleTime = 2 * time.Second
+)
+
+// A Brake holds back one server's large results. It makes calls only while there are any. It is safe for concurrent use.
+type Brake struct {
+	topology *topology.Topology
+	self     *topology.Node
+	network  wire.Network
+	served   atomic.Uint64 // small queries
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	mu       sync.Mutex
+	machine  Machine
+	random   *rand.Rand
+	takenAt  time.Time
+	watching bool
+}
+
+// NewBrake returns a query server's Brake, which from now on also answers those of the others.
+func NewBrake(t *topology.Topology, self *topology.Node, network wire.Network, seed uint64) *Brake {
+	b := &Brake{topology: t, self: self, network: network, random: rand.New(rand.NewPCG(seed, 0))}
+	b.ctx, b.stop = context.WithCancel(context.Background())
+	Serve(network, func() Load { return Load{Served: b.served.Load()} })
+	return b
+}
+
+// Close ends the calls.
+func (b *Brake) Close() {
+	b.mu.Lock()
+	b.stop()
+	b.mu.Unlock()
+	b.workers.Wait()
+}
+
+// Served notes that this server has answered a small query.
+func (b *Brake) Served() { b.served.Add(1) }
+
+// Take counts a frame of a large result, and returns the time before which that result must take no other.
+func (b *Brake) Take(bytes int) (next time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.takenAt = time.Now()
+	if !b.watching && b.ctx.Err() == nil {
+		b.watching = true
+		p := newPanel(b.topology, b.self, b.random)
+		b.workers.Go(func() { b.watch(p) })
+	}
+	return b.machine.Take(b.takenAt, bytes)
+}
+
+// Rate returns the bytes a second that large results may take together, or zero for no limit.
+func (b *Brake) Rate() float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.machine.Rate(time.Now())
+}
+
+// watch reviews the rate each period, until no large result is left.
+func (b *Brake) watch(p *panel) {
+	ctx, stopCalls := context.WithCancel(b.ctx)
+	defer stopCalls()
+	for _, m := range p.members {
+		b.workers.Go(func() { b.call(ctx, p, m) })
+	}
+	served := b.served.Load()
+	for watching := true; watching && sleep(ctx, time.Until(NextReview(time.Now()))); {
+		b.mu.Lock()
+		now, before := time.Now(), served
+		served = b.served.Load()
+		seen := p.observe(now)
+		seen.Busy = seen.Busy || served != before
+		b.machine.Review(now, seen)
+		watching = now.Sub(b.takenAt) < idleTime || now.Before(b.machine.paidAt)
+		b.watching = watching
+		b.mu.Unlock()
+	}
+}
+
+// call times one member of the panel, again and again.
+func (b *Brake) call(ctx context.Context, p *panel, m *member) {
+	for gap := time.Duration(0); sleep(ctx, gap); {
+		b.mu.Lock()
+		m.asked = time.Now()
+		b.mu.Unlock()
+		load, err := askLoad(ctx, b.network, m.node)
+		now := time.Now()
+
+		b.mu.Lock()
+		isFirst := !m.known
+		if gap = period; err != nil {
+			m.failed()
+		} else if p.answered(m, now, load); isFirst || b.machine.Rate(now) > 0 {
+			gap = callGap
+		}
+		// At even gaps, the calls could keep meeting the same phase of the writes.
+		gap = gap/2 + time.Duration(b.random.Int64N(int64(gap)))
+		b.mu.Unlock()
+	}
+}
+
+// sleep reports whether ctx has outlasted d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
