@@ -53,7 +53,7 @@ a leaf server in mid-stream, check the result against the reference, and clean u
 			if d.series < 10_000 || d.series > 1e9 {
 				return usagef("--series must be from 10000 to 1000000000")
 			}
-			d.out, d.meter = cmd.OutOrStdout(), newMeter(cmd.ErrOrStderr())
+			d.out, d.meter = cmd.OutOrStdout(), newMeter(cmd.ErrOrStderr(), false)
 			return d.run(cmd.Context())
 		},
 	}

@@ -3,13 +3,13 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/transfer/export"
@@ -41,6 +41,7 @@ The last line on standard error is the trailer of the whole export, or the error
 The exit status is 0 if it is complete, 1 if it failed, 2 for wrong usage, and 3 if
 it is partial. The output has its final name only once it is verified.`,
 		Example: `  sluice export --server $URL --match '{plan="p07"}' --day yesterday --tz Europe/Oslo --out night/{day} --resume
+  sluice export --server $URL --match '{plan="p07"}' --day yesterday --out s3://lake/night/{day} --in-cluster --resume
   sluice export --server $URL --match grid_volts --day 2027-01-03 --step 1h --agg max --out peaks.csv.gz
 ` + queryExample + `
   sluice export --server $URL --match '{plan="p07"}' --day yesterday --plan job.json --parts 8
@@ -55,7 +56,11 @@ it is partial. The output has its final name only once it is verified.`,
 		"one of "+strings.Join(export.Formats(), ", ")+
 			" (default: --out's extension, else parquet; ndjson on standard output)")
 	flags.StringVar(&job.Out, "out", "",
-		"`path` of the file, or of the folder for parquet; {day} is the date of --day (default: standard output)")
+		"`path` or s3://BUCKET/KEY of the file, or of the folder for parquet; {day} is the date of --day "+
+			"(default: standard output)")
+	flags.BoolVar(&job.InCluster, "in-cluster", false, "have the query servers write the parquet files to --out s3://...")
+	flags.IntVar(&job.Tier, "task-tier", 0, "1: tasks read the storage nodes; 2: the leaves (default: by their memory)")
+	_ = flags.MarkHidden("task-tier") // the flag exists
 	flags.StringVar(&job.Compression, "compression", "",
 		"gzip, zstd or none, for ndjson and csv (default: by --out's extension, .gz or .zst)")
 	flags.StringSliceVar(&job.LabelColumns, "label-columns", nil,
@@ -68,7 +73,8 @@ it is partial. The output has its final name only once it is verified.`,
 	registerMinimum(cmd, &job.Minimum, "fail, and publish nothing,")
 	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export that another cluster made")
 	flags.BoolVar(&c.quiet, "quiet", false, "print only errors, and the trailer of a partial export")
-	flags.IntVar(&job.Parallel, "parallel", 1, "split the export into this many key ranges, spread over the servers")
+	flags.IntVar(&job.Parallel, "parallel", 0,
+		"do this many key ranges at once, spread over the servers (default 1; with --in-cluster, by their cores)")
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
 		"leave out shards that have no quorum, and name them in the trailer")
 	flags.DurationVar(&c.shardWait, "shard-wait", stream.DefaultShardWait, "how long to wait for a shard's quorum")
@@ -86,10 +92,7 @@ it is partial. The output has its final name only once it is verified.`,
 // run makes sure that the last line on standard error is the trailer or the error, whatever happens.
 func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	stderr := cmd.ErrOrStderr()
-	meter := newMeter(stderr)
-	if c.quiet {
-		meter = newMeter(io.Discard)
-	}
+	meter := newMeter(stderr, c.quiet)
 	c.servers.config.Notify, c.job.Notify = meter.notify, meter.notify
 	if err := c.prepare(cmd, args); err != nil {
 		return exportUsage(cmd, err)
@@ -142,8 +145,8 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 		return usagef("--parts must be from 1 to %d", result.MaxParts)
 	case given("parts") && (given("out") || given("after-time") || c.estimate):
 		return usagef("--parts only writes the plan, and takes no --out, --after-time or --estimate")
-	case c.job.Parallel < 1:
-		return usagef("--parallel must be from 1 to %d", export.MaxParallel)
+	case given("parallel") && c.job.Parallel < 1:
+		return usagef("--parallel must be from 1 to %d, or to %d with --in-cluster", export.MaxParallel, export.MaxTasks)
 	case given("out") && c.job.Out == "":
 		return usagef("--out is empty; for standard output, leave it out or give -")
 	case given("part"):
@@ -165,7 +168,7 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	c.job.Stdout = cmd.OutOrStdout()
 	checked := c.job
 	if c.estimate && checked.Format != "none" { // which writes nothing, and so needs no --out
-		checked.Out = cmp.Or(checked.Out, "estimate")
+		checked.Out, checked.InCluster = cmp.Or(checked.Out, "estimate"), checked.InCluster && checked.Out != ""
 	}
 	if err := checked.Check(); err != nil {
 		return err
@@ -192,7 +195,11 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 // expandPath checks the value of a flag that names a path to write, and fills in {day}.
 func (c *exportCommand) expandPath(flag, path string) (string, error) {
 	const placeholder = "{day}"
-	if err := export.CheckPath(path); err != nil {
+	err := export.CheckPath(path)
+	if flag == "out" && s3.IsURL(path) {
+		_, err = s3.Parse(path)
+	}
+	if err != nil {
 		return "", usagef("--%s: %v", flag, err)
 	}
 	if c.day == "" && strings.Contains(path, placeholder) {

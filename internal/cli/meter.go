@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,8 +21,11 @@ import (
 // A meter follows an export on standard error: notices, timings, and on a terminal a progress bar.
 type meter struct {
 	out io.Writer
+	// quiet leaves only warnings, which say that the result may not be what was meant.
+	quiet bool
 
 	mu                 sync.Mutex
+	warned             map[string]bool          // each range of keys repeats a server's warning
 	bar                *progressbar.ProgressBar // nil unless an export runs on a terminal
 	expected           int64                    // series, once they are estimated
 	began, first, last time.Time
@@ -29,11 +33,20 @@ type meter struct {
 	progress           export.Progress
 }
 
-func newMeter(out io.Writer) *meter { return &meter{out: out} }
+func newMeter(out io.Writer, quiet bool) *meter {
+	return &meter{out: out, quiet: quiet, warned: make(map[string]bool)}
+}
 
 func (m *meter) notify(message string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	isWarning := strings.HasPrefix(message, "warning: ")
+	if m.warned[message] || m.quiet && !isWarning {
+		return
+	}
+	if isWarning {
+		m.warned[message] = true
+	}
 	if m.bar != nil {
 		_ = m.bar.Clear() // a bar that cannot be drawn is no reason to fail an export
 	}
@@ -43,7 +56,8 @@ func (m *meter) notify(message string) {
 func (m *meter) run(ctx context.Context, job export.Job) (result.Trailer, error) {
 	m.began, job.Progress = time.Now(), m.update
 	// A bar would garble results that go to the same terminal.
-	if isTerminal(m.out) && (job.Out != "" && job.Out != "-" || job.Format == "none" || !isTerminal(job.Stdout)) {
+	garbles := (job.Out == "" || job.Out == "-") && job.Format != "none" && isTerminal(job.Stdout)
+	if !m.quiet && isTerminal(m.out) && !garbles {
 		defer m.showBar(ctx, job)()
 	}
 	return export.Run(ctx, job)

@@ -4,9 +4,11 @@ import (
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/httpapi/task"
 	"kestrelgrid.example/sluice/internal/httpapi/withdraw"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/write"
@@ -34,6 +36,10 @@ func newQueryServer(n *node) *queryServer {
 	}
 	export.Register(n.mux, export.Config{
 		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
+	})
+	task.Register(n.mux, task.Config{
+		Open: backend.EngineOpener(q.engine), Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger,
+		Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
 	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics})

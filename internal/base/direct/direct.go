@@ -78,9 +78,9 @@ func (q *Queue) Create(path string) (*File, error) {
 // Name returns the path given to Create.
 func (f *File) Name() string { return f.file.Name() }
 
-// Append adds data to the file.
-func (f *File) Append(data []byte) error {
-	for len(data) > 0 {
+// Write appends p to the file.
+func (f *File) Write(p []byte) (int, error) {
+	for data := p; len(data) > 0; {
 		if f.filling == nil {
 			f.filling = <-f.queue.free
 		}
@@ -90,7 +90,7 @@ func (f *File) Append(data []byte) error {
 			f.send()
 		}
 	}
-	return context.Cause(f.failure)
+	return len(p), context.Cause(f.failure)
 }
 
 // send starts writing the buffer that is being filled, in whole blocks.

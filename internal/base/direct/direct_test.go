@@ -31,7 +31,8 @@ func TestEverySizeIsWrittenWhole(t *testing.T) {
 				t.Fatal(err)
 			}
 			for part := range slices.Chunk(data[:size], step) {
-				err = errors.Join(err, f.Append(part))
+				_, failure := f.Write(part)
+				err = errors.Join(err, failure)
 			}
 			err = errors.Join(err, f.Commit())
 			if got, _ := os.ReadFile(path); err != nil || !bytes.Equal(got, data[:size]) {
@@ -49,7 +50,7 @@ func TestFailedWriteFailsTheCommit(t *testing.T) {
 	// Only the write in the background finds no file.
 	good := f.file
 	f.file = nil
-	_ = f.Append(make([]byte, bufferBytes))
+	_, _ = f.Write(make([]byte, bufferBytes))
 	_ = f.writing.Wait()
 	if f.file = good; !errors.Is(f.Commit(), os.ErrInvalid) {
 		t.Error("the file is committed with a hole")
@@ -60,7 +61,8 @@ func TestDiscardedFilesGiveTheirBuffersBack(t *testing.T) {
 	queue := newQueue(t)
 	f, err := queue.Create(filepath.Join(t.TempDir(), "file"))
 	if err == nil {
-		err = errors.Join(f.Append(make([]byte, bufferBytes+1)), f.Discard())
+		_, err = f.Write(make([]byte, bufferBytes+1))
+		err = errors.Join(err, f.Discard())
 	}
 	if err != nil || len(queue.free) != buffers {
 		t.Errorf("%d of %d buffers are free: %v", len(queue.free), buffers, err)

@@ -18,9 +18,10 @@ import (
 
 const (
 	manifestVersion = 1
-	// folderManifest starts with an underscore, so that Spark and pyarrow pass over it.
-	folderManifest = "_manifest.json"
-	manifestSuffix = ".manifest.json"
+	// FolderManifest starts with an underscore, so that Spark and pyarrow pass over it.
+	FolderManifest = "_manifest.json"
+	// ManifestSuffix makes the name of a single file's manifest.
+	ManifestSuffix = ".manifest.json"
 
 	// UnfinishedSuffix ends the name of the folder in which an export is built.
 	UnfinishedSuffix = ".partial"
@@ -28,7 +29,7 @@ const (
 
 // A Manifest says what an export was asked for, and what it must hold.
 type Manifest struct {
-	Version int    `json:"version"` // set by Save
+	Version int    `json:"version"` // set by Text
 	Cluster string `json:"cluster,omitempty"`
 	// Began is the start of the job's first run. The export holds every write that was saved before then.
 	Began        time.Time      `json:"began,omitzero"`
@@ -73,9 +74,9 @@ type Query struct {
 // folder, or beside a file.
 func ManifestPath(path string) string {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		return filepath.Join(path, folderManifest)
+		return filepath.Join(path, FolderManifest)
 	}
-	return path + manifestSuffix
+	return path + ManifestSuffix
 }
 
 // WithoutManifests returns the exports that paths name, each once. A pattern such as parts/*
@@ -83,7 +84,7 @@ func ManifestPath(path string) string {
 func WithoutManifests(paths []string) []string {
 	var exports []string
 	for _, path := range paths {
-		export, isManifest := strings.CutSuffix(path, manifestSuffix)
+		export, isManifest := strings.CutSuffix(path, ManifestSuffix)
 		if !isManifest || !slices.Contains(paths, export) {
 			exports = append(exports, export)
 		}
@@ -91,10 +92,16 @@ func WithoutManifests(paths []string) []string {
 	return exports
 }
 
-// Save writes m to path, whole or not at all.
-func (m Manifest) Save(path string) error {
+// Text returns m as it is stored.
+func (m Manifest) Text() ([]byte, error) {
 	m.Version = manifestVersion
 	text, err := json.MarshalIndent(m, "", "  ")
+	return append(text, '\n'), err
+}
+
+// Save writes m to path, whole or not at all.
+func (m Manifest) Save(path string) error {
+	text, err := m.Text()
 	if err != nil {
 		return err
 	}
@@ -102,7 +109,7 @@ func (m Manifest) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(append(text, '\n'))
+	_, err = file.Write(text)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
@@ -115,14 +122,15 @@ func LoadManifest(path string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err := parseManifest(text)
+	m, err := ParseManifest(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return m, nil
 }
 
-func parseManifest(text []byte) (*Manifest, error) {
+// ParseManifest reads what Text returned.
+func ParseManifest(text []byte) (*Manifest, error) {
 	var outline struct {
 		Version int
 		Trailer *json.RawMessage

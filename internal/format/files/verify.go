@@ -122,12 +122,12 @@ func (r *Reader) checkFiles() error {
 	case r.Manifest == nil && (isArrow || !isParquet && !r.IsCSV()):
 		return nil // the trailer is inside
 	case r.Manifest == nil && r.isFolder:
-		return fmt.Errorf("there is no %s: the export was not finished, or the folder is not an export", folderManifest)
+		return fmt.Errorf("there is no %s: the export was not finished, or the folder is not an export", FolderManifest)
 	case r.Manifest == nil && isParquet:
 		return errors.New("one Parquet file has no trailer; name the folder of its export")
 	case r.Manifest == nil:
 		return fmt.Errorf("a CSV file's trailer lies beside it, and there is no %s",
-			filepath.Base(r.Name)+manifestSuffix)
+			filepath.Base(r.Name)+ManifestSuffix)
 	case !isParquet:
 		return nil // it may have been renamed or compressed since
 	}

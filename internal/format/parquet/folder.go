@@ -8,27 +8,18 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/parquet-go/parquet-go/encoding/thrift"
-	"github.com/parquet-go/parquet-go/format"
-
 	"kestrelgrid.example/sluice/internal/base/direct"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
-const (
-	partBytes = 256 << 20
-	// partGroups bounds the footer of a part whose row groups are all small.
-	partGroups = 2048
-
-	// Extension ends the name of every part.
-	Extension = ".parquet"
-)
+// Extension ends the name of every part.
+const Extension = ".parquet"
 
 // A Folder writes blocks into numbered part files. One goroutine uses it at a
 // time, but several Folders with different prefixes may share a directory.
 type Folder struct {
 	dir, prefix string
-	schema      []format.SchemaElement
+	columns     table.Columns
 	queue       *direct.Queue
 	next        int   // the number of the next part to begin
 	part        *part // nil between parts
@@ -37,7 +28,7 @@ type Folder struct {
 // OpenFolder goes on after the parts that an earlier run has closed, and removes
 // what else that run left.
 func OpenFolder(dir string, columns table.Columns, prefix string, closed []table.File) (*Folder, error) {
-	f := &Folder{dir: dir, prefix: "part-" + prefix, schema: newSchema(columns), next: len(closed)}
+	f := &Folder{dir: dir, prefix: "part-" + prefix, columns: columns, next: len(closed)}
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, err
 	}
@@ -68,20 +59,11 @@ func (f *Folder) Write(block []byte) error {
 	if err := f.begin(); err != nil {
 		return err
 	}
-	end := len(block) - 4
-	start := end - int(le.Uint32(block[end:]))
-	var group format.RowGroup
-	// The metadata will point into the bytes that it is read from.
-	if err := thrift.Unmarshal(new(thrift.CompactProtocol), slices.Clone(block[start:end]), &group); err != nil {
-		return err
-	}
-	return f.part.add(group, block[:start])
+	return f.part.Add(block)
 }
 
 // Full reports whether the current part is large enough to be cut.
-func (f *Folder) Full() bool {
-	return f.part != nil && (f.part.size >= partBytes || len(f.part.metadata.RowGroups) >= partGroups)
-}
+func (f *Folder) Full() bool { return f.part != nil && f.part.Full() }
 
 // Empty reports whether nothing was written since the last Cut.
 func (f *Folder) Empty() bool { return f.part == nil }
@@ -115,49 +97,23 @@ func (f *Folder) begin() error {
 		return err
 	}
 	f.next++
-	f.part = &part{file: file, metadata: format.FileMetaData{
-		Version: 2, Schema: f.schema, CreatedBy: createdBy,
-		KeyValueMetadata: []format.KeyValue{{Key: table.VersionKey, Value: table.Version}},
-		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(f.schema)-1),
-	}}
-	return f.part.write([]byte(Magic))
+	f.part = &part{NewWriter(file, f.columns), file}
+	return nil
 }
 
 // A part is a Parquet file that still lacks its footer.
 type part struct {
-	file     *direct.File
-	size     int64
-	metadata format.FileMetaData
-}
-
-func (p *part) add(group format.RowGroup, pages []byte) error {
-	group.FileOffset, group.Ordinal = p.size, int16(len(p.metadata.RowGroups))
-	offset := p.size
-	for i := range group.Columns {
-		column := &group.Columns[i].MetaData
-		if slices.Contains(column.Encoding, format.RLEDictionary) {
-			column.DictionaryPageOffset = offset
-		}
-		column.DataPageOffset += p.size
-		offset += column.TotalCompressedSize
-	}
-	p.metadata.RowGroups = append(p.metadata.RowGroups, group)
-	p.metadata.NumRows += group.NumRows
-	return p.write(pages)
-}
-
-func (p *part) write(data []byte) error {
-	p.size += int64(len(data))
-	return p.file.Append(data)
+	*Writer
+	file *direct.File
 }
 
 func (p *part) finish() (table.File, error) {
-	if err := p.write(append(appendFooter(nil, &p.metadata), Magic...)); err != nil {
+	if err := p.Finish(); err != nil {
 		return table.File{}, errors.Join(err, p.file.Discard())
 	}
 	if err := p.file.Commit(); err != nil {
 		return table.File{}, err
 	}
 	name := filepath.Base(p.file.Name())
-	return table.File{Name: name, Bytes: p.size, Rows: p.metadata.NumRows, CRC32C: p.file.Checksum()}, nil
+	return table.File{Name: name, Bytes: p.Size(), Rows: p.Rows(), CRC32C: p.file.Checksum()}, nil
 }

@@ -30,8 +30,7 @@ type runColumn struct {
 func (c *runColumn) addInt(v int64, rows int) {
 	c.entries = le.AppendUint64(c.entries, uint64(v))
 	c.count++
-	c.indices.add(uint32(c.count-1), rows)
-	c.present.add(1, rows)
+	c.addRun(uint32(c.count-1), rows)
 	c.ints.add(v)
 }
 
@@ -46,6 +45,10 @@ func (c *runColumn) addText(text []byte, rows int) {
 	if !found {
 		index = c.addEntry(text)
 	}
+	c.addRun(index, rows)
+}
+
+func (c *runColumn) addRun(index uint32, rows int) {
 	c.indices.add(index, rows)
 	c.present.add(1, rows)
 }

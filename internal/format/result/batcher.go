@@ -40,6 +40,10 @@ type Batcher struct {
 	Frames Frames
 	// Eager ends a batch early where filling it would mean waiting for a frame.
 	Eager bool
+	// HoldsNoFrames gives each frame back before it asks for the next, for Frames that have only a few to lend.
+	HoldsNoFrames bool
+	// RunBytes, if set, ends a run early, for a format in which runs do not show.
+	RunBytes int
 	// Reserve, if set, is called before a run grows to runBytes, and may refuse it.
 	Reserve func(ctx context.Context, key series.Key, runBytes int) error
 
@@ -70,6 +74,9 @@ func (b *Batcher) Plan(ctx context.Context, out *Batch, size Size) error {
 			continue
 		}
 		out.copyFrom(out.whole)
+		if b.HoldsNoFrames {
+			out.copyFrom(0)
+		}
 		b.Close()
 		if b.Eager && out.whole > 0 {
 			break
@@ -146,7 +153,7 @@ func (b *Batcher) takePiece(ctx context.Context, out *Batch, piece stream.Record
 	if count <= room {
 		out.borrow(b.frame, b.read-len(piece), b.read)
 		b.samples += count
-		if count == room {
+		if count == room || b.RunBytes > 0 && len(out.records)-out.whole >= b.RunBytes {
 			b.endRun(out)
 		}
 		return nil

@@ -31,8 +31,8 @@ func (c *Cancellations) Add(id string) {
 	c.next = (c.next + 1) % len(c.ids)
 }
 
-// check fails if the query with that id was cancelled.
-func (c *Cancellations) check(id string) error {
+// Check fails if the query with that id was cancelled.
+func (c *Cancellations) Check(id string) error {
 	if c == nil || id == "" {
 		return nil
 	}

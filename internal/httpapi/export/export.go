@@ -123,7 +123,7 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	if e.req, e.plan, err = form.ExportPlan(e.Topology); err != nil {
 		return nil, err
 	}
-	if err := e.Cancelled.check(form.Get("continues")); err != nil {
+	if err := e.Cancelled.Check(form.Get("continues")); err != nil {
 		return nil, err
 	}
 	who.Plan = e.plan

@@ -33,14 +33,14 @@ const (
 // A Form is a request's parameters, with the memory that reading them takes.
 type Form struct {
 	url.Values
-	request *http.Request
-	ledger  *flow.Ledger
-	memory  *flow.Reservation
+	ctx    context.Context // of the request
+	ledger *flow.Ledger
+	memory *flow.Reservation
 }
 
 // reserve takes memory for a step of reading f. Ordinary parameters need little, and pass the queue.
 func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
-	ctx, cancel := context.WithTimeout(f.request.Context(), formWait)
+	ctx, cancel := context.WithTimeout(f.ctx, formWait)
 	defer cancel()
 	return f.ledger.Take(ctx, flow.Work, bytes)
 }
@@ -54,7 +54,7 @@ func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, e
 	if body < 0 {
 		body = MaxFormBytes
 	}
-	f := &Form{request: r, ledger: ledger}
+	f := &Form{ctx: r.Context(), ledger: ledger}
 	var err error
 	if f.memory, err = f.reserve(formCopies * (body + int64(len(r.URL.RawQuery)))); err != nil {
 		return nil, err
@@ -74,14 +74,21 @@ func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, e
 		return nil, badRequest("reading the parameters: %v", err)
 	}
 	_ = control.SetReadDeadline(time.Time{})
-	ledger.Identify(r.Context(), f.content()...)
+	ledger.Identify(r.Context(), f.content(r.URL.Path)...)
 	return f, nil
+}
+
+// FromValues is Read for parameters that came in a call from another node.
+func FromValues(ctx context.Context, values url.Values, ledger *flow.Ledger) (f *Form, err error) {
+	f = &Form{Values: values, ctx: ctx, ledger: ledger}
+	f.memory, err = f.reserve(formCopies * int64(len(values.Encode())))
+	return f, err
 }
 
 // content returns all that tells f's request from another. With any parameter
 // left out, a newcomer that differed only there would take a refused request's place.
-func (f *Form) content() []string {
-	content := []string{f.request.URL.Path}
+func (f *Form) content(path string) []string {
+	content := []string{path}
 	for _, name := range slices.Sorted(maps.Keys(f.Values)) {
 		content = append(append(content, name), f.Values[name]...)
 	}

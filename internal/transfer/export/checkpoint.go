@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -90,12 +92,40 @@ func (c *checkpoint) trailer() result.Trailer {
 	return whole
 }
 
+// unfinished returns the indices of the lanes that are not done.
+func (c *checkpoint) unfinished() (lanes []int) {
+	for i, lane := range c.Lanes {
+		if !lane.Done {
+			lanes = append(lanes, i)
+		}
+	}
+	return lanes
+}
+
 // parts lists a folder's files, in order.
 func (c *checkpoint) parts() (parts []table.File) {
 	for _, lane := range c.Lanes {
 		parts = append(parts, lane.Stored.Parts...)
 	}
 	return parts
+}
+
+// uploads lists those of a job in a bucket, in order. It accepts nil.
+func (c *checkpoint) uploads() (uploads []s3.Upload) {
+	if c == nil {
+		return nil
+	}
+	for _, lane := range c.Lanes {
+		uploads = append(uploads, lane.Stored.Uploads...)
+	}
+	return uploads
+}
+
+// clone returns a copy that stays as it is when c's lanes advance.
+func (c *checkpoint) clone() *checkpoint {
+	clone := *c
+	clone.Lanes = slices.Clone(c.Lanes)
+	return &clone
 }
 
 func (c *checkpoint) manifest(content []table.File) files.Manifest {

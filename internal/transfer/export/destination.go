@@ -3,6 +3,7 @@ package export
 import (
 	"os"
 
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/files"
 )
 
@@ -12,7 +13,7 @@ type destination interface {
 	open(lane int, was stored) (sink, error)
 	save(*checkpoint) error
 	// earlier describes the output that finish would replace.
-	earlier() earlier
+	earlier() (earlier, error)
 	// finish joins the lanes, once all are done.
 	finish(*checkpoint) error
 	// close frees the destination. With keep, it leaves what a later run can go on from.
@@ -37,5 +38,7 @@ func (j Job) streams() bool {
 	info, err := os.Stat(j.Out)
 	return err == nil && !info.Mode().IsRegular() && !info.IsDir()
 }
+
+func (j Job) toBucket() bool { return s3.IsURL(j.Out) }
 
 func (j Job) toStdout() bool { return j.Out == "" || j.Out == "-" || j.Out == "/dev/stdout" }

@@ -18,16 +18,22 @@ type envelope struct {
 	Content  json.RawMessage `json:"content"`
 }
 
+func newEnvelope(version int, content any) ([]byte, error) {
+	text, err := json.Marshal(content)
+	if err != nil {
+		return nil, err
+	}
+	text, err = json.MarshalIndent(envelope{version, checksum(text), text}, "", " ")
+	return append(text, '\n'), err
+}
+
 // writeEnvelope replaces the file at path, whole or not at all.
 func writeEnvelope(path string, version int, content any) error {
-	text, err := json.Marshal(content)
+	text, err := newEnvelope(version, content)
 	if err != nil {
 		return err
 	}
-	if text, err = json.MarshalIndent(envelope{version, checksum(text), text}, "", " "); err != nil {
-		return err
-	}
-	return renameio.WriteFile(path, append(text, '\n'), 0o666, renameio.WithTempDir(filepath.Dir(path)))
+	return renameio.WriteFile(path, text, 0o666, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 func openEnvelope(text []byte, version int, content any) error {

@@ -89,12 +89,8 @@ func newFormat(job Job) (format, error) {
 			return arrow.Footer(columns, text)
 		}
 	case "parquet":
-		newEncoder := parquet.NewEncoder
-		if job.PlainValues {
-			newEncoder = parquet.NewPlainEncoder
-		}
 		f.folder = true
-		f.setRows(parquet.BlockSamples, func() (rows, adder) { return fromIntegers(newEncoder(columns)) })
+		f.setRows(parquet.BlockSamples, func() (rows, adder) { return fromIntegers(newParquetEncoder(columns, job.PlainValues)) })
 	default:
 		return f, fmt.Errorf("--format is %q, and not one of %s", name, strings.Join(Formats(), ", "))
 	}
@@ -125,6 +121,25 @@ func (j Job) nativeVersion() int {
 		return 0
 	}
 	return cmp.Or(j.NativeVersion, native.Version)
+}
+
+func newParquetEncoder(columns table.Columns, plainValues bool) *parquet.Encoder {
+	if plainValues {
+		return parquet.NewPlainEncoder(columns)
+	}
+	return parquet.NewEncoder(columns)
+}
+
+// boundedParquet is the format of a task, whose memory taskSize accounts for.
+func boundedParquet(columns table.Columns, plainValues bool, blockSamples int) format {
+	f := format{columns: columns}
+	f.setRows(blockSamples, func() (rows, adder) {
+		encoder := newParquetEncoder(columns, plainValues)
+		encoder.Limit(blockSamples)
+		return fromIntegers(encoder)
+	})
+	f.batch.Bytes, f.batch.KeyBytes = batchBytesPerSample*blockSamples, blockSamples/4
+	return f
 }
 
 func newVerifier(emitter) encoder {

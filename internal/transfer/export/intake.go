@@ -2,6 +2,7 @@ package export
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -13,31 +14,33 @@ const (
 	// stallTime leaves enough of a second to make a checkpoint durable. It is longer
 	// than the tree needs to replace a node, since each stall ends a Parquet part.
 	stallTime = 700 * time.Millisecond
-	// intakeFrames is how far the stream may run ahead of the workers.
+	// intakeFrames is how far the stream may run ahead of the encoders.
 	intakeFrames = 4
 )
 
-// An intake reads a stream on a goroutine of its own, so that a worker can stop
+// An intake reads a stream on a goroutine of its own, so that an encoder can stop
 // waiting for it. It is a result.Frames that reports each stall once.
 type intake struct {
 	stream   *fetch.Stream
 	arrivals chan arrival
+	// origin is the stream's, as of the last arrival.
+	origin atomic.Pointer[fetch.Origin]
 
 	// These belong to the caller of Next.
-	origin  fetch.Origin
 	flowing bool // a frame has come since the last stall
 	err     error
 }
 
 // An arrival is the outcome of one call of Stream.Next.
 type arrival struct {
-	frame  *flow.Buffer
-	origin fetch.Origin
-	err    error
+	frame *flow.Buffer
+	err   error
 }
 
 func newIntake(stream *fetch.Stream) *intake {
-	return &intake{stream: stream, arrivals: make(chan arrival, intakeFrames), origin: stream.Origin()}
+	in := &intake{stream: stream, arrivals: make(chan arrival, intakeFrames)}
+	in.origin.Store(new(stream.Origin()))
+	return in
 }
 
 // fill reads the stream until it or ctx ends.
@@ -46,8 +49,9 @@ func (in *intake) fill(ctx context.Context) {
 	defer in.stream.Close()
 	for {
 		frame, err := in.stream.Next(ctx)
+		in.origin.Store(new(in.stream.Origin()))
 		select {
-		case in.arrivals <- arrival{frame, in.stream.Origin(), err}:
+		case in.arrivals <- arrival{frame, err}:
 		case <-ctx.Done():
 			return
 		}
@@ -73,7 +77,7 @@ func (in *intake) Next(context.Context) (*flow.Buffer, error) {
 			in.err = context.Canceled
 			return nil, in.err
 		}
-		in.flowing, in.origin, in.err = true, next.origin, next.err
+		in.flowing, in.err = true, next.err
 		return next.frame, next.err
 	case <-stall:
 		in.flowing = false

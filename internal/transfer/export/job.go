@@ -1,18 +1,21 @@
 // Package export runs `sluice export`: it fetches a result, verifies and encodes
 // it on all cores, and writes it so that it can be taken up again after a crash.
 //
-// A job is one or more lanes, each a range of keys with a stream, workers and a
-// sink of its own. Their outputs are joined in key order at the end.
+// A job is one or more lanes, each a range of keys that goes through a pipeline into
+// files of its own. A destination joins them in key order at the end, and publishes them.
+// The pipelines run in the client (lane.go) or, for a bucket, on query servers (driver.go and worker.go).
 package export
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"runtime"
-	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -22,15 +25,15 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 const (
-	// MaxParallel limits Job.Parallel.
-	MaxParallel = 64
-	// maxWorkers bounds a job's memory on a large machine. That many workers outrun any link.
-	maxWorkers = 32
+	// MaxParallel limits Job.Parallel, and MaxTasks does so with InCluster.
+	MaxParallel, MaxTasks = 64, result.MaxParts / rangesPerTask
+	// maxEncoders bounds a job's memory on a large machine. That many outrun any link.
+	maxEncoders = 32
 )
 
 // A Job is an export and where it goes.
@@ -45,11 +48,15 @@ type Job struct {
 	PlainValues bool
 	// NativeVersion is the version of a native file. Zero means the newest.
 	NativeVersion int
-	// Out is a path. Empty and "-" mean Stdout.
+	// Out is a path or s3://BUCKET/KEY. Empty and "-" mean Stdout.
 	Out    string
 	Stdout io.Writer
 
-	// Parallel is the number of key ranges that are fetched side by side.
+	// InCluster has the query servers write the files.
+	InCluster bool
+	// Tier is that of each task.Task.
+	Tier int
+	// Parallel is the number of key ranges that are done side by side. Zero means one, or what the servers have cores for.
 	Parallel int
 	// Resume goes on from an unfinished run of the same job. A finished export is made again.
 	Resume bool
@@ -65,7 +72,9 @@ type Job struct {
 	// Progress, if set, is called after each batch. Calls do not overlap.
 	Progress func(Progress)
 
-	partInterval time.Duration // replaces defaultPartInterval in tests
+	// These replace the defaults in tests.
+	partInterval   time.Duration
+	storeTransport http.RoundTripper
 }
 
 // Progress counts what is verified and written, by earlier runs too.
@@ -78,9 +87,11 @@ type Progress struct {
 // A run is one attempt at a Job.
 type run struct {
 	Job
+	id          string
 	format      format
 	destination destination
 	earlier     earlier // as the run found it
+	workers     []task.Worker
 
 	reporting sync.Mutex
 	progress  Progress
@@ -98,7 +109,7 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	if job.Notify == nil {
 		job.Notify = func(string) {}
 	}
-	r := &run{Job: job, format: format}
+	r := &run{Job: job, id: strings.ToLower(rand.Text()[:10]), format: format, checkpoint: job.newCheckpoint()}
 	trailer, err := r.do(ctx)
 	switch {
 	case err != nil && ctx.Err() != nil:
@@ -122,8 +133,12 @@ func (j Job) check() (format, error) {
 	f, err := newFormat(j)
 	switch {
 	case err != nil:
-	case j.Parallel < 0 || j.Parallel > MaxParallel:
-		err = fmt.Errorf("--parallel must be from 1 to %d", MaxParallel)
+	case j.Parallel < 0 || j.Parallel > MaxParallel && !j.InCluster || j.Parallel > MaxTasks:
+		err = fmt.Errorf("--parallel must be from 1 to %d, or to %d with --in-cluster", MaxParallel, MaxTasks)
+	case j.InCluster && (!j.toBucket() || !f.folder):
+		err = errors.New("--in-cluster writes parquet to a bucket, so it needs --out s3://BUCKET/PREFIX")
+	case j.toBucket() && !f.folder && (strings.HasSuffix(j.Out, "/") || strings.Count(j.Out, "/") < 3):
+		err = fmt.Errorf("--format %s writes a file, so --out must end with its name", j.Format)
 	case j.Format == "none" && j.Out != "":
 		err = errors.New("--format none writes nothing, so it takes no --out")
 	case f.folder && j.streams():
@@ -135,35 +150,85 @@ func (j Job) check() (format, error) {
 }
 
 func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
-	r.checkpoint = r.newCheckpoint()
-	if r.streams() {
+	switch {
+	case r.toBucket():
+		r.destination, err = r.openBucket(ctx)
+	case r.streams():
 		r.destination, err = openOutput(r.Job, r.format)
-	} else {
+	default:
 		r.destination, err = openStaging(r.Job, r.format, &r.checkpoint)
 	}
 	if err != nil {
 		return trailer, err
 	}
-	r.earlier, r.checkpoint.JobMinimum = r.destination.earlier(), r.JobMinimum
 	err = r.produce(ctx)
-	if err = errors.Join(err, r.destination.close(r.resumable(err))); err != nil {
+	closing := r.destination.close(r.resumable(err))
+	if errors.Is(closing, errTakenOver) { // which is then why the run has failed
+		return trailer, closing
+	}
+	if err = errors.Join(err, closing); err != nil {
 		return trailer, err
 	}
 	return r.checkpoint.trailer(), nil
 }
 
+// openBucket makes sure that the job can run before it takes the place over from another.
+func (r *run) openBucket(ctx context.Context) (destination, error) {
+	b, err := newBucketDestination(ctx, r.Job, r.format, r.id)
+	if err != nil {
+		return nil, err
+	}
+	if r.InCluster {
+		err = r.findWorkers(ctx, b)
+	}
+	var found bucketOccupant
+	if err == nil {
+		found, err = b.findEarlier(ctx)
+	}
+	if err == nil {
+		err = r.checkOwner(found.earlier)
+	}
+	if err == nil {
+		err = b.takeOver(ctx, &r.checkpoint)
+	}
+	if err != nil {
+		b.cancel()
+	}
+	return b, err
+}
+
+func (r *run) findWorkers(ctx context.Context, b *bucketDestination) error {
+	address, err := b.bucket.Address(ctx, b.partKey(0, 0))
+	if err != nil {
+		return err
+	}
+	found, err := r.Client.Workers(ctx, address)
+	r.workers, r.checkpoint.Cluster = found.Workers, cmp.Or(r.Query.Cluster, found.Cluster)
+	return err
+}
+
 func (r *run) produce(ctx context.Context) (err error) {
-	unfinished := slices.ContainsFunc(r.checkpoint.Lanes, func(l laneState) bool { return !l.Done })
+	r.checkpoint.JobMinimum = r.JobMinimum
+	if r.earlier, err = r.destination.earlier(); err != nil {
+		return err
+	}
 	switch {
 	case len(r.checkpoint.Lanes) == 0:
 		err = r.divide(ctx)
-	case !unfinished:
+	case len(r.checkpoint.unfinished()) == 0:
 		err = r.confirmCluster(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	if err := r.runLanes(ctx); err != nil {
+	saved := r.checkpoint.trailer()
+	r.progress = Progress{Series: saved.Series, Samples: saved.Samples}
+	if r.InCluster {
+		err = r.drive(ctx, r.destination.(*bucketDestination))
+	} else {
+		err = r.runLanes(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if err := r.review(); err != nil {
@@ -189,51 +254,15 @@ func (r *run) confirmCluster(ctx context.Context) error {
 	return err
 }
 
-// divide cuts the query into lanes, and saves the first checkpoint.
-func (r *run) divide(ctx context.Context) error {
-	var borders []series.Key
-	if r.Parallel > 1 {
-		survey, err := r.Client.Survey(ctx, r.Query, r.Parallel)
-		if err != nil {
-			return err
-		}
-		borders, r.checkpoint.Cluster = survey.Borders, survey.Cluster
-	}
-	for i := range len(borders) + 1 {
-		part := keyRange(r.Query, borders, i)
-		lane := laneState{State: result.State{Position: part.After.Clone()}, Through: part.Through}
-		r.checkpoint.Lanes = append(r.checkpoint.Lanes, lane)
-	}
-	return r.destination.save(&r.checkpoint)
-}
-
-// keyRange returns the i-th of the parts that borders cut query into. The parts
-// always make up exactly the query, even if a border lies outside it.
-func keyRange(query fetch.Query, borders []series.Key, i int) fetch.Query {
-	if i > 0 {
-		if after := series.After(borders[i-1], nil); after.Covers(query.After) {
-			query.After = after
-		}
-	}
-	if i < len(borders) && (len(query.Through) == 0 || bytes.Compare(borders[i], query.Through) < 0) {
-		query.Through = borders[i]
-	}
-	return query
-}
-
 func (r *run) runLanes(ctx context.Context) error {
-	lanes := make([]*lane, len(r.checkpoint.Lanes))
-	for i, saved := range r.checkpoint.Lanes {
-		lanes[i] = r.newLane(i, saved)
-		totals := saved.State.Tally.Totals()
-		r.progress.Series, r.progress.Samples = r.progress.Series+totals.Series, r.progress.Samples+totals.Samples
+	var lanes []*lane
+	for _, i := range r.checkpoint.unfinished() {
+		lanes = append(lanes, r.newLane(i, r.checkpoint.Lanes[i]))
 	}
-	workers := max(2, (min(runtime.GOMAXPROCS(0), maxWorkers)+len(lanes)-1)/len(lanes))
 	group, ctx := errgroup.WithContext(ctx)
 	for _, l := range lanes {
-		if !l.saved.Done {
-			group.Go(func() error { return l.run(ctx, workers) })
-		}
+		encoders := max(2, (min(runtime.GOMAXPROCS(0), maxEncoders)+len(lanes)-1)/len(lanes))
+		group.Go(func() error { return l.run(ctx, encoders) })
 	}
 	return group.Wait()
 }

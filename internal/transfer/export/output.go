@@ -50,7 +50,7 @@ func (o *output) open(lane int, _ stored) (sink, error) {
 
 func (o *output) save(*checkpoint) error { return nil }
 
-func (o *output) earlier() earlier { return earlier{} }
+func (o *output) earlier() (earlier, error) { return earlier{}, nil }
 
 func (o *output) finish(c *checkpoint) error {
 	for _, spool := range o.spools {

@@ -6,15 +6,15 @@ import (
 	"strings"
 )
 
-// remotePath matches s3://bucket/key, host:/folder and user@host:folder.
+// remotePath matches gs://bucket/key, host:/folder and user@host:folder.
 var remotePath = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+._-]*:/|[^/:@]+@[^/:]+:)`)
 
 // CheckPath refuses a path that is legal, but would silently mean another place than its author had in mind.
 func CheckPath(path string) error {
 	switch {
 	case remotePath.MatchString(path):
-		return fmt.Errorf("%q is a URL or a remote path; export to a local path and copy that, "+
-			"or pipe standard output to an uploader (a local path of this name starts with ./)", path)
+		return fmt.Errorf("%q is a URL or a remote path, and only an export can go to one: s3://BUCKET/PREFIX "+
+			"(a local path of this name starts with ./)", path)
 	case path == "~" || strings.HasPrefix(path, "~/"):
 		return fmt.Errorf("no shell has expanded the ~ in %q; give the whole path", path)
 	}

@@ -81,15 +81,15 @@ func (s *staging) findEarlierParts() (occupants, error) {
 	return found, err
 }
 
-func (s *staging) earlier() earlier {
+func (s *staging) earlier() (earlier, error) {
 	info, err := os.Stat(s.out)
 	if err != nil {
-		return earlier{}
+		return earlier{}, nil
 	}
 	if manifest, err := files.LoadManifest(files.ManifestPath(s.out)); err == nil {
-		return earlierOf(manifest)
+		return earlierOf(manifest), nil
 	}
-	return earlier{holdsData: !info.IsDir() && info.Size() > 0}
+	return earlier{holdsData: !info.IsDir() && info.Size() > 0}, nil
 }
 
 // publish gives the sealed output its final name. Whatever has that name has its manifest too.

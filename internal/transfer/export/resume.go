@@ -15,8 +15,55 @@ import (
 // night's. Going on from it would leave out what was written to its series since then.
 const abandonedAfter = 12 * time.Hour
 
+// resumes reports whether the job goes on from saved, which may be nil, and tells the user.
+// It was left in where at the given time, and checkStored fails if what it counts on has changed since.
+func (j Job) resumes(saved *checkpoint, left time.Time, where string, checkStored func() error) (bool, error) {
+	if !j.wants(saved) {
+		return false, nil
+	}
+	reason, err := j.obstacle(saved, left, where)
+	if err != nil {
+		return false, err
+	}
+	if reason == "" {
+		if err := checkStored(); err != nil {
+			reason = err.Error()
+		}
+	}
+	if reason != "" {
+		j.Notify(reason + "; starting again")
+		return false, nil
+	}
+	j.Notify(fmt.Sprintf("going on after %d series of the unfinished export in %s", saved.trailer().Series, where))
+	return true, nil
+}
+
+func (j Job) wants(saved *checkpoint) bool {
+	return j.Resume && saved != nil && saved.trailer().Samples > 0
+}
+
+// obstacle returns why a job that wants to go on from saved must start again, if it must.
+// It fails if saved seems to be somebody else's work, which is then kept.
+func (j Job) obstacle(saved *checkpoint, left time.Time, where string) (reason string, _ error) {
+	switch wanted := j.spec(); {
+	case !j.wants(saved):
+	case time.Since(left) > abandonedAfter:
+		return fmt.Sprintf("%s was left at %s", where, left.Format(time.RFC3339)), nil
+	case saved.Spec.withoutTimes().String() != wanted.withoutTimes().String():
+		return "", fault.New(fault.BadRequest,
+			"%s belongs to another query: %.1000v; repeat that one, or leave out --resume to start again",
+			where, saved.Spec)
+	case saved.Spec.String() != wanted.String():
+		return where + " is an unfinished export of another range of time", nil
+	case saved.trailer().Partial() && !j.Query.AllowPartial:
+		return "", fault.New(fault.BadRequest,
+			"%s lacks shard %d; add --allow-partial, or leave out --resume to start again",
+			where, saved.trailer().Missing[0].Shard)
+	}
+	return "", nil
+}
+
 // resume returns the checkpoint that the job can go on from, or nil if it must start again.
-// It fails, and keeps the checkpoint, if that seems to be somebody else's work.
 func (s *staging) resume() (*checkpoint, error) {
 	info, err := os.Stat(s.path(checkpointName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -27,37 +74,16 @@ func (s *staging) resume() (*checkpoint, error) {
 	}
 	saved := new(checkpoint)
 	if err := saved.load(s.path(checkpointName)); err != nil {
-		return s.startAgain(err.Error())
-	}
-
-	wanted, trailer := s.job.spec(), saved.trailer()
-	published := saved.Sealed && !exists(s.path(dataName))
-	switch {
-	case published || trailer.Samples == 0:
+		s.job.Notify(err.Error() + "; starting again")
 		return nil, nil
-	case time.Since(info.ModTime()) > abandonedAfter:
-		return s.startAgain(fmt.Sprintf("%s was left at %s", s.dir, info.ModTime().Format(time.RFC3339)))
-	case saved.Spec.withoutTimes().String() != wanted.withoutTimes().String():
-		return nil, fault.New(fault.BadRequest,
-			"%s belongs to another query: %.1000v; repeat that one, or leave out --resume to start again",
-			s.dir, saved.Spec)
-	case saved.Spec.String() != wanted.String():
-		return s.startAgain(s.dir + " is an unfinished export of another range of time")
-	case trailer.Partial() && !s.job.Query.AllowPartial:
-		return nil, fault.New(fault.BadRequest,
-			"%s lacks shard %d; add --allow-partial, or leave out --resume to start again",
-			s.dir, trailer.Missing[0].Shard)
 	}
-	if err := s.checkStored(saved); err != nil {
-		return s.startAgain(err.Error())
+	if published := saved.Sealed && !exists(s.path(dataName)); published {
+		return nil, nil
 	}
-	s.job.Notify(fmt.Sprintf("going on after %d series of the unfinished export in %s", trailer.Series, s.dir))
+	if ok, err := s.job.resumes(saved, info.ModTime(), s.dir, func() error { return s.checkStored(saved) }); !ok {
+		return nil, err
+	}
 	return saved, nil
-}
-
-func (s *staging) startAgain(reason string) (*checkpoint, error) {
-	s.job.Notify(reason + "; starting again")
-	return nil, nil
 }
 
 // checkStored reads all that c counts on, and fails if any of it has changed.

@@ -14,7 +14,11 @@ var errRejected = errors.New("nothing is published")
 
 // review looks for the signs of a mistyped selector or label in a whole result, before it is published.
 func (r *run) review() error {
-	found, replaced := r.checkpoint.trailer().Totals, r.destination.earlier()
+	found := r.checkpoint.trailer().Totals
+	replaced, err := r.destination.earlier()
+	if err != nil {
+		return err
+	}
 	if err := r.checkOwner(replaced); err != nil {
 		return err
 	}
@@ -41,7 +45,7 @@ func (r *run) review() error {
 
 // checkOwner keeps what may be another cluster's only backup.
 func (r *run) checkOwner(replaced earlier) error {
-	if r.Overwrite || replaced.cluster == "" || replaced.cluster == r.checkpoint.Cluster {
+	if r.Overwrite || replaced.cluster == "" || r.checkpoint.Cluster == "" || replaced.cluster == r.checkpoint.Cluster {
 		return nil
 	}
 	return reject("%s is an export of another cluster, %.64q; choose another --out, or add --overwrite",

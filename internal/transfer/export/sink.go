@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/pagecache"
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
@@ -25,11 +26,17 @@ type sink interface {
 	close()
 }
 
-// stored describes what a sink has on disk.
+// stored describes what a sink has made durable.
 type stored struct {
 	Bytes int64        `json:"bytes,omitempty"`
 	CRC   uint32       `json:"crc,omitempty"`
 	Parts []table.File `json:"parts,omitempty"`
+
+	// In a bucket, Uploads has one for each of Parts, or the one of a single file.
+	Uploads []s3.Upload `json:"uploads,omitempty"`
+	// A single file goes on with the part NextPart. That begins with Tail, the bytes that were too few for a part.
+	NextPart int32  `json:"next_part,omitempty"`
+	Tail     []byte `json:"tail,omitempty"`
 }
 
 // A streamSink writes to an output, so it has nothing to make durable.
@@ -88,8 +95,12 @@ func copyStored(dst io.Writer, path string, was stored) error {
 func (s *fileSink) Write(block []byte) (int, error) {
 	n, err := s.file.Write(block)
 	s.written.Bytes += int64(n)
-	s.written.CRC = crc32.Update(s.written.CRC, crc32.MakeTable(crc32.Castagnoli), block[:n])
+	s.written.CRC = updateCRC(s.written.CRC, block[:n])
 	return n, err
+}
+
+func updateCRC(crc uint32, more []byte) uint32 {
+	return crc32.Update(crc, crc32.MakeTable(crc32.Castagnoli), more)
 }
 
 func (s *fileSink) write(block []byte) error {

@@ -89,7 +89,7 @@ func New(config Config) (*Client, error) {
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: 10 * time.Second,
 		DisableCompression:  true,
-		MaxIdleConnsPerHost: 16,
+		MaxIdleConnsPerHost: 256,
 		IdleConnTimeout:     30 * time.Second,
 		// A body that waits for the server's word never leaves without it.
 		ExpectContinueTimeout: 2 * answerLimit,

@@ -13,7 +13,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -81,36 +80,12 @@ func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
 	return nil, s.err
 }
 
-// followCutoff reports whether err names a new retention cutoff that the query can live with.
-// The cutoff moves every midnight, so that may happen at any point of the stream.
-//
-// A start at or before the Unix epoch means "from the beginning", and moves up to the cutoff.
-// Any other range must be whole. But the server may have lost only a step's look-back.
-func (s *Stream) followCutoff(err error) bool {
-	cutoff := fault.From(err).EarliestStart
-	if cutoff == nil || *cutoff <= s.cutoff {
-		return false
-	}
-	s.cutoff = *cutoff
-	start := s.start()
-	if start < s.cutoff || start > s.query.End {
-		return false
-	}
-	if start > s.query.Start {
-		s.attempts.client.notifyCutoff(s.cutoff)
-	}
-	return true
+func (s *Stream) followCutoff(err error) (ok bool) {
+	s.cutoff, ok = s.attempts.client.FollowCutoff(s.query, s.cutoff, err)
+	return ok
 }
 
-// start returns the first time to ask for. With a step, it stays on the query's grid.
-func (s *Stream) start() int64 {
-	if s.query.Start > 0 || s.query.Start >= s.cutoff {
-		return s.query.Start
-	}
-	// A zone that is unknown here counts as UTC, and the server then refuses or follows it.
-	ticks, _ := calendar.NewTicks(s.query.Start, max(s.query.Step, 1), s.query.Zone)
-	return ticks.Time(ticks.Through(s.cutoff - 1))
-}
+func (s *Stream) start() int64 { return s.query.StartFrom(s.cutoff) }
 
 // TakeWireBytes returns the size of the frames that have arrived since its last call. Any goroutine may call it.
 func (s *Stream) TakeWireBytes() int64 { return s.wireBytes.Swap(0) }

@@ -1,7 +1,9 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -10,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/native"
 )
 
@@ -109,4 +112,30 @@ func readError(err error) error {
 		return err
 	}
 	return connectionError(err)
+}
+
+// post makes one attempt at a request with heartbeats, and decodes its short answer of JSON.
+func (c *Client) post(ctx context.Context, server string, silence time.Duration, request Request, answer any) error {
+	const maxAnswer = 256 << 20
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var watchdog watchdog
+	go watchdog.watch(ctx, silence, cancel)
+	response, err := watchdog.send(ctx, c, server, request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
+	if err != nil {
+		return connectionError(err)
+	}
+	var failure struct{ Error *fault.Error } // after heartbeats, the status cannot tell of it
+	switch {
+	case json.Unmarshal(body, &failure) == nil && failure.Error != nil:
+		return failure.Error
+	case json.Unmarshal(body, answer) != nil:
+		return fault.New(fault.Unavailable, "the answer was cut, or is not Sluice's: %.80q", bytes.TrimSpace(body))
+	}
+	return nil
 }

@@ -1,0 +1,48 @@
+// Package s3 reads and writes object storage that speaks S3's protocol.
+//
+// A Bucket has the credentials. A Writer needs none: it sends each part of an
+// upload to a URL that the holder of the Bucket has signed for just those bytes.
+package s3
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+const scheme = "s3://"
+
+// A Location is an object, or the folder of the objects whose keys begin with Key and a slash.
+type Location struct {
+	Bucket string
+	// Key has no slash at either end. It is empty for the whole bucket.
+	Key string
+}
+
+// IsURL reports whether path is meant as a Location.
+func IsURL(path string) bool { return strings.HasPrefix(path, scheme) }
+
+// Parse reads s3://BUCKET/KEY. As in other tools, the key is plain text, with no escapes.
+func Parse(path string) (Location, error) {
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, scheme), "/")
+	l := Location{bucket, strings.TrimSuffix(key, "/")}
+	switch {
+	case !IsURL(path) || bucket == "" || url.QueryEscape(bucket) != bucket || isAmbiguous(bucket):
+		return l, fmt.Errorf("%q is not of the form s3://BUCKET/PREFIX", path)
+	case !utf8.ValidString(key) || l.Key != "" && slices.ContainsFunc(strings.Split(l.Key, "/"), isAmbiguous):
+		return l, fmt.Errorf("%q must be UTF-8, with no step that is empty, . or .., and no backslash", path)
+	}
+	return l, nil
+}
+
+// isAmbiguous reports whether stores and proxies disagree on where a path with this step leads.
+func isAmbiguous(step string) bool {
+	return step == "" || step == "." || step == ".." || strings.ContainsAny(step, `/\`)
+}
+
+// Child returns the key of name inside the folder l.
+func (l Location) Child(name string) string { return strings.TrimPrefix(l.Key+"/"+name, "/") }
+
+func (l Location) String() string { return scheme + l.Bucket + "/" + l.Key }

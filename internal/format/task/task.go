@@ -1,0 +1,99 @@
+// Package task defines what the driver of an in-cluster export and its workers say to each other.
+//
+// The driver reaches every worker through a root, which keeps no state. One request runs a task,
+// and lasts as long as it does, so the task ends when the driver hangs up. Beside that the driver
+// polls: it learns of the progress and of parts that are ready, and brings their signatures.
+package task
+
+import (
+	"net/url"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+// Each path takes a form with a message in JSON, and answers in JSON.
+const (
+	WorkersPath = "/api/v1/export/workers"   // Search → Workers
+	RunPath     = "/api/v1/export/task"      // Task → Outcome
+	PollPath    = "/api/v1/export/task/poll" // Poll → Status
+
+	// MessageField holds the message, and ServerField the name of the worker that it is for.
+	MessageField, ServerField = "message", "server"
+)
+
+// PollWait is the longest that a worker holds a Poll back while it has no part to be signed.
+const PollWait = 250 * time.Millisecond
+
+// A Search asks which servers can write a job's files.
+type Search struct {
+	// Address is the URL of one such file.
+	Address string `json:"address"`
+}
+
+// Workers lists servers that have just answered, the most suitable first.
+type Workers struct {
+	Cluster string   `json:"cluster"`
+	Workers []Worker `json:"workers"`
+}
+
+// A Worker is a query server that takes tasks.
+type Worker struct {
+	Name    string `json:"name"`
+	Machine string `json:"machine"`
+	// Cores is how many of MachineCores the server may use.
+	Cores        int `json:"cores"`
+	MachineCores int `json:"machine_cores"`
+}
+
+// Cores is the most that one task can use, since one goroutine merges for it.
+const Cores = 4
+
+// A Task is to write the start of a range of keys as one Parquet file. That is usually all of the range.
+type Task struct {
+	// Job is the id by which operators see and cancel the export, and Name tells them which task this is.
+	Job  string `json:"job"`
+	Name string `json:"name"`
+	// ID is known only to the driver, and is new for each attempt.
+	ID string `json:"id"`
+	// Parameters are those of /api/v1/export.
+	Parameters url.Values `json:"parameters"`
+	// State sums up what earlier files hold of the range.
+	State        result.State `json:"state"`
+	LabelColumns []string     `json:"label_columns,omitempty"`
+	PlainValues  bool         `json:"plain_values,omitempty"`
+	// Patience is how long the worker tries a store that fails.
+	Patience time.Duration `json:"patience"`
+	// Tier overrides the worker's choice of query.Client.Tier.
+	Tier int `json:"tier,omitempty"`
+}
+
+// An Outcome describes a file whose parts are all stored. Only the driver can make an object of them.
+type Outcome struct {
+	// File has no name. If it has no rows either, nothing was stored.
+	File  table.File `json:"file"`
+	Parts []s3.Part  `json:"parts"`
+	// State is the task's, with the file added. Done says that the range ends there.
+	State result.State `json:"state"`
+	Done  bool         `json:"done"`
+	// Columns has a bit for each label column that has a value.
+	Columns  uint64   `json:"columns"`
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// A Poll brings a task the URLs of parts, by their numbers.
+type Poll struct {
+	ID     string           `json:"id"`
+	Signed map[int32]string `json:"signed,omitempty"`
+}
+
+// A Status is zero for a task that has not begun, or has ended.
+type Status struct {
+	// Series and Samples count what the task has encoded.
+	Series  int64 `json:"series"`
+	Samples int64 `json:"samples"`
+	// Unsigned lists all parts that wait for a URL, so a Status may be lost.
+	Unsigned []s3.Digest `json:"unsigned,omitempty"`
+}

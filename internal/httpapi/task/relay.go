@@ -1,0 +1,97 @@
+// Package task serves in-cluster exports. A root passes the driver's messages on to the worker that
+// they name, over the links between nodes. Every query server can be both.
+package task
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// The calls between nodes, which carry the messages of the paths. A change of encoding needs a new name.
+const (
+	offerCall = "task.offer" // task.Search → task.Worker
+	runCall   = "task.run"
+	pollCall  = "task.poll"
+)
+
+// answerBytes is reserved for a worker's answer, beyond the size of the message. An outcome lists 200 parts.
+const answerBytes = 32 << 10
+
+// Config is what the endpoints need.
+type Config struct {
+	Open     backend.Opener
+	Topology *topology.Topology
+	Self     *topology.Node
+	Network  wire.Network
+	Ledger   *flow.Ledger
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+	// Cancelled may be nil.
+	Cancelled *export.Cancellations
+	// Store, if set, replaces the network's way to object storage.
+	Store http.RoundTripper
+}
+
+// Register adds the paths of format/task to mux, and answers other nodes' calls from now on.
+func Register(mux *http.ServeMux, config Config) {
+	s := newServer(config)
+	for method, handle := range s.calls {
+		config.Network.Handle(method, handle)
+	}
+	mux.HandleFunc("POST "+task.WorkersPath, s.serve(func(ctx context.Context, _ string, message []byte) ([]byte, error) {
+		return s.findWorkers(ctx, message)
+	}))
+	for path, method := range map[string]string{task.RunPath: runCall, task.PollPath: pollCall} {
+		mux.HandleFunc("POST "+path, s.serve(func(ctx context.Context, worker string, message []byte) ([]byte, error) {
+			to := s.Topology.Node(worker)
+			if to == nil || to.Role == topology.Storage {
+				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)
+			}
+			return s.call(ctx, to, method, message)
+		}))
+	}
+}
+
+// serve returns the handler of a path whose answer comes from ask.
+func (s *server) serve(ask func(ctx context.Context, worker string, message []byte) ([]byte, error)) http.HandlerFunc {
+	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
+		form, err := params.Read(w, r, s.Ledger)
+		if err != nil {
+			return err
+		}
+		defer form.Release()
+		if err := params.RefuseOthers(form.Values); err != nil {
+			return err
+		}
+		memory, err := s.Ledger.Reserve(flow.Work, answerBytes)
+		if err != nil {
+			return err
+		}
+		defer memory.Release()
+		return export.AnswerJSON(w, r, func() (any, error) {
+			answer, err := ask(r.Context(), form.Get(task.ServerField), []byte(form.Get(task.MessageField)))
+			return json.RawMessage(answer), err
+		})
+	})
+}
+
+func (s *server) call(ctx context.Context, to *topology.Node, method string, message []byte) ([]byte, error) {
+	if to == s.Self {
+		return s.calls[method](ctx, to, message)
+	}
+	return s.Network.Call(ctx, to, method, message)
+}

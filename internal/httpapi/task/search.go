@@ -1,0 +1,73 @@
+package task
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+const (
+	// A job is offered maxCandidates servers at most. Those that it does not use are its spares.
+	maxCandidates = 256
+	// Roots are left to their writers and readers if there are enoughOthers.
+	enoughOthers = 8
+	// A search waits searchLimit for the first answer, and stragglerLimit for the rest once half have come.
+	searchLimit, stragglerLimit = 5 * time.Second, 300 * time.Millisecond
+)
+
+// findWorkers answers a task.Search with the candidates that are up, and may write to its address.
+func (s *server) findWorkers(ctx context.Context, message []byte) ([]byte, error) {
+	if _, err := s.call(ctx, s.Self, offerCall, message); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchLimit)
+	defer cancel()
+	nodes := candidates(s.Topology)
+	offers, errs := make([]task.Worker, len(nodes)), make([]error, len(nodes))
+	var answers atomic.Int64
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() {
+			var offer []byte
+			if offer, errs[i] = s.call(ctx, node, offerCall, message); errs[i] == nil {
+				errs[i] = json.Unmarshal(offer, &offers[i])
+			}
+			if errs[i] == nil && answers.Add(1) == int64(len(nodes)+1)/2 {
+				time.AfterFunc(stragglerLimit, cancel)
+			}
+		})
+	}
+	asking.Wait()
+	offers = slices.DeleteFunc(offers, func(w task.Worker) bool { return w.Name == "" })
+	if len(offers) == 0 {
+		return nil, fault.New(fault.Unavailable, "no server can take a task; %s says: %v", nodes[0].Name, errs[0])
+	}
+	return json.Marshal(task.Workers{Cluster: s.Topology.Cluster, Workers: offers})
+}
+
+// candidates returns the query servers to ask: one of each machine, then a second, and so on.
+// Mids come before leaves, since a task's tree needs them least.
+func candidates(t *topology.Topology) []*topology.Node {
+	var nodes []*topology.Node
+	for tier := t.Height() - 1; tier >= 1; tier-- {
+		nodes = append(nodes, t.Tier(tier)...)
+	}
+	if len(nodes) < enoughOthers {
+		nodes = append(nodes, t.Tier(t.Height())...)
+	}
+	rank, onMachine := make(map[*topology.Node]int), make(map[string]int)
+	for _, node := range nodes {
+		rank[node] = onMachine[node.Host()]
+		onMachine[node.Host()]++
+	}
+	slices.SortStableFunc(nodes, func(a, b *topology.Node) int { return cmp.Compare(rank[a], rank[b]) })
+	return nodes[:min(len(nodes), maxCandidates, max(task.Cores*len(onMachine), maxCandidates/4))]
+}

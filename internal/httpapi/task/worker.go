@@ -1,0 +1,142 @@
+package task
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/promql"
+	"kestrelgrid.example/sluice/internal/query"
+	"kestrelgrid.example/sluice/internal/transfer/export"
+)
+
+// bytesPerChild is the memory that a server should have for each shard or leaf that it reads itself.
+// Beside the windows, that is for links and sockets, which the ledger does not count.
+const bytesPerChild = 1 << 20
+
+type server struct {
+	Config
+	worker *export.Worker
+	calls  map[string]transport.CallHandler
+	tasks  *prometheus.CounterVec
+	bytes  prometheus.Counter
+}
+
+func newServer(config Config) *server {
+	s := &server{Config: config}
+	s.worker = &export.Worker{
+		ExportTo: config.Topology.ExportTo, Ledger: config.Ledger, Cores: runtime.GOMAXPROCS(0),
+		Transport: sync.OnceValues(func() (http.RoundTripper, error) {
+			if config.Store != nil {
+				return config.Store, nil
+			}
+			return s3.NewTransport(export.SocketBytes(config.Ledger))
+		}),
+	}
+	s.calls = map[string]transport.CallHandler{offerCall: inJSON(s.offer), runCall: inJSON(s.run), pollCall: inJSON(s.poll)}
+	factory := promauto.With(config.Metrics)
+	s.tasks = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "sluice_export_tasks_total",
+		Help: "Tasks of in-cluster exports that have ended on this server, by outcome: written, or an error's code.",
+	}, []string{"outcome"})
+	s.tasks.WithLabelValues("written")
+	s.bytes = factory.NewCounter(prometheus.CounterOpts{
+		Name: "sluice_export_task_bytes_total", Help: "Bytes of the files that this server has written to object storage.",
+	})
+	return s
+}
+
+func inJSON[Message, Answer any](handle func(context.Context, *topology.Node, Message) (Answer, error)) transport.CallHandler {
+	return func(ctx context.Context, root *topology.Node, text []byte) ([]byte, error) {
+		var message Message
+		if err := json.Unmarshal(text, &message); err != nil {
+			return nil, fault.New(fault.BadRequest, "the message is not what the endpoint takes: %.200v", err)
+		}
+		answer, err := handle(ctx, root, message)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(answer)
+	}
+}
+
+func (s *server) offer(_ context.Context, _ *topology.Node, search task.Search) (task.Worker, error) {
+	self := task.Worker{Name: s.Self.Name, Machine: s.Self.Host(), Cores: s.worker.Cores, MachineCores: runtime.NumCPU()}
+	return self, s.worker.CheckAddress(search.Address)
+}
+
+func (s *server) poll(ctx context.Context, _ *topology.Node, poll task.Poll) (task.Status, error) {
+	return s.worker.Poll(ctx, poll), nil
+}
+
+func (s *server) run(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
+	began := time.Now()
+	written, err := s.write(ctx, root, t)
+	outcome, detail := "written", []any{"samples", written.File.Rows, "bytes", written.File.Bytes}
+	if err != nil {
+		outcome, detail = string(fault.From(err).Code), []any{"error", err.Error()}
+	}
+	s.tasks.WithLabelValues(outcome).Inc()
+	s.bytes.Add(float64(written.File.Bytes))
+	s.Log.Info("export task", append([]any{
+		"outcome", outcome, "id", fmt.Sprintf("%.64s", t.Job), "task", fmt.Sprintf("%.64s", t.Name),
+		"seconds", time.Since(began).Seconds(),
+	}, detail...)...)
+	return written, err
+}
+
+func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
+	if len(s.Topology.ExportTo) == 0 {
+		return task.Outcome{}, fault.New(fault.Unavailable, `this server's topology has no "export_to"`)
+	}
+	if err := s.Cancelled.Check(t.Job); err != nil {
+		return task.Outcome{}, err
+	}
+	form, err := params.FromValues(ctx, t.Parameters, s.Ledger)
+	if err != nil {
+		return task.Outcome{}, err
+	}
+	defer form.Release()
+	req, plan, err := form.ExportPlan(s.Topology)
+	if err != nil {
+		return task.Outcome{}, err
+	}
+	who := query.Client{
+		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
+		Plan: plan, Tier: cmp.Or(max(t.Tier, 0), s.tierFor(plan)),
+	}
+	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64) (export.Source, error) {
+		who.Overhead = taskBytes + form.Bytes()
+		defer form.Release()
+		return s.Open(ctx, req, who)
+	})
+	outcome.Warnings = plan.ExportWarnings()
+	return outcome, err
+}
+
+// tierFor returns the lowest tier that this server has the memory to play, since each hop costs a copy and a cipher.
+// But the leaves stay in for a query that computes, and the whole tree for one that has only this task.
+func (s *server) tierFor(plan *promql.Plan) int {
+	t, children := s.Topology, int(s.Self.Memory/bytesPerChild)
+	switch {
+	case plan == nil && t.Shards <= children:
+		return 1
+	case (plan == nil || !plan.CombinesSeries()) && len(t.Tier(1)) <= children:
+		return 2
+	}
+	return t.Height()
+}

@@ -1,0 +1,146 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/ordered"
+	"kestrelgrid.example/sluice/internal/format/result"
+)
+
+// A pipeline turns a range's frames into blocks of output, in a client's lane or in a server's task. Each of its
+// encoders takes the next batch, verifies and encodes it, and writes it when its turn has come. So whatever
+// is written is verified and in order, and the state after any turn is a checkpoint.
+type pipeline struct {
+	format format
+	// columns is the columnSet of the batches that are written.
+	columns atomic.Uint64
+	// stopping ends the pipeline after the batches that are under way.
+	stopping atomic.Bool
+
+	// These belong to the holder of mu.
+	mu      sync.Mutex
+	batcher result.Batcher
+	line    ordered.Line
+	end     error // what ended the frames: io.EOF if they are whole
+
+	// These belong to whoever has the turn.
+	state result.State
+	write emitter
+	// written is told what each batch has added. A stall of the frames ends a batch, which may then be empty.
+	written func(added Progress, stalled bool) error
+}
+
+// A batch is an encoder's share of the result, with its place in the output.
+type batch struct {
+	// The records are in frame if the format takes frames as they come, and otherwise in planned.
+	frame   *flow.Buffer
+	planned result.Batch
+	records []byte
+
+	span    result.Span
+	turn    *ordered.Turn
+	columns columnSet
+	stalled bool
+}
+
+// run goes on until the frames end, which it leaves in p.end, or until the output fails, which it returns.
+// It calls stopFrames when it needs no more of them, for the sake of an encoder that waits for one.
+func (p *pipeline) run(ctx context.Context, encoders int, stopFrames func()) error {
+	pool, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, stopFrames)
+	for range encoders {
+		pool.Go(func() error { return fault.Contain(func() error { return p.encode(ctx) }) })
+	}
+	return pool.Wait()
+}
+
+func (p *pipeline) encode(ctx context.Context) error {
+	var b batch
+	var encode encoder
+	emit := func(block []byte) error {
+		if err := b.turn.Wait(ctx); err != nil {
+			return err
+		}
+		return p.write(block)
+	}
+	for p.take(ctx, &b) {
+		if err := b.prepare(); err != nil {
+			return err
+		}
+		var last []byte
+		if len(b.records) > 0 {
+			if encode == nil { // a small export needs few encoders' buffers
+				encode = p.format.newEncoder(emit)
+			}
+			var err error
+			last, err = encode(b.records)
+			if err != nil {
+				return err
+			}
+		}
+		b.columns = addColumns(p.columns.Load(), p.format.columns, b.records)
+		if err := b.turn.Finish(ctx, func() error { return p.commit(&b, last) }); err != nil {
+			return err
+		}
+		if b.frame != nil {
+			p.batcher.Frames.Done(b.frame)
+		}
+	}
+	return nil
+}
+
+// prepare collects the records that take has assigned to b, and sums them up.
+func (b *batch) prepare() error {
+	b.records = b.planned.Gather()
+	if b.frame != nil {
+		b.records = b.frame.Bytes
+	}
+	b.span.Reset()
+	return b.span.AddRecords(b.records)
+}
+
+// take assigns the next batch to b, and reports whether there was one. Encoders
+// take batches one at a time, so it leaves what it can to prepare.
+func (p *pipeline) take(ctx context.Context, b *batch) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.stopping.Load() {
+		return false
+	}
+	var err error
+	if size := p.format.batch; size != (result.Size{}) {
+		err = p.batcher.Plan(ctx, &b.planned, size)
+	} else {
+		b.frame, err = p.batcher.Frames.Next(ctx)
+	}
+	b.stalled = errors.Is(err, result.ErrStalled)
+	if err != nil && !b.stalled {
+		p.end = err
+		return false
+	}
+	b.turn = p.line.Take()
+	return true
+}
+
+// commit writes a batch's last block, and counts the batch.
+func (p *pipeline) commit(b *batch, last []byte) error {
+	if len(last) > 0 {
+		if err := p.write(last); err != nil {
+			return err
+		}
+	}
+	before := p.state.Tally.Totals()
+	if err := p.state.Append(&b.span); err != nil {
+		return err
+	}
+	after := p.state.Tally.Totals()
+	p.columns.Or(b.columns)
+	return p.written(Progress{Series: after.Series - before.Series, Samples: after.Samples - before.Samples}, b.stalled)
+}

@@ -1,0 +1,254 @@
+package export
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/task"
+)
+
+const (
+	// defaultTasks bounds the tasks that run at once, unless the job says otherwise. Each has a scan on most storage nodes.
+	defaultTasks = 64
+	// silentAfter is when an attempt whose polls get no answer is taken for lost. It goes on, in case it is not.
+	silentAfter = 1500 * time.Millisecond
+	// raceAfter is the least age of an attempt that counts as slow.
+	raceAfter = time.Second
+
+	// A worker rests after a failure, and for twice as long after each further one.
+	firstRest, longestRest = 100 * time.Millisecond, 2 * time.Second
+	// suspectFor is how long a failure makes the worker's machine the last choice.
+	suspectFor = 10 * time.Second
+	// budgetPatience is how long a worker is asked again that has no memory to spare.
+	budgetPatience = 30 * time.Minute
+	// maxBreaks is how often a file may be begun and not finished, since it may be what breaks the workers.
+	maxBreaks = 8
+)
+
+// A schedule decides which worker attempts the next file of which lane, and when. It has no clock, and does no I/O.
+//
+// A lane whose attempts have all failed or gone silent comes before those that have not begun. Once there
+// are none of either, idle workers race the slow attempts. The first attempt to end well wins.
+type schedule struct {
+	tasks int // at once
+	// patience is how long a worker may keep failing before it is no longer asked.
+	patience time.Duration
+	workers  []*workerState
+	lanes    []*laneSchedule // that are not done
+	running  []*attempt
+	// The attempts that have won, in rising order.
+	durations []time.Duration
+	rates     []float64
+}
+
+type workerState struct {
+	task.Worker
+	// failing is when its failures began, since it last won.
+	failing, failed, restsUntil time.Time
+	rest                        time.Duration
+	retired                     bool
+}
+
+type laneSchedule struct {
+	index  int
+	breaks int
+}
+
+// An attempt is one worker's try at a lane's next file.
+type attempt struct {
+	lane         *laneSchedule
+	worker       *workerState
+	began, heard time.Time
+	progress     Progress
+}
+
+func (a *attempt) isSilent(now time.Time) bool { return now.Sub(a.heard) >= silentAfter }
+
+func (a *attempt) rate(now time.Time) float64 {
+	return float64(a.progress.Samples) / max(now.Sub(a.began), time.Millisecond).Seconds()
+}
+
+func newSchedule(workers []task.Worker, lanes []int, tasks int, patience time.Duration) *schedule {
+	s := &schedule{tasks: tasks, patience: patience}
+	for _, w := range workers {
+		s.workers = append(s.workers, &workerState{Worker: w})
+	}
+	for _, index := range lanes {
+		s.lanes = append(s.lanes, &laneSchedule{index: index})
+	}
+	return s
+}
+
+// slots returns how many tasks w has the cores for.
+func slots(w task.Worker) int { return max(1, w.Cores/task.Cores) }
+
+// tasksFor returns how many tasks keep the workers' machines busy.
+func tasksFor(workers []task.Worker) (tasks int) {
+	busy := make(map[string]int)
+	for _, w := range workers {
+		for range slots(w) {
+			if busy[w.Machine] < w.MachineCores {
+				busy[w.Machine] += min(w.Cores, task.Cores)
+				tasks++
+			}
+		}
+	}
+	return min(max(tasks, 1), defaultTasks)
+}
+
+func (s *schedule) done() bool { return len(s.lanes) == 0 }
+
+// next returns an attempt to start now, or nil.
+func (s *schedule) next(now time.Time) *attempt {
+	answering := 0
+	for _, a := range s.running {
+		if !a.isSilent(now) {
+			answering++
+		}
+	}
+	// Overload makes every attempt look silent, so only a few are replaced at a time.
+	if answering >= s.tasks || len(s.running) >= s.tasks+max(2, s.tasks/8) {
+		return nil
+	}
+	lane := cmp.Or(s.unattended(now), s.slowest(now))
+	if lane == nil {
+		return nil
+	}
+	worker := s.pick(lane, now)
+	if worker == nil {
+		return nil
+	}
+	a := &attempt{lane: lane, worker: worker, began: now, heard: now}
+	s.running = append(s.running, a)
+	return a
+}
+
+// unattended returns the first lane without an attempt that answers.
+func (s *schedule) unattended(now time.Time) *laneSchedule {
+	for _, lane := range s.lanes {
+		if !slices.ContainsFunc(s.running, func(a *attempt) bool { return a.lane == lane && !a.isSilent(now) }) {
+			return lane
+		}
+	}
+	return nil
+}
+
+// slowest returns the lane whose only attempt is furthest below half the usual rate. One that is merely
+// long is left alone, since a rival would have as far to go.
+func (s *schedule) slowest(now time.Time) (lane *laneSchedule) {
+	if len(s.rates) == 0 {
+		return nil
+	}
+	least, age := s.rates[len(s.rates)/2]/2, max(s.durations[len(s.durations)/2]/2, raceAfter)
+	for _, a := range s.running {
+		if now.Sub(a.began) >= age && a.rate(now) < least && len(s.attemptsAt(a.lane)) == 1 {
+			lane, least = a.lane, a.rate(now)
+		}
+	}
+	return lane
+}
+
+func (s *schedule) attemptsAt(lane *laneSchedule) []*attempt {
+	return slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.lane != lane })
+}
+
+// pick returns a free worker on the least busy machine. Among equals it takes the first,
+// so the same few get task after task, and keep their links to the storage nodes.
+func (s *schedule) pick(lane *laneSchedule, now time.Time) *workerState {
+	onWorker, onMachine, suspect := map[*workerState]int{}, map[string]int{}, map[string]int{}
+	for _, a := range s.running {
+		onWorker[a.worker]++
+		onMachine[a.worker.Machine]++
+		if a.isSilent(now) || a.lane == lane {
+			onWorker[a.worker], suspect[a.worker.Machine] = slots(a.worker.Worker), 1
+		}
+	}
+	var free []*workerState
+	for _, w := range s.workers {
+		if now.Sub(w.failed) < suspectFor {
+			suspect[w.Machine] = 1
+		}
+		if !w.retired && !now.Before(w.restsUntil) && onWorker[w] < slots(w.Worker) {
+			free = append(free, w)
+		}
+	}
+	if len(free) == 0 {
+		return nil
+	}
+	return slices.MinFunc(free, func(a, b *workerState) int {
+		return cmp.Or(cmp.Compare(suspect[a.Machine], suspect[b.Machine]), cmp.Compare(a.rest, b.rest),
+			cmp.Compare(onMachine[a.Machine]*b.MachineCores, onMachine[b.Machine]*a.MachineCores))
+	})
+}
+
+// isRunning is false for an attempt that has lost.
+func (s *schedule) isRunning(a *attempt) bool { return slices.Contains(s.running, a) }
+
+// excuse ends an attempt whose failure is not its worker's.
+func (s *schedule) excuse(a *attempt) {
+	s.drop(a)
+	a.worker.retired = false
+}
+
+func (s *schedule) drop(a *attempt) {
+	s.running = slices.DeleteFunc(s.running, func(other *attempt) bool { return other == a })
+}
+
+// won ends a and its rivals, which it returns. laneDone says that the lane needs no further file.
+func (s *schedule) won(a *attempt, laneDone bool, now time.Time) (losers []*attempt) {
+	s.drop(a)
+	losers = s.attemptsAt(a.lane)
+	for _, loser := range losers {
+		s.drop(loser)
+		if loser.began.Before(a.began) {
+			loser.worker.pause(now)
+		}
+	}
+	*a.worker, a.lane.breaks = workerState{Worker: a.worker.Worker}, 0
+	if a.progress.Samples > 0 {
+		s.durations, s.rates = append(s.durations, now.Sub(a.began)), append(s.rates, a.rate(now))
+		slices.Sort(s.durations)
+		slices.Sort(s.rates)
+	}
+	if laneDone {
+		s.lanes = slices.DeleteFunc(s.lanes, func(lane *laneSchedule) bool { return lane == a.lane })
+	}
+	return losers
+}
+
+// failed ends a, and returns the job's error if that cannot go on.
+func (s *schedule) failed(a *attempt, err error, now time.Time) error {
+	s.drop(a)
+	failure, w, patience := fault.From(err), a.worker, s.patience
+	switch {
+	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes:
+		patience = 0
+	case failure.Code == fault.MemoryBudget:
+		patience = budgetPatience
+	case failure.Code != fault.Unavailable:
+		return err
+	}
+	if a.progress.Samples > 0 {
+		a.lane.breaks++
+	}
+	if w.failing.IsZero() {
+		w.failing = now
+	}
+	w.pause(now)
+	w.retired = now.Sub(w.failing) >= patience
+	switch {
+	case a.lane.breaks >= maxBreaks:
+		return fmt.Errorf("%w (gave up after %d attempts at one file)", err, maxBreaks)
+	case !slices.ContainsFunc(s.workers, func(w *workerState) bool { return !w.retired }) && len(s.running) == 0:
+		return fmt.Errorf("%w (gave up on all %d servers)", err, len(s.workers))
+	}
+	return nil
+}
+
+func (w *workerState) pause(now time.Time) {
+	w.rest = min(max(2*w.rest, firstRest), longestRest)
+	w.failed, w.restsUntil = now, now.Add(w.rest)
+}
