@@ -104,6 +104,7 @@ func (r *Replica) mount(ctx context.Context) error {
 // remount is mount after a session that ended with cause.
 func (r *Replica) remount(ctx context.Context, cause error) error {
 	if errors.Is(cause, errOverridden) {
+		r.discard(refillDir) // it may be a copy of what was given up
 		// The log goes last, since it shows the divergence again after a crash.
 		if err := r.setAside(overriddenDir, storeDir, logDir); err != nil {
 			return err

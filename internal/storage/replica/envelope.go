@@ -3,8 +3,10 @@ package replica
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -12,6 +14,8 @@ import (
 type envelope struct {
 	raft.Message
 	notes
+	// to is the receiver. Only the sender knows it.
+	to int
 	// extended says that it has an extension, which holds the fields that version 2 lacks.
 	extended bool
 }
@@ -19,15 +23,22 @@ type envelope struct {
 // extendedKind is added to the kind of an envelope that has an extension.
 const extendedKind = 64
 
-// notes are what a replica tells its peers beside Raft: its retention cutoff, its health, and whether it is stopping.
+// notes are what a replica tells its peers beside Raft.
 type notes struct {
+	leadership.Report
 	// due is the retention cutoff by the sender's own clock and setting.
 	due int64
-	// unfit says that it should not lead, since its disk is full or its store fails.
-	unfit bool
-	// leaving says that it is about to stop, and absent names a peer that it wants fenced first, or is raft.None.
-	leaving bool
-	absent  int
+	// full says that its disk is, and room how many bytes its log can still take.
+	full bool
+	room int
+	// spare says that a leader can do without the receiver's copy of the message's entries.
+	spare bool
+}
+
+// differ reports whether a peer's answer to a request may have changed between two of its notes.
+func (n *notes) differ(old *notes) bool {
+	return n.due != old.due || n.full != old.full ||
+		n.Unfit != old.Unfit || n.Leaving != old.Leaving || n.Absent != old.Absent
 }
 
 // code passes every field through c, so that one list serves both directions.
@@ -40,13 +51,13 @@ func (e *envelope) code(c *codec) {
 	e.Kind, e.extended = kind%extendedKind, kind >= extendedKind
 	c.bad = c.bad || e.Kind > raft.TakeOver
 	if e.extended {
-		c.extension(&e.Knows, &e.Version)
+		e.extension(c)
 	}
 	codeNumber(c, &e.Role, uint64(raft.Leader))
 	c.numbers(&e.Incarnation, &e.Term, &e.Joined[0], &e.Joined[1], &e.Joined[2], &e.Override.Term)
 	c.numbers(&e.Last.Term, &e.Last.Index, &e.Commit.Term, &e.Commit.Index, &e.Prev.Term, &e.Prev.Index)
-	c.replicas(&e.Vouches, &e.Override.Absent, &e.absent)
-	c.flags(&e.Lost, &e.OK, &e.Trimmed, &e.unfit, &e.leaving)
+	c.replicas(&e.Vouches, &e.Override.Absent, &e.Absent)
+	c.flags(&e.Lost, &e.OK, &e.Trimmed, &e.Unfit, &e.Leaving)
 	codeNumber(c, &e.due, math.MaxUint64)
 	if e.Trimmed {
 		c.numbers(&e.Base.Term, &e.Base.Index, &e.Base.LastFence.Index)
@@ -65,8 +76,28 @@ func (e *envelope) code(c *codec) {
 	}
 }
 
+// extension codes the fields that version 2 lacks, after their size. A later version may add more, which this one skips.
+func (e *envelope) extension(outer *codec) {
+	c := codec{decoding: outer.decoding}
+	if c.decoding {
+		outer.bytes(&c.buf)
+	}
+	c.numbers(&e.Knows, &e.Version)
+	c.flags(&e.full, &e.spare, &e.Benched)
+	codeNumber(&c, &e.room, math.MaxInt)
+	for _, d := range [...]*time.Duration{&e.Sync.Mean, &e.Sync.Peak, &e.Apply.Mean, &e.Apply.Peak} {
+		codeNumber(&c, d, uint64(time.Hour))
+	}
+	codeNumber(&c, &e.Slow.Replica, raft.Size-1)
+	codeNumber(&c, &e.Slow.Cause, uint64(leadership.SlowLink))
+	if !c.decoding {
+		outer.bytes(&c.buf)
+	}
+	outer.bad = outer.bad || c.bad
+}
+
 func (e *envelope) encode() []byte {
-	size := 128
+	size := 192
 	for _, entry := range e.Entries {
 		size += 16 + len(entry.Data)
 	}
@@ -87,7 +118,7 @@ func parseEnvelope(from int, src []byte) (envelope, error) {
 	}
 	e.From = from
 	if !e.extended {
-		e.Knows = impliedVersion(e.Incarnation)
+		e.Knows, e.full, e.room = impliedVersion(e.Incarnation), e.Unfit, math.MaxInt // it tells no more
 	}
 	return e, nil
 }
@@ -114,17 +145,6 @@ func codeNumber[T ~uint8 | ~int | ~int64 | ~uint64](c *codec, field *T, limit ui
 func (c *codec) numbers(fields ...*uint64) {
 	for _, field := range fields {
 		codeNumber(c, field, math.MaxUint64)
-	}
-}
-
-// extension codes a count and so many numbers. A later version may add some, which this one skips.
-// Those that an earlier one did not send stay zero.
-func (c *codec) extension(fields ...*uint64) {
-	count := len(fields)
-	codeNumber(c, &count, math.MaxUint8)
-	c.numbers(fields[:min(count, len(fields))]...)
-	for range count - len(fields) {
-		c.numbers(new(uint64))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -25,9 +26,14 @@ func fullEnvelope(t testing.TB) envelope {
 	}
 	position := raft.Position{Term: 4, Index: 41}
 	e.Entries = []raft.Entry{{Position: position, Kind: raft.Lift, Replica: 2, Data: []byte("x")}}
-	e.notes = notes{due: -1 << 40, unfit: true, leaving: true, absent: 1}
+	e.notes = notes{due: -1 << 40, full: true, room: 9, spare: true, Report: leadership.Report{
+		Unfit: true, Leaving: true, Absent: 1, Benched: true, Slow: leadership.Slowness{Replica: 2, Cause: leadership.SlowLink},
+		Sync: leadership.Delay{Mean: 1, Peak: 2}, Apply: leadership.Delay{Mean: 3, Peak: 4},
+	}}
 	e.extended = true
+	e.to = 1
 	requireNoZero(t, reflect.ValueOf(e), "envelope")
+	e.to = 0 // it does not travel
 	return e
 }
 

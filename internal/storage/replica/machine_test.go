@@ -117,7 +117,7 @@ func (s *shard) boot(m *machine) error {
 	r, err := Open(Config{
 		Topology: &own, Self: e.claims, Network: e, Ledger: s.newLedger(),
 		Log:    slog.New(traceHandler{&s.trace, m.name}),
-		Memory: s.memoryBytes(), limits: s.limits, knows: m.knows,
+		Memory: s.memoryBytes(), limits: s.limits, preferred: s.preferred, knows: m.knows,
 		fs:     errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m))),
 		now:    func() time.Time { return time.Now().Add(clockError) },
 		random: func() uint64 { return series.Mix(draws.Add(1)) },

@@ -19,6 +19,10 @@ const (
 	// A call to a peer gets callTimeout, and the time that its entries take at slowestLink bytes a second.
 	callTimeout = 2 * time.Second
 	slowestLink = 512 << 10
+	// patientFetch is how long one peer gets to send entries, before the other is asked too.
+	patientFetch = 250 * time.Millisecond
+	// A peer whose calls time out gets half as many entries in the next, down to 1/2^maxHalvings of a batch.
+	maxHalvings = 6
 	// The pause before repeating a request that had no effect doubles between these.
 	minPause, maxPause = 10 * time.Millisecond, 2 * time.Second
 )
@@ -41,6 +45,8 @@ type contact struct {
 	failingSince time.Time
 	err          error
 	greeted      time.Time
+	// halvings keep the calls to a slow peer small enough to arrive.
+	halvings int
 }
 
 // A request identifies a Raft request, so that a repeat of it can be told from a new one.
@@ -80,11 +86,12 @@ func (s *session) greet() {
 
 func (s *session) probeDisk(sync bool) {
 	s.readiness.probed = s.now
-	if s.log.Full() {
-		s.log.Reserve(0)
-	}
+	s.checkRoom()
+	began := time.Now()
 	if err := s.log.Probe(sync); err != nil {
 		s.end(err)
+	} else if sync {
+		s.synced(began)
 	}
 }
 
@@ -96,7 +103,7 @@ func (s *session) callPeers() {
 			continue
 		}
 		m, ok := s.node.Request(peer)
-		if !ok {
+		if !ok || m.Kind == raft.Fetch && s.isFetchingFrom(raft.Third(s.self, peer)) {
 			continue
 		}
 		if (request{m.Kind, m.Term}) != c.latest {
@@ -106,7 +113,7 @@ func (s *session) callPeers() {
 			continue
 		}
 		c.calling, c.called = true, s.now
-		encoded := s.seal(envelope{Message: m, extended: s.readsExtension(peer)}, false)
+		encoded := s.seal(envelope{Message: m, to: peer, extended: s.readsExtension(peer)}, false)
 		bytes := len(encoded)
 		if m.Kind == raft.Fetch {
 			bytes = s.cfg.limits.batchBytes
@@ -115,12 +122,22 @@ func (s *session) callPeers() {
 	}
 }
 
+// isFetchingFrom reports whether a peer is sending entries, so that the other would send the same again.
+func (s *session) isFetchingFrom(peer int) bool {
+	c := &s.contacts[peer]
+	return c.calling && c.latest.kind == raft.Fetch && !s.due(c.called.Add(patientFetch))
+}
+
 // seal encodes a message, with its entries and this replica's notes.
 func (s *session) seal(e envelope, isReply bool) []byte {
 	if e.WantsEntries(isReply) {
-		e.Entries = s.read(e.Prev.Index+1, e.Last.Index)
+		e.Entries = s.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, s.cfg.limits.batchBytes>>s.contacts[e.to].halvings))
 	}
-	e.notes = notes{due: s.dueCutoff(), unfit: s.isUnfit(), leaving: s.isLeaving(), absent: s.leaving.absent}
+	e.notes = notes{
+		Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.lacksRoom(), room: s.log.Room(),
+		spare: len(e.Entries) > 0 && s.isSpare(e.to, &e),
+	}
+	e.Unfit = s.isUnfit()
 	return e.encode()
 }
 
@@ -135,7 +152,11 @@ func (s *session) decode(from int, encoded []byte) (envelope, error) {
 
 // read returns a batch of the entries from first to last, or none if the first cannot be read.
 func (s *session) read(first, last uint64) []raft.Entry {
-	entries, err := s.log.Entries(first, last, s.cfg.limits.batchBytes)
+	return s.readUpTo(first, last, s.cfg.limits.batchBytes)
+}
+
+func (s *session) readUpTo(first, last uint64, bytes int) []raft.Entry {
+	entries, err := s.log.Entries(first, last, bytes)
 	damage, damaged := errors.AsType[*wal.DamageError](err)
 	switch {
 	case damaged && damage.Index <= s.node.Status().Commit.Index:
@@ -161,12 +182,18 @@ func (s *session) call(peer int, request []byte, timeout time.Duration) {
 	if err == nil {
 		s.incarnations[peer].Store(reply.Incarnation)
 	}
-	_ = s.post(s.ctx, func() { s.endCall(peer, reply, err) }) // fails only if the session has ended
+	s.tell(func() { s.endCall(peer, reply, err) })
 }
 
 func (s *session) endCall(peer int, reply envelope, err error) {
 	c := &s.contacts[peer]
 	c.calling = false
+	switch took := s.now.Sub(c.called); {
+	case took > callTimeout && c.latest.kind == raft.Append:
+		c.halvings = min(c.halvings+1, maxHalvings)
+	case took < callTimeout/4 && err == nil:
+		c.halvings = max(c.halvings-1, 0)
+	}
 	progress := false
 	switch {
 	case err == nil:
@@ -205,21 +232,21 @@ func (s *session) hear(e *envelope) {
 	c := &s.contacts[e.From]
 	before, reachable := s.node.Peer(e.From)
 	if !reachable || before.Incarnation != e.Incarnation || before.Role != e.Role || before.Lost != e.Lost ||
-		before.Vouches != e.Vouches || c.notes != e.notes {
+		before.Vouches != e.Vouches || c.notes.differ(&e.notes) {
 		c.pause, c.notBefore = 0, time.Time{} // the peer has changed, so a request that had no effect may have one now
 	}
 	c.heard, c.notes, c.failures = s.now, e.notes, 0
 
-	commandBytes, bytes := 0, 0
-	for _, entry := range e.Entries {
-		commandBytes += len(entry.Data)
-		bytes += wal.RecordBytes(entry)
+	if len(e.Entries) > 0 || s.lacksRoom() {
+		s.checkRoom()
 	}
-	if bytes > 0 && !s.log.Reserve(bytes) && commandBytes > 0 {
+	if len(e.Entries) > 0 && !s.hasRoomFor(e) {
 		e.Entries = nil
 	}
-	if e.Kind == raft.Fetch && len(e.Entries) > 0 {
-		s.fetchedBytes.Add(int64(bytes))
+	if e.Kind == raft.Fetch {
+		for _, entry := range e.Entries {
+			s.fetchedBytes.Add(int64(wal.RecordBytes(entry)))
+		}
 	}
 }
 
@@ -232,7 +259,7 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 		return nil, err
 	}
 	return ask(ctx, s, func() func() []byte {
-		if e.leaving && e.Kind == raft.Hello {
+		if e.Leaving && e.Kind == raft.Hello {
 			s.probeDisk(true) // the peer will need this disk to recover, so it must not take a hung one for present
 		}
 		s.hear(&e)
@@ -241,7 +268,7 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 			s.checkLeader()
 			e.Kind = raft.Hello // whose reply grants nothing
 		}
-		reply := envelope{Message: s.node.Answer(e.Message), extended: min(e.Knows, s.cfg.knows) >= version3}
+		reply := envelope{Message: s.node.Answer(e.Message), to: from, extended: min(e.Knows, s.cfg.knows) >= version3}
 		reply.Kind = asked
 		return func() []byte { return s.seal(reply, true) }
 	})

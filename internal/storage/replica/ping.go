@@ -2,6 +2,8 @@ package replica
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -10,86 +12,100 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// An idle shard has no heartbeats, so it is work that finds out that a leader is gone: a follower that is asked
-// for its leader pings it. On an overloaded machine every write is overdue and every ping is slow, and elections
-// would only add to the load. So the timeout follows the delays that the follower has seen lately.
+// An idle shard has no heartbeats, so it is work that finds out that a leader is gone or slow: a follower that is
+// asked for its leader pings it, and the other follower too. Package leadership judges the outcome.
 const (
-	// pingAfter is how long a leader that has been heard from is not pinged.
-	pingAfter = 100 * time.Millisecond
-	// A ping gets minPingTimeout, and timeoutPerDelay times the longest delay of the last delayMemory.
-	minPingTimeout, maxPingTimeout = 250 * time.Millisecond, 2 * time.Second
-	timeoutPerDelay                = 4
-	delayMemory                    = 20 * time.Second
+	// pingEvery is the pause between the pings of a silent leader. One that is heard from gets one every recheckEvery.
+	pingEvery, recheckEvery = 100 * time.Millisecond, 250 * time.Millisecond
+	// pingBytes travel each way, since a few bytes would slip through a link that is too slow for writes.
+	pingBytes = 16 << 10
 	// stallAfter is how long a step of the loop may take before the replica counts its disk as hung.
 	stallAfter = 2 * time.Second
 )
 
-// A pinger runs one ping at a time. The goroutine that has set running owns the rest.
+// pingPadding is only read.
+var pingPadding [pingBytes]byte
+
+// A pinger runs one ping at a time to each peer.
 type pinger struct {
-	running atomic.Bool
-	// delay is the longest round trip, or lateness of this process's own timers, since delayedAt.
-	delay     time.Duration
-	delayedAt time.Time
+	running [raft.Size]atomic.Bool
+	// last is when the leader was last pinged.
+	last atomic.Pointer[time.Time]
 }
 
-func (p *pinger) observe(delay time.Duration) {
-	if delay > p.delay || time.Since(p.delayedAt) > delayMemory {
-		p.delay, p.delayedAt = delay, time.Now()
-	}
-}
-
-func (p *pinger) timeout() time.Duration {
-	p.observe(0)
-	return min(minPingTimeout+timeoutPerDelay*p.delay, maxPingTimeout)
-}
-
-// checkLeader pings the leader in the background, and has the loop start an election if it is silent.
+// checkLeader pings the leader in the background, and has the loop start an election if it is silent or slow.
 func (s *session) checkLeader() {
 	v := s.view.Load()
-	if v.leader == raft.None || v.leader == s.self || time.Since(v.leaderHeard) < pingAfter {
+	if v.leader == raft.None || v.leader == s.self {
 		return
 	}
-	if !s.pinger.running.CompareAndSwap(false, true) {
+	if last := s.pinger.last.Load(); last != nil && time.Since(*last) < recheckEvery && v.leaderHeard.After(*last) {
+		return
+	}
+	s.startPing(v.leader, s.pingLeader)
+	if s.uses(version3) {
+		s.startPing(raft.Third(s.self, v.leader), s.pingFollower)
+	}
+}
+
+func (s *session) startPing(peer int, ping func(peer int)) {
+	running := &s.pinger.running[peer]
+	if !running.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
-		defer s.pinger.running.Store(false)
+		defer running.Store(false)
+		ping(peer)
 		began := time.Now()
-		if err := s.ping(v.leader); err != nil {
-			_ = s.post(s.ctx, func() { // fails only if the session has ended
-				if s.contacts[v.leader].heard.Before(began) {
-					s.miss(v.leader, began, err)
-				}
-			})
-			return
-		}
-		began = time.Now()
-		sleep(s.ctx, pingAfter)
-		s.pinger.observe(time.Since(began) - pingAfter)
+		sleep(s.ctx, pingEvery)
+		late := time.Since(began) - pingEvery
+		s.tell(func() { s.leadership.WasLate(s.now, late) })
 	}()
 }
 
-// ping returns why the leader counts as gone, or nil.
-func (s *session) ping(leader int) error {
-	began, timeout := time.Now(), s.pinger.timeout()
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
-	defer cancel()
-	_, err := s.cfg.Network.Call(ctx, s.nodes[leader], wire.Ping, nil)
+func (s *session) pingLeader(leader int) {
+	timeout, err := ask(s.ctx, s, func() func() time.Duration {
+		return func() time.Duration { return s.leadership.PingTimeout(s.now, leader) }
+	})
+	if err != nil {
+		return
+	}
+	began := time.Now()
+	s.pinger.last.Store(&began)
+	reply, err := s.ping(leader, wire.Ping, timeout)
 	took := time.Since(began)
-	switch {
-	case err == nil, fault.Is(err, fault.MemoryBudget):
-		s.pinger.observe(took)
-		return nil
-	case took > timeout+timeout/10: // this process was held up itself, so the next ping decides
-		s.pinger.observe(min(took-timeout, timeout))
-		return nil
-	default:
-		return err
+	stall, _ := binary.Uvarint(reply) // 0 from version 2
+	s.tell(func() {
+		switch {
+		case err == nil, fault.Is(err, fault.MemoryBudget):
+			s.leadership.Pinged(began.Add(took), leader, took, time.Duration(stall))
+		case took > timeout+timeout/10: // this process was held up itself, so the next ping decides
+			s.leadership.WasLate(s.now, min(took-timeout, timeout))
+		case s.contacts[leader].heard.Before(began):
+			s.miss(leader, began, err)
+		case errors.Is(err, context.DeadlineExceeded): // its entries come, and little else does
+			s.leadership.Pinged(began.Add(took), leader, took, 0)
+		}
+	})
+}
+
+func (s *session) pingFollower(peer int) {
+	began := time.Now()
+	if _, err := s.ping(peer, wire.Echo, callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
+		took := time.Since(began)
+		s.tell(func() { s.leadership.Pinged(s.now, peer, took, 0) })
 	}
 }
 
+func (s *session) ping(peer int, method string, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
+	defer cancel()
+	return s.cfg.Network.Call(ctx, s.nodes[peer], method, pingPadding[:])
+}
+
 // answerPing does not go through the loop, so that a leader with a busy disk is not taken for dead.
-func (s *session) answerPing(context.Context, int, []byte) ([]byte, error) {
+// It returns the request, and at its start how long the loop has been in its step.
+func (s *session) answerPing(_ context.Context, _ int, request []byte) ([]byte, error) {
 	switch v := s.view.Load(); {
 	case s.ctx.Err() != nil:
 		return nil, s.ended()
@@ -99,19 +115,29 @@ func (s *session) answerPing(context.Context, int, []byte) ([]byte, error) {
 		return nil, fault.New(fault.Unavailable, "it no longer leads")
 	case v.alone:
 		return nil, fault.New(fault.Unavailable, "it reaches no follower")
-	default:
-		return nil, nil
+	case len(request) >= binary.MaxVarintLen64:
+		binary.PutUvarint(request, uint64(s.stall()))
 	}
+	return request, nil
 }
 
-func (s *session) isStalled() bool {
-	since := s.busySince.Load()
-	return since != nil && time.Since(*since) > stallAfter
+func (*session) answerEcho(_ context.Context, _ int, request []byte) ([]byte, error) {
+	return request, nil
 }
 
-// defendsLeader reports whether to refuse a peer's pre-vote, because this replica has not missed the leader yet.
+// stall returns how long the loop has been in its step.
+func (s *session) stall() time.Duration {
+	if since := s.busySince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+func (s *session) isStalled() bool { return s.stall() > stallAfter }
+
+// defendsLeader reports whether to refuse a peer's pre-vote, because this replica has no complaint about the leader.
 // It takes both followers to depose one.
 func (s *session) defendsLeader(from int) bool {
 	leader := s.node.Leader()
-	return leader != raft.None && leader != from && !s.isAway(leader)
+	return leader != raft.None && leader != from && !s.isAway(leader) && s.leadership.Trusts(s.now)
 }

@@ -1,8 +1,9 @@
 // Package replica runs one storage node's part in its shard: it keeps the shard's log with its two
 // peers, and applies it to the store. docs/replication.md says how, and why.
 //
-// Package raft decides, package wal keeps the log on disk, and this package joins them to the store,
-// the network and the clock. The clock only decides when things are tried, retention aside.
+// Package raft orders the log, package leadership decides who should lead, and package wal keeps the log on disk.
+// This package joins them to the store, the network and the clock.
+// The clock only decides when things are tried, retention aside.
 package replica
 
 import (
@@ -21,6 +22,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -41,6 +43,8 @@ type Config struct {
 	limits limits
 	// knows is the newest version that the replica knows. A simulation lowers it to play an older release.
 	knows uint64
+	// preferred is the replica that should lead, or raft.None. By default the topology decides.
+	preferred *int
 }
 
 // limits bound what the log takes.
@@ -94,6 +98,9 @@ func Open(cfg Config) (*Replica, error) {
 	cfg.fs = cmp.Or(cfg.fs, vfs.Default)
 	cfg.limits = cmp.Or(cfg.limits, limitsFor(cfg.Memory))
 	cfg.knows = cmp.Or(cfg.knows, newestVersion)
+	if cfg.preferred == nil {
+		cfg.preferred = new(leadership.Preferred(cfg.Topology, cfg.Self.Shard))
+	}
 	if cfg.now == nil {
 		cfg.now = time.Now
 	}
@@ -112,6 +119,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	r.handlePeer(wire.Raft, (*session).answerPeer)
 	r.handlePeer(wire.Ping, (*session).answerPing)
+	r.handlePeer(wire.Echo, (*session).answerEcho)
 	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
 	r.handlePeer(wire.Supply, (*session).answerSupply)
 	r.handlePeer(tallyCall, (*session).answerTally)

@@ -44,7 +44,7 @@ func (s *session) expire() {
 	if s.readiness.caughtUp || s.rounds.current { // a store that replays passes through old cutoffs
 		s.countHold()
 	}
-	if !s.rounds.current || s.isHandingOver() {
+	if !s.rounds.current || s.decided.Pause {
 		return
 	}
 	source, hold := s.store.Load(), s.retention.hold

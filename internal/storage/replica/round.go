@@ -46,7 +46,7 @@ type result struct {
 	outcome wire.Outcome
 	store.Result
 	cutoff int64
-	// err says that the outcome is unknown.
+	// err says that the outcome is unknown, unless it is a fault.ShardUnavailable: then nothing was appended.
 	err error
 }
 
@@ -170,7 +170,7 @@ func (s *session) startRound() {
 	}
 	fullBytes := s.cfg.limits.batchBytes / 4
 	count, bytes, startBy := s.queue.size(fullBytes)
-	if count == 0 || !r.current || s.isHandingOver() {
+	if count == 0 || !r.current || s.decided.Pause {
 		return
 	}
 	if s.applier.fed < status.Last.Index {
@@ -184,6 +184,7 @@ func (s *session) startRound() {
 		return
 	}
 	r.shared, r.began = count > 1, s.now
+	s.checkRoom()
 
 	for taken := 0; taken < s.cfg.limits.batchBytes; {
 		room := s.cfg.limits.batchBytes - taken
@@ -195,8 +196,8 @@ func (s *session) startRound() {
 			return
 		}
 		size := wal.RecordBytes(raft.Entry{Data: p.command})
-		if outcome, refused := s.refuse(p, taken+size); refused {
-			p.done <- result{outcome: outcome}
+		if refusal, refused := s.refuse(p, taken+size); refused {
+			p.done <- refusal
 			continue
 		}
 		taken += size
@@ -210,24 +211,18 @@ func (s *session) startRound() {
 }
 
 // refuse says why p may not join a round that would then take so many bytes of the disk.
-func (s *session) refuse(p *proposal, bytes int) (_ wire.Outcome, refused bool) {
+func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 	switch {
 	case p.term != 0 && p.term != s.rounds.term:
-		return wire.NotLeader, true
+		return result{outcome: wire.NotLeader}, true
 	case s.couldUndo(store.IsEdit(p.command), p.lastEdit):
-		return wire.EditSince, true
-	case !s.log.Reserve(bytes), !p.frees && (s.log.Full() || s.followersAreUnfit()):
-		s.wakeLoop() // to hand over
-		return wire.Busy, true
-	default:
-		return 0, false
+		return result{outcome: wire.EditSince}, true
 	}
-}
-
-// followersAreUnfit reports whether neither follower has room. Samples would then use up what is held back.
-func (s *session) followersAreUnfit() bool {
-	peers := raft.Peers(s.self)
-	return s.contacts[peers[0]].notes.unfit && s.contacts[peers[1]].notes.unfit
+	err := s.refuseForRoom(bytes, p.frees)
+	if err != nil {
+		s.wakeLoop() // to hand over
+	}
+	return result{outcome: wire.Busy, err: err}, err != nil
 }
 
 // refuseReplaced answers the proposals whose entries can no longer be committed, because a later leader's are.

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -27,14 +28,15 @@ type session struct {
 	workers sync.WaitGroup
 
 	// Any goroutine may use these.
-	events    chan func()
-	wake      chan struct{}
-	view      atomic.Pointer[view]
-	store     atomic.Pointer[store.Store] // replaced by a refill
-	changed   broadcast                   // by a new view, or an applied entry
-	busySince atomic.Pointer[time.Time]   // when the loop began the step that it is in
-	pinger    pinger
-	suspected [raft.Size]atomic.Bool
+	events     chan func()
+	wake       chan struct{}
+	view       atomic.Pointer[view]
+	store      atomic.Pointer[store.Store] // replaced by a refill
+	changed    broadcast                   // by a new view, or an applied entry
+	busySince  atomic.Pointer[time.Time]   // when the loop began the step that it is in
+	pinger     pinger
+	stuckReads atomic.Int32 // of the store, for a write
+	suspected  [raft.Size]atomic.Bool
 	// incarnations holds the one that last answered at each peer's address.
 	incarnations [raft.Size]atomic.Uint64
 	queue        queue
@@ -49,15 +51,17 @@ type session struct {
 	wakeAt   time.Time
 	syncTime time.Duration // of the last entries written
 	// reply, if set, answers the event once its outcome is durable.
-	reply     func()
-	contacts  [raft.Size]contact
-	election  election
-	rounds    rounds
-	trimming  trimming
-	logScrub  logScrub
-	retention retention
-	leaving   leaving
-	readiness readiness
+	reply      func()
+	contacts   [raft.Size]contact
+	leadership *leadership.Machine
+	// decided is what that has said in this step.
+	decided     leadership.Actions
+	storeIsFull bool
+	rounds      rounds
+	trimming    trimming
+	logScrub    logScrub
+	retention   retention
+	readiness   readiness
 }
 
 func newSession(ctx context.Context, r *Replica) *session {
@@ -72,14 +76,15 @@ func (s *session) begin(opened *store.Store, log *wal.Log, contents wal.Contents
 	s.log, s.now = log, time.Now()
 	s.node = raft.New(raft.Config{
 		Self: s.self, Incarnation: s.newIncarnation(), Knows: s.cfg.knows,
-		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(),
+		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
 	})
 	s.applier.tasks = make(chan task, maxTasks)
 	s.trimming.purged = opened.Purged()
 	s.retention.hold = log.Hold()
-	s.leaving.absent = raft.None
+	s.leadership = leadership.New(leadership.Config{Self: s.self, Preferred: *s.cfg.preferred, Random: s.cfg.random})
+	s.checkRoom()
 	for i := range s.contacts {
-		s.contacts[i].notes.absent = raft.None
+		s.contacts[i].notes.Absent = raft.None
 	}
 	s.readiness.probed = s.now
 	s.publish()
@@ -119,6 +124,7 @@ func (s *session) step(event func()) {
 	s.now, s.wakeAt = began, began.Add(greetEvery)
 
 	s.node.Stored(s.store.Load().Durable())
+	s.node.Mended(s.store.Load().Mended())
 	if event != nil {
 		event()
 	}
@@ -127,10 +133,7 @@ func (s *session) step(event func()) {
 	}
 	s.repeatOverride()
 	s.greet()
-	s.elect()
-	s.leave()
-	s.fence()
-	s.handOver()
+	s.lead()
 	s.checkGate()
 	s.expire()
 	s.sweep()
@@ -152,16 +155,15 @@ func (s *session) settle() bool {
 	if s.ctx.Err() != nil {
 		return false
 	}
-	update := s.node.Update()
+	update, began := s.node.Update(), time.Now()
 	if err := s.log.Save(update); err != nil {
 		s.end(err)
 		return false
 	}
 	if len(update.Entries) > 0 {
-		before := s.now
-		s.now = time.Now()
-		s.syncTime = s.now.Sub(before)
+		s.synced(began)
 	}
+	s.reportProgress()
 	// Readers must know of a commit before the leader does, and so before any writer.
 	s.publish()
 	if s.reply != nil {
@@ -171,6 +173,13 @@ func (s *session) settle() bool {
 	s.feedApplier()
 	s.callPeers()
 	return s.ctx.Err() == nil
+}
+
+// synced notes a sync of the log that has just ended.
+func (s *session) synced(began time.Time) {
+	s.now = time.Now()
+	s.syncTime = s.now.Sub(began)
+	s.leadership.Synced(s.now, s.syncTime)
 }
 
 // due reports whether t has come. If not, the loop wakes then.
@@ -197,6 +206,9 @@ func (s *session) post(ctx context.Context, event func()) error {
 		return s.ended()
 	}
 }
+
+// tell has the loop run event, unless the session ends first.
+func (s *session) tell(event func()) { _ = s.post(s.ctx, event) }
 
 // ask has the loop run event, and returns the result of the function that event returns, which runs once the
 // event's outcome is durable.
@@ -274,7 +286,7 @@ func (s *session) start(j *job, what string, work func() error) {
 	j.running = true
 	s.workers.Go(func() {
 		err := work()
-		_ = s.post(s.ctx, func() { // fails only if the session has ended
+		s.tell(func() {
 			j.running = false
 			if err == nil {
 				j.pause = 0

@@ -64,6 +64,8 @@ type options struct {
 	// knows is the version of the replicas, or 0 for the newest.
 	knows   uint64
 	verbose bool
+	// preferred is the replica that should lead, if any.
+	preferred *int
 }
 
 // tinyLimits make a few writes enough to fill a batch, a file and the log.

@@ -27,6 +27,8 @@ type Status struct {
 	Blocked bool `json:"blocked,omitempty"`
 	// Halted says that it takes no part, because it contradicts a peer, or another process has its name.
 	Halted bool `json:"halted,omitempty"`
+	// Slow says at what it is much slower than its peers, if anything.
+	Slow string `json:"slow,omitempty"`
 	// Leader names the replica that leads in Term, if one is known.
 	Leader string `json:"leader,omitempty"`
 	Term   uint64 `json:"term"`
@@ -79,6 +81,7 @@ func (r *Replica) Status() Status {
 		Checked: r.checked.Load(), DamagedFiles: stats.DamagedFiles,
 		Unmendable: s.unmendable(), Differences: s.differences(),
 	}
+	status.Slow = s.slowAt(v)
 	status.Voting = v.Role != raft.Recovering && v.excluded != r.self && s.ctx.Err() == nil && !s.isStalled()
 	if cutoff := source.Cutoff(); cutoff != series.MinTime {
 		status.Cutoff = cutoff
@@ -129,9 +132,19 @@ func (s *session) waiting() string {
 		return "mending damaged files from its peers"
 	case len(s.differences()) > 0:
 		return "its samples differ " + strings.Join(s.differences(), ", and ")
+	case s.slowAt(v) != "":
+		return "much slower than its peers at " + s.slowAt(v)
 	default:
 		return ""
 	}
+}
+
+// slowAt says at what this replica is much slower than its peers, if anything.
+func (r *Replica) slowAt(v *view) string {
+	if v.slow.Replica != r.self {
+		return ""
+	}
+	return v.slow.Cause.String()
 }
 
 // explain says why a replica is blocked.
@@ -184,6 +197,7 @@ func (r *Replica) Collect(ch chan<- prometheus.Metric) {
 	flag("leading", "Whether the replica leads its shard.", status.Leader == r.cfg.Self.Name)
 	flag("blocked", "Whether the replica cannot go on without a peer or an override.", status.Blocked)
 	flag("halted", "Whether the replica contradicts a peer, or another process has its name.", status.Halted)
+	flag("slow", "Whether the replica is much slower than its peers at syncing, applying or talking.", status.Slow != "")
 	flag("peer_fenced", "Whether a peer of the replica is fenced.", status.Fenced != "")
 	flag("unmendable", "Whether the store has damage that the last attempt could not mend.", status.Unmendable != "")
 	flag("diverged", "Whether the scrub has found that a peer's samples differ.", len(status.Differences) > 0)

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -30,6 +31,7 @@ type view struct {
 	sources  [raft.Size - 1]int
 	full     bool
 	mayStop  bool
+	slow     leadership.Slowness
 	logBytes int64
 }
 
@@ -49,7 +51,8 @@ func (s *session) publish() {
 	v := view{
 		Status: s.node.Status(), leader: s.node.Leader(), excluded: s.node.Excluded(), readable: s.node.Readable(),
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
-		full: s.log.Full(), mayStop: s.leaving.done, logBytes: s.log.Bytes(),
+		full: s.lacksRoom(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
+		logBytes: s.log.Bytes(),
 	}
 	s.version.Store(max(v.Version, version2))
 	old := s.view.Load()
@@ -105,20 +108,12 @@ func (s *session) isCaughtUp(v *view) bool {
 		r.readable, r.commit = true, v.Commit.Index
 	}
 	if !r.caughtUp && r.readable && s.store.Load().Applied() >= r.commit {
-		r.caughtUp = v.blocked || v.excluded != s.self && (v.leader != raft.None || !s.hasVoter())
+		peers := raft.Peers(s.self)
+		fenced := v.excluded == s.self
+		awaitsLeader := v.leader == raft.None && (s.counts(peers[0]) || s.counts(peers[1]))
+		r.caughtUp = v.blocked || !fenced && !awaitsLeader
 	}
 	return r.caughtUp
-}
-
-// hasVoter reports whether a peer is there that could vote for this replica.
-func (s *session) hasVoter() bool {
-	for _, peer := range raft.Peers(s.self) {
-		status, reachable := s.node.Peer(peer)
-		if reachable && status.Role != raft.Recovering && peer != s.node.Excluded() {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *session) logChanges(old, v *view) {
@@ -144,6 +139,9 @@ func (s *session) logChanges(old, v *view) {
 		log.Warn("a replica is fenced", "replica", s.name(v.excluded))
 	default:
 		log.Info("the fence is lifted", "replica", s.name(old.excluded))
+	}
+	if v.slow != old.slow && v.slow.Cause != leadership.NotSlow && v.leader == s.self {
+		log.Warn("a replica is much slower than its peers", "replica", s.name(v.slow.Replica), "at", v.slow.Cause.String())
 	}
 	if v.full && !old.full {
 		log.Error("the disk is full")

@@ -135,6 +135,7 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 }
 
 func (s *session) prepare(req wire.WriteRequest) (command []byte, unknown []int, err error) {
+	defer s.watchStore()()
 	if req.Kind != wire.Delete {
 		return s.store.Load().Prepare(req.Payload, req.Kind == wire.Replace)
 	}

@@ -16,7 +16,7 @@ func (n *Node) askForVotes(role Role) {
 		n.enterTerm(n.state.Term + 1)
 		n.state.Vote = n.self
 	}
-	n.role, n.leader = role, None
+	n.role, n.leader, n.retraction = role, None, retraction{}
 	for _, peer := range Peers(n.self) {
 		n.peers[peer].vote = peer != n.Excluded()
 	}
@@ -59,27 +59,33 @@ func (n *Node) countVote(m Message) {
 			n.askForVotes(Candidate)
 		}
 	case m.Kind == Vote && n.role == Candidate && current:
+		asked := n.peers[m.From].vote
 		n.peers[m.From].vote = false
-		if m.OK {
-			n.lead()
+		switch {
+		case !m.OK || !asked:
+		case n.retraction.voters > 0:
+			n.countRetraction(m)
+		default:
+			n.lead(n.log.last.Index)
 		}
 	}
 }
 
-func (n *Node) lead() {
+// lead begins a term, whose first entry follows the index end.
+func (n *Node) lead(end uint64) {
 	n.role, n.leader = Leader, n.self
 	for _, peer := range Peers(n.self) {
 		p := &n.peers[peer]
-		p.next, p.matched, p.takeOver = n.log.last.Index+1, false, false
+		p.next, p.matched, p.takeOver = end+1, false, false
 	}
 	if fenced := n.vouches(); fenced != None {
 		n.peers[fenced].answered = false // its last answer to this replica may be older than the fence
 	}
+	first := Entry{Position: Position{n.state.Term, end + 1}, Kind: Noop}
 	if absent := n.overridden(); absent != None {
-		n.append(Entry{Kind: Fence, Replica: absent})
-		return
+		first.Kind, first.Replica = Fence, absent
 	}
-	n.append(Entry{Kind: Noop})
+	n.add(first)
 }
 
 // HandOver makes a leader ask a peer to take over, once that peer holds the whole log.

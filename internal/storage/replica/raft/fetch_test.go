@@ -8,16 +8,17 @@ func TestALateFetchIsTakenOnlyIfItIsStillWanted(t *testing.T) {
 		change func(*Node, *Message)
 		taken  bool
 	}{
-		"as asked for":       {func(*Node, *Message) {}, true},
-		"by a candidate":     {change: func(n *Node, _ *Message) { n.role = Candidate }},
-		"by a leader":        {change: func(n *Node, _ *Message) { n.role = Leader }},
-		"in a later term":    {change: func(n *Node, _ *Message) { n.state.Term++ }},
-		"after a better log": {change: func(n *Node, _ *Message) { n.log.Add(Entry{Position: Position{Term: 2, Index: 1}}) }},
+		"as asked for":                  {func(*Node, *Message) {}, true},
+		"by a candidate":                {change: func(n *Node, _ *Message) { n.role = Candidate }},
+		"by a leader":                   {change: func(n *Node, _ *Message) { n.role = Leader }},
+		"in a later term":               {change: func(n *Node, _ *Message) { n.state.Term++ }},
+		"in a later term of a recovery": {func(n *Node, _ *Message) { n.state.Term, n.role = 3, Recovering }, true},
+		"after a better log":            {change: func(n *Node, _ *Message) { n.log.Add(Entry{Position: Position{Term: 2, Index: 1}}) }},
 	} {
 		s := newShard()
 		s.start(0)
 		n, fetched := s.replicas[0].node, Entry{Position: Position{Term: 1, Index: 1}}
-		n.state.Term = 2
+		n.state.Term, n.role = 2, Follower
 		m := Message{Entries: []Entry{fetched}}
 		m.From, m.Term, m.OK, m.Last = 1, 2, true, fetched.Position
 		test.change(n, &m)

@@ -52,6 +52,12 @@ func TestWalksCatchMutants(t *testing.T) {
 			"f.Lifts || f.Index > n.commit ||", "f.Lifts ||"},
 		"a replica vouches until the lift is committed": {"fence.go",
 			"f.Lifts || f.Index > n.commit ||", "f.Lifts == (f.Index <= n.commit) ||"},
+		"one vote is enough to retract": {"retract.go",
+			"r.voters > 0 {", "false {"},
+		"a retraction drops what a voter holds": {"retract.go",
+			"r.held = max(r.held, m.Last.Index)", ""},
+		"a retraction ignores a lift": {"retract.go",
+			"r.fence.Index > 0 && n.log.lastFence(end) != r.fence", "false"},
 		"a replica vouches for its own fence": {"fence.go",
 			"if f.Replica == n.self {", "if false {"},
 	} {

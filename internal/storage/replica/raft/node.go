@@ -30,8 +30,8 @@ type Config struct {
 	Log   Log
 	// Commit is an index in Log that is known to be committed. It may be too low.
 	Commit uint64
-	// Stored is the index through which the store holds the entries durably.
-	Stored uint64
+	// Stored and Mended are the first values for those methods.
+	Stored, Mended uint64
 }
 
 // An Update is what must be durable before anything else happens: first Entries, then State.
@@ -61,11 +61,14 @@ type Node struct {
 	leader      int
 	peers       [Size]peer
 	recovery    recovery
+	retraction  retraction
 	// stored is the index through which the store holds the entries durably.
 	stored uint64
 	// needed is the index that the store must reach before the log can go on.
 	needed uint64
-	// inherited is what stored was at the start, or when the current era began.
+	// mended is the last entry of which a mend has brought the store anything.
+	// inherited is how far either had taken the store at the start, or when the current era began.
+	mended    uint64
 	inherited uint64
 	conflict  Conflict
 	unsaved   Update
@@ -96,7 +99,7 @@ func New(cfg Config) *Node {
 	n := &Node{
 		self: cfg.Self, incarnation: cfg.Incarnation, knows: cfg.Knows, state: cfg.State, log: cfg.Log,
 		commit: max(cfg.Commit, cfg.State.Base.Index), leader: None,
-		stored: cfg.Stored, inherited: cfg.Stored,
+		stored: cfg.Stored, mended: cfg.Mended, inherited: max(cfg.Stored, cfg.Mended),
 	}
 	// A crash may have come between saving entries and saving their term.
 	if n.log.last.Term > n.state.Term {
@@ -264,7 +267,7 @@ func (n *Node) observe(m Message) bool {
 
 func (n *Node) enterTerm(term uint64) {
 	if era(term) > era(n.state.Term) {
-		n.inherited = n.stored
+		n.inherited = max(n.stored, n.mended)
 	}
 	n.state.Term, n.state.Vote = term, None
 	n.follow(None)

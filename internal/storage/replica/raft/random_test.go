@@ -58,7 +58,7 @@ func (w *walk) run() {
 	// Each walk has its own mix of moves, so that some are calm in one respect and wild in another.
 	mix := []func(i int){w.campaign, w.campaign, w.write, w.write, w.shift, w.timeOut}
 	for _, move := range []func(i int){
-		w.campaign, w.write, w.fence, w.greet, w.trim, w.restart, w.spoil, w.backUp, w.shift, w.timeOut,
+		w.campaign, w.write, w.fence, w.greet, w.trim, w.restart, w.spoil, w.backUp, w.shift, w.timeOut, w.retract,
 	} {
 		mix = append(mix, slices.Repeat([]func(int){move}, 1<<w.random.IntN(5)/2)...)
 	}
@@ -157,6 +157,8 @@ func (w *walk) write(int) {
 }
 
 func (w *walk) fence(int) { w.onLeaders(func(n *Node) { n.Fence(w.peer(n.self)) }) }
+
+func (w *walk) retract(int) { w.onLeaders(func(n *Node) { n.Retract() }) }
 
 func (w *walk) greet(i int) { w.do(i, func(n *Node) { n.Greet(w.peer(i)) }) }
 

@@ -163,7 +163,9 @@ func (n *Node) answerFetch(m Message) (reply Message) {
 // no older than this log's last entry, so what it replaces here was never committed with this replica's help.
 func (n *Node) fetched(m Message) {
 	p := &n.peers[m.From]
-	if n.role == Candidate || n.role == Leader || m.Term != n.state.Term || !m.OK || !n.log.last.Less(m.Last) {
+	// A replica that is recovering has promised nothing since the reply left, so any term will do for it.
+	isCurrent := m.Term == n.state.Term || n.role == Recovering
+	if n.role == Candidate || n.role == Leader || !isCurrent || !m.OK || !n.log.last.Less(m.Last) {
 		return
 	}
 	p.fetched, _ = n.accept(m)
@@ -174,6 +176,9 @@ func (n *Node) Stored(index uint64) {
 	n.stored = index
 	n.recover()
 }
+
+// Mended says that the store may hold the effects of the entries through index, though it has not applied them all.
+func (n *Node) Mended(index uint64) { n.mended = index }
 
 // Needed returns an index that the store cannot reach by this log or a peer's, or 0 if there is none.
 // The store must then be refilled from a peer's.

@@ -19,6 +19,7 @@ import (
 //	campaign A, greet A, trim A, override A
 //	write A x                  the leader A appends the command x
 //	fence A C, hand-over A B
+//	full B, retract A          B takes no more commands; the leader A drops what nobody holds
 //	cut A B, isolate A, heal   make calls fail
 //	batch 1                    limit the entries in a message
 //	settle                     make all calls, until nothing changes
@@ -97,6 +98,10 @@ func (s *script) step(verb string, args []string) {
 		s.do(a, func(n *Node) { n.Fence(b) })
 	case "hand-over":
 		s.do(a, func(n *Node) { n.HandOver(b) })
+	case "full":
+		s.replicas[a].full = true
+	case "retract":
+		s.do(a, func(n *Node) { require(n.Retract(), "nothing was retracted") })
 	case "cut":
 		s.cuts[a][b], s.cuts[b][a] = true, true
 	case "isolate":

@@ -25,6 +25,8 @@ type replica struct {
 	// knows is its release's version. discards counts the disks that overrides have cost it.
 	knows    uint64
 	discards int
+	// full makes it refuse a leader's commands.
+	full bool
 	// calls holds the one in flight to each peer.
 	calls [Size]*call
 }
@@ -180,6 +182,9 @@ func (s *shard) send(from, to int) *call {
 // answer delivers a request, to whichever incarnation runs now. It returns false if none does.
 func (s *shard) answer(c *call) bool {
 	node := s.replicas[c.to].node
+	if s.replicas[c.to].full && slices.ContainsFunc(c.message.Entries, func(e Entry) bool { return e.Kind == Command }) {
+		c.message.Entries = nil
+	}
 	s.do(c.to, func(n *Node) { c.message = n.Answer(c.message) })
 	if node == nil || node != s.replicas[c.to].node {
 		s.fail(c)

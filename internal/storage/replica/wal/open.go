@@ -236,7 +236,7 @@ func (l *Log) eraseTornEnd() error {
 	// What an earlier process held back is still allocated, also on a full disk.
 	tail.allocated = max(tail.end, tail.size)
 	for bytes := l.opts.heldBackBytes(); bytes >= l.opts.lastBytes() && !tail.allocate(bytes); bytes /= 2 {
-		l.full = true
+		l.lacking = l.opts.heldBackBytes()
 	}
 	if !erased {
 		return nil

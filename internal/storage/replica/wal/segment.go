@@ -62,20 +62,32 @@ func (s *segment) allocate(bytes int64) bool {
 }
 
 // Reserve makes room for records of the given size, and reports whether they fit. If that took
-// space which was held back, Full is true until a later call finds room.
+// space which was held back, Full is true until a later call finds room for as much.
 func (l *Log) Reserve(bytes int) (fits bool) {
 	if l.tail().end >= l.opts.segmentBytes() {
 		_ = l.Roll() // without room for a new file, the old one grows on
 	}
 	tail := l.tail()
-	needed := int64(bytes) + l.opts.heldBackBytes()
+	needed := max(int64(bytes)+l.opts.heldBackBytes(), l.lacking)
 	ample := needed + min(4*int64(bytes)+l.opts.padBytes(), l.opts.segmentBytes()/4)
-	l.full = tail.end+needed > tail.allocated && !tail.allocate(ample) && !tail.allocate(needed)
-	return tail.end+int64(bytes)+l.opts.lastBytes() <= tail.allocated
+	l.lacking = 0
+	if tail.end+needed > tail.allocated && !tail.allocate(ample) && !tail.allocate(needed) {
+		l.lacking = needed
+		tail.allocate(int64(bytes) + l.opts.heldBackBytes())
+	}
+	return bytes <= l.Room()
 }
 
-// Full reports whether the last Reserve found the disk full.
-func (l *Log) Full() bool { return l.full }
+// Full reports whether the disk lacks room that Reserve has asked for.
+func (l *Log) Full() bool { return l.lacking > 0 }
+
+// Room returns how many bytes of commands are sure to fit.
+func (l *Log) Room() int { return int(max(0, l.tail().allocated-l.tail().end-l.opts.lastBytes())) }
+
+// LeavesRoomForDeletions reports whether so many bytes fit, and take at most half of what is held back.
+func (l *Log) LeavesRoomForDeletions(bytes int) bool {
+	return int64(bytes)+l.opts.heldBackBytes()/2 <= l.tail().allocated-l.tail().end
+}
 
 // Roll begins a new file, so that all entries so far can leave the disk by trimming.
 func (l *Log) Roll() error {

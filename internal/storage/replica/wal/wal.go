@@ -54,7 +54,8 @@ type Log struct {
 	segments []*segment
 	// places holds where each entry after the base begins.
 	places []place
-	full   bool
+	// lacking is the most that could not be allocated, since the disk last had room.
+	lacking int64
 }
 
 // A place is where a record begins.

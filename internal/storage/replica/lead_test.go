@@ -1,0 +1,232 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// A sender writes at a fixed rate, and counts each wait from when its write was due.
+type sender struct {
+	worst   atomic.Int64
+	stopped atomic.Bool
+	writes  sync.WaitGroup
+}
+
+func (s *shard) startSender() *sender {
+	sender := new(sender)
+	sender.writes.Go(func() {
+		for i := int64(0); !sender.stopped.Load(); i++ {
+			sender.writes.Go(func() {
+				began := time.Now()
+				if _, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"sent", i}.with(1)}); err != nil {
+					s.t.Errorf("a write has failed: %v", err)
+				}
+				for took := int64(time.Since(began)); ; {
+					if worst := sender.worst.Load(); took <= worst || sender.worst.CompareAndSwap(worst, took) {
+						return
+					}
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	return sender
+}
+
+// worstIn returns the longest wait that ends in the next d.
+func (s *sender) worstIn(d time.Duration) time.Duration {
+	s.worst.Store(0)
+	time.Sleep(d)
+	return time.Duration(s.worst.Load())
+}
+
+func (s *sender) stop() {
+	s.stopped.Store(true)
+	s.writes.Wait()
+}
+
+func TestTheLeadLeavesASlowReplicaAndReturns(t *testing.T) {
+	slowSyncs := func(d time.Duration) func(*shard, bool) {
+		return func(s *shard, on bool) { s.machines[B].faults.slowSync.Store(map[bool]int64{true: int64(d)}[on]) }
+	}
+	for _, test := range []struct {
+		name, says string
+		slow       func(s *shard, on bool)
+	}{
+		{"syncs of 90 ms", "syncing", slowSyncs(90 * time.Millisecond)},
+		{"syncs of 1.2 s", "syncing", slowSyncs(1200 * time.Millisecond)},
+		{"a slow link", "talking", func(s *shard, on bool) {
+			s.setDistance(s.machines[B].node, map[bool]time.Duration{true: 100 * time.Millisecond}[on])
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			for seed := range uint64(3) {
+				inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond, preferred: new(B)}, func(s *shard) {
+					sender := s.startSender()
+					defer sender.stop()
+					s.await("led by B", func() bool { return s.leading() == B })
+					time.Sleep(10 * time.Second)
+
+					test.slow(s, true)
+					if worst := sender.worstIn(15 * time.Second); worst > 3*time.Second {
+						s.t.Errorf("a write has waited %v", worst)
+					}
+					if worst := sender.worstIn(30 * time.Second); worst > 50*time.Millisecond {
+						s.t.Errorf("writes still wait up to %v", worst)
+					}
+					if status := s.status(B); s.leading() == B || !strings.Contains(status.Waiting, test.says) {
+						s.t.Errorf("the slow replica says %+v", status)
+					}
+
+					test.slow(s, false)
+					if worst := sender.worstIn(time.Minute); worst > 100*time.Millisecond || s.leading() != B {
+						s.t.Errorf("a minute later, %s leads, and a write has waited %v", letter(s.leading()), worst)
+					}
+					if status := s.status(B); status.Waiting != "" {
+						s.t.Errorf("the replica still says %+v", status)
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestTheLeadReturnsToAMachineThatWasDown(t *testing.T) {
+	inShard(t, options{preferred: new(B)}, func(s *shard) {
+		s.crash(B)
+		s.save(x.with(1))
+		time.Sleep(time.Hour)
+		s.start(B)
+		if took := s.await("led by B", func() bool { return s.leading() == B }); took > time.Minute {
+			s.t.Errorf("that took %v", took)
+		}
+	})
+}
+
+func TestOverloadAloneMovesNoLeader(t *testing.T) {
+	for seed := range uint64(5) {
+		inShard(t, options{seed: seed, syncTime: 500 * time.Millisecond}, func(s *shard) {
+			s.setMaxDelay(100 * time.Millisecond)
+			sender := s.startSender()
+			defer sender.stop()
+			leader, _, _ := s.leader()
+			term := s.status(leader).Term
+			for _, m := range s.machines {
+				m.faults.slowSync.Store(int64(100 * time.Millisecond))
+			}
+			if worst := sender.worstIn(2 * time.Minute); worst < 500*time.Millisecond {
+				s.t.Fatalf("the shard is not overloaded: %v", worst)
+			}
+			if elections := s.status(leader).Term - term; elections > 0 {
+				s.t.Errorf("the shard has had %d elections", elections)
+			}
+		})
+	}
+}
+
+func TestALeaderWhoseStoreHangsHandsOver(t *testing.T) {
+	for name, first := range map[string]point{"applying": {"x", 1}, "preparing": {"new", 1}} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				s.fill("x", 3)
+				s.flush(A, B, C)
+				leader, _, _ := s.leader()
+				s.machines[leader].stickStore()
+				if took := s.save(first.with(1)); took > 3*time.Second || s.leading() == leader {
+					s.t.Errorf("a write took %v, and %s leads", took, letter(s.leading()))
+				}
+				s.fill("later", 10)
+				s.await("known to be stuck", func() bool { return s.status(leader).Waiting != "" })
+			})
+		})
+	}
+}
+
+func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
+	for seed := range uint64(4) {
+		inShard(t, options{seed: seed}, func(s *shard) {
+			s.fill("x", 100)
+			s.flush(A, B, C)
+			leader, lagging, other := s.leader()
+			if seed%2 == 0 {
+				lagging, other = other, lagging
+			}
+			s.machines[lagging].faults.slow.Store(true)
+			defer s.machines[lagging].faults.slow.Store(false)
+			s.fill("x", 100) // applying these reads the files
+			s.stop(leader)
+			if s.leading() != other {
+				s.t.Errorf("%s leads, and the store of %s lags", letter(s.leading()), letter(lagging))
+			}
+			if took := s.save(point{"x", 9000}.with(1)); took > time.Second {
+				s.t.Errorf("a write took %v", took)
+			}
+		})
+	}
+}
+
+var roomyLimits = limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 4 << 10}
+
+// manySeries returns a write of some 20 KB.
+func manySeries(name string) (batch []write.Series) {
+	for i := range 1000 {
+		batch = append(batch, point{fmt.Sprint(name, i), 5}.with(1))
+	}
+	return batch
+}
+
+func TestAFullDiskKeepsNoFenceUp(t *testing.T) {
+	for _, who := range []string{"follower", "leader"} {
+		t.Run(who, func(t *testing.T) {
+			inShard(t, options{limits: roomyLimits}, func(s *shard) {
+				s.save(x.with(1))
+				leader, full, away := s.leader()
+				s.crash(away)
+				s.awaitFence(away)
+				if who == "leader" {
+					full = leader
+				}
+				s.machines[full].fill(true)
+				for i := 0; ; i++ {
+					if _, err := s.writers[0].Write(s.t.Context(), manySeries(fmt.Sprint("filler", i, "_"))); err != nil {
+						break
+					}
+				}
+				s.start(away)
+				s.awaitReady(away)
+				s.save(y.with(2))
+			})
+		})
+	}
+}
+
+func TestARoundThatNoFollowerHasRoomForHoldsUpNoDeletion(t *testing.T) {
+	inShard(t, options{limits: roomyLimits}, func(s *shard) {
+		s.save(x.with(1), y.with(2))
+		leader, second, third := s.leader()
+		s.machines[second].fill(true)
+		s.machines[third].fill(true)
+		_, err := s.writers[0].Write(s.t.Context(), manySeries("imported"))
+		if err == nil || !strings.Contains(err.Error(), "is full") {
+			s.t.Errorf("the write ends with %v", err)
+		}
+		time.Sleep(time.Minute)
+		if !s.live(second).session.Load().isFull() || !s.live(third).session.Load().isFull() {
+			s.t.Error("a follower does not say that its disk is full")
+		}
+		s.machines[leader].fill(true)
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
+		s.expect(values{y: 2}, A, B, C)
+
+		for _, m := range s.machines {
+			m.fill(false)
+		}
+		s.save(manySeries("imported")...)
+	})
+}

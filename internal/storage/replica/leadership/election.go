@@ -1,0 +1,132 @@
+package leadership
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+const (
+	// The wait for another replica to win an election grows between these.
+	minElectionWait, maxElectionWait = 100 * time.Millisecond, 2 * time.Second
+	// A replica whose store is maxLag behind would make a poor leader. It lets its peer ask first, for headStart.
+	maxLag, headStart = 500 * time.Millisecond, 300 * time.Millisecond
+	// A peer is fenced once its calls have failed for fenceAfter. It must have missed two, which discounts
+	// a pause of this process's own.
+	fenceAfter = 2 * time.Second
+	// retractAfter is how long a leader's entries wait for followers that have no room for them.
+	retractAfter = time.Second
+)
+
+// election is what a replica remembers of its attempts to find a leader.
+type election struct {
+	// term is the latest seen. The replica campaigns at campaignAt, if that is not zero.
+	term       uint64
+	campaignAt time.Time
+	wait       time.Duration
+	// stuckAt is a commit index that has not moved since stuckSince, while the followers had no room.
+	stuckAt    uint64
+	stuckSince time.Time
+}
+
+// elect campaigns while the shard has no leader that serves it.
+func (m *Machine) elect() {
+	e, leader := &m.election, m.shard.Leader
+	switch {
+	case m.shard.Role == raft.Recovering, m.isLeaving() && m.leaving.absent == raft.None:
+	case m.leads(), leader != raft.None && m.trustsLeader():
+		e.campaignAt, e.wait = time.Time{}, 0
+	case leader != raft.None:
+		m.replaceLeader()
+	case e.campaignAt.IsZero() || e.term != m.shard.Term:
+		m.postponeCampaign() // another replica may be about to win
+	case m.due(e.campaignAt) && !m.awaitsVote():
+		m.campaign()
+	}
+	e.term = m.shard.Term
+}
+
+// replaceLeader campaigns against a leader that is silent or slow.
+func (m *Machine) replaceLeader() {
+	e := &m.election
+	if e.campaignAt.IsZero() {
+		e.campaignAt = m.now.Add(m.reluctance())
+		m.actions.Event = "the leader is much slower than its followers"
+		if m.peer(m.shard.Leader).isAway() {
+			m.actions.Event = "the leader does not answer"
+		}
+	}
+	if m.due(e.campaignAt) {
+		m.campaign()
+	}
+}
+
+func (m *Machine) campaign() {
+	m.actions.Campaign = true
+	m.postponeCampaign()
+}
+
+// postponeCampaign sets a random time for the next campaign. An election takes a few syncs, so slow disks wait longer.
+func (m *Machine) postponeCampaign() {
+	e := &m.election
+	e.wait = min(max(e.wait*3/2, minElectionWait+4*m.pace.lastSync), maxElectionWait)
+	wait := m.jitter(e.wait)
+	if m.Self == m.Preferred {
+		wait /= 2
+	}
+	e.campaignAt = m.now.Add(wait + m.reluctance())
+	m.wakeAt(e.campaignAt)
+}
+
+func (m *Machine) reluctance() time.Duration {
+	if m.shard.Unfit || m.pace.apply.age(m.now) > maxLag {
+		return headStart
+	}
+	return 0
+}
+
+// awaitsVote reports whether a peer that is thought to be there has yet to answer a request for its vote.
+func (m *Machine) awaitsVote() bool {
+	for _, peer := range raft.Peers(m.Self) {
+		if p := m.peer(peer); p.Voting && !p.isAway() {
+			return true
+		}
+	}
+	return false
+}
+
+// fence makes a leader fence a peer that is away, or that a replica which is leaving cannot reach.
+func (m *Machine) fence() {
+	if m.shard.Excluded != raft.None {
+		return
+	}
+	for _, peer := range raft.Peers(m.Self) {
+		p, third := m.peer(peer), m.peer(raft.Third(m.Self, peer))
+		wanted := m.leaving.absent == peer || third.Absent == peer
+		if third.Reachable && (wanted || p.Failures >= 2 && m.due(p.FailingSince.Add(fenceAfter))) {
+			m.actions.Fence = peer
+		}
+	}
+}
+
+// retract makes a leader drop entries that no follower has room for. They would hold up the deletion
+// that makes room, or the lift that lets the third replica count.
+func (m *Machine) retract() {
+	e, followers := &m.election, 0
+	stuck := m.shard.Commit.Index < m.shard.Last.Index
+	for _, peer := range raft.Peers(m.Self) {
+		if p := m.peer(peer); m.counts(peer) {
+			followers++
+			stuck = stuck && p.Unfit && p.Last.Index < m.shard.Last.Index
+		}
+	}
+	switch {
+	case !stuck || followers == 0:
+		e.stuckSince = time.Time{}
+	case e.stuckSince.IsZero() || e.stuckAt != m.shard.Commit.Index:
+		e.stuckAt, e.stuckSince = m.shard.Commit.Index, m.now
+		m.wakeAt(m.now.Add(retractAfter))
+	case m.due(e.stuckSince.Add(retractAfter)):
+		m.actions.Retract, e.stuckSince = true, time.Time{}
+	}
+}

@@ -1,0 +1,165 @@
+package leadership
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+const (
+	// handOverTimeout is how long a leader takes no writes while it waits for a peer to take over.
+	// After that it leads for handOverPause before it tries again.
+	handOverTimeout, handOverPause = time.Second, 2 * time.Second
+	// drainTimeout is how much of that it waits for its own writers to get their answers.
+	drainTimeout = 250 * time.Millisecond
+	// The lead returns to the preferred replica once that has kept up for one to two times returnAfter.
+	// The spread keeps a machine's shards from all moving at once.
+	returnAfter = 8 * time.Second
+	// A replica that has lost the lead is benched, for twice as long as before if it had led for less than
+	// shortTenure. So if all are slow, the lead soon stops going round.
+	minBench, maxBench = 10 * time.Second, 5 * time.Minute
+	shortTenure        = 15 * time.Second
+)
+
+// A motive is why a leader wants to hand over.
+type motive int
+
+const (
+	noMotive motive = iota
+	forBalance
+	forSlowness
+	forUnfitness
+	forLeaving
+)
+
+func (m motive) String() string {
+	return [...]string{
+		"", "to spread the leaders evenly", "since it is much slower than a follower", "since it cannot take samples",
+		"since it is stopping",
+	}[m]
+}
+
+// handOver is the state of passing the lead on.
+type handOver struct {
+	// The latest attempt has this motive, and ends at until.
+	motive motive
+	until  time.Time
+	// returnAt is when the preferred replica gets the lead, if it keeps up until then. returns counts the attempts.
+	returnAt time.Time
+	returns  int
+	// ledSince is when the replica began to lead. It is zero once another does.
+	ledSince     time.Time
+	bench        time.Duration
+	benchedUntil time.Time
+}
+
+// noteTenure benches a replica that has lost the lead, unless it gave that up only for balance.
+func (m *Machine) noteTenure() {
+	h := &m.handOver
+	switch {
+	case m.leads() && h.ledSince.IsZero():
+		h.ledSince, h.motive, h.returnAt, h.returns = m.now, noMotive, time.Time{}, 0
+	case m.leads() || m.shard.Leader == raft.None || h.ledSince.IsZero():
+	case h.motive == forBalance && m.shard.Leader == m.Preferred:
+		h.ledSince = time.Time{}
+	default:
+		if m.now.Sub(h.ledSince) >= shortTenure {
+			h.bench = 0
+		}
+		h.bench = min(max(2*h.bench, minBench), maxBench)
+		h.ledSince, h.benchedUntil = time.Time{}, m.now.Add(h.bench)
+	}
+}
+
+// passLead makes a leader hand over, if it has a motive and a successor.
+func (m *Machine) passLead() {
+	h := &m.handOver
+	if m.due(h.until) {
+		motive := m.findMotive()
+		if m.successor(motive) == raft.None || motive != forLeaving && !m.due(h.until.Add(handOverPause)) {
+			return
+		}
+		h.motive, h.until = motive, m.now.Add(handOverTimeout)
+		m.actions.Event = "the leader hands over, " + motive.String()
+		if motive == forBalance {
+			h.returnAt, h.returns = time.Time{}, h.returns+1
+		}
+	}
+	// A process that stops could not tell its writers their outcome later.
+	drained := !m.shard.Proposing || !m.isLeaving() && m.due(h.until.Add(drainTimeout-handOverTimeout))
+	if drained {
+		m.actions.HandOver = m.successor(h.motive)
+	}
+}
+
+func (m *Machine) findMotive() motive {
+	switch {
+	case m.leaving.fenced:
+		return forLeaving
+	case m.shard.Unfit && m.successor(forUnfitness) != raft.None:
+		return forUnfitness
+	case m.pace.lost >= maxLost:
+		return forSlowness
+	case m.isTimeToReturn():
+		return forBalance
+	default:
+		return noMotive
+	}
+}
+
+// isTimeToReturn reports whether the preferred replica has kept up for long enough to lead again.
+func (m *Machine) isTimeToReturn() bool {
+	h := &m.handOver
+	if m.Preferred == raft.None || m.Preferred == m.Self || !m.maySucceed(m.Preferred, forBalance) ||
+		!m.keepsUp(m.Preferred) {
+		h.returnAt = time.Time{}
+		return false
+	}
+	if h.returnAt.IsZero() { // each attempt that has failed has held up the writers
+		h.returnAt = m.now.Add(m.jitter(min(returnAfter<<min(h.returns, 8), maxBench)))
+	}
+	return m.due(h.returnAt)
+}
+
+// maySucceed reports whether a peer would be an improvement, given the motive.
+func (m *Machine) maySucceed(peer int, motive motive) bool {
+	p := m.peer(peer)
+	switch {
+	case motive == noMotive || !m.counts(peer) || p.Leaving:
+		return false
+	case motive == forLeaving:
+		return true
+	case motive == forUnfitness:
+		return !p.Unfit
+	default:
+		return !p.Unfit && !p.Benched && (motive != forBalance || peer == m.Preferred)
+	}
+}
+
+// successor returns the peer that is best placed to lead, or raft.None.
+func (m *Machine) successor(motive motive) int {
+	best := raft.None
+	for _, peer := range raft.Peers(m.Self) {
+		if m.maySucceed(peer, motive) && (best == raft.None || m.isBetter(peer, best)) {
+			best = peer
+		}
+	}
+	return best
+}
+
+func (m *Machine) isBetter(peer, other int) bool {
+	p, o := m.peer(peer), m.peer(other)
+	cost, otherCost := m.cost(peer), m.cost(other)
+	switch {
+	case p.Unfit != o.Unfit:
+		return o.Unfit
+	case max(cost, otherCost) > 2*min(cost, otherCost)+slowFloor:
+		return cost < otherCost
+	case p.Benched != o.Benched:
+		return o.Benched
+	case peer == m.Preferred || other == m.Preferred:
+		return peer == m.Preferred
+	default:
+		return o.Last.Less(p.Last)
+	}
+}

@@ -1,0 +1,163 @@
+// Package leadership decides who should lead a shard, and when: it times elections, fences and hand-overs, moves
+// the lead away from a slow replica and back to the preferred one, and prepares a stop in good order.
+//
+// A Machine has no clock, disk or network. Its caller reports what it measures, and after every event calls Tick
+// and carries out the Actions. None of them bears on safety, which is package raft's: a wrong one only costs time.
+package leadership
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// Config describes a replica's place in its shard.
+type Config struct {
+	Self int
+	// Preferred is the replica that leads when all is well, or raft.None.
+	Preferred int
+	Random    func() uint64
+}
+
+// A Shard is what a replica knows of its shard at one moment.
+type Shard struct {
+	// Status, Leader and Excluded are those of its raft.Node.
+	raft.Status
+	Leader, Excluded int
+	// Unfit says that it cannot save or apply more samples.
+	Unfit bool
+	// Proposing says that writers wait for entries to be committed, and Applying that the store is at work.
+	Proposing, Applying bool
+	Peers               [raft.Size]Peer
+}
+
+// A Peer is what is known of another replica.
+type Peer struct {
+	// Status and Report came with its last message, at Heard.
+	raft.Status
+	Report
+	Heard time.Time
+	// Reachable is true from a message of its own until a call to it fails.
+	Reachable bool
+	// Answered is when the last call that it answered began. Failures counts those that have failed
+	// since it was last heard, of which the first began at FailingSince.
+	Answered, FailingSince time.Time
+	Failures               int
+	// Voting says that it has yet to answer a request for its vote.
+	Voting bool
+}
+
+func (p *Peer) isAway() bool { return p.Failures > 0 }
+
+// A Report is what a replica tells its peers in every message.
+type Report struct {
+	Unfit bool
+	// Leaving says that it is about to stop. Absent names a peer that it wants fenced first, or is raft.None.
+	Leaving bool
+	Absent  int
+	// Benched says that it has lately lost the lead, and wants it back only in an emergency.
+	Benched bool
+	// Sync is how long its log takes to sync, and Apply how long a committed entry waits for its store.
+	Sync, Apply Delay
+	// Slow is a leader's finding about its shard.
+	Slow Slowness
+}
+
+// Actions are what a replica is to do.
+type Actions struct {
+	// Campaign and Retract ask for those methods of its raft.Node.
+	Campaign, Retract bool
+	// Fence and HandOver name a peer for those methods, or are raft.None.
+	Fence, HandOver int
+	// Greet asks for an exchange with a peer, and Miss counts a peer as away until it is heard.
+	Greet, Miss [raft.Size]bool
+	// ProbeDisk asks for a sync, only to time it.
+	ProbeDisk bool
+	// Pause says that a leader must append nothing, and MayStop that a replica which is leaving is done.
+	Pause, MayStop bool
+	// Event, if not empty, is for the log.
+	Event string
+	// WakeAt, if not zero, is when to call Tick if nothing happens.
+	WakeAt time.Time
+}
+
+// A Machine is one replica's state. It is not safe for concurrent use.
+type Machine struct {
+	Config
+	election election
+	handOver handOver
+	leaving  leaving
+	pace     pace
+	watch    watch
+
+	// These belong to the latest Tick.
+	now     time.Time
+	shard   Shard
+	actions Actions
+}
+
+// New returns the Machine of a replica that has just started.
+func New(cfg Config) *Machine {
+	return &Machine{Config: cfg, leaving: leaving{absent: raft.None}, shard: Shard{Leader: raft.None}}
+}
+
+// Tick returns what to do now.
+func (m *Machine) Tick(now time.Time, shard Shard) Actions {
+	m.now, m.shard = now, shard
+	m.actions = Actions{Fence: raft.None, HandOver: raft.None}
+	m.noteTenure()
+	m.compare()
+	m.watchLeader()
+	m.elect()
+	m.leave()
+	if m.leads() {
+		m.fence()
+		m.retract()
+		m.passLead()
+	}
+	m.actions.Pause = !m.due(m.handOver.until)
+	m.actions.MayStop = m.leaving.done
+	return m.actions
+}
+
+// Report returns what to tell the peers. The caller fills in Unfit.
+func (m *Machine) Report(now time.Time) Report {
+	report := Report{
+		Leaving: m.isLeaving(), Absent: m.leaving.absent, Benched: now.Before(m.handOver.benchedUntil),
+		Sync: m.pace.sync.at(now), Apply: m.pace.apply.at(now),
+	}
+	if m.leads() {
+		report.Slow = m.pace.slow
+	}
+	return report
+}
+
+func (m *Machine) leads() bool { return m.shard.Leader == m.Self }
+
+func (m *Machine) peer(replica int) *Peer { return &m.shard.Peers[replica] }
+
+// counts reports whether a peer is there, and takes part in quorums.
+func (m *Machine) counts(replica int) bool {
+	p := m.peer(replica)
+	return p.Reachable && p.Role != raft.Recovering && replica != m.shard.Excluded
+}
+
+// due reports whether t has come. If not, it asks for a Tick then.
+func (m *Machine) due(t time.Time) bool {
+	if !t.After(m.now) {
+		return true
+	}
+	m.wakeAt(t)
+	return false
+}
+
+func (m *Machine) wakeAt(t time.Time) {
+	if m.actions.WakeAt.IsZero() || t.Before(m.actions.WakeAt) {
+		m.actions.WakeAt = t
+	}
+}
+
+// jitter returns a random time from d to twice that.
+func (m *Machine) jitter(d time.Duration) time.Duration {
+	return d + time.Duration(m.Random()%uint64(d))
+}

@@ -1,0 +1,242 @@
+package leadership
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// TestScripts runs the files in testdata against the Machine of replica A. Each block is "run", a list of steps,
+// and what the Machine did, with the time since the block began. The steps:
+//
+//	new [B]                     a new Machine, which prefers B
+//	leader B                    an election's outcome; "-" is none
+//	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, benched or away
+//	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
+//	wait 10s                    only time passes; it ends early if A hands over or campaigns
+//	stick                       A's store applies nothing from now on
+//	append                      A appends an entry that nobody takes
+//	ping 3 [stall=800ms]        so many pings of both peers, 100 ms apart, while the leader's stall goes on
+//	leave
+//
+// All times begin at 1 ms. Run with -rewrite to see what a new script gives.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := new(script)
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			s.began, s.done = s.now, nil
+			for line := range strings.Lines(d.Input) {
+				words := strings.Fields(line)
+				s.step(words[0], words[1:])
+			}
+			if len(s.done) == 0 {
+				return "nothing"
+			}
+			return strings.Join(s.done, "\n")
+		})
+	})
+}
+
+type script struct {
+	machine    *Machine
+	shard      Shard
+	times      [raft.Size]map[string]time.Duration
+	applied    uint64
+	stuck      bool
+	now, began time.Time
+	latest     Actions
+	// done holds what the Machine has done, and said the same without times.
+	done, said []string
+}
+
+func replicaOf(letter string) int { return strings.Index("ABC", letter) }
+
+func duration(text string) time.Duration {
+	d, err := time.ParseDuration(text)
+	if err != nil {
+		panic(err)
+	}
+	return d
+}
+
+func (s *script) step(verb string, args []string) {
+	switch verb {
+	case "new":
+		s.reset(replicaOf(append(args, "-")[0]))
+		return
+	case "leader":
+		s.shard.Leader, s.shard.Term = replicaOf(args[0]), s.shard.Term+1
+	case "set":
+		for _, setting := range args[1:] {
+			name, value, _ := strings.Cut(setting, "=")
+			s.set(replicaOf(args[0]), name, value)
+		}
+	case "write":
+		for end := s.now.Add(duration(args[0])); s.now.Before(end) && s.round(); {
+		}
+		return
+	case "wait":
+		s.pass(duration(args[0]))
+		return
+	case "stick":
+		s.stuck = true
+	case "append":
+		s.shard.Last.Index++
+	case "ping":
+		s.ping(int(args[0][0]-'0'), duration(strings.TrimPrefix(append(args, "0s")[1], "stall=")))
+		return
+	case "leave":
+		s.machine.Leave(s.now)
+	default:
+		panic("no such step: " + verb)
+	}
+	s.tick()
+}
+
+func (s *script) reset(preferred int) {
+	start := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	*s = script{
+		machine: New(Config{Self: 0, Preferred: preferred, Random: func() uint64 { return 0 }}), now: start, began: start,
+		shard: Shard{Status: raft.Status{Role: raft.Follower}, Leader: raft.None, Excluded: raft.None},
+	}
+	for i := range s.times {
+		s.times[i] = map[string]time.Duration{"sync": time.Millisecond, "apply": time.Millisecond, "link": time.Millisecond}
+		s.shard.Peers[i] = Peer{
+			Status: raft.Status{Role: raft.Follower, Vouches: raft.None}, Report: Report{Absent: raft.None}, Reachable: true,
+		}
+	}
+}
+
+func (s *script) set(replica int, name, value string) {
+	switch p, on := &s.shard.Peers[replica], value == "true"; name {
+	case "unfit":
+		p.Unfit = on
+		s.shard.Unfit = s.shard.Peers[0].Unfit
+	case "benched":
+		p.Benched = on
+	case "away":
+		p.Reachable, p.Failures, p.FailingSince = !on, map[bool]int{true: 2}[on], s.now
+	default:
+		s.times[replica][name] = duration(value)
+	}
+}
+
+// hear has a peer answer, unless it is away.
+func (s *script) hear(peer int) {
+	if p, times := &s.shard.Peers[peer], s.times[peer]; p.Reachable {
+		p.Heard, p.Answered = s.now, s.now
+		p.Sync, p.Apply = Delay{times["sync"], times["sync"]}, Delay{times["apply"], times["apply"]}
+	}
+}
+
+// round makes one round of a leader's, and reports whether the leader goes on.
+func (s *script) round() bool {
+	next := s.now.Add(100 * time.Millisecond)
+	s.now = s.now.Add(s.times[0]["sync"])
+	s.shard.Last.Index++
+	s.machine.Synced(s.now, s.times[0]["sync"])
+	s.tick()
+	peers := []int{1, 2}
+	took := func(peer int) time.Duration { return s.times[peer]["sync"] + s.times[peer]["link"] }
+	slices.SortFunc(peers, func(a, b int) int { return int(took(a) - took(b)) })
+	sent := s.now
+	for _, peer := range peers {
+		s.now = later(s.now, sent.Add(took(peer)))
+		s.hear(peer)
+		s.shard.Peers[peer].Last, s.shard.Commit = s.shard.Last, s.shard.Last
+		if s.tick(); s.applied < s.shard.Commit.Index && !s.stuck {
+			s.now, s.applied = s.now.Add(s.times[0]["apply"]), s.shard.Commit.Index
+			s.tick()
+		}
+	}
+	return !s.latest.Pause && s.pass(next.Sub(s.now))
+}
+
+// pass lets time go by, and reports whether it all did.
+func (s *script) pass(d time.Duration) bool {
+	for end := s.now.Add(d); s.now.Before(end); {
+		if wake := s.latest.WakeAt; !wake.IsZero() && wake.Before(end) {
+			s.now = wake
+		} else {
+			s.now = end
+		}
+		if s.tick(); s.latest.HandOver != raft.None || s.latest.Campaign {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *script) ping(count int, stall time.Duration) {
+	began, leader := s.now, s.shard.Leader
+	for range count {
+		for _, peer := range []int{raft.Third(0, leader), leader} {
+			var stalled time.Duration
+			if stall > 0 && peer == leader {
+				stalled = stall + s.now.Sub(began)
+			}
+			s.now = s.now.Add(s.times[peer]["link"])
+			s.machine.Pinged(s.now, peer, s.times[peer]["link"], stalled)
+			s.tick()
+		}
+		if s.latest.Campaign || !s.pass(100*time.Millisecond) {
+			return
+		}
+	}
+}
+
+func (s *script) tick() {
+	at := Progress{Last: s.shard.Last.Index, Commit: s.shard.Commit.Index, Applied: s.applied}
+	for i, p := range s.shard.Peers {
+		at.Held[i] = p.Last.Index
+	}
+	s.machine.Advanced(s.now, at)
+	do := s.machine.Tick(s.now, s.shard)
+	s.latest = do
+	s.record(do)
+	if do.ProbeDisk {
+		s.now = s.now.Add(s.times[0]["sync"])
+		s.machine.Synced(s.now, s.times[0]["sync"])
+	}
+	for peer, greeted := range do.Greet {
+		if greeted && s.shard.Peers[peer].Heard != s.now && s.shard.Peers[peer].Reachable {
+			s.hear(peer)
+			s.tick()
+		}
+	}
+}
+
+// record notes the actions and states that the last Tick did not have.
+func (s *script) record(do Actions) {
+	letter := func(replica int) string { return string("-ABC"[replica+1]) }
+	report, slow := s.machine.Report(s.now), s.machine.Slow()
+	var said []string
+	for text, is := range map[string]bool{
+		do.Event: do.Event != "", "campaign": do.Campaign, "retract": do.Retract, "try the disk": do.ProbeDisk,
+		"may stop": do.MayStop, "benched": report.Benched,
+		"fence " + letter(do.Fence): do.Fence != raft.None, "hand over to " + letter(do.HandOver): do.HandOver != raft.None,
+		"ask for a fence on " + letter(report.Absent):                     report.Absent != raft.None,
+		fmt.Sprintf("%s is slow at %s", letter(slow.Replica), slow.Cause): slow.Cause != NotSlow,
+	} {
+		if is {
+			said = append(said, text)
+		}
+	}
+	slices.Sort(said)
+	at := s.now.Sub(s.began).Seconds()
+	for _, text := range said {
+		if !slices.Contains(s.said, text) {
+			s.done = append(s.done, fmt.Sprintf("%.2fs %s", at, text))
+		}
+	}
+	if slices.Contains(s.said, "benched") && !report.Benched {
+		s.done = append(s.done, fmt.Sprintf("%.2fs no longer benched", at))
+	}
+	s.said = said
+}

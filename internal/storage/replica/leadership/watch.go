@@ -1,0 +1,111 @@
+package leadership
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A leader cannot tell that its own link is slow, and can do nothing while it waits for its disk. So when writes are
+// overdue, each follower pings it, and holds the outcome against its own disk and its link to the other follower.
+// It takes both followers to depose a leader.
+const (
+	// A ping gets minPingTimeout, and timeoutPerDelay times the worst delay that is not the leader's alone.
+	minPingTimeout, maxPingTimeout = 250 * time.Millisecond, 2 * time.Second
+	timeoutPerDelay                = 4
+	// A leader is distrusted for distrustFor if it takes distrustRatio times as long as is usual for a follower, and
+	// twice the worst: for slowPings pings in a row, or for one step of at least longStall.
+	distrustFor   = time.Second
+	distrustRatio = 8
+	slowPings     = 3
+	longStall     = 750 * time.Millisecond
+	// A follower tries its own disk once the leader has stalled for shortStall, since the two may share one.
+	shortStall = 200 * time.Millisecond
+	// pingLife is how long a ping counts for the next.
+	pingLife = 3 * time.Second
+)
+
+// watch is what a follower has seen of its leader.
+type watch struct {
+	roundTrips [raft.Size]gauge
+	// lateness is that of this process's own timers.
+	lateness gauge
+	// slowPings counts those in a row, of the leader of term. It is distrusted until distrustedUntil.
+	term            uint64
+	slowPings       int
+	distrustedUntil time.Time
+	wantsProbe      bool
+}
+
+// Pinged reports a peer's answer to a ping, or the ping's timeout.
+// A leader's answer says for how long it has been stalled in one step.
+func (m *Machine) Pinged(now time.Time, peer int, roundTrip, stall time.Duration) {
+	w := &m.watch
+	if peer == m.shard.Leader && !m.leads() {
+		linkIsSlow, diskIsSlow := m.judgeLink(now, peer, roundTrip), m.judgeStall(now, now.Add(-roundTrip), stall)
+		if linkIsSlow || diskIsSlow {
+			w.distrustedUntil = now.Add(distrustFor)
+		}
+	}
+	w.roundTrips[peer].observe(now, roundTrip)
+}
+
+// WasLate reports by how much one of this process's timers was late.
+func (m *Machine) WasLate(now time.Time, by time.Duration) { m.watch.lateness.observe(now, by) }
+
+func isFarBeyond(d time.Duration, usual Delay) bool {
+	return d > distrustRatio*usual.Mean && d > 2*usual.Peak
+}
+
+func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) (isSlow bool) {
+	w := &m.watch
+	third := &w.roundTrips[raft.Third(m.Self, leader)]
+	if now.Sub(w.roundTrips[leader].observed) > pingLife {
+		w.slowPings = 0
+	}
+	if roundTrip > slowFloor && now.Sub(third.observed) < pingLife && isFarBeyond(roundTrip, third.at(now)) {
+		w.slowPings++
+	} else {
+		w.slowPings = 0
+	}
+	return w.slowPings >= slowPings
+}
+
+// judgeStall takes the stall that a ping, sent at the given time, has found.
+func (m *Machine) judgeStall(now, sent time.Time, stall time.Duration) (isSlow bool) {
+	if stall < shortStall {
+		return false
+	}
+	ended := m.pace.sync.observed
+	if began := ended.Add(-m.pace.lastSync); began.Before(now.Add(-stall)) {
+		m.watch.wantsProbe = true
+		return false
+	}
+	// This disk has done a whole sync in the middle of the leader's stall.
+	return stall >= longStall && !ended.After(sent) && isFarBeyond(stall, m.pace.sync.at(now))
+}
+
+// watchLeader acts on what the pings have shown.
+func (m *Machine) watchLeader() {
+	w := &m.watch
+	if w.term != m.shard.Term {
+		w.term, w.slowPings, w.distrustedUntil = m.shard.Term, 0, time.Time{}
+	}
+	m.actions.ProbeDisk, w.wantsProbe = w.wantsProbe, false
+}
+
+func (m *Machine) trustsLeader() bool { return m.Trusts(m.now) && !m.peer(m.shard.Leader).isAway() }
+
+// Trusts reports whether a follower has no complaint about its leader's speed.
+func (m *Machine) Trusts(now time.Time) bool { return !now.Before(m.watch.distrustedUntil) }
+
+// PingTimeout returns how long a follower waits for its leader. On an overloaded machine every write is overdue
+// and every ping is slow, and elections would only add to the load. So the timeout follows the recent delays.
+func (m *Machine) PingTimeout(now time.Time, leader int) time.Duration {
+	w := &m.watch
+	delay := w.roundTrips[leader].at(now).Peak
+	if third := &w.roundTrips[raft.Third(m.Self, leader)]; now.Sub(third.observed) < peakHalfLife {
+		delay = min(delay, third.at(now).Peak)
+	}
+	return min(minPingTimeout+timeoutPerDelay*max(delay, w.lateness.at(now).Peak), maxPingTimeout)
+}

@@ -1,0 +1,60 @@
+package raft
+
+// A leader may have appended entries that no follower has room for. Nothing after them can then be committed, be it
+// the deletion that would make room, or the lift that would let the third replica count.
+//
+// So it has itself elected again, by every peer that could have helped to commit them. Those peers have then left
+// the old terms, and their replies show what they hold. An entry that none of them holds was never committed, and no
+// earlier leader can commit it now. The new term's first entry takes its place.
+
+// A retraction is the state of such an election.
+type retraction struct {
+	// voters counts the votes that are still needed. It is 0 in any other election.
+	voters int
+	// held is the last index that may be committed.
+	held uint64
+	// fence, if its Index is not 0, is in force. Its replica has committed nothing since, and is not asked.
+	fence FenceEntry
+}
+
+// Retract makes a leader drop the entries that no follower holds. It reports whether it has begun to.
+func (n *Node) Retract() bool {
+	r, fenced := retraction{held: n.commit}, None
+	if f := n.log.lastFence(n.commit); f.Index > 0 && !f.Lifts {
+		r.fence, fenced = f, f.Replica
+	}
+	// An override's fence must stay, and the log's last fence must not be on the leader itself.
+	if n.role != Leader || era(n.log.At(n.commit).Term) < era(n.state.Term) || fenced == n.self {
+		return false
+	}
+	for _, peer := range Peers(n.self) {
+		p := &n.peers[peer]
+		if peer == fenced {
+			continue
+		}
+		if !p.reachable || p.status.Role == Recovering || p.status.Last.Index >= n.log.last.Index {
+			return false
+		}
+		r.voters++
+	}
+	n.askForVotes(Candidate)
+	for _, peer := range Peers(n.self) {
+		n.peers[peer].vote = peer != fenced
+	}
+	n.retraction = r
+	return true
+}
+
+// countRetraction takes a vote, and leads once it has all.
+func (n *Node) countRetraction(m Message) {
+	r := &n.retraction
+	r.held = max(r.held, m.Last.Index)
+	if r.voters--; r.voters > 0 {
+		return
+	}
+	end := min(max(r.held, n.commit), n.log.last.Index)
+	if r.fence.Index > 0 && n.log.lastFence(end) != r.fence {
+		end = n.log.last.Index // the fence may have been lifted, so the peer that was not asked may hold more
+	}
+	n.lead(end)
+}
