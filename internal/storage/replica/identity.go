@@ -56,6 +56,12 @@ func (s *session) identify(ctx context.Context, peer int) (uint64, error) {
 // identifyByGreeting is identify for version 2, which lacks that call. Two later replicas cannot
 // use it to recognise each other, since each would wait to recognise the other before it answered.
 func (s *session) identifyByGreeting(ctx context.Context, peer int) (uint64, error) {
+	status, err := s.askStatus(ctx, peer)
+	return status.Incarnation, err
+}
+
+// askStatus greets a peer apart from the loop, and returns the status that it has now.
+func (s *session) askStatus(ctx context.Context, peer int) (raft.Status, error) {
 	greeting, err := ask(ctx, s, func() func() []byte {
 		return func() []byte {
 			hello := raft.Header{Kind: raft.Hello, Status: s.node.Status()}
@@ -63,14 +69,14 @@ func (s *session) identifyByGreeting(ctx context.Context, peer int) (uint64, err
 		}
 	})
 	if err != nil {
-		return 0, err
+		return raft.Status{}, err
 	}
 	encoded, err := s.cfg.Network.Call(ctx, s.nodes[peer], wire.Raft, greeting)
 	if err != nil {
-		return 0, err
+		return raft.Status{}, err
 	}
 	reply, err := parseEnvelope(peer, encoded)
-	return reply.Incarnation, err
+	return reply.Status, err
 }
 
 func (s *session) answerIdentify(context.Context, int, []byte) ([]byte, error) {

@@ -113,7 +113,8 @@ func (s *session) giveUpDamage(through *topology.Node) bool {
 }
 
 // A supplyRequest asks for a page of what a damaged file has lost. The reply is outOfStepReply, or the page's
-// records. If the request has AnyEdit, they follow an Edit record with the page's Reach. Version 2 ignores AnyEdit.
+// records. If the request has AnyEdit, they follow an Edit record with the page's Reach.
+// Version 2 ignores AnyEdit, so it supplies only while it is at the same LastEdit.
 type supplyRequest struct {
 	Damage struct {
 		store.Want
@@ -156,11 +157,17 @@ func (p peerStore) supply(ctx context.Context, w store.Want, bytes int) (store.P
 	if first, records, err := stream.Cut(reply); err == nil && first.Kind() == stream.Edit {
 		return store.Page{Records: records, Reach: first.EditIndex()}, nil
 	}
-	// Version 2 does not say how far it is, so its samples are of use only where they must match what was lost.
-	if string(reply) == outOfStepReply || w.AnyEdit && w.Durable > 0 {
+	if string(reply) == outOfStepReply {
 		return store.Page{}, store.ErrOutOfStep
 	}
-	return store.Page{Records: reply}, nil
+	if !w.AnyEdit {
+		return store.Page{Records: reply}, nil
+	}
+	// Version 2 does not say how far it had applied. That is no further than it has committed by now.
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := p.session.askStatus(ctx, p.replica)
+	return store.Page{Records: reply, Reach: status.Commit.Index}, err
 }
 
 // check fails if the peer is away, or its store may hold what an override has given up.

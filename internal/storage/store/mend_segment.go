@@ -71,7 +71,8 @@ func (m *mender) mendSegment(f *segmentFile) (err error) {
 		}
 		defer s.applying.Unlock()
 	}
-	trusted := Want{AnyEdit: true, Durable: max(m.contents.State.Index, f.Deleted, min(s.Mended(), s.Applied()))}
+	trusted := Want{AnyEdit: true, LastEdit: s.LastEdit()}
+	trusted.Durable = max(m.contents.State.Index, f.Deleted, min(s.Mended(), s.Applied()))
 
 	err = mend.try(&attempt{terms: trusted, trusting: true})
 	loss, lacking := errors.AsType[*LossError](err)
