@@ -148,15 +148,17 @@ func (e *Engine) Close() {
 	}
 }
 
-// Cancel ends a client's query, and reports whether there was one with that id.
-func (e *Engine) Cancel(id string) bool {
+// Cancel ends the client's query with that id, or all those of that job, and reports whether there was any.
+func (e *Engine) Cancel(id string) (found bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	r := e.results[id]
-	if r != nil {
-		r.cancel(fault.New(fault.Cancelled, "an operator cancelled the query"))
+	for _, r := range e.results {
+		if cmp.Or(r.who.Job, r.id) == id {
+			r.cancel(fault.New(fault.Cancelled, "an operator cancelled the query"))
+			found = true
+		}
 	}
-	return r != nil
+	return found
 }
 
 // Streams returns the number of open streams, for clients and for parents.

@@ -21,6 +21,8 @@ type Client struct {
 	Address string
 	// Purpose says what kind of request this is, for the operator.
 	Purpose string
+	// Job, if set, is the id by which operators see and cancel this query and the others that serve one job.
+	Job string
 	// Overhead is the memory that the caller holds for the query, which is reserved with it.
 	Overhead int64
 	// Plan is set if the caller has compiled the request itself, to read the plan's notes later.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -54,7 +55,7 @@ func (e *Engine) Queries() []QueryStatus {
 
 func (r *Result) status() QueryStatus {
 	s := QueryStatus{
-		ID: r.id, Client: r.who.Address, Purpose: r.who.Purpose, Started: r.started,
+		ID: cmp.Or(r.who.Job, r.id), Client: r.who.Address, Purpose: r.who.Purpose, Started: r.started,
 		WaitsFor: WaitsForBudget,
 	}
 	if r.req.Query != "" {

@@ -3,8 +3,6 @@ package export
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -13,7 +11,6 @@ import (
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
-	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
@@ -61,25 +58,10 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
 		return fault.New(fault.BadRequest, "a survey chooses its own sample, and takes no thin")
 	}
 
-	var survey result.Survey
 	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 3 * sampleBytes}
-	out := respond.NewWriter(w)
-	s.setHeaders(w, "application/json")
-	space := func() { // JSON may begin with any number of them; writing fails only if the client is gone
-		_, _ = io.WriteString(out, " ")
-		_ = out.Flush()
-	}
 	surveyor := surveyor{server: s, who: who, combines: plan != nil && plan.CombinesSeries()}
-	newHeartbeat(w, r, space).during(func() { survey, err = surveyor.survey(r.Context(), req, parts, by) })
-	switch {
-	case err == nil:
-		_ = json.NewEncoder(out).Encode(survey)
-	case out.Written() == 0:
-		return cmp.Or(context.Cause(r.Context()), err)
-	default:
-		_, _ = out.Write(result.ErrorLine(cmp.Or(context.Cause(r.Context()), err)))
-	}
-	return nil
+	s.setHeaders(w, "application/json")
+	return AnswerJSON(w, r, func() (any, error) { return surveyor.survey(r.Context(), req, parts, by) })
 }
 
 // A surveyor samples one result.

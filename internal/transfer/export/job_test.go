@@ -124,8 +124,13 @@ func TestParallelLanesFetchEachPieceOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(alone.Bytes(), together.Bytes()) || server.Pieces.Load() != 2000 {
-		t.Errorf("%d and %d bytes came from %d pieces", alone.Len(), together.Len(), server.Pieces.Load())
+	fetched, job := server.Pieces.Swap(0), newJob(t, server, "out.ndjson")
+	if _, err := job.Client.SurveyBy(t.Context(), job.Query, 7, result.ByWork); err != nil {
+		t.Fatal(err)
+	}
+	if weighed := server.Pieces.Load(); !bytes.Equal(alone.Bytes(), together.Bytes()) || fetched-weighed != 2000 {
+		t.Errorf("%d and %d bytes came from %d pieces, of which the survey took %d",
+			alone.Len(), together.Len(), fetched, weighed)
 	}
 }
 
