@@ -17,7 +17,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify PATH...",
 		Short: "Check an export's order, counts and checksum against its trailer",
 		Long: `Verify reads exports back, in any format and compressed or not, recomputes their
-checksums and prints their trailers. A PATH of - is standard input.
+checksums and prints their trailers. A PATH may be s3://BUCKET/KEY, and - is
+standard input.
 
 Given the parts of a job that was split by key, it also proves that they join with
 no gap or overlap, and prints the one trailer of the whole. That must not be empty,
@@ -26,7 +27,8 @@ nor below the --min-series or --min-samples of the job's plan.
 Exit status: 0 complete, 1 damaged, cut short or too small,
 3 sound but with shards missing.`,
 		Example: `  sluice verify night.parquet
-  sluice verify night-part-*.parquet`,
+  sluice verify night-part-*.parquet
+  sluice verify s3://lake/night/2027-01-03`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			verified, err := verifyPaths(cmd, paths)

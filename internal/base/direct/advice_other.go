@@ -6,4 +6,5 @@ import "os"
 
 func preferHugePages([]byte) {}
 
-func bypassCache(*os.File) {}
+// BypassCache does nothing here.
+func BypassCache(*os.File) {}

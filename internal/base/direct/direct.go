@@ -68,7 +68,7 @@ func (q *Queue) Create(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	bypassCache(file)
+	BypassCache(file)
 	f := &File{file: file, queue: q, sum: make(chan uint32, 1)}
 	f.sum <- 0
 	f.writing, f.failure = errgroup.WithContext(context.Background())

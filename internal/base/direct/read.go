@@ -1,24 +1,15 @@
 package direct
 
 import (
-	"os"
+	"io"
 	"unsafe"
 )
-
-// Open opens a file for Buffer.Read. Filling the cache would cost more than all that a reader does with the bytes.
-func Open(path string) (*os.File, error) {
-	file, err := os.Open(path)
-	if err == nil {
-		bypassCache(file)
-	}
-	return file, err
-}
 
 // A Buffer is memory that is aligned for direct reads. Its zero value is ready.
 type Buffer struct{ memory []byte }
 
 // Read returns a file's bytes from start up to end. They are valid until the next call.
-func (b *Buffer) Read(file *os.File, start, end int64) ([]byte, error) {
+func (b *Buffer) Read(file io.ReaderAt, start, end int64) ([]byte, error) {
 	from := start / blockBytes * blockBytes
 	size := int(end-from+blockBytes-1) / blockBytes * blockBytes
 	if size > len(b.memory) {

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -16,38 +17,40 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// FS returns the folder at key as a file system, whose requests end with ctx.
-// Its files are io.ReaderAt too. Each is one version of its object: once that is replaced, reading fails.
-func (b *Bucket) FS(ctx context.Context, key string) fs.FS { return folder{ctx, b, key} }
+// Small reads are served from the keptBlocks that were fetched last. That is a few for each column of a table.
+const smallRead, blockBytes, keptBlocks = 128 << 10, 1 << 20, 32
 
-type folder struct {
+// FS returns the bucket as a file system, whose requests end with ctx.
+// Its files are io.ReaderAt too. Each is one version of its object: once that is replaced, reading fails.
+func (b *Bucket) FS(ctx context.Context) fs.FS { return fileSystem{ctx, b} }
+
+type fileSystem struct {
 	ctx    context.Context
 	bucket *Bucket
-	key    string
 }
 
-func (f folder) locate(name string) Location {
-	return Location{f.bucket.name, strings.TrimPrefix(path.Join("/", f.key, name), "/")}
+func (f fileSystem) locate(name string) Location {
+	return Location{f.bucket.name, strings.TrimPrefix(path.Join("/", name), "/")}
 }
 
-func (f folder) Open(name string) (fs.File, error) {
+func (f fileSystem) Open(name string) (fs.File, error) {
 	at := f.locate(name)
 	if at.Key != "" {
 		// Some stores answer for a folder as for an empty object.
 		if object, err := f.bucket.Head(f.ctx, at.Key); err == nil && object.Size > 0 {
-			return &file{folder: f, object: object}, nil
+			return &file{fsys: f, object: object}, nil
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
 	if names, err := f.bucket.List(f.ctx, at.Child("")); err != nil || len(names) > 0 || at.Key == "" {
-		return &file{folder: f, object: Object{Key: at.Key}, isDir: true}, err
+		return &file{fsys: f, object: Object{Key: at.Key}, isDir: true}, err
 	}
 	object, err := f.bucket.Head(f.ctx, at.Key)
-	return &file{folder: f, object: object}, err
+	return &file{fsys: f, object: object}, err
 }
 
-func (f folder) ReadDir(name string) (entries []fs.DirEntry, err error) {
+func (f fileSystem) ReadDir(name string) (entries []fs.DirEntry, err error) {
 	names, err := f.bucket.List(f.ctx, f.locate(name).Child(""))
 	slices.Sort(names)
 	for _, name := range names {
@@ -58,12 +61,20 @@ func (f folder) ReadDir(name string) (entries []fs.DirEntry, err error) {
 }
 
 type file struct {
-	folder folder
+	fsys   fileSystem
 	object Object
 	isDir  bool
 
 	offset int64
 	body   io.ReadCloser // from offset on; nil before the first Read, and after a failure
+
+	mu     sync.Mutex
+	blocks []block // the newest last
+}
+
+type block struct {
+	start int64
+	bytes []byte
 }
 
 func (f *file) Stat() (fs.FileInfo, error) { return info{f.object, f.isDir}, nil }
@@ -89,36 +100,60 @@ func (f *file) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-// ReadAt makes one request, and may be called from many goroutines.
-func (f *file) ReadAt(p []byte, offset int64) (int, error) {
-	wanted := p[:min(int64(len(p)), max(f.object.Size-offset, 0))]
+// ReadAt may be called from many goroutines.
+func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < 0 {
 		return 0, fs.ErrInvalid
 	}
-	if len(wanted) > 0 {
-		err := f.call(func() error {
-			body, err := f.get(offset, offset+int64(len(wanted)))
-			if err != nil {
-				return err
-			}
-			defer body.Close()
-			if _, err := io.ReadFull(body, wanted); err != nil {
-				return connectionError(err)
-			}
-			return nil
-		})
+	wanted := p[:min(int64(len(p)), max(f.object.Size-offset, 0))]
+	if len(wanted) > smallRead {
+		n, err = len(wanted), f.fetch(wanted, offset)
+	}
+	for n < len(wanted) && err == nil {
+		var rest []byte
+		rest, err = f.restOfBlock(offset + int64(n))
+		n += copy(wanted[n:], rest)
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case n < len(p):
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *file) restOfBlock(offset int64) ([]byte, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	start := offset / blockBytes * blockBytes
+	if i := slices.IndexFunc(f.blocks, func(b block) bool { return b.start == start }); i >= 0 {
+		return f.blocks[i].bytes[offset-start:], nil
+	}
+	bytes := make([]byte, min(blockBytes, f.object.Size-start))
+	if err := f.fetch(bytes, start); err != nil {
+		return nil, err
+	}
+	f.blocks = append(slices.Delete(f.blocks, 0, len(f.blocks)/keptBlocks), block{start, bytes})
+	return bytes[offset-start:], nil
+}
+
+func (f *file) fetch(p []byte, offset int64) error {
+	return f.call(func() error {
+		body, err := f.get(offset, offset+int64(len(p)))
 		if err != nil {
-			return 0, err
+			return err
 		}
-	}
-	if len(wanted) < len(p) {
-		return len(wanted), io.EOF
-	}
-	return len(p), nil
+		defer body.Close()
+		if _, err := io.ReadFull(body, p); err != nil {
+			return connectionError(err)
+		}
+		return nil
+	})
 }
 
 func (f *file) call(request func() error) error {
-	err := f.folder.bucket.call(f.folder.ctx, "reading", f.object.Key, request)
+	err := f.fsys.bucket.call(f.fsys.ctx, "reading", f.object.Key, request)
 	if errors.Is(err, ErrChanged) || errors.Is(err, fs.ErrNotExist) {
 		return fault.New(fault.BadRequest, "%s was replaced or deleted while it was read", path.Base(f.object.Key))
 	}
@@ -126,8 +161,8 @@ func (f *file) call(request func() error) error {
 }
 
 func (f *file) get(start, end int64) (io.ReadCloser, error) {
-	b := f.folder.bucket
-	out, err := b.client.GetObject(f.folder.ctx, &s3.GetObjectInput{
+	b := f.fsys.bucket
+	out, err := b.client.GetObject(f.fsys.ctx, &s3.GetObjectInput{
 		Bucket: &b.name, Key: &f.object.Key, IfMatch: &f.object.ETag, Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1)),
 	})
 	if err != nil {
@@ -137,6 +172,9 @@ func (f *file) get(start, end int64) (io.ReadCloser, error) {
 }
 
 func (f *file) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.blocks = nil
 	if f.body != nil {
 		f.body.Close()
 		f.body = nil

@@ -147,7 +147,7 @@ func (f fixture) write(tb testing.TB, m files.Manifest) string {
 
 // readBack returns the series at path, unchecked.
 func readBack(tb testing.TB, path string) (f fixture) {
-	r, err := files.Open(path)
+	r, err := files.Open(tb.Context(), path)
 	check(tb, err)
 	defer r.Close()
 	check(tb, r.Visit(context.Background(), func(key series.Key, s chunk.Samples) error {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -22,7 +21,7 @@ const nullPartition = "__HIVE_DEFAULT_PARTITION__"
 // A folder is the files of one table, as a table.Source. Each folder on the way
 // to a file that is named like site=north adds a column.
 type folder struct {
-	root    string
+	root    place
 	options csv.Options
 	schema  table.Schema
 	paths   []string // inside root, and yet to be opened
@@ -33,7 +32,7 @@ type folder struct {
 	partitions []string // the values of the added columns
 }
 
-func openFolder(root string, o csv.Options) (*folder, error) {
+func openFolder(root place, o csv.Options) (*folder, error) {
 	paths, err := tablePaths(root)
 	if err != nil {
 		return nil, err
@@ -47,9 +46,10 @@ func openFolder(root string, o csv.Options) (*folder, error) {
 
 // tablePaths returns the tables under root, which must be in one format. Like other
 // readers, it passes over names that start with a point or an underscore.
-func tablePaths(root string) ([]string, error) {
+func tablePaths(root place) ([]string, error) {
 	found := make(map[string][]string)
-	err := fs.WalkDir(os.DirFS(root), ".", func(name string, entry fs.DirEntry, err error) error {
+	err := fs.WalkDir(root.fsys, root.path, func(full string, entry fs.DirEntry, err error) error {
+		name, _ := filepath.Rel(root.path, full) // which lies inside
 		switch base := path.Base(name); {
 		case err != nil || name == ".":
 			return err
@@ -86,7 +86,8 @@ func tablePaths(root string) ([]string, error) {
 func (f *folder) openNext() (schema table.Schema, err error) {
 	f.Close()
 	f.path, f.paths = f.paths[0], f.paths[1:]
-	if f.reader, err = Open(filepath.Join(f.root, f.path)); err != nil {
+	at := f.root.child(f.path)
+	if f.reader, err = openAt(at.path, at); err != nil {
 		return schema, err
 	}
 	if !f.reader.IsTable() {

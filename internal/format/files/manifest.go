@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -73,7 +74,12 @@ type Query struct {
 // ManifestPath returns where the manifest of the export at path lies: inside a
 // folder, or beside a file.
 func ManifestPath(path string) string {
-	if info, err := os.Stat(path); err == nil && info.IsDir() {
+	info, err := os.Stat(path)
+	return manifestPath(path, err == nil && info.IsDir())
+}
+
+func manifestPath(path string, isFolder bool) string {
+	if isFolder {
 		return filepath.Join(path, FolderManifest)
 	}
 	return path + ManifestSuffix
@@ -117,8 +123,10 @@ func (m Manifest) Save(path string) error {
 }
 
 // LoadManifest reads what Save wrote.
-func LoadManifest(path string) (*Manifest, error) {
-	text, err := os.ReadFile(path)
+func LoadManifest(path string) (*Manifest, error) { return loadManifest(table.Disk{}, path) }
+
+func loadManifest(fsys fs.FS, path string) (*Manifest, error) {
+	text, err := fs.ReadFile(fsys, path)
 	if err != nil {
 		return nil, err
 	}

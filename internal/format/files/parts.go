@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
-	"slices"
+	"io/fs"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/parquet"
@@ -14,50 +12,48 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// partPaths returns the Parquet files among a folder's entries, in order by name.
-func partPaths(dir string, names []string) (paths []string) {
-	for _, name := range slices.Sorted(slices.Values(names)) {
+// partsIn returns the Parquet files of a folder, in order by name.
+func partsIn(dir place) (places []place, err error) {
+	entries, err := fs.ReadDir(dir.fsys, dir.path)
+	for _, entry := range entries {
 		// Hidden files, such as macOS leaves on foreign disks, are no data to other readers either.
-		if strings.HasSuffix(name, parquet.Extension) && !strings.HasPrefix(name, ".") {
-			paths = append(paths, filepath.Join(dir, name))
+		if name := entry.Name(); strings.HasSuffix(name, parquet.Extension) && !strings.HasPrefix(name, ".") {
+			places = append(places, dir.child(name))
 		}
 	}
-	return paths
+	return places, err
 }
 
 // A part is an open Parquet file.
 type part struct {
 	*parquet.File
-	file *os.File
+	name string
+	file openFile
 }
 
-func openPart(path string) (*part, error) {
-	file, err := os.Open(path)
+func openPart(at place) (*part, error) {
+	file, info, err := at.open()
 	if err != nil {
 		return nil, err
 	}
-	p := &part{file: file}
-	info, err := file.Stat()
-	if err == nil {
-		p.File, err = parquet.OpenFile(file, info.Size())
-	}
-	if err != nil {
+	p := &part{name: at.base(), file: file}
+	if p.File, err = parquet.OpenFile(file, info.Size()); err != nil {
 		file.Close()
-		return nil, fmt.Errorf("%s: %w", filepath.Base(path), err)
+		return nil, fmt.Errorf("%s: %w", p.name, err)
 	}
 	return p, nil
 }
 
 func (p *part) errorIn(group int, err error) error {
-	return fmt.Errorf("%s, row group %d: %w", filepath.Base(p.file.Name()), group+1, err)
+	return fmt.Errorf("%s, row group %d: %w", p.name, group+1, err)
 }
 
 // parts reads the row groups of Parquet files, one after the other.
 type parts struct {
-	paths []string // yet to be opened
-	part  *part
-	next  int // the row group of part after group
-	group *parquet.Reader
+	places []place // yet to be opened
+	part   *part
+	next   int // the row group of part after group
+	group  *parquet.Reader
 }
 
 func (p *parts) Next() (key series.Key, s chunk.Samples, err error) {
@@ -73,14 +69,14 @@ func (p *parts) Next() (key series.Key, s chunk.Samples, err error) {
 			p.group = nil
 		case p.part != nil && p.next < p.part.RowGroups():
 			p.group, p.next = p.part.RowGroup(p.next, p.part.file), p.next+1
-		case len(p.paths) == 0:
+		case len(p.places) == 0:
 			return nil, s, io.EOF
 		default:
 			p.Close()
-			if p.part, err = openPart(p.paths[0]); err != nil {
+			if p.part, err = openPart(p.places[0]); err != nil {
 				return nil, s, err
 			}
-			p.paths, p.next = p.paths[1:], 0
+			p.places, p.next = p.places[1:], 0
 		}
 	}
 }

@@ -3,11 +3,11 @@ package files
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -51,28 +51,38 @@ type Reader struct {
 	// exported says that the input began as an export, so that it is not whole without a trailer.
 	exported bool
 	isFolder bool
-	dir      string
+	isPipe   bool
+	at       place
+	dir      string // in which the manifest lies
 	closers  []io.Closer
 }
 
-// Open opens a file or a folder of Parquet files, and its manifest.
-func Open(path string) (*Reader, error) {
-	r := &Reader{Name: path, dir: filepath.Dir(ManifestPath(path))}
-	file, err := os.Open(path)
+// Open opens a file or a folder of Parquet files, and its manifest. path is local, or s3://BUCKET/KEY.
+// The Reader's requests to a bucket end with ctx.
+func Open(ctx context.Context, path string) (*Reader, error) {
+	at, err := locate(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	r.closers = append(r.closers, file)
-	if err := r.open(file); err != nil {
+	return openAt(path, at)
+}
+
+func openAt(name string, at place) (*Reader, error) {
+	file, info, err := at.open()
+	if err != nil {
+		return nil, err
+	}
+	r := &Reader{Name: name, at: at, closers: []io.Closer{file}}
+	if err := r.open(file, info); err != nil {
 		r.Close()
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return r, nil
 }
 
 // NewReader reads a stream, in any format but Parquet.
 func NewReader(name string, stream io.Reader) (*Reader, error) {
-	r := &Reader{Name: name}
+	r := &Reader{Name: name, isPipe: true}
 	if err := r.openStream(stream); err != nil {
 		r.Close()
 		return nil, fmt.Errorf("%s: %w", name, err)
@@ -87,26 +97,23 @@ func (r *Reader) Close() {
 	}
 }
 
-func (r *Reader) open(file *os.File) error {
-	info, err := file.Stat()
-	if err != nil {
+func (r *Reader) open(file openFile, info fs.FileInfo) (err error) {
+	manifest := manifestPath(r.at.path, info.IsDir())
+	r.dir, r.isFolder, r.isPipe = filepath.Dir(manifest), info.IsDir(), !info.IsDir() && !info.Mode().IsRegular()
+	if r.Manifest, err = loadManifest(r.at.fsys, manifest); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if r.Manifest, err = LoadManifest(ManifestPath(r.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if info.IsDir() {
-		names, err := file.Readdirnames(0)
-		paths := partPaths(r.Name, names)
-		r.isFolder, r.exported = true, len(paths) > 0 && !isForeignParquet(paths[0])
-		r.openParquet(paths)
+	if r.isFolder {
+		parts, err := partsIn(r.at)
+		r.exported = len(parts) > 0 && !isForeignParquet(parts[0])
+		r.openParquet(parts)
 		return err
 	}
 	var head [len(arrow.FileMagic)]byte
 	n, _ := file.ReadAt(head[:], 0) // a pipe gives nothing, and is read as a stream
 	switch start := string(head[:n]); {
 	case strings.HasPrefix(start, parquet.Magic):
-		r.openParquet([]string{r.Name})
+		r.openParquet([]place{r.at})
 		return nil
 	case start == arrow.FileMagic:
 		stream, err := arrow.FileAsStream(file, info.Size())
@@ -118,8 +125,8 @@ func (r *Reader) open(file *os.File) error {
 	return r.openStream(file)
 }
 
-func (r *Reader) openParquet(paths []string) {
-	parts := &parts{paths: paths}
+func (r *Reader) openParquet(places []place) {
+	parts := &parts{places: places}
 	r.runs, r.closers = parts, append(r.closers, parts)
 }
 
@@ -188,6 +195,9 @@ func decompress(stream io.Reader, head string) (io.ReadCloser, error) {
 // Exported reports whether the input claims to be an export, which can be verified.
 func (r *Reader) Exported() bool { return r.exported || r.Manifest != nil }
 
+// IsPipe reports whether the input can be read only once.
+func (r *Reader) IsPipe() bool { return r.isPipe }
+
 // IsCSV reports whether the input is in none of the other formats.
 func (r *Reader) IsCSV() bool {
 	_, ok := r.runs.(*csvRuns)
@@ -217,7 +227,7 @@ func (r *Reader) trailer() (trailer result.Trailer, err error) {
 	}
 	if r.Manifest != nil && !bytes.Equal(trailer.Line(), r.Manifest.Trailer.Line()) {
 		return trailer, fmt.Errorf("its trailer is not the one in %s, which may belong to another export",
-			ManifestPath(r.Name))
+			r.Name+ManifestSuffix)
 	}
 	return trailer, nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -38,16 +39,16 @@ type partScan struct {
 	whole   *content
 	line    ordered.Line
 	workers *errgroup.Group
-	opened  []*os.File
+	opened  []io.Closer
 }
 
-func sumUpParts(ctx context.Context, buffers buffers, paths []string, listed []table.File, whole *content) error {
+func sumUpParts(ctx context.Context, buffers buffers, places []place, listed []table.File, whole *content) error {
 	s := &partScan{buffers: buffers, listed: listed, whole: whole}
 	s.workers, ctx = errgroup.WithContext(ctx)
 	s.workers.SetLimit(2 * cap(buffers))
 	var err error
-	for i := 0; i < len(paths) && err == nil && ctx.Err() == nil; i++ {
-		err = s.startPart(ctx, paths[i])
+	for i := 0; i < len(places) && err == nil && ctx.Err() == nil; i++ {
+		err = s.startPart(ctx, places[i])
 	}
 	stopped := context.Cause(ctx)
 	if failure := s.workers.Wait(); failure != nil {
@@ -61,34 +62,32 @@ func sumUpParts(ctx context.Context, buffers buffers, paths []string, listed []t
 	return err
 }
 
-func (s *partScan) startPart(ctx context.Context, path string) error {
-	written := s.listed[slices.IndexFunc(s.listed, func(f table.File) bool { return f.Name == filepath.Base(path) })]
-	part, err := openPart(path)
+func (s *partScan) startPart(ctx context.Context, at place) error {
+	written := s.listed[slices.IndexFunc(s.listed, func(f table.File) bool { return f.Name == at.base() })]
+	part, err := openPart(at)
 	if err != nil {
 		return err
 	}
-	defer part.file.Close()
+	s.opened = append(s.opened, part.file)
 	borders, err := part.Borders()
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", written.Name, err)
 	case part.RowGroups() == 0 && written.CRC32C != 0:
-		return written.CheckContent(filepath.Dir(path))
+		return written.CheckContent(at.fsys, filepath.Dir(at.path))
 	case part.RowGroups() == 0:
 		return nil
 	}
-	file, err := direct.Open(path)
-	if err != nil {
-		return err
+	if local, ok := part.file.(*os.File); ok {
+		direct.BypassCache(local)
 	}
-	s.opened = append(s.opened, file)
 
 	var crc uint32 // belongs to whoever has the turn
 	for i := range part.RowGroups() {
 		turn, group := s.line.Take(), &rowGroup{part: part, index: i, start: borders[i], end: borders[i+1]}
 		s.workers.Go(func() error {
 			buffer := <-s.buffers
-			err := group.read(ctx, file, buffer)
+			err := group.read(ctx, buffer)
 			s.buffers <- buffer
 			return turn.Finish(ctx, func() error {
 				if err == nil {
@@ -101,7 +100,7 @@ func (s *partScan) startPart(ctx context.Context, path string) error {
 				if i < part.RowGroups()-1 {
 					return nil
 				}
-				return errors.Join(file.Close(), checkCRC(written, crc))
+				return errors.Join(part.file.Close(), checkCRC(written, crc))
 			})
 		})
 	}
@@ -126,11 +125,11 @@ type rowGroup struct {
 	crc   uint32
 }
 
-func (g *rowGroup) read(ctx context.Context, file *os.File, buffer *direct.Buffer) (err error) {
+func (g *rowGroup) read(ctx context.Context, buffer *direct.Buffer) (err error) {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	g.bytes, err = buffer.Read(file, g.start, g.end)
+	g.bytes, err = buffer.Read(g.part.file, g.start, g.end)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/csv"
@@ -31,14 +30,14 @@ func (r *Reader) Table(o csv.Options) (table.Source, error) {
 		return runs.Table(), nil
 	}
 	if r.isFolder {
-		f, err := openFolder(r.Name, o)
+		f, err := openFolder(r.at, o)
 		if err != nil {
 			return nil, err
 		}
 		r.closers = append(r.closers, f)
 		return f, nil
 	}
-	t, file, err := openParquetTable(r.Name)
+	t, file, err := openParquetTable(r.at)
 	if err != nil {
 		return nil, err
 	}
@@ -52,14 +51,10 @@ func (r *Reader) JSONLines() *ndjson.Reader {
 	return lines
 }
 
-func openParquetTable(path string) (*parquet.Table, io.Closer, error) {
-	file, err := os.Open(path)
+func openParquetTable(at place) (*parquet.Table, io.Closer, error) {
+	file, info, err := at.open()
 	if err != nil {
 		return nil, nil, err
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, nil, errors.Join(err, file.Close())
 	}
 	t, err := parquet.OpenTable(file, info.Size())
 	if err != nil {
@@ -68,9 +63,9 @@ func openParquetTable(path string) (*parquet.Table, io.Closer, error) {
 	return t, file, nil
 }
 
-// isForeignParquet reports whether path is sound Parquet that no export wrote.
-func isForeignParquet(path string) bool {
-	t, file, err := openParquetTable(path)
+// isForeignParquet reports whether a file is sound Parquet that no export wrote.
+func isForeignParquet(at place) bool {
+	t, file, err := openParquetTable(at)
 	if err != nil {
 		return false
 	}

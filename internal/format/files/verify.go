@@ -40,7 +40,7 @@ func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
 		}
 		exports.Go(func() error {
 			var r *Reader
-			r, errs[i] = Open(path)
+			r, errs[i] = Open(ctx, path)
 			if errs[i] == nil {
 				defer r.Close()
 				verified[i], errs[i] = r.verify(func(c *content) error { return r.sumUp(ctx, buffers, c) })
@@ -105,9 +105,9 @@ func (r *Reader) checkContent() error {
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	for _, file := range r.Manifest.Files {
-		asWritten := r.Manifest.Format == "parquet" || file.Name == filepath.Base(r.Name) && file.Check(r.dir) == nil
+		asWritten := r.Manifest.Format == "parquet" || file.Name == filepath.Base(r.Name) && file.Check(r.at.fsys, r.dir) == nil
 		if asWritten && file.CRC32C != 0 {
-			checks.Go(func() error { return file.CheckContent(r.dir) })
+			checks.Go(func() error { return file.CheckContent(r.at.fsys, r.dir) })
 		}
 	}
 	return checks.Wait()
@@ -131,13 +131,13 @@ func (r *Reader) checkFiles() error {
 	case !isParquet:
 		return nil // it may have been renamed or compressed since
 	}
-	for _, path := range parts.paths {
-		if !slices.ContainsFunc(r.Manifest.Files, func(f table.File) bool { return f.Name == filepath.Base(path) }) {
-			return fmt.Errorf("%s is not in the manifest", filepath.Base(path))
+	for _, part := range parts.places {
+		if !slices.ContainsFunc(r.Manifest.Files, func(f table.File) bool { return f.Name == part.base() }) {
+			return fmt.Errorf("%s is not in the manifest", part.base())
 		}
 	}
 	for _, file := range r.Manifest.Files {
-		if err := file.Check(r.dir); err != nil {
+		if err := file.Check(r.at.fsys, r.dir); err != nil {
 			return err
 		}
 	}
@@ -174,5 +174,5 @@ func (r *Reader) sumUp(ctx context.Context, buffers buffers, whole *content) err
 		return r.readInOrder(ctx, whole, nil)
 	}
 	whole.filesChecked = true
-	return sumUpParts(ctx, buffers, parts.paths, r.Manifest.Files, whole)
+	return sumUpParts(ctx, buffers, parts.places, r.Manifest.Files, whole)
 }

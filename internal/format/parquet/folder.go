@@ -33,7 +33,7 @@ func OpenFolder(dir string, columns table.Columns, prefix string, closed []table
 		return nil, err
 	}
 	for _, file := range closed {
-		if err := file.Check(dir); err != nil {
+		if err := file.Check(table.Disk{}, dir); err != nil {
 			return nil, err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -17,13 +18,22 @@ type File struct {
 	CRC32C uint32 `json:"crc32c,omitempty"`
 }
 
+// Disk is the local file system. Unlike os.DirFS, it takes any path that os.Open does.
+type Disk struct{}
+
+// Open is os.Open.
+func (Disk) Open(path string) (fs.File, error) { return os.Open(path) }
+
+// Stat is os.Stat.
+func (Disk) Stat(path string) (fs.FileInfo, error) { return os.Stat(path) }
+
 // Check reports whether f lies in dir, at its size.
-func (f File) Check(dir string) error {
+func (f File) Check(fsys fs.FS, dir string) error {
 	if !filepath.IsLocal(f.Name) {
 		return fmt.Errorf("%q is not a file of the export", f.Name)
 	}
 	path := filepath.Join(dir, f.Name)
-	info, err := os.Stat(path)
+	info, err := fs.Stat(fsys, path)
 	if err == nil && info.Size() != f.Bytes {
 		err = fmt.Errorf("%s has %d bytes, but was written with %d", path, info.Size(), f.Bytes)
 	}
@@ -31,11 +41,12 @@ func (f File) Check(dir string) error {
 }
 
 // CheckContent is Check, and also reads the file to compare its checksum.
-func (f File) CheckContent(dir string) error {
-	if err := f.Check(dir); err != nil {
+func (f File) CheckContent(fsys fs.FS, dir string) error {
+	if err := f.Check(fsys, dir); err != nil {
 		return err
 	}
-	file, err := os.Open(filepath.Join(dir, f.Name))
+	path := filepath.Join(dir, f.Name)
+	file, err := fsys.Open(path)
 	if err != nil {
 		return err
 	}
@@ -45,7 +56,7 @@ func (f File) CheckContent(dir string) error {
 		return err
 	}
 	if sum.Sum32() != f.CRC32C {
-		return fmt.Errorf("%s has changed since it was written", file.Name())
+		return fmt.Errorf("%s has changed since it was written", path)
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ func mustRun(t *testing.T, job Job) {
 func countSamples(t *testing.T, paths []string) map[string]int {
 	counts := make(map[string]int)
 	for _, path := range paths {
-		r, err := files.Open(path)
+		r, err := files.Open(t.Context(), path)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/table"
 )
 
 // abandonedAfter is the age of a checkpoint that belongs to an earlier job, such as last
@@ -97,7 +98,7 @@ func (s *staging) checkStored(c *checkpoint) error {
 		}
 	}
 	for _, part := range c.parts() {
-		if err := part.CheckContent(s.path(dataName)); err != nil {
+		if err := part.CheckContent(table.Disk{}, s.path(dataName)); err != nil {
 			return err
 		}
 	}

@@ -224,7 +224,7 @@ func (s *staging) sealFolder(c *checkpoint) error {
 		c.Lanes[0].Stored.Parts = []table.File{part}
 	}
 	for _, part := range c.parts() {
-		if err := part.Check(dir); err != nil {
+		if err := part.Check(table.Disk{}, dir); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package upload
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -95,6 +96,7 @@ type laterBackup struct {
 	from, to int64
 
 	// It is read only where its manifest leaves doubt. The two are in the same order, so one pass is enough.
+	open   func() (*files.Reader, error)
 	reader *files.Reader
 	key    series.Key
 	times  []int64
@@ -144,7 +146,7 @@ func (l *laterBackup) decides(sample series.Cursor) (bool, error) {
 // seek reads up to the first run of samples that does not end before position.
 func (l *laterBackup) seek(position series.Cursor) (err error) {
 	if l.reader == nil {
-		if l.reader, err = files.Open(l.path); err != nil {
+		if l.reader, err = l.open(); err != nil {
 			return err
 		}
 	}
@@ -170,11 +172,12 @@ type sieve struct {
 }
 
 // newSieve returns the sieve for one of all backups. If that is nil, it lets everything through.
-func newSieve(earlier *backup, all []*backup) *sieve {
+func newSieve(ctx context.Context, earlier *backup, all []*backup) *sieve {
 	s := new(sieve)
 	for _, b := range all {
 		if earlier != nil && b.supersedes(earlier) {
-			s.later = append(s.later, &laterBackup{backup: b})
+			open := func() (*files.Reader, error) { return files.Open(ctx, b.path) }
+			s.later = append(s.later, &laterBackup{backup: b, open: open})
 		}
 	}
 	return s

@@ -5,8 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/mapping"
@@ -25,25 +24,24 @@ type input struct {
 	backup *backup // nil for any other input
 }
 
-func (j *job) newInput(path string) (in *input, err error) {
+func (j *job) newInput(ctx context.Context, path string) (in *input, err error) {
 	if path == Stdin {
 		r, err := files.NewReader("standard input", j.Stdin)
 		return &input{path: path, isPipe: true, unread: r}, err
 	}
-	info, err := os.Stat(path)
+	r, err := files.Open(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	r, err := files.Open(path)
-	return &input{path: path, isPipe: !info.IsDir() && !info.Mode().IsRegular(), unread: r}, err
+	return &input{path: path, isPipe: r.IsPipe(), unread: r}, nil
 }
 
-func (in *input) open() (*files.Reader, error) {
+func (in *input) open(ctx context.Context) (*files.Reader, error) {
 	if r := in.unread; r != nil {
 		in.unread = nil
 		return r, nil
 	}
-	return files.Open(in.path)
+	return files.Open(ctx, in.path)
 }
 
 func (in *input) close() {
@@ -118,7 +116,7 @@ func (j *job) spooler(from origin, line func() int64) files.Visitor {
 }
 
 func (j *job) spoolJSONLines(ctx context.Context, in *input) error {
-	r, err := in.open()
+	r, err := in.open(ctx)
 	if err != nil {
 		return err
 	}
@@ -131,7 +129,7 @@ func (j *job) spoolJSONLines(ctx context.Context, in *input) error {
 }
 
 func (j *job) spoolTable(ctx context.Context, in *input) error {
-	r, err := in.open()
+	r, err := in.open(ctx)
 	if err != nil {
 		return err
 	}
@@ -161,7 +159,7 @@ func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
 		}
 	}()
 	if !in.isPipe {
-		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(in) }
+		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(ctx, in) }
 	}
 	for ctx.Err() == nil {
 		samples, err := rows.Next(ctx)
@@ -177,7 +175,7 @@ func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
 		}
 		j.report.Absent += samples.Absent
 		j.report.Untimed += samples.Untimed
-		from := origin{name: filepath.Join(r.Name, samples.File), isText: rows.IsCSV()}
+		from := origin{name: strings.TrimSuffix(strings.TrimSuffix(r.Name, "/")+"/"+samples.File, "/"), isText: rows.IsCSV()}
 		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil {
 			return err
 		}
@@ -191,8 +189,8 @@ func (j *job) table(r *files.Reader) (table.Source, error) {
 	return r.Table(options)
 }
 
-func (j *job) reopenTable(in *input) (_ table.Source, closeTable func(), _ error) {
-	r, err := in.open()
+func (j *job) reopenTable(ctx context.Context, in *input) (_ table.Source, closeTable func(), _ error) {
+	r, err := in.open(ctx)
 	if err != nil {
 		return nil, nil, err
 	}

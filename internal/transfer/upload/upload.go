@@ -93,7 +93,7 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 
 func (j *job) check(ctx context.Context) error {
 	for _, path := range j.Paths {
-		in, err := j.newInput(path)
+		in, err := j.newInput(ctx, path)
 		if err != nil {
 			return err
 		}
@@ -143,7 +143,7 @@ func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
 
 // readCurrent is readExport without the samples that a later backup has superseded.
 func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) error {
-	sieve := newSieve(in.backup, j.backups)
+	sieve := newSieve(ctx, in.backup, j.backups)
 	defer sieve.close()
 	err := j.readExport(ctx, in, sieve.before(visit))
 	j.report.Superseded += sieve.skipped
@@ -152,7 +152,7 @@ func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) e
 
 // readExport reads an export to its end, and verifies it on the way unless the user said not to.
 func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) error {
-	r, err := in.open()
+	r, err := in.open(ctx)
 	if err != nil {
 		return err
 	}

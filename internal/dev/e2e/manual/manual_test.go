@@ -128,7 +128,7 @@ func (r reader) read(pattern string) samples {
 	found := samples{}
 	paths, _ := filepath.Glob(filepath.Join(r.dir, pattern))
 	for _, path := range paths {
-		export, err := files.Open(path)
+		export, err := files.Open(t.Context(), path)
 		check(r.t, err)
 		defer export.Close()
 		check(r.t, export.Visit(r.t.Context(), func(key series.Key, s chunk.Samples) error {
