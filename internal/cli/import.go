@@ -32,9 +32,9 @@ func newImportCommand() *cobra.Command {
 		Short: "Write exports, or CSV, Parquet and Arrow tables, into a cluster",
 		Long: `Import writes exports of any format, or tables in CSV, Parquet or Arrow, into a
 cluster. All input is read and checked first, so a bad file saves nothing. Only an
-export from a pipe is checked as it is sent. A FILE may be a folder, or - for standard
-input. Importing the same samples again is harmless. Where backups of one cluster
-overlap, the one that began last decides.
+export from a pipe is checked as it is sent. A FILE may be a folder, s3://BUCKET/KEY,
+or - for standard input. Importing the same samples again is harmless. Where backups of
+one cluster overlap, the one that began last decides.
 
 A table needs times, and one or more columns of readings, each of which becomes a
 series. Other columns become labels. Import says what it takes each column for, and

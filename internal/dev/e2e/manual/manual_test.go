@@ -4,6 +4,7 @@ package manual_test
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -128,7 +129,7 @@ func (r reader) read(pattern string) samples {
 	found := samples{}
 	paths, _ := filepath.Glob(filepath.Join(r.dir, pattern))
 	for _, path := range paths {
-		export, err := files.Open(t.Context(), path)
+		export, err := files.Open(context.Background(), path)
 		check(r.t, err)
 		defer export.Close()
 		check(r.t, export.Visit(r.t.Context(), func(key series.Key, s chunk.Samples) error {
