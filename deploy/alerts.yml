@@ -45,6 +45,14 @@ groups:
           summary: "{{ $labels.instance }} contradicts a peer, or another process has its name. Its /-/ready says which."
           runbook_url: docs/runbooks.md#sluicereplicahalted
 
+      - alert: SluiceReplicaSlow
+        expr: avg_over_time(sluice_replica_slow[5m]) > 0.5
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers. Its /-/ready says at what."
+          runbook_url: docs/runbooks.md#sluicereplicaslow
+
       - alert: SluiceDiskFilling
         expr: |
           sluice_disk_free_bytes < sluice_disk_size_bytes / 10

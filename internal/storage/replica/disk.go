@@ -96,6 +96,17 @@ func (r *Replica) mount(ctx context.Context) error {
 		s.end(err)
 		return errors.Join(err, opened.Close())
 	}
+	if err := r.checkEra(opened, log); err != nil {
+		s.end(err)
+		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil || !errors.Is(err, errOverridden) {
+			return errors.Join(err, closeErr)
+		}
+		r.cfg.Log.Error("the store is set aside", "error", err)
+		if err := r.setAside(overriddenDir, storeDir); err != nil {
+			return err
+		}
+		return r.mount(ctx)
+	}
 	s.begin(opened, log, contents)
 	r.session.Store(s)
 	return nil

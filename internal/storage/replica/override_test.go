@@ -116,3 +116,19 @@ func TestAnOverrideGivesUpNoPeerThatHasJustReturned(t *testing.T) {
 		s.expect(values{x: 1}, A, B, C)
 	})
 }
+
+func TestAStoreAloneFromBeforeAnOverrideIsSetAside(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		ahead, blank, _ := s.loseWrites()
+		before := s.backup(ahead)
+		s.start(A, B, C)
+		s.override(blank)
+		s.awaitReady(A, B, C)
+		written := s.fill("fresh", 40)
+		written[x] = 1
+		s.crash(ahead)
+		s.replaceFolder(ahead, storeDir, before)
+		s.start(ahead)
+		s.expect(written, A, B, C)
+	})
+}

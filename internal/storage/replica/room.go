@@ -38,7 +38,7 @@ func (s *session) hasRoomFor(e *envelope) bool {
 	fits := s.log.Reserve(bytes)
 	switch {
 	case !commands:
-		return true // the log keeps its last bytes for these
+		return s.log.Fits(bytes) // the log keeps its last bytes for these
 	case !s.lacksRoom() || !slices.ContainsFunc(e.Entries, hasSamples):
 		return fits
 	default:

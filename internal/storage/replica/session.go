@@ -59,6 +59,7 @@ type session struct {
 	storeIsFull bool
 	rounds      rounds
 	trimming    trimming
+	marked      markedStore
 	logScrub    logScrub
 	retention   retention
 	readiness   readiness
@@ -139,6 +140,7 @@ func (s *session) step(event func()) {
 	s.sweep()
 	s.mend()
 	s.scrubLog()
+	s.markEra()
 	s.startRound()
 	if !s.settle() {
 		return

@@ -133,7 +133,7 @@ func (s *session) waiting() string {
 	case len(s.differences()) > 0:
 		return "its samples differ " + strings.Join(s.differences(), ", and ")
 	case s.slowAt(v) != "":
-		return "much slower than its peers at " + s.slowAt(v)
+		return "much slower than the other two replicas at " + s.slowAt(v)
 	default:
 		return ""
 	}

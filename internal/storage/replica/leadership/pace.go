@@ -37,7 +37,7 @@ const (
 )
 
 func (c Cause) String() string {
-	return [...]string{"", "syncing its disk", "applying the log", "talking to them"}[c]
+	return [...]string{"", "syncing its disk", "applying the log", "talking to its peers"}[c]
 }
 
 // A Slowness names a replica that is much slower than both its peers, unless Cause is NotSlow.

@@ -266,7 +266,7 @@ func (n *Node) observe(m Message) bool {
 }
 
 func (n *Node) enterTerm(term uint64) {
-	if era(term) > era(n.state.Term) {
+	if Era(term) > Era(n.state.Term) {
 		n.inherited = max(n.stored, n.mended)
 	}
 	n.state.Term, n.state.Vote = term, None

@@ -15,8 +15,8 @@ type Override struct {
 // overrideStep separates the terms after an override from any that the absent replica can have reached.
 const overrideStep = 1 << 32
 
-// era returns how many overrides came before a term.
-func era(term uint64) uint64 { return term / overrideStep }
+// Era returns how many overrides came before a term.
+func Era(term uint64) uint64 { return term / overrideStep }
 
 // A Conflict is a difference between what a replica and its shard have committed.
 // The caller must stop using a Node that has one, and must not save its Update.
@@ -47,7 +47,7 @@ func (n *Node) Override(absent int) bool {
 		return false
 	}
 	n.recovery.forced, n.recovery.absent = true, absent
-	n.enterTerm((era(n.state.Term) + 1) * overrideStep)
+	n.enterTerm((Era(n.state.Term) + 1) * overrideStep)
 	n.state.Override = Override{n.state.Term, absent}
 	for _, peer := range Peers(n.self) {
 		n.Greet(peer)
@@ -78,7 +78,7 @@ func (n *Node) learnOverride(m Message) bool {
 		n.state.Override = m.Override
 	}
 	// The peer's log has all that an override kept, and ends before what this one has committed.
-	if m.Last.Index <= n.commit && era(m.Last.Term) > era(n.log.At(n.commit).Term) {
+	if m.Last.Index <= n.commit && Era(m.Last.Term) > Era(n.log.At(n.commit).Term) {
 		n.conflict = Overridden
 	}
 	return n.conflict == NoConflict
@@ -88,7 +88,7 @@ func (n *Node) learnOverride(m Message) bool {
 func (n *Node) contradict(term uint64) {
 	switch {
 	case n.conflict != NoConflict:
-	case era(term) > era(n.log.At(n.commit).Term):
+	case Era(term) > Era(n.log.At(n.commit).Term):
 		n.conflict = Overridden
 	default:
 		n.conflict = Contradicted
@@ -98,7 +98,7 @@ func (n *Node) contradict(term uint64) {
 // checkStore is called before the log goes on to p. If that lies in a later era, the store must not have got so far
 // before the override: it would skip the entries that take the place of those that it has applied.
 func (n *Node) checkStore(p Position) {
-	if era(p.Term) > era(n.log.last.Term) && p.Index <= n.inherited {
+	if Era(p.Term) > Era(n.log.last.Term) && p.Index <= n.inherited {
 		n.conflict = Overridden
 	}
 }

@@ -24,7 +24,7 @@ func (n *Node) Retract() bool {
 		r.fence, fenced = f, f.Replica
 	}
 	// An override's fence must stay, and the log's last fence must not be on the leader itself.
-	if n.role != Leader || era(n.log.At(n.commit).Term) < era(n.state.Term) || fenced == n.self {
+	if n.role != Leader || Era(n.log.At(n.commit).Term) < Era(n.state.Term) || fenced == n.self {
 		return false
 	}
 	for _, peer := range Peers(n.self) {

@@ -84,6 +84,9 @@ func (l *Log) Full() bool { return l.lacking > 0 }
 // Room returns how many bytes of commands are sure to fit.
 func (l *Log) Room() int { return int(max(0, l.tail().allocated-l.tail().end-l.opts.lastBytes())) }
 
+// Fits reports whether so many bytes of other entries are sure to fit.
+func (l *Log) Fits(bytes int) bool { return l.tail().end+int64(bytes) <= l.tail().allocated }
+
 // LeavesRoomForDeletions reports whether so many bytes fit, and take at most half of what is held back.
 func (l *Log) LeavesRoomForDeletions(bytes int) bool {
 	return int64(bytes)+l.opts.heldBackBytes()/2 <= l.tail().allocated-l.tail().end

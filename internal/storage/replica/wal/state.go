@@ -37,6 +37,8 @@ type state struct {
 	// Start is the place of the entry after Raft.Base.
 	Start place
 	Hold  Hold
+	// StoreEra is the raft.Era that the store is known to have reached.
+	StoreEra uint64 `json:",omitzero"`
 	// Stored is where the log could begin, if it did not keep entries for its peers.
 	Stored checkpoint `json:",omitzero"`
 }
@@ -63,6 +65,16 @@ func (l *Log) Hold() Hold { return l.state.Hold }
 func (l *Log) SetHold(h Hold) error {
 	next := l.state
 	next.Hold = h
+	return l.saveState(next, l.commit)
+}
+
+// StoreEra returns what was last given to SetStoreEra.
+func (l *Log) StoreEra() uint64 { return l.state.StoreEra }
+
+// SetStoreEra saves era.
+func (l *Log) SetStoreEra(era uint64) error {
+	next := l.state
+	next.StoreEra = era
 	return l.saveState(next, l.commit)
 }
 
