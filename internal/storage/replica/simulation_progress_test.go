@@ -133,6 +133,13 @@ func (s *schedule) endure() {
 		}
 	}
 	insist("read", func() bool { return s.countReadable() >= 2 })
+	if sync := time.Duration(s.machines[sick].faults.slowSync.Load()); sync > 10*max(s.syncTime, s.maxDelay, 30*time.Millisecond) {
+		s.tally("outruns a slow disk")
+		insist("written to at speed", func() bool {
+			began := time.Now()
+			return s.send(0, s.newValue(), s.probe()) != unknown && time.Since(began) < sync
+		})
+	}
 	switch {
 	case isExcused():
 		s.tally("waits for a silent replica")

@@ -187,6 +187,11 @@ func (s *schedule) check() {
 			s.checkPair(i, j, readings, began)
 		}
 	}
+	for i := range raft.Size {
+		if differences := s.status(i).Differences; len(differences) > 0 {
+			s.t.Errorf("broken promise: the scrub of %c has found %q", 'A'+i, differences)
+		}
+	}
 	if s.bad.replica != raft.None && s.isGoodAgain(&s.bad) {
 		s.bad = badDisk{replica: raft.None}
 	}
@@ -258,6 +263,10 @@ func (s *schedule) finish() {
 	}
 	s.recover()
 	s.awaitEqual(func(shown *reading) bool { return shown.cutoff == s.cutoff })
+	time.Sleep(minRest + 5*scrubStep) // for a pass of each scrub
+	s.await("mended", func() bool {
+		return s.status(A).DamagedFiles+s.status(B).DamagedFiles+s.status(C).DamagedFiles == 0
+	})
 	s.check()
 	for _, m := range s.machines {
 		if _, err := m.disk.Stat("/data/" + overriddenDir); err == nil && s.seen["override"] == 0 {
