@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -104,7 +105,7 @@ func (s *schedule) isAiling(replica int) bool {
 }
 
 // endure leaves one replica all its faults, and ends those of the other two. They must then serve while the faults
-// last. Their one excuse is that they wait for a replica which is silent, and then they must say so.
+// last. Their one excuse is mustWaitFor.
 func (s *schedule) endure() {
 	order := s.random.Perm(raft.Size)
 	at := slices.IndexFunc(order, func(i int) bool { return s.isAiling(i) || s.isSilent(i) })
@@ -120,7 +121,7 @@ func (s *schedule) endure() {
 	s.sootheAllBut(sick)
 	s.start(peers[:]...)
 	time.Sleep(noticeTime)
-	isExcused := func() bool { return s.isSilent(sick) && (s.status(peers[0]).Blocked || s.status(peers[1]).Blocked) }
+	isExcused := func() bool { return s.mustWaitFor(sick) }
 	insist := func(what string, done func() bool) {
 		s.t.Helper()
 		s.await(fmt.Sprintf("%s beside %s", what, letter(sick)), func() bool { return isExcused() || done() })
@@ -133,7 +134,8 @@ func (s *schedule) endure() {
 		}
 	}
 	insist("read", func() bool { return s.countReadable() >= 2 })
-	if sync := time.Duration(s.machines[sick].faults.slowSync.Load()); sync > 10*max(s.syncTime, s.maxDelay, 30*time.Millisecond) {
+	sync := time.Duration(s.machines[sick].faults.slowSync.Load())
+	if sync > 10*max(s.syncTime, s.maxDelay, 30*time.Millisecond) {
 		s.tally("outruns a slow disk")
 		insist("written to at speed", func() bool {
 			began := time.Now()
@@ -142,12 +144,24 @@ func (s *schedule) endure() {
 	}
 	switch {
 	case isExcused():
-		s.tally("waits for a silent replica")
+		s.tally("waits for a sick replica")
 	case s.isSilent(sick):
 		s.tally("serves beside a silent replica")
 	default:
 		s.tally("serves beside an ailing replica")
 	}
+}
+
+// mustWaitFor reports whether the peers of a replica may wait for it: it is silent and they say that they wait,
+// or one of them is fenced, and the lift needs the vote of a replica whose faults keep it from its refill.
+func (s *schedule) mustWaitFor(sick int) bool {
+	first, second := s.status(raft.Peers(sick)[0]), s.status(raft.Peers(sick)[1])
+	if s.isSilent(sick) && (first.Blocked || second.Blocked) {
+		return true
+	}
+	m := s.machines[sick]
+	cannotRefill := s.bad.replica == sick && !s.status(sick).Voting && (m.full || m.size > 0 || m.faults.stuck.isOn())
+	return cannotRefill && cmp.Or(first.Fenced, second.Fenced, m.node.Name) != m.node.Name
 }
 
 func (s *schedule) countReadable() (count int) {

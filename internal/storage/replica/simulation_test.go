@@ -25,7 +25,7 @@ var (
 	schedules = flag.Uint64("schedules", 300, "how many seeded schedules the simulation runs")
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
 	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
-	without   = flag.String("without", "endure,fillAll",
+	without   = flag.String("without", "fillAll",
 		"rarer moves to leave out, with commas between them")
 )
 
@@ -61,6 +61,8 @@ func TestSimulation(t *testing.T) {
 	for _, event := range []string{
 		"saved", "refused", "expired", "failed", "deleted", "replaced", "wipe", "old disk", "damage", "refill", "mend",
 		"read under a fence", "read of two", "read that waits for an edit", "cutoff too far", "calm with one down",
+		"live damage", "damage two", "half spoiled", "read errors", "override", "old machine boots", "upgrade", "downgrade",
+		"write beside edits", "serves beside a silent replica", "serves beside an ailing replica", "outruns a slow disk",
 	} {
 		if total[event] == 0 && *schedules >= 300 {
 			t.Errorf("no schedule had %q", event)
@@ -121,6 +123,7 @@ func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
 		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
 		knows:     pick[uint64](random, 0, 0, 0, 0, version2),
+		preferred: pick(random, nil, new(A), new(B), new(C)),
 	}
 	inShard(t, o, func(shard *shard) {
 		defer func() {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
 // lastRelease is the commit from which clusters upgrade node by node.
@@ -142,7 +143,13 @@ func (f *fleet) requireRefused(name string) {
 		return paths
 	}
 	before := files()
-	e2e.Finish(f.t, exec.Command(f.old, "start", "--dir", f.Dir, name)).Exited(1, "newer version")
+	e2e.Finish(f.t, exec.Command(f.old, "start", "--dir", f.Dir, name)) // it may listen before it opens the disk
+	e2e.Eventually(f.t, func() error {
+		if !strings.Contains(f.Log(name), "written by a newer version") || cluster.Running(f.Dir, name) {
+			return fmt.Errorf("the last release has not refused the disk of %s", name)
+		}
+		return nil
+	})
 	if after := files(); !slices.Equal(before, after) {
 		f.t.Fatalf("the last release has changed %v to %v", before, after)
 	}
