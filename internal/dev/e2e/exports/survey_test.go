@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -69,7 +70,7 @@ func TestEstimatesComeCloseToTheExport(t *testing.T) {
 		{"--query", `sum by (feeder) (grid_active_power_kilowatts)`, "--step", "1m"},
 	} {
 		out := filepath.Join(t.TempDir(), fmt.Sprint(i, ".native"))
-		job := append(what, "--start", "2026-01-05T00:00:00Z", "--end", "2026-01-05T05:59:00Z", "--out", out)
+		job := slices.Concat(what, []string{"--start", "2026-01-05T00:00:00Z", "--end", "2026-01-05T05:59:00Z", "--out", out})
 		estimate := estimateOf(t, c, job...)
 		trailer := trailerOf(t, c.Sluice("export", job...).Succeeded().LastLine())
 		file, err := os.Stat(out)
