@@ -65,7 +65,7 @@ func (s *session) askStatus(ctx context.Context, peer int) (raft.Status, error) 
 	greeting, err := ask(ctx, s, func() func() []byte {
 		return func() []byte {
 			hello := raft.Header{Kind: raft.Hello, Status: s.node.Status()}
-			return s.seal(envelope{Message: raft.Message{Header: hello}}, false)
+			return s.encode(envelope{Message: raft.Message{Header: hello}}, false)
 		}
 	})
 	if err != nil {

@@ -17,19 +17,21 @@ type logScrub struct {
 // scrubLog reads the next committed entries, if it is time.
 func (s *session) scrubLog() {
 	l := &s.logScrub
-	if s.trimming.damaged != 0 || s.now.Before(l.notBefore) {
+	if s.now.Before(l.notBefore) {
 		return
 	}
 	l.checked, l.notBefore = max(l.checked, s.node.Base()), s.now.Add(greetEvery)
+	if damaged := s.trimming.damaged; damaged > s.node.Base() {
+		if len(s.read(damaged, damaged)) > 0 { // it was a read error that has passed
+			s.trimming.damaged = 0
+		}
+		return
+	}
 	commit := s.node.Status().Commit.Index
 	if l.checked >= commit {
 		*l = logScrub{notBefore: s.now.Add(min(time.Duration(l.batches)*logRestPerBatch, maxLogRest))}
 		return
 	}
-	entries := s.read(l.checked+1, commit)
-	l.checked += uint64(len(entries))
+	l.checked += uint64(len(s.read(l.checked+1, commit)))
 	l.batches++
-	if len(entries) == 0 {
-		l.notBefore = s.now // a bad sector holds many entries
-	}
 }

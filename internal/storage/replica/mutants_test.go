@@ -23,9 +23,9 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"a follower answers before it syncs": {"peers.go",
 			"return ask(ctx, s, func() func() []byte {",
 			"early := make(chan []byte, 2)\ngo func() { late, _ := ask(ctx, s, func() func() []byte {",
-			"return func() []byte { return s.seal(reply, true) }\n	})",
-			"if reply.Kind == raft.Append { early <- s.seal(reply, true) }\n" +
-				"return func() []byte { return s.seal(reply, true) }})\nearly <- late }()\nreturn <-early, nil"},
+			"return func() []byte { return s.encode(reply, true) }\n	})",
+			"if reply.Kind == raft.Append { early <- s.encode(reply, true) }\n" +
+				"return func() []byte { return s.encode(reply, true) }})\nearly <- late }()\nreturn <-early, nil"},
 		"a disk is trusted at a start": {"raft/node.go",
 			"leader: None,", "leader: None, role: Follower,"},
 		"recovery needs one peer": {"raft/recovery.go",

@@ -113,7 +113,7 @@ func (s *session) callPeers() {
 			continue
 		}
 		c.calling, c.called = true, s.now
-		encoded := s.seal(envelope{Message: m, to: peer, extended: s.readsExtension(peer)}, false)
+		encoded := s.encode(envelope{Message: m, to: peer, extended: s.readsExtension(peer)}, false)
 		bytes := len(encoded)
 		if m.Kind == raft.Fetch {
 			bytes = s.cfg.limits.batchBytes
@@ -128,8 +128,8 @@ func (s *session) isFetchingFrom(peer int) bool {
 	return c.calling && c.latest.kind == raft.Fetch && !s.due(c.called.Add(patientFetch))
 }
 
-// seal encodes a message, with its entries and this replica's notes.
-func (s *session) seal(e envelope, isReply bool) []byte {
+// encode returns a message with its entries and this replica's notes.
+func (s *session) encode(e envelope, isReply bool) []byte {
 	if e.WantsEntries(isReply) {
 		e.Entries = s.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, s.cfg.limits.batchBytes>>s.contacts[e.to].halvings))
 	}
@@ -270,7 +270,7 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 		}
 		reply := envelope{Message: s.node.Answer(e.Message), to: from, extended: min(e.Knows, s.cfg.knows) >= version3}
 		reply.Kind = asked
-		return func() []byte { return s.seal(reply, true) }
+		return func() []byte { return s.encode(reply, true) }
 	})
 }
 

@@ -129,7 +129,7 @@ func (s *session) step(event func()) {
 	if event != nil {
 		event()
 	}
-	if !s.settle() {
+	if !s.persistAndPublish() {
 		return
 	}
 	s.repeatOverride()
@@ -142,17 +142,17 @@ func (s *session) step(event func()) {
 	s.scrubLog()
 	s.markEra()
 	s.startRound()
-	if !s.settle() {
+	if !s.persistAndPublish() {
 		return
 	}
 	// Trimming comes apart from new entries, since it asks the log where they are.
 	if s.trim() {
-		s.settle()
+		s.persistAndPublish()
 	}
 }
 
-// settle makes the node's changes durable, and then lets others see them. It returns false if the session has ended.
-func (s *session) settle() bool {
+// persistAndPublish makes the node's changes durable, and then lets others see them. It returns false if the session has ended.
+func (s *session) persistAndPublish() bool {
 	s.checkConflict()
 	if s.ctx.Err() != nil {
 		return false

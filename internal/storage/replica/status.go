@@ -116,6 +116,8 @@ func (s *session) waiting() string {
 		return "has damage that it cannot mend yet: " + s.unmendable()
 	case failure != nil:
 		return (*failure).Error()
+	case v.leader == raft.None && v.lacksRoom != raft.None:
+		return "waits for " + s.name(v.lacksRoom) + ", whose disk is too full for it to catch up"
 	case v.obstacle == raft.PeerAway:
 		return "greeting its peers"
 	case v.Role == raft.Recovering:

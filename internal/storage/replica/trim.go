@@ -14,9 +14,9 @@ const eraseEvery = 10 * time.Second
 type trimming struct {
 	// damaged is a committed entry that cannot be read, or 0. The log must be trimmed past it.
 	damaged uint64
-	// erasing is the end of the files that hold deleted or expired samples. It was set at erased.
-	erasing uint64
-	erased  time.Time
+	// The log up to eraseThrough may hold deleted or expired samples, so it must be trimmed that far.
+	eraseThrough uint64
+	lastRoll     time.Time
 	// purged is the store's Purged at that time.
 	purged int64
 	flush  job
@@ -32,7 +32,7 @@ func (s *session) trim() bool {
 	}
 	crowded := s.log.Len() > s.cfg.limits.entries
 	// The store flushes by its own needs, and does not know the log's.
-	wanted := max(t.damaged, t.erasing)
+	wanted := max(t.damaged, t.eraseThrough)
 	if crowded {
 		wanted = max(wanted, base+uint64(s.log.Len()/2))
 	}
@@ -81,12 +81,12 @@ func (s *session) eraseDeleted() {
 	t, source := &s.trimming, s.store.Load()
 	base := s.node.Base()
 	holdsDeleted := source.LastEdit() > base || source.Purged() != t.purged
-	if t.erasing > base || !holdsDeleted || !s.due(t.erased.Add(eraseEvery)) {
+	if t.eraseThrough > base || !holdsDeleted || !s.due(t.lastRoll.Add(eraseEvery)) {
 		return
 	}
-	t.erased = s.now
+	t.lastRoll = s.now
 	if err := s.log.Roll(); err != nil {
 		return // the disk is full
 	}
-	t.erasing, t.purged = s.node.Status().Last.Index, source.Purged()
+	t.eraseThrough, t.purged = s.node.Status().Last.Index, source.Purged()
 }

@@ -28,11 +28,13 @@ type view struct {
 	// neverUsed says that all three disks are blank.
 	neverUsed bool
 	// sources lists the peers to refill from, the best first, and then raft.None.
-	sources  [raft.Size - 1]int
-	full     bool
-	mayStop  bool
-	slow     leadership.Slowness
-	logBytes int64
+	sources [raft.Size - 1]int
+	full    bool
+	// lacksRoom is a peer that is recovering on a full disk, or raft.None.
+	lacksRoom int
+	mayStop   bool
+	slow      leadership.Slowness
+	logBytes  int64
 }
 
 // readiness is what the loop remembers of the way from a start to being ready.
@@ -51,7 +53,7 @@ func (s *session) publish() {
 	v := view{
 		Status: s.node.Status(), leader: s.node.Leader(), excluded: s.node.Excluded(), readable: s.node.Readable(),
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
-		full: s.lacksRoom(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
+		lacksRoom: raft.None, full: s.lacksRoom(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
 		logBytes: s.log.Bytes(),
 	}
 	s.version.Store(max(v.Version, version2))
@@ -66,6 +68,9 @@ func (s *session) publish() {
 		status, reachable := s.node.Peer(peer)
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
 		v.neverUsed = v.neverUsed && reachable && status.Lost && status.Last.Index == 0
+		if reachable && status.Role == raft.Recovering && s.contacts[peer].notes.full {
+			v.lacksRoom = peer
+		}
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.alone = v.alone && (s.isAway(peer) || peer == v.excluded)
 		switch {

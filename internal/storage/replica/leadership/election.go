@@ -14,8 +14,9 @@ const (
 	// A peer is fenced once its calls have failed for fenceAfter. It must have missed two, which discounts
 	// a pause of this process's own.
 	fenceAfter = 2 * time.Second
-	// retractAfter is how long a leader's entries wait for followers that have no room for them.
-	retractAfter = time.Second
+	// A leader's entries wait so long for followers that have no room for them. That doubles while nothing is
+	// committed, since each retraction takes a little of the room that is left.
+	minRetractAfter, maxRetractAfter = time.Second, 5 * time.Minute
 )
 
 // election is what a replica remembers of its attempts to find a leader.
@@ -24,9 +25,10 @@ type election struct {
 	term       uint64
 	campaignAt time.Time
 	wait       time.Duration
-	// stuckAt is a commit index that has not moved since stuckSince, while the followers had no room.
-	stuckAt    uint64
-	stuckSince time.Time
+	// A leader retracts at retractAt, if that is not zero, and the commit index is still stuckAt.
+	stuckAt      uint64
+	retractAt    time.Time
+	retractAfter time.Duration
 }
 
 // elect campaigns while the shard has no leader that serves it.
@@ -120,13 +122,17 @@ func (m *Machine) retract() {
 			stuck = stuck && p.Unfit && p.Last.Index < m.shard.Last.Index
 		}
 	}
+	if e.stuckAt != m.shard.Commit.Index {
+		e.stuckAt, e.retractAt, e.retractAfter = m.shard.Commit.Index, time.Time{}, 0
+	}
 	switch {
 	case !stuck || followers == 0:
-		e.stuckSince = time.Time{}
-	case e.stuckSince.IsZero() || e.stuckAt != m.shard.Commit.Index:
-		e.stuckAt, e.stuckSince = m.shard.Commit.Index, m.now
-		m.wakeAt(m.now.Add(retractAfter))
-	case m.due(e.stuckSince.Add(retractAfter)):
-		m.actions.Retract, e.stuckSince = true, time.Time{}
+		e.retractAt = time.Time{}
+	case e.retractAt.IsZero():
+		e.retractAt = m.now.Add(max(e.retractAfter, minRetractAfter))
+		m.wakeAt(e.retractAt)
+	case m.due(e.retractAt):
+		m.actions.Retract, e.retractAt = true, time.Time{}
+		e.retractAfter = min(2*max(e.retractAfter, minRetractAfter), maxRetractAfter)
 	}
 }

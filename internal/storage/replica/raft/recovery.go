@@ -161,6 +161,10 @@ func (n *Node) Obstacle() Obstacle {
 		_, obstacle := n.chooseSources()
 		return obstacle
 	}
+	if source := &n.peers[n.source()]; n.role == Recovering && n.log.last.Less(n.recovery.target) &&
+		(!source.reachable || source.status.Last.Less(n.recovery.target)) {
+		return PeerAway // the one that has the target
+	}
 	excluded := n.Excluded()
 	for _, peer := range Peers(n.self) {
 		other := Third(n.self, peer)
