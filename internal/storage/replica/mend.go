@@ -121,7 +121,7 @@ type supplyRequest struct {
 		// From, which only version 2 sends, is the first series if there is no AfterKey.
 		From series.Key `json:",omitzero"`
 	}
-	AfterKey  series.Key
+	AfterKey  []byte
 	AfterTime int64
 	Bytes     int
 }
