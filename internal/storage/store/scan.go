@@ -112,7 +112,7 @@ func (s *scan) open() (err error) {
 	if s.record != nil {
 		after = s.record.Position()
 	}
-	s.walk = &walk{reader: s.reader, chunks: s.req.Content == stream.Samples}
+	s.walk = &walk{reader: s.reader, chunks: s.req.Content == stream.Samples, cuts: s.req.Content == stream.Digests}
 	if err := s.walk.seek(s.tableCursors(), after.Key); err != nil {
 		return err
 	}

@@ -17,7 +17,8 @@ import (
 type walk struct {
 	rows   table.Merged
 	reader *reader
-	chunks bool // the reader needs more than summaries
+	// chunks says that the reader needs all chunks, and cuts that it needs those which its span cuts.
+	chunks, cuts bool
 
 	row     table.Row
 	ahead   []table.Row // the rest of the first batch
@@ -101,14 +102,8 @@ func (w *walk) lookAhead() error {
 func (w *walk) prefetch(second, third *rowBatch) error {
 	r := w.reader
 	defer r.rewind()
-	if w.chunks && len(second.rows) > 0 {
-		limit := prefetchBytes / int64(len(second.rows)*len(r.segments))
-		err := w.ask(second.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
-			return c.PrefetchChunks(p, r.span, limit)
-		})
-		if err != nil {
-			return err
-		}
+	if err := w.prefetchChunks(second.rows); err != nil {
+		return err
 	}
 	if w.coldBatches == 0 {
 		return nil
@@ -117,18 +112,36 @@ func (w *walk) prefetch(second, third *rowBatch) error {
 	if err := w.fill(third, min(batchSeries, 1+batchReads/len(r.segments))); err != nil {
 		return err
 	}
-	return w.ask(third.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+	return w.ask(r.segments, third.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
 		return c.PrefetchPage(p, r.span.Start)
 	})
 }
 
-// ask has the kernel fetch the blocks that visit finds for some series in each segment.
-func (w *walk) ask(rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
+func (w *walk) prefetchChunks(rows []table.Row) error {
+	r := w.reader
+	switch {
+	case len(rows) == 0:
+		return nil
+	case w.chunks:
+		limit := prefetchBytes / int64(len(rows)*len(r.segments))
+		return w.ask(r.segments, rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+			return c.PrefetchChunks(p, r.span, limit)
+		})
+	case w.cuts:
+		cut := where(r.segments, func(f *segmentReader) bool { return f.IsCutAt(r.span.Start) || f.IsCutAt(r.span.End+1) })
+		return w.ask(cut, rows, func(c *segment.Cursor, p *tree.Prefetcher) error { return c.PrefetchCuts(p, r.span) })
+	default:
+		return nil
+	}
+}
+
+// ask has the kernel fetch the blocks that visit finds for some series in some segments.
+func (w *walk) ask(segments []*segmentReader, rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
 	halves := make([]half, len(rows))
 	for i, row := range rows {
 		halves[i] = w.reader.halfOf(row.Key)
 	}
-	for _, f := range w.reader.segments {
+	for _, f := range segments {
 		prefetcher := tree.Prefetcher{File: f.disk}
 		if f.cursor != nil {
 			f.cursor.Rewind()

@@ -35,9 +35,9 @@ type Piece struct {
 
 // Piece returns the current series' first piece from start to end.
 //
-// Summaries add up and chunks can be joined, so a piece that consists of whole
-// fragments, one after the other, needs no decoding however it is spread over
-// the layers. That is what makes fresh data nearly as cheap to read as sealed data.
+// Summaries add up and chunks can be joined. So where a piece's fragments follow one another, only
+// those that start or end cuts are decoded, however they are spread over the layers. That is what
+// makes fresh data nearly as cheap to read as sealed data.
 func (u *Union) Piece(start, end int64, form Form) (Piece, error) {
 	limit, err := u.pick(start, end)
 	if err != nil {
@@ -51,24 +51,45 @@ func (u *Union) Piece(start, end int64, form Form) (Piece, error) {
 			return Piece{sum, u.encoded, i < 0 || u.picked[i].MinTime > end}, nil
 		}
 		next := &u.picked[i]
-		whole := next.MinTime >= start && next.MaxTime <= limit && sum.Count+next.Count <= chunk.MaxSamples
 		apart := next.MaxTime < rival && (parts == 0 || next.MinTime > sum.MaxTime)
-		if !whole || !apart || form == Compact && parts == 1 || form == Joined && parts == maxJoinedParts {
+		cut := next.MinTime < start || next.MaxTime > limit
+		if !apart || sum.Count+next.Count > chunk.MaxSamples ||
+			form == Compact && (parts == 1 || cut) || form == Joined && parts == maxJoinedParts {
 			return u.recode(start, end, form)
 		}
-		if form != Summarized {
-			if u.encoded, err = u.current[i].AppendEncoded(u.encoded, &u.codec); err != nil {
-				return Piece{}, err
-			}
-			if len(u.encoded) > maxJoinedBytes {
-				return u.recode(start, end, form)
-			}
+		if err := u.join(&sum, i, cut, Range{start, limit}, form); err != nil {
+			return Piece{}, err
 		}
-		sum.Join(*next)
-		if *next, err = u.current[i].At(sum.MaxTime + 1); err != nil {
+		if len(u.encoded) > maxJoinedBytes {
+			return u.recode(start, end, form)
+		}
+		if next.MaxTime >= end {
+			return Piece{sum, u.encoded, true}, nil
+		}
+		if *next, err = u.current[i].At(next.MaxTime + 1); err != nil {
 			return Piece{}, err
 		}
 	}
+}
+
+// join adds a layer's picked fragment to the piece. One that the span cuts is decoded, and encoded anew.
+func (u *Union) join(sum *chunk.Summary, layer int, cut bool, span Range, form Form) (err error) {
+	if !cut {
+		sum.Join(u.picked[layer])
+		if form != Summarized {
+			u.encoded, err = u.current[layer].AppendEncoded(u.encoded, &u.codec)
+		}
+		return err
+	}
+	s, err := u.current[layer].Samples(&u.codec)
+	if s = s.Between(span.Start, span.End); err != nil || s.Len() == 0 {
+		return err
+	}
+	sum.Join(s.Summarize())
+	if form != Summarized {
+		u.encoded = u.codec.Append(u.encoded, s)
+	}
+	return nil
 }
 
 // pick picks each layer's fragment at start. It returns the last time that the piece there may hold.

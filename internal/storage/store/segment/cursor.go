@@ -233,6 +233,23 @@ func (c *Cursor) PrefetchChunks(p *tree.Prefetcher, span piece.Range, limit int6
 	return nil
 }
 
+// PrefetchCuts asks for the series' chunks that lie partly in span. Their summaries do not tell what it has there.
+func (c *Cursor) PrefetchCuts(p *tree.Prefetcher, span piece.Range) error {
+	for _, border := range [...]int64{span.Start, span.End + 1} { // the first time after the cut
+		if !c.file.IsCutAt(border) {
+			continue
+		}
+		s, err := c.At(border)
+		if err != nil {
+			return err
+		}
+		if s.Count > 0 && s.MinTime < border {
+			p.Add(c.page.chunk(c.picked))
+		}
+	}
+	return nil
+}
+
 func (c *Cursor) malformed(part string) error {
 	return disk.Corrupt(c.file.Disk.Path, "malformed %s", part)
 }

@@ -13,6 +13,7 @@ package segment
 import (
 	"encoding/binary"
 
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -42,6 +43,11 @@ func (i *Info) CursorBytes() int {
 	// A key that is longer than the directory's pages is in none of them, and so is never a cursor's bound.
 	directory := int(i.Directory.CursorBytes)
 	return directory + min(i.LongestKey, directory)*5/4 + pageBytes*9/8
+}
+
+// IsCutAt reports whether a fragment may have samples both before t and from t on.
+func (i *Info) IsCutAt(t int64) bool {
+	return i.Times.Start < t && t <= i.Times.End && t != chunk.WindowStart(t)
 }
 
 // A File is an open segment. It is safe for concurrent use.
