@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
@@ -26,7 +28,10 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	}
 	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r)
-	yield.Serve(n.network, func() yield.Load { return yield.Load{Served: r.Status().Applied} })
+	yield.Serve(n.network, func() yield.Load {
+		at, took := r.LastSync()
+		return yield.Load{Idle: time.Since(at), SyncTime: took}
+	})
 	s := &storageNode{replica: r}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{

@@ -10,7 +10,7 @@ import (
 )
 
 // largeBytes into a result, it begins to yield to writes and small queries.
-const largeBytes = 4 << 20
+const largeBytes = 1 << 20
 
 // tellBrake reports what Next is about to return.
 func (r *Result) tellBrake(frame *flow.Buffer, err error) {

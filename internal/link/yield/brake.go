@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -24,24 +23,28 @@ type Brake struct {
 	topology *topology.Topology
 	self     *topology.Node
 	network  wire.Network
-	served   atomic.Uint64 // small queries
 
 	ctx     context.Context
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	mu       sync.Mutex
-	machine  Machine
-	random   *rand.Rand
-	takenAt  time.Time
-	watching bool
+	mu      sync.Mutex
+	machine Machine
+	random  *rand.Rand
+	// takenAt is the time of the last large frame, and servedAt that of this server's last small query.
+	takenAt, servedAt time.Time
+	watching          bool
 }
 
 // NewBrake returns a query server's Brake, which from now on also answers those of the others.
 func NewBrake(t *topology.Topology, self *topology.Node, network wire.Network, seed uint64) *Brake {
 	b := &Brake{topology: t, self: self, network: network, random: rand.New(rand.NewPCG(seed, 0))}
 	b.ctx, b.stop = context.WithCancel(context.Background())
-	Serve(network, func() Load { return Load{Served: b.served.Load()} })
+	Serve(network, func() Load {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return Load{Idle: time.Since(b.servedAt)}
+	})
 	return b
 }
 
@@ -54,7 +57,13 @@ func (b *Brake) Close() {
 }
 
 // Served notes that this server has answered a small query.
-func (b *Brake) Served() { b.served.Add(1) }
+func (b *Brake) Served() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.servedAt = time.Now(); b.servedAt.Sub(b.takenAt) < firstQuiet {
+		b.machine.Served(b.servedAt, b.servedAt)
+	}
+}
 
 // Take counts a frame of a large result, and returns the time before which that result must take no other.
 func (b *Brake) Take(bytes int) (next time.Time) {
@@ -81,24 +90,21 @@ func (b *Brake) watch(p *panel) {
 	ctx, stopCalls := context.WithCancel(b.ctx)
 	defer stopCalls()
 	for _, m := range p.members {
-		b.workers.Go(func() { b.call(ctx, p, m) })
+		b.workers.Go(func() { b.call(ctx, m) })
 	}
-	served := b.served.Load()
 	for watching := true; watching && sleep(ctx, time.Until(NextReview(time.Now()))); {
 		b.mu.Lock()
-		now, before := time.Now(), served
-		served = b.served.Load()
-		seen := p.observe(now)
-		seen.Busy = seen.Busy || served != before
-		b.machine.Review(now, seen)
-		watching = now.Sub(b.takenAt) < idleTime || now.Before(b.machine.paidAt)
-		b.watching = watching
+		now := time.Now()
+		b.machine.Review(now, p.delay(now))
+		b.watching = now.Sub(latest(b.takenAt, b.machine.paidAt)) < idleTime
+		watching = b.watching
 		b.mu.Unlock()
 	}
 }
 
 // call times one member of the panel, again and again.
-func (b *Brake) call(ctx context.Context, p *panel, m *member) {
+func (b *Brake) call(ctx context.Context, m *member) {
+	began := time.Now()
 	for gap := time.Duration(0); sleep(ctx, gap); {
 		b.mu.Lock()
 		m.asked = time.Now()
@@ -107,10 +113,16 @@ func (b *Brake) call(ctx context.Context, p *panel, m *member) {
 		now := time.Now()
 
 		b.mu.Lock()
-		isFirst := !m.known
-		if gap = period; err != nil {
+		if err != nil {
 			m.failed()
-		} else if p.answered(m, now, load); isFirst || b.machine.Rate(now) > 0 {
+		} else {
+			m.answered(now, load)
+			// The small queries from before a result began may be those that planned it.
+			if servedAt := now.Add(-load.Idle); m.node.Role == topology.Storage || servedAt.After(began) {
+				b.machine.Served(now, servedAt)
+			}
+		}
+		if gap = period; err == nil && b.machine.Rate(now) > 0 {
 			gap = callGap
 		}
 		// At even gaps, the calls could keep meeting the same phase of the writes.

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -15,27 +14,23 @@ const loadMethod = "yield.load"
 
 // A Load is what a node says about the work that comes before large results.
 type Load struct {
-	// Served changes whenever the node has served a write or a small query.
-	Served uint64
-	// SyncTime is how long its disk has lately taken to save a write, or zero.
+	// Idle is the time since it last served a write or a small query.
+	Idle time.Duration
+	// SyncTime is how long its disk took to save that write.
 	SyncTime time.Duration
 }
 
 // Serve answers the Brakes of other nodes. load must be quick.
 func Serve(network wire.Network, load func() Load) {
 	network.Handle(loadMethod, func(context.Context, *topology.Node, []byte) ([]byte, error) {
-		l := load()
-		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, l.Served), uint64(l.SyncTime)), nil
+		return binary.Append(nil, binary.LittleEndian, load())
 	})
 }
 
-func askLoad(ctx context.Context, network wire.Network, node *topology.Node) (Load, error) {
+func askLoad(ctx context.Context, network wire.Network, node *topology.Node) (load Load, _ error) {
 	reply, err := network.Call(ctx, node, loadMethod, nil)
-	if err != nil {
-		return Load{}, err
+	if err == nil {
+		_, err = binary.Decode(reply, binary.LittleEndian, &load)
 	}
-	if len(reply) < 16 {
-		return Load{}, fault.New(fault.Internal, "malformed load")
-	}
-	return Load{binary.LittleEndian.Uint64(reply), time.Duration(binary.LittleEndian.Uint64(reply[8:]))}, nil
+	return load, err
 }

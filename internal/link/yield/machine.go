@@ -9,7 +9,10 @@
 // A Machine makes the decisions, a panel does the measuring, and a Brake joins the two to a clock and a network.
 package yield
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// The delay may exceed its baseline by a share of that, plus some slack.
@@ -17,6 +20,8 @@ const (
 	allowedSlack = 500 * time.Microsecond
 	// gain is how much one review changes the rate, if the delay is off by the whole allowance.
 	gain = 0.06
+	// The allowance is as above at usualRate, and falls with the rate to this power.
+	usualRate, evening = 64 << 20, 0.15
 )
 
 const (
@@ -28,32 +33,32 @@ const (
 	cyclePeriods, pausePeriods = 32, 2
 
 	// Rates are in bytes a second. leastRate lets an export end, whatever is wrong with the cluster.
-	leastRate, firstRate = 2 << 20, 16 << 20
-	// One review changes the rate by a factor within these bounds.
-	deepestCut, steepestRise = 0.6, 1.6
+	leastRate, firstRate = 1 << 20, 16 << 20
+	// One review changes the rate by a factor within these bounds. While it rises, the windows of each
+	// tier grow with it, so the tiers below run ahead, and a steeper rise would flood them.
+	deepestCut, steepestRise = 0.6, 1.35
+	// firstCalm makes the first rate rise quickly.
+	firstCalm = 4
+	// achievedDecay is what is left, after each period, of the highest rate achieved.
+	achievedDecay = 0.85
 	// burst is how much unused time a result may make up for, since timers fire late.
 	burst = 20 * time.Millisecond
 
-	// Results yield until nothing else has been served for quietTime. What was learned is kept for memoryTime.
-	quietTime, memoryTime = 2 * time.Second, 30 * time.Second
+	// Results yield until nothing else has been served for quietTime, or for firstQuiet after a lone write or query.
+	firstQuiet, quietTime = 400 * time.Millisecond, 2 * time.Second
+	// memoryTime is how long the rate and the baseline are kept after that.
+	memoryTime = 30 * time.Second
 )
-
-// An Observation is what the panel showed during one period.
-type Observation struct {
-	// Delay is the usual time of a call, or zero if no node answers.
-	Delay time.Duration
-	// Busy says that some node has served a write or a small query.
-	Busy bool
-}
 
 // A Machine sets the rate of one server's large results. It has no clock, and does no I/O.
 //
 // It compares the delay with a baseline: what the delay is while large results pause. A delay that they don't
 // cause, such as that of distance, of overload or of sick machines, is in the baseline too, and so costs them nothing.
 type Machine struct {
-	busyAt time.Time // when the panel was last busy
-	rate   float64
-	// baseline is zero until the first observation. smoothed is a short average of the delay.
+	// servedAt is the time of the last write or small query, and results yield until yieldsTo.
+	servedAt, yieldsTo time.Time
+	rate               float64
+	// baseline is zero until the first pause has ended. smoothed is a short average of the delay.
 	baseline, smoothed time.Duration
 	// calm counts the periods in a row that left most of the allowed delay unused.
 	calm int
@@ -69,7 +74,7 @@ type Machine struct {
 
 // Rate returns the bytes a second that large results may take together, or zero for no limit.
 func (m *Machine) Rate(now time.Time) float64 {
-	if now.Sub(m.busyAt) >= quietTime {
+	if !now.Before(m.yieldsTo) {
 		return 0
 	}
 	return m.rate
@@ -89,30 +94,38 @@ func (m *Machine) Take(now time.Time, bytes int) (next time.Time) {
 // NextReview returns the end of the period in which now lies.
 func NextReview(now time.Time) time.Time { return now.Truncate(period).Add(period) }
 
-// Review ends a period.
-func (m *Machine) Review(now time.Time, seen Observation) {
-	began, wasYielding := m.reviewed, m.Rate(now) > 0
-	achieved := float64(m.taken) / now.Sub(began).Seconds()
-	m.reviewed, m.taken = now, 0
-	if seen.Busy {
-		if now.Sub(m.busyAt) > memoryTime {
-			*m = Machine{rate: firstRate, reviewed: now, calm: 4}
-		}
-		m.busyAt = now
-	}
-	paused := m.resumeAt.Sub(began) > period/2
+// Served reports that some node served a write or a small query at that time.
+func (m *Machine) Served(now, at time.Time) {
 	switch {
-	case !wasYielding || seen.Delay == 0:
-		return
-	case paused && m.resumeAt.Sub(now) > period/2: // queues are draining
-	case paused:
-		m.learnBaseline(seen.Delay)
-	default:
-		m.achieved = max(achieved, 0.85*m.achieved)
-		m.adjust(seen.Delay)
+	case now.Sub(at) > firstQuiet:
+	case now.Sub(m.servedAt) > memoryTime:
+		*m = Machine{
+			servedAt: at, yieldsTo: at.Add(firstQuiet), rate: firstRate, calm: firstCalm,
+			reviewed: now, resumeAt: now.Add(NextReview(now).Sub(now) + period),
+		}
+	case at.Sub(m.servedAt) > period/2: // or else it may be the same one, as another answer tells of it
+		m.servedAt, m.yieldsTo = at, at.Add(quietTime)
 	}
-	if intoCycle := now.Sub(now.Truncate(cyclePeriods * period)); m.isBinding() && intoCycle < period {
-		m.resumeAt = now.Add(pausePeriods*period - intoCycle)
+}
+
+// Review ends a period, in which calls took delay. That is zero if no node answers.
+func (m *Machine) Review(now time.Time, delay time.Duration) {
+	began := m.reviewed
+	achieved := float64(m.taken) / now.Sub(began).Seconds()
+	if m.reviewed, m.taken = now, 0; m.Rate(now) == 0 {
+		return
+	}
+	switch {
+	case delay == 0:
+	case m.resumeAt.Sub(now) > period/2: // queues are draining
+	case m.resumeAt.Sub(began) > period/2:
+		m.learnBaseline(delay)
+	default:
+		m.achieved = max(achieved, achievedDecay*m.achieved)
+		m.adjust(delay)
+	}
+	if intoCycle := now.Sub(now.Truncate(cyclePeriods * period)); intoCycle < period {
+		m.resumeAt = latest(m.resumeAt, now.Add(pausePeriods*period-intoCycle))
 	}
 }
 
@@ -120,19 +133,28 @@ func (m *Machine) Review(now time.Time, seen Observation) {
 // Only then are all windows full, so that a pause stops the whole tree.
 func (m *Machine) isBinding() bool { return m.achieved > 0.7*m.rate }
 
-func (m *Machine) learnBaseline(delay time.Duration) { m.baseline += (delay - m.baseline) / 3 }
+// learnBaseline takes the delay at the end of a pause. One is noisy, so it counts in full only if the old baseline is clearly wrong.
+func (m *Machine) learnBaseline(delay time.Duration) {
+	switch {
+	case m.baseline == 0 || delay < m.baseline/2:
+		m.baseline, m.smoothed = delay, delay
+	case delay > m.baseline && !m.isBinding(): // the tree may still have been filling its windows
+	case delay > 2*m.baseline && m.rate <= leastRate:
+		m.baseline = delay
+	default:
+		m.baseline = (2*m.baseline + delay) / 3
+	}
+}
 
 // adjust moves the rate in proportion to the room that is left below the allowed delay.
 func (m *Machine) adjust(delay time.Duration) {
-	if m.baseline == 0 {
-		m.baseline, m.smoothed = delay, delay
-	}
-	m.smoothed += (delay - m.smoothed) / 2
-	// At the least rate, the results are not what others wait for.
-	if m.smoothed < m.baseline || m.rate <= leastRate {
-		m.learnBaseline(m.smoothed)
+	// A delay below the baseline needs no pause to prove it.
+	if m.smoothed = (m.smoothed + delay) / 2; m.smoothed < m.baseline {
+		m.baseline = (2*m.baseline + m.smoothed) / 3
 	}
 	allowance := allowedShare*float64(m.baseline) + float64(allowedSlack)
+	// A slow server allows a little more than a fast one. Otherwise, whichever had the highest baseline would take all.
+	allowance *= math.Pow(usualRate/m.rate, evening)
 	room := min(1.5, 1-float64(delay-m.baseline)/allowance)
 	if m.calm++; room < 0.5 {
 		m.calm = 0

@@ -18,14 +18,12 @@ type panel struct {
 	// ignored is how many of the slowest don't count: as many as one machine has. An export must not
 	// crawl for the sake of a sick machine, since the tree would then never find it slow, and route around it.
 	ignored int
-	busy    bool
 }
 
 type member struct {
 	node *topology.Node
-	// served is from its last answer, if known is set.
-	served uint64
-	known  bool
+	// known says that it has answered its last call.
+	known bool
 
 	asked time.Time // zero while no call is under way
 	// These are about the period so far.
@@ -67,19 +65,20 @@ func spread(nodes []*topology.Node, n int, random *rand.Rand) []*topology.Node {
 }
 
 // answered ends a member's call. The first after a failure is not timed, since it may have had to connect.
-func (p *panel) answered(m *member, now time.Time, load Load) {
+func (m *member) answered(now time.Time, load Load) {
 	if m.known {
-		m.total += now.Sub(m.asked) + load.SyncTime
-		m.calls++
-		p.busy = p.busy || load.Served != m.served
+		m.total += now.Sub(m.asked)
+		if m.calls++; load.Idle < quietTime {
+			m.total += load.SyncTime
+		}
 	}
-	m.asked, m.served, m.known = time.Time{}, load.Served, true
+	m.asked, m.known = time.Time{}, true
 }
 
 func (m *member) failed() { m.asked, m.known = time.Time{}, false }
 
-// observe ends a period.
-func (p *panel) observe(now time.Time) Observation {
+// delay ends a period, and returns the mean time of a call in it, or zero if no node answers.
+func (p *panel) delay(now time.Time) (mean time.Duration) {
 	var delays []time.Duration
 	for _, m := range p.members {
 		if m.calls > 0 {
@@ -89,13 +88,11 @@ func (p *panel) observe(now time.Time) Observation {
 		}
 		m.total, m.calls = 0, 0
 	}
-	seen := Observation{Busy: p.busy}
-	p.busy = false
 	slices.Sort(delays)
 	// The dead are among those that are ignored.
 	counted := delays[:min(len(delays), len(p.members)-p.ignored)]
 	for _, delay := range counted {
-		seen.Delay += delay / time.Duration(len(counted))
+		mean += delay / time.Duration(len(counted))
 	}
-	return seen
+	return mean
 }

@@ -182,6 +182,7 @@ func (s *session) synced(began time.Time) {
 	s.now = time.Now()
 	s.syncTime = s.now.Sub(began)
 	s.leadership.Synced(s.now, s.syncTime)
+	s.lastSync.Store(&logSync{s.now, s.syncTime})
 }
 
 // due reports whether t has come. If not, the loop wakes then.

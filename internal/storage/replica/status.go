@@ -55,9 +55,23 @@ type Status struct {
 
 // counters outlast sessions.
 type counters struct {
+	lastSync              atomic.Pointer[logSync]
 	damages, fetchedBytes atomic.Int64
 	refilling             atomic.Pointer[refillProgress]
 	checked               atomic.Pointer[time.Time]
+}
+
+type logSync struct {
+	at   time.Time
+	took time.Duration
+}
+
+// LastSync returns when the log last saved entries, and how long that took. Both are zero if it never has.
+func (r *Replica) LastSync() (at time.Time, took time.Duration) {
+	if last := r.lastSync.Load(); last != nil {
+		return last.at, last.took
+	}
+	return time.Time{}, 0
 }
 
 // Ready reports whether the replica has caught up, and has a disk that works.

@@ -1,0 +1,114 @@
+// Package priority_test checks when real exports yield, and that they still end with the right answer.
+// How fast they go is for package yield's simulation and the benchmark.
+package priority_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+)
+
+func TestMain(m *testing.M) { e2e.Main(m) }
+
+const (
+	series = "4000000"
+	rate   = "sluice_large_result_rate_bytes"
+	// exporter takes no writes, and no other query.
+	exporter = "root-1"
+)
+
+func up(t *testing.T) *e2e.Cluster {
+	return e2e.Up(t, "--shards", "2", "--leaves", "1", "--mids", "0", "--roots", "2", "--synthetic-series", series)
+}
+
+// startEndlessExport returns once an export that would take minutes has become large.
+func startEndlessExport(t *testing.T, c *e2e.Cluster) {
+	cmd := e2e.Command(t, "export", "--server", c.Node(exporter).URL, "--match", `{source="synthetic"}`,
+		"--start", "2026-01-01", "--end", "2026-12-31", "--format", "native")
+	out, err := cmd.StdoutPipe()
+	if err = errors.Join(err, cmd.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Wait() }) // the test's context has killed it
+	if _, err := io.CopyN(io.Discard, out, 16<<20); err != nil {
+		t.Fatal(err)
+	}
+	go func() { _, _ = bufio.NewReader(out).WriteTo(io.Discard) }()
+}
+
+func isHeld(t *testing.T, c *e2e.Cluster) bool {
+	var state status.Cluster
+	if err := json.Unmarshal([]byte(c.Sluice("status", "--json").Succeeded().Stdout), &state); err != nil {
+		t.Fatal(err)
+	}
+	for _, q := range state.Queries {
+		if q.Server == exporter && q.WaitsFor == "priority" {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAnExportYieldsToWorkOnOtherServersForAsLongAsThatLasts(t *testing.T) {
+	t.Parallel()
+	var writes int64
+	for name, work := range map[string]func(*e2e.Cluster){
+		"writes": func(c *e2e.Cluster) {
+			writes++
+			c.Save(e2e.Samples{{Name: "up", Time: writes}: 1})
+		},
+		"small queries": func(c *e2e.Cluster) {
+			c.Sluice("export", "--match", `grid_voltage_volts{device="ied-00000007"}`, "--day", "2026-01-05", "--format", "none").Succeeded()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := up(t)
+			startEndlessExport(t, c)
+			awaitFullSpeed := func() {
+				e2e.Eventually(t, func() error {
+					if limit := c.Metric(exporter, rate); limit != 0 || isHeld(t, c) {
+						return fmt.Errorf("alone, the export is held to %v bytes a second", limit)
+					}
+					return nil
+				})
+			}
+			awaitFullSpeed()
+			e2e.Eventually(t, func() error {
+				if work(c); !isHeld(t, c) || c.Metric(exporter, rate) == 0 {
+					return errors.New("the export does not yield")
+				}
+				return nil
+			})
+			awaitFullSpeed()
+		})
+	}
+}
+
+func TestAnExportEndsBesideWritesAndAFrozenReplica(t *testing.T) {
+	t.Parallel()
+	c := up(t)
+	query := []string{"--match", `{plan="p07"}`, "--day", "2026-01-05"}
+	want := e2e.Run(t, append([]string{"reference", "--synthetic-series", series}, query...)...).Succeeded().Stdout
+	c.Pause("storage-0-a")
+	c.Save(e2e.Samples{{Name: "a", Time: 0}: 1, {Name: "b", Time: 0}: 1, {Name: "c", Time: 0}: 1})
+
+	ended := make(chan e2e.Outcome, 1)
+	export := e2e.Command(t, append([]string{"export", "--server", c.Node(exporter).URL, "--format", "none"}, query...)...)
+	go func() { ended <- e2e.Finish(t, export) }()
+	yielded := false
+	for at := int64(1); len(ended) == 0; at++ {
+		c.Save(e2e.Samples{{Name: "a", Time: at}: 1, {Name: "b", Time: at}: 1, {Name: "c", Time: at}: 1})
+		yielded = yielded || c.Metric(exporter, rate) > 0
+	}
+	if got := (<-ended).Succeeded().LastLine(); got != strings.TrimSpace(want) || !yielded {
+		t.Errorf("the export (which yielded: %t) ends with %s, want %s", yielded, got, want)
+	}
+}
