@@ -10,6 +10,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
+// patternByteCost is what parsing a regular expression may take for each byte of it.
+const patternByteCost = 128
+
 // Cost bounds, from their length alone, the memory of measuring selectors with
 // Expand. With the Expansion's Bytes, it bounds what Compile's result holds.
 func Cost(selectors []Selector) int64 {
@@ -20,7 +23,7 @@ func Cost(selectors []Selector) int64 {
 		}
 	}
 	for _, pattern := range Patterns(selectors) {
-		cost += 4<<10 + 128*int64(len(pattern))
+		cost += 4<<10 + patternByteCost*int64(len(pattern))
 	}
 	return cost
 }

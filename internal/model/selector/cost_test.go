@@ -2,6 +2,7 @@ package selector
 
 import (
 	"fmt"
+	"math"
 	"runtime"
 	"strings"
 	"testing"
@@ -53,7 +54,8 @@ func TestCostBoundsWhatAFilterHolds(t *testing.T) {
 			}
 			continue
 		}
-		cost := Cost(selectors) + grown.Bytes
+		closer, _ := HeldBytes(selectors, math.MaxInt64)
+		cost := min(Cost(selectors)+grown.Bytes, closer)
 		if t.Logf("%.40s (%d bytes) holds %d bytes and costs %d, with %+v", pattern, len(pattern), held, cost, grown); held > cost {
 			t.Error("that is more than its cost")
 		}

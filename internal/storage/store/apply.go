@@ -55,7 +55,7 @@ func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (result Res
 		result, err = s.applySamples(ctx, index, cmd)
 		result.Unsure = kind == command.Write && index <= s.Mended()
 	default:
-		err = s.applyDecision(ctx, index, cmd)
+		err = s.applyDecision(index, cmd)
 	}
 	if err != nil {
 		return Result{}, fmt.Errorf("entry %d: %w", index, s.notice(err))
@@ -87,9 +87,7 @@ func (s *Store) advance(index uint64) {
 func (s *Store) touch() {
 	if m := s.view.Load().active; m.changed.IsZero() {
 		m.changed = time.Now()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.armTimerLocked()
+		s.jobs.armTimer()
 	}
 }
 
@@ -110,24 +108,19 @@ func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte) (Res
 }
 
 // applyDecision applies a command without samples. One that removes something freezes the memtable,
-// so it soon becomes durable, and the jobs may then take its bytes off the disk.
-func (s *Store) applyDecision(ctx context.Context, index uint64, cmd []byte) error {
+// so it soon becomes durable, and the jobs may then take its bytes off the disk. It never waits.
+func (s *Store) applyDecision(index uint64, cmd []byte) error {
 	next, left := s.machine.state, frozen{}
 	next.Index = index
 	if err := next.decide(cmd, &left); err != nil {
 		return err
 	}
-	removes := next.Removed == index || left.dropped.Bitmap != nil
-	if removes {
-		if err := s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) < maxFrozen }); err != nil {
-			return err
-		}
-	}
+	left.removes = next.Removed == index || left.dropped.Bitmap != nil
 	if left.dropped.Bitmap != nil {
 		s.cache.drop(next.Generation, left.dropped)
 	}
 	s.machine.state = next
-	if removes {
+	if left.removes {
 		s.freeze(left)
 		return nil
 	}
@@ -184,16 +177,9 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 	}
 }
 
-const (
-	// Writes wait when so many memtables wait to be sealed. Deletions may add
-	// more, so that they are still applied when the disk is full.
-	maxFrozenByWrites = 4
-	maxFrozen         = 10
-
-	// maxReplayCost bounds the time that it takes to apply a memtable's commands again after a
-	// crash. The unit is a live sample, which takes about 50 ns.
-	maxReplayCost = 56 << 20
-)
+// maxReplayCost bounds the time that it takes to apply a memtable's commands again after a
+// crash. The unit is a live sample, which takes about 50 ns.
+const maxReplayCost = 56 << 20
 
 // makeRoom freezes the active memtable if it is full, and waits until the memtables fit their memory.
 func (s *Store) makeRoom(ctx context.Context) error {
@@ -203,12 +189,18 @@ func (s *Store) makeRoom(ctx context.Context) error {
 	full := m.bytes.Load() > limit || m.replayCost > maxReplayCost ||
 		m.series.Len() >= table.MaxFresh || m.samples.Crowded()
 	if full {
-		if err := s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) < maxFrozenByWrites }); err != nil {
+		if err := s.jobs.awaitSeals(ctx, (*view).maySealMore); err != nil {
 			return err
+		}
+		if m.days.scattered() {
+			s.jobs.update(func() { s.jobs.calendar.scattered = true }) // without waiting for a tick
 		}
 		s.freeze(frozen{})
 	}
-	return s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) == 0 || v.memtableBytes() <= total })
+	return s.jobs.awaitSeals(ctx, func(v *view) bool {
+		_, count := v.countFrozen()
+		return count == 0 || count < maxFrozen && v.memtableBytes() <= total
+	})
 }
 
 // freeze starts a new memtable, and has the active one sealed with what its last command has left.
@@ -225,9 +217,7 @@ func (s *Store) freeze(f frozen) {
 	})
 	s.lastEdit.Store(state.LastEdit)
 	s.applied.Store(state.Index)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.startJobsLocked()
+	s.jobs.update(nil)
 }
 
 // Flush makes Durable reach what Applied was at the call.
@@ -237,7 +227,7 @@ func (s *Store) Flush(ctx context.Context) error {
 	}
 	var err error
 	if !s.view.Load().active.changed.IsZero() {
-		err = s.awaitFrozen(ctx, func(v *view) bool { return len(v.frozen) < maxFrozenByWrites })
+		err = s.jobs.awaitSeals(ctx, (*view).maySealMore)
 		if err == nil {
 			s.freeze(frozen{})
 		}
@@ -248,5 +238,5 @@ func (s *Store) Flush(ctx context.Context) error {
 		return err
 	}
 	last := waiting[len(waiting)-1]
-	return s.awaitFrozen(ctx, func(v *view) bool { return !slices.Contains(v.frozen, last) })
+	return s.jobs.awaitSeals(ctx, func(v *view) bool { return !slices.Contains(v.frozen, last) })
 }

@@ -246,10 +246,7 @@ func (f *fleet) scans(name string, day int64) {
 func (f *fleet) finishDay(day int64) {
 	s := f.store
 	check(f, s.Flush(f.Context()))
-	s.mu.Lock()
-	s.jobs.finished = []int64{firstDay + day*chunk.Window}
-	s.startJobsLocked()
-	s.mu.Unlock()
+	s.jobs.update(func() { s.jobs.calendar.due = map[int64]bool{firstDay + day*chunk.Window: true} })
 }
 
 func BenchmarkLive(b *testing.B) {

@@ -10,10 +10,19 @@ func (b budget) job() int64 { return min(int64(b)/20, 16<<20) }
 func (b budget) buffer() int { return int(min(max(b.job()/16, 4<<10), 256<<10)) }
 
 // reading is for the cursors of the jobs and of Apply, which grow with the length of keys.
-func (b budget) reading() int64 { return min(int64(b)/6, (1+maxMerges)*ScanBytes) }
+func (b budget) reading() int64 { return min(int64(b)/6, (1+maxJobs)*ScanBytes) }
 
 // command is what one command may add to the memtables beyond their limit, or an index holds twice while it grows.
 func (b budget) command() int64 { return min(int64(b)/5, 8<<20) }
+
+// diskMargin is the free space that is kept beyond what the memtables need, for the commands that are under way.
+func (b budget) diskMargin() int64 { return b.command() }
+
+// tombstones is for the selectors of the deletions that wait to be purged. They
+// take the first freeTombstoneBytes from the process's slack, and the rest from the memtables.
+func (b budget) tombstones() int64 { return max(int64(b)/8, freeTombstoneBytes) }
+
+const freeTombstoneBytes = 4 << 20
 
 // The three indexes in memory grow with the number of series, up to these limits. Beyond them,
 // more writes have to look at the disk.
@@ -31,6 +40,7 @@ func (s *Store) indexBytes(v *view) int64 {
 // series, so the active memtable gets most of the room and not half.
 func (s *Store) memtableLimits(v *view) (freeze, wait int64) {
 	b := s.budget
-	wait = int64(b) - (1+maxMerges)*b.job() - b.reading() - b.command() - s.indexBytes(v)
+	wait = int64(b) - (1+maxJobs)*b.job() - b.reading() - b.command() - s.indexBytes(v)
+	wait -= max(v.tombstoneBytes()-freeTombstoneBytes, 0)
 	return wait * 7 / 10, wait
 }

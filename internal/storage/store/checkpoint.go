@@ -17,7 +17,8 @@ import (
 
 // contents are the store on disk, as its manifest has it. All their parts are immutable.
 type contents struct {
-	State state
+	Version uint32 `json:"-"` // of the format; it is in the manifest's header
+	State   state
 	// Tables are in the order of their numbers. Dropped are their series that no longer exist.
 	Tables  []*tableFile
 	Dropped numberSet `json:",omitzero"`
@@ -42,7 +43,11 @@ type handle struct {
 	disk, bulk *disk.File   // bulk is nil in a table
 	users      atomic.Int32 // checkpoints
 	damaged    atomic.Bool
-	busy       bool // a job will replace it; under Store.mu
+
+	// These are under scheduler.mu.
+	busy       bool   // a job will replace it
+	affected   bool   // it is known to hold deleted or replaced samples
+	lackedRoom uint64 // the last removal for which a purge has found too little room
 
 	filter  atomic.Pointer[table.Filter] // of a table, once it is loaded
 	covered atomic.Bool                  // machine.newest includes this segment
@@ -61,9 +66,10 @@ type segmentFile struct {
 	record
 	segment.Info
 	// The segment has no sample that a deletion up to the index Deleted has taken, and none that a
-	// replacement up to Replaced has overwritten. Overrides is the index of its own last replacement.
-	Deleted, Replaced, Overrides uint64
-	Half                         half `json:",omitzero"`
+	// replacement up to Replaced has overwritten.
+	Deleted, Replaced uint64
+	overrides
+	Half half `json:",omitzero"`
 }
 
 func (f *segmentFile) open() *segment.File {
@@ -93,16 +99,6 @@ func (c *contents) files(yield func(file) bool) {
 			return
 		}
 	}
-}
-
-// overriders returns the later segments that may replace samples which f still holds.
-func (c *contents) overriders(f *segmentFile) (later []*segmentFile) {
-	for _, other := range c.Segments[slices.Index(c.Segments, f)+1:] {
-		if other.Overrides > f.Replaced && other.Times.Overlaps(f.Times) {
-			later = append(later, other)
-		}
-	}
-	return later
 }
 
 func (c *contents) filterBytes() (bytes int64) {
@@ -218,8 +214,8 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 }
 
 // commit durably changes the contents, and removes the files that have left them. The change may add
-// new files, which must be finished but not open. If sealed is not nil, it leaves the view at the same moment.
-func (s *Store) commit(added []file, sealed *frozen, change func(*contents)) error {
+// new files, which must be finished but not open. The sealed memtables leave the view at the same moment.
+func (s *Store) commit(added []file, sealed []*frozen, change func(*contents)) error {
 	old, err := s.replaceCheckpoint(added, sealed, change)
 	if err != nil {
 		for _, f := range added {
@@ -237,7 +233,9 @@ func (s *Store) commit(added []file, sealed *frozen, change func(*contents)) err
 	return nil
 }
 
-func (s *Store) replaceCheckpoint(added []file, sealed *frozen, change func(*contents)) (old *checkpoint, _ error) {
+func (s *Store) replaceCheckpoint(
+	added []file, sealed []*frozen, change func(*contents),
+) (old *checkpoint, _ error) {
 	for _, f := range added {
 		if err := s.openFile(f); err != nil {
 			return nil, err
@@ -258,18 +256,19 @@ func (s *Store) replaceCheckpoint(added []file, sealed *frozen, change func(*con
 	c.Tables, c.Segments, c.Tombstones = slices.Clone(c.Tables), slices.Clone(c.Segments), slices.Clone(c.Tombstones)
 	change(&c)
 	c.Tombstones = where(c.Tombstones, func(t *tombstone) bool { return slices.ContainsFunc(c.Segments, t.hides) })
+	if s.usesVersion3() {
+		c.Version = 3
+	}
 	if err := s.writeManifest(&manifest{s.id, c}); err != nil {
 		return nil, err
 	}
-	s.publish(func(v *view) {
-		v.checkpoint = newCheckpoint(c)
-		if sealed != nil {
-			v.frozen = slices.Clone(v.frozen[1:])
-		}
-	})
-	kept := slices.Collect(c.files)
+	s.publish(func(v *view) { v.checkpoint, v.frozen = newCheckpoint(c), slices.Clone(v.frozen[len(sealed):]) })
+	kept := make(map[int64]bool)
+	for f := range c.files {
+		kept[f.Number] = true
+	}
 	for f := range old.files {
-		if !slices.ContainsFunc(kept, func(k file) bool { return k.Number == f.Number }) {
+		if !kept[f.Number] {
 			s.discard(f.disk.Path)
 		}
 	}
@@ -277,6 +276,11 @@ func (s *Store) replaceCheckpoint(added []file, sealed *frozen, change func(*con
 		s.keepReserve()
 	}
 	return old, nil
+}
+
+// usesVersion3 reports whether the store may write what only this release and later ones can use.
+func (s *Store) usesVersion3() bool {
+	return s.view.Load().Version >= 3 || s.opts.Version3 == nil || s.opts.Version3()
 }
 
 func (s *Store) discardAll(files []file) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
 // dayCounts finds the days that hold a large share of some samples, in fixed memory. It is Misra
@@ -55,7 +54,22 @@ func (d *dayCounts) above(share int64) (days []int64) {
 	return days
 }
 
-// wholeDays widens r to midnights.
-func wholeDays(r piece.Range) piece.Range {
-	return piece.Range{Start: chunk.WindowStart(r.Start), End: chunk.WindowStart(r.End) + chunk.Window - 1}
+// addAll adds what another has counted.
+func (d *dayCounts) addAll(other *dayCounts) {
+	total := d.total + other.total
+	for _, c := range &other.counters {
+		d.add(c.start, c.samples)
+	}
+	d.total = total
+}
+
+// scattered reports whether over a quarter of the samples lie outside the days with many.
+func (d *dayCounts) scattered() bool {
+	rest := d.total
+	for _, c := range &d.counters {
+		if c.samples*busyShare > d.total {
+			rest -= c.samples
+		}
+	}
+	return rest*4 > d.total
 }

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,12 +15,8 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
 
-// FormatVersion is the version of everything in a store's folder, and of its commands.
-const FormatVersion = 2
-
 const (
 	manifestName  = "MANIFEST"
-	manifestMagic = "sluice store\n"
 	lockName      = "LOCK"
 	tableSuffix   = ".table"
 	segmentSuffix = ".samples"
@@ -54,47 +47,6 @@ func (id Identity) String() string {
 // holds reports whether a series belongs to this shard.
 func (id Identity) holds(key series.Key) bool {
 	return series.Placement{Shards: id.Shards, By: id.ShardBy}.Shard(key) == id.Shard
-}
-
-// A manifest names the files that make up the store. Any other is debris.
-type manifest struct {
-	Identity Identity
-	contents
-}
-
-// encode returns the manifest twice over, so that it survives a damaged block. A last checksum covers both copies.
-// The first release checks that one before it reads the version, and would otherwise take a newer store for damaged.
-func (m *manifest) encode() ([]byte, error) {
-	text, err := json.Marshal(m)
-	if err != nil {
-		return nil, err
-	}
-	header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), FormatVersion)
-	return disk.Seal(bytes.Repeat(disk.Seal(append(header, text...)), 2)), nil
-}
-
-func decodeManifest(path string, data []byte) (*manifest, error) {
-	size := max(0, len(data)-disk.ChecksumBytes) / 2
-	for _, sealed := range [][]byte{data[:size], data[size : 2*size], data} { // version 1 has one copy
-		text, intact := disk.Unseal(sealed)
-		text, known := bytes.CutPrefix(text, []byte(manifestMagic))
-		if !intact || !known || len(text) < 4 {
-			continue
-		}
-		switch version := binary.LittleEndian.Uint32(text); {
-		case version < FormatVersion:
-			return nil, fmt.Errorf("%w: %s has format %d", ErrOlderFormat, path, version)
-		case version > FormatVersion:
-			return nil, fmt.Errorf("%w: %s has format %d, and this program reads up to %d",
-				ErrNewerFormat, path, version, FormatVersion)
-		}
-		m := new(manifest)
-		if err := json.Unmarshal(text[4:], m); err != nil {
-			return nil, disk.Corrupt(path, "%v", err)
-		}
-		return m, nil
-	}
-	return nil, disk.Corrupt(path, "wrong checksum or header")
 }
 
 // A folder is the directory of one store.
@@ -157,13 +109,17 @@ func (f folder) writeManifest(m *manifest) error {
 	return err
 }
 
-// keepReserve sets space aside if it can.
+// keepReserve sets space aside if it can: enough for a manifest of twice the size.
 func (f folder) keepReserve() {
-	if info, err := f.fs.Stat(f.path(reserveName)); err == nil && info.Size() == reserveBytes {
+	size := int64(reserveBytes)
+	if info, err := f.fs.Stat(f.path(manifestName)); err == nil {
+		size *= 1 + 2*info.Size()/reserveBytes
+	}
+	if info, err := f.fs.Stat(f.path(reserveName)); err == nil && info.Size() == size {
 		return
 	}
 	if file, err := f.fs.Create(f.path(reserveName), vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = file.Write(make([]byte, reserveBytes))
+		_, _ = file.Write(make([]byte, size))
 		_ = file.Close()
 	}
 }
@@ -218,7 +174,7 @@ func Format(fs vfs.FS, dir string, id Identity) error {
 			return fmt.Errorf("%s holds a store: %w", dir, os.ErrExist)
 		}
 		empty := state{Cutoff: series.MinTime, Purged: series.MinTime, NextNumber: 1}
-		return f.writeManifest(&manifest{id, contents{State: empty}})
+		return f.writeManifest(&manifest{id, contents{Version: oldestFormat, State: empty}})
 	})
 }
 

@@ -47,7 +47,7 @@ func TestOpenSaysWhyItRefuses(t *testing.T) {
 	}
 	check(t, s.Close())
 
-	for version, want := range map[uint32]error{1: ErrOlderFormat, 3: ErrNewerFormat} {
+	for version, want := range map[uint32]error{1: ErrOlderFormat, FormatVersion + 1: ErrNewerFormat} {
 		header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), version)
 		check(t, disk.Replace(vfs.Default, dir, manifestName, disk.Seal(header)))
 		refuses(testID, want, "format")
@@ -71,7 +71,7 @@ func TestTheFirstReleaseCanReadTheManifestsVersion(t *testing.T) {
 	dir := t.TempDir()
 	check(t, Format(vfs.Default, dir, testID))
 	text, intact := disk.Unseal(must(os.ReadFile(filepath.Join(dir, manifestName))))
-	header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), FormatVersion)
+	header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), oldestFormat)
 	if !intact || !bytes.HasPrefix(text, header) {
 		t.Fatalf("the whole file's checksum holds: %v; it begins with %.20q", intact, text)
 	}

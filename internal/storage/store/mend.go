@@ -54,11 +54,11 @@ func (m *mender) stopped() error { return cmp.Or(m.ctx.Err(), m.store.stopped())
 
 // mend does nothing if the file has gone meanwhile.
 func (m *mender) mend(number int64) error {
-	c, h, err := m.store.claim(m.ctx, number)
+	c, h, err := m.store.jobs.claim(m.ctx, number)
 	if h == nil {
 		return err
 	}
-	defer m.store.unclaim(c, h)
+	defer m.store.jobs.unclaim(c, h)
 	m.contents = &c.contents
 	if i := slices.IndexFunc(c.Tables, func(f *tableFile) bool { return f.handle == h }); i >= 0 {
 		err = m.mendTable(c.Tables[i])
@@ -70,32 +70,4 @@ func (m *mender) mend(number int64) error {
 		m.store.opts.Log.Info("mended a file of the store", "file", number)
 	}
 	return err
-}
-
-// claim waits until no job uses a file, and keeps jobs from it. The handle is nil if there is no such file.
-func (s *Store) claim(ctx context.Context, number int64) (*checkpoint, *handle, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for err := s.err(); ; err = s.awaitJobLocked(ctx) {
-		c := s.view.Load().checkpoint
-		files := slices.Collect(c.files)
-		i := slices.IndexFunc(files, func(f file) bool { return f.Number == number })
-		if err != nil || i < 0 {
-			return nil, nil, err
-		}
-		if h := files[i].handle; !h.busy {
-			h.busy = true
-			c.users.Add(1)
-			return c, h, nil
-		}
-	}
-}
-
-func (s *Store) unclaim(c *checkpoint, h *handle) {
-	c.release()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	h.busy = false
-	s.jobs.failed, s.jobs.sealErr = nil, nil // the damage may have been their cause
-	s.announceLocked()
 }

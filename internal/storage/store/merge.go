@@ -1,10 +1,9 @@
 package store
 
 import (
-	"errors"
 	"slices"
+	"time"
 
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
@@ -21,27 +20,38 @@ func newMergeReader(c *contents, r removals, inputs []*segmentFile) *reader {
 	return reader
 }
 
-// mergeSegments writes one segment in the place of the newest of inputs.
-func (s *Store) mergeSegments(c *contents, r removals, inputs []*segmentFile) error {
+// mergeSegments writes a job's segments anew, in the place of the newest of them.
+func (s *Store) mergeSegments(l *layout, j job) error {
+	c, r, inputs := l.contents, l.removals, j.segments
 	reader := newMergeReader(c, r, inputs)
-	outputs, err := s.writeSegments(nil, func(w *segmentWriter) error {
-		kept := piece.Range{Start: r.purged, End: series.MaxTime}
-		return w.copy(c.Tables, nil, reader, kept)
+	outputs, err := s.writeSegments(j.cuts, func(w *segmentWriter) error {
+		w.pause = (&throttle{store: s, kind: j.kind, resumed: time.Now()}).pause
+		// A layout merges only segments of one half.
+		if w.half = l.colocation.halfOfSegment(inputs[0]); w.half == (half{}) {
+			w.divideDays(timesOf(inputs))
+		}
+		return w.copy(c.Tables, nil, reader, piece.Range{Start: r.purged, End: series.MaxTime})
 	})
 	if err != nil {
 		return err
 	}
-	durable := c.State.Index
+	durable, overriding := c.State.Index, c.overridesLeft(inputs)
+	covered := !slices.ContainsFunc(inputs, func(f *segmentFile) bool { return !f.covered.Load() })
 	return s.commit(filesOf(outputs), nil, func(c *contents) {
 		for _, out := range outputs {
-			out.Deleted, out.Replaced = r.index, durable
-			out.covered.Store(!slices.ContainsFunc(inputs, func(f *segmentFile) bool { return !f.covered.Load() }))
-			for _, f := range inputs {
-				out.Overrides = max(out.Overrides, f.Overrides)
-			}
+			out.Deleted, out.Replaced, out.overrides = r.index, durable, overriding.within(out.Times)
+			out.covered.Store(covered)
 		}
 		c.Segments = replaceFiles(c.Segments, inputs, outputs)
 	})
+}
+
+func timesOf(segments []*segmentFile) piece.Range {
+	times := noTimes
+	for _, f := range segments {
+		times = times.Hull(f.Times)
+	}
+	return times
 }
 
 // replaceFiles puts outputs in the place of the last of inputs, and removes the others.
@@ -52,61 +62,6 @@ func replaceFiles[F comparable](all, inputs, outputs []F) []F {
 	}
 	all = slices.Insert(all, last, outputs...)
 	return slices.DeleteFunc(all, func(f F) bool { return slices.Contains(inputs, f) })
-}
-
-// purge takes the deleted, replaced and expired samples out of a segment. It writes
-// the segment again only if its pages show that it may have some.
-func (s *Store) purge(c *contents, r removals, f *segmentFile) error {
-	inputs := []*segmentFile{f}
-	if f.Times.End < r.purged {
-		return s.commit(nil, nil, func(c *contents) { c.Segments = replaceFiles(c.Segments, inputs, nil) })
-	}
-	affected, err := s.isAffected(c, r, f)
-	if err != nil {
-		return err
-	}
-	if affected {
-		return s.mergeSegments(c, r, inputs)
-	}
-	clean := *f
-	clean.Deleted, clean.Replaced = max(f.Deleted, r.index), c.State.Index
-	return s.commit(nil, nil, func(c *contents) { c.Segments[slices.Index(c.Segments, f)] = &clean })
-}
-
-var errFound = errors.New("found")
-
-func (s *Store) isAffected(c *contents, r removals, f *segmentFile) (bool, error) {
-	reader := newMergeReader(c, r, []*segmentFile{f})
-	// A series that has been dropped since a deletion is not in the table, so the search would miss it.
-	dropped := slices.ContainsFunc(reader.tombstones, func(t *tombstone) bool {
-		return t.Generation < c.State.Generation
-	})
-	if f.Times.Start < r.purged || dropped {
-		return true, nil
-	}
-	var selection *table.Selection
-	if len(reader.overriders) == 0 {
-		var filter selector.Filter
-		for _, t := range reader.tombstones {
-			filter = append(filter, t.filter...)
-		}
-		selection = table.NewSelection(filter, nil, false)
-	}
-	err := s.rowsOf(tableCursors(c.Tables, nil, reader.numbers, selection))(func(row table.Row) error {
-		reader.focus(row.Key, row.Number, allTimes)
-		if reader.masked == 0 {
-			return nil
-		}
-		hides, err := reader.masks[0].MayHide()
-		if hides {
-			return errFound
-		}
-		return err
-	})
-	if errors.Is(err, errFound) {
-		return true, nil
-	}
-	return false, err
 }
 
 // mergeTables writes one table in the place of some neighbours, without the dropped series.

@@ -72,6 +72,9 @@ type replica struct {
 	*Store
 	mem    *vfs.MemFS
 	memory int64
+	// colocate are the selectors that it starts with, each twice in turn.
+	colocate []string
+	starts   int
 	// inexact is the index up to which a replay may meet other conflicts, because
 	// a mend or a purge on a full disk has run ahead of the durable index.
 	inexact uint64
@@ -98,7 +101,12 @@ func (r *replica) setFailures(share float64) {
 
 func (r *replica) open(t *testing.T) {
 	r.setFailures(0)
-	r.Store = openStore(t, Options{FS: errorfs.Wrap(r.mem, errorfs.InjectorFunc(r.inject)), Memory: r.memory})
+	opts := Options{FS: errorfs.Wrap(r.mem, errorfs.InjectorFunc(r.inject)), Memory: r.memory}
+	if text := r.colocate[r.starts/2%len(r.colocate)]; text != "" {
+		opts.Colocate = filterFor(text)
+	}
+	r.starts++
+	r.Store = openStore(t, opts)
 }
 
 func newHistory(t *testing.T, seed uint64, failing bool) *history {
@@ -122,6 +130,7 @@ func newHistory(t *testing.T, seed uint64, failing bool) *history {
 	for i := range h.replicas {
 		r := &replica{mem: vfs.NewCrashableMem(), rand: rand.New(rand.NewPCG(seed, uint64(2+i)))}
 		r.memory = pick(h, int64(8<<10), 100<<10, 10<<20)
+		r.colocate = [][]string{{""}, {"metric1", `{zone="2"}`, ""}, {"", `{id=~".*[1-4]"}`}}[(int(seed)+i)%3]
 		check(t, Format(r.mem, testDir, testID))
 		r.open(t)
 		h.replicas[i] = r

@@ -20,9 +20,9 @@ func (s *Store) stopped() error {
 }
 
 // create starts a new file.
-func (s *Store) create(suffix string) (number int64, out *tree.Output, err error) {
+func (s *Store) create(suffix string, bufferBytes int) (number int64, out *tree.Output, err error) {
 	number = s.lastFile.Add(1)
-	out, err = tree.Create(s.fs, s.filePath(number, suffix), s.budget.buffer())
+	out, err = tree.Create(s.fs, s.filePath(number, suffix), bufferBytes)
 	return number, out, err
 }
 
@@ -35,7 +35,7 @@ func (s *Store) writeTable(rows rowSource) (_ []*tableFile, err error) {
 	)
 	err = rows(func(row table.Row) (err error) {
 		if w == nil {
-			f.Number, out, err = s.create(tableSuffix)
+			f.Number, out, err = s.create(tableSuffix, s.budget.buffer())
 			if err != nil {
 				return err
 			}
@@ -62,29 +62,44 @@ func (s *Store) writeTable(rows rowSource) (_ []*tableFile, err error) {
 type segmentWriter struct {
 	store *Store
 	cuts  []int64
-	parts []segmentPart
+	parts [][2]segmentPart // for each range: all its series or else the other half, and the matching half
+
+	half       half         // that all the series are known to belong to
+	colocation *colocation  // divides the ranges for which divided is set
+	divided    []bool       // nil if there are none
+	pause      func() error // if set, is called before each pauseBytes
+
+	unpaused int
 }
+
+const (
+	pauseBytes = 256 << 10
+	rowBytes   = 26 // about what a fragment takes in its page
+)
 
 type segmentPart struct {
 	number int64
+	half   half
 	out    *tree.Output
 	writer *segment.Writer // nil until it gets a sample
 }
 
 // writeSegments writes what fill adds. The cuts must be starts of days. After a failure it leaves no file.
 func (s *Store) writeSegments(cuts []int64, fill func(*segmentWriter) error) (files []*segmentFile, err error) {
-	w := &segmentWriter{store: s, cuts: cuts, parts: make([]segmentPart, len(cuts)+1)}
+	w := &segmentWriter{store: s, cuts: cuts, parts: make([][2]segmentPart, len(cuts)+1), unpaused: pauseBytes}
 	err = fill(w)
-	for _, part := range w.parts {
-		if part.writer == nil {
-			continue
+	for _, halves := range w.parts {
+		for _, part := range halves {
+			if part.writer == nil {
+				continue
+			}
+			f := &segmentFile{record: record{Number: part.number}, Half: part.half}
+			files = append(files, f)
+			if err == nil {
+				f.Info, err = part.writer.Finish()
+			}
+			part.out.Abandon()
 		}
-		f := &segmentFile{record: record{Number: part.number}}
-		files = append(files, f)
-		if err == nil {
-			f.Info, err = part.writer.Finish()
-		}
-		part.out.Abandon()
 	}
 	if err != nil {
 		s.discardAll(filesOf(files))
@@ -93,18 +108,48 @@ func (s *Store) writeSegments(cuts []int64, fill func(*segmentWriter) error) (fi
 	return files, nil
 }
 
+// divideDays has each range that takes only one day of times written in two halves, if the store colocates.
+func (w *segmentWriter) divideDays(times piece.Range) {
+	w.colocation = w.store.view.Load().colocation
+	if w.colocation.name == "" || len(w.parts) > maxParts/2 || !w.store.usesVersion3() {
+		return
+	}
+	starts := slices.Concat([]int64{times.Start}, w.cuts, []int64{times.End + 1})
+	for i := range w.parts {
+		first, last := max(starts[i], times.Start), min(starts[i+1]-1, times.End)
+		w.divided = append(w.divided, chunk.WindowStart(first) == chunk.WindowStart(last))
+	}
+}
+
 // add appends a fragment. Fragments must come in order of key and time. It may change the bytes of encoded.
 func (w *segmentWriter) add(row table.Row, summary chunk.Summary, encoded []byte) (err error) {
+	if w.unpaused += len(encoded) + rowBytes; w.unpaused > pauseBytes && w.pause != nil {
+		w.unpaused = 0
+		if err := w.pause(); err != nil {
+			return err
+		}
+	}
 	i, _ := slices.BinarySearch(w.cuts, summary.MinTime+1)
-	part := &w.parts[i]
+	part, h := &w.parts[i][0], w.half
+	if w.divided != nil && w.divided[i] {
+		if h = w.colocation.halfOfSeries(row.Key); h.Matching {
+			part = &w.parts[i][1]
+		}
+	}
 	if part.writer == nil {
-		part.number, part.out, err = w.store.create(segmentSuffix)
+		part.number, part.out, err = w.store.create(segmentSuffix, w.bufferBytes())
 		if err != nil {
 			return err
 		}
-		part.writer = segment.NewWriter(part.out, w.store.budget.buffer())
+		part.half, part.writer = h, segment.NewWriter(part.out, w.bufferBytes())
 	}
 	return part.writer.Add(row.Key, row.Number, summary, encoded)
+}
+
+// bufferBytes is the size of each of a part's two buffers. All of them take half of the job's memory at most.
+func (w *segmentWriter) bufferBytes() int {
+	parts := int64(len(w.parts) + len(w.divided))
+	return max(min(w.store.budget.buffer(), int(w.store.budget.job()/4/parts)), 4<<10)
 }
 
 // copy adds all that r holds in span. Its series must be in the table's files, or else in fresh.

@@ -7,7 +7,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/batch"
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
@@ -15,12 +14,6 @@ import (
 
 // MaxCommandBytes is the size of the largest command.
 const MaxCommandBytes = batch.MaxBytes + 64
-
-// Every scan tries the waiting deletions on each of its series, so they are bounded in number and size.
-const (
-	maxTombstones     = 256
-	maxTombstoneBytes = 4 << 20
-)
 
 // A preparation is the scratch memory of one Prepare.
 type preparation struct {
@@ -161,48 +154,6 @@ func (p *preparation) checkRun(run batch.Run) error {
 		return fault.New(fault.BadRequest, "the NaN %#x is reserved", series.ContestedNaN)
 	}
 	return nil
-}
-
-// PrepareDeletion returns the command that deletes the selected series' samples from start to end, inclusive.
-func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64) ([]byte, error) {
-	if len(selectors) == 0 || start > end {
-		return nil, fault.New(fault.BadRequest, "a deletion needs a selector, and a start that is not after its end")
-	}
-	cmd := command.Deletion{Selectors: selectors, Start: start, End: end}.Encode()
-	cost, err := compiledBytes(cmd)
-	if err != nil {
-		return nil, err
-	}
-	if len(cmd) > MaxCommandBytes || cost > maxTombstoneBytes {
-		return nil, fault.New(fault.BadRequest, "the selectors of a deletion would take %d bytes; the limit is %d",
-			cost, maxTombstoneBytes)
-	}
-	if err := (&tombstone{Command: cmd}).compile(); err != nil {
-		return nil, err
-	}
-	waiting := s.view.Load().tombstones()
-	for _, t := range waiting {
-		bytes, _ := compiledBytes(t.Command) // it was checked as above
-		cost += bytes
-	}
-	if len(waiting) >= maxTombstones || cost > maxTombstoneBytes {
-		return nil, ErrBusy
-	}
-	return cmd, nil
-}
-
-// compiledBytes bounds the memory of a deletion's filter.
-func compiledBytes(cmd []byte) (int64, error) {
-	d, err := command.DecodeDeletion(cmd)
-	if err != nil {
-		return 0, fault.New(fault.BadRequest, "a deletion has an unknown kind of matcher")
-	}
-	cost := selector.Cost(d.Selectors)
-	if cost > maxTombstoneBytes {
-		return cost, nil
-	}
-	grown, err := selector.Expand(selector.Patterns(d.Selectors))
-	return cost + grown.Bytes, err
 }
 
 // CutoffCommand hides and refuses the samples before t. It may move the cutoff back, as far as Purged.

@@ -188,7 +188,7 @@ func TestAWaitingScanKeepsNoSealedMemtable(t *testing.T) {
 	check(t, compare(must(drain(source, nil)), m.records(req, everything)[1:]))
 }
 
-func TestADayBecomesOneSegmentSoonAfterMidnight(t *testing.T) {
+func TestADayBecomesOneSegmentHoursAfterMidnight(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s, m := newStore(t, Options{Memory: 400 << 10}), model{}
@@ -200,17 +200,24 @@ func TestADayBecomesOneSegmentSoonAfterMidnight(t *testing.T) {
 				t.Fatalf("there are %d segments at %v", n, time.Now())
 			}
 		}
-		synctest.Wait()
-		i := slices.IndexFunc(s.view.Load().Segments, func(f *segmentFile) bool { return f.Samples == 20*1440 })
-		if i < 0 || s.view.Load().Segments[i].day() != midnight-day {
+		isMerged := func() bool {
+			synctest.Wait()
+			return slices.ContainsFunc(s.view.Load().Segments, func(f *segmentFile) bool { return f.Samples == 20*1440 })
+		}
+		time.Sleep(53 * time.Minute)
+		if isMerged() {
+			t.Error("the day was merged in the hour of its export")
+		}
+		time.Sleep(5*time.Hour + 2*tickInterval)
+		if !isMerged() {
 			t.Errorf("the day is not in one segment: %+v", s.Stats())
 		}
 		holds(t, s, m)
 
-		time.Sleep((idleTicks + 1) * tickInterval)
+		time.Sleep(tickInterval)
 		synctest.Wait()
-		s.mu.Lock()
-		defer s.mu.Unlock()
+		s.jobs.mu.Lock()
+		defer s.jobs.mu.Unlock()
 		if s.jobs.timer != nil || s.view.Load().memtableBytes() > 0 || s.Durable() != s.Applied() {
 			t.Error("the idle store has a timer, or samples in memory")
 		}

@@ -2,14 +2,45 @@ package store
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
 
-// seal writes a frozen memtable to new files, and makes its last command the durable one.
-func (s *Store) seal(c *contents, f *frozen) error {
-	fresh := []*table.Fresh{f.series}
+// nextSeal returns the frozen memtables that the next seal takes. Each deletion freezes one,
+// so those go with the one before them, and a burst of deletions makes few files.
+func nextSeal(waiting []*frozen) []*frozen {
+	n := 1
+	// A series that was dropped may come back under another number, which must be in another table.
+	for n < len(waiting) && waiting[n].removes && waiting[n-1].dropped.Bitmap == nil {
+		n++
+	}
+	return waiting[:n]
+}
+
+// seal writes some frozen memtables to new files, and makes their last command the durable one.
+func (s *Store) seal(c *contents, batch []*frozen) error {
+	var (
+		fresh      []*table.Fresh
+		tombstones []*tombstone
+		days       dayCounts
+		overriding overrides
+		times      = noTimes
+	)
+	for _, f := range batch {
+		fresh, overriding = append(fresh, f.series), overriding.with(f.overrides)
+		days.addAll(&f.days)
+		times = times.Hull(f.extent().times)
+		if f.tombstone != nil {
+			tombstones = append(tombstones, f.tombstone)
+		}
+	}
+	r := newReader(nil, tombstones, 0)
+	for _, f := range batch {
+		r.addMemtable(f.memtable, false)
+	}
 	var (
 		keys    []*tableFile
 		keysErr error
@@ -17,9 +48,8 @@ func (s *Store) seal(c *contents, f *frozen) error {
 	)
 	// A burst of new series waits for this, so the two kinds of file are written side by side.
 	writing.Go(func() { keys, keysErr = s.writeTable(s.rowsOf(tableCursors(nil, fresh, allNumbers, nil))) })
-	r := newReader(nil, nil, 0)
-	r.addMemtable(f.memtable, false)
-	segments, err := s.writeSegments(sealCuts(&f.days), func(w *segmentWriter) error {
+	segments, err := s.writeSegments(sealCuts(&days), func(w *segmentWriter) error {
+		w.divideDays(times)
 		return w.copy(c.Tables, fresh, r, allTimes)
 	})
 	writing.Wait()
@@ -28,21 +58,29 @@ func (s *Store) seal(c *contents, f *frozen) error {
 		s.discardAll(added)
 		return err
 	}
-	err = s.commit(added, f, func(c *contents) {
+	last := batch[len(batch)-1]
+	err = s.commit(added, batch, func(c *contents) {
 		for _, out := range segments {
-			out.Deleted, out.Replaced, out.Overrides = f.began, f.began, f.overrides
+			out.Deleted, out.Replaced, out.overrides = last.end.Index, last.end.Index, overriding.within(out.Times)
 			out.covered.Store(true)
 		}
-		c.State, c.Dropped = f.end, c.Dropped.with(f.dropped)
+		c.State, c.Dropped = last.end, c.Dropped.with(last.dropped)
 		c.Tables, c.Segments = append(c.Tables, keys...), append(c.Segments, segments...)
-		if f.tombstone != nil {
-			c.Tombstones = append(c.Tombstones, f.tombstone)
-		}
+		c.Tombstones = append(c.Tombstones, tombstones...)
 	})
 	if err == nil && s.opts.OnDurable != nil {
 		s.opts.OnDurable()
 	}
 	return err
+}
+
+// sealCuts returns the times at which the segments of a memtable with these days start, apart
+// from the first. A day with over an eighth of the samples gets a segment of its own.
+func sealCuts(days *dayCounts) (cuts []int64) {
+	for _, day := range days.above(8) {
+		cuts = append(cuts, day, day+chunk.Window)
+	}
+	return slices.Compact(cuts)
 }
 
 func filesOf[F interface{ file() file }](some []F) (files []file) {

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"math"
+	"unsafe"
+
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -115,6 +118,7 @@ type tombstone struct {
 
 	times  piece.Range
 	filter selector.Filter
+	bytes  int64 // that it holds
 }
 
 func (t *tombstone) compile() error {
@@ -124,6 +128,8 @@ func (t *tombstone) compile() error {
 	}
 	t.times = piece.Range{Start: max(d.Start, series.MinTime), End: min(d.End, series.MaxTime)}
 	t.filter, err = selector.Compile(d.Selectors)
+	held, _ := selector.HeldBytes(d.Selectors, math.MaxInt64) // the leader has checked them
+	t.bytes = int64(unsafe.Sizeof(*t)+unsafe.Sizeof(selector.Compiled{})) + int64(len(t.Command)) + held
 	return err
 }
 

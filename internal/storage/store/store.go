@@ -43,7 +43,7 @@ var (
 	ErrNewerFormat = errors.New("the disk was written by a newer version of Sluice")
 	ErrLocked      = errors.New("the disk is in use by another process")
 	ErrClosed      = errors.New("the store is closed")
-	// ErrBusy refuses a deletion while too many earlier ones wait to be purged.
+	// ErrBusy refuses a deletion for now, while too many earlier ones wait to be sealed or purged.
 	ErrBusy = errors.New("too many deletions wait to be purged")
 	// ErrOutOfStep means that the store has yet to apply entries which a request needs, or has applied other edits.
 	ErrOutOfStep = errors.New("it is at another place in the log")
@@ -85,14 +85,14 @@ type Store struct {
 	cache             numberCache
 	scans             sync.Map // the open ones, as keys
 
-	// Locks are taken in this order: applying or scrubbing, committing, mu.
+	// Locks are taken in this order: applying or scrubbing, committing, jobs.mu, mu.
 	applying   disk.Gate
 	machine    machine // under applying
 	scrubbing  disk.Gate
 	scrub      scrub // under scrubbing
 	committing disk.Gate
 	mu         sync.Mutex
-	jobs       jobs // under mu
+	jobs       scheduler
 }
 
 // Open opens a store at its Durable index. It reads only the manifest. A file that is
@@ -133,14 +133,12 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 			s.reportDamage(f.handle, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
 		}
 	}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.jobs.changed = make(chan struct{})
-	if len(c.Segments) > 1 {
-		s.armTimerLocked()
-	}
-	s.startJobsLocked()
+	s.jobs.init(s)
+	s.jobs.update(func() {
+		if len(c.Segments) > 0 {
+			s.jobs.armTimerLocked()
+		}
+	})
 	return s, nil
 }
 
@@ -149,11 +147,8 @@ func (s *Store) Close() (err error) {
 	s.closed.Do(func() {
 		s.mu.Lock()
 		s.end(ErrClosed)
-		if s.jobs.timer != nil {
-			s.jobs.timer.Stop()
-		}
 		s.mu.Unlock()
-		s.jobs.running.Wait()
+		s.jobs.stop()
 		s.applying.Lock()
 		defer s.applying.Unlock()
 		s.committing.Lock()

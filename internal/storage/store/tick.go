@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -14,19 +13,23 @@ const (
 	tickInterval = 2 * time.Minute
 	// maxMemtableAge bounds how much of its history the replica's log has to keep.
 	maxMemtableAge = 50 * time.Minute
-	// After so many ticks without a sample, the store counts as idle.
-	idleTicks = 3
-	// A day is being written while it takes over one sample in busyShare.
-	busyShare = 16
 )
 
-func (s *Store) armTimerLocked() {
-	if s.jobs.timer != nil || s.err() != nil {
-		return
+// spread returns a part of d that differs from replica to replica, since many may share a machine.
+func spread(id Identity, d time.Duration) time.Duration {
+	return time.Duration(series.Mix(uint64(id.Shard*3+id.Replica)) % uint64(d))
+}
+
+func (q *scheduler) armTimer() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.armTimerLocked()
+}
+
+func (q *scheduler) armTimerLocked() {
+	if s := q.store; q.timer == nil && s.err() == nil {
+		q.timer = time.AfterFunc(tickInterval-spread(s.id, tickInterval/4), s.tick)
 	}
-	// Many replicas may share a disk, so they tick at different moments.
-	spread := series.Mix(uint64(s.id.Shard*3+s.id.Replica)) % uint64(tickInterval/4)
-	s.jobs.timer = time.AfterFunc(tickInterval-time.Duration(spread), s.tick)
 }
 
 func (s *Store) tick() {
@@ -34,51 +37,36 @@ func (s *Store) tick() {
 		return
 	}
 	defer s.applying.Unlock()
-	v := s.view.Load()
+	v, q := s.view.Load(), &s.jobs
 	m := v.active
+	days := m.days.above(busyShare)
+	for _, f := range v.Segments {
+		if p := periodOf(f.Times); p.level == 0 {
+			days = append(days, p.start())
+		}
+	}
 
-	s.mu.Lock()
-	s.noteDaysLocked(v)
-	idle := s.jobs.idleTicks >= idleTicks
-	holdsFinishedDay := slices.ContainsFunc(m.days.above(busyShare), s.isFinishedLocked)
-	s.jobs.timer, s.jobs.failed, s.jobs.sealErr = nil, nil, nil
-	s.mu.Unlock()
+	q.mu.Lock()
+	now := q.calendar.next(time.Now(), &s.machine.recent, days)
+	q.mu.Unlock()
+	s.machine.recent = dayCounts{}
 
 	unsealed := !m.changed.IsZero()
-	due := idle || holdsFinishedDay || m.overrides > 0 || time.Since(m.changed) >= maxMemtableAge
-	if unsealed && due && len(v.frozen) < maxFrozenByWrites {
+	holdsEndedDays := m.days.total > 0 && now.hasEnded(m.extent().times.End) ||
+		slices.ContainsFunc(m.days.above(busyShare), now.hasEnded)
+	due := now.isIdle() || holdsEndedDays || m.overrides.Overrides > 0 || time.Since(m.changed) >= maxMemtableAge
+	if unsealed && due && v.maySealMore() {
 		s.freeze(frozen{})
 		unsealed = false
 	}
+	// Nothing announces that there is room again, or that the peers have been upgraded.
+	hindered := !s.usesVersion3() || s.spareRoom() < s.Stats().DiskBytes
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.startJobsLocked()
-	if unsealed || !idle {
-		s.armTimerLocked()
-	}
-}
-
-// noteDaysLocked finds the days that have ended since the last tick, as far as the writers are concerned.
-func (s *Store) noteDaysLocked(v *view) {
-	j := &s.jobs
-	if recent := &s.machine.recent; recent.total > 0 {
-		j.busyDays, j.idleTicks = recent.above(busyShare), 0
-		*recent = dayCounts{}
-	} else {
-		j.idleTicks++
-	}
-	days := v.active.days.above(busyShare)
-	for _, f := range v.Segments {
-		days = append(days, f.day())
-	}
-	j.finished = slices.DeleteFunc(days, func(day int64) bool {
-		if j.idleTicks >= idleTicks {
-			// Some senders pause for many minutes, so being idle does not end the present day.
-			return day == manyDays || day+chunk.Window > time.Now().UnixMilli()
+	q.update(func() {
+		q.calendar, q.timer = now, nil
+		q.retryLocked()
+		if unsealed || !now.isIdle() || now.waiting || hindered {
+			q.armTimerLocked()
 		}
-		return day == manyDays || j.idleTicks > 0 || slices.Contains(j.busyDays, day)
 	})
 }
-
-func (s *Store) isFinishedLocked(day int64) bool { return slices.Contains(s.jobs.finished, day) }

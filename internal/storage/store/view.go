@@ -33,7 +33,7 @@ type memtable struct {
 
 	// These change under Store.applying, while the memtable is active.
 	changed    time.Time // when it took its first command, or zero
-	overrides  uint64    // the index of its last replacement
+	overrides  overrides
 	replayCost int64
 	days       dayCounts
 }
@@ -42,7 +42,8 @@ type memtable struct {
 // tombstone applies to whole memtables and segments and Apply need not look for its samples.
 type frozen struct {
 	*memtable
-	end state
+	end     state
+	removes bool // its last command was a deletion, a purge or a drop
 	// These are what its last command has left, if anything.
 	tombstone *tombstone
 	dropped   numberSet
@@ -86,6 +87,33 @@ func (v *view) memtableBytes() (bytes int64) {
 	return bytes
 }
 
+// Memtables wait to be sealed in these numbers at most.
+const (
+	// maxFrozenByWrites is for those that no removal has frozen.
+	maxFrozenByWrites = 4
+	// maxFrozen is for all that hold samples, since each costs every write and every scan a look.
+	// A leader takes no deletion from a quarter of this on, so only a replica that lags gets here.
+	maxFrozen = 64
+)
+
+// countFrozen returns the two numbers that those limits are for.
+func (v *view) countFrozen() (byWrites, withSamples int) {
+	for _, f := range v.frozen {
+		if !f.removes {
+			byWrites++
+		}
+		if f.bytes.Load() > 0 {
+			withSamples++
+		}
+	}
+	return byWrites, withSamples
+}
+
+func (v *view) maySealMore() bool {
+	byWrites, _ := v.countFrozen()
+	return byWrites < maxFrozenByWrites
+}
+
 // tombstones returns those on disk and those in memory.
 func (v *view) tombstones() []*tombstone {
 	all := slices.Clip(v.Tombstones)
@@ -95,6 +123,13 @@ func (v *view) tombstones() []*tombstone {
 		}
 	}
 	return all
+}
+
+func (v *view) tombstoneBytes() (bytes int64) {
+	for _, t := range v.tombstones() {
+		bytes += t.bytes
+	}
+	return bytes
 }
 
 func (v *view) isDropped(number uint64) bool {

@@ -32,6 +32,7 @@ type writer struct {
 	store   *Store
 	view    *view
 	active  *memtable
+	index   uint64
 	replace bool
 	item    int
 	result  Result
@@ -92,7 +93,7 @@ func (w *writer) close() {
 
 func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 	state := &w.store.machine.state
-	w.replace = command.KindOf(cmd) == command.Replace
+	w.index, w.replace = index, command.KindOf(cmd) == command.Replace
 	w.active.replayCost += 1 + int64(len(cmd))/bytesPerCost
 	if err := w.commands.Reset(cmd); err != nil {
 		return Result{}, err
@@ -112,7 +113,7 @@ func (w *writer) apply(index uint64, cmd []byte) (Result, error) {
 		}
 	}
 	if w.replace {
-		state.LastEdit, w.active.edit, w.active.overrides = index, index, index
+		state.LastEdit, w.active.edit = index, index
 	}
 	slices.SortStableFunc(w.result.Refusals, func(a, b batch.Refusal) int { return cmp.Compare(a.Item, b.Item) })
 	return w.result, nil
@@ -240,6 +241,9 @@ func (w *writer) addRun(number uint64, samples chunk.Samples, encoded []byte) er
 func (w *writer) count(t int64, samples int) {
 	w.active.days.add(t, int64(samples))
 	w.store.machine.recent.add(t, int64(samples))
+	if w.replace {
+		w.active.overrides.add(w.index, t)
+	}
 }
 
 func (w *writer) refuse(item int, reason batch.Reason, t int64, count int) {

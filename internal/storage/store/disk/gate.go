@@ -22,5 +22,15 @@ func (g Gate) Enter(ctx context.Context) error {
 // Lock takes the lock.
 func (g Gate) Lock() { g <- struct{}{} }
 
+// TryLock takes the lock if it is free, and reports whether it was.
+func (g Gate) TryLock() bool {
+	select {
+	case g <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 // Unlock gives the lock back.
 func (g Gate) Unlock() { <-g }

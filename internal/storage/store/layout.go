@@ -1,0 +1,293 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A layout decides which files are written anew. It has no clock, disk or lock.
+//
+// A large segment holds one day. So retention unlinks files, an edit rewrites only its own days, a merge
+// needs a day of free space, and an old day reads like a recent one. Samples that come for many days at
+// once, late or from a restore, cannot be sealed that way: it would take a file for each day at each seal.
+// They gather in the shortest period that holds them, and move down to shorter ones when they have grown.
+// journal/a-segment-for-each-day.md compares this with other layouts.
+type layout struct {
+	*contents
+	conditions
+
+	groups          []*group // the oldest first
+	total, dayBytes int64    // of all segments, and of the largest that holds one day
+}
+
+// conditions are what a layout depends on beside the files.
+type conditions struct {
+	removals   removals
+	colocation *colocation
+	room       int64 // what a job may write
+	// finished are the days that are due for their last merge, by their starts.
+	finished map[int64]bool
+	// scattered says that the writes are spread over many days, as in a restore.
+	scattered bool
+	// mayDivide is false while a peer of the last release, which bears few segments, may have to copy them.
+	mayDivide bool
+}
+
+// A group is the segments that are merged with one another.
+type group struct {
+	place
+	segments []*segmentFile // those that no job has, the smallest first
+	// below is the size of the segments in the shorter periods within this one.
+	below int64
+}
+
+type place struct {
+	period
+	half half
+}
+
+const (
+	// maxSegments bounds the manifest, the open files and the memory of a scan of all time.
+	// Beyond it, the smallest days share segments.
+	maxSegments = 1024
+	// A segment of several days stays below one in longShare of the store, which is then all the free space
+	// that it takes to rewrite. Once the writes are not scattered, it stays below one in dayShare of a day.
+	longShare = 16
+	dayShare  = 8
+	// smallBytes is a size that costs next to nothing to write again.
+	smallBytes = 64 << 10
+)
+
+func newLayout(c *contents, now conditions) *layout {
+	l := &layout{contents: c, conditions: now}
+	groups := make(map[place]*group)
+	for _, f := range c.Segments {
+		at := l.placeOf(f)
+		if groups[at] == nil {
+			groups[at] = &group{place: at}
+		}
+		if f.available() {
+			groups[at].segments = append(groups[at].segments, f)
+		}
+		l.total += f.Size
+		if at.level == 0 {
+			l.dayBytes = max(l.dayBytes, f.Size)
+		}
+	}
+	l.groups = slices.SortedFunc(maps.Values(groups), comparePlaces)
+	for _, g := range l.groups {
+		slices.SortStableFunc(g.segments, func(a, b *segmentFile) int { return cmp.Compare(a.Samples, b.Samples) })
+		for level := g.level + 1; level <= topLevel; level++ {
+			for _, h := range slices.Compact([]half{{}, g.half}) {
+				if above := groups[place{g.within(level), h}]; above != nil {
+					above.below += sizeOf(g.segments)
+				}
+			}
+		}
+	}
+	return l
+}
+
+func (l *layout) placeOf(f *segmentFile) place {
+	return place{periodOf(f.Times), l.colocation.halfOfSegment(f)}
+}
+
+func comparePlaces(a, b *group) int {
+	rank := func(h half) int {
+		if h.Matching {
+			return -1
+		}
+		return len(h.Colocation)
+	}
+	return cmp.Or(cmp.Compare(a.start(), b.start()), b.level-a.level, rank(a.half)-rank(b.half))
+}
+
+func (l *layout) longBytes() int64 { return max(l.total/longShare, smallBytes) }
+
+// upkeep yields the jobs that keep the files few while writes go on, the most urgent first.
+func (l *layout) upkeep(yield func(job) bool) {
+	expired := where(l.Segments, func(f *segmentFile) bool { return !f.busy && f.Times.End < l.removals.purged })
+	if len(expired) > 0 && !yield(job{kind: expire, segments: expired}) {
+		return
+	}
+	if tables := similarTables(l.Tables); tables != nil && l.fits(filesOf(tables)) &&
+		!yield(job{kind: mergeTables, tables: tables}) {
+		return
+	}
+	for _, g := range l.groups {
+		segments := g.segments
+		if g.level > 0 {
+			segments = where(segments, func(f *segmentFile) bool { return f.Size <= l.longBytes()/fanIn })
+		}
+		if !l.offer(yield, merge, similar(segments)) {
+			return
+		}
+	}
+}
+
+// rewrites yields the jobs that may take long and that no write depends on, the most urgent first.
+func (l *layout) rewrites(yield func(job) bool) {
+	for _, jobs := range []func(func(job) bool) bool{l.purges, l.splits, l.lastMerges, l.packs, l.colocations} {
+		if !jobs(yield) {
+			return
+		}
+	}
+}
+
+// offer yields a job, if there are inputs and there is room for it. It reports whether to go on.
+func (l *layout) offer(yield func(job) bool, kind jobKind, inputs []*segmentFile) bool {
+	if len(inputs) == 0 || !l.fits(filesOf(inputs)) {
+		return true
+	}
+	j := job{kind: kind, segments: inputs}
+	if kind == split {
+		j.cuts = cutsOf(timesOf(inputs))
+	}
+	return yield(j)
+}
+
+func (l *layout) fits(inputs []file) bool {
+	var bytes int64
+	for _, f := range inputs {
+		bytes += f.extent.Size
+	}
+	return bytes <= l.room
+}
+
+// maxChecked is how many segments one inspection takes, and so changes the manifest for.
+const maxChecked = 64
+
+// purges takes what was deleted, replaced or has expired off the disk.
+func (l *layout) purges(yield func(job) bool) bool {
+	overriding := where(l.Segments, func(f *segmentFile) bool { return f.Overrides > 0 })
+	var unchecked, affected []*segmentFile
+	for _, f := range l.Segments {
+		if len(overriding) > 0 && overriding[0] == f {
+			overriding = overriding[1:]
+		}
+		switch {
+		case !f.available() || f.Times.End < l.removals.purged:
+		case f.affected || f.Times.Start < l.removals.purged:
+			affected = append(affected, f)
+		case l.removals.hide(f) || slices.ContainsFunc(overriding, f.mayBeOverriddenBy):
+			unchecked = append(unchecked, f)
+		}
+	}
+	// While deletions keep coming, each segment gets its turn.
+	byWaiting := func(a, b *segmentFile) int { return cmp.Compare(a.Deleted, b.Deleted) }
+	slices.SortStableFunc(affected, byWaiting)
+	slices.SortStableFunc(unchecked, byWaiting)
+	for _, f := range affected {
+		// Little may be left of it, so each new removal is worth a try.
+		if f.Size > l.room && f.lackedRoom == l.removals.last {
+			continue
+		}
+		j := job{kind: purge, segments: []*segmentFile{f}}
+		if l.mayDivide && f.Size > l.longBytes() {
+			j.cuts = cutsOf(f.Times)
+		}
+		if !yield(j) {
+			return false
+		}
+	}
+	for some := range slices.Chunk(unchecked, maxChecked) {
+		if !yield(job{kind: inspect, segments: some}) {
+			return false
+		}
+	}
+	for i, f := range l.Tables {
+		tables := l.Tables[i : i+1]
+		if f.available() && l.Dropped.meets(f.numbers()) && l.fits(filesOf(tables)) &&
+			!yield(job{kind: mergeTables, tables: tables}) {
+			return false
+		}
+	}
+	return true
+}
+
+// splits moves the samples of long periods to shorter ones.
+func (l *layout) splits(yield func(job) bool) bool {
+	// The newest days are read most, so they come first.
+	for _, g := range slices.Backward(l.groups) {
+		if g.level == 0 || !l.mayDivide {
+			continue
+		}
+		segments := where(g.segments, func(f *segmentFile) bool { return f.Size <= l.room })
+		size, limit := sizeOf(segments), l.longBytes()
+		// Near maxSegments, days that share a segment stay in it. Only their late samples move.
+		if !l.scattered && (len(l.Segments) < maxSegments*3/4 || g.below > size) {
+			limit = min(limit, max(l.dayBytes/dayShare, smallBytes))
+		}
+		if size <= limit {
+			continue
+		}
+		for len(segments) > 1 && sizeOf(segments) > min(l.longBytes(), l.room) {
+			segments = segments[1:]
+		}
+		if !l.offer(yield, split, segments) {
+			return false
+		}
+	}
+	return true
+}
+
+// lastMerges makes each finished day one segment, or one for each half.
+func (l *layout) lastMerges(yield func(job) bool) bool {
+	for _, g := range slices.Backward(l.groups) {
+		if g.level == 0 && l.finished[g.start()] && !l.offer(yield, lastMerge, allButAFewSamples(g.segments)) {
+			return false
+		}
+	}
+	return true
+}
+
+// packs merges all segments of a period, where that saves a segment most cheaply, while there are too many.
+func (l *layout) packs(yield func(job) bool) bool {
+	if len(l.Segments) <= maxSegments {
+		return true
+	}
+	var cheapest []*segmentFile
+	cost := func(segments []*segmentFile) int64 { return sizeOf(segments) / int64(len(segments)-1) }
+	for level := 0; level <= topLevel && cheapest == nil || level <= 1; level++ {
+		within := make(map[place][]*segmentFile)
+		var places []place // in order, so that the choice does not depend on the map's
+		for _, g := range l.groups {
+			if g.level <= level {
+				at := place{g.within(level), g.half}
+				within[at], places = append(within[at], g.segments...), append(places, at)
+			}
+		}
+		for _, at := range places {
+			segments := within[at]
+			// The result is well below what splits would undo.
+			if len(segments) > 1 && sizeOf(segments) <= l.longBytes()/2 &&
+				(cheapest == nil || cost(segments) < cost(cheapest)) {
+				cheapest = segments
+			}
+		}
+	}
+	return l.offer(yield, pack, cheapest)
+}
+
+// colocations divides the days that were written under another Options.Colocate, or none.
+func (l *layout) colocations(yield func(job) bool) bool {
+	if l.colocation.name == "" || !l.mayDivide {
+		return true
+	}
+	for _, g := range slices.Backward(l.groups) {
+		if g.level == 0 && g.half == (half{}) && !l.offer(yield, colocate, g.segments) {
+			return false
+		}
+	}
+	return true
+}
+
+func (h *handle) available() bool { return !h.busy && !h.damaged.Load() }
+
+func sizeOf(segments []*segmentFile) (bytes int64) {
+	for _, f := range segments {
+		bytes += f.Size
+	}
+	return bytes
+}

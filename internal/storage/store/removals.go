@@ -1,0 +1,175 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/RoaringBitmap/roaring/v2/roaring64"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// removals are the deletions and the purge that jobs may carry out: those up to an index.
+type removals struct {
+	index      uint64
+	last       uint64 // of a command that has removed or replaced anything
+	tombstones []*tombstone
+	purged     int64
+}
+
+// removals returns the durable ones. On a full disk no more can become durable, so it returns
+// all. Replaying the commands before them then meets fewer conflicts, but ends in the same state.
+func (v *view) removals(diskFull bool) removals {
+	end, tombstones := v.State, v.Tombstones
+	if diskFull && len(v.frozen) > 0 {
+		end, tombstones = v.frozen[len(v.frozen)-1].end, v.tombstones()
+	}
+	return removals{end.Index, max(end.Removed, end.LastEdit), tombstones, end.Purged}
+}
+
+// hide reports whether f may hold samples that have been deleted.
+func (r removals) hide(f *segmentFile) bool {
+	for _, t := range slices.Backward(r.tombstones) {
+		if t.Index <= f.Deleted || t.hides(f) {
+			return t.Index > f.Deleted
+		}
+	}
+	return false
+}
+
+// overrides are the replacements that a memtable or a segment holds.
+type overrides struct {
+	// Overrides is the index of the last, or 0.
+	Overrides uint64
+	// ReplacedDays are the dayNumbers that they lie in. If it is missing, they may lie in any.
+	ReplacedDays numberSet `json:",omitzero"`
+}
+
+func (o *overrides) add(index uint64, t int64) {
+	if o.Overrides == 0 {
+		o.ReplacedDays = numberSet{roaring64.New()}
+	}
+	o.Overrides = index
+	o.ReplacedDays.Add(dayNumber(t))
+}
+
+func (o overrides) with(other overrides) overrides {
+	switch {
+	case other.Overrides == 0:
+		return o
+	case o.Overrides == 0:
+		return other
+	case o.ReplacedDays.Bitmap == nil || other.ReplacedDays.Bitmap == nil:
+		return overrides{Overrides: max(o.Overrides, other.Overrides)}
+	}
+	return overrides{max(o.Overrides, other.Overrides), o.ReplacedDays.with(other.ReplacedDays)}
+}
+
+// meet reports whether any may lie in the days of times.
+func (o overrides) meet(times piece.Range) bool {
+	first, last := dayNumber(times.Start), dayNumber(times.End)
+	days := o.ReplacedDays
+	return o.Overrides > 0 && (days.Bitmap == nil || days.has(first) || days.meets(numberRange{first + 1, last}))
+}
+
+// within returns what a segment with the given times has to record of o.
+func (o overrides) within(times piece.Range) overrides {
+	switch {
+	case !o.meet(times):
+		return overrides{}
+	case periodOf(times).level == 0:
+		return overrides{Overrides: o.Overrides}
+	}
+	return o
+}
+
+// mayBeOverriddenBy reports whether a later segment may replace samples which f still holds.
+func (f *segmentFile) mayBeOverriddenBy(later *segmentFile) bool {
+	return later.Overrides > f.Replaced && later.Times.Overlaps(f.Times) && later.meet(f.Times)
+}
+
+// overriders returns the later segments that may replace samples which f still holds.
+func (c *contents) overriders(f *segmentFile) (later []*segmentFile) {
+	for _, other := range c.Segments[slices.Index(c.Segments, f)+1:] {
+		if f.mayBeOverriddenBy(other) {
+			later = append(later, other)
+		}
+	}
+	return later
+}
+
+// overridesLeft returns the replacements of inputs that other segments have yet to be purged for.
+func (c *contents) overridesLeft(inputs []*segmentFile) (left overrides) {
+	for _, input := range inputs {
+		needs := func(f *segmentFile) bool { return f.mayBeOverriddenBy(input) && !slices.Contains(inputs, f) }
+		if input.Overrides > 0 && slices.ContainsFunc(c.Segments[:slices.Index(c.Segments, input)], needs) {
+			left = left.with(input.overrides)
+		}
+	}
+	return left
+}
+
+// inspectSegments marks those that hold deleted or replaced samples for a purge, and records that the others hold none.
+func (s *Store) inspectSegments(c *contents, r removals, segments []*segmentFile) (err error) {
+	var clean []*segmentFile
+	for _, f := range segments {
+		var affected bool
+		if affected, err = s.isAffected(c, r, f); err != nil {
+			break
+		}
+		if affected {
+			s.jobs.update(func() { f.affected = true })
+		} else {
+			clean = append(clean, f)
+		}
+	}
+	if len(clean) == 0 {
+		return err
+	}
+	durable := c.State.Index
+	return errors.Join(err, s.commit(nil, nil, func(c *contents) {
+		for _, f := range clean {
+			marked := *f
+			marked.Deleted, marked.Replaced = max(f.Deleted, r.index), durable
+			c.Segments[slices.Index(c.Segments, f)] = &marked
+		}
+	}))
+}
+
+var errFound = errors.New("found")
+
+func (s *Store) isAffected(c *contents, r removals, f *segmentFile) (bool, error) {
+	reader := newMergeReader(c, r, []*segmentFile{f})
+	// A series that has been dropped since a deletion is not in the table, so the search would miss it.
+	dropped := slices.ContainsFunc(reader.tombstones, func(t *tombstone) bool {
+		return t.Generation < c.State.Generation
+	})
+	if dropped {
+		return true, nil
+	}
+	var selection *table.Selection
+	if len(reader.overriders) == 0 {
+		var filter selector.Filter
+		for _, t := range reader.tombstones {
+			filter = append(filter, t.filter...)
+		}
+		selection = table.NewSelection(filter, nil, false)
+	}
+	err := s.rowsOf(tableCursors(c.Tables, nil, reader.numbers, selection))(func(row table.Row) error {
+		reader.focus(row.Key, row.Number, allTimes)
+		if reader.masked == 0 {
+			return nil
+		}
+		hides, err := reader.masks[0].MayHide()
+		if hides {
+			return errFound
+		}
+		return err
+	})
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return false, err
+}

@@ -1,0 +1,34 @@
+package store
+
+import "math"
+
+// Full reports whether the store should be given no more samples, for want of room on its disk. It turns
+// true while the memtables can still be sealed. So every entry that a replica has taken by then can be
+// applied, and neither a read nor a deletion has to wait behind one.
+func (s *Store) Full() bool {
+	if s.spareRoom() >= 0 {
+		return s.jobs.retryFullSeal()
+	}
+	// A seal needs less than is kept for it, and lets the replica trim its log.
+	if s.applying.TryLock() {
+		defer s.applying.Unlock()
+		if v := s.view.Load(); len(v.frozen) == 0 && v.active.bytes.Load() > 0 && s.err() == nil {
+			s.freeze(frozen{})
+		}
+	}
+	return true
+}
+
+// spareRoom returns the disk's free space, less what is kept for sealing the memtables.
+func (s *Store) spareRoom() int64 {
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	if err != nil {
+		return math.MaxInt64 / 2 // a write will tell
+	}
+	spare := int64(min(usage.AvailBytes, math.MaxInt64/2)) - s.budget.diskMargin()
+	for m := range s.view.Load().memtables {
+		// Samples take less on disk than in memory. Keys are also written as postings, and sorted in scratch files.
+		spare -= m.bytes.Load() + 2*m.series.Bytes()
+	}
+	return spare
+}
