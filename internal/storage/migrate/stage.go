@@ -102,7 +102,10 @@ func (s countingSource) Next() (stream.Record, error) {
 }
 
 func (m *Migration) openStaged() (*store.Store, error) {
-	options := store.Options{FS: m.folder.fs, Memory: m.cfg.Memory / 2, Log: m.cfg.Log}
+	options := store.Options{
+		FS: m.folder.fs, Memory: m.cfg.Memory / 2, Log: m.cfg.Log,
+		Version3: func() bool { return false }, // the replicas agree on that once they have a log
+	}
 	return store.Open(m.folder.path(stagedDir), m.cfg.identity(), options)
 }
 

@@ -218,7 +218,7 @@ func (m model) records(req stream.Request, filter selector.Filter) (records []st
 	var fields []string
 	for _, name := range slices.Sorted(maps.Keys(m)) {
 		key := series.Key(name)
-		if !filter.Matches(key) {
+		if !filter.Matches(key) || req.Content <= stream.Keys && !req.Keeps(key) {
 			continue
 		}
 		all := m.between(name, req.Start, req.End)
@@ -227,9 +227,7 @@ func (m model) records(req stream.Request, filter selector.Filter) (records []st
 		}
 		switch req.Content {
 		case stream.Keys:
-			if req.Keeps(key) {
-				records = append(records, stream.AppendName(nil, key))
-			}
+			records = append(records, stream.AppendName(nil, key))
 		case stream.LabelNames, stream.LabelValues:
 			for label, value := range key.All() {
 				if req.Content == stream.LabelNames {
@@ -359,3 +357,6 @@ func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.owner.pages.Add(int64(max(1, len(p)/(4<<10))))
 	return f.File.ReadAt(p, offset)
 }
+
+// never is an Options.Version3 that keeps segments of many days whole, as the last release did.
+func never() bool { return false }

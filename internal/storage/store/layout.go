@@ -56,7 +56,7 @@ const (
 	longShare = 16
 	dayShare  = 8
 	// smallBytes is a size that costs next to nothing to write again.
-	smallBytes = 64 << 10
+	smallBytes = 256 << 10
 )
 
 func newLayout(c *contents, now conditions) *layout {
@@ -215,8 +215,11 @@ func (l *layout) splits(yield func(job) bool) bool {
 		}
 		segments := where(g.segments, func(f *segmentFile) bool { return f.Size <= l.room })
 		size, limit := sizeOf(segments), l.longBytes()
-		// Near maxSegments, days that share a segment stay in it. Only their late samples move.
-		if !l.scattered && (len(l.Segments) < maxSegments*3/4 || g.below > size) {
+		switch {
+		case l.scattered:
+		case g.below > size: // late samples, which each expiry of a day writes again
+			limit = min(limit, max(l.dayBytes/dayShare, smallBytes/4))
+		case len(l.Segments) < maxSegments*3/4: // or else days that share a segment stay in it
 			limit = min(limit, max(l.dayBytes/dayShare, smallBytes))
 		}
 		if size <= limit {

@@ -16,7 +16,7 @@ import (
 func threeReplicas(t *testing.T) (stores [3]*Store, m model) {
 	m = model{}
 	for r := range stores {
-		stores[r] = newStore(t, Options{})
+		stores[r] = newStore(t, Options{Version3: never})
 		for i := range 40 {
 			samples := evenly(epoch, 10*minute, 1440, math.Sqrt(float64(i)))
 			save(t, stores[r], numbered(i), samples)

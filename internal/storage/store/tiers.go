@@ -55,7 +55,7 @@ func similarTables(tables []*tableFile) (chosen []*tableFile) {
 		}
 		count := len(tables) - i
 		cursorBytes += f.CursorBytes()
-		cheap := f.Size <= 4*smallBytes || cursorBytes > ScanBytes/4 && chosen == nil
+		cheap := f.Size <= smallBytes || cursorBytes > ScanBytes/4 && chosen == nil
 		if count >= fanIn && newer >= f.Size || count > 1 && cheap {
 			chosen = tables[i:]
 		}
