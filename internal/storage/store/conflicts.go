@@ -129,7 +129,7 @@ func (w *writer) readSaved(lookups []lookup) (saved chunk.Samples, through int64
 	start := lookups[0].time
 	midnight := chunk.WindowStart(start) + chunk.Window
 	through = lookups[sort.Search(len(lookups), func(i int) bool { return lookups[i].time >= midnight })-1].time
-	saved, err = w.saved.Samples(start, through)
+	saved, err = w.saved.samplesAlone(start, through)
 	if saved.Len() == chunk.MaxSamples {
 		through = saved.Times[chunk.MaxSamples-1]
 	}

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
 // A window is some whole days, and the segments that may hold them. A reader takes a series through one
@@ -51,4 +52,15 @@ func newWindows(segments []*segmentFile) (all windows) {
 // at returns the window of a time.
 func (w windows) at(t int64) *window {
 	return &w[sort.Search(len(w)-1, func(i int) bool { return w[i].end >= t })]
+}
+
+// samplesAlone is Samples, but reads no segment that lies outside the range. That
+// pays where a series is looked at here and there, and not from one piece to the next.
+func (r *reader) samplesAlone(start, end int64) (chunk.Samples, error) {
+	whole := r.series.span
+	if whole.Overlaps(piece.Range{Start: start, End: end}) && (whole.Start < start || whole.End > end) {
+		r.series.span, r.window = piece.Range{Start: start, End: end}, nil
+		defer func() { r.series.span = whole }()
+	}
+	return r.Samples(start, end)
 }
