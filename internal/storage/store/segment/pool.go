@@ -21,6 +21,7 @@ type Pool struct {
 	holders      []*Cursor
 	probe        bound
 	rewinds      uint64
+	slowPages    int
 }
 
 // buffers are the large part of a cursor.
@@ -35,10 +36,12 @@ func NewPool(bytes int) *Pool { return &Pool{limit: bytes} }
 
 // Cursor returns a cursor that also holds readAhead bytes of pages and chunks.
 func (p *Pool) Cursor(f *File, readAhead int64) *Cursor {
-	return &Cursor{
+	c := &Cursor{
 		file: f, pool: p,
 		pages: tree.NewReader(f.Disk, nil, readAhead/4), chunks: tree.NewReader(f.Disk, f.Bulk, readAhead*3/4),
 	}
+	c.pages.CountWith(&p.slowPages)
+	return c
 }
 
 // Rewind lets the next Focus of each cursor go anywhere.

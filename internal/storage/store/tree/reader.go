@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -20,7 +21,8 @@ type Reader struct {
 	offset          int64 // of buf
 	end             int64 // of the last block read
 	ahead, maxAhead int64
-	slowReads       int // in a row
+	slowReads       int  // in a row
+	shared          *int // counts them in its place, if it is set
 }
 
 // NewReader returns a reader that holds at most maxAhead bytes. Reads of that
@@ -31,7 +33,12 @@ func NewReader(file, bulk *disk.File, maxAhead int64) Reader {
 
 // Cold reports whether reads are waiting for the disk. One slow
 // read does not tell, since the thread may have been interrupted.
-func (r *Reader) Cold() bool { return r.slowReads >= 2 }
+func (r *Reader) Cold() bool { return *r.slow() >= 2 }
+
+// CountWith has r count its slow reads together with other readers, none of which may read often enough to tell.
+func (r *Reader) CountWith(slowReads *int) { r.shared = slowReads }
+
+func (r *Reader) slow() *int { return cmp.Or(r.shared, &r.slowReads) }
 
 // Read returns the block's bytes, in buf if it is large enough.
 func (r *Reader) Read(b Block, buf []byte) (_ []byte, err error) {
@@ -68,14 +75,14 @@ func (r *Reader) Read(b Block, buf []byte) (_ []byte, err error) {
 
 func (r *Reader) fetch(buf []byte, offset, size int64) ([]byte, error) {
 	if size == r.maxAhead && r.bulk != nil {
-		r.slowReads = 0
+		*r.slow() = 0
 		return r.bulk.Fetch(buf, offset, int(size))
 	}
 	began := time.Now()
 	data, err := r.file.Fetch(buf, offset, int(size))
-	r.slowReads++
+	*r.slow()++
 	if time.Since(began) < cacheTime(size) {
-		r.slowReads = 0
+		*r.slow() = 0
 	}
 	return data, err
 }
