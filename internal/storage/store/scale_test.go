@@ -11,6 +11,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -237,11 +238,15 @@ func (d *slowDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 
 type slowFile struct {
 	vfs.File
-	owner  *slowDisk
+	owner *slowDisk
+
+	mu     sync.Mutex
 	cached map[int64]bool
 }
 
 func (f *slowFile) Prefetch(offset, length int64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	for page := offset >> 12; page<<12 < offset+length; page++ {
 		f.cached[page] = true
 	}
@@ -249,7 +254,10 @@ func (f *slowFile) Prefetch(offset, length int64) error {
 }
 
 func (f *slowFile) ReadAt(p []byte, offset int64) (int, error) {
-	if !f.cached[offset>>12] || !f.cached[(offset+int64(len(p))-1)>>12] {
+	f.mu.Lock()
+	cached := f.cached[offset>>12] && f.cached[(offset+int64(len(p))-1)>>12]
+	f.mu.Unlock()
+	if !cached {
 		f.owner.waits++
 		time.Sleep(time.Millisecond)
 	}

@@ -71,10 +71,31 @@ func appendBound(dst bound, key series.Key, t int64) bound {
 func (b bound) key() series.Key { return series.Key(b[:len(b)-boundSuffixBytes]) }
 func (b bound) time() int64     { return int64(be.Uint64(b[len(b)-8:]) ^ 1<<63) }
 
+// prefetchPages asks for the pages with ordinals from first up to end.
+func (c *Cursor) prefetchPages(first, end int64) error {
+	p := tree.Prefetcher{File: c.file.Disk}
+	defer p.Flush()
+	for i := first; i < end; i++ {
+		if err := c.directory.Goto(i); err != nil {
+			return err
+		}
+		if value := c.directory.Value(); len(value) == tree.BlockBytes {
+			p.Add(tree.ReadBlock(value))
+		}
+	}
+	return nil
+}
+
 // Newest calls visit with the series' number and the end of each fragment.
 func (f *File) Newest(visit func(number uint64, t int64)) error {
-	c := f.Cursor(256 << 10)
+	const batchPages = 64
+	c := f.Cursor(batchPages * pageBytes)
 	for i := range f.Directory.Entries {
+		if i%batchPages == 0 {
+			if err := c.prefetchPages(i, min(i+batchPages, f.Directory.Entries)); err != nil {
+				return err
+			}
+		}
 		if err := c.enter(c.directory.Goto(i)); err != nil {
 			return err
 		}
