@@ -18,7 +18,7 @@ func (s *session) checkRoom() {
 	if s.log.Full() {
 		s.log.Reserve(0)
 	}
-	s.storeIsFull = false
+	s.storeIsFull = s.store.Load().Full()
 }
 
 func (s *session) lacksRoom() bool { return s.log.Full() || s.storeIsFull }
