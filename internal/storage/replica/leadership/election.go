@@ -11,6 +11,8 @@ const (
 	minElectionWait, maxElectionWait = 100 * time.Millisecond, 2 * time.Second
 	// A replica whose store is maxLag behind would make a poor leader. It lets its peer ask first, for headStart.
 	maxLag, headStart = 500 * time.Millisecond, 300 * time.Millisecond
+	// After a start the preferred replica gets firstHeadStart, so that the leaders of a new cluster need not move.
+	firstHeadStart = time.Second
 	// A peer is fenced once its calls have failed for fenceAfter. It must have missed two, which discounts
 	// a pause of this process's own.
 	fenceAfter = 2 * time.Second
@@ -25,6 +27,7 @@ type election struct {
 	term       uint64
 	campaignAt time.Time
 	wait       time.Duration
+	hadLeader  bool
 	// A leader retracts at retractAt, if that is not zero, and the commit index is still stuckAt.
 	stuckAt      uint64
 	retractAt    time.Time
@@ -34,6 +37,7 @@ type election struct {
 // elect campaigns while the shard has no leader that serves it.
 func (m *Machine) elect() {
 	e, leader := &m.election, m.shard.Leader
+	e.hadLeader = e.hadLeader || leader != raft.None
 	switch {
 	case m.shard.Role == raft.Recovering, m.isLeaving() && m.leaving.absent == raft.None:
 	case m.leads(), leader != raft.None && m.trustsLeader():
@@ -53,7 +57,7 @@ func (m *Machine) replaceLeader() {
 	e := &m.election
 	if e.campaignAt.IsZero() {
 		e.campaignAt = m.now.Add(m.reluctance())
-		m.actions.Event = "the leader is much slower than its followers"
+		m.actions.Event = "the leader is much slower than its followers at " + m.watch.cause.String()
 		if m.peer(m.shard.Leader).isAway() {
 			m.actions.Event = "the leader does not answer"
 		}
@@ -80,11 +84,16 @@ func (m *Machine) postponeCampaign() {
 	m.wakeAt(e.campaignAt)
 }
 
+// reluctance returns how long the replica lets a better one go first.
 func (m *Machine) reluctance() time.Duration {
-	if m.shard.Unfit || m.pace.apply.age(m.now) > maxLag {
+	switch {
+	case m.Preferred != raft.None && m.Preferred != m.Self && !m.election.hadLeader && m.peer(m.Preferred).Reachable:
+		return firstHeadStart
+	case m.shard.Unfit || m.pace.apply.age(m.now) > maxLag:
 		return headStart
+	default:
+		return 0
 	}
-	return 0
 }
 
 // awaitsVote reports whether a peer that is thought to be there has yet to answer a request for its vote.

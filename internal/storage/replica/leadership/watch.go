@@ -34,6 +34,7 @@ type watch struct {
 	term            uint64
 	slowPings       int
 	distrustedUntil time.Time
+	cause           Cause
 	wantsProbe      bool
 }
 
@@ -44,7 +45,10 @@ func (m *Machine) Pinged(now time.Time, peer int, roundTrip, stall time.Duration
 	if peer == m.shard.Leader && !m.leads() {
 		linkIsSlow, diskIsSlow := m.judgeLink(now, peer, roundTrip), m.judgeStall(now, now.Add(-roundTrip), stall)
 		if linkIsSlow || diskIsSlow {
-			w.distrustedUntil = now.Add(distrustFor)
+			w.distrustedUntil, w.cause = now.Add(distrustFor), SlowDisk
+			if linkIsSlow {
+				w.cause = SlowLink
+			}
 		}
 	}
 	w.roundTrips[peer].observe(now, roundTrip)
@@ -63,7 +67,9 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 	if now.Sub(w.roundTrips[leader].observed) > pingLife {
 		w.slowPings = 0
 	}
-	if roundTrip > slowFloor && now.Sub(third.observed) < pingLife && isFarBeyond(roundTrip, third.at(now)) {
+	// On a machine that is short of processors, a busy leader waits longer for one than a follower does.
+	hasYardstick := now.Sub(third.observed) < pingLife && isFarBeyond(roundTrip, w.lateness.at(now))
+	if roundTrip > slowFloor && hasYardstick && isFarBeyond(roundTrip, third.at(now)) {
 		w.slowPings++
 	} else {
 		w.slowPings = 0
