@@ -68,7 +68,7 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&r.repeat, "repeat", 1, "number of runs")
 	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
 	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare(), r.promql())
-	root.AddCommand(r.devices(), r.live(), r.night(), r.send(), r.check(), r.totals())
+	root.AddCommand(r.devices(), r.live(), r.priority(), r.night(), r.send(), r.check(), r.totals())
 	return root
 }
 
