@@ -21,6 +21,7 @@ import (
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/ndjson"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -284,7 +285,7 @@ func TestBadRequestsNameTheirCause(t *testing.T) {
 		{"match[]", "{a=~`" + strings.Repeat(`\pL`, 100) + "`}", "Unicode classes"},
 		{"match[]", "{a=~`(?i)" + strings.Repeat(`[B-\x{1e900}]`, 100) + "`}", "Unicode classes"},
 		{"match[]", "{" + strings.Repeat(`a="b",`, 5000) + "}", "matchers"},
-		{"match[]", strings.Repeat("a", 200_000), "selectors take"},
+		{"match[]", strings.Repeat("a", params.MaxSelectorBytes+1), "selectors take"},
 		{"other", strings.Repeat("a", 1<<20), "parameters take"},
 		{"start", "", "both needed"},
 		{"start", "1798934400000", "not milliseconds"},
