@@ -4,10 +4,10 @@
 // A request of 2,000 series has two or three samples for each of 800 shards, and a call
 // and its syncs cost as much as a thousand samples. So calls are shared:
 //
-//	request ── split ──▶ a part for each shard ──▶ the shard's queue ──▶ a call to its leader
+//	source ── split ──▶ items in order of shard ── a span ──▶ the shard's queue ──▶ a call to its leader
 //
-// An idle queue sends at once, and a busy one gathers the parts of many requests into one call.
-// A request is answered when its last part is saved, or when its first part fails.
+// An idle queue sends at once, and a busy one gathers the spans of many requests into one call.
+// A request is answered when its last span is saved, or when its first span fails.
 package write
 
 import (
@@ -15,6 +15,7 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,7 +25,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
-	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -33,21 +33,15 @@ const (
 	// probeRate bounds the repeated probes for leaders, a second. In an overloaded cluster
 	// every call is overdue, and probes must not add much to the load.
 	probeRate = 1000
-	// A queue is full, and does not wait for the pacer, once it has maxFullBytes: about 2,000 live samples.
+	// A queue is full, and does not wait for the pacer, once it has maxFullBytes: about 4,000 live samples.
 	// It is full sooner if the queues together would hold more than a queueShare-th of the memory for
-	// requests. A request takes 17 times what it queues, so pacing would then keep new ones out.
-	maxFullBytes = 60 << 10
-	queueShare   = 24
+	// requests. A request takes 3 to 8 times what it queues, so pacing would then keep new ones out.
+	maxFullBytes = 128 << 10
+	queueShare   = 10
 	// minCallBytes holds the largest item.
 	minCallBytes    = 128 << 10
 	lastResortCalls = 6
 )
-
-// Series is samples to write to one series. They may come in any order and repeat.
-type Series struct {
-	Key series.Key // must be valid
-	chunk.Samples
-}
 
 // Config is what a Coordinator needs.
 type Config struct {
@@ -68,7 +62,10 @@ type Coordinator struct {
 	// Its few calls' worth comes out of what a node's budget leaves beside the ledger.
 	lastResort *flow.Ledger
 	// Each kind has a queue for each shard, so that an edit which must wait holds up no write.
-	queues     [wire.Delete + 1][]*queue
+	queues [wire.Delete + 1][]queue
+	// intake guards what waits in all queues. A request joins hundreds, and a lock for each would cost more than the rest.
+	intake     sync.Mutex
+	keyDemand  keyDemand
 	pacer      *pacer
 	probePacer *rate.Limiter
 	splitters  sync.Pool
@@ -94,12 +91,10 @@ func New(cfg Config) *Coordinator {
 		probePacer: rate.NewLimiter(probeRate, probeRate),
 	}
 	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))
-	c.splitters.New = func() any { return &splitter{Coordinator: c} }
+	c.splitters.New = func() any { return newSplitter(c.hasher, cfg.Topology.Placement()) }
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	for kind := wire.Samples; kind <= wire.Delete; kind++ {
-		for shard := range shards {
-			c.queues[kind] = append(c.queues[kind], newQueue(c, kind, shard))
-		}
+		c.queues[kind] = newQueues(c, kind)
 	}
 	return c
 }
@@ -123,57 +118,92 @@ func (c *Coordinator) Close() {
 // series and time, the first is saved. After an error, samples may or may not be saved, and
 // the caller should send them again. Write neither changes samples nor keeps them.
 func (c *Coordinator) Write(ctx context.Context, samples []Series) (Result, error) {
-	return c.save(ctx, wire.Samples, samples, 0)
+	return c.Save(ctx, wire.Samples, sliceSource(samples), 0)
 }
 
 // Replace is like Write, but its values take the place of saved ones.
 func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, error) {
-	return c.save(ctx, wire.Replace, samples, 0)
+	return c.Save(ctx, wire.Replace, sliceSource(samples), 0)
 }
 
-// WritePrepaid is Write for a caller that has reserved prepaid bytes for it. Such a write
-// has already queued once, so it waits for any further memory, where Write fails at once.
-func (c *Coordinator) WritePrepaid(ctx context.Context, samples []Series, prepaid int64) (Result, error) {
-	return c.save(ctx, wire.Samples, samples, prepaid)
-}
-
-// ReplacePrepaid is the same for Replace.
-func (c *Coordinator) ReplacePrepaid(ctx context.Context, samples []Series, prepaid int64) (Result, error) {
-	return c.save(ctx, wire.Replace, samples, prepaid)
-}
-
-func (c *Coordinator) save(ctx context.Context, kind wire.Kind, samples []Series, prepaid int64) (Result, error) {
-	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, paid: prepaid, mayWait: prepaid > 0}
+// Save is Write or Replace, for as much of source as fits the bytes that the caller has reserved for it.
+// Such a write has already queued once, so it waits for any further memory, where Write fails at once.
+func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, prepaid int64) (Result, error) {
+	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid, paid: prepaid}
 	defer memory.release()
+	r := newRequest(source)
+	defer r.close()
 
-	r := newRequest(kind, samples)
-	err := c.split(r, memory)
+	err := c.start(ctx, r, c.queues[kind], memory)
 	if err == nil {
-		err = cmp.Or(ctx.Err(), c.failFast(r))
+		err = r.wait(ctx)
 	}
 	if err == nil {
-		r.start()
-		err = r.wait(ctx)
+		recycleItems(r)
+		err = c.nameRefusals(r)
 	}
 	if err != nil {
 		c.failures.Inc()
 		return Result{}, err
 	}
+	c.keyDemand.observe(r.keys.Load() != nil)
 	c.saved.Add(float64(r.result.Saved))
 	c.refused.Add(float64(r.result.Refused))
 	return r.result, nil
 }
 
+// start splits a request, and puts its spans in their queues.
+func (c *Coordinator) start(ctx context.Context, r *request, queues []queue, memory *reservation) error {
+	s := c.splitters.Get().(*splitter)
+	defer c.splitters.Put(s)
+	defer s.reset()
+	keepKeys := c.keyDemand.isHigh() || !r.source.CanReread()
+	held, err := s.split(r, memory, keepKeys)
+	if err != nil {
+		return err
+	}
+	r.source.Shrink(int64(held), !keepKeys)
+	if err := cmp.Or(ctx.Err(), c.failFast(queues, s.sizes)); err != nil {
+		return err
+	}
+	if r.unsaved.Store(int32(s.spans)); s.spans == 0 {
+		r.end(nil)
+	}
+
+	c.intake.Lock()
+	defer c.intake.Unlock()
+	var from uint32
+	for shard, size := range s.sizes {
+		if size > 0 {
+			queues[shard].push(span{r, from, from + size})
+			from += size
+		}
+	}
+	return nil
+}
+
 // failFast fails a request at once if it needs a shard that has stalled, and others could use its memory.
-func (c *Coordinator) failFast(r *request) error {
+func (c *Coordinator) failFast(queues []queue, sizes []uint32) error {
 	if ledger := c.cfg.Ledger; ledger.Free(flow.Work) > ledger.Limit(flow.Work)/2 {
 		return nil
 	}
-	for i := range r.parts {
-		q := r.parts[i].queue
-		if err := q.stall.Load(); err != nil {
-			q.missed.Store(true)
+	for shard, size := range sizes {
+		if err := queues[shard].stall.Load(); err != nil && size > 0 {
+			queues[shard].missed.Store(true)
 			return err
+		}
+	}
+	return nil
+}
+
+// nameRefusals adds the keys that a saved request's refusals lack.
+func (c *Coordinator) nameRefusals(r *request) error {
+	for i, id := range r.refused {
+		if refusal := &r.result.Refusals[i]; len(refusal.Key) == 0 {
+			if err := c.loadKeys(r); err != nil {
+				return err
+			}
+			refusal.Key = slices.Clone(r.keys.Load().key(id))
 		}
 	}
 	return nil
@@ -207,9 +237,10 @@ func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Ki
 	}
 	requests := make([]*request, len(shards))
 	for i, shard := range shards {
-		r := newRequest(kind, nil)
-		r.parts = []part{{queue: c.queues[kind][shard], request: r, data: payload}}
-		r.start()
+		r := newRequest(nil)
+		r.items.Store(&flow.Buffer{Bytes: payload})
+		r.unsaved.Store(1)
+		c.queues[kind][shard].add(span{r, 0, uint32(len(payload))})
 		requests[i] = r
 	}
 

@@ -4,7 +4,7 @@ import "github.com/prometheus/client_golang/prometheus"
 
 // metrics makes a Coordinator a prometheus.Collector.
 type metrics struct {
-	saved, refused, failures, calls, probes prometheus.Counter
+	saved, refused, failures, calls, probes, rereads prometheus.Counter
 }
 
 func newMetrics() metrics {
@@ -17,6 +17,7 @@ func newMetrics() metrics {
 		failures: counter("failed_writes_total", "Writes that their client must send again."),
 		calls:    counter("calls_total", "Batches sent to shards' leaders, repeats included."),
 		probes:   counter("leader_probes_total", "Times that a replica was asked whether it leads."),
+		rereads:  counter("reread_writes_total", "Writes that were decoded again, for the labels of new or refused series."),
 	}
 }
 
@@ -25,7 +26,7 @@ func (m metrics) Describe(ch chan<- *prometheus.Desc) { prometheus.DescribeByCol
 
 // Collect implements prometheus.Collector.
 func (m metrics) Collect(ch chan<- prometheus.Metric) {
-	for _, counter := range []prometheus.Counter{m.saved, m.refused, m.failures, m.calls, m.probes} {
+	for _, counter := range []prometheus.Counter{m.saved, m.refused, m.failures, m.calls, m.probes, m.rereads} {
 		ch <- counter
 	}
 }

@@ -12,14 +12,20 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-// maxWorkers bounds the calls to one shard at a time. With more than one, the leader
-// prepares a batch while it syncs and applies the one before. Edits go one at a time, since each makes the others stale.
+// maxWorkers bounds the calls to one shard at a time. With more than one, the leader prepares a batch while
+// it syncs and applies the one before. Edits go one at a time, since each makes the others stale.
 const maxWorkers = 3
 
-// A queue holds the parts that wait for one shard. Their requests have paid for them.
+// A queue holds the spans of one kind that wait for one shard. Their requests have paid for them.
 // Each queue has its own workers, so a shard that is stuck holds up no other.
 type queue struct {
-	*Coordinator
+	// These belong to the server's intake lock. The spans of requests that are over stay until a call takes them.
+	waiting []span
+	bytes   int // of waiting
+	running int // workers
+	pacing  bool
+
+	server   *Coordinator
 	kind     wire.Kind
 	shard    int
 	replicas [topology.Replicas]*topology.Node
@@ -29,66 +35,58 @@ type queue struct {
 	// missed says that a request has been failed for that without joining the queue.
 	missed atomic.Bool
 
-	mu      sync.Mutex
-	waiting []*part
-	bytes   int // of waiting
-	running int // workers
-	pacing  bool
-	route   route
+	mu    sync.Mutex
+	route route
 }
 
-func newQueue(c *Coordinator, kind wire.Kind, shard int) *queue {
-	return &queue{
-		Coordinator: c, kind: kind, shard: shard, replicas: c.cfg.Topology.Replicas(shard),
-		filled: make(chan struct{}, 1), route: noRoute(),
-	}
-}
-
-func (q *queue) add(p *part) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.push(p)
-}
-
-// push is add for a caller that holds q.mu.
-func (q *queue) push(p *part) {
-	q.waiting = append(q.waiting, p)
-	q.bytes += p.size()
-	switch {
-	case q.pacing:
-		if q.bytes >= q.fullBytes {
-			flow.Signal(q.filled)
+func newQueues(server *Coordinator, kind wire.Kind) []queue {
+	queues := make([]queue, server.cfg.Topology.Shards)
+	for shard := range queues {
+		queues[shard] = queue{
+			server: server, kind: kind, shard: shard, replicas: server.cfg.Topology.Replicas(shard),
+			filled: make(chan struct{}, 1), route: noRoute(),
 		}
-	case q.running == 0, q.kind == wire.Samples && q.running < maxWorkers && q.bytes >= q.running*q.callBytes/4:
+	}
+	return queues
+}
+
+func (q *queue) add(s span) {
+	q.server.intake.Lock()
+	defer q.server.intake.Unlock()
+	q.push(s)
+}
+
+// push is add for a caller that holds the intake lock.
+func (q *queue) push(s span) {
+	q.waiting = append(q.waiting, s)
+	q.bytes += s.size()
+	switch {
+	case q.running > 0 && q.bytes < q.server.fullBytes:
+	case q.pacing:
+		flow.Signal(q.filled)
+	case q.running == 0, q.bytes >= q.running*q.server.callBytes/4 && q.running < maxWorkers && q.kind == wire.Samples:
 		q.running++
-		q.workers.Go(q.work)
+		q.server.workers.Go(q.work)
 	}
 }
 
-// withdraw ends a part whose request has ended, wherever the part is.
-func (q *queue) withdraw(p *part) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if p.isOver() {
-		return
-	}
-	if i := slices.Index(q.waiting, p); i >= 0 {
-		q.bytes -= p.size()
-		q.waiting = slices.Delete(q.waiting, i, i+1)
-	}
-	p.forget()
-}
-
-// shed fails the waiting parts whose requests arrived before a time. It needs q.mu.
-func (q *queue) shed(before time.Time, err error) {
-	q.waiting = slices.DeleteFunc(q.waiting, func(p *part) bool {
-		if !p.request.arrived.Before(before) {
+// shed fails the waiting requests that arrived before a time, and drops those that are over.
+// It reports whether any were waiting.
+func (q *queue) shed(before time.Time, err error) (wasWanted bool) {
+	q.server.intake.Lock()
+	defer q.server.intake.Unlock()
+	wasWanted = len(q.waiting) > 0
+	q.waiting = slices.DeleteFunc(q.waiting, func(s span) bool {
+		if s.request.arrived.Before(before) {
+			s.request.fail(err)
+		}
+		if !s.request.isOver() {
 			return false
 		}
-		q.bytes -= p.size()
-		p.fail(err)
+		q.bytes -= s.size()
 		return true
 	})
+	return wasWanted
 }
 
 func (q *queue) work() {
@@ -100,37 +98,35 @@ func (q *queue) work() {
 // next returns the next call, or nil if the worker should end. Only the last worker
 // takes a call that is not full, and only when the pacer allows.
 func (q *queue) next() *call {
-	q.mu.Lock()
-	defer q.mu.Unlock()
+	q.server.intake.Lock()
+	defer q.server.intake.Unlock()
 	var linger time.Duration
-	if q.bytes < q.fullBytes && len(q.waiting) > 0 && q.running == 1 {
+	if q.bytes < q.server.fullBytes && len(q.waiting) > 0 && q.running == 1 {
 		linger = q.pace()
 	}
-	if len(q.waiting) == 0 || q.bytes < q.fullBytes && q.running > 1 {
+	if len(q.waiting) == 0 || q.bytes < q.server.fullBytes && q.running > 1 {
 		q.running--
 		return nil
 	}
-	c := q.gather()
-	c.linger = linger
-	return c
+	return &call{server: q.server, queue: q, spans: q.gather(), linger: linger}
 }
 
-// pace waits until a call is allowed or the queue is full. It gives up q.mu meanwhile.
+// pace waits until a call is allowed or the queue is full. It gives up the intake lock meanwhile.
 // It returns how long the leader may wait for other servers' calls.
 func (q *queue) pace() (linger time.Duration) {
-	delay, linger := q.pacer.next(q.shard)
+	delay, linger := q.server.pacer.next(q.shard)
 	if delay == 0 {
 		return 0
 	}
 	q.pacing = true
-	q.mu.Unlock()
+	q.server.intake.Unlock()
 	select {
 	case <-time.After(delay):
 	case <-q.filled:
 		linger = 0
-	case <-q.ctx.Done():
+	case <-q.server.ctx.Done():
 	}
-	q.mu.Lock()
+	q.server.intake.Lock()
 	q.pacing = false
 	select {
 	case <-q.filled:
@@ -139,18 +135,16 @@ func (q *queue) pace() (linger time.Duration) {
 	return linger
 }
 
-// gather takes the first parts that can share a call. It needs q.mu.
-func (q *queue) gather() *call {
-	c := &call{queue: q, parts: make([]sentPart, 0, len(q.waiting))}
-	size := 0
-	for _, p := range q.waiting {
-		if size > 0 && (c.kind == wire.Delete || size+p.size() > q.callBytes) {
+// gather takes the first spans that can share a call. It needs the intake lock.
+func (q *queue) gather() []sentSpan {
+	taken, size := make([]sentSpan, 0, len(q.waiting)), 0
+	for _, s := range q.waiting {
+		if len(taken) > 0 && (q.kind == wire.Delete || size+s.size() > q.server.callBytes) {
 			break
 		}
-		size += p.size()
-		c.parts = append(c.parts, sentPart{p, len(p.items)})
+		taken, size = append(taken, sentSpan{span: s}), size+s.size()
 	}
 	q.bytes -= size
-	q.waiting = slices.Delete(q.waiting, 0, len(c.parts))
-	return c
+	q.waiting = slices.Delete(q.waiting, 0, len(taken))
+	return taken
 }

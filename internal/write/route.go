@@ -47,9 +47,9 @@ func (c *Coordinator) usualTime() time.Duration { return 3 * time.Duration(c.cal
 // findRoute returns the shard's route, and searches for one if none is known.
 func (c *call) findRoute(ctx context.Context) (route, error) {
 	for ctx.Err() == nil {
-		c.mu.Lock()
-		known := c.route
-		c.mu.Unlock()
+		c.queue.mu.Lock()
+		known := c.queue.route
+		c.queue.mu.Unlock()
 		if known.isKnown() {
 			return known, nil
 		}
@@ -63,7 +63,7 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	overdue := min(max(c.usualTime(), minOverdue), maxOverdue)
+	overdue := min(max(c.server.usualTime(), minOverdue), maxOverdue)
 	if to.isRelayed() { // the leader may well be gone, and the follower only slow to notice
 		overdue = minOverdue
 	}
@@ -73,23 +73,23 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	})
 	defer watch.Stop()
 
-	c.calls.Inc()
+	c.server.calls.Inc()
 	began := time.Now()
 	reply, err := c.ask(ctx, to.replica, request)
 	if err == nil && reply.Outcome == wire.Saved {
-		c.callTime.Add((int64(min(time.Since(began), maxCallTime)) - c.callTime.Load()) / callTimeWeight)
+		c.server.callTime.Add((int64(min(time.Since(began), maxCallTime)) - c.server.callTime.Load()) / callTimeWeight)
 	}
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.queue.mu.Lock()
+	defer c.queue.mu.Unlock()
 	switch {
-	case !c.route.sameWay(to), fault.Is(err, fault.MemoryBudget):
+	case !c.queue.route.sameWay(to), fault.Is(err, fault.MemoryBudget):
 	case err == nil && reply.Outcome == wire.NotLeader && reply.Leader != wire.NoLeader && reply.Term > to.term:
-		c.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
+		c.queue.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
 	case err != nil, reply.Outcome == wire.NotLeader, to.isRelayed() && time.Now().After(to.relayUntil):
-		c.route = noRoute()
+		c.queue.route = noRoute()
 	default:
-		c.route.term, c.route.lastEdit = reply.Term, reply.LastEdit
+		c.queue.route.term, c.queue.route.lastEdit = reply.Term, reply.LastEdit
 	}
 	return reply, err
 }
@@ -100,7 +100,7 @@ func (c *call) search(ctx context.Context, old route) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var probes sync.WaitGroup
-	for replica := range c.replicas {
+	for replica := range c.queue.replicas {
 		probes.Go(func() {
 			c.probe(ctx, replica, old)
 			found()
@@ -132,7 +132,7 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 
 // awaitProbe waits for the pacer, and reports whether ctx is still live.
 func (c *call) awaitProbe(ctx context.Context) bool {
-	turn := c.probePacer.Reserve()
+	turn := c.server.probePacer.Reserve()
 	if !sleep(ctx, turn.Delay()) {
 		turn.Cancel()
 		return false
@@ -141,9 +141,9 @@ func (c *call) awaitProbe(ctx context.Context) bool {
 }
 
 func (c *call) noteProbe(replica int) {
-	c.probes.Inc()
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.server.probes.Inc()
+	c.queue.mu.Lock()
+	defer c.queue.mu.Unlock()
 	if a := &c.answers[replica]; a.silentSince.IsZero() {
 		a.silentSince = time.Now()
 	}
@@ -151,8 +151,8 @@ func (c *call) noteProbe(replica int) {
 
 // adopt makes a replica the shard's route, if its answer to a probe shows that to be better than old.
 func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.queue.mu.Lock()
+	defer c.queue.mu.Unlock()
 	found := route{replica: replica, term: reply.Term, lastEdit: reply.LastEdit}
 	switch {
 	case replica == old.replica && !old.isRelayed(): // the call is on its way there already
@@ -163,7 +163,7 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 	default:
 		return false
 	}
-	c.route = found
+	c.queue.route = found
 	return true
 }
 
@@ -198,7 +198,7 @@ type answer struct {
 
 // ask calls a replica, and notes what its answer says about the shard's health.
 func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire.WriteReply, err error) {
-	encoded, err := c.cfg.Network.Call(ctx, c.replicas[replica], wire.Write, request)
+	encoded, err := c.server.cfg.Network.Call(ctx, c.queue.replicas[replica], wire.Write, request)
 	if err == nil {
 		reply, err = wire.ParseWriteReply(encoded)
 		if err != nil { // unlike the replica's own fault.BadRequest, this leaves the outcome unknown
@@ -206,8 +206,8 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 		}
 	}
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.queue.mu.Lock()
+	defer c.queue.mu.Unlock()
 	if fault.Is(err, fault.ShardUnavailable) && wire.Kind(request[0]) != wire.Locate {
 		c.refusals[replica] = fault.From(err).Message
 	}
@@ -222,7 +222,7 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 	case reply.Leader == replica:
 		*a = answer{text: "it leads, but is slow or lacks a follower"}
 	default:
-		*a = answer{text: "it follows " + c.replicas[reply.Leader].Name}
+		*a = answer{text: "it follows " + c.queue.replicas[reply.Leader].Name}
 	}
 	return reply, err
 }

@@ -5,108 +5,142 @@ import (
 	"slices"
 	"unsafe"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 const (
-	// What an encoded item usually takes with its first sample, and at most for each further one.
-	liveItemBytes   = 33
-	nextSampleBytes = 12
+	// liveItemBytes is what an item of one sample of these decades takes, without its key.
+	liveItemBytes = 32
 	// unsortedBytes is what a sample takes while its series is sorted.
 	unsortedBytes = 32
-
-	// itemBytes is what an item takes beside its encoding, in a splitter and in a part.
-	itemBytes = int(unsafe.Sizeof(draft{}) + unsafe.Sizeof(item{}) + 4)
-	// extraItemBytes is what a series takes for each item after its first.
-	extraItemBytes = itemBytes + 2*liveItemBytes
-	// partBytes includes the part's place in a queue and in a call.
-	partBytes = int(unsafe.Sizeof(part{})) + 32
+	// itemCopies covers an item in the splitter, and in a buffer whose size is rounded up to a power of two.
+	itemCopies = 3
+	// spanBytes covers a span's place in a queue and in a call.
+	spanBytes    = int(unsafe.Sizeof(span{}) + unsafe.Sizeof(sentSpan{}))
+	requestBytes = 1 << 10
 )
 
-// Bytes returns the memory that a write of so many series and samples usually needs.
-func Bytes(shards, seriesCount, samples int) int {
-	encoded := seriesCount*liveItemBytes + max(0, samples-seriesCount)*nextSampleBytes
-	return 2*encoded + seriesCount*itemBytes + 4*shards + min(shards, seriesCount)*partBytes
-}
-
-// A splitter turns a request's series into parts. It encodes them in the order in which
-// they lie in memory, and only then sorts the items, which are much smaller, by shard.
+// A splitter turns a source's series into a request's items. It encodes each while its key
+// is still in the processor's cache, and then sorts the items, which are much smaller, by shard.
 type splitter struct {
-	*Coordinator
-	request *request
-	memory  *reservation
-	encoder batch.Encoder
+	hasher    series.Hasher
+	placement series.Placement
+	encoder   batch.Encoder
 
+	request   *request
+	memory    *reservation
+	keepsKeys bool
+	unpaid    int
+	err       error
+
+	// data holds the items in the order in which they came.
 	data   []byte
 	drafts []draft
+	keys   keyList
+	// The items of single samples get their IDs in groups.
+	ids     *vector.IDGroup
+	unnamed [vector.IDLanes]unnamedItem
+	// sizes holds the bytes of each shard's items, and spans counts those that have any.
+	sizes []uint32
+	spans int
+	next  []uint32 // for sortItems
 }
 
 // A draft is an item in a splitter's data.
-type draft struct {
-	item
-	shard, from, to, keyBytes int32
+type draft struct{ shard, size uint32 }
+
+// An unnamedItem lacks its ID in a splitter's data, and in its keys if those are kept.
+type unnamedItem struct{ at, key int }
+
+func newSplitter(hasher series.Hasher, placement series.Placement) *splitter {
+	return &splitter{
+		hasher: hasher, placement: placement, ids: vector.NewIDGroup(hasher),
+		sizes: make([]uint32, placement.Shards), next: make([]uint32, placement.Shards),
+	}
 }
 
-// split fills in r's parts, and refuses the samples that no shard could save.
-func (c *Coordinator) split(r *request, memory *reservation) error {
-	for i := range r.series {
-		r.result.Saved += r.series[i].Len()
+// split gives r its items, and refuses the samples that no shard could save. It returns the bytes that r holds.
+func (s *splitter) split(r *request, memory *reservation, keepKeys bool) (held int, _ error) {
+	s.request, s.memory, s.keepsKeys = r, memory, keepKeys
+	if s.err = memory.charge(requestBytes); s.err == nil {
+		r.source.Read(s.add)
 	}
-	if err := memory.charge(Bytes(c.cfg.Topology.Shards, len(r.series), r.result.Saved)); err != nil {
-		return err
+	if s.nameItems(); s.err != nil {
+		return 0, s.err
 	}
-	s := c.splitters.Get().(*splitter)
-	s.request, s.memory = r, memory
-	defer s.recycle()
-
-	for index := range r.series {
-		if err := s.addSeries(int32(index)); err != nil {
-			return err
-		}
+	items := s.sortItems()
+	r.items.Store(items)
+	held = requestBytes + cap(items.Bytes) + s.spans*spanBytes
+	if keepKeys {
+		r.keptKeys = s.keys.clone()
+		held += r.keyBytes + r.series*keyEntryBytes
 	}
-	s.formParts()
-	return nil
+	return held, nil
 }
 
-func (s *splitter) recycle() {
-	s.request, s.memory, s.data, s.drafts = nil, nil, s.data[:0], s.drafts[:0]
-	s.splitters.Put(s)
+func (s *splitter) reset() {
+	s.request, s.memory, s.data, s.drafts, s.spans, s.unpaid = nil, nil, s.data[:0], s.drafts[:0], 0, 0
+	s.keys.reset()
+	clear(s.sizes)
 }
 
-func (s *splitter) addSeries(index int32) error {
-	key, samples := s.request.series[index].Key, s.request.series[index].Samples
-	if key.Generated() {
-		if samples.Len() > 0 {
-			s.refuse(key, samples, reasonReserved)
-		}
-		return nil
+// add takes one series, and reports whether there is room for more.
+func (s *splitter) add(key series.Key, samples *chunk.Samples) (more bool) {
+	if s.err != nil {
+		return false
 	}
-	id := s.hasher.ID(key)
-	if isTidy(samples) {
-		return s.addRising(index, id, samples)
+	r := s.request
+	r.series, r.keyBytes, r.result.Saved = r.series+1, r.keyBytes+len(key), r.result.Saved+len(samples.Times)
+	var id series.ID
+	switch tidy := isTidy(samples); {
+	case key.Generated():
+		s.refuse(key, *samples, reasonReserved)
+	case tidy && len(samples.Times) == 1:
+		s.unnamed[s.ids.Len()] = unnamedItem{at: len(s.data), key: len(s.keys.entries)}
+		s.ids.Add(key)
+		s.addItem(s.placement.Shard(key), batch.AppendSample(s.data, id, samples.Times[0], samples.Values[0]))
+	case tidy:
+		id = s.hasher.ID(key)
+		s.addRising(id, key, *samples, true)
+	default:
+		id = s.hasher.ID(key)
+		s.addUntidy(id, key, *samples)
 	}
+	if s.keepsKeys {
+		s.keys.add(id, key)
+	}
+	if s.ids.Len() == vector.IDLanes {
+		s.nameItems()
+	}
+	// Keys count even if they are not kept, which bounds what they take when they are read again.
+	s.charge(len(key) + keyEntryBytes)
+	return s.err == nil && !s.memory.isNearlySpent()
+}
 
-	if err := s.memory.charge(samples.Len() * unsortedBytes); err != nil {
-		return err
-	}
-	// A time that repeats begins a new item, so the shard compares it with the first value, as for any conflict.
-	sorted, from := s.sort(key, samples), 0
-	for to := 1; to <= sorted.Len(); to++ {
-		if to < sorted.Len() && sorted.Times[to] > sorted.Times[to-1] {
-			continue
+// nameItems fills in the IDs that were left out.
+func (s *splitter) nameItems() {
+	for i, id := range s.ids.Finish() {
+		item := s.unnamed[i]
+		id.Append(s.data[item.at:item.at])
+		if s.keepsKeys {
+			s.keys.entries[item.key].id = id
 		}
-		if err := s.addRising(index, id, sorted.Slice(from, to)); err != nil {
-			return err
-		}
-		from = to
 	}
-	return nil
+}
+
+// charge pays for so many bytes, and for the items since the last charge.
+func (s *splitter) charge(bytes int) {
+	if s.err == nil {
+		s.err, s.unpaid = s.memory.charge(s.unpaid+bytes), 0
+	}
 }
 
 // isTidy reports whether samples rise in time and can all be saved, as nearly all do.
-func isTidy(samples chunk.Samples) bool {
+func isTidy(samples *chunk.Samples) bool {
 	previous := series.MinTime - 1
 	for i, t := range samples.Times {
 		if t <= previous || series.IsContested(samples.Values[i]) {
@@ -115,6 +149,21 @@ func isTidy(samples chunk.Samples) bool {
 		previous = t
 	}
 	return previous <= series.MaxTime
+}
+
+// addUntidy begins a new item where a time repeats, so the shard compares it with the first value, as for any conflict.
+func (s *splitter) addUntidy(id series.ID, key series.Key, samples chunk.Samples) {
+	if s.charge(samples.Len() * unsortedBytes); s.err != nil {
+		return
+	}
+	defer s.memory.refund(samples.Len() * unsortedBytes)
+	sorted, from := s.sort(key, samples), 0
+	for to := 1; to <= sorted.Len(); to++ {
+		if to == sorted.Len() || sorted.Times[to] == sorted.Times[to-1] {
+			s.addRising(id, key, sorted.Slice(from, to), from == 0)
+			from = to
+		}
+	}
 }
 
 // sort returns the samples that can be saved, in a stable order by time. It refuses the others.
@@ -139,79 +188,69 @@ func (s *splitter) sort(key series.Key, samples chunk.Samples) chunk.Samples {
 }
 
 func (s *splitter) refuse(key series.Key, samples chunk.Samples, reason string) {
-	s.request.refuse(samples.Len(), func() Refusal {
-		return Refusal{Key: key, Time: samples.Times[0], Value: samples.Values[0], Reason: reason}
-	})
+	if samples.Len() > 0 {
+		s.request.refuse(series.ID{}, samples.Len(), func() Refusal {
+			return Refusal{Key: key, Time: samples.Times[0], Value: samples.Values[0], Reason: reason}
+		})
+	}
 }
 
-// addRising adds samples that rise in time, as an item for each chunk.
-func (s *splitter) addRising(index int32, id series.ID, samples chunk.Samples) error {
-	key := s.request.series[index].Key
-	d := draft{
-		item: item{series: index}, shard: int32(s.cfg.Topology.Placement().Shard(key)), keyBytes: int32(len(key) + keyLengthBytes),
-	}
-	for samples.Len() > 0 {
-		if n := len(s.drafts); n > 0 && s.drafts[n-1].series == index {
-			if err := s.memory.charge(extraItemBytes); err != nil {
-				return err
-			}
-		}
-		first := samples
-		if samples.Len() > 1 {
-			first, _ = samples.Cut()
-		}
-		d.from = int32(len(s.data))
-		s.data = batch.Item{ID: id, Run: s.encoder.Run(first)}.Append(s.data)
-		d.to = int32(len(s.data))
-		s.drafts = append(s.drafts, d)
-		samples = samples.Slice(first.Len(), samples.Len())
-	}
-	return nil
-}
-
-// formParts deals the items to the request's parts, which share two arrays.
-func (s *splitter) formParts() {
-	r := s.request
-	r.parts = make([]part, 0, min(s.cfg.Topology.Shards, len(s.drafts)))
-	data, items := make([]byte, 0, len(s.data)), make([]item, 0, len(s.drafts))
-	var open *part
-	keyBytes := 0 // of all the series in open
-	for _, i := range s.orderByShard() {
-		d, q := &s.drafts[i], s.queues[r.kind][s.drafts[i].shard]
-		if open == nil || open.queue != q || len(open.data)+keyBytes+int(d.to-d.from+d.keyBytes) > s.callBytes {
-			r.parts = append(r.parts, part{queue: q, request: r, data: data[len(data):], items: items[len(items):]})
-			open, keyBytes = &r.parts[len(r.parts)-1], 0
-		}
-		if len(open.items) == 0 || open.items[len(open.items)-1].series != d.series {
-			keyBytes += int(d.keyBytes)
-		}
-		data, items = append(data, s.data[d.from:d.to]...), append(items, d.item)
-		open.data, open.items = open.data[:len(open.data)+int(d.to-d.from)], open.items[:len(open.items)+1]
-		if d.to-d.from > liveItemBytes+d.keyBytes {
+// addRising adds samples that rise in time, as an item for each chunk. isFirst says that the series has no item yet.
+func (s *splitter) addRising(id series.ID, key series.Key, samples chunk.Samples, isFirst bool) {
+	shard := s.placement.Shard(key)
+	for ; samples.Len() > 0 && s.err == nil; isFirst = false {
+		var first chunk.Samples
+		first, samples = samples.Cut()
+		item := batch.Item{ID: id, Run: s.encoder.Run(first)}
+		if isFirst && len(item.Run.Data) > liveItemBytes+len(key) {
 			// This is backfill. Its series are often new, and the key adds little to the samples.
-			open.includeKey(len(open.items) - 1)
+			item.Key = key
 		}
-	}
-	for i := 1; i < len(r.parts); i++ {
-		if r.parts[i-1].queue == r.parts[i].queue {
-			r.parts[i-1].next = &r.parts[i]
-		}
+		s.addItem(shard, item.Append(s.data))
+		s.charge(0)
 	}
 }
 
-// orderByShard returns the drafts' indexes in a stable order by shard.
-func (s *splitter) orderByShard() []int32 {
-	order, starts := make([]int32, len(s.drafts)), make([]int32, s.cfg.Topology.Shards+1)
-	for i := range s.drafts {
-		starts[s.drafts[i].shard+1]++
+// addItem takes s.data with one more item.
+func (s *splitter) addItem(shard int, data []byte) {
+	size := len(data) - len(s.data)
+	s.unpaid += itemCopies*size + int(unsafe.Sizeof(draft{}))
+	if len(s.drafts) < len(s.sizes) { // there are no more spans than items, or than shards
+		s.unpaid += spanBytes
 	}
-	for shard := range s.cfg.Topology.Shards {
-		starts[shard+1] += starts[shard]
+	s.data, s.drafts = data, append(s.drafts, draft{uint32(shard), uint32(size)})
+	s.sizes[shard] += uint32(size)
+}
+
+// sortItems returns the items in a stable order by shard.
+func (s *splitter) sortItems() *flow.Buffer {
+	var start uint32
+	for shard, size := range s.sizes {
+		s.next[shard], start, s.spans = start, start+size, s.spans+int(min(size, 1))
 	}
-	for i := range s.drafts {
-		next := &starts[s.drafts[i].shard]
-		order[*next] = int32(i)
-		*next++
+	items := newItems(len(s.data))
+	sorted, rest := items.Bytes, s.data
+	for _, d := range s.drafts {
+		copy(sorted[s.next[d.shard]:], rest[:d.size])
+		s.next[d.shard] += d.size
+		rest = rest[d.size:]
 	}
-	return order
+	return items
+}
+
+// newItems returns a buffer of the given length, which is pooled if it is small enough.
+func newItems(size int) *flow.Buffer {
+	if size > flow.MaxBuffer {
+		return &flow.Buffer{Bytes: make([]byte, size)}
+	}
+	items := flow.NewBuffer(size)
+	items.Bytes = items.Bytes[:size]
+	return items
+}
+
+// recycleItems is for a request that is saved. After a failure, a call may still be reading its items.
+func recycleItems(r *request) {
+	if items := r.items.Swap(nil); items != nil && len(items.Bytes) <= flow.MaxBuffer {
+		items.Release()
+	}
 }

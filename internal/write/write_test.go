@@ -93,6 +93,72 @@ func TestKeysTravelOnlyForNewSeries(t *testing.T) {
 	})
 }
 
+// A countedSource notes what a Coordinator asks of it.
+type countedSource struct {
+	sliceSource
+	held    int64
+	rereads int
+}
+
+func (s *countedSource) Shrink(bytes int64, _ bool) { s.held = bytes }
+
+func (s *countedSource) Reread(add func(series.Key)) error {
+	s.rereads++
+	return s.sliceSource.Reread(add)
+}
+
+func TestKeysAreKeptOnlyWhileMostRequestsNeedThem(t *testing.T) {
+	const count = 2000
+	withCluster(t, 800, func(f *fakeCluster) {
+		keyBytes := int64(count * len(keyOf(0)))
+		save := func(first int, at int64, value float64) (*countedSource, Result) {
+			source := &countedSource{sliceSource: scrape(first, count, at, value)}
+			result, err := f.Save(f.t.Context(), wire.Samples, source, 0)
+			if _, ok := f.held(keyOf(first+count-1), at); err != nil || !ok {
+				t.Errorf("the last series is saved: %v; %v", ok, err)
+			}
+			return source, result
+		}
+		if source, _ := save(0, 0, 1); source.held < keyBytes || source.rereads > 0 {
+			t.Errorf("a new server's first request held %d bytes, and was read %d more times", source.held, source.rereads)
+		}
+		for at := range int64(demandWeight) {
+			f.mustSave(one(keyOf(0), 1+at, 1))
+		}
+		if source, _ := save(0, 100, 1); source.held > keyBytes/2 || source.rereads > 0 {
+			t.Errorf("known series held %d bytes, and were read %d more times", source.held, source.rereads)
+		}
+		if source, _ := save(count, 100, 1); source.rereads != 1 {
+			t.Errorf("new series on most shards were read %d more times", source.rereads)
+		}
+		_, result := save(0, 100, 2)
+		if result.Refused != count || len(result.Refusals) != MaxRefusals || result.Refusals[0].Key.Validate() != nil {
+			t.Errorf("conflicts gave %v", result)
+		}
+	})
+}
+
+func TestARequestWithoutMemoryForItsKeysHoldsUpNoOther(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(0), 0, 1))
+		f.keyDemand.unneeded.Store(demandScale)
+		all, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work))
+		defer all.Release()
+		errs := make([]error, 3)
+		var group sync.WaitGroup
+		for i, key := range []series.Key{keyOf(0), keyOf(1), keyOf(0)} { // the last two share a call
+			group.Go(func() { _, errs[i] = f.Save(f.t.Context(), wire.Samples, sliceSource{one(key, int64(1+i), 1)}, 1<<20) })
+			time.Sleep(time.Millisecond)
+		}
+		if group.Wait(); errs[0] != nil || !fault.Is(errs[1], fault.MemoryBudget) || errs[2] != nil {
+			t.Errorf("got %v", errs)
+		}
+		if _, err := f.Save(f.t.Context(), wire.Samples, sliceSource{one(keyOf(1), 2, 1)}, 1<<20); err != nil {
+			t.Errorf("sent again: %v", err)
+		}
+	})
+}
+
 // Requests of any shape, larger than a call too, end as if their samples had been sent one by one.
 func TestAgainstAModel(t *testing.T) {
 	for seed := range uint64(8) {
@@ -129,6 +195,7 @@ func TestAgainstAModel(t *testing.T) {
 					}
 					samples = append(samples, s)
 				}
+				f.keyDemand.unneeded.Store(int64(seed%2) * demandScale) // keys are kept, or read again
 				got, err := f.Write(f.t.Context(), samples)
 				if err != nil || got.Saved != want.Saved || got.Refused != want.Refused ||
 					got.Expired != want.Expired || got.Expired > 0 && got.Cutoff != cutoff {
@@ -377,7 +444,7 @@ func TestAdmittedWriteFinishesOnAFullLedger(t *testing.T) {
 	withCluster(t, 50, func(f *fakeCluster) {
 		all, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work))
 		defer all.Release()
-		if _, err := f.WritePrepaid(f.t.Context(), scrape(0, 20_000, 1, 1), all.Bytes()); err != nil {
+		if _, err := f.Save(f.t.Context(), wire.Samples, sliceSource(scrape(0, 20_000, 1, 1)), all.Bytes()); err != nil {
 			t.Error(err)
 		}
 	})

@@ -24,6 +24,7 @@ func main() {
 		checksumLoops()
 		avx2Loops()
 		prefetchLoop()
+		sipHashLoop()
 	case "synthetic":
 		waveLoop()
 	default:

@@ -38,10 +38,14 @@ func Scan(message []byte) Scanner { return Scanner{rest: message} }
 // Next moves to the next field. After it returns false, Err says why.
 func (s *Scanner) Next() bool {
 	b := s.rest
-	// Most fields are short texts and messages, whose tag and length are a byte each.
-	if len(b) >= 2 && b[0]|b[1] < 0x80 && Tag(b[0]&7) == Bytes && b[0] >= 8 {
-		if end := 2 + int(b[1]); end <= len(b) {
-			s.Tag, s.Bytes, s.rest = Tag(b[0]), b[2:end], b[end:]
+	// Most fields are short texts and messages, whose tag takes a byte, and whose length one or two.
+	if len(b) >= 3 && b[0] < 0x80 && Tag(b[0]&7) == Bytes && b[0] >= 8 && b[1]&b[2] < 0x80 {
+		start, size := 2, int(b[1])
+		if size >= 0x80 {
+			start, size = 3, size&0x7F|int(b[2])<<7
+		}
+		if end := start + size; end <= len(b) {
+			s.Tag, s.Bytes, s.rest = Tag(b[0]), b[start:end], b[end:]
 			return true
 		}
 	}

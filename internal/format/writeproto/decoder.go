@@ -18,8 +18,14 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// SymbolBytes is the memory that a Decoder holds for each symbol.
-const SymbolBytes = 8
+const (
+	// maxSamples is the most that Next returns at once.
+	maxSamples = 8 << 10
+	// DecoderBytes is the most memory that a Decoder holds, beside its symbols.
+	DecoderBytes = 16*maxSamples + 2*series.MaxKeyBytes + 16<<10
+	// SymbolBytes is what it holds for each symbol.
+	SymbolBytes = 8
+)
 
 // A text is a place in the message. Unlike a slice, it holds no pointer for the collector to watch.
 type text struct{ from, to uint32 }
@@ -29,9 +35,8 @@ func (t text) size() int                { return int(t.to - t.from) }
 
 type label struct{ name, value text }
 
-// A Decoder reads a request's series into arenas. A request can stand for far
-// more memory than it takes, since 2.0 names a long label in one byte, so the
-// caller works through it one arena at a time.
+// A Decoder reads a request's series one at a time. A request can stand for far
+// more memory than it takes, since 2.0 names a long label in one byte.
 type Decoder struct {
 	// IgnoredExemplars says that the 1.0 series read so far had some.
 	IgnoredExemplars bool
@@ -48,6 +53,11 @@ type Decoder struct {
 	name       *text              // a 2.0 label's name, while its value is awaited
 	samples    protofield.Scanner // stands on the next sample
 	left       int                // samples
+
+	// What Next returns.
+	key      series.Key
+	shortKey [maxUsualKey + windowBytes]byte
+	decoded  chunk.Samples
 }
 
 // NewDecoder returns a decoder that reads r's message in place.
@@ -67,60 +77,75 @@ func (d *Decoder) placeOf(part []byte) text {
 	return text{from, from + uint32(len(part))}
 }
 
-// ErrFull says that the next series needs an emptier arena.
-var ErrFull = errors.New("the arena is full")
-
-// Next returns samples of one series, in the order that they were sent and in
-// arena's memory. A long series may take several calls. The key is valid.
+// Next returns samples of one series, in the order that they were sent. A long series
+// may take several calls. The key is valid, and both last until the next call.
 //
-// The error is io.EOF at the end, ErrFull, or else says what was left out. Only
-// io.EOF is final.
-func (d *Decoder) Next(arena *Arena) (series.Key, chunk.Samples, error) {
+// The error is io.EOF at the end, or else says what was left out. Only io.EOF is final.
+func (d *Decoder) Next() (series.Key, *chunk.Samples, error) {
 	for d.left == 0 {
 		if !d.entries.Next() {
-			return nil, chunk.Samples{}, io.EOF
+			return nil, nil, io.EOF
 		}
-		if d.entries.Tag == d.request.seriesTag() {
-			if err := d.open(d.entries.Bytes); err != nil {
-				return nil, chunk.Samples{}, err
+		if d.entries.Tag != d.request.seriesTag() {
+			continue
+		}
+		d.number++
+		if d.request.version == V1 {
+			if key, ok := d.readUsual(d.entries.Bytes); ok {
+				return key, &d.decoded, nil
 			}
 		}
-	}
-	key, ok := arena.key(d.request.message, d.labels, d.labelBytes)
-	if !ok {
-		return nil, chunk.Samples{}, ErrFull
-	}
-	// Validate parses the key again, so it is kept for those that may fail it.
-	if d.disordered || len(key) == 0 || !utf8.Valid(key) {
-		if err := key.Validate(); err != nil {
-			d.left = 0
-			return nil, chunk.Samples{}, &refusal{d, err}
+		if err := d.open(d.entries.Bytes); err != nil {
+			return nil, nil, err
 		}
 	}
-	samples := arena.take(d.left)
-	for i := range samples.Times {
+	if err := d.encodeKey(); err != nil {
+		d.left = 0
+		return nil, nil, &refusal{d, err}
+	}
+	for d.decoded.Reset(); d.left > 0 && d.decoded.Len() < maxSamples; d.left-- {
 		for d.samples.Tag != protofield.SeriesSample { // open has counted one more
 			d.samples.Next()
 		}
-		var bits uint64
-		samples.Times[i], bits, _ = decodeSample(d.samples.Bytes) // open has checked it
-		samples.Values[i] = math.Float64frombits(bits)
+		t, bits, _ := decodeSample(d.samples.Bytes) // open has checked it
+		d.decoded.Append(t, math.Float64frombits(bits))
 		d.samples.Next()
 	}
-	d.left -= samples.Len()
-	return key, samples, nil
+	return d.key, &d.decoded, nil
+}
+
+// encodeKey sets d.key from d.labels, and says why that is not valid.
+func (d *Decoder) encodeKey() error {
+	key, message := d.key[:0], d.request.message
+	for _, l := range d.labels {
+		key = append(append(key, l.name.in(message)...), 0)
+		key = append(append(key, l.value.in(message)...), 0)
+	}
+	if needsEscapes(key, len(d.labels)) {
+		key = key[:0]
+		for _, l := range d.labels {
+			key = series.AppendField(series.AppendField(key, l.name.in(message)), l.value.in(message))
+		}
+	}
+	// Validate parses the key again, so it is kept for those that may fail it.
+	if d.key = key; d.disordered || len(key) == 0 || !utf8.Valid(key) {
+		return key.Validate()
+	}
+	return nil
+}
+
+// needsEscapes reports whether a key whose texts were copied as they are is wrong. Hardly
+// any is, and two searches of the whole key are quicker than a look at each byte.
+func needsEscapes(key []byte, labels int) bool {
+	return bytes.Count(key, []byte{0}) != 2*labels || bytes.IndexByte(key, 1) >= 0
 }
 
 // open reads an entry's labels and counts its samples. Its error names what
 // cannot be stored; d.left says whether anything can.
 func (d *Decoder) open(entry []byte) error {
-	d.number++
 	d.labels, d.labelBytes, d.disordered, d.name = d.labels[:0], 0, false, nil
 	var err error
 	v2 := d.request.version == V2
-	if !v2 {
-		entry, err = d.readUsualLabels(entry)
-	}
 	samples, unstored := 0, ""
 	fields := protofield.Scan(entry)
 	for err == nil && fields.Next() {
@@ -167,25 +192,6 @@ func (d *Decoder) open(entry []byte) error {
 		return &refusal{d, errors.New(unstored)}
 	}
 	return nil
-}
-
-// readUsualLabels reads the labels at the front of a 1.0 entry that are a short name and then
-// a short value, as nearly all are. It returns the rest of the entry.
-func (d *Decoder) readUsualLabels(entry []byte) (rest []byte, err error) {
-	const overhead = 6 // three tags, and three lengths of a byte each
-	at := d.placeOf(entry).from
-	for err == nil && len(entry) >= overhead {
-		size, nameSize := 2+int(entry[1]), int(entry[3])
-		if entry[0] != byte(protofield.SeriesLabel) || entry[1] >= 0x80 || entry[2] != byte(protofield.LabelName) ||
-			size > len(entry) || overhead+nameSize > size ||
-			entry[4+nameSize] != byte(protofield.LabelValue) || overhead+nameSize+int(entry[5+nameSize]) != size {
-			break
-		}
-		nameEnd, end := at+4+uint32(nameSize), at+uint32(size)
-		err = d.addLabel(label{name: text{at + 4, nameEnd}, value: text{nameEnd + 2, end}})
-		entry, at = entry[size:], end
-	}
-	return entry, err
 }
 
 func (d *Decoder) readLabel(message []byte) error {

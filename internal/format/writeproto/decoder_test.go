@@ -54,29 +54,33 @@ func encode(t testing.TB, entries ...prompb.TimeSeries) map[writeproto.Version][
 	return map[writeproto.Version][]byte{writeproto.V1: marshal(t, &prompb.WriteRequest{Timeseries: entries}), writeproto.V2: marshal(t, &v2)}
 }
 
-// decode returns a line for each sample and each refusal. Its arena is the smallest.
+// decode returns a line for each sample and each refusal. The decoder's short cut needs room after an
+// entry, so the message is read both with that and without, and what lies there must change nothing.
 func decode(t testing.TB, version writeproto.Version, message []byte) (samples, refusals []string) {
+	samples, refusals = decodeOnce(t, version, slices.Clip(message))
+	padded := slices.Concat(message, bytes.Repeat([]byte("\x0a\x06\x0a\x01z\x12\x01z"), 64))[:len(message)]
+	if s, r := decodeOnce(t, version, padded); !slices.Equal(s, samples) || !slices.Equal(r, refusals) {
+		t.Errorf("with room to spare it reads %.200q and %q, and without %.200q and %q", s, r, samples, refusals)
+	}
+	return samples, refusals
+}
+
+func decodeOnce(t testing.TB, version writeproto.Version, message []byte) (samples, refusals []string) {
 	request, err := writeproto.Survey(version, message)
 	if err != nil {
 		return nil, []string{err.Error()}
 	}
-	decoder, arena := writeproto.NewDecoder(request), writeproto.NewArena(writeproto.MinArenaBytes)
-	for empty := true; ; {
-		key, s, err := decoder.Next(arena)
+	for decoder := writeproto.NewDecoder(request); ; {
+		key, s, err := decoder.Next()
 		switch {
 		case errors.Is(err, io.EOF):
 			return samples, refusals
-		case errors.Is(err, writeproto.ErrFull):
-			if empty {
-				t.Fatal("an empty arena is too small")
-			}
-			arena.Reset()
 		case err != nil:
 			refusals = append(refusals, err.Error())
+			continue
 		case key.Validate() != nil || s.Len() == 0:
 			t.Fatalf("got %d samples with the key %q", s.Len(), []byte(key))
 		}
-		empty = errors.Is(err, writeproto.ErrFull)
 		for i, at := range s.Times {
 			samples = append(samples, line(key, at, s.Values[i]))
 		}
@@ -123,10 +127,10 @@ func TestOddEntries(t *testing.T) {
 	}
 }
 
-func TestRequestLargerThanTheArena(t *testing.T) {
+func TestLongSeriesAndLabelsOfEveryLength(t *testing.T) {
 	var entries []prompb.TimeSeries
 	for i := range 600 {
-		samples := make([]prompb.Sample, 1+i%100/99*5000)
+		samples := make([]prompb.Sample, 1+i%100/99*20_000)
 		for j := range samples {
 			samples[j] = prompb.Sample{Timestamp: 1767225600000 + int64(j), Value: float64(i)}
 		}
@@ -244,13 +248,11 @@ func BenchmarkDecoder(b *testing.B) {
 		}
 		for version, message := range encode(b, entries...) {
 			b.Run(fmt.Sprintf("version=%d/samples=%d", version, shape.samples), func(b *testing.B) {
-				arena := writeproto.NewArena(1 << 20)
 				b.ReportAllocs()
 				for b.Loop() {
 					request, err := writeproto.Survey(version, message)
-					arena.Reset()
 					for decoder := writeproto.NewDecoder(request); err == nil; {
-						_, _, err = decoder.Next(arena)
+						_, _, err = decoder.Next()
 					}
 					if !errors.Is(err, io.EOF) {
 						b.Fatal(err)

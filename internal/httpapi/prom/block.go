@@ -35,16 +35,13 @@ func (b *block) grow(n int) {
 	old.release()
 }
 
-// surplus returns what b has reserved beyond its bytes.
-func (b *block) surplus() int64 { return b.memory.Bytes() - int64(cap(b.bytes)) }
+func (b *block) size() int64 { return int64(cap(b.bytes)) }
 
-// shrink gives up b's bytes, and all of its reservation beyond the given size.
-func (b *block) shrink(size int64) {
-	memory := b.memory
-	b.memory = nil
-	b.release()
-	b.memory = memory
-	_ = memory.Resize(min(size, memory.Bytes())) // shrinking cannot fail
+// detach takes b's bytes out of it, and leaves it its reservation.
+func (b *block) detach() block {
+	bytes := block{bytes: b.bytes, pooled: b.pooled}
+	b.bytes, b.pooled = nil, nil
+	return bytes
 }
 
 // release may be called again.

@@ -86,7 +86,7 @@ func (s *server) begin(reader *bodyReader, limit int) (*compressed, error) {
 			encoding)
 	}
 	c := &compressed{
-		ledger: s.ledger, bodies: s.bodies, reader: reader, most: min(limit, int(s.ledger.Limit(flow.Work)/3)>>20<<20),
+		ledger: s.ledger, bodies: s.bodies, reader: reader, most: min(limit, s.writeLimits.body),
 	}
 	if announced := reader.request.ContentLength; announced > int64(c.most) {
 		return nil, tooLarge("the body", c.most)
@@ -177,9 +177,14 @@ func (c *compressed) fill(size int) error {
 }
 
 // decompress queues for the request's memory, and returns the body's content. The
-// block's surplus is work bytes, or as many as class allows. It releases c.
+// block's reservation has work bytes more, or as many as class allows. It releases c.
 func (c *compressed) decompress(class flow.Class, work int64) (block, error) {
 	defer c.release()
+	return c.expand(class, work)
+}
+
+// expand is decompress, but leaves c the whole body.
+func (c *compressed) expand(class flow.Class, work int64) (block, error) {
 	if class == flow.Background {
 		// Such a body is read only after the wait. It is freed before the work begins, so the two share memory.
 		work = max(work, blockSize(c.most+1))
@@ -194,17 +199,26 @@ func (c *compressed) decompress(class flow.Class, work int64) (block, error) {
 		// The collector cannot hold back one huge allocation, which would come on top of the last one's garbage.
 		runtime.GC()
 	}
-	message := block{memory: memory}
+	var message block
 	if err = c.fill(c.most + 1); err == nil {
-		message.grow(c.decodedLen)
-		if message.bytes, err = s2.Decode(message.bytes, c.bytes); err != nil {
-			err = notSnappy(err)
-		}
+		message, err = decodeSnappy(c.bytes, c.decodedLen)
 	}
 	if err != nil {
-		message.release()
+		memory.Release()
+		return block{}, err
 	}
-	return message, err
+	message.memory = memory
+	return message, nil
+}
+
+// decodeSnappy returns a body's content, in memory that its caller has reserved.
+func decodeSnappy(body []byte, decodedLen int) (message block, err error) {
+	message.grow(decodedLen)
+	if message.bytes, err = s2.Decode(message.bytes, body); err != nil {
+		message.release()
+		return block{}, notSnappy(err)
+	}
+	return message, nil
 }
 
 func notSnappy(err error) error {

@@ -20,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -61,7 +62,7 @@ func newFixture(t testing.TB) *fixture {
 func newIdleFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, mux: http.NewServeMux(), ending: io.EOF, queries: context.Background()}
 	cfg := Config{Topology: new(topology.Topology), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
-	f.server = newServer(cfg, f.openScripted, saveNothing)
+	f.server = newServer(cfg, f.openScripted, inBatches(saveNothing))
 	f.register(f.mux)
 	t.Cleanup(func() {
 		if reserved, held := f.ledger.Reserved(), f.held.Load(); reserved != 0 || held != 0 {
@@ -69,6 +70,25 @@ func newIdleFixture(t testing.TB) *fixture {
 		}
 	})
 	return f
+}
+
+// inBatches stands in for a coordinator that keeps its series, up to half of what is prepaid for them.
+func inBatches(save func(context.Context, []write.Series, int64) (write.Result, error)) coordinatorFunc {
+	return func(ctx context.Context, _ wire.Kind, source write.Source, prepaid int64) (write.Result, error) {
+		var batch []write.Series
+		var held int64
+		source.Read(func(key series.Key, samples *chunk.Samples) bool {
+			kept := chunk.Samples{Times: slices.Clone(samples.Times), Values: slices.Clone(samples.Values)}
+			batch = append(batch, write.Series{Key: slices.Clone(key), Samples: kept})
+			held += int64(len(key) + 16*samples.Len())
+			return held < prepaid/2
+		})
+		source.Shrink(held, false)
+		if len(batch) == 0 {
+			return write.Result{}, nil
+		}
+		return save(ctx, batch, min(held, prepaid))
+	}
 }
 
 func saveNothing(_ context.Context, batch []write.Series, _ int64) (result write.Result, _ error) {

@@ -34,31 +34,30 @@ type Config struct {
 
 // Register adds the endpoints to mux.
 func Register(mux *http.ServeMux, cfg Config) {
-	s := newServer(cfg, backend.EngineOpener(cfg.Engine), cfg.Coordinator.WritePrepaid)
-	s.replace, s.delete = cfg.Coordinator.ReplacePrepaid, cfg.Coordinator.Delete
+	s := newServer(cfg, backend.EngineOpener(cfg.Engine), cfg.Coordinator.Save)
+	s.delete = cfg.Coordinator.Delete
 	s.register(mux)
 }
 
-// A saveFunc is Coordinator.WritePrepaid or ReplacePrepaid, except in tests.
-type saveFunc func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error)
+// A coordinatorFunc is Coordinator.Save, except in tests.
+type coordinatorFunc func(ctx context.Context, kind wire.Kind, source write.Source, prepaid int64) (write.Result, error)
 
 type server struct {
 	open     backend.Opener
-	save     saveFunc
-	replace  saveFunc
+	save     coordinatorFunc
 	delete   func(context.Context, wire.Deletion) error
 	ledger   *flow.Ledger
 	bodies   flow.Quota // caps the memory of bodies that are still arriving
-	shards   int
 	log      *slog.Logger
 	requests *prometheus.CounterVec
 	queryLog queryLog
-	batches  batchPool
+
+	writeLimits writeLimits
 }
 
-func newServer(cfg Config, open backend.Opener, save saveFunc) *server {
+func newServer(cfg Config, open backend.Opener, save coordinatorFunc) *server {
 	return &server{
-		open: open, save: save, ledger: cfg.Ledger, shards: cfg.Topology.Shards, log: cfg.Log,
+		open: open, save: save, ledger: cfg.Ledger, writeLimits: writeLimitsFor(cfg.Ledger), log: cfg.Log,
 		bodies:   cfg.Ledger.NewQuota(cfg.Ledger.Limit(flow.Work)/5, "the server's"),
 		queryLog: newQueryLog(cfg.Log, cfg.Metrics),
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -13,20 +12,35 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
-	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
-const (
-	// maxWriteBytes limits a decompressed request. Small budgets lower it.
-	maxWriteBytes = 128 << 20
-	// bytesPerSymbol sets the limit on a 2.0 request's symbols from that on its size.
-	bytesPerSymbol = 32
-	// ordinaryBytes is the largest request that is not bulk. Small budgets lower it.
-	ordinaryBytes = 8 << 20
-	// shownRefusals is how many reasons a response gives.
-	shownRefusals = 10
-)
+// shownRefusals is how many reasons a response gives.
+const shownRefusals = 10
+
+// writeLimits are a server's limits on one write request.
+type writeLimits struct {
+	// The most that a request may take compressed, and decompressed.
+	body, message int
+	symbols       int
+	// ordinary is the largest request that is not bulk.
+	ordinary int
+	// saving is the most that a request reserves for the coordinator. One that needs more is saved in several writes.
+	saving int64
+}
+
+// writeLimitsFor lowers the limits on small budgets. The largest request, with what it
+// needs to be saved, must fit the Background class, and many ordinary ones the Work class.
+func writeLimitsFor(ledger *flow.Ledger) writeLimits {
+	const mebibyte, bytesPerSymbol = 1 << 20, 32
+	work := int(ledger.Limit(flow.Work))
+	message := min(128*mebibyte, work/2/mebibyte*mebibyte)
+	return writeLimits{
+		body: min(message, work/3/mebibyte*mebibyte), message: message, symbols: message / bytesPerSymbol,
+		ordinary: min(8*mebibyte, work/11), saving: int64(min(16*mebibyte, work/6)),
+	}
+}
 
 // A receipt is what has become of a write request so far.
 type receipt struct {
@@ -59,19 +73,12 @@ func (r *receipt) err() error {
 		r.saved, strings.Join(r.reasons, "\n"))
 }
 
-func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) { s.receive(w, r, "write", s.save) }
+// A saveFunc is Coordinator.Save for one kind.
+type saveFunc func(ctx context.Context, source write.Source, prepaid int64) (write.Result, error)
 
-func (s *server) serveReplace(w http.ResponseWriter, r *http.Request) {
-	s.receive(w, r, "replace", func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
-		result, err := s.replace(ctx, batch, prepaid)
-		start, end := series.MaxTime, series.MinTime
-		for _, one := range batch {
-			start, end = min(start, slices.Min(one.Times)), max(end, slices.Max(one.Times))
-		}
-		s.log.Warn("an operator replaces samples", "client", r.RemoteAddr,
-			"first_series", fmt.Sprintf("%.300s", batch[0].Key.String()), "series", len(batch), "start", start, "end", end,
-			"samples", result.Saved, "error", err)
-		return result, err
+func (s *server) serveWrite(w http.ResponseWriter, r *http.Request) {
+	s.receive(w, r, "write", func(ctx context.Context, source write.Source, prepaid int64) (write.Result, error) {
+		return s.save(ctx, wire.Samples, source, prepaid)
 	})
 }
 
@@ -123,40 +130,12 @@ func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error 
 	if err != nil {
 		return reject(http.StatusUnsupportedMediaType, "%v", err)
 	}
-	limit := min(maxWriteBytes, int(s.ledger.Limit(flow.Work)/2)>>20<<20)
-	body, err := s.begin(reader, limit)
-	if err != nil {
+	source := &messageSource{ledger: s.ledger, tally: tally, version: version}
+	defer source.release()
+	if err := s.openMessage(reader, source); err != nil {
 		return err
 	}
-	defer body.release()
-
-	// The write queues once, for all the memory that it will need.
-	size, maxSymbols := s.batchSize(version, body.decodedLen), limit/bytesPerSymbol
-	decoding := batchBytes(size)
-	if version == writeproto.V2 {
-		decoding += writeproto.SymbolBytes * int64(min(maxSymbols, body.decodedLen/2))
-	}
-	class := flow.Background
-	if int64(max(body.most, body.decodedLen)) <= min(ordinaryBytes, s.ledger.Limit(flow.Work)/11) {
-		class = flow.Work
-	}
-	message, err := body.decompress(class, decoding+s.savingBytes(size))
-	if err != nil {
-		return err
-	}
-	defer message.release()
-
-	request, err := writeproto.Survey(version, message.bytes)
-	if err != nil {
-		return fault.New(fault.BadRequest, "%v", err)
-	}
-	if request.Symbols > maxSymbols {
-		return reject(http.StatusRequestEntityTooLarge,
-			"the request has %d symbols; this server's limit is %d; send smaller requests", request.Symbols, maxSymbols)
-	}
-	b := s.batches.get(size)
-	defer s.batches.put(b)
-	switch err := s.saveAll(ctx, save, writeproto.NewDecoder(request), b, &message, decoding, tally); {
+	switch err := saveAll(ctx, save, source, tally); {
 	case err == nil:
 		return tally.err()
 	case fault.Is(err, fault.MemoryBudget):
@@ -166,26 +145,60 @@ func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error 
 	}
 }
 
-// saveAll writes all that decoder gives, one batch after the other. Of what message has
-// reserved beyond its bytes, decoding bytes are for decoder and b, and the rest is for the coordinator.
-func (s *server) saveAll(
-	ctx context.Context, save saveFunc, decoder *writeproto.Decoder, b *batch, message *block, decoding int64,
-	tally *receipt,
-) error {
-	for last := false; !last; {
-		last = b.fill(decoder, tally)
-		tally.ignoredExemplars = decoder.IgnoredExemplars
-		if len(b.series) == 0 {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			continue
-		}
-		if last { // a request spends most of its time waiting for its shards, and needs less for that
-			*decoder = writeproto.Decoder{}
-			message.shrink(decoding + int64(write.Bytes(s.shards, len(b.series), b.samples())))
-		}
-		result, err := save(ctx, b.series, message.surplus()-decoding)
+// openMessage reads a request into m. The write queues once, for all the memory that it will need.
+func (s *server) openMessage(reader *bodyReader, m *messageSource) error {
+	limits := s.writeLimits
+	body, err := s.begin(reader, limits.message)
+	if err != nil {
+		return err
+	}
+	defer body.release()
+
+	m.messageBytes, m.decodingBytes = body.decodedLen, writeproto.DecoderBytes
+	if m.version == writeproto.V2 {
+		m.decodingBytes += writeproto.SymbolBytes * int64(min(limits.symbols, body.decodedLen/2))
+	}
+	// Running exports may hold most of the ledger for hours, so a write asks only for a part of the rest.
+	work := m.decodingBytes + min(savingBytes(m.version, body.decodedLen), limits.saving, s.ledger.Unpinned()/5)
+	class := flow.Background
+	if max(body.most, body.decodedLen) <= limits.ordinary {
+		class, work = flow.Work, work+blockSize(body.most+1) // its body is kept
+	}
+	message, err := body.expand(class, work)
+	if err != nil {
+		return err
+	}
+	m.message, m.memory = message.detach(), message.memory
+	if class == flow.Work {
+		m.body = body.detach()
+	}
+
+	request, err := writeproto.Survey(m.version, m.message.bytes)
+	if err != nil {
+		return fault.New(fault.BadRequest, "%v", err)
+	}
+	if request.Symbols > limits.symbols {
+		return reject(http.StatusRequestEntityTooLarge,
+			"the request has %d symbols; this server's limit is %d; send smaller requests", request.Symbols, limits.symbols)
+	}
+	m.decoder = writeproto.NewDecoder(request)
+	return nil
+}
+
+// savingBytes returns enough for the coordinator to take a whole message, even one of series with few labels.
+// Most of it is given back as soon as the message is read.
+func savingBytes(version writeproto.Version, messageBytes int) int64 {
+	const least = 128 << 10
+	if version == writeproto.V2 { // its labels are references
+		return least + 12*int64(messageBytes)
+	}
+	return least + 6*int64(messageBytes)
+}
+
+// saveAll saves all of source, one write after the other.
+func saveAll(ctx context.Context, save saveFunc, source *messageSource, tally *receipt) error {
+	for source.decoder != nil {
+		result, err := save(ctx, source, source.prepaid())
 		if err != nil {
 			return err
 		}

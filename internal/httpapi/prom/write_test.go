@@ -28,6 +28,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -62,12 +64,12 @@ func TestWritesOfEveryShapeArriveWhole(t *testing.T) {
 		for _, lengthKnown := range []bool{true, false} {
 			f := newFixture(t)
 			var got series.Tally
-			f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
+			f.save = inBatches(func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
 				for _, s := range batch {
 					got.Add(s.Key, s.Len(), s.Summarize().Sum)
 				}
 				return saveNothing(ctx, batch, 0)
-			}
+			})
 			body, want := writeBody(shape[0], shape[1])
 			var reader io.Reader = bytes.NewReader(body)
 			if !lengthKnown {
@@ -78,6 +80,45 @@ func TestWritesOfEveryShapeArriveWhole(t *testing.T) {
 			if got.Totals() != want || r.header.Get(samplesWritten) != fmt.Sprint(want.Samples) {
 				t.Errorf("%v: saved %+v and reported %s, want %+v", shape, got.Totals(), r.header.Get(samplesWritten), want)
 			}
+		}
+	}
+}
+
+func TestAWaitingRequestHoldsLittleAndCanBeReadAgain(t *testing.T) {
+	var request prompb.WriteRequest
+	for i := range 3000 {
+		name := []string{"", "a", "b"}[i%3] // the first is refused
+		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
+			Labels: []prompb.Label{{Name: name, Value: fmt.Sprintf("%0100d", i)}}, Samples: make([]prompb.Sample, 1),
+		})
+	}
+	body := pack(t, &request)
+	for _, perWrite := range []int{5000, 1500} {
+		f, writes := newIdleFixture(t), 0
+		f.save = func(_ context.Context, _ wire.Kind, source write.Source, _ int64) (write.Result, error) {
+			var first, again []string
+			canReread := source.CanReread()
+			source.Read(func(key series.Key, _ *chunk.Samples) bool {
+				first = append(first, string(key))
+				return len(first) < perWrite
+			})
+			source.Shrink(0, canReread)
+			if writes++; canReread != (writes == 1) {
+				t.Errorf("write %d can be read again: %v", writes, canReread)
+			}
+			if len(first) < perWrite && f.ledger.Reserved() > blockSize(len(body)+1) {
+				t.Errorf("a body of %d bytes holds %d", len(body), f.ledger.Reserved())
+			}
+			if canReread {
+				err := source.Reread(func(key series.Key) { again = append(again, string(key)) })
+				if err != nil || len(first) != min(2000, perWrite) || !slices.Equal(first, again) {
+					t.Errorf("it gave %d keys, and then %d: %v", len(first), len(again), err)
+				}
+			}
+			return write.Result{}, nil
+		}
+		if status := f.serve(body); status != 400 || writes != 1+2000/perWrite {
+			t.Errorf("got %d after %d writes", status, writes)
 		}
 	}
 }
@@ -110,9 +151,9 @@ func TestWriteRefusals(t *testing.T) {
 
 func TestValidPartsAreSaved(t *testing.T) {
 	f := newFixture(t)
-	f.save = func(_ context.Context, batch []write.Series, _ int64) (write.Result, error) {
+	f.save = inBatches(func(_ context.Context, batch []write.Series, _ int64) (write.Result, error) {
 		return write.Result{Saved: len(batch) - 1, Refused: 1, Refusals: []write.Refusal{{Key: batch[0].Key, Reason: "a conflict"}}}, nil
-	}
+	})
 	var request prompb.WriteRequest
 	for i := range 1000 {
 		name := []string{"", "a"}[i%2]
@@ -132,9 +173,9 @@ func TestEveryFailureToSaveAsksForTheRequestAgain(t *testing.T) {
 	body, _ := writeBody(1, 1)
 	for _, code := range []fault.Code{fault.MemoryBudget, fault.ShardUnavailable, fault.Internal, fault.BadRequest} {
 		f := newFixture(t)
-		f.save = func(context.Context, []write.Series, int64) (write.Result, error) {
+		f.save = inBatches(func(context.Context, []write.Series, int64) (write.Result, error) {
 			return write.Result{}, fault.New(code, "the cause")
-		}
+		})
 		r := f.post(body)
 		if r.expect(t, 503, "the cause"); r.header.Get(samplesWritten) != "0" || (r.header.Get("Retry-After") != "") != (code == fault.MemoryBudget) {
 			t.Errorf("%s has the headers %v", code, r.header)
@@ -150,12 +191,12 @@ func TestSymbolsExpandWithinTheReservation(t *testing.T) {
 		request.Timeseries = append(request.Timeseries, writev2.TimeSeries{LabelsRefs: []uint32{1, 2, 3, uint32(4 + i)}, Samples: make([]writev2.Sample, 1)})
 	}
 	f := newFixture(t)
-	f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
+	f.save = inBatches(func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
 		if held, reserved := int64(len(batch)*30000), f.ledger.Reserved(); held > reserved {
 			t.Errorf("a batch holds %d bytes, and %d are reserved", held, reserved)
 		}
 		return saveNothing(ctx, batch, 0)
-	}
+	})
 	r := f.post(pack(t, &request), "Content-Type", typeV2)
 	if r.expect(t, 204, ""); r.header.Get(samplesWritten) != strconv.Itoa(count) {
 		t.Errorf("headers: %v", r.header)
@@ -188,9 +229,9 @@ func TestOverloadLeavesRoomToFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
 		var promised atomic.Int64
-		f.save = func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
-			if prepaid < int64(write.Bytes(f.shards, len(batch), len(batch))) {
-				t.Errorf("%d series have %d bytes to be saved with", len(batch), prepaid)
+		f.save = inBatches(func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
+			if len(batch) != 4000 {
+				t.Errorf("what was prepaid had room for %d series", len(batch))
 			}
 			promised.Add(prepaid)
 			defer promised.Add(-prepaid)
@@ -200,7 +241,7 @@ func TestOverloadLeavesRoomToFinish(t *testing.T) {
 			}
 			time.Sleep(9 * time.Millisecond)
 			return saveNothing(ctx, batch, 0)
-		}
+		})
 		body, _ := writeBody(4000, 1)
 		var senders sync.WaitGroup
 		statuses := make([]int, 500)
@@ -224,7 +265,7 @@ func TestLargeWritesAreSavedInOrderAndSmallOnesPassThem(t *testing.T) {
 		f := newIdleFixture(t)
 		var saved []int64
 		var mu sync.Mutex
-		f.save = func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
+		f.save = inBatches(func(ctx context.Context, batch []write.Series, _ int64) (write.Result, error) {
 			if first := batch[0].Times[0]; first < writers {
 				mu.Lock()
 				saved = append(saved, first)
@@ -232,7 +273,7 @@ func TestLargeWritesAreSavedInOrderAndSmallOnesPassThem(t *testing.T) {
 				time.Sleep(saveTime)
 			}
 			return saveNothing(ctx, batch, 0)
-		}
+		})
 		var senders sync.WaitGroup
 		for i := range int64(writers) {
 			body := pack(t, &prompb.WriteRequest{

@@ -9,6 +9,7 @@ package batch
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -36,6 +37,16 @@ func (it Item) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(it.Key)))
 	dst = append(dst, it.Key...)
 	return it.Run.Append(dst)
+}
+
+// AppendSample appends an item of one sample, without its key. Live writes
+// consist of such items, and an Encoder takes several times as long for them.
+func AppendSample(dst []byte, id series.ID, t int64, v float64) []byte {
+	dst = append(id.Append(dst), 0, 0)
+	start := len(dst)
+	dst = binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, t), math.Float64bits(v))
+	dst[start-1] = byte(len(dst)-start) << 1
+	return dst
 }
 
 // Cut splits the first item off a batch. The item shares the batch's memory.

@@ -41,3 +41,6 @@ func (h Hasher) ID(key Key) ID {
 	lo, hi := siphash.Hash128(h.k0, h.k1, key)
 	return ID{Lo: lo, Hi: hi}
 }
+
+// Secret returns SipHash's key.
+func (h Hasher) Secret() (k0, k1 uint64) { return h.k0, h.k1 }

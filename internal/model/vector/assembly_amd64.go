@@ -75,3 +75,6 @@ func divideAndSumAVX2(values []float64, x []int64, divisor float64, times []int6
 
 //go:noescape
 func prefetch(b []byte)
+
+//go:noescape
+func sipHashAVX512(hashes *[2][16]uint64, words [][16]uint64, counts *[16]uint64, k0 uint64, k1 uint64)

@@ -2157,3 +2157,366 @@ loop:
 
 done:
 	RET
+
+// func sipHashAVX512(hashes *[2][16]uint64, words [][16]uint64, counts *[16]uint64, k0 uint64, k1 uint64)
+// Requires: AVX, AVX512F
+TEXT ·sipHashAVX512(SB), NOSPLIT, $0-56
+	MOVQ         hashes+0(FP), AX
+	MOVQ         words_base+8(FP), CX
+	MOVQ         words_len+16(FP), DX
+	MOVQ         counts+32(FP), BX
+	MOVQ         k0+40(FP), SI
+	VPBROADCASTQ SI, Z0
+	MOVQ         k1+48(FP), SI
+	VPBROADCASTQ SI, Z1
+	MOVQ         $0x736f6d6570736575, SI
+	VPBROADCASTQ SI, Z2
+	VPXORQ       Z0, Z2, Z2
+	MOVQ         $0x736f6d6570736575, SI
+	VPBROADCASTQ SI, Z3
+	VPXORQ       Z0, Z3, Z3
+	MOVQ         $0x646f72616e646f83, SI
+	VPBROADCASTQ SI, Z4
+	VPXORQ       Z1, Z4, Z4
+	MOVQ         $0x646f72616e646f83, SI
+	VPBROADCASTQ SI, Z5
+	VPXORQ       Z1, Z5, Z5
+	MOVQ         $0x6c7967656e657261, SI
+	VPBROADCASTQ SI, Z6
+	VPXORQ       Z0, Z6, Z6
+	MOVQ         $0x6c7967656e657261, SI
+	VPBROADCASTQ SI, Z7
+	VPXORQ       Z0, Z7, Z7
+	MOVQ         $0x7465646279746573, SI
+	VPBROADCASTQ SI, Z0
+	VPXORQ       Z1, Z0, Z0
+	MOVQ         $0x7465646279746573, SI
+	VPBROADCASTQ SI, Z9
+	VPXORQ       Z1, Z9, Z9
+	VPXORQ       Z8, Z8, Z8
+	MOVQ         $0x0000000000000001, SI
+	VPBROADCASTQ SI, Z1
+
+word:
+	VMOVDQU64    (BX), Z10
+	VPCMPGTQ     Z8, Z10, K1
+	VMOVDQU64    64(BX), Z10
+	VPCMPGTQ     Z8, Z10, K2
+	VPXORQ       (CX), Z0, K1, Z0
+	VPXORQ       64(CX), Z9, K2, Z9
+	VPADDQ       Z4, Z2, K1, Z2
+	VPROLQ       $0x0d, Z4, K1, Z4
+	VPXORQ       Z2, Z4, K1, Z4
+	VPADDQ       Z0, Z6, K1, Z6
+	VPROLQ       $0x10, Z0, K1, Z0
+	VPXORQ       Z6, Z0, K1, Z0
+	VPROLQ       $0x20, Z2, K1, Z2
+	VPADDQ       Z4, Z6, K1, Z6
+	VPROLQ       $0x11, Z4, K1, Z4
+	VPXORQ       Z6, Z4, K1, Z4
+	VPADDQ       Z0, Z2, K1, Z2
+	VPROLQ       $0x15, Z0, K1, Z0
+	VPXORQ       Z2, Z0, K1, Z0
+	VPROLQ       $0x20, Z6, K1, Z6
+	VPADDQ       Z5, Z3, K2, Z3
+	VPROLQ       $0x0d, Z5, K2, Z5
+	VPXORQ       Z3, Z5, K2, Z5
+	VPADDQ       Z9, Z7, K2, Z7
+	VPROLQ       $0x10, Z9, K2, Z9
+	VPXORQ       Z7, Z9, K2, Z9
+	VPROLQ       $0x20, Z3, K2, Z3
+	VPADDQ       Z5, Z7, K2, Z7
+	VPROLQ       $0x11, Z5, K2, Z5
+	VPXORQ       Z7, Z5, K2, Z5
+	VPADDQ       Z9, Z3, K2, Z3
+	VPROLQ       $0x15, Z9, K2, Z9
+	VPXORQ       Z3, Z9, K2, Z9
+	VPROLQ       $0x20, Z7, K2, Z7
+	VPADDQ       Z4, Z2, K1, Z2
+	VPROLQ       $0x0d, Z4, K1, Z4
+	VPXORQ       Z2, Z4, K1, Z4
+	VPADDQ       Z0, Z6, K1, Z6
+	VPROLQ       $0x10, Z0, K1, Z0
+	VPXORQ       Z6, Z0, K1, Z0
+	VPROLQ       $0x20, Z2, K1, Z2
+	VPADDQ       Z4, Z6, K1, Z6
+	VPROLQ       $0x11, Z4, K1, Z4
+	VPXORQ       Z6, Z4, K1, Z4
+	VPADDQ       Z0, Z2, K1, Z2
+	VPROLQ       $0x15, Z0, K1, Z0
+	VPXORQ       Z2, Z0, K1, Z0
+	VPROLQ       $0x20, Z6, K1, Z6
+	VPADDQ       Z5, Z3, K2, Z3
+	VPROLQ       $0x0d, Z5, K2, Z5
+	VPXORQ       Z3, Z5, K2, Z5
+	VPADDQ       Z9, Z7, K2, Z7
+	VPROLQ       $0x10, Z9, K2, Z9
+	VPXORQ       Z7, Z9, K2, Z9
+	VPROLQ       $0x20, Z3, K2, Z3
+	VPADDQ       Z5, Z7, K2, Z7
+	VPROLQ       $0x11, Z5, K2, Z5
+	VPXORQ       Z7, Z5, K2, Z5
+	VPADDQ       Z9, Z3, K2, Z3
+	VPROLQ       $0x15, Z9, K2, Z9
+	VPXORQ       Z3, Z9, K2, Z9
+	VPROLQ       $0x20, Z7, K2, Z7
+	VPXORQ       (CX), Z2, K1, Z2
+	VPXORQ       64(CX), Z3, K2, Z3
+	VPADDQ       Z1, Z8, Z8
+	ADDQ         $0x00000080, CX
+	DECQ         DX
+	JG           word
+	MOVQ         $0x00000000000000ee, CX
+	VPBROADCASTQ CX, Z1
+	VPXORQ       Z1, Z6, Z6
+	MOVQ         $0x00000000000000ee, CX
+	VPBROADCASTQ CX, Z1
+	VPXORQ       Z1, Z7, Z7
+	VPADDQ       Z4, Z2, Z2
+	VPROLQ       $0x0d, Z4, Z4
+	VPXORQ       Z2, Z4, Z4
+	VPADDQ       Z0, Z6, Z6
+	VPROLQ       $0x10, Z0, Z0
+	VPXORQ       Z6, Z0, Z0
+	VPROLQ       $0x20, Z2, Z2
+	VPADDQ       Z4, Z6, Z6
+	VPROLQ       $0x11, Z4, Z4
+	VPXORQ       Z6, Z4, Z4
+	VPADDQ       Z0, Z2, Z2
+	VPROLQ       $0x15, Z0, Z0
+	VPXORQ       Z2, Z0, Z0
+	VPROLQ       $0x20, Z6, Z6
+	VPADDQ       Z5, Z3, Z3
+	VPROLQ       $0x0d, Z5, Z5
+	VPXORQ       Z3, Z5, Z5
+	VPADDQ       Z9, Z7, Z7
+	VPROLQ       $0x10, Z9, Z9
+	VPXORQ       Z7, Z9, Z9
+	VPROLQ       $0x20, Z3, Z3
+	VPADDQ       Z5, Z7, Z7
+	VPROLQ       $0x11, Z5, Z5
+	VPXORQ       Z7, Z5, Z5
+	VPADDQ       Z9, Z3, Z3
+	VPROLQ       $0x15, Z9, Z9
+	VPXORQ       Z3, Z9, Z9
+	VPROLQ       $0x20, Z7, Z7
+	VPADDQ       Z4, Z2, Z2
+	VPROLQ       $0x0d, Z4, Z4
+	VPXORQ       Z2, Z4, Z4
+	VPADDQ       Z0, Z6, Z6
+	VPROLQ       $0x10, Z0, Z0
+	VPXORQ       Z6, Z0, Z0
+	VPROLQ       $0x20, Z2, Z2
+	VPADDQ       Z4, Z6, Z6
+	VPROLQ       $0x11, Z4, Z4
+	VPXORQ       Z6, Z4, Z4
+	VPADDQ       Z0, Z2, Z2
+	VPROLQ       $0x15, Z0, Z0
+	VPXORQ       Z2, Z0, Z0
+	VPROLQ       $0x20, Z6, Z6
+	VPADDQ       Z5, Z3, Z3
+	VPROLQ       $0x0d, Z5, Z5
+	VPXORQ       Z3, Z5, Z5
+	VPADDQ       Z9, Z7, Z7
+	VPROLQ       $0x10, Z9, Z9
+	VPXORQ       Z7, Z9, Z9
+	VPROLQ       $0x20, Z3, Z3
+	VPADDQ       Z5, Z7, Z7
+	VPROLQ       $0x11, Z5, Z5
+	VPXORQ       Z7, Z5, Z5
+	VPADDQ       Z9, Z3, Z3
+	VPROLQ       $0x15, Z9, Z9
+	VPXORQ       Z3, Z9, Z9
+	VPROLQ       $0x20, Z7, Z7
+	VPADDQ       Z4, Z2, Z2
+	VPROLQ       $0x0d, Z4, Z4
+	VPXORQ       Z2, Z4, Z4
+	VPADDQ       Z0, Z6, Z6
+	VPROLQ       $0x10, Z0, Z0
+	VPXORQ       Z6, Z0, Z0
+	VPROLQ       $0x20, Z2, Z2
+	VPADDQ       Z4, Z6, Z6
+	VPROLQ       $0x11, Z4, Z4
+	VPXORQ       Z6, Z4, Z4
+	VPADDQ       Z0, Z2, Z2
+	VPROLQ       $0x15, Z0, Z0
+	VPXORQ       Z2, Z0, Z0
+	VPROLQ       $0x20, Z6, Z6
+	VPADDQ       Z5, Z3, Z3
+	VPROLQ       $0x0d, Z5, Z5
+	VPXORQ       Z3, Z5, Z5
+	VPADDQ       Z9, Z7, Z7
+	VPROLQ       $0x10, Z9, Z9
+	VPXORQ       Z7, Z9, Z9
+	VPROLQ       $0x20, Z3, Z3
+	VPADDQ       Z5, Z7, Z7
+	VPROLQ       $0x11, Z5, Z5
+	VPXORQ       Z7, Z5, Z5
+	VPADDQ       Z9, Z3, Z3
+	VPROLQ       $0x15, Z9, Z9
+	VPXORQ       Z3, Z9, Z9
+	VPROLQ       $0x20, Z7, Z7
+	VPADDQ       Z4, Z2, Z2
+	VPROLQ       $0x0d, Z4, Z4
+	VPXORQ       Z2, Z4, Z4
+	VPADDQ       Z0, Z6, Z6
+	VPROLQ       $0x10, Z0, Z0
+	VPXORQ       Z6, Z0, Z0
+	VPROLQ       $0x20, Z2, Z2
+	VPADDQ       Z4, Z6, Z6
+	VPROLQ       $0x11, Z4, Z4
+	VPXORQ       Z6, Z4, Z4
+	VPADDQ       Z0, Z2, Z2
+	VPROLQ       $0x15, Z0, Z0
+	VPXORQ       Z2, Z0, Z0
+	VPROLQ       $0x20, Z6, Z6
+	VPADDQ       Z5, Z3, Z3
+	VPROLQ       $0x0d, Z5, Z5
+	VPXORQ       Z3, Z5, Z5
+	VPADDQ       Z9, Z7, Z7
+	VPROLQ       $0x10, Z9, Z9
+	VPXORQ       Z7, Z9, Z9
+	VPROLQ       $0x20, Z3, Z3
+	VPADDQ       Z5, Z7, Z7
+	VPROLQ       $0x11, Z5, Z5
+	VPXORQ       Z7, Z5, Z5
+	VPADDQ       Z9, Z3, Z3
+	VPROLQ       $0x15, Z9, Z9
+	VPXORQ       Z3, Z9, Z9
+	VPROLQ       $0x20, Z7, Z7
+	VPXORQ       Z2, Z4, Z1
+	VPXORQ       Z6, Z1, Z1
+	VPXORQ       Z0, Z1, Z1
+	VMOVDQU64    Z1, (AX)
+	VPXORQ       Z3, Z5, Z1
+	VPXORQ       Z7, Z1, Z1
+	VPXORQ       Z9, Z1, Z1
+	VMOVDQU64    Z1, 64(AX)
+	MOVQ         $0x00000000000000dd, CX
+	VPBROADCASTQ CX, Z1
+	VPXORQ       Z1, Z4, Z4
+	MOVQ         $0x00000000000000dd, CX
+	VPBROADCASTQ CX, Z1
+	VPXORQ       Z1, Z5, Z5
+	VPADDQ       Z4, Z2, Z2
+	VPROLQ       $0x0d, Z4, Z4
+	VPXORQ       Z2, Z4, Z4
+	VPADDQ       Z0, Z6, Z6
+	VPROLQ       $0x10, Z0, Z0
+	VPXORQ       Z6, Z0, Z0
+	VPROLQ       $0x20, Z2, Z2
+	VPADDQ       Z4, Z6, Z6
+	VPROLQ       $0x11, Z4, Z4
+	VPXORQ       Z6, Z4, Z4
+	VPADDQ       Z0, Z2, Z2
+	VPROLQ       $0x15, Z0, Z0
+	VPXORQ       Z2, Z0, Z0
+	VPROLQ       $0x20, Z6, Z6
+	VPADDQ       Z5, Z3, Z3
+	VPROLQ       $0x0d, Z5, Z5
+	VPXORQ       Z3, Z5, Z5
+	VPADDQ       Z9, Z7, Z7
+	VPROLQ       $0x10, Z9, Z9
+	VPXORQ       Z7, Z9, Z9
+	VPROLQ       $0x20, Z3, Z3
+	VPADDQ       Z5, Z7, Z7
+	VPROLQ       $0x11, Z5, Z5
+	VPXORQ       Z7, Z5, Z5
+	VPADDQ       Z9, Z3, Z3
+	VPROLQ       $0x15, Z9, Z9
+	VPXORQ       Z3, Z9, Z9
+	VPROLQ       $0x20, Z7, Z7
+	VPADDQ       Z4, Z2, Z2
+	VPROLQ       $0x0d, Z4, Z4
+	VPXORQ       Z2, Z4, Z4
+	VPADDQ       Z0, Z6, Z6
+	VPROLQ       $0x10, Z0, Z0
+	VPXORQ       Z6, Z0, Z0
+	VPROLQ       $0x20, Z2, Z2
+	VPADDQ       Z4, Z6, Z6
+	VPROLQ       $0x11, Z4, Z4
+	VPXORQ       Z6, Z4, Z4
+	VPADDQ       Z0, Z2, Z2
+	VPROLQ       $0x15, Z0, Z0
+	VPXORQ       Z2, Z0, Z0
+	VPROLQ       $0x20, Z6, Z6
+	VPADDQ       Z5, Z3, Z3
+	VPROLQ       $0x0d, Z5, Z5
+	VPXORQ       Z3, Z5, Z5
+	VPADDQ       Z9, Z7, Z7
+	VPROLQ       $0x10, Z9, Z9
+	VPXORQ       Z7, Z9, Z9
+	VPROLQ       $0x20, Z3, Z3
+	VPADDQ       Z5, Z7, Z7
+	VPROLQ       $0x11, Z5, Z5
+	VPXORQ       Z7, Z5, Z5
+	VPADDQ       Z9, Z3, Z3
+	VPROLQ       $0x15, Z9, Z9
+	VPXORQ       Z3, Z9, Z9
+	VPROLQ       $0x20, Z7, Z7
+	VPADDQ       Z4, Z2, Z2
+	VPROLQ       $0x0d, Z4, Z4
+	VPXORQ       Z2, Z4, Z4
+	VPADDQ       Z0, Z6, Z6
+	VPROLQ       $0x10, Z0, Z0
+	VPXORQ       Z6, Z0, Z0
+	VPROLQ       $0x20, Z2, Z2
+	VPADDQ       Z4, Z6, Z6
+	VPROLQ       $0x11, Z4, Z4
+	VPXORQ       Z6, Z4, Z4
+	VPADDQ       Z0, Z2, Z2
+	VPROLQ       $0x15, Z0, Z0
+	VPXORQ       Z2, Z0, Z0
+	VPROLQ       $0x20, Z6, Z6
+	VPADDQ       Z5, Z3, Z3
+	VPROLQ       $0x0d, Z5, Z5
+	VPXORQ       Z3, Z5, Z5
+	VPADDQ       Z9, Z7, Z7
+	VPROLQ       $0x10, Z9, Z9
+	VPXORQ       Z7, Z9, Z9
+	VPROLQ       $0x20, Z3, Z3
+	VPADDQ       Z5, Z7, Z7
+	VPROLQ       $0x11, Z5, Z5
+	VPXORQ       Z7, Z5, Z5
+	VPADDQ       Z9, Z3, Z3
+	VPROLQ       $0x15, Z9, Z9
+	VPXORQ       Z3, Z9, Z9
+	VPROLQ       $0x20, Z7, Z7
+	VPADDQ       Z4, Z2, Z2
+	VPROLQ       $0x0d, Z4, Z4
+	VPXORQ       Z2, Z4, Z4
+	VPADDQ       Z0, Z6, Z6
+	VPROLQ       $0x10, Z0, Z0
+	VPXORQ       Z6, Z0, Z0
+	VPROLQ       $0x20, Z2, Z2
+	VPADDQ       Z4, Z6, Z6
+	VPROLQ       $0x11, Z4, Z4
+	VPXORQ       Z6, Z4, Z4
+	VPADDQ       Z0, Z2, Z2
+	VPROLQ       $0x15, Z0, Z0
+	VPXORQ       Z2, Z0, Z0
+	VPROLQ       $0x20, Z6, Z6
+	VPADDQ       Z5, Z3, Z3
+	VPROLQ       $0x0d, Z5, Z5
+	VPXORQ       Z3, Z5, Z5
+	VPADDQ       Z9, Z7, Z7
+	VPROLQ       $0x10, Z9, Z9
+	VPXORQ       Z7, Z9, Z9
+	VPROLQ       $0x20, Z3, Z3
+	VPADDQ       Z5, Z7, Z7
+	VPROLQ       $0x11, Z5, Z5
+	VPXORQ       Z7, Z5, Z5
+	VPADDQ       Z9, Z3, Z3
+	VPROLQ       $0x15, Z9, Z9
+	VPXORQ       Z3, Z9, Z9
+	VPROLQ       $0x20, Z7, Z7
+	VPXORQ       Z2, Z4, Z1
+	VPXORQ       Z6, Z1, Z1
+	VPXORQ       Z0, Z1, Z1
+	VMOVDQU64    Z1, 128(AX)
+	VPXORQ       Z3, Z5, Z0
+	VPXORQ       Z7, Z0, Z0
+	VPXORQ       Z9, Z0, Z0
+	VMOVDQU64    Z0, 192(AX)
+	VZEROUPPER
+	RET

@@ -3,3 +3,6 @@
 package vector
 
 func available() []*loops { return []*loops{&plain} }
+
+// UsesAVX512 reports whether this process runs the AVX-512 loops.
+func UsesAVX512() bool { return false }

@@ -1,0 +1,111 @@
+package writeproto
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"unicode/utf8"
+
+	"kestrelgrid.example/sluice/internal/format/protofield"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+const (
+	maxUsualKey = 2 << 10
+	// labelOverhead is three tags, and three lengths of a byte each.
+	labelOverhead = 6
+	// Most texts are copied in moves of a fixed size, which need no call and no branch on their length.
+	moveBytes = 16
+	// windowBytes is what any two lengths of seven bits can reach from a label's start.
+	// Within such a window, the compiler needs no bounds checks.
+	windowBytes = 2*0x80 + 2*moveBytes
+)
+
+// readUsual reads a 1.0 entry straight into its key and d.decoded, if it has short labels in
+// order and then only samples, as nearly all do. It refuses nothing: any other entry is for open.
+func (d *Decoder) readUsual(entry []byte) (_ series.Key, ok bool) {
+	key, rest := d.readUsualLabels(entry)
+	if len(key) == 0 {
+		return nil, false
+	}
+	d.decoded.Reset()
+	if len(rest) > 2 && rest[0] == byte(protofield.SeriesSample) && int(rest[1]) == len(rest)-2 && usualSample(rest[2:]) {
+		t, value, _ := decodeSample(rest[2:])
+		d.decoded.Append(t, math.Float64frombits(value))
+		return key, true
+	}
+	fields := protofield.Scan(rest)
+	for fields.Next() {
+		if fields.Tag != protofield.SeriesSample || d.decoded.Len() == maxSamples {
+			return nil, false
+		}
+		t, value, err := decodeSample(fields.Bytes)
+		if err != nil {
+			return nil, false
+		}
+		d.decoded.Append(t, math.Float64frombits(value))
+	}
+	return key, fields.Err() == nil && d.decoded.Len() > 0
+}
+
+// readUsualLabels returns the key of the labels at the front of an entry, and what follows them.
+// The key is empty if one is unusual. It may look beyond the entry, but uses nothing from there.
+func (d *Decoder) readUsualLabels(entry []byte) (_ series.Key, rest []byte) {
+	if cap(entry)-len(entry) < windowBytes {
+		return nil, nil
+	}
+	var previous uint64 // the start of the last name
+	at, end, labels, previousAt := 0, 0, 0, 0
+	for ; at < len(entry) && entry[at] == byte(protofield.SeriesLabel) && end < maxUsualKey; labels++ {
+		label, key := (*[windowBytes]byte)(entry[at:at+windowBytes]), (*[windowBytes]byte)(d.shortKey[end:])
+		nameSize := int(label[3] & 0x7F)
+		valueSize := int(label[5+nameSize] & 0x7F)
+		size := labelOverhead + nameSize + valueSize
+		if 2+int(label[1]) != size || label[1]|label[3]|label[5+nameSize] >= 0x80 || nameSize == 0 || valueSize == 0 ||
+			label[2] != byte(protofield.LabelName) || label[4+nameSize] != byte(protofield.LabelValue) {
+			return nil, nil
+		}
+
+		// Names that begin with the same eight bytes are rare.
+		start := binary.BigEndian.Uint64(label[4:]) &^ (math.MaxUint64 >> (8 * min(nameSize, 8)))
+		if start <= previous && (labels == 0 || bytes.Compare(nameAt(entry, previousAt), nameAt(entry, at)) >= 0) {
+			return nil, nil
+		}
+
+		name, value := label[4:], label[labelOverhead+nameSize:]
+		*(*[moveBytes]byte)(key[:]) = [moveBytes]byte(name)
+		*(*[moveBytes]byte)(key[nameSize+1:]) = [moveBytes]byte(value)
+		*(*[moveBytes]byte)(key[nameSize+1+moveBytes:]) = [moveBytes]byte(value[moveBytes:])
+		if nameSize > moveBytes || valueSize > 2*moveBytes {
+			copy(key[:], name[:nameSize])
+			copy(key[nameSize+1:], value[:valueSize])
+		}
+		key[nameSize], key[nameSize+1+valueSize] = 0, 0
+		previous, previousAt, at, end = start, at, at+size, end+nameSize+valueSize+2
+	}
+	if labels == 0 || at > len(entry) || labels > series.MaxLabels {
+		return nil, nil
+	}
+	// The entry is looked at in place of the key, since loading what was just stored in other sizes is slow.
+	key := d.shortKey[:end]
+	if !isPlainASCII(entry[:at]) && (needsEscapes(key, labels) || !utf8.Valid(key)) {
+		return nil, nil
+	}
+	return key, entry[at:]
+}
+
+func nameAt(entry []byte, at int) []byte { return entry[at+4 : at+4+int(entry[:at+4][at+3])] }
+
+// isPlainASCII reports whether labels are ASCII without the bytes 0 and 1, which a key must escape.
+// A text of one byte fails by its length. The labels must take at least eight bytes.
+func isPlainASCII(labels []byte) bool {
+	// Subtracting 2 from each byte sets the high bit of the first that is 0 or 1.
+	const word, twos, highBits = 8, 0x0202020202020202, 0x8080808080808080
+	w := binary.LittleEndian.Uint64(labels[len(labels)-word:])
+	all := w | (w - twos)
+	for ; len(labels) >= word; labels = labels[word:] {
+		w = binary.LittleEndian.Uint64(labels)
+		all |= w | (w - twos)
+	}
+	return all&highBits == 0
+}

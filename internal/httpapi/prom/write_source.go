@@ -1,0 +1,97 @@
+package prom
+
+import (
+	"errors"
+	"io"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A messageSource is a remote write request as a write.Source. A large one is saved in several writes.
+//
+// A request spends nearly all its time waiting for its shards. So once it has been read to its end,
+// it keeps at most its compressed body, which is a fifth of the message.
+type messageSource struct {
+	ledger  *flow.Ledger
+	tally   *receipt
+	version writeproto.Version
+	// body is empty unless the request can be read again.
+	body, message block
+	// memory covers both, decodingBytes, and the writes.
+	memory        *flow.Reservation
+	decodingBytes int64
+	messageBytes  int
+
+	decoder *writeproto.Decoder // nil after the last series
+	reads   int
+	given   int // series, in the last Read
+}
+
+// prepaid returns what is reserved for a write.
+func (m *messageSource) prepaid() int64 {
+	return m.memory.Bytes() - m.body.size() - m.message.size() - m.decodingBytes
+}
+
+func (m *messageSource) Read(add func(series.Key, *chunk.Samples) bool) {
+	m.reads, m.given = m.reads+1, 0
+	for more := true; more; {
+		key, samples, err := m.decoder.Next()
+		switch {
+		case err == nil:
+			m.given++
+			more = add(key, samples)
+		case errors.Is(err, io.EOF):
+			m.tally.ignoredExemplars, m.decoder = m.decoder.IgnoredExemplars, nil
+			return
+		default:
+			m.tally.refuse(err)
+		}
+	}
+}
+
+func (m *messageSource) Shrink(bytes int64, mayReread bool) {
+	if !mayReread {
+		m.body.release()
+	}
+	if m.decoder == nil {
+		m.message.release()
+		_ = m.memory.Resize(min(m.memory.Bytes(), m.body.size()+bytes)) // shrinking cannot fail
+	}
+}
+
+func (m *messageSource) CanReread() bool { return m.reads == 0 && len(m.body.bytes) > 0 }
+
+func (m *messageSource) Reread(add func(series.Key)) error {
+	memory, err := m.ledger.Reserve(flow.Work, blockSize(m.messageBytes)+m.decodingBytes)
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
+	message, err := decodeSnappy(m.body.bytes, m.messageBytes)
+	if err != nil {
+		return err
+	}
+	defer message.release()
+	request, err := writeproto.Survey(m.version, message.bytes)
+	if err != nil {
+		return err
+	}
+	for decoder, left := writeproto.NewDecoder(request), m.given; left > 0; {
+		if key, _, err := decoder.Next(); err == nil {
+			add(key)
+			left--
+		} else if errors.Is(err, io.EOF) {
+			return io.ErrUnexpectedEOF
+		}
+	}
+	return nil
+}
+
+func (m *messageSource) release() {
+	m.body.release()
+	m.message.release()
+	m.memory.Release()
+}

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package vector
+
+func sipHashAVX512(*[2][IDLanes]uint64, [][IDLanes]uint64, *[IDLanes]uint64, uint64, uint64) {
+	panic("no key is given to a lane without AVX-512")
+}
