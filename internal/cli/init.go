@@ -17,9 +17,9 @@ func newInitCommand() *cobra.Command {
 		Short: "Format the disks of a new cluster",
 		Long: `Format the disk of one storage node, or of all those on one machine, for a new cluster.
 
-Run it once, before the cluster's first start. Never run it on a replacement disk: a
-formatted disk claims that it has lost nothing. Start that node on an empty folder
-instead, and it refills from its peers.`,
+Run it once, before the cluster's first start. If you forgot, stop the storage nodes and
+run it then. Never run it on a replacement disk: a formatted disk claims that it has lost
+nothing. Start that node on an empty folder instead, and it refills from its peers.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			t, err := topology.Load(file)
