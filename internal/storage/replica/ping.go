@@ -42,9 +42,13 @@ func (s *session) checkLeader() {
 	if last := s.pinger.last.Load(); last != nil && time.Since(*last) < recheckEvery && v.leaderHeard.After(*last) {
 		return
 	}
-	s.startPing(v.leader, s.pingLeader)
+	s.pingBoth(v.leader)
+}
+
+func (s *session) pingBoth(leader int) {
+	s.startPing(leader, s.pingLeader)
 	if s.uses(version3) {
-		s.startPing(raft.Third(s.self, v.leader), s.pingFollower)
+		s.startPing(raft.Third(s.self, leader), s.pingFollower)
 	}
 }
 
@@ -54,12 +58,17 @@ func (s *session) startPing(peer int, ping func(peer int)) {
 		return
 	}
 	go func() {
-		defer running.Store(false)
 		ping(peer)
 		began := time.Now()
 		sleep(s.ctx, pingEvery)
 		late := time.Since(began) - pingEvery
-		s.tell(func() { s.leadership.WasLate(s.now, late) })
+		running.Store(false)
+		s.tell(func() {
+			s.leadership.WasLate(s.now, late)
+			if peer == s.node.Leader() && !s.isAway(peer) && s.leadership.Doubts() {
+				s.pingBoth(peer)
+			}
+		})
 	}()
 }
 
@@ -81,10 +90,13 @@ func (s *session) pingLeader(leader int) {
 			s.leadership.Pinged(began.Add(took), leader, took, time.Duration(stall))
 		case took > timeout+timeout/10: // this process was held up itself, so the next ping decides
 			s.leadership.WasLate(s.now, min(took-timeout, timeout))
-		case s.contacts[leader].heard.Before(began):
-			s.miss(leader, began, err)
-		case errors.Is(err, context.DeadlineExceeded): // its entries come, and little else does
-			s.leadership.Pinged(began.Add(took), leader, took, 0)
+		default:
+			if errors.Is(err, context.DeadlineExceeded) { // it may still be heard from, through a slow link
+				s.leadership.Pinged(began.Add(took), leader, took, 0)
+			}
+			if s.contacts[leader].heard.Before(began) {
+				s.miss(leader, began, err)
+			}
 		}
 	})
 }

@@ -14,8 +14,8 @@ const (
 	minPingTimeout, maxPingTimeout = 250 * time.Millisecond, 2 * time.Second
 	timeoutPerDelay                = 4
 	// A leader is distrusted for distrustFor if it takes distrustRatio times as long as is usual for a follower, and
-	// twice the worst: for slowPings pings in a row, or for one step of at least longStall.
-	distrustFor   = time.Second
+	// twice the worst: for slowPings pings, of which a very slow one counts twice, or for one step of longStall.
+	distrustFor   = 2 * time.Second
 	distrustRatio = 8
 	slowPings     = 3
 	longStall     = 750 * time.Millisecond
@@ -30,7 +30,7 @@ type watch struct {
 	roundTrips [raft.Size]gauge
 	// lateness is that of this process's own timers.
 	lateness gauge
-	// slowPings counts those in a row, of the leader of term. It is distrusted until distrustedUntil.
+	// slowPings counts the recent ones of the leader of term. It is distrusted until distrustedUntil.
 	term            uint64
 	slowPings       int
 	distrustedUntil time.Time
@@ -69,13 +69,21 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 	}
 	// On a machine that is short of processors, a busy leader waits longer for one than a follower does.
 	hasYardstick := now.Sub(third.observed) < pingLife && isFarBeyond(roundTrip, w.lateness.at(now))
-	if roundTrip > slowFloor && hasYardstick && isFarBeyond(roundTrip, third.at(now)) {
+	switch {
+	case roundTrip <= slowFloor || !hasYardstick || !isFarBeyond(roundTrip, third.at(now)):
+		w.slowPings = max(0, w.slowPings-1) // a link that drops packets lets some pings through at once
+		return false
+	case roundTrip >= minPingTimeout:
+		w.slowPings += 2
+	default:
 		w.slowPings++
-	} else {
-		w.slowPings = 0
 	}
-	return w.slowPings >= slowPings
+	w.slowPings = min(w.slowPings, slowPings)
+	return w.slowPings == slowPings
 }
+
+// Doubts reports whether a follower needs another ping to judge its leader.
+func (m *Machine) Doubts() bool { return m.watch.slowPings > 0 && m.watch.slowPings < slowPings }
 
 // judgeStall takes the stall that a ping, sent at the given time, has found.
 func (m *Machine) judgeStall(now, sent time.Time, stall time.Duration) (isSlow bool) {
