@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -171,62 +174,27 @@ func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
 	}
 }
 
-var roomyLimits = limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 4 << 10}
-
-// manySeries returns a write of some 20 KB.
-func manySeries(name string) (batch []write.Series) {
-	for i := range 1000 {
-		batch = append(batch, point{fmt.Sprint(name, i), 5}.with(1))
-	}
-	return batch
-}
-
-func TestAFullDiskKeepsNoFenceUp(t *testing.T) {
-	for _, who := range []string{"follower", "leader"} {
-		t.Run(who, func(t *testing.T) {
-			inShard(t, options{limits: roomyLimits}, func(s *shard) {
-				s.save(x.with(1))
-				leader, full, away := s.leader()
-				s.crash(away)
-				s.awaitFence(away)
-				if who == "leader" {
-					full = leader
-				}
-				s.machines[full].fill(true)
-				for i := 0; ; i++ {
-					if _, err := s.writers[0].Write(s.t.Context(), manySeries(fmt.Sprint("filler", i, "_"))); err != nil {
-						break
-					}
-				}
-				s.start(away)
-				s.awaitReady(away)
-				s.save(y.with(2))
-			})
-		})
-	}
-}
-
-func TestARoundThatNoFollowerHasRoomForHoldsUpNoDeletion(t *testing.T) {
+func TestAFollowerBehindASlowLinkCatchesUpAndHoldsUpNoWrite(t *testing.T) {
 	inShard(t, options{limits: roomyLimits}, func(s *shard) {
-		s.save(x.with(1), y.with(2))
-		leader, second, third := s.leader()
-		s.machines[second].fill(true)
-		s.machines[third].fill(true)
-		_, err := s.writers[0].Write(s.t.Context(), manySeries("imported"))
-		if err == nil || !strings.Contains(err.Error(), "is full") {
-			s.t.Errorf("the write ends with %v", err)
+		const bytesPerSecond = 4 << 10 // a whole batch would never arrive in time
+		leader, slow, _ := s.leader()
+		process := s.process(s.machines[slow].node)
+		answer := process.handler(wire.Raft)
+		process.Handle(wire.Raft, func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {
+			took := time.Duration(len(request)) * time.Second / bytesPerSecond
+			if time.Sleep(min(took, 3*time.Second)); took > callTimeout {
+				return nil, context.DeadlineExceeded
+			}
+			return answer(ctx, from, request)
+		})
+		for i := range 50 {
+			if took := s.save(manySeries(fmt.Sprint("batch", i, "_"))[:50]...); took > 50*time.Millisecond {
+				s.t.Fatalf("a write took %v", took)
+			}
 		}
-		time.Sleep(time.Minute)
-		if !s.live(second).session.Load().isFull() || !s.live(third).session.Load().isFull() {
-			s.t.Error("a follower does not say that its disk is full")
+		if s.status(slow).Applied+20 > s.status(leader).Applied {
+			s.t.Fatal("the follower is not behind")
 		}
-		s.machines[leader].fill(true)
-		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
-		s.expect(values{y: 2}, A, B, C)
-
-		for _, m := range s.machines {
-			m.fill(false)
-		}
-		s.save(manySeries("imported")...)
+		s.await("caught up", func() bool { return s.status(slow).Applied == s.status(leader).Applied })
 	})
 }

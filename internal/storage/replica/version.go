@@ -16,6 +16,8 @@ const (
 
 // uses reports whether all three replicas know a version, so that its entries, calls and files may be used.
 // Once true it stays so, unless the log is lost: then it is false until a peer has been heard.
+//
+//nolint:unparam // there is only one newer version so far
 func (r *Replica) uses(version uint64) bool { return r.version.Load() >= version }
 
 // newIncarnation returns a number for one start. Those of version 2 are odd, so an even one tells

@@ -29,7 +29,7 @@ import (
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := new(script)
-		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
 			s.began, s.done = s.now, nil
 			for line := range strings.Lines(d.Input) {
 				words := strings.Fields(line)
@@ -78,7 +78,10 @@ func (s *script) step(verb string, args []string) {
 			s.set(replicaOf(args[0]), name, value)
 		}
 	case "write":
-		for end := s.now.Add(duration(args[0])); s.now.Before(end) && s.round(); {
+		for end := s.now.Add(duration(args[0])); s.now.Before(end); {
+			if !s.round() {
+				break
+			}
 		}
 		return
 	case "wait":

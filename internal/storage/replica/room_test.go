@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+var roomyLimits = limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 4 << 10}
+
+// manySeries returns a write of some 20 KB.
+func manySeries(name string) (batch []write.Series) {
+	for i := range 1000 {
+		batch = append(batch, point{fmt.Sprint(name, i), 5}.with(1))
+	}
+	return batch
+}
+
+func TestAFullDiskKeepsNoFenceUp(t *testing.T) {
+	for _, who := range []string{"follower", "leader"} {
+		t.Run(who, func(t *testing.T) {
+			inShard(t, options{limits: roomyLimits}, func(s *shard) {
+				s.save(x.with(1))
+				leader, full, away := s.leader()
+				s.crash(away)
+				s.awaitFence(away)
+				if who == "leader" {
+					full = leader
+				}
+				s.machines[full].fill(true)
+				for i := 0; ; i++ {
+					if _, err := s.writers[0].Write(s.t.Context(), manySeries(fmt.Sprint("filler", i, "_"))); err != nil {
+						break
+					}
+				}
+				s.start(away)
+				s.awaitReady(away)
+				s.save(y.with(2))
+			})
+		})
+	}
+}
+
+func TestARoundThatNoFollowerHasRoomForHoldsUpNoDeletion(t *testing.T) {
+	inShard(t, options{limits: roomyLimits}, func(s *shard) {
+		s.save(x.with(1), y.with(2))
+		leader, second, third := s.leader()
+		s.machines[second].fill(true)
+		s.machines[third].fill(true)
+		_, err := s.writers[0].Write(s.t.Context(), manySeries("imported"))
+		if err == nil || !strings.Contains(err.Error(), "is full") {
+			s.t.Errorf("the write ends with %v", err)
+		}
+		time.Sleep(time.Minute)
+		if !s.live(second).session.Load().isFull() || !s.live(third).session.Load().isFull() {
+			s.t.Error("a follower does not say that its disk is full")
+		}
+		s.machines[leader].fill(true)
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
+		s.expect(values{y: 2}, A, B, C)
+
+		for _, m := range s.machines {
+			m.fill(false)
+		}
+		s.save(manySeries("imported")...)
+	})
+}
