@@ -49,10 +49,10 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	if lane != Write {
 		c.capBuffers()
 	}
-	if g.Open() > g.Slots()*7/8 {
-		w.Header().Set("Connection", "close") // slots are short, and a later hang-up could cross the next request
-	}
 	if lane == Brief {
+		if !g.staysOpen(lane, c) {
+			w.Header().Set("Connection", "close")
+		}
 		_ = c.SetWriteDeadline(time.Now().Add(briefTimeout))
 		next.ServeHTTP(w, r)
 		return nil
@@ -75,7 +75,7 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	defer leave()
 	g.cfg.Displace(kernelBytes)
 	defer g.cfg.Displace(-kernelBytes)
-	if !c.hasSlot {
+	if !g.staysOpen(lane, c) {
 		w.Header().Set("Connection", "close")
 	}
 	c.releaseLargeHead()
@@ -100,16 +100,28 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 
 // admit finds memory for a request's connection: its slot, or else the ledger.
 func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
-	class, share := flow.Pinned, readShare
+	share := readShare
 	if lane == Write {
-		class, share = flow.Work, writeShare
+		share = writeShare
 	}
-	if head <= slotHeadCost && g.occupy(share) {
+	switch {
+	case head > slotHeadCost:
+	case lane == Write && g.rent(c):
+		return func() {}, nil
+	case g.occupy(share):
 		return g.vacate, nil
+	}
+	return g.overflowInto(lane, c, g.connBytes+head)
+}
+
+// overflowInto pays for a connection from the ledger, and frees its slot.
+func (g *Gate) overflowInto(lane Lane, c *conn, bytes int64) (leave func(), err error) {
+	class := flow.Pinned
+	if lane == Write {
+		class = flow.Work
 	}
 	// Writers' connections leave half of their class to the writes themselves and to small queries.
 	overflow := &g.overflow[lane]
-	bytes := g.connBytes + head
 	if total := overflow.Add(bytes); lane == Write && total > max(bytes, g.cfg.Ledger.Limit(class)/2) {
 		overflow.Add(-bytes)
 		return nil, fault.New(fault.MemoryBudget, "too many writers are connected; retry later, or add a root")

@@ -27,6 +27,7 @@ type conn struct {
 	hasSlot, hasLargeHead bool
 	served, capped        bool
 	headBytes             int
+	endRent               func() // set while the ledger pays for the connection between requests
 	// expired marks a client that used up its patience in the backlog. It gets no
 	// grace unless it has sent something, or such a backlog would take long to clear.
 	expired bool
@@ -72,7 +73,9 @@ func (c *conn) enter(state http.ConnState) {
 		c.since, c.headBytes, c.served = time.Now(), 0, true
 	}
 	c.mu.Unlock()
-	if owes {
+	if owes && c.endRent != nil {
+		c.hurry()
+	} else if owes {
 		c.gate.watch(c, true)
 	}
 
@@ -81,6 +84,9 @@ func (c *conn) enter(state http.ConnState) {
 	}
 	if state == http.StateClosed || state == http.StateHijacked {
 		c.releaseSlot()
+		if c.endRent != nil {
+			c.endRent()
+		}
 	}
 }
 
