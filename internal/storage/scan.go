@@ -52,9 +52,14 @@ func (s *scan) open(rest stream.Request) (_ stream.Source, err error) {
 }
 
 func (s *scan) await(class flow.Class, limit time.Duration) (err error) {
+	ledger, bytes := s.server.cfg.Ledger, s.server.cfg.ScanBytes+synthetic.ScanBytes
+	if memory, ok := ledger.TryAwait(s.ctx, class, bytes); ok { // which needs no timer
+		s.memory = memory
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, limit)
 	defer cancel()
-	s.memory, err = s.server.cfg.Ledger.Await(ctx, class, s.server.cfg.ScanBytes+synthetic.ScanBytes)
+	s.memory, err = ledger.Await(ctx, class, bytes)
 	return err
 }
 

@@ -42,8 +42,9 @@ type answer struct {
 	shape parser.ValueType
 
 	decoder   chunk.Decoder
-	text      []byte     // not sent yet
-	key       series.Key // of the last series
+	buffer    *flow.Buffer // holds text, unless that has outgrown it
+	text      []byte       // not sent yet
+	key       series.Key   // of the last series
 	count     int
 	truncated bool
 
@@ -72,6 +73,9 @@ func (a *answer) bytes() int64 { return int64(2*a.held + pieceTextBytes) }
 func (a *answer) close() {
 	a.sorting.Release()
 	a.out.Release()
+	if a.buffer != nil {
+		a.buffer.Release()
+	}
 }
 
 func (a *answer) begin(req stream.Request, plan *promql.Plan) {
@@ -79,7 +83,8 @@ func (a *answer) begin(req stream.Request, plan *promql.Plan) {
 	if a.isRange {
 		a.shape = parser.ValueTypeMatrix
 	}
-	a.text = append(a.text, `{"data":{"resultType":"`+a.shape+`","result":[`...)
+	a.buffer = flow.NewBuffer(2 * minHeldBytes) // growing from nothing made two thirds of a small query's garbage
+	a.text = append(a.buffer.Bytes, `{"data":{"resultType":"`+a.shape+`","result":[`...)
 	if a.shape == parser.ValueTypeString {
 		quoted, _ := json.Marshal(plan.Text) // a string always marshals
 		a.text = append(append(appendSeconds(a.text, req.Start), ','), quoted...)

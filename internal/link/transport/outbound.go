@@ -124,6 +124,7 @@ func (l *link) acceptStream(h header, r *reader) error {
 	out.cancel = cancel
 	l.add(h.id, out)
 	go func() {
+		growStack(nil)
 		err := fault.Contain(func() error { return handler(ctx, out, request) })
 		l.remove(h.id)
 		if ctx.Err() != nil {
@@ -135,6 +136,17 @@ func (l *link) acceptStream(h header, r *reader) error {
 		out.end(err)
 	}()
 	return nil
+}
+
+// growStack gives a new goroutine the 16 KiB of stack that a stream comes to need. Otherwise the runtime doubles
+// it three times on the way, and each time copies all that is on it. That was a tenth of a small query's CPU.
+//
+//go:noinline
+func growStack(never *byte) {
+	if never != nil { // so the frame has its size, but is not cleared
+		var frame [10 << 10]byte
+		*never = frame[*never]
+	}
 }
 
 // end sends the end message. It counts the frames, so a lost one cannot go unnoticed.

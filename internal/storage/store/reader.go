@@ -46,7 +46,7 @@ type reader struct {
 	layers  []piece.Layer
 	masks   []*piece.Mask // the first masked are in use
 	masked  int
-	scratch piece.MaskScratch
+	scratch *piece.MaskScratch // made with the first mask
 }
 
 // A focusedSeries is what a reader was last turned to.
@@ -257,7 +257,10 @@ func (r *reader) add(layer piece.Layer, deleted uint64, replacements []piece.Lay
 		return
 	}
 	if r.masked == len(r.masks) {
-		r.masks = append(r.masks, &piece.Mask{Scratch: &r.scratch})
+		if r.scratch == nil {
+			r.scratch = new(piece.MaskScratch)
+		}
+		r.masks = append(r.masks, &piece.Mask{Scratch: r.scratch})
 	}
 	mask := r.masks[r.masked]
 	r.masked++

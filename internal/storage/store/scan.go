@@ -131,7 +131,12 @@ func (s *scan) open() (err error) {
 func (s *scan) tableCursors() []table.Cursor {
 	var fresh []*table.Fresh
 	for m := range s.view.memtables {
-		fresh = append(fresh, m.series)
+		if m.series.Len() > 0 {
+			fresh = append(fresh, m.series)
+		}
+	}
+	if len(fresh)+len(s.view.Tables) == 0 {
+		return nil // and no selection is worth preparing
 	}
 	numbers := s.reader.numbers
 	if s.list != nil {

@@ -23,6 +23,11 @@ type Selection struct {
 	values    *ValueRange
 	sampled   bool
 
+	*evaluation // nil until a file is read
+}
+
+// An evaluation is what a Selection needs to read postings. It is large enough to slow a query of a node without any.
+type evaluation struct {
 	file        *File
 	postings    tree.Cursor
 	key, target []byte
@@ -85,6 +90,9 @@ func (g *group) next(ordinal int64) int64 { return g.first + g.selected.next(ord
 
 // evaluate fills g for the group of the series with the given ordinal.
 func (s *Selection) evaluate(file *File, ordinal int64, g *group) error {
+	if s.evaluation == nil {
+		s.evaluation = new(evaluation)
+	}
 	if s.file != file {
 		s.file = file
 		s.postings.Reset(file.Disk, file.Postings, 0)
