@@ -40,9 +40,6 @@ func (r *OpenRequest) Encode() []byte {
 
 // Decode reads what Encode writes.
 func Decode(encoded []byte) (OpenRequest, error) {
-	if r, ok := decodeQuickly(encoded); ok {
-		return r, nil
-	}
 	var r OpenRequest
 	err := decoding.Unmarshal(encoded, &r)
 	if _, unknown := errors.AsType[*cbor.UnknownFieldError](err); unknown {
