@@ -13,6 +13,7 @@ import (
 // A bound may be too high, so it is rounded up to a second, and series share bounds if memory is short.
 type newestTimes struct {
 	seconds []uint32 // by number, modulo their count, which is a power of two
+	shared  bool     // a number has been raised that is no less than that count
 	bytes   atomic.Int64
 }
 
@@ -25,8 +26,11 @@ func (n *newestTimes) grow(next uint64, maxBytes int64) {
 	for size := int64(len(n.seconds)); uint64(size) < next && 2*size*4 <= maxBytes; size *= 2 {
 		times *= 2
 	}
-	if times > 1 {
+	if size := len(n.seconds); times > 1 {
 		n.seconds = slices.Repeat(n.seconds, times)
+		if !n.shared { // or the new series would inherit the bound of one that runs ahead
+			clear(n.seconds[size:])
+		}
 	}
 	n.bytes.Store(4 * int64(len(n.seconds)))
 }
@@ -34,6 +38,7 @@ func (n *newestTimes) grow(next uint64, maxBytes int64) {
 func (n *newestTimes) at(number uint64) *uint32 { return &n.seconds[number&uint64(len(n.seconds)-1)] }
 
 func (n *newestTimes) raise(number uint64, t int64) {
+	n.shared = n.shared || number >= uint64(len(n.seconds))
 	bound := n.at(number)
 	*bound = max(*bound, uint32(min(max(t+999, 0)/1000, math.MaxUint32)))
 }

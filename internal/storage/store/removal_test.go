@@ -8,8 +8,6 @@ import (
 	"io"
 	"math"
 	"strings"
-	"sync/atomic"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -136,42 +134,9 @@ func TestASweepSparesASeriesThatIsWrittenMeanwhile(t *testing.T) {
 	}
 }
 
-// A smallDisk fails the writes that would take the store's files beyond a size.
-type smallDisk struct {
-	vfs.FS
-	size atomic.Int64
-}
-
-func (d *smallDisk) used() (bytes int64) {
-	for _, name := range must(d.List(testDir)) {
-		if info, err := d.Stat(d.PathJoin(testDir, name)); err == nil {
-			bytes += info.Size()
-		}
-	}
-	return bytes
-}
-
-func (d *smallDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := d.FS.Create(name, category)
-	return smallFile{f, d}, err
-}
-
-type smallFile struct {
-	vfs.File
-	owner *smallDisk
-}
-
-func (f smallFile) Write(p []byte) (int, error) {
-	if f.owner.used()+int64(len(p)) > f.owner.size.Load() {
-		return 0, syscall.ENOSPC
-	}
-	return f.File.Write(p)
-}
-
 func TestADeletionFreesAFullDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		small, m := &smallDisk{FS: vfs.NewMem()}, model{}
-		small.size.Store(math.MaxInt64)
+		small, m := newSizedDisk(), model{}
 		s := newStore(t, Options{FS: small})
 		saveDay := func(start int64, count int) {
 			for i := range count {
@@ -185,7 +150,7 @@ func TestADeletionFreesAFullDisk(t *testing.T) {
 		}
 		saveDay(epoch, 60)
 		flush(t, s)
-		small.size.Store(small.used())
+		small.leaveFree(0)
 		saveDay(epoch+day, 40)
 		if err := s.Flush(t.Context()); !errors.Is(err, ErrFull) {
 			t.Fatalf("a flush of a full disk gave %v", err)

@@ -140,6 +140,31 @@ func TestLiveWritesReadNoSegment(t *testing.T) {
 	holds(t, s, m)
 }
 
+func TestSamplesFarAheadCostOtherSeriesNothing(t *testing.T) {
+	t.Parallel()
+	const count = 2000
+	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}, model{}
+	s := newStore(t, Options{FS: metered})
+	ahead := func(at int64) { saveMinute(t, s, m, count, count+1, at+3650*day) }
+	ahead(epoch) // while the store knows no other series
+	flush(t, s)
+	ahead(epoch + minute)
+	saveMinute(t, s, m, 0, count, epoch+minute)
+	saveMinute(t, s, m, 0, count, epoch) // out of order
+	// Each seal falls in the middle of a minute, so only the series' own newest times spare the rest a read.
+	for at := int64(epoch + 2*minute); at < epoch+5*minute; at += minute {
+		saveMinute(t, s, m, 0, 1, at)
+		saveMinute(t, s, m, count-1, count, at)
+		flush(t, s)
+		metered.pages.Store(0)
+		saveMinute(t, s, m, 1, count-1, at)
+		if pages := metered.pages.Load(); pages > 0 {
+			t.Fatalf("live writes read %d pages", pages)
+		}
+	}
+	holds(t, s, m)
+}
+
 type recordSource []stream.Record
 
 func (s *recordSource) Close() {}

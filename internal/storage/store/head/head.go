@@ -114,13 +114,19 @@ func (h *Head) MayHold(number uint64, start int64) bool {
 	return s != nil && (s.disordered || start <= s.last)
 }
 
-// Newest yields each series' number, and a time that none of its samples is later than.
+// Newest yields each series' number, and the time of its newest sample.
 func (h *Head) Newest(yield func(number uint64, t int64) bool) {
+	var tail chunk.Samples
 	for i := range h.slots {
 		s := &h.slots[i]
 		newest := s.last
 		if s.disordered {
-			newest = h.Times.End
+			h.readTail(s, &tail)
+			newest = tail.Times[tail.Len()-1]
+			if s.folded != 0 {
+				fragments := h.folded[s.folded-1].fragments
+				newest = max(newest, fragments[len(fragments)-1].MaxTime)
+			}
 		}
 		if s.number != 0 && !yield(s.number, newest) {
 			return
