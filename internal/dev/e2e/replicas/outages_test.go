@@ -294,7 +294,7 @@ func TestASampleOnEachOfManyDaysFitsTheSmallestNode(t *testing.T) {
 func TestBackfillOverManyDaysFitsTheSmallestNode(t *testing.T) {
 	t.Parallel()
 	t.Run("in order", func(t *testing.T) { testBackfill(t, sized(50, 1300), 1) })
-	t.Run("shuffled", func(t *testing.T) { testBackfill(t, sized(30, 200), 7_368_787) })
+	t.Run("shuffled", func(t *testing.T) { testBackfill(t, sized(30, 1300), 7_368_787) })
 }
 
 // testBackfill writes a sample a day to each series. stride is 1 or a prime, so that every place comes once.
