@@ -53,7 +53,7 @@ const (
 	maxSegments = 1024
 	// A segment of several days stays below one in longShare of the store, which is then all the free space
 	// that it takes to rewrite. Once the writes are not scattered, it stays below one in dayShare of a day.
-	longShare = 16
+	longShare = 24
 	dayShare  = 8
 	// smallBytes is a size that costs next to nothing to write again.
 	smallBytes = 256 << 10

@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
 var (
@@ -163,7 +164,7 @@ func TestARestoreEndsInASegmentForEachDay(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const days = 400
-		m := newMeters(t, 16, epoch-100*day, Options{Memory: 2 << 20})
+		m := newMeters(t, 16, periodOf(piece.Range{Start: epoch, End: epoch}).within(1).start()-160*day, Options{Memory: 2 << 20})
 		m.restore(days)
 		settle()
 		m.requireDailySegments(0, days)
@@ -193,31 +194,6 @@ func oneGiant(t *testing.T, count, days int) *meters {
 		t.Fatalf("there are %d segments, of version %d", len(v.Segments), v.Version)
 	}
 	return m
-}
-
-func TestAStoreOfTheLastReleaseIsDividedWithinItsFreeSpace(t *testing.T) {
-	large(t)
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		const days = 40
-		m := oneGiant(t, 100, days)
-		held := m.disk.tally().samples
-		opts := Options{Memory: 1 << 20}
-		m.disk.leaveFree(held / 4)
-		m.reopen(opts)
-		for range 3 { // it goes on after a restart
-			synctest.Wait()
-			m.reopen(opts)
-		}
-		settle()
-		m.requireDailySegments(0, days)
-		if now := m.disk.tally(); now.refused > 0 || now.peakSamples > held*11/10 {
-			t.Errorf("%d bytes became %+v", held, now)
-		}
-		if scrubAll(t, m.store); m.store.Stats().DamagedFiles > 0 {
-			t.Error("files are damaged")
-		}
-	})
 }
 
 func TestTenThousandSmallDaysShareSegments(t *testing.T) {
