@@ -38,7 +38,7 @@ type conditions struct {
 type group struct {
 	place
 	segments []*segmentFile // those that no job has, the smallest first
-	// below is the size of the segments in the shorter periods within this one.
+	// below counts the samples in the shorter periods within this one.
 	below int64
 }
 
@@ -81,7 +81,7 @@ func newLayout(c *contents, now conditions) *layout {
 		for level := g.level + 1; level <= topLevel; level++ {
 			for _, h := range slices.Compact([]half{{}, g.half}) {
 				if above := groups[place{g.within(level), h}]; above != nil {
-					above.below += sizeOf(g.segments)
+					above.below += samplesOf(g.segments)
 				}
 			}
 		}
@@ -217,8 +217,10 @@ func (l *layout) splits(yield func(job) bool) bool {
 		size, limit := sizeOf(segments), l.longBytes()
 		switch {
 		case l.scattered:
-		case g.below > size: // late samples, which each expiry of a day writes again
+		case g.below > 64*samplesOf(segments): // late samples, which each expiry of a day writes again
 			limit = min(limit, max(l.dayBytes/dayShare, smallBytes/4))
+		case g.below > samplesOf(segments): // the end of a restore
+			limit = 0
 		case len(l.Segments) < maxSegments*3/4: // or else days that share a segment stay in it
 			limit = min(limit, max(l.dayBytes/dayShare, smallBytes))
 		}
@@ -293,4 +295,11 @@ func sizeOf(segments []*segmentFile) (bytes int64) {
 		bytes += f.Size
 	}
 	return bytes
+}
+
+func samplesOf(segments []*segmentFile) (samples int64) {
+	for _, f := range segments {
+		samples += f.Samples
+	}
+	return samples
 }

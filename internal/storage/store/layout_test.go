@@ -104,7 +104,7 @@ func (m *meters) requireDailySegments(first, days int64) {
 		}
 	}
 	for n := first; n < days; n++ {
-		if m.readDay(n, "*", m.samples[n]); largest[n] < int64(m.samples[n])*9/10 {
+		if m.readDay(n, "*", m.samples[n]); largest[n] < int64(m.samples[n])*98/100 {
 			m.Fatalf("the largest segment of day %d alone has %d of its %d samples", n, largest[n], m.samples[n])
 		}
 	}
