@@ -19,6 +19,7 @@ type walk struct {
 	reader *reader
 	// chunks says that the reader needs all chunks, and cuts that it needs those which its span cuts.
 	chunks, cuts bool
+	flushing     chan struct{} // holds a token for each flush under way
 
 	row     table.Row
 	ahead   []table.Row // the rest of the first batch
@@ -43,6 +44,9 @@ const (
 	batchUnselected = 4
 	batchReads      = 8 << 10 // one for each series in each segment
 )
+
+// maxFlushes bounds the threads that ask the kernel on behalf of one walk.
+const maxFlushes = 4
 
 // maxColdBatches is how long a walk trusts that the disk is cold.
 const maxColdBatches = 32
@@ -154,9 +158,25 @@ func (w *walk) ask(segments []*segmentReader, rows []table.Row, visit func(*segm
 				return err
 			}
 		}
-		prefetcher.Flush()
+		w.flush(f.handle, prefetcher)
 	}
 	return nil
+}
+
+// flush asks on another goroutine, since the kernel takes more CPU to start a read than the scan takes to use it.
+func (w *walk) flush(h *handle, p tree.Prefetcher) {
+	if w.flushing == nil {
+		w.flushing = make(chan struct{}, maxFlushes)
+	}
+	w.flushing <- struct{}{}
+	h.users.Add(1)
+	go func() {
+		p.Flush()
+		if h.users.Add(-1) == 0 {
+			h.close()
+		}
+		<-w.flushing
+	}()
 }
 
 // fill takes at most count series from the table.
