@@ -120,7 +120,8 @@ func (n *Night) timeAggregate(ctx context.Context, r *Rig, f *Figures) error {
 		return err
 	}
 	if n.wantAggregate == nil {
-		want, err := r.data.queryTotals(ctx, nightAggregate.request(r.data))
+		written := r.data.during(-dayMinutes, 2*dayMinutes) // the steps also look beyond the local day
+		want, err := written.queryTotals(ctx, nightAggregate.request(r.data))
 		if err != nil {
 			return fmt.Errorf("the reference: %w", err)
 		}

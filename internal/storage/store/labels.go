@@ -16,13 +16,13 @@ const keysPerProgress = 1 << 14
 
 // A labelScan lists label names or values. Series do not come in that order, so
 // each pass over them keeps the least fields that fit in memory, and the next
-// pass starts after those. Postings let a pass skip the sealed series whose
-// values it would not keep.
+// pass starts after those. A pass skips the series that would add nothing to its list. So
+// it reads about one series for each field, to see that this has a sample in the range.
 type labelScan struct {
-	store  *Store
-	req    stream.Request // its After moves up with each record
-	filter selector.Filter
-	values table.ValueRange // those of req.Label that this pass can still keep
+	store   *Store
+	req     stream.Request // its After moves up with each record
+	filter  selector.Filter
+	listing table.Listing
 
 	pass   *scan // nil between passes
 	least  leastFields
@@ -32,7 +32,10 @@ type labelScan struct {
 
 func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (stream.Source, error) {
 	l := &labelScan{store: s, req: req, filter: filter}
-	l.values.Label = series.AppendField(nil, req.Label)
+	l.listing.Lacks = l.lacks
+	if req.Content == stream.LabelValues {
+		l.listing.Label = series.AppendField(nil, req.Label)
+	}
 	if err := l.startPass(); err != nil {
 		return nil, err
 	}
@@ -40,17 +43,13 @@ func newLabelScan(s *Store, req stream.Request, filter selector.Filter) (stream.
 }
 
 func (l *labelScan) startPass() error {
-	var values *table.ValueRange
-	if l.req.Content == stream.LabelValues {
-		values = &l.values
-		values.From, values.Before = l.req.After.Key, nil // After does not move during a pass
-	}
+	l.least.reset()
+	l.listing.From, l.listing.Before = l.req.After.Key, nil // After does not move during a pass
 	pass := newScan(l.store, stream.Request{Start: l.req.Start, End: l.req.End, Content: stream.Keys}, l.filter)
-	pass.values = values
+	pass.listing = &l.listing
 	if err := pass.start(); err != nil {
 		return err
 	}
-	l.least.reset()
 	l.pass, l.next = pass, 0
 	return nil
 }
@@ -99,27 +98,20 @@ func (l *labelScan) collect() (done bool, err error) {
 		if err != nil || r.Kind() == stream.Progress {
 			return false, err
 		}
-		for key := r.Key(); len(key) > 0; {
-			var name, value series.Key
-			name, key = key.CutEncodedField()
-			value, key = key.CutEncodedField()
-			if l.req.Content == stream.LabelNames {
-				l.offer(name)
-			} else if bytes.Equal(name, l.values.Label) {
-				l.offer(value)
-				break
+		l.listing.Fields(r.Key(), func(field series.Key) bool {
+			if l.lacks(field) {
+				l.least.add(field)
+				l.listing.Before = l.least.cutoff
 			}
-		}
+			return true
+		})
 	}
 	return false, nil
 }
 
-func (l *labelScan) offer(field series.Key) {
-	position := series.Cursor{Key: field, Time: series.EndOfSeries}
-	if !l.req.After.Covers(position) && (len(l.req.Through) == 0 || bytes.Compare(field, l.req.Through) <= 0) {
-		l.least.add(field)
-		l.values.Before = l.least.cutoff
-	}
+func (l *labelScan) lacks(field series.Key) bool {
+	return !l.req.After.Covers(series.Cursor{Key: field, Time: series.EndOfSeries}) &&
+		(len(l.req.Through) == 0 || bytes.Compare(field, l.req.Through) <= 0) && l.least.lacks(field)
 }
 
 // Close implements stream.Source.

@@ -29,6 +29,7 @@ type reader struct {
 	memtables  []*memtableReader
 	large      []*memtable // those that are worth warming
 	tombstones []*tombstone
+	index      tombstoneIndex    // of those
 	overriders []*segment.Cursor // segments that take samples away, and add none
 	colocation *colocation       // nil unless it tells some of the segments apart
 
@@ -79,6 +80,7 @@ func newReader(segments []*segmentFile, tombstones []*tombstone, readAhead int64
 		windows: newWindows(segments), tombstones: tombstones, span: allTimes, numbers: noNumbers,
 		cursors: segment.NewPool(max(cursorBytes-len(segments)*segment.IdleCursorBytes, cursorBytes/4)),
 	}
+	r.index.all = tombstones
 	share := readAhead / int64(max(len(segments), 2))
 	for _, f := range segments {
 		r.segments = append(r.segments, &segmentReader{segmentFile: f, pool: r.cursors, readAhead: share})
@@ -141,12 +143,7 @@ func (r *reader) subtractOverriders(c *contents) {
 // focus turns to a series, in the memtables and in the segments that overlap span. It reads no file.
 func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
 	r.series = focusedSeries{key, number, r.halfOf(key), span, r.series.turn + 1}
-	r.matched = r.matched[:0]
-	for _, t := range r.tombstones {
-		if t.filter.Matches(key) {
-			r.matched = append(r.matched, t)
-		}
-	}
+	r.matched = r.index.appendMatches(r.matched[:0], key)
 	for _, c := range r.overriders {
 		c.Focus(key, number)
 	}

@@ -49,7 +49,8 @@ type scan struct {
 	store  *Store
 	req    stream.Request
 	filter *selector.Prefilter
-	values *table.ValueRange
+	// listing, if set, passes over the series that would add nothing to a list of labels.
+	listing *table.Listing
 	// hidden makes the scan see past the cutoff, back to what has been purged.
 	hidden bool
 	// list, if set, picks the rows to return from all those with numbers in listed. Each is
@@ -62,11 +63,13 @@ type scan struct {
 	view     *view
 	reader   *reader
 	walk     *walk
+	census   census
 
 	span     piece.Range
 	from     int64 // where the current series goes on
 	focused  bool  // the reader is at the current series
 	finished bool  // with the current series
+	effort   int   // since the last record
 	record   stream.Record
 	err      error
 }
@@ -112,6 +115,7 @@ func (s *scan) open() (err error) {
 	if s.record != nil {
 		after = s.record.Position()
 	}
+	s.census = census{reader: s.reader}
 	s.walk = &walk{reader: s.reader, chunks: s.req.Content == stream.Samples, cuts: s.req.Content == stream.Digests}
 	if err := s.walk.seek(s.tableCursors(), after.Key); err != nil {
 		return err
@@ -142,7 +146,7 @@ func (s *scan) tableCursors() []table.Cursor {
 	if s.list != nil {
 		numbers = s.listed
 	}
-	selection := table.NewSelection(s.filter.Filter, s.values, piece.WithinSample(&s.req))
+	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req))
 	return tableCursors(s.view.Tables, fresh, numbers, selection)
 }
 
@@ -180,7 +184,7 @@ func (s *scan) nextCandidate() (stream.Record, error) {
 
 // advance sets s.record to the next one.
 func (s *scan) advance() error {
-	for effort := 0; ; {
+	for s.effort = 0; ; {
 		if s.finished {
 			if err := s.walk.next(); err != nil {
 				return err
@@ -193,12 +197,12 @@ func (s *scan) advance() error {
 		}
 		s.finished = true
 		if !row.Selected {
-			effort += stretchEffort
+			s.effort += stretchEffort
 		} else if found, err := s.read(row); found || err != nil {
 			return err
 		}
-		effort += emptyEffort * (1 + len(s.reader.windows)*len(s.reader.layers) + len(s.reader.tombstones))
-		if effort > maxEffort {
+		s.effort += emptyEffort * (1 + len(s.reader.windows)*len(s.reader.layers) + s.reader.index.cost())
+		if s.effort > maxEffort {
 			s.record = stream.AppendProgress(s.record[:0], row.Key)
 			return nil
 		}
@@ -217,14 +221,27 @@ func (s *scan) read(row table.Row) (found bool, err error) {
 		return found, err
 	case s.from > s.span.End, !s.focused && !s.req.Wants(row.Key):
 		return false, nil
-	case s.req.Content != stream.Keys:
+	case s.focused:
 		return s.readPiece(row)
+	case s.req.Content != stream.Keys:
+		found, err = s.readPiece(row)
+	default:
+		if found, err = s.hasSamples(row); found {
+			s.record = stream.AppendName(s.record[:0], row.Key)
+		}
 	}
-	found, err = s.hasSamples(row)
-	if found {
-		s.record = stream.AppendName(s.record[:0], row.Key)
+	if !found && err == nil {
+		s.noteVain()
 	}
 	return found, err
+}
+
+// noteVain follows a series without samples. A census that fails only leaves the scan as slow as it was.
+func (s *scan) noteVain() {
+	effort, subset, err := s.census.noteVain()
+	if s.effort += effort; s.store.notice(err) == nil && subset != nil {
+		s.walk.rows.Narrow(subset)
+	}
 }
 
 func (s *scan) hasSamples(row table.Row) (bool, error) {
@@ -287,6 +304,6 @@ func (s *scan) unpin() {
 func (s *scan) release() {
 	if s.view != nil {
 		s.view.release()
-		s.view, s.reader, s.walk = nil, nil, nil
+		s.view, s.reader, s.walk, s.census = nil, nil, nil, census{}
 	}
 }

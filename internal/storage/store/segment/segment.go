@@ -88,20 +88,43 @@ func (c *Cursor) prefetchPages(first, end int64) error {
 
 // Newest calls visit with the series' number and the end of each fragment.
 func (f *File) Newest(visit func(number uint64, t int64)) error {
-	const batchPages = 64
-	c := f.Cursor(batchPages * pageBytes)
-	for i := range f.Directory.Entries {
-		if i%batchPages == 0 {
-			if err := c.prefetchPages(i, min(i+batchPages, f.Directory.Entries)); err != nil {
-				return err
-			}
-		}
-		if err := c.enter(c.directory.Goto(i)); err != nil {
+	for pages := f.Pages(); ; {
+		if more, err := pages.Next(visit); !more {
 			return err
+		}
+	}
+}
+
+const (
+	// BatchPages is how many pages Pages.Next reads.
+	BatchPages = 64
+	// PagesBytes is what Pages holds beside Info.CursorBytes.
+	PagesBytes = BatchPages * pageBytes / 4
+)
+
+// Pages reads all pages of a segment, a batch at a time.
+type Pages struct {
+	cursor *Cursor
+	next   int64
+}
+
+// Pages starts at the first page.
+func (f *File) Pages() *Pages { return &Pages{cursor: f.Cursor(4 * PagesBytes)} }
+
+// Next calls visit with the series' number and the end of each fragment in a batch. It reports whether more follow.
+func (p *Pages) Next(visit func(number uint64, t int64)) (more bool, _ error) {
+	c := p.cursor
+	end := min(p.next+BatchPages, c.file.Directory.Entries)
+	if err := c.prefetchPages(p.next, end); err != nil {
+		return false, err
+	}
+	for ; p.next < end; p.next++ {
+		if err := c.enter(c.directory.Goto(p.next)); err != nil {
+			return false, err
 		}
 		for at := c.page.start(); at.row < c.page.rows; at = c.page.next(at) {
 			visit(c.page.number(at), c.page.maxTime(at))
 		}
 	}
-	return nil
+	return end < c.file.Directory.Entries, nil
 }

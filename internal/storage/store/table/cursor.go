@@ -11,10 +11,14 @@ const (
 	directTests = 64
 	// prefetchSeries is how many selected series a cursor asks the disk for at once.
 	prefetchSeries = 512
+	// maxPassed is how many series outside its subset a cursor passes over before it stops at one.
+	maxPassed = 1 << 16
 )
 
 type fileCursor struct {
 	selection  *Selection
+	subset     *Subset // nil for all series
+	end        int64   // beyond the ordinals that it may move to
 	tested     int
 	group      *group
 	keys       keysReader
@@ -28,10 +32,17 @@ type fileCursor struct {
 func (f *File) Cursor(selection *Selection, readAhead int64) Cursor {
 	c := &fileCursor{selection: selection}
 	c.keys.reset(f, readAhead)
+	c.end = c.keys.end()
 	return c
 }
 
 func (c *fileCursor) Row() *Row { return &c.row }
+
+func (c *fileCursor) Narrow(subset *Subset) {
+	if c.subset = subset; !subset.mayMeet(c.keys.file.FirstNumber, c.keys.file.LastNumber) {
+		c.end = 0
+	}
+}
 
 func (c *fileCursor) Seek(key series.Key) error {
 	ordinal, err := c.keys.search(key, &c.row)
@@ -53,15 +64,14 @@ func (c *fileCursor) Next() error {
 
 // advance moves to the first selected series from ordinal on, or else to the last of its group.
 func (c *fileCursor) advance(ordinal int64) (err error) {
-	for ordinal < c.keys.end() {
+	if c.selection == nil {
+		return c.advanceInSubset(ordinal)
+	}
+	for ordinal < c.end {
 		var stop bool
-		switch {
-		case c.selection == nil:
-			_, err = c.enter(ordinal)
-			c.row.Selected = true
-		case c.tested < directTests:
+		if c.tested < directTests {
 			err = c.test(ordinal)
-		default:
+		} else {
 			stop, err = c.advanceInGroup(ordinal)
 		}
 		if err != nil || c.row.Selected {
@@ -69,7 +79,7 @@ func (c *fileCursor) advance(ordinal int64) (err error) {
 		}
 		switch span := c.selection.span; {
 		case span.behind(c.row.Key):
-			ordinal = c.keys.end()
+			ordinal = c.end
 		case span.ahead(c.row.Key):
 			ordinal, err = c.keys.search(span.from, &c.row)
 			if err == nil && ordinal <= c.ordinal {
@@ -88,6 +98,32 @@ func (c *fileCursor) advance(ordinal int64) (err error) {
 	return nil
 }
 
+func (c *fileCursor) advanceInSubset(ordinal int64) error {
+	for passed := 0; ordinal < c.end; passed++ {
+		selected, err := c.isInSubset(ordinal)
+		if err != nil {
+			return err
+		}
+		if selected || passed == maxPassed {
+			_, err = c.enter(ordinal)
+			c.row.Selected = selected
+			return err
+		}
+		ordinal = c.keys.after(ordinal)
+	}
+	c.row = Row{}
+	return nil
+}
+
+// isInSubset reads only a series' number.
+func (c *fileCursor) isInSubset(ordinal int64) (bool, error) {
+	if c.subset == nil {
+		return true, nil
+	}
+	number, err := c.keys.number(ordinal)
+	return c.subset.mayHave(number), err
+}
+
 func (c *fileCursor) enter(ordinal int64) (exact bool, _ error) {
 	c.ordinal = ordinal
 	return c.keys.read(ordinal, &c.row)
@@ -96,7 +132,7 @@ func (c *fileCursor) enter(ordinal int64) (exact bool, _ error) {
 func (c *fileCursor) test(ordinal int64) error {
 	_, err := c.enter(ordinal)
 	c.tested++
-	c.row.Selected = err == nil && c.selection.filter.Matches(c.row.Key)
+	c.row.Selected = err == nil && c.selection.filter.Matches(c.row.Key) && c.selection.listing.gains(c.row.Key)
 	return err
 }
 
@@ -106,23 +142,34 @@ func (c *fileCursor) advanceInGroup(ordinal int64) (atEnd bool, _ error) {
 		c.group = &group{last: -1}
 	}
 	g := c.group
-	if ordinal < g.first || ordinal > g.last {
+	if ordinal < g.first || ordinal > g.last || g.patience < 0 {
 		if err := c.selection.evaluate(c.keys.file, ordinal, g); err != nil {
 			return false, err
 		}
 	}
-	ordinal = g.next(ordinal)
+	for ordinal = g.next(ordinal); ordinal <= g.last; ordinal = g.next(ordinal + 1) {
+		if in, err := c.isInSubset(ordinal); err != nil {
+			return false, err
+		} else if in {
+			break
+		}
+	}
 	// A matcher that excludes series also picks the ordinals that belong to none.
 	exact, err := c.enter(min(ordinal, g.last))
 	c.row.Selected = exact && ordinal <= g.last
-	return ordinal > g.last, err
+	atEnd = ordinal >= g.last
+	if c.row.Selected && !c.selection.listing.gains(c.row.Key) {
+		c.row.Selected = false
+		g.patience--
+	}
+	return atEnd, err
 }
 
 // prefetch asks for the pages of the selected series from ordinal on, as far as those are known.
 func (c *fileCursor) prefetch(ordinal int64) error {
 	prefetcher := tree.Prefetcher{File: c.keys.file.Disk}
 	defer prefetcher.Flush()
-	last := c.keys.end() - 1
+	last := c.end - 1
 	g := c.group
 	if c.selection != nil && (g == nil || ordinal < g.first) {
 		return nil

@@ -22,14 +22,15 @@ type Fresh struct {
 	text  []byte // the latest keys, with room for more
 	bytes int64
 
-	// Writes do not keep the keys in order. A reader catches up, and replaces both slices.
+	// Writes do not keep the keys in order. A reader catches up, and replaces the slices.
 	sorting    sync.Mutex
 	order      []uint32
 	signatures []signature // by number
+	shapes     shapes
 }
 
-// freshSeriesBytes is what a series costs beside its key: its places in keys, ids, order and signatures.
-const freshSeriesBytes = 30 + 44 + 8 + 20
+// freshSeriesBytes is what a series costs beside its key: its places in keys, ids, order, signatures and shapes.
+const freshSeriesBytes = 30 + 44 + 8 + 20 + 4
 
 // NewFresh returns an empty part, whose first series will get the given number.
 func NewFresh(first uint64) *Fresh { return &Fresh{first: first} }
@@ -103,6 +104,10 @@ func (f *Fresh) Cursor(selection *Selection) Cursor {
 			f.signatures = append(f.signatures, signatureOf(key))
 		}
 	}
+	if selection != nil && selection.listing != nil && selection.listing.followsShapes() {
+		f.shapes.extend(c.keys)
+		c.shapes, c.listed = f.shapes.of, make([]bool, len(f.shapes.first)+1)
+	}
 	c.order, c.signatures = f.order, f.signatures
 	return c
 }
@@ -130,6 +135,10 @@ type freshCursor struct {
 	order      []uint32
 	signatures []signature
 	selection  *Selection
+	subset     *Subset
+	// listed says of which shapes a series has added nothing to the listing. shapes is nil if they do not tell.
+	shapes []shape
+	listed []bool
 
 	next int // in order
 	row  Row
@@ -139,6 +148,8 @@ type freshCursor struct {
 const maxTests = 1024
 
 func (c *freshCursor) Row() *Row { return &c.row }
+
+func (c *freshCursor) Narrow(subset *Subset) { c.subset = subset }
 
 func (c *freshCursor) Seek(key series.Key) error {
 	c.next = c.search(key)
@@ -157,12 +168,15 @@ func (c *freshCursor) Next() error {
 	for tests := 0; c.next < len(c.order); {
 		i := c.order[c.next]
 		c.next++
+		if !c.subset.mayHave(c.first+uint64(i)) || c.shapes != nil && c.listed[c.shapes[i]] {
+			continue
+		}
 		// Some keys are looked at whatever their signature, to see where the cursor stands to the span.
 		if s != nil && c.next%256 != 1 && !s.sieve.passes(c.signatures[i]) {
 			continue
 		}
 		key := c.keys[i]
-		c.row = Row{Key: key, Number: c.first + uint64(i), Selected: s == nil || s.filter.Matches(key)}
+		c.row = Row{Key: key, Number: c.first + uint64(i), Selected: s == nil || s.filter.Matches(key) && c.gains(i)}
 		tests++
 		switch {
 		case c.row.Selected || tests == maxTests:
@@ -175,4 +189,12 @@ func (c *freshCursor) Next() error {
 	}
 	c.row = Row{}
 	return nil
+}
+
+func (c *freshCursor) gains(i uint32) bool {
+	gains := c.selection.listing.gains(c.keys[i])
+	if !gains && c.shapes != nil && c.shapes[i] != noShape {
+		c.listed[c.shapes[i]] = true
+	}
+	return gains
 }

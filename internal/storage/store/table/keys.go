@@ -174,6 +174,15 @@ func (r *keysReader) read(ordinal int64, row *Row) (exact bool, _ error) {
 	return place < len(r.rows), nil
 }
 
+// number is read, for a caller that needs no key.
+func (r *keysReader) number(ordinal int64) (uint64, error) {
+	if err := r.load(ordinal / blockSeries); err != nil {
+		return 0, err
+	}
+	number, _ := binary.Uvarint(r.rows[min(int(ordinal%blockSeries), len(r.rows)-1)])
+	return number, nil
+}
+
 // after returns the ordinal of the series after the given one, whose block must be loaded.
 func (r *keysReader) after(ordinal int64) int64 {
 	if int(ordinal%blockSeries)+1 < len(r.rows) {

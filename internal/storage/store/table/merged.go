@@ -24,6 +24,8 @@ type Cursor interface {
 	Next() error
 	// Row returns the place where the cursor keeps its current series.
 	Row() *Row
+	// Narrow lets later moves pass over the series outside a subset.
+	Narrow(*Subset)
 }
 
 // Merged walks several parts as one. A key that was dropped and has come back is in two parts,
@@ -60,6 +62,13 @@ func (m *Merged) Next() error {
 	}
 	m.settle()
 	return nil
+}
+
+// Narrow lets later moves pass over the series outside a subset.
+func (m *Merged) Narrow(subset *Subset) {
+	for _, p := range m.parts {
+		p.Narrow(subset)
+	}
 }
 
 // settle finds the least key. Parts are few, so a loser tree would not help.

@@ -20,7 +20,7 @@ type Selection struct {
 	span      span
 	sieve     sieve
 	selectors [][]condition
-	values    *ValueRange
+	listing   *Listing
 	sampled   bool
 
 	*evaluation // nil until a file is read
@@ -32,6 +32,7 @@ type evaluation struct {
 	postings    tree.Cursor
 	key, target []byte
 	met, listed bitmap
+	reads       int // of postings, in this evaluation
 }
 
 // A condition is a matcher in terms of postings. They list only the series that
@@ -43,20 +44,15 @@ type condition struct {
 	values []string
 }
 
-// A ValueRange lets cursors pass over the series whose label has no value from
-// From up to, but without, Before. All three are encoded as fields of a key. An
-// empty Before is no bound. The range may shrink while cursors use it.
-type ValueRange struct{ Label, From, Before series.Key }
-
-// NewSelection prepares filter, and values if not nil. If sampled, cursors may also pass
+// NewSelection prepares filter, and listing if not nil. If sampled, cursors may also pass
 // over the series without the piece.SampleLabel. It returns nil if every series is picked.
-func NewSelection(filter selector.Filter, values *ValueRange, sampled bool) *Selection {
+func NewSelection(filter selector.Filter, listing *Listing, sampled bool) *Selection {
 	s := &Selection{
-		filter: filter, values: values, sampled: sampled,
+		filter: filter, listing: listing, sampled: sampled,
 		span: spanOf(filter), sieve: newSieve(filter, sampled),
 	}
 	for _, matchers := range filter {
-		if len(matchers) == 0 && values == nil && !sampled {
+		if len(matchers) == 0 && listing == nil && !sampled {
 			return nil
 		}
 		var exact, searched []condition
@@ -83,7 +79,11 @@ func NewSelection(filter selector.Filter, values *ValueRange, sampled bool) *Sel
 type group struct {
 	first, last int64
 	selected    bitmap
+	// patience is how many more series that add nothing to a listing are cheaper to read than a new evaluation.
+	patience int
 }
+
+const minPatience = 32
 
 // next returns the first selected ordinal from the given one on, or one beyond last.
 func (g *group) next(ordinal int64) int64 { return g.first + g.selected.next(ordinal-g.first) }
@@ -97,7 +97,7 @@ func (s *Selection) evaluate(file *File, ordinal int64, g *group) error {
 		s.file = file
 		s.postings.Reset(file.Disk, file.Postings, 0)
 	}
-	s.target = be.AppendUint64(s.target[:0], uint64(ordinal))
+	s.target, s.reads = be.AppendUint64(s.target[:0], uint64(ordinal)), 0
 	found, err := s.read(s.postings.Seek(s.target), nil)
 	if err != nil {
 		return err
@@ -123,11 +123,12 @@ func (s *Selection) evaluate(file *File, ordinal int64, g *group) error {
 			return err
 		}
 	}
-	if s.values == nil {
+	if s.listing == nil {
 		return nil
 	}
-	err = s.listRange(s.values)
+	err = s.listLacking(s.listing)
 	g.selected.intersect(&s.listed)
+	g.patience = minPatience + s.reads
 	return err
 }
 
@@ -143,23 +144,6 @@ func (s *Selection) keepSample(g *group) error {
 	}
 	g.selected.intersect(&s.listed)
 	return nil
-}
-
-// listRange sets s.listed to the series with a value in r.
-func (s *Selection) listRange(r *ValueRange) error {
-	s.listed = bitmap{}
-	s.target = append(append(s.target[:groupNameBytes], r.Label...), r.From...)
-	label := s.target[:groupNameBytes+len(r.Label)]
-	found, err := s.read(s.postings.Seek(s.target), label)
-	for ; found; found, err = s.read(s.postings.Next(), label) {
-		if len(r.Before) > 0 && bytes.Compare(s.key[len(label):], r.Before) >= 0 {
-			break
-		}
-		if !s.listed.addList(s.postings.Value()) {
-			return s.malformed()
-		}
-	}
-	return err
 }
 
 // meet sets s.met to the series that meet all conditions.
@@ -228,6 +212,7 @@ func (s *Selection) read(moved error, prefix []byte) (bool, error) {
 	if moved != nil || !s.postings.Valid() {
 		return false, moved
 	}
+	s.reads++
 	s.key = s.postings.AppendKey(s.key[:0])
 	return bytes.HasPrefix(s.key, prefix), nil
 }

@@ -1,0 +1,73 @@
+package table
+
+import (
+	"bytes"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+)
+
+// A Listing lets cursors pass over the series that would add nothing to a list of label names, or of
+// one label's values. The list grows while they run. All its texts are encoded as fields of a key.
+type Listing struct {
+	// Label is nil in a list of names.
+	Label series.Key
+	// The list takes the fields from From up to, but without, Before. An empty Before is no bound.
+	From, Before series.Key
+	// Lacks reports whether the list would take a field, and does not have it yet.
+	Lacks func(field series.Key) bool
+}
+
+// Fields yields those fields of a key that are of the list's kind.
+func (l *Listing) Fields(key series.Key, yield func(field series.Key) bool) {
+	for len(key) > 0 {
+		var name, value series.Key
+		name, key = key.CutEncodedField()
+		value, key = key.CutEncodedField()
+		switch {
+		case l.Label == nil && !yield(name):
+			return
+		case bytes.Equal(name, l.Label):
+			yield(value)
+			return
+		}
+	}
+}
+
+// gains reports whether a series may add to the list. Without a list, any may.
+func (l *Listing) gains(key series.Key) (gains bool) {
+	if l == nil {
+		return true
+	}
+	l.Fields(key, func(field series.Key) bool {
+		gains = l.Lacks(field)
+		return !gains
+	})
+	return gains
+}
+
+// listLacking sets s.listed to the series with a field that l lacks.
+func (s *Selection) listLacking(l *Listing) error {
+	s.listed = bitmap{}
+	s.target = append(append(s.target[:groupNameBytes], l.Label...), l.From...)
+	prefix := len(s.target) - len(l.From)
+	found, err := s.read(s.postings.Seek(s.target), s.target[:prefix])
+	for found {
+		field, _ := series.Key(s.key[prefix:]).CutEncodedField()
+		if len(l.Before) > 0 && bytes.Compare(field, l.Before) >= 0 {
+			break
+		}
+		lacks := len(field) > 0 && string(s.key[groupNameBytes:]) != piece.SampleLabel && l.Lacks(field)
+		if lacks && !s.listed.addList(s.postings.Value()) {
+			return s.malformed()
+		}
+		if lacks || l.Label != nil || len(field) == 0 {
+			found, err = s.read(s.postings.Next(), s.target[:prefix])
+			continue
+		}
+		s.target = append(s.target[:prefix], field...)
+		s.target[len(s.target)-1]++ // the field's end, so this is past all values of that name
+		found, err = s.read(s.postings.Seek(s.target), s.target[:prefix])
+	}
+	return err
+}
