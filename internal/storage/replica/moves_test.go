@@ -28,7 +28,8 @@ func (s *schedule) chooseMoves() []func() {
 		"endure": s.endure, "writeBesideEdits": s.writeBesideEdits, "fillAll": s.fillAll, "damageTwo": s.damageTwo,
 	}
 	for _, name := range slices.Sorted(maps.Keys(rarer)) {
-		if count := pick(s.random, 0, 0, 1, 2); !slices.Contains(strings.Split(*without, ","), name) {
+		isLeftOut := *without == "all" || slices.Contains(strings.Split(*without, ","), name)
+		if count := pick(s.random, 0, 0, 1, 2); !isLeftOut {
 			moves = append(moves, slices.Repeat([]func(){rarer[name]}, count)...)
 		}
 	}

@@ -51,6 +51,8 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"a repeated write passes a deletion": {"write.go",
 			"req, err := wire.ParseWriteRequest(encoded)",
 			"req, err := wire.ParseWriteRequest(encoded)\nreq.LastEdit = 1 << 62"},
+		"a repeated replacement passes an edit": {"write.go",
+			"return s.store.Load().LastEdit() > knownEdit", "return false"},
 		"the log is trimmed before the store is durable": {"session.go",
 			"s.node.Stored(s.store.Load().Durable())", "s.node.Stored(s.store.Load().Applied())",
 			"	if s.trim() {", "	if s.node.Trim(s.store.Load().Applied()); true {"},
@@ -71,8 +73,10 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			t.Logf("%.300s",
-				planted.Failures(t, "TestSimulation", "broken promise", "-schedules", "20000", "-failfast")[0])
+			t.Parallel()
+			// These rules need none of the rarer moves, and are found sooner without them.
+			flags := []string{"-schedules", "20000", "-without", "all", "-failfast"}
+			t.Logf("%.300s", planted.Failures(t, "TestSimulation", "broken promise", flags...)[0])
 		})
 	}
 }
@@ -150,6 +154,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"wal/salvage.go", "stored.Base.Index > l.state.Raft.Base.Index", "false"},
 		"the log is not scrubbed": {"TestBadSectorsInEntriesThatTheStoresHoldCostNothing", "session.go",
 			"	s.scrubLog()\n", ""},
+		"a distant writer gets no turn": {"TestADistantServerGoesOnBesideSustainedEdits", "write.go",
+			"s.queue.turns.give(from)", ""},
 		"a hold counts time that the replica was down": {"TestALargeStepIsFinalAfterADayOfRunningTime", "retention.go",
 			"hold.For >= holdFor", "s.dueCutoff() > hold.Cutoff"},
 	} {
@@ -158,7 +164,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			t.Logf("%.300s", planted.Failures(t, m[0], "_test.go")[0])
+			t.Parallel()
+			t.Logf("%.300s", planted.Failures(t, m[0], "_test.go", "-failfast")[0])
 		})
 	}
 }

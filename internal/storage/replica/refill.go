@@ -211,5 +211,8 @@ func (s *session) replaceStore(install func() error) {
 		return
 	}
 	s.store.Store(opened)
+	// Damage that the store reported as it opened may have been looked for in the old one.
+	s.mending.wanted.Store(true)
+	s.wakeLoop()
 	flow.Signal(s.mending.hurry)
 }

@@ -12,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -152,16 +153,24 @@ func (s *schedule) endure() {
 	}
 }
 
-// mustWaitFor reports whether the peers of a replica may wait for it: it is silent and they say that they wait,
-// or one of them is fenced, and the lift needs the vote of a replica whose faults keep it from its refill.
+// mustWaitFor reports whether the peers of a replica may wait for it. Either it is silent, and they say that they
+// wait. Or one of them is fenced, and the replica is as good as down for the lift: its faults keep it from
+// catching up, or its log has no room even for the lift and an election.
 func (s *schedule) mustWaitFor(sick int) bool {
-	first, second := s.status(raft.Peers(sick)[0]), s.status(raft.Peers(sick)[1])
-	if s.isSilent(sick) && (first.Blocked || second.Blocked) {
+	peers := raft.Peers(sick)
+	if s.isSilent(sick) && (s.status(peers[0]).Blocked || s.status(peers[1]).Blocked) {
 		return true
 	}
-	m := s.machines[sick]
-	cannotRefill := s.bad.replica == sick && !s.status(sick).Voting && (m.full || m.size > 0 || m.faults.stuck.isOn())
-	return cannotRefill && cmp.Or(first.Fenced, second.Fenced, m.node.Name) != m.node.Name
+	r, m := s.live(sick), s.machines[sick]
+	isPeerFenced := slices.ContainsFunc(s.machines[:], func(voucher *machine) bool {
+		return cmp.Or(s.status(voucher.node.Replica).Fenced, m.node.Name) != m.node.Name
+	})
+	if r == nil || !isPeerFenced {
+		return false
+	}
+	isFull := m.full || m.size > 0
+	cannotCatchUp := !r.Status().Voting && (isFull || m.faults.stuck.isOn() && s.bad.replica == sick)
+	return cannotCatchUp || isFull && !r.session.Load().log.Fits(2*wal.RecordBytes(raft.Entry{}))
 }
 
 func (s *schedule) countReadable() (count int) {

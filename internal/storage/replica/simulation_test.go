@@ -26,7 +26,7 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
 	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
 	without   = flag.String("without", "fillAll",
-		"rarer moves to leave out, with commas between them")
+		"rarer moves to leave out, with commas between them, or all")
 )
 
 // TestSimulation takes one shard through random faults, within the promise: any number of crashes, cuts,
