@@ -26,12 +26,15 @@ func (s *schedule) chooseMoves() []func() {
 		"misread": s.misread, "shrinkDisk": s.shrinkDisk, "lagStore": s.lagStore, "slowDisk": s.slowDisk,
 		"moveAway": s.moveAway, "split": s.split, "bootOldMachine": s.bootOldMachine, "loseTwo": s.loseTwo,
 		"endure": s.endure, "writeBesideEdits": s.writeBesideEdits, "fillAll": s.fillAll, "damageTwo": s.damageTwo,
+		"editBehindARetry": s.editBehindARetry, "returnUnderAFence": s.returnUnderAFence,
 	}
 	for _, name := range slices.Sorted(maps.Keys(rarer)) {
-		isLeftOut := *without == "all" || slices.Contains(strings.Split(*without, ","), name)
-		if count := pick(s.random, 0, 0, 1, 2); !isLeftOut {
+		if count := pick(s.random, 0, 0, 1, 2); !slices.Contains(strings.Split(*without, ","), name) {
 			moves = append(moves, slices.Repeat([]func(){rarer[name]}, count)...)
 		}
+	}
+	if *often != "" {
+		moves = append(moves, slices.Repeat([]func(){rarer[*often]}, 6)...)
 	}
 	if s.knows == version2 {
 		moves = append(moves, s.changeRelease, s.changeRelease, s.changeRelease)
@@ -193,6 +196,51 @@ func (s *schedule) holdReplies() {
 	s.disturb(i, false, func(r route) bool {
 		return r.from == from && r.to == s.topology.Tier(1)[0] && strings.HasPrefix(r.method, "reply")
 	})
+}
+
+// editBehindARetry edits a sample between the first copy of a write, which is saved unanswered, and the next.
+func (s *schedule) editBehindARetry() {
+	p, kind, value := s.somePoints()[0], pick(s.random, wire.Samples, wire.Replace), s.newValue()
+	s.note("edit behind a retry", p)
+	lift := s.impose(false, func(r route) bool { return r.to == s.topology.Tier(1)[0] })
+	s.clients.Go(func() { s.submit(kind, 0, value, p) })
+	time.Sleep(logUniform(s.random, 10*time.Millisecond, time.Second))
+	s.check() // a reader may now see the first copy
+	if edit := s.newValue(); s.random.IntN(2) == 0 {
+		s.clients.Go(func() { s.submit(wire.Replace, 1, edit, p) })
+	} else {
+		s.deleteLater(1, p.series, p.time, p.time)
+	}
+	time.Sleep(logUniform(s.random, 10*time.Millisecond, time.Second))
+	lift()
+	if s.random.IntN(2) == 0 {
+		s.restart() // which breaks the link, if it is the leader
+	}
+}
+
+// returnUnderAFence lets a fenced replica talk to only one of its peers for a while. That one then loses its disk,
+// and recovers from the other alone.
+func (s *schedule) returnUnderAFence() {
+	if s.bad.replica != raft.None {
+		return
+	}
+	s.recover()
+	leader, _, _ := s.leader()
+	fenced := raft.Peers(leader)[s.random.IntN(2)]
+	third := raft.Third(leader, fenced)
+	s.note("return under a fence", letter(fenced))
+	s.crashOne(fenced)
+	s.awaitFence(fenced)
+	heal := s.cut(s.machines[leader].node, s.machines[third].node)
+	s.start(fenced)
+	for range 1 + s.random.IntN(3) {
+		s.write()
+		time.Sleep(logUniform(s.random, 10*time.Millisecond, 3*time.Second))
+	}
+	s.crashOne(pick(s.random, fenced, third))
+	heal()
+	s.bad.replica = leader
+	s.spoil()
 }
 
 // split parts the processes into two sides, which lose each other's messages.

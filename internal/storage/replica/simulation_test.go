@@ -25,8 +25,9 @@ var (
 	schedules = flag.Uint64("schedules", 300, "how many seeded schedules the simulation runs")
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first schedule")
 	replay    = flag.Uint64("seed", 0, "run only the schedule with this seed, and log its every step")
-	without   = flag.String("without", "fillAll",
-		"rarer moves to leave out, with commas between them, or all")
+	often     = flag.String("often", "", "a rarer move that every schedule makes often")
+	without   = flag.String("without", "",
+		"rarer moves to leave out, with commas between them")
 )
 
 // TestSimulation takes one shard through random faults, within the promise: any number of crashes, cuts,
@@ -63,6 +64,7 @@ func TestSimulation(t *testing.T) {
 		"read under a fence", "read of two", "read that waits for an edit", "cutoff too far", "calm with one down",
 		"live damage", "damage two", "half spoiled", "read errors", "override", "old machine boots", "upgrade", "downgrade",
 		"write beside edits", "serves beside a silent replica", "serves beside an ailing replica", "outruns a slow disk",
+		"all disks are full", "edit behind a retry", "return under a fence",
 	} {
 		if total[event] == 0 && *schedules >= 300 {
 			t.Errorf("no schedule had %q", event)
