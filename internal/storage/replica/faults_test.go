@@ -285,6 +285,9 @@ func TestThreeFullDisksStillElectServeAndDelete(t *testing.T) {
 		for i := int64(0); ; i++ {
 			p := point{"filler", i}
 			if _, err := s.writers[0].Write(s.t.Context(), []write.Series{p.with(1)}); err != nil {
+				if !strings.Contains(err.Error(), "the disk of storage-0") {
+					s.t.Errorf("the first write that fails does not name a full disk: %v", err)
+				}
 				break
 			}
 			written[p] = 1

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -41,6 +42,7 @@ func TestSimulation(t *testing.T) {
 	if testing.Short() {
 		*schedules = 30
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(400)) // the heap is small, and nearly all garbage
 	var mu sync.Mutex
 	total := map[string]int{}
 	var running errgroup.Group

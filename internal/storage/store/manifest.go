@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -72,13 +73,18 @@ func decodeManifest(path string, data []byte) (*manifest, error) {
 	return nil, disk.Corrupt(path, "wrong checksum or header")
 }
 
+// deflaters spares each manifest a megabyte of garbage.
+var deflaters = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.BestSpeed) // it fails only for an unknown level
+	return w
+}}
+
 func deflate(text []byte) ([]byte, error) {
 	var out bytes.Buffer
-	w, err := flate.NewWriter(&out, flate.BestSpeed)
-	if err != nil {
-		return nil, err
-	}
-	_, err = w.Write(text)
+	w := deflaters.Get().(*flate.Writer)
+	defer deflaters.Put(w)
+	w.Reset(&out)
+	_, err := w.Write(text)
 	err = errors.Join(err, w.Close())
 	return out.Bytes(), err
 }

@@ -9,19 +9,31 @@ import (
 
 var mutants = flag.Bool("mutants", false, "run tests on broken copies of the code, and require that they fail")
 
-func TestDifferingReplicasCatchMutants(t *testing.T) {
-	for _, test := range []string{
-		"TestReplicasThatMissedWritesGiveOneAnswer", "TestMissedWritesAreExportedThroughSmallServers",
+// TestFaultTestsCatchMutants takes out the rules by which query servers and clients bear faults of replicas.
+func TestFaultTestsCatchMutants(t *testing.T) {
+	const here = "dev/e2e/replicas"
+	// The leaf reads the witness's samples, and then keeps only those of the replica that sends data.
+	noUnion := []string{"query/quorum.go", "		return q.settle(a, b)\n",
+		"if b != nil && b.Kind() == stream.Piece { q.second().pop(); continue }\nreturn q.settle(a, b)\n"}
+	for name, m := range map[string]struct {
+		pkg, test, symptom string
+		// edit is a file, and pairs of its text and what replaces it. Paths are below internal.
+		edit []string
+	}{
+		"a leaf cannot unite a few samples": {here, "TestReplicasThatMissedWritesGiveOneAnswer", "ends with {", noUnion},
+		"a leaf cannot unite a day":         {here, "TestMissedWritesAreExportedThroughSmallServers", "ends with {", noUnion},
+		"an unanswered request is not withdrawn": {"dev/e2e/edits", "TestACommandThatSucceededHasNoLaterEffect", "_test.go",
+			[]string{"transfer/fetch/change.go", "if err == nil && unanswered != nil {", "if false {"}},
+		"a version is used without the third replica": {"storage/replica/raft", "TestScripts", "testdata/version",
+			[]string{"storage/replica/raft/version.go", "common = 0 //", "//"}},
 	} {
-		t.Run(test, func(t *testing.T) {
-			// The leaf reads the witness's samples, and then keeps only those of the replica that sends data.
-			planted := mutant.New(t, "../../../query/quorum.go", "		return q.settle(a, b)\n",
-				"if b != nil && b.Kind() == stream.Piece { q.second().pop(); continue }\nreturn q.settle(a, b)\n")
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, "../../../"+m.edit[0], m.edit[1:]...).In("../../../" + m.pkg)
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
 			t.Setenv("SLUICE_TEST_PROGRAM", "") // so that the test builds its own
-			t.Logf("%.300s", planted.Failures(t, test, "ends with {")[0])
+			t.Logf("%.300s", planted.Failures(t, m.test, m.symptom, "-failfast")[0])
 		})
 	}
 }
