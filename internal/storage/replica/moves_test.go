@@ -230,7 +230,7 @@ func (s *schedule) returnUnderAFence() {
 	third := raft.Third(leader, fenced)
 	s.note("return under a fence", letter(fenced))
 	s.crashOne(fenced)
-	s.awaitFence(fenced)
+	time.Sleep(noticeTime)
 	heal := s.cut(s.machines[leader].node, s.machines[third].node)
 	s.start(fenced)
 	for range 1 + s.random.IntN(3) {
