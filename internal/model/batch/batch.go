@@ -11,6 +11,7 @@ import (
 	"errors"
 	"math"
 
+	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -44,9 +45,49 @@ func (it Item) Append(dst []byte) []byte {
 func AppendSample(dst []byte, id series.ID, t int64, v float64) []byte {
 	dst = append(id.Append(dst), 0, 0)
 	start := len(dst)
-	dst = binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, t), math.Float64bits(v))
+	dst = binary.LittleEndian.AppendUint64(varint.Append(dst, varint.Zigzag(t)), math.Float64bits(v))
 	dst[start-1] = byte(len(dst)-start) << 1
 	return dst
+}
+
+// shortRun returns the run of a batch's first item, if that has no key, and is plain and short as a live one is.
+func shortRun(batch []byte) (plain []byte, ok bool) {
+	if len(batch) < shortHeader || batch[shortHeader-2] != 0 || batch[shortHeader-1]&0x81 != 0 {
+		return nil, false
+	}
+	end := shortHeader + int(batch[shortHeader-1]>>1)
+	return batch[shortHeader:min(end, len(batch))], end <= len(batch)
+}
+
+// shortHeader is an ID, and two lengths of a byte each.
+const shortHeader = series.IDBytes + 2
+
+// Size returns the size of a batch's first item. For a live one, it takes a fraction of the time of Cut.
+func Size(batch []byte) (int, error) {
+	if plain, ok := shortRun(batch); ok {
+		return shortHeader + len(plain), nil
+	}
+	_, rest, err := Cut(batch)
+	return len(batch) - len(rest), err
+}
+
+// Sample returns the sample of a batch's first item, if that is sound and has only one.
+// Live writes consist of such items, and a Decoder takes several times as long for them.
+func Sample(batch []byte) (t int64, v float64, ok bool) {
+	plain, ok := shortRun(batch)
+	if !ok {
+		item, _, err := Cut(batch)
+		if err != nil || item.Run.Encoded {
+			return 0, 0, false
+		}
+		plain = item.Run.Data
+	}
+	zigzag, n := varint.Read(plain)
+	t = varint.Unzigzag(zigzag)
+	if n <= 0 || len(plain) != n+8 || t < series.MinTime || t > series.MaxTime {
+		return 0, 0, false
+	}
+	return t, math.Float64frombits(binary.LittleEndian.Uint64(plain[n:])), true
 }
 
 // Cut splits the first item off a batch. The item shares the batch's memory.

@@ -58,7 +58,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		run := item.Run
 		s, err := new(Decoder).Decode(run)
-		if time, value, ok := run.Single(); ok && (err != nil || s.Len() != 1 || s.Times[0] != time || math.Float64bits(s.Values[0]) != math.Float64bits(value)) {
+		if time, value, ok := Sample(Item{Run: run}.Append(nil)); ok && (err != nil || s.Len() != 1 || s.Times[0] != time || math.Float64bits(s.Values[0]) != math.Float64bits(value)) {
 			t.Fatalf("Single and Decode disagree: %v", err)
 		}
 		if err != nil {

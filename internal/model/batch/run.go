@@ -34,16 +34,6 @@ func (r Run) Append(dst []byte) []byte {
 	return append(binary.AppendUvarint(dst, header), r.Data...)
 }
 
-// Single returns the run's sample if it has only one. Live writes consist of
-// such runs, and a Decoder takes several times as long for them.
-func (r Run) Single() (t int64, v float64, ok bool) {
-	t, n := binary.Varint(r.Data)
-	if r.Encoded || n <= 0 || len(r.Data) != n+8 || t < series.MinTime || t > series.MaxTime {
-		return 0, 0, false
-	}
-	return t, math.Float64frombits(binary.LittleEndian.Uint64(r.Data[n:])), true
-}
-
 // CutRun splits the first run off src.
 func CutRun(src []byte) (run Run, rest []byte, err error) {
 	header, n := binary.Uvarint(src)

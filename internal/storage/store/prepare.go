@@ -72,12 +72,12 @@ func (p *preparation) recycle() {
 
 func (p *preparation) readIDs(items []byte) error {
 	for at := 0; at < len(items); {
-		item, rest, err := batch.Cut(items[at:])
+		size, err := batch.Size(items[at:])
 		if err != nil {
 			return fault.New(fault.BadRequest, "item %d: %v", len(p.ids), err)
 		}
-		p.ids, p.starts = append(p.ids, item.ID), append(p.starts, uint32(at))
-		at = len(items) - len(rest)
+		p.ids, p.starts = append(p.ids, series.ReadID(items[at:])), append(p.starts, uint32(at))
+		at += size
 	}
 	p.numbers = slices.Grow(p.numbers[:0], len(p.ids))[:len(p.ids)]
 	return nil
@@ -128,14 +128,14 @@ func (s *Store) checkKey(item batch.Item) error {
 func (p *preparation) encode(kind command.Kind, generation uint64, items []byte) ([]byte, error) {
 	w := command.NewWriter(p.command[:0], kind, generation, p.keys)
 	for i, number := range p.numbers {
-		item, _, _ := batch.Cut(items[p.starts[i]:]) // readIDs has checked it
 		if number == 0 {
-			number = w.UseKey(p.indexes[item.ID])
+			number = w.UseKey(p.indexes[p.ids[i]])
 		}
-		if t, v, single := item.Run.Single(); single && !series.IsContested(v) {
+		if t, v, single := batch.Sample(items[p.starts[i]:]); single && !series.IsContested(v) {
 			w.AddSample(number, t, v)
 			continue
 		}
+		item, _, _ := batch.Cut(items[p.starts[i]:]) // readIDs has checked it
 		if err := p.checkRun(item.Run); err != nil {
 			return nil, err
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/selector"
 )
 
@@ -136,7 +137,7 @@ func (r *reader) err() error {
 }
 
 func (r *reader) uvarint() uint64 {
-	n, size := binary.Uvarint(r.src)
+	n, size := varint.Read(r.src)
 	if size <= 0 {
 		r.fail()
 		return 0
@@ -145,7 +146,7 @@ func (r *reader) uvarint() uint64 {
 	return n
 }
 
-func (r *reader) varint() int64 { return unzigzag(r.uvarint()) }
+func (r *reader) varint() int64 { return varint.Unzigzag(r.uvarint()) }
 
 func (r *reader) text() []byte { return r.bytes(r.uvarint()) }
 
@@ -158,6 +159,3 @@ func (r *reader) bytes(n uint64) []byte {
 	r.src = r.src[n:]
 	return front
 }
-
-func zigzag(n int64) uint64   { return uint64(n<<1 ^ n>>63) }
-func unzigzag(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }

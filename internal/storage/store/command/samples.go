@@ -3,6 +3,7 @@ package command
 import (
 	"encoding/binary"
 
+	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/value"
@@ -51,7 +52,7 @@ func (w *Writer) AddSample(number uint64, t int64, v float64) {
 		w.startItem(number, sameTime)
 	} else {
 		w.startItem(number, otherTime)
-		w.dst = binary.AppendVarint(w.dst, t-w.time)
+		w.dst = varint.Append(w.dst, varint.Zigzag(t-w.time))
 	}
 	w.dst, w.time = value.Append(w.dst, v), t
 }
@@ -63,7 +64,7 @@ func (w *Writer) AddRun(number uint64, run batch.Run) {
 }
 
 func (w *Writer) startItem(number, form uint64) {
-	w.dst = binary.AppendUvarint(w.dst, zigzag(int64(number-w.number))<<2+form)
+	w.dst = varint.Append(w.dst, varint.Zigzag(int64(number-w.number))<<2+form)
 	w.number = number
 }
 
@@ -104,16 +105,42 @@ func (r *Reader) Reset(command []byte) error {
 // Read fills items, and returns those that it has filled. They are none at the end of the command.
 func (r *Reader) Read(items []Item) ([]Item, error) {
 	n := 0
-	for ; n < len(items) && len(r.r.src) > 0; n++ {
-		r.read(&items[n])
+	for n < len(items) && len(r.r.src) > 0 {
+		if n += r.readSamples(items[n:]); n < len(items) && len(r.r.src) > 0 {
+			r.read(&items[n])
+			n++
+		}
 	}
 	return items[:n], r.r.err()
+}
+
+// readSamples is read for as long as the items are single samples of known series, with varints that fit a word.
+func (r *Reader) readSamples(items []Item) (n int) {
+	const longest = 2*varint.WordBytes + value.MaxBytes
+	src, number, time := r.r.src, r.number, r.time
+	for ; n < len(items) && len(src) >= longest; n++ {
+		head, headSize := varint.FromWord(binary.LittleEndian.Uint64(src))
+		difference, timeSize := varint.FromWord(binary.LittleEndian.Uint64(src[headSize:]))
+		if head&1 == sameTime {
+			difference, timeSize = 0, 0
+		}
+		rest := src[headSize+timeSize:]
+		size := value.Size(rest)
+		if head&3 > otherTime || max(headSize, timeSize) > varint.WordBytes || size == 0 {
+			break
+		}
+		number, time = number+uint64(varint.Unzigzag(head>>2)), time+varint.Unzigzag(difference)
+		item := &items[n]
+		item.Number, item.Time, item.Value, src = number, time, rest[:size], rest[size:]
+	}
+	r.r.src, r.number, r.time = src, number, time
+	return n
 }
 
 func (r *Reader) read(item *Item) {
 	head := r.r.uvarint()
 	if head&3 != byKey {
-		r.number += uint64(unzigzag(head >> 2))
+		r.number += uint64(varint.Unzigzag(head >> 2))
 		item.Number = r.number
 	} else if index := head >> 2; index < uint64(len(r.Numbers)) {
 		item.Number = r.Numbers[index]

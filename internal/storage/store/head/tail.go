@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/storage/store/value"
 )
@@ -24,6 +25,19 @@ type block struct {
 	previous uint32
 	used     uint8
 	data     [59]byte
+}
+
+// appendWord appends a sample in one store, and reports whether it fits a word, and that the block.
+func (b *block) appendWord(change uint64, encoded []byte) bool {
+	word, size := varint.Word(change & varint.MaxWord)
+	if size+len(encoded) > varint.WordBytes || change > varint.MaxWord ||
+		int(b.used) > len(b.data)-varint.WordBytes || cap(encoded) < varint.WordBytes {
+		return false
+	}
+	word |= binary.LittleEndian.Uint64(encoded[:varint.WordBytes]) << (8 * size)
+	binary.LittleEndian.PutUint64(b.data[b.used:], word)
+	b.used += uint8(size + len(encoded))
+	return true
 }
 
 // An arena gives out blocks by index. The index 0 is no block.
@@ -75,13 +89,16 @@ func (h *Head) appendToTail(s *slot, t int64, encoded []byte) {
 	if s.length > 0 {
 		difference -= s.last
 	}
-	var room [binary.MaxVarintLen64 + value.MaxBytes]byte
-	sample := append(binary.AppendVarint(room[:0], difference-int64(s.step)), encoded...)
-	if s.block == 0 || int(h.blocks.at(s.block).used)+len(sample) > len(block{}.data) {
-		s.block = h.blocks.allocate(s.block)
+	change := varint.Zigzag(difference - int64(s.step))
+	if s.block == 0 || !h.blocks.at(s.block).appendWord(change, encoded) {
+		var room [binary.MaxVarintLen64 + value.MaxBytes]byte
+		sample := append(binary.AppendUvarint(room[:0], change), encoded...)
+		if s.block == 0 || int(h.blocks.at(s.block).used)+len(sample) > len(block{}.data) {
+			s.block = h.blocks.allocate(s.block)
+		}
+		b := h.blocks.at(s.block)
+		b.used += uint8(copy(b.data[b.used:], sample))
 	}
-	b := h.blocks.at(s.block)
-	b.used += uint8(copy(b.data[b.used:], sample))
 	s.disordered = s.disordered || t <= s.last
 	s.last, s.step = t, stepOf(difference)
 	s.length++

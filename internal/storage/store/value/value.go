@@ -8,6 +8,8 @@ package value
 import (
 	"encoding/binary"
 	"math"
+
+	"kestrelgrid.example/sluice/internal/base/varint"
 )
 
 // MaxBytes is the size of the longest encoding.
@@ -17,7 +19,7 @@ const raw = 7
 
 var powers = [raw]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6}
 
-// Append appends the encoding of v to dst.
+// Append appends the encoding of v to dst. It may overwrite more of its capacity.
 func Append(dst []byte, v float64) []byte {
 	for places, power := range &powers {
 		scaled := math.RoundToEven(v * power)
@@ -26,7 +28,7 @@ func Append(dst []byte, v float64) []byte {
 		}
 		digits := int64(scaled)
 		if math.Float64bits(float64(digits)/power) == math.Float64bits(v) {
-			return binary.AppendUvarint(dst, uint64(digits<<1^digits>>63)<<3|uint64(places))
+			return varint.Append(dst, varint.Zigzag(digits)<<3|uint64(places))
 		}
 	}
 	return binary.LittleEndian.AppendUint64(append(dst, raw), math.Float64bits(v))
@@ -39,6 +41,11 @@ func Size(src []byte) int {
 			return 0
 		}
 		return MaxBytes
+	}
+	if len(src) >= MaxBytes {
+		if size := varint.Size(binary.LittleEndian.Uint64(src)); size <= varint.WordBytes {
+			return size
+		}
 	}
 	for i, b := range src[:min(len(src), MaxBytes)] {
 		if b < 0x80 {
@@ -54,6 +61,5 @@ func Read(src []byte) (v float64, size int) {
 		return math.Float64frombits(binary.LittleEndian.Uint64(src[1:])), MaxBytes
 	}
 	word, size := binary.Uvarint(src)
-	digits := int64(word>>4) ^ -int64(word>>3&1)
-	return float64(digits) / powers[word&7], size
+	return float64(varint.Unzigzag(word>>3)) / powers[word&7], size
 }
