@@ -28,7 +28,8 @@ import (
 var (
 	benchSeries  = flag.Int("series", 100_000, "series in a benchmark's store")
 	benchMinutes = flag.Int("minutes", dayMinutes, "minutes that a benchmark writes one at a time")
-	benchStep    = flag.Int("step", 1, "minutes between the samples of a shuffled series")
+	benchDays    = flag.Int("bench-days", 400, "days in the store of BenchmarkAllTime")
+	benchStep    = flag.Int("step", 1, "minutes between the samples of a shuffled series; BenchmarkAllTime writes one sample in so many")
 	benchMemory  = flag.Int64("memory", 852, "a benchmark store's memory in MiB; the default is that of a 2 GiB node")
 )
 
@@ -298,4 +299,27 @@ func BenchmarkShuffled(b *testing.B) {
 		}
 	})
 	f.scans("day", 0)
+}
+
+// BenchmarkAllTime scans every series through all days, which were written in order.
+func BenchmarkAllTime(b *testing.B) {
+	f := newFleet(b, *benchSeries)
+	f.rate("write", len(f.ids)**benchDays*dayMinutes / *benchStep, func() {
+		for m := 0; m < *benchDays*dayMinutes; m += dayMinutes {
+			for i := range f.ids {
+				f.add(i, m == 0, m, dayMinutes / *benchStep)
+			}
+		}
+		f.await()
+		check(b, f.store.Flush(b.Context()))
+	})
+	before, _, _ := usage()
+	source := must(f.store.Scan(stream.Request{End: series.MaxTime}, everything))
+	defer source.Close()
+	for _, err := source.Next(); !errors.Is(err, io.EOF); _, err = source.Next() {
+		check(b, err)
+	}
+	after, _, _ := usage()
+	b.ReportMetric(float64(after-before)/float64(len(f.ids)**benchDays), "scan-cpu-ns/piece")
+	b.ReportMetric(float64(f.store.Stats().Files), "files")
 }
