@@ -18,9 +18,10 @@ import (
 
 // A machine is the part of the store that only Apply changes.
 type machine struct {
-	state  state
-	newest newestTimes
-	recent dayCounts // the samples since the last tick
+	state    state
+	newest   newestTimes
+	presence presence
+	recent   dayCounts // the samples since the last tick
 	// begun is the last entry of which a part may show. Any goroutine may read it.
 	begun atomic.Uint64
 }
@@ -185,6 +186,9 @@ const maxReplayCost = 56 << 20
 func (s *Store) makeRoom(ctx context.Context) error {
 	v := s.view.Load()
 	m := v.active
+	if p := &s.machine.presence; p.bytes.Load() > 0 && s.indexBytes(v) > s.budget.indexes() {
+		p.reset()
+	}
 	limit, total := s.memtableLimits(v)
 	full := m.bytes.Load() > limit || m.replayCost > maxReplayCost ||
 		m.series.Len() >= table.MaxFresh || m.samples.Crowded()

@@ -30,9 +30,12 @@ func (b budget) cache() int64   { return int64(b) / 7 }
 func (b budget) newest() int64  { return int64(b) / 8 }
 func (b budget) filters() int64 { return int64(b) / 14 }
 
+// indexes is for all of them. A presence has what the others leave.
+func (b budget) indexes() int64 { return b.cache() + b.newest() + b.filters() }
+
 // indexBytes returns what those indexes hold.
 func (s *Store) indexBytes(v *view) int64 {
-	return s.cache.bytes.Load() + s.machine.newest.bytes.Load() + v.filterBytes()
+	return s.cache.bytes.Load() + s.machine.newest.bytes.Load() + v.filterBytes() + s.machine.presence.bytes.Load()
 }
 
 // memtableLimits returns the size at which the active memtable is frozen, and the size of all

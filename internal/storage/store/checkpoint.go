@@ -49,9 +49,11 @@ type handle struct {
 	affected   bool   // it is known to hold deleted or replaced samples
 	lackedRoom uint64 // the last removal for which a purge has found too little room
 
-	filter  atomic.Pointer[table.Filter] // of a table, once it is loaded
-	covered atomic.Bool                  // machine.newest includes this segment
-	probes  int64                        // reads that being covered would have spared; under Store.applying
+	filter   atomic.Pointer[table.Filter] // of a table, once it is loaded
+	covered  atomic.Bool                  // machine.newest includes this segment
+	probes   int64                        // reads that being covered would have spared; under Store.applying
+	listedIn atomic.Uint64                // the round of machine.presence that includes this segment
+	misses   int64                        // lookups that have found nothing since it was last to be listed; under Store.applying
 }
 
 type tableFile struct {

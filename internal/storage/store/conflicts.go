@@ -129,7 +129,12 @@ func (w *writer) readSaved(lookups []lookup) (saved chunk.Samples, through int64
 	start := lookups[0].time
 	midnight := chunk.WindowStart(start) + chunk.Window
 	through = lookups[sort.Search(len(lookups), func(i int) bool { return lookups[i].time >= midnight })-1].time
-	saved, err = w.saved.samplesAlone(start, through)
+	span := piece.Range{Start: start, End: through}
+	inFiles := w.saved.series.key != nil && w.sealedMayHold(lookups[0].number, span)
+	saved, err = w.saved.samplesAlone(start, through, inFiles)
+	if err == nil && inFiles && saved.Len() == 0 {
+		err = w.listIfWorthwhile(span)
+	}
 	if saved.Len() == chunk.MaxSamples {
 		through = saved.Times[chunk.MaxSamples-1]
 	}
@@ -213,9 +218,13 @@ func (w *writer) sealedMayHold(number uint64, span piece.Range) bool {
 	if late && !w.uncovered.Overlaps(span) {
 		return false
 	}
-	return slices.ContainsFunc(w.segmentsNear(span), func(f *segmentFile) bool {
+	mayHold := func(f *segmentFile) bool {
 		return f.Times.Overlaps(span) && f.numbers().has(number) && (!late || !f.covered.Load())
-	})
+	}
+	if p := &w.store.machine.presence; p.isEmpty(number, span) {
+		return slices.ContainsFunc(p.unlistedIn(w.view.checkpoint), mayHold)
+	}
+	return slices.ContainsFunc(w.segmentsNear(span), mayHold)
 }
 
 // segmentsNear returns those that overlap the days of span. Most commands ask only for one day.

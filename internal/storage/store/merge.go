@@ -41,6 +41,7 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.overrides = r.index, durable, overriding.within(out.Times)
 			out.covered.Store(covered)
+			out.listedIn.Store(listedTogether(inputs))
 		}
 		c.Segments = replaceFiles(c.Segments, inputs, outputs)
 	})

@@ -50,6 +50,9 @@ func (s *Store) tick() {
 	now := q.calendar.next(time.Now(), &s.machine.recent, days)
 	q.mu.Unlock()
 	s.machine.recent = dayCounts{}
+	if now.isIdle() {
+		s.machine.presence.reset()
+	}
 
 	unsealed := !m.changed.IsZero()
 	holdsEndedDays := m.days.total > 0 && now.hasEnded(m.extent().times.End) ||

@@ -54,13 +54,12 @@ func (w windows) at(t int64) *window {
 	return &w[sort.Search(len(w)-1, func(i int) bool { return w[i].end >= t })]
 }
 
-// samplesAlone is Samples, but reads no segment that lies outside the range. That
-// pays where a series is looked at here and there, and not from one piece to the next.
-func (r *reader) samplesAlone(start, end int64) (chunk.Samples, error) {
-	whole := r.series.span
-	if whole.Overlaps(piece.Range{Start: start, End: end}) && (whole.Start < start || whole.End > end) {
-		r.series.span, r.window = piece.Range{Start: start, End: end}, nil
-		defer func() { r.series.span = whole }()
+// samplesAlone is Samples, but reads no segment that lies outside the range, and none at all unless inFiles
+// is set. That pays where a series is looked at here and there, and not from one piece to the next.
+func (r *reader) samplesAlone(start, end int64, inFiles bool) (chunk.Samples, error) {
+	r.series.span, r.window = noTimes, nil
+	if inFiles {
+		r.series.span = piece.Range{Start: start, End: end}
 	}
 	return r.Samples(start, end)
 }

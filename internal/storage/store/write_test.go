@@ -3,6 +3,7 @@ package store
 import (
 	"io"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -161,6 +162,36 @@ func TestSamplesFarAheadCostOtherSeriesNothing(t *testing.T) {
 		if pages := metered.pages.Load(); pages > 0 {
 			t.Fatalf("live writes read %d pages", pages)
 		}
+	}
+	holds(t, s, m)
+}
+
+func TestABackfillOfDaysInRandomOrderReadsLittle(t *testing.T) {
+	t.Parallel()
+	const count, days = 50, 4000
+	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}, model{}
+	s := newStore(t, Options{FS: metered})
+	var pages int64
+	for part := range slices.Chunk(rand.New(rand.NewPCG(1, 2)).Perm(count*days), count*days/10) {
+		metered.pages.Store(0)
+		for some := range slices.Chunk(part, 2000) {
+			var items []write
+			for _, n := range some {
+				items = append(items, write{numbered(n % count), evenly(int64(n/count)*day, 1, 1, 1)})
+				m.add(numbered(n%count), items[len(items)-1].samples)
+			}
+			must(put(s, items...))
+		}
+		pages += metered.pages.Load()
+		flush(t, s)
+		// What is there is still found.
+		again := write{numbered(part[0] % count), evenly(int64(part[0]/count)*day, 1, 1, 2)}
+		if refusals := must(put(s, again)).Refusals; len(refusals) != 1 {
+			t.Fatalf("another value has the refusals %v", refusals)
+		}
+	}
+	if pages > count*days/2 {
+		t.Errorf("%d samples read %d pages", count*days, pages)
 	}
 	holds(t, s, m)
 }
