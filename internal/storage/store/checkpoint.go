@@ -41,6 +41,7 @@ type record struct {
 // A handle is an open file, and what the running store knows about it.
 type handle struct {
 	disk, bulk *disk.File   // bulk is nil in a table
+	whole      *disk.File   // for reading all of the extent
 	users      atomic.Int32 // checkpoints
 	damaged    atomic.Bool
 
@@ -48,6 +49,8 @@ type handle struct {
 	busy       bool   // a job will replace it
 	affected   bool   // it is known to hold deleted or replaced samples
 	lackedRoom uint64 // the last removal for which a purge has found too little room
+	front      frontState
+	former     *handle // of the same bytes, before the last front moved
 
 	filter   atomic.Pointer[table.Filter] // of a table, once it is loaded
 	covered  atomic.Bool                  // machine.newest includes this segment
@@ -84,10 +87,11 @@ type file struct {
 	*record
 	suffix string
 	extent tree.Extent
+	start  int64 // the offset of the extent
 }
 
-func (f *tableFile) file() file   { return file{&f.record, tableSuffix, f.Extent} }
-func (f *segmentFile) file() file { return file{&f.record, segmentSuffix, f.Extent} }
+func (f *tableFile) file() file   { return file{&f.record, tableSuffix, f.Extent, 0} }
+func (f *segmentFile) file() file { return file{&f.record, segmentSuffix, f.Extent, f.Moved.Bytes} }
 
 // files yields all files.
 func (c *contents) files(yield func(file) bool) {
@@ -120,6 +124,10 @@ func (s *Store) openFile(f file) error {
 		if errors.Is(err, ErrCorrupt) {
 			return &disk.File{Path: path}, nil
 		}
+		// A copy of a segment lacks the front that had moved by then.
+		if end := f.start + f.extent.Size; err == nil && f.extent.Size <= opened.Size && opened.Size < end {
+			opened = opened.EndingAt(end)
+		}
 		return opened, err
 	}
 	h := new(handle)
@@ -132,6 +140,8 @@ func (s *Store) openFile(f file) error {
 		h.close()
 		return err
 	}
+	sequential := cmp.Or(h.bulk, h.disk)
+	h.whole = sequential.EndingAt(max(sequential.Size-f.start, 0))
 	f.handle = h
 	return nil
 }
@@ -292,7 +302,7 @@ func (s *Store) discardAll(files []file) {
 }
 
 // sequential returns the descriptor for reading the whole file.
-func (h *handle) sequential() *disk.File { return cmp.Or(h.bulk, h.disk) }
+func (h *handle) sequential() *disk.File { return h.whole }
 
 // where returns a new slice of the elements that keep accepts.
 func where[T any](all []T, keep func(T) bool) []T {

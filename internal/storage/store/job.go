@@ -11,12 +11,15 @@ type job struct {
 	segments []*segmentFile
 	tables   []*tableFile
 	cuts     []int64 // where each output but the first starts
+	// frontBytes, if not 0, makes a split take only about so much of its segment.
+	frontBytes int64
 }
 
 type jobKind string
 
 const (
 	expire      jobKind = "expire"       // unlinks segments that have wholly expired
+	free        jobKind = "free"         // gives back the space of a segment's front
 	inspect     jobKind = "inspect"      // finds out which segments hold deleted or replaced samples
 	purge       jobKind = "purge"        // rewrites one that does, or that has partly expired
 	merge       jobKind = "merge"        // of similar segments
@@ -45,6 +48,9 @@ func (s *Store) run(l *layout, j job) error {
 	switch j.kind {
 	case expire:
 		return s.commit(nil, nil, func(c *contents) { c.Segments = replaceFiles(c.Segments, j.segments, nil) })
+	case free:
+		s.freeFront(j.segments[0])
+		return nil
 	case inspect:
 		return s.inspectSegments(l.contents, l.removals, j.segments)
 	case mergeTables:

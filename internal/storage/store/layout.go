@@ -111,6 +111,11 @@ func (l *layout) upkeep(yield func(job) bool) {
 	if len(expired) > 0 && !yield(job{kind: expire, segments: expired}) {
 		return
 	}
+	for _, f := range l.Segments {
+		if f.available() && f.mayFreeFront() && !yield(job{kind: free, segments: []*segmentFile{f}}) {
+			return
+		}
+	}
 	if tables := similarTables(l.Tables); tables != nil && l.fits(filesOf(tables)) &&
 		!yield(job{kind: mergeTables, tables: tables}) {
 		return
@@ -166,8 +171,9 @@ func (l *layout) purges(yield func(job) bool) bool {
 		if len(overriding) > 0 && overriding[0] == f {
 			overriding = overriding[1:]
 		}
+		_, beingSplit := l.frontJob(f) // which purges it too
 		switch {
-		case !f.available() || f.Times.End < l.removals.purged:
+		case !f.available() || f.Times.End < l.removals.purged || beingSplit:
 		case f.affected || f.Times.Start < l.removals.purged:
 			affected = append(affected, f)
 		case l.removals.hide(f) || slices.ContainsFunc(overriding, f.mayBeOverriddenBy):
@@ -183,11 +189,7 @@ func (l *layout) purges(yield func(job) bool) bool {
 		if f.Size > l.room && f.lackedRoom == l.removals.last {
 			continue
 		}
-		j := job{kind: purge, segments: []*segmentFile{f}}
-		if l.mayDivide && f.Size > l.longBytes() {
-			j.cuts = cutsOf(f.Times)
-		}
-		if !yield(j) {
+		if !yield(job{kind: purge, segments: []*segmentFile{f}}) {
 			return false
 		}
 	}
@@ -208,12 +210,24 @@ func (l *layout) purges(yield func(job) bool) bool {
 
 // splits moves the samples of long periods to shorter ones.
 func (l *layout) splits(yield func(job) bool) bool {
-	// The newest days are read most, so they come first.
-	for _, g := range slices.Backward(l.groups) {
-		if g.level == 0 || !l.mayDivide {
-			continue
+	if !l.mayDivide {
+		return true
+	}
+	// What moves down from a longer period should be there before a shorter one moves on.
+	long := slices.SortedStableFunc(slices.Values(l.groups), func(a, b *group) int { return b.level - a.level })
+	for _, g := range long {
+		if g.level == 0 {
+			break
 		}
-		segments := where(g.segments, func(f *segmentFile) bool { return f.Size <= l.room })
+		var segments []*segmentFile
+		for _, f := range g.segments {
+			switch j, tooLarge := l.frontJob(f); {
+			case !tooLarge && f.Size <= l.room:
+				segments = append(segments, f)
+			case j.kind != "" && !yield(j):
+				return false
+			}
+		}
 		size, limit := sizeOf(segments), l.longBytes()
 		switch {
 		case l.scattered:

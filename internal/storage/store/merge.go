@@ -23,27 +23,45 @@ func newMergeReader(c *contents, r removals, inputs []*segmentFile) *reader {
 // mergeSegments writes a job's segments anew, in the place of the newest of them.
 func (s *Store) mergeSegments(l *layout, j job) error {
 	c, r, inputs := l.contents, l.removals, j.segments
-	reader := newMergeReader(c, r, inputs)
+	pause := (&throttle{store: s, kind: j.kind, resumed: time.Now()}).pause
+	var rest []*segmentFile
+	if j.frontBytes > 0 {
+		f, err := s.withoutFront(inputs[0], j.frontBytes, pause)
+		if err != nil {
+			return err
+		}
+		rest = append(rest, f)
+	}
 	outputs, err := s.writeSegments(j.cuts, func(w *segmentWriter) error {
-		w.pause = (&throttle{store: s, kind: j.kind, resumed: time.Now()}).pause
+		w.pause = pause
 		// A layout merges only segments of one half.
 		if w.half = l.colocation.halfOfSegment(inputs[0]); w.half == (half{}) {
 			w.divideDays(timesOf(inputs))
 		}
-		return w.copy(c.Tables, nil, reader, piece.Range{Start: r.purged, End: series.MaxTime})
+		if rest != nil {
+			w.from, w.through = inputs[0].Moved.End().Key, rest[0].Moved.End()
+		}
+		return w.copy(c.Tables, nil, newMergeReader(c, r, inputs), piece.Range{Start: r.purged, End: series.MaxTime})
 	})
 	if err != nil {
+		s.discardAll(filesOf(rest))
 		return err
 	}
 	durable, overriding := c.State.Index, c.overridesLeft(inputs)
 	covered := !slices.ContainsFunc(inputs, func(f *segmentFile) bool { return !f.covered.Load() })
-	return s.commit(filesOf(outputs), nil, func(c *contents) {
+	added := slices.Concat(outputs, rest)
+	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.overrides = r.index, durable, overriding.within(out.Times)
-			out.covered.Store(covered)
-			out.listedIn.Store(listedTogether(inputs))
 		}
-		c.Segments = replaceFiles(c.Segments, inputs, outputs)
+		for _, f := range rest {
+			f.former = inputs[0].handle
+		}
+		for _, f := range added {
+			f.covered.Store(covered)
+			f.listedIn.Store(listedTogether(inputs))
+		}
+		c.Segments = replaceFiles(c.Segments, inputs, added)
 	})
 }
 

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
@@ -68,6 +70,9 @@ type segmentWriter struct {
 	colocation *colocation  // divides the ranges for which divided is set
 	divided    []bool       // nil if there are none
 	pause      func() error // if set, is called before each pauseBytes
+	// copy takes the series from one key on, and the samples through a position. Zero values are no bounds.
+	from    series.Key
+	through series.Cursor
 
 	unpaused int
 }
@@ -159,8 +164,17 @@ func (w *segmentWriter) copy(files []*tableFile, fresh []*table.Fresh, r *reader
 		return err
 	}
 	walk := walk{reader: r, chunks: true}
-	err = walk.seek(append(parts, tableCursors(nil, fresh, r.numbers, nil)...), nil)
+	err = walk.seek(append(parts, tableCursors(nil, fresh, r.numbers, nil)...), w.from)
 	for err == nil && walk.row.Key != nil {
+		if !w.through.IsZero() {
+			order := bytes.Compare(walk.row.Key, w.through.Key)
+			if order > 0 {
+				break
+			}
+			if order == 0 {
+				span.End = w.through.Time
+			}
+		}
 		err = w.copySeries(walk.row, r, span)
 		if err == nil {
 			err = cmp.Or(walk.next(), w.store.stopped())

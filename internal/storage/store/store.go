@@ -129,7 +129,7 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 		checkpoint: c, active: newMemtable(c.State, 0), state: c.State, colocation: newColocation(opts.Colocate),
 	})
 	for f := range c.files {
-		if f.Suspect || f.disk.Size != f.extent.Size {
+		if f.Suspect || f.sequential().Size != f.extent.Size {
 			s.reportDamage(f.handle, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
 		}
 	}

@@ -62,8 +62,9 @@ func (s *Store) tick() {
 		s.freeze(frozen{})
 		unsealed = false
 	}
-	// Nothing announces that there is room again, or that the peers have been upgraded.
-	hindered := !s.usesVersion3() || s.spareRoom() < s.Stats().DiskBytes
+	// Nothing announces that there is room again, that the peers have been upgraded, or that a snapshot has closed.
+	hindered := !s.usesVersion3() || s.spareRoom() < s.Stats().DiskBytes ||
+		slices.ContainsFunc(v.Segments, func(f *segmentFile) bool { return f.Moved.Pages > 0 })
 
 	q.update(func() {
 		q.calendar, q.timer = now, nil

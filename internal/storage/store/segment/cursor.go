@@ -127,7 +127,7 @@ func (c *Cursor) isOnPageFor(t int64) bool {
 // seek moves the directory to the page for the series' time t.
 func (c *Cursor) seek(t int64) error {
 	c.hold()
-	c.pool.probe = appendBound(c.pool.probe[:0], c.key, t)
+	c.pool.probe = c.file.Moved.after(appendBound(c.pool.probe[:0], c.key, t))
 	return c.directory.Seek(c.pool.probe)
 }
 

@@ -32,10 +32,10 @@ func (t *Total) Add(s chunk.Summary) {
 func (f *File) FindGaps(stop func() error) (gaps []Gap, readable Total, _ error) {
 	var (
 		c     = f.Cursor(0)
-		last  series.Cursor // the bound of the last page that the directory could name
+		last  = f.Moved.End().Clone() // the bound of the last page that the directory could name
 		inGap bool
 	)
-	for i := int64(0); i < f.Directory.Entries; {
+	for i := f.Moved.Pages; i < f.Directory.Entries; {
 		if err := stop(); err != nil {
 			return nil, Total{}, err
 		}

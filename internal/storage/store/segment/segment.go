@@ -36,6 +36,8 @@ type Info struct {
 	Sum uint64 `json:",omitzero"`
 	// Directory leads from the key and end time of each page's last row to that page.
 	Directory tree.Root
+	// Moved is no longer a part of the segment. The Extent, the counts and Sum are those of what follows it.
+	Moved Front `json:",omitzero"`
 }
 
 // CursorBytes returns the most that a Cursor holds, apart from what it reads ahead.
@@ -109,7 +111,7 @@ type Pages struct {
 }
 
 // Pages starts at the first page.
-func (f *File) Pages() *Pages { return &Pages{cursor: f.Cursor(4 * PagesBytes)} }
+func (f *File) Pages() *Pages { return &Pages{cursor: f.Cursor(4 * PagesBytes), next: f.Moved.Pages} }
 
 // Next calls visit with the series' number and the end of each fragment in a batch. It reports whether more follow.
 func (p *Pages) Next(visit func(number uint64, t int64)) (more bool, _ error) {

@@ -1,0 +1,77 @@
+package segment
+
+import (
+	"bytes"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/disk"
+)
+
+// A Front is the first pages of a segment, whose samples have moved to other files. A segment is written in one
+// pass, and each page and each part of the directory after what it points to. So nothing before the first
+// chunk of the next page is ever read again, and a segment that is too large to copy can move bit by bit.
+type Front struct {
+	Pages, Bytes int64
+	Bound        []byte // of the last of these pages
+}
+
+// End returns the position of the front's last sample, which is zero if there is no front.
+func (f Front) End() series.Cursor {
+	if f.Pages == 0 {
+		return series.Cursor{}
+	}
+	return series.Cursor{Key: bound(f.Bound).key(), Time: bound(f.Bound).time()}
+}
+
+// after raises a bound to one that leads past the front.
+func (f Front) after(b bound) bound {
+	if bytes.Compare(b, f.Bound) > 0 {
+		return b
+	}
+	return append(append(b[:0], f.Bound...), 0)
+}
+
+// WithoutFront describes what is left of f once about so many more bytes have moved.
+// The segment must have two pages left. It reads those bytes, so pause is called now and then.
+func (f *File) WithoutFront(size int64, pause func() error) (Info, error) {
+	var (
+		c     = f.Cursor(256 << 10)
+		rest  = f.Info
+		moved Total
+	)
+	for {
+		if err := c.enter(c.directory.Goto(rest.Moved.Pages)); err != nil {
+			return Info{}, err
+		}
+		rest.Moved.Bytes = c.first.chunk
+		if rest.Moved.Bytes-f.Moved.Bytes >= size || rest.PagesLeft() == 1 {
+			break
+		}
+		for at := c.first; at.row < c.page.rows; at = c.page.next(at) {
+			moved.Add(c.page.summary(at))
+			rest.Fragments--
+		}
+		rest.Moved.Pages, rest.Moved.Bound = rest.Moved.Pages+1, bytes.Clone(c.bound)
+	}
+	rest.Samples -= moved.Samples
+	if f.Sum != 0 {
+		rest.Sum -= moved.Sum
+	}
+	front, err := f.checksum(f.Moved.Bytes, rest.Moved.Bytes, pause)
+	rest.Size -= rest.Moved.Bytes - f.Moved.Bytes
+	rest.Checksum = disk.TailChecksum(f.Checksum, front, rest.Size)
+	return rest, err
+}
+
+// PagesLeft returns how many follow the front.
+func (i *Info) PagesLeft() int64 { return i.Directory.Entries - i.Moved.Pages }
+
+func (f *File) checksum(from, to int64, pause func() error) (sum uint32, err error) {
+	var buffer []byte
+	for ; from < to && err == nil; from += int64(len(buffer)) {
+		if buffer, err = f.Bulk.Fetch(buffer, from, int(min(to-from, 256<<10))); err == nil {
+			sum, err = disk.Extend(sum, buffer), pause()
+		}
+	}
+	return sum, err
+}
