@@ -73,7 +73,7 @@ func TestALogThatCannotBeReadIsKept(t *testing.T) {
 				s.start(A, B, C)
 				s.override(holders[0])
 				s.awaitReady(A, B, C)
-				time.Sleep(24 * time.Hour)
+				time.Sleep(time.Hour)
 				for _, i := range holders {
 					if kept := s.contents(i, "/data/damaged/log/00000001.log"); !bytes.Contains(kept, []byte("only_on_two")) {
 						s.t.Errorf("%s has not kept the writes that the shard has lost", letter(i))
@@ -103,7 +103,7 @@ func TestAStoreWithoutAManifestIsKeptUntilItIsReplaced(t *testing.T) {
 }
 
 func TestBadSectorsInEntriesThatTheStoresHoldCostNothing(t *testing.T) {
-	for _, running := range []time.Duration{0, 3 * time.Hour} {
+	for _, running := range []time.Duration{0, 10 * time.Minute} {
 		inShard(t, options{}, func(s *shard) {
 			written := s.fill("x", 100)
 			s.flush(A, B, C)

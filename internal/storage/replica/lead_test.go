@@ -177,7 +177,8 @@ func TestAStopHandsOverToTheFollowerWhoseStoreKeepsUp(t *testing.T) {
 func TestAFollowerBehindASlowLinkCatchesUpAndHoldsUpNoWrite(t *testing.T) {
 	inShard(t, options{limits: roomyLimits}, func(s *shard) {
 		const bytesPerSecond = 4 << 10 // a whole batch would never arrive in time
-		leader, slow, _ := s.leader()
+		leader, slow, third := s.leader()
+		s.cut(s.machines[slow].node, s.machines[third].node) // or it would fetch from there
 		process := s.process(s.machines[slow].node)
 		answer := process.handler(wire.Raft)
 		process.Handle(wire.Raft, func(ctx context.Context, from *topology.Node, request []byte) ([]byte, error) {

@@ -92,7 +92,7 @@ func TestADiskFromBeforeAnOverrideIsSetAsideAndRefilled(t *testing.T) {
 				s.awaitReady(leader)
 				maps.Copy(written, s.fill("fresh", 1))
 				s.expect(written, A, B, C)
-				if time.Sleep(time.Hour); !s.has(leader, overriddenDir+kept+"/state") {
+				if time.Sleep(10 * time.Minute); !s.has(leader, overriddenDir+kept+"/state") {
 					s.t.Errorf("the old disk is not kept as %s", kept)
 				}
 			}

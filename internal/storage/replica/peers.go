@@ -189,7 +189,8 @@ func (s *session) endCall(peer int, reply envelope, err error) {
 	c := &s.contacts[peer]
 	c.calling = false
 	switch took := s.now.Sub(c.called); {
-	case took > callTimeout && c.latest.kind == raft.Append:
+	case c.latest.kind != raft.Append:
+	case took > callTimeout:
 		c.halvings = min(c.halvings+1, maxHalvings)
 	case took < callTimeout/4 && err == nil:
 		c.halvings = max(c.halvings-1, 0)

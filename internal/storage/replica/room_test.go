@@ -58,6 +58,9 @@ func TestARoundThatNoFollowerHasRoomForHoldsUpNoDeletion(t *testing.T) {
 		if !s.live(second).session.Load().isFull() || !s.live(third).session.Load().isFull() {
 			s.t.Error("a follower does not say that its disk is full")
 		}
+		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{z.with(3)}); err == nil {
+			s.t.Error("a sample has taken room that is held back")
+		}
 		s.machines[leader].fill(true)
 		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
 		s.expect(values{y: 2}, A, B, C)
