@@ -38,7 +38,7 @@ This is the setup of `TestASlowDiskIsReplaced`: one simulated shard whose export
 | 1/1.3 | 11.7, 11.4, 11.5 | 11.7, 11.4, 12.1 |
 
 The rule stays, because of the first row. The second shows a weakness either way: a replica at half speed costs up to 47%, far more than one at a tenth.
-Our guess is that a trial of one input is measured while the other input is on the slow replica, so that the low rate comes to count as normal. That has not been traced.
+Our guess is that a trial of one input is measured while the other input is on the slow replica, so that the low rate comes to count as normal. That guess was wrong, and [a later entry](a-replica-at-half-speed.md) has the cause and the fix.
 
 ## Small queries pass once
 

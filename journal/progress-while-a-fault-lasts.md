@@ -1,0 +1,47 @@
+# The simulation asks for progress while a fault lasts
+
+100,000 simulated schedules passed on commit a9136c6, and yet a shard could stop for good on full disks or behind a stuck store, and an old machine could make the right replicas discard their disks.
+The simulation could not have seen any of it. It ended every fault before it asked for a write, its full disk was a switch that no deletion could turn off, and it had no operator.
+
+## What to require
+
+| Option | For | Against | |
+|---|---|---|---|
+| Require progress at every step, by a model of who is reachable | Sees everything | The model must repeat the rules of fences and recovery, and would share their mistakes. | Not built |
+| A script for each known fault | Exact, and quick | It finds only what is known. | Kept, as each fault's own test |
+| **Leave one replica all the faults that it has, end the others', and require writes, edits and reads** | Needs no model. The shard is in whatever state the schedule has left it. | It needs a list of excuses. | Built |
+
+The excuses are one function, `mustWaitFor`, and they are the waits that the manual lists. Beside a silent replica the others may wait only if they say so.
+
+Some faults are beyond the promise unless they are set up with care, so their moves first bring the shard to a known state. After an override, the history forgives only what the surviving replica had missed.
+Two stores are damaged only while the third is sound. A read error is deliberately not counted as a bad disk, so two replicas may have them at once.
+
+## The moves on commit a9136c6
+
+Each row is 300 schedules with that one move added to the harmless ones, with which none fails. One mutex of the store had to become a `TryLock` for these runs; see below.
+
+| Move | Schedules that fail | How |
+|---|---|---|
+| `misread`: two reads fail | 16 | Logs are deleted, and the shard waits for an override. |
+| `bootOldMachine` | 4 | Disks are set aside with no override. |
+| `loseTwo`: overrides, one replica at a time | 4 | Saved writes are lost, or show under another series. |
+| `damageTwo` | 2 | The damage is never mended. |
+| `endure` | 3 | No write is saved beside one sick replica. |
+| `fillAll` | 11 | Reads or deletions stop. |
+| `writeBesideEdits` | 125 | The farther server's write fails. |
+
+## What it found beyond those
+
+| Fault | How often |
+|---|---|
+| A scan held its mutex across a read of the disk, so one slow read held up every seal. It showed as a test that hung: a goroutine that waits for a mutex stops `synctest`'s clock. | The first run |
+| An override gave up a peer that had been back for under 2 s, and with it the only good disk. | The first 120 schedules |
+| A store alone, put back from before an override beside a current log, filed samples under other series. Refills then spread that to all three. | 3 of 2,500 |
+| A copied store reported its damage before it had taken the old one's place, and was never mended. | 1 of 3,000 |
+
+Some failures were the simulation's own. It took a scrub's time from a replica whose clock was a year off, forbade a scan to show an edit that came while it ran, and upgraded a third replica before its peers had noticed that another had gone back.
+
+## Keeping it cheap
+
+Each schedule leaves out about half of the new moves, so it goes deep into the rest. A schedule took 55 ms of CPU before, and takes about 110 now.
+With more kinds of move, a given rare order comes less often: one mutant of the fence took 54 s to catch. So two moves aim at fences and at retries, and the mutants' test asks for them by name.
