@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -162,8 +161,8 @@ func (s *schedule) mustWaitFor(sick int) bool {
 		return true
 	}
 	r, m := s.live(sick), s.machines[sick]
-	isPeerFenced := slices.ContainsFunc(s.machines[:], func(voucher *machine) bool {
-		return cmp.Or(s.status(voucher.node.Replica).Fenced, m.node.Name) != m.node.Name
+	isPeerFenced := slices.ContainsFunc([]int{A, B, C}, func(i int) bool {
+		return s.live(i) != nil && slices.Contains(peers[:], s.live(i).session.Load().view.Load().excluded)
 	})
 	if r == nil || !isPeerFenced {
 		return false
