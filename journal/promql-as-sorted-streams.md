@@ -59,7 +59,7 @@ It gained nothing that showed (15.5 and 47.8 s against 16.5 and 43.1, one run ea
 - The reference first read replica 0 of the generator, and differed from the cluster in three queries of four. Each generated replica has holes on purpose. The cluster was right.
 - One random expression in 1,500 differed from Prometheus. Its engine misplaces `@` in a subquery whose first step equals the query's. The test now avoids that start.
 - One of Prometheus's cases wants an error from `sum by (__name__) (rate({env="1"}[10m]))`. We don't look for duplicates below an aggregation, but here
-  different metrics would be mixed for somebody who asked to keep them apart. So that shape sorts its input on the root first.
+  different metrics would be mixed for somebody who asked to keep them apart. So that shape sorts its input on the root first. Later, [a list of names](parameters-that-would-be-ignored.md#series-that-differ-only-in-their-names) came to do so too.
 
 ## Speed
 

@@ -187,7 +187,6 @@ type evaluation struct {
 func (ev *evaluation) note(note error) { ev.plan.note(note) }
 
 // readRetained reads req, but not the time that retention has deleted, if the plan can do without.
-// Only the shards know their cutoffs, and they refuse before their first record.
 func (ev *evaluation) readRetained(req stream.Request, emit func(stream.Record) error) error {
 	for p := ev.plan; ; {
 		req.Start, req.End = max(req.Start, p.earliest), min(req.End, p.latest)
@@ -199,14 +198,11 @@ func (ev *evaluation) readRetained(req stream.Request, emit func(stream.Record) 
 			begun = true
 			return emit(record)
 		})
-		if err == nil || begun {
+		start, ok := req.PastCutoff(err)
+		if !ok || begun || start > p.mustCover {
 			return err
 		}
-		cutoff := fault.From(err).EarliestStart
-		if cutoff == nil || *cutoff <= req.Start || *cutoff > p.mustCover {
-			return err
-		}
-		p.earliest = *cutoff
+		p.earliest = start
 	}
 }
 

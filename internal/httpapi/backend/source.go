@@ -6,7 +6,6 @@ import (
 	"io"
 	"iter"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -64,21 +63,17 @@ func Records(ctx context.Context, source Source) iter.Seq2[stream.Record, error]
 }
 
 // Unexpired opens the part of req that retention has not deleted, and returns where that starts.
-// Only the shards know their cutoffs: a query server's clock and setting may be wrong.
-//
-// A merge yields nothing until every shard has answered. So a refusal comes before the
-// first frame, and the query can be opened again from the cutoff that the refusal names.
 func (open Opener) Unexpired(ctx context.Context, req stream.Request, who query.Client) (Source, int64, error) {
 	for {
 		source, err := open.peek(ctx, req, who)
 		if err == nil {
 			return source, req.Start, nil
 		}
-		cutoff := fault.From(err).EarliestStart
-		if cutoff == nil || *cutoff <= req.Start {
+		start, ok := req.PastCutoff(err)
+		if !ok {
 			return nil, 0, err
 		}
-		req.Start = *cutoff
+		req.Start = start
 		if req.Start > req.End {
 			return emptySource{ctx}, req.Start, nil
 		}

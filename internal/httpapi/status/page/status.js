@@ -24,7 +24,9 @@ function renderHeader(cluster) {
   const shards = lost ? `${count(lost)} of ${count(cluster.shards)} shards without a quorum` : "Every shard has a quorum";
   $("#verdict").textContent = `${shards} · ${count(ready)} of ${count(cluster.nodes.length)} nodes ready`;
   $("#verdict").className = lost ? "bad" : "";
-  $("#source").textContent = `as ${cluster.server} saw it at ${new Date(cluster.time).toLocaleTimeString()}`;
+  const { shard_by: label, skew } = cluster;
+  const placement = label && skew ? ` · sharded by ${label}: shard ${skew.largest_shard} has ${skew.ratio.toFixed(1)} times the mean number of series` : "";
+  $("#source").textContent = `as ${cluster.server} saw it at ${new Date(cluster.time).toLocaleTimeString()}${placement}`;
 }
 
 function renderAttention(cluster) {
