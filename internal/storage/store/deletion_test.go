@@ -123,6 +123,31 @@ func TestASlowSealHoldsUpDeletionsAndNoWrite(t *testing.T) {
 	})
 }
 
+func TestACostlyDeletionIsLeftToAPurge(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		held, m := newHeldDisk(t), model{}
+		s := newStore(t, Options{FS: held})
+		saveMinute(t, s, m, 0, 40, epoch)
+		held.hold(func(op errorfs.Op) bool {
+			return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, segmentSuffix)
+		})
+		const costly = `{id=~"(.*[a-z]){5}.*(0.*){6}7"}`
+		applyAtOnce(t, s, deletion(s, costly, epoch, epoch))
+		m.remove(filterFor(costly), epoch, epoch)
+		synctest.Wait()
+		if f := s.view.Load().Segments[0]; s.Durable() != s.Applied() || f.Samples != 40 {
+			t.Errorf("the seal has written %d samples", f.Samples)
+		}
+		close(held.released)
+		synctest.Wait()
+		if f := s.view.Load().Segments[0]; f.Samples != 39 {
+			t.Errorf("the purge has left %d samples", f.Samples)
+		}
+		holds(t, s, m)
+	})
+}
+
 func TestADeletionMayListValuesFor128KiB(t *testing.T) {
 	s, m := newStore(t, Options{Memory: 18 << 20}), model{}
 	saveMinute(t, s, m, 0, 10, epoch)

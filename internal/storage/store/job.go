@@ -90,15 +90,16 @@ func (t *throttle) pause() error {
 	if !t.kind.yields() || worked < turn {
 		return nil
 	}
-	var turns time.Duration
+	var turns int64
 	switch {
+	case len(s.view.Load().Tombstones) > 0: // their purges wait for this job
 	case s.isScanned():
 		turns = restForScan
 	case s.Applied() != t.applied:
 		turns = restForWrite
 	}
 	select {
-	case <-time.After(turns * min(worked, 10*turn)):
+	case <-time.After(time.Duration(turns) * min(worked, 10*turn)):
 	case <-s.life.Done():
 	}
 	t.resumed, t.applied = time.Now(), s.Applied()

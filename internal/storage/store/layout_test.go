@@ -25,7 +25,7 @@ var (
 	yearRetention = flag.Int("retention", 30, "days that TestAYearOfWrites keeps")
 )
 
-// A history of meters is series with a sample a minute, of which a store has taken some days.
+// meters are series with a sample a minute, of which a store has taken some days.
 type meters struct {
 	*testing.T
 	store   *Store
@@ -229,6 +229,29 @@ func TestAScanOfManyDaysFitsItsMemory(t *testing.T) {
 	if segments := len(s.view.Load().Segments); segments != days || samples != days*count || peak > ScanBytes {
 		t.Errorf("a scan of %d samples in %d segments held %d KiB", samples, segments, peak>>10)
 	}
+}
+
+func TestALastMergeRestsWhileAScanIsOpen(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := newStore(t, Options{})
+		// rest returns for how long a job stops after a turn of work.
+		rest := func(kind jobKind, meanwhile func()) time.Duration {
+			job := throttle{store: s, kind: kind, resumed: time.Now(), applied: s.Applied()}
+			time.Sleep(turn)
+			meanwhile()
+			began := time.Now()
+			check(t, job.pause())
+			return time.Since(began)
+		}
+		alone := rest(lastMerge, func() {})
+		besideWrites := rest(lastMerge, func() { save(t, s, numbered(0), evenly(epoch, 1, 1, 1)) })
+		defer must(s.Scan(stream.Request{End: series.MaxTime}, everything)).Close()
+		besideScan, ofUpkeep := rest(lastMerge, func() {}), rest(merge, func() {})
+		if alone != 0 || besideWrites < turn || besideScan < 5*turn || ofUpkeep != 0 {
+			t.Errorf("the rests are %v, %v, %v and %v", alone, besideWrites, besideScan, ofUpkeep)
+		}
+	})
 }
 
 func TestASeriesWithLongLabelsLeavesTheDaysApart(t *testing.T) {

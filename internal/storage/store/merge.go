@@ -23,7 +23,7 @@ func newMergeReader(c *contents, r removals, inputs []*segmentFile) *reader {
 // mergeSegments writes a job's segments anew, in the place of the newest of them.
 func (s *Store) mergeSegments(l *layout, j job) error {
 	c, r, inputs := l.contents, l.removals, j.segments
-	pause := (&throttle{store: s, kind: j.kind, resumed: time.Now()}).pause
+	pause := (&throttle{store: s, kind: j.kind, resumed: time.Now(), applied: s.Applied()}).pause
 	var rest []*segmentFile
 	if j.frontBytes > 0 {
 		f, err := s.withoutFront(inputs[0], j.frontBytes, pause)

@@ -14,11 +14,15 @@ import (
 func nextSeal(waiting []*frozen) []*frozen {
 	n := 1
 	// A series that was dropped may come back under another number, which must be in another table.
-	for n < len(waiting) && waiting[n].removes && waiting[n-1].dropped.Bitmap == nil {
+	for n < len(waiting) && waiting[n].removes && waiting[n-1].dropped.Bitmap == nil && !waiting[n-1].isCostly() {
 		n++
 	}
 	return waiting[:n]
 }
+
+// isCostly reports whether f ends with a deletion whose expressions could slow a seal,
+// and so the writes. The seal leaves such a one to a purge.
+func (f *frozen) isCostly() bool { return f.tombstone != nil && f.tombstone.filter.Costly() }
 
 // seal writes some frozen memtables to new files, and makes their last command the durable one.
 func (s *Store) seal(c *contents, batch []*frozen) error {
@@ -37,7 +41,12 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 			tombstones = append(tombstones, f.tombstone)
 		}
 	}
-	r := newReader(nil, tombstones, 0)
+	last := batch[len(batch)-1]
+	applied, deleted := tombstones, last.end.Index
+	if last.isCostly() {
+		applied, deleted = tombstones[:len(tombstones)-1], last.tombstone.Index-1
+	}
+	r := newReader(nil, applied, 0)
 	for _, f := range batch {
 		r.addMemtable(f.memtable, false)
 	}
@@ -58,10 +67,9 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 		s.discardAll(added)
 		return err
 	}
-	last := batch[len(batch)-1]
 	err = s.commit(added, batch, func(c *contents) {
 		for _, out := range segments {
-			out.Deleted, out.Replaced, out.overrides = last.end.Index, last.end.Index, overriding.within(out.Times)
+			out.Deleted, out.Replaced, out.overrides = deleted, last.end.Index, overriding.within(out.Times)
 			out.covered.Store(true)
 		}
 		c.State, c.Dropped = last.end, c.Dropped.with(last.dropped)

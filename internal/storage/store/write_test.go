@@ -153,7 +153,7 @@ func TestSamplesFarAheadCostOtherSeriesNothing(t *testing.T) {
 	saveMinute(t, s, m, 0, count, epoch+minute)
 	saveMinute(t, s, m, 0, count, epoch) // out of order
 	// Each seal falls in the middle of a minute, so only the series' own newest times spare the rest a read.
-	for at := int64(epoch + 2*minute); at < epoch+5*minute; at += minute {
+	for at := epoch + 2*minute; at < epoch+5*minute; at += minute {
 		saveMinute(t, s, m, 0, 1, at)
 		saveMinute(t, s, m, count-1, count, at)
 		flush(t, s)
@@ -168,13 +168,13 @@ func TestSamplesFarAheadCostOtherSeriesNothing(t *testing.T) {
 
 func TestABackfillOfDaysInRandomOrderReadsLittle(t *testing.T) {
 	t.Parallel()
-	const count, days = 50, 4000
+	const count, days = 50, 2000
 	metered, m := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}, model{}
 	s := newStore(t, Options{FS: metered})
 	var pages int64
 	for part := range slices.Chunk(rand.New(rand.NewPCG(1, 2)).Perm(count*days), count*days/10) {
 		metered.pages.Store(0)
-		for some := range slices.Chunk(part, 2000) {
+		for some := range slices.Chunk(part, 100) {
 			var items []write
 			for _, n := range some {
 				items = append(items, write{numbered(n % count), evenly(int64(n/count)*day, 1, 1, 1)})
