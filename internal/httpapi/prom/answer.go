@@ -84,7 +84,8 @@ func (a *answer) begin(req stream.Request, plan *promql.Plan) {
 		a.shape = parser.ValueTypeMatrix
 	}
 	a.buffer = flow.NewBuffer(2 * minHeldBytes) // growing from nothing made two thirds of a small query's garbage
-	a.text = append(a.buffer.Bytes, `{"data":{"resultType":"`+a.shape+`","result":[`...)
+	a.text = a.buffer.Bytes
+	a.text = append(a.text, `{"data":{"resultType":"`+a.shape+`","result":[`...)
 	if a.shape == parser.ValueTypeString {
 		quoted, _ := json.Marshal(plan.Text) // a string always marshals
 		a.text = append(append(appendSeconds(a.text, req.Start), ','), quoted...)
