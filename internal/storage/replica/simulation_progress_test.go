@@ -44,13 +44,14 @@ func (s *schedule) insistOn(what string, writer int, p point) {
 	s.await(what, func() bool { return s.send(writer, s.newValue(), p) != unknown })
 }
 
-// awaitEqual waits until all three replicas show the same, and that satisfies right.
+// awaitEqual waits until all three replicas have applied and show the same, and that satisfies right.
 func (s *schedule) awaitEqual(right func(*reading) bool) {
 	s.t.Helper()
 	s.await("equal, with the true cutoff", func() bool {
 		a, b, c := s.read(A, 0), s.read(B, 0), s.read(C, 0)
 		return a != nil && b != nil && c != nil && maps.Equal(a.values, b.values) && maps.Equal(b.values, c.values) &&
-			right(a) && right(b) && right(c)
+			right(a) && right(b) && right(c) &&
+			s.status(A).Applied == s.status(B).Applied && s.status(B).Applied == s.status(C).Applied
 	})
 }
 
@@ -93,8 +94,11 @@ func (s *schedule) calm() {
 
 // isSilent reports whether a replica's faults may keep it from answering a peer.
 func (s *schedule) isSilent(replica int) bool {
-	faults := s.machines[replica].faults
-	return s.live(replica) == nil || faults.hung.isOn() || faults.failing.Load() ||
+	r, m := s.live(replica), s.machines[replica]
+	if r == nil || (m.full || m.size > 0) && r.session.Load().ctx.Err() != nil { // it may have no room for a new store
+		return true
+	}
+	return m.faults.hung.isOn() || m.faults.failing.Load() ||
 		slices.ContainsFunc(s.disturbances, func(d disturbance) bool { return d.replica == replica })
 }
 
