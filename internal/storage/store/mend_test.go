@@ -143,6 +143,29 @@ func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
 	holds(t, s, m)
 }
 
+// The entries that such a store lacks may need a leader, and that may need the replica which asks for the copy.
+func TestAStoreThatAMendHasPutAheadIsCopiedAsItIs(t *testing.T) {
+	t.Parallel()
+	s, peer, _, m := damagedStores(t, 0)
+	check(t, s.Close())
+	s = openStore(t, Options{FS: s.fs})
+	scrubAll(t, s)
+	cmd := deletion(peer, `{id="meter-0000000"}`, epoch, epoch+minute)
+	m.remove(filterFor(`{id="meter-0000000"}`), epoch, epoch+minute)
+	must(apply(peer, cmd))
+	check(t, mend(s, peer))
+
+	snapshot, fs := must(s.Snapshot()), vfs.NewMem()
+	defer snapshot.Close()
+	check(t, Restore(fs, testDir, testID, io.NewSectionReader(snapshot, 0, snapshot.Size)))
+	copied := openStore(t, Options{FS: fs})
+	if _, err := drain(copied.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrOutOfStep) {
+		t.Fatalf("before the peer's place, a scan of the copy gave %v", err)
+	}
+	must(apply(copied, cmd))
+	holds(t, copied, m)
+}
+
 // A mend may bring a sample that the replica has yet to apply. Applying it then adds nothing to the memtable.
 func TestASecondMendKeepsWhatTheFirstHasBrought(t *testing.T) {
 	t.Parallel()

@@ -22,13 +22,13 @@ type Snapshot struct {
 }
 
 // Snapshot returns the store as it is at Durable. Flush first for a recent one.
-// It fails with ErrOutOfStep while that is before Mended.
+// If that is before Mended, so is the copy. Version 2 would read it all the same, and gets ErrOutOfStep instead.
 func (s *Store) Snapshot() (*Snapshot, error) {
 	v, err := s.acquire()
 	if err != nil {
 		return nil, err
 	}
-	if v.State.Index < v.Mended {
+	if v.State.Index < v.Mended && v.Version < 3 {
 		v.release()
 		return nil, ErrOutOfStep
 	}
