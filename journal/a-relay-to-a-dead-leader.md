@@ -13,6 +13,9 @@ A request touches nearly every shard, so one such shard among the hundred that t
 
 We found it by reading, and then scripted it: `TestFindsTheSuccessorOfALeaderThatIsCutOff` took 9.86 s with an election after 1.5 s. A root now tells a relay from a direct route to the same replica, and the write ends within 0.11 s of the election.
 
+Real processes then showed the same. Six machines were network namespaces on one busy host, with 48 shards, TLS, an export, and senders at a fixed 300,000 samples a second. Two cut-offs gave a worst wait of 9.5 and 8.5 s
+on commit a9136c6, and 0.84 and 0.93 s afterwards. No request was sent again, and every sample was there. Freezing the machine's processes did not show the stall in its one try.
+
 | Also changed | Why |
 |---|---|
 | A relayed call is overdue after 250 ms, and a direct one after at most 1 s, not 2. | The two waits came one after the other, on top of the wait for the shard's slot and the election. |

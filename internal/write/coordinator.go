@@ -4,7 +4,7 @@
 // A request of 2,000 series has two or three samples for each of 800 shards, and a call
 // and its syncs cost as much as a thousand samples. So calls are shared:
 //
-//	source ── split ──▶ items in order of shard ── a span ──▶ the shard's queue ──▶ a call to its leader
+//	source ──▶ items by shard ── span ──▶ the shard's queue ──▶ a call to its leader
 //
 // An idle queue sends at once, and a busy one gathers the spans of many requests into one call.
 // A request is answered when its last span is saved, or when its first span fails.
