@@ -18,7 +18,7 @@ on commit a9136c6, and 0.84 and 0.93 s afterwards. No request was sent again, an
 
 | Also changed | Why |
 |---|---|
-| A relayed call is overdue after 250 ms, and a direct one after at most 1 s, not 2. | The two waits came one after the other, on top of the wait for the shard's slot and the election. |
+| A relayed call is overdue after 250 ms, and a direct one at most 0.7 s later than the average call. | The two waits, of up to 2 s each, came on top of the wait for the shard's slot and the election. A fixed limit of 1 s, which we tried first, makes nearly every call of an overloaded cluster probe. |
 | A refusal that names a newer leader is followed without probing. | Leaders now move on purpose, and each move cost every root three probes and a pause. |
 
 A longer wait before relaying would only have made the case rarer, and would slow the case that relays are for.

@@ -28,6 +28,7 @@ const (
 // the first such attempt left, the leader refuses it if there is a later one, and the requests fail.
 type call struct {
 	server *Coordinator
+	shard  *shard
 	queue  *queue
 	linger time.Duration
 	began  time.Time
@@ -41,9 +42,9 @@ type call struct {
 	unknown  map[series.ID]int
 	keyBytes int // of those
 
-	// Only the worker changes spans. It holds the queue's lock to change which requests they name.
+	// Only the worker changes spans. It holds the shard's lock to change which requests they name.
 	spans []sentSpan
-	// These belong to the queue's lock.
+	// These belong to the shard's lock.
 	answers [topology.Replicas]answer
 	// refusals say why replicas would not append the call, which their answers to probes do not.
 	refusals [topology.Replicas]string
@@ -75,15 +76,15 @@ func (c *call) deliver() {
 
 // hasSpans drops the spans of requests that are over, and reports whether any are left.
 func (c *call) hasSpans() bool {
-	c.queue.mu.Lock()
-	defer c.queue.mu.Unlock()
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
 	c.spans = slices.DeleteFunc(c.spans, func(s sentSpan) bool { return s.request.isOver() })
 	return len(c.spans) > 0
 }
 
 func (c *call) fail(err error) {
-	c.queue.mu.Lock()
-	defer c.queue.mu.Unlock()
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
 	for i := range c.spans {
 		c.spans[i].request.fail(err)
 	}
@@ -130,7 +131,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	case wire.EditSince:
 		if c.uncertain && c.queue.kind != wire.Delete {
 			return false, fault.New(fault.Unavailable,
-				"shard %d: the write was interrupted, and a deletion or replacement has come since", c.queue.shard)
+				"shard %d: the write was interrupted, and a deletion or replacement has come since", c.shard.number)
 		}
 		return reply.LastEdit != c.lastEdit, nil
 	case wire.NotLeader:

@@ -93,8 +93,12 @@ func New(cfg Config) *Coordinator {
 	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))
 	c.splitters.New = func() any { return newSplitter(c.hasher, cfg.Topology.Placement()) }
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	known := make([]shard, shards)
+	for i := range known {
+		known[i] = shard{number: i, replicas: cfg.Topology.Replicas(i), route: noRoute()}
+	}
 	for kind := wire.Samples; kind <= wire.Delete; kind++ {
-		c.queues[kind] = newQueues(c, kind)
+		c.queues[kind] = newQueues(c, kind, known)
 	}
 	return c
 }
@@ -216,9 +220,9 @@ func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error 
 	if err != nil {
 		return err
 	}
-	if len(payload) > minCallBytes {
-		return fault.New(fault.BadRequest, "the selectors take %d bytes, and a deletion's limit is %d; split it",
-			len(payload), minCallBytes)
+	if len(payload) > batch.MaxBytes {
+		return fault.New(fault.BadRequest, "the selectors take %d bytes between nodes, and the limit is %d; split them",
+			len(payload), batch.MaxBytes)
 	}
 	return c.saveOnEach(ctx, c.cfg.Topology.ShardsFor(deletion.Selectors), wire.Delete, payload,
 		"the deletion may have missed shards %v, so run it again: %v")

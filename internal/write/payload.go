@@ -27,6 +27,9 @@ func (c *call) measure() int {
 	for i := range c.spans {
 		size += c.spans[i].size()
 	}
+	if c.queue.kind == wire.Delete { // it cannot be cut
+		return size
+	}
 	return min(size, c.server.callBytes)
 }
 
@@ -132,7 +135,7 @@ func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (chan
 	}
 	// The calls to all shards need the same requests' keys. Each begins elsewhere, so that they share the work.
 	for i := range sent {
-		if s := &sent[(i+c.queue.shard)%len(sent)]; s.needsKeys {
+		if s := &sent[(i+c.shard.number)%len(sent)]; s.needsKeys {
 			_ = c.server.loadKeys(s.request) // an error has failed the request
 		}
 	}
@@ -162,8 +165,8 @@ func (c *call) conclude(message []byte, sent []sentSpan, reply wire.WriteReply) 
 		}
 	}
 
-	c.queue.mu.Lock()
-	defer c.queue.mu.Unlock()
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
 	for i := range sent {
 		s := &sent[i]
 		advanced := s.from < s.sentTo

@@ -2,14 +2,12 @@ package write
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // maxWorkers bounds the calls to one shard at a time. With more than one, the leader prepares a batch while
@@ -25,27 +23,20 @@ type queue struct {
 	running int // workers
 	pacing  bool
 
-	server   *Coordinator
-	kind     wire.Kind
-	shard    int
-	replicas [topology.Replicas]*topology.Node
-	filled   chan struct{} // wakes a worker that waits for the pacer
+	server *Coordinator
+	kind   wire.Kind
+	shard  *shard
+	filled chan struct{} // wakes a worker that waits for the pacer
 	// stall says why requests are being failed, while they are.
 	stall atomic.Pointer[fault.Error]
 	// missed says that a request has been failed for that without joining the queue.
 	missed atomic.Bool
-
-	mu    sync.Mutex
-	route route
 }
 
-func newQueues(server *Coordinator, kind wire.Kind) []queue {
-	queues := make([]queue, server.cfg.Topology.Shards)
-	for shard := range queues {
-		queues[shard] = queue{
-			server: server, kind: kind, shard: shard, replicas: server.cfg.Topology.Replicas(shard),
-			filled: make(chan struct{}, 1), route: noRoute(),
-		}
+func newQueues(server *Coordinator, kind wire.Kind, shards []shard) []queue {
+	queues := make([]queue, len(shards))
+	for i := range queues {
+		queues[i] = queue{server: server, kind: kind, shard: &shards[i], filled: make(chan struct{}, 1)}
 	}
 	return queues
 }
@@ -108,13 +99,13 @@ func (q *queue) next() *call {
 		q.running--
 		return nil
 	}
-	return &call{server: q.server, queue: q, spans: q.gather(), linger: linger}
+	return &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
 }
 
 // pace waits until a call is allowed or the queue is full. It gives up the intake lock meanwhile.
 // It returns how long the leader may wait for other servers' calls.
 func (q *queue) pace() (linger time.Duration) {
-	delay, linger := q.server.pacer.next(q.shard)
+	delay, linger := q.server.pacer.next(q.shard.number)
 	if delay == 0 {
 		return 0
 	}

@@ -7,12 +7,14 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 const (
-	// A call is overdue after the usual time, within these bounds. The replicas are then
-	// asked whether another leads now. A fixed time would have a busy cluster probe, and elect, for every call.
-	minOverdue, maxOverdue = 250 * time.Millisecond, time.Second
+	// A call is overdue after the usual time, but no sooner than minOverdue, and at most maxDelay later than
+	// the average call. The replicas are then asked whether another leads now.
+	// A fixed time would have a busy cluster probe, and elect, for every call.
+	minOverdue, maxDelay = 250 * time.Millisecond, 700 * time.Millisecond
 	// callTimeWeight is about how many calls the average time covers. None counts for more than maxCallTime.
 	callTimeWeight = 64
 	maxCallTime    = 2 * time.Second
@@ -22,6 +24,15 @@ const (
 	// relayFor is how long they do, before the leader is tried again.
 	relayFor = 30 * time.Second
 )
+
+// A shard is what a server knows of one, for calls of all kinds.
+type shard struct {
+	number   int
+	replicas [topology.Replicas]*topology.Node
+
+	mu    sync.Mutex
+	route route
+}
 
 // A route is the way to a shard's leader, and what was last heard from there.
 type route struct {
@@ -47,9 +58,9 @@ func (c *Coordinator) usualTime() time.Duration { return 3 * time.Duration(c.cal
 // findRoute returns the shard's route, and searches for one if none is known.
 func (c *call) findRoute(ctx context.Context) (route, error) {
 	for ctx.Err() == nil {
-		c.queue.mu.Lock()
-		known := c.queue.route
-		c.queue.mu.Unlock()
+		c.shard.mu.Lock()
+		known := c.shard.route
+		c.shard.mu.Unlock()
 		if known.isKnown() {
 			return known, nil
 		}
@@ -63,7 +74,7 @@ func (c *call) findRoute(ctx context.Context) (route, error) {
 func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
-	overdue := min(max(c.server.usualTime(), minOverdue), maxOverdue)
+	overdue := min(max(c.server.usualTime(), minOverdue), time.Duration(c.server.callTime.Load())+maxDelay)
 	if to.isRelayed() { // the leader may well be gone, and the follower only slow to notice
 		overdue = minOverdue
 	}
@@ -80,16 +91,16 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 		c.server.callTime.Add((int64(min(time.Since(began), maxCallTime)) - c.server.callTime.Load()) / callTimeWeight)
 	}
 
-	c.queue.mu.Lock()
-	defer c.queue.mu.Unlock()
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
 	switch {
-	case !c.queue.route.sameWay(to), fault.Is(err, fault.MemoryBudget):
+	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget):
 	case err == nil && reply.Outcome == wire.NotLeader && reply.Leader != wire.NoLeader && reply.Term > to.term:
-		c.queue.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
+		c.shard.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
 	case err != nil, reply.Outcome == wire.NotLeader, to.isRelayed() && time.Now().After(to.relayUntil):
-		c.queue.route = noRoute()
+		c.shard.route = noRoute()
 	default:
-		c.queue.route.term, c.queue.route.lastEdit = reply.Term, reply.LastEdit
+		c.shard.route.term, c.shard.route.lastEdit = reply.Term, reply.LastEdit
 	}
 	return reply, err
 }
@@ -100,7 +111,7 @@ func (c *call) search(ctx context.Context, old route) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	var probes sync.WaitGroup
-	for replica := range c.queue.replicas {
+	for replica := range c.shard.replicas {
 		probes.Go(func() {
 			c.probe(ctx, replica, old)
 			found()
@@ -142,8 +153,8 @@ func (c *call) awaitProbe(ctx context.Context) bool {
 
 func (c *call) noteProbe(replica int) {
 	c.server.probes.Inc()
-	c.queue.mu.Lock()
-	defer c.queue.mu.Unlock()
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
 	if a := &c.answers[replica]; a.silentSince.IsZero() {
 		a.silentSince = time.Now()
 	}
@@ -151,8 +162,8 @@ func (c *call) noteProbe(replica int) {
 
 // adopt makes a replica the shard's route, if its answer to a probe shows that to be better than old.
 func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
-	c.queue.mu.Lock()
-	defer c.queue.mu.Unlock()
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
 	found := route{replica: replica, term: reply.Term, lastEdit: reply.LastEdit}
 	switch {
 	case replica == old.replica && !old.isRelayed(): // the call is on its way there already
@@ -163,11 +174,11 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 	default:
 		return false
 	}
-	c.queue.route = found
+	c.shard.route = found
 	return true
 }
 
-// isSilent reports whether a replica has ignored probes for long. It needs the queue's lock.
+// isSilent reports whether a replica has ignored probes for long. It needs the shard's lock.
 func (c *call) isSilent(replica int) bool {
 	if replica == wire.NoLeader {
 		return false
@@ -177,7 +188,7 @@ func (c *call) isSilent(replica int) bool {
 }
 
 // isLeaderless reports whether the replicas have shown that the shard has no leader. One that has not
-// been probed yet, as happens in an overload, shows nothing. It needs the queue's lock.
+// been probed yet, as happens in an overload, shows nothing. It needs the shard's lock.
 func (c *call) isLeaderless() bool {
 	for replica, a := range c.answers {
 		if !a.leaderless && !c.isSilent(replica) {
@@ -198,7 +209,7 @@ type answer struct {
 
 // ask calls a replica, and notes what its answer says about the shard's health.
 func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire.WriteReply, err error) {
-	encoded, err := c.server.cfg.Network.Call(ctx, c.queue.replicas[replica], wire.Write, request)
+	encoded, err := c.server.cfg.Network.Call(ctx, c.shard.replicas[replica], wire.Write, request)
 	if err == nil {
 		reply, err = wire.ParseWriteReply(encoded)
 		if err != nil { // unlike the replica's own fault.BadRequest, this leaves the outcome unknown
@@ -206,8 +217,8 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 		}
 	}
 
-	c.queue.mu.Lock()
-	defer c.queue.mu.Unlock()
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
 	if fault.Is(err, fault.ShardUnavailable) && wire.Kind(request[0]) != wire.Locate {
 		c.refusals[replica] = fault.From(err).Message
 	}
@@ -222,7 +233,7 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 	case reply.Leader == replica:
 		*a = answer{text: "it leads, but is slow or lacks a follower"}
 	default:
-		*a = answer{text: "it follows " + c.queue.replicas[reply.Leader].Name}
+		*a = answer{text: "it follows " + c.shard.replicas[reply.Leader].Name}
 	}
 	return reply, err
 }

@@ -44,8 +44,8 @@ func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) 
 
 // check reports whether a request still waits for the call, and why it should wait no longer.
 func (c *call) check() (isWanted bool, _ *fault.Error) {
-	c.queue.mu.Lock()
-	defer c.queue.mu.Unlock()
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
 	for i := range c.spans {
 		isWanted = isWanted || !c.spans[i].request.isOver()
 	}
@@ -55,15 +55,15 @@ func (c *call) check() (isWanted bool, _ *fault.Error) {
 	return isWanted, nil
 }
 
-// stalled says why the shard has not saved the call. It needs the queue's lock.
+// stalled says why the shard has not saved the call. It needs the shard's lock.
 func (c *call) stalled() *fault.Error {
-	causes := make([]string, len(c.queue.replicas))
-	for i, node := range c.queue.replicas {
+	causes := make([]string, len(c.shard.replicas))
+	for i, node := range c.shard.replicas {
 		problem := cmp.Or(c.refusals[i], c.answers[i].text, "no answer")
 		causes[i] = fmt.Sprintf("%s: %s", node.Name, problem)
 	}
 	err := fault.New(fault.ShardUnavailable, "shard %d: no two replicas have saved the write; %s",
-		c.queue.shard, strings.Join(causes, "; "))
-	err.Shards = []int{c.queue.shard}
+		c.shard.number, strings.Join(causes, "; "))
+	err.Shards = []int{c.shard.number}
 	return err
 }

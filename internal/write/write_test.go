@@ -331,6 +331,13 @@ func TestRetryDoesNotUndoADeletion(t *testing.T) {
 		// An edit that came before the write is no reason to fail it.
 		f.change(0, (*fakeShard).deleteAll)
 		f.mustSave(one(keyOf(1), 3, 1))
+
+		// Nor is the server's own, even if the write is interrupted.
+		if err := f.Delete(f.t.Context(), wire.Deletion{}); err != nil {
+			t.Error(err)
+		}
+		f.loseReply(func(*fakeShard) {})
+		f.mustSave(one(keyOf(1), 4, 1))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -14,6 +15,9 @@ import (
 
 // DeletePath is Prometheus's endpoint for deleting samples. It takes the parameters of a list of series.
 const DeletePath = "/api/v1/admin/tsdb/delete_series"
+
+// maxDeletionBytes limits the text of a deletion's selectors.
+const maxDeletionBytes = 128 << 10
 
 func (s *server) serveDelete(w http.ResponseWriter, r *http.Request) {
 	err := s.deleteSeries(w, r)
@@ -45,6 +49,10 @@ func (s *server) deleteSeries(w http.ResponseWriter, r *http.Request) error {
 	}
 	if err := params.RefuseOthers(form.Values, "match[]", "start", "end"); err != nil {
 		return err
+	}
+	if size := len(strings.Join(form.Values["match[]"], "")); size > maxDeletionBytes {
+		return fault.New(fault.BadRequest, "the selectors take %d bytes, and a deletion's limit is %d; split it",
+			size, maxDeletionBytes)
 	}
 	req, err := s.listRequest(form, stream.Keys, "")
 	if err != nil || req.Start > req.End {

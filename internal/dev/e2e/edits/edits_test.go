@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -152,6 +153,26 @@ func TestPrometheusEndpoint(t *testing.T) {
 		return p.Name == "meter0" || p.Name == "meter1" || p.Name == "meter2" && p.Time >= newYear+2*day ||
 			p.Name == "meter3" && newYear+hour <= p.Time && p.Time <= newYear+2*hour
 	})))
+}
+
+func TestADeletionsSelectorsMayTake128KiB(t *testing.T) {
+	c := oneShard(t, "--memory", "512MiB", "--storage-memory", "512MiB")
+	c.Save(meters(100))
+	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
+	for _, size := range []int{128<<10 + 1, 128 << 10} {
+		var names strings.Builder
+		for i := 0; names.Len() < size; i++ {
+			fmt.Fprintf(&names, "|retired_%06d", i)
+		}
+		const front, back = `{__name__=~"meter1`, `"}`
+		form := url.Values{"match[]": {front + names.String()[:size-len(front)-len(back)] + back}}
+		reply := e2e.Post(t, c.URL+deletePath, header, []byte(form.Encode()))
+		if tooLarge := size > 128<<10; tooLarge && !strings.Contains(reply.Text, "limit is 131072") ||
+			!tooLarge && reply.Status != http.StatusNoContent {
+			t.Errorf("%d bytes got %d %.300s", size, reply.Status, reply.Text)
+		}
+	}
+	c.RequireHolds(0, meters(100).Only(func(p e2e.Point) bool { return p.Name != "meter1" }))
 }
 
 func TestADeletionThatMissesAShardNamesIt(t *testing.T) {
