@@ -160,12 +160,12 @@ func TestASlowDiskIsReplaced(t *testing.T) {
 	const work = time.Millisecond
 	s := plain(10000, 1, 1)
 	s.rate = 100e6
-	export := func(t *testing.T, victim string, factor, from time.Duration) (took time.Duration) {
+	export := func(t *testing.T, victim string, factor int, from time.Duration) (took time.Duration) {
 		synctest.Test(t, func(t *testing.T) {
 			s, began := s, time.Now()
 			s.work = func(node string) time.Duration {
 				if node == victim && time.Since(began) >= from {
-					return factor * work
+					return time.Duration(factor) * work
 				}
 				return work
 			}
@@ -180,7 +180,7 @@ func TestASlowDiskIsReplaced(t *testing.T) {
 	}
 	// With one seed, these are the data, the witness and the spare.
 	for _, victim := range []string{"storage-0-a", "storage-0-b", "storage-0-c"} {
-		for _, factor := range []time.Duration{2, 10} {
+		for _, factor := range []int{2, 10} {
 			for _, from := range []time.Duration{0, 2 * time.Second} {
 				t.Run(fmt.Sprintf("%s at 1/%d from %v", victim, factor, from), func(t *testing.T) {
 					t.Parallel()

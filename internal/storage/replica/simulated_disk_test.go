@@ -68,12 +68,6 @@ func (d *sizedDisk) resize(size int64) {
 	d.size = size
 }
 
-func (d *sizedDisk) usedBytes() int64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.used
-}
-
 func (d *sizedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
