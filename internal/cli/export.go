@@ -72,7 +72,7 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
 	registerMinimum(cmd, &job.Minimum, "fail, and publish nothing,")
 	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export that another cluster made")
-	flags.BoolVar(&c.quiet, "quiet", false, "print only errors, and the trailer of a partial export")
+	flags.BoolVar(&c.quiet, "quiet", false, "print only errors, the servers' warnings, and the trailer of a partial export")
 	flags.IntVar(&job.Parallel, "parallel", 0,
 		"do this many key ranges at once, spread over the servers (default 1; with --in-cluster, by their cores)")
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
@@ -93,7 +93,7 @@ it is partial. The output has its final name only once it is verified.`,
 func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	stderr := cmd.ErrOrStderr()
 	meter := newMeter(stderr, c.quiet)
-	c.servers.config.Notify, c.job.Notify = meter.notify, meter.notify
+	c.servers.config.Notify, c.job.Notify = meter.relay, meter.notify
 	if err := c.prepare(cmd, args); err != nil {
 		return exportUsage(cmd, err)
 	}

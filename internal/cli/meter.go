@@ -16,16 +16,16 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/export"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 // A meter follows an export on standard error: notices, timings, and on a terminal a progress bar.
 type meter struct {
-	out io.Writer
-	// quiet leaves only warnings, which say that the result may not be what was meant.
-	quiet bool
+	out    io.Writer
+	quiet  bool
+	warned sync.Map // each range of keys repeats a warning
 
 	mu                 sync.Mutex
-	warned             map[string]bool          // each range of keys repeats a server's warning
 	bar                *progressbar.ProgressBar // nil unless an export runs on a terminal
 	expected           int64                    // series, once they are estimated
 	began, first, last time.Time
@@ -33,20 +33,26 @@ type meter struct {
 	progress           export.Progress
 }
 
-func newMeter(out io.Writer, quiet bool) *meter {
-	return &meter{out: out, quiet: quiet, warned: make(map[string]bool)}
-}
+func newMeter(out io.Writer, quiet bool) *meter { return &meter{out: out, quiet: quiet} }
 
 func (m *meter) notify(message string) {
+	if !m.quiet {
+		m.print(message)
+	}
+}
+
+// relay is notify for what concerns the servers. Their warnings say that data may be missing, so they are never quiet.
+func (m *meter) relay(message string) {
+	if !strings.HasPrefix(message, fetch.WarningPrefix) {
+		m.notify(message)
+	} else if _, repeated := m.warned.LoadOrStore(message, true); !repeated {
+		m.print(message)
+	}
+}
+
+func (m *meter) print(message string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	isWarning := strings.HasPrefix(message, "warning: ")
-	if m.warned[message] || m.quiet && !isWarning {
-		return
-	}
-	if isWarning {
-		m.warned[message] = true
-	}
 	if m.bar != nil {
 		_ = m.bar.Clear() // a bar that cannot be drawn is no reason to fail an export
 	}

@@ -91,7 +91,9 @@ func (w *Writer) takeBuffer() error {
 	}
 	select {
 	case buffer := <-w.buffers.free:
-		w.filling = slices.Grow(buffer[:0], w.partBytes())
+		if w.filling = buffer[:0]; cap(buffer) < w.partBytes() {
+			w.filling = make([]byte, 0, w.partBytes())
+		}
 		return nil
 	case <-w.ctx.Done():
 		return context.Cause(w.ctx)

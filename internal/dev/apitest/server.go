@@ -55,14 +55,22 @@ type Server struct {
 	held    atomic.Int64 // queries and frames
 }
 
+// New returns a Server that does not listen, for a test that mounts its Open itself.
+func New(options Options) *Server {
+	return &Server{options: options, Ledger: flow.NewLedger(cmp.Or(options.Memory, 256<<20))}
+}
+
+// Held counts the queries that are open, and the frames that are not given back.
+func (s *Server) Held() int64 { return s.held.Load() }
+
 // Serve starts a Server. When the test ends, it checks that nothing is still held.
 func Serve(t testing.TB, options Options) *Server {
-	s := &Server{options: options, Ledger: flow.NewLedger(cmp.Or(options.Memory, 256<<20))}
+	s := New(options)
 	mux := http.NewServeMux()
 	export.RegisterOpener(mux, export.Config{
 		Topology: &topology.Topology{Cluster: cmp.Or(options.Cluster, "test"), Shards: Shards},
 		Ledger:   s.Ledger, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
-	}, s.open)
+	}, s.Open)
 	var handlers sync.WaitGroup // Close does not wait for one whose connection was hijacked
 	s.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handlers.Add(1)
@@ -97,7 +105,8 @@ type source struct {
 	frames int
 }
 
-func (s *Server) open(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
+// Open is the Server's backend.Opener.
+func (s *Server) Open(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
 	floor, err := s.Ledger.Reserve(flow.Pinned, who.Overhead)
 	if err != nil {
 		return nil, err

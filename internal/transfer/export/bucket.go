@@ -24,6 +24,8 @@ const (
 	folderRecord, recordSuffix = "_job.json", ".job.json"
 	// windDown is how long a run that has failed or was cancelled may take to save its work and tidy up.
 	windDown = 5 * time.Second
+	// A client has this many parts in memory, which are being filled or sent.
+	sharedBuffers, buffersPerLane = 6, 2
 )
 
 var uploadedPart = regexp.MustCompile(`^part-\d+-\d+-[a-z2-7]{10}\.parquet$`)
@@ -44,9 +46,8 @@ type bucketDestination struct {
 	// tidy says that the record is as the run leaves it, and that no upload is left over.
 	tidy bool
 
-	mu sync.Mutex
-	// unsaved holds the uploads that this run has begun, and that no record can name.
-	unsaved []s3.Upload
+	mu    sync.Mutex
+	begun []s3.Upload // by this run, or by the one that it goes on from
 }
 
 // newBucketDestination changes nothing in the bucket yet.
@@ -55,7 +56,7 @@ func newBucketDestination(ctx context.Context, job Job, format format, run strin
 	if err != nil {
 		return nil, err
 	}
-	bucket, err := s3.Open(ctx, at.Bucket, s3.Link{Transport: job.storeTransport, Patience: job.Client.RetryFor()})
+	bucket, err := s3.Open(ctx, at.Bucket, s3.Link{Transport: job.Store, Patience: job.Client.RetryFor()})
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +66,6 @@ func newBucketDestination(ctx context.Context, job Job, format format, run strin
 	if format.folder {
 		b.manifestKey, b.owner.at.Key = at.Child(files.FolderManifest), at.Child(folderRecord)
 	}
-	b.buffers = s3.NewBuffers(6+2*job.Parallel, s3.PartBytes)
 	b.ctx, b.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() { time.AfterFunc(windDown, b.cancel) })
 	return b, nil
@@ -105,7 +105,7 @@ func (b *bucketDestination) takeOver(ctx context.Context, c *checkpoint) error {
 	if !resumes {
 		return b.settle(ctx, nil, open)
 	}
-	*c = *found.Checkpoint.clone()
+	*c, b.begun = *found.Checkpoint.clone(), found.Checkpoint.uploads()
 	if first := &c.Lanes[0].Stored; !b.format.folder {
 		first.NextPart += skippedParts
 	}
@@ -139,21 +139,15 @@ func (b *bucketDestination) partKey(lane, number int) string {
 	return b.at.Child(fmt.Sprintf("part-%04d-%05d-%s%s", lane, number, b.owner.run, parquet.Extension))
 }
 
-func (b *bucketDestination) begin(ctx context.Context, key string) (s3.Upload, error) {
-	upload, err := b.bucket.Begin(ctx, key)
+// begin is not cut short with its attempt, since an upload whose id is unknown cannot be aborted.
+func (b *bucketDestination) begin(key string) (s3.Upload, error) {
+	upload, err := b.bucket.Begin(b.ctx, key)
 	if err == nil {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.unsaved = append(b.unsaved, upload)
+		b.begun = append(b.begun, upload)
 	}
 	return upload, err
-}
-
-// forget takes uploads out of b.unsaved.
-func (b *bucketDestination) forget(uploads ...s3.Upload) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.unsaved = without(b.unsaved, uploads)
 }
 
 func (b *bucketDestination) open(lane int, was stored) (sink, error) {
@@ -164,7 +158,6 @@ func (b *bucketDestination) open(lane int, was stored) (sink, error) {
 }
 
 func (b *bucketDestination) save(c *checkpoint) error {
-	b.forget(c.uploads()...)
 	return b.owner.write(b.ctx, c.clone(), nil)
 }
 
@@ -245,7 +238,6 @@ func (b *bucketDestination) finish(c *checkpoint) error {
 		return err
 	}
 	pending := &commit{Complete: uploads, Delete: old.parts, Manifest: string(manifest)}
-	b.forget(uploads...)
 	if err = b.owner.write(b.ctx, nil, pending); err == nil {
 		err = b.carryOut(b.ctx, pending, open)
 	}
@@ -293,22 +285,22 @@ func (b *bucketDestination) sealObject(c *checkpoint) ([]s3.Upload, []table.File
 }
 
 // close fails only to say that the run was taken over, which is then the cause of its other failures.
+// What it fails to tidy up harms nothing, and the next run or the bucket's lifecycle rule removes it.
 func (b *bucketDestination) close(keep bool) error {
 	defer b.cancel()
 	if b.tidy {
 		return nil
 	}
 	defer time.AfterFunc(windDown, b.cancel).Stop()
-	// What is left if these fail harms nothing, and the next run or the bucket's lifecycle rule removes it.
-	_ = forEach(b.ctx, b.unsaved, b.bucket.Abort)
-	err := b.owner.confirm(b.ctx)
-	if errors.Is(err, errTakenOver) {
-		return err
+	last := b.owner.record
+	if !keep {
+		last.Checkpoint = nil
 	}
-	if err == nil && !keep && b.owner.record.Commit == nil {
-		if open, err := b.openUploads(b.ctx); err == nil {
-			_ = b.settle(b.ctx, nil, open)
-		}
+	// After this write, or a successor's, no earlier one can land. So an upload that the record lacks stays out of it.
+	err := b.owner.write(b.ctx, last.Checkpoint, last.Commit)
+	if err != nil && !errors.Is(err, errTakenOver) {
+		return nil
 	}
-	return nil
+	_ = forEach(b.ctx, without(b.begun, b.owner.record.uploads()), b.bucket.Abort)
+	return err
 }

@@ -55,9 +55,11 @@ func (r *run) drive(ctx context.Context, bucket *bucketDestination) error {
 	ctx, cancel := context.WithCancel(ctx)
 	err := d.loop(ctx, &helpers)
 	cancel()
+	if err != nil {
+		time.AfterFunc(windDown, bucket.cancel)
+	}
 	helpers.Wait()
 	if err != nil && d.unsaved && !errors.Is(err, errTakenOver) {
-		defer time.AfterFunc(windDown, bucket.cancel).Stop()
 		_ = bucket.save(&r.checkpoint) // a failure costs only work, and err says why the run has ended
 	}
 	return err
@@ -143,11 +145,9 @@ func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 
 // attempt runs on a goroutine of its own. ctx ends when a rival has won, or with the job.
 func (d *driver) attempt(ctx context.Context, work assignment) {
-	upload, err := d.bucket.begin(ctx, work.key)
-	if err != nil {
-		if ctx.Err() == nil { // the store has had all its patience
-			d.send(ctx, func() error { return err })
-		}
+	upload, err := d.bucket.begin(work.key)
+	if err != nil { // the store has had all its patience
+		d.send(ctx, func() error { return err })
 		return
 	}
 	pollCtx, stopPolling := context.WithCancel(ctx)
@@ -214,9 +214,6 @@ func (d *driver) won(work assignment, upload s3.Upload, outcome task.Outcome) er
 	lane.State, lane.Columns, lane.Done = outcome.State, lane.Columns|outcome.Columns, outcome.Done
 	c.noteOrigin(fetch.Origin{Cluster: c.Cluster, WholeFrom: work.query.Start})
 	d.unsaved, a.progress.Samples = true, added
-	for _, warning := range outcome.Warnings {
-		d.run.Notify("warning: " + warning)
-	}
 	d.release(append(d.schedule.won(a, outcome.Done, time.Now()), a)...)
 	return nil
 }

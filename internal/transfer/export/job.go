@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
@@ -72,9 +73,10 @@ type Job struct {
 	// Progress, if set, is called after each batch. Calls do not overlap.
 	Progress func(Progress)
 
-	// These replace the defaults in tests.
-	partInterval   time.Duration
-	storeTransport http.RoundTripper
+	// Store, if set, replaces the network's way to object storage.
+	Store http.RoundTripper
+
+	partInterval time.Duration // replaces defaultPartInterval in tests
 }
 
 // Progress counts what is verified and written, by earlier runs too.
@@ -96,7 +98,7 @@ type run struct {
 	reporting sync.Mutex
 	progress  Progress
 
-	saving     sync.Mutex
+	saving     chan struct{} // is full while a lane saves, which can take as long as the store does
 	checkpoint checkpoint
 }
 
@@ -194,6 +196,8 @@ func (r *run) openBucket(ctx context.Context) (destination, error) {
 	if err != nil {
 		b.cancel()
 	}
+	lanes := min(max(r.Parallel, len(r.checkpoint.unfinished())), MaxParallel)
+	b.buffers = s3.NewBuffers(sharedBuffers+buffersPerLane*lanes, s3.PartBytes)
 	return b, err
 }
 
@@ -259,7 +263,9 @@ func (r *run) runLanes(ctx context.Context) error {
 	for _, i := range r.checkpoint.unfinished() {
 		lanes = append(lanes, r.newLane(i, r.checkpoint.Lanes[i]))
 	}
+	r.saving = make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(MaxParallel) // a checkpoint of an in-cluster run can have more
 	for _, l := range lanes {
 		encoders := max(2, (min(runtime.GOMAXPROCS(0), maxEncoders)+len(lanes)-1)/len(lanes))
 		group.Go(func() error { return l.run(ctx, encoders) })
@@ -280,8 +286,8 @@ func (r *run) report(more Progress) {
 
 // save records what a lane has made durable.
 func (r *run) save(index int, state laneState, origin fetch.Origin) error {
-	r.saving.Lock()
-	defer r.saving.Unlock()
+	r.saving <- struct{}{}
+	defer func() { <-r.saving }()
 	r.checkpoint.Lanes[index] = state
 	r.checkpoint.noteOrigin(origin)
 	if err := r.checkOwner(r.earlier); err != nil { // now, and not after hours

@@ -25,6 +25,14 @@ type jobRecord struct {
 	Commit     *commit     `json:"commit,omitempty"`
 }
 
+// uploads lists those that r needs.
+func (r jobRecord) uploads() []s3.Upload {
+	if r.Commit != nil {
+		return r.Commit.Complete
+	}
+	return r.Checkpoint.uploads()
+}
+
 // errTakenOver marks the failure of a run that no longer owns its place.
 var errTakenOver = errors.New("this run gives way")
 
@@ -37,7 +45,7 @@ type ownership struct {
 	at     s3.Location
 	run    string
 
-	record jobRecord // as last written, or tried
+	record jobRecord // as last written or tried; once the run is taken over, the successor's
 	etag   string
 }
 
@@ -124,6 +132,7 @@ func (o *ownership) confirm(ctx context.Context) error {
 	case etag == "":
 		return fmt.Errorf("%w; %w", fault.New(fault.Cancelled, "%v was deleted", o.at), errTakenOver)
 	case found.Owner != o.run:
+		o.record = found
 		return fmt.Errorf("%w; %w",
 			fault.New(fault.Cancelled, "a newer export, on %.100s, has taken over %v", found.Host, o.at), errTakenOver)
 	default:

@@ -3,7 +3,6 @@ package export
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -24,8 +23,8 @@ type pipeline struct {
 	// stopping ends the pipeline after the batches that are under way.
 	stopping atomic.Bool
 
-	// These belong to the holder of mu.
-	mu      sync.Mutex
+	// These belong to the encoder that has filled taking. It may wait long for frames, so that is no mutex.
+	taking  chan struct{}
 	batcher result.Batcher
 	line    ordered.Line
 	end     error // what ended the frames: io.EOF if they are whole
@@ -53,6 +52,7 @@ type batch struct {
 // run goes on until the frames end, which it leaves in p.end, or until the output fails, which it returns.
 // It calls stopFrames when it needs no more of them, for the sake of an encoder that waits for one.
 func (p *pipeline) run(ctx context.Context, encoders int, stopFrames func()) error {
+	p.taking = make(chan struct{}, 1)
 	pool, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, stopFrames)
 	for range encoders {
@@ -109,8 +109,8 @@ func (b *batch) prepare() error {
 // take assigns the next batch to b, and reports whether there was one. Encoders
 // take batches one at a time, so it leaves what it can to prepare.
 func (p *pipeline) take(ctx context.Context, b *batch) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+	p.taking <- struct{}{}
+	defer func() { <-p.taking }()
 	if p.stopping.Load() {
 		return false
 	}

@@ -57,7 +57,7 @@ func (s *partsSink) begin() (err error) {
 		return nil
 	}
 	b := s.destination
-	if s.upload, err = b.begin(b.ctx, b.partKey(s.lane, s.next)); err != nil {
+	if s.upload, err = b.begin(b.partKey(s.lane, s.next)); err != nil {
 		return err
 	}
 	parts := s3.NewWriter(b.ctx, b.bucket.Link(), b.bucket.Signer(s.upload), b.buffers, 1)
@@ -116,7 +116,7 @@ type objectSink struct {
 func (b *bucketDestination) openObjectSink(was stored) (*objectSink, error) {
 	unsent := was.Tail
 	if was.Uploads == nil {
-		upload, err := b.begin(b.ctx, b.at.Key)
+		upload, err := b.begin(b.at.Key)
 		if err != nil {
 			return nil, err
 		}

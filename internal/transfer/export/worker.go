@@ -1,7 +1,6 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"maps"
@@ -38,8 +37,7 @@ type Worker struct {
 	// Cores is how many the server may use.
 	Cores int
 
-	tasks     sync.Map // by id, of *runningTask
-	fileBytes int64    // replaces maxFileBytes in tests
+	tasks sync.Map // by id, of *runningTask
 }
 
 // A Source is the result of a task's query.
@@ -132,8 +130,7 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 	defer p.batcher.Close()
 	p.write = upload.file.Add
 	p.written = func(added Progress, _ bool) error {
-		full := upload.file.Size() >= cmp.Or(r.worker.fileBytes, maxFileBytes) || upload.file.FooterBytes() >= size.footerBytes
-		p.stopping.Store(full)
+		p.stopping.Store(upload.file.Size() >= maxFileBytes || upload.file.FooterBytes() >= size.footerBytes)
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.progress.Series, r.progress.Samples = r.progress.Series+added.Series, r.progress.Samples+added.Samples

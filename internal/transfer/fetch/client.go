@@ -107,6 +107,9 @@ func dialer(readAhead bool) func(ctx context.Context, network, address string) (
 	}
 }
 
+// Simulate sends c's requests for http:// to network, and not over sockets.
+func (c *Client) Simulate(network http.RoundTripper) { c.transport.RegisterProtocol("http", network) }
+
 // Close closes c's idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 

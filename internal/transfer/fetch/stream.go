@@ -58,6 +58,15 @@ type Origin struct {
 // Origin returns what is known so far. It has the cluster once Next has returned a frame or io.EOF.
 func (s *Stream) Origin() Origin { return Origin{s.query.Cluster, s.start()} }
 
+// WarningPrefix begins a message to Config.Notify that passes a server's warning on.
+const WarningPrefix = "warning: "
+
+func (c *Client) warn(warnings []string) {
+	for _, warning := range warnings {
+		c.config.Notify(WarningPrefix + warning)
+	}
+}
+
 // Warnings returns those of the server's trailer, once Next has returned io.EOF.
 func (s *Stream) Warnings() []string { return s.warnings }
 
@@ -181,8 +190,6 @@ func (s *Stream) finish(ending []byte) error {
 		return fault.New(fault.Internal, "the server left out shards, which was not allowed")
 	}
 	s.warnings = sent.Warnings
-	for _, warning := range s.warnings {
-		s.attempts.client.config.Notify("warning: " + warning)
-	}
+	s.attempts.client.warn(s.warnings)
 	return io.EOF
 }

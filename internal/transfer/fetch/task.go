@@ -52,6 +52,7 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 		t.Parameters.Set("skip_shards", list(shardsOf(t.State.Missing)))
 	}
 	err = r.ask(ctx, task.RunPath, taskSilence, t, &outcome)
+	r.client.warn(outcome.Warnings)
 	return outcome, err
 }
 

@@ -1,0 +1,184 @@
+// Package s3test gives tests an object store: a real SeaweedFS on loopback, or one in memory.
+package s3test
+
+import (
+	"bytes"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Bucket is the one bucket of every store here.
+const Bucket = "lake"
+
+// pageSize is small, so that every listing has pages.
+const pageSize = 7
+
+// Environment returns the variables that point AWS's libraries at endpoint, and at nothing else.
+func Environment(endpoint string) []string {
+	return []string{
+		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_REGION=us-east-1",
+		"AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_SESSION_TOKEN=", "AWS_PROFILE=",
+		"AWS_CA_BUNDLE=",
+		"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=/dev/null", "AWS_SHARED_CREDENTIALS_FILE=/dev/null",
+	}
+}
+
+// Memory is a store that holds requests to what S3's documents say, where SeaweedFS is laxer. It checks
+// what a signature covers, but not the signature itself. The zero value is an empty bucket.
+type Memory struct {
+	// IgnoresConditions makes it a store that Sluice must refuse.
+	IgnoresConditions bool
+	// OnChange, if set, sees the objects after each request that may have changed them.
+	OnChange func(r *http.Request, objects map[string]Object)
+
+	mu      sync.Mutex
+	objects map[string]Object
+	uploads map[string]*upload
+	begun   int
+}
+
+// An Object does not change.
+type Object struct {
+	Content  []byte
+	ETag     string
+	metadata http.Header
+}
+
+type upload struct {
+	key      string
+	metadata http.Header
+	parts    map[int]Object
+}
+
+type refusal struct {
+	status int
+	code   string
+}
+
+// Objects returns all objects by their keys.
+func (m *Memory) Objects() map[string]Object {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.objects)
+}
+
+// Restore replaces all objects, and drops all uploads as a lifecycle rule would.
+func (m *Memory) Restore(objects map[string]Object) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.objects, m.uploads = maps.Clone(objects), nil
+}
+
+// Uploads counts those that have not ended.
+func (m *Memory) Uploads() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.uploads)
+}
+
+func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	content, err := io.ReadAll(r.Body)
+	sum := md5.Sum(content)
+	body := Object{Content: content, ETag: fmt.Sprintf(`"%x"`, sum)}
+	key, inBucket := strings.CutPrefix(r.URL.Path, "/"+Bucket)
+	var refused *refusal
+	switch claimed := r.Header.Get("Content-MD5"); {
+	case err != nil:
+		refused = &refusal{http.StatusBadRequest, "IncompleteBody"}
+	case !inBucket:
+		refused = &refusal{http.StatusNotFound, "NoSuchBucket"}
+	case claimed != "" && claimed != base64.StdEncoding.EncodeToString(sum[:]):
+		refused = &refusal{http.StatusBadRequest, "BadDigest"}
+	default:
+		refused = m.serve(w, r, strings.TrimPrefix(key, "/"), body)
+	}
+	if refused != nil {
+		w.WriteHeader(refused.status)
+		fmt.Fprintf(w, "<Error><Code>%s</Code><Message>refused</Message></Error>", refused.code)
+	}
+}
+
+func (m *Memory) serve(w http.ResponseWriter, r *http.Request, key string, body Object) *refusal {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.objects == nil {
+		m.objects = make(map[string]Object)
+	}
+	if m.OnChange != nil && r.Method != http.MethodGet && r.Method != http.MethodHead {
+		defer m.OnChange(r, m.objects)
+	}
+	switch query := r.URL.Query(); {
+	case query.Has("uploadId"):
+		return m.serveUpload(w, r, key, body)
+	case query.Has("uploads") && r.Method == http.MethodPost:
+		m.begin(w, r, key)
+	case query.Has("uploads"):
+		m.listUploads(w, query.Get("prefix"), query.Get("upload-id-marker"))
+	case key == "":
+		m.list(w, query.Get("prefix"), query.Get("continuation-token"))
+	default:
+		return m.serveObject(w, r, key, body)
+	}
+	return nil
+}
+
+func (m *Memory) serveObject(w http.ResponseWriter, r *http.Request, key string, body Object) *refusal {
+	object, exists := m.objects[key]
+	match, noneMatch := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
+	if m.IgnoresConditions {
+		match, noneMatch = "", ""
+	}
+	switch {
+	case !exists && (match != "" || r.Method == http.MethodGet || r.Method == http.MethodHead):
+		return &refusal{http.StatusNotFound, "NoSuchKey"}
+	case match != "" && match != object.ETag, noneMatch != "" && exists:
+		return &refusal{http.StatusPreconditionFailed, "PreconditionFailed"}
+	case r.Method == http.MethodPut:
+		m.objects[key] = body
+		w.Header().Set("ETag", body.ETag)
+	case r.Method == http.MethodDelete:
+		delete(m.objects, key)
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		maps.Copy(w.Header(), object.metadata)
+		w.Header().Set("ETag", object.ETag)
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(object.Content))
+	}
+	return nil
+}
+
+func (m *Memory) list(w io.Writer, prefix, after string) {
+	var names []string
+	for key := range m.objects {
+		if name, ok := strings.CutPrefix(key, prefix); ok {
+			names = append(names, prefix+strings.SplitAfter(name, "/")[0])
+		}
+	}
+	names, more := page(names, after)
+	fmt.Fprintf(w, "<ListBucketResult><IsTruncated>%t</IsTruncated>", more)
+	for _, name := range names {
+		if strings.HasSuffix(name, "/") {
+			fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s</Prefix></CommonPrefixes>", name)
+		} else {
+			fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", name)
+		}
+	}
+	if more {
+		fmt.Fprintf(w, "<NextContinuationToken>%s</NextContinuationToken>", names[len(names)-1])
+	}
+	fmt.Fprint(w, "</ListBucketResult>")
+}
+
+func page(all []string, after string) (names []string, more bool) {
+	slices.Sort(all)
+	names = slices.DeleteFunc(slices.Compact(all), func(name string) bool { return name <= after })
+	return names[:min(len(names), pageSize)], len(names) > pageSize
+}

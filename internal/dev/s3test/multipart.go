@@ -1,0 +1,121 @@
+package s3test
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	minPartBytes = 5 << 20
+	maxParts     = 10_000
+)
+
+func (m *Memory) begin(w io.Writer, r *http.Request, key string) {
+	u := &upload{key: key, metadata: http.Header{}, parts: make(map[int]Object)}
+	for name, values := range r.Header {
+		if strings.HasPrefix(name, "X-Amz-Meta-") {
+			u.metadata[name] = values
+		}
+	}
+	if m.uploads == nil {
+		m.uploads = make(map[string]*upload)
+	}
+	m.begun++
+	id := fmt.Sprintf("%06d", m.begun)
+	m.uploads[id] = u
+	fmt.Fprintf(w, "<InitiateMultipartUploadResult><UploadId>%s</UploadId></InitiateMultipartUploadResult>", id)
+}
+
+func (m *Memory) listUploads(w io.Writer, prefix, after string) {
+	var ids []string
+	for id, u := range m.uploads {
+		if strings.HasPrefix(u.key, prefix) {
+			ids = append(ids, id)
+		}
+	}
+	ids, more := page(ids, after)
+	fmt.Fprintf(w, "<ListMultipartUploadsResult><IsTruncated>%t</IsTruncated>", more)
+	for _, id := range ids {
+		fmt.Fprintf(w, "<Upload><Key>%s</Key><UploadId>%s</UploadId></Upload>", m.uploads[id].key, id)
+	}
+	if last := len(ids) - 1; more {
+		fmt.Fprintf(w, "<NextKeyMarker>%s</NextKeyMarker><NextUploadIdMarker>%s</NextUploadIdMarker>",
+			m.uploads[ids[last]].key, ids[last])
+	}
+	fmt.Fprint(w, "</ListMultipartUploadsResult>")
+}
+
+func (m *Memory) serveUpload(w http.ResponseWriter, r *http.Request, key string, body Object) *refusal {
+	id := r.URL.Query().Get("uploadId")
+	u := m.uploads[id]
+	switch {
+	case u == nil || u.key != key:
+		return &refusal{http.StatusNotFound, "NoSuchUpload"}
+	case r.Method == http.MethodPut:
+		return u.put(w, r, body)
+	case r.Method == http.MethodDelete:
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		object, refused := u.join(body.Content)
+		if refused != nil {
+			return refused
+		}
+		object.ETag, object.metadata = `"upload-`+id+`"`, u.metadata
+		m.objects[key] = object
+		fmt.Fprint(w, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>")
+	}
+	delete(m.uploads, id)
+	return nil
+}
+
+// put takes only a part whose signature binds its bytes. That is Sluice's rule, and the others are S3's.
+func (u *upload) put(w http.ResponseWriter, r *http.Request, body Object) *refusal {
+	number, _ := strconv.Atoi(r.URL.Query().Get("partNumber"))
+	signed := strings.Split(r.URL.Query().Get("X-Amz-SignedHeaders"), ";")
+	for name := range r.Header {
+		if name := strings.ToLower(name); strings.HasPrefix(name, "x-amz-") && !slices.Contains(signed, name) {
+			return &refusal{http.StatusForbidden, "AccessDenied"}
+		}
+	}
+	switch {
+	case !slices.Equal(signed, []string{"content-length", "content-md5", "host"}) || r.Header.Get("Content-MD5") == "":
+		return &refusal{http.StatusForbidden, "SignatureDoesNotMatch"}
+	case r.ContentLength != int64(len(body.Content)):
+		return &refusal{http.StatusLengthRequired, "MissingContentLength"}
+	case number < 1 || number > maxParts:
+		return &refusal{http.StatusBadRequest, "InvalidArgument"}
+	}
+	u.parts[number] = body
+	w.Header().Set("ETag", body.ETag)
+	return nil
+}
+
+func (u *upload) join(request []byte) (whole Object, _ *refusal) {
+	var list struct {
+		Part []struct {
+			PartNumber int
+			ETag       string
+		}
+	}
+	if xml.Unmarshal(request, &list) != nil || len(list.Part) == 0 {
+		return whole, &refusal{http.StatusBadRequest, "MalformedXML"}
+	}
+	for i, listed := range list.Part {
+		switch part := u.parts[listed.PartNumber]; {
+		case part.ETag == "" || part.ETag != listed.ETag:
+			return whole, &refusal{http.StatusBadRequest, "InvalidPart"}
+		case i > 0 && listed.PartNumber <= list.Part[i-1].PartNumber:
+			return whole, &refusal{http.StatusBadRequest, "InvalidPartOrder"}
+		case i < len(list.Part)-1 && len(part.Content) < minPartBytes:
+			return whole, &refusal{http.StatusBadRequest, "EntityTooSmall"}
+		default:
+			whole.Content = append(whole.Content, part.Content...)
+		}
+	}
+	return whole, nil
+}
