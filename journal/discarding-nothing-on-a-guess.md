@@ -24,6 +24,9 @@ entries that contradict it. Otherwise the replica halts. That is recorded in eve
 A store has no terms. The first rule was "it must not be ahead of the log when recovery ends". That misses a replica which returns after the log has grown past it, and which then skips 15 entries and files later samples under the wrong series.
 So the check runs when the log first enters a new era. The simulation then found a third way, in 1 of 600 schedules: only the store comes from a backup, beside a current log. An empty file in the store's folder now names its era.
 
+At first a store ahead of its log also halted the replica when no override explained it. One random walk in 200,000 showed that to be wrong: a fenced replica, refilled past its log,
+may recover from a peer whose disk is old. That is within the promise, and does no harm.
+
 A replica that has lost only its log, in a shard that has ever had an override, cannot prove its store's era, and sets it aside. That costs a refill.
 
 ## Read errors

@@ -133,8 +133,8 @@ func (n *Node) recover() {
 	if n.role != Recovering || !r.planned || n.log.last.Less(r.target) || n.stored < n.log.base.Index {
 		return
 	}
-	if n.inherited > n.log.last.Index {
-		n.contradict(n.state.Term) // the store has applied entries that no log has
+	if n.inherited > n.log.last.Index && Era(n.state.Term) > Era(n.log.last.Term) {
+		n.conflict = Overridden // the store has applied entries that the override has given up
 		return
 	}
 	n.role = Follower
