@@ -194,7 +194,7 @@ func TestAFullStoreAppliesWhatItTookAndFreesDays(t *testing.T) {
 		for i := range 300 {
 			applyAtOnce(t, m.store, deletion(m.store, meter(i), math.MinInt64, math.MaxInt64))
 		}
-		settle()
+		leaveAlone()
 		if m.readDay(1, "*", m.samples[1]); !m.store.Full() || m.store.Durable() == m.store.Applied() {
 			t.Fatal("the disk is not full")
 		}

@@ -74,8 +74,8 @@ func (m *meters) restore(days int) {
 	}
 }
 
-// settle leaves the store alone until it has nothing more to do.
-func settle() {
+// leaveAlone waits until the store has nothing more to do.
+func leaveAlone() {
 	time.Sleep(20 * tickInterval)
 	synctest.Wait()
 }
@@ -166,7 +166,7 @@ func TestARestoreEndsInASegmentForEachDay(t *testing.T) {
 		const days = 400
 		m := newMeters(t, 16, periodOf(piece.Range{Start: epoch, End: epoch}).within(1).start()-160*day, Options{Memory: 2 << 20})
 		m.restore(days)
-		settle()
+		leaveAlone()
 		m.requireDailySegments(0, days)
 		now := m.disk.tally()
 		t.Logf("it wrote %.1f times what it holds, and peaked at %.2f",
@@ -178,7 +178,7 @@ func TestARestoreEndsInASegmentForEachDay(t *testing.T) {
 		must(apply(m.store, CutoffCommand(m.first+day)))
 		must(apply(m.store, PurgeCommand(m.first+day)))
 		must(apply(m.store, deletion(m.store, `{phase="1"}`, m.first+200*day, m.first+201*day-1)))
-		settle()
+		leaveAlone()
 		if after := m.disk.tally(); after.writtenSamples-now.writtenSamples > now.samples/days || after.samples >= now.samples {
 			t.Errorf("an expiry and the edit of a day changed %+v to %+v", now, after)
 		}
@@ -189,7 +189,7 @@ func TestARestoreEndsInASegmentForEachDay(t *testing.T) {
 func oneGiant(t *testing.T, count, days int) *meters {
 	m := newMeters(t, count, epoch, Options{Version3: never})
 	m.restore(days)
-	settle()
+	leaveAlone()
 	if v := m.store.view.Load(); len(v.Segments) != 1 || v.Version != 2 {
 		t.Fatalf("there are %d segments, of version %d", len(v.Segments), v.Version)
 	}
@@ -207,7 +207,7 @@ func TestTenThousandSmallDaysShareSegments(t *testing.T) {
 				flush(t, s)
 			}
 		}
-		settle()
+		leaveAlone()
 		if n := len(s.view.Load().Segments); n > maxSegments || n < maxSegments/2 {
 			t.Errorf("there are %d segments", n)
 		}
@@ -304,7 +304,7 @@ func TestColocatedSeriesAreReadAlone(t *testing.T) {
 
 		m.reopen(Options{Colocate: filterFor(`{plan="p08"}`)})
 		share(m.store, "p08") // while the day is being divided anew
-		settle()
+		leaveAlone()
 		requireColocated("p08", "p07")
 
 		// A peer with other selectors takes the files as they are.
@@ -322,11 +322,11 @@ func TestAStoreKeepsTheLastReleasesFormatUntilItsPeersKnowTheNew(t *testing.T) {
 		m := oneGiant(t, 20, 10)
 		agreed := time.Now().Add(time.Hour)
 		m.reopen(Options{Colocate: filterFor(`{phase="1"}`), Version3: func() bool { return time.Now().After(agreed) }})
-		settle()
+		leaveAlone()
 		if data := must(m.store.readManifest()); !strings.HasPrefix(string(data), manifestMagic+"\x02\x00\x00\x00{") {
 			t.Fatalf("the manifest begins with %.20q", data)
 		}
-		settle()
+		leaveAlone()
 		// A replica that starts does not know at once what was agreed.
 		m.reopen(Options{Version3: never})
 		v := m.store.view.Load()

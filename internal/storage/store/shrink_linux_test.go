@@ -84,7 +84,7 @@ func TestASegmentOfMonthsIsDividedWithinTheFreeSpace(t *testing.T) {
 		s = must(Open(dir, testID, Options{FS: d, Memory: 2 << 20, Version3: agreed.Load}))
 		whole := must(s.Snapshot())
 		agreed.Store(true)
-		settle()
+		leaveAlone()
 		if segments := s.view.Load().Segments; !hasMoved(segments) {
 			t.Fatalf("no front has moved, of %d segments", len(segments))
 		}
@@ -95,7 +95,7 @@ func TestASegmentOfMonthsIsDividedWithinTheFreeSpace(t *testing.T) {
 			check(t, Restore(copied, testDir, testID, io.NewSectionReader(snapshot, 0, snapshot.Size)))
 			copies = append(copies, openStore(t, Options{FS: copied}))
 		}
-		settle()
+		leaveAlone()
 		for _, store := range append(copies, s) {
 			holds(t, store, m)
 			if scrubAll(t, store); store.Stats().DamagedFiles > 0 {
@@ -112,7 +112,7 @@ func TestASegmentOfMonthsIsDividedWithinTheFreeSpace(t *testing.T) {
 		whole.Close()
 		begun.Close()
 		reopen()
-		settle()
+		leaveAlone()
 		holds(t, s, m)
 		if n, peak := len(s.view.Load().Segments), d.peak.Load(); n != days-1 || peak > held*11/10 {
 			t.Errorf("%d bytes lie in %d segments, and took %d on the way", held, n, peak)
