@@ -268,25 +268,37 @@ func (l *layout) packs(yield func(job) bool) bool {
 	}
 	var cheapest []*segmentFile
 	cost := func(segments []*segmentFile) int64 { return sizeOf(segments) / int64(len(segments)-1) }
-	for level := 0; level <= topLevel && cheapest == nil || level <= 1; level++ {
-		within := make(map[place][]*segmentFile)
-		var places []place // in order, so that the choice does not depend on the map's
-		for _, g := range l.groups {
-			if g.level <= level {
-				at := place{g.within(level), g.half}
-				within[at], places = append(within[at], g.segments...), append(places, at)
-			}
-		}
-		for _, at := range places {
-			segments := within[at]
-			// The result is well below what splits would undo.
-			if len(segments) > 1 && sizeOf(segments) <= l.longBytes()/2 &&
-				(cheapest == nil || cost(segments) < cost(cheapest)) {
-				cheapest = segments
+	for level := 1; level <= topLevel && cheapest == nil; level++ {
+		for _, g := range l.groupsAt(level) {
+			// Splits must not undo it. So the result is well below their limit, and has nothing beneath it.
+			mayPack := len(g.segments) > 1 && sizeOf(g.segments) <= l.longBytes()/2 && g.below == 0
+			if mayPack && (cheapest == nil || cost(g.segments) < cost(cheapest)) {
+				cheapest = g.segments
 			}
 		}
 	}
 	return l.offer(yield, pack, cheapest)
+}
+
+// groupsAt returns the groups that there would be if those of the lower levels were joined at this one.
+func (l *layout) groupsAt(level int) []*group {
+	joined := make(map[place]*group)
+	for _, g := range l.groups {
+		if g.level > level {
+			continue
+		}
+		at := place{g.within(level), g.half}
+		if joined[at] == nil {
+			joined[at] = &group{place: at}
+		}
+		joined[at].segments = append(joined[at].segments, g.segments...)
+	}
+	for _, g := range joined {
+		if undivided := joined[place{g.period, half{}}]; undivided != nil && undivided != g {
+			undivided.below += samplesOf(g.segments)
+		}
+	}
+	return slices.SortedFunc(maps.Values(joined), comparePlaces)
 }
 
 // colocations divides the days that were written under another Options.Colocate, or none.
