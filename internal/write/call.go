@@ -107,7 +107,8 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	}
 	defer memory.Release()
 	header := wire.WriteRequest{Kind: c.queue.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
-	message, sent := c.encode(header, size)
+	room := newBuffer(wire.WriteHeaderBytes + size)
+	message, sent := c.encode(header, room.Bytes)
 	if len(sent) == 0 {
 		return true, nil
 	}
@@ -122,6 +123,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		c.uncertain = true
 		return false, ctx.Err()
 	}
+	defer recycle(room)
 	switch reply.Outcome {
 	case wire.Saved:
 		c.conclude(message, sent, reply)
@@ -141,10 +143,10 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	}
 }
 
-// reserve pays for a batch, and for a reply that refuses all of it. It must not join the
+// reserve pays for the buffer of a batch, and for a reply that refuses all of it. It must not join the
 // ledger's queue, where new requests wait for the memory that this call will free.
 func (c *call) reserve(size int) (*flow.Reservation, error) {
-	bytes := int64(2*size + workerBytes)
+	bytes := int64(3*size + workerBytes)
 	memory, err := c.server.cfg.Ledger.Reserve(flow.Work, bytes)
 	if err != nil {
 		return c.server.lastResort.Reserve(flow.Work, bytes)

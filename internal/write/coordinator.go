@@ -143,7 +143,7 @@ func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, p
 		err = r.wait(ctx)
 	}
 	if err == nil {
-		recycleItems(r)
+		recycle(r.items.Swap(nil))
 		err = c.nameRefusals(r)
 	}
 	if err != nil {

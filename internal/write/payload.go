@@ -33,10 +33,10 @@ func (c *call) measure() int {
 	return min(size, c.server.callBytes)
 }
 
-// encode returns a message with as many items as fit size, and the spans that it has reached.
+// encode returns a message with as many items as fit room, and the spans that it has reached.
 // It returns no spans if all their requests are over.
-func (c *call) encode(header wire.WriteRequest, size int) (message []byte, sent []sentSpan) {
-	message = header.Append(make([]byte, 0, wire.WriteHeaderBytes+size))
+func (c *call) encode(header wire.WriteRequest, room []byte) (message []byte, sent []sentSpan) {
+	message = header.Append(room[:0:len(room)])
 	c.attempts++
 	for i := range c.spans {
 		if i%warmSpans == 0 {

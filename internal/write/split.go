@@ -41,7 +41,7 @@ type splitter struct {
 	data   []byte
 	drafts []draft
 	keys   keyList
-	// The items of single samples get their IDs in groups.
+	// The items of single samples get their IDs and shards in groups.
 	ids     *vector.IDGroup
 	unnamed [vector.IDLanes]unnamedItem
 	// sizes holds the bytes of each shard's items, and spans counts those that have any.
@@ -53,12 +53,12 @@ type splitter struct {
 // A draft is an item in a splitter's data.
 type draft struct{ shard, size uint32 }
 
-// An unnamedItem lacks its ID in a splitter's data, and in its keys if those are kept.
-type unnamedItem struct{ at, key int }
+// An unnamedItem lacks its shard, and its ID in a splitter's data and kept keys.
+type unnamedItem struct{ at, draft, key int }
 
 func newSplitter(hasher series.Hasher, placement series.Placement) *splitter {
 	return &splitter{
-		hasher: hasher, placement: placement, ids: vector.NewIDGroup(hasher),
+		hasher: hasher, placement: placement, ids: vector.NewIDGroup(hasher, placement),
 		sizes: make([]uint32, placement.Shards), next: make([]uint32, placement.Shards),
 	}
 }
@@ -100,9 +100,9 @@ func (s *splitter) add(key series.Key, samples *chunk.Samples) (more bool) {
 	case key.Generated():
 		s.refuse(key, *samples, reasonReserved)
 	case tidy && len(samples.Times) == 1:
-		s.unnamed[s.ids.Len()] = unnamedItem{at: len(s.data), key: len(s.keys.entries)}
+		s.unnamed[s.ids.Len()] = unnamedItem{at: len(s.data), draft: len(s.drafts), key: len(s.keys.entries)}
 		s.ids.Add(key)
-		s.addItem(s.placement.Shard(key), batch.AppendSample(s.data, id, samples.Times[0], samples.Values[0]))
+		s.addItem(0, batch.AppendSample(s.data, id, samples.Times[0], samples.Values[0]))
 	case tidy:
 		id = s.hasher.ID(key)
 		s.addRising(id, key, *samples, true)
@@ -121,10 +121,12 @@ func (s *splitter) add(key series.Key, samples *chunk.Samples) (more bool) {
 	return s.err == nil && !s.memory.isNearlySpent()
 }
 
-// nameItems fills in the IDs that were left out.
+// nameItems fills in the IDs and shards that were left out.
 func (s *splitter) nameItems() {
-	for i, id := range s.ids.Finish() {
-		item := s.unnamed[i]
+	ids, shards := s.ids.Finish()
+	for i, id := range ids {
+		item := &s.unnamed[i]
+		s.drafts[item.draft].shard = uint32(shards[i])
 		id.Append(s.data[item.at:item.at])
 		if s.keepsKeys {
 			s.keys.entries[item.key].id = id
@@ -219,16 +221,18 @@ func (s *splitter) addItem(shard int, data []byte) {
 		s.unpaid += spanBytes
 	}
 	s.data, s.drafts = data, append(s.drafts, draft{uint32(shard), uint32(size)})
-	s.sizes[shard] += uint32(size)
 }
 
 // sortItems returns the items in a stable order by shard.
 func (s *splitter) sortItems() *flow.Buffer {
+	for _, d := range s.drafts {
+		s.sizes[d.shard] += d.size
+	}
 	var start uint32
 	for shard, size := range s.sizes {
 		s.next[shard], start, s.spans = start, start+size, s.spans+int(min(size, 1))
 	}
-	items := newItems(len(s.data))
+	items := newBuffer(len(s.data))
 	sorted, rest := items.Bytes, s.data
 	for _, d := range s.drafts {
 		copy(sorted[s.next[d.shard]:], rest[:d.size])
@@ -236,21 +240,4 @@ func (s *splitter) sortItems() *flow.Buffer {
 		rest = rest[d.size:]
 	}
 	return items
-}
-
-// newItems returns a buffer of the given length, which is pooled if it is small enough.
-func newItems(size int) *flow.Buffer {
-	if size > flow.MaxBuffer {
-		return &flow.Buffer{Bytes: make([]byte, size)}
-	}
-	items := flow.NewBuffer(size)
-	items.Bytes = items.Bytes[:size]
-	return items
-}
-
-// recycleItems is for a request that is saved. After a failure, a call may still be reading its items.
-func recycleItems(r *request) {
-	if items := r.items.Swap(nil); items != nil && len(items.Bytes) <= flow.MaxBuffer {
-		items.Release()
-	}
 }

@@ -25,6 +25,7 @@ func main() {
 		avx2Loops()
 		prefetchLoop()
 		sipHashLoop()
+		xxHashLoop()
 	case "synthetic":
 		waveLoop()
 	default:

@@ -78,3 +78,6 @@ func prefetch(b []byte)
 
 //go:noescape
 func sipHashAVX512(hashes *[2][16]uint64, words [][16]uint64, counts *[16]uint64, k0 uint64, k1 uint64)
+
+//go:noescape
+func xxHashAVX512(hashes *[16]uint64, words [][16]uint64, sizes *[16]uint64, half int)

@@ -13,20 +13,24 @@ const (
 	maxLaneKey = 511
 )
 
-// An IDGroup gives several keys their IDs at once. With AVX-512 that takes a third of the time of Hasher.ID.
+// An IDGroup gives several keys their IDs and shards at once. With AVX-512 that takes half the time of one by one.
 type IDGroup struct {
-	hasher series.Hasher
-	keys   int
-	// words holds a row for each word of the keys, of which rows are in use. counts says how many each key has.
-	words  [maxLaneKey/8 + 1][IDLanes]uint64
-	rows   int
-	counts [IDLanes]uint64
-	// A key without words has its ID here already.
-	ids [IDLanes]series.ID
+	hasher    series.Hasher
+	placement series.Placement
+	keys      int
+	// words holds a row for each word of the keys, of which rows are in use. Each key has counts words and sizes bytes.
+	words         [maxLaneKey/8 + 1][IDLanes]uint64
+	rows          int
+	counts, sizes [IDLanes]uint64
+	// A key without words has its results here already. So has any, for its shard, if a label places it.
+	ids    [IDLanes]series.ID
+	shards [IDLanes]int
 }
 
 // NewIDGroup returns an empty group.
-func NewIDGroup(hasher series.Hasher) *IDGroup { return &IDGroup{hasher: hasher} }
+func NewIDGroup(hasher series.Hasher, placement series.Placement) *IDGroup {
+	return &IDGroup{hasher: hasher, placement: placement}
+}
 
 // Len returns the number of keys in the group.
 func (g *IDGroup) Len() int { return g.keys }
@@ -36,8 +40,11 @@ func (g *IDGroup) Add(key series.Key) {
 	lane, size := g.keys%IDLanes, len(key)
 	g.keys++
 	if size < 8 || size > maxLaneKey || !UsesAVX512() {
-		g.ids[lane], g.counts[lane] = g.hasher.ID(key), 0
+		g.ids[lane], g.shards[lane], g.counts[lane] = g.hasher.ID(key), g.placement.Shard(key), 0
 		return
+	}
+	if g.placement.By != "" {
+		g.shards[lane] = g.placement.Shard(key)
 	}
 	// The last word has the bytes that are left over, and the length.
 	rows := g.words[:size/8+1]
@@ -45,22 +52,42 @@ func (g *IDGroup) Add(key series.Key) {
 	for i := 0; len(key) >= 8 && i < len(rows); i, key = i+1, key[8:] {
 		rows[i][lane] = binary.LittleEndian.Uint64(key)
 	}
-	g.counts[lane], g.rows = uint64(len(rows)), max(g.rows, len(rows))
+	g.counts[lane], g.sizes[lane], g.rows = uint64(len(rows)), uint64(size), max(g.rows, len(rows))
 }
 
-// Finish empties the group, and returns the IDs of its keys. They are valid until the next Add.
-func (g *IDGroup) Finish() []series.ID {
-	ids := g.ids[:g.keys]
+// Finish empties the group, and returns the IDs and shards of its keys. They are valid until the next Add.
+func (g *IDGroup) Finish() (ids []series.ID, shards []int) {
 	if g.rows > 0 {
-		var hashes [2][IDLanes]uint64
-		k0, k1 := g.hasher.Secret()
-		sipHashAVX512(&hashes, g.words[:g.rows], &g.counts, k0, k1)
-		for lane := range ids {
-			if g.counts[lane] > 0 {
-				ids[lane] = series.ID{Lo: hashes[0][lane], Hi: hashes[1][lane]}
-			}
+		g.finishIDs()
+	}
+	if g.rows > 0 && g.placement.By == "" {
+		g.finishShards()
+	}
+	ids, shards = g.ids[:g.keys], g.shards[:g.keys]
+	g.keys, g.rows = 0, 0
+	return ids, shards
+}
+
+func (g *IDGroup) finishIDs() {
+	var hashes [2][IDLanes]uint64
+	k0, k1 := g.hasher.Secret()
+	sipHashAVX512(&hashes, g.words[:g.rows], &g.counts, k0, k1)
+	for lane, count := range g.counts[:g.keys] {
+		if count > 0 {
+			g.ids[lane] = series.ID{Lo: hashes[0][lane], Hi: hashes[1][lane]}
 		}
 	}
-	g.keys, g.rows = 0, 0
-	return ids
+}
+
+// finishShards does what series.Key.Shard does.
+func (g *IDGroup) finishShards() {
+	var hashes [IDLanes]uint64
+	for half := range 2 {
+		xxHashAVX512(&hashes, g.words[:(g.rows+3)&^3], &g.sizes, half)
+	}
+	for lane, count := range g.counts[:g.keys] {
+		if count > 0 {
+			g.shards[lane] = int(hashes[lane] % uint64(g.placement.Shards))
+		}
+	}
 }

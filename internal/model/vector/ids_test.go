@@ -8,23 +8,29 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-func TestAGroupGivesTheHashersIDs(t *testing.T) {
+func TestAGroupGivesTheSameIDsAndShards(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random, hasher := rand.New(source), series.NewHasher("cluster")
-	group := NewIDGroup(hasher)
-	for size := range maxLaneKey + 20 {
-		var want []series.ID
-		for lane := range 1 + size%IDLanes {
-			key := make(series.Key, size)
-			if lane > 0 {
-				key = make(series.Key, random.IntN(maxLaneKey+20))
+	for _, placement := range []series.Placement{{Shards: 1<<31 - 1}, {Shards: 800, By: "a"}} {
+		group := NewIDGroup(hasher, placement)
+		for size := range maxLaneKey + 20 {
+			var wantIDs []series.ID
+			var wantShards []int
+			for lane := range 1 + size%IDLanes {
+				key := make(series.Key, size)
+				if lane > 0 {
+					key = make(series.Key, random.IntN(maxLaneKey+20))
+				}
+				_, _ = source.Read(key)
+				if lane%3 == 1 {
+					copy(key, "a\x00b\x00")
+				}
+				group.Add(key)
+				wantIDs, wantShards = append(wantIDs, hasher.ID(key)), append(wantShards, placement.Shard(key))
 			}
-			_, _ = source.Read(key)
-			group.Add(key)
-			want = append(want, hasher.ID(key))
-		}
-		if got := group.Finish(); !slices.Equal(got, want) {
-			t.Fatalf("with a first key of %d bytes: got %x, want %x", size, got, want)
+			if ids, shards := group.Finish(); !slices.Equal(ids, wantIDs) || !slices.Equal(shards, wantShards) {
+				t.Fatalf("with a first key of %d bytes: got %x and %v, want %x and %v", size, ids, shards, wantIDs, wantShards)
+			}
 		}
 	}
 }
