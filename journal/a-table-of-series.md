@@ -1,3 +1,5 @@
+Replaced by [A segment for each day](a-segment-for-each-day.md) in what becomes of finished days, and by [An empty day needs no check](empty-days-need-no-check.md) in random order.
+
 # A key is written once
 
 The first store wrote every key again with each seal. At a Kestrel node's 1.9 million series the keys filled the head (its samples in memory, now called the memtable). So the head was sealed into a file after every five minutes of data: 390 MB for 16 MB of samples.

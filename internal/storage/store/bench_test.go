@@ -314,8 +314,8 @@ func BenchmarkAllTime(b *testing.B) {
 			for i := range f.ids {
 				f.add(i, m == 0, m, dayMinutes / *benchStep)
 			}
+			f.await()
 		}
-		f.await()
 		check(b, f.store.Flush(b.Context()))
 	})
 	before, _, _ := usage()
