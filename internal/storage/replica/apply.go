@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,9 @@ func (s *session) feedApplier() {
 		idle := a.pending.Load() == 0
 		if idle {
 			a.fed = s.store.Load().Applied() // a refill may have moved it either way
+			for _, p := range s.rounds.takeThrough(a.fed) {
+				p.done <- result{err: errRefilled}
+			}
 		}
 		needed := s.node.Needed()
 		if s.trimming.damaged == a.fed+1 {
@@ -77,17 +81,27 @@ func (s *session) feedApplier() {
 			return
 		}
 		a.fed += uint64(len(entries))
-		count := 0
-		for count < len(s.rounds.waiting) && s.rounds.waiting[count].position.Index <= a.fed {
-			count++
-		}
-		if leader := s.node.Leader(); count > 0 && leader != s.self && leader != raft.None {
+		proposals := s.rounds.takeThrough(a.fed)
+		if leader := s.node.Leader(); len(proposals) > 0 && leader != s.self && leader != raft.None {
 			s.node.Greet(leader) // to hear that it knows of the commit too
 		}
 		a.pending.Add(1)
-		a.tasks <- task{entries: entries, proposals: s.rounds.waiting[:count:count]}
-		s.rounds.waiting = append([]*proposal(nil), s.rounds.waiting[count:]...)
+		a.tasks <- task{entries: entries, proposals: proposals}
 	}
+}
+
+// takeThrough removes the waiting proposals up to an index, and returns them.
+func (r *rounds) takeThrough(index uint64) []*proposal {
+	count := 0
+	for count < len(r.waiting) && r.waiting[count].position.Index <= index {
+		count++
+	}
+	if count == 0 {
+		return nil
+	}
+	taken := r.waiting[:count:count]
+	r.waiting = slices.Clone(r.waiting[count:])
+	return taken
 }
 
 // applyTasks is the applier's goroutine.
@@ -117,6 +131,8 @@ func (s *session) applyBatch(t task) {
 		outcome, ok := s.apply(e)
 		for ok && len(t.proposals) > 0 && t.proposals[0].position.Index <= e.Index {
 			switch p := t.proposals[0]; {
+			case p.position.Index < e.Index: // a refill has passed over it, so nobody knows whose entry that was
+				p.done <- result{err: errRefilled}
 			case p.position != e.Position:
 				p.done <- result{outcome: wire.NotLeader} // another leader's entry has its place
 			case outcome.Unsure:

@@ -60,6 +60,8 @@ func (s *session) lendSnapshot(ctx context.Context, to int, req snapshotRequest)
 	source := s.store.Load()
 	source.Suspect(req.Damaged, "a peer's copy of it did not match its checksum")
 	switch {
+	case s.view.Load().Lost: // an override may be about to give up what its store holds
+		return errors.New("this replica has lost its log")
 	case source.Applied() < req.Needed:
 		return errors.New("this replica is behind too")
 	case req.Sound && source.Stats().DamagedFiles > 0:

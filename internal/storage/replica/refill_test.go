@@ -3,8 +3,15 @@ package replica
 import (
 	"maps"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 func TestARefillResumes(t *testing.T) {
@@ -78,5 +85,32 @@ func TestAFullDiskGivesUpItsStoreOnlyForAWholeOne(t *testing.T) {
 		if trace := s.trace.String(); s.live(A).damages.Load() == 0 || !strings.Contains(trace, "no room for two stores") {
 			s.t.Error("there was no damage, or room for two stores")
 		}
+	})
+}
+
+// A writer that is told that its entry was not saved sends it again as new, past any deletion.
+func TestAWriteThatARefillPassesOverDoesNotUndoADeletion(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		leader, second, _ := s.leader()
+		session := s.live(leader).session.Load()
+		before := session.view.Load().Commit.Index
+		s.machines[leader].intercept(func(op errorfs.Op) error {
+			isDue := session.view.Load().Commit.Index > before && session.store.Load().Applied() == before
+			if isDue && op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/log/") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		later := point{"x", 2000}
+		var writer sync.WaitGroup
+		writer.Go(func() { _, _ = s.writers[0].Write(s.t.Context(), []write.Series{later.with(2)}) }) // it may fail
+		s.expect(values{x: 1, later: 2}, second, leader)
+		if s.count(wire.Snapshot) == 0 {
+			s.t.Fatal("the leader was not refilled")
+		}
+		s.must(s.writers[1].Delete(s.t.Context(), deletion("x", 2000, 2000)))
+		writer.Wait()
+		s.expect(values{x: 1}, A, B, C)
 	})
 }

@@ -65,6 +65,13 @@ func (s *schedule) loseTwo() {
 	}
 	s.recover()
 	s.awaitEqual(func(*reading) bool { return true })
+	// An override keeps what a log has. It sets aside a store that a refill or a mend has put ahead of all logs.
+	s.await("caught up with its store", func() bool {
+		return !slices.ContainsFunc(s.machines[:], func(m *machine) bool {
+			session := m.replica.session.Load()
+			return session.view.Load().Commit.Index < max(session.store.Load().Applied(), session.store.Load().Mended())
+		})
+	})
 	order := s.random.Perm(raft.Size)
 	survivor, first, second := order[0], order[1], order[2]
 	s.note("lose two", "survivor", letter(survivor))

@@ -95,7 +95,7 @@ func (s *schedule) calm() {
 // isSilent reports whether a replica's faults may keep it from answering a peer.
 func (s *schedule) isSilent(replica int) bool {
 	r, m := s.live(replica), s.machines[replica]
-	if r == nil || (m.full || m.size > 0) && r.session.Load().ctx.Err() != nil { // it may have no room for a new store
+	if r == nil || s.isAiling(replica) && r.session.Load().ctx.Err() != nil { // its disk may not close, or not open
 		return true
 	}
 	return m.faults.hung.isOn() || m.faults.failing.Load() ||
@@ -156,12 +156,12 @@ func (s *schedule) endure() {
 	}
 }
 
-// mustWaitFor reports whether the peers of a replica may wait for it. Either it is silent, and they say that they
-// wait. Or one of them is fenced, and the replica is as good as down for the lift: its faults keep it from
+// mustWaitFor reports whether the peers of a replica may wait for it. Either it is silent, and the shard says that it
+// waits. Or one of them is fenced, and the replica is as good as down for the lift: its faults keep it from
 // catching up, or its log has no room even for the lift and an election.
 func (s *schedule) mustWaitFor(sick int) bool {
 	peers := raft.Peers(sick)
-	if s.isSilent(sick) && (s.status(peers[0]).Blocked || s.status(peers[1]).Blocked) {
+	if s.isSilent(sick) && (s.status(A).Blocked || s.status(B).Blocked || s.status(C).Blocked) {
 		return true
 	}
 	r, m := s.live(sick), s.machines[sick]
