@@ -120,10 +120,11 @@ func (d *delivery) poll() (*flow.Buffer, error) {
 	return nil, d.outcome
 }
 
-func (d *delivery) done(frame *flow.Buffer) {
+func (d *delivery) done(frame *flow.Buffer, smooth bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.outcome == nil {
+		d.window.Smooth = smooth
 		d.window.Consume(cap(frame.Bytes), false, time.Now())
 	}
 	if d.need > 0 { // that frame may need the whole window, so poll must grant this part too

@@ -129,6 +129,7 @@ func (in *input) releaseFrame() {
 	if in.last != nil {
 		in.rest.After.Set(in.last.Position())
 	}
+	in.primary.window.Smooth = in.run.isSmooth()
 	in.primary.window.Consume(cap(in.frame.Bytes), in.starved, time.Now())
 	in.run.pump.Release(in.frame)
 	in.frame, in.last = nil, nil

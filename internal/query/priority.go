@@ -18,6 +18,7 @@ func (r *Result) tellBrake(frame *flow.Buffer, err error) {
 	case frame != nil:
 		if r.taken += len(frame.Bytes); r.taken > largeBytes {
 			r.heldTo = r.engine.brake.Take(len(frame.Bytes))
+			r.isYielding.Store(!r.heldTo.IsZero())
 		}
 	case errors.Is(err, io.EOF) && r.isSmallQuery():
 		r.engine.brake.Served()
@@ -45,6 +46,13 @@ func (r *Result) awaitBrake(ctx context.Context) error {
 	case <-r.ctx.Done():
 		return context.Cause(r.ctx)
 	}
+}
+
+// isSmooth reports whether the run's reader wants small frames, as that of a yielding result does. The run
+// then asks the same of its inputs, so no tier works in bursts. A computed result may be small for a large input.
+func (r *run) isSmooth() bool {
+	credit, _ := r.out.Credit().State()
+	return r.env == nil && credit.Frame <= flow.SmoothFrame
 }
 
 // LargeResultRate returns the bytes a second that large results may take together, or zero while they need not yield.

@@ -46,7 +46,8 @@ type Result struct {
 
 	taken  int       // bytes; belongs to Next
 	heldTo time.Time // likewise
-	isHeld atomic.Bool
+	// isYielding says that the brake sets its rate, and isHeld that Next waits for that now.
+	isYielding, isHeld atomic.Bool
 }
 
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
@@ -115,7 +116,7 @@ func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
 }
 
 // Done gives a frame back, from any goroutine and in any order. Until then it counts against the result's window.
-func (r *Result) Done(frame *flow.Buffer) { r.delivery.Load().done(frame) }
+func (r *Result) Done(frame *flow.Buffer) { r.delivery.Load().done(frame, r.isYielding.Load()) }
 
 // Close cancels the query if it still runs, and frees its memory.
 func (r *Result) Close() {

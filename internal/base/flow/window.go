@@ -22,6 +22,9 @@ const SteadyWindow = 64 << 10
 // maxBurst keeps the credit that is held back small beside what a long link has in flight.
 const maxBurst = 1 << 20
 
+// SmoothFrame is the largest frame of a smooth window.
+const SmoothFrame = 64 << 10
+
 // WindowLimits bound a Window.
 type WindowLimits struct {
 	Floor, Max int
@@ -39,6 +42,9 @@ type WindowLimits struct {
 type Window struct {
 	// Grant sends each grant but the first. The owner sets it.
 	Grant func(Grant)
+	// Smooth makes the window ask for small frames, and grant credit for each. That costs more wake-ups.
+	// But a sender answers a grant all at once, and whatever shares its core or its link waits behind that.
+	Smooth bool
 
 	account *Account
 	limits  WindowLimits
@@ -97,7 +103,7 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) {
 // frames can grow no more, they go in bursts. A window that is still growing needs
 // every grant early.
 func (w *Window) burst() int {
-	if w.frame < w.limits.MaxFrame || w.total < 2*w.size {
+	if w.Smooth || w.frame < w.limits.MaxFrame || w.total < 2*w.size {
 		return w.frame
 	}
 	return max(w.frame, min(w.size/3, maxBurst))
@@ -132,6 +138,9 @@ func (w *Window) resize(target int) Grant {
 	// whenever the receiver has run dry with no grant due.
 	target = min(target, w.size)
 	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, SteadyWindow/2))), w.limits.MaxFrame)
+	if w.Smooth {
+		w.frame = min(w.frame, SmoothFrame)
+	}
 	grant := Grant{Bytes: w.size - w.outstanding, Frame: w.frame}
 	w.outstanding, w.consumed = w.size, 0
 	return grant

@@ -39,6 +39,7 @@ type Brake struct {
 // NewBrake returns a query server's Brake, which from now on also answers those of the others.
 func NewBrake(t *topology.Topology, self *topology.Node, network wire.Network, seed uint64) *Brake {
 	b := &Brake{topology: t, self: self, network: network, random: rand.New(rand.NewPCG(seed, 0))}
+	b.machine.Shards = t.Shards
 	b.ctx, b.stop = context.WithCancel(context.Background())
 	Serve(network, func() Load {
 		b.mu.Lock()
@@ -65,7 +66,7 @@ func (b *Brake) Served() {
 	}
 }
 
-// Take counts a frame of a large result, and returns the time before which that result must take no other.
+// Take is Machine.Take, now.
 func (b *Brake) Take(bytes int) (next time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -92,7 +93,7 @@ func (b *Brake) watch(p *panel) {
 	for _, m := range p.members {
 		b.workers.Go(func() { b.call(ctx, m) })
 	}
-	for watching := true; watching && sleep(ctx, time.Until(NextReview(time.Now()))); {
+	for watching := true; watching && sleep(ctx, untilReview(time.Now())); {
 		b.mu.Lock()
 		now := time.Now()
 		b.machine.Review(now, p.delay(now))

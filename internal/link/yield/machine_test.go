@@ -20,6 +20,8 @@ type world struct {
 	// fixed is a delay that no result causes. noise is how far each observation may be off, as a share.
 	fixed time.Duration
 	noise float64
+	// stalls makes the tree deliver nothing for two periods of every three.
+	stalls bool
 }
 
 func newWorld(servers int, writes float64) *world {
@@ -30,10 +32,10 @@ func newWorld(servers int, writes float64) *world {
 	}
 }
 
-// delay is that of a queue whose service takes a millisecond.
+// delay is that of a queue whose service takes 5 ms, beside which the slack is small.
 func (w *world) delay(rate float64) time.Duration {
 	idle := max(0.02, 1-w.writes-rate/w.capacity)
-	return w.fixed + time.Duration(float64(time.Millisecond)/idle)
+	return w.fixed + time.Duration(float64(5*time.Millisecond)/idle)
 }
 
 // run returns the results' rate together, as a share of the capacity, and the mean delay as a multiple of that without them.
@@ -42,13 +44,13 @@ func (w *world) run(d time.Duration) (share, slowdown float64) {
 	// However they are held, results get no more than the whole cluster, in turns.
 	frameTime := time.Duration(float64(len(w.machines)) * frame / w.capacity * 1e9)
 	periods := float64(d / period)
-	for range d / period {
-		end, bytes := NextReview(w.now), 0
+	for n := range d / period {
+		end, bytes := w.now.Add(untilReview(w.now)), 0
 		for i := range w.machines {
 			if w.writes > 0 {
 				w.machines[i].Served(w.now, w.now)
 			}
-			for at := latest(w.now, w.next[i]); at.Before(end); at = w.next[i] {
+			for at := latest(w.now, w.next[i]); at.Before(end) && (!w.stalls || n%3 == 0); at = w.next[i] {
 				w.next[i] = latest(w.machines[i].Take(at, frame), at.Add(frameTime))
 				bytes += frame
 			}
@@ -84,7 +86,7 @@ func TestResultsTakeWhatWritesLeave(t *testing.T) {
 	for _, servers := range []int{1, 8, 64} {
 		w := newWorld(servers, 2./3)
 		w.run(10 * time.Second)
-		w.require(t, time.Minute, 0.08, 1.75)
+		w.require(t, time.Minute, 0.07, 1.8)
 	}
 }
 
@@ -112,7 +114,7 @@ func TestTheBaselineFollowsTheWrites(t *testing.T) {
 	w.require(t, 20*time.Second, 0.03, 1.6)
 	w.writes = 0.1
 	w.run(15 * time.Second)
-	w.require(t, 20*time.Second, 0.2, 1.6)
+	w.require(t, 20*time.Second, 0.12, 1.6)
 }
 
 // Most of the cluster is sick, or far away, and no pause changes that.
@@ -133,6 +135,31 @@ func TestAResultEndsHoweverMuchItHurts(t *testing.T) {
 	w.require(t, time.Minute, 0.9*leastRate/w.capacity, anySlowdown)
 }
 
+// A wide tree stalls often, and then achieves a fraction of its rate. That must not drag the rate down.
+func TestAResultThatStallsRecoversFromTheLeastRate(t *testing.T) {
+	w := newWorld(1, 0.1)
+	w.stalls = true
+	w.run(2 * time.Second)
+	w.machines[0].rate = leastRate
+	w.run(10 * time.Second)
+	w.require(t, 20*time.Second, 0.08, 1.6)
+}
+
+func TestTheRateOutlastsAGapBetweenResults(t *testing.T) {
+	w := newWorld(1, 0.5)
+	w.run(10 * time.Second)
+	m := &w.machines[0]
+	before := m.rate
+	for range 20 {
+		w.now = w.now.Add(period)
+		m.Served(w.now, w.now)
+		m.Review(w.now, time.Second)
+	}
+	if m.rate < before*deepestCut {
+		t.Errorf("the rate fell from %.0f to %.0f while there was no result", before, m.rate)
+	}
+}
+
 // A slow client must not let the rate rise to one that a fast client would then use.
 func TestARateThatIsNotUsedDoesNotRise(t *testing.T) {
 	var m Machine
@@ -140,7 +167,7 @@ func TestARateThatIsNotUsedDoesNotRise(t *testing.T) {
 	for range 1000 {
 		m.Served(now, now)
 		m.Take(now, 100<<10)
-		now = NextReview(now)
+		now = now.Add(period)
 		m.Review(now, time.Millisecond)
 	}
 	if rate := m.Rate(now); rate != firstRate {

@@ -164,6 +164,7 @@ func (s *session) persistAndPublish() bool {
 	}
 	if len(update.Entries) > 0 {
 		s.synced(began)
+		s.lastSync.Store(&logSync{s.now, s.syncTime})
 	}
 	s.reportProgress()
 	// Readers must know of a commit before the leader does, and so before any writer.
@@ -182,7 +183,6 @@ func (s *session) synced(began time.Time) {
 	s.now = time.Now()
 	s.syncTime = s.now.Sub(began)
 	s.leadership.Synced(s.now, s.syncTime)
-	s.lastSync.Store(&logSync{s.now, s.syncTime})
 }
 
 // due reports whether t has come. If not, the loop wakes then.
