@@ -46,7 +46,6 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}
-	cfg.Brake = yield.NewStorageBrake(n.Topology, n.Self, n.network)
 	server := storage.NewServer(cfg)
 	n.metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{

@@ -36,7 +36,6 @@ type scan struct {
 	source stream.Source // nil until the first Next
 
 	samples, skipped int
-	bytes, paid      int
 	fruitless        int // Progress records in a row
 	progress         stream.Record
 	begun            bool // it has yielded a record
@@ -91,7 +90,6 @@ func (s *scan) Next() (stream.Record, error) {
 			continue // the scan was parked and opened again, and the leaf has had its Edit record
 		}
 		s.begun = true
-		s.yield(len(record))
 		s.samples += record.Summary().Count
 		if record.Kind() != stream.Name || s.req.Keeps(record.Key()) {
 			return record, nil
@@ -100,22 +98,6 @@ func (s *scan) Next() (stream.Record, error) {
 		if s.skipped%4096 == 0 {
 			s.progress = stream.AppendProgress(s.progress[:0], record.Key())
 			return s.progress, nil
-		}
-	}
-}
-
-// yield holds a long scan back. The leaf is told that the wait is not this node's own, so that it tries no spare.
-func (s *scan) yield(bytes int) {
-	const step = 32 << 10
-	if s.bytes += bytes; s.server.cfg.Brake == nil || s.bytes < 4*step || s.bytes-s.paid < step {
-		return
-	}
-	wait := time.Until(s.server.cfg.Brake.Take(s.bytes - s.paid))
-	if s.paid = s.bytes; wait > 0 {
-		select {
-		case <-time.After(wait):
-			s.pump.Starved(wait, time.Now())
-		case <-s.ctx.Done():
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/transport"
-	"kestrelgrid.example/sluice/internal/link/yield"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -30,8 +29,6 @@ type Config struct {
 	// Generator is nil in a cluster without generated series.
 	Generator *synthetic.Generator
 	Log       *slog.Logger
-	// Brake holds back long scans, if it is set.
-	Brake *yield.Brake
 }
 
 // A Server answers the leaves.

@@ -49,13 +49,6 @@ func NewBrake(t *topology.Topology, self *topology.Node, network wire.Network, s
 	return b
 }
 
-// NewStorageBrake returns the Brake of a storage node's long scans, which goes by the node's two peers.
-func NewStorageBrake(t *topology.Topology, self *topology.Node, network wire.Network) *Brake {
-	b := &Brake{topology: t, self: self, network: network, random: rand.New(rand.NewPCG(rand.Uint64(), 0))}
-	b.ctx, b.stop = context.WithCancel(context.Background())
-	return b
-}
-
 // Close ends the calls.
 func (b *Brake) Close() {
 	b.mu.Lock()
@@ -75,10 +68,6 @@ func (b *Brake) Served() {
 
 // Take is Machine.Take, now.
 func (b *Brake) Take(bytes int) (next time.Time) {
-	if b.self.Role != topology.Storage {
-		return time.Time{}
-	}
-	bytes *= b.topology.Shards // the rates are those of a whole result
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.takenAt = time.Now()

@@ -32,15 +32,6 @@ type member struct {
 }
 
 func newPanel(t *topology.Topology, self *topology.Node, random *rand.Rand) *panel {
-	if self.Role == topology.Storage {
-		p := new(panel)
-		for _, peer := range t.Replicas(self.Shard) {
-			if peer != self {
-				p.members = append(p.members, &member{node: peer})
-			}
-		}
-		return p
-	}
 	var storage []*topology.Node
 	for shard := range t.Shards {
 		replicas := t.Replicas(shard)
