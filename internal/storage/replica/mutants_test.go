@@ -165,7 +165,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a write that a refill passes counts as refused": {"TestAWriteThatARefillPassesOverDoesNotUndoADeletion",
 			"apply.go", "range s.rounds.takeThrough(a.fed) {", "range s.rounds.takeThrough(0) {",
 			"case p.position.Index < e.Index:", "case false:"},
-		"a store is lent without its log": {"TestNobodyCopiesAStoreThatHasYetToHearOfAnOverride", "refill_lend.go",
+		"a store is lent without its log": {"TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore", "refill_lend.go",
 			"case s.view.Load().Lost:", "case false:"},
 		"a hold counts time that the replica was down": {"TestALargeStepIsFinalAfterADayOfRunningTime", "retention.go",
 			"hold.For >= holdFor", "s.dueCutoff() > hold.Cutoff"},

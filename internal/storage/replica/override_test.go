@@ -1,12 +1,11 @@
 package replica
 
 import (
+	"encoding/json"
 	"maps"
 	"strings"
 	"testing"
 	"time"
-
-	"kestrelgrid.example/sluice/internal/link/wire"
 )
 
 // override waits until a replica is blocked, and overrides that.
@@ -135,28 +134,19 @@ func TestAStoreAloneFromBeforeAnOverrideIsSetAside(t *testing.T) {
 	})
 }
 
-func TestNobodyCopiesAStoreThatHasYetToHearOfAnOverride(t *testing.T) {
-	for seed := range uint64(6) {
-		inShard(t, options{seed: seed, limits: tinyLimits}, func(s *shard) {
-			s.fill("early", 30)
-			s.must(s.writers[0].Delete(s.t.Context(), deletion("early", 0, 5000)))
-			s.flush(A, B, C) // so that no log has these any more
-			ahead, blank, _ := s.loseWrites()
-			s.start(A, B, C)
-			time.Sleep(2 * maxPause)
-			tell := s.impose(true, func(r route) bool { return r.to == s.machines[ahead].node && r.method == wire.Raft })
-			s.await("blocked", func() bool { return s.status(blank).Blocked })
-			copies := s.count(wire.Snapshot)
-			if reply, err := s.live(blank).override(s.topology.Tier(1)[0], struct{}{}); err != nil || !reply.Taken {
-				s.t.Fatalf("the override gives %+v, %v", reply, err)
+// Its peers may learn only later that an override has given up what that store holds.
+func TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		ahead, blank, behind := s.loseWrites()
+		s.start(A, B, C)
+		s.await("blocked", func() bool { return s.status(blank).Blocked })
+		request, err := json.Marshal(snapshotRequest{ID: 1, Bytes: 100})
+		s.must(err)
+		for source, lends := range map[int]bool{ahead: false, behind: true} {
+			_, err := s.live(source).session.Load().answerSnapshot(s.t.Context(), blank, request)
+			if lends != (err == nil) {
+				s.t.Errorf("%s answers %v, and should lend: %t", letter(source), err, lends)
 			}
-			s.await("copying", func() bool { return s.count(wire.Snapshot) > copies })
-			time.Sleep(time.Second)
-			tell()
-			s.awaitReady(A, B, C)
-			written := s.fill("fresh", 40)
-			written[x] = 1
-			s.expect(written, A, B, C)
-		})
-	}
+		}
+	})
 }

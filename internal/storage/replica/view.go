@@ -78,6 +78,7 @@ func (s *session) publish() {
 			v.away[peer] = s.contacts[peer].err
 		case reachable:
 			answering++
+			status.Override.Term = max(status.Override.Term, v.Override.Term) // the peer may not have heard of it yet
 			if !status.HasDoubtfulStore() {
 				sources = append(sources, peer)
 			}
