@@ -38,6 +38,12 @@ Each row is 300 schedules with that one move added to the harmless ones, with wh
 | An override gave up a peer that had been back for under 2 s, and with it the only good disk. | The first 120 schedules |
 | A store alone, put back from before an override beside a current log, filed samples under other series. Refills then spread that to all three. | 3 of 2,500 |
 | A copied store reported its damage before it had taken the old one's place, and was never mended. | 1 of 3,000 |
+| A store that a mend had put ahead of its log lent no copy until it had caught up. That needed a leader, and the leader needed the replica that asked for the copy. | 2 of 40,000 |
+| A leader that was refilled past its own entry told the writer that the entry was lost. The writer sent it again as new, and so undid a deletion. Commit a9136c6 has the same code. | 1 of 40,000 |
+| A blank replica copied the store of one that had lost its log, and had not yet heard of the override which gave that store up. | 2 of 40,000 |
+
+One finding stays. If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
+at an entry whose term nobody knows. Nothing is deleted, and the manual says so. The move that overrides now waits until each log has caught up with its store.
 
 Some failures were the simulation's own. It took a scrub's time from a replica whose clock was a year off, forbade a scan to show an edit that came while it ran, and upgraded a third replica before its peers had noticed that another had gone back.
 
