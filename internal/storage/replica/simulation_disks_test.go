@@ -60,7 +60,7 @@ func (s *schedule) someBackup() *vfs.MemFS {
 	if len(backups) == 0 || s.random.IntN(3) == 0 {
 		return nil
 	}
-	if s.seen["damage"]+s.seen["live damage"] > 0 {
+	if s.times("damage")+s.times("live damage") > 0 {
 		s.expectDamage() // the copy may have some
 	}
 	return pick(s.random, backups...)
@@ -121,7 +121,7 @@ func (s *schedule) flipLive() {
 // damageTwo leaves some samples only one sound copy: it damages two stores, or damages one and empties another.
 // The sound one may miss what follows, until no log has that any more. All three must become whole, under edits.
 func (s *schedule) damageTwo() {
-	if s.bad.replica != raft.None || s.isMixed() || s.seen["damage two"] > 0 {
+	if s.bad.replica != raft.None || s.isMixed() || s.times("damage two") > 0 {
 		return
 	}
 	s.recover()

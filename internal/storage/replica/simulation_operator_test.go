@@ -60,7 +60,7 @@ func (s *schedule) bootOldMachine() {
 // loseTwo goes beyond the promise: one replica loses its log, and another its disk or its machine. Overrides then
 // reach the replicas one by one. Only what the third had missed may be lost, and all that follows must hold again.
 func (s *schedule) loseTwo() {
-	if s.bad.replica != raft.None || s.isMixed() || s.seen["override"] > 2 {
+	if s.bad.replica != raft.None || s.isMixed() || s.times("override") > 2 {
 		return
 	}
 	s.recover()

@@ -217,7 +217,7 @@ func (s *schedule) writeBesideEdits() {
 // fillAll writes until three equal disks are full. The shard must then say so, answer reads, and take the
 // deletion of a whole day.
 func (s *schedule) fillAll() {
-	if s.bad.replica != raft.None || s.isMixed() || s.seen["all disks are full"] > 0 {
+	if s.bad.replica != raft.None || s.isMixed() || s.times("all disks are full") > 0 {
 		return
 	}
 	s.recover()

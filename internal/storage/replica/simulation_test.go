@@ -169,6 +169,13 @@ func (s *schedule) tally(event string) {
 	s.seen[event]++
 }
 
+// times returns how often an event has happened.
+func (s *schedule) times(event string) int {
+	s.seenMu.Lock()
+	defer s.seenMu.Unlock()
+	return s.seen[event]
+}
+
 func (s *schedule) note(event string, details ...any) {
 	s.tally(event)
 	s.trace.add(event, details)
@@ -276,7 +283,7 @@ func (s *schedule) finish() {
 	})
 	s.check()
 	for _, m := range s.machines {
-		if _, err := m.disk.Stat("/data/" + overriddenDir); err == nil && s.seen["override"] == 0 {
+		if _, err := m.disk.Stat("/data/" + overriddenDir); err == nil && s.times("override") == 0 {
 			s.t.Errorf("broken promise: %s has set its disk aside, and nobody has overridden anything", m.name)
 		}
 	}
