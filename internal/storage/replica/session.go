@@ -164,7 +164,7 @@ func (s *session) persistAndPublish() bool {
 	}
 	if len(update.Entries) > 0 {
 		s.synced(began)
-		s.lastSync.Store(&logSync{s.now, s.syncTime})
+		s.noteWrites(update.Entries)
 	}
 	s.reportProgress()
 	// Readers must know of a commit before the leader does, and so before any writer.

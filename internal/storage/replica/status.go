@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
 )
 
 // Status describes a replica for an operator.
@@ -66,7 +68,17 @@ type logSync struct {
 	took time.Duration
 }
 
-// LastSync returns when the log last saved entries, and how long that took. Both are zero if it never has.
+// noteWrites follows a sync of entries. Those of elections and upkeep don't count, since no client waits for them.
+func (s *session) noteWrites(entries []raft.Entry) {
+	if slices.ContainsFunc(entries, func(e raft.Entry) bool {
+		kind := command.KindOf(e.Data)
+		return e.Kind == raft.Command && (kind == command.Write || kind == command.Replace)
+	}) {
+		s.lastSync.Store(&logSync{s.now, s.syncTime})
+	}
+}
+
+// LastSync returns when the log last saved samples, and how long that took. Both are zero if it never has.
 func (r *Replica) LastSync() (at time.Time, took time.Duration) {
 	if last := r.lastSync.Load(); last != nil {
 		return last.at, last.took

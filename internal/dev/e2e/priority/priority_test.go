@@ -92,6 +92,20 @@ func TestAnExportYieldsToWorkOnOtherServersForAsLongAsThatLasts(t *testing.T) {
 	}
 }
 
+func TestElectionsAreNoReasonToYield(t *testing.T) {
+	t.Parallel()
+	c := up(t)
+	startEndlessExport(t, c)
+	for _, name := range []string{"storage-0-a", "storage-0-b", "storage-0-c"} { // one of them leads
+		c.Stop(name)
+		c.Start(name)
+		c.AwaitReady(name)
+		if limit := c.Metric(exporter, rate); limit != 0 {
+			t.Fatalf("after the restart of %s, the export is held to %v bytes a second", name, limit)
+		}
+	}
+}
+
 func TestAnExportEndsBesideWritesAndAFrozenReplica(t *testing.T) {
 	t.Parallel()
 	c := up(t)
