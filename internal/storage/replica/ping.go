@@ -13,18 +13,14 @@ import (
 )
 
 // An idle shard has no heartbeats, so it is work that finds out that a leader is gone or slow: a follower that is
-// asked for its leader pings it, and the other follower too. Package leadership judges the outcome.
+// asked for its leader pings it, and in doubt the other follower too.
+// Package leadership judges the outcome.
 const (
 	// pingEvery is the pause between the pings of a silent leader. One that is heard from gets one every recheckEvery.
-	pingEvery, recheckEvery = 100 * time.Millisecond, 250 * time.Millisecond
-	// pingBytes travel each way, since a few bytes would slip through a link that is too slow for writes.
-	pingBytes = 16 << 10
+	pingEvery, recheckEvery = 100 * time.Millisecond, 500 * time.Millisecond
 	// stallAfter is how long a step of the loop may take before the replica counts its disk as hung.
 	stallAfter = 2 * time.Second
 )
-
-// pingPadding is only read.
-var pingPadding [pingBytes]byte
 
 // A pinger runs one ping at a time to each peer.
 type pinger struct {
@@ -42,14 +38,7 @@ func (s *session) checkLeader() {
 	if last := s.pinger.last.Load(); last != nil && time.Since(*last) < recheckEvery && v.leaderHeard.After(*last) {
 		return
 	}
-	s.pingBoth(v.leader)
-}
-
-func (s *session) pingBoth(leader int) {
-	s.startPing(leader, s.pingLeader)
-	if s.uses(version3) {
-		s.startPing(raft.Third(s.self, leader), s.pingFollower)
-	}
+	s.startPing(v.leader, s.pingLeader)
 }
 
 func (s *session) startPing(peer int, ping func(peer int)) {
@@ -65,8 +54,9 @@ func (s *session) startPing(peer int, ping func(peer int)) {
 		running.Store(false)
 		s.tell(func() {
 			s.leadership.WasLate(s.now, late)
-			if peer == s.node.Leader() && !s.isAway(peer) && s.leadership.Doubts() {
-				s.pingBoth(peer)
+			if peer == s.node.Leader() && !s.isAway(peer) && s.uses(version3) && s.leadership.Doubts() {
+				s.startPing(raft.Third(s.self, peer), s.pingFollower)
+				s.startPing(peer, s.pingLeader)
 			}
 		})
 	}()
@@ -92,7 +82,7 @@ func (s *session) pingLeader(leader int) {
 			s.leadership.WasLate(s.now, min(took-timeout, timeout))
 		default:
 			if errors.Is(err, context.DeadlineExceeded) { // it may still be heard from, through a slow link
-				s.leadership.Pinged(began.Add(took), leader, took, 0)
+				s.leadership.TimedOut(began.Add(took), leader, took)
 			}
 			if s.contacts[leader].heard.Before(began) {
 				s.miss(leader, began, err)
@@ -103,7 +93,7 @@ func (s *session) pingLeader(leader int) {
 
 func (s *session) pingFollower(peer int) {
 	began := time.Now()
-	if _, err := s.ping(peer, wire.Echo, callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
+	if _, err := s.ping(peer, wire.Identify, callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
 		took := time.Since(began)
 		s.tell(func() { s.leadership.Pinged(s.now, peer, took, 0) })
 	}
@@ -112,12 +102,12 @@ func (s *session) pingFollower(peer int) {
 func (s *session) ping(peer int, method string, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	return s.cfg.Network.Call(ctx, s.nodes[peer], method, pingPadding[:])
+	return s.cfg.Network.Call(ctx, s.nodes[peer], method, nil)
 }
 
 // answerPing does not go through the loop, so that a leader with a busy disk is not taken for dead.
-// It returns the request, and at its start how long the loop has been in its step.
-func (s *session) answerPing(_ context.Context, _ int, request []byte) ([]byte, error) {
+// It returns how long the loop has been in its step.
+func (s *session) answerPing(context.Context, int, []byte) ([]byte, error) {
 	switch v := s.view.Load(); {
 	case s.ctx.Err() != nil:
 		return nil, s.ended()
@@ -127,14 +117,9 @@ func (s *session) answerPing(_ context.Context, _ int, request []byte) ([]byte, 
 		return nil, fault.New(fault.Unavailable, "it no longer leads")
 	case v.alone:
 		return nil, fault.New(fault.Unavailable, "it reaches no follower")
-	case len(request) >= binary.MaxVarintLen64:
-		binary.PutUvarint(request, uint64(s.stall()))
+	default:
+		return binary.AppendUvarint(nil, uint64(s.stall())), nil
 	}
-	return request, nil
-}
-
-func (*session) answerEcho(_ context.Context, _ int, request []byte) ([]byte, error) {
-	return request, nil
 }
 
 // stall returns how long the loop has been in its step.

@@ -127,6 +127,7 @@ func (s *script) set(replica int, name, value string) {
 		p.Reachable, p.Failures, p.FailingSince = !on, map[bool]int{true: 2}[on], s.now
 	default:
 		s.times[replica][name] = duration(value)
+		s.hear(replica)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // overdue, each follower pings it, and holds the outcome against its own disk and its link to the other follower.
 // It takes both followers to depose a leader.
 const (
-	// A ping gets minPingTimeout, and timeoutPerDelay times the worst delay that is not the leader's alone.
+	// A ping gets minPingTimeout, and timeoutPerDelay times the worst recent delay.
 	minPingTimeout, maxPingTimeout = 250 * time.Millisecond, 2 * time.Second
 	timeoutPerDelay                = 4
 	// A leader is distrusted for distrustFor if it takes distrustRatio times as long as is usual for a follower, and
@@ -31,16 +31,25 @@ type watch struct {
 	// lateness is that of this process's own timers.
 	lateness gauge
 	// slowPings counts the recent ones of the leader of term. It is distrusted until distrustedUntil.
-	term            uint64
-	slowPings       int
-	distrustedUntil time.Time
-	cause           Cause
-	wantsProbe      bool
+	term                    uint64
+	slowPings               int
+	judged, distrustedUntil time.Time
+	cause                   Cause
+	wantsProbe              bool
 }
 
-// Pinged reports a peer's answer to a ping, or the ping's timeout.
-// A leader's answer says for how long it has been stalled in one step.
+// Pinged reports a peer's answer to a ping. A leader's answer says for how long it has been stalled in one step.
 func (m *Machine) Pinged(now time.Time, peer int, roundTrip, stall time.Duration) {
+	m.judge(now, peer, roundTrip, stall)
+	m.watch.roundTrips[peer].observe(now, roundTrip)
+}
+
+// TimedOut reports a ping that the leader has not answered. That earns it no more patience.
+func (m *Machine) TimedOut(now time.Time, leader int, after time.Duration) {
+	m.judge(now, leader, after, 0)
+}
+
+func (m *Machine) judge(now time.Time, peer int, roundTrip, stall time.Duration) {
 	w := &m.watch
 	if peer == m.shard.Leader && !m.leads() {
 		linkIsSlow, diskIsSlow := m.judgeLink(now, peer, roundTrip), m.judgeStall(now, now.Add(-roundTrip), stall)
@@ -51,11 +60,18 @@ func (m *Machine) Pinged(now time.Time, peer int, roundTrip, stall time.Duration
 			}
 		}
 	}
-	w.roundTrips[peer].observe(now, roundTrip)
 }
 
 // WasLate reports by how much one of this process's timers was late.
 func (m *Machine) WasLate(now time.Time, by time.Duration) { m.watch.lateness.observe(now, by) }
+
+// crowding returns the longest that this process or its leader has lately been held up on its own machine.
+// In an overload a leader answers far later than an idle follower does. So would its successor.
+func (m *Machine) crowding(now time.Time, leader int) time.Duration {
+	own, theirs := &m.pace, m.peer(leader)
+	return max(m.watch.lateness.at(now).Peak,
+		own.sync.at(now).Peak, own.apply.at(now).Peak, theirs.Sync.Peak, theirs.Apply.Peak)
+}
 
 func isFarBeyond(d time.Duration, usual Delay) bool {
 	return d > distrustRatio*usual.Mean && d > 2*usual.Peak
@@ -64,13 +80,14 @@ func isFarBeyond(d time.Duration, usual Delay) bool {
 func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) (isSlow bool) {
 	w := &m.watch
 	third := &w.roundTrips[raft.Third(m.Self, leader)]
-	if now.Sub(w.roundTrips[leader].observed) > pingLife {
+	if now.Sub(w.judged) > pingLife {
 		w.slowPings = 0
 	}
-	// On a machine that is short of processors, a busy leader waits longer for one than a follower does.
-	hasYardstick := now.Sub(third.observed) < pingLife && isFarBeyond(roundTrip, w.lateness.at(now))
-	switch {
-	case roundTrip <= slowFloor || !hasYardstick || !isFarBeyond(roundTrip, third.at(now)):
+	w.judged = now
+	switch isSlow := roundTrip > max(slowFloor, timeoutPerDelay*m.crowding(now, leader)); {
+	case isSlow && now.Sub(third.observed) >= pingLife:
+		w.slowPings = 1 // the next comes with a ping of the other follower
+	case !isSlow || !isFarBeyond(roundTrip, third.at(now)):
 		w.slowPings = max(0, w.slowPings-1) // a link that drops packets lets some pings through at once
 		return false
 	case roundTrip >= minPingTimeout:
@@ -82,8 +99,12 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 	return w.slowPings == slowPings
 }
 
-// Doubts reports whether a follower needs another ping to judge its leader.
-func (m *Machine) Doubts() bool { return m.watch.slowPings > 0 && m.watch.slowPings < slowPings }
+// Doubts reports whether a follower needs to ping both peers to judge its leader.
+func (m *Machine) Doubts() bool {
+	leader := m.shard.Leader
+	return m.watch.slowPings > 0 && m.watch.slowPings < slowPings && leader != raft.None && !m.leads() &&
+		m.peer(raft.Third(m.Self, leader)).Reachable
+}
 
 // judgeStall takes the stall that a ping, sent at the given time, has found.
 func (m *Machine) judgeStall(now, sent time.Time, stall time.Duration) (isSlow bool) {
@@ -116,10 +137,6 @@ func (m *Machine) Trusts(now time.Time) bool { return !now.Before(m.watch.distru
 // PingTimeout returns how long a follower waits for its leader. On an overloaded machine every write is overdue
 // and every ping is slow, and elections would only add to the load. So the timeout follows the recent delays.
 func (m *Machine) PingTimeout(now time.Time, leader int) time.Duration {
-	w := &m.watch
-	delay := w.roundTrips[leader].at(now).Peak
-	if third := &w.roundTrips[raft.Third(m.Self, leader)]; now.Sub(third.observed) < peakHalfLife {
-		delay = min(delay, third.at(now).Peak)
-	}
-	return min(minPingTimeout+timeoutPerDelay*max(delay, w.lateness.at(now).Peak), maxPingTimeout)
+	delay := max(m.watch.roundTrips[leader].at(now).Peak, m.crowding(now, leader))
+	return min(minPingTimeout+timeoutPerDelay*delay, maxPingTimeout)
 }
