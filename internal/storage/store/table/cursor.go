@@ -98,18 +98,20 @@ func (c *fileCursor) advance(ordinal int64) (err error) {
 	return nil
 }
 
-func (c *fileCursor) advanceInSubset(ordinal int64) error {
-	for passed := 0; ordinal < c.end; passed++ {
-		selected, err := c.isInSubset(ordinal)
-		if err != nil {
-			return err
+func (c *fileCursor) advanceInSubset(ordinal int64) (err error) {
+	for limit := ordinal + maxPassed; ordinal < c.end; {
+		found := c.subset == nil
+		if !found && ordinal < limit {
+			if ordinal, found, err = c.keys.nextIn(c.subset, ordinal); err != nil {
+				return err
+			} else if !found {
+				continue
+			}
 		}
-		if selected || passed == maxPassed {
-			_, err = c.enter(ordinal)
-			c.row.Selected = selected
-			return err
+		if _, err = c.enter(ordinal); err == nil {
+			c.row.Selected = c.subset.mayHave(c.row.Number)
 		}
-		ordinal = c.keys.after(ordinal)
+		return err
 	}
 	c.row = Row{}
 	return nil

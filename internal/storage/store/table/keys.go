@@ -183,6 +183,20 @@ func (r *keysReader) number(ordinal int64) (uint64, error) {
 	return number, nil
 }
 
+// nextIn returns the first series from an ordinal on that may be in a subset, or else the start of the next block.
+func (r *keysReader) nextIn(subset *Subset, ordinal int64) (next int64, found bool, _ error) {
+	block := ordinal / blockSeries
+	if err := r.load(block); err != nil {
+		return 0, false, err
+	}
+	for place := int(ordinal % blockSeries); place < len(r.rows); place++ {
+		if number, _ := binary.Uvarint(r.rows[place]); subset.mayHave(number) {
+			return block*blockSeries + int64(place), true, nil
+		}
+	}
+	return (block + 1) * blockSeries, false, nil
+}
+
 // after returns the ordinal of the series after the given one, whose block must be loaded.
 func (r *keysReader) after(ordinal int64) int64 {
 	if int(ordinal%blockSeries)+1 < len(r.rows) {

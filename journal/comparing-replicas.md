@@ -1,0 +1,28 @@
+# Comparing replicas while they are written
+
+Checksums show that a file is as it was written. An override that reached only one replica once filed samples under the wrong series, in files with sound checksums. Exports unite two replicas, so nothing showed it.
+
+| Option | Why not |
+|---|---|
+| A running hash of the applied entries | The entries were the same. The stores differed. |
+| An entry in the log at which all three hash their stores, as in etcd and CockroachDB | Each must hold a snapshot for as long as that takes, which is hours here, and with it every file that merges replace. |
+| Compare files | Replicas lay them out differently. |
+| **Tally slices at about the same place in the log** | Chosen. |
+
+A slice is up to 32,768 pieces of one day. Its tally comes from the pages' summaries, which are about 2% of a merged day's bytes. A replica tallies, has its peer tally, and if they differ tallies again.
+Without an edit between its own two, samples were only added, so the peer's count must lie between them. The sum is checked where the count equals either.
+A slice that is being written is therefore checked only loosely, and exactly in the next pass. One that meets an edit three times in a row is left to the next pass too.
+
+A difference is reported, and not repaired. Two against one is good evidence, but a bug that made them differ may be in the two, and a node deletes nothing on a guess.
+
+## Refills and scrubs that go on
+
+A refill began again after one lost call, and a scrub after each restart. At 660 GB, a pass takes 17 hours.
+
+Files never change, so a refill keeps what it has, and asks for a new snapshot of the same peer. It keeps a file only if that then matches its checksum. This needed no new message, so it also works with a peer of the last release.
+With a store of 31.9 MB, interrupted at two thirds, the old refill fetched 56 to 58 MB. The test now allows a quarter more than the store.
+Another peer's files are of no use, so the replica waits for its source: two seconds for each MiB that it has, and ten minutes at most.
+
+A disk with no room for two stores used to give up the old one first, on the word of a peer that might not know of its own damage. It now reads the peer's whole snapshot before that, which doubles the transfer in that case.
+
+The scrub writes its place to a small file after each step, without a sync. Losing that costs only a pass.
