@@ -29,7 +29,7 @@ var nightAggregate = rangeQuery{"aggregate", "sum by (region) (" + nightMatch + 
 // disk, while the writes go on. That day cuts two of UTC, and the second of those is not merged yet.
 type Night struct {
 	Traffic
-	// Stride is how many minutes of a series go into one request, until the night. 1 is live traffic.
+	// Stride is how many minutes of a series go into one request, from midnight UTC until the night. 1 is live traffic.
 	Stride int64
 	// QuietFor is how long the storage nodes must be quiet after the writing.
 	QuietFor time.Duration
@@ -83,10 +83,15 @@ func (n *Night) write(ctx context.Context, r *Rig, data *dataset, until int64, f
 	}
 	defer closeAll(clients)
 	r.Log.Info("writing the data", "series", data.size)
-	before, days := r.storageUse(), data.during(-dayMinutes, until)
-	all := load{data: data, start: days.start, end: days.end, minutes: n.Stride, writers: loadWriters}
-	if err := all.send(ctx, clients); err != nil {
-		return err
+	before := r.storageUse()
+	// The day before ends up as one segment however it comes, so it comes in the quickest way.
+	for _, day := range []load{
+		{data: data, start: data.start - dayMinutes*minute, end: data.start - 1, minutes: dayMinutes, writers: loadWriters},
+		{data: data, start: data.start, end: data.start + until*minute - 1, minutes: n.Stride, writers: loadWriters},
+	} {
+		if err := day.send(ctx, clients); err != nil {
+			return err
+		}
 	}
 	if err := r.awaitQuiet(ctx, n.QuietFor); err != nil {
 		return err
