@@ -18,7 +18,7 @@ Three faults followed, each reproduced with real processes:
 | **Trust a peer that is ahead, and check one that is behind** | Chosen. |
 
 **Ahead.** Samples from a later place in the log are wrong only until the store has applied as much: an edit decides its samples whatever was there, and a sample without a later edit has the value that its write will bring.
-This is how PostgreSQL restores a backup that was taken under writes, and `Mended` in the manifest is its minimum recovery point. Until then the store answers no scan and lends no snapshot.
+This is how PostgreSQL restores a backup that was taken under writes, and `Mended` in the manifest is its minimum recovery point. Until then the store answers no scan.
 A write in that stretch may be refused or accepted differently than on the peers, so its writer gets 503 and repeats it. The replica that is furthest behind always has peers that are ahead, so some replica can always go on.
 
 **Behind.** Each fragment's count and sum are in its page, and each segment's total is now in the manifest. If the new segment has exactly the old total, it has the old samples, whoever supplied them.
@@ -41,4 +41,5 @@ and an override drops them. Neither happens by itself.
 
 - The first version took a peer of the last release only where its samples matched, since it does not say how far it has applied. Its commit index is a bound that serves as well.
 - That version also sent a position's key as an object of labels, which the last release refuses. No simulated peer noticed, since both ends had the new code. The rolling upgrade with real binaries did.
+- At first such a store lent no snapshot either. The simulation found a shard whose only other voter needed that copy, so `Mended` now travels with it.
 - A test of the first fault passed on the old code. With no delay in the network, each follower was mended before the replacement came.

@@ -23,7 +23,7 @@ func newMeterDay(start int64, meters, readings int) (d meterDay) {
 		s := point{fmt.Sprintf("meter%04d", i), 0}.with(0)
 		s.Samples = chunk.Samples{}
 		for j := range readings {
-			s.Samples.Append(start+int64(j)*60_000, math.Sqrt(float64(series.Mix(uint64(start)+uint64(i*readings+j)))))
+			s.Append(start+int64(j)*60_000, math.Sqrt(float64(series.Mix(uint64(start)+uint64(i*readings+j)))))
 		}
 		d = append(d, s)
 	}
@@ -32,8 +32,8 @@ func newMeterDay(start int64, meters, readings int) (d meterDay) {
 
 func (d meterDay) addTo(all values) {
 	for _, s := range d {
-		for i, t := range s.Samples.Times {
-			all[point{string(s.Key.Get("__name__")), t}] = s.Samples.Values[i]
+		for i, t := range s.Times {
+			all[point{string(s.Key.Get("__name__")), t}] = s.Values[i]
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -84,8 +85,8 @@ func TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay(t *testing.T) {
 // largeDays returns once each replica has sealed about 35 MiB, which the scrub reads in five steps.
 func (s *shard) largeDays() {
 	for day := range 4 {
-		for meter := range newMeterDay(daysAgo(10-day), 800, 1440).inBatches {
-			s.save(meter...)
+		for batch := range newMeterDay(daysAgo(10-day), 800, 1440).inBatches {
+			s.save(batch...)
 		}
 	}
 	time.Sleep(time.Second)
@@ -93,10 +94,7 @@ func (s *shard) largeDays() {
 	time.Sleep(time.Hour)
 }
 
-func (d meterDay) inBatches(yield func(meterDay) bool) {
-	for ; len(d) > 0 && yield(d[:min(len(d), 20)]); d = d[min(len(d), 20):] {
-	}
-}
+func (d meterDay) inBatches(yield func(meterDay) bool) { slices.Chunk(d, 20)(yield) }
 
 func TestTheScrubGoesOnAfterARestart(t *testing.T) {
 	inShard(t, options{memory: 64 << 20}, func(s *shard) {

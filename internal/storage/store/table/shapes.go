@@ -12,10 +12,10 @@ import (
 // nothing to a list of names or of metrics, none does. In a Fresh table that stands in for postings.
 type shape uint16
 
-const (
-	noShape   shape = 0 // of the series that did not get one
-	maxShapes       = 4096
-)
+// noShape is that of the series that came after maxShapes.
+const noShape shape = 0
+
+const maxShapes = 4096
 
 // shapes are those of a Fresh table.
 type shapes struct {
