@@ -70,7 +70,7 @@ type Query struct {
 	Position string `json:"position,omitempty"`
 	// MemoryBytes is what the query holds on Server.
 	MemoryBytes int64 `json:"memory_bytes"`
-	// WaitsFor is "client", "budget", "turn", a node's name, a shard's quorum, or empty while data flows.
+	// WaitsFor is "client", "budget", "turn", "priority", a node, a shard's quorum, or empty while data flows.
 	WaitsFor string `json:"waits_for,omitempty"`
 }
 
