@@ -58,7 +58,8 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.StringVar(&job.Out, "out", "",
 		"`path` or s3://BUCKET/KEY of the file, or of the folder for parquet; {day} is the date of --day "+
 			"(default: standard output)")
-	flags.BoolVar(&job.InCluster, "in-cluster", false, "have the query servers write the parquet files to --out s3://...")
+	flags.BoolVar(&job.InCluster, "in-cluster", false,
+		"have the query servers write the parquet files to --out s3://...")
 	flags.IntVar(&job.Tier, "task-tier", 0, "1: tasks read the storage nodes; 2: the leaves (default: by their memory)")
 	_ = flags.MarkHidden("task-tier") // the flag exists
 	flags.StringVar(&job.Compression, "compression", "",
@@ -72,7 +73,8 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
 	registerMinimum(cmd, &job.Minimum, "fail, and publish nothing,")
 	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export that another cluster made")
-	flags.BoolVar(&c.quiet, "quiet", false, "print only errors, the servers' warnings, and the trailer of a partial export")
+	flags.BoolVar(&c.quiet, "quiet", false,
+		"print only errors, the servers' warnings, and the trailer of a partial export")
 	flags.IntVar(&job.Parallel, "parallel", 0,
 		"do this many key ranges at once, spread over the servers (default 1; with --in-cluster, by their cores)")
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
@@ -146,7 +148,8 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	case given("parts") && (given("out") || given("after-time") || c.estimate):
 		return usagef("--parts only writes the plan, and takes no --out, --after-time or --estimate")
 	case given("parallel") && c.job.Parallel < 1:
-		return usagef("--parallel must be from 1 to %d, or to %d with --in-cluster", export.MaxParallel, export.MaxTasks)
+		return usagef("--parallel must be from 1 to %d, or to %d with --in-cluster",
+			export.MaxParallel, export.MaxTasks)
 	case given("out") && c.job.Out == "":
 		return usagef("--out is empty; for standard output, leave it out or give -")
 	case given("part"):

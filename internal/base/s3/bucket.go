@@ -25,7 +25,8 @@ import (
 const (
 	// DefaultPatience outlasts the restart of a gateway.
 	DefaultPatience = 30 * time.Second
-	// firstContact replaces the patience until the store has answered, since a wrong address is then the likelier cause.
+	// firstContact replaces the patience until the store has answered,
+	// since a wrong address is then the likelier cause.
 	firstContact = 5 * time.Second
 	// maxGetBytes bounds an object that is read whole.
 	maxGetBytes = 256 << 20

@@ -163,7 +163,8 @@ func (f *file) call(request func() error) error {
 func (f *file) get(start, end int64) (io.ReadCloser, error) {
 	b := f.fsys.bucket
 	out, err := b.client.GetObject(f.fsys.ctx, &s3.GetObjectInput{
-		Bucket: &b.name, Key: &f.object.Key, IfMatch: &f.object.ETag, Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1)),
+		Bucket: &b.name, Key: &f.object.Key, IfMatch: &f.object.ETag,
+		Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1)),
 	})
 	if err != nil {
 		return nil, err

@@ -8,9 +8,11 @@ import (
 	"encoding/xml"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
 // A Signer returns a URL that accepts a PUT of just the bytes that part describes.
@@ -36,6 +38,11 @@ func (l Link) sendPart(ctx context.Context, sign Signer, number int32, content [
 }
 
 func (l Link) put(ctx context.Context, url, md5 string, content []byte) (etag string, err error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if below := socket.BatchingBelow(got.Conn); below != nil {
+			below.Expect(len(content))
+		}
+	}})
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, nil)
 	if err != nil {
 		return "", fault.New(fault.BadRequest, "a part's URL is malformed")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
 // NewTransport returns the transport of a server, which sends parts but has no Bucket. It uses no proxy, and trusts
@@ -31,10 +32,13 @@ func NewTransport(socketBytes int) (*http.Transport, error) {
 	}
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := (&net.Dialer{Timeout: 5 * time.Second}).DialContext(ctx, network, address)
-		if err == nil && socketBytes > 0 {
+		if err != nil {
+			return nil, err
+		}
+		if socketBytes > 0 {
 			_ = conn.(*net.TCPConn).SetWriteBuffer(socketBytes) // fails only on a connection that is broken
 		}
-		return conn, err
+		return &socket.Batching{Conn: conn}, nil
 	}
 	return &http.Transport{
 		DialContext: dial, TLSClientConfig: secure, DisableCompression: true,

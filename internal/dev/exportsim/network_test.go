@@ -32,7 +32,7 @@ func (l storeLink) RoundTrip(r *http.Request) (*http.Response, error) {
 		r.Body.Close()
 	}
 	sent := r.Clone(context.WithValue(context.Background(), senderKey{}, l.from))
-	answers := make(chan *http.Response, 1)
+	answers := make(chan *httptest.ResponseRecorder, 1)
 	w.underWay.Go(func() {
 		defer close(answers)
 		if l.from.step(context.Background()) != nil {
@@ -50,7 +50,7 @@ func (l storeLink) RoundTrip(r *http.Request) (*http.Response, error) {
 		if !ok {
 			return nil, errors.New("connection reset")
 		}
-		return answer, nil
+		return answer.Result(), nil
 	case <-r.Context().Done():
 		return nil, context.Cause(r.Context())
 	}
@@ -59,7 +59,7 @@ func (l storeLink) RoundTrip(r *http.Request) (*http.Response, error) {
 type senderKey struct{}
 
 // deliver has the store answer a request, unless it is down or the answer is lost.
-func (w *world) deliver(r *http.Request, body []byte) *http.Response {
+func (w *world) deliver(r *http.Request, body []byte) *httptest.ResponseRecorder {
 	if w.store.step(context.Background()) != nil {
 		return nil
 	}
@@ -67,11 +67,11 @@ func (w *world) deliver(r *http.Request, body []byte) *http.Response {
 	switch {
 	case w.mishap("the store asks to slow down"):
 		answer.WriteHeader(http.StatusServiceUnavailable)
-		return answer.Result()
+		return answer
 	case r.URL.Query().Has("uploadId") && r.Method != http.MethodDelete && w.mishap("an error under status 200"):
 		_, _ = answer.WriteString("<Error><Code>InternalError</Code><Message>try again</Message></Error>")
 		answer.Header().Set("ETag", `"0"`)
-		return answer.Result()
+		return answer
 	case isPart && w.mishap("a flipped bit"):
 		body[len(body)/2] ^= 1
 	}
@@ -80,7 +80,7 @@ func (w *world) deliver(r *http.Request, body []byte) *http.Response {
 	if w.mishap("a lost answer") {
 		return nil
 	}
-	return answer.Result()
+	return answer
 }
 
 // A rootLink carries a driver's requests to the roots, as a connection of its own each.

@@ -63,12 +63,9 @@ func TestAnotherQuerysWorkIsNotResumedOrTakenOver(t *testing.T) {
 	simulate(t, 1, small, func(w *world) {
 		other := inCluster
 		other.LabelColumns = []string{"region"}
-		saved := make(chan struct{})
-		first := w.start(inCluster, 20, func(r *run) {
-			w.server("leaf-0").slowDown(100 * time.Millisecond)
-			w.after(2*time.Second, func() { close(saved) })
-		})
-		<-saved
+		w.server("leaf-0").slowDown(100 * time.Millisecond)
+		first := w.start(inCluster, 20, nil)
+		time.Sleep(2 * time.Second)
 		w.start(other, 20, nil).mustFail("another query")
 		w.requireHolds(first.mustSucceed().want)
 	})

@@ -108,9 +108,10 @@ func TestADriverStopsAtEveryStep(t *testing.T) {
 					}
 				})
 				requireEvents(t, total, "finishing an earlier run")
-				if how == "killed" {
+				switch how {
+				case "killed":
 					requireEvents(t, total, "going on after")
-				} else if how == "frozen" {
+				case "frozen":
 					requireEvents(t, total, "a run gives way")
 				}
 			})

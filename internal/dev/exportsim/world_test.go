@@ -141,12 +141,6 @@ func (w *world) note(event string) {
 	w.events[event]++
 }
 
-func (w *world) count(event string) int {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.events[event]
-}
-
 func (w *world) intN(n int) int {
 	w.mu.Lock()
 	defer w.mu.Unlock()

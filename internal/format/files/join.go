@@ -36,7 +36,8 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 		}
 		if i > 0 {
 			switch before := parts[i-1]; {
-			case len(before.Manifest.Query.Through) == 0 || bytes.Compare(before.Manifest.Query.Through, part.Manifest.Query.After) > 0:
+			case len(before.Manifest.Query.Through) == 0 ||
+				bytes.Compare(before.Manifest.Query.Through, part.Manifest.Query.After) > 0:
 				return whole, fmt.Errorf("overlap: %s begins before %s ends", part.Name, before.Name)
 			case !bytes.Equal(before.Manifest.Query.Through, part.Manifest.Query.After):
 				return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends, "+

@@ -105,7 +105,8 @@ func (r *Reader) checkContent() error {
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	for _, file := range r.Manifest.Files {
-		asWritten := r.Manifest.Format == "parquet" || file.Name == filepath.Base(r.Name) && file.Check(r.at.fsys, r.dir) == nil
+		asWritten := r.Manifest.Format == "parquet" ||
+			file.Name == filepath.Base(r.Name) && file.Check(r.at.fsys, r.dir) == nil
 		if asWritten && file.CRC32C != 0 {
 			checks.Go(func() error { return file.CheckContent(r.at.fsys, r.dir) })
 		}

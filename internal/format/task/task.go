@@ -19,9 +19,12 @@ const (
 	WorkersPath = "/api/v1/export/workers"   // Search → Workers
 	RunPath     = "/api/v1/export/task"      // Task → Outcome
 	PollPath    = "/api/v1/export/task/poll" // Poll → Status
+)
 
-	// MessageField holds the message, and ServerField the name of the worker that it is for.
-	MessageField, ServerField = "message", "server"
+// The form's fields.
+const (
+	MessageField = "message"
+	ServerField  = "server" // the name of the worker that the message is for
 )
 
 // PollWait is the longest that a worker holds a Poll back while it has no part to be signed.
@@ -89,11 +92,16 @@ type Poll struct {
 	Signed map[int32]string `json:"signed,omitempty"`
 }
 
-// A Status is zero for a task that has not begun, or has ended.
-type Status struct {
-	// Series and Samples count what the task has encoded.
+// Written counts what a task has put into its file.
+type Written struct {
 	Series  int64 `json:"series"`
 	Samples int64 `json:"samples"`
+	Bytes   int64 `json:"bytes"`
+}
+
+// A Status is zero for a task that has not begun, or has ended.
+type Status struct {
+	Written
 	// Unsigned lists all parts that wait for a URL, so a Status may be lost.
 	Unsigned []s3.Digest `json:"unsigned,omitempty"`
 }

@@ -52,9 +52,7 @@ func Register(mux *http.ServeMux, config Config) {
 	for method, handle := range s.calls {
 		config.Network.Handle(method, handle)
 	}
-	mux.HandleFunc("POST "+task.WorkersPath, s.serve(func(ctx context.Context, _ string, message []byte) ([]byte, error) {
-		return s.findWorkers(ctx, message)
-	}))
+	mux.HandleFunc("POST "+task.WorkersPath, s.serve(s.findWorkers))
 	for path, method := range map[string]string{task.RunPath: runCall, task.PollPath: pollCall} {
 		mux.HandleFunc("POST "+path, s.serve(func(ctx context.Context, worker string, message []byte) ([]byte, error) {
 			to := s.Topology.Node(worker)

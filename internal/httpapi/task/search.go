@@ -24,7 +24,7 @@ const (
 )
 
 // findWorkers answers a task.Search with the candidates that are up, and may write to its address.
-func (s *server) findWorkers(ctx context.Context, message []byte) ([]byte, error) {
+func (s *server) findWorkers(ctx context.Context, _ string, message []byte) ([]byte, error) {
 	if _, err := s.call(ctx, s.Self, offerCall, message); err != nil {
 		return nil, err
 	}

@@ -47,7 +47,9 @@ func newServer(config Config) *server {
 			return s3.NewTransport(export.SocketBytes(config.Ledger))
 		}),
 	}
-	s.calls = map[string]transport.CallHandler{offerCall: inJSON(s.offer), runCall: inJSON(s.run), pollCall: inJSON(s.poll)}
+	s.calls = map[string]transport.CallHandler{
+		offerCall: inJSON(s.offer), runCall: inJSON(s.run), pollCall: inJSON(s.poll),
+	}
 	factory := promauto.With(config.Metrics)
 	s.tasks = factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "sluice_export_tasks_total",
@@ -55,12 +57,15 @@ func newServer(config Config) *server {
 	}, []string{"outcome"})
 	s.tasks.WithLabelValues("written")
 	s.bytes = factory.NewCounter(prometheus.CounterOpts{
-		Name: "sluice_export_task_bytes_total", Help: "Bytes of the files that this server has written to object storage.",
+		Name: "sluice_export_task_bytes_total",
+		Help: "Bytes of the files that this server has written to object storage.",
 	})
 	return s
 }
 
-func inJSON[Message, Answer any](handle func(context.Context, *topology.Node, Message) (Answer, error)) transport.CallHandler {
+func inJSON[Message, Answer any](
+	handle func(context.Context, *topology.Node, Message) (Answer, error),
+) transport.CallHandler {
 	return func(ctx context.Context, root *topology.Node, text []byte) ([]byte, error) {
 		var message Message
 		if err := json.Unmarshal(text, &message); err != nil {
@@ -75,7 +80,9 @@ func inJSON[Message, Answer any](handle func(context.Context, *topology.Node, Me
 }
 
 func (s *server) offer(_ context.Context, _ *topology.Node, search task.Search) (task.Worker, error) {
-	self := task.Worker{Name: s.Self.Name, Machine: s.Self.Host(), Cores: s.worker.Cores, MachineCores: runtime.NumCPU()}
+	self := task.Worker{
+		Name: s.Self.Name, Machine: s.Self.Host(), Cores: s.worker.Cores, MachineCores: runtime.NumCPU(),
+	}
 	return self, s.worker.CheckAddress(search.Address)
 }
 

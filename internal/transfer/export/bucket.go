@@ -198,10 +198,11 @@ func (b *bucketDestination) findEarlier(ctx context.Context) (found bucketOccupa
 			listed[file.Name] = true
 		}
 	}
+	interrupted := slices.Contains(names, folderRecord) // a commit may have removed the manifest that listed them
 	for _, name := range names {
 		switch {
 		case name == files.FolderManifest || name == folderRecord || isIncidental(name):
-		case uploadedPart.MatchString(name), partName.MatchString(name) && (listed[name] || slices.Contains(names, folderRecord)):
+		case uploadedPart.MatchString(name), partName.MatchString(name) && (listed[name] || interrupted):
 			found.parts = append(found.parts, b.at.Child(name))
 		default:
 			return found, fault.New(fault.BadRequest,

@@ -15,29 +15,28 @@ import (
 
 const (
 	// rangesPerTask lets fast workers do more than slow ones, and bounds the work that a failure loses.
+	// More would cost the storage nodes, which each open a scan for each range.
 	rangesPerTask = 4
 	// rangeSeriesDays is the least that is worth a range, and so a file, of its own: a few row groups.
 	rangeSeriesDays = 2000
 )
 
 // divide cuts the query into lanes, and saves the first checkpoint.
-func (r *run) divide(ctx context.Context) error {
+func (r *run) divide(ctx context.Context) (err error) {
 	var borders []series.Key
-	if count := r.laneCount(); count > 1 {
-		query := r.Query
-		query.Cluster = r.checkpoint.Cluster
-		survey, err := r.Client.SurveyBy(ctx, query, count, result.ByWork)
-		if err != nil {
-			return err
-		}
-		borders, r.checkpoint.Cluster = survey.Borders, survey.Cluster
-		if r.InCluster && r.Parallel == 0 {
-			const day = 24 * 60 * 60 * 1000
-			borders = thin(borders, survey.Series*((query.End-query.Start)/day+1)/rangeSeriesDays)
-		}
-		if r.InCluster {
-			borders = slices.CompactFunc(borders, func(a, b series.Key) bool { return bytes.Equal(a, b) })
-		}
+	switch {
+	case r.InCluster && !combinesSeries(r.Query):
+		borders, err = r.taskBorders(ctx)
+	case r.InCluster || r.Parallel <= 1:
+	case r.toBucket() && !r.format.folder:
+		r.Notify("a single file in a bucket is written from start to end, so --parallel does nothing")
+	default:
+		var survey result.Survey
+		survey, err = r.survey(ctx, r.Parallel)
+		borders = survey.Borders
+	}
+	if err != nil {
+		return err
 	}
 	for i := range len(borders) + 1 {
 		part := keyRange(r.Query, borders, i)
@@ -47,17 +46,41 @@ func (r *run) divide(ctx context.Context) error {
 	return r.destination.save(&r.checkpoint)
 }
 
-func (r *run) laneCount() int {
-	switch {
-	case r.InCluster && combinesSeries(r.Query):
-		return 1
-	case r.InCluster:
-		return rangesPerTask * r.tasksAtOnce()
-	case r.toBucket() && !r.format.folder && r.Parallel > 1:
-		r.Notify("a single file in a bucket is written from start to end, so --parallel does nothing")
-		return 1
+func (r *run) survey(ctx context.Context, parts int) (result.Survey, error) {
+	query := r.Query
+	query.Cluster = r.checkpoint.Cluster
+	survey, err := r.Client.SurveyBy(ctx, query, parts, result.ByWork)
+	r.checkpoint.Cluster = cmp.Or(survey.Cluster, query.Cluster)
+	return survey, err
+}
+
+func (r *run) taskBorders(ctx context.Context) ([]series.Key, error) {
+	const slicesPerRange, day = 4, 24 * 60 * 60 * 1000
+	ranges := rangesPerTask * r.tasksAtOnce()
+	survey, err := r.survey(ctx, min(slicesPerRange*ranges, result.MaxParts))
+	if err != nil {
+		return nil, err
 	}
-	return r.Parallel
+	if r.Parallel == 0 {
+		seriesDays := survey.Series * ((r.Query.End-r.Query.Start)/day + 1)
+		ranges = int(min(int64(ranges), seriesDays/rangeSeriesDays))
+	}
+	return taper(survey.Borders, ranges), nil
+}
+
+// taper joins equal slices into at most that many ranges, of which the later ones are smaller. Tasks take them in
+// order, so they end at about the same time, also when one has had to begin again. between holds the slices' borders.
+func taper(between []series.Key, ranges int) (borders []series.Key) {
+	weight := func(i int) int { return [rangesPerTask]int{6, 5, 3, 2}[i*rangesPerTask/ranges] }
+	total, before := 0, 0
+	for i := range ranges {
+		total += weight(i)
+	}
+	for i := range ranges - 1 {
+		before += weight(i)
+		borders = append(borders, between[max(before*(len(between)+1)/total, 1)-1])
+	}
+	return slices.CompactFunc(borders, func(a, b series.Key) bool { return bytes.Equal(a, b) })
 }
 
 func (r *run) tasksAtOnce() int { return cmp.Or(r.Parallel, tasksFor(r.workers)) }
@@ -66,16 +89,6 @@ func (r *run) tasksAtOnce() int { return cmp.Or(r.Parallel, tasksFor(r.workers))
 func combinesSeries(q fetch.Query) bool {
 	plan, err := promql.Compile(stream.Request{Query: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Zone: q.Zone})
 	return q.PromQL != "" && err == nil && plan.CombinesSeries()
-}
-
-// thin picks the borders of at most that many even parts.
-func thin(borders []series.Key, parts int64) (kept []series.Key) {
-	all := int64(len(borders) + 1)
-	parts = min(parts, all)
-	for i := int64(1); i < parts; i++ {
-		kept = append(kept, borders[i*all/parts-1])
-	}
-	return kept
 }
 
 // restOf returns the query for what a lane still lacks.

@@ -1,12 +1,10 @@
 package export
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -175,8 +173,8 @@ func (d *driver) poll(ctx context.Context, work assignment, sign s3.Signer) {
 			d.send(ctx, func() error {
 				a := work.attempt
 				a.heard = time.Now()
-				if status.Samples > a.progress.Samples {
-					a.progress = Progress{Series: status.Series, Samples: status.Samples}
+				if status.Samples > a.written.Samples {
+					a.written = status.Written
 				}
 				return err
 			})
@@ -213,7 +211,7 @@ func (d *driver) won(work assignment, upload s3.Upload, outcome task.Outcome) er
 	}
 	lane.State, lane.Columns, lane.Done = outcome.State, lane.Columns|outcome.Columns, outcome.Done
 	c.noteOrigin(fetch.Origin{Cluster: c.Cluster, WholeFrom: work.query.Start})
-	d.unsaved, a.progress.Samples = true, added
+	d.unsaved, a.written = true, task.Written{Samples: added, Bytes: outcome.File.Bytes}
 	d.release(append(d.schedule.won(a, outcome.Done, time.Now()), a)...)
 	return nil
 }
@@ -231,7 +229,8 @@ func (d *driver) failed(work assignment, err error) error {
 	}
 	if time.Since(d.noticed) > 10*time.Second {
 		d.noticed = time.Now()
-		d.run.Notify(fmt.Sprintf("%s, on %s: %s: %v; trying again", work.task.Name, a.worker.Name, fault.From(err).Code, err))
+		d.run.Notify(fmt.Sprintf("%s, on %s: %s: %v; trying again",
+			work.task.Name, a.worker.Name, fault.From(err).Code, err))
 	}
 	return nil
 }
@@ -249,10 +248,13 @@ func (d *driver) report() {
 	totals := d.run.checkpoint.trailer().Totals
 	now := Progress{Series: totals.Series, Samples: totals.Samples}
 	for _, lane := range d.schedule.lanes {
-		if attempts := d.schedule.attemptsAt(lane); len(attempts) > 0 {
-			leader := slices.MaxFunc(attempts, func(a, b *attempt) int { return cmp.Compare(a.progress.Samples, b.progress.Samples) })
-			now.Series, now.Samples = now.Series+leader.progress.Series, now.Samples+leader.progress.Samples
+		var most task.Written
+		for _, a := range d.schedule.attemptsAt(lane) {
+			if a.written.Samples > most.Samples {
+				most = a.written
+			}
 		}
+		now.Series, now.Samples = now.Series+most.Series, now.Samples+most.Samples
 	}
 	if before := d.run.progress; now != before {
 		d.run.report(Progress{Series: now.Series - before.Series, Samples: now.Samples - before.Samples})

@@ -36,7 +36,7 @@ func writeEnvelope(path string, version int, content any) error {
 	return renameio.WriteFile(path, text, 0o666, renameio.WithTempDir(filepath.Dir(path)))
 }
 
-func openEnvelope(text []byte, version int, content any) error {
+func openEnvelope(text []byte, version int, content any) error { //nolint:unparam // each kind has a version of its own
 	var e envelope
 	if err := json.Unmarshal(text, &e); err != nil {
 		return fmt.Errorf("the file is damaged: %w", err)

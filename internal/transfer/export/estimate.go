@@ -155,7 +155,9 @@ func (e Estimate) extended(samples float64) Estimate {
 }
 
 func (e Estimate) plus(other Estimate) Estimate {
-	return Estimate{e.Series + other.Series, e.Samples + other.Samples, e.Bytes + other.Bytes, e.WireBytes + other.WireBytes}
+	return Estimate{
+		e.Series + other.Series, e.Samples + other.Samples, e.Bytes + other.Bytes, e.WireBytes + other.WireBytes,
+	}
 }
 
 // scaled returns e as it would be with so many series of the same kind.

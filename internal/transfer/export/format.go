@@ -90,7 +90,9 @@ func newFormat(job Job) (format, error) {
 		}
 	case "parquet":
 		f.folder = true
-		f.setRows(parquet.BlockSamples, func() (rows, adder) { return fromIntegers(newParquetEncoder(columns, job.PlainValues)) })
+		f.setRows(parquet.BlockSamples, func() (rows, adder) {
+			return fromIntegers(newParquetEncoder(columns, job.PlainValues))
+		})
 	default:
 		return f, fmt.Errorf("--format is %q, and not one of %s", name, strings.Join(Formats(), ", "))
 	}

@@ -31,8 +31,10 @@ import (
 )
 
 const (
-	// MaxParallel limits Job.Parallel, and MaxTasks does so with InCluster.
-	MaxParallel, MaxTasks = 64, result.MaxParts / rangesPerTask
+	// MaxParallel limits Job.Parallel.
+	MaxParallel = 64
+	// MaxTasks replaces it for Job.InCluster.
+	MaxTasks = result.MaxParts / rangesPerTask
 	// maxEncoders bounds a job's memory on a large machine. That many outrun any link.
 	maxEncoders = 32
 )
@@ -57,7 +59,8 @@ type Job struct {
 	InCluster bool
 	// Tier is that of each task.Task.
 	Tier int
-	// Parallel is the number of key ranges that are done side by side. Zero means one, or what the servers have cores for.
+	// Parallel is the number of key ranges that are done side by side.
+	// Zero means one, or what the servers have cores for.
 	Parallel int
 	// Resume goes on from an unfinished run of the same job. A finished export is made again.
 	Resume bool

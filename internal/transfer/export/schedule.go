@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// defaultTasks bounds the tasks that run at once, unless the job says otherwise. Each has a scan on most storage nodes.
+	// defaultTasks bounds the tasks that run at once, unless the job says otherwise.
+	// Each has a scan on most storage nodes.
 	defaultTasks = 64
 	// silentAfter is when an attempt whose polls get no answer is taken for lost. It goes on, in case it is not.
 	silentAfter = 1500 * time.Millisecond
@@ -30,8 +31,8 @@ const (
 
 // A schedule decides which worker attempts the next file of which lane, and when. It has no clock, and does no I/O.
 //
-// A lane whose attempts have all failed or gone silent comes before those that have not begun. Once there
-// are none of either, idle workers race the slow attempts. The first attempt to end well wins.
+// A lane whose attempt is slow gets a rival, and one whose attempts have all failed or gone silent gets a new one.
+// Both come before the lanes that have not begun. The first attempt to end well wins.
 type schedule struct {
 	tasks int // at once
 	// patience is how long a worker may keep failing before it is no longer asked.
@@ -39,7 +40,7 @@ type schedule struct {
 	workers  []*workerState
 	lanes    []*laneSchedule // that are not done
 	running  []*attempt
-	// The attempts that have won, in rising order.
+	// These describe the attempts that have won.
 	durations []time.Duration
 	rates     []float64
 }
@@ -62,13 +63,14 @@ type attempt struct {
 	lane         *laneSchedule
 	worker       *workerState
 	began, heard time.Time
-	progress     Progress
+	written      task.Written
 }
 
 func (a *attempt) isSilent(now time.Time) bool { return now.Sub(a.heard) >= silentAfter }
 
+// rate is in the units of result.ByWork. Samples alone go four times as fast for one metric as for another.
 func (a *attempt) rate(now time.Time) float64 {
-	return float64(a.progress.Samples) / max(now.Sub(a.began), time.Millisecond).Seconds()
+	return float64(a.written.Samples+a.written.Bytes) / max(now.Sub(a.began), time.Millisecond).Seconds()
 }
 
 func newSchedule(workers []task.Worker, lanes []int, tasks int, patience time.Duration) *schedule {
@@ -113,7 +115,8 @@ func (s *schedule) next(now time.Time) *attempt {
 	if answering >= s.tasks || len(s.running) >= s.tasks+max(2, s.tasks/8) {
 		return nil
 	}
-	lane := cmp.Or(s.unattended(now), s.slowest(now))
+	waiting := s.unattended(now)
+	lane := cmp.Or(s.slowest(waiting != nil, now), waiting)
 	if lane == nil {
 		return nil
 	}
@@ -138,17 +141,33 @@ func (s *schedule) unattended(now time.Time) *laneSchedule {
 
 // slowest returns the lane whose only attempt is furthest below half the usual rate. One that is merely
 // long is left alone, since a rival would have as far to go.
-func (s *schedule) slowest(now time.Time) (lane *laneSchedule) {
-	if len(s.rates) == 0 {
+//
+// While other lanes wait, a race takes a worker from them. Then the attempt must be twice as slow again,
+// and slower than those beside it too, since writes or the store may have slowed them all.
+func (s *schedule) slowest(othersWait bool, now time.Time) (lane *laneSchedule) {
+	if len(s.rates) == 0 || len(s.running) == 0 {
 		return nil
 	}
-	least, age := s.rates[len(s.rates)/2]/2, max(s.durations[len(s.durations)/2]/2, raceAfter)
+	least, age := median(s.rates)/2, max(median(s.durations)/2, raceAfter)
+	if othersWait {
+		var present []float64
+		for _, a := range s.running {
+			present = append(present, a.rate(now))
+		}
+		least = min(median(s.rates), median(present)) / 4
+	}
 	for _, a := range s.running {
 		if now.Sub(a.began) >= age && a.rate(now) < least && len(s.attemptsAt(a.lane)) == 1 {
 			lane, least = a.lane, a.rate(now)
 		}
 	}
 	return lane
+}
+
+// median sorts values.
+func median[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 func (s *schedule) attemptsAt(lane *laneSchedule) []*attempt {
@@ -208,10 +227,8 @@ func (s *schedule) won(a *attempt, laneDone bool, now time.Time) (losers []*atte
 		}
 	}
 	*a.worker, a.lane.breaks = workerState{Worker: a.worker.Worker}, 0
-	if a.progress.Samples > 0 {
+	if a.written.Samples > 0 {
 		s.durations, s.rates = append(s.durations, now.Sub(a.began)), append(s.rates, a.rate(now))
-		slices.Sort(s.durations)
-		slices.Sort(s.rates)
 	}
 	if laneDone {
 		s.lanes = slices.DeleteFunc(s.lanes, func(lane *laneSchedule) bool { return lane == a.lane })
@@ -231,7 +248,7 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 	case failure.Code != fault.Unavailable:
 		return err
 	}
-	if a.progress.Samples > 0 {
+	if a.written.Samples > 0 {
 		a.lane.breaks++
 	}
 	if w.failing.IsZero() {

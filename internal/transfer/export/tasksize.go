@@ -45,9 +45,9 @@ type taskSize struct {
 // sizeTask returns the fastest size that takes at most half of the free memory, or else the smallest.
 func sizeTask(ledger *flow.Ledger, cores int) taskSize {
 	s := taskSize{
-		encoders: min(cores, task.Cores), blockSamples: parquet.BlockSamples,
-		parts: 5, partBytes: s3.PartBytes, socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes), // Linux doubles a cap
-		footerBytes: 8 << 20,
+		encoders: min(cores, task.Cores), blockSamples: parquet.BlockSamples, footerBytes: 8 << 20,
+		parts: 5, partBytes: s3.PartBytes,
+		socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes), // Linux doubles a cap
 	}
 	for s.bytes() > ledger.Free(flow.Pinned)/2 {
 		switch {

@@ -8,7 +8,6 @@ import (
 	"net/url"
 	"path"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -27,7 +26,8 @@ const (
 	maxPatience = 10 * time.Minute
 )
 
-// A Worker does the tasks of in-cluster exports on a query server. It has no credentials, and keeps nothing after a task.
+// A Worker does the tasks of in-cluster exports on a query server.
+// It has no credentials, and keeps nothing after a task.
 type Worker struct {
 	// ExportTo lists the URLs below which it may write.
 	ExportTo []string
@@ -107,7 +107,7 @@ type runningTask struct {
 	changed   chan struct{} // a part has begun to wait
 
 	mu       sync.Mutex
-	progress Progress
+	written  task.Written
 	unsigned map[s3.Digest]chan string
 }
 
@@ -133,16 +133,19 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 		p.stopping.Store(upload.file.Size() >= maxFileBytes || upload.file.FooterBytes() >= size.footerBytes)
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.progress.Series, r.progress.Samples = r.progress.Series+added.Series, r.progress.Samples+added.Samples
+		r.written = task.Written{
+			Series: r.written.Series + added.Series, Samples: upload.file.Rows(), Bytes: upload.file.Size(),
+		}
 		return nil
 	}
 	if err := p.run(ctx, size.encoders, func() {}); err != nil {
 		return task.Outcome{}, err
 	}
-	outcome := task.Outcome{State: p.state, Columns: p.columns.Load(), Done: p.end == io.EOF} //nolint:errorlint // only io.EOF itself means whole
-	if p.end != nil && !outcome.Done {
+	whole := p.end == io.EOF //nolint:errorlint // an error that only wraps it is a failure
+	if p.end != nil && !whole {
 		return task.Outcome{}, p.end
 	}
+	outcome := task.Outcome{State: p.state, Columns: p.columns.Load(), Done: whole}
 	if upload.file.Rows() > 0 {
 		outcome.File, outcome.Parts, err = upload.finish()
 	}
@@ -178,7 +181,7 @@ func (r *runningTask) accept(signed map[int32]string) {
 func (r *runningTask) status() task.Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return task.Status{Series: r.progress.Series, Samples: r.progress.Samples, Unsigned: slices.Collect(maps.Keys(r.unsigned))}
+	return task.Status{Written: r.written, Unsigned: slices.Collect(maps.Keys(r.unsigned))}
 }
 
 // CheckAddress reports why w may not write to the URL address.
@@ -190,7 +193,9 @@ func (w *Worker) CheckAddress(address string) error {
 	if err != nil {
 		return fault.New(fault.BadRequest, "the store's address is no URL")
 	}
-	folder := url.URL{Scheme: u.Scheme, Host: u.Host, Path: strings.TrimSuffix(path.Dir(u.Path), "/") + "/"} // and no signature
+	dir, _ := path.Split(u.Path)
+	folder := &url.URL{Scheme: u.Scheme, Host: u.Host, Path: dir} // without the signature
 	return fault.New(fault.BadRequest, `the servers may not write to %.300s; add that address, or one above it, `+
-		`to the topology's "export_to" (the flag --export-to of up and topology), and restart the query servers`, &folder)
+		`to the topology's "export_to" (the flag --export-to of up and topology), and restart the query servers`,
+		folder)
 }

@@ -84,20 +84,21 @@ func TestATaskHoldsNoMoreThanItReserves(t *testing.T) {
 		}
 		return string(letters)
 	}
-	generate := func(count, samples, textBytes int) (data apitest.Data) {
+	generate := func(count, samples, textBytes int, step int64) (data apitest.Data) {
 		for i := range count {
 			s := apitest.Series{Key: apitest.Key("__name__", "m", "serial", fmt.Sprintf("%07d", i), "text", text(textBytes))}
 			for j := range samples {
-				s.Append(int64(j)<<28+random.Int64N(1<<28), random.NormFloat64())
+				s.Append(int64(j)*step+random.Int64N(step), random.NormFloat64())
 			}
 			data = append(data, s)
 		}
 		return data
 	}
 	for name, data := range map[string]apitest.Data{
-		"noise at uneven times": generate(4, 400_000, 5),
-		"short series":          generate(100_000, 1, 5),
-		"the longest labels":    generate(100, 2, series.MaxLabelBytes-100),
+		"noise at uneven times":  generate(4, 400_000, 5, 50_000),
+		"a sample in each piece": generate(2, 70_000, 200, 1<<28),
+		"short series":           generate(50_000, 1, 5, 1),
+		"the longest labels":     generate(100, 2, series.MaxLabelBytes-100, 1),
 	} {
 		for _, budget := range []int64{64 << 20, 256 << 20} {
 			var before, peak atomic.Int64
@@ -108,9 +109,16 @@ func TestATaskHoldsNoMoreThanItReserves(t *testing.T) {
 				runtime.ReadMemStats(&stats)
 				return int64(stats.HeapAlloc)
 			}
-			store := discardingStore{func() { peak.Store(max(peak.Load(), measure()-before.Load())) }}
+			look := func() { peak.Store(max(peak.Load(), measure()-before.Load())) }
+			store := discardingStore{look}
 			before.Store(measure())
 			options := apitest.Options{Data: data, Memory: flow.Capacity(budget)}
+			options.OnFrame = func(_ context.Context, n int) error {
+				if n%50 == 20 {
+					look()
+				}
+				return nil
+			}
 			reserved, err := runTask(t, options, []string{"serial", "text"}, "http://127.0.0.1:1/lake/part", store)
 			t.Logf("%s, %d MiB: %d of %d KiB", name, budget>>20, peak.Load()>>10, reserved>>10)
 			if err != nil || peak.Load() < s3.MinPartBytes || peak.Load() > reserved {

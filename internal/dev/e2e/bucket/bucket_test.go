@@ -148,14 +148,14 @@ func TestServersWriteOnlyBelowTheirAddresses(t *testing.T) {
 		t.Errorf("%d requests went elsewhere, and the logs say:\n%s", reached.Load(), said)
 	}
 	r.stopIntercepting()
-	r.exports(r.reference("100", "2027-01-03"), r.night("2027-01-03", "night", "--in-cluster")...)
+	r.exports(r.reference("100"), r.night("2027-01-03", "night", "--in-cluster")...)
 }
 
 // Each part is large enough to be sent in full, and the cluster's every server is a worker.
 func TestTasksFitIn64MiB(t *testing.T) {
 	r := newRig(t, "--secure", "--synthetic-series", "24000", "--synthetic-values", "noise", "--memory", "64MiB")
 	peaks := r.WatchMemory()
-	want := r.reference("24000", "2027-01-03", "--synthetic-values", "noise")
+	want := r.reference("24000", "--synthetic-values", "noise")
 	flags := []string{"--in-cluster", "--parallel", "3", "--label-columns", "feeder,device,region"}
 	rival := r.start(r.night("2027-01-03", "rival", flags...)...)
 	r.exports(want, r.night("2027-01-03", "night", flags...)...)

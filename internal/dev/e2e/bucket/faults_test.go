@@ -21,7 +21,7 @@ func changes(r *http.Request) bool { return r.Method != http.MethodGet && r.Meth
 // A driver is stopped with a request on its way, which arrives only when a newer run has ended.
 func stopADriverAtEveryStep(t *testing.T, signal syscall.Signal, out string, flags ...string) {
 	r := newRig(t, "--synthetic-series", "40")
-	want, finished := r.reference("40", "2027-01-03"), 0
+	want, finished := r.reference("40"), 0
 	r.exports(want, r.night("2027-01-03", out, flags...)...)
 	for step := 0; ; step++ {
 		trap := r.trap(step, changes)
@@ -65,7 +65,7 @@ func TestAClientOfOneFileIsFrozenAtEveryStep(t *testing.T) {
 
 func TestAWorkerIsKilledOrFrozenAtEveryPart(t *testing.T) {
 	r := newRig(t, "--synthetic-series", "200")
-	want := r.reference("200", "2027-01-03")
+	want := r.reference("200")
 	for part := range 4 { // one task at a time, so leaf-0 has them all
 		for _, fault := range []struct{ strike, undo func(string) }{{r.Kill, r.Start}, {r.Pause, r.Resume}} {
 			trap := r.trap(part, isPart)
@@ -125,12 +125,12 @@ func TestTheStoreIsKilledOrFrozen(t *testing.T) {
 		time.AfterFunc(2*time.Second, func() { store.Signal(syscall.SIGCONT) })
 	}, "2m", 0, "complete")
 	for r := range steps {
-		r.requireHolds("night", r.reference("200", "2027-01-03"))
+		r.requireHolds("night", r.reference("200"))
 	}
 	meet(store.Kill, "8s", 1, `"code":"unavailable"`)
 	must(t, store.Start())
 	for r := range steps {
-		r.exports(r.reference("200", "2027-01-03"), job(r)...)
+		r.exports(r.reference("200"), job(r)...)
 	}
 }
 
@@ -161,7 +161,7 @@ func TestPartsThatAreDamagedRefusedOrSlowAreSentAgain(t *testing.T) {
 			pass()
 		}
 	})
-	want := r.reference("200", "2027-01-03")
+	want := r.reference("200")
 	for _, flags := range [][]string{{"night", "--in-cluster", "--parallel", "1"}, {"night"}, {"night.native"}} {
 		parts.Store(0)
 		r.exports(want, r.night("2027-01-03", flags[0], flags[1:]...)...)
@@ -196,7 +196,7 @@ func TestAnOperatorSeesTheJobAndCancelsIt(t *testing.T) {
 		}
 		pass()
 	})
-	r.exports(r.reference("200", "2027-01-03"), flags...).Exited(0, "going on after")
+	r.exports(r.reference("200"), flags...).Exited(0, "going on after")
 	if parts.Load() != 2 {
 		t.Errorf("the second run sent %d files, and two were missing", parts.Load())
 	}
@@ -204,7 +204,7 @@ func TestAnOperatorSeesTheJobAndCancelsIt(t *testing.T) {
 
 func TestASingleFileGoesOnAfterItsLastPart(t *testing.T) {
 	r := newRig(t, "--synthetic-series", "12000", "--synthetic-values", "noise")
-	want := r.reference("12000", "2027-01-03", "--synthetic-values", "noise")
+	want := r.reference("12000", "--synthetic-values", "noise")
 	flags := r.night("2027-01-03", "backup.native", "--resume")
 	isLater := func(r *http.Request) bool { return r.URL.Query().Get("partNumber") == "11" }
 	trap, client := r.trap(0, isLater), r.start(flags...)

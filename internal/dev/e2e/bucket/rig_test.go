@@ -90,12 +90,10 @@ func rigOn(t *testing.T, store *s3test.Seaweed, flags ...string) *rig {
 	r := &rig{t: t, store: store, folder: "lake/" + strings.ToLower(rand.Text()) + "/"}
 	target, err := url.Parse(r.store.URL)
 	must(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
-	director := proxy.Director
-	proxy.Director = func(request *http.Request) {
-		director(request)
-		request.Header["X-Forwarded-For"] = nil
-	}
+	proxy := &httputil.ReverseProxy{Rewrite: func(request *httputil.ProxyRequest) {
+		request.SetURL(target)
+		request.Out.Host = request.In.Host // which is signed
+	}}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	gateway := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if h := r.hook.Load(); h != nil {
@@ -148,10 +146,10 @@ func (r *rig) night(date, out string, more ...string) []string {
 	return slices.Concat([]string{"export", "--match", "*", "--day", date, "--out", r.url(out)}, more)
 }
 
-// reference returns the trailer that one process computes for a day of generated series.
-func (r *rig) reference(series, date string, more ...string) string {
+// reference returns the trailer that one process computes for the generated series of 2027-01-03.
+func (r *rig) reference(series string, more ...string) string {
 	r.t.Helper()
-	flags := []string{"reference", "--synthetic-series", series, "--match", `{source="synthetic"}`, "--day", date}
+	flags := []string{"reference", "--synthetic-series", series, "--match", `{source="synthetic"}`, "--day", "2027-01-03"}
 	return strings.TrimSpace(r.run(append(flags, more...)...).Succeeded().Stdout)
 }
 
