@@ -30,9 +30,9 @@ var mutations = map[string]mutation{
 	"a lost commit removes the earlier export": {commit, "err == nil && !completed", "!completed && false",
 		"TestUploadsThatALifecycleRuleHasRemovedCostOnlyWork", "export"},
 	"an older run takes its record back": {"transfer/export/ownership.go", "case found.Owner != o.run:", "case false:",
-		drivers, "no schedule had"},
+		drivers, "fails"},
 	"a part's signature leaves out its digest": {"base/s3/upload.go", ", ContentMD5: &part.MD5,", ",", workers, "SignatureDoesNotMatch"},
-	"an error under status 200 is believed":    {"base/s3/part.go", ` || failure.Code != ""`, "", "TestSchedules", "InvalidPart"},
+	"an error under status 200 is believed":    {"base/s3/part.go", ` || failure.Code != ""`, "", "TestRequestsThatGoWrongAreMadeAgain", "InvalidPart"},
 	"a silent worker is waited for":            {schedule, "now.Sub(a.heard) >= silentAfter", "false", "TestAMachineThatVanishesCostsLittle", "held up"},
 	"a slow worker is not raced":               {schedule, "a.rate(now) < least", "false && least > 0", "TestASlowWorkerIsRaced", "held up"},
 }

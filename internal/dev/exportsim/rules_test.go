@@ -29,6 +29,20 @@ func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
 	})
 }
 
+func TestRequestsThatGoWrongAreMadeAgain(t *testing.T) {
+	total := make(map[string]int)
+	for seed := range uint64(18) {
+		events := simulate(t, seed, small, func(w *world) {
+			job := pick(w, kinds)
+			w.lastNight(job)
+			w.setMishaps(0.15)
+			w.requireHolds(w.start(job, 20, nil).mustSucceed().want)
+		})
+		addTo(total, events)
+	}
+	requireEvents(t, total, "a flipped bit", "a lost answer", "an error under status 200", "the store asks to slow down")
+}
+
 // stopWhen kills a run at the first step at which its record is as wanted.
 func (w *world) stopWhen(r *run, wanted func(record s3test.Object) bool) {
 	for step := range 200 {
@@ -191,7 +205,7 @@ func timeOf(t *testing.T, fault func(*process)) (took time.Duration) {
 
 func TestAMachineThatVanishesCostsLittle(t *testing.T) {
 	usual, took := timeOf(t, func(*process) {}), timeOf(t, (*process).freeze)
-	if t.Log(usual, took); took > usual*13/10 {
+	if t.Log(usual, took); took > usual*5/4 {
 		t.Errorf("held up: the job takes %v, and %v without the fault", took, usual)
 	}
 }

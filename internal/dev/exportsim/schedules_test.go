@@ -29,9 +29,7 @@ func TestSchedules(t *testing.T) {
 			events := simulate(t, uint64(seed), small, randomSchedule)
 			mu.Lock()
 			defer mu.Unlock()
-			for event, n := range events {
-				total[event] += n
-			}
+			addTo(total, events)
 		})
 	}
 }

@@ -32,11 +32,15 @@ func atEveryStep(t *testing.T, scenario func(w *world, step int)) (total map[str
 		if events["a fault"] == 0 {
 			break
 		}
-		for event, n := range events {
-			total[event] += n
-		}
+		addTo(total, events)
 	}
 	return total
+}
+
+func addTo(total, events map[string]int) {
+	for event, n := range events {
+		total[event] += n
+	}
 }
 
 func requireEvents(t *testing.T, total map[string]int, events ...string) {

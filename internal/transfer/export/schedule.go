@@ -223,7 +223,7 @@ func (s *schedule) won(a *attempt, laneDone bool, now time.Time) (losers []*atte
 	for _, loser := range losers {
 		s.drop(loser)
 		if loser.began.Before(a.began) {
-			loser.worker.pause(now)
+			loser.restWorker(now)
 		}
 	}
 	*a.worker, a.lane.breaks = workerState{Worker: a.worker.Worker}, 0
@@ -254,7 +254,7 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 	if w.failing.IsZero() {
 		w.failing = now
 	}
-	w.pause(now)
+	a.restWorker(now)
 	w.retired = now.Sub(w.failing) >= patience
 	switch {
 	case a.lane.breaks >= maxBreaks:
@@ -265,7 +265,12 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 	return nil
 }
 
-func (w *workerState) pause(now time.Time) {
+// restWorker keeps the worker of a failed attempt from the next. One that was silent would hold that up too.
+func (a *attempt) restWorker(now time.Time) {
+	w := a.worker
 	w.rest = min(max(2*w.rest, firstRest), longestRest)
 	w.failed, w.restsUntil = now, now.Add(w.rest)
+	if a.isSilent(now) {
+		w.restsUntil = now.Add(suspectFor)
+	}
 }
