@@ -132,6 +132,7 @@ func (s *session) step(event func()) {
 	if !s.persistAndPublish() {
 		return
 	}
+	s.scrubLog()
 	s.repeatOverride()
 	s.greet()
 	s.lead()
@@ -139,7 +140,6 @@ func (s *session) step(event func()) {
 	s.expire()
 	s.sweep()
 	s.mend()
-	s.scrubLog()
 	s.markEra()
 	s.startRound()
 	if !s.persistAndPublish() {
