@@ -1,0 +1,34 @@
+# What a node pays to find nothing
+
+## The problem
+
+On the full tree, a day of ten series took 25 ms at the median, where the first release took 18. Such a query opens 1,600 streams on storage nodes, and all but 20 are empty. So its cost is what a node spends
+before it has read anything, with caches that other processes have just emptied.
+
+Profiles of all 240 storage nodes of 80 shards, merged, showed 52.8 s of CPU for 1,800 queries, against the first release's 37.1. System calls were the same. The difference:
+
+| Seconds, overlapping | First release | Then |
+|---|---|---|
+| Decoding the request | 2.4 | 8.8 |
+| Growing the goroutine's stack | 2.6 | 5.2 |
+| Opening the store's scan | 1.2 | 7.0 |
+| Collecting garbage | 1.1 | 3.9 |
+
+Half of all bytes allocated were two objects: a selection with two bitmaps of 4 KiB, and a reader with two codecs.
+
+## What we tried
+
+44 shards of generated series, on a shared machine, so only CPU time is given: ms a query, the median of three runs in turn (`sluice-bench small`). Each row includes those above it.
+
+| | Storage | All nodes |
+|---|---|---|
+| The first release | 13.0 | 24.4 |
+| Before | 18.7 | 31.4 |
+| A stream's goroutine grows its stack once, while that is empty | 17.3 | 29.4 |
+| **Bitmaps and a mask's codec are made when first needed. A store without series prepares no selection. A scan that gets its memory at once sets no timer.** | 13.7 | 25.4 |
+| A decoder by hand for the commonest fields of a request | 12.9 | 24.3 |
+
+The last is in commit cc2f75e, and was taken out. It saves 4%, which is within these runs' spread, for 120 lines that [declare each field twice](requests-that-can-grow.md) again.
+We had blamed CBOR most. But much of its time in the profile was the stack growing under its deep calls.
+
+Generated series leave the stores empty, which flatters the third change. With 55,000 stored series on the same 44 shards, a query takes 32.9 ms of CPU (32.2 to 32.9), and the first release 40.3 (40.0 to 41.3).
