@@ -57,7 +57,7 @@ func (s *session) compareSome(source *store.Store, pass *scrubPass) (finished bo
 
 // compareWith may shorten the slice.
 func (s *session) compareWith(peer int, source *store.Store, slice *store.Slice, pass *scrubPass) {
-	if pass.Differences[peer] != nil {
+	if pass.Differences[peer] != nil || pass.Silent[peer] {
 		return
 	}
 	same, err := false, errEdited
@@ -66,7 +66,7 @@ func (s *session) compareWith(peer int, source *store.Store, slice *store.Slice,
 	}
 	switch {
 	case err != nil:
-		pass.Doubts[peer] = true
+		pass.Doubts[peer], pass.Silent[peer] = true, errors.Is(err, context.DeadlineExceeded)
 	case !same:
 		s.cfg.Log.Error("the replica's samples differ from a peer's", "peer", s.name(peer), "slice", slice)
 		pass.Differences[peer] = new(*slice)

@@ -35,6 +35,8 @@ type scrubPass struct {
 	// Differences are those that this pass has found, and Doubts says with which peers it could not compare all.
 	Differences [raft.Size]*store.Slice
 	Doubts      [raft.Size]bool
+	// Silent peers have let a call time out. Waiting for them at each slice would hold up the next pass.
+	Silent [raft.Size]bool
 }
 
 // scrub goes over the whole store again and again, so that damage is found while the peers can still mend it.

@@ -1,12 +1,18 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math"
+	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -241,5 +247,52 @@ func TestTwoTablesThatHaveLostDifferentKeysMendEachOther(t *testing.T) {
 	for r, s := range stores {
 		check(t, mend(s, stores[1-r]))
 		holds(t, s, m)
+	}
+}
+
+// A hungPeer counts the requests that would have timed out.
+type hungPeer struct{ requests int }
+
+func (p *hungPeer) Supply(context.Context, Want, int) (Page, error) {
+	p.requests++
+	return Page{}, context.DeadlineExceeded
+}
+
+func TestAMendWaitsForAHungPeerOnlyOnce(t *testing.T) {
+	t.Parallel()
+	s, peer, _, m := damagedStores(t, 0.1)
+	for _, share := range []float64{0.2, 0.3, 0.4} {
+		flipBit(t, s.fs, segmentPath(s), share)
+	}
+	hung := new(hungPeer)
+	check(t, mend(s, hung, peer))
+	holds(t, s, m)
+	if hung.requests != 1 {
+		t.Errorf("four lost chunks took %d requests to the hung peer", hung.requests)
+	}
+}
+
+func TestAFileThatCannotBeReadHoldsUpNoScrubOfTheOthers(t *testing.T) {
+	t.Parallel()
+	mem, m := vfs.NewMem(), model{}
+	var refused atomic.Value
+	s := newStore(t, Options{FS: errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == refused.Load() {
+			return syscall.EACCES
+		}
+		return nil
+	}))})
+	saveMinute(t, s, m, 0, 3, epoch)
+	flush(t, s)
+	files := slices.SortedFunc(s.view.Load().files, func(a, b file) int { return cmp.Compare(a.Number, b.Number) })
+	refused.Store(files[0].disk.Path)
+	flipBit(t, mem, files[1].disk.Path, 0.5)
+	for range 4 {
+		if finished, _ := s.Scrub(t.Context(), 1<<20); finished {
+			t.Error("a pass that left a file out counts as finished")
+		}
+	}
+	if n := s.Stats().DamagedFiles; n != 1 {
+		t.Errorf("the scrub has found %d damaged files", n)
 	}
 }

@@ -14,6 +14,8 @@ type scrub struct {
 	File int64 // earlier files are done
 	// Checked is the size and checksum of that file so far, and Whole what they must come to.
 	Checked, Whole tree.Extent
+	// Unread says that the pass has left out a file which could not be read, though no damage showed.
+	Unread bool
 }
 
 // ScrubProgress is what a scrub should remember across a restart. It knows
@@ -74,7 +76,9 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 	for bytes > 0 && ctx.Err() == nil {
 		f, found := s.scrub.next(&v.contents)
 		if !found {
-			s.scrub.Last = 0
+			if s.scrub.Last = 0; s.scrub.Unread {
+				return false, errors.New("the pass has left out files that could not be read")
+			}
 			return true, s.scrubManifest()
 		}
 		size := min(f.extent.Size-s.scrub.Checked.Size, 256<<10)
@@ -86,6 +90,8 @@ func (s *Store) Scrub(ctx context.Context, bytes int64) (finished bool, err erro
 		if errors.Is(s.notice(err), ErrCorrupt) {
 			s.scrub.skipTo(f.Number + 1)
 		} else if err != nil {
+			s.scrub.skipTo(f.Number + 1)
+			s.scrub.Unread = true
 			return false, err
 		}
 	}
@@ -106,7 +112,7 @@ func (s *scrub) next(c *contents) (next file, found bool) {
 	return next, found
 }
 
-func (s *scrub) skipTo(file int64) { *s = scrub{Last: s.Last, File: file} }
+func (s *scrub) skipTo(file int64) { *s = scrub{Last: s.Last, File: file, Unread: s.Unread} }
 
 func (s *scrub) add(f file, data []byte) error {
 	s.Checked.Size += int64(len(data))

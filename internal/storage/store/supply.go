@@ -204,7 +204,9 @@ func (in *supply) fetch() error {
 			return err
 		}
 		lacking.Answers = append(lacking.Answers, err)
-		in.peers = rotate(in.peers)
+		if in.peers = rotate(in.peers); in.want.Durable > 0 {
+			m.peers = in.peers // any peer that has come so far will do, so a hung one need not hold up each chunk
+		}
 	}
 	if !in.want.inTable() {
 		lacking.Times = &piece.Range{Start: in.want.Start, End: in.want.End}
