@@ -77,15 +77,22 @@ func (r *runner) remoteCommand(name, short string, s *bench.Remote, run func(*co
 
 func (r *runner) send() *cobra.Command {
 	var (
-		s       bench.Remote
-		servers []string
+		s        bench.Remote
+		servers  []string
+		backfill bool
 	)
+	send := func(cmd *cobra.Command) (bench.Figures, error) {
+		if backfill {
+			return s.Backfill(cmd.Context(), servers)
+		}
+		showTimeline(cmd, &s.Traffic)
+		return s.Send(cmd.Context(), servers, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+	}
 	cmd := r.remoteCommand("send", "Send live traffic to a cluster elsewhere", &s, func(cmd *cobra.Command) error {
 		if err := require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"); err != nil {
 			return err
 		}
-		showTimeline(cmd, &s.Traffic)
-		figures, err := s.Send(cmd.Context(), servers, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+		figures, err := send(cmd)
 		if err != nil {
 			return err
 		}
@@ -94,6 +101,8 @@ func (r *runner) send() *cobra.Command {
 	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
 	cmd.Flags().IntVar(&s.Parts, "parts", 1, "number of processes that share the series")
 	cmd.Flags().IntVar(&s.Part, "part", 0, "this process's share, from 0")
+	cmd.Flags().BoolVar(&backfill, "backfill", false, "send the same samples a day of 20 series at a time, at full speed")
+	cmd.MarkFlagsMutuallyExclusive("backfill", "rate")
 	return cmd
 }
 

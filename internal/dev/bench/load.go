@@ -23,6 +23,8 @@ type load struct {
 	minutes int64
 	// writers is the number of connections. Each has series of its own, and sends them in time order.
 	writers int
+	// part, of parts, is the share of the series that this process sends. Zero parts means all.
+	part, parts int
 }
 
 // encode passes each request's body to send, from a goroutine for each writer.
@@ -30,9 +32,10 @@ func (l load) encode(ctx context.Context, send func(ctx context.Context, writer 
 	block, span := min(requestSeries, requestSamples/l.minutes), l.minutes*minute
 	return l.eachWriter(ctx, func(ctx context.Context, writer int) error {
 		var encoder writeproto.Encoder
-		c := l.data.cursor()
+		c, parts := l.data.cursor(), int64(max(l.parts, 1))
+		turn, turns := int64(writer)*parts+int64(l.part), int64(l.writers)*parts
 		for from := l.start; from <= l.end; from += span {
-			for first := int64(writer) * block; first < l.data.size; first += int64(l.writers) * block {
+			for first := turn * block; first < l.data.size; first += turns * block {
 				encoder.Reset()
 				for n := first; n < min(first+block, l.data.size); n++ {
 					if samples := c.samples(n, from, min(from+span-1, l.end)); samples.Len() > 0 {

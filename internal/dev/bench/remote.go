@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -55,6 +56,28 @@ func (r Remote) Totals(ctx context.Context, match []string) (series.Totals, erro
 		match = data.all()
 	}
 	return data.totals(ctx, match)
+}
+
+// Backfill is Send for whole days of a few series at a time, which takes a fraction of the time.
+func (r Remote) Backfill(ctx context.Context, servers []string) (Figures, error) {
+	clients := make([]*fetch.Client, r.Senders)
+	for i := range clients {
+		client, err := fetch.New(fetch.Config{Servers: []string{servers[i%len(servers)]}, RetryFor: senderPatience})
+		if err != nil {
+			return nil, err
+		}
+		defer client.Close()
+		clients[i] = client
+	}
+	data, began := r.dataset().during(r.From, r.To), time.Now()
+	days := load{
+		data: data, start: data.start, end: data.end, minutes: dayMinutes,
+		writers: r.Senders, part: r.Part, parts: r.Parts,
+	}
+	err := days.send(ctx, clients)
+	var f Figures
+	f.add("wall_seconds", time.Since(began).Seconds())
+	return f, err
 }
 
 // Check exports the minutes, and fails unless the cluster holds exactly what all parts have sent.
