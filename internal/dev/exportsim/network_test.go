@@ -69,8 +69,8 @@ func (w *world) deliver(r *http.Request, body []byte) *httptest.ResponseRecorder
 		answer.WriteHeader(http.StatusServiceUnavailable)
 		return answer
 	case r.URL.Query().Has("uploadId") && r.Method != http.MethodDelete && w.mishap("an error under status 200"):
-		_, _ = answer.WriteString("<Error><Code>InternalError</Code><Message>try again</Message></Error>")
 		answer.Header().Set("ETag", `"0"`)
+		_, _ = answer.WriteString("<Error><Code>InternalError</Code><Message>try again</Message></Error>")
 		return answer
 	case isPart && w.mishap("a flipped bit"):
 		body[len(body)/2] ^= 1

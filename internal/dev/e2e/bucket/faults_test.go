@@ -87,6 +87,31 @@ func TestAWorkerIsKilledOrFrozenAtEveryPart(t *testing.T) {
 	r.AwaitIdle()
 }
 
+func TestARootIsKilledWhileAWorkerCrawls(t *testing.T) {
+	r := newRig(t, "--synthetic-series", "2000", "--roots", "2")
+	flags := []string{"--in-cluster", "--parallel", "3", "--server", r.URL, "--server", r.Node("root-1").URL}
+	trap, driver := r.trap(1, isPart), r.start(r.night("2027-01-03", "night", flags...)...)
+	if !trap.catches(driver) {
+		t.Fatal(driver.finish())
+	}
+	r.Kill("root-0")
+	trap.release()
+	for ended := false; !ended; {
+		r.Pause("leaf-0")
+		select {
+		case <-driver.ended:
+			ended = true
+		case <-time.After(400 * time.Millisecond):
+		}
+		r.Resume("leaf-0")
+		time.Sleep(5 * time.Millisecond)
+	}
+	if status, said := driver.finish(); status != 0 || !strings.Contains(said, "trying again") {
+		t.Fatalf("the driver exits with %d:\n%s", status, said)
+	}
+	r.requireHolds("night", r.reference("2000"))
+}
+
 // Two jobs meet each fault together, one with a part on its way and one inside its commit.
 func TestTheStoreIsKilledOrFrozen(t *testing.T) {
 	t.Parallel()
