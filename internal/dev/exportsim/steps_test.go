@@ -143,7 +143,7 @@ func TestAWorkerOrARootFailsAtEveryStep(t *testing.T) {
 					job.Parallel = 2
 					w.server("leaf-0").at(step, func() { strike(w.server(name).process, time.Minute) })
 					r := w.start(job, 20, nil).mustSucceed()
-					if took := time.Since(began); took > 5*time.Second && name == "leaf-0" || took > 30*time.Second {
+					if took := time.Since(began); took > 5*time.Second {
 						w.t.Errorf("held up: the export took %v", took)
 					}
 					w.calmDown()

@@ -35,7 +35,7 @@ type driver struct {
 	// The fields below belong to the goroutine of drive. Attempts send it functions to run.
 	events  chan func() error
 	cancels map[*attempt]context.CancelFunc
-	started int
+	router  *fetch.Router
 	cutoff  int64
 	unsaved bool // the checkpoint has changed
 	saving  bool
@@ -45,7 +45,7 @@ type driver struct {
 // drive does the lanes that are not done. However it ends, the checkpoint has the files that were finished.
 func (r *run) drive(ctx context.Context, bucket *bucketDestination) error {
 	d := &driver{
-		run: r, bucket: bucket, cutoff: series.MinTime,
+		run: r, bucket: bucket, router: r.Client.NewRouter(), cutoff: series.MinTime,
 		schedule: newSchedule(r.workers, r.checkpoint.unfinished(), r.tasksAtOnce(), r.Client.RetryFor()),
 		events:   make(chan func() error), cancels: make(map[*attempt]context.CancelFunc),
 	}
@@ -123,7 +123,7 @@ func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 	r, index := d.run, a.lane.index
 	lane := r.checkpoint.Lanes[index]
 	work := assignment{
-		attempt: a, route: r.Client.Route(d.started, a.worker.Name), query: r.restOf(lane), cutoff: d.cutoff,
+		attempt: a, route: d.router.To(a.worker.Name), query: r.restOf(lane), cutoff: d.cutoff,
 		key: d.bucket.partKey(index, len(lane.Stored.Parts)),
 		task: task.Task{
 			Job: r.id, ID: rand.Text(), Name: fmt.Sprintf("range %d of %d", index+1, len(r.checkpoint.Lanes)),
@@ -136,7 +136,6 @@ func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 	for _, gap := range lane.State.Missing {
 		_ = work.task.State.Add(stream.AppendGap(nil, gap.Shard, lane.State.Position)) // a gap is never out of order
 	}
-	d.started++
 	ctx, d.cancels[a] = context.WithCancel(ctx)
 	return func() { d.attempt(ctx, work) }
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -13,8 +14,12 @@ import (
 	"kestrelgrid.example/sluice/internal/format/task"
 )
 
-// taskSilence is how long the root that relays a task may be silent. Leaving it costs the task's work.
-const taskSilence = 5 * time.Second
+const (
+	// How long a root may be silent. Leaving a task costs its work, and leaving a poll nothing.
+	taskSilence, pollSilence = 5 * time.Second, time.Second
+	// avoidFor is how long new tasks keep away from a root that did not answer.
+	avoidFor = 30 * time.Second
+)
 
 // RetryFor returns how long c keeps trying while no server answers.
 func (c *Client) RetryFor() time.Duration { return c.config.RetryFor }
@@ -22,7 +27,7 @@ func (c *Client) RetryFor() time.Duration { return c.config.RetryFor }
 // Workers asks which servers can write to address.
 func (c *Client) Workers(ctx context.Context, address string) (workers task.Workers, err error) {
 	for attempts := c.newAttempts(0); ; {
-		route := Route{c, attempts.server(), ""}
+		route := Route{root: &root{client: c, url: attempts.server()}}
 		err := route.ask(ctx, task.WorkersPath, attempts.silenceLimit(), task.Search{Address: address}, &workers)
 		if err == nil {
 			attempts.succeeded()
@@ -34,15 +39,46 @@ func (c *Client) Workers(ctx context.Context, address string) (workers task.Work
 	}
 }
 
-// A Route leads to a worker through one root. It tries nothing twice.
-type Route struct {
-	client       *Client
-	root, worker string
+// A Router spreads tasks over the servers that relay them. One goroutine uses it.
+type Router struct {
+	roots []*root
+	turn  int
 }
 
-// Route returns a route through the turn-th server, so that routes spread over them.
-func (c *Client) Route(turn int, worker string) Route {
-	return Route{c, c.newAttempts(turn).server(), worker}
+type root struct {
+	client *Client
+	url    string
+	// avoidUntil is in Unix nanoseconds.
+	avoidUntil atomic.Int64
+}
+
+// NewRouter returns a Router that begins with the server that answered last.
+func (c *Client) NewRouter() *Router {
+	r := &Router{turn: int(c.preferred.Load())}
+	for _, url := range c.config.Servers {
+		r.roots = append(r.roots, &root{client: c, url: url})
+	}
+	return r
+}
+
+// To returns a route through the next root that answers, or through any if none does.
+func (r *Router) To(worker string) Route {
+	next := func() *root {
+		r.turn++
+		return r.roots[(r.turn-1)%len(r.roots)]
+	}
+	for range r.roots {
+		if root := next(); root.avoidUntil.Load() <= time.Now().UnixNano() {
+			return Route{root, worker}
+		}
+	}
+	return Route{next(), worker}
+}
+
+// A Route leads to a worker through one root. It tries nothing twice.
+type Route struct {
+	root   *root
+	worker string
 }
 
 // Run has the worker do t for query, less the shards that t's state misses. Ending ctx ends the task.
@@ -52,7 +88,7 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 		t.Parameters.Set("skip_shards", list(shardsOf(t.State.Missing)))
 	}
 	err = r.ask(ctx, task.RunPath, taskSilence, t, &outcome)
-	r.client.warn(outcome.Warnings)
+	r.root.client.warn(outcome.Warnings)
 	return outcome, err
 }
 
@@ -65,7 +101,7 @@ func shardsOf(missing []result.MissingShard) (shards []int) {
 
 // Poll returns a task's status once it has a part to be signed, or after task.PollWait.
 func (r Route) Poll(ctx context.Context, poll task.Poll) (status task.Status, err error) {
-	err = r.ask(ctx, task.PollPath, taskSilence, poll, &status)
+	err = r.ask(ctx, task.PollPath, pollSilence, poll, &status)
 	return status, err
 }
 
@@ -75,8 +111,12 @@ func (r Route) ask(ctx context.Context, path string, silence time.Duration, mess
 		return err
 	}
 	form := url.Values{task.ServerField: {r.worker}, task.MessageField: {string(text)}}
-	err = r.client.post(ctx, r.root, silence, Form(path, form), answer)
-	if refusal, ok := errors.AsType[*StatusError](err); ok && refusal.Status == http.StatusNotFound {
+	err = r.root.client.post(ctx, r.root.url, silence, Form(path, form), answer)
+	refusal, hasStatus := errors.AsType[*StatusError](err)
+	if answered := err == nil || hasStatus && refusal.fromServer; !answered && ctx.Err() == nil {
+		r.root.avoidUntil.Store(time.Now().Add(avoidFor).UnixNano())
+	}
+	if hasStatus && refusal.Status == http.StatusNotFound {
 		return fault.New(fault.Unavailable, "the server runs an older release, which has no in-cluster exports")
 	}
 	return err

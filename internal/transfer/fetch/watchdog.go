@@ -133,7 +133,7 @@ func (c *Client) post(ctx context.Context, server string, silence time.Duration,
 	var failure struct{ Error *fault.Error } // after heartbeats, the status cannot tell of it
 	switch {
 	case json.Unmarshal(body, &failure) == nil && failure.Error != nil:
-		return failure.Error
+		return &StatusError{error: failure.Error, Status: response.StatusCode, Header: response.Header, fromServer: true}
 	case json.Unmarshal(body, answer) != nil:
 		return fault.New(fault.Unavailable, "the answer was cut, or is not Sluice's: %.80q", bytes.TrimSpace(body))
 	}

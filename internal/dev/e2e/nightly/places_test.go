@@ -22,9 +22,9 @@ test ! -e $OUT.partial -a ! -e $OUT/.partial
 func TestARemotePathIsRefused(t *testing.T) {
 	t.Parallel()
 	c, dir := up(t, "--synthetic-series", "10"), t.TempDir()
-	e2e.Shell(t, dir, exportTwice, "URL="+c.URL, "OUT=s3://bucket/night").Exited(2, "URL")
-	if exists(filepath.Join(dir, "s3:")) {
-		t.Error("there is a local folder s3:")
+	e2e.Shell(t, dir, exportTwice, "URL="+c.URL, "OUT=gs://bucket/night").Exited(2, "URL")
+	if exists(filepath.Join(dir, "gs:")) {
+		t.Error("there is a local folder gs:")
 	}
 }
 

@@ -3,6 +3,7 @@ package nightly_test
 import (
 	"fmt"
 	"net"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/s3test"
 )
 
 // nginxFrame surrounds what belongs in nginx's http block. It runs as one process, and writes only to its prefix.
@@ -76,7 +78,9 @@ func TestTheClientWorksBehindProxies(t *testing.T) {
 	for _, p := range proxies(t) {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
-			c := upNoisy(t, "20000", "--shards", "2", "--roots", "2")
+			store := httptest.NewServer(new(s3test.Memory))
+			t.Cleanup(store.Close)
+			c := upNoisy(t, "20000", "--shards", "2", "--roots", "2", "--export-to", store.URL)
 			url := p.start(t, c)
 			export := func(more ...string) []string {
 				return slices.Concat([]string{"export", "--server", url}, generated(more...))
@@ -89,6 +93,12 @@ func TestTheClientWorksBehindProxies(t *testing.T) {
 				}
 			}
 			e2e.Run(t, export("--estimate")...).Succeeded()
+			driver := e2e.Command(t, export("--in-cluster", "--out", "s3://lake/night", "--step", "10m")...)
+			driver.Env = append(os.Environ(), s3test.Environment(store.URL)...)
+			stepped := c.Sluice("export", generated("--format", "none", "--step", "10m")...).Succeeded().LastLine()
+			if got := e2e.Finish(t, driver).Succeeded().LastLine(); got != stepped {
+				t.Errorf("--in-cluster gives %s, want %s", got, stepped)
+			}
 
 			// The roots die in the middle of two exports, and come back.
 			cmd := e2e.Command(t, export("--format", "native")...)
