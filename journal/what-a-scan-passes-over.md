@@ -1,0 +1,40 @@
+# What a scan passes over
+
+Three costs grew with things that a query did not ask for. The figures are of the store alone, with series of 15 samples, as the fastest of nine scans on a busy machine:
+`go test ./internal/storage/store -run - -benchtime 1x -bench 'EndedSeries|Tombstones' -series 100000`. Commit a9136c6 was run once, with 200,000.
+
+| | Commit a9136c6 | Now |
+|---|---|---|
+| An export while 250 deletions of one meter wait, against none | 35 times | 1.05 to 1.23 times |
+| An export with nine ended series for each live one, against none | 10.6 times | 1.45 to 1.73 times |
+| Label names | 139 ms | 0.2 ms |
+| The same, with ten times the series in the table | 898 ms | 1.0 ms |
+
+## Deletions
+
+Every tombstone's selector was tried on every series. Now each selector is filed under one value that it requires, the one that the fewest others share. A reader builds that index after its 16th series.
+Resolving each deletion to series' numbers when it is applied would be quicker to read. But applying would then read the table, and a bitmap for each tombstone has no small bound.
+A selector that requires no value, such as `{id=~".*7"}`, is still tried on every series.
+
+## Series that have ended
+
+The table lists every series that has a sample on any day, and a scan looked for each in the day's segments. Ranges of numbers do not help, since some old series always live on.
+
+| Option | Why not |
+|---|---|
+| Walk the segments, and look the keys up by number | A random read for each series. |
+| Store each segment's set of numbers | It needs memory on every node, and the last release's segments have none. |
+| A table for each day, as in Prometheus | That writes every key every day, which [the table of series](a-table-of-series.md) was built to avoid. |
+| **Collect the numbers from the pages, during the scan** | Chosen. |
+
+The collecting advances by a page for every four series that were looked for in vain. So a scan of few series, or of a table without ended ones, pays nothing.
+The goal was 1.3 times, and was missed. Ended and live series share blocks of keys, so every block is still read and split into rows, at about 30 ns for each ended series.
+That shows only where series have few samples. Avoiding it would take separate table files for ended series.
+
+## Lists of labels
+
+A list must hold only what has a sample in the range, so it read every series. Postings alone would be quick, but would list what was deleted or has ended.
+Now the postings pick the series with a name or value that the list lacks, and the scan checks those. A group's postings are evaluated again once it has given more useless series than that costs.
+The newest series have no postings. They are numbered by their metric and label names, and one useless series rules out all with its number.
+
+The cost is still a few reads for each group of up to 32,768 series, or about 1 ns a series where it was 700. A name whose series have all ended costs a look at each of them.
