@@ -20,7 +20,7 @@ Users have one URL and a read token, perhaps through nginx, which reads a whole 
 
 ## What a task reads
 
-CPU in ns a sample, the median of three runs with two tasks at once:
+CPU in ns a sample, the median of three runs with two tasks at once. The hidden flag `--task-tier` gives the second and third rows.
 
 | The task's server reads | Storage | Leaves | Mids, which are the workers | Root | Client | All |
 |---|---|---|---|---|---|---|

@@ -69,7 +69,7 @@ type Task struct {
 	PlainValues  bool         `json:"plain_values,omitempty"`
 	// Patience is how long the worker tries a store that fails.
 	Patience time.Duration `json:"patience"`
-	// Tier overrides the worker's choice of query.Client.Tier.
+	// Tier is the lowest query.Client.Tier that the worker may choose, to measure what each costs.
 	Tier int `json:"tier,omitempty"`
 }
 
