@@ -24,5 +24,5 @@ func TestTasksYieldToWritesThatTheirServerNeverSees(t *testing.T) {
 	if status, said := driver.finish(); status != 0 || rate == 0 {
 		t.Fatalf("the tasks were held to %v bytes a second, and the driver exits with %d:\n%s", rate, status, said)
 	}
-	r.requireHolds("night", r.reference(series, "2027-01-03"))
+	r.requireHolds("night", r.reference(series))
 }
