@@ -9,9 +9,12 @@ Checksums show that a file is as it was written. An override that reached only o
 | Compare files | Replicas lay them out differently. |
 | **Tally slices at about the same place in the log** | Chosen. |
 
-A slice is up to 32,768 pieces of one day. Its tally comes from the pages' summaries, which are about 2% of a merged day's bytes. A replica tallies, has its peer tally, and if they differ tallies again.
+A slice is up to 8,192 pieces of one day. Its tally comes from the pages' summaries, which are about 2% of a merged day's bytes. A replica tallies, has its peer tally, and if they differ tallies again.
 Without an edit between its own two, samples were only added, so the peer's count must lie between them. The sum is checked where the count equals either.
 A slice that is being written is therefore checked only loosely, and exactly in the next pass. One that meets an edit three times in a row is left to the next pass too.
+
+At first a comparison followed each pass over the files, a slice a second. With 400 replicas on a machine of 8 cores, all started together, that took 64% of storage's CPU, and writes stalled for 9 s.
+The pace suited one replica to a machine. Now each starts at its own moment, and rests 2,000 times as long as it has tallied. That time includes waiting for a core, so a busy machine compares less.
 
 A difference is reported, and not repaired. Two against one is good evidence, but a bug that made them differ may be in the two, and a node deletes nothing on a guess.
 

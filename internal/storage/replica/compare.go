@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -20,8 +22,13 @@ import (
 // added. So the peer's count must lie between them, and where it equals one, so must its sum.
 const (
 	// slicePieces keeps a tally to some milliseconds, so that few meet an edit.
-	slicePieces  = 32 << 10
+	slicePieces  = 8 << 10
 	compareTries = 3
+	// A step compares up to stepSlices small slices. The replica then rests restPerTally times as long as it
+	// has tallied. It tallies as much again for its peers, so all that takes a thousandth of a core.
+	stepSlices   = 16
+	restPerTally = 2000
+	maxTallyRest = time.Hour
 )
 
 // tallyCall takes a tallyRequest, and returns a store.Tally. It is new in version 3.
@@ -35,9 +42,47 @@ type tallyRequest struct {
 	Applied uint64
 }
 
+// A comparison is one pass over all slices.
+type comparison struct {
+	// Slice is the next, or nil at the start.
+	Slice *store.Slice `json:",omitzero"`
+	// Differences are those that this pass has found, and Doubts says with which peers it could not compare all.
+	Differences [raft.Size]*store.Slice
+	Doubts      [raft.Size]bool
+	// Silent peers have let a call time out. Waiting for them at each slice would hold up the rest.
+	Silent [raft.Size]bool
+
+	// busy is how long the last step has tallied.
+	busy time.Duration
+}
+
+// compareWithPeers goes over the store again and again. Hundreds of replicas may start
+// together on one machine, so each begins at a moment of its own, and mostly rests.
+func (s *session) compareWithPeers() {
+	pass := loadProgress[comparison](s, compareFile)
+	dice := series.Mix(uint64(s.cfg.Self.Shard*raft.Size + s.self))
+	for pause := scrubStep + time.Duration(dice%uint64(minRest)); sleep(s.ctx, pause); {
+		if pause = minRest; !s.uses(version3) || !s.Ready() {
+			continue
+		}
+		resumed := pass.Slice != nil
+		finished := s.compareSome(s.store.Load(), &pass)
+		pause, pass.busy = min(max(restPerTally*pass.busy, scrubStep), maxTallyRest), 0
+		if finished {
+			pause, pass = pause+minRest, comparison{}
+		}
+		if resumed || !finished {
+			s.saveProgress(compareFile, &pass)
+		}
+	}
+}
+
 // compareSome compares the pass's next slices, and reports whether those were the last.
-func (s *session) compareSome(source *store.Store, pass *scrubPass) (finished bool) {
-	for range scrubSlices {
+func (s *session) compareSome(source *store.Store, pass *comparison) (finished bool) {
+	if pass.Slice == nil {
+		pass.Slice = new(source.FirstSlice())
+	}
+	for range stepSlices {
 		slice := *pass.Slice
 		for _, peer := range raft.Peers(s.self) {
 			s.compareWith(peer, source, &slice, pass)
@@ -48,7 +93,7 @@ func (s *session) compareSome(source *store.Store, pass *scrubPass) (finished bo
 			return true
 		}
 		pass.Slice = &next
-		if len(next.After) > 0 { // that was a large one
+		if restPerTally*pass.busy > scrubStep {
 			break
 		}
 	}
@@ -56,13 +101,13 @@ func (s *session) compareSome(source *store.Store, pass *scrubPass) (finished bo
 }
 
 // compareWith may shorten the slice.
-func (s *session) compareWith(peer int, source *store.Store, slice *store.Slice, pass *scrubPass) {
+func (s *session) compareWith(peer int, source *store.Store, slice *store.Slice, pass *comparison) {
 	if pass.Differences[peer] != nil || pass.Silent[peer] {
 		return
 	}
 	same, err := false, errEdited
 	for tries := 0; errors.Is(err, errEdited) && tries < compareTries; tries++ {
-		same, err = s.compare(peerStore{s, peer}, source, slice)
+		same, err = s.compare(peerStore{s, peer}, source, slice, &pass.busy)
 	}
 	switch {
 	case err != nil:
@@ -75,7 +120,7 @@ func (s *session) compareWith(peer int, source *store.Store, slice *store.Slice,
 }
 
 // endComparison forgets a difference only after a whole pass without one.
-func (s *session) endComparison(pass *scrubPass) {
+func (s *session) endComparison(pass *comparison) {
 	for peer, found := range pass.Differences {
 		if found != nil || !pass.Doubts[peer] {
 			s.mending.differences[peer].Store(found)
@@ -83,12 +128,14 @@ func (s *session) endComparison(pass *scrubPass) {
 	}
 }
 
-func (s *session) compare(peer peerStore, source *store.Store, slice *store.Slice) (same bool, _ error) {
+func (s *session) compare(peer peerStore, source *store.Store, slice *store.Slice, busy *time.Duration) (same bool, _ error) {
 	if err := peer.check(); err != nil {
 		return false, err
 	}
-	removal := source.LastRemoval()
+	removal, began := source.LastRemoval(), time.Now()
 	before, err := s.tally(s.ctx, slice, 0, slicePieces)
+	took := time.Since(began)
+	*busy += took
 	if err != nil {
 		return false, err
 	}
@@ -100,6 +147,7 @@ func (s *session) compare(peer peerStore, source *store.Store, slice *store.Slic
 	if err != nil || theirs.Agrees(before) {
 		return err == nil, err
 	}
+	*busy += took
 	after, err := s.tally(s.ctx, slice, theirs.Reach, 0)
 	switch {
 	case err != nil:

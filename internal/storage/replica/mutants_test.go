@@ -133,7 +133,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a refill does not wait for its source": {"TestARefillResumes", "refill.go",
 			"time.Since(r.grew) < patience", "patience < 0"},
 		"the scrub begins again": {"TestTheScrubGoesOnAfterARestart", "scrub.go",
-			"s.saveScrub(&pass)", ""},
+			"s.saveProgress(scrubFile, &pass)", ""},
 		"the scrub compares only counts": {"TestTheScrubFindsReplicasWhoseSoundFilesDiffer", "compare.go",
 			"theirs.Agrees(before) {", "theirs.Samples == before.Samples {"},
 		"the scrub compares across an edit": {"TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay", "compare.go",

@@ -8,41 +8,33 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 const (
-	// Every scrubStep, the scrub checks scrubBytes of the files, or compares some slices with the peers. It begins or
-	// resumes a pass at each start, and then rests restPerPass times as long as the pass took, within the bounds below.
+	// Every scrubStep, the scrub checks scrubBytes of the files. It begins or resumes a pass at each
+	// start, and then rests restPerPass times as long as the pass took, within the bounds below.
 	scrubBytes       = 8 << 20
-	scrubSlices      = 16
 	scrubStep        = time.Second
 	restPerPass      = 60
 	minRest, maxRest = time.Minute, 24 * time.Hour
 
-	// scrubFile keeps a scrubPass in the data folder. It is not synced: without it, the pass only begins again.
-	scrubFile = "scrub"
+	// These keep a scrubPass and a comparison in the data folder. They are not synced: without one, a pass begins again.
+	scrubFile, compareFile = "scrub", "compare"
 )
 
-// A scrubPass checks all files against their checksums, and then compares all samples with the peers'.
+// A scrubPass checks all files against their checksums.
 type scrubPass struct {
 	Steps int
 	Files store.ScrubProgress
-	// Slice is the next to compare, once the files are done.
-	Slice *store.Slice `json:",omitzero"`
-	// Differences are those that this pass has found, and Doubts says with which peers it could not compare all.
-	Differences [raft.Size]*store.Slice
-	Doubts      [raft.Size]bool
-	// Silent peers have let a call time out. Waiting for them at each slice would hold up the next pass.
-	Silent [raft.Size]bool
 }
 
 // scrub goes over the whole store again and again, so that damage is found while the peers can still mend it.
 func (s *session) scrub() {
 	source := s.store.Load()
-	pass := s.loadScrub()
+	pass := loadProgress[scrubPass](s, scrubFile)
+	s.workers.Go(s.compareWithPeers)
 	source.ResumeScrub(pass.Files)
 	for pause := scrubStep; ; {
 		select {
@@ -54,7 +46,7 @@ func (s *session) scrub() {
 		if current := s.store.Load(); current != source { // after a refill
 			source, pass = current, scrubPass{}
 		}
-		finished, err := s.scrubStep(source, &pass)
+		finished, err := source.Scrub(s.ctx, scrubBytes)
 		began := pass.Steps > 0
 		pause, pass.Steps = scrubStep, pass.Steps+1
 		switch {
@@ -64,48 +56,36 @@ func (s *session) scrub() {
 			s.cfg.Log.Warn("the scrub has failed, and will go on", "error", err)
 			pause = minRest
 		case finished:
+			s.checked.Store(new(s.cfg.now()))
+			s.discardDamaged()
 			pause = min(max(time.Duration(pass.Steps)*restPerPass*scrubStep, minRest), maxRest)
 			pass = scrubPass{}
 		}
 		if began || !finished { // a small store is done in one step, and has nothing to remember
 			pass.Files = source.ScrubProgress()
-			s.saveScrub(&pass)
+			s.saveProgress(scrubFile, &pass)
 		}
 	}
 }
 
-func (s *session) scrubStep(source *store.Store, pass *scrubPass) (finished bool, err error) {
-	if pass.Slice == nil {
-		if finished, err = source.Scrub(s.ctx, scrubBytes); !finished || err != nil {
-			return false, err
-		}
-		s.checked.Store(new(s.cfg.now()))
-		s.discardDamaged()
-		if !s.uses(version3) {
-			return true, nil
-		}
-		pass.Slice = new(source.FirstSlice())
-	}
-	return s.compareSome(source, pass), nil
-}
-
-func (s *session) loadScrub() (pass scrubPass) {
-	f, err := s.cfg.fs.Open(s.path(scrubFile))
+// loadProgress returns what saveProgress has left, or else the start of a pass.
+func loadProgress[Pass any](s *session, name string) (pass Pass) {
+	f, err := s.cfg.fs.Open(s.path(name))
 	if err != nil {
-		return scrubPass{}
+		return pass
 	}
 	sealed, err := io.ReadAll(f)
 	text, intact := disk.Unseal(sealed)
 	if errors.Join(err, f.Close()) != nil || !intact || json.Unmarshal(text, &pass) != nil {
-		return scrubPass{}
+		return *new(Pass)
 	}
 	return pass
 }
 
-// saveScrub reports no failure, since the disk's own are noticed elsewhere, and a full one can still be scrubbed.
-func (s *session) saveScrub(pass *scrubPass) {
+// saveProgress reports no failure, since the disk's own are noticed elsewhere, and a full one can still be scrubbed.
+func (s *session) saveProgress(name string, pass any) {
 	text, _ := json.Marshal(pass) // it is plain data
-	fs, path := s.cfg.fs, s.path(scrubFile)
+	fs, path := s.cfg.fs, s.path(name)
 	f, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return

@@ -122,3 +122,21 @@ func TestTheScrubGoesOnAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestAReplicaRestsFarLongerThanItCompares(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.sealDay(newMeterDay(daysAgo(10), 20, 50), A, B, C)
+		comparisonsInAnHour := func() int {
+			before := s.count(tallyCall)
+			time.Sleep(time.Hour)
+			return s.count(tallyCall) - before
+		}
+		quick := comparisonsInAnHour()
+		for _, m := range s.machines {
+			m.faults.slow.Store(true) // each read of a tally takes a second
+		}
+		if slow := comparisonsInAnHour(); quick < 100 || slow == 0 || slow > 20 {
+			s.t.Errorf("an hour had %d quick comparisons, and %d slow ones", quick, slow)
+		}
+	})
+}
