@@ -21,6 +21,8 @@ const (
 	longStall     = 750 * time.Millisecond
 	// A follower tries its own disk once the leader has stalled for shortStall, since the two may share one.
 	shortStall = 200 * time.Millisecond
+	// After a slow ping a follower goes on pinging by itself for doubtFor, and in all for at most maxDoubt.
+	doubtFor, maxDoubt = time.Second, 10 * time.Second
 	// pingLife is how long a ping counts for the next.
 	pingLife = 3 * time.Second
 )
@@ -35,7 +37,9 @@ type watch struct {
 	slowPings               int
 	judged, distrustedUntil time.Time
 	cause                   Cause
-	wantsProbe              bool
+	// firstSlow and lastSlow are the times of the latest run of slow pings.
+	firstSlow, lastSlow time.Time
+	wantsProbe          bool
 }
 
 // Pinged reports a peer's answer to a ping. A leader's answer says for how long it has been stalled in one step.
@@ -65,12 +69,14 @@ func (m *Machine) judge(now time.Time, peer int, roundTrip, stall time.Duration)
 // WasLate reports by how much one of this process's timers was late.
 func (m *Machine) WasLate(now time.Time, by time.Duration) { m.watch.lateness.observe(now, by) }
 
-// crowding returns the longest that this process or its leader has lately been held up on its own machine.
-// In an overload a leader answers far later than an idle follower does. So would its successor.
-func (m *Machine) crowding(now time.Time, leader int) time.Duration {
+// crowding returns how much of a ping's time the two processes' own machines may explain. In an overload a leader
+// answers far later than an idle follower does, and so would its successor. It then waits for its disk and store too.
+func (m *Machine) crowding(now time.Time, leader int) (most time.Duration) {
 	own, theirs := &m.pace, m.peer(leader)
-	return max(m.watch.lateness.at(now).Peak,
-		own.sync.at(now).Peak, own.apply.at(now).Peak, theirs.Sync.Peak, theirs.Apply.Peak)
+	for _, d := range [...]Delay{m.watch.lateness.at(now), own.sync.at(now), own.apply.at(now), theirs.Sync, theirs.Apply} {
+		most = max(most, slowRatio*d.Mean, d.Peak)
+	}
+	return most
 }
 
 func isFarBeyond(d time.Duration, usual Delay) bool {
@@ -84,7 +90,7 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 		w.slowPings = 0
 	}
 	w.judged = now
-	switch isSlow := roundTrip > max(slowFloor, timeoutPerDelay*m.crowding(now, leader)); {
+	switch isSlow := roundTrip > max(slowFloor, m.crowding(now, leader)); {
 	case isSlow && now.Sub(third.observed) >= pingLife:
 		w.slowPings = 1 // the next comes with a ping of the other follower
 	case !isSlow || !isFarBeyond(roundTrip, third.at(now)):
@@ -95,15 +101,19 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 	default:
 		w.slowPings++
 	}
-	w.slowPings = min(w.slowPings, slowPings)
+	if now.Sub(w.lastSlow) > pingLife {
+		w.firstSlow = now
+	}
+	w.slowPings, w.lastSlow = min(w.slowPings, slowPings), now
 	return w.slowPings == slowPings
 }
 
-// Doubts reports whether a follower needs to ping both peers to judge its leader.
+// Doubts reports whether a follower should go on pinging both peers. Writes through a slow link may be overdue only
+// now and then, and the two followers must distrust their leader at the same time.
 func (m *Machine) Doubts() bool {
-	leader := m.shard.Leader
-	return m.watch.slowPings > 0 && m.watch.slowPings < slowPings && leader != raft.None && !m.leads() &&
-		m.peer(raft.Third(m.Self, leader)).Reachable
+	w, leader := &m.watch, m.shard.Leader
+	recent := m.now.Sub(w.lastSlow) < doubtFor && m.now.Sub(w.firstSlow) < maxDoubt
+	return recent && leader != raft.None && !m.leads() && m.peer(raft.Third(m.Self, leader)).Reachable
 }
 
 // judgeStall takes the stall that a ping, sent at the given time, has found.
@@ -124,7 +134,7 @@ func (m *Machine) judgeStall(now, sent time.Time, stall time.Duration) (isSlow b
 func (m *Machine) watchLeader() {
 	w := &m.watch
 	if w.term != m.shard.Term {
-		w.term, w.slowPings, w.distrustedUntil = m.shard.Term, 0, time.Time{}
+		w.term, w.slowPings, w.distrustedUntil, w.lastSlow = m.shard.Term, 0, time.Time{}, time.Time{}
 	}
 	m.actions.ProbeDisk, w.wantsProbe = w.wantsProbe, false
 }
@@ -137,6 +147,6 @@ func (m *Machine) Trusts(now time.Time) bool { return !now.Before(m.watch.distru
 // PingTimeout returns how long a follower waits for its leader. On an overloaded machine every write is overdue
 // and every ping is slow, and elections would only add to the load. So the timeout follows the recent delays.
 func (m *Machine) PingTimeout(now time.Time, leader int) time.Duration {
-	delay := max(m.watch.roundTrips[leader].at(now).Peak, m.crowding(now, leader))
-	return min(minPingTimeout+timeoutPerDelay*delay, maxPingTimeout)
+	delay := max(m.watch.roundTrips[leader].at(now).Peak, m.watch.lateness.at(now).Peak)
+	return min(minPingTimeout+max(timeoutPerDelay*delay, m.crowding(now, leader)), maxPingTimeout)
 }
