@@ -19,7 +19,8 @@ const (
 
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply
-	Ping     = "shard.ping"     // nothing → how long its disk has stalled, from a leader
+	Ping     = "shard.ping"     // padding → the same, from a leader, which puts in how long its disk has stalled
+	Echo     = "shard.echo"     // padding → the same
 	Identify = "shard.identify" // nothing → the incarnation of the process that answers
 	Snapshot = "shard.snapshot" // a range of a snapshot of the store → its bytes
 	Supply   = "shard.supply"   // what a damaged file has lost → a page of its records

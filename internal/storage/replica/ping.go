@@ -18,9 +18,14 @@ import (
 const (
 	// pingEvery is the pause between the pings of a silent leader. One that is heard from gets one every recheckEvery.
 	pingEvery, recheckEvery = 100 * time.Millisecond, 500 * time.Millisecond
+	// pingBytes travel each way, since a few bytes would slip through a link that drops the packets of writes.
+	pingBytes = 16 << 10
 	// stallAfter is how long a step of the loop may take before the replica counts its disk as hung.
 	stallAfter = 2 * time.Second
 )
+
+// pingPadding is only read.
+var pingPadding [pingBytes]byte
 
 // A pinger runs one ping at a time to each peer.
 type pinger struct {
@@ -93,7 +98,7 @@ func (s *session) pingLeader(leader int) {
 
 func (s *session) pingFollower(peer int) {
 	began := time.Now()
-	if _, err := s.ping(peer, wire.Identify, callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
+	if _, err := s.ping(peer, wire.Echo, callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
 		took := time.Since(began)
 		s.tell(func() { s.leadership.Pinged(s.now, peer, took, 0) })
 	}
@@ -102,12 +107,12 @@ func (s *session) pingFollower(peer int) {
 func (s *session) ping(peer int, method string, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	return s.cfg.Network.Call(ctx, s.nodes[peer], method, nil)
+	return s.cfg.Network.Call(ctx, s.nodes[peer], method, pingPadding[:])
 }
 
 // answerPing does not go through the loop, so that a leader with a busy disk is not taken for dead.
-// It returns how long the loop has been in its step.
-func (s *session) answerPing(context.Context, int, []byte) ([]byte, error) {
+// It returns the request, and at its start how long the loop has been in its step.
+func (s *session) answerPing(_ context.Context, _ int, request []byte) ([]byte, error) {
 	switch v := s.view.Load(); {
 	case s.ctx.Err() != nil:
 		return nil, s.ended()
@@ -117,9 +122,14 @@ func (s *session) answerPing(context.Context, int, []byte) ([]byte, error) {
 		return nil, fault.New(fault.Unavailable, "it no longer leads")
 	case v.alone:
 		return nil, fault.New(fault.Unavailable, "it reaches no follower")
-	default:
-		return binary.AppendUvarint(nil, uint64(s.stall())), nil
+	case len(request) >= binary.MaxVarintLen64:
+		binary.PutUvarint(request, uint64(s.stall()))
 	}
+	return request, nil
+}
+
+func (*session) answerEcho(_ context.Context, _ int, request []byte) ([]byte, error) {
+	return request, nil
 }
 
 // stall returns how long the loop has been in its step.

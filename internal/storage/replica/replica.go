@@ -119,6 +119,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	r.handlePeer(wire.Raft, (*session).answerPeer)
 	r.handlePeer(wire.Ping, (*session).answerPing)
+	r.handlePeer(wire.Echo, (*session).answerEcho)
 	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
 	r.handlePeer(wire.Supply, (*session).answerSupply)
 	r.handlePeer(tallyCall, (*session).answerTally)
