@@ -20,7 +20,7 @@ A shard has 10,000 series. The clock is simulated.
 | | 1 ms a series, one shard: healthy | half speed | Three shards: healthy | half speed | 0.3 ms a series, one shard: healthy | half speed |
 |---|---|---|---|---|---|---|
 | Before | 1.06 | 1.56 | 1.22 | 1.62 | 1.02 | 1.16 |
-| Periods run from one delivery to another | 1.07 | 1.11 | 1.19 | 1.85 | 1.02 | 1.16 |
+| Periods run from one delivery to another | 1.02 | 1.06 | 1.23 | 1.73 | 1.01 | 1.11 |
 | A frame leaves after 80 ms | 1.01 | 1.05 | 1.07 | 1.20 | 1.01 | 1.79 |
 | **Both** | 1.01 | 1.05 | 1.06 | 1.11 | 1.02 | 1.12 |
 

@@ -46,7 +46,7 @@ var mutations = map[string]mutation{
 	"a cell is cut by column, not by time": {"promql/codec.go", "seen[column.quantity] = true",
 		`seen[column.quantity] = true
 		if len(c.body) > 0 && len(p.columns) > 1 {
-			s := chunk.Summary{Count: to - from, MinTime: c.grid.time(first + from), MaxTime: c.grid.time(first + to - 1)}
+			s := chunk.Summary{Count: to - from, MinTime: c.grid.Time(first + from), MaxTime: c.grid.Time(first + to - 1)}
 			if err := send(stream.AppendCell(nil, key, s, c.body)); err != nil { return err }
 			c.body = c.body[:0]
 		}`, here, "TestAggregateSchedules", "out of order"},
@@ -60,7 +60,7 @@ var mutations = map[string]mutation{
 	"a slow replica is kept": {pace, "if lag.length < time.Duration(enough)*period {", "if enough > 0 {",
 		here, "TestASlowDiskIsReplaced", "1/10 of its speed"},
 	"a slow scan fills its frames": {"link/feed/pump.go", "			p.flushIfDue()\n", "",
-		here, "TestASlowDiskIsReplaced", "a healthy export"},
+		here, "TestASlowScanDoesNotWaitToFillItsFrames", "saw a pause"},
 	"a late frame is waited for": script(pace, "p.overdue = soonest", "", "slow"),
 	"a stuck node is kept": {machine, "&& !m.wait.racedStuck:", "&& false:",
 		here, "TestAHungScanIsReplaced", "no answer"},

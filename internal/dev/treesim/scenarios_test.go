@@ -194,6 +194,18 @@ func TestASlowDiskIsReplaced(t *testing.T) {
 	}
 }
 
+// A frame of digests takes this scan a quarter of a second.
+func TestASlowScanDoesNotWaitToFillItsFrames(t *testing.T) {
+	s := plain(4000, 1, 1)
+	s.rate, s.work = 100e6, func(string) time.Duration { return time.Millisecond }
+	scenario(t, "1 ms a series", s, func(t *testing.T, c *cluster) {
+		got := c.mustRead(everything(), nil)
+		if t.Logf("paused for %v", got.longestPause); got.longestPause > 150*time.Millisecond {
+			t.Errorf("the client saw a pause of %v", got.longestPause)
+		}
+	})
+}
+
 func TestAStalledReaderIsParkedAndBlamesNobody(t *testing.T) {
 	s := plain(8000, 4, 4, 2, 1)
 	scenario(t, "30 s", s, func(t *testing.T, c *cluster) {

@@ -201,6 +201,7 @@ func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]by
 	}
 	want, bytes := req.Damage.Want, min(req.Bytes, s.cfg.limits.batchBytes)
 	want.After = series.Cursor{Key: req.AfterKey, Time: req.AfterTime}
+	want.AnyEdit = want.AnyEdit && s.uses(version3) // version 2 would read a store that is ahead by an edit
 	if want.After.IsZero() {
 		want.After = series.Cursor{Key: req.Damage.From, Time: series.MinTime - 1}
 	}

@@ -160,6 +160,9 @@ func (s *session) makeRoom(from *download) error {
 	if len(setAside) == 0 && !s.storeIsInTheWay(from.size-s.applier.refiller.bytes) {
 		return nil
 	}
+	if len(setAside) == 0 && s.view.Load().bothCommit < s.store.Load().Applied() {
+		return errors.New("the old store stays, since one peer lacks some of it") // and the other's disk may go bad
+	}
 	if err := s.applier.refiller.copy.Verify(from.from); err != nil {
 		return err
 	}

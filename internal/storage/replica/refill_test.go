@@ -114,3 +114,30 @@ func TestAWriteThatARefillPassesOverDoesNotUndoADeletion(t *testing.T) {
 		s.expect(values{x: 1}, A, B, C)
 	})
 }
+
+// Without its store, what that held would be on one disk only, and that one may go bad.
+func TestAFullDiskKeepsItsStoreWhileOnlyOnePeerHasAsMuch(t *testing.T) {
+	limits := tinyLimits
+	limits.batchBytes = 64 << 10
+	inShard(t, options{limits: limits}, func(s *shard) {
+		s.crash(B)
+		want, day := values{}, newMeterDay(daysAgo(10), 100, 1000)
+		day.addTo(want)
+		for batch := range day.inBatches {
+			s.save(batch...)
+		}
+		s.awaitFence(B)
+		s.flush(A, C)
+		s.machines[C].leaveFree(300 << 10)
+		held, session := s.files(C, "store/*.samples"), s.live(C).session.Load()
+		session.mending.needsCopy.Store(true)
+		session.wakeLoop()
+		time.Sleep(time.Minute)
+		if s.count(wire.Snapshot) == 0 || len(held) == 0 || strings.Contains(s.trace.String(), "no room for two stores") {
+			s.t.Errorf("after %d calls for a copy, the replica has %v of %v",
+				s.count(wire.Snapshot), s.files(C, "store/*.samples"), held)
+		}
+		s.start(B)
+		s.awaitWhole(want, A, B, C)
+	})
+}

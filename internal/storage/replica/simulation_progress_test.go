@@ -158,7 +158,8 @@ func (s *schedule) endure() {
 
 // mustWaitFor reports whether the peers of a replica may wait for it. Either it is silent, and the shard says that it
 // waits. Or one of them is fenced, and the replica is as good as down for the lift: its faults keep it from
-// catching up, or its log has no room even for the lift and an election.
+// catching up, or its log has no room even for the lift and an election. The last release waits
+// for any full disk.
 func (s *schedule) mustWaitFor(sick int) bool {
 	peers := raft.Peers(sick)
 	if s.isSilent(sick) && (s.status(A).Blocked || s.status(B).Blocked || s.status(C).Blocked) {
@@ -173,7 +174,8 @@ func (s *schedule) mustWaitFor(sick int) bool {
 	}
 	isFull := m.full || m.size > 0
 	cannotCatchUp := !r.Status().Voting && (isFull || m.faults.stuck.isOn() && s.bad.replica == sick)
-	return cannotCatchUp || isFull && !r.session.Load().log.Fits(2*wal.RecordBytes(raft.Entry{}))
+	cannotLift := s.isMixed() || !r.session.Load().log.Fits(2*wal.RecordBytes(raft.Entry{}))
+	return cannotCatchUp || isFull && cannotLift
 }
 
 func (s *schedule) countReadable() (count int) {

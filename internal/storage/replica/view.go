@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
@@ -15,6 +16,8 @@ type view struct {
 	alone bool
 	// peerCommit is the highest commit index that a peer has been known to have.
 	peerCommit uint64
+	// bothCommit is the lower of the commit indexes that the peers last had.
+	bothCommit uint64
 	// leaderHeard is when a follower last heard from its leader.
 	leaderHeard time.Time
 	// readable says that Commit covers all that the replica has helped to commit, and caughtUp that it has been ready.
@@ -54,7 +57,7 @@ func (s *session) publish() {
 		Status: s.node.Status(), leader: s.node.Leader(), excluded: s.node.Excluded(), readable: s.node.Readable(),
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
 		lacksRoom: raft.None, full: s.lacksRoom(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
-		logBytes: s.log.Bytes(),
+		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64,
 	}
 	s.version.Store(max(v.Version, version2))
 	old := s.view.Load()
@@ -72,6 +75,7 @@ func (s *session) publish() {
 			v.lacksRoom = peer
 		}
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
+		v.bothCommit = min(v.bothCommit, status.Commit.Index)
 		v.alone = v.alone && (s.isAway(peer) || peer == v.excluded)
 		switch {
 		case s.isAway(peer):

@@ -139,9 +139,6 @@ func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
 		if _, err := drain(s.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrOutOfStep) {
 			t.Fatalf("%d entries before the peer's place, a scan gave %v", len(log)-i, err)
 		}
-		if _, err := s.Snapshot(); !errors.Is(err, ErrOutOfStep) {
-			t.Fatalf("a snapshot gave %v", err)
-		}
 		if result := must(apply(s, cmd)); i == 0 && !result.Unsure {
 			t.Errorf("a write that the peer refused ends with %+v", result)
 		}
@@ -153,9 +150,6 @@ func TestAMendFromAPeerThatIsAheadIsReadOnlyOnceItHasCaughtUp(t *testing.T) {
 func TestAStoreThatAMendHasPutAheadIsCopiedAsItIs(t *testing.T) {
 	t.Parallel()
 	s, peer, _, m := damagedStores(t, 0)
-	check(t, s.Close())
-	s = openStore(t, Options{FS: s.fs})
-	scrubAll(t, s)
 	cmd := deletion(peer, `{id="meter-0000000"}`, epoch, epoch+minute)
 	m.remove(filterFor(`{id="meter-0000000"}`), epoch, epoch+minute)
 	must(apply(peer, cmd))

@@ -22,15 +22,11 @@ type Snapshot struct {
 }
 
 // Snapshot returns the store as it is at Durable. Flush first for a recent one.
-// If that is before Mended, so is the copy. Version 2 would read it all the same, and gets ErrOutOfStep instead.
+// If that is before Mended, so is the copy.
 func (s *Store) Snapshot() (*Snapshot, error) {
 	v, err := s.acquire()
 	if err != nil {
 		return nil, err
-	}
-	if v.State.Index < v.Mended && v.Version < 3 {
-		v.release()
-		return nil, ErrOutOfStep
 	}
 	text, err := (&manifest{s.id, v.contents}).encode()
 	if err != nil {
