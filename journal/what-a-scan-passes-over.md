@@ -29,6 +29,7 @@ The table lists every series that has a sample on any day, and a scan looked for
 
 The collecting advances by a page for every four series that were looked for in vain. So a scan of few series, or of a table without ended ones, pays nothing.
 The goal was 1.3 times, and was missed. Ended and live series share blocks of keys, so every block is still read and split into rows, at about 30 ns for each ended series.
+With real processes, 100,000 live series took 140 ms against 93 (medians of 15), and their label names 3.1 ms against 2.2.
 That shows only where series have few samples. Avoiding it would take separate table files for ended series.
 
 ## Lists of labels
