@@ -37,6 +37,9 @@ A trusted peer must now have applied as far as this store has, up to `Mended`.
 A write that repeats an unreadable sample cannot be decided, and stops the replica. Skipping it would be simpler, but the leader may have confirmed it. So status names the samples, a deletion of them ends the damage,
 and an override drops them. Neither happens by itself.
 
+One case waits although a good copy exists: the only peer with the samples is behind the store's last seal, and no longer has exactly the lost fragment, as when it has merged away a value that was replaced.
+The simulation meets that about once in 25,000 schedules. Recording in each segment the last entry that went into it would let such a peer be trusted.
+
 ## Wrong guesses
 
 - The first version took a peer of the last release only where its samples matched, since it does not say how far it has applied. Its commit index is a bound that serves as well.
