@@ -42,6 +42,7 @@ Each row is 300 schedules with that one move added to the harmless ones, with wh
 | A leader that was refilled past its own entry told the writer that the entry was lost. The writer sent it again as new, and so undid a deletion. Commit a9136c6 has the same code. | 1 of 40,000 |
 | A blank replica copied the store of one that had lost its log, and had not yet heard of the override which gave that store up. | 2 of 40,000 |
 | A replica with no room for two stores deleted its own once it had read one peer's whole. The third lagged, and then that peer's disk went bad. It now waits until both peers have as much. | 2 of 95,000 |
+| A passing read error made a replica give up a sound entry of its log for a peer's damaged store. An entry is now read three times. | 1 of 100,000 |
 
 One finding stays. If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
 at an entry whose term nobody knows. Nothing is deleted, and the manual says so. The move that overrides now waits until each log has caught up with its store.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
 )
 
 // failReads makes so many reads of the files whose paths end in suffix fail, and returns how many are left.
@@ -56,6 +58,21 @@ func TestAPassingReadErrorLosesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A refill would put a peer's copy, which may be damaged, in the place of an entry that is sound.
+func TestAPassingReadErrorInARunningLogIsNoDamage(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		_, follower, _ := s.leader()
+		s.expect(values{x: 1}, follower)
+		left := s.machines[follower].failReads("00000001.log", 2)
+		s.save(y.with(2))
+		s.expect(values{x: 1, y: 2}, follower)
+		if damages := s.live(follower).damages.Load(); left.Load() > 0 || damages > 0 || s.count(wire.Snapshot) > 0 {
+			s.t.Errorf("%d reads have yet to fail, and the replica has seen %d damages", left.Load(), damages)
+		}
+	})
 }
 
 func TestALogThatCannotBeReadIsKept(t *testing.T) {

@@ -167,6 +167,10 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"case p.position.Index < e.Index:", "case false:"},
 		"a store is lent without its log": {"TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore", "refill_lend.go",
 			"case s.view.Load().Lost:", "case false:"},
+		"a full disk leaves one copy": {"TestAFullDiskKeepsItsStoreWhileOnlyOnePeerHasAsMuch", "refill.go",
+			"s.view.Load().bothCommit < s.store.Load().Applied()", "false"},
+		"one read error in the log is damage": {"TestAPassingReadErrorInARunningLogIsNoDamage", "peers.go",
+			"readAttempts = 3", "readAttempts = 1"},
 		"a hold counts time that the replica was down": {"TestALargeStepIsFinalAfterADayOfRunningTime", "retention.go",
 			"hold.For >= holdFor", "s.dueCutoff() > hold.Cutoff"},
 	} {

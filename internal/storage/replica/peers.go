@@ -19,6 +19,8 @@ const (
 	// A call to a peer gets callTimeout, and the time that its entries take at slowestLink bytes a second.
 	callTimeout = 2 * time.Second
 	slowestLink = 512 << 10
+	// An entry counts as damaged once it could not be read so many times, since a read error may pass.
+	readAttempts = 3
 	// patientFetch is how long one peer gets to send entries, before the other is asked too.
 	patientFetch = 250 * time.Millisecond
 	// A peer whose calls time out gets half as many entries in the next, down to 1/2^maxHalvings of a batch.
@@ -157,6 +159,9 @@ func (s *session) read(first, last uint64) []raft.Entry {
 
 func (s *session) readUpTo(first, last uint64, bytes int) []raft.Entry {
 	entries, err := s.log.Entries(first, last, bytes)
+	for attempt := 1; attempt < readAttempts && err != nil; attempt++ {
+		entries, err = s.log.Entries(first, last, bytes)
+	}
 	damage, damaged := errors.AsType[*wal.DamageError](err)
 	switch {
 	case damaged && damage.Index <= s.node.Status().Commit.Index:

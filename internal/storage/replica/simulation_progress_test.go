@@ -169,7 +169,7 @@ func (s *schedule) mustWaitFor(sick int) bool {
 	isPeerFenced := slices.ContainsFunc([]int{A, B, C}, func(i int) bool {
 		return s.live(i) != nil && slices.Contains(peers[:], s.live(i).session.Load().view.Load().excluded)
 	})
-	if r == nil || !isPeerFenced {
+	if r == nil || r.session.Load().ctx.Err() != nil || !isPeerFenced {
 		return false
 	}
 	isFull := m.full || m.size > 0
