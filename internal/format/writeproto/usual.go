@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"unicode/utf8"
 
 	"kestrelgrid.example/sluice/internal/format/protofield"
@@ -55,7 +56,7 @@ func (d *Decoder) readUsualLabels(entry []byte) (_ series.Key, rest []byte) {
 		return nil, nil
 	}
 	var previous uint64 // the start of the last name
-	at, end, labels, previousAt := 0, 0, 0, 0
+	at, end, labels, previousAt, ones := 0, 0, 0, 0, 0
 	for ; at < len(entry) && entry[at] == byte(protofield.SeriesLabel) && end < maxUsualKey; labels++ {
 		label, key := (*[windowBytes]byte)(entry[at:at+windowBytes]), (*[windowBytes]byte)(d.shortKey[end:])
 		nameSize := int(label[3] & 0x7F)
@@ -81,6 +82,9 @@ func (d *Decoder) readUsualLabels(entry []byte) (_ series.Key, rest []byte) {
 			copy(key[nameSize+1:], value[:valueSize])
 		}
 		key[nameSize], key[nameSize+1+valueSize] = 0, 0
+		if valueSize == 1 {
+			ones++
+		}
 		previous, previousAt, at, end = start, at, at+size, end+nameSize+valueSize+2
 	}
 	if labels == 0 || at > len(entry) || labels > series.MaxLabels {
@@ -88,7 +92,7 @@ func (d *Decoder) readUsualLabels(entry []byte) (_ series.Key, rest []byte) {
 	}
 	// The entry is looked at in place of the key, since loading what was just stored in other sizes is slow.
 	key := d.shortKey[:end]
-	if !isPlainASCII(entry[:at]) && (needsEscapes(key, labels) || !utf8.Valid(key)) {
+	if !isPlainASCII(entry[:at], ones) && (needsEscapes(key, labels) || !utf8.Valid(key)) {
 		return nil, nil
 	}
 	return key, entry[at:]
@@ -96,16 +100,17 @@ func (d *Decoder) readUsualLabels(entry []byte) (_ series.Key, rest []byte) {
 
 func nameAt(entry []byte, at int) []byte { return entry[at+4 : at+4+int(entry[:at+4][at+3])] }
 
-// isPlainASCII reports whether labels are ASCII without the bytes 0 and 1, which a key must escape.
-// A text of one byte fails by its length. The labels must take at least eight bytes.
-func isPlainASCII(labels []byte) bool {
-	// Subtracting 2 from each byte sets the high bit of the first that is 0 or 1.
-	const word, twos, highBits = 8, 0x0202020202020202, 0x8080808080808080
-	w := binary.LittleEndian.Uint64(labels[len(labels)-word:])
-	all := w | (w - twos)
-	for ; len(labels) >= word; labels = labels[word:] {
-		w = binary.LittleEndian.Uint64(labels)
-		all |= w | (w - twos)
+// isPlainASCII reports whether labels are ASCII, and whether the only bytes that a key would
+// have to escape are so many lengths of one. They need eight bytes of capacity to spare.
+func isPlainASCII(labels []byte, ones int) bool {
+	// In ASCII, adding 0x7E leaves the high bit clear only in the bytes 0 and 1.
+	const word, rest, highBits = 8, 0x7E7E7E7E7E7E7E7E, 0x8080808080808080
+	whole, beyond := len(labels)&^(word-1), uint64(math.MaxUint64)<<(8*(len(labels)%word))
+	all := binary.LittleEndian.Uint64(labels[whole:whole+word])&^beyond | rest&beyond
+	others := bits.OnesCount64((all + rest) & highBits)
+	for words := labels[:whole]; len(words) >= word; words = words[word:] {
+		w := binary.LittleEndian.Uint64(words)
+		all, others = all|w, others+bits.OnesCount64((w+rest)&highBits)
 	}
-	return all&highBits == 0
+	return all&highBits == 0 && whole+word-others == ones
 }
