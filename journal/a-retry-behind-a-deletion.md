@@ -1,3 +1,5 @@
+Replaced by [Edits and distant writers](edits-and-distant-writers.md) in which edits refuse a write, and in what a refusal costs. The rest holds.
+
 # A retry behind a deletion
 
 A query server sends a batch to a leader, and the link breaks. The batch may be saved. Until deletions existed, sending it again was harmless.

@@ -1,3 +1,5 @@
+Replaced by [A root that keeps only items](a-root-that-keeps-only-items.md) in what a queue holds: a span has taken the place of a part. The rest holds.
+
 # Gathering writes
 
 ## The problem

@@ -1,3 +1,5 @@
+Replaced by [A root that keeps only items](a-root-that-keeps-only-items.md) in decoding and in the memory of a request. The rest holds.
+
 # IDs in place of keys
 
 A live sample is 10 bytes, and its key about 150. At Kestrel's 25 million samples a second, keys alone would be 3.75 GB/s to the leaders. So a write names a series
