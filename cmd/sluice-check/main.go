@@ -52,6 +52,8 @@ func newCommand() *cobra.Command {
 	flags.Int64Var(&cfg.Synthetic.Series, "synthetic-series", 100_000, "the cluster's generated series")
 	flags.Uint64Var(&cfg.Synthetic.Seed, "synthetic-seed", 1, "their seed")
 	flags.BoolVar(&cfg.Synthetic.Noise, "synthetic-noise", false, "their values are noise")
+	flags.StringVar(&cfg.ShardBy, "shard-by", "", "the cluster's `label` for placing series, such as group, id or twin; it then has no generated series")
+	flags.StringVar(&cfg.Bucket, "bucket", "", "`URL` of a bucket to export to, such as http://127.0.0.1:8333/lake/ (the keys are read from $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY)")
 	flags.Int64Var(&cfg.Memory, "memory-mib", 128, "each query server's budget and cap")
 	flags.Int64Var(&cfg.StorageMemory, "storage-memory-mib", 128, "each storage node's budget and cap")
 	flags.BoolVar(&cfg.WrongClocks, "wrong-clocks", false,

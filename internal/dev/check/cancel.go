@@ -17,7 +17,7 @@ import (
 // checkFreeing requires that the cluster is idle after the load, and again soon after a crowd of readers hangs up.
 // The gauges count all work, so nothing else may run meanwhile.
 func (c *checker) checkFreeing(ctx context.Context, r *rand.Rand) {
-	if !c.requireIdle(ctx) {
+	if !c.requireIdle(ctx) || !c.generates() { // only generated series make an export endless
 		return
 	}
 	for ctx.Err() == nil {

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	_ "time/tzdata" // for calendar steps
 
 	"kestrelgrid.example/sluice/internal/dev/check/lab"
 	"kestrelgrid.example/sluice/internal/dev/check/record"
@@ -39,11 +40,15 @@ type Config struct {
 	Samples    int           // that the run may write
 
 	Shards                int
+	ShardBy               string // with it, Synthetic only says how many stand-ins the run writes
 	Synthetic             lab.Synthetic
 	Memory, StorageMemory int64 // of a cluster that the run starts
 
 	// WrongClocks adds wrong clocks to the faults. It builds a second binary, from the module in the working folder.
 	WrongClocks bool
+
+	// Bucket is the URL of a bucket, with the name in the path. It adds exports to there, also by the cluster.
+	Bucket string
 
 	// With Servers, the run uses that cluster, and leaves the faults to someone else.
 	Servers       []string
@@ -58,6 +63,8 @@ type checker struct {
 	tally   *record.Tally
 	http    *http.Client
 	lab     *lab.Lab // nil on someone else's cluster
+	bucket  *bucket  // nil without one
+	zone    *time.Location
 
 	roots, servers []string
 	run            string // the label that keeps this run's series apart from others
@@ -80,6 +87,16 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 		return Report{}, err
 	}
 	defer client.CloseIdleConnections()
+	location, err := time.LoadLocation(zone)
+	if err != nil {
+		return Report{}, err
+	}
+	var store *bucket
+	if cfg.Bucket != "" {
+		if store, err = newBucket(cfg.Bucket, client); err != nil {
+			return Report{}, err
+		}
+	}
 	if cfg.Dir, err = filepath.Abs(cfg.Dir); err != nil {
 		return Report{}, err
 	}
@@ -91,6 +108,7 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 		return Report{}, err
 	}
 	c := &checker{cfg: cfg, history: slog.New(slog.NewJSONHandler(file, nil)), http: client, began: time.Now()}
+	c.zone, c.bucket = location, store
 	c.tally = record.NewTally(c.history)
 	c.run, c.now = fmt.Sprint(cfg.Seed, "-", c.began.UnixNano()), c.began.Truncate(time.Minute).UnixMilli()
 	err = errors.Join(c.onCluster(ctx), file.Close())
@@ -123,24 +141,46 @@ func (c *checker) onCluster(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	c.lab, err = lab.Start(ctx, lab.Config{
-		Retention: retention(), WrongClockProgram: wrongClockProgram,
-		Program: c.cfg.Program, Dir: filepath.Join(c.cfg.Dir, "nodes"), Shards: c.cfg.Shards, Synthetic: c.cfg.Synthetic,
-		Memory: c.cfg.Memory, StorageMemory: c.cfg.StorageMemory, Patience: c.cfg.Patience, Tally: c.tally, History: c.history,
-	})
-	if err != nil {
+	cfg := c.labConfig("nodes")
+	cfg.Retention, cfg.WrongClockProgram, cfg.ShardBy, cfg.ExportTo = retention(), wrongClockProgram, c.cfg.ShardBy, c.cfg.Bucket
+	if c.generates() {
+		cfg.Synthetic = c.cfg.Synthetic
+	}
+	if c.lab, err = lab.Start(ctx, cfg); err != nil {
 		return err
 	}
 	c.roots, c.servers = c.lab.Servers("root"), c.lab.Servers("root", "mid", "leaf")
 	c.awaitCutoffs(ctx, expired, http.StatusBadRequest)
-	return errors.Join(c.rounds(ctx), c.lab.Close())
+	if err := errors.Join(c.rounds(ctx), c.lab.Close()); err != nil {
+		return err
+	}
+	return c.checkRestore(ctx)
+}
+
+func (c *checker) labConfig(folder string) lab.Config {
+	return lab.Config{
+		Program: c.cfg.Program, Dir: filepath.Join(c.cfg.Dir, folder), Shards: c.cfg.Shards,
+		Memory: c.cfg.Memory, StorageMemory: c.cfg.StorageMemory, Patience: c.cfg.Patience, Tally: c.tally, History: c.history,
+	}
+}
+
+// layOutRecord makes the record, and sees to it that the cluster has the generated series or their stand-ins.
+func (c *checker) layOutRecord(ctx context.Context, r *rand.Rand) error {
+	if !c.generates() {
+		const share = 50 // of the generated series that the record holds
+		series := standIns(r, c.generated(), c.run, int(c.cfg.Synthetic.Series/share))
+		c.record = record.New(c.tally, slices.Concat(series, c.plan.plain, c.plan.raced))
+		return c.save(ctx, r, series)
+	}
+	generated, err := c.loadGenerated(ctx, r)
+	c.record = record.New(c.tally, slices.Concat(generated, c.plan.plain, c.plan.raced))
+	return err
 }
 
 func (c *checker) rounds(ctx context.Context) error {
 	r := rand.New(rand.NewPCG(c.cfg.Seed, 0))
 	c.plan = newPlan(fork(r), c.run, c.now, c.cfg.Samples)
-	generated, err := c.loadGenerated(ctx, fork(r))
-	if err != nil {
+	if err := c.layOutRecord(ctx, fork(r)); err != nil {
 		return err
 	}
 	if err := c.requireAdmin(ctx); err != nil {
@@ -149,8 +189,7 @@ func (c *checker) rounds(ctx context.Context) error {
 	if c.cfg.Token != "" {
 		c.checkTokens(ctx)
 	}
-	c.record = record.New(c.tally, slices.Concat(generated, c.plan.plain, c.plan.raced))
-	c.editors = []*editor{{checker: c, name: "first"}, {checker: c, name: "second"}}
+	c.editors = []*editor{{checker: c, name: "first"}, {checker: c, name: "second"}, {checker: c, name: "third", byCommand: true}}
 	clients := c.clients()
 	c.began = time.Now()
 	for round := 0; round < 2 || time.Since(c.began) < c.cfg.Duration; round++ {
@@ -162,10 +201,13 @@ func (c *checker) rounds(ctx context.Context) error {
 		progress := Report{Tally: c.tally}
 		c.cfg.Log.Info("round over", "number", round, "faults", progress.Faults(), "violations", progress.Violations())
 	}
-	if c.lab != nil {
+	if c.lab == nil {
+		return ctx.Err()
+	}
+	if c.generates() {
 		c.checkOverload(ctx)
 	}
-	return ctx.Err()
+	return c.backUp(ctx, r, c.written().Match[0])
 }
 
 // round runs all clients during a storm, and then looks at the cluster at rest.
@@ -207,6 +249,11 @@ func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, stor
 			return err
 		}
 	}
+	if c.lab != nil {
+		if err := c.checkWritable(ctx, fork(r), storm); err != nil {
+			return err
+		}
+	}
 	if err := c.readAll(ctx, fork(r)); err != nil {
 		return err
 	}
@@ -216,10 +263,11 @@ func (c *checker) round(ctx context.Context, r *rand.Rand, clients []paced, stor
 	if err := c.queryAtRest(ctx, fork(r)); err != nil {
 		return err
 	}
-	if c.lab != nil {
-		c.checkFreeing(ctx, fork(r))
+	if c.lab == nil {
+		return ctx.Err()
 	}
-	return ctx.Err()
+	c.checkFreeing(ctx, fork(r))
+	return c.backUp(ctx, r)
 }
 
 // A client does one thing that users do.
@@ -233,7 +281,7 @@ type paced struct {
 
 func (c *checker) clients() []paced {
 	const ms = time.Millisecond
-	return []paced{
+	clients := []paced{
 		{c.scraper(), 50 * ms}, {c.scraper(), 500 * ms},
 		{c.backfill, 50 * ms}, {c.backfill, 50 * ms}, {c.backfill, 100 * ms},
 		{c.race, 50 * ms}, {c.race, 100 * ms},
@@ -243,8 +291,13 @@ func (c *checker) clients() []paced {
 		{c.partialExport, 100 * ms}, {c.partialBulkExport, 1000 * ms}, {c.remoteRead, 1000 * ms},
 		{c.rangeQuery, 300 * ms}, {c.queryExport, 300 * ms}, {c.queryExport, 1000 * ms}, {c.pipedQuery, 1000 * ms},
 		{c.listSeries, 1000 * ms}, {c.listValues, 1000 * ms},
-		{c.editors[0].step, 100 * ms}, {c.editors[1].step, 1000 * ms},
+		{c.editors[0].step, 100 * ms}, {c.editors[1].step, 1000 * ms}, {c.editors[2].step, 300 * ms},
+		{c.calendarQuery, 1000 * ms}, {c.folderExport, 3000 * ms},
 	}
+	if c.bucket != nil {
+		clients = append(clients, paced{c.bucketExport, 500 * ms}, paced{c.bucketExport, 2000 * ms})
+	}
+	return clients
 }
 
 func pick[T any](r *rand.Rand, items []T) T { return items[r.IntN(len(items))] }

@@ -21,6 +21,9 @@ const bulkRange = 4 * 24 * hour
 func (c *checker) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.cfg.Program, args...)
 	cmd.Env = append(os.Environ(), "SLUICE_TOKEN="+c.cfg.Token, "SLUICE_CA_FILE="+c.cfg.CAFile)
+	if c.bucket != nil {
+		cmd.Env = append(cmd.Env, c.bucket.environment()...)
+	}
 	return cmd
 }
 
@@ -74,12 +77,26 @@ func (c *checker) loadGenerated(ctx context.Context, r *rand.Rand) ([]*record.Se
 	return series, err
 }
 
-// runExport runs `sluice export` on all roots, and judges whether its exit status agrees with its last line.
-func (c *checker) runExport(ctx context.Context, r *rand.Rand, flags []string, read func(io.Reader)) outcome {
-	args := append([]string{"export"}, flags...)
-	for _, i := range r.Perm(len(c.roots)) {
-		args = append(args, "--server", c.roots[i])
+// serverFlags names all of some servers, in a random order.
+func serverFlags(r *rand.Rand, servers []string) (flags []string) {
+	for _, i := range r.Perm(len(servers)) {
+		flags = append(flags, "--server="+servers[i])
 	}
+	return flags
+}
+
+// runExport runs `sluice export` on all roots, where it must go on around the faults that the tree tolerates.
+func (c *checker) runExport(ctx context.Context, r *rand.Rand, flags []string, read func(io.Reader)) outcome {
+	o := c.superviseExport(ctx, r, flags, func(_ *os.Process, stdout io.Reader) { read(stdout) })
+	if ctx.Err() == nil {
+		c.requireAvailable(fmt.Sprintf("sluice export %q", flags), o)
+	}
+	return o
+}
+
+// superviseExport runs `sluice export` on all roots, and judges whether its exit status agrees with its last line.
+func (c *checker) superviseExport(ctx context.Context, r *rand.Rand, flags []string, meanwhile func(*os.Process, io.Reader)) outcome {
+	args := slices.Concat([]string{"export"}, flags, serverFlags(r, c.roots))
 	var stderr bytes.Buffer
 	cmd := c.command(ctx, args...)
 	cmd.Stderr = &stderr
@@ -90,7 +107,7 @@ func (c *checker) runExport(ctx context.Context, r *rand.Rand, flags []string, r
 	if err != nil {
 		return outcome{err: err}
 	}
-	read(stdout)
+	meanwhile(cmd.Process, stdout)
 	stdout.Close()
 	err = cmd.Wait()
 	c.history.Info("command", "args", args, "status", cmd.ProcessState.ExitCode(), "stderr", stderr.String())
@@ -104,7 +121,6 @@ func (c *checker) runExport(ctx context.Context, r *rand.Rand, flags []string, r
 		want = 1
 	}
 	c.tally.Require(record.Explicit, o.kind() != "cut" && cmd.ProcessState.ExitCode() == want, "sluice %q ended with %v: %s", args, err, &stderr)
-	c.requireAvailable(fmt.Sprintf("sluice %q", args), o)
 	if o.trailer != nil && bytes.Count(stderr.Bytes(), []byte("\n")) > 1 {
 		c.tally.Count("commands that finished after a warning", 1)
 	}
@@ -141,6 +157,9 @@ func (c *checker) pipe(ctx context.Context, r *rand.Rand, name string, flags []s
 // bulkExport exports far more generated samples than the tree's windows hold, and compares with the reference.
 // It may kill the client on the way, and resume from the files.
 func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
+	if !c.generates() {
+		return
+	}
 	q := c.generated()
 	q.Start = q.End - bulkRange
 	if r.IntN(3) == 0 {
@@ -173,7 +192,7 @@ func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
 
 // partialBulkExport loses shards in the middle of long series, and requires that the gaps hold just the samples that are lacking.
 func (c *checker) partialBulkExport(ctx context.Context, r *rand.Rand) {
-	if c.tolerable.Load() {
+	if c.tolerable.Load() || !c.generates() {
 		return
 	}
 	q := c.generated()

@@ -15,6 +15,9 @@ const (
 	hour   = 60 * minute
 
 	groups = 40 // values of the label that small queries pick by
+
+	zone         = "Europe/Oslo"
+	clocksGoBack = 1761440400000 // there, on 2025-10-26
 )
 
 // A plan is the series that a run writes. The first half of each one's slots is the past, and the rest is to come.
@@ -36,6 +39,8 @@ func newPlan(r *rand.Rand, run string, now int64, samples int) plan {
 			slots, interval = samples/12, []int64{7, 1000, 15_000}[i]
 		case i%50 == 0: // on both sides of 1970
 			middle = 0
+		case i%50 == 25:
+			middle, interval = clocksGoBack, 10*minute
 		case i%10 == 0:
 			slots = 2 + r.IntN(4)
 		}
@@ -48,6 +53,19 @@ func newPlan(r *rand.Rand, run string, now int64, samples int) plan {
 		}
 	}
 	return p
+}
+
+// standIns returns series like the generated ones that a query selects, for a cluster that has none.
+func standIns(r *rand.Rand, q wire.Query, run string, count int) []*record.Series {
+	series := make([]*record.Series, count)
+	for i := range series {
+		labels := wire.FromMap(map[string]string{
+			"__name__": "stand_in", "source": run, "device": fmt.Sprint("d", i), "feeder": fmt.Sprint("f", i/5),
+			"region": fmt.Sprint("r", i%7), "phase": fmt.Sprint(i % 3), "vendor": fmt.Sprint("v", i%2),
+		})
+		series[i] = record.NewSeries(labels, times(r, (q.Start+q.End)/2, minute, int((q.End-q.Start)/minute)), 1, values(r))
+	}
+	return series
 }
 
 // oddLabels returns labels that are unique to a series, with the traps of ordering, escaping and size.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/check/record"
@@ -25,13 +26,14 @@ const (
 type editor struct {
 	*checker
 	name             string
+	byCommand        bool             // it edits with `sluice delete` and `sluice import --replace`
 	series           []*record.Edited // mostly the last one is edited
 	requests, doubts int              // since that one was begun
 	sent             int              // requests in all, which numbers their values
 }
 
 func (e *editor) query(matchers ...wire.Matcher) wire.Query {
-	matchers = append(matchers, wire.Is("run", e.run+"-"+e.name))
+	matchers = append(matchers, wire.Is("run", e.run+"-"+e.name), wire.Is("group", e.name))
 	return wire.Query{Match: []wire.Selector{matchers}, Start: earliest, End: e.now + century}
 }
 
@@ -40,7 +42,7 @@ func (e *editor) nextSeries() {
 	for i := range times {
 		times[i] = e.now - int64(editedSlots-i)*2*hour
 	}
-	labels := wire.FromMap(map[string]string{"run": e.run + "-" + e.name, "id": fmt.Sprint(len(e.series))})
+	labels := wire.FromMap(map[string]string{"run": e.run + "-" + e.name, "id": fmt.Sprint(len(e.series)), "group": e.name})
 	e.series = append(e.series, record.NewEdited(e.tally, labels, times))
 	e.requests, e.doubts = 0, 0
 }
@@ -75,14 +77,21 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 	e.requests++
 	e.sent++
 	kind, server, value := pick(r, []string{"write", "replace", "delete"}), pick(r, e.servers), float64(e.sent)
-	ctx, cancel := context.WithTimeout(ctx, 12*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	var answer receipt
-	if kind == "delete" {
+	switch {
+	case kind == "delete":
 		q := e.query(wire.Is("id", s.Labels.Get("id")))
 		q.Start, q.End, value = s.Times[first], s.Times[end-1], record.Absent
-		answer = e.postDeletion(ctx, server, q)
-	} else {
+		if e.byCommand {
+			answer = e.runEdit(ctx, r, "", append([]string{"delete", "--yes"}, q.Flags()...))
+		} else {
+			answer = e.postDeletion(ctx, server, q)
+		}
+	case kind == "replace" && e.byCommand:
+		answer = e.runEdit(ctx, r, table(s.Labels, s.Times[first:end], value), []string{"import", "--replace", "-"})
+	default:
 		sent := wire.Series{Labels: s.Labels}
 		for _, t := range s.Times[first:end] {
 			sent.Samples = append(sent.Samples, wire.Sample{Time: t, Bits: math.Float64bits(value)})
@@ -107,6 +116,27 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 		s.Doubt(first, end, value)
 		e.doubts++
 	}
+}
+
+// table returns CSV with one value at several times.
+func table(labels wire.Labels, times []int64, value float64) string {
+	text := "labels,timestamp,value\n"
+	for _, t := range times {
+		text += fmt.Sprintf("\"%s\",%s,%.1f\n", strings.ReplaceAll(labels.String(), `"`, `""`), time.UnixMilli(t).UTC().Format(time.RFC3339), value)
+	}
+	return text
+}
+
+// runEdit runs a command that may try all query servers. One that exits with 0 must have no later effect, like a 204.
+func (c *checker) runEdit(ctx context.Context, r *rand.Rand, stdin string, args []string) receipt {
+	cmd := c.command(ctx, append(args, serverFlags(r, c.servers)...)...)
+	cmd.Stdin = strings.NewReader(stdin)
+	output, err := cmd.CombinedOutput()
+	c.tally.Count(fmt.Sprintf("sluice %s with exit status %d", args[0], cmd.ProcessState.ExitCode()), 1)
+	if err != nil {
+		return receipt{text: fmt.Sprintf("%v: %s", err, output)}
+	}
+	return receipt{status: http.StatusNoContent, text: string(output)}
 }
 
 func (c *checker) postDeletion(ctx context.Context, server string, q wire.Query) receipt {

@@ -17,9 +17,15 @@ func (c *checker) written(matchers ...wire.Matcher) wire.Query {
 	return wire.Query{Match: []wire.Selector{append(matchers, wire.Is("run", c.run))}, Start: earliest, End: c.now + century}
 }
 
-// generated returns a query for the generated series that the record holds.
+// generates reports whether the cluster has generated series. One that is sharded by a label cannot.
+func (c *checker) generates() bool { return c.cfg.ShardBy == "" }
+
+// generated returns a query for the generated series that the record holds, or for their stand-ins.
 func (c *checker) generated() wire.Query {
 	selector := wire.Selector{wire.Is("source", "synthetic"), wire.Is("plan", "p07")}
+	if !c.generates() {
+		selector = wire.Selector{wire.Is("source", c.run)}
+	}
 	return wire.Query{Match: []wire.Selector{selector}, Start: c.now - 6*hour, End: c.now + 6*hour}
 }
 
@@ -51,6 +57,9 @@ func (c *checker) largeQuery(r *rand.Rand) wire.Query {
 
 func resample(r *rand.Rand, q *wire.Query) {
 	q.Step, q.Agg = pick(r, []int64{45_000, minute, 7 * minute, hour}), pick(r, []string{"", "", "min", "max", "count", "last", "sum", "avg"})
+	if q.Agg == "" {
+		q.LookBack = pick(r, []int64{0, 0, 1, minute, 10 * minute})
+	}
 	if r.IntN(2) == 0 { // on the samples' own grid, where the edges of windows matter
 		q.Start = q.Start / minute * minute
 		q.End = max(q.End, q.Start)
@@ -123,6 +132,10 @@ func (c *checker) cancelledExport(ctx context.Context, r *rand.Rand) {
 func (c *checker) smallQuery(ctx context.Context, r *rand.Rand) {
 	s := pick(r, c.plan.plain)
 	q := c.written(wire.Is("group", []string{s.Labels.Get("group"), fmt.Sprint("g", r.IntN(groups))}[:1+r.IntN(2)]...))
+	if r.IntN(4) == 0 { // a label that some series lack, and that may be the one which places them
+		twin := wire.Matcher{Name: "twin", Values: pick(r, [][]string{{s.Labels.Get("twin")}, {"1", "a"}, {"a", ""}}), Not: r.IntN(3) == 0}
+		q.Match = append(q.Match[:r.IntN(2)], c.written(twin).Match...)
+	}
 	q.Start = pick(r, s.Times) + r.Int64N(3) - 1
 	q.End = q.Start + pick(r, []int64{0, 1, minute, 5 * minute, hour})
 	if r.IntN(3) == 0 {
@@ -132,6 +145,18 @@ func (c *checker) smallQuery(ctx context.Context, r *rand.Rand) {
 		q.From = wire.Position{After: s.Labels, AfterTime: pick(r, []*int64{nil, new(q.Start + r.Int64N(q.End-q.Start+1))})}
 	}
 	c.export(ctx, "small", pick(r, c.servers), q, 0)
+}
+
+// calendarQuery asks for local days around a change of the clocks.
+func (c *checker) calendarQuery(ctx context.Context, r *rand.Rand) {
+	q := c.written()
+	q.Zone, q.Step = c.zone, pick(r, []int64{1, 1, 2})*24*hour
+	q.Start = time.UnixMilli(clocksGoBack).In(c.zone).AddDate(0, 0, -r.IntN(4)).UnixMilli() - pick(r, []int64{3 * hour, 9 * hour})
+	q.End, q.Agg = clocksGoBack+r.Int64N(72*hour), pick(r, []string{"", "count", "sum", "last"})
+	if q.Agg == "" {
+		q.LookBack = 15 * minute
+	}
+	c.export(ctx, "calendar", pick(r, c.servers), q, 0)
 }
 
 // readBack reads slots that have just been answered, most likely through another server.

@@ -144,6 +144,20 @@ func (c *checker) write(ctx context.Context, r *rand.Rand, purpose string, parts
 	return false
 }
 
+// save writes all slots of some series, and does not give up.
+func (c *checker) save(ctx context.Context, r *rand.Rand, series []*record.Series) error {
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
+	defer cancel()
+	for _, s := range series {
+		for !c.write(ctx, r, "stand-in", []record.Part{{Series: s, Slots: span(0, len(s.Times), 1)}}) {
+			if ctx.Err() != nil {
+				return fmt.Errorf("saving %s: %w", s.Labels, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
 // forbiddenSeries returns a series of one sample that must be refused. An export that shows it has invented it.
 func (c *checker) forbiddenSeries(r *rand.Rand) wire.Series {
 	const reservedNaN, year10000 = 0x7FF000C047E57ED0, 253402300800000

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"syscall"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/check/record"
@@ -30,36 +30,65 @@ func (n *node) flipBits(r *rand.Rand, wanted func(path string) bool) (flips []fl
 		if err != nil || file.IsDir() || !wanted(path) {
 			return err
 		}
-		content, err := os.ReadFile(path)
-		if err != nil || len(content) == 0 {
-			return err
-		}
-		content[r.IntN(len(content))] ^= 1 << r.IntN(8)
-		flips = append(flips, flip{path, content})
-		return os.WriteFile(path, content, 0o644)
+		flipped, err := flipBit(r, path, 0, 1)
+		flips = append(flips, flipped...)
+		return err
 	})
 	return flips, err
 }
 
+// flipBit flips a bit in one of a file's equal parts, unless the file is empty.
+func flipBit(r *rand.Rand, path string, part, parts int) ([]flip, error) {
+	content, err := os.ReadFile(path)
+	if err != nil || len(content) == 0 {
+		return nil, err
+	}
+	size := len(content) / parts
+	content[part*size+r.IntN(size)] ^= 1 << r.IntN(8)
+	return []flip{{path, content}}, os.WriteFile(path, content, 0o644)
+}
+
 // damage flips a bit in about half of one node's files, of any kind.
 func (s strike) damage(ctx context.Context) error {
-	return s.damageFiles(ctx, func(string) bool { return s.rand.IntN(2) == 0 })
+	return s.damageFiles(ctx, func(n *node) ([]flip, error) {
+		return n.flipBits(s.rand, func(string) bool { return s.rand.IntN(2) == 0 })
+	})
 }
 
 // damageData flips a bit in every file of samples or series. It may have two victims, since the third can mend both.
-func (s strike) damageData(ctx context.Context) error { return s.damageFiles(ctx, isData) }
+func (s strike) damageData(ctx context.Context) error {
+	return s.damageFiles(ctx, func(n *node) ([]flip, error) { return n.flipBits(s.rand, isData) })
+}
+
+// damageAll flips a bit in the large segments of all three replicas, each in its own third of them. The manual assumes
+// that no sample is damaged on all three, and one bit of a small segment can take all its samples.
+func (s strike) damageAll(ctx context.Context) error {
+	const large = 256 << 10
+	return s.damageFiles(ctx, func(n *node) (flips []flip, _ error) {
+		err := filepath.Walk(n.DataDir, func(path string, file fs.FileInfo, err error) error {
+			if err != nil || filepath.Ext(path) != ".samples" || file.Size() < large {
+				return err
+			}
+			flipped, err := flipBit(s.rand, path, slices.Index(s.victims, n), len(s.victims))
+			flips = append(flips, flipped...)
+			return err
+		})
+		n.cfg.Tally.Count("segments damaged on all three replicas at once", len(flips))
+		return flips, err
+	})
+}
 
 // damageFiles starts the victims on damaged files, and waits until they have scrubbed and mended them. The
 // disks then stay in use, so the shard's next faults show whether the mended data is whole.
-func (s strike) damageFiles(ctx context.Context, wanted func(path string) bool) error {
-	signal := []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[s.rand.IntN(2)]
+func (s strike) damageFiles(ctx context.Context, harm func(*node) ([]flip, error)) error {
+	signal := s.anySignal()
 	if err := each(s.victims, func(n *node) error { return n.stop(signal) }); err != nil {
 		return err
 	}
 	flips := map[*node][]flip{}
 	for _, n := range s.victims {
 		var err error
-		if flips[n], err = n.flipBits(s.rand, wanted); err != nil {
+		if flips[n], err = harm(n); err != nil {
 			return err
 		}
 	}

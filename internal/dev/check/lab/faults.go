@@ -38,6 +38,10 @@ func (s strike) restart(ctx context.Context, signal syscall.Signal, meanwhile fu
 	return each(s.victims, (*node).start)
 }
 
+func (s strike) anySignal() syscall.Signal {
+	return []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[s.rand.IntN(2)]
+}
+
 func leaveAlone(*node) error { return nil }
 
 func (s strike) kill(ctx context.Context) error { return s.restart(ctx, syscall.SIGKILL, leaveAlone) }
@@ -71,12 +75,7 @@ func (s strike) wipe(ctx context.Context) error {
 
 // rollBack copies the disk of a frozen node, lets it take writes for a while, and restarts it on the copy.
 func (s strike) rollBack(ctx context.Context) error {
-	n := s.victims[0]
-	n.signal(syscall.SIGSTOP)
-	Sleep(ctx, 100*time.Millisecond) // for system calls under way
-	err := n.copyDisk()
-	n.signal(syscall.SIGCONT)
-	if err != nil {
+	if err := s.victims[0].copyRunningDisk(ctx); err != nil {
 		return err
 	}
 	Sleep(ctx, s.length)
@@ -86,8 +85,7 @@ func (s strike) rollBack(ctx context.Context) error {
 
 // restoreOld restarts a node on its last copy, which may be many starts old. The first time, it only makes the copy.
 func (s strike) restoreOld(ctx context.Context) error {
-	signal := []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM}[s.rand.IntN(2)]
-	return s.restart(ctx, signal, func(n *node) error {
+	return s.restart(ctx, s.anySignal(), func(n *node) error {
 		if _, err := os.Stat(n.oldDisk()); err != nil {
 			return n.copyDisk()
 		}
@@ -97,6 +95,13 @@ func (s strike) restoreOld(ctx context.Context) error {
 }
 
 func (n *node) oldDisk() string { return filepath.Join(n.dir, "old") }
+
+func (n *node) copyRunningDisk(ctx context.Context) error {
+	n.signal(syscall.SIGSTOP)
+	defer n.signal(syscall.SIGCONT)
+	Sleep(ctx, 100*time.Millisecond) // for system calls under way
+	return n.copyDisk()
+}
 
 func (n *node) copyDisk() error {
 	if err := os.RemoveAll(n.oldDisk()); err != nil {
@@ -109,13 +114,7 @@ func (n *node) copyDisk() error {
 // must refuse to answer, which the exports of the round show.
 func (s strike) mislay(ctx context.Context) error {
 	// If one of them is still fenced, both may rightly refill from the third. Their own disks would then be two old ones.
-	err := each(slices.Concat(s.victims, s.others), func(n *node) error {
-		return n.await(ctx, "/metrics", func(text string) bool { return !peerFenced.MatchString(text) })
-	})
-	if ctx.Err() == nil {
-		s.lab.cfg.Tally.Require(record.Recovers, err == nil, "a fence is not lifted: %v", err)
-	}
-	if err != nil {
+	if err := s.lab.awaitUnfenced(ctx, slices.Concat(s.victims, s.others)); err != nil {
 		return err
 	}
 	aside := func(n *node) string { return n.DataDir + ".aside" }
@@ -128,6 +127,16 @@ func (s strike) mislay(ctx context.Context) error {
 	return s.restart(ctx, syscall.SIGKILL, func(n *node) error {
 		return errors.Join(os.RemoveAll(n.DataDir), os.Rename(aside(n), n.DataDir))
 	})
+}
+
+func (l *Lab) awaitUnfenced(ctx context.Context, replicas []*node) error {
+	err := each(replicas, func(n *node) error {
+		return n.await(ctx, "/metrics", func(text string) bool { return !peerFenced.MatchString(text) })
+	})
+	if ctx.Err() == nil {
+		l.cfg.Tally.Require(record.Recovers, err == nil, "a fence is not lifted: %v", err)
+	}
+	return err
 }
 
 // fence keeps a replica away until both peers have fenced it, and wipes one of those before it returns.

@@ -31,6 +31,7 @@ type Config struct {
 	Memory, StorageMemory int64
 	Synthetic             Synthetic
 	Retention             time.Duration
+	ShardBy, ExportTo     string        // optional
 	WrongClockProgram     string        // from package wrongclock, if wrong clocks are among the faults
 	Patience              time.Duration // how long recovery may take
 	Tally                 *record.Tally
@@ -100,7 +101,7 @@ func (l *Lab) layOut(ctx context.Context) error {
 		add(entry{Name: fmt.Sprintf("storage-%d-%c", i/3, 'a'+i%3), Role: "storage", Shard: i / 3, Replica: i % 3, Memory: l.cfg.StorageMemory})
 	}
 	for _, from := range l.nodes {
-		reserved, err := reservePort()
+		reserved, err := reservePort(nodePorts)
 		if err != nil {
 			return err
 		}
@@ -119,10 +120,13 @@ func (l *Lab) layOut(ctx context.Context) error {
 	return nil
 }
 
+// The first ports of two ranges of 1,000. A twin must not take the port of a node that is down.
+const nodePorts, twinPorts = 7000, 8000
+
 // reservePort listens below the ports of outgoing connections, which could take a dead node's.
-func reservePort() (listener net.Listener, err error) {
+func reservePort(first int) (listener net.Listener, err error) {
 	for range 100 {
-		if listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", 7000+mathrand.IntN(2000))); err == nil {
+		if listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+mathrand.IntN(1000))); err == nil {
 			break
 		}
 	}
@@ -145,10 +149,14 @@ func (l *Lab) connect(ctx context.Context, from *node, cluster string) error {
 		}
 		entries = append(entries, e)
 	}
-	topology, err := json.Marshal(map[string]any{
-		"version": 1, "cluster": cluster, "shards": l.cfg.Shards, "synthetic": l.cfg.Synthetic,
+	fields := map[string]any{
+		"version": 1, "cluster": cluster, "shards": l.cfg.Shards, "shard_by": l.cfg.ShardBy, "synthetic": l.cfg.Synthetic,
 		"retention": days(l.cfg.Retention), "nodes": entries,
-	})
+	}
+	if l.cfg.ExportTo != "" {
+		fields["export_to"] = []string{l.cfg.ExportTo}
+	}
+	topology, err := json.Marshal(fields)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,8 @@ import (
 
 	"kestrelgrid.example/sluice/internal/dev/check/record"
 )
+
+var replicaMetric = regexp.MustCompile(`(?m)^sluice_replica_.*`)
 
 // get returns what a node says at a path, or why that is no 200.
 func (n *node) get(ctx context.Context, path string) (text string, ok bool) {
@@ -43,7 +46,7 @@ func (n *node) await(ctx context.Context, path string, good func(string) bool) e
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case time.Since(began) > n.cfg.Patience:
-			return fmt.Errorf("after %v, %s says at %s: %.500s", n.cfg.Patience, n.Name, path, text)
+			return fmt.Errorf("after %v, %s says at %s: %.500s %q", n.cfg.Patience, n.Name, path, text, replicaMetric.FindAllString(text, -1))
 		}
 	}
 }

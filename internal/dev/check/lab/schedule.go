@@ -41,7 +41,9 @@ func storageFaults(beyond bool) []kind {
 		kind{"roll disk back", 1, strike.rollBack},
 		kind{"old disk", 1, strike.restoreOld},
 		kind{"damage disk", 1, strike.damage},
-		kind{"damage all data files", 1, strike.damageData})
+		kind{"damage all data files", 1, strike.damageData},
+		kind{"other colocation", 1, strike.otherColocation},
+		kind{"a second process of one name", 1, strike.twin})
 	if beyond {
 		kinds = append(kinds[6:],
 			kind{"kill two", 2, strike.kill},
@@ -49,6 +51,7 @@ func storageFaults(beyond bool) []kind {
 			kind{"terminate two", 2, strike.terminate},
 			kind{"two empty disks, then their own", 2, strike.mislay},
 			kind{"damage all data files of two", 2, strike.damageData},
+			kind{"damage all three", 3, strike.damageAll},
 			kind{"pause two", 2, strike.pause},
 			kind{"cut off two", 2, network(held, true, true)},
 			kind{"reset two", 2, network(broken, true, true)})
@@ -112,6 +115,40 @@ func (l *Lab) Harm(ctx context.Context, seeds *rand.Rand, storm Storm) error {
 func (l *Lab) ReplaceDisks(ctx context.Context, r *rand.Rand) error {
 	for replicas := range slices.Chunk(l.having("storage"), 3) {
 		if err := l.strike(ctx, r, replicas, kind{"wipe", 1, strike.wipe}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Without takes one replica of each shard away, in one of several ways, until a function has returned.
+func (l *Lab) Without(ctx context.Context, r *rand.Rand, meanwhile func()) error {
+	if err := l.awaitUnfenced(ctx, l.having("storage")); err != nil {
+		return err
+	}
+	away, comeBack := context.WithCancel(ctx)
+	var strikes errgroup.Group
+	for replicas := range slices.Chunk(l.having("storage"), 3) {
+		k, own := shuffled(r, nodeFaults())[0], rand.New(rand.NewPCG(r.Uint64(), 0))
+		lasting := func(s strike, _ context.Context) error {
+			s.length = math.MaxInt64
+			return k.do(s, away)
+		}
+		strikes.Go(func() error { return l.strike(ctx, own, replicas, kind{k.name, 1, lasting}) })
+	}
+	Sleep(ctx, 200*time.Millisecond) // for the faults to begin
+	meanwhile()
+	comeBack()
+	return strikes.Wait()
+}
+
+// RestartInTurn restarts one replica of each shard, as the manual says to for an upgrade.
+func (l *Lab) RestartInTurn(ctx context.Context, r *rand.Rand) error {
+	if err := l.awaitUnfenced(ctx, l.having("storage")); err != nil {
+		return err
+	}
+	for replicas := range slices.Chunk(l.having("storage"), 3) {
+		if err := l.strike(ctx, r, replicas, kind{"terminate", 1, strike.terminate}); err != nil {
 			return err
 		}
 	}

@@ -86,8 +86,19 @@ func (l *Lab) SetRetention(ctx context.Context, r *rand.Rand, retention time.Dur
 	return l.strike(ctx, r, nodes, kind{"retention changed everywhere", len(nodes), change})
 }
 
-// setRetention changes the setting in the node's topology file, and in the copy that `sluice up` has made.
+// otherColocation restarts a replica with other series stored together. It keeps that setting, so the three come to differ.
+func (s strike) otherColocation(ctx context.Context) error {
+	choices := []string{`{group=~"g1.*"}`, `{twin!=""}`, `{id=~"[0-4]"}`, `check_3`, `{run=~".*first"}`, `{run!=""}`, `{none="at all"}`}
+	selectors := shuffled(s.rand, choices)[:s.rand.IntN(3)]
+	return s.restart(ctx, s.anySignal(), func(n *node) error { return n.set("colocate", selectors) })
+}
+
 func (n *node) setRetention(retention time.Duration) error {
+	return n.set("retention", days(retention))
+}
+
+// set changes a field in the node's topology file, and in the copy that `sluice up` has made.
+func (n *node) set(field string, value any) error {
 	for _, path := range []string{n.topologyFile(), filepath.Join(n.runDir(), "topology.json")} {
 		text, err := os.ReadFile(path)
 		if err != nil {
@@ -97,7 +108,9 @@ func (n *node) setRetention(retention time.Duration) error {
 		if err := json.Unmarshal(text, &topology); err != nil {
 			return err
 		}
-		topology["retention"] = fmt.Appendf(nil, "%q", days(retention))
+		if topology[field], err = json.Marshal(value); err != nil {
+			return err
+		}
 		if text, err = json.Marshal(topology); err != nil {
 			return err
 		}

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"cmp"
+
 	"kestrelgrid.example/sluice/internal/dev/check/oracle"
 	"kestrelgrid.example/sluice/internal/dev/check/wire"
 )
@@ -9,10 +11,10 @@ import (
 func (a *Audit) judgePoints(c *coverage, shown []wire.Sample, from, until int64) {
 	s, q, judged := c.series, a.query, 0
 	var window []uint64
-	for t := q.Start + (from-q.Start+q.Step-1)/q.Step*q.Step; t <= until; t += q.Step {
-		first, last := t-oracle.LookBack+1, t
+	for t := q.StepFrom(from); t <= until; t = q.StepFrom(t + 1) {
+		first, last := t-cmp.Or(q.LookBack, oracle.LookBack)+1, t
 		if q.Agg != "" {
-			first, last = t, min(t+q.Step-1, q.End)
+			first, last = t, min(q.StepFrom(t+1)-1, q.End)
 		}
 		var certain bool
 		window, certain = s.values(window[:0], first, last, a.began)

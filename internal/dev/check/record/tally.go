@@ -38,6 +38,10 @@ const (
 	Rewritable Promise = "a deleted range takes writes again, and a saved value refuses them"
 	Mended     Promise = "the scrub finds flipped bits, and they are mended"
 	Guarded    Promise = "a request without a valid token is refused"
+	Published  Promise = "a folder with a manifest holds one whole export, and nothing else"
+	Writable   Promise = "writes go on with one replica of each shard away or restarting"
+	Restored   Promise = "backups restore to what the last one held"
+	Sole       Promise = "a second process of a replica's name is refused"
 )
 
 // Promises lists them all.
@@ -45,7 +49,7 @@ func Promises() []Promise {
 	return []Promise{
 		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Evaluated, Trailed,
 		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Expires,
-		Revised, Rewritable, Mended, Guarded,
+		Revised, Rewritable, Mended, Guarded, Published, Writable, Restored, Sole,
 	}
 }
 

@@ -53,6 +53,8 @@ type Query struct {
 	Start, End int64
 	Step       int64
 	Agg        string
+	LookBack   int64          // 0 for the default
+	Zone       *time.Location // in which Step is whole days, or nil
 	Partial    bool
 	ShardWait  time.Duration
 	Shard      *int // nil for all
@@ -65,6 +67,19 @@ func (q Query) Selects(labels Labels) bool {
 	refuses := func(m Matcher) bool { return slices.Contains(m.Values, labels.Get(m.Name)) == m.Not }
 	return slices.ContainsFunc(q.Match, func(s Selector) bool { return !slices.ContainsFunc(s, refuses) }) &&
 		(q.Through == nil || labels.Compare(q.Through) <= 0)
+}
+
+// StepFrom returns the first step at or after a time.
+func (q Query) StepFrom(from int64) int64 {
+	if q.Zone == nil {
+		return q.Start + (from-q.Start+q.Step-1)/q.Step*q.Step
+	}
+	const day = 24 * 60 * 60 * 1000
+	for days := 0; ; days += int(q.Step / day) {
+		if t := time.UnixMilli(q.Start).In(q.Zone).AddDate(0, 0, days).UnixMilli(); t >= from {
+			return t
+		}
+	}
 }
 
 // Form returns the parameters of /api/v1/export.
@@ -83,6 +98,12 @@ func (q Query) Form() url.Values {
 	}
 	if q.Agg != "" {
 		form.Set("agg", q.Agg)
+	}
+	if q.LookBack != 0 {
+		form.Set("lookback_delta", fmt.Sprint(q.LookBack, "ms"))
+	}
+	if q.Zone != nil {
+		form.Set("tz", q.Zone.String())
 	}
 	if q.Partial {
 		form.Set("allow_partial", "true")
@@ -109,8 +130,9 @@ func (q Query) Form() url.Values {
 func (q Query) Flags() []string {
 	var flags []string
 	for name, values := range q.Form() {
+		name = strings.NewReplacer("[]", "", "_delta", "", "_", "-").Replace(name)
 		for _, value := range values {
-			flags = append(flags, "--"+strings.ReplaceAll(strings.TrimSuffix(name, "[]"), "_", "-")+"="+value)
+			flags = append(flags, "--"+name+"="+value)
 		}
 	}
 	slices.Sort(flags)

@@ -1,0 +1,54 @@
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/dev/check/lab"
+	"kestrelgrid.example/sluice/internal/dev/check/record"
+	"kestrelgrid.example/sluice/internal/dev/check/wire"
+)
+
+// backUp makes a further backup of the edited series and of any others. The earlier ones hold much that has been deleted or replaced since.
+func (c *checker) backUp(ctx context.Context, r *rand.Rand, others ...wire.Selector) error {
+	// A random name, so that the order of names is not that of times.
+	flags := []string{"--all-time", "--out", filepath.Join(c.cfg.Dir, "backups", fmt.Sprintf("%016x.native", r.Uint64()))}
+	for _, e := range c.editors {
+		others = append(others, e.query().Match...)
+	}
+	for _, selector := range others {
+		flags = append(flags, "--match="+selector.String())
+	}
+	return c.persist(ctx, "a backup", func(ctx context.Context) outcome { return c.runExport(ctx, r, flags, discard) })
+}
+
+// checkRestore imports all backups into a new cluster with more shards, which must then agree with the record.
+func (c *checker) checkRestore(ctx context.Context) (err error) {
+	backups, err := filepath.Glob(filepath.Join(c.cfg.Dir, "backups", "*.native"))
+	if err != nil {
+		return err
+	}
+	cfg := c.labConfig("restored")
+	cfg.Shards++
+	if c.lab, err = lab.Start(ctx, cfg); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, c.lab.Close()) }()
+	r, before := rand.New(rand.NewPCG(c.cfg.Seed, 1)), Report{Tally: c.tally}.Violations()
+	c.roots = c.lab.Servers("root")
+	output, err := c.command(ctx, slices.Concat([]string{"import"}, serverFlags(r, c.roots), backups)...).CombinedOutput()
+	c.history.Info("restore", "backups", len(backups), "output", string(output))
+	if err == nil {
+		whole := c.persist(ctx, "reading what was restored", func(ctx context.Context) outcome {
+			return c.export(ctx, "restored", c.roots[0], c.written(), 0)
+		})
+		err = errors.Join(whole, c.readEdited(ctx, r))
+	}
+	c.tally.Count("backups restored", len(backups))
+	c.tally.Require(record.Restored, err == nil && Report{Tally: c.tally}.Violations() == before, "the restored cluster differs: %v: %s", err, output)
+	return nil
+}
