@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"math"
 
 	"kestrelgrid.example/sluice/internal/dev/check/oracle"
 	"kestrelgrid.example/sluice/internal/dev/check/wire"
@@ -25,7 +26,7 @@ func (a *Audit) judgePoints(c *coverage, shown []wire.Sample, from, until int64)
 			switch due := want.State == oracle.Present; {
 			case due && !present:
 				c.miss(t)
-			case present && (!due || shown[0].Bits != want.Bits()):
+			case present && (!due || pointBits(shown[0].Bits) != want.Bits()):
 				a.broken(Resampled, s.Labels, "has the bits %d at %d, for %q of %v", shown[0].Bits, t, q.Agg, window[:min(len(window), 20)])
 			}
 		}
@@ -37,6 +38,14 @@ func (a *Audit) judgePoints(c *coverage, shown []wire.Sample, from, until int64)
 		a.broken(Resampled, s.Labels, "has a point at %d, which is no step", shown[0].Time)
 	}
 	a.tally.Checked(judged, Resampled)
+}
+
+// pointBits makes the NaNs of arithmetic alike, as ndjson does. Parquet shows their sign, which depends on the processor.
+func pointBits(bits uint64) uint64 {
+	if bits != wire.Stale && math.IsNaN(math.Float64frombits(bits)) {
+		return wire.NaN
+	}
+	return bits
 }
 
 // values appends the values between two times, and reports whether all that were sent had been saved by a tick.
