@@ -120,11 +120,11 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 
 // table returns CSV with one value at several times.
 func table(labels wire.Labels, times []int64, value float64) string {
-	text := "labels,timestamp,value\n"
+	lines, cell := []string{"labels,timestamp,value"}, strings.ReplaceAll(labels.String(), `"`, `""`)
 	for _, t := range times {
-		text += fmt.Sprintf("\"%s\",%s,%.1f\n", strings.ReplaceAll(labels.String(), `"`, `""`), time.UnixMilli(t).UTC().Format(time.RFC3339), value)
+		lines = append(lines, fmt.Sprintf(`"%s",%s,%.1f`, cell, time.UnixMilli(t).UTC().Format(time.RFC3339), value))
 	}
-	return text
+	return strings.Join(lines, "\n")
 }
 
 // runEdit runs a command that may try all query servers. One that exits with 0 must have no later effect, like a 204.

@@ -39,7 +39,9 @@ func (c *checker) newPlace(out string) *place {
 func (p *place) question(r *rand.Rand, like wire.Query) wire.Query {
 	q := like
 	q.Partial, q.ShardWait = false, 0
-	for q.End -= r.Int64N(hour); p.audits[q.End] != nil; q.End++ {
+	q.End -= r.Int64N(hour)
+	for p.audits[q.End] != nil {
+		q.End++
 	}
 	p.audits[q.End] = p.record.Audit("export to "+p.out, q)
 	return q

@@ -108,7 +108,9 @@ func TestPlantedFaults(t *testing.T) {
 		{"right points", func(s *scene) { s.points("count", 2, 1) }, ""},
 		{"right sums", func(s *scene) { s.points("sum", 1, 2) }, ""},
 		{"right means", func(s *scene) { s.points("avg", 0.5, 2) }, ""},
+		{"short look-back", func(s *scene) { s.points("", 0); s.query.Step, s.query.LookBack = 25, 5 }, ""},
 
+		{"look-back ignored", func(s *scene) { s.points("", 0); s.show(0, 35, value(2, 0)); s.query.Step, s.query.LookBack = 25, 5 }, record.Resampled},
 		{"dropped sample", func(s *scene) { s.drop(1, 1) }, record.Kept},
 		{"dropped last sample", func(s *scene) { s.drop(2, 2) }, record.Kept},
 		{"dropped first series", func(s *scene) { s.lines = s.lines[1:] }, record.Kept},
