@@ -25,14 +25,17 @@ import (
 	"kestrelgrid.example/sluice/internal/write"
 )
 
-// idleLeaders know every series, and confirm each call after the time that it usually takes.
-type idleLeaders struct{ wire.Network }
+// idleLeaders know every series, and confirm each call after a delay.
+type idleLeaders struct {
+	wire.Network
+	delay time.Duration
+}
 
-func (idleLeaders) Call(_ context.Context, _ *topology.Node, _ string, request []byte) ([]byte, error) {
+func (l idleLeaders) Call(_ context.Context, _ *topology.Node, _ string, request []byte) ([]byte, error) {
 	if wire.Kind(request[0]) == wire.Locate {
 		return wire.WriteReply{Outcome: wire.Leading, Term: 1}.Append(nil), nil
 	}
-	time.Sleep(150 * time.Millisecond)
+	time.Sleep(l.delay)
 	return wire.WriteReply{Outcome: wire.Saved, Term: 1}.Append(nil), nil
 }
 
@@ -57,7 +60,7 @@ func BenchmarkLiveWrites(b *testing.B) {
 	const senders, requestSeries = 800, 2000
 	top, ledger := topology.New(topology.Shape{Shards: 800, Tiers: []int{1}}), flow.NewLedger(flow.Capacity(2<<30))
 	log := slog.New(slog.DiscardHandler)
-	coordinator := write.New(write.Config{Topology: top, Network: idleLeaders{}, Ledger: ledger, Log: log})
+	coordinator := write.New(write.Config{Topology: top, Network: idleLeaders{delay: 150 * time.Millisecond}, Ledger: ledger, Log: log})
 	defer coordinator.Close()
 	mux := http.NewServeMux()
 	Register(mux, Config{Coordinator: coordinator, Topology: top, Ledger: ledger, Log: log, Metrics: prometheus.NewRegistry()})

@@ -31,6 +31,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -228,20 +229,27 @@ func TestAFullLedgerGives503(t *testing.T) {
 func TestOverloadLeavesRoomToFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
+		// This coordinator has no memory but what is prepaid.
+		coordinator := write.New(write.Config{
+			Topology: topology.New(topology.Shape{Shards: 8, Tiers: []int{1}}), Ledger: flow.NewLedger(0),
+			Network: idleLeaders{delay: time.Millisecond},
+		})
+		defer coordinator.Close()
 		var promised atomic.Int64
-		f.save = inBatches(func(ctx context.Context, batch []write.Series, prepaid int64) (write.Result, error) {
-			if len(batch) != 4000 {
-				t.Errorf("what was prepaid had room for %d series", len(batch))
-			}
+		f.save = func(ctx context.Context, kind wire.Kind, source write.Source, prepaid int64) (write.Result, error) {
 			promised.Add(prepaid)
-			defer promised.Add(-prepaid)
 			time.Sleep(time.Millisecond) // until all have come that will
 			if promised, reserved := promised.Load(), f.ledger.Reserved(); promised > reserved {
 				t.Errorf("writes were told of %d bytes, and %d are reserved", promised, reserved)
 			}
 			time.Sleep(9 * time.Millisecond)
-			return saveNothing(ctx, batch, 0)
-		})
+			promised.Add(-prepaid)
+			result, err := coordinator.Save(ctx, kind, source, prepaid)
+			if err != nil || result.Saved != 4000 {
+				t.Errorf("%d bytes were enough to save %d series: %v", prepaid, result.Saved, err)
+			}
+			return result, err
+		}
 		body, _ := writeBody(4000, 1)
 		var senders sync.WaitGroup
 		statuses := make([]int, 500)

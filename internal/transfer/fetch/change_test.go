@@ -1,0 +1,100 @@
+package fetch_test
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+// A scriptedCluster's first server answers with a handler, and its second accepts everything.
+type scriptedCluster struct {
+	mu       sync.Mutex
+	firstID  string
+	accepted []string
+}
+
+func (c *scriptedCluster) write(t *testing.T, first http.HandlerFunc, withdrawalStatus int) error {
+	failing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c.mu.Lock()
+		c.firstID = r.Header.Get(writeproto.AttemptHeader)
+		c.mu.Unlock()
+		first(w, r)
+	}))
+	defer failing.Close()
+	working := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		var withdrawal writeproto.Withdrawal
+		switch {
+		case r.URL.Path == writeproto.Path:
+			c.accepted = append(c.accepted, string(body))
+			w.WriteHeader(http.StatusNoContent)
+		case json.Unmarshal(body, &withdrawal) == nil && withdrawal.Attempt == c.firstID:
+			c.accepted = append(c.accepted, map[bool]string{true: "cut", false: "silent"}[withdrawal.Cut])
+			w.WriteHeader(withdrawalStatus)
+		default:
+			t.Errorf("%s got %s", r.URL.Path, body)
+		}
+	}))
+	defer working.Close()
+	client, err := fetch.New(fetch.Config{Servers: []string{failing.URL, working.URL}, RetryFor: time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	return client.Write(t.Context(), []byte("samples"))
+}
+
+func takeAndAnswer(status int, header ...string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		for _, name := range header {
+			w.Header().Set(name, "0")
+		}
+		w.WriteHeader(status)
+	}
+}
+
+func TestOnlyAnAttemptThatMayStillTakeEffectIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	frozen := func(w http.ResponseWriter, _ *http.Request) {
+		socket, rest, _ := http.NewResponseController(w).Hijack()
+		defer socket.Close()
+		if body, _ := io.ReadAll(rest); len(body) > 0 {
+			t.Errorf("a server that did not ask for the body got %q", body)
+		}
+	}
+	for name, c := range map[string]struct {
+		first http.HandlerFunc
+		want  []string
+	}{
+		"a server's 503": {takeAndAnswer(503, writeproto.WrittenHeader), []string{"samples"}},
+		"a proxy's 502":  {takeAndAnswer(502), []string{"cut", "samples"}},
+		"a proxy's 503":  {takeAndAnswer(503), []string{"cut", "samples"}},
+		"a proxy's 504":  {takeAndAnswer(504), []string{"silent", "samples"}},
+		"frozen already": {frozen, []string{"samples"}},
+	} {
+		var cluster scriptedCluster
+		if err := cluster.write(t, c.first, http.StatusNoContent); err != nil || !slices.Equal(cluster.accepted, c.want) {
+			t.Errorf("%s: the second server got %q, want %q: %v", name, cluster.accepted, c.want, err)
+		}
+	}
+}
+
+func TestNothingIsSentAgainUnlessItIsWithdrawn(t *testing.T) {
+	var cluster scriptedCluster
+	err := cluster.write(t, takeAndAnswer(502), http.StatusNotFound) // as a server of an earlier release answers
+	if err == nil || !strings.Contains(err.Error(), "may still carry it out") || slices.Contains(cluster.accepted, "samples") {
+		t.Errorf("the second server got %q: %v", cluster.accepted, err)
+	}
+}
