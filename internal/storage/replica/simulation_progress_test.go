@@ -231,7 +231,11 @@ func (s *schedule) fillAll() {
 	}
 	const filledDay = 2
 	for batchSize, failures := pick(s.random, 50, 500), 0; ; {
-		if s.writeFiller(daysAgo(filledDay), batchSize) == nil {
+		result, err := s.writeFiller(daysAgo(filledDay), batchSize)
+		if result.Expired > 0 {
+			return // wrong clocks have moved the cutoff, so nothing would ever fill the disks
+		}
+		if err == nil {
 			failures = 0
 			continue
 		}
@@ -253,13 +257,13 @@ func (s *schedule) fillAll() {
 // fillerName names a series that only takes space. The history knows nothing of it.
 const fillerName = "filler"
 
-func (s *schedule) writeFiller(dayStart int64, count int) error {
+func (s *schedule) writeFiller(dayStart int64, count int) (write.Result, error) {
 	filler := point{fillerName, dayStart + int64(s.newValue())*1000}.with(0)
 	for i := range count - 1 {
 		filler.Times = append(filler.Times, filler.Times[i]+1)
 		filler.Values = append(filler.Values, s.random.Float64())
 	}
-	_, err := s.writers[0].Write(s.t.Context(), []write.Series{filler})
+	result, err := s.writers[0].Write(s.t.Context(), []write.Series{filler})
 	s.note("filler", count, err)
-	return err
+	return result, err
 }
