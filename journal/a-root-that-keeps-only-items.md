@@ -68,3 +68,5 @@ Applying is flat: in a day of 37,500 series, 37% folds tails, 23% waits for two 
 | That, and prefetch instructions eight series ahead in place of loads in groups of 64 | 1.01. Dropped: the prefetching took 13% where the loads take 8%. |
 
 A memtable that only appends took 0.3 of the time in a spike with so few series, and 0.75 to 1.2 with a Kestrel node's 1.9 million. It would meet the aim on a small stand-in fleet and help no real one, so we did not build it.
+
+A full node got no slower. With 1.9 million series, `BenchmarkLive` took 338, 326 and 433 ns a live sample, beside 380, 358 and 477 on commit a9136c6. A new series cost the same within 6%.

@@ -2,6 +2,7 @@ package edits_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 )
@@ -203,9 +206,24 @@ func TestACommandGoesOnWhenItsServerDies(t *testing.T) {
 	c.RequireHolds(0, e2e.Samples{{Name: "meter", Time: newYear}: 7})
 }
 
+// freeze pauses a node, and waits until all its threads have stopped. On a busy machine
+// some run on after the signal, for long enough to confirm a withdrawal.
+func freeze(t *testing.T, c *e2e.Cluster, name string) {
+	c.Pause(name)
+	e2e.Eventually(t, func() error {
+		threads, err := procfs.AllThreads(c.Node(name).PID)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err != nil || stat.State != "T" {
+				return errors.Join(errors.New("a thread still runs"), err)
+			}
+		}
+		return err
+	})
+}
+
 func TestACommandFailsWhileAFrozenServerHoldsItsRequest(t *testing.T) {
 	c := oneShard(t, "--roots", "2")
-	r := startRelay(t, c.Node("root-1").URL, delayBody, func() { c.Pause("root-1") })
+	r := startRelay(t, c.Node("root-1").URL, delayBody, func() { freeze(t, c, "root-1") })
 	command := correctedCommands(t)["delete"]
 	command.run(t, c, r, "--retry-for", "1ms").Exited(1, r.url, "may still carry it out")
 	c.Resume("root-1")
