@@ -18,7 +18,7 @@ import (
 const (
 	// pingEvery is the pause between the pings of a silent leader. One that is heard from gets one every recheckEvery.
 	pingEvery, recheckEvery = 100 * time.Millisecond, 500 * time.Millisecond
-	// pingBytes travel each way, since a few bytes would slip through a link that drops the packets of writes.
+	// pingBytes travel each way in a padded ping.
 	pingBytes = 16 << 10
 	// stallAfter is how long a step of the loop may take before the replica counts its disk as hung.
 	stallAfter = 2 * time.Second
@@ -68,7 +68,11 @@ func (s *session) startPing(peer int, ping func(peer int)) {
 }
 
 func (s *session) pingLeader(leader int) {
+	request := pingPadding[:binary.MaxVarintLen64]
 	timeout, err := ask(s.ctx, s, func() func() time.Duration {
+		if s.leadership.PadsPing(s.now) {
+			request = pingPadding[:]
+		}
 		return func() time.Duration { return s.leadership.PingTimeout(s.now, leader) }
 	})
 	if err != nil {
@@ -76,7 +80,7 @@ func (s *session) pingLeader(leader int) {
 	}
 	began := time.Now()
 	s.pinger.last.Store(&began)
-	reply, err := s.ping(leader, wire.Ping, timeout)
+	reply, err := s.ping(leader, wire.Ping, request, timeout)
 	took := time.Since(began)
 	stall, _ := binary.Uvarint(reply) // 0 from version 2
 	s.tell(func() {
@@ -98,16 +102,16 @@ func (s *session) pingLeader(leader int) {
 
 func (s *session) pingFollower(peer int) {
 	began := time.Now()
-	if _, err := s.ping(peer, wire.Echo, callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
+	if _, err := s.ping(peer, wire.Echo, pingPadding[:], callTimeout); err == nil || errors.Is(err, context.DeadlineExceeded) {
 		took := time.Since(began)
 		s.tell(func() { s.leadership.Pinged(s.now, peer, took, 0) })
 	}
 }
 
-func (s *session) ping(peer int, method string, timeout time.Duration) ([]byte, error) {
+func (s *session) ping(peer int, method string, request []byte, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	return s.cfg.Network.Call(ctx, s.nodes[peer], method, pingPadding[:])
+	return s.cfg.Network.Call(ctx, s.nodes[peer], method, request)
 }
 
 // answerPing does not go through the loop, so that a leader with a busy disk is not taken for dead.

@@ -19,6 +19,8 @@ const (
 	// shortTenure. So if all are slow, the lead soon stops going round.
 	minBench, maxBench = 10 * time.Second, 5 * time.Minute
 	shortTenure        = 15 * time.Second
+	// A store may keep up as a follower's and not as a leader's, and take a while to show that.
+	shortTenureOfAStore = 2 * time.Minute
 )
 
 // A motive is why a leader wants to hand over.
@@ -63,7 +65,11 @@ func (m *Machine) noteTenure() {
 	case h.motive == forBalance && m.shard.Leader == m.Preferred:
 		h.ledSince = time.Time{}
 	default:
-		if m.now.Sub(h.ledSince) >= shortTenure {
+		short := shortTenure
+		if h.motive == forSlowness && m.pace.lostTo == SlowStore {
+			short = shortTenureOfAStore
+		}
+		if m.now.Sub(h.ledSince) >= short {
 			h.bench = 0
 		}
 		h.bench = min(max(2*h.bench, minBench), maxBench)
@@ -81,6 +87,9 @@ func (m *Machine) passLead() {
 		}
 		h.motive, h.until = motive, m.now.Add(handOverTimeout)
 		m.actions.Event = "the leader hands over, " + motive.String()
+		if motive == forSlowness {
+			m.actions.Event += " at " + m.pace.lostTo.String()
+		}
 		if motive == forBalance {
 			h.returnAt, h.returns = time.Time{}, h.returns+1
 		}

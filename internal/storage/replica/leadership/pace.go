@@ -57,6 +57,7 @@ type pace struct {
 	// A leader loses time beyond syncBar and applyBar. They are zero if it has no yardstick.
 	syncBar, applyBar time.Duration
 	lost              time.Duration
+	lostTo            Cause
 	drained, stuck    time.Time
 
 	// suspect has been slow since suspected. slow is the same, once that has lasted.
@@ -76,13 +77,13 @@ func (m *Machine) Synced(now time.Time, took time.Duration) {
 	p := &m.pace
 	p.sync.observe(now, took)
 	p.lastSync = took
-	p.lose(took, p.syncBar, maxLostToSync)
+	p.lose(SlowDisk, took, p.syncBar, maxLostToSync)
 }
 
 // Advanced reports the replica's progress, whenever that may have changed.
 func (m *Machine) Advanced(now time.Time, at Progress) {
 	p := &m.pace
-	p.lose(p.apply.update(now, at.Commit, at.Applied), p.applyBar, maxLostToApply)
+	p.lose(SlowStore, p.apply.update(now, at.Commit, at.Applied), p.applyBar, maxLostToApply)
 	for _, peer := range raft.Peers(m.Self) {
 		if m.leads() {
 			p.copies[peer].update(now, at.Last, at.Held[peer])
@@ -92,9 +93,9 @@ func (m *Machine) Advanced(now time.Time, at Progress) {
 	}
 }
 
-func (p *pace) lose(took, bar, most time.Duration) {
+func (p *pace) lose(cause Cause, took, bar, most time.Duration) {
 	if bar > 0 && min(took, maxDelay) > bar {
-		p.lost += min(took, most)
+		p.lost, p.lostTo = p.lost+min(took, most), cause
 	}
 }
 
@@ -148,7 +149,7 @@ func (m *Machine) compare() {
 	}
 	// No rounds flow, so the follower must be asked whether its store waits too.
 	if rival.Heard.After(m.now.Add(-stuckEvery)) {
-		p.lose(waited, p.applyBar, maxLostToApply)
+		p.lose(SlowStore, waited, p.applyBar, maxLostToApply)
 		p.stuck = m.now
 		m.wakeAt(m.now.Add(stuckEvery))
 	} else {

@@ -23,6 +23,8 @@ const (
 	shortStall = 200 * time.Millisecond
 	// After a slow ping a follower goes on pinging by itself for doubtFor, and in all for at most maxDoubt.
 	doubtFor, maxDoubt = time.Second, 10 * time.Second
+	// Pings are padded once one has taken padAfter.
+	padAfter = 10 * time.Millisecond
 	// pingLife is how long a ping counts for the next.
 	pingLife = 3 * time.Second
 )
@@ -39,7 +41,10 @@ type watch struct {
 	cause                   Cause
 	// firstSlow and lastSlow are the times of the latest run of slow pings.
 	firstSlow, lastSlow time.Time
-	wantsProbe          bool
+	// sluggish is when a ping last took padAfter. wantsPadded says that it was the latest, and was small.
+	sluggish    time.Time
+	wantsPadded bool
+	wantsProbe  bool
 }
 
 // Pinged reports a peer's answer to a ping. A leader's answer says for how long it has been stalled in one step.
@@ -89,7 +94,10 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 	if now.Sub(w.judged) > pingLife {
 		w.slowPings = 0
 	}
-	w.judged = now
+	w.judged, w.wantsPadded = now, roundTrip > padAfter && !m.PadsPing(now)
+	if roundTrip > padAfter {
+		w.sluggish = now
+	}
 	switch isSlow := roundTrip > max(slowFloor, m.crowding(now, leader)); {
 	case isSlow && now.Sub(third.observed) >= pingLife:
 		w.slowPings = 1 // the next comes with a ping of the other follower
@@ -108,11 +116,15 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 	return w.slowPings == slowPings
 }
 
+// PadsPing reports whether the next ping of the leader should be large. A small one slips through
+// a link that drops the packets of writes, but is enough to show that a link is fine.
+func (m *Machine) PadsPing(now time.Time) bool { return now.Sub(m.watch.sluggish) < pingLife }
+
 // Doubts reports whether a follower should go on pinging both peers. Writes through a slow link may be overdue only
 // now and then, and the two followers must distrust their leader at the same time.
 func (m *Machine) Doubts() bool {
 	w, leader := &m.watch, m.shard.Leader
-	recent := m.now.Sub(w.lastSlow) < doubtFor && m.now.Sub(w.firstSlow) < maxDoubt
+	recent := w.wantsPadded || m.now.Sub(w.lastSlow) < doubtFor && m.now.Sub(w.firstSlow) < maxDoubt
 	return recent && leader != raft.None && !m.leads() && m.peer(raft.Third(m.Self, leader)).Reachable
 }
 
