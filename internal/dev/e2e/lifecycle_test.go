@@ -195,6 +195,10 @@ func TestAFailedUpLeavesNothingRunning(t *testing.T) {
 func TestARestartNeverFormats(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, tiny()...)
+	// A stop in good order may fence the replica that goes first. The third then has everything, and refills both.
+	for _, name := range []string{"storage-0-c", "storage-0-b", "storage-0-a"} {
+		c.Kill(name)
+	}
 	c.Down()
 	c.Wipe("storage-0-a")
 	c.Wipe("storage-0-b")
