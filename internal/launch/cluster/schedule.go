@@ -27,10 +27,13 @@ const leastProcs = 4
 // In a crowd, the nodes themselves fill the cores, and more threads in each only
 // cost wake-ups and process ids. All have one niceness: storage nodes take the
 // writes, and leaves serve small queries, so neither may rank below an export.
+// The few mids keep several threads, so that one task of an in-cluster export fills a machine.
 func scheduleFor(role topology.Role, nodes, cores int) schedule {
 	switch crowded := nodes > max(4*cores, 32); {
 	case role == topology.Root:
 		return schedule{}
+	case crowded && role == topology.Mid:
+		return schedule{procs: leastProcs, slack: time.Millisecond}
 	case crowded:
 		return schedule{procs: 1, slack: time.Millisecond}
 	default:

@@ -19,8 +19,9 @@ import (
 const (
 	// driverTick is how often the driver looks for silent and slow attempts.
 	driverTick = 100 * time.Millisecond
-	// pollPause follows a poll that was not held back: the task has not begun, or its worker cannot be reached.
-	pollPause = 20 * time.Millisecond
+	// A poll that is not held back finds a task that has not begun, or a worker that cannot be reached.
+	// The pause until the next doubles from pollPause, or a cluster that is overloaded would get the most polls.
+	pollPause = 10 * time.Millisecond
 )
 
 // A driver has the cluster's servers write a run's lanes. No sample passes through it.
@@ -165,7 +166,9 @@ func (d *driver) attempt(ctx context.Context, work assignment) {
 }
 
 func (d *driver) poll(ctx context.Context, work assignment, sign s3.Signer) {
+	pause := pollPause
 	for poll := (task.Poll{ID: work.task.ID}); ctx.Err() == nil; {
+		asked := time.Now()
 		status, err := work.route.Poll(ctx, poll)
 		if err == nil {
 			poll.Signed, err = signAll(ctx, sign, status.Unsigned)
@@ -180,9 +183,10 @@ func (d *driver) poll(ctx context.Context, work assignment, sign s3.Signer) {
 		}
 		if len(status.Unsigned) == 0 {
 			select {
-			case <-time.After(pollPause):
+			case <-time.After(pause - time.Since(asked)):
 			case <-ctx.Done():
 			}
+			pause = min(2*pause, task.PollWait)
 		}
 	}
 }

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// How long a root may be silent. Leaving a task costs its work, and leaving a poll nothing.
-	taskSilence, pollSilence = 5 * time.Second, time.Second
+	// pollSilence is how long a root may leave a poll without a heartbeat, if there are others to turn to.
+	// A task gets maxSilence, since leaving it costs its work.
+	pollSilence = time.Second
 	// avoidFor is how long new tasks keep away from a root that did not answer.
 	avoidFor = 30 * time.Second
 )
@@ -87,7 +88,7 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 	if len(t.State.Missing) > 0 {
 		t.Parameters.Set("skip_shards", list(shardsOf(t.State.Missing)))
 	}
-	err = r.ask(ctx, task.RunPath, taskSilence, t, &outcome)
+	err = r.ask(ctx, task.RunPath, maxSilence, t, &outcome)
 	r.root.client.warn(outcome.Warnings)
 	return outcome, err
 }
@@ -101,7 +102,11 @@ func shardsOf(missing []result.MissingShard) (shards []int) {
 
 // Poll returns a task's status once it has a part to be signed, or after task.PollWait.
 func (r Route) Poll(ctx context.Context, poll task.Poll) (status task.Status, err error) {
-	err = r.ask(ctx, task.PollPath, pollSilence, poll, &status)
+	silence := maxSilence
+	if len(r.root.client.config.Servers) > 1 {
+		silence = pollSilence
+	}
+	err = r.ask(ctx, task.PollPath, silence, poll, &status)
 	return status, err
 }
 
