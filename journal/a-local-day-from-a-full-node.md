@@ -48,4 +48,15 @@ Reads are those of all three replicas, with their scrubs and merges.
 | Read | 654 MB | 532 MB | 106 MB |
 | `sum by (region)` of the same series | 2.29 s (1.90 to 2.51) | 0.91 s (0.73 to 0.95) | 0.22 s (0.21 to 0.26) |
 
+A second round, with 700,000 series and five turns, was worse. Its three middle segments were each read whole, and the machine's load was about 70.
+
+| | Commit a9136c6 | Now | With `--colocate` |
+|---|---|---|---|
+| Export | 3.05 s (2.48 to 4.11) | 1.73 s (1.64 to 1.98) | 0.59 s (0.42 to 1.55) |
+| Read | 1,041 MB | 1,161 MB | 157 MB |
+| The sum | 2.68 s (2.51 to 4.13) | 1.86 s (1.74 to 2.02) | 0.48 s (0.39 to 0.55) |
+| Writing, for a sample on a replica, once | 44.1 ns, 4.81 bytes | 45.2 ns, 4.87 bytes | 45.9 ns, 4.88 bytes |
+
+The full 1.9 million series were not measured again. With `--stride 30`, loading two such clusters side by side took over eight minutes on 32 cores.
+
 A query looks back before its first step, so it cuts days as this export does, and needed no change of its own.
