@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/crc"
 	"kestrelgrid.example/sluice/internal/base/direct"
 	"kestrelgrid.example/sluice/internal/base/ordered"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -82,7 +83,7 @@ func (s *partScan) startPart(ctx context.Context, at place) error {
 		direct.BypassCache(local)
 	}
 
-	var crc uint32 // belongs to whoever has the turn
+	var checksum uint32 // belongs to whoever has the turn
 	for i := range part.RowGroups() {
 		turn, group := s.line.Take(), &rowGroup{part: part, index: i, start: borders[i], end: borders[i+1]}
 		s.workers.Go(func() error {
@@ -96,19 +97,19 @@ func (s *partScan) startPart(ctx context.Context, at place) error {
 				if err != nil {
 					return part.errorIn(i, err)
 				}
-				crc = joinCRCs(crc, group.crc, group.end-group.start)
+				checksum = crc.Join(checksum, group.crc, group.end-group.start)
 				if i < part.RowGroups()-1 {
 					return nil
 				}
-				return errors.Join(part.file.Close(), checkCRC(written, crc))
+				return errors.Join(part.file.Close(), checkCRC(written, checksum))
 			})
 		})
 	}
 	return nil
 }
 
-func checkCRC(written table.File, crc uint32) error {
-	if written.CRC32C != 0 && crc != written.CRC32C {
+func checkCRC(written table.File, checksum uint32) error {
+	if written.CRC32C != 0 && checksum != written.CRC32C {
 		return fmt.Errorf("%s has changed since it was written", written.Name)
 	}
 	return nil
@@ -145,25 +146,4 @@ func (g *rowGroup) ReadAt(dst []byte, offset int64) (int, error) {
 		return 0, errors.New("a column lies outside its row group")
 	}
 	return copy(dst, g.bytes[offset-g.start:]), nil
-}
-
-// joinCRCs returns the CRC-32C of two texts end to end, given their own and the second one's size.
-// A CRC is a remainder of polynomials, and each further byte multiplies the first one's by x^8.
-func joinCRCs(first, second uint32, secondBytes int64) uint32 {
-	const xToThe8 = 1 << (31 - 8)
-	for n, power := secondBytes, uint32(xToThe8); n > 0; n, power = n>>1, multiplyCRCs(power, power) {
-		if n&1 == 1 {
-			first = multiplyCRCs(first, power)
-		}
-	}
-	return first ^ second
-}
-
-// multiplyCRCs multiplies modulo Castagnoli's polynomial. The highest bit is the lowest power.
-func multiplyCRCs(a, b uint32) (product uint32) {
-	for ; a != 0; a <<= 1 {
-		product ^= b * (a >> 31)
-		b = b>>1 ^ crc32.Castagnoli*(b&1)
-	}
-	return product
 }

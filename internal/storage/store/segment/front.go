@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 
+	"kestrelgrid.example/sluice/internal/base/crc"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -59,7 +60,7 @@ func (f *File) WithoutFront(size int64, pause func() error) (Info, error) {
 	}
 	front, err := f.checksum(f.Moved.Bytes, rest.Moved.Bytes, pause)
 	rest.Size -= rest.Moved.Bytes - f.Moved.Bytes
-	rest.Checksum = disk.TailChecksum(f.Checksum, front, rest.Size)
+	rest.Checksum = crc.Tail(f.Checksum, front, rest.Size)
 	return rest, err
 }
 
