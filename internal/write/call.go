@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -68,7 +69,7 @@ func (c *call) deliver() {
 			return
 		}
 		if !progress {
-			sleep(ctx, pause)
+			timing.Sleep(ctx, pause)
 			pause = min(2*pause, maxPause)
 		}
 	}
@@ -152,17 +153,4 @@ func (c *call) reserve(size int) (*flow.Reservation, error) {
 		return c.server.lastResort.Reserve(flow.Work, bytes)
 	}
 	return memory, nil
-}
-
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d <= 0 {
-		return ctx.Err() == nil
-	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

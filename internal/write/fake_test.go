@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
@@ -95,7 +96,7 @@ func (f *fakeCluster) Call(ctx context.Context, to *topology.Node, _ string, enc
 	frozen = frozen || s.cutOff[to.Replica]
 	f.mu.Unlock()
 	if frozen {
-		sleep(ctx, linkTimeout)
+		timing.Sleep(ctx, linkTimeout)
 		return nil, cmp.Or(ctx.Err(), error(fault.New(fault.Unavailable, "no answer")))
 	}
 	answer := func() []byte {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -134,7 +135,7 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 		if err == nil && c.adopt(replica, reply, old) {
 			return
 		}
-		if !sleep(ctx, pause) {
+		if !timing.Sleep(ctx, pause) {
 			return
 		}
 		pause = min(2*pause, maxPause)
@@ -144,7 +145,7 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 // awaitProbe waits for the pacer, and reports whether ctx is still live.
 func (c *call) awaitProbe(ctx context.Context) bool {
 	turn := c.server.probePacer.Reserve()
-	if !sleep(ctx, turn.Delay()) {
+	if !timing.Sleep(ctx, turn.Delay()) {
 		turn.Cancel()
 		return false
 	}

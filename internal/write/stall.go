@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 func (c *call) shedWhileStalled(ctx context.Context, cancel context.CancelFunc) {
 	defer c.queue.stall.Store(nil)
 	wanted := time.Now()
-	for ok := true; ok; ok = sleep(ctx, shedEvery) {
+	for ok := true; ok; ok = timing.Sleep(ctx, shedEvery) {
 		var before time.Time
 		isWanted, err := c.check()
 		if c.queue.stall.Store(err); err != nil {

@@ -14,6 +14,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 // ErrChanged means that an object is not as a request's condition says.
@@ -92,9 +93,7 @@ func retry(ctx context.Context, patience time.Duration, try func() error) error 
 		case time.Since(failing) >= patience:
 			return fmt.Errorf("%w (gave up after %v)", err, time.Since(failing).Round(time.Second))
 		}
-		select {
-		case <-time.After(pause/2 + rand.N(pause)):
-		case <-ctx.Done():
+		if !timing.Sleep(ctx, pause/2+rand.N(pause)) {
 			return context.Cause(ctx)
 		}
 	}

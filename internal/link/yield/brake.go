@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -93,7 +94,7 @@ func (b *Brake) watch(p *panel) {
 	for _, m := range p.members {
 		b.workers.Go(func() { b.call(ctx, m) })
 	}
-	for watching := true; watching && sleep(ctx, untilReview(time.Now())); {
+	for watching := true; watching && timing.Sleep(ctx, untilReview(time.Now())); {
 		b.mu.Lock()
 		now := time.Now()
 		b.machine.Review(now, p.delay(now))
@@ -106,7 +107,7 @@ func (b *Brake) watch(p *panel) {
 // call times one member of the panel, again and again.
 func (b *Brake) call(ctx context.Context, m *member) {
 	began := time.Now()
-	for gap := time.Duration(0); sleep(ctx, gap); {
+	for gap := time.Duration(0); timing.Sleep(ctx, gap); {
 		b.mu.Lock()
 		m.asked = time.Now()
 		b.mu.Unlock()
@@ -129,15 +130,5 @@ func (b *Brake) call(ctx context.Context, m *member) {
 		// At even gaps, the calls could keep meeting the same phase of the writes.
 		gap = gap/2 + time.Duration(b.random.Int64N(int64(gap)))
 		b.mu.Unlock()
-	}
-}
-
-// sleep reports whether ctx has outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/migrate/legacy"
@@ -176,8 +177,8 @@ func (m *Migration) Run(ctx context.Context) error {
 			m.describe("tries again after this: %v", err)
 			wait = failurePause
 		}
-		if err := pause(ctx, wait); err != nil {
-			return errors.Join(err, m.close())
+		if !timing.Sleep(ctx, wait) {
+			return errors.Join(ctx.Err(), m.close())
 		}
 	}
 	err := m.close()
@@ -258,13 +259,4 @@ func (m *Migration) gatherReports(ctx context.Context) (all reports) {
 	}
 	calls.Wait()
 	return all
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -54,8 +55,8 @@ func (m *Migration) fetch(ctx context.Context, replica int, method string, reque
 		if !fault.Is(err, fault.Unavailable) || time.Since(began) > readPatience {
 			return page, err
 		}
-		if err := pause(ctx, pollInterval); err != nil {
-			return nil, err
+		if !timing.Sleep(ctx, pollInterval) {
+			return nil, ctx.Err()
 		}
 	}
 }

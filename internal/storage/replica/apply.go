@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -167,7 +168,7 @@ func (s *session) apply(e raft.Entry) (_ store.Result, ok bool) {
 		s.applier.failure.Store(&err)
 		s.changed.fire()
 		s.wakeLoop()
-		if !sleep(s.ctx, applyPause) {
+		if !timing.Sleep(s.ctx, applyPause) {
 			return store.Result{}, false
 		}
 		hopeless := s.mending.needsCopy.Swap(false) || time.Since(failingSince) > mendTimeout

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -61,7 +62,7 @@ type comparison struct {
 func (s *session) compareWithPeers() {
 	pass := loadProgress[comparison](s, compareFile)
 	dice := series.Mix(uint64(s.cfg.Self.Shard*raft.Size + s.self))
-	for pause := scrubStep + time.Duration(dice%uint64(minRest)); sleep(s.ctx, pause); {
+	for pause := scrubStep + time.Duration(dice%uint64(minRest)); timing.Sleep(s.ctx, pause); {
 		if pause = minRest; !s.uses(version3) || !s.Ready() {
 			continue
 		}

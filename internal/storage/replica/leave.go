@@ -3,6 +3,8 @@ package replica
 import (
 	"context"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 const (
@@ -29,7 +31,7 @@ func (r *Replica) Leave() {
 		r.cfg.Log.Warn("stopping without having handed over", "error", err)
 	}
 	if led {
-		sleep(ctx, redirectTime)
+		timing.Sleep(ctx, redirectTime)
 	}
 }
 

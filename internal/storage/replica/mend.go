@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -71,7 +72,7 @@ func (s *session) mend() {
 		m.wanted.Store(true)
 		m.needsCopy.Store(errors.Is(err, store.ErrOutOfStep))
 		s.wakeLoop()
-		sleep(s.ctx, min(time.Since(began), maxJobPause)) // a failed attempt may have copied most of a large file
+		timing.Sleep(s.ctx, min(time.Since(began), maxJobPause)) // a failed attempt may have copied most of a large file
 		return err
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -54,7 +55,7 @@ func (s *session) startPing(peer int, ping func(peer int)) {
 	go func() {
 		ping(peer)
 		began := time.Now()
-		sleep(s.ctx, pingEvery)
+		timing.Sleep(s.ctx, pingEvery)
 		late := time.Since(began) - pingEvery
 		running.Store(false)
 		s.tell(func() {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -65,7 +66,7 @@ func (s *session) refill(needed uint64) {
 	if errors.Is(failures, store.ErrFull) {
 		pause = maxPause
 	}
-	sleep(s.ctx, pause)
+	timing.Sleep(s.ctx, pause)
 }
 
 // refillSources returns the peers to try, the best first.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
@@ -78,7 +79,7 @@ func (d *download) fetch() error {
 	ctx, cancel := context.WithTimeout(s.ctx, snapshotTimeout)
 	defer cancel()
 	reply, err := s.cfg.Network.Call(ctx, s.nodes[d.peer], wire.Snapshot, request)
-	for fault.Is(err, fault.MemoryBudget) && sleep(ctx, refillPause) {
+	for fault.Is(err, fault.MemoryBudget) && timing.Sleep(ctx, refillPause) {
 		reply, err = s.cfg.Network.Call(ctx, s.nodes[d.peer], wire.Snapshot, request)
 	}
 	if err != nil {

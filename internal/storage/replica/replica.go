@@ -20,6 +20,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
@@ -155,10 +156,10 @@ func (r *Replica) run(ctx context.Context) error {
 		case errors.Is(cause, errContradicted): // an operator decides which disk is right
 			<-ctx.Done()
 		case wire.IsTwin(cause):
-			sleep(ctx, twinPause)
+			timing.Sleep(ctx, twinPause)
 		}
 		for {
-			if !sleep(ctx, remountPause) {
+			if !timing.Sleep(ctx, remountPause) {
 				return nil
 			}
 			err := r.remount(ctx, cause)
@@ -182,13 +183,4 @@ func (r *Replica) name(replica int) string {
 		return ""
 	}
 	return r.nodes[replica].Name
-}
-
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

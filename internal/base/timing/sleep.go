@@ -1,0 +1,18 @@
+// Package timing has the sleep that a context can cut short.
+package timing
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for d or the end of ctx, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
