@@ -80,9 +80,14 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	var answer receipt
+	changed, ids := []*record.Edited{s}, []string{s.Labels.Get("id")}
 	switch {
 	case kind == "delete":
-		q := e.query(wire.Is("id", s.Labels.Get("id")))
+		for r.IntN(4) == 0 { // which may lie in other shards
+			other := pick(r, e.series)
+			changed, ids = append(changed, other), append(ids, other.Labels.Get("id"))
+		}
+		q := e.query(wire.Is("id", ids...))
 		q.Start, q.End, value = s.Times[first], s.Times[end-1], record.Absent
 		if e.byCommand {
 			answer = e.runEdit(ctx, r, "", append([]string{"delete", "--yes"}, q.Flags()...))
@@ -100,7 +105,7 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 		path := map[string]string{"write": "/api/v1/write", "replace": "/api/v1/admin/replace"}[kind]
 		answer = e.postWrite(ctx, server+path, header, body)
 	}
-	e.history.Info("edit", "kind", kind, "server", server, "series", s.Labels, "first", first, "last", end-1,
+	e.history.Info("edit", "kind", kind, "server", server, "series", s.Labels, "ids", ids, "first", first, "last", end-1,
 		"value", value, "status", answer.status, "saved", answer.saved, "text", answer.text)
 	e.tally.Count(fmt.Sprintf("editors' %s requests with status %d", kind, answer.status), 1)
 
@@ -108,12 +113,16 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 	case kind == "write" && (answer.status == http.StatusNoContent || answer.status == http.StatusBadRequest):
 		s.Write(first, end, value, answer.saved)
 	case answer.status == http.StatusNoContent:
-		s.Edit(first, end, value)
+		for _, s := range changed {
+			s.Edit(first, end, value)
+		}
 	default:
 		mayRetry := answer.status == 0 || answer.status == http.StatusServiceUnavailable ||
 			kind == "delete" && answer.status == http.StatusTooManyRequests
 		e.tally.Require(record.Answered, mayRetry, "a %s of %s got %d: %s", kind, s.Labels, answer.status, answer.text)
-		s.Doubt(first, end, value)
+		for _, s := range changed {
+			s.Doubt(first, end, value)
+		}
 		e.doubts++
 	}
 }
