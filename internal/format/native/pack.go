@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -128,11 +129,11 @@ func unpack(payload []byte) (*flow.Buffer, error) {
 	}
 	size := int(le.Uint32(payload[end:]))
 	buffer := flow.NewBuffer(size)
-	u := unpacker{src: payload[:end], out: buffer.Bytes[:0:size]}
-	for len(u.src) > 0 {
+	u := unpacker{Reader: varint.Reader{Rest: payload[:end]}, out: buffer.Bytes[:0:size]}
+	for len(u.Rest) > 0 {
 		u.record()
 	}
-	if u.failed || len(u.out) != size {
+	if u.Failed || len(u.out) != size {
 		buffer.Release()
 		return nil, errBadPacking
 	}
@@ -140,25 +141,25 @@ func unpack(payload []byte) (*flow.Buffer, error) {
 	return buffer, nil
 }
 
-// An unpacker moves records from src to out, which it never grows.
+// An unpacker moves records from its Reader to out, which it never grows.
 type unpacker struct {
-	src, out []byte
+	varint.Reader
+	out      []byte
 	previous head
 	key      series.Key
-	failed   bool // later reads then give zeros
 }
 
 func (u *unpacker) record() {
-	if u.src[0]&^hasNaNSum == packedMark {
+	if u.Rest[0]&^hasNaNSum == packedMark {
 		u.piece()
 		return
 	}
-	record, rest, err := stream.Cut(u.src)
+	record, rest, err := stream.Cut(u.Rest)
 	if err != nil || len(record) > cap(u.out)-len(u.out) {
-		u.fail()
+		u.Fail()
 		return
 	}
-	u.src, u.out = rest, append(u.out, record...)
+	u.Rest, u.out = rest, append(u.out, record...)
 	if record.Kind() == stream.Piece {
 		u.previous = head{record.Key(), record.Summary()}
 	}
@@ -166,26 +167,26 @@ func (u *unpacker) record() {
 
 func (u *unpacker) piece() {
 	var summary chunk.Summary
-	mark := u.take(1)[0]
+	mark := u.Bytes(1)[0]
 	summary.Sum = u.uint64()
 	if mark&hasNaNSum != 0 {
 		summary.NaNSum = u.uint64()
 	}
-	bodyBytes := u.uvarint()
-	summary.Count = u.previous.summary.Count + int(u.varint())
-	summary.MinTime = u.previous.summary.MinTime + u.varint()
-	summary.MaxTime = summary.MinTime + u.previous.span() + u.varint()
-	keyBytes := uint64(int64(len(u.previous.key)) + u.varint())
+	bodyBytes := u.Uvarint()
+	summary.Count = u.previous.summary.Count + int(u.Varint())
+	summary.MinTime = u.previous.summary.MinTime + u.Varint()
+	summary.MaxTime = summary.MinTime + u.previous.span() + u.Varint()
+	keyBytes := uint64(int64(len(u.previous.key)) + u.Varint())
 
 	const most = 1<<16 - 1
 	room := uint64(cap(u.out) - len(u.out))
 	if max(bodyBytes, keyBytes, uint64(summary.Count)) > most || stream.HeaderBytes+keyBytes+bodyBytes > room {
-		u.fail()
+		u.Fail()
 		return
 	}
 	u.readKey(int(keyBytes))
-	body := u.take(bodyBytes)
-	if u.failed {
+	body := u.Bytes(bodyBytes)
+	if u.Failed {
 		return
 	}
 	start := len(u.out)
@@ -195,54 +196,27 @@ func (u *unpacker) piece() {
 
 func (u *unpacker) readKey(size int) {
 	key, old := u.key[:0], []byte(u.previous.key)
-	for len(key) < size && !u.failed {
-		same := u.uvarint()
+	for len(key) < size && !u.Failed {
+		same := u.Uvarint()
 		if same > uint64(len(old)) {
-			u.fail()
+			u.Fail()
 			return
 		}
 		key, old = append(key, old[:same]...), old[same:]
 		if len(key) < size {
-			key = append(key, u.take(uint64(fieldLen(u.src)))...)
+			key = append(key, u.Bytes(uint64(fieldLen(u.Rest)))...)
 			old = old[fieldLen(old):]
 		}
 	}
 	u.key = key
 	if len(key) != size {
-		u.fail()
+		u.Fail()
 	}
-}
-
-func (u *unpacker) fail() { u.src, u.failed = nil, true }
-
-func (u *unpacker) take(n uint64) []byte {
-	if n > uint64(len(u.src)) {
-		u.fail()
-		return nil
-	}
-	b := u.src[:n]
-	u.src = u.src[n:]
-	return b
 }
 
 func (u *unpacker) uint64() uint64 {
-	if b := u.take(8); b != nil {
+	if b := u.Bytes(8); b != nil {
 		return le.Uint64(b)
 	}
 	return 0
-}
-
-func (u *unpacker) uvarint() uint64 {
-	v, n := binary.Uvarint(u.src)
-	if n <= 0 {
-		u.fail()
-		return 0
-	}
-	u.src = u.src[n:]
-	return v
-}
-
-func (u *unpacker) varint() int64 {
-	v := u.uvarint()
-	return int64(v>>1) ^ -int64(v&1)
 }

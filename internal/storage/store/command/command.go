@@ -53,8 +53,8 @@ func WithInteger(kind Kind, n int64) []byte { return binary.AppendVarint([]byte{
 
 // Integer undoes WithInteger.
 func Integer(command []byte) (int64, error) {
-	r := reader{src: command[1:]}
-	n := r.varint()
+	r := readBody(command)
+	n := r.Varint()
 	return n, r.err()
 }
 
@@ -67,9 +67,9 @@ func WithNumbers(kind Kind, markIndex uint64, numbers *roaring64.Bitmap) ([]byte
 
 // Numbers undoes WithNumbers.
 func Numbers(command []byte) (markIndex uint64, numbers *roaring64.Bitmap, err error) {
-	r := reader{src: command[1:]}
-	markIndex, numbers = r.uvarint(), roaring64.New()
-	if r.failed || numbers.UnmarshalBinary(r.src) != nil {
+	r := readBody(command)
+	markIndex, numbers = r.Uvarint(), roaring64.New()
+	if r.Failed || numbers.UnmarshalBinary(r.Rest) != nil {
 		return 0, nil, ErrMalformed
 	}
 	return markIndex, numbers, nil
@@ -101,14 +101,14 @@ func DecodeDeletion(command []byte) (Deletion, error) {
 	if KindOf(command) != Delete {
 		return Deletion{}, ErrMalformed
 	}
-	r := reader{src: command[1:]}
-	d := Deletion{Start: r.varint(), End: r.varint()}
-	for len(r.src) > 0 {
+	r := readBody(command)
+	d := Deletion{Start: r.Varint(), End: r.Varint()}
+	for len(r.Rest) > 0 {
 		var matchers selector.Selector
-		for n := r.uvarint(); n > 0 && !r.failed; n-- {
-			m := selector.Matcher{Type: labels.MatchType(r.uvarint()), Name: string(r.text()), Value: string(r.text())}
+		for n := r.Uvarint(); n > 0 && !r.Failed; n-- {
+			m := selector.Matcher{Type: labels.MatchType(r.Uvarint()), Name: string(r.text()), Value: string(r.text())}
 			if m.Type < labels.MatchEqual || m.Type > labels.MatchNotRegexp {
-				r.fail()
+				r.Fail()
 			}
 			matchers = append(matchers, m)
 		}
@@ -121,41 +121,17 @@ func appendText[T ~string | ~[]byte](dst []byte, text T) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }
 
-// A reader takes fields off the front of src. After a failure it returns zeros.
-type reader struct {
-	src    []byte
-	failed bool
-}
+// A reader takes the fields of a command.
+type reader struct{ varint.Reader }
 
-func (r *reader) fail() { r.src, r.failed = nil, true }
+// readBody begins after the command's kind.
+func readBody(command []byte) reader { return reader{varint.Reader{Rest: command[1:]}} }
 
 func (r *reader) err() error {
-	if r.failed {
+	if r.Failed {
 		return ErrMalformed
 	}
 	return nil
 }
 
-func (r *reader) uvarint() uint64 {
-	n, size := varint.Read(r.src)
-	if size <= 0 {
-		r.fail()
-		return 0
-	}
-	r.src = r.src[size:]
-	return n
-}
-
-func (r *reader) varint() int64 { return varint.Unzigzag(r.uvarint()) }
-
-func (r *reader) text() []byte { return r.bytes(r.uvarint()) }
-
-func (r *reader) bytes(n uint64) []byte {
-	if n > uint64(len(r.src)) {
-		r.fail()
-		return nil
-	}
-	front := r.src[:n]
-	r.src = r.src[n:]
-	return front
-}
+func (r *reader) text() []byte { return r.Bytes(r.Uvarint()) }

@@ -86,7 +86,7 @@ type Reader struct {
 	// Numbers are those of Keys. The caller sets them before it reads the items.
 	Numbers []uint64
 
-	r      reader
+	body   reader
 	number uint64
 	time   int64
 }
@@ -94,30 +94,30 @@ type Reader struct {
 // Reset reads the front of a command, up to its items.
 func (r *Reader) Reset(command []byte) error {
 	clear(r.Keys)
-	*r = Reader{Keys: r.Keys[:0], Numbers: r.Numbers[:0], r: reader{src: command[1:]}}
-	r.Generation = r.r.uvarint()
-	for n := r.r.uvarint(); n > 0 && !r.r.failed; n-- {
-		r.Keys = append(r.Keys, r.r.text())
+	*r = Reader{Keys: r.Keys[:0], Numbers: r.Numbers[:0], body: readBody(command)}
+	r.Generation = r.body.Uvarint()
+	for n := r.body.Uvarint(); n > 0 && !r.body.Failed; n-- {
+		r.Keys = append(r.Keys, r.body.text())
 	}
-	return r.r.err()
+	return r.body.err()
 }
 
 // Read fills items, and returns those that it has filled. They are none at the end of the command.
 func (r *Reader) Read(items []Item) ([]Item, error) {
 	n := 0
-	for n < len(items) && len(r.r.src) > 0 {
-		if n += r.readSamples(items[n:]); n < len(items) && len(r.r.src) > 0 {
+	for n < len(items) && len(r.body.Rest) > 0 {
+		if n += r.readSamples(items[n:]); n < len(items) && len(r.body.Rest) > 0 {
 			r.read(&items[n])
 			n++
 		}
 	}
-	return items[:n], r.r.err()
+	return items[:n], r.body.err()
 }
 
 // readSamples is read for as long as the items are single samples of known series, with varints that fit a word.
 func (r *Reader) readSamples(items []Item) (n int) {
 	const longest = 2*varint.WordBytes + value.MaxBytes
-	src, number, time := r.r.src, r.number, r.time
+	src, number, time := r.body.Rest, r.number, r.time
 	for ; n < len(items) && len(src) >= longest; n++ {
 		head, headSize := varint.FromWord(binary.LittleEndian.Uint64(src))
 		difference, timeSize := varint.FromWord(binary.LittleEndian.Uint64(src[headSize:]))
@@ -133,36 +133,36 @@ func (r *Reader) readSamples(items []Item) (n int) {
 		item := &items[n]
 		item.Number, item.Time, item.Value, src = number, time, rest[:size], rest[size:]
 	}
-	r.r.src, r.number, r.time = src, number, time
+	r.body.Rest, r.number, r.time = src, number, time
 	return n
 }
 
 func (r *Reader) read(item *Item) {
-	head := r.r.uvarint()
+	head := r.body.Uvarint()
 	if head&3 != byKey {
 		r.number += uint64(varint.Unzigzag(head >> 2))
 		item.Number = r.number
 	} else if index := head >> 2; index < uint64(len(r.Numbers)) {
 		item.Number = r.Numbers[index]
-		head = r.r.uvarint()
+		head = r.body.Uvarint()
 	} else {
-		r.r.fail()
+		r.body.Fail()
 	}
 	switch head & 3 {
 	case wholeRun:
 		var err error
 		item.Value = nil
-		item.Run, r.r.src, err = batch.CutRun(r.r.src)
+		item.Run, r.body.Rest, err = batch.CutRun(r.body.Rest)
 		if err != nil {
-			r.r.fail()
+			r.body.Fail()
 		}
 		return
 	case otherTime:
-		r.time += r.r.varint()
+		r.time += r.body.Varint()
 	}
-	size := value.Size(r.r.src)
+	size := value.Size(r.body.Rest)
 	if size == 0 {
-		r.r.fail()
+		r.body.Fail()
 	}
-	item.Time, item.Value = r.time, r.r.bytes(uint64(size))
+	item.Time, item.Value = r.time, r.body.Bytes(uint64(size))
 }
