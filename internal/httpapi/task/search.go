@@ -1,7 +1,6 @@
 package task
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -63,11 +62,6 @@ func candidates(t *topology.Topology) []*topology.Node {
 	if len(nodes) < enoughOthers {
 		nodes = append(nodes, t.Tier(t.Height())...)
 	}
-	rank, onMachine := make(map[*topology.Node]int), make(map[string]int)
-	for _, node := range nodes {
-		rank[node] = onMachine[node.Host()]
-		onMachine[node.Host()]++
-	}
-	slices.SortStableFunc(nodes, func(a, b *topology.Node) int { return cmp.Compare(rank[a], rank[b]) })
-	return nodes[:min(len(nodes), maxCandidates, max(task.Cores*len(onMachine), maxCandidates/4))]
+	machines := topology.SortAcrossHosts(nodes)
+	return nodes[:min(len(nodes), maxCandidates, max(task.Cores*machines, maxCandidates/4))]
 }

@@ -55,12 +55,7 @@ func newPanel(t *topology.Topology, self *topology.Node, random *rand.Rand) *pan
 // spread picks up to n of the nodes at random, from as many machines as it can.
 func spread(nodes []*topology.Node, n int, random *rand.Rand) []*topology.Node {
 	random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	rank, onHost := make(map[*topology.Node]int), make(map[string]int)
-	for _, node := range nodes {
-		rank[node] = onHost[node.Host()]
-		onHost[node.Host()]++
-	}
-	slices.SortStableFunc(nodes, func(a, b *topology.Node) int { return rank[a] - rank[b] })
+	topology.SortAcrossHosts(nodes)
 	return nodes[:min(n, len(nodes))]
 }
 

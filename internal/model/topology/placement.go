@@ -31,3 +31,14 @@ func (t *Topology) ShardsFor(selectors []selector.Selector) []int {
 	slices.Sort(shards)
 	return slices.Compact(shards)
 }
+
+// SortAcrossHosts puts one node of each machine first, then a second of each, and so on. Otherwise it keeps their order.
+func SortAcrossHosts(nodes []*Node) (hosts int) {
+	rank, onHost := make(map[*Node]int), make(map[string]int)
+	for _, node := range nodes {
+		rank[node] = onHost[node.Host()]
+		onHost[node.Host()]++
+	}
+	slices.SortStableFunc(nodes, func(a, b *Node) int { return rank[a] - rank[b] })
+	return len(onHost)
+}
