@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
@@ -114,7 +115,7 @@ func (r *Rig) awaitIdle(ctx context.Context) (time.Time, error) {
 			if err == nil {
 				return nil
 			}
-			if !sleep(ctx, 10*time.Millisecond) {
+			if !timing.Sleep(ctx, 10*time.Millisecond) {
 				return fmt.Errorf("the cluster does not become idle: %w", err)
 			}
 		}
@@ -124,6 +125,6 @@ func (r *Rig) awaitIdle(ctx context.Context) (time.Time, error) {
 
 func (r *Rig) settledMetrics(ctx context.Context) (map[string]float64, error) {
 	r.client.Close()
-	sleep(ctx, settleTime)
+	timing.Sleep(ctx, settleTime)
 	return r.sumMetrics(ctx)
 }

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -208,7 +209,7 @@ func (r *Rig) startPeer(ctx context.Context, p peer) (*fetch.Client, error) {
 
 	node := cluster.Node{Name: p.program, URL: "http://" + address}
 	for tries := 0; node.Ready(ctx, r.probe) != nil; tries++ {
-		if tries == 300 || !sleep(ctx, 100*time.Millisecond) {
+		if tries == 300 || !timing.Sleep(ctx, 100*time.Millisecond) {
 			text, _ := os.ReadFile(log.Name())
 			return nil, cmp.Or(ctx.Err(), fmt.Errorf("it does not start:\n%s", text))
 		}
@@ -238,7 +239,7 @@ func (r *Rig) startPeer(ctx context.Context, p peer) (*fetch.Client, error) {
 
 // awaitRest waits until a process has used less than a twentieth of a core for two seconds.
 func awaitRest(ctx context.Context, pid int) {
-	for before, _ := processCPU(pid); sleep(ctx, 2*time.Second); {
+	for before, _ := processCPU(pid); timing.Sleep(ctx, 2*time.Second); {
 		after, _ := processCPU(pid) // without /proc, the first wait has to do
 		if after-before < 0.1 {
 			return

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -61,7 +62,7 @@ func (c Crowd) Run(ctx context.Context, r *Rig) (Figures, error) {
 		meter.stop()
 		return nil, err
 	}
-	sleep(ctx, arrivalTime-time.Since(arriving))
+	timing.Sleep(ctx, arrivalTime-time.Since(arriving))
 	rates := startRates(readers)
 	cpuBefore, began := usage{cpu: r.cpuSeconds()}, time.Now()
 	err = c.probe(ctx, r, &f, "crowd", writes)
@@ -188,7 +189,7 @@ func (s *slowReader) Read(p []byte) (int, error) {
 	if earliest := time.Now().Add(-slack); s.due.Before(earliest) {
 		s.due = earliest
 	}
-	sleep(s.ctx, time.Until(s.due))
+	timing.Sleep(s.ctx, time.Until(s.due))
 	n, err := s.body.Read(p[:min(len(p), step)])
 	s.left = err != nil && s.ctx.Err() != nil
 	s.bytes.Add(int64(n))

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/transfer/export"
@@ -105,7 +106,7 @@ func (fs Faults) round(ctx context.Context, r *Rig) (*timeline, []faultSpan, err
 		exportErr = line.record(ctx, r)
 	})
 
-	for pause := time.Duration(0); sleep(running, pause); {
+	for pause := time.Duration(0); timing.Sleep(running, pause); {
 		pause = 5 * time.Millisecond
 		if done := float64(line.samples.Load()) / total; done <= fs.From || done > LastFaultAt {
 			continue
@@ -229,7 +230,7 @@ func (in *injector) apply(ctx, running context.Context, kind FaultKind, node clu
 		if err := cluster.Signal(dir, node.Name, syscall.SIGSTOP); err != nil {
 			return err
 		}
-		sleep(running, d)
+		timing.Sleep(running, d)
 		return cluster.Signal(dir, node.Name, syscall.SIGCONT)
 	}
 	switch kind {
@@ -237,7 +238,7 @@ func (in *injector) apply(ctx, running context.Context, kind FaultKind, node clu
 		return freeze(in.Hold)
 	case Slow:
 		// Short freezes, so that the node is slow and never silent.
-		for sleep(running, 2*time.Millisecond) {
+		for timing.Sleep(running, 2*time.Millisecond) {
 			if err := freeze(18 * time.Millisecond); err != nil {
 				return err
 			}
@@ -247,7 +248,7 @@ func (in *injector) apply(ctx, running context.Context, kind FaultKind, node clu
 		if err := cluster.Signal(dir, node.Name, syscall.SIGKILL); err != nil {
 			return err
 		}
-		sleep(running, in.Hold)
+		timing.Sleep(running, in.Hold)
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readyPatience)
 		defer cancel()
 		if _, err := cluster.Start(ctx, dir, in.rig.Program, node.Name, in.rig.warn); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -143,7 +144,7 @@ func timeColdExport(ctx context.Context, r *Rig, prefix string, f *Figures) erro
 func (r *Rig) awaitQuiet(ctx context.Context, span time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, mergePatience)
 	defer cancel()
-	for before := r.storageUse(); sleep(ctx, span); {
+	for before := r.storageUse(); timing.Sleep(ctx, span); {
 		after, busiest := r.storageUse(), 0.0
 		for i := range after {
 			busiest = max(busiest, after[i].cpu-before[i].cpu)
@@ -165,7 +166,7 @@ func timeCrash(ctx context.Context, r *Rig, s *senders, f *Figures) (err error) 
 		return err
 	}
 	for live := true; live && cluster.Running(r.Dir, name); {
-		live = sleep(ctx, 10*time.Millisecond)
+		live = timing.Sleep(ctx, 10*time.Millisecond)
 	}
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, readyPatience)
@@ -189,7 +190,7 @@ func timeLoneWrites(ctx context.Context, r *Rig, of *dataset, f *Figures) error 
 	cfg.Series = loneWrites
 	data := newDataset(cfg, of.source+"-lone", r.Data.Day, 1)
 	var waits []time.Duration
-	for c, number := data.cursor(), int64(0); number < data.size && sleep(ctx, lonePause); number++ {
+	for c, number := data.cursor(), int64(0); number < data.size && timing.Sleep(ctx, lonePause); number++ {
 		var encoder writeproto.Encoder
 		encoder.Add(c.key(number), c.samples(number, data.start, data.end))
 		began := time.Now()

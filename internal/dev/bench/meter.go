@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -63,7 +64,7 @@ func samplePeak(ctx context.Context, nodes []cluster.Node) (peak int64) {
 		if !live {
 			return peak
 		}
-		live = sleep(ctx, max(20*time.Since(began), 20*time.Millisecond))
+		live = timing.Sleep(ctx, max(20*time.Since(began), 20*time.Millisecond))
 	}
 }
 

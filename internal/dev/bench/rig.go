@@ -190,13 +190,3 @@ func check(what string, got, want series.Totals) error {
 	}
 	return nil
 }
-
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 // A schedule hands groups to senders. At a fixed rate, each request is due at a moment that is set
@@ -40,7 +42,7 @@ func (s *schedule) due(g *group, minute int64) time.Time {
 func (s *schedule) run(ctx context.Context) {
 	for minute := s.from; minute < s.to; minute++ {
 		for _, g := range s.groups {
-			if wait := time.Until(s.due(g, minute)); wait > 0 && !sleep(ctx, wait) {
+			if wait := time.Until(s.due(g, minute)); wait > 0 && !timing.Sleep(ctx, wait) {
 				return
 			}
 			s.mu.Lock()

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/protofield"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -233,7 +234,7 @@ func (s *senders) write(ctx context.Context, client *fetch.Client, body []byte) 
 			return err
 		}
 		s.noteRetry(err.Error())
-		sleep(ctx, pause)
+		timing.Sleep(ctx, pause)
 	}
 }
 

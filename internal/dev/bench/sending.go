@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 const progressEvery = 10 * time.Second
@@ -52,7 +54,7 @@ func (s *sending) add(due, left time.Time, samples, bytes int) {
 
 func (s *sending) logProgress(ctx context.Context, log *slog.Logger) {
 	var samples int64
-	for requests := 0; sleep(ctx, progressEvery); {
+	for requests := 0; timing.Sleep(ctx, progressEvery); {
 		s.mu.Lock()
 		more, waits := s.samples-samples, timesOf(s.requests[requests:], sentRequest.wait)
 		samples, requests = s.samples, len(s.requests)

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -43,7 +44,7 @@ func (s Small) Run(ctx context.Context, r *Rig) (Figures, error) {
 		return nil, err
 	}
 	before, began := usage{cpu: r.cpuSeconds()}, time.Now()
-	sleep(ctx, s.Idle)
+	timing.Sleep(ctx, s.Idle)
 	after := usage{cpu: r.cpuSeconds()}
 	f.add("idle_cores", (after.totalCPU()-before.totalCPU())/time.Since(began).Seconds())
 	return f, ctx.Err()
@@ -76,7 +77,7 @@ func (p pace) requests(ctx context.Context) iter.Seq[int] {
 			if !yield(i) || p.limit > 0 && time.Since(began) > p.limit {
 				return
 			}
-			sleep(ctx, p.pause)
+			timing.Sleep(ctx, p.pause)
 		}
 	}
 }
