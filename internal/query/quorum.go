@@ -139,7 +139,7 @@ func (q *quorum) Next() (stream.Record, error) {
 			q.mismatch = min(q.mismatch+fetchCost, maxMismatch)
 			continue
 		}
-		return q.settle(a, b)
+		return q.reconcile(a, b)
 	}
 }
 
@@ -200,9 +200,9 @@ func precedes(a, b stream.Record) bool {
 	return a != nil && (b == nil || a.Position().Compare(b.First()) < 0)
 }
 
-// settle returns the next record where the replicas differ. A nil record means
+// reconcile returns the next record where the replicas differ. A nil record means
 // that its replica has nothing in the range of the other.
-func (q *quorum) settle(a, b stream.Record) (stream.Record, error) {
+func (q *quorum) reconcile(a, b stream.Record) (stream.Record, error) {
 	record := a
 	if a == nil {
 		record = b

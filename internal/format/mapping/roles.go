@@ -17,8 +17,8 @@ const (
 	asLabel role = iota
 	asValue
 	unread
-	// unsaid is unread, for what programs add to a table and nobody would miss.
-	unsaid
+	// skippedSilently is for a column that a tool added, such as a row number.
+	skippedSilently
 	inDoubt
 )
 
@@ -54,7 +54,7 @@ func (p *plan) assignOthers() error {
 			p.unread = append(p.unread, c)
 		case inDoubt:
 			doubts = append(doubts, c)
-		case unsaid:
+		case skippedSilently:
 		}
 	}
 	if len(doubts) > 0 {
@@ -67,10 +67,10 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 	numeric := c.content == integer || c.content == fraction
 	switch {
 	case p.isBookkeeping(c, rows):
-		return unsaid
+		return skippedSilently
 	case c.unnamed && c.content == empty:
 		p.guards = append(p.guards, guard{c, p.isAbsent})
-		return unsaid
+		return skippedSilently
 	case c.unnamed && p.LabelColumns == nil:
 		return inDoubt
 	case c.unnamed || c.content == unreadable || c.content == clock || c.holdsTimes():

@@ -97,7 +97,7 @@ func (c *copier) release(buffer *flow.Buffer) {
 			c.held = append(c.held, heldBuffer{buffer, until})
 			return
 		}
-		c.settle()
+		c.drain()
 	}
 	buffer.Release()
 }
@@ -105,8 +105,8 @@ func (c *copier) release(buffer *flow.Buffer) {
 // reclaim frees the held buffers whose records have all been copied.
 func (c *copier) reclaim() { c.releaseHeld(c.copied.Load()) }
 
-// settle fills every hole, waits until all finished frames have been sent, and frees all held buffers.
-func (c *copier) settle() {
+// drain fills every hole, waits until all finished frames have been sent, and frees all held buffers.
+func (c *copier) drain() {
 	fill(c.holes)
 	c.holes = nil
 	if c.sent != nil {

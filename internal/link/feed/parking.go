@@ -49,7 +49,7 @@ func (p *Pump) awaitRoom(n int) (int, error) {
 		credit, queued := p.out.Credit().State()
 		least := flow.BufferSize(n)
 		if !asked && least > max(credit.Bytes, credit.Frame) {
-			p.copier.settle() // the need is for the frame after those
+			p.copier.drain() // the need is for the frame after those
 			p.out.Need(least)
 			asked = true
 		}

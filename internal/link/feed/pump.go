@@ -111,7 +111,7 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 	err := fault.Contain(func() error { return p.run(open) }) // so that the source is closed in any case
 	p.closeSource()
 	p.Flush() // what came before a failure is right, and need not be read again
-	p.copier.settle()
+	p.copier.drain()
 	for err == nil {
 		// The frames' memory stays reserved until they have left.
 		if _, queued := p.out.Credit().State(); queued == 0 {

@@ -96,14 +96,14 @@ func (c pendingCall) receive(h header, r *reader) error {
 	case h.a != 0:
 		c.broken(decodeError(payload))
 	default:
-		c.settle(reply{payload: payload})
+		c.answer(reply{payload: payload})
 	}
 	return nil
 }
 
-func (c pendingCall) broken(err error) { c.settle(reply{err: err}) }
+func (c pendingCall) broken(err error) { c.answer(reply{err: err}) }
 
-func (c pendingCall) settle(r reply) {
+func (c pendingCall) answer(r reply) {
 	select {
 	case c <- r:
 	default:

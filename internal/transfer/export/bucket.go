@@ -71,7 +71,7 @@ func newBucketDestination(ctx context.Context, job Job, format format, run strin
 	return b, nil
 }
 
-// takeOver makes the run the owner, and settles what an earlier run has left. It loads c if the job resumes.
+// takeOver makes the run the owner, and deals with what an earlier run has left. It loads c if the job resumes.
 func (b *bucketDestination) takeOver(ctx context.Context, c *checkpoint) error {
 	err := b.owner.take(ctx, func(found jobRecord) error {
 		_, err := b.job.obstacle(found.Checkpoint, found.Saved, b.at.String())
@@ -103,18 +103,18 @@ func (b *bucketDestination) takeOver(ctx context.Context, c *checkpoint) error {
 		return err
 	}
 	if !resumes {
-		return b.settle(ctx, nil, open)
+		return b.keepOnly(ctx, nil, open)
 	}
 	*c, b.begun = *found.Checkpoint.clone(), found.Checkpoint.uploads()
 	if first := &c.Lanes[0].Stored; !b.format.folder {
 		first.NextPart += skippedParts
 	}
-	return b.settle(ctx, c.clone(), open)
+	return b.keepOnly(ctx, c.clone(), open)
 }
 
-// settle records saved, which may be nil, and aborts those of the open uploads that it does not name.
+// keepOnly records saved, which may be nil, and aborts those of the open uploads that it does not name.
 // They were listed before that write, so if it succeeds, none of them is a successor's.
-func (b *bucketDestination) settle(ctx context.Context, saved *checkpoint, open []s3.Upload) error {
+func (b *bucketDestination) keepOnly(ctx context.Context, saved *checkpoint, open []s3.Upload) error {
 	if err := b.owner.write(ctx, saved, nil); err != nil {
 		return err
 	}
@@ -218,11 +218,11 @@ func (b *bucketDestination) earlier() (earlier, error) {
 }
 
 func (b *bucketDestination) finish(c *checkpoint) error {
-	seal := b.sealObject
+	assemble := b.assembleObject
 	if b.format.folder {
-		seal = b.sealParts
+		assemble = b.assembleParts
 	}
-	uploads, content, err := seal(c)
+	uploads, content, err := assemble(c)
 	if err != nil {
 		return err
 	}
@@ -244,14 +244,14 @@ func (b *bucketDestination) finish(c *checkpoint) error {
 	}
 	switch {
 	case errors.Is(err, errUnfinishable):
-		return errors.Join(err, b.settle(b.ctx, nil, open))
+		return errors.Join(err, b.keepOnly(b.ctx, nil, open))
 	case errors.Is(err, errTakenOver):
 		return err
 	case err != nil:
 		return fmt.Errorf("%w; the export may be half published, and the next run to %v finishes that first", err, b.at)
 	}
 	b.tidy = true
-	if err := b.settle(b.ctx, nil, without(open, uploads)); errors.Is(err, errTakenOver) {
+	if err := b.keepOnly(b.ctx, nil, without(open, uploads)); errors.Is(err, errTakenOver) {
 		return err
 	} else if err != nil { // the export is published, and the next run does the same
 		b.job.Notify(fmt.Sprintf("warning: tidying up failed: %v", err))
@@ -259,8 +259,8 @@ func (b *bucketDestination) finish(c *checkpoint) error {
 	return nil
 }
 
-// sealParts returns a folder's uploads and files.
-func (b *bucketDestination) sealParts(c *checkpoint) ([]s3.Upload, []table.File, error) {
+// assembleParts returns a folder's uploads and files.
+func (b *bucketDestination) assembleParts(c *checkpoint) ([]s3.Upload, []table.File, error) {
 	if len(c.parts()) > 0 {
 		return c.uploads(), c.parts(), nil
 	}
@@ -273,8 +273,8 @@ func (b *bucketDestination) sealParts(c *checkpoint) ([]s3.Upload, []table.File,
 	return only.Uploads, only.Parts, err
 }
 
-// sealObject appends the footer to a single file, and returns its upload.
-func (b *bucketDestination) sealObject(c *checkpoint) ([]s3.Upload, []table.File, error) {
+// assembleObject appends the footer to a single file, and returns its upload.
+func (b *bucketDestination) assembleObject(c *checkpoint) ([]s3.Upload, []table.File, error) {
 	object, err := b.openObjectSink(c.Lanes[0].Stored)
 	if err != nil {
 		return nil, nil, err

@@ -159,11 +159,11 @@ func (s *staging) save(c *checkpoint) error {
 
 func (s *staging) finish(c *checkpoint) error {
 	if !c.Sealed {
-		seal := s.sealFile
+		assemble := s.assembleFile
 		if s.format.folder {
-			seal = s.sealFolder
+			assemble = s.assembleFolder
 		}
-		if err := seal(c); err != nil {
+		if err := assemble(c); err != nil {
 			return err
 		}
 		c.Sealed = true
@@ -174,8 +174,8 @@ func (s *staging) finish(c *checkpoint) error {
 	return s.publish(c)
 }
 
-// sealFile appends the other lanes and the footer to the first lane's file.
-func (s *staging) sealFile(c *checkpoint) error {
+// assembleFile appends the other lanes and the footer to the first lane's file.
+func (s *staging) assembleFile(c *checkpoint) error {
 	first := &c.Lanes[0].Stored
 	file, err := openFileSink(s.lanePath(0), *first)
 	if err != nil {
@@ -208,8 +208,8 @@ func (s *staging) sealFile(c *checkpoint) error {
 	return err
 }
 
-// sealFolder checks the parts, and puts the manifest beside them.
-func (s *staging) sealFolder(c *checkpoint) error {
+// assembleFolder checks the parts, and puts the manifest beside them.
+func (s *staging) assembleFolder(c *checkpoint) error {
 	dir := s.path(dataName)
 	if len(c.parts()) == 0 { // a part without rows gives readers the schema
 		folder, err := parquet.OpenFolder(dir, s.format.columns, "00-", nil)

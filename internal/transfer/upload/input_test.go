@@ -188,7 +188,7 @@ func TestSpoolSortsAcrossRuns(t *testing.T) {
 	}
 	var keys []string
 	got := make(map[string][]mapping.Sample)
-	err := cmp.Or(s.seal(), s.each(t.Context(), func(key series.Key, samples []mapping.Sample) error {
+	err := cmp.Or(s.endInput(), s.each(t.Context(), func(key series.Key, samples []mapping.Sample) error {
 		keys, got[string(key)] = append(keys, string(key)), append(got[string(key)], samples...)
 		return nil
 	}))

@@ -80,8 +80,8 @@ func (s *spool) spill() (err error) {
 	return err
 }
 
-// seal ends the adding. The last run stays in memory.
-func (s *spool) seal() error {
+// endInput keeps the last run in memory.
+func (s *spool) endInput() error {
 	var run bytes.Buffer
 	size, err := s.writeRun(&run)
 	s.runs = append(s.runs, io.NewSectionReader(bytes.NewReader(run.Bytes()), 0, size))

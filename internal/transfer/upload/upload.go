@@ -110,7 +110,7 @@ func (j *job) check(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := j.spool.seal(); err != nil {
+	if err := j.spool.endInput(); err != nil {
 		return err
 	}
 	skipped, err := j.resolve(ctx, ignore)

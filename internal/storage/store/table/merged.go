@@ -49,7 +49,7 @@ func (m *Merged) Seek(parts []Cursor, key series.Key) error {
 		}
 		m.parts = append(m.parts, part{c, c.Row()})
 	}
-	m.settle()
+	m.findLeast()
 	return nil
 }
 
@@ -60,7 +60,7 @@ func (m *Merged) Next() error {
 			return err
 		}
 	}
-	m.settle()
+	m.findLeast()
 	return nil
 }
 
@@ -71,8 +71,8 @@ func (m *Merged) Narrow(subset *Subset) {
 	}
 }
 
-// settle finds the least key. Parts are few, so a loser tree would not help.
-func (m *Merged) settle() {
+// findLeast looks at every part. Parts are few, so a loser tree would not help.
+func (m *Merged) findLeast() {
 	m.parts = slices.DeleteFunc(m.parts, func(p part) bool { return p.row.Key == nil })
 	m.current = m.current[:0]
 	for _, p := range m.parts {
