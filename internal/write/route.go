@@ -142,14 +142,15 @@ func (c *call) probe(ctx context.Context, replica int, old route) {
 	}
 }
 
-// awaitProbe waits for the pacer, and reports whether ctx is still live.
+// awaitProbe waits for the pacer, and reports whether ctx is still live. It reserves no turn, since most
+// calls end before theirs. Those turns would pile up, and put off for seconds the probe that finds a new leader.
 func (c *call) awaitProbe(ctx context.Context) bool {
-	turn := c.server.probePacer.Reserve()
-	if !timing.Sleep(ctx, turn.Delay()) {
-		turn.Cancel()
-		return false
+	for !c.server.probePacer.Allow() {
+		if !timing.Sleep(ctx, maxPause) {
+			return false
+		}
 	}
-	return true
+	return ctx.Err() == nil
 }
 
 func (c *call) noteProbe(replica int) {

@@ -1,0 +1,32 @@
+package write
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+)
+
+func TestCallsThatWereBrieflyOverduePutOffNoLaterProbe(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
+		// For ten seconds, twice as many probes are wanted as may leave. Each call ends soon after.
+		var overdue sync.WaitGroup
+		for range 10 * 2 * probeRate {
+			overdue.Go(func() {
+				ctx, cancel := context.WithTimeout(f.t.Context(), 50*time.Millisecond)
+				defer cancel()
+				(&call{server: f.Coordinator}).awaitProbe(ctx)
+			})
+			time.Sleep(time.Second / (2 * probeRate))
+		}
+		overdue.Wait()
+
+		f.change(0, func(s *fakeShard) { s.cutOff[0], s.leader, s.term = true, 1, 2 })
+		began := time.Now()
+		f.mustSave(one(keyOf(1), 2, 1))
+		if took := time.Since(began); took > time.Second {
+			t.Errorf("the write took %v", took)
+		}
+	})
+}
