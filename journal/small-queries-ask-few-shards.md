@@ -30,6 +30,23 @@ and no tuning changes that. On 128 shards an earlier run gave it 3.4 ms and 705 
 
 The directory remains the way to narrow by a second label, or in a cluster that exists. The two could be combined.
 
+## Does it grow with the cluster?
+
+With 8 clients, so that the machine is as busy in both, and 100 series to a shard, a query takes 1.84 ms of CPU on 800 shards (1.79 to 2.03), and 1.80 on 80 (1.71 to 1.81). That is on commit e73c56e, where an answer's buffer is reused.
+The runs of the table above gave 3.56 against 2.85, a quarter more. But there the larger cluster kept twice as many cores busy, which [makes each slower](a-crowded-machine.md).
+
+## What it costs exports and writes
+
+24 shards on the same machine, with 400,000 series, of which one device has 20,000. That more than doubles its shard, where on a full shard of 1.9 million it would add 1%. Millions of samples a second, three runs in turn:
+
+| | By all labels | By device |
+|---|---|---|
+| An export of everything | 245 (244 to 248) | 242 (241 to 247) |
+| Live writes | 1.76 (1.74 to 1.78) | 1.77 (1.76 to 1.80) |
+
+On the full tree with 200,000 series, that device makes its shard 80 times the mean. Writes there were as fast as on commit a9136c6. But the export took 0.30 s against 0.26, and 7.4 s of CPU against 5.7: those runs compared
+two commits, and not only two placements, and we did not find which part is due to the one large shard.
+
 ## The rules, and what each prevents
 
 - **Only spelt-out values narrow.** `device=""` and `device=~"a|"` pick series without the label, which lie anywhere. The pattern is read as text and never compiled, so a root needs no memory for it. A random test holds that reading against `regexp`.

@@ -32,3 +32,18 @@ The last is in commit cc2f75e, and was taken out. It saves 4%, which is within t
 We had blamed CBOR most. But much of its time in the profile was the stack growing under its deep calls.
 
 Generated series leave the stores empty, which flatters the third change. With 55,000 stored series on the same 44 shards, a query takes 32.9 ms of CPU (32.2 to 32.9), and the first release 40.3 (40.0 to 41.3).
+
+## On the full tree
+
+1.5 billion generated series on one quiet machine of 32 cores. Three runs in turn, on commit e73c56e; the median, and the range. The aim was to be within 10% of the first release.
+
+| A day of ten series, ms | Now | First release |
+|---|---|---|
+| The median of the first 150 after the start (`small`) | **20.4** (18.6 to 22.1) | 17.8 (15.7 to 25.6) |
+| Their CPU | **528** (499 to 548) | 472 (431 to 589) |
+| The median of 40 later ones, on the idle cluster (`crowd`) | 23.5 (21.9 to 24.0) | 23.1 (21.6 to 24.8) |
+| The median beside 200 slow readers | 42.9 (41.4 to 68.6) | 50.5 (46.1 to 107.9) |
+| The 99th percentile there | 137 (88 to 362) | 186 (148 to 447) |
+| The slowest while they arrive | 266 (251 to 308) | 6,309 (5,251 to 10,585) |
+
+The first row misses the aim by 5 points, within the runs' spread. We did not find out why it differs from the third. What is left of a storage node's profile is flat: its largest part of our own is decoding, at 12%.

@@ -61,6 +61,9 @@ type run struct {
 	attempts map[*attempt]struct{}
 	// missedShard says that the wait for some input has already failed.
 	missedShard bool
+	// racedReplica says that a replica may have two of the run's streams, for a moment. If it then
+	// lacks memory, that is no reason to refuse the query, even before its first record.
+	racedReplica bool
 }
 
 // run serves req to out, through plan if that is set.

@@ -89,6 +89,7 @@ func (in *input) follow() (err error) {
 	in.spare.close()
 	in.spare = nil
 	if spare != nil {
+		in.run.racedReplica = in.run.racedReplica || in.hedge.Route.Tier == 0
 		if in.spare, err = in.open(spare); err != nil {
 			return in.hedge.Failed(time.Now(), spare, fault.From(err), true)
 		}
@@ -114,7 +115,7 @@ func (in *input) poll(a *attempt) error {
 	if ended := a.stream.Liveness().EndedAt; in.run.missedShard && !ended.IsZero() {
 		in.hedge.Backdate(ended) // shards that failed together are waited for together
 	}
-	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started())
+	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started() || in.run.racedReplica)
 }
 
 // accept takes a's frame. A frame without a buffer is the end of the stream.

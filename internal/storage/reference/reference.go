@@ -47,6 +47,10 @@ func CopyTotals(
 		Copy: of, fleet: synthetic.NewFleet(cfg), start: max(start, series.MinTime), end: min(end, series.MaxTime),
 	}
 	for _, text := range selectors {
+		if text == "*" { // every series
+			q.selectors = append(q.selectors, nil)
+			continue
+		}
 		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
 		if err != nil {
 			return series.Totals{}, fmt.Errorf("selector %.200q: %w", text, err)

@@ -50,7 +50,7 @@ func TestCredentials(t *testing.T) {
 		{"GET", storage + "/internal/link", "", 0},
 	} {
 		var body []byte
-		if route.status == http.StatusNoContent {
+		if route.status == http.StatusNoContent && !strings.Contains(route.url, "delete_series") {
 			body = writeBody(t, "secure", 3)
 		}
 		for role, token := range tokens {
