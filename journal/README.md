@@ -12,18 +12,24 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Switching where the merge runs dry](switching-where-the-merge-runs-dry.md): replacing a dead or frozen node in the middle of a stream.
 - [Telling a slow node from a busy one](telling-slow-from-busy.md): when a node that still answers is worth replacing.
 - [One state machine for spares](one-state-machine-for-spares.md): those two sets of rules, in a form that can be tested alone.
+- [A slow scan sends its frames on time](a-replica-at-half-speed.md): why a replica at half its speed went unnoticed, and cost an export 47%.
 - [A witness, or two data streams](witness-or-two-streams.md): how the second replica confirms the first.
 - [Reading two replicas across an edit](reading-across-an-edit.md): a replica that missed a deletion must not bring the samples back.
 - [Windows that follow the reader](windows-that-follow-the-reader.md): large buffers for fast clients, and small ones for slow clients.
 - [Slow readers in crowds](slow-readers-in-crowds.md): 1,000 clients on one root.
 - [Pacing the starts of queries](pacing-starts.md) †: keeping writes fast while 200 exports begin.
 - [A long export in the memory of a short one](flat-memory.md) †: why peaks grew with the size of an export.
-- [Mechanisms that earn their place](mechanisms-that-earn-their-place.md): a test for each tuning rule, and how small queries get ahead.
+- [Mechanisms that earn their place](mechanisms-that-earn-their-place.md) †: a test for each tuning rule, and how small queries get ahead.
+- [Exports yield, by the delay of tiny calls](exports-yield.md): slowing large results, so that writes and small queries come first.
+- [Small queries ask few shards](small-queries-ask-few-shards.md): placing series by one label, and the directory of values that lost to it.
 
 ## PromQL
 
 - [PromQL as sorted streams](promql-as-sorted-streams.md): the whole language, in bounded memory and resumable.
 - [Sums that ignore the tree](exact-sums.md): the same bits, whichever node added what.
+- [Steps that follow a calendar](days-of-a-calendar.md): local days of 23 and 25 hours.
+- [Telling a user that the look-back is too short](a-lookback-that-is-too-short.md): meters that report seldom must not silently drop out of a sum.
+- [No request is half understood](parameters-that-would-be-ignored.md): refusing bodies and parameters that would be ignored, and renamed metrics that would count twice.
 
 ## Samples and storage
 
@@ -32,25 +38,40 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [The codec's loops are generated AVX-512 assembly](vector-code.md): decoding and checksums.
 - [Generated series are numbered in key order and dealt to shards](generated-series.md): 1.5 billion series without storing them.
 - [Own segments, not Pebble](own-segments-not-pebble.md) †: why the store has its own files.
-- [A key is written once](a-table-of-series.md): the store names series by number.
-- [Deleting samples, and dropping series through the log](dropping-series-through-the-log.md): tombstones, removing keys, and mending a damaged file.
+- [A key is written once](a-table-of-series.md) †: the store names series by number.
+- [A segment for each day](a-segment-for-each-day.md): the layout over a year, splitting old stores, colocation, and when a day is merged.
+- [An empty day needs no check](empty-days-need-no-check.md): backfill in random order, and samples from the future.
+- [Deleting samples, and dropping series through the log](dropping-series-through-the-log.md) †: tombstones, removing keys, and mending a damaged file.
+- [Nothing waits behind a deletion](deletions-never-wait.md): limits that stopped writes, and when a disk counts as full.
 - [Joining fragments without decoding them](joining-fragments.md): reading a day that is stored in several parts.
 - [Reading a cold disk](reading-a-cold-disk.md) †: read-ahead for a scattered 2% of the series.
+- [A local day from a full node](a-local-day-from-a-full-node.md): the nightly export cuts two days of UTC, one of them not yet merged.
+- [What a scan passes over](what-a-scan-passes-over.md): the cost of waiting deletions, ended series and lists of labels.
 - [Costly regular expressions](costly-regular-expressions.md): ending them with their client, and keeping them from holding up writes.
 
 ## Writes and recovery
 
 - [Each shard is an ordered log](an-ordered-log.md): Raft in place of a vote on each sample, with the two side by side.
 - [Followers commit, so reads never wait for an election](followers-commit.md): where this Raft differs from the textbook.
-- [Recovering without trusting a disk](recovering-without-trusting-a-disk.md): how a replica rejoins, when its disk may be an old copy.
-- [A log for thousands of replicas on one disk](a-log-for-thousands-of-replicas.md): cheap syncs, full disks, and no heartbeats.
-- [A retry behind a deletion](a-retry-behind-a-deletion.md): a repeated write must not undo a deletion.
-- [Gathering writes](gathering-writes.md): one call to each shard for many requests.
-- [The real night](the-real-night.md): a day written at Kestrel's rate, and exported under writes.
-- [IDs in place of keys](ids-in-place-of-keys.md): writes name a series by a hash.
+- [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) †: how a replica rejoins, when its disk may be an old copy.
+- [A log for thousands of replicas on one disk](a-log-for-thousands-of-replicas.md) †: cheap syncs, full disks, and no heartbeats.
+- [Leaders that move](leaders-that-move.md): taking the lead from a slow replica, and spreading leaders evenly.
+- [A relay to a dead leader](a-relay-to-a-dead-leader.md): why cutting a machine off stalled writes for nine seconds.
+- [Taking back entries that nobody has room for](taking-entries-back.md): getting a shard out of full disks.
+- [Discarding nothing on a guess](discarding-nothing-on-a-guess.md): an old machine that boots, overrides and read errors must destroy no good data.
+- [Mending from a peer at any place in the log](mending-from-any-peer.md): repairing damage while edits go on, or when all three replicas have some.
+- [Comparing replicas while they are written](comparing-replicas.md): finding differences that checksums miss; refills and scrubs that resume.
+- [A retry behind a deletion](a-retry-behind-a-deletion.md) †: a repeated write must not undo a deletion.
+- [Edits and distant writers](edits-and-distant-writers.md): sustained edits must not starve a server that is further away.
+- [Withdrawing a request that got no answer](withdrawing-an-unanswered-request.md): a command that has succeeded must have no later effect.
+- [Gathering writes](gathering-writes.md) †: one call to each shard for many requests.
+- [The real night](the-real-night.md) †: a day written at Kestrel's rate, and exported under writes.
+- [IDs in place of keys](ids-in-place-of-keys.md) †: writes name a series by a hash.
 - [The memory of a write request](memory-of-a-write-request.md) †: bounding it before the body is decoded.
+- [A root that keeps only items](a-root-that-keeps-only-items.md): less memory and CPU for each write, and the aims that were missed.
 - [Two replicas agree on a retention cutoff](agreeing-on-a-cutoff.md): one wrong clock must delete nothing.
 - [Uniting the old stores](uniting-the-old-stores.md): the upgrade from the first release.
+- [Agreeing on a version](agreeing-on-a-version.md): how replicas of two releases work together, and when the way back closes.
 
 ## Clients and files
 
@@ -61,6 +82,10 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Encoding on all cores, in order and in bounded memory](ordered-workers.md): the client's workers.
 - [Tallying side by side](tallying-side-by-side.md): the client's last steps that ran on one core.
 - [What an export's exit status 0 means](what-exit-0-means.md): `--resume`, checkpoints and publishing a folder.
+- [Guards for a job that nobody watches](guards-for-a-job-that-nobody-watches.md): short nights, empty split jobs, and another cluster's backup.
+- [The cluster writes the files](the-cluster-writes-the-files.md): how `--in-cluster` hands out tasks, and what they cost.
+- [One record owns a prefix](one-record-owns-a-prefix.md): publishing in a bucket while runs race and freeze.
+- [The last backup decides a restore](the-last-backup-decides.md): corrected and deleted samples in overlapping backups.
 - [Borders for parallel exports, and estimates](splitting-an-export.md): cutting a result into equal key ranges.
 - [Each gap of a split export has an end](gaps-of-a-split-export.md): fetching exactly what a partial export missed.
 - [Parquet pages written by the run](parquet-pages-by-the-run.md) †: why Sluice has its own Parquet encoder.
@@ -93,14 +118,17 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A root that uses its cores](a-root-that-uses-its-cores.md): copying outside the merge.
 - [What TLS costs](what-tls-costs.md): fewer system calls under TLS.
 - [A small cluster on one machine](a-small-cluster-on-one-machine.md): the profile behind the comparison with other systems.
+- [What a node pays to find nothing](what-a-node-pays-to-find-nothing.md): the cost of a small query to each node that has none of its series.
 - [What a real network showed](what-a-real-network-showed.md) †: the first runs on 40 machines.
 - [A fleet ten times as large](a-fleet-ten-times-as-large.md): what would break first.
 
 ## Checking
 
 - [Simulating the tree](simulating-the-tree.md): seeded schedules of faults.
+- [The simulation asks for progress while a fault lasts](progress-while-a-fault-lasts.md): what the replicas' simulation could not see, and what it found once it could.
 - [Judging responses as they stream, through relays](outside-check.md): how `sluice-check` works.
 - [What the benchmark trusts](what-the-benchmark-trusts.md) †: checking every answer that is timed.
+- [Test a recipe against an answer that it did not give](recipes-with-known-answers.md): four recipes of the manual that were wrong, and passed their tests.
 - [What the code assumed, and which of it was wrong](what-we-assumed.md): the code, read against the libraries that it relies on.
 
 ## Replaced

@@ -1,3 +1,5 @@
+Replaced by [Leaders that move](leaders-that-move.md) in one detail: a leader whose disk is slow now loses the lead. The rest holds.
+
 # A log for thousands of replicas on one disk
 
 2,400 files on one disk managed 9,000 syncs a second in all, and a synced append of 2 KB cost that disk 30 KB, most of it the file system's journal. The log also has to take

@@ -1,3 +1,5 @@
+Replaced by [Mending from a peer at any place in the log](mending-from-any-peer.md) in its section on mending, and by [Nothing waits behind a deletion](deletions-never-wait.md) in how deletions are sealed. The rest holds.
+
 # Deleting samples, and dropping series through the log
 
 Every replica must give a series the same number, since commands carry nothing else. Deletions and retention leave series without samples, and their keys have to leave the disk.

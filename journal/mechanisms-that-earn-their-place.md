@@ -1,3 +1,5 @@
+Replaced by [A slow scan sends its frames on time](a-replica-at-half-speed.md) in its guess about a replica at half speed. The rest holds.
+
 # Mechanisms that earn their place
 
 ## The problem

@@ -1,3 +1,5 @@
+Replaced by [Comparing replicas while they are written](comparing-replicas.md#refills-and-scrubs-that-go-on) in one detail: a disk without room for two stores now checks the copy before it wipes its own.
+
 # Recovering without trusting a disk
 
 The promise is that a node on an old or empty disk catches up before it votes or answers. An old copy of a disk looks like the current one, so every start must assume the worst.

@@ -1,3 +1,5 @@
+Replaced by [Exports yield](exports-yield.md) in its last section, which had no remedy, and by [A root that keeps only items](a-root-that-keeps-only-items.md) in how many roots writes need.
+
 # The real night
 
 The headline export read generated series, and the write figures came from 2 shards. So we wrote 30 million series for a whole day into 800 shards, on 200 cores, and exported them.
