@@ -98,7 +98,8 @@ func (s *schedule) isSilent(replica int) bool {
 	if r == nil || s.isAiling(replica) && r.session.Load().ctx.Err() != nil { // its disk may not close, or not open
 		return true
 	}
-	return m.faults.hung.isOn() || m.faults.failing.Load() ||
+	hangs := m.faults.hung.isOn() || m.faults.stuck.isOn() && r.session.Load().isStalled() // on the file of an era
+	return hangs || m.faults.failing.Load() ||
 		slices.ContainsFunc(s.disturbances, func(d disturbance) bool { return d.replica == replica })
 }
 
