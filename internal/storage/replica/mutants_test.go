@@ -171,6 +171,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"s.view.Load().bothCommit < s.store.Load().Applied()", "false"},
 		"one read error in the log is damage": {"TestAPassingReadErrorInARunningLogIsNoDamage", "peers.go",
 			"readAttempts = 3", "readAttempts = 1"},
+		"any commit ends the patience for a full disk": {"TestADiskThatIsFullAndSlowKeepsNoFenceUp",
+			"leadership/election.go", "e.stuckAt > e.retractedAt+1", "e.stuckAt > e.retractedAt"},
 		"a hold counts time that the replica was down": {"TestALargeStepIsFinalAfterADayOfRunningTime", "retention.go",
 			"hold.For >= holdFor", "s.dueCutoff() > hold.Cutoff"},
 	} {

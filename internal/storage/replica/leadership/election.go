@@ -32,6 +32,8 @@ type election struct {
 	stuckAt      uint64
 	retractAt    time.Time
 	retractAfter time.Duration
+	// retractedAt is the commit index of the last retraction.
+	retractedAt uint64
 }
 
 // elect campaigns while the shard has no leader that serves it.
@@ -132,7 +134,11 @@ func (m *Machine) retract() {
 		}
 	}
 	if e.stuckAt != m.shard.Commit.Index {
-		e.stuckAt, e.retractAt, e.retractAfter = m.shard.Commit.Index, time.Time{}, 0
+		e.stuckAt, e.retractAt = m.shard.Commit.Index, time.Time{}
+	}
+	// A follower that is merely slow takes the first entry of each new term, which is no progress.
+	if e.stuckAt > e.retractedAt+1 {
+		e.retractAfter = 0
 	}
 	switch {
 	case !stuck || followers == 0:
@@ -141,7 +147,7 @@ func (m *Machine) retract() {
 		e.retractAt = m.now.Add(max(e.retractAfter, minRetractAfter))
 		m.wakeAt(e.retractAt)
 	case m.due(e.retractAt):
-		m.actions.Retract, e.retractAt = true, time.Time{}
+		m.actions.Retract, e.retractAt, e.retractedAt = true, time.Time{}, e.stuckAt
 		e.retractAfter = min(2*max(e.retractAfter, minRetractAfter), maxRetractAfter)
 	}
 }
