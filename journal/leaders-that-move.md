@@ -34,15 +34,32 @@ One of the six had each fault for 25 s. The link was `tc tbf` at 20 Mbit/s each 
 |---|---|---|---|
 | Slow link, 50 ms of queue, last release | 18.0 s | 13.1 s | 6, 3, 3, 4, 3, 5, as before |
 | The same, first version | 2.9 s | 0.09 s | 4 each |
-| **The same, now** (two runs) | 1.8 and 1.3 s | 0.32 s | 4 each |
-| **400 ms of queue** (two runs) | 1.1 s | 0.26 and 0.06 s | 4 each |
+| **The same, now** (two runs) | 2.4 and 1.3 s | 0.13 and 0.09 s | 4 each |
+| **400 ms of queue, now** | 1.3 s | 0.12 s | 4 each |
 | Cut off; frozen; killed (first version) | 0.72; 0.75; 0.15 s | 0.57; 0.17; 0.44 s | 4 each |
 
-The other work alone caused waits of up to 1.1 s, so the second column is mostly noise. Slow disks ran only in the simulation, with syncs of 90 ms and of 1.2 s.
+The other work alone caused waits of up to 1.1 s, so the second column is mostly noise. Slow disks ran in the simulation, with syncs of 90 ms and of 1.2 s.
+
+The full tree on six virtual machines of 8 cores, with TLS and five roots, took 2.5 million samples a second with waits of 0.55 s. One run each:
+
+| | Worst wait |
+|---|---|
+| No export, a machine cut off for 15 s | 1.4 s, and 3.6 s when it returned |
+| No export, 20 Mbit/s for 20 s | 2.6 s |
+| No limit on the rate, and no fault: 8.4 million a second for 15 s | 2.1 s, and no leader moved |
+| Five exports, no fault, 3 minutes | 4.0 s. Five of 800 leaders had to be moved back. |
+| Five exports, a machine cut off | 1.8 s at three roots, **10 s** at the other two |
+
+In the last row all 133 shards had a new leader within a second. One of the two roots was on a machine that had no processor to spare, and its backlog grew to 22 s.
+The other's stall ended when its silent links were closed. One cause of that was found and removed, and the stall stayed: the limiter of probes kept turns that had been given up, so a probe could wait 9 s.
+1,500 simulated cuts, with a real coordinator and replicas, did not show it. The next place to look is the root's memory for calls, which exports share.
+With the exports, a slow disk and a slow link also moved all 133 leaders, but those runs began with a backlog, so they give no figure.
 
 ## Wrong guesses
 
 - **"A slow link makes every ping slow."** With a short queue it drops packets, and some pings pass at once. Each cleared the count, and a ping that timed out was forgiven as soon as an entry came through. That was the 2.9 s.
 - **"Pings measure the network."** With 75 processes on 4 cores, a busy leader waited longer for a processor than its followers did, and one follower of 48 campaigned. A ping is now also held against the lateness of the follower's own timers.
-  With 290 processes on 4 cores and a p99 wait of 1.4 s, no follower then campaigned, and no leader gave up for slowness, in 41 s.
+  That passed with 290 processes on 4 cores, and failed on six machines: in an overload hundreds of leaders moved each minute, and the cluster took 2.7 million samples a second where the last release took 3.9.
+  A follower's timers are on time because it is idle. The leader's own waits for its disk and store, which it reports anyway, now excuse a ping too. Much of that overload was the scrub's comparison, which was slowed down at the same time.
+- **"Then the padding of pings is only load."** Without it, pings through a link that drops packets took 20 to 70 ms, and writes waited up to 17 s. With it on every ping, a healthy cluster sent 46 MB of pings a second. A ping is now padded only after one that took 10 ms.
 - **"A follower catches up once its link allows."** A call of 2 MiB that always times out never arrives. The leader now halves it. The first version grew it back after every greeting, and so made no progress either.
