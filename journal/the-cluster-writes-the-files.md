@@ -20,7 +20,7 @@ Users have one URL and a read token, perhaps through nginx, which reads a whole 
 
 ## What a task reads
 
-CPU in ns a sample, the median of three runs with two tasks at once. The hidden flag `--task-tier` gives the second and third rows.
+CPU in ns a sample, the median of three runs with two tasks at once. Commit e0178fe has a hidden flag, `--task-tier`, for the second and third rows.
 
 | The task's server reads | Storage | Leaves | Mids, which are the workers | Root | Client | All |
 |---|---|---|---|---|---|---|
@@ -62,6 +62,26 @@ But with four equal ranges, one that has to begin again adds a whole wave. So th
 The taper has a price. A worker that turns very slow near the end of a large range is raced late, and that case went from 14% to 31%. Without racing it is 510%.
 
 Our first measure of a slow task was samples a second. Four ranges of equal work then ran at 47 to 211 million, since noise has five times the bytes of a gauge. By samples plus bytes they ran at 377 to 521.
+
+## On many machines
+
+The full tree with mutual TLS and generated series, on 18 virtual machines of 4 cores, with SeaweedFS on nine more. The night has 43.2 billion samples. Each row is one run, and all had the same trailer.
+
+| Tasks at once | Ranges | Reads | Time |
+|---|---|---|---|
+| 64, on servers with one thread | 256 | Storage | 161 s |
+| **18, on mids with four threads** | 72 | Storage | **93 s** |
+| The same | 149 | Storage | 98 s |
+| The same, with 12 parts in flight and not 5, just after a restart | 149 | Storage | 100 s |
+| The same | 149 | Leaves | 106 s |
+
+`sluice up` gave every mid of a crowded machine one thread, so the driver took several servers on each. They opened 100,000 links, polls went unanswered, and the driver raced attempts that were only starved. So mids now keep four threads, and a machine has one task.
+The driver also backs off from a task that does not answer. Opening 1,600 links a worker then costs little: the first samples came after 2.4 s, against 1.0 with the links open.
+
+We next blamed the tail, since one range ran for 82 of the 93 s, and then the uploads, since three workers in ten waited for a buffer. Neither change gained anything, so both went out again; commit e0178fe has them.
+The limit was the store. Plain uploads of 1 GB from each of the 18 machines reached 1.06 GB/s until the last had ended, and the median machine's time would give 1.6. At 2.25 bytes a sample the export reached 1.04. The tree's machines were 80% busy, and a third of that was their network's tunnels.
+
+With 96 shards, 3 machines exported 149 million samples a second, and 12 exported 472. That is 3.2 times, and again about 1.06 GB/s. The three had reached 174 with twelve one-thread tasks, on another selector, so where cores are the limit the larger workers may cost something.
 
 ## 64 MiB
 

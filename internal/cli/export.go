@@ -60,8 +60,6 @@ it is partial. The output has its final name only once it is verified.`,
 			"(default: standard output)")
 	flags.BoolVar(&job.InCluster, "in-cluster", false,
 		"have the query servers write the parquet files to --out s3://...")
-	flags.IntVar(&job.Tier, "task-tier", 0, "for measurements: with 2, tasks read the leaves, and with 3 the mids")
-	_ = flags.MarkHidden("task-tier") // the flag exists
 	flags.StringVar(&job.Compression, "compression", "",
 		"gzip, zstd or none, for ndjson and csv (default: by --out's extension, .gz or .zst)")
 	flags.StringSliceVar(&job.LabelColumns, "label-columns", nil,

@@ -42,7 +42,7 @@ func NewTransport(socketBytes int) (*http.Transport, error) {
 	}
 	return &http.Transport{
 		DialContext: dial, TLSClientConfig: secure, DisableCompression: true,
-		MaxIdleConns: 16, MaxIdleConnsPerHost: 16, IdleConnTimeout: 10 * time.Second, MaxResponseHeaderBytes: 64 << 10,
+		MaxIdleConns: 8, MaxIdleConnsPerHost: 8, IdleConnTimeout: 10 * time.Second, MaxResponseHeaderBytes: 64 << 10,
 	}, nil
 }
 

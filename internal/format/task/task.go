@@ -69,8 +69,6 @@ type Task struct {
 	PlainValues  bool         `json:"plain_values,omitempty"`
 	// Patience is how long the worker tries a store that fails.
 	Patience time.Duration `json:"patience"`
-	// Tier is the lowest query.Client.Tier that the worker may choose, to measure what each costs.
-	Tier int `json:"tier,omitempty"`
 }
 
 // An Outcome describes a file whose parts are all stored. Only the driver can make an object of them.

@@ -123,7 +123,7 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	}
 	who := query.Client{
 		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
-		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Tier: max(t.Tier, s.tierFor(plan)),
+		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Tier: s.tierFor(plan),
 	}
 	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64) (export.Source, error) {
 		who.Overhead = taskBytes + form.Bytes()

@@ -19,9 +19,6 @@ const (
 	rangesPerTask = 4
 	// rangeSeriesDays is the least that is worth a range, and so a file, of its own: a few row groups.
 	rangeSeriesDays = 2000
-	// fileSeries is about what fills a task's file in a day. A larger range would save no scans, since
-	// each file opens its own, and it would keep one worker busy while the others have ended.
-	fileSeries = 200_000
 )
 
 // divide cuts the query into lanes, and saves the first checkpoint.
@@ -62,7 +59,7 @@ func (r *run) taskBorders(ctx context.Context) ([]series.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	ranges := max(rangesPerTask*r.tasksAtOnce(), min(int(survey.Series/fileSeries), result.MaxParts/rangesPerTask))
+	ranges := rangesPerTask * r.tasksAtOnce()
 	if r.Parallel == 0 {
 		const day = 24 * 60 * 60 * 1000
 		seriesDays := survey.Series * ((r.Query.End-r.Query.Start)/day + 1)

@@ -129,7 +129,7 @@ func (d *driver) prepare(ctx context.Context, a *attempt) func() {
 		task: task.Task{
 			Job: r.id, ID: rand.Text(), Name: fmt.Sprintf("range %d of %d", index+1, len(r.checkpoint.Lanes)),
 			State: lane.State.Clone(), LabelColumns: r.LabelColumns, PlainValues: r.PlainValues,
-			Patience: r.Client.RetryFor() / 2, Tier: r.Tier,
+			Patience: r.Client.RetryFor() / 2,
 		},
 	}
 	work.query.Start = r.Query.StartFrom(d.cutoff)

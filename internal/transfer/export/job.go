@@ -57,8 +57,6 @@ type Job struct {
 
 	// InCluster has the query servers write the files.
 	InCluster bool
-	// Tier is that of each task.Task.
-	Tier int
 	// Parallel is the number of key ranges that are done side by side.
 	// Zero means one, or what the servers have cores for.
 	Parallel int

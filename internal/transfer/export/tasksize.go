@@ -46,13 +46,11 @@ type taskSize struct {
 func sizeTask(ledger *flow.Ledger, cores int) taskSize {
 	s := taskSize{
 		encoders: min(cores, task.Cores), blockSamples: parquet.BlockSamples, footerBytes: 8 << 20,
-		parts: 12, partBytes: s3.PartBytes,
+		parts: 5, partBytes: s3.PartBytes,
 		socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes), // Linux doubles a cap
 	}
 	for s.bytes() > ledger.Free(flow.Pinned)/2 {
 		switch {
-		case s.parts > 5:
-			s.parts--
 		case s.blockSamples > parquet.BlockSamples/4:
 			s.blockSamples /= 2
 		case s.parts > 2:
