@@ -37,8 +37,23 @@ A trusted peer must now have applied as far as this store has, up to `Mended`.
 A write that repeats an unreadable sample cannot be decided, and stops the replica. Skipping it would be simpler, but the leader may have confirmed it. So status names the samples, a deletion of them ends the damage,
 and an override drops them. Neither happens by itself.
 
-One case waits although a good copy exists: the only peer with the samples is behind the store's last seal, and no longer has exactly the lost fragment, as when it has merged away a value that was replaced.
-The simulation meets that about once in 25,000 schedules. Recording in each segment the last entry that went into it would let such a peer be trusted.
+The same holds if the only peer with the lost samples has missed a deletion among them, which the segment had already carried out, and the log no longer reaches back to it.
+Its copy is then too large, and nothing records which samples are to go. A mend that guessed could bring deleted samples back.
+
+## Behind the store, but not behind the segment
+
+At first a peer was trusted only from the store's last seal on. About once in 25,000 schedules, the simulation had the last good copy on a peer that was behind that, and whose samples did not match either.
+A direct test has the same outcome: the lost chunk holds a value that was replaced later, and the peer supplies only the new one.
+
+Such a peer has everything that went into the segment. The edits that it lacks do no harm, since their tombstones and overrides hide what it supplies, as they hid what was lost. So the question is from which entry on they are all still there.
+
+| Trust a peer from | Result |
+|---|---|
+| The store's last seal | Safe, but waits beside a good copy. |
+| The segment's `Deleted` and `Replaced`, which say where its merge began | Brings deleted samples back. A deletion during the merge that falls between the inputs' times leaves no tombstone, and the output spans it. |
+| **Also `Since`, the durable index when the segment joined the store** | Chosen. A segment of an earlier release gets the index at which the store opens. |
+
+Both rejected rules are now mutants. The store's model test mends from a peer that is exactly as far behind as it may be, and passed 300 histories with sound disks and 300 with failing ones.
 
 ## Wrong guesses
 

@@ -73,6 +73,9 @@ type segmentFile struct {
 	// The segment has no sample that a deletion up to the index Deleted has taken, and none that a
 	// replacement up to Replaced has overwritten.
 	Deleted, Replaced uint64
+	// Since is the durable index at which it joined the store. No later entry went into it, and the store
+	// keeps the tombstone or the override of each later edit in its times until Deleted or Replaced passes that.
+	Since uint64 `json:",omitzero"`
 	overrides
 	Half half `json:",omitzero"`
 }
@@ -198,6 +201,9 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 		if err := t.compile(); err != nil {
 			return nil, fmt.Errorf("the deletion at index %d: %w", t.Index, err)
 		}
+	}
+	for _, f := range m.Segments {
+		f.Since = cmp.Or(f.Since, m.State.Index) // earlier releases did not record it
 	}
 	// The last process may have died between renaming the manifest and syncing that.
 	if err := disk.SyncDir(s.fs, s.dir); err != nil {

@@ -20,8 +20,9 @@ import (
 // samples may show later edits and writes. The store converges as it applies those too: a later edit decides
 // its samples whatever was there before, and a sample without one has the value that its write will
 // bring. Until then the store must not be read, so the manifest records how far that is, as Mended.
+// It may also lack edits that this store has applied since. Those hide what it supplies, as they hid what was lost.
 //
-// A peer that is behind may lack samples, or have some that were deleted since. Yet it may hold the last good
+// A peer that is further behind may lack samples, or have some that were deleted since. Yet it may hold the last good
 // copy. What it supplies is taken only if the new segment has exactly the old one's count and sum.
 type segmentMend struct {
 	*mender
@@ -72,7 +73,7 @@ func (m *mender) mendSegment(f *segmentFile) (err error) {
 		defer s.applying.Unlock()
 	}
 	trusted := Want{AnyEdit: true, LastEdit: s.LastEdit()}
-	trusted.Durable = max(m.contents.State.Index, f.Deleted, min(s.Mended(), s.Applied()))
+	trusted.Durable = max(f.Since, f.Deleted, f.Replaced, min(s.Mended(), s.Applied()))
 
 	err = mend.try(&attempt{terms: trusted, trusting: true})
 	loss, lacking := errors.AsType[*LossError](err)
@@ -144,7 +145,7 @@ func (m *segmentMend) try(a *attempt) error {
 	}
 	return s.commit(filesOf(outputs), nil, func(c *contents) {
 		for _, out := range outputs {
-			out.Deleted, out.Replaced, out.Overrides = f.Deleted, f.Replaced, f.Overrides
+			out.Deleted, out.Replaced, out.Since, out.Overrides = f.Deleted, f.Replaced, f.Since, f.Overrides
 		}
 		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, outputs)
 		if !exact {

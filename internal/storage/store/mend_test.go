@@ -223,6 +223,67 @@ func TestAPeerThatIsBehindMendsOnlyWhatItHasExactly(t *testing.T) {
 	}
 }
 
+// The peer no longer has the lost chunk as it was, and the store has sealed entries that the peer lacks.
+func TestAPeerThatHasAllOfASegmentMendsItThoughTheStoreHasGoneOn(t *testing.T) {
+	t.Parallel()
+	stores, m := threeReplicas(t)
+	s, peer, first := stores[0], stores[1], numbered(0)
+	flipBit(t, s.fs, segmentPath(s), 0)
+	scrubAll(t, s)
+	replace := func(at int64, value float64) []byte {
+		m.set(first, at, value)
+		return must(prepare(peer, []write{{first, evenly(at, 1, 1, value)}}, true))
+	}
+	for _, cmd := range [][]byte{replace(epoch, 7), replace(epoch+minute, 8), replace(epoch+2*minute, 9)} {
+		must(apply(peer, cmd))
+		must(apply(s, cmd))
+	}
+	must(apply(s, replace(epoch+minute, 10)))
+	must(apply(s, deletion(s, `{id="meter-0000000"}`, epoch+2*minute, epoch+20*minute)))
+	m.remove(filterFor(`{id="meter-0000000"}`), epoch+2*minute, epoch+20*minute)
+	flush(t, s)
+	check(t, s.Close())
+	s = openStore(t, Options{FS: s.fs, Version3: never})
+	scrubAll(t, s)
+	if s.Stats().DamagedFiles != 1 || peer.Applied() >= s.Durable() {
+		t.Fatalf("%d files are damaged, and the peer is at %d of %d", s.Stats().DamagedFiles, peer.Applied(), s.Durable())
+	}
+	check(t, mend(s, peer))
+	holds(t, s, m)
+}
+
+// A deletion between two segments leaves no tombstone, although their merge will span it.
+func TestAMendBringsNothingBackThatWasDeletedDuringAMerge(t *testing.T) {
+	t.Parallel()
+	s, peer, m := newStore(t, Options{}), newStore(t, Options{}), model{}
+	for _, at := range []int64{epoch, epoch + 2*minute} {
+		saveMinute(t, s, m, 0, 1, at)
+		saveMinute(t, peer, m, 0, 1, at)
+		flush(t, s)
+	}
+	before := must(s.acquire())
+	defer before.release()
+	for _, store := range []*Store{s, peer} {
+		save(t, store, numbered(0), evenly(epoch+minute, 1, 1, 1))
+	}
+	cmd := deletion(s, "*", epoch+minute, epoch+minute)
+	must(apply(s, cmd))
+	flush(t, s)
+	began := newLayout(&before.contents, conditions{removals: before.removals(false), colocation: before.colocation})
+	check(t, s.run(began, job{kind: merge, segments: before.Segments}))
+	if v := s.view.Load(); len(before.Segments) != 2 || len(v.Segments) != 1 || len(v.Tombstones) > 0 {
+		t.Fatalf("%d segments have become %+v", len(before.Segments), v.contents)
+	}
+
+	flipBit(t, s.fs, segmentPath(s), 0)
+	scrubAll(t, s)
+	if mend(s, peer) != nil {
+		must(apply(peer, cmd))
+		check(t, mend(s, peer))
+	}
+	holds(t, s, m)
+}
+
 func TestTwoTablesThatHaveLostDifferentKeysMendEachOther(t *testing.T) {
 	t.Parallel()
 	var stores [2]*Store

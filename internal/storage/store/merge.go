@@ -53,6 +53,7 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.overrides = r.index, durable, overriding.within(out.Times)
+			out.Since = c.State.Index // and not durable: an edit during the merge may have missed all inputs
 		}
 		for _, f := range rest {
 			f.former = inputs[0].handle

@@ -52,6 +52,7 @@ type history struct {
 	days     int64
 	longest  int // the most samples in a write
 	replicas [2]*replica
+	laggard  *Store // applies only as much as a mend needs
 
 	log     []entry // the entry with index i+1
 	delayed []entry // prepared, and not yet in the log
@@ -135,6 +136,7 @@ func newHistory(t *testing.T, seed uint64, failing bool) *history {
 		r.open(t)
 		h.replicas[i] = r
 	}
+	h.laggard = newStore(t, Options{})
 	return h
 }
 
@@ -360,7 +362,7 @@ func (h *history) restore(r *replica) {
 	}
 }
 
-// damage flips a bit, and mends the file from a peer that may be ahead.
+// damage flips a bit, and mends the file from a peer that is as far behind as it may be, or else from the other replica.
 func (h *history) damage(r *replica) {
 	r.setFailures(0)
 	h.catchUp(r)
@@ -370,7 +372,8 @@ func (h *history) damage(r *replica) {
 	if len(files) == 0 {
 		return
 	}
-	flipBit(h.t, r.mem, pick(h, files...).disk.Path, h.rand.Float64())
+	damaged := pick(h, files...)
+	flipBit(h.t, r.mem, damaged.disk.Path, h.rand.Float64())
 	scrubAll(h.t, r.Store)
 	if n := r.Stats().DamagedFiles; n != 1 {
 		h.t.Fatalf("the scrub found %d damaged files", n)
@@ -378,7 +381,12 @@ func (h *history) damage(r *replica) {
 	peer := h.peer(r)
 	h.catchUp(peer)
 	r.inexact = max(r.inexact, uint64(len(h.log)))
-	check(h.t, mend(r.Store, peer.Store))
+	for _, f := range r.view.Load().Segments {
+		for f.handle == damaged.handle && h.laggard.Applied() < max(f.Since, f.Deleted, f.Replaced) {
+			must(apply(h.laggard, h.log[h.laggard.Applied()].command))
+		}
+	}
+	check(h.t, mend(r.Store, h.laggard, peer.Store))
 }
 
 // scan compares a random scan with the model. Files are sealed and merged under it.

@@ -21,6 +21,10 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"index <= s.Mended()", "false"},
 		"a peer may lack what an earlier mend brought": {"TestASecondMendKeepsWhatTheFirstHasBrought", "mend_segment.go",
 			", min(s.Mended(), s.Applied()))", ")"},
+		"a peer must have all that the store has sealed": {"TestAPeerThatHasAllOfASegmentMendsItThoughTheStoreHasGoneOn",
+			"mend_segment.go", "max(f.Since, ", "max(m.contents.State.Index, "},
+		"a peer may lack an edit that came during a merge": {"TestAMendBringsNothingBackThatWasDeletedDuringAMerge", "merge.go",
+			"out.Since = c.State.Index", "out.Since = durable"},
 		"a peer that is behind need not match": {"TestAPeerThatIsBehindMendsOnlyWhatItHasExactly", "mend_segment.go",
 			"!a.trusting && !complete", "!a.trusting && !complete && false"},
 	} {

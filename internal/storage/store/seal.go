@@ -70,6 +70,7 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 	err = s.commit(added, batch, func(c *contents) {
 		for _, out := range segments {
 			out.Deleted, out.Replaced, out.overrides = deleted, last.end.Index, overriding.within(out.Times)
+			out.Since = last.end.Index
 			out.covered.Store(true)
 		}
 		c.State, c.Dropped = last.end, c.Dropped.with(last.dropped)
