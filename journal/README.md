@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, the options with their figures, the choice, and what failed. Figures here are from the time of
 the decision; [Performance](../docs/performance.md) has the current ones. The entries use the words of the architecture's [glossary](../docs/architecture.md#glossary).
+The first release is commit dc8c9cd, and the second is commit a9136c6.
 
 A † marks an entry of which a later one has replaced a part; its first line says which part. Entries that are wholly [replaced](#replaced) come last.
 

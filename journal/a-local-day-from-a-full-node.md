@@ -5,17 +5,18 @@ With 1.9 million series and a cold cache it took 8.0 to 8.9 s, and read 2.8 GB f
 
 ## Where the time went
 
-A range that cuts a piece had both replicas decode all its fragments. The witness otherwise reads no chunk, so it announced none, and waited for five or six reads of each series in turn.
+Until its day is merged, a piece lies in *fragments*, one in each segment. If the range cut a piece, both replicas decoded all its fragments.
+A scan *announces* its next reads to the kernel, which then fetches them side by side. But the witness otherwise reads no chunk, so it announced none, and waited for five or six reads of each series in turn.
 
-Two stores of 500,000 series in one process, as data and witness, with five segments in the range. The machine had 32 cores and a virtual disk, and other work on both. Each figure is three to nine runs.
+We timed two stores of 500,000 series in one process, as the data replica and the witness, with five segments in the range. The machine had 32 cores and a virtual disk, and other work on both. Each figure is three to nine runs.
 
 | Step | Both, cold | CPU | Read |
 |---|---|---|---|
 | Before | 3.2 to 4.8 s | 2.5 to 3.2 s | 786 MB |
 | Decode only the fragments that the range cuts, and announce those for the witness | 1.3 to 1.5 s | 1.1 to 1.2 s | 651 MB |
-| **Announce from four goroutines**, since that costs the kernel more than the scan's own work | 0.9 to 1.2 s | 1.2 s | 651 MB |
+| **Announce from four goroutines**, since announcing takes the kernel more CPU than the scan's own work | 0.9 to 1.2 s | 1.2 s | 651 MB |
 
-Pieces keep their borders and their sums, so replicas of the last release still agree with these.
+Pieces keep their borders and their sums, so replicas of the second release still agree with these.
 
 ## What did not help
 
@@ -24,7 +25,7 @@ Pieces keep their borders and their sums, so replicas of the last release still 
 | Reading over gaps of 12 or 64 KiB, in place of 32 | 546 or 945 MB, and no difference in time beyond the noise |
 | Pages four or six batches ahead, and announcing the directory too | The waits moved from pages to chunks, and the time stayed at 1.2 to 1.5 s. |
 
-So the disk is now the limit. Each series needs a request in each large segment, which brings at least 4 KiB for about 1, and nearly all pages of every segment on both replicas.
+So the disk is now the limit. Each series needs a read in each large segment, which brings at least 4 KiB where about 1 KiB is wanted. Both replicas also read nearly all of every segment's pages, which list its chunks.
 
 ## What was not built
 
@@ -48,7 +49,7 @@ Reads are those of all three replicas, with their scrubs and merges.
 | Read | 654 MB | 532 MB | 106 MB |
 | `sum by (region)` of the same series | 2.29 s (1.90 to 2.51) | 0.91 s (0.73 to 0.95) | 0.22 s (0.21 to 0.26) |
 
-A second round, with 700,000 series and five turns, was worse. Its three middle segments were each read whole, and the machine's load was about 70.
+A second round, with 700,000 series and five turns, was worse. That day's three segments of middling size were each read whole, and the machine's load was about 70.
 
 | | Commit a9136c6 | Now | With `--colocate` |
 |---|---|---|---|

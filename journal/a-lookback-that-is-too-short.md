@@ -3,11 +3,11 @@
 ## The problem
 
 Meters that report every 15 minutes were exported with `--step` or `--query`. A step looks back 5 minutes, so the sum was a third of the load, or "no series matches", with a `complete` trailer.
-`lookback_delta` was ignored there. A flag mends that only for those who already know.
+`lookback_delta` was ignored there. A flag for it helps only users who already know of the problem, so we wanted a warning too.
 
 ## Options
 
-None of the others was built.
+Only the last was built.
 
 | Option | Verdict |
 |---|---|
@@ -15,10 +15,10 @@ None of the others was built.
 | Warn whenever a step falls into a gap | Every outage of one meter among millions would warn, and nobody would read it. |
 | A second query that counts series with and without the look-back | Doubles a small export. A sample of shards would miss a few slow meters among many fast ones. |
 | A new kind of record from the leaves | Every merge and fold must pass it on, and older leaves would have to refuse all exports with a step. |
-| **Leaves watch each series' gaps, and a stream's end message carries the longest interval** | Built. That argument was always zero, and older nodes ignore it. |
+| **Leaves watch each series' gaps, and a stream's end message carries the longest interval** | Built. It goes in a field of that message which was always zero, and which older nodes ignore. |
 
-A series counts as too sparse if at least half of its gaps exceed the look-back, and a step missed it at an age below its shortest such gap. So a missing reading of a meter that is in step with the grid is no cause,
-and neither is an outage. A run of samples whose mean gap is under half the look-back is passed over without a loop, which is every run of a meter that reports each minute.
+A series counts as too sparse if two things hold. At least half of its gaps exceed the look-back. And some step missed it while its newest sample was younger than the shortest of those gaps, so the meter was not even late.
+So an outage causes no warning, and neither does a lost reading of a meter whose times coincide with the steps. A run of samples whose mean gap is under half the look-back is passed over without a loop, which is every run of a meter that reports each minute.
 
 ## What surprised us
 

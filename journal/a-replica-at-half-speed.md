@@ -1,7 +1,7 @@
 # A slow scan sends its frames on time
 
 A replica at a tenth of its speed cost a simulated export 6%, and one at half its speed [up to 47%](mechanisms-that-earn-their-place.md#going-back-from-a-slower-spare). The aim is 10%.
-We had guessed that one input's trial was measured while the other input was on the slow replica. That was wrong.
+A leaf finds a slow replica by a [*trial*](telling-slow-from-busy.md): it runs a spare, and compares their rates. We had guessed that one input's trial was measured while the leaf's other input was on the slow replica. That was wrong.
 
 A trace of each period's rate showed the cause. A scan sent a frame only when it was full, and a frame of digests holds some 250 series. At 1 ms a series that is two and a half of the 100 ms periods
 over which the parent measures a node. So a healthy witness showed rates of 0 and 1,320 in turn, where the truth was 680. Three things followed:
@@ -14,7 +14,7 @@ At a tenth of the speed, the difference was large enough to show through that no
 
 ## Options
 
-The figures are the time of an export over the time that its series take on a healthy replica. Each is the worst of nine runs: each of the first shard's replicas is slowed, from the start or from two later moments.
+Each figure is an export's time, divided by the time that a healthy replica takes to scan its series. Each is the worst of nine runs: each of the first shard's replicas is slowed, from the start or from two later moments.
 A shard has 10,000 series. The clock is simulated.
 
 | | 1 ms a series, one shard: healthy | half speed | Three shards: healthy | half speed | 0.3 ms a series, one shard: healthy | half speed |
@@ -25,7 +25,7 @@ A shard has 10,000 series. The clock is simulated.
 | **Both** | 1.01 | 1.05 | 1.06 | 1.11 | 1.02 | 1.12 |
 
 Neither is enough alone. With exact periods but long frames, the parent must still judge a frame that has not come, and it cannot know how large that will be.
-Taking it to be like the last one was our first attempt: frames double while a window grows, so healthy nodes seemed to halve their speed, and a healthy export took 1.16. It now allows for twice the last one.
+We first assumed that it would be as large as the last one. But frames double while a window grows, so healthy nodes seemed to halve their speed, and a healthy export took 1.16. The parent now allows for a frame of twice the size.
 With short frames but fixed periods, a period holds one frame or two, and the worst run took 1.79.
 
 The pump reads the clock at every eighth record.
@@ -33,7 +33,7 @@ The pump reads the clock at every eighth record.
 ## What remains
 
 - **Finding a slow replica takes about 0.4 s,** whatever the export's length. That is 4% of the first column's 10 s, and 10% of the last one's 3 s.
-- **A replica that keeps more than two thirds of its speed may be kept.** At 1/1.3 it cost up to 28%, and at exactly two thirds up to 45%.
+- **A replica that keeps more than two thirds of its speed may be kept.** At 77% of its speed it cost up to 28%, and at exactly two thirds up to 45%.
   Real rates vary by that much with the data and the load, so a closer threshold would spend the server's budget of trials on healthy nodes. We did not try one.
 
 `go test ./internal/dev/treesim -run SlowDisk -v` runs the first two columns, and the scripts in `query/hedge/testdata/slow` show the rules.

@@ -2,7 +2,7 @@
 
 A scan held a cursor for each segment, so the store kept to 45 and merged neighbouring days beyond that. Nobody had run it for a year. After 400 days they lay in segments of 144, 136 and 40 days.
 Expiring one day rewrote 143, for which a disk with a third free has no room. Each day wrote 35 days' worth of data with a retention of 90 days, and 272 with 365.
-A restore comes series by series, so each of its segments held every day from the start, and nothing ever split one. And one series with 30,000 bytes of labels made cursors count as so large that 40 days became 9 segments.
+A restore comes series by series, so each of its segments held every day from the start, and nothing ever split one. And a cursor's size was reckoned from the longest key, so one series with 30,000 bytes of labels lowered the bound until 40 days became 9 segments.
 
 The cause was the bound on cursors, so we took that away first, and then chose a layout without it.
 
@@ -10,10 +10,10 @@ The cause was the bound on cursors, so we took that away first, and then chose a
 
 `TestAYearOfWrites` writes 400 days of 60 series live, with 180 late samples and one replacement a day. `TestARestoreEndsInASegmentForEachDay` sends 400 days of one series after another. Both count bytes on a disk in memory.
 
-| Layout | Days' worth written a day, keeping 90 and 365 | Peak over what it holds | After a restore, an expiry and the edit of a day write | |
+| Layout | Days' worth written a day, keeping 90 and 365 days | Peak size, over the size of the data | What expiring one day and editing another write, after a restore | |
 |---|---|---|---|---|
 | At most 45 segments (commit a9136c6) | 35 and 272, without any edit, with 100 series | | Every segment | Replaced |
-| The same, but large segments of many days merge only under that bound | 66 and 116 | 1.11 and 1.14 | 340 days' worth | Seven lines; tried, and not kept |
+| The same, but large segments of many days merge only when that bound forces it | 66 and 116 | 1.11 and 1.14 | 340 days' worth | Seven lines; tried, and not kept |
 | Every seal writes a file for each of its days | | | | Not built. A restore would write 400 files at each seal, and so would 400 late samples. |
 | A store for each day, each with its table | | | | Not built. It writes each key again every day, and a series' number would depend on the day. |
 | **Periods of 1, 16, 256 and 4,096 days** | **5.8 and 5.7** | **1.01 and 1.02** | **Under one day's worth** | Built |
@@ -23,15 +23,15 @@ So live samples go straight to their day, late ones wait until moving them is wo
 
 | Rule | Why |
 |---|---|
-| While writes are spread over many days, a period may reach a 24th of the store. Afterwards, an eighth of a day. | By calculation, the smaller limit during a restore would make about 100,000 small files. The restore above writes 5.1 times what it holds, and peaks at 1.06. With a 16th, splitting an old store peaked at 1.12. |
+| While writes are spread over many days, a period is split when it reaches a 24th of the store's size. Otherwise it is split at an eighth of a day's size. | By calculation, the smaller limit during a restore would make about 100,000 small files. The restore above writes 5.1 times what it holds, and peaks at 1.06. With a limit of a 16th, splitting an old store peaked at 1.12. |
 | A period under 256 KiB stays whole, and beyond 1,024 segments the smallest days are packed. | 10,000 tiny days must fit a node of 64 MiB. At 64 KiB, 3 MB of samples became about 250 files. |
-| A segment records the days in which it holds replacements. | Late samples and a replacement share a seal, whose segment overlaps every day. Each would be searched, and rewritten if it had a late sample. |
+| A segment records the days in which it holds replacements. | Late samples and a replacement share a seal, whose segment overlaps every day. Without that record, every day would be searched for replaced samples, and rewritten if it had a late one. |
 | The manifest is compressed, which makes the format's version 3. | It is written whole at each change, and now lists hundreds of segments. It takes about 60 KiB a time with 365 days. |
 
 Packing and splitting can undo one another for ever. We found that by running the model test with the limits made tiny. So a pack takes all that lies in its period, and stays below half of what would be split.
 
 **A full node writes more than this test.** It seals 68 times a day, with only 21 samples to a chunk. `BenchmarkLive` with a tenth of its series and memory writes 9.2 bytes a sample and keeps 1.62, which is 5.7 days' worth before any edit. An edit adds the day that it touches.
-Merging eight at a time would bring that to about 4.2, by calculation, but leave up to 15 segments for the nightly export to read. We kept five.
+Merging eight segments at a time, and not four, would bring that to about 4.2, by calculation, but leave up to 15 segments for the nightly export to read. We kept the limit of five segments.
 
 ## Scans without a bound on segments
 
@@ -53,10 +53,10 @@ An old store may be one segment. Splitting it in one go needs room for all of it
 | Move the last series, and truncate | The directory's root is at the end. |
 | **Move the first series, and punch a hole** | Built. All that a later series needs was written after its first chunk. |
 
-What is left gets a new number as a hard link, so a snapshot or a scrub that has the old one sees no change. The hole is punched once the last of them has closed it.
+The rest of the segment becomes a new file, which is a hard link to the old one. A snapshot or a scrub that has the old file open sees no change, since the hole is punched only after the last of them has closed it.
 A CRC is linear, so the checksum of the rest follows from those of the whole and of the front.
 
-With real processes, commit a9136c6 had left 200 series of 400 days as one segment of 159 MB. Four minutes after the upgrade they were 400, `du` had peaked at 1.07 of the start, and the export's checksum was the same.
+With real processes, commit a9136c6 had left 200 series of 400 days as one segment of 159 MB. Four minutes after the upgrade there were 400 segments, `du` had peaked at 1.07 of the start, and the export's checksum was the same.
 A store of the first release went the same way after its migration, with a peak of 1.04.
 
 ## Colocation
@@ -76,5 +76,5 @@ The first row's day happened to end in two segments, and the second's in four.
 
 ## The last merge
 
-It costs four times the export's work below the roots, and began on every node at midnight, when the export does. Now each replica waits one to six hours, by a hash of its shard and number.
+The merge that makes a finished day one segment costs four times as much as the nightly export does below the roots. It began on every node at midnight, when the export does. Now each replica waits one to six hours, by a hash of its shard and number.
 Then it rests as long as it works while writes come, and nine times as long while a scan is open. We did not lower its thread's priority: the collector stops all threads, and would wait for a starved one.

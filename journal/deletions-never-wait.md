@@ -12,14 +12,14 @@ An entry that is in the log must be applied, and all others wait for it. So any 
 
 | Option | |
 |---|---|
-| Delete from the memtable in place | It must run the selector on every series in memory, in the log's turn. |
+| Delete from the memtable in place | It must run the selector on every series in memory, while later entries wait. |
 | Raise the limits | Each frozen memtable costs every write a look, and a full disk reaches any limit. |
 | **Apply without a limit, seal together, and admit at the leader** | Built |
 
 - One seal takes all the memtables that deletions have frozen, and leaves the deleted samples out. In the test, 40 deletions behind a slow seal make at most ten files.
 - A deletion with costly expressions is left to a purge. Our first version tried it on every series in the seal, which writes wait for.
 - The leader answers "busy" to a deletion while 16 memtables with samples, or 4,096 tombstones, wait.
-- A seal waits for no job, since [scans bear any number of segments](a-segment-for-each-day.md). One of the two jobs is kept for small merges.
+- A seal waits for no job, since [scans cope with any number of segments](a-segment-for-each-day.md). One of the two jobs is kept for small merges.
 - A list of values was charged as a regular expression, at 128 bytes for each of its own. So 41 KiB of meters' names were refused. It is now charged for the set that it compiles to.
 
 ## A full disk
@@ -32,4 +32,4 @@ The store used to find out that the disk was full when a seal failed. By then th
 | Allocate a file as large as the memtables | It is safe from other programs, but takes up to 600 MB on every node, and the log may take the room when it is given up. |
 | **Ask the file system** | Built. The store is full once the free space is less than its memtables need, and a margin. Jobs stop at the same line. |
 
-Another program can still take the rest. Then the seal fails, the store counts as full, and the memory that is left takes the entries that were under way.
+Another program can still take the rest. Then the seal fails, the store counts as full, and the entries that were under way go into the memory that is left.

@@ -1,6 +1,6 @@
 # Discarding nothing on a guess
 
-Random faults had lost nothing. Aimed ones found four ways in which a node destroyed good data by its own decision. In the worst, a replaced machine booted, a partition followed,
+Random faults had lost nothing. Faults that we aimed at the code's decisions found four ways in which a node destroyed good data by its own decision. In the worst, a replaced machine booted, a partition followed,
 and the two right replicas set their disks aside: an export said `complete` with 3 of 102 writes.
 
 ## Two processes of one name
@@ -8,20 +8,20 @@ and the two right replicas set their disks aside: an export said `complete` with
 | Option | |
 |---|---|
 | Check the caller's source address | Wrong behind NAT, and on a machine with several addresses. |
-| Put each node's own address in the handshake | The old machine may have the same name in DNS. The last release does not send it. |
-| **Call a new incarnation back at the topology's address** | One round trip for each start. It also works on the last release, by a greeting. |
+| Put each node's own address in the handshake | The old machine may have the same name in DNS. The second release does not send it. |
+| **Call each newly started process back, at its address in the topology** | One round trip for each start. It also works on a peer of the second release, where the call is an ordinary greeting. |
 
-Two new replicas cannot use a greeting for that, since each would wait to recognise the other. They have a call that is answered outside the loop.
+Two new replicas cannot use a greeting for that, since each would wait to recognise the other. They use a new call, which a replica answers whoever asks.
 A link that works in one direction only now keeps a replica from joining, and its status says so.
 
 One gap remains while the peers' topologies differ: each may reach another process. A process that any peer refuses therefore halts, and the manual changes the address before it starts the new machine.
 
 ## Which contradiction an override explains
 
-Any contradiction used to mean "an override gave me up". Now each override begins an era of terms, also one that gives up no replica. A disk is set aside only if what it has committed is from an earlier era than the
-entries that contradict it. Otherwise the replica halts. That is recorded in every entry's term, so it holds after any number of overrides and restarts.
+Any contradiction used to mean "an override gave me up". Now each override begins a new *era*, which is a range of 2³² terms. That goes also for an override that gives up no replica. A disk is set aside only if what it has committed is from an earlier era than the
+entries that contradict it. Otherwise the replica halts. Every entry's term shows its era, so this rule holds after any number of overrides and restarts.
 
-A store has no terms. The first rule was "it must not be ahead of the log when recovery ends". That misses a replica which returns after the log has grown past it, and which then skips 15 entries and files later samples under the wrong series.
+A store has no terms, so it needs another check. The first rule was "it must not be ahead of the log when recovery ends". That misses a replica which returns after the log has grown past it, and which then skips 15 entries and files later samples under the wrong series.
 So the check runs when the log first enters a new era. The simulation then found a third way, in 1 of 600 schedules: only the store comes from a backup, beside a current log. An empty file in the store's folder now names its era.
 
 At first a store ahead of its log also halted the replica when no override explained it. One random walk in 200,000 showed that to be wrong: a fenced replica, refilled past its log,
@@ -37,9 +37,9 @@ A replica that has lost only its log, in a shard that has ever had an override, 
 | **Read three times, then go on and keep the files** | The kept files are deleted only after the replica has recovered and a scrub has found it whole, and never after an override. |
 
 One zeroed sector in each of two logs used to block a shard, though all three stores had those entries. Searching for the next sound header would have lost the fences in the gap.
-Instead the state records where the log could begin, given what the store holds. That costs one more sync of the state for each flush.
+Instead the log's state file records where the log could begin, given what the store holds. That costs one more sync of the state for each flush.
 
 ## The upgrade from format 1
 
-With two empty disks, the override went to those two, and the third deleted the only store. Keeping that store was not enough: the shard would still have started empty.
+If two replicas had empty disks, only those two took the override, and the third then deleted the only store. Keeping that store was not enough: the shard would still have started empty.
 A node that is upgrading now answers its peers, so they do not give it up, and takes the override itself.

@@ -5,8 +5,8 @@ And a split job with a mistyped selector verified, since any one part may rightl
 
 | Question | Options | Chosen |
 |---|---|---|
-| A short night | Compare with the night before; or a minimum of samples | `--min-samples`. The night before may be missing, or as short. A date that has not ended is refused outright, and `today` says that it is meant. |
+| A short night | Compare with the night before; or a minimum of samples | `--min-samples`. The night before may be missing, or as short. A date that has not ended is refused outright, unless it is given as `today`. |
 | A split job's minimum | For each part; or for the whole | The whole: parts are cut by bytes, so their samples differ. The plan carries it into each manifest, and `verify` is the first to see them all. |
 | Another cluster's export | Refuse any earlier export; or only another cluster's | Only another's, since a job must be able to run twice. It fails at its first checkpoint, and not after hours. A manifest of the first release names no cluster, and is replaced as before. |
 
-`--estimate` read whole series, and a generated one has 5 billion samples in all time: 20 s for each probe. It now stops after a million, and extends the rate of the second half of those to the present, or for a generated series to the end of the range.
+`--estimate` read whole series, and a generated one has 5 billion samples in all time: 20 s for each probe. It now stops after a million samples, and assumes that the series goes on at the rate of the last half million: until now, or for a generated series until the end of the range.

@@ -1,7 +1,7 @@
 # Leaders that move
 
-A write request waits for the slowest of its shards. When one machine of six got a 20 Mbit/s link or a disk of 100 operations a second, every sender fell behind for as long as that lasted: the p99 wait went from 0.07 s to between 14 and 18.
-The machine kept its leads, since it answered every ping, and the ping's timeout grew with the leader's own delays. A machine that returned never led again: it had no leader, and another had 181.
+A write request waits for the slowest of its shards. When one machine of six got a 20 Mbit/s link or a disk of 100 operations a second, every sender fell behind for as long as that lasted: the p99 wait went from 0.07 s to between 14 and 18 s.
+The machine kept its leads, since it answered every ping, and the ping's timeout grew with the leader's own delays. A machine that returned never led again: it led no shard, while another led 181.
 
 ## What counts as slow
 
@@ -13,12 +13,12 @@ The machine kept its leads, since it answered every ping, and the ping's timeout
 | **Replicas compare themselves** | All three sync and apply the same entries, so they are each other's yardsticks, at no extra work. |
 
 The leader adds up the time that it loses against its best follower. One stall is never enough: followers sync after the leader, so on a shared disk the leader always meets a stall first.
-A delay must also be twice the follower's own recent worst, since healthy stores pause at different moments.
+To count, the leader's delay must also be twice the follower's own recent worst, since healthy stores pause at different moments.
 
 The leader cannot judge two things. It can do nothing while it waits for its disk, and from its side a slow link of its own looks like two slow followers. So when writes are overdue, followers ping it and each other, and try their own disks.
 They then hold an election. Asking the leader to hand over would have had to cross the slow link, behind a round.
 
-If all are slow, a replica that has just lost the lead does not get it back, for a time that doubles. So the lead moves at most twice in that time.
+If all are slow, a replica that has just lost the lead does not get it back, for a time that doubles. So among three slow replicas the lead moves at most twice in that time.
 
 ## The even spread
 
@@ -38,7 +38,7 @@ One of the six had each fault for 25 s. The link was `tc tbf` at 20 Mbit/s each 
 | **400 ms of queue, now** | 1.3 s | 0.12 s | 4 each |
 | Cut off; frozen; killed (first version) | 0.72; 0.75; 0.15 s | 0.57; 0.17; 0.44 s | 4 each |
 
-The other work alone caused waits of up to 1.1 s, so the second column is mostly noise. Slow disks ran in the simulation, with syncs of 90 ms and of 1.2 s.
+The other work alone caused waits of up to 1.1 s, so the worst waits from 15 s on are mostly noise. Slow disks ran in the simulation, with syncs of 90 ms and of 1.2 s.
 
 The full tree on six virtual machines of 8 cores, with TLS and five roots, took 2.5 million samples a second with waits of 0.55 s. One run each:
 
@@ -58,8 +58,8 @@ With the exports, a slow disk and a slow link also moved all 133 leaders, but th
 ## Wrong guesses
 
 - **"A slow link makes every ping slow."** With a short queue it drops packets, and some pings pass at once. Each cleared the count, and a ping that timed out was forgiven as soon as an entry came through. That was the 2.9 s.
-- **"Pings measure the network."** With 75 processes on 4 cores, a busy leader waited longer for a processor than its followers did, and one follower of 48 campaigned. A ping is now also held against the lateness of the follower's own timers.
-  That passed with 290 processes on 4 cores, and failed on six machines: in an overload hundreds of leaders moved each minute, and the cluster took 2.7 million samples a second where the last release took 3.9.
+- **"Pings measure the network."** With 75 processes on 4 cores, a busy leader waited longer for a processor than its followers did, and one follower of 48 campaigned. A slow ping now counts only if the follower's own timers were not late as well.
+  That passed with 290 processes on 4 cores, and failed on six machines: in an overload hundreds of leaders moved each minute, and the cluster took 2.7 million samples a second where the second release took 3.9.
   A follower's timers are on time because it is idle. The leader's own waits for its disk and store, which it reports anyway, now excuse a ping too. Much of that overload was the scrub's comparison, which was slowed down at the same time.
 - **"Then the padding of pings is only load."** Without it, pings through a link that drops packets took 20 to 70 ms, and writes waited up to 17 s. With it on every ping, a healthy cluster sent 46 MB of pings a second. A ping is now padded only after one that took 10 ms.
 - **"A follower catches up once its link allows."** A call of 2 MiB that always times out never arrives. The leader now halves it. The first version grew it back after every greeting, and so made no progress either.

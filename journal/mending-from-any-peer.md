@@ -3,7 +3,7 @@
 A damaged file was rewritten from a peer only if both had applied the very same deletions and replacements. Otherwise the peer's samples might bring back what was deleted, or lack what the file held.
 Three faults followed, each reproduced with real processes:
 
-- With one flipped bit on each replica, in different days, two followers stopped at writes that had to read their damage, each before another replacement. No two replicas were at one edit again, and the shard stopped for good.
+- With one flipped bit on each replica, in different days, two followers stopped at writes that had to read their damage, each before a different replacement. No two replicas had applied the same edits any more, and the shard stopped for good.
 - While replacements kept arriving, a follower was never at its peers' edit for long enough.
 - B had a flipped bit, C was behind the trimmed log, and A's disk was new. A copied the damage. C would not give up its store for a damaged one, and could not supply B either. Emptying C destroyed the last good copy.
 
@@ -17,12 +17,12 @@ Three faults followed, each reproduced with real processes:
 | Refill whenever the edits differ | That was the fallback. It copies 660 GB for one bit, and needs a peer without any damage. |
 | **Trust a peer that is ahead, and check one that is behind** | Chosen. |
 
-**Ahead.** Samples from a later place in the log are wrong only until the store has applied as much: an edit decides its samples whatever was there, and a sample without a later edit has the value that its write will bring.
+**Ahead.** A peer that is ahead supplies samples from a later place in the log. They are wrong only until this store has applied the log that far. For an edit sets its samples whatever was there before, and a sample that no edit touches already has the value that its write will bring.
 This is how PostgreSQL restores a backup that was taken under writes, and `Mended` in the manifest is its minimum recovery point. Until then the store answers no scan.
 A write in that stretch may be refused or accepted differently than on the peers, so its writer gets 503 and repeats it. The replica that is furthest behind always has peers that are ahead, so some replica can always go on.
 
 **Behind.** Each fragment's count and sum are in its page, and each segment's total is now in the manifest. If the new segment has exactly the old total, it has the old samples, whoever supplied them.
-A peer also supplies what this store keeps in other files, so the mend tries with those samples left out, and then with them. A segment of the last release has no total. If it has lost pages, only a peer at the same edit will do, and the count decides.
+A peer also supplies what this store keeps in other files, so the mend first tries to reach the total without those samples, and then with them. A segment of the second release has no total. If it has lost pages, only a peer at the same edit will do, and the count decides.
 
 **Only what is lost.** The old mend asked for all series between the first and the last damaged page, and for a whole table. Two replicas with different damage in one day could then not help each other.
 Now it asks for one chunk, one run of pages or one run of keys. A table needs a peer only for its keys.
@@ -34,8 +34,8 @@ A trusted peer must now have applied as far as this store has, up to `Mended`.
 
 ## When no copy is left
 
-A write that repeats an unreadable sample cannot be decided, and stops the replica. Skipping it would be simpler, but the leader may have confirmed it. So status names the samples, a deletion of them ends the damage,
-and an override drops them. Neither happens by itself.
+A write that repeats an unreadable sample cannot be decided, and stops the replica. Skipping the write would be simpler, but the leader may have confirmed it. So `sluice status` names the samples, and the operator either deletes them
+or drops them with an override. Sluice does neither by itself.
 
 The same holds if the only peer with the lost samples has missed a deletion among them, which the segment had already carried out, and the log no longer reaches back to it.
 Its copy is then too large, and nothing records which samples are to go. A mend that guessed could bring deleted samples back.
@@ -57,7 +57,7 @@ Both rejected rules are now mutants. The store's model test mends from a peer th
 
 ## Wrong guesses
 
-- The first version took a peer of the last release only where its samples matched, since it does not say how far it has applied. Its commit index is a bound that serves as well.
-- That version also sent a position's key as an object of labels, which the last release refuses. No simulated peer noticed, since both ends had the new code. The rolling upgrade with real binaries did.
-- At first such a store lent no snapshot either. The simulation found a shard whose only other voter needed that copy, so `Mended` now travels with it.
+- The first version took a peer of the second release only where its samples matched, since it does not say how far it has applied. Its commit index is a bound that serves as well.
+- That version also sent a position's key as an object of labels, which the second release refuses. No simulated peer noticed, since both ends had the new code. The rolling upgrade with real binaries did.
+- At first a store that a mend had put ahead of its log lent no snapshot either. The simulation found a shard whose only other voter needed that copy, so `Mended` now travels with it.
 - A test of the first fault passed on the old code. With no delay in the network, each follower was mended before the replacement came.

@@ -1,6 +1,6 @@
 # One record owns a prefix
 
-A local export is built beside its name, under a lock, and published by one rename. A bucket has neither locks nor renames. cron will start a second driver while the first is frozen, perhaps in the middle of publishing,
+A local export is built beside its name, under a lock, and published by one rename. A bucket has neither locks nor renames. cron will start a second *driver*, the client that runs an export, while the first is frozen, perhaps in the middle of publishing,
 and the first may wake hours later. A reader must still get one whole export or an error, and the newer export must survive.
 
 | Option | For | Against | |
@@ -9,6 +9,8 @@ and the first may wake hours later. A reader must still get one whole export or 
 | Upload to a staging prefix, and copy | Invisible until whole | The store copies 95 GB, and the copy is no more atomic. | Not built |
 | A lease | The older run is left alone | A frozen owner blocks the night, and clocks decide who is right. | Not built |
 | **Uploads that are completed only at the end, and a record that changes by conditional `PUT`** | Nothing shows or is copied. The newest run always goes on. | Any request of an older run may arrive late, so each must be harmless. | Built |
+
+The record is `_job.json`. It names the run that owns the prefix, and holds that run's checkpoint or its *commit*: the uploads to complete, the old files to delete, and the new manifest.
 
 ## Each late request
 
@@ -22,7 +24,7 @@ and the first may wake hours later. A reader must still get one whole export or 
 | Aborting an upload | The run lists the uploads, then writes the record, and aborts only if that succeeds. |
 
 The record alone was our plan, and it is not enough. A driver that froze just before it deleted the old manifest would delete the newer run's. SeaweedFS 4.18 honours `If-Match` on `DELETE`, and so does S3 by its documents.
-We don't probe for that, as we do for `PUT`: a store without it can lose a manifest that way, which is an error for readers, but never a wrong answer.
+We test each store's conditions on `PUT`, but not on `DELETE`: a store without them can lose a manifest that way, which is an error for readers, but never a wrong answer.
 
 We could have replaced the manifest in place, and needed no `DELETE`. But a crash would then leave a manifest beside the files of two exports, and a reader that waits for it and then globs would count everything twice.
 
@@ -30,8 +32,8 @@ A commit whose uploads a lifecycle rule has removed can't be finished. So a run 
 
 ## A single file
 
-Parts must have 5 MiB, and a checkpoint can be due at any byte. The bytes that are too few for a part lie in the record itself. Joining the ranges of `--parallel` would need each one's first and last 5 MiB kept apart, to save time on
-a link that one range already fills. So a single file has one range.
+Parts must have 5 MiB, and a checkpoint can be due at any byte. The bytes that are too few for a part lie in the record itself. Joining the ranges of `--parallel` would need each one's first and last 5 MiB kept apart. It would gain little, since
+one range already fills the client's link. So a single file has one range.
 
 ## What the simulation found
 

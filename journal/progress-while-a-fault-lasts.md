@@ -9,16 +9,16 @@ The simulation could not have seen any of it. It ended every fault before it ask
 |---|---|---|---|
 | Require progress at every step, by a model of who is reachable | Sees everything | The model must repeat the rules of fences and recovery, and would share their mistakes. | Not built |
 | A script for each known fault | Exact, and quick | It finds only what is known. | Kept, as each fault's own test |
-| **Leave one replica all the faults that it has, end the others', and require writes, edits and reads** | Needs no model. The shard is in whatever state the schedule has left it. | It needs a list of excuses. | Built |
+| **End the faults of two replicas, leave those of the third in place, and require writes, edits and reads** | Needs no model. The shard is in whatever state the schedule has left it. | It needs a list of excuses. | Built |
 
-The excuses are one function, `mustWaitFor`, and they are the waits that the manual lists. Beside a silent replica the others may wait only if they say so.
+The excuses are one function, `mustWaitFor`, and they are the waits that the manual lists. While one replica is silent, the others may wait only if their status says that they do.
 
-Some faults are beyond the promise unless they are set up with care, so their moves first bring the shard to a known state. After an override, the history forgives only what the surviving replica had missed.
+A *move* is one step of a schedule, such as a fault. Some faults are beyond the promise unless they are set up with care, so their moves first bring the shard to a known state. After an override, the checker forgives the loss of only what the surviving replica had missed.
 Two stores are damaged only while the third is sound. A read error is deliberately not counted as a bad disk, so two replicas may have them at once.
 
 ## The moves on commit a9136c6
 
-Each row is 300 schedules with that one move added to the harmless ones, with which none fails. One mutex of the store had to become a `TryLock` for these runs; see below.
+No schedule fails with the harmless moves alone. Each row is 300 schedules with one more move. One mutex of the store had to become a `TryLock` for these runs; see below.
 
 | Move | Schedules that fail | How |
 |---|---|---|
@@ -36,11 +36,11 @@ Each row is 300 schedules with that one move added to the harmless ones, with wh
 |---|---|
 | A scan held its mutex across a read of the disk, so one slow read held up every seal. It showed as a test that hung: a goroutine that waits for a mutex stops `synctest`'s clock. | The first run |
 | An override gave up a peer that had been back for under 2 s, and with it the only good disk. | The first 120 schedules |
-| A store alone, put back from before an override beside a current log, filed samples under other series. Refills then spread that to all three. | 3 of 2,500 |
+| A store that was restored from before an override, beside a current log, filed samples under other series. Refills then spread that to all three. | 3 of 2,500 |
 | A copied store reported its damage before it had taken the old one's place, and was never mended. | 1 of 3,000 |
 | A store that a mend had put ahead of its log lent no copy until it had caught up. That needed a leader, and the leader needed the replica that asked for the copy. | 2 of 40,000 |
 | A leader that was refilled past its own entry told the writer that the entry was lost. The writer sent it again as new, and so undid a deletion. Commit a9136c6 has the same code. | 1 of 40,000 |
-| A blank replica copied the store of one that had lost its log, and had not yet heard of the override which gave that store up. | 2 of 40,000 |
+| A blank replica copied a store that an override had given up. Its owner had lost its log, and had not yet heard of the override. | 2 of 40,000 |
 | A replica with no room for two stores deleted its own once it had read one peer's whole. The third lagged, and then that peer's disk went bad. It now waits until both peers have as much. | 2 of 95,000 |
 | A passing read error made a replica give up a sound entry of its log for a peer's damaged store. An entry is now read three times. | 1 of 100,000 |
 

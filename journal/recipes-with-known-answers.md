@@ -10,9 +10,9 @@ All three grouped by `timestamp`, and no two meters report in the same milliseco
 | Restoring | Added samples | [Corrected and deleted ones](the-last-backup-decides.md) |
 
 **Rule.** A test takes the recipe's text from the page, and gets the answer elsewhere: from samples whose answer is known by construction, or by plain loops over raw samples.
-The data must be able to tell right from nearly right. The planners' meters never report together, and peak in the hours that a UTC day, or one of 24 hours, gives to another date.
+The data must be able to tell right from nearly right. The planners' meters never report together, and they peak near local midnight, so a query that takes UTC days, or days of 24 hours, puts the peak on the wrong date.
 
-**The pair** had four candidates:
+**For the pair of Prometheus servers** we considered four ways to count each meter once:
 
 | Query | Why not |
 |---|---|

@@ -25,7 +25,7 @@ The full tree of 2,841 processes on one machine of 32 cores. 200,000 stored seri
 | `--shard-by device`, an export | 1.5 (1.1 to 1.5) | 10,306 (9,904 to 10,771) | 1.98 (1.89 to 1.99) |
 
 All but the directory's row are from `sluice-bench devices --shards 800 --leaves 400 --mids 40 --stored-series 200000 --minutes 120 --huge-device 1000`, which favours a few devices and checks every answer.
-The directory's own client picked devices evenly, checked nothing, and made its two requests over HTTP, which a root would not need to. So its row is somewhat too slow. But it asks about 21 shards where placement asks one,
+The directory's own client picked devices evenly and checked nothing. It also made two HTTP requests for each query, where a root with a directory would take one. So its row is somewhat too slow. But it asks about 21 shards where placement asks one,
 and no tuning changes that. On 128 shards an earlier run gave it 3.4 ms and 705 a second, against 11.7 and 184.
 
 The directory remains the way to narrow by a second label, or in a cluster that exists. The two could be combined.
@@ -49,9 +49,9 @@ two commits, and not only two placements, and we did not find which part is due 
 
 ## The rules, and what each prevents
 
-- **Only spelt-out values narrow.** `device=""` and `device=~"a|"` pick series without the label, which lie anywhere. The pattern is read as text and never compiled, so a root needs no memory for it. A random test holds that reading against `regexp`.
-- **The label is in the disk's identity and in the handshake.** There it is part of the cluster's name. As a field of its own, the last release would have ignored it, and a root with a newer file would have asked one shard of an unsharded cluster.
+- **Only spelt-out values narrow.** `device=""` and `device=~"a|"` pick series without the label, which lie anywhere. The pattern is read as text and never compiled, so a root needs no memory for it. A random test compares that reading with `regexp`.
+- **The label is in the disk's identity and in the handshake.** In the handshake it is part of the cluster's name. The second release would have ignored a field of its own, and a root with a newer file would have asked one shard of an unsharded cluster.
 - **Up to 32 shards, the root reads storage itself.** That saves two hops. A leaf's job takes 320 KiB for each shard and selector of a PromQL query, so above a sixteenth of its memory the root goes to the leaves instead.
 - **Admission still samples one shard.** A large result on a few shards can now pass for small. All that it gains is an earlier start, so we left that.
 
-A test sends the same random selectors, queries, deletions and replacements to a cluster with the label and one without, while nodes of the first are killed and frozen, and wants the same bytes. With `device=""` taken for a value, it fails.
+A test sends the same random selectors, queries, deletions and replacements to a cluster with the label and one without, while nodes of the first are killed and frozen, and wants the same bytes. We checked that it fails if `device=""` is taken for a value.

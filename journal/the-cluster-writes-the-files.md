@@ -1,6 +1,6 @@
 # The cluster writes the files
 
-The real night, 42 billion samples, took 169 s through one root, whose machine's link was full. Eight roots took 32 s, but needed a plan that took 11 more, eight client machines and the user's own scripts,
+[The real night](the-real-night.md), 42 billion samples, took 169 s through one root, whose machine's link was full. Eight roots took 32 s, but needed a plan that took 11 more, eight client machines and the user's own scripts,
 and the files then had to be copied to where planners read them. Meanwhile 440 query servers only relayed. So the servers now write the files to object storage, and the client only drives.
 [One record owns a prefix](one-record-owns-a-prefix.md) is about publishing them.
 
@@ -51,7 +51,7 @@ A profile of 863 million samples, without TLS to the store: 13.8 ns a sample, fo
 A range is not free. From 4 ranges to 128, the storage nodes' CPU rose from 12 ns a sample to 41, which is about 2 ms for each scan, and a worker spent about 60 ms on each task's buffers and start.
 At that rate the 256 ranges of the full tree cost 800 core-seconds, about as much as the workers' own work. So there are only four for each task that runs at once.
 
-But with four equal ranges, one that has to begin again adds a whole wave. So they taper, as 6, 5, 3 and 2. In the simulation, with eight workers and no spare, one of which vanishes a third of the way in:
+But with four equal ranges, one that has to begin again adds a whole wave. So they taper: the four waves have sizes of 6, 5, 3 and 2. In the simulation, with eight workers and no spare, one of which vanishes a third of the way in:
 
 | Ranges | The job takes longer by |
 |---|---|

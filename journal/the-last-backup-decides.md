@@ -12,12 +12,12 @@ The deleted reading came back either way. The page's test had only ever added sa
 | Merge all backups by key | Right, but a year's archive is 400 open readers, and it needs the rule below for absences anyway. |
 | **Skip what a later backup covers** | Chosen. It sends less, deletes nothing, and costs a selector match for each series and overlapping backup. |
 
-A backup is a statement about a region: its selectors, keys and times held exactly these samples when it began. So the manifest is enough to sieve an earlier backup, and files are still read one at a time.
+A backup is a statement about a region: its selectors, keys and times held exactly these samples when it began. So its manifest is enough to tell which samples of an earlier backup to skip, and files are still read one at a time.
 
 **What the manifest lacked.**
 
 - `began` is in whole seconds, and a script makes two backups within one. `began_ms` is a new field, since `jq`'s `fromdate` refuses fractions.
-- A backup of all time does not cover what had expired. Its oldest sample cannot tell expiry from a deletion of the oldest day, so `whole_from_ms` records the last cutoff that the export met.
+- A backup of all time does not cover what had expired. Its oldest sample does not show whether the day before had expired or been deleted, so `whole_from_ms` records the last cutoff that the export met.
   For a manifest without it we take the oldest sample, plus a day for each midnight of the run, plus one. That errs towards keeping samples.
 
 **Where the region is in doubt,** the later backup is read beside the earlier one, in one pass. It may hold samples of a day that expired while it ran, and those win.

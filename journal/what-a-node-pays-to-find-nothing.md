@@ -7,7 +7,7 @@ before it has read anything, with caches that other processes have just emptied.
 
 Profiles of all 240 storage nodes of 80 shards, merged, showed 52.8 s of CPU for 1,800 queries, against the first release's 37.1. System calls were the same. The difference:
 
-| Seconds, overlapping | First release | Then |
+| CPU seconds; the rows overlap | First release | Before this change |
 |---|---|---|
 | Decoding the request | 2.4 | 8.8 |
 | Growing the goroutine's stack | 2.6 | 5.2 |
@@ -31,7 +31,7 @@ Half of all bytes allocated were two objects: a selection with two bitmaps of 4 
 The last is in commit cc2f75e, and was taken out. It saves 4%, which is within these runs' spread, for 120 lines that [declare each field twice](requests-that-can-grow.md) again.
 We had blamed CBOR most. But much of its time in the profile was the stack growing under its deep calls.
 
-Generated series leave the stores empty, which flatters the third change. With 55,000 stored series on the same 44 shards, a query takes 32.9 ms of CPU (32.2 to 32.9), and the first release 40.3 (40.0 to 41.3).
+Generated series leave the stores empty, which flatters the change that skips an empty store. With 55,000 stored series on the same 44 shards, a query takes 32.9 ms of CPU (32.2 to 32.9), and on the first release 40.3 (40.0 to 41.3).
 
 ## On the full tree
 

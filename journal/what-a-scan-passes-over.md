@@ -12,7 +12,7 @@ Three costs grew with things that a query did not ask for. The figures are of th
 
 ## Deletions
 
-Every tombstone's selector was tried on every series. Now each selector is filed under one value that it requires, the one that the fewest others share. A reader builds that index after its 16th series.
+Every tombstone's selector was tried on every series. Now each selector is filed under a label value that it requires, and is tried only on series with that value. We pick the value that the fewest other selectors share. A reader builds that index after its 16th series.
 Resolving each deletion to series' numbers when it is applied would be quicker to read. But applying would then read the table, and a bitmap for each tombstone has no small bound.
 A selector that requires no value, such as `{id=~".*7"}`, is still tried on every series.
 
@@ -23,19 +23,19 @@ The table lists every series that has a sample on any day, and a scan looked for
 | Option | Why not |
 |---|---|
 | Walk the segments, and look the keys up by number | A random read for each series. |
-| Store each segment's set of numbers | It needs memory on every node, and the last release's segments have none. |
+| Store each segment's set of numbers | It needs memory on every node, and the second release's segments have none. |
 | A table for each day, as in Prometheus | That writes every key every day, which [the table of series](a-table-of-series.md) was built to avoid. |
-| **Collect the numbers from the pages, during the scan** | Chosen. |
+| **During the scan, collect from the segments' pages the numbers of the series that they hold** | Chosen. |
 
 The collecting advances by a page for every four series that were looked for in vain. So a scan of few series, or of a table without ended ones, pays nothing.
 The goal was 1.3 times, and was missed. Ended and live series share blocks of keys, so every block is still read and split into rows, at about 30 ns for each ended series.
-With real processes, 100,000 live series took 140 ms against 93 (medians of 15), and their label names 3.1 ms against 2.2.
+With real processes, 100,000 live series took 140 ms with the ended ones and 93 without (medians of 15), and their label names 3.1 and 2.2 ms.
 That shows only where series have few samples. Avoiding it would take separate table files for ended series.
 
 ## Lists of labels
 
 A list must hold only what has a sample in the range, so it read every series. Postings alone would be quick, but would list what was deleted or has ended.
-Now the postings pick the series with a name or value that the list lacks, and the scan checks those. A group's postings are evaluated again once it has given more useless series than that costs.
-The newest series have no postings. They are numbered by their metric and label names, and one useless series rules out all with its number.
+Now the postings pick the series with a name or value that the list lacks, and the scan checks those. As the list grows, more of the picked series add nothing to it. Once they have cost more than a fresh look at their group's postings would, the scan takes that look.
+The newest series have no postings. They are grouped by their metric and label names, and one that adds nothing rules out all of its group.
 
 The cost is still a few reads for each group of up to 32,768 series, or about 1 ns a series where it was 700. A name whose series have all ended costs a look at each of them.

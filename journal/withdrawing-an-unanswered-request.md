@@ -3,13 +3,13 @@
 `sluice delete` with two servers: the first was frozen behind a relay that hid the client's hang-up. After a minute the command went through the second, and exited 0. The operator wrote
 the right values, the first server thawed, and its copy deleted them. `import` and `import --replace` could undo a correction in the same way. The manual only warned of it.
 
-Inside the cluster a late copy is [harmless](a-retry-behind-a-deletion.md), since a call names the last edit that its sender knew. But a server that thaws has not made its call yet. It asks for the last edit now, and passes.
+Inside the cluster a late copy is [harmless](a-retry-behind-a-deletion.md), since a call names the last edit that its sender knew. But a server that thaws has not made its call yet. It asks for the last edit only now, and so passes that check.
 
 | Option | Verdict |
 |---|---|
-| Exit 1 after any attempt without an answer | Right, and ten lines. But a root that dies during a five-hour import would end it, and today it does not. |
+| Exit 1 after any attempt without an answer | Right, and ten lines. But a root that dies during a five-hour import would end it, which it did not before. |
 | A deadline in the request, which the client waits out | A clock would decide an answer, and a paused virtual machine stops its clocks. |
-| The client names every shard's last edit | Exact. But it needs a moment without an edit on any of 800 shards, and the requests of one `import --replace` are edits to each other. |
+| The client names every shard's last edit | Exact. But it needs a moment without an edit on any of 800 shards, and each request of an `import --replace` is an edit that would make its other requests stale. |
 | Record the abandoned attempt in every shard's log | Exact even while the server stays frozen. A call carries hundreds of requests, so it would have to name them all, and every store would need a table with a rule for forgetting. |
 | **Send the body only when the server asks, and withdraw an attempt whose body has left** | Kept. |
 
@@ -19,8 +19,8 @@ Otherwise the client asks any server to withdraw the attempt's ID, and that serv
 
 Three details came from working through schedules:
 
-- **Withdraw first, and then send again.** In the other order, a late deletion could learn of its twin, make its call, and only then be withdrawn. That call would pass the leader's check whenever it arrived.
-- **A closed port is not a death.** A server that shuts down closes its port five seconds before its last requests end, and a firewall can refuse connections too. So it counts only if the client also saw its connection closed, and not merely silent.
+- **Withdraw first, and then send again.** In the other order, the first copy of a deletion could learn that the second is now the last edit, make its call, and only then be withdrawn. That call would pass the leader's check whenever it arrived.
+- **A closed port is not a death.** A server that shuts down closes its port five seconds before its last requests end, and a firewall can refuse connections too. So a closed port counts only if the client also saw its connection closed, and not merely silent.
 - **A 502, 503 or 504 is an answer only if a query server gave it.** A proxy's says nothing about what the server holds.
 
 The price: if one server dies in a request while any other query server is frozen, the command exits 1 although it could have gone on.
