@@ -65,7 +65,7 @@ Our first measure of a slow task was samples a second. Four ranges of equal work
 
 ## On many machines
 
-The full tree with mutual TLS and generated series, on 18 virtual machines of 4 cores, with SeaweedFS on nine more. The night has 43.2 billion samples. Each row is one run, and all had the same trailer.
+The full tree with mutual TLS and generated series, on 18 virtual machines of 4 cores, with SeaweedFS on nine more. The night has 43.2 billion samples. Each row is one run, and all had the trailer that `sluice reference` computes.
 
 | Tasks at once | Ranges | Reads | Time |
 |---|---|---|---|
