@@ -51,8 +51,8 @@ The full tree on six virtual machines of 8 cores, with TLS and five roots, took 
 | Five exports, a machine cut off | 1.8 s at three roots, **10 s** at the other two |
 
 In the last row all 133 shards had a new leader within a second. One of the two roots was on a machine that had no processor to spare, and its backlog grew to 22 s.
-The other's stall ended when its silent links were closed. One cause of that was found and removed, and the stall stayed: the limiter of probes kept turns that had been given up, so a probe could wait 9 s.
-1,500 simulated cuts, with a real coordinator and replicas, did not show it. The next place to look is the root's memory for calls, which exports share.
+The other's stall ended when its silent links were closed. Four cuts beside an export in network namespaces, and 1,500 simulated ones, did not show it.
+Reading found [two causes](a-relay-to-a-dead-leader.md#two-more-ways-to-wait-for-a-dead-link) that fit. The first was already removed in that run, and the second after it.
 With the exports, a slow disk and a slow link also moved all 133 leaders, but those runs began with a backlog, so they give no figure.
 
 ## Wrong guesses

@@ -171,6 +171,7 @@ func (c *call) adopt(replica int, reply wire.WriteReply, old route) bool {
 	case replica == old.replica && !old.isRelayed(): // the call is on its way there already
 		return false
 	case reply.Outcome == wire.Leading && (!old.isKnown() || reply.Term > old.term):
+	case reply.Outcome == wire.Leading && old.isRelayed() && reply.Term == old.term: // the relay may be what has failed
 	case c.isSilent(reply.Leader) && (!old.isKnown() || c.isSilent(old.replica)):
 		found.relayUntil = time.Now().Add(relayFor)
 	default:

@@ -5,6 +5,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 func TestCallsThatWereBrieflyOverduePutOffNoLaterProbe(t *testing.T) {
@@ -26,6 +29,24 @@ func TestCallsThatWereBrieflyOverduePutOffNoLaterProbe(t *testing.T) {
 		began := time.Now()
 		f.mustSave(one(keyOf(1), 2, 1))
 		if took := time.Since(began); took > time.Second {
+			t.Errorf("the write took %v", took)
+		}
+	})
+}
+
+// A leader that was slow to answer for a moment is reached through a follower. Then that follower is cut off.
+func TestLeavesARelayThatIsCutOffForALeaderThatAnswersAgain(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.mustSave(one(keyOf(1), 1, 1))
+		f.change(0, func(s *fakeShard) { s.frozen[0], s.frozen[2] = true, true })
+		f.mustSave(one(keyOf(1), 2, 1))
+		if route := f.queues[wire.Samples][0].shard.route; !route.isRelayed() || route.replica != 1 {
+			t.Fatalf("the route is %+v", route)
+		}
+		f.change(0, func(s *fakeShard) { s.frozen, s.cutOff[1] = [topology.Replicas]bool{}, true })
+		began := time.Now()
+		f.mustSave(one(keyOf(1), 3, 1))
+		if took := time.Since(began); took > minOverdue+maxPause {
 			t.Errorf("the write took %v", took)
 		}
 	})
