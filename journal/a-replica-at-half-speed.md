@@ -28,7 +28,9 @@ Neither is enough alone. With exact periods but long frames, the parent must sti
 We first assumed that it would be as large as the last one. But frames double while a window grows, so healthy nodes seemed to halve their speed, and a healthy export took 1.16. The parent now allows for a frame of twice the size.
 With short frames but fixed periods, a period holds one frame or two, and the worst run took 1.79.
 
-The pump reads the clock at every eighth record.
+The pump reads the clock at every eighth record. We timed real exports before and after, in turn, four times each, on a virtual machine of 8 cores with generated series and `--format none`.
+A million series of a day took 2.54 to 2.97 s before and 2.59 to 3.06 after, and six million of ten minutes 3.69 to 4.11 and 3.50 to 4.16.
+The first median rose from 2.67 to 2.93 s, but so did the CPU time of the client, whose code is the same. These runs cannot show a change of under a tenth.
 
 ## What remains
 
