@@ -38,6 +38,7 @@ type conditions struct {
 type group struct {
 	place
 	segments []*segmentFile // those that no job has, the smallest first
+	byAge    []*segmentFile // all, the oldest first
 	// below counts the samples in the shorter periods within this one.
 	below int64
 }
@@ -67,6 +68,7 @@ func newLayout(c *contents, now conditions) *layout {
 		if groups[at] == nil {
 			groups[at] = &group{place: at}
 		}
+		groups[at].byAge = append(groups[at].byAge, f)
 		if f.available() {
 			groups[at].segments = append(groups[at].segments, f)
 		}
@@ -77,7 +79,7 @@ func newLayout(c *contents, now conditions) *layout {
 	}
 	l.groups = slices.SortedFunc(maps.Values(groups), comparePlaces)
 	for _, g := range l.groups {
-		slices.SortStableFunc(g.segments, func(a, b *segmentFile) int { return cmp.Compare(a.Samples, b.Samples) })
+		slices.SortStableFunc(g.segments, bySamples)
 		for level := g.level + 1; level <= topLevel; level++ {
 			for _, h := range slices.Compact([]half{{}, g.half}) {
 				if above := groups[place{g.within(level), h}]; above != nil {
@@ -121,9 +123,11 @@ func (l *layout) upkeep(yield func(job) bool) {
 		return
 	}
 	for _, g := range l.groups {
-		segments := g.segments
+		// A merge that left out a segment in the middle of a day would make fragments
+		// that reach around those of that one. A scan must decode all such, even for a digest.
+		segments := g.byAge
 		if g.level > 0 {
-			segments = where(segments, func(f *segmentFile) bool { return f.Size <= l.longBytes()/fanIn })
+			segments = where(g.segments, func(f *segmentFile) bool { return f.Size <= l.longBytes()/fanIn })
 		}
 		if !l.offer(yield, merge, similar(segments)) {
 			return

@@ -159,6 +159,29 @@ func TestAYearOfWrites(t *testing.T) {
 	})
 }
 
+// A digest of fragments that follow one another needs no chunk.
+func TestTheSegmentsOfTheCurrentDayDoNotOverlap(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		m := newMeters(t, 3, chunk.WindowStart(time.Now().UnixMilli()), Options{})
+		random := rand.New(rand.NewPCG(1, 2))
+		for from, minutes := 0, 0; from < dayMinutes-60; from += minutes {
+			minutes = 1 + random.IntN(60)
+			m.save(m.run(0, from, minutes), m.run(1, from, minutes), m.run(2, from, minutes))
+			flush(t, m.store)
+			segments := m.store.view.Load().Segments
+			if len(segments) > dayParts {
+				t.Fatalf("after minute %d, the day has %d segments", from, len(segments))
+			}
+			for i, f := range segments[1:] {
+				if before := segments[i].Times; before.End >= f.Times.Start {
+					t.Fatalf("after minute %d, a segment of %v follows one of %v", from, f.Times, before)
+				}
+			}
+		}
+	})
+}
+
 func TestARestoreEndsInASegmentForEachDay(t *testing.T) {
 	large(t)
 	t.Parallel()

@@ -289,6 +289,37 @@ func TestAColdScatteredScanAnnouncesItsReads(t *testing.T) {
 	})
 }
 
+// Fragments interleave in the stores of earlier releases, and where samples came late.
+func TestAColdScanOfDigestsAnnouncesTheChunksOfFragmentsThatInterleave(t *testing.T) {
+	large(t)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const count = 20_000
+		mem := vfs.NewMem()
+		s := newStore(t, Options{FS: mem})
+		for first := range int64(2) {
+			items, samples := make([]write, count), evenly(first, 2, 300, 0)
+			for i := range samples.Values {
+				samples.Values[i] = math.Sin(float64(i)) // which compresses badly, so that the chunks lie far apart
+			}
+			for i := range items {
+				items[i] = write{numbered(i), samples}
+			}
+			for part := range slices.Chunk(items, 100) {
+				must(put(s, part...))
+			}
+			flush(t, s)
+		}
+		check(t, s.Close())
+		slow := &slowDisk{FS: mem}
+		s = openStore(t, Options{FS: slow})
+		records := must(drain(s.Scan(stream.Request{End: day, Content: stream.Digests}, filterFor(`{id=~".*0"}`))))
+		if segments := len(s.view.Load().Segments); segments != 2 || len(records) != count/10 || slow.waits > len(records) {
+			t.Errorf("%d series in %d segments took %d reads that were not announced", len(records), segments, slow.waits)
+		}
+	})
+}
+
 func TestShuffledWritesToAColdDiskAnnounceTheirReads(t *testing.T) {
 	large(t)
 	t.Parallel()

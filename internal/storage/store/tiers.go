@@ -1,6 +1,10 @@
 package store
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 const (
 	// fanIn is how many files of a size wait to be merged. Fewer would write
@@ -11,28 +15,62 @@ const (
 	dayParts = 5
 )
 
-// similar returns as many of the smallest segments as are worth merging: those in which the
-// largest is not most of the work. The segments must be in order of their samples.
+// similar returns the longest run of neighbours that is worth merging: one in which the largest is not most of the work.
 func similar(segments []*segmentFile) (chosen []*segmentFile) {
-	var smaller int64
-	for i, f := range segments {
-		if i+1 >= fanIn && smaller >= 2*f.Samples {
-			chosen = segments[:i+1]
+	for first := range segments {
+		var sum, largest int64
+		for i, f := range segments[first:] {
+			if !f.available() {
+				break
+			}
+			sum, largest = sum+f.Samples, max(largest, f.Samples)
+			if i+1 >= fanIn && i+1 > len(chosen) && sum >= 3*largest {
+				chosen = segments[first:][:i+1]
+			}
 		}
-		smaller += f.Samples
 	}
-	// If a day has hundreds of small seals, holding it to dayParts would rewrite each sample dozens of times.
-	if chosen != nil || len(segments) <= dayParts || smaller > 200*segments[1].Samples {
+	if chosen != nil || !hasTooManyParts(segments) {
 		return chosen
 	}
-	n := 2
-	for smaller = segments[0].Samples + segments[1].Samples; n < len(segments) && smaller >= segments[n].Samples; n++ {
-		smaller += segments[n].Samples
-	}
-	return segments[:n]
+	return cheapestRun(segments)
 }
 
-// allButAFewSamples is similar for a finished day, which is left in parts only by a few late samples.
+func hasTooManyParts(segments []*segmentFile) bool {
+	idle := where(segments, func(f *segmentFile) bool { return f.available() })
+	slices.SortFunc(idle, bySamples)
+	// If a day has hundreds of small seals, holding it to dayParts would rewrite each sample dozens of times.
+	return len(idle) > dayParts && samplesOf(idle) <= 200*idle[1].Samples
+}
+
+// cheapestRun returns the smallest pair of neighbours, and with it each next one that is no larger than the run so far.
+func cheapestRun(segments []*segmentFile) []*segmentFile {
+	var first, end int
+	sum := int64(math.MaxInt64)
+	for i := 1; i < len(segments); i++ {
+		if a, b := segments[i-1], segments[i]; a.available() && b.available() && a.Samples+b.Samples < sum {
+			first, end, sum = i-1, i+1, a.Samples+b.Samples
+		}
+	}
+	joins := func(i int) bool {
+		return 0 <= i && i < len(segments) && segments[i].available() && segments[i].Samples <= sum
+	}
+	for first < end {
+		switch {
+		case joins(end):
+			sum, end = sum+segments[end].Samples, end+1
+		case joins(first - 1):
+			sum, first = sum+segments[first-1].Samples, first-1
+		default:
+			return segments[first:end]
+		}
+	}
+	return nil
+}
+
+func bySamples(a, b *segmentFile) int { return cmp.Compare(a.Samples, b.Samples) }
+
+// allButAFewSamples returns what to merge of a finished day, which is left in parts only by a few late samples.
+// The segments must be in order of their samples.
 func allButAFewSamples(segments []*segmentFile) (chosen []*segmentFile) {
 	var smaller int64
 	for i, f := range segments {

@@ -26,6 +26,7 @@ type walk struct {
 	batches [3]rowBatch
 	warmed  int // of ahead
 	passed  int // the series so far
+	recodes int // the reader's, at the last batch
 	// coldBatches is how many more batches are prefetched. Prefetched reads never wait,
 	// so only by stopping can the walk find out whether the disk is still cold.
 	coldBatches int
@@ -47,6 +48,10 @@ const (
 
 // maxFlushes bounds the threads that ask the kernel on behalf of one walk.
 const maxFlushes = 4
+
+// announcedPerWait is about how many chunks can be announced in the time that one read waits for the disk.
+// If more than one series in so many needs its chunks for a digest, those of all are announced.
+const announcedPerWait = 16
 
 // maxColdBatches is how long a walk trusts that the disk is cold.
 const maxColdBatches = 32
@@ -94,6 +99,7 @@ func (w *walk) lookAhead() error {
 			return err
 		}
 	}
+	w.reader.cursors.Announced = len(first.rows) > 0
 	var err error
 	if len(first.rows) == 0 && len(w.reader.large) > 0 {
 		err = w.fill(first, min(w.passed/2, head.WarmSeries)) // many scans are closed after a few series
@@ -116,17 +122,37 @@ func (w *walk) prefetch(second, third *rowBatch) error {
 	if err := w.fill(third, min(batchSeries, 1+batchReads/len(r.segments))); err != nil {
 		return err
 	}
-	return w.ask(r.segments, third.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
+	err := w.ask(r.segments, third.rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
 		return c.PrefetchPage(p, r.span.Start)
 	})
+	if err != nil || len(third.rows) < batchSeries/2 { // a short batch is the last, or has series far apart
+		return err
+	}
+	return w.prefetchDirectories()
+}
+
+func (w *walk) prefetchDirectories() error {
+	for _, f := range w.reader.segments {
+		if f.cursor == nil {
+			continue
+		}
+		prefetcher := tree.Prefetcher{File: f.disk}
+		if err := f.cursor.PrefetchDirectory(&prefetcher); err != nil {
+			return err
+		}
+		w.flush(f.handle, prefetcher)
+	}
+	return nil
 }
 
 func (w *walk) prefetchChunks(rows []table.Row) error {
 	r := w.reader
+	recodes := r.union.Recodes - w.recodes
+	w.recodes = r.union.Recodes
 	switch {
 	case len(rows) == 0:
 		return nil
-	case w.chunks:
+	case w.chunks, w.cuts && recodes*announcedPerWait > len(rows):
 		limit := prefetchBytes / int64(len(rows)*len(r.segments))
 		return w.ask(r.segments, rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
 			return c.PrefetchChunks(p, r.span, limit)

@@ -123,6 +123,7 @@ func (u *Union) earliest() (index int, rival int64) {
 }
 
 func (u *Union) recode(start, end int64, form Form) (Piece, error) {
+	u.Recodes++
 	s, err := u.Samples(start, end)
 	if err != nil || s.Len() == 0 {
 		return Piece{Last: true}, err

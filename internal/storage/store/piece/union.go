@@ -27,6 +27,9 @@ type Codec struct {
 // A Union reads one series from several layers. Where two hold a sample for the
 // same time, the later layer's counts. The zero value has no layers.
 type Union struct {
+	// Recodes counts the pieces for which all fragments had to be decoded, as when those interleave.
+	Recodes int
+
 	current []Layer
 
 	codec         Codec

@@ -28,6 +28,7 @@ type Cursor struct {
 	onPage, past bool
 	block        tree.Block
 	bound        bound
+	announced    int64 // the ordinal of the page at the last PrefetchDirectory
 
 	key     series.Key
 	number  uint64
@@ -216,6 +217,21 @@ func (c *Cursor) PrefetchPage(p *tree.Prefetcher, t int64) error {
 		p.Add(tree.ReadBlock(c.directory.Value()))
 	}
 	return nil
+}
+
+// maxDirectoryAhead is in leaves. It keeps a scan of few series, far apart, from fetching the whole directory.
+const maxDirectoryAhead = 32
+
+// PrefetchDirectory follows a batch of calls of PrefetchPage. It asks for the part
+// of the directory that the next two will need, if they go as far as this one did.
+func (c *Cursor) PrefetchDirectory(p *tree.Prefetcher) error {
+	if c.buffers == nil || !c.directory.Valid() {
+		return nil
+	}
+	at := c.directory.Ordinal()
+	stride := at - c.announced
+	c.announced = at
+	return c.directory.PrefetchLeaves(p, at, at+2*stride, maxDirectoryAhead)
 }
 
 // PrefetchChunks asks for the series' chunks in span, up to about so many bytes.

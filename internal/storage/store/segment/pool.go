@@ -17,6 +17,9 @@ const keptBoundBytes = 256
 // A Pool bounds the memory of the cursors of one goroutine, however many segments they read.
 // Once it is used up, a cursor that moves takes its buffers from another.
 type Pool struct {
+	// Announced says that what the cursors are about to read has been prefetched.
+	Announced bool
+
 	limit, bytes int
 	holders      []*Cursor
 	probe        bound
@@ -41,6 +44,8 @@ func (p *Pool) Cursor(f *File, readAhead int64) *Cursor {
 		pages: tree.NewReader(f.Disk, nil, readAhead/4), chunks: tree.NewReader(f.Disk, f.Bulk, readAhead*3/4),
 	}
 	c.pages.CountWith(&p.slowPages)
+	c.pages.Follow(&p.Announced)
+	c.chunks.Follow(&p.Announced)
 	return c
 }
 

@@ -78,6 +78,20 @@ func (c *Cursor) Locate(ordinal int64) (Block, error) {
 	return c.path[1].childBlock(c.path[1].childFor(ordinal)), nil
 }
 
+// PrefetchLeaves asks for the leaves with the entries from first up to end, but at most so many.
+// It does not move c.
+func (c *Cursor) PrefetchLeaves(p *Prefetcher, first, end int64, most int) error {
+	for ; first < min(end, c.root.Entries) && most > 0 && len(c.path) > 1; most-- {
+		leaf, err := c.Locate(first)
+		if err != nil {
+			return err
+		}
+		p.Add(leaf)
+		first = c.path[1].childFirst(c.path[1].childFor(first) + 1)
+	}
+	return nil
+}
+
 // reach loads the page of the given level that holds ordinal.
 func (c *Cursor) reach(target int, ordinal int64) error {
 	level := target

@@ -23,6 +23,7 @@ type Reader struct {
 	ahead, maxAhead int64
 	slowReads       int  // in a row
 	shared          *int // counts them in its place, if it is set
+	announced       *bool
 }
 
 // NewReader returns a reader that holds at most maxAhead bytes. Reads of that
@@ -37,6 +38,12 @@ func (r *Reader) Cold() bool { return *r.slow() >= 2 }
 
 // CountWith has r count its slow reads together with other readers, none of which may read often enough to tell.
 func (r *Reader) CountWith(slowReads *int) { r.shared = slowReads }
+
+// Follow names a flag which says that r's blocks have been given to a Prefetcher. While it is set, r reads ahead
+// only from bulk. Any other read beyond those blocks would wait for the disk.
+func (r *Reader) Follow(announced *bool) { r.announced = announced }
+
+func (r *Reader) isBulk(size int64) bool { return size == r.maxAhead && r.bulk != nil }
 
 func (r *Reader) slow() *int { return cmp.Or(r.shared, &r.slowReads) }
 
@@ -54,7 +61,7 @@ func (r *Reader) Read(b Block, buf []byte) (_ []byte, err error) {
 	r.end = b.Offset + size
 	if at < 0 || at > int64(len(r.buf))-size {
 		ahead := min(r.ahead, r.file.Size-b.Offset)
-		if ahead <= 2*size {
+		if ahead <= 2*size || r.announced != nil && *r.announced && !r.isBulk(ahead) {
 			if buf, err = r.fetch(buf, b.Offset, size); err != nil {
 				return nil, err
 			}
@@ -74,7 +81,7 @@ func (r *Reader) Read(b Block, buf []byte) (_ []byte, err error) {
 }
 
 func (r *Reader) fetch(buf []byte, offset, size int64) ([]byte, error) {
-	if size == r.maxAhead && r.bulk != nil {
+	if r.isBulk(size) {
 		*r.slow() = 0
 		return r.bulk.Fetch(buf, offset, int(size))
 	}
