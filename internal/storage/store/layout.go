@@ -122,6 +122,11 @@ func (l *layout) upkeep(yield func(job) bool) {
 		!yield(job{kind: mergeTables, tables: tables}) {
 		return
 	}
+	l.merges(yield)
+}
+
+// merges yields those of similar segments.
+func (l *layout) merges(yield func(job) bool) {
 	for _, g := range l.groups {
 		// A merge that left out a segment in the middle of a day would make fragments
 		// that reach around those of that one. A scan must decode all such, even for a digest.
@@ -133,6 +138,14 @@ func (l *layout) upkeep(yield func(job) bool) {
 			return
 		}
 	}
+}
+
+// isMerging reports whether a merge is due, or a job has a segment.
+func (l *layout) isMerging() bool {
+	for range l.merges {
+		return true
+	}
+	return slices.ContainsFunc(l.Segments, func(f *segmentFile) bool { return f.busy })
 }
 
 // rewrites yields the jobs that may take long and that no write depends on, the most urgent first.
@@ -214,7 +227,8 @@ func (l *layout) purges(yield func(job) bool) bool {
 
 // splits moves the samples of long periods to shorter ones.
 func (l *layout) splits(yield func(job) bool) bool {
-	if !l.mayDivide {
+	// Each split leaves small segments. If it outran their merges, they would add up on the disk.
+	if !l.mayDivide || !l.scattered && l.isMerging() {
 		return true
 	}
 	// What moves down from a longer period should be there before a shorter one moves on.
