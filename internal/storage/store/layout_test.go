@@ -165,10 +165,11 @@ func TestTheSegmentsOfTheCurrentDayDoNotOverlap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMeters(t, 3, chunk.WindowStart(time.Now().UnixMilli()), Options{})
 		random := rand.New(rand.NewPCG(1, 2))
-		for from, minutes := 0, 0; from < dayMinutes-60; from += minutes {
-			minutes = 1 + random.IntN(60)
+		for from := 0; from < dayMinutes-60; {
+			minutes := 1 + random.IntN(60)
 			m.save(m.run(0, from, minutes), m.run(1, from, minutes), m.run(2, from, minutes))
 			flush(t, m.store)
+			from += minutes
 			segments := m.store.view.Load().Segments
 			if len(segments) > dayParts {
 				t.Fatalf("after minute %d, the day has %d segments", from, len(segments))
