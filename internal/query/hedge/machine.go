@@ -53,6 +53,8 @@ const (
 	// However short the patience, a silent replica gets minSilentWait, and a stuck one minStuckWait.
 	minSilentWait = time.Second
 	minStuckWait  = time.Minute
+	// maxBreaks is how often work that ends in a failure renews the patience, since the query may be the cause.
+	maxBreaks = 8
 )
 
 // Config describes one input.
@@ -90,7 +92,10 @@ type Machine struct {
 
 // A wait is what a Machine remembers from running dry to the next delivery.
 type wait struct {
+	// began moves on while a node works, until maxBreaks failures have come after work.
 	began, lastEvent time.Time
+	worked           bool // since the last failure
+	breaks           int
 	racedStuck       bool
 	// tried lists this round's nodes. Once all have failed, a new round starts at retryAt.
 	tried    []*topology.Node
@@ -161,6 +166,9 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	if m.wait.failures == nil {
 		m.wait.failures = make(map[*topology.Node]*fault.Error)
 	}
+	if m.wait.worked {
+		m.wait.worked, m.wait.breaks = false, m.wait.breaks+1
+	}
 	m.wait.failures[node] = err
 	m.wait.tried = append(m.wait.tried, node)
 	nodesFault := err.Code == fault.Unavailable || err.Code == fault.Internal && m.Route.Tier == 0
@@ -193,6 +201,9 @@ func (m *Machine) Tick(now time.Time, primary, spare Signs) (Action, error) {
 	m.countWaiting(now)
 	if m.state == Retrying {
 		return "", m.replacePrimary(now)
+	}
+	if (primary.Worked || m.spare.node != nil && spare.Worked) && m.wait.breaks < maxBreaks {
+		m.wait.began, m.wait.worked = now, true
 	}
 	switch {
 	case primary.Worked: // its work cannot be measured, and a spare would have to do it all again

@@ -40,6 +40,9 @@ type schedule struct {
 	workers  []*workerState
 	lanes    []*laneSchedule // that are not done
 	running  []*attempt
+	// heard is the last sign of life in an attempt that then failed.
+	heard    time.Time
+	recalled bool // since the last win
 	// These describe the attempts that have won.
 	durations []time.Duration
 	rates     []float64
@@ -227,6 +230,7 @@ func (s *schedule) won(a *attempt, laneDone bool, now time.Time) (losers []*atte
 		}
 	}
 	*a.worker, a.lane.breaks = workerState{Worker: a.worker.Worker}, 0
+	s.recalled = false
 	if a.written.Samples > 0 {
 		s.durations, s.rates = append(s.durations, now.Sub(a.began)), append(s.rates, a.rate(now))
 	}
@@ -254,15 +258,35 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 	if w.failing.IsZero() {
 		w.failing = now
 	}
+	if failure.Code == fault.MemoryBudget && patience > 0 {
+		s.heard = now
+	} else if a.heard.After(a.began) && a.heard.After(s.heard) {
+		s.heard = a.heard
+	}
 	a.restWorker(now)
 	w.retired = now.Sub(w.failing) >= patience
 	switch {
 	case a.lane.breaks >= maxBreaks:
 		return fmt.Errorf("%w (gave up after %d attempts at one file)", err, maxBreaks)
 	case !slices.ContainsFunc(s.workers, func(w *workerState) bool { return !w.retired }) && len(s.running) == 0:
-		return fmt.Errorf("%w (gave up on all %d servers)", err, len(s.workers))
+		if failure.Code != fault.Unavailable || !s.recall() {
+			return fmt.Errorf("%w (gave up on all %d servers)", err, len(s.workers))
+		}
 	}
 	return nil
+}
+
+// recall asks the retired workers again, with a patience that begins at the last sign of life: while one
+// worked, the others may have come back. It does so once for each win, since the job may be what makes them fail.
+func (s *schedule) recall() bool {
+	if s.recalled || s.heard.IsZero() {
+		return false
+	}
+	for _, w := range s.workers {
+		w.failing, w.retired = s.heard, false
+	}
+	s.recalled = true
+	return true
 }
 
 // restWorker keeps the worker of a failed attempt from the next. One that was silent would hold that up too.

@@ -19,6 +19,8 @@ const (
 	firstContact = 5 * time.Second
 	// budgetPatience is how long a request waits for a server to have memory for it.
 	budgetPatience = 30 * time.Minute
+	// maxBreaks is how often a broken answer renews the patience, since the request may be what breaks the servers.
+	maxBreaks = 8
 
 	minPause, maxPause = 50 * time.Millisecond, 500 * time.Millisecond
 	budgetPause        = time.Second
@@ -30,10 +32,17 @@ type attempts struct {
 	client   *Client
 	index    int
 	failures int // since the last success
-	// failing is when they began, and refused when a server last said that it lacks memory.
-	failing, refused time.Time
-	notified         time.Time
+	// Of those, breaks had a broken answer, and the last overdue came after the patience had run out.
+	breaks, overdue int
+	// failing is when they began, and heard when a server last worked on the request or said that it lacks memory.
+	failing, heard time.Time
+	notified       time.Time
 }
+
+// A brokenAnswerError ends an attempt that its server had accepted. Until then it sent heartbeats, however long that was.
+type brokenAnswerError struct{ error }
+
+func (e brokenAnswerError) Unwrap() error { return e.error }
 
 // newAttempts starts at the offset-th server after the one that answered last.
 func (c *Client) newAttempts(offset int) *attempts {
@@ -49,7 +58,7 @@ func (a *attempts) succeeded() {
 	if a.failures > 0 {
 		a.client.preferred.Store(int64(a.index))
 	}
-	a.failures = 0
+	a.failures, a.breaks, a.overdue = 0, 0, 0
 }
 
 // failed waits until the next attempt is due, or returns the error that ends the request.
@@ -60,22 +69,28 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	failure, config, from := fault.From(err), a.client.config, a.server()
 	round := a.failures / len(config.Servers)
 	if a.failures == 0 {
-		a.failing, a.refused = time.Now(), time.Now()
+		a.failing, a.heard = time.Now(), time.Now()
 	}
-	since, patience, pause := a.refused, config.RetryFor, min(minPause<<min(round, 8), maxPause)
+	if _, broken := errors.AsType[brokenAnswerError](err); broken && failure.Code == fault.Unavailable && a.breaks < maxBreaks {
+		a.failing, a.heard, a.breaks = time.Now(), time.Now(), a.breaks+1
+	}
+	since, patience, pause := a.heard, config.RetryFor, min(minPause<<min(round, 8), maxPause)
 	switch {
 	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes:
 		return err
 	case failure.Code == fault.MemoryBudget || isQueuedWrite(err):
-		a.refused = time.Now()
+		a.heard = time.Now()
 		since, patience, pause = a.failing, budgetPatience, budgetPause+rand.N(budgetPause)
 	case failure.Code != fault.Unavailable:
 		return err
 	case !a.client.answered.Load():
 		patience = min(patience, firstContact)
 	}
-	a.index, a.failures = a.index+1, a.failures+1
-	if waited := time.Since(since); waited >= patience && a.failures >= len(config.Servers) {
+	a.index, a.failures, a.overdue = a.index+1, a.failures+1, a.overdue+1
+	// One long attempt can use up the patience, so the other servers get a last try: they may be back.
+	if waited := time.Since(since); waited < patience {
+		a.overdue = 0
+	} else if a.overdue >= len(config.Servers) {
 		return fault.New(failure.Code, "%s: %v (gave up after %v)", from, failure, waited.Round(time.Second))
 	}
 

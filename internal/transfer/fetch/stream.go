@@ -78,11 +78,15 @@ func (s *Stream) Next(ctx context.Context) (*flow.Buffer, error) {
 		if err == nil {
 			return frame, nil
 		}
+		accepted := s.response != nil
 		s.Close()
 		switch {
 		case err == io.EOF: //nolint:errorlint // only advance's own io.EOF means whole
 			s.err = err
-		case !s.followCutoff(err):
+		case s.followCutoff(err):
+		case accepted:
+			s.err = s.attempts.failed(ctx, brokenAnswerError{err})
+		default:
 			s.err = s.attempts.failed(ctx, err)
 		}
 	}

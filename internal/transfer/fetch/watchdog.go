@@ -77,13 +77,16 @@ func (w *watchdog) awaitSilence(ctx context.Context, limit time.Duration) (signs
 // The response's body reports to w.
 func (w *watchdog) send(ctx context.Context, c *Client, server string, request Request) (*http.Response, error) {
 	request.Header.Set(native.HeartbeatHeader, native.HeartbeatsInBody)
+	var processing atomic.Bool
 	trace := &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { w.signs.Add(1) },
 		// During an upgrade, servers of the release before send these instead.
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { w.signs.Add(1); return nil },
+		Got1xxResponse: func(int, textproto.MIMEHeader) error { w.signs.Add(1); processing.Store(true); return nil },
 	}
 	response, err := c.send(httptrace.WithClientTrace(ctx, trace), server, request)
-	if err != nil {
+	if err != nil && processing.Load() {
+		return nil, brokenAnswerError{err}
+	} else if err != nil {
 		return nil, err
 	}
 	response.Body = watchedBody{response.Body, w}
@@ -116,7 +119,6 @@ func readError(err error) error {
 
 // post makes one attempt at a request with heartbeats, and decodes its short answer of JSON.
 func (c *Client) post(ctx context.Context, server string, silence time.Duration, request Request, answer any) error {
-	const maxAnswer = 256 << 20
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var watchdog watchdog
@@ -126,6 +128,14 @@ func (c *Client) post(ctx context.Context, server string, silence time.Duration,
 		return err
 	}
 	defer response.Body.Close()
+	if err := decodeAnswer(response, answer); err != nil {
+		return brokenAnswerError{err}
+	}
+	return nil
+}
+
+func decodeAnswer(response *http.Response, answer any) error {
+	const maxAnswer = 256 << 20
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
 	if err != nil {
 		return connectionError(err)
