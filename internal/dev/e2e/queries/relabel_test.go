@@ -48,11 +48,18 @@ func TestCostlyRelabelsKeepToTheBudgetAndCanBeCancelled(t *testing.T) {
 				clients.Go(func() { askUntil(ctx, c.URL, query) })
 			}
 			clients.Wait()
-			began := time.Now()
+			// Processor time, unlike the clock's, does not depend on what else the machine runs.
+			const cpu = "process_cpu_seconds_total"
+			before := map[string]float64{}
+			for _, node := range c.State().Nodes {
+				before[node.Name] = c.Metric(node.Name, cpu)
+			}
 			c.RequireAlive()
 			c.AwaitIdle()
-			if took := time.Since(began); took > time.Second {
-				t.Errorf("the nodes were busy for %v after the clients had left", took)
+			for name, seconds := range before {
+				if spent := c.Metric(name, cpu) - seconds; spent > 1 {
+					t.Errorf("%s worked for %.2f s after the clients had left", name, spent)
+				}
 			}
 		})
 	}
