@@ -65,7 +65,7 @@ func (s restarter) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Path == "/api/v1/export" {
 		var empty result.State
 		first, beat = native.Preamble(native.Version), native.AppendFrame(nil, native.Heartbeat, 0, nil)
-		last = native.AppendFrame(nil, native.End, 0, []byte(empty.Trailer().Line()))
+		last = native.AppendFrame(nil, native.End, 0, empty.Trailer().Line())
 	} else {
 		beat, last = []byte(" "), []byte("{}")
 	}
