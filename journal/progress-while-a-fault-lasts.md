@@ -45,7 +45,10 @@ No schedule fails with the harmless moves alone. Each row is 300 schedules with 
 | A passing read error made a replica give up a sound entry of its log for a peer's damaged store. An entry is now read three times. | 1 of 100,000 |
 | Beside a disk that was both full and slow, a leader took back the lift of a fence after one second, for ever. Each new term's first entry had counted as progress. | 1 of 100,000 |
 
-One finding stays. If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
+Two findings stay. With three full disks, a leader that has no room for a refill keeps the lead, since no peer is fit either, and so no deletion is saved until there is space.
+It should hand over to a peer that is only full. That was the one failure of seeds 1 to 100,000 on commit 236aac1.
+
+If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
 at an entry whose term nobody knows. Nothing is deleted, and the manual says so. The move that overrides now waits until each log has caught up with its store.
 
 Nearly all of these rare ones need a read error, a mend or a refill to coincide with a second fault. A seed fixes the moves, but not the order of goroutines, so most did not come again, and were read from their traces.
@@ -54,5 +57,5 @@ Some failures were the simulation's own. It took a scrub's time from a replica w
 
 ## Keeping it cheap
 
-Each schedule leaves out about half of the new moves, so it goes deep into the rest. A schedule took 55 ms of CPU before, and takes about 110 now.
+Each schedule leaves out about half of the new moves, so it goes deep into the rest. A schedule took 55 ms of CPU before, and takes about 100 now.
 With more kinds of move, a given rare order comes less often: one mutant of the fence took 54 s to catch. So two moves aim at fences and at retries, and the mutants' test asks for them by name.
