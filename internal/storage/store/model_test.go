@@ -362,7 +362,7 @@ func (h *history) restore(r *replica) {
 	}
 }
 
-// damage flips a bit, and mends the file from a peer that is as far behind as it may be, or else from the other replica.
+// damage flips a bit, and mends the file from two peers in either order: one is as far behind as it may be, and one may be ahead.
 func (h *history) damage(r *replica) {
 	r.setFailures(0)
 	h.catchUp(r)
@@ -386,7 +386,9 @@ func (h *history) damage(r *replica) {
 			must(apply(h.laggard, h.log[h.laggard.Applied()].command))
 		}
 	}
-	check(h.t, mend(r.Store, h.laggard, peer.Store))
+	peers := []Peer{h.laggard, peer.Store}
+	h.rand.Shuffle(len(peers), reflect.Swapper(peers))
+	check(h.t, mend(r.Store, peers...))
 }
 
 // scan compares a random scan with the model. Files are sealed and merged under it.
