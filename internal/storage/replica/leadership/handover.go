@@ -138,8 +138,8 @@ func (m *Machine) maySucceed(peer int, motive motive) bool {
 		return false
 	case motive == forLeaving:
 		return true
-	case motive == forUnfitness:
-		return !p.Unfit
+	case motive == forUnfitness: // a peer that is only full can still delete, and the bench stops one that fails too
+		return !p.Unfit || m.shard.Failing && !p.Benched
 	default:
 		return !p.Unfit && !p.Benched && (motive != forBalance || peer == m.Preferred)
 	}

@@ -24,8 +24,8 @@ type Shard struct {
 	// Status, Leader and Excluded are those of its raft.Node.
 	raft.Status
 	Leader, Excluded int
-	// Unfit says that it cannot save or apply more samples.
-	Unfit bool
+	// Unfit says that it cannot save or apply more samples, and Failing that its store can apply nothing, not even a deletion.
+	Unfit, Failing bool
 	// Proposing says that writers wait for entries to be committed, and Applying that the store is at work.
 	Proposing, Applying bool
 	Peers               [raft.Size]Peer
