@@ -45,10 +45,10 @@ No schedule fails with the harmless moves alone. Each row is 300 schedules with 
 | A passing read error made a replica give up a sound entry of its log for a peer's damaged store. An entry is now read three times. | 1 of 100,000 |
 | Beside a disk that was both full and slow, a leader took back the lift of a fence after one second, for ever. Each new term's first entry had counted as progress. | 1 of 100,000 |
 
-Two findings stay. With three full disks, a leader that has no room for a refill keeps the lead, since no peer is fit either, and so no deletion is saved until there is space.
-It should hand over to a peer that is only full. That was the one failure of seeds 1 to 100,000 on commit 236aac1.
+The one failure of seeds 1 to 100,000 on commit 236aac1 was seed 92813. With three full disks, a leader that had no room for a refill kept the lead, since no peer was fit either, and so saved no deletion.
+A leader whose store can apply nothing now hands over to an unfit peer too, unless that is benched. A new flag in the messages could tell a full peer from a failing one, but the bench already keeps the lead from going round.
 
-If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
+One finding stays. If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
 at an entry whose term nobody knows. Nothing is deleted, and the manual says so. The move that overrides now waits until each log has caught up with its store.
 
 Nearly all of these rare ones need a read error, a mend or a refill to coincide with a second fault. A seed fixes the moves, but not the order of goroutines, so most did not come again, and were read from their traces.
