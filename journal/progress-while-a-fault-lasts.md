@@ -46,7 +46,14 @@ No schedule fails with the harmless moves alone. Each row is 300 schedules with 
 | Beside a disk that was both full and slow, a leader took back the lift of a fence after one second, for ever. Each new term's first entry had counted as progress. | 1 of 100,000 |
 
 The one failure of seeds 1 to 100,000 on commit 236aac1 was seed 92813. With three full disks, a leader that had no room for a refill kept the lead, since no peer was fit either, and so saved no deletion.
-A leader whose store can apply nothing now hands over to an unfit peer too, unless that is benched. A new flag in the messages could tell a full peer from a failing one, but the bench already keeps the lead from going round.
+Such a leader must hand over to a peer that is only full.
+
+| How it picks that peer | Against | |
+|---|---|---|
+| Any unfit peer that is not benched | Disks that fill one after another pass the lead along, which benches both peers for 10 s to 5 minutes. The peer's store may have failed too. | Commit 9e37e63, replaced |
+| **Each message says whether the sender's store has failed or is being refilled** | One more byte a message | Built |
+
+The lead then moves only to a replica that would take more, so it cannot go round. Of two full peers it goes to the longer log, since the other may have no room to catch up.
 
 One finding stays. If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
 at an entry whose term nobody knows. Nothing is deleted, and the manual says so. The move that overrides now waits until each log has caught up with its store.

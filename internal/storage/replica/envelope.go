@@ -38,7 +38,7 @@ type notes struct {
 // differ reports whether a peer's answer to a request may have changed between two of its notes.
 func (n *notes) differ(old *notes) bool {
 	return n.due != old.due || n.full != old.full ||
-		n.Unfit != old.Unfit || n.Leaving != old.Leaving || n.Absent != old.Absent
+		n.Fitness != old.Fitness || n.Leaving != old.Leaving || n.Absent != old.Absent
 }
 
 // code passes every field through c, so that one list serves both directions.
@@ -90,6 +90,7 @@ func (e *envelope) extension(outer *codec) {
 	}
 	codeNumber(&c, &e.Slow.Replica, raft.Size-1)
 	codeNumber(&c, &e.Slow.Cause, uint64(leadership.SlowLink))
+	c.flags(&e.Stuck)
 	if !c.decoding {
 		outer.bytes(&c.buf)
 	}
@@ -118,7 +119,8 @@ func parseEnvelope(from int, src []byte) (envelope, error) {
 	}
 	e.From = from
 	if !e.extended {
-		e.Knows, e.full, e.room = impliedVersion(e.Incarnation), e.Unfit, math.MaxInt // it tells no more
+		e.Knows, e.room = impliedVersion(e.Incarnation), math.MaxInt
+		e.full, e.Stuck = e.Unfit, e.Unfit // it does not tell which
 	}
 	return e, nil
 }

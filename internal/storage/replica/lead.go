@@ -14,8 +14,8 @@ const stuckAfter = 2 * time.Second
 // lead tells package leadership how the shard stands, and does what that decides.
 func (s *session) lead() {
 	shard := leadership.Shard{
-		Status: s.node.Status(), Leader: s.node.Leader(), Excluded: s.node.Excluded(), Unfit: s.isUnfit(),
-		Proposing: len(s.rounds.waiting) > 0, Applying: s.applier.pending.Load() > 0, Failing: s.applier.failure.Load() != nil,
+		Status: s.node.Status(), Leader: s.node.Leader(), Excluded: s.node.Excluded(), Fitness: s.fitness(),
+		Proposing: len(s.rounds.waiting) > 0, Applying: s.applier.pending.Load() > 0,
 	}
 	for _, peer := range raft.Peers(s.self) {
 		c := &s.contacts[peer]
@@ -72,9 +72,9 @@ func (s *session) reportProgress() {
 	s.leadership.Advanced(s.now, at)
 }
 
-// isUnfit reports whether the replica cannot save or apply more samples.
-func (s *session) isUnfit() bool {
-	return s.lacksRoom() || s.applier.failure.Load() != nil || s.stuckReads.Load() > 0
+func (s *session) fitness() leadership.Fitness {
+	failing := s.applier.failure.Load() != nil || s.stuckReads.Load() > 0
+	return leadership.Fitness{Unfit: failing || s.lacksRoom(), Stuck: failing || s.refilling.Load() != nil}
 }
 
 // watchStore makes the replica unfit to lead if a read of its store takes too long to call done.

@@ -139,7 +139,7 @@ func (s *session) encode(e envelope, isReply bool) []byte {
 		Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.lacksRoom(), room: s.log.Room(),
 		spare: len(e.Entries) > 0 && s.isSpare(e.to, &e),
 	}
-	e.Unfit = s.isUnfit()
+	e.Fitness = s.fitness()
 	return e.encode()
 }
 

@@ -71,3 +71,40 @@ func TestARoundThatNoFollowerHasRoomForHoldsUpNoDeletion(t *testing.T) {
 		s.save(manySeries("imported")...)
 	})
 }
+
+func TestALeaderWithNoRoomForItsRefillHoldsUpNoDeletion(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		s.save(x.with(1))
+		want := s.fill("kept", 30) // so that no log holds x
+		s.flush(A, B, C)
+		leader, second, third := s.leader()
+		s.machines[second].fill(true)
+		s.machines[third].fill(true)
+		filler := point{x.series, 0}
+		s.await("full on both followers", func() bool {
+			filler.time++
+			_, _ = s.writers[0].Write(s.t.Context(), []write.Series{filler.with(0)}) // only to make them notice
+			return s.live(second).session.Load().isFull() && s.live(third).session.Load().isFull()
+		})
+		time.Sleep(time.Minute)
+		if s.leading() != leader {
+			s.t.Fatal("the lead has moved to a full disk")
+		}
+
+		// The old store gives way to a copy, which then does not fit.
+		session := s.live(leader).session.Load()
+		session.replaceStore(func() error { return nil })
+		s.machines[leader].fill(true)
+		s.await("failing to refill", func() bool { return session.applier.failure.Load() != nil })
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
+		s.expect(want, second, third)
+		if s.status(leader).Applied != 0 {
+			s.t.Error("the refill has found room")
+		}
+
+		for _, m := range s.machines {
+			m.fill(false)
+		}
+		s.awaitWhole(want, A, B, C)
+	})
+}

@@ -91,7 +91,7 @@ func (m *Machine) reluctance() time.Duration {
 	switch {
 	case m.Preferred != raft.None && m.Preferred != m.Self && !m.election.hadLeader && m.peer(m.Preferred).Reachable:
 		return firstHeadStart
-	case m.shard.Unfit || m.pace.apply.age(m.now) > maxLag:
+	case m.shard.Unfit || m.shard.Stuck || m.pace.apply.age(m.now) > maxLag:
 		return headStart
 	default:
 		return 0

@@ -105,7 +105,7 @@ func (m *Machine) findMotive() motive {
 	switch {
 	case m.leaving.fenced:
 		return forLeaving
-	case m.shard.Unfit && m.successor(forUnfitness) != raft.None:
+	case m.successor(forUnfitness) != raft.None:
 		return forUnfitness
 	case m.pace.lost >= maxLost:
 		return forSlowness
@@ -138,10 +138,10 @@ func (m *Machine) maySucceed(peer int, motive motive) bool {
 		return false
 	case motive == forLeaving:
 		return true
-	case motive == forUnfitness: // a peer that is only full can still delete, and the bench stops one that fails too
-		return !p.Unfit || m.shard.Failing && !p.Benched
+	case motive == forUnfitness:
+		return p.exceeds(m.shard.Fitness)
 	default:
-		return !p.Unfit && !p.Benched && (motive != forBalance || peer == m.Preferred)
+		return !p.Unfit && !p.Stuck && !p.Benched && (motive != forBalance || peer == m.Preferred)
 	}
 }
 
@@ -160,8 +160,10 @@ func (m *Machine) isBetter(peer, other int) bool {
 	p, o := m.peer(peer), m.peer(other)
 	cost, otherCost := m.cost(peer), m.cost(other)
 	switch {
-	case p.Unfit != o.Unfit:
-		return o.Unfit
+	case p.exceeds(o.Fitness) || o.exceeds(p.Fitness):
+		return p.exceeds(o.Fitness)
+	case p.Unfit && p.Last != o.Last: // one that is behind may have no room to catch up
+		return o.Last.Less(p.Last)
 	case max(cost, otherCost) > 2*min(cost, otherCost)+slowFloor:
 		return cost < otherCost
 	case p.Benched != o.Benched:

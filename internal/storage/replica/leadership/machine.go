@@ -24,8 +24,7 @@ type Shard struct {
 	// Status, Leader and Excluded are those of its raft.Node.
 	raft.Status
 	Leader, Excluded int
-	// Unfit says that it cannot save or apply more samples, and Failing that its store can apply nothing, not even a deletion.
-	Unfit, Failing bool
+	Fitness
 	// Proposing says that writers wait for entries to be committed, and Applying that the store is at work.
 	Proposing, Applying bool
 	Peers               [raft.Size]Peer
@@ -49,9 +48,22 @@ type Peer struct {
 
 func (p *Peer) isAway() bool { return p.Failures > 0 }
 
+// Fitness is what would keep a replica from serving as the leader.
+type Fitness struct {
+	// Unfit says that it cannot save or apply more samples. A replica that is only full still takes deletions.
+	Unfit bool
+	// Stuck says that its store has failed or is being refilled, so that it would not even take those.
+	Stuck bool
+}
+
+// exceeds reports whether a leader with f would take something that one with other would not.
+func (f Fitness) exceeds(other Fitness) bool {
+	return !f.Stuck && (other.Stuck || other.Unfit && !f.Unfit)
+}
+
 // A Report is what a replica tells its peers in every message.
 type Report struct {
-	Unfit bool
+	Fitness
 	// Leaving says that it is about to stop. Absent names a peer that it wants fenced first, or is raft.None.
 	Leaving bool
 	Absent  int
@@ -120,7 +132,7 @@ func (m *Machine) Tick(now time.Time, shard Shard) Actions {
 	return m.actions
 }
 
-// Report returns what to tell the peers. The caller fills in Unfit.
+// Report returns what to tell the peers. The caller fills in Fitness.
 func (m *Machine) Report(now time.Time) Report {
 	report := Report{
 		Leaving: m.isLeaving(), Absent: m.leaving.absent, Benched: now.Before(m.handOver.benchedUntil),

@@ -17,7 +17,7 @@ import (
 //
 //	new [B]                     a new Machine, which prefers B
 //	leader B                    an election's outcome; "-" is none
-//	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, failing (A only), benched or away
+//	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched or away
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
@@ -118,11 +118,12 @@ func (s *script) reset(preferred int) {
 
 func (s *script) set(replica int, name, value string) {
 	switch p, on := &s.shard.Peers[replica], value == "true"; name {
-	case "failing":
-		s.shard.Failing = on
 	case "unfit":
 		p.Unfit = on
-		s.shard.Unfit = s.shard.Peers[0].Unfit
+	case "stuck":
+		p.Stuck = on
+	case "ahead":
+		p.Last.Index++
 	case "benched":
 		p.Benched = on
 	case "away":
@@ -131,6 +132,7 @@ func (s *script) set(replica int, name, value string) {
 		s.times[replica][name] = duration(value)
 		s.hear(replica)
 	}
+	s.shard.Fitness = s.shard.Peers[0].Fitness
 }
 
 // hear has a peer answer, unless it is away.
