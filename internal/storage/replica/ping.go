@@ -19,6 +19,8 @@ import (
 const (
 	// pingEvery is the pause between the pings of a silent leader. One that is heard from gets one every recheckEvery.
 	pingEvery, recheckEvery = 100 * time.Millisecond, 500 * time.Millisecond
+	// silentAfter is how long a leader counts as heard from. No call is overdue sooner.
+	silentAfter = 250 * time.Millisecond
 	// pingBytes travel each way in a padded ping.
 	pingBytes = 16 << 10
 	// stallAfter is how long a step of the loop may take before the replica counts its disk as hung.
@@ -41,7 +43,9 @@ func (s *session) checkLeader() {
 	if v.leader == raft.None || v.leader == s.self {
 		return
 	}
-	if last := s.pinger.last.Load(); last != nil && time.Since(*last) < recheckEvery && v.leaderHeard.After(*last) {
+	last := s.pinger.last.Load()
+	isHeard := last != nil && v.leaderHeard.After(*last) && time.Since(v.leaderHeard) < silentAfter
+	if isHeard && time.Since(*last) < recheckEvery {
 		return
 	}
 	s.startPing(v.leader, s.pingLeader)
