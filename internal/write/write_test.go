@@ -369,6 +369,13 @@ func TestADeletionThatMustWaitHoldsUpNoWrite(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
 		f.mustSave(one(keyOf(1), 1, 1))
 		f.change(0, func(s *fakeShard) { s.putsOffDeletions = true })
+		// With little memory left, a queue that has stalled turns requests away at once.
+		ledger := f.cfg.Ledger
+		memory, err := ledger.Reserve(flow.Work, ledger.Limit(flow.Work)/2+1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer memory.Release()
 		var deletions sync.WaitGroup
 		for range 2 * maxWorkers {
 			deletions.Go(func() {
@@ -377,12 +384,13 @@ func TestADeletionThatMustWaitHoldsUpNoWrite(t *testing.T) {
 				}
 			})
 		}
-		for second := range int64(2 * callTimeout / time.Second) {
-			time.Sleep(time.Second)
+		const pause = 20 * time.Millisecond // so that some come while deletions are being failed
+		for i := range int64(2 * callTimeout / pause) {
+			time.Sleep(pause)
 			began := time.Now()
-			f.mustSave(one(keyOf(1), 2+second, 1))
+			f.mustSave(one(keyOf(1), 2+i, 1))
 			if took := time.Since(began); took != commitTime {
-				t.Fatalf("the write of second %d took %v", second, took)
+				t.Fatalf("write %d took %v", i, took)
 			}
 		}
 		deletions.Wait()

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -35,7 +36,9 @@ type setup struct {
 	work func(node string) time.Duration
 	// warmUp is how long each scan works before it has a record, or a position.
 	warmUp time.Duration
-	seed   uint64
+	// unreadable makes every scan fail at its first sample.
+	unreadable bool
+	seed       uint64
 }
 
 type cluster struct {
@@ -120,6 +123,9 @@ func (c *cluster) start(name string) {
 					s.edit = stream.AppendEdit(nil, edit)
 					c.editRecords.Add(1)
 				}
+				if c.unreadable {
+					return damagedScan{s}, nil
+				}
 				if c.warmUp > 0 {
 					return coldScan{s, time.Now().Add(c.warmUp)}, nil
 				}
@@ -136,6 +142,17 @@ func (c *cluster) start(name string) {
 		})
 	}
 	c.running[name], c.processes = p, append(c.processes, p)
+}
+
+// A damagedScan names its edit, and then fails.
+type damagedScan struct{ *scan }
+
+func (s damagedScan) Next() (stream.Record, error) {
+	if s.edit != nil {
+		return s.scan.Next()
+	}
+	time.Sleep(time.Millisecond)
+	return nil, fault.New(fault.Unavailable, "the store is damaged")
 }
 
 // A labour is a scan that takes time.

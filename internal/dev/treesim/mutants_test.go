@@ -56,6 +56,11 @@ var mutations = map[string]mutation{
 		"appendPosition(bytes.Clone(group), blockOf(next))", "appendPosition(bytes.Clone(group), next)",
 		here, "TestAggregateSchedules", "wrong answer"},
 
+	// These make a query wait for ever.
+	"an opening edit counts as a delivery": {"query/attempt.go", "ok && a.takeLoneEdit(frame)", "false",
+		here, "TestWhatNoReplicaCanReadEndsTheQueryAlsoAfterAnEdit", "does not fail with the cause"},
+	"work that always fails renews the patience": script(machine, " && m.wait.breaks < maxBreaks", "", "stuck"),
+
 	// These only cost time or memory.
 	"a slow replica is kept": {pace, "if lag.length < time.Duration(enough)*period {", "if enough > 0 {",
 		here, "TestASlowDiskIsReplaced", "1/10 of its speed"},

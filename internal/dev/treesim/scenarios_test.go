@@ -314,6 +314,22 @@ func TestTheErrorNamesEveryMissingShard(t *testing.T) {
 	})
 }
 
+func TestWhatNoReplicaCanReadEndsTheQueryAlsoAfterAnEdit(t *testing.T) {
+	s := plain(20, 1, 1)
+	s.unreadable, s.data.lagging = true, map[int]int{0: -1}
+	scenario(t, "one shard", s, func(t *testing.T, c *cluster) {
+		ctx, cancel := context.WithTimeout(t.Context(), stream.DefaultShardWait+time.Second)
+		defer cancel()
+		_, err := c.read(ctx, everything(), nil)
+		if !fault.Is(err, fault.ShardUnavailable) || !strings.Contains(err.Error(), "the store is damaged") {
+			t.Errorf("the query does not fail with the cause in time, but with: %v", err)
+		}
+		if c.editRecords.Load() == 0 {
+			t.Error("no replica has named its edit")
+		}
+	})
+}
+
 // A mid skips a shard and dies. The shard returns, and the mid's replacement ends cleanly.
 func TestAGapOutlivesTheServerThatFoundIt(t *testing.T) {
 	scenario(t, "mid", plain(3000, 4, 4, 2, 1), func(t *testing.T, c *cluster) {

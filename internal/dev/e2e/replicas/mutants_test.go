@@ -24,8 +24,6 @@ func TestFaultTestsCatchMutants(t *testing.T) {
 		"a leaf cannot unite a day":         {here, "TestMissedWritesAreExportedThroughSmallServers", "ends with {", noUnion},
 		"an unanswered request is not withdrawn": {"dev/e2e/edits", "TestACommandThatSucceededHasNoLaterEffect", "_test.go",
 			[]string{"transfer/fetch/change.go", "if err == nil && unanswered != nil {", "if false {"}},
-		"a version is used without the third replica": {"storage/replica/raft", "TestScripts", "testdata/version",
-			[]string{"storage/replica/raft/version.go", "common = 0 //", "//"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, "../../../"+m.edit[0], m.edit[1:]...).In("../../../" + m.pkg)

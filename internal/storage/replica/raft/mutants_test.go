@@ -39,8 +39,6 @@ func TestWalksCatchMutants(t *testing.T) {
 			"r.undecided = n.log.last", ""},
 		"a fenced replica commits": {"replication.go",
 			" && n.Excluded() != n.self {", " {"},
-		"a fenced replica's vote counts": {"election.go",
-			"peer != n.Excluded()", "true"},
 		"a fenced replica campaigns": {"election.go",
 			"n.role != Recovering && n.Excluded() != n.self", "n.role != Recovering"},
 		"a fence counts only from its commit": {"fence.go",
@@ -66,12 +64,35 @@ func TestWalksCatchMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			// Walks would need millions of seeds for this one. Its script finds it.
-			if name == "a fenced replica's vote counts" {
-				t.Log(planted.Failures(t, "TestScripts", "broken promise")[0])
-				return
-			}
 			t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "200000")[0])
+		})
+	}
+}
+
+// TestScriptsCatchMutants does the same for the rules that walks leave out, or would need millions of seeds for.
+func TestScriptsCatchMutants(t *testing.T) {
+	// Each is how a script fails, a file, and pairs of its text and what replaces it.
+	for name, m := range map[string][]string{
+		"a fenced replica's vote counts": {"broken promise", "election.go",
+			"peer != n.Excluded()", "true"},
+		"a version is used without the third replica": {"testdata/version", "version.go",
+			"common = 0 //", "//"},
+		"a version is used though a peer does not know it": {"testdata/version", "version.go",
+			"common = min(common, p.status.Knows)", ""},
+		"a version does not spread": {"testdata/version", "version.go",
+			"max(common, min(heard, n.knows))", "common"},
+		"a version goes back": {"testdata/version", "version.go",
+			"version > n.state.Version", "version != n.state.Version"},
+		"the start of a replica that was once given up ends no term": {"testdata/former_absentee", "override.go",
+			"n.welcome(m) //", "//"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, m[1], m[2:]...)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Parallel()
+			t.Log(planted.Failures(t, "TestScripts", m[0])[0])
 		})
 	}
 }
