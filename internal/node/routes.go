@@ -12,6 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
+	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/auth"
@@ -75,7 +76,7 @@ func classify(pattern string) (auth.Access, gate.Lane) {
 func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer n.logPanic(r)
 	finished := gate.ResetIfCut(r)
-	_, pattern := n.mux.Handler(r)
+	route, pattern := n.mux.Handler(r)
 	access, lane := classify(pattern)
 	if lane == gate.Write {
 		answer := &recordedAnswer{ResponseWriter: w}
@@ -87,12 +88,12 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = n.gate.Enter(lane, w, r, n.handler)
 	}
 	if err != nil {
-		n.refuse(w, r, lane, fault.From(err))
+		n.refuse(w, r, route, lane, fault.From(err))
 	}
 	finished() // not deferred, since a handler cuts its response with a panic
 }
 
-func (n *node) refuse(w http.ResponseWriter, r *http.Request, lane gate.Lane, err *fault.Error) {
+func (n *node) refuse(w http.ResponseWriter, r *http.Request, route http.Handler, lane gate.Lane, err *fault.Error) {
 	n.refusals.WithLabelValues(string(err.Code)).Inc()
 	w.Header().Set("Connection", "close")
 	gate.Discard(w, r)
@@ -102,7 +103,11 @@ func (n *node) refuse(w http.ResponseWriter, r *http.Request, lane gate.Lane, er
 	case lane == gate.Write:
 		w = sendAgain{w}
 	}
-	respond.Error(w, err)
+	if route, ok := route.(prom.Enveloped); ok {
+		route.Refuse(w, err)
+	} else {
+		respond.Error(w, err)
+	}
 }
 
 // sendAgain turns a refusal into a 503. Prometheus drops a batch on 429.

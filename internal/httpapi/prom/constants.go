@@ -29,7 +29,7 @@ func registerConstants(mux *http.ServeMux) {
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = w.Write(body) // fails only if the client is gone
 		}
-		mux.HandleFunc("GET "+path, handler)
-		mux.HandleFunc("POST "+path, handler)
+		mux.Handle("GET "+path, Enveloped(handler))
+		mux.Handle("POST "+path, Enveloped(handler))
 	}
 }

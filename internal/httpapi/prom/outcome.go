@@ -1,8 +1,21 @@
 package prom
 
 import (
+	"net/http"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
+
+// An Enveloped is the handler of a route that answers in Prometheus's JSON envelope.
+type Enveloped func(http.ResponseWriter, *http.Request)
+
+func (e Enveloped) ServeHTTP(w http.ResponseWriter, r *http.Request) { e(w, r) }
+
+// Refuse answers a request that is not let through to e.
+func (Enveloped) Refuse(w http.ResponseWriter, err *fault.Error) {
+	respond.ErrorAs(w, err.Code, outcomeOf(err, false))
+}
 
 // An outcome is the part of Prometheus's JSON envelope that is not its data.
 // It is sent after the data, because only then is it known.

@@ -71,16 +71,16 @@ func newServer(cfg Config, open backend.Opener, save coordinatorFunc) *server {
 func (s *server) register(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+writeproto.Path, s.serveWrite)
 	mux.HandleFunc("POST "+writeproto.ReplacePath, s.serveReplace)
-	mux.HandleFunc("POST "+DeletePath, s.serveDelete)
-	mux.HandleFunc("PUT "+DeletePath, s.serveDelete)
+	mux.Handle("POST "+DeletePath, Enveloped(s.serveDelete))
+	mux.Handle("PUT "+DeletePath, Enveloped(s.serveDelete))
 	mux.HandleFunc("POST /api/v1/read", s.serveRead)
 	registerConstants(mux)
 	for _, method := range []string{"GET ", "POST "} {
-		mux.HandleFunc(method+"/api/v1/query", s.query("query", false))
-		mux.HandleFunc(method+"/api/v1/query_range", s.query("query_range", true))
-		mux.HandleFunc(method+"/api/v1/series", s.listing("series", stream.Keys))
-		mux.HandleFunc(method+"/api/v1/labels", s.listing("labels", stream.LabelNames))
-		mux.HandleFunc(method+"/api/v1/label/{name}/values", s.listing("label_values", stream.LabelValues))
+		mux.Handle(method+"/api/v1/query", Enveloped(s.query("query", false)))
+		mux.Handle(method+"/api/v1/query_range", Enveloped(s.query("query_range", true)))
+		mux.Handle(method+"/api/v1/series", Enveloped(s.listing("series", stream.Keys)))
+		mux.Handle(method+"/api/v1/labels", Enveloped(s.listing("labels", stream.LabelNames)))
+		mux.Handle(method+"/api/v1/label/{name}/values", Enveloped(s.listing("label_values", stream.LabelValues)))
 	}
 }
 

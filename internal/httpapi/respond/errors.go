@@ -33,13 +33,18 @@ func Status(code fault.Code) int {
 // Nothing may have been written to w before.
 func Error(w http.ResponseWriter, err error) {
 	failure := fault.From(err)
-	if failure.Code == fault.MemoryBudget || failure.Code == fault.Unavailable {
+	ErrorAs(w, failure.Code, map[string]any{"error": failure})
+}
+
+// ErrorAs is Error, with another body of JSON.
+func ErrorAs(w http.ResponseWriter, code fault.Code, body any) {
+	if code == fault.MemoryBudget || code == fault.Unavailable {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.WriteHeader(Status(failure.Code))
-	_ = json.NewEncoder(w).Encode(map[string]any{"error": failure}) // fails only if the client is gone
+	w.WriteHeader(Status(code))
+	_ = json.NewEncoder(w).Encode(body) // fails only if the client is gone
 }
 
 // OrError answers with the error that handler returns, which it may do only before it has written anything.

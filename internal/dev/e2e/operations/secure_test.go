@@ -82,6 +82,24 @@ func TestCredentials(t *testing.T) {
 	c.Sluice("status").Exited(1, "certificate")
 }
 
+// Overload is refused in the same place as a missing token, before any route's handler.
+func TestARefusalComesInTheEnvelopeOfItsRoute(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0", "--secure")
+	const prometheus, own = `{"status":"error","errorType":"`, `{"error":{"code":"unauthorized"`
+	for route, want := range map[string]string{
+		"GET query": prometheus, "POST query_range": prometheus, "GET series": prometheus, "GET labels": prometheus,
+		"GET label/job/values": prometheus, "GET metadata": prometheus, "GET status/buildinfo": prometheus,
+		"POST admin/tsdb/delete_series": prometheus, "GET export": own, "GET status": own,
+	} {
+		method, path, _ := strings.Cut(route, " ")
+		status, answer, err := send(c.HTTP, method, c.URL+"/api/v1/"+path, "unknown", nil)
+		if status != http.StatusUnauthorized || !strings.HasPrefix(answer, want) {
+			t.Errorf("%s: got %d %.100q %v, want it to begin with %s", route, status, answer, err, want)
+		}
+	}
+}
+
 func TestRefusalsToStart(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "1")
