@@ -78,6 +78,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 
 - [Filling the client's link, and noticing a frozen root](stripes-and-heartbeats.md) †: several connections for one export.
 - [Stuck frames and slow links](stuck-frames-and-slow-links.md): lost packets, and how many connections to use.
+- [Patience and work](patience-and-work.md): a rolling restart must not use up the time that a client waits for a server.
 - [Keys go to the client as differences](packed-frames.md): fewer bytes for labels.
 - [Heartbeats that pass a proxy, and a cancellation that sticks](exports-behind-a-proxy.md): what nginx broke.
 - [Encoding on all cores, in order and in bounded memory](ordered-workers.md): the client's workers.
@@ -87,7 +88,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [The cluster writes the files](the-cluster-writes-the-files.md): how `--in-cluster` hands out tasks, and what they cost.
 - [One record owns a prefix](one-record-owns-a-prefix.md): publishing in a bucket while runs race and freeze.
 - [The last backup decides a restore](the-last-backup-decides.md): corrected and deleted samples in overlapping backups.
-- [Borders for parallel exports, and estimates](splitting-an-export.md): cutting a result into equal key ranges.
+- [Borders for parallel exports, and estimates](splitting-an-export.md) †: cutting a result into equal key ranges.
 - [Each gap of a split export has an end](gaps-of-a-split-export.md): fetching exactly what a partial export missed.
 - [Parquet pages written by the run](parquet-pages-by-the-run.md) †: why Sluice has its own Parquet encoder.
 - [Parquet past the page cache](parquet-past-the-page-cache.md): when the disk is the limit.

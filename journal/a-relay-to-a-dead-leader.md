@@ -27,6 +27,6 @@ A longer wait before relaying would only have made the case rarer, and would slo
 
 With that fixed, two roots of five still stalled for 10 s when a machine was cut off beside exports. Their 503s in a similar run said that one replica did not answer, a second led, and the third followed it.
 
-- **The relay itself is cut off.** Beside an export a leader is now and then silent for half a second, and the root then writes through a follower for 30 s. If that follower's machine fails, the probes hear "I lead" in the **same** term, which was no better route.
+- **The relay itself is cut off.** Beside an export a leader is now and then silent for half a second, and the root then writes through a follower for 30 s. If that follower's machine fails, the probes hear "I lead" in the **same** term, and the root did not take that for a better route.
   A relay now gives way to a leader that answers. The test of that took 9 s before.
-- **Probes waited for turns that nobody wanted.** The limiter refunds a cancelled turn only if none was reserved after it, so ten busy seconds put the next probe off by 9 s. A probe now takes a turn only when one is free.
+- **Probes waited for turns that nobody wanted.** Probes have a rate limit, whose limiter refunds a cancelled turn only if none was reserved after it, so ten busy seconds put the next probe off by 9 s. A probe now takes a turn only when one is free.

@@ -32,7 +32,7 @@ One of the six had each fault for 25 s. The link was `tc tbf` at 20 Mbit/s each 
 
 | Fault | Worst wait | Worst from 15 s on | Leaders 45 s after its end |
 |---|---|---|---|
-| Slow link, 50 ms of queue, last release | 18.0 s | 13.1 s | 6, 3, 3, 4, 3, 5, as before |
+| Slow link, 50 ms of queue, second release | 18.0 s | 13.1 s | 6, 3, 3, 4, 3, 5, as before |
 | The same, first version | 2.9 s | 0.09 s | 4 each |
 | **The same, now** (two runs) | 2.4 and 1.3 s | 0.13 and 0.09 s | 4 each |
 | **400 ms of queue, now** | 1.3 s | 0.12 s | 4 each |
@@ -59,7 +59,7 @@ With the exports, a slow disk and a slow link also moved all 133 leaders, but th
 
 - **"A slow link makes every ping slow."** With a short queue it drops packets, and some pings pass at once. Each cleared the count, and a ping that timed out was forgiven as soon as an entry came through. That was the 2.9 s.
 - **"Pings measure the network."** With 75 processes on 4 cores, a busy leader waited longer for a processor than its followers did, and one follower of 48 campaigned. A slow ping now counts only if the follower's own timers were not late as well.
-  That passed with 290 processes on 4 cores, and failed on six machines: in an overload hundreds of leaders moved each minute, and the cluster took 2.7 million samples a second where the second release took 3.9.
+  That rule passed with 290 processes on 4 cores, and failed on six machines: in an overload hundreds of leaders moved each minute, and the cluster took 2.7 million samples a second where the second release took 3.9.
   A follower's timers are on time because it is idle. The leader's own waits for its disk and store, which it reports anyway, now excuse a ping too. Much of that overload was the scrub's comparison, which was slowed down at the same time.
 - **"Then the padding of pings is only load."** Without it, pings through a link that drops packets took 20 to 70 ms, and writes waited up to 17 s. With it on every ping, a healthy cluster sent 46 MB of pings a second. A ping is now padded only after one that took 10 ms.
 - **"A follower catches up once its link allows."** A call of 2 MiB that always times out never arrives. The leader now halves it. The first version grew it back after every greeting, and so made no progress either.

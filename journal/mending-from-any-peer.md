@@ -45,7 +45,7 @@ Its copy is then too large, and nothing records which samples are to go. A mend 
 At first a peer was trusted only from the store's last seal on. About once in 25,000 schedules, the simulation had the last good copy on a peer that was behind that, and whose samples did not match either.
 A direct test has the same outcome: the lost chunk holds a value that was replaced later, and the peer supplies only the new one.
 
-Such a peer has everything that went into the segment. The edits that it lacks do no harm, since their tombstones and overrides hide what it supplies, as they hid what was lost. So the question is from which entry on they are all still there.
+Such a peer has everything that went into the segment. The edits that it lacks do no harm, since their tombstones and replacements hide what it supplies, as they hid what was lost. So the question is how far back in the log the store still has all those tombstones and replacements.
 
 | Trust a peer from | Result |
 |---|---|

@@ -43,7 +43,7 @@ No schedule fails with the harmless moves alone. Each row is 300 schedules with 
 | A blank replica copied a store that an override had given up. Its owner had lost its log, and had not yet heard of the override. | 2 of 40,000 |
 | A replica with no room for two stores deleted its own once it had read one peer's whole. The third lagged, and then that peer's disk went bad. It now waits until both peers have as much. | 2 of 95,000 |
 | A passing read error made a replica give up a sound entry of its log for a peer's damaged store. An entry is now read three times. | 1 of 100,000 |
-| Beside a disk that was both full and slow, a leader took back the lift of a fence after one second, for ever. Each new term's first entry had counted as progress. | 1 of 100,000 |
+| Beside a disk that was both full and slow, a leader took back the lift of a fence after one second, again and again. Each new term's first entry had counted as progress. | 1 of 100,000 |
 
 The one failure of seeds 1 to 100,000 on commit 236aac1 was seed 92813. With three full disks, a leader that had no room for a refill kept the lead, since no peer was fit either, and so saved no deletion.
 Such a leader must hand over to a peer that is only full.
@@ -53,12 +53,13 @@ Such a leader must hand over to a peer that is only full.
 | Any unfit peer that is not benched | Disks that fill one after another pass the lead along, which benches both peers for 10 s to 5 minutes. The peer's store may have failed too. | Commit 9e37e63, replaced |
 | **Each message says whether the sender's store has failed or is being refilled** | One more byte a message | Built |
 
-The lead then moves only to a replica that would take more, so it cannot go round. Of two full peers it goes to the longer log, since the other may have no room to catch up.
+The lead then moves only to a replica that can take more kinds of entry, so it cannot go round in a circle. Of two full peers it goes to the longer log, since the other may have no room to catch up.
 
 One finding stays. If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
 at an entry whose term nobody knows. Nothing is deleted, and the manual says so. The move that overrides now waits until each log has caught up with its store.
 
-Nearly all of these rare ones need a read error, a mend or a refill to coincide with a second fault. A seed fixes the moves, but not the order of goroutines, so most did not come again, and were read from their traces.
+
+Nearly all of the rare faults above need a read error, a mend or a refill to coincide with a second fault. A seed fixes the moves, but not the order of goroutines, so most did not come again, and were read from their traces.
 
 Some failures were the simulation's own. It took a scrub's time from a replica whose clock was a year off, forbade a scan to show an edit that came while it ran, and upgraded a third replica before its peers had noticed that another had gone back.
 

@@ -1,3 +1,5 @@
+Replaced in how ranges are weighed and estimates are sampled: each now reads one [thinned stream](../docs/formats.md#getpost-apiv1exportsurvey) in place of many probes, and `--parallel` cuts by work. The rest holds.
+
 # Borders for parallel exports, and estimates
 
 `--parallel` and `--part` need key ranges with about equal shares, on labels that are heavily skewed, without reading anything twice.

@@ -79,9 +79,9 @@ The full tree with mutual TLS and generated series, on 18 virtual machines of 4 
 The driver also backs off from a task that does not answer. Opening 1,600 links a worker then costs little: the first samples came after 2.4 s, against 1.0 with the links open.
 
 We next blamed the tail, since one range ran for 82 of the 93 s, and then the uploads, since three workers in ten waited for a buffer. Neither change gained anything, so both went out again; commit e0178fe has them.
-The limit was the store. Plain uploads of 1 GB from each of the 18 machines reached 1.06 GB/s until the last had ended, and the median machine's time would give 1.6. At 2.25 bytes a sample the export reached 1.04. The tree's machines were 80% busy, and a third of that was their network's tunnels.
+The limit was the store. Plain uploads of 1 GB from each of the 18 machines reached 1.06 GB/s together, timed until the last had ended; the median machine's time would give 1.6. At 2.25 bytes a sample, the export reached 1.04 GB/s. The tree's machines were 80% busy, and a third of that was their network's tunnels.
 
-With 96 shards, 3 machines exported 149 million samples a second, and 12 exported 472. That is 3.2 times, and again about 1.06 GB/s. The three had reached 174 with twelve one-thread tasks, on another selector, so where cores are the limit the larger workers may cost something.
+With 96 shards, 3 machines exported 149 million samples a second, and 12 exported 472. That is 3.2 times, and again about 1.06 GB/s. The three machines had reached 174 million with twelve one-thread tasks, on another selector, so where cores are the limit the larger workers may cost something.
 
 ## 64 MiB
 

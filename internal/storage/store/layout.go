@@ -30,7 +30,7 @@ type conditions struct {
 	finished map[int64]bool
 	// scattered says that the writes are spread over many days, as in a restore.
 	scattered bool
-	// mayDivide is false while a peer of the last release, which bears few segments, may have to copy them.
+	// mayDivide is false while a peer of version 2, which copes with few segments, may have to copy them.
 	mayDivide bool
 }
 

@@ -62,7 +62,7 @@ type Options struct {
 	// Colocate picks the series that are kept in files of their own.
 	Colocate selector.Filter
 	// Version3 reports whether all replicas of the shard know that format. Until then the store writes
-	// only what a peer of the last release can copy. The default is that they do.
+	// only what a peer of version 2 can copy. The default is that they do.
 	Version3 func() bool
 }
 
