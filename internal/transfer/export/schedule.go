@@ -12,8 +12,8 @@ import (
 
 const (
 	// defaultTasks bounds the tasks that run at once, unless the job says otherwise.
-	// Each has a scan on most storage nodes.
-	defaultTasks = 64
+	// Each has a scan and a link to most storage nodes, so more of them cost those more than they gain.
+	defaultTasks = 32
 	// silentAfter is when an attempt whose polls get no answer is taken for lost. It goes on, in case it is not.
 	silentAfter = 1500 * time.Millisecond
 	// raceAfter is the least age of an attempt that counts as slow.
