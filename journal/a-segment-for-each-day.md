@@ -59,6 +59,8 @@ A CRC is linear, so the checksum of the rest follows from those of the whole and
 With real processes, commit a9136c6 had left 200 series of 400 days as one segment of 159 MB. Four minutes after the upgrade there were 400 segments, `du` had peaked at 1.07 of the start, and the export's checksum was the same.
 A store of the first release went the same way after its migration, with a peak of 1.04.
 
+On a busy machine, the splits outran the merges of the small segments that they leave, and the test's disk peaked at up to 1.12. So except during a restore, a split now waits for the merges that are due. Eight runs then peaked at 1.07 to 1.08.
+
 ## Colocation
 
 The nightly 2% is scattered, so a cold export reads a page of every segment for nearly each series. With `colocate`, each day is written as two segments, and the manifest says which half each is.
