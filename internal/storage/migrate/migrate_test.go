@@ -79,6 +79,18 @@ func (e endpoint) Call(ctx context.Context, to *topology.Node, method string, re
 	return nil, fault.New(fault.Unavailable, "unreachable")
 }
 
+// A guardedLock keeps Lock apart from CrashClone. MemFS.Lock takes a read lock twice, and deadlocks with a clone in between.
+type guardedLock struct {
+	*vfs.MemFS
+	cloning *sync.Mutex
+}
+
+func (fs guardedLock) Lock(name string) (io.Closer, error) {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.MemFS.Lock(name)
+}
+
 // upgrade runs all three nodes to the end. If asked, it returns what a power cut before each sync would have left.
 func upgrade(t *testing.T, all disks, noteCuts bool) (cuts []disks) {
 	var mu sync.Mutex
@@ -100,7 +112,7 @@ func upgrade(t *testing.T, all disks, noteCuts bool) (cuts []disks) {
 	var nodes sync.WaitGroup
 	for i, node := range cluster.Replicas(0) {
 		node.DataDir = "/" + node.Name
-		fs := errorfs.Wrap(all[i], noteCut)
+		fs := errorfs.Wrap(guardedLock{all[i], &mu}, noteCut)
 		cfg := Config{
 			Topology: cluster, Self: node, Network: endpoint{node, handlers}, Log: slog.New(slog.DiscardHandler), FS: fs,
 			Memory:   384 << 10, // so that the logs are sorted in several parts
