@@ -97,7 +97,7 @@ A cluster takes 26 GB, so each variant took three turns with commit a9136c6, one
 | `sum by (region)` of the same series | 11.59 s (10.20 to 12.71) | 3.23 s (3.17 to 3.65) | 9.91 s (9.31 to 13.12) | 1.06 s (1.00 to 1.24) |
 | Writing, for a sample on a replica, once | 105 ns, 7.44 bytes | 110 ns, 7.36 bytes | | 104 ns, 7.31 bytes |
 
-The first two clusters were written side by side, and the third alone. The day came an hour of each series at a time, and not a minute, which would take hours.
+The first two clusters were written side by side, and the third alone. The day came an hour of each series at a time, and not a minute as live senders bring it.
 Right after the writing, with no restart, the three exports took 16.6, 2.8 and 1.9 s.
 
 With `--colocate` the export takes 0.17 of the time and reads 0.19 of the bytes, where the goals were 0.1 and 0.15. The table of series is not colocated, so each replica still reads nearly all its pages of keys, about 60 MB.
