@@ -33,6 +33,9 @@ Packing and splitting can undo one another for ever. We found that by running th
 **A full node writes more than this test.** It seals 68 times a day, with only 21 samples to a chunk. `BenchmarkLive` with a tenth of its series and memory writes 9.2 bytes a sample and keeps 1.62, which is 5.7 days' worth before any edit. An edit adds the day that it touches.
 Merging eight segments at a time, and not four, would bring that to about 4.2, by calculation, but leave up to 15 segments for the nightly export to read. We kept the limit of five segments.
 
+**An old day reads like a recent one.** Real processes took 400 days of 1,500 series (`sluice-bench export --stored-series 1500 --stored-days 400`), and had a segment for each day five minutes later.
+A cold export of a day near the start took 59 ms (48 to 82), and of one near the end 57 ms (40 to 70). Those are nine turns on a busy machine, and include starting the client.
+
 ## Scans without a bound on segments
 
 - A reader takes a series through *windows* of a few days, so a piece costs a look at six segments or so, and not at 400.
