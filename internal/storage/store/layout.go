@@ -56,6 +56,8 @@ const (
 	// that it takes to rewrite. Once the writes are not scattered, it stays below one in dayShare of a day.
 	longShare = 24
 	dayShare  = 8
+	// Samples count as late while they are below one in lateShare of those that have moved down.
+	lateShare = 64
 	// smallBytes is a size that costs next to nothing to write again.
 	smallBytes = 256 << 10
 )
@@ -249,7 +251,8 @@ func (l *layout) splits(yield func(job) bool) bool {
 		size, limit := sizeOf(segments), l.longBytes()
 		switch {
 		case l.scattered:
-		case g.below > 64*samplesOf(segments): // late samples, which each expiry of a day writes again
+		case g.below > lateShare*samplesOf(segments) && (size > smallBytes/4 || !l.isMuchOfItsDays(segments)):
+			// These are late samples, which each expiry of a day writes again.
 			limit = min(limit, max(l.dayBytes/dayShare, smallBytes/4))
 		case g.below > samplesOf(segments): // the end of a restore
 			limit = 0
@@ -267,6 +270,21 @@ func (l *layout) splits(yield func(job) bool) bool {
 		}
 	}
 	return true
+}
+
+// isMuchOfItsDays reports whether segments hold more than late samples would, beside the days that they span.
+func (l *layout) isMuchOfItsDays(segments []*segmentFile) bool {
+	if len(segments) == 0 {
+		return false
+	}
+	var inDays int64
+	span := wholeDays(timesOf(segments))
+	for _, f := range l.Segments {
+		if span.Start <= f.Times.Start && f.Times.End <= span.End && periodOf(f.Times).level == 0 {
+			inDays += f.Samples
+		}
+	}
+	return inDays > 0 && inDays <= lateShare*samplesOf(segments)
 }
 
 // lastMerges makes each finished day one segment, or one for each half.

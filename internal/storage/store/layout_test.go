@@ -378,3 +378,22 @@ func TestPeriods(t *testing.T) {
 		}
 	}
 }
+
+// The last seal of a restore may leave a period with a few days of one series. Beside all of it, that is as little as late samples.
+func TestASmallEndOfARestoreJoinsItsDays(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const days, count, sealed = 48, 16, 13
+		m := newMeters(t, count-1, periodOf(piece.Range{Start: epoch, End: epoch}).within(1).start()-160*day, Options{})
+		m.restore(days)
+		for n := range days {
+			if n == sealed {
+				leaveAlone()
+				m.requireDailySegments(0, days)
+			}
+			m.save(m.run(count-1, n*dayMinutes, dayMinutes))
+		}
+		leaveAlone()
+		m.requireDailySegments(0, days)
+	})
+}
