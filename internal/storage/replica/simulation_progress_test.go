@@ -138,7 +138,7 @@ func (s *schedule) endure() {
 			insist("written to", func() bool { return s.submit(kind, writer, s.newValue(), points...) != unknown })
 		}
 	}
-	insist("read", func() bool { return s.countReadable() >= 2 })
+	s.await("read beside "+letter(sick), func() bool { return s.readsMustWaitFor(sick) || s.countReadable() >= 2 })
 	sync := time.Duration(s.machines[sick].faults.slowSync.Load())
 	if sync > 10*max(s.syncTime, s.maxDelay, 30*time.Millisecond) {
 		s.tally("outruns a slow disk")
@@ -157,19 +157,20 @@ func (s *schedule) endure() {
 	}
 }
 
-// mustWaitFor reports whether the peers of a replica may wait for it. Either it is silent, and the shard says that it
-// waits. Or one of them is fenced, and the replica is as good as down for the lift: its faults keep it from
-// catching up, or its log has no room even for the lift and an election. The last release waits
-// for any full disk.
+// mustWaitFor reports whether the peers of a replica may wait for it, which they may only while one of them recovers
+// or is fenced. Either the replica is silent, and the shard says that it waits. Or it is as good as down for the
+// lift of the fence: its faults keep it from catching up, or its log has no room even for the lift and an election.
+// The last release waits for any full disk.
 func (s *schedule) mustWaitFor(sick int) bool {
 	peers := raft.Peers(sick)
-	if s.isSilent(sick) && (s.status(A).Blocked || s.status(B).Blocked || s.status(C).Blocked) {
-		return true
-	}
 	r, m := s.live(sick), s.machines[sick]
 	isPeerFenced := slices.ContainsFunc([]int{A, B, C}, func(i int) bool {
 		return s.live(i) != nil && slices.Contains(peers[:], s.live(i).session.Load().view.Load().excluded)
 	})
+	isBlocked := s.status(A).Blocked || s.status(B).Blocked || s.status(C).Blocked
+	if s.isSilent(sick) && isBlocked && (isPeerFenced || slices.ContainsFunc(peers[:], s.isRecovering)) {
+		return true
+	}
 	if r == nil || r.session.Load().ctx.Err() != nil || !isPeerFenced {
 		return false
 	}
@@ -177,6 +178,19 @@ func (s *schedule) mustWaitFor(sick int) bool {
 	cannotCatchUp := !r.Status().Voting && (isFull || m.faults.stuck.isOn() && s.bad.replica == sick)
 	cannotLift := s.isMixed() || !r.session.Load().log.Fits(2*wal.RecordBytes(raft.Entry{}))
 	return cannotCatchUp || isFull && cannotLift
+}
+
+// readsMustWaitFor is mustWaitFor for reads, which need no leader. A fence alone does not hold them up.
+func (s *schedule) readsMustWaitFor(sick int) bool {
+	peers := raft.Peers(sick)
+	return s.mustWaitFor(sick) && slices.ContainsFunc(peers[:], func(i int) bool {
+		return s.isRecovering(i) || !s.live(i).session.Load().view.Load().readable
+	})
+}
+
+func (s *schedule) isRecovering(replica int) bool {
+	r := s.live(replica)
+	return r == nil || r.session.Load().view.Load().Role == raft.Recovering
 }
 
 func (s *schedule) countReadable() (count int) {
