@@ -38,7 +38,7 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"recovery fetches nothing": {"raft/recovery.go",
 			" || n.log.last.Less(r.target) ||", " ||"},
 		"recovery waits for a leader": {"raft/replication.go",
-			"return peer == n.source() &&", "return peer == n.leader &&"},
+			"return isSource &&", "return isSource && peer == n.leader &&"},
 		"a recovered replica is readable at once": {"raft/recovery.go",
 			"r.undecided = n.log.last", ""},
 		"nobody is fenced": {"lead.go",

@@ -75,6 +75,8 @@ func TestScriptsCatchMutants(t *testing.T) {
 	for name, m := range map[string][]string{
 		"a fenced replica's vote counts": {"broken promise", "election.go",
 			"peer != n.Excluded()", "true"},
+		"recovery asks only one peer for entries": {"testdata/unreadable_source", "replication.go",
+			" || n.peers[n.source()].withheld", ""},
 		"a version is used without the third replica": {"testdata/version", "version.go",
 			"common = 0 //", "//"},
 		"a version is used though a peer does not know it": {"testdata/version", "version.go",

@@ -92,6 +92,8 @@ type peer struct {
 	// wanted is the commit index up to which to fetch from it, and fetched the last position that it sent.
 	wanted  uint64
 	fetched Position
+	// withheld says that its last reply to a fetch brought none of the entries that it has. It may be unable to read them.
+	withheld bool
 }
 
 // New returns a Node in the role Recovering.

@@ -112,7 +112,8 @@ func (n *Node) fetchesFrom(peer int) bool {
 	}
 	switch n.role {
 	case Recovering:
-		return peer == n.source() && n.recovery.planned && n.log.last.Less(n.recovery.target)
+		isSource := peer == n.source() || n.peers[n.source()].withheld
+		return isSource && n.recovery.planned && n.log.last.Less(n.recovery.target)
 	case Follower, PreCandidate:
 		return n.commit < p.wanted
 	default:
@@ -169,6 +170,7 @@ func (n *Node) fetched(m Message) {
 		return
 	}
 	p.fetched, _ = n.accept(m)
+	p.withheld = len(m.Entries) == 0 && !m.Trimmed
 }
 
 // Stored says that the store durably holds all entries through index.

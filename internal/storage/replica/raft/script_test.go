@@ -20,6 +20,7 @@ import (
 //	write A x                  the leader A appends the command x
 //	fence A C, hand-over A B
 //	full B, retract A          B takes no more commands; the leader A drops what nobody holds
+//	unreadable B               B cannot read the entries that it should send
 //	cut A B, isolate A, heal   make calls fail
 //	batch 1                    limit the entries in a message
 //	settle                     make all calls, until nothing changes
@@ -100,6 +101,8 @@ func (s *script) step(verb string, args []string) {
 		s.do(a, func(n *Node) { n.HandOver(b) })
 	case "full":
 		s.replicas[a].full = true
+	case "unreadable":
+		s.replicas[a].unreadable = true
 	case "retract":
 		s.do(a, func(n *Node) { require(n.Retract(), "nothing was retracted") })
 	case "cut":

@@ -25,8 +25,8 @@ type replica struct {
 	// knows is its release's version. discards counts the disks that overrides have cost it.
 	knows    uint64
 	discards int
-	// full makes it refuse a leader's commands.
-	full bool
+	// full makes it refuse a leader's commands, and unreadable makes it send no entries.
+	full, unreadable bool
 	// calls holds the one in flight to each peer.
 	calls [Size]*call
 }
@@ -160,7 +160,7 @@ func (s *shard) check(i int) {
 }
 
 func (s *shard) attach(i int, m Message, isReply bool) Message {
-	if d := &s.replicas[i].disk; m.WantsEntries(isReply) {
+	if d := &s.replicas[i].disk; m.WantsEntries(isReply) && !s.replicas[i].unreadable {
 		entries := d.entries[m.Prev.Index-d.state.Base.Index:]
 		m.Entries = slices.Clone(entries[:min(len(entries), s.batch)])
 	}
