@@ -55,6 +55,13 @@ Such a leader must hand over to a peer that is only full.
 
 The lead then moves only to a replica that can take more kinds of entry, so it cannot go round in a circle. Of two full peers it goes to the longer log, since the other may have no room to catch up.
 
+That byte changed every simulated delay, which is drawn from a hash of the message, and so showed two older faults.
+
+- **A late ping.** A follower that had pinged its leader, and then heard from it once, sent no ping for 500 ms. With the leader cut off from its peers, 13 of 2,000 simulated writes took over a second; the test's 20 seeds had missed them.
+  A leader now counts as heard from for only 250 ms. The usual pause fell from 0.8 s to 0.5, and the worst is under 0.8.
+- **One source.** Seed 62427 was the one failure of seeds 1 to 100,000 on commit 31c4441. A recovering replica fetched only from a peer that could not read an entry, and had no room for a refill. So writes waited beside one full disk.
+  It now asks the other peer too, once a reply has brought no entries.
+
 One finding stays. If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
 at an entry whose term nobody knows. Nothing is deleted, and the manual says so. The move that overrides now waits until each log has caught up with its store.
 
@@ -62,6 +69,19 @@ at an entry whose term nobody knows. Nothing is deleted, and the manual says so.
 Nearly all of the rare faults above need a read error, a mend or a refill to coincide with a second fault. A seed fixes the moves, but not the order of goroutines, so most did not come again, and were read from their traces.
 
 Some failures were the simulation's own. It took a scrub's time from a replica whose clock was a year off, forbade a scan to show an edit that came while it ran, and upgraded a third replica before its peers had noticed that another had gone back.
+
+## What the excuses hide
+
+Several excuses were widened after failures. To check them, 5,000 schedules with `-often endure` went on trying for 45 s wherever an excuse applied.
+
+| Excuse | Checks excused | Schedules in which writes did stop | Outcome |
+|---|---|---|---|
+| The replica is silent, and a peer is blocked | 18,955 | 1,216 with no peer fenced, and 744 with one | A peer was recovering or fenced each time, which the excuse now requires. Reads are excused only while a peer has not caught up after a start. |
+| The replica is silent, and only it is blocked | 2,161 | 0 | Too wide: in 2,083 both peers were sound. Narrowed likewise. |
+| A peer is fenced, and the replica is too full to catch up | 525 | 42 | Kept |
+| A peer is fenced, and the replica's log has no room for the lift | 145 | 17 | Kept. The two traces that were read had a restart on a disk that refuses every allocation. |
+| A peer is fenced, and the replica's store hangs in a refill | 50 | 9 | Kept, and added to the manual |
+| A peer is fenced, the replica is full, and releases are mixed | 5 | 0 | Kept |
 
 ## Keeping it cheap
 
