@@ -62,6 +62,8 @@ That byte changed every simulated delay, which is drawn from a hash of the messa
 - **One source.** Seed 62427 was the one failure of seeds 1 to 100,000 on commit 31c4441. A recovering replica fetched only from a peer that could not read an entry, and had no room for a refill. So writes waited beside one full disk.
   It now asks the other peer too, once a reply has brought no entries.
 
+Seeds 1 to 100,000 then all passed, with the narrower excuses below, in 154 minutes of CPU. The code was that of commit b5ed9da, less commit b093c58's change to the store's layout.
+
 One finding stays. If two replicas are lost just when a refill or a mend has put the third's store ahead of its own log, the override sets that store aside too. Keeping it would need a log that begins
 at an entry whose term nobody knows. Nothing is deleted, and the manual says so. The move that overrides now waits until each log has caught up with its store.
 
