@@ -59,7 +59,7 @@ func (c *checker) postRangeQuery(ctx context.Context, server string, q wire.Quer
 	series, failure, err := wire.ReadMatrix(throttled{ctx, response.Body, 8 << 20, &c.ending})
 	switch {
 	case err != nil:
-		return nil, outcome{err: err}
+		return nil, outcome{failure: failure, err: err}
 	case failure == nil && response.StatusCode == http.StatusOK:
 		return series, outcome{trailer: &wire.Trailer{Status: "complete"}}
 	case failure != nil && response.StatusCode == http.StatusTooManyRequests:

@@ -10,9 +10,11 @@ import (
 )
 
 // ReadMatrix reads the answer of /api/v1/query_range. The failure is nil if the answer's status is success.
+// A late failure ends the JSON and cuts the connection, so it comes with an error.
 func ReadMatrix(body io.Reader) ([]Series, *Failure, error) {
 	var answer struct {
 		Status, ErrorType, Error string
+		Fault                    *Failure
 		Data                     struct {
 			Result []struct {
 				Metric Labels
@@ -22,6 +24,9 @@ func ReadMatrix(body io.Reader) ([]Series, *Failure, error) {
 	}
 	text, err := io.ReadAll(body)
 	if err != nil {
+		if json.Unmarshal(text, &answer) == nil && answer.Status == "error" {
+			return nil, answer.Fault, err
+		}
 		return nil, nil, err
 	}
 	if err := json.Unmarshal(text, &answer); err != nil {
