@@ -89,6 +89,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [One record owns a prefix](one-record-owns-a-prefix.md): publishing in a bucket while runs race and freeze.
 - [The last backup decides a restore](the-last-backup-decides.md): corrected and deleted samples in overlapping backups.
 - [Borders for parallel exports, and estimates](splitting-an-export.md) †: cutting a result into equal key ranges.
+- [Plans in one pass](plans-in-one-pass.md): one thinned stream in place of hundreds of probes.
 - [Each gap of a split export has an end](gaps-of-a-split-export.md): fetching exactly what a partial export missed.
 - [Parquet pages written by the run](parquet-pages-by-the-run.md) †: why Sluice has its own Parquet encoder.
 - [Parquet past the page cache](parquet-past-the-page-cache.md): when the disk is the limit.
@@ -122,6 +123,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A small cluster on one machine](a-small-cluster-on-one-machine.md): the profile behind the comparison with other systems.
 - [What a node pays to find nothing](what-a-node-pays-to-find-nothing.md): the cost of a small query to each node that has none of its series.
 - [What a real network showed](what-a-real-network-showed.md) †: the first runs on 40 machines.
+- [The night, written to a bucket by 37 machines](the-night-in-a-bucket.md): `--in-cluster` at full size.
 - [A fleet ten times as large](a-fleet-ten-times-as-large.md): what would break first.
 
 ## Checking

@@ -1,7 +1,7 @@
 # A local day from a full node
 
 The nightly job takes a scattered 2% of a node's series, for a day in Oslo, just after its end. That range cuts two days of UTC, and the second is still in four or five segments.
-With 1.9 million series and a cold cache it took 8.0 to 8.9 s, and read 2.8 GB for 73 MB. The goal was 0.3 of that time, and 0.1 with `--colocate`. The export now takes [0.26](#at-full-size). **The second goal was missed,** at 0.17.
+With 1.9 million series and a cold cache it took 8.0 to 8.9 s, and read 2.8 GB for 73 MB. The goal was 0.3 of that time, and 0.1 with `--colocate`. The export now takes [0.26 of it](#at-full-size). **The second goal was missed,** at 0.17.
 
 ## Where the time went
 
@@ -65,7 +65,7 @@ A query looks back before its first step, so it cuts days as this export does, a
 The first run with 1.9 million series took 12.6 s, and read 3.3 GB. We opened two of its stores in one process, and counted each file's reads. The data replica was done in 4 s, and the witness in 15 to 16.
 The witness had waited 86,000 times for chunks of segments that the range does not cut.
 
-Merges chose segments by size alone. One had left out the middle of the morning, so a segment of 00:00 to 13:00 lay beside one of 08:00 to 23:00. Summaries of fragments that interleave cannot be added up.
+Merges chose segments by size alone. One merge had skipped a segment in the middle of the day, so a segment of 00:00 to 13:00 lay beside one of 08:00 to 23:00. Summaries of fragments that interleave cannot be added up.
 So both replicas decoded every series whole, and the witness had announced none of that. All three replicas had such segments.
 
 These are the two stores in one process, cold, on the busy machine. Each figure is two or three runs. Its load changed between rows, so each row has its own comparison.
@@ -79,7 +79,7 @@ These are the two stores in one process, cold, on the busy machine. Each figure 
 | Batches of 1,024 series, or never checking whether the disk is still cold | 3.8 to 4.4 s | 3.9 to 5.0 s | the same | Within the noise |
 | **Within a day, merge only neighbours** | 2.3 to 2.4 s | 3.6 to 4.0 s | 2.6 GB | Kept. The stores were written anew for this row. |
 
-On those new stores the scan without any of the other steps takes 3.2 to 3.4 s, in turn with the last row. Merging neighbours costs no writes: `BenchmarkLive` wrote 7.57 bytes of files a sample during the day, with either rule.
+On those new stores, a scan without any of the other steps takes 3.2 to 3.4 s, timed in turn with the last row. Merging neighbours costs no writes: `BenchmarkLive` wrote 7.57 bytes of files a sample during the day, with either rule.
 
 In the profile that is left, 71% of the CPU is in system calls: 46% to announce, and 26% to read. The scan's longest waits are now in the table of series, 0.7 s in about 700 reads.
 A merged day of UTC takes 0.62 s and reads 0.54 GB, so most of the cost is that the day lies in five segments.
