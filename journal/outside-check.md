@@ -82,3 +82,49 @@ Three things that looked like findings or passes were not:
 | 1dbc6fa | 2155, 2156, 2157 | One 8-core virtual machine each | 24 | 2,285 | 0 |
 | 1dbc6fa | 21, 22 | Two checkers at once, on one cluster of four machines | 7 | 28, of which 20 were power cuts | 0 |
 | 69fd32d | 3155, 3156, 3157 | One 8-core virtual machine each | 9 | 900 | 0 |
+
+## Buckets, placement and the list of what was not checked
+
+**Problem.** A wrong clock could once erase a shard although 16,000 faults had found nothing, because retention was listed as not checked. So this time the work began with that list and with the new features.
+
+| Promise | Choice | Why |
+|---|---|---|
+| An export to a bucket is whole, whatever happens to its client | Read the Parquet files with a library, and pass them through the same audit as any response. | `sluice verify` shows only that files fit their trailer. Two runs that race see different writes, and each gives a sound trailer. Each run asks for its own end time, so the manifest says which audit applies. |
+| `--shard-by` changes no answer | Write stand-ins for the generated series. | Such a cluster cannot generate any. The stand-ins are finite, so the probes of cancellation and overload are left out there. |
+| Writes go on with one replica away | A phase of its own, in which the faults last until every server has saved a write. | In a storm, faults end by themselves, so a write that only waited for that would pass. |
+| Three damaged replicas mend each other | One bit in each segment of 256 KiB or more, in a different third on each replica. | One bit can take all of a small segment, and the manual assumes that no sample is damaged everywhere. |
+| The last backup decides a restore | Back up the edited series after each round, and restore all those at the end. | The early backups are full of samples that must not come back. |
+
+To see the new checks fail, they were run on planted faults. A replica that does not call a new process back was caught 3 times in 60 s. A selector that asks only its first value's shard, a `sluice delete` that
+sometimes does nothing and a restore that ignores the order of backups were planted together, and broke five promises 168 times in 40 s. Unit tests plant the faults of folders, look-backs and writes.
+
+| Found | How | Outcome |
+|---|---|---|
+| A rolling restart of two roots failed an export, while the other root had been ready for 16 s. | Seed 109, on servers of 64 MiB. A join had worked for 32 s without a record, and that time counted as time without an answer. | Work renews the patience. The same fault was in surveys, writes, in-cluster exports and a parent's wait for replicas. |
+| `/api/v1/query_range` refused a request in Sluice's envelope, which Prometheus's clients cannot parse. | Seed 109 again, from a small root that woke from a pause. | A refusal comes in the envelope of its route. |
+| With a follower cut off, one server's write took 8 s and the next one's 5 s. | The history, since the check allows `--patience`. | It fits a fault that 1ce3a06 had just fixed: a server kept its route through a follower for 30 s. In the later runs the slowest such write took 2.7 s. |
+| A scrub had not finished after 90 s. | The first run, after 83 faults. A pass then included the comparison with the peers. | That comparison had just been given a loop of its own, for its cost. |
+| Under steady load the lead moved four times in a minute, and the log gave no reason for two. | The logs of that run. | A hand-over names its cause, and a store that is slow only while it leads stays benched for longer each time. |
+
+The last runs left one miss. With every data file of two replicas damaged, one of them was not ready after 90 s (seed 214). Its log shows 227 files mended, of over 380, and it was still mending when it was stopped. The machine's load was
+about 60 on 8 cores. From a copy of the disks, with the same binary on a quieter machine, it mended 314 files and was ready in 6 s. So it seems slow and not stuck, but that trial was also a restart. The limit was not raised.
+
+Two runs were ended by the checker's own fault: a second checker on the machine started its cluster for the restore on the port of a node that was down. One of them counted that stranger's 82 answers as violations.
+Another alarm was a range query that ran out of memory after its first series. The manual allows that, and the answer names the cause before it is cut, but the checker read only the cut. It now reads the cause.
+
+A further alarm was false. A sum of both infinities is a NaN whose sign depends on the processor. ndjson hides that sign and Parquet shows it, so computed NaNs now count as alike. Saved ones are still compared by their bits.
+
+| Commit | Seeds | Where | Minutes | Faults | Violations |
+|---|---|---|---|---|---|
+| 0b6a15d | 101 | One 8-core virtual machine | 2 | 83 | 1, the scrub |
+| de12163 | 102, 103 | The same | 7 | 510 | 305, all the false alarm |
+| a24c86b | 104 to 107 | The same, and a shared 32-core machine | 38 | 2,728 | 0 |
+| 236aac1 | 108, 109 | One 8-core virtual machine | 43 | 2,526 | 1, the rolling restart |
+| a24c86b | 11, 12 | One cluster of four machines | 25 | not counted apart | 0 |
+| 1ce3a06 | 110 | The shared machine, with wrong clocks | 13 | 1,026 | 0 |
+| 3b0452c | 109 | One 8-core virtual machine | 7 | 741 | 1, the envelope |
+| 31c4441 | 21, 109, 201, 202, 204 | All three places; stopped for a newer commit | 20 | 1,476 or more | 0 |
+| a905bc6 | 211, 212, 214 | The shared machine; the first two with wrong clocks | 69 | 5,182 | 82, all from the port that was taken |
+| a905bc6 | 109, 214 | One 8-core virtual machine | 51 | 3,028 | 2: the slow mend, and the query without memory |
+| a905bc6 | 22 | One cluster of four machines | 27 | 1,156, of which 70 were power cuts | 0 |
+| 1acf3a9 | 221, 222 | The shared machine, and a virtual one | 12 | 1,196 | 0 |
