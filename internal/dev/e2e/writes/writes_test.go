@@ -91,18 +91,10 @@ func TestAShardWithoutAQuorumStopsOnlyItsOwnWrites(t *testing.T) {
 		}
 		return nil
 	})
-	// The root has room for about 56 writers, and the senders return in herds. Unless it is quick enough to turn them
-	// away as they come, it is overloaded for a moment. That may delay a few of these writes, and no more.
-	spareTries := 3
 	for i := range int64(10) {
 		samples := scrape("narrow", 10, newYear+i, func(shard int) bool { return shard != broken })
 		want = want.With(samples)
-		reply := post(samples)
-		for ; reply.Header.Get("Retry-After") == "1" && spareTries > 0; spareTries-- {
-			time.Sleep(time.Second)
-			reply = post(samples)
-		}
-		if reply.Status != http.StatusNoContent {
+		if reply := post(samples); reply.Status != http.StatusNoContent {
 			t.Fatalf("a write that avoids the shard got %d %s", reply.Status, reply.Text)
 		}
 		time.Sleep(100 * time.Millisecond)
