@@ -24,6 +24,9 @@ With 61 tasks the small machines were full, mostly with storage nodes and tunnel
 
 With a machine destroyed after 15 s, the job took 78 s and had the same trailer. The aim was 15% longer, and that is 55%. Its worker's link was given up after 8 s; we did not trace the rest.
 
+In the simulation, one run in six of a frozen worker cost a third more. The driver offered two ranges to a worker with memory for one, and the large range that had to begin again kept losing to later ones.
+A worker that refuses for memory now gets no more tasks at once than it was running. The figures above are from before that.
+
 ## Beside writes: a miss
 
 | Senders' rate, million a second | Tasks | Writes meanwhile | Ten series, median | Export |

@@ -50,6 +50,8 @@ type schedule struct {
 
 type workerState struct {
 	task.Worker
+	// slots is how many tasks it gets at once: as many as it has the cores, and has shown the memory, for.
+	slots int
 	// failing is when its failures began, since it last won.
 	failing, failed, restsUntil time.Time
 	rest                        time.Duration
@@ -79,7 +81,7 @@ func (a *attempt) rate(now time.Time) float64 {
 func newSchedule(workers []task.Worker, lanes []int, tasks int, patience time.Duration) *schedule {
 	s := &schedule{tasks: tasks, patience: patience}
 	for _, w := range workers {
-		s.workers = append(s.workers, &workerState{Worker: w})
+		s.workers = append(s.workers, &workerState{Worker: w, slots: slots(w)})
 	}
 	for _, index := range lanes {
 		s.lanes = append(s.lanes, &laneSchedule{index: index})
@@ -185,7 +187,7 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time) *workerState {
 		onWorker[a.worker]++
 		onMachine[a.worker.Machine]++
 		if a.isSilent(now) || a.lane == lane {
-			onWorker[a.worker], suspect[a.worker.Machine] = slots(a.worker.Worker), 1
+			onWorker[a.worker], suspect[a.worker.Machine] = a.worker.slots, 1
 		}
 	}
 	var free []*workerState
@@ -193,7 +195,7 @@ func (s *schedule) pick(lane *laneSchedule, now time.Time) *workerState {
 		if now.Sub(w.failed) < suspectFor {
 			suspect[w.Machine] = 1
 		}
-		if !w.retired && !now.Before(w.restsUntil) && onWorker[w] < slots(w.Worker) {
+		if !w.retired && !now.Before(w.restsUntil) && onWorker[w] < w.slots {
 			free = append(free, w)
 		}
 	}
@@ -229,7 +231,7 @@ func (s *schedule) won(a *attempt, laneDone bool, now time.Time) (losers []*atte
 			loser.restWorker(now)
 		}
 	}
-	*a.worker, a.lane.breaks = workerState{Worker: a.worker.Worker}, 0
+	*a.worker, a.lane.breaks = workerState{Worker: a.worker.Worker, slots: a.worker.slots}, 0
 	s.recalled = false
 	if a.written.Samples > 0 {
 		s.durations, s.rates = append(s.durations, now.Sub(a.began)), append(s.rates, a.rate(now))
@@ -249,6 +251,7 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 		patience = 0
 	case failure.Code == fault.MemoryBudget:
 		patience = budgetPatience
+		s.limitToRunning(w)
 	case failure.Code != fault.Unavailable:
 		return err
 	}
@@ -274,6 +277,15 @@ func (s *schedule) failed(a *attempt, err error, now time.Time) error {
 		}
 	}
 	return nil
+}
+
+// limitToRunning gives a worker no more tasks at once than it has now. Otherwise two would
+// compete for its memory whenever one ends, and a large early lane could lose to all later ones.
+func (s *schedule) limitToRunning(w *workerState) {
+	others := slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.worker != w })
+	if len(others) > 0 {
+		w.slots = min(w.slots, len(others))
+	}
 }
 
 // recall asks the retired workers again, with a patience that begins at the last sign of life: while one
