@@ -90,6 +90,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [The last backup decides a restore](the-last-backup-decides.md): corrected and deleted samples in overlapping backups.
 - [Borders for parallel exports, and estimates](splitting-an-export.md) †: cutting a result into equal key ranges.
 - [Plans in one pass](plans-in-one-pass.md): one thinned stream in place of hundreds of probes.
+- [A replica in each rack](a-replica-in-each-rack.md): placement when the machines are no multiple of three.
 - [Each gap of a split export has an end](gaps-of-a-split-export.md): fetching exactly what a partial export missed.
 - [Parquet pages written by the run](parquet-pages-by-the-run.md) †: why Sluice has its own Parquet encoder.
 - [Parquet past the page cache](parquet-past-the-page-cache.md): when the disk is the limit.
