@@ -108,11 +108,22 @@ groups:
           runbook_url: docs/runbooks.md#sluicewritesrefused
 
       - alert: SluiceExportsFailing
-        expr: sum by (outcome) (increase(sluice_exports_total{outcome=~"internal|shard_unavailable|partial"}[15m])) > 0
+        expr: |
+          sum by (outcome) (increase(sluice_exports_total{outcome=~"internal|shard_unavailable|partial"}[15m])) > 0
+            or sum by (outcome) (increase(sluice_export_jobs_total{outcome!~"complete|bad_request|cancelled"}[15m])) > 0
         labels: {severity: ticket}
         annotations:
           summary: Exports ended as {{ $labels.outcome }}. Each has a line in its server's log.
           runbook_url: docs/runbooks.md#sluiceexportsfailing
+
+      - alert: SluiceExportOverdue
+        # A root forgets at a restart, so this looks back a week. A day can have 25 hours.
+        expr: |
+          time() - max by (name) (max_over_time(sluice_export_job_last_success_timestamp_seconds{name!=""}[7d])) > 26 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: The job {{ $labels.name }} has made no complete export for over 26 hours.
+          runbook_url: docs/runbooks.md#sluiceexportoverdue
 
       - alert: SluiceRefusingForMemory
         expr: |

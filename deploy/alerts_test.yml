@@ -72,3 +72,35 @@ tests:
             exp_annotations:
               summary: filling has under a tenth of its disk left, or will fill it within a week.
               runbook_url: docs/runbooks.md#sluicediskfilling
+
+  - name: a job that fails its guard is an alert, though all its requests succeeded
+    interval: 1m
+    input_series:
+      - {series: 'sluice_exports_total{instance="root", outcome="complete"}', values: 0x5 1x30}
+      - {series: 'sluice_export_jobs_total{instance="root", outcome="rejected"}', values: 0x5 1x30}
+      - {series: 'sluice_export_jobs_total{instance="root", outcome="bad_request"}', values: 0x5 1x30}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: SluiceExportsFailing
+        exp_alerts:
+          - exp_labels: {severity: ticket, outcome: rejected}
+            exp_annotations:
+              summary: Exports ended as rejected. Each has a line in its server's log.
+              runbook_url: docs/runbooks.md#sluiceexportsfailing
+
+  - name: a job is overdue only if no root has seen it succeed, also one that has restarted since
+    interval: 1h
+    input_series:
+      - {series: 'sluice_export_job_last_success_timestamp_seconds{instance="a", name="missed"}', values: 0x2 stale}
+      - {series: 'sluice_export_job_last_success_timestamp_seconds{instance="a", name="moved"}', values: 0x30}
+      - {series: 'sluice_export_job_last_success_timestamp_seconds{instance="b", name="moved"}', values: _x24 86400x6}
+      - {series: 'sluice_export_job_last_success_timestamp_seconds{instance="a", name=""}', values: 0x30}
+    alert_rule_test:
+      - {eval_time: 25h, alertname: SluiceExportOverdue}
+      - eval_time: 27h
+        alertname: SluiceExportOverdue
+        exp_alerts:
+          - exp_labels: {severity: ticket, name: missed}
+            exp_annotations:
+              summary: The job missed has made no complete export for over 26 hours.
+              runbook_url: docs/runbooks.md#sluiceexportoverdue

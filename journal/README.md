@@ -16,12 +16,13 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A slow scan sends its frames on time](a-replica-at-half-speed.md): why a replica at half its speed went unnoticed, and cost an export 47%.
 - [A witness, or two data streams](witness-or-two-streams.md): how the second replica confirms the first.
 - [Reading two replicas across an edit](reading-across-an-edit.md): a replica that missed a deletion must not bring the samples back.
-- [Windows that follow the reader](windows-that-follow-the-reader.md): large buffers for fast clients, and small ones for slow clients.
+- [Windows that follow the reader](windows-that-follow-the-reader.md) †: large buffers for fast clients, and small ones for slow clients.
 - [Slow readers in crowds](slow-readers-in-crowds.md): 1,000 clients on one root.
 - [Pacing the starts of queries](pacing-starts.md) †: keeping writes fast while 200 exports begin.
 - [A long export in the memory of a short one](flat-memory.md) †: why peaks grew with the size of an export.
 - [Mechanisms that earn their place](mechanisms-that-earn-their-place.md) †: a test for each tuning rule, and how small queries get ahead.
-- [Exports yield, by the delay of tiny calls](exports-yield.md): slowing large results, so that writes and small queries come first.
+- [A bound on the bytes in flight](a-bound-on-the-bytes-in-flight.md): large frames and short queues, so that exports are fast and writes come first.
+- [A roll call for a lost machine](a-roll-call-for-a-lost-machine.md): moving a hundred inputs in one timeout.
 - [Small queries ask few shards](small-queries-ask-few-shards.md): placing series by one label, and the directory of values that lost to it.
 
 ## PromQL
@@ -43,10 +44,12 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A segment for each day](a-segment-for-each-day.md): the layout over a year, splitting old stores, colocation, and when a day is merged.
 - [An empty day needs no check](empty-days-need-no-check.md): backfill in random order, and samples from the future.
 - [Deleting samples, and dropping series through the log](dropping-series-through-the-log.md) †: tombstones, removing keys, and mending a damaged file.
-- [Nothing waits behind a deletion](deletions-never-wait.md): limits that stopped writes, and when a disk counts as full.
+- [Nothing waits behind a deletion](deletions-never-wait.md) †: limits that stopped writes, and when a disk counts as full.
 - [Joining fragments without decoding them](joining-fragments.md): reading a day that is stored in several parts.
 - [Reading a cold disk](reading-a-cold-disk.md) †: read-ahead for a scattered 2% of the series.
 - [A local day from a full node](a-local-day-from-a-full-node.md): the nightly export cuts two days of UTC, one of them not yet merged.
+- [Deletions on a replica that lags](deletions-on-a-replica-that-lags.md): its memory, the days that it rewrites, and when a sweep runs.
+- [Short scans](short-scans.md): what each of a job's 128 ranges costs a storage node, warm and cold, and the warning that names `--colocate`.
 - [What a scan passes over](what-a-scan-passes-over.md): the cost of waiting deletions, ended series and lists of labels.
 - [Costly regular expressions](costly-regular-expressions.md): ending them with their client, and keeping them from holding up writes.
 
@@ -61,10 +64,16 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Taking back entries that nobody has room for](taking-entries-back.md): getting a shard out of full disks.
 - [Discarding nothing on a guess](discarding-nothing-on-a-guess.md): an old machine that boots, overrides and read errors must destroy no good data.
 - [Mending from a peer at any place in the log](mending-from-any-peer.md): repairing damage while edits go on, or when all three replicas have some.
+- [What a mend may cost](what-a-mend-may-cost.md): fetching only what was lost, mending on a full disk, and turns between purges and splits.
 - [Comparing replicas while they are written](comparing-replicas.md): finding differences that checksums miss; refills and scrubs that resume.
+- [What "ready" means](what-ready-means.md): replacing two disks in turn must not destroy the last good copy.
+- [What may be kept for a peer](what-a-peer-may-keep.md): a log or a snapshot gives way before writes and merges lack room.
+- [Waiting for a refill's source](waiting-for-a-refills-source.md): when to begin again with the other peer, and resuming in a large file.
+- [Four failures in 100,000 schedules](four-failures-in-100000-schedules.md): a replica that wins without room, a reserve that a refill lacks, and a 503 for an old sample.
 - [A retry behind a deletion](a-retry-behind-a-deletion.md) †: a repeated write must not undo a deletion.
 - [Edits and distant writers](edits-and-distant-writers.md): sustained edits must not starve a server that is further away.
 - [Withdrawing a request that got no answer](withdrawing-an-unanswered-request.md): a command that has succeeded must have no later effect.
+- [Withdrawals in the shards' logs](withdrawals-in-the-log.md): the leader decides whether an attempt still counts, and epochs bound its list.
 - [Gathering writes](gathering-writes.md) †: one call to each shard for many requests.
 - [The real night](the-real-night.md) †: a day written at Kestrel's rate, and exported under writes.
 - [IDs in place of keys](ids-in-place-of-keys.md) †: writes name a series by a hash.
@@ -84,19 +93,29 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Encoding on all cores, in order and in bounded memory](ordered-workers.md): the client's workers.
 - [Tallying side by side](tallying-side-by-side.md): the client's last steps that ran on one core.
 - [What an export's exit status 0 means](what-exit-0-means.md): `--resume`, checkpoints and publishing a folder.
+- [Comparing before resuming](comparing-before-resuming.md): late readings between two runs, and unfinished files that readers found.
+- [The client reports its job](the-client-reports-its-job.md): alerts for a night that failed, or never ran.
 - [Guards for a job that nobody watches](guards-for-a-job-that-nobody-watches.md): short nights, empty split jobs, and another cluster's backup.
-- [The cluster writes the files](the-cluster-writes-the-files.md): how `--in-cluster` hands out tasks, and what they cost.
-- [One record owns a prefix](one-record-owns-a-prefix.md): publishing in a bucket while runs race and freeze.
+- [The cluster writes the files](the-cluster-writes-the-files.md) †: how `--in-cluster` hands out tasks, and what they cost.
+- [Ranges in rounds, and one task for each machine](ranges-in-rounds.md): keeping links and cores busy at once.
+- [A second opinion on what a worker reports](a-second-opinion.md): one server's trouble is not the job's.
+- [A CRC where the store checks it](a-crc-where-the-store-checks-it.md): what a part costs a worker, and a night its driver.
+- [One record owns a prefix](one-record-owns-a-prefix.md) †: publishing in a bucket while runs race and freeze.
+- [A manifest is never deleted](a-manifest-is-never-deleted.md): a commit that survives bad answers and late requests on any store.
+- [What a store's answer proves](what-a-stores-answer-proves.md): empty answers, passing refusals, and how real stores differ.
 - [The last backup decides a restore](the-last-backup-decides.md): corrected and deleted samples in overlapping backups.
+- [Lost is not deleted](lost-is-not-deleted.md): a backup after `init` or an override supersedes nothing by what it lacks.
 - [Borders for parallel exports, and estimates](splitting-an-export.md) †: cutting a result into equal key ranges.
 - [Plans in one pass](plans-in-one-pass.md): one thinned stream in place of hundreds of probes.
 - [A replica in each rack](a-replica-in-each-rack.md): placement when the machines are no multiple of three.
 - [Each gap of a split export has an end](gaps-of-a-split-export.md): fetching exactly what a partial export missed.
 - [Parquet pages written by the run](parquet-pages-by-the-run.md) †: why Sluice has its own Parquet encoder.
 - [Parquet past the page cache](parquet-past-the-page-cache.md): when the disk is the limit.
-- [Cheaper Parquet, and which readers the default serves](cheaper-parquet.md): encodings, Spark, and a faster `verify`.
+- [Cheaper Parquet, and which readers the default serves](cheaper-parquet.md) †: encodings, Spark, and a faster `verify`.
+- [Parquet near its entropy](parquet-near-its-entropy.md): zstd frames of our own, a ranked dictionary, and why not an overlapping one.
 - [Arrow as a stream](arrow-as-a-stream.md): why not Arrow's file format.
 - [Import sorts before it sends](import-sorts-before-it-sends.md): a bad file saves nothing.
+- [A folder means its contents](a-folder-means-its-contents.md): one way from arguments to files, for import and verify.
 - [What a column is](what-a-column-is.md): how import tells labels from readings.
 - [An XOR encoder of our own for remote read](own-xor-encoder.md): Prometheus's chunks, encoded on the way out.
 
@@ -124,7 +143,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A small cluster on one machine](a-small-cluster-on-one-machine.md): the profile behind the comparison with other systems.
 - [What a node pays to find nothing](what-a-node-pays-to-find-nothing.md): the cost of a small query to each node that has none of its series.
 - [What a real network showed](what-a-real-network-showed.md) †: the first runs on 40 machines.
-- [The night, written to a bucket by 37 machines](the-night-in-a-bucket.md): `--in-cluster` at full size.
+- [The night, written to a bucket by 37 machines](the-night-in-a-bucket.md) †: `--in-cluster` at full size.
+- [The roofline of the night](the-roofline-of-the-night.md): each stage beside its floor, and where the rest goes.
 - [A fleet ten times as large](a-fleet-ten-times-as-large.md): what would break first.
 
 ## Checking
@@ -142,6 +162,7 @@ These describe designs that are gone. Their figures and failures still explain t
 
 | Entry | Replaced by |
 |---|---|
+| [Exports yield, by the delay of tiny calls](exports-yield.md) | [A bound on the bytes in flight](a-bound-on-the-bytes-in-flight.md) |
 | [Ordering racing writes](ordering-racing-writes.md) | [Gathering writes](gathering-writes.md) |
 | [Which votes a restarted replica keeps](which-votes-a-restarted-replica-keeps.md) | [Each shard is an ordered log](an-ordered-log.md) |
 | [Lifting a fence takes both fencers](lifting-a-fence.md) | [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) |

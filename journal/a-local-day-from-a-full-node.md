@@ -100,5 +100,5 @@ A cluster takes 26 GB, so each variant took three turns with commit a9136c6, one
 The first two clusters were written side by side, and the third alone. The day came an hour of each series at a time, and not a minute as live senders bring it.
 Right after the writing, with no restart, the three exports took 16.6, 2.8 and 1.9 s.
 
-With `--colocate` the export takes 0.17 of the time and reads 0.19 of the bytes, where the goals were 0.1 and 0.15. The table of series is not colocated, so each replica still reads nearly all its pages of keys, about 60 MB.
+With `--colocate` the export takes 0.17 of the time and reads 0.19 of the bytes, where the goals were 0.1 and 0.15. The table of series was not colocated, so each replica still read nearly all its pages of keys, about 60 MB. [It now has an excerpt](short-scans.md#an-excerpt-of-the-table).
 The sum reads as much as the export in half the time, so about a second of the export is probably spent above the store. We have not profiled that.

@@ -1,3 +1,5 @@
+Replaced by [Parquet near its entropy](parquet-near-its-entropy.md) in how pages are compressed, and in the sizes and times of both forms.
+
 # Cheaper Parquet, and which readers the default serves
 
 Once the tree had vector code, the client was the costliest part of an export to Parquet: 6 to 8 ns a sample, of which decoding took 34%, the dictionary 13%, Snappy 11%, timestamps 10% and copies 8%.
@@ -57,6 +59,9 @@ One form is read by DuckDB, pyarrow, Polars, fastparquet and Spark 4.1.2 alike, 
 | The mix, with all columns | 2.23 | 2.20 | 2 |
 
 As the default it would cost every nightly export 21 to 25% more time and 1.8 times the client's CPU, and make full floats larger than the first release did. It would help only Spark and fastparquet. Both fail at once with an error that names the encoding, and one already supports it in its unreleased source. So it stays behind `--plain-values`. If disks are the limit and cores are idle, it costs nothing; that is the case in which to decide again.
+
+Timestamps stay in deltas under that flag, though the vectorized reader of Spark 3.2.3 lacks `DELTA_BINARY_PACKED`. Plain timestamps with zstd took a day of 50,000 generated series from 160 MB to 279,
+and the client's CPU from 1.1 s to 3.7, for every user of the flag. Spark 3.3.1 reads the deltas, with the same counts and sums as DuckDB. So the manual names 3.3 as the oldest, and a setting of Spark's for 3.2.
 
 We also worked out, and did not build, a zstd writer of our own whose sequences are all alike and so take no bits. Counters would take about 2.7 and 2.4 bytes, but zstd's shortest match is 3 bytes, which leaves floats at 8. The mix would be larger than before.
 

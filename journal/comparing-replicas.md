@@ -24,7 +24,7 @@ A refill began again after one lost call, and a scrub after each restart. At 660
 
 Files never change, so a refill keeps what it has, and asks for a new snapshot of the same peer. It keeps a file only if that then matches its checksum. This needed no new message, so it also works with a peer of the second release.
 With a store of 31.9 MB, interrupted at two thirds, the old refill fetched 56 to 58 MB. The test now allows a quarter more than the store.
-Another peer's files are of no use, so the replica waits for its source: two seconds for each MiB that it has, and ten minutes at most.
+Another peer's files are of no use, so the replica [waits for its source](waiting-for-a-refills-source.md).
 
 A disk with no room for two stores used to give up the old one first, on the word of a peer that might not know of its own damage. It now reads the peer's whole snapshot before that, which doubles the transfer in that case.
 

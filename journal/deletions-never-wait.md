@@ -1,3 +1,5 @@
+Replaced by [Deletions on a replica that lags](deletions-on-a-replica-that-lags.md) in that applying never waits. The rest holds.
+
 # Nothing waits behind a deletion
 
 A deletion freezes the memtable, so that applying it need not look for its samples. Three limits turned that into stopped writes.

@@ -23,6 +23,10 @@ entries that contradict it. Otherwise the replica halts. Every entry's term show
 
 A store has no terms, so it needs another check. The first rule was "it must not be ahead of the log when recovery ends". That misses a replica which returns after the log has grown past it, and which then skips 15 entries and files later samples under the wrong series.
 So the check runs when the log first enters a new era. The simulation then found a third way, in 1 of 600 schedules: only the store comes from a backup, beside a current log. An empty file in the store's folder now names its era.
+At first the check trusted only the era that the log's state names, which is written after the entries. A schedule with a slow disk crashed between the two and then put an old store back. That replica kept samples that the override had given up, and the comparison of replicas reported it.
+It showed in one test run, and in none of 100,080 schedules before. Now the check also takes the era of the entry that the store claims to have applied, and the file is written before any such entry is applied.
+That has a price. If the file cannot be written until a restart, while the store's flushes succeed, a good store is set aside and refilled. If that happens on all three replicas and their logs are trimmed, an operator would have to move a store back; that case is not tested.
+Holding the applier back until the file exists would close this, but on a full disk it might also hold back the deletion that makes room. It has not been tried.
 
 At first a store ahead of its log also halted the replica when no override explained it. One random walk in 200,000 showed that to be wrong: a fenced replica, refilled past its log,
 may recover from a peer whose disk is old. That is within the promise, and does no harm.

@@ -8,7 +8,7 @@ a root that is 2 to 25 ms further away is always one edit behind. Its writes to 
 | Number each server's attempts, and refuse only the abandoned ones | It misses the late copy of a server that has died, or whose sender went through another. |
 | Refuse only a call that overlaps a later edit | The leader would keep each recent edit's series and times, and look up a key for every ID to try a deletion's selectors. Two roots that edit the same series would still starve. |
 | Delay every edit by the longest round trip | Each of 300 deletions in a row would wait, for a distant writer that may not exist. |
-| **Check plain samples only against deletions** | Kept. A plain write never changes a saved value, so no copy of it can undo a replacement. Live writes beside an `import --replace` are then not refused at all. |
+| **Check plain samples only against deletions** | Kept. A plain write never changes a saved value, so no copy of it can undo a replacement. Live writes beside an `import --replace` are then not refused at all. One schedule in 20,000 later showed a catch: a repeat can meet the value that has replaced its own first copy, which readers saw. So a repeat that meets both an edit and a conflict gets 503, and not 400. |
 | **Give a refused writer a turn, for which later edits wait** | Kept, for all the rest. An edit waits about one round trip of the writers that the last edit made stale, or 2 s if one never returns. |
 
 Both changes are in the leader alone, so they serve roots of the second release too. Turns decide only who goes first. What is accepted still follows from the log, and no clock decides it.

@@ -1,3 +1,5 @@
+Replaced by [A bound on the bytes in flight](a-bound-on-the-bytes-in-flight.md), but for the equal niceness of all nodes.
+
 # Exports yield, by the delay of tiny calls
 
 **Problem.** On [the real night](the-real-night.md), writes fell from 25 to 5.6 million samples a second during the export. On eight machines at half their capacity, eight exports took the

@@ -1,3 +1,5 @@
+Replaced by [A manifest is never deleted](a-manifest-is-never-deleted.md) in the order of a commit, and in what becomes of one that cannot be finished. The rest holds.
+
 # One record owns a prefix
 
 A local export is built beside its name, under a lock, and published by one rename. A bucket has neither locks nor renames. cron will start a second *driver*, the client that runs an export, while the first is frozen, perhaps in the middle of publishing,

@@ -128,3 +128,31 @@ A further alarm was false. A sum of both infinities is a NaN whose sign depends 
 | a905bc6 | 109, 214 | One 8-core virtual machine | 51 | 3,028 | 2: the slow mend, and the query without memory |
 | a905bc6 | 22 | One cluster of four machines | 27 | 1,156, of which 70 were power cuts | 0 |
 | 1acf3a9 | 221, 222 | The shared machine, and a virtual one | 12 | 1,196 | 0 |
+
+The run on four machines also had 40 full disks and 10 partitions. The six runs on a905bc6 together judged 6.2 billion samples.
+
+## Withdrawals, readiness, a store that fails, and resumes
+
+**Problem.** The workload did not reach the newest promises. Nobody withdrew a request but by chance, the store never failed, nobody read a bucket during a commit,
+all peers seemed to be one machine, and most exports ended in the future, where a resume compares nothing.
+
+| Planted fault | Caught |
+|---|---|
+| Shards ignore their lists of withdrawals | 118 times in 90 s |
+| A commit puts up no guard | 7 times in 90 s |
+| A damaged part gets a CRC that fits | 13 exports in 90 s, and 7 large ones |
+| A resume keeps the ranges that have changed | Once in two rounds, and only after the checker wrote late samples between the two runs. Most interrupted exports have saved nothing yet, so this check is thin. |
+| A replica with damage is ready | 3 times in 9 s, with disks replaced in turn. Twelve such replacements had lost no sample, so the checker now probes readiness itself. |
+
+**Found.** A replica whose files were all damaged was not ready after two minutes (seed 2). The first guesses were a timeout on a peer and a wait for memory, since some stalls took about 30 s.
+Its stack showed the mend at work, listing what the neighbours of a damaged segment hold. Where a neighbour was damaged too, it tried again for each day of the range and each series, and the checker's samples span 57 years.
+It now goes on with the next series. Before that, the mend in a test of 71 KB read 500 MB.
+
+| Commit | Seed | Store, and query servers | Minutes | Faults | Violations |
+|---|---|---|---|---|---|
+| c89be49, without the new checks | 1 | SeaweedFS, 64 MiB | 3 | 177 | 0 |
+| 40fc4c5 | 2 | MinIO, 64 MiB | 4 | 337, of which 232 in the store | 1, the mend |
+| cdfeeec | 2 | The same | 7 | 640, of which 324 in the store | 0 |
+| 088e1f6 | 6 | SeaweedFS, 128 MiB, four shards | 7 | 953, of which 414 in the store | 0 |
+
+All ran on 8 cores of a shared machine.

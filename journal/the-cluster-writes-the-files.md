@@ -1,3 +1,5 @@
+Replaced by [Ranges in rounds](ranges-in-rounds.md) in the order of ranges, the number of tasks and the size of a file.
+
 # The cluster writes the files
 
 [The real night](the-real-night.md), 42 billion samples, took 169 s through one root, whose machine's link was full. Eight roots took 32 s, but needed a plan that took 11 more, eight client machines and the user's own scripts,
@@ -15,7 +17,7 @@ Users have one URL and a read token, perhaps through nginx, which reads a whole 
 | The driver connects to each worker | No relay | It needs every server's address, and a route to it. | Not built |
 | One request that carries messages both ways | One connection | Proxies break it. | Not built |
 | Only polls, and a lease | No long request | To be free 1 s after the driver dies, a worker must drop its task whenever a poll is 1 s late. | Not built |
-| URLs signed beforehand | No polls | They can't bind a part's bytes, they expire, and a worker goes on without its driver. | Not built |
+| URLs signed beforehand | No polls | They can't bind a part's bytes, they expire, and a worker goes on without its driver. | Later, [a few parts ahead](a-crc-where-the-store-checks-it.md) |
 | **One request that lasts as long as the task, and polls beside it** | A hang-up ends the task at once. A poll may be lost, or go through any root, which keeps no state. | A root that dies takes the tasks that it relayed. | Built |
 
 ## What a task reads
@@ -42,7 +44,7 @@ A profile of 863 million samples, without TLS to the store: 13.8 ns a sample, fo
 |---|---|---|---|---|---|
 | 30% | 22% | 8% | 8% | 7% | 7% |
 
-- **MD5 stays.** CRC-32C would cost a seventh of it, but SeaweedFS accepts a part whose signed `x-amz-checksum-crc32c` is wrong. Vector MD5 gains only with eight or more parts at once, and a task has one or two ready.
+- **MD5 stayed at first,** since SeaweedFS accepts a part whose signed `x-amz-checksum-crc32c` is wrong. It [does check a trailer](a-crc-where-the-store-checks-it.md). Vector MD5 gains only with eight or more parts at once, and a task has one or two ready.
 - **Copies** are 15%, spread over the columns above. None of the six is over 2.7%.
 - **TLS records go to the socket in batches** of 128 KiB, as between nodes. That took a worker from 18.5 ns to 17.6 (medians of three).
 

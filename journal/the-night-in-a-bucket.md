@@ -1,7 +1,9 @@
+Replaced by [A bound on the bytes in flight](a-bound-on-the-bytes-in-flight.md) and [A roll call](a-roll-call-for-a-lost-machine.md), which cure most of its misses.
+
 # The night, written to a bucket by 37 machines
 
 [The cluster writes the files](the-cluster-writes-the-files.md) was tuned on generated series and 18 machines. This is the same job on a stored day, beside commit a9136c6.
-[Performance](../docs/performance.md#the-real-night) has the shape. We could get only 188 cores of the 200 planned, and 15 gateways, so the store set the floor: 49 s for 95 GB.
+It had 800 shards, 400 leaves, 40 mids and 20 roots, with mutual TLS, and SeaweedFS 4.18 on 15 more machines. We could get only 188 cores of the 200 planned, and 15 gateways, so the store set the floor: 49 s for 95 GB.
 
 The day went in as backfill, in 3.7 minutes, since writing it live takes 28. So neither release had the last merge of a live day to do.
 

@@ -31,6 +31,15 @@ have left one converter in place of two, but it is a second Parquet library. Nei
 Then ten files were chosen by name and opened only afterwards. Nine equal pandas: six as they came, two with the flags that their messages gave, and one with the `--tz` that its notice suggested.
 The tenth has two tables with the same header and times, which nothing but their order tells apart. It is refused, and must be split by hand. Eight of the ten are from one collection of utilities' exports.
 
+## What made-up files showed
+
+Each of these gave wrong samples with exit 0. In each, content alone had decided.
+
+- A column with a time of day won over one of dates, so `CORRECTED_DATE` was taken for the time. A name that speaks of the record now loses. For names in other languages, import asks if the other column tells as many rows apart and gives other days.
+- An id of 18 digits, in a file with one meter, was saved as the reading 9.9e+17. A float cannot hold it, so it is a label. From 10 digits on, a number that never changes gets a question.
+- An id that pandas wrote as `100234.0` became a reading. Import asks, and does not cut the `.0`, since labels are kept as they are written.
+- The folder `dt=20261201` became a label, and so each day a new series. A folder that says when is now never a label.
+
 ## Two compromises
 
 A null is an absent sample. But pandas writes NaN as null, so an export would lose its NaNs on the way through it. An export has no absent samples, so a null is NaN if

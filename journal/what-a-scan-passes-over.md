@@ -12,9 +12,27 @@ Three costs grew with things that a query did not ask for. The figures are of th
 
 ## Deletions
 
-Every tombstone's selector was tried on every series. Now each selector is filed under a label value that it requires, and is tried only on series with that value. We pick the value that the fewest other selectors share. A reader builds that index after its 16th series.
+Every tombstone's selector was tried on every series. Now each selector is filed under texts that it spells out for one label: whole values, their beginnings, or parts.
+It is tried only on series with such a text. We pick the texts that the fewest other selectors share.
 Resolving each deletion to series' numbers when it is applied would be quicker to read. But applying would then read the table, and a bitmap for each tombstone has no small bound.
-A selector that requires no value, such as `{id=~".*7"}`, is still tried on every series.
+
+At first each reader built its own index. So that had to be small, at 16,384 whole values, and long lists and all patterns stayed outside it. Now the readers of a store share one, which the deletions' budget pays for.
+These figures are of a million series, with `-bench Tombstones -series 1000000 -deletions N`, on 32 cores that other work kept busy. Commit 3d8839f was run once, and the new code twice.
+
+| Each deletion names | A scan with 250 waiting, on 3d8839f | Now | With all that are admitted: 4,096, or about 3,200 lists | Purging 250, before and now |
+|---|---|---|---|---|
+| One meter | 1.15 times | 1.09 to 1.18 | 1.20 | 0.2 and 0.3 s |
+| 200 meters | 38 times | 1.14 to 1.19 | 1.44 to 1.55 | 8.7 and 0.5 s |
+| A prefix | 38 times | 1.22 to 1.23 | 1.27 to 1.30 | 8.2 and 0.4 s |
+| A suffix | 35 times | 1.19 to 1.30 | 1.41 to 1.43 | 8.4 and 0.4 s |
+
+The aim was 1.2. At the limit, 6 to 8% of the series are really deleted, and must be matched. A profile of one run with 3,139 lists, in which a scan took 597 ms for 357, divides the extra time about so:
+38% for lookups in the index, nearly all in the function that reads its filter; 27% for matching the series that the index offers; 17% for finding the label in each key and keeping the candidates; and 18% elsewhere.
+Sharing a lookup among neighbouring series, and halving that filter, took the worst case from 1.62 to those figures.
+
+The index alone left the purge of 3,000 lists at 24 s. The inspection looked each value up in each group of postings. It now reads all keys where that is cheaper, and the purge takes 0.7 s at most.
+
+A selector that spells out nothing, such as `{id=~"(?i)m7"}` or one with only negative matchers, is still tried on every series. So are deletions of one selector for many ranges, on the series that it picks.
 
 ## Series that have ended
 

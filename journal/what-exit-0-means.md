@@ -14,7 +14,7 @@ A finished export is always made again. An unfinished one is harder, since a cro
 | Limit the age of the job | A slow export could never be resumed. |
 | **Start again if the unfinished export is damaged, has another range of time, or has lain for 12 hours. Refuse only another selector, format or cluster.** | Starting again costs time, never a right answer. What is refused is probably a mistake, or somebody else's work. |
 
-The manifest's `began` says what a resumed export covers. We also found that checkpoints survived a trailer that did not match, so a resumed run would have published the doubtful data. They are now dropped.
+The manifest's `began` says what a resumed export covers, which now also [compares its work with the cluster](comparing-before-resuming.md). We also found that checkpoints survived a trailer that did not match, so a resumed run would have published the doubtful data. They are now dropped.
 
 ## Checksums of Parquet parts
 

@@ -1,3 +1,5 @@
+Replaced by [A bound on the bytes in flight](a-bound-on-the-bytes-in-flight.md) for tasks, whose windows are large from the start.
+
 # Windows that follow the reader
 
 ## The problem

@@ -10,17 +10,12 @@ Inside the cluster a late copy is [harmless](a-retry-behind-a-deletion.md), sinc
 | Exit 1 after any attempt without an answer | Right, and ten lines. But a root that dies during a five-hour import would end it, which it did not before. |
 | A deadline in the request, which the client waits out | A clock would decide an answer, and a paused virtual machine stops its clocks. |
 | The client names every shard's last edit | Exact. But it needs a moment without an edit on any of 800 shards, and each request of an `import --replace` is an edit that would make its other requests stale. |
-| Record the abandoned attempt in every shard's log | Exact even while the server stays frozen. A call carries hundreds of requests, so it would have to name them all, and every store would need a table with a rule for forgetting. |
+| Record the abandoned attempt in every shard's log | Exact even while the server stays frozen. It seemed too costly at first, and is [how a withdrawal now works](withdrawals-in-the-log.md). |
 | **Send the body only when the server asks, and withdraw an attempt whose body has left** | Kept. |
 
 `Expect: 100-continue` settles the common case, also with servers of earlier releases: one that is frozen already never gets the body, and the client moves on after 5 s, not 60. It costs a round trip for each request, of up to 1 MiB.
 
-Otherwise the client asks any server to withdraw the attempt's ID, and that server asks all query servers, since behind a balancer the client cannot tell which one it reached. Each cancels the request, waits for it to end, and refuses the ID from then on.
+Otherwise the client asks any server to withdraw the attempt's ID. Two details came from working through schedules:
 
-Three details came from working through schedules:
-
-- **Withdraw first, and then send again.** In the other order, the first copy of a deletion could learn that the second is now the last edit, make its call, and only then be withdrawn. That call would pass the leader's check whenever it arrived.
-- **A closed port is not a death.** A server that shuts down closes its port five seconds before its last requests end, and a firewall can refuse connections too. So a closed port counts only if the client also saw its connection closed, and not merely silent.
+- **Withdraw first, and then send again.** Until it is withdrawn, the first copy could still take effect behind the second.
 - **A 502, 503 or 504 is an answer only if a query server gave it.** A proxy's says nothing about what the server holds.
-
-The price: if one server dies in a request while any other query server is frozen, the command exits 1 although it could have gone on.

@@ -1,10 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -80,28 +80,27 @@ func (r *runner) send() *cobra.Command {
 		s        bench.Remote
 		servers  []string
 		backfill bool
+		stride   int64
 	)
 	send := func(cmd *cobra.Command) (bench.Figures, error) {
 		if backfill {
-			return s.Backfill(cmd.Context(), servers)
+			return s.Backfill(cmd.Context(), servers, stride)
 		}
 		showTimeline(cmd, &s.Traffic)
 		return s.Send(cmd.Context(), servers, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 	}
 	cmd := r.remoteCommand("send", "Send live traffic to a cluster elsewhere", &s, func(cmd *cobra.Command) error {
-		if err := require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"); err != nil {
-			return err
-		}
-		figures, err := send(cmd)
+		err := errors.Join(require(s.Part >= 0 && s.Part < s.Parts, "--part must be from 0 to below --parts"), checkStride(stride))
 		if err != nil {
 			return err
 		}
-		return r.print(cmd, bench.Report{Args: os.Args[1:], Runs: []bench.Figures{figures}})
+		return r.printRun(cmd)(send(cmd))
 	})
 	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
 	cmd.Flags().IntVar(&s.Parts, "parts", 1, "number of processes that share the series")
 	cmd.Flags().IntVar(&s.Part, "part", 0, "this process's share, from 0")
-	cmd.Flags().BoolVar(&backfill, "backfill", false, "send the same samples a day of 20 series at a time, at full speed")
+	cmd.Flags().BoolVar(&backfill, "backfill", false, "send the same samples at full speed, many of each series at a time")
+	cmd.Flags().Int64Var(&stride, "stride", 1440, "`minutes` of a series in each request of --backfill")
 	cmd.MarkFlagsMutuallyExclusive("backfill", "rate")
 	return cmd
 }
@@ -112,16 +111,30 @@ func (r *runner) check() *cobra.Command {
 		servers []string
 	)
 	cmd := r.remoteCommand("check", "Check that a cluster elsewhere holds exactly what `send` wrote", &s,
-		func(cmd *cobra.Command) error {
-			figures, err := s.Check(cmd.Context(), servers)
-			if err != nil {
-				return err
-			}
-			return r.print(cmd, bench.Report{Args: os.Args[1:], Runs: []bench.Figures{figures}})
-		})
+		func(cmd *cobra.Command) error { return r.printRun(cmd)(s.Check(cmd.Context(), servers)) })
 	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
 	return cmd
 }
+
+func (r *runner) ask() *cobra.Command {
+	var (
+		s               bench.Remote
+		servers         []string
+		pause, duration time.Duration
+	)
+	cmd := r.remoteCommand("ask", "Time queries for one device's last hour of what `send` wrote", &s,
+		func(cmd *cobra.Command) error {
+			ctx, cancel := context.WithTimeout(cmd.Context(), duration)
+			defer cancel()
+			return r.printRun(cmd)(s.Ask(ctx, servers, pause))
+		})
+	cmd.Flags().StringArrayVar(&servers, "server", nil, "`URL` of a query server; may repeat")
+	cmd.Flags().DurationVar(&pause, "pause", 200*time.Millisecond, "time between queries")
+	cmd.Flags().DurationVar(&duration, "duration", time.Minute, "how long to go on, unless interrupted")
+	return cmd
+}
+
+const totalsForm = `{"series":%d,"samples":%d,"checksum":"%016x"}`
 
 func (r *runner) totals() *cobra.Command {
 	var s bench.Remote
@@ -131,8 +144,7 @@ func (r *runner) totals() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), `{"series":%d,"samples":%d,"checksum":"%016x"}`+"\n",
-				totals.Series, totals.Samples, totals.Checksum)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), totalsForm+"\n", totals.Series, totals.Samples, totals.Checksum)
 			return err
 		})
 }

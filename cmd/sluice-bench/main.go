@@ -68,7 +68,8 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&r.repeat, "repeat", 1, "number of runs")
 	flags.BoolVar(&r.asJSON, "json", false, "print JSON")
 	root.AddCommand(r.export(), r.faults(), r.crowd(), r.cancel(), r.small(), r.writes(), r.compare(), r.promql())
-	root.AddCommand(r.devices(), r.live(), r.priority(), r.night(), r.send(), r.check(), r.totals())
+	root.AddCommand(r.devices(), r.live(), r.priority(), r.night(), r.send(), r.check(), r.ask(), r.totals())
+	root.AddCommand(sinkCommand(), watchCommand(), r.links(), r.disk(), r.roofline())
 	return root
 }
 
@@ -106,6 +107,16 @@ func (r *runner) print(cmd *cobra.Command, report bench.Report) error {
 		return json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 	}
 	return report.WriteText(cmd.OutOrStdout())
+}
+
+// printRun returns a function that prints the outcome of a single run.
+func (r *runner) printRun(cmd *cobra.Command) func(bench.Figures, error) error {
+	return func(figures bench.Figures, err error) error {
+		if err != nil {
+			return err
+		}
+		return r.print(cmd, bench.Report{Args: os.Args[1:], Runs: []bench.Figures{figures}})
+	}
 }
 
 func (r *runner) prepare() (err error) {

@@ -17,7 +17,7 @@ func run(t *testing.T, line string) (map[string]float64, error) {
 	t.Helper()
 	var stdout bytes.Buffer
 	root := newRootCommand()
-	root.SetArgs(append(strings.Fields(line), "--json", "--sluice", e2e.Program(t)))
+	root.SetArgs(append([]string{"--json", "--sluice", e2e.Program(t)}, strings.Fields(line)...))
 	root.SetOut(&stdout)
 	root.SetErr(t.Output())
 	if err := root.ExecuteContext(t.Context()); err != nil {

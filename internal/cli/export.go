@@ -65,12 +65,14 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.StringSliceVar(&job.LabelColumns, "label-columns", nil,
 		"`labels` that get a column each in parquet, arrow and csv")
 	flags.BoolVar(&job.PlainValues, "plain-values", false,
-		"write parquet that fastparquet and Spark 4.1 or earlier can read; takes more CPU")
+		"write parquet that fastparquet and Spark 3.3 to 4.1 can read; takes more CPU")
 	flags.IntVar(&job.NativeVersion, "native-version", 0,
 		"`version` of a native file: 2 is smaller, and 1 is read by every release (default 2)")
 	flags.BoolVar(&job.Resume, "resume", false, "go on from an unfinished run of the same command, if there is one")
 	registerMinimum(cmd, &job.Minimum, "fail, and publish nothing,")
-	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export that another cluster made")
+	flags.BoolVar(&job.Overwrite, "overwrite", false, "replace an export of another cluster, or of another query")
+	flags.StringVar(&job.Name, "name", "",
+		"`name` of a job that runs every day, under which the servers show its last success to Prometheus")
 	flags.BoolVar(&c.quiet, "quiet", false,
 		"print only errors, the servers' warnings, and the trailer of a partial export")
 	flags.IntVar(&job.Parallel, "parallel", 0,
@@ -148,6 +150,8 @@ func (c *exportCommand) prepare(cmd *cobra.Command, args []string) (err error) {
 	case given("parallel") && c.job.Parallel < 1:
 		return usagef("--parallel must be from 1 to %d, or to %d with --in-cluster",
 			export.MaxParallel, export.MaxTasks)
+	case len(c.job.Name) > result.MaxJobName:
+		return usagef("--name has %d bytes; the limit is %d", len(c.job.Name), result.MaxJobName)
 	case given("out") && c.job.Out == "":
 		return usagef("--out is empty; for standard output, leave it out or give -")
 	case given("part"):

@@ -11,7 +11,6 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/transfer/upload"
 )
 
@@ -32,9 +31,10 @@ func newImportCommand() *cobra.Command {
 		Short: "Write exports, or CSV, Parquet and Arrow tables, into a cluster",
 		Long: `Import writes exports of any format, or tables in CSV, Parquet or Arrow, into a
 cluster. All input is read and checked first, so a bad file saves nothing. Only an
-export from a pipe is checked as it is sent. A FILE may be a folder, s3://BUCKET/KEY,
-or - for standard input. Importing the same samples again is harmless. Where backups of
-one cluster overlap, the one that began last decides.
+export from a pipe is checked as it is sent. A FILE may be s3://BUCKET/KEY, or - for
+standard input. A folder, a prefix or a pattern stands for all that it holds. Importing
+the same samples again is harmless. Where backups of one cluster overlap, the one that
+began last decides, unless the cluster lost data in between.
 
 A table needs times, and one or more columns of readings, each of which becomes a
 series. Other columns become labels. Import says what it takes each column for, and
@@ -54,6 +54,8 @@ result and saves nothing. Large tables are sorted in $TMPDIR.`,
 	flags.StringArrayVar(&f.drop, "drop-label", nil, "leave out the label or the column `name`; may repeat")
 	flags.StringVar(&config.Duplicates, "duplicates", upload.Fail,
 		"for two values at one time in the input: `fail`, first or last")
+	flags.StringVar(&config.Lost, "lost", upload.Fail,
+		"for samples that a later backup lacks, if the cluster lost data in between: `fail`, restore or skip")
 	flags.BoolVar(&config.Replace, "replace", false,
 		"replace saved values at the same series and times; needs the admin token")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
@@ -96,7 +98,7 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 		return err
 	}
 	cfg := f.config
-	cfg.Paths, cfg.Stdin = files.WithoutManifests(paths), cmd.InOrStdin()
+	cfg.Paths, cfg.Stdin = paths, cmd.InOrStdin()
 	cfg.Note = func(note string) { cmd.PrintErrln("sluice:", note) }
 	if f.dryRun {
 		return previewImport(cmd, cfg)
@@ -184,6 +186,9 @@ func (f *importFlags) resolve() (err error) {
 		if !slices.Contains([]string{upload.Fail, upload.First, upload.Last}, choice) {
 			return usagef("--%s must be fail, first or last", flag)
 		}
+	}
+	if !slices.Contains([]string{upload.Fail, upload.Restore, upload.Skip}, f.config.Lost) {
+		return usagef("--lost must be fail, restore or skip")
 	}
 	if f.zone != "" {
 		if mapping.Zone, err = time.LoadLocation(f.zone); err != nil {

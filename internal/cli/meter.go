@@ -41,7 +41,7 @@ func (m *meter) notify(message string) {
 	}
 }
 
-// relay is notify for what concerns the servers. Their warnings say that data may be missing, so they are never quiet.
+// relay is notify for what concerns the servers. Their warnings may say that data is missing, so they are never quiet.
 func (m *meter) relay(message string) {
 	if !strings.HasPrefix(message, fetch.WarningPrefix) {
 		m.notify(message)
@@ -66,7 +66,7 @@ func (m *meter) run(ctx context.Context, job export.Job) (result.Trailer, error)
 	if !m.quiet && isTerminal(m.out) && !garbles {
 		defer m.showBar(ctx, job)()
 	}
-	return export.Run(ctx, job)
+	return export.RunAndReport(ctx, job)
 }
 
 func (m *meter) showBar(ctx context.Context, job export.Job) (hide func()) {

@@ -18,7 +18,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check an export's order, counts and checksum against its trailer",
 		Long: `Verify reads exports back, in any format and compressed or not, recomputes their
 checksums and prints their trailers. A PATH may be s3://BUCKET/KEY, and - is
-standard input.
+standard input. A folder, a prefix or a pattern stands for all that it holds.
 
 Given the parts of a job that was split by key, it also proves that they join with
 no gap or overlap, and prints the one trailer of the whole. That must not be empty,
@@ -56,7 +56,14 @@ Exit status: 0 complete, 1 damaged, cut short or too small,
 
 func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
 	if !slices.Equal(paths, []string{"-"}) {
-		return files.VerifyAll(cmd.Context(), files.WithoutManifests(paths))
+		found, err := files.Find(cmd.Context(), paths)
+		if err != nil {
+			return nil, err
+		}
+		for _, note := range found.PassedOver {
+			cmd.PrintErrln("sluice:", note)
+		}
+		return found.Verify(cmd.Context())
 	}
 	r, err := files.NewReader("standard input", cmd.InOrStdin())
 	if err != nil {

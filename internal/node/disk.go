@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 )
@@ -21,10 +21,8 @@ func (s *storageNode) disk(dataDir string) *status.Disk {
 	if replica.Cutoff != 0 {
 		disk.RetentionCutoff = new(time.UnixMilli(replica.Cutoff).UTC())
 	}
-	var fs unix.Statfs_t
-	if unix.Statfs(dataDir, &fs) == nil { // a disk that is gone has no room
-		block := uint64(fs.Bsize)
-		disk.FreeBytes, disk.SizeBytes = int64(fs.Bavail*block), int64(fs.Blocks*block)
+	if usage, err := vfs.Default.GetDiskUsage(dataDir); err == nil { // a disk that is gone has no room
+		disk.FreeBytes, disk.SizeBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
 	}
 	return disk
 }

@@ -43,8 +43,8 @@ func newQueryServer(n *node) *queryServer {
 	})
 	prom.Register(n.mux, prom.Config{Engine: q.engine, Coordinator: q.writer, Topology: n.Topology, Ledger: n.ledger,
 		Log: n.Log, Metrics: n.metrics})
-	n.handler = withdraw.Register(n.mux, withdraw.Config{Topology: n.Topology, Self: n.Self, Network: n.network}).
-		Track(n.mux)
+	withdraw.Register(n.mux, q.writer)
+	n.handler = withdraw.NameAttempts(n.mux, q.writer)
 	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: cancel, ProbeWrites: q.writer.Probe,
@@ -58,7 +58,9 @@ func (q *queryServer) registerMetrics(n *node) {
 	n.gauge("suspects", "Nodes that this server routes around.",
 		func() int64 { return int64(len(q.engine.Suspects())) })
 	n.gauge("large_result_rate_bytes", "Bytes a second to which large results are held, or 0 while they need not yield.",
-		func() int64 { return int64(q.engine.LargeResultRate()) })
+		func() int64 { return int64(n.network.InFlight().Rate) })
+	n.gauge("in_flight_limit_bytes", "Bytes of large results that this server may have asked for and not received.",
+		func() int64 { return int64(n.network.InFlight().Bound) })
 	n.counter("input_switches_total", "Inputs that moved to another node.",
 		func() int64 { return q.engine.Stats().Switches })
 	n.counter("input_races_total", "Spares opened beside a slow input.", func() int64 { return q.engine.Stats().Races })

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
 
 const (
@@ -41,9 +43,9 @@ func newRefusalLog(log *slog.Logger, metrics prometheus.Registerer) *refusalLog 
 	return l
 }
 
-// note records the answer to a write, if that was a refusal.
+// note records the answer to a write, if that was a refusal. One that only names the epoch is none.
 func (l *refusalLog) note(r *http.Request, answer *recordedAnswer) {
-	if answer.status < http.StatusBadRequest {
+	if answer.status < http.StatusBadRequest || answer.Header().Get(writeproto.EpochHeader) != "" {
 		return
 	}
 	l.refused.WithLabelValues(strconv.Itoa(answer.status)).Inc()

@@ -1,13 +1,16 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/httpapi/status"
-	"kestrelgrid.example/sluice/internal/link/yield"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage"
+	"kestrelgrid.example/sluice/internal/storage/lineage"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/storage/synthetic"
@@ -20,18 +23,22 @@ type storageNode struct {
 }
 
 func openStorage(n *node, storeBytes int64) (*storageNode, error) {
+	record := lineage.In(n.Self.DataDir)
+	if err := record.Load(); err != nil { // the peers have theirs
+		n.Log.Warn("the record of the lineage cannot be read", "error", err)
+	}
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
+		OnOverride: record.Begin,
 	})
 	if err != nil {
 		return nil, err
 	}
+	wire.HandleJSON(n.network, wire.Lineage, func(*topology.Node, struct{}) (struct{}, error) {
+		return struct{}{}, record.Begin()
+	})
 	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r)
-	yield.Serve(n.network, func() yield.Load {
-		at, took := r.LastSync()
-		return yield.Load{Idle: time.Since(at), SyncTime: took}
-	})
 	s := &storageNode{replica: r}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
@@ -39,6 +46,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		Report: func() status.Report {
 			self := n.state()
 			self.Disk = s.disk(n.Self.DataDir)
+			self.Disk.Lineage = record.Began()
 			return status.Report{Node: self}
 		},
 	})
@@ -47,6 +55,9 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}
 	server := storage.NewServer(cfg)
+	n.network.YieldTo(func() time.Time {
+		return slices.MaxFunc([]time.Time{r.LastWrite(), server.LastSmallScan()}, time.Time.Compare)
+	})
 	n.metrics.MustRegister(prometheus.NewCounterFunc(
 		prometheus.CounterOpts{
 			Name: "sluice_samples_read_total", Help: "Samples read for queries, as data or for a digest.",

@@ -101,6 +101,9 @@ func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 	}
 	p.Type = expr.Type()
 	c := &compiler{Plan: p}
+	if q.LastStepOnly {
+		ticks.Start = ticks.Time(ticks.Through(q.End) - 1)
+	}
 	g := newGrid(ticks, q.End)
 	switch {
 	case c.Type == parser.ValueTypeVector:

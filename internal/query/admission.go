@@ -9,10 +9,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // Only the root queues a query. Lower tiers refuse at once, so none waits while another holds memory for it.
@@ -79,9 +77,9 @@ func (r *Result) admit() (*delivery, error) {
 	if err := r.awaitSelectors(ctx); err != nil {
 		return nil, err
 	}
-	need := e.floor(r.req, r.who.Plan) + clientFloor + r.who.Overhead
+	need := e.floor(r.req) + clientFloor + r.who.Overhead
 	if floor, ok := e.cfg.Ledger.TryAwait(ctx, flow.Pinned, need); ok {
-		return r.deliver(r.req, r.who.Plan, floor, clientFloor), nil
+		return r.deliver(r.req, floor, clientFloor), nil
 	}
 
 	// The query queues during its small run, or later ones would take whatever was freed meanwhile.
@@ -93,7 +91,7 @@ func (r *Result) admit() (*delivery, error) {
 	)
 	queued.Go(func() { floor, refusal = e.cfg.Ledger.Await(ctx, flow.Pinned, need) })
 	if r.isInteractive() {
-		small = r.runBriefly(r.req, r.who.Plan, smallBytes)
+		small = r.runBriefly(r.req, smallBytes)
 	}
 	if small != nil {
 		leave()
@@ -106,7 +104,7 @@ func (r *Result) admit() (*delivery, error) {
 	case refusal != nil:
 		return nil, refusal
 	default:
-		return r.deliver(r.req, r.who.Plan, floor, clientFloor), nil
+		return r.deliver(r.req, floor, clientFloor), nil
 	}
 }
 
@@ -119,27 +117,28 @@ func (r *Result) sample() bool {
 	}
 	req.Shards = req.Shards[rand.N(len(req.Shards)):][:1]
 	req.Lineage = []uint64{r.engine.newStreamID()}
-	plan, _ := compile(req.Request) // of its own, since a plan keeps its scalars; it has compiled before
-	d := r.runBriefly(req, plan, sampleBytes)
+	req.plan, _ = compile(req.Request) // of its own, since a plan keeps its scalars; it has compiled before
+	d := r.runBriefly(req, sampleBytes)
 	d.close()
 	return d != nil
 }
 
 // runBriefly runs req on Work memory. It returns the delivery if it has ended
 // within smallTime and within a window of the given size, and otherwise nil.
-func (r *Result) runBriefly(req feed.OpenRequest, plan *promql.Plan, window int) *delivery {
+func (r *Result) runBriefly(req job, window int) *delivery {
 	e := r.engine
+	req.readAhead = 0
 	ctx, cancel := context.WithTimeout(r.ctx, smallTime)
 	defer cancel()
 	if e.briefRuns.Acquire(ctx, 1) != nil {
 		return nil
 	}
 	defer e.briefRuns.Release(1)
-	memory, err := e.cfg.Ledger.Reserve(flow.Work, e.floor(req, plan)+int64(window)+r.who.Overhead)
+	memory, err := e.cfg.Ledger.Reserve(flow.Work, e.floor(req)+int64(window)+r.who.Overhead)
 	if err != nil {
 		return nil
 	}
-	d := r.deliver(req, plan, memory, window)
+	d := r.deliver(req, memory, window)
 	if !d.endsUnread(ctx) {
 		d.close()
 		return nil
@@ -148,7 +147,7 @@ func (r *Result) runBriefly(req feed.OpenRequest, plan *promql.Plan, window int)
 }
 
 // awaitStart takes a start slot, and returns the function that frees it.
-func (r *Result) awaitStart(ctx context.Context, req feed.OpenRequest) (started func(), err error) {
+func (r *Result) awaitStart(ctx context.Context, req job) (started func(), err error) {
 	if len(req.Shards) <= fewShards {
 		return func() {}, nil
 	}

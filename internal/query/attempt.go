@@ -15,6 +15,7 @@ import (
 // An attempt is an input's stream from one node. All its methods but poll accept nil, for no attempt.
 type attempt struct {
 	run    *run
+	input  *input
 	node   *topology.Node
 	id     uint64
 	tier   int
@@ -27,18 +28,23 @@ type attempt struct {
 
 // open asks node for the rest of the input.
 func (in *input) open(node *topology.Node) (*attempt, error) {
-	r := in.run
-	window, grant, err := flow.NewWindow(r.account, in.limits, time.Now())
+	window, grant, err := flow.NewWindow(in.run.account, in.limits, time.Now())
 	if err != nil {
 		return nil, err
 	}
-	a := &attempt{run: r, node: node, id: r.newStreamID(), window: window, edit: in.rest.KnownEdit}
-	a.tier, a.shards = in.hedge.Route.Tier, in.rest.Shards
-	req := feed.OpenRequest{Request: in.rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
+	return in.openIn(window, grant, node), nil
+}
+
+func (in *input) openIn(window *flow.Window, grant flow.Grant, node *topology.Node) *attempt {
+	r := in.run
+	a := &attempt{run: r, input: in, node: node, id: r.newStreamID(), window: window, edit: in.rest.KnownEdit}
+	rest := in.afterFrame()
+	a.tier, a.shards = in.hedge.Route.Tier, rest.Shards
+	req := feed.OpenRequest{Request: rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
 	a.stream = r.cfg.Network.Open(node, req.Encode(), grant)
 	a.seen, window.Grant = a.stream.Liveness(), a.stream.Grant
 	r.attempts[a] = struct{}{}
-	return a, nil
+	return a
 }
 
 func (a *attempt) server() *topology.Node {
@@ -54,6 +60,14 @@ func (a *attempt) ready() <-chan struct{} {
 	}
 	return a.stream.Ready()
 }
+
+func (a *attempt) await() {
+	if a != nil {
+		a.stream.Await()
+	}
+}
+
+func (a *attempt) isHeld() bool { return a != nil && a.stream.IsHeld() }
 
 // poll returns the next frame if it has come. If that frame is too large for the window, it makes room.
 func (a *attempt) poll() (transport.Frame, error) {
@@ -89,20 +103,41 @@ func (a *attempt) probe() hedge.Signs {
 	a.seen = now
 	a.stream.Probe()
 	return hedge.Signs{
-		Heard: now.Heard != before.Heard, Worked: now.Work != before.Work, Blocked: now.WaitsFor != "",
+		Heard: now.Heard != before.Heard, Worked: now.Work != before.Work || a.isHeld(), Blocked: now.WaitsFor != "",
 		Unanswered: now.Unanswered, RoundTrip: now.RoundTrip, LinkBytes: a.stream.LinkBytes(),
 	}
 }
 
-// close cancels the stream. If the node does not acknowledge that, the nodes below it are told directly.
+// drop cancels the stream, and returns a channel that closes once the node has acknowledged that.
+// If it does not, the nodes below it are told directly.
+func (a *attempt) drop() <-chan struct{} {
+	delete(a.run.attempts, a)
+	ended := a.stream.Close()
+	if !flow.IsClosed(ended) && a.tier > 0 {
+		time.AfterFunc(cancelWait, func() {
+			if !flow.IsClosed(ended) {
+				a.run.abandon(a.id, a.tier, a.shards)
+			}
+		})
+	}
+	return ended
+}
+
+// close drops the stream, and frees its window. A node that does not acknowledge that is a suspect until it does.
 func (a *attempt) close() {
 	if a == nil {
 		return
 	}
 	a.window.Close()
-	delete(a.run.attempts, a)
-	heard := a.stream.Liveness().Heard
-	ended := a.stream.Close()
+	seen := a.stream.Liveness()
+	heard, ended := seen.Heard, a.drop()
+	if seen.RoundTrip == 0 && seen.EndedAt.IsZero() {
+		time.AfterFunc(cancelWait-seen.Unanswered, func() {
+			if a.stream.Liveness().RoundTrip == 0 { // it cannot even be dialled
+				a.run.health.Silent(time.Now(), a.node)
+			}
+		})
+	}
 	if flow.IsClosed(ended) {
 		return
 	}
@@ -113,7 +148,6 @@ func (a *attempt) close() {
 		if a.stream.Liveness().Heard == heard {
 			a.run.health.Silent(time.Now(), a.node)
 		}
-		a.run.abandon(a.id, a.tier, a.shards)
 		<-ended
 		if a.stream.Liveness().Heard != heard {
 			a.run.health.HeardFrom(a.node)

@@ -6,11 +6,11 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
@@ -30,7 +30,8 @@ type delivery struct {
 	finished chan struct{}
 	ready    chan struct{}
 	credit   *flow.Credit
-	plan     *promql.Plan // nil if the request asks for what is stored
+	plan     *promql.Plan  // nil if the request asks for what is stored
+	excess   *atomic.Int64 // nil if the client does not ask
 
 	runAccount *flow.Account // belongs to the run's goroutine
 	started    func()        // frees the start slot
@@ -47,8 +48,9 @@ type delivery struct {
 }
 
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
-func (r *Result) deliver(req feed.OpenRequest, plan *promql.Plan, memory *flow.Reservation, window int) *delivery {
-	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: plan, waitsFor: WaitsForTurn}
+func (r *Result) deliver(req job, memory *flow.Reservation, window int) *delivery {
+	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: req.plan, waitsFor: WaitsForTurn}
+	d.excess = r.who.Excess
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
 	d.runAccount = flow.NewAccount(memory)
 	// The account was made to cover both of these.
@@ -65,7 +67,7 @@ func (r *Result) deliver(req feed.OpenRequest, plan *promql.Plan, memory *flow.R
 	d.cancel = cancel
 	go func() {
 		defer close(d.finished)
-		err := fault.Contain(func() error { return d.run(ctx, r, req, plan) })
+		err := fault.Contain(func() error { return d.run(ctx, r, req) })
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.outcome = cmp.Or(err, io.EOF)
@@ -74,14 +76,18 @@ func (r *Result) deliver(req feed.OpenRequest, plan *promql.Plan, memory *flow.R
 	return d
 }
 
-func (d *delivery) run(ctx context.Context, r *Result, req feed.OpenRequest, plan *promql.Plan) (err error) {
+func (d *delivery) run(ctx context.Context, r *Result, req job) (err error) {
 	defer d.runAccount.Close()
 	if d.started, err = r.awaitStart(ctx, req); err != nil {
 		return context.Cause(ctx)
 	}
 	defer d.started()
 	d.WaitsFor("")
-	return r.engine.run(ctx, req, plan, d, d.runAccount, clientReview)
+	review := clientReview
+	if req.readAhead > 0 { // its windows are in its floor, so parking would free nothing
+		review = 0
+	}
+	return r.engine.run(ctx, req, d, d.runAccount, review)
 }
 
 // endsUnread waits, without taking a frame, until the run has ended or has filled its window.
@@ -120,11 +126,10 @@ func (d *delivery) poll() (*flow.Buffer, error) {
 	return nil, d.outcome
 }
 
-func (d *delivery) done(frame *flow.Buffer, smooth bool) {
+func (d *delivery) done(frame *flow.Buffer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.outcome == nil {
-		d.window.Smooth = smooth
 		d.window.Consume(cap(frame.Bytes), false, time.Now())
 	}
 	if d.need > 0 { // that frame may need the whole window, so poll must grant this part too
@@ -151,6 +156,12 @@ func (d *delivery) Credit() *flow.Credit { return d.credit }
 func (d *delivery) Worked() {}
 
 func (d *delivery) Sparse(interval time.Duration) { d.plan.NoteSparse(interval) }
+
+func (d *delivery) Excess(bytes int64) {
+	if d.excess != nil {
+		d.excess.Add(bytes)
+	}
+}
 
 func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
 	d.sent++

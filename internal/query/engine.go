@@ -13,6 +13,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,8 +21,8 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/link/transport"
-	"kestrelgrid.example/sluice/internal/link/yield"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
@@ -44,9 +45,11 @@ type Engine struct {
 	admission
 	cfg        Config
 	subtrees   *feed.Server
-	brake      *yield.Brake
 	health     *hedge.Health
+	watch      *watch
 	spareCores int
+	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
+	turn int
 	// lastEdits has each shard's last edit as of this server's last read of it. A wrong one only costs a frame.
 	lastEdits []atomic.Uint64
 
@@ -67,10 +70,12 @@ func NewEngine(cfg Config) *Engine {
 	e := &Engine{admission: newAdmission(cfg), cfg: cfg, spareCores: spareCores(cfg), results: make(map[string]*Result)}
 	e.health = hedge.NewHealth(func(s hedge.Suspect) {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
+		e.watch.start()
 	})
+	e.watch = &watch{health: e.health, network: cfg.Network}
 	e.lastEdits = make([]atomic.Uint64, cfg.Topology.Shards)
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
-	e.brake = yield.NewBrake(cfg.Topology, cfg.Self, cfg.Network, cmp.Or(cfg.Seed, rand.Uint64()))
+	e.turn = slices.Index(cfg.Topology.Nodes, cfg.Self)
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
 	return e
 }
@@ -80,14 +85,19 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if err := e.check(req); err != nil {
 		return err
 	}
-	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(req, nil))
+	j := job{OpenRequest: req}
+	// Only a parent that reads ahead begins with large frames. Every task of its export comes here too.
+	if first, _ := out.Credit().State(); first.Frame >= inflight.LargeFrame {
+		j = e.readingAhead(j, e.spareMemory())
+	}
+	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(j))
 	if err != nil {
 		e.refusals.Add(1)
 		return err
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()
-	return e.run(ctx, req, nil, out, account, 0)
+	return e.run(ctx, j, out, account, 0)
 }
 
 func (e *Engine) check(req feed.OpenRequest) error {
@@ -140,7 +150,7 @@ func (e *Engine) Drain() {
 // Close drains, and ends clients' queries too, with an error that says to resume.
 func (e *Engine) Close() {
 	e.Drain()
-	e.brake.Close()
+	e.watch.stop()
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, r := range e.results {

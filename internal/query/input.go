@@ -16,7 +16,7 @@ import (
 )
 
 // An input is one logical stream from below, which outlives the nodes that serve it.
-// It changes node only between frames, so all that it holds is from one node.
+// It goes on from another node only after a whole frame, so all that it holds is from one node.
 type input struct {
 	run      *run
 	rest     stream.Request // asks for what follows the frames consumed so far
@@ -40,10 +40,19 @@ type input struct {
 	ended    bool
 }
 
+// A role is what an input does for its run.
+type role int
+
+const (
+	dataRole    role = iota // it is a subtree, or the first replica of a quorum
+	witnessRole             // it confirms that replica
+	fetchRole               // it does so for one series, with its samples
+)
+
 // openInput asks the best node of route for req, ahead of the first read.
-func (r *run) openInput(req stream.Request, route hedge.Route, peers ...*input) *input {
+func (r *run) openInput(req stream.Request, route hedge.Route, role role, peers ...*input) *input {
 	req.After = req.After.Clone()
-	in := &input{run: r, rest: req, peers: peers, limits: r.windowLimits(req, len(peers) > 0)}
+	in := &input{run: r, rest: req, peers: peers, limits: r.windowLimits(req, role)}
 	in.hedge = hedge.New(hedge.Config{
 		Route: route, Health: r.health, Patience: r.req.ShardWait,
 		Barred:   in.servesPeer,
@@ -129,10 +138,42 @@ func (in *input) releaseFrame() {
 	if in.last != nil {
 		in.rest.After.Set(in.last.Position())
 	}
-	in.primary.window.Smooth = in.run.isSmooth()
 	in.primary.window.Consume(cap(in.frame.Bytes), in.starved, time.Now())
 	in.run.pump.Release(in.frame)
 	in.frame, in.last = nil, nil
+}
+
+// move takes an input that still has records off a node that is gone, if a sound one is free.
+// The frame at hand stays, and the new stream begins where that ends. It takes over the window, so a move needs no memory.
+func (in *input) move(now time.Time) {
+	if !in.hedge.Move(now) {
+		return
+	}
+	in.run.racedReplica = in.run.racedReplica || in.hedge.Route.Tier == 0
+	window, held := in.primary.window, 0
+	if in.frame != nil {
+		held = cap(in.frame.Bytes)
+	}
+	in.primary.drop()
+	in.primary = in.openIn(window, window.Restart(held), in.hedge.Primary())
+}
+
+// afterFrame returns the request for what follows the frame at hand.
+func (in *input) afterFrame() stream.Request {
+	rest, last := in.rest, in.last
+	for record, err := range stream.All(in.unread) {
+		switch {
+		case err != nil || record.Kind() == stream.Edit: // peek will meet it
+		case record.Kind() == stream.Gap:
+			rest.DropShard(record.Shard())
+		default:
+			last = record
+		}
+	}
+	if last != nil {
+		rest.After = last.Position()
+	}
+	return rest
 }
 
 // Close discards whatever has not been consumed. It accepts nil, and may be called again.

@@ -4,15 +4,17 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
-// quorumFloor covers the data window, the witness's, a fetch's, and a united piece.
-const quorumFloor = 3*windowFloor + digestFloor
+// reconcileFloor covers a fetch's window, and a united piece.
+const reconcileFloor = 2 * windowFloor
 
 // A fetch costs about as much as sending fetchCost pieces twice. Each mismatch adds that to a
 // score, and each piece that agrees takes one off. Above mismatchLimit the witness sends samples
@@ -62,10 +64,28 @@ func (r *run) openQuorum(shard int, req stream.Request) *quorum {
 	req.Shards, req.AllowPartial, req.ShardWait = nil, false, 0
 	req.KnownEdit = r.lastEdits[shard].Load()
 	q := &quorum{run: r, shard: shard, route: r.route(0, shard), req: req, cursor: req.After.Clone()}
-	// The query's random id varies which replica sends the data.
-	q.route = q.route.Preferring(q.route.Nodes[(shard+int(r.req.Lineage[0]>>48))%len(q.route.Nodes)])
+	r.orderReplicas(&q.route)
 	q.openInputs()
 	return q
+}
+
+// orderReplicas puts a shard's replicas in the order data, witness, spare. The query's random id varies that.
+// But a run that reads ahead takes the data from its own machine if it can, and otherwise does as the run before it.
+func (r *run) orderReplicas(route *hedge.Route) {
+	nodes, turn := slices.Clone(route.Nodes), route.Shard+int(r.req.Lineage[0]>>48)
+	first := route.Nodes
+	if r.req.readAhead > 0 {
+		turn = route.Shard + r.turn
+		isRemote := func(node *topology.Node) bool { return node.Host() != r.cfg.Self.Host() }
+		if local := slices.DeleteFunc(slices.Clone(nodes), isRemote); len(local) > 0 {
+			first = local
+		}
+		if turn/len(nodes)%2 == 1 { // so the two others take equal shares from a replica that is lost
+			slices.Reverse(nodes)
+		}
+	}
+	route.Nodes = nodes
+	*route = route.Preferring(first[turn%len(first)])
 }
 
 // openInputs replaces all inputs by two that begin at the cursor.
@@ -74,7 +94,7 @@ func (q *quorum) openInputs() {
 	req.After = q.cursor
 	q.data.Close()
 	q.fetch.Close()
-	q.data, q.fetch = q.run.openInput(req, q.route), nil
+	q.data, q.fetch = q.run.openInput(req, q.route, dataRole), nil
 	q.openWitness()
 }
 
@@ -85,7 +105,7 @@ func (q *quorum) openWitness() {
 		req.Content = stream.Digests
 	}
 	q.witness.Close()
-	q.witness = q.openSecond(req, q.route)
+	q.witness = q.openSecond(req, q.route, witnessRole)
 }
 
 // openFetch reads a second replica's samples up to the end of one series.
@@ -94,13 +114,13 @@ func (q *quorum) openFetch(through series.Key) {
 	req.Through = bytes.Clone(through)
 	q.fetch.Close()
 	// The witness's replica is asked first: it is known to keep up, and the third one may be slow.
-	q.fetch = q.openSecond(req, q.route.Preferring(q.witness.hedge.Primary()))
+	q.fetch = q.openSecond(req, q.route.Preferring(q.witness.hedge.Primary()), fetchRole)
 	q.run.fetches.Add(1)
 }
 
-func (q *quorum) openSecond(req stream.Request, route hedge.Route) *input {
+func (q *quorum) openSecond(req stream.Request, route hedge.Route, role role) *input {
 	req.After = q.cursor
-	second := q.run.openInput(req, route, q.data)
+	second := q.run.openInput(req, route, role, q.data)
 	q.data.peers = []*input{second}
 	return second
 }
@@ -165,6 +185,8 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 				return a, b, nil
 			}
 			q.openInputs()
+		case q.data.node != q.data.hedge.Primary(): // it has moved, so nothing keeps the witness off its old node
+			q.openInputs()
 		case q.fetch != nil:
 			q.openFetch(q.fetch.rest.Through)
 		default:
@@ -223,7 +245,7 @@ func (q *quorum) reconcile(a, b stream.Record) (stream.Record, error) {
 func (q *quorum) releaseUnited() {
 	if q.united != nil {
 		q.run.account.Return(cap(q.united.Bytes))
-		q.united.Release()
+		q.run.pump.Release(q.united)
 		q.united = nil
 	}
 }

@@ -14,6 +14,9 @@ const (
 	directShards = 32
 	// directShare keeps the root from doing a leaf's job with a floor above that fraction of its Pinned memory.
 	directShare = 16
+	// bytesPerChild is the memory that a task's server should have for each shard or leaf that it reads itself.
+	// Beside the windows, that is for links and sockets, which the ledger does not count.
+	bytesPerChild = 1 << 20
 )
 
 // shardsOf returns those of req's shards that can hold a series which its selectors pick.
@@ -32,6 +35,33 @@ func (e *Engine) shardsOf(req stream.Request) []int {
 	})
 }
 
+// jobFor returns what this server does for a client's query.
+func (e *Engine) jobFor(req stream.Request, who Client) job {
+	j := job{OpenRequest: feed.OpenRequest{Request: req, Lineage: []uint64{e.newStreamID()}}, plan: who.Plan}
+	if j.Tier = e.tierFor(req, who.Plan); !who.Task {
+		return j
+	}
+	j.Tier = min(j.Tier, e.tierForTask(req, who.Plan))
+	if who.Plan != nil {
+		return e.readingAhead(j, e.spareMemory()-who.Overhead)
+	}
+	return e.readingAhead(j, (e.cfg.Ledger.Free(flow.Pinned)-who.Overhead)*3/4) // the rest is for other queries
+}
+
+// tierForTask returns the lowest tier that this server has the memory to play, since each hop costs a copy and a cipher.
+// But the leaves stay in for a query that computes, and the whole tree for one that has only this task.
+func (e *Engine) tierForTask(req stream.Request, plan *promql.Plan) int {
+	children := int(e.cfg.Self.Memory / bytesPerChild)
+	switch t := e.cfg.Topology; {
+	case plan == nil && len(req.Shards) <= children:
+		return 1
+	case (plan == nil || !plan.CombinesSeries()) && len(t.Tier(1)) <= children:
+		return 2
+	default:
+		return t.Height()
+	}
+}
+
 // tierFor returns the tier whose job this server does for a client's query. If the query's selectors
 // have narrowed it to a few shards, the server reads their storage nodes itself, or else their leaves.
 func (e *Engine) tierFor(req stream.Request, plan *promql.Plan) int {
@@ -39,7 +69,7 @@ func (e *Engine) tierFor(req stream.Request, plan *promql.Plan) int {
 	if t.ShardBy == "" || len(req.Shards) > directShards || len(req.Shards) == t.Shards {
 		return t.Height()
 	}
-	if e.floor(feed.OpenRequest{Request: req, Tier: 1}, plan) > e.cfg.Ledger.Limit(flow.Pinned)/directShare {
+	if e.floor(job{OpenRequest: feed.OpenRequest{Request: req, Tier: 1}, plan: plan}) > e.cfg.Ledger.Limit(flow.Pinned)/directShare {
 		return min(2, t.Height())
 	}
 	return 1

@@ -53,6 +53,8 @@ func (in *input) wait() error {
 		if m.State() == hedge.Trying {
 			primary = nil
 		}
+		primary.await()
+		in.spare.await()
 		select {
 		case <-primary.ready():
 			err = in.poll(primary)
@@ -115,17 +117,22 @@ func (in *input) poll(a *attempt) error {
 	if ended := a.stream.Liveness().EndedAt; in.run.missedShard && !ended.IsZero() {
 		in.hedge.Backdate(ended) // shards that failed together are waited for together
 	}
+	if a.stream.Liveness().Broken != nil {
+		in.run.moveBroken(time.Now())
+	}
 	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started() || in.run.racedReplica)
 }
 
 // accept takes a's frame. A frame without a buffer is the end of the stream.
 func (in *input) accept(a *attempt, frame transport.Frame) error {
+	in.hedge.Excuse(time.Now(), a.stream.HeldUp())
 	in.hedge.Delivered(time.Now(), a.node, frame.Starved, a.stream.LinkBytes())
 	if a.id != in.streamID {
 		in.streamID, in.edit = a.id, a.edit
 	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
 	if in.ended {
+		in.run.out.Excess(a.stream.Excess())
 		if interval := a.stream.Sparse(); interval > 0 {
 			in.run.out.Sparse(interval)
 		}
@@ -144,18 +151,23 @@ func (in *input) tick() error {
 	if signs.Worked {
 		r.out.Worked()
 	}
-	if a := in.primary; a != nil {
-		r.out.WaitsFor(cmp.Or(a.seen.WaitsFor, a.node.Name))
-	} else {
+	switch a := in.primary; {
+	case a == nil:
 		r.out.WaitsFor(m.Route.String())
+	case a.isHeld():
+		r.out.WaitsFor(WaitsForPriority)
+	default:
+		r.out.WaitsFor(cmp.Or(a.seen.WaitsFor, a.node.Name))
 	}
+	if in.primary != nil {
+		m.Excuse(time.Now(), in.primary.stream.HeldUp())
+	}
+	r.tickRollCall(time.Now())
 	action, err := m.Tick(time.Now(), signs, in.spare.probe())
 	r.timer.Reset(m.NextTick(r.waiting.Load()))
 	switch {
 	case action == hedge.ProbeSiblings:
-		for a := range r.attempts {
-			a.stream.Probe()
-		}
+		r.callRoll(time.Now())
 	case action == hedge.PingSpares && in.pings == nil:
 		in.pings = make(map[*topology.Node]func() bool)
 		for _, node := range m.Route.Nodes {

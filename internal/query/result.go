@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
@@ -27,27 +25,25 @@ type Client struct {
 	Overhead int64
 	// Plan is set if the caller has compiled the request itself, to read the plan's notes later.
 	Plan *promql.Plan
-	// Tier, if not zero, is the tier whose job this server does, in place of a root's. At 1 it reads
-	// the storage nodes itself, which saves two hops, but takes a window for every replica that it reads.
-	Tier int
+	// Excess, if set, adds up the stream.Scattered excess of the query's scans as they end.
+	Excess *atomic.Int64
+	// Task says that the query is a part of a large job, such as a range of an in-cluster export.
+	// The server then skips
+	// the tiers that it has the memory to do without, and reads far ahead.
+	Task bool
 }
 
 // A Result is a client's query, from its admission to its end.
 type Result struct {
 	engine        *Engine
 	id            string
-	req           feed.OpenRequest
+	req           job
 	who           Client
 	started       time.Time
 	ctx           context.Context
 	cancel        context.CancelCauseFunc
 	isInteractive func() bool              // samples the query, the first time
 	delivery      atomic.Pointer[delivery] // nil while queued
-
-	taken  int       // bytes; belongs to Next
-	heldTo time.Time // likewise
-	// isYielding says that the brake sets its rate, and isHeld that Next waits for that now.
-	isYielding, isHeld atomic.Bool
 }
 
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
@@ -67,8 +63,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	}
 	req.Shards = e.shardsOf(req)
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
-	tier := min(cmp.Or(who.Tier, e.tierFor(req, who.Plan)), e.cfg.Topology.Height())
-	r.req = feed.OpenRequest{Request: req, Tier: tier, Lineage: []uint64{e.newStreamID()}}
+	r.req = e.jobFor(req, who)
 	r.isInteractive = sync.OnceValue(r.sample)
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if err := e.register(r); err != nil {
@@ -98,12 +93,8 @@ func (r *Result) Context() context.Context { return r.ctx }
 // Next returns the next frame: whole records, confirmed and in order. io.EOF means that the
 // result is whole. If ctx ends first, Next returns its error and may be called again. Calls must not overlap.
 func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
-	if err := r.awaitBrake(ctx); err != nil {
-		return nil, err
-	}
 	for d := r.delivery.Load(); r.ctx.Err() == nil; {
 		if frame, err := d.poll(); frame != nil || err != nil {
-			r.tellBrake(frame, err)
 			return frame, err
 		}
 		select {
@@ -116,7 +107,7 @@ func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
 }
 
 // Done gives a frame back, from any goroutine and in any order. Until then it counts against the result's window.
-func (r *Result) Done(frame *flow.Buffer) { r.delivery.Load().done(frame, r.isYielding.Load()) }
+func (r *Result) Done(frame *flow.Buffer) { r.delivery.Load().done(frame) }
 
 // Close cancels the query if it still runs, and frees its memory.
 func (r *Result) Close() {

@@ -76,10 +76,12 @@ func (r *Result) status() QueryStatus {
 		s.Position = fmt.Sprintf("%.500s", d.progress.key)
 	}
 	s.MemoryBytes, s.WaitsFor = d.runAccount.Bytes()+d.account.Bytes(), d.waitsFor
-	if r.isHeld.Load() {
-		s.WaitsFor = WaitsForPriority
-	} else if s.WaitsFor == "" && (d.isFull() || d.outcome != nil) {
+	switch {
+	case s.WaitsFor != "":
+	case d.isFull() || d.outcome != nil:
 		s.WaitsFor = WaitsForClient
+	case s.Bytes > smallBytes && r.engine.cfg.Network.InFlight().Rate > 0: // each of its waits is too short to show
+		s.WaitsFor = WaitsForPriority
 	}
 	return s
 }

@@ -25,15 +25,18 @@ const (
 type scan struct {
 	ctx    context.Context
 	server *Server
+	out    feed.Outlet
 	pump   *feed.Pump
 	filter selector.Filter // picks nothing once ctx has ended
 	costly bool            // the filter may take long over each series
 	held   time.Duration   // how long it has had memory, in all
+	read   int             // samples, up to the last Close
 
-	req    stream.Request
-	memory *flow.Reservation
-	opened time.Time
-	source stream.Source // nil until the first Next
+	req     stream.Request
+	memory  *flow.Reservation
+	opened  time.Time
+	source  stream.Source // nil until the first Next
+	written stream.Source // the part of source that is not generated
 
 	samples, skipped int
 	fruitless        int // Progress records in a row
@@ -70,7 +73,7 @@ func (s *scan) Next() (stream.Record, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.source = source
+		s.source, s.written = source, source
 		if cfg.Generator != nil {
 			s.source = merge.New(source, cfg.Generator.Scan(s.req, s.filter))
 		}
@@ -120,9 +123,11 @@ func (s *scan) reportCostly(record stream.Record) {
 func (s *scan) Close() {
 	if s.source != nil {
 		s.source.Close()
+		s.out.Excess(stream.ExcessOf(s.written))
 	}
 	s.memory.Release()
 	s.server.samples.Add(int64(s.samples))
+	s.read += s.samples
 	s.held += time.Since(s.opened)
-	s.source, s.samples = nil, 0
+	s.source, s.written, s.samples = nil, nil, 0
 }

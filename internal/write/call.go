@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -39,6 +40,8 @@ type call struct {
 	lastEdit  uint64
 
 	attempts int
+	// payloadAt is where the items begin in the last attempt's message.
+	payloadAt int
 	// unknown holds the series whose keys the leader has asked for, and the last attempt that carried each.
 	unknown  map[series.ID]int
 	keyBytes int // of those
@@ -97,18 +100,14 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	// A deletion may be repeated at will: whatever it then removes was written while it was under way.
-	if !c.uncertain || c.queue.kind == wire.Delete {
-		c.lastEdit = to.lastEdit
-	}
-	size := c.measure()
+	header := c.nextHeader(to)
+	size := header.HeaderBytes() + c.measure()
 	memory, err := c.reserve(size)
 	if err != nil {
 		return false, ctx.Err()
 	}
 	defer memory.Release()
-	header := wire.WriteRequest{Kind: c.queue.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
-	room := newBuffer(wire.WriteHeaderBytes + size)
+	room := newBuffer(size)
 	message, sent := c.encode(header, room.Bytes)
 	if len(sent) == 0 {
 		return true, nil
@@ -116,6 +115,11 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 
 	reply, err := c.send(ctx, to, message)
 	switch {
+	case wire.NeedsAttempts(err) && !header.NamesAttempts:
+		c.shard.needsAttempts.Store(true)
+		return true, nil
+	case wire.IsUnreadable(err) && header.Kind == wire.Withdraw:
+		return false, wire.ErrNoWithdrawals
 	case fault.Is(err, fault.BadRequest):
 		return false, err
 	case fault.Is(err, fault.MemoryBudget), fault.Is(err, fault.ShardUnavailable), transport.IsUnsent(err):
@@ -127,21 +131,47 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	defer recycle(room)
 	switch reply.Outcome {
 	case wire.Saved:
+		if c.uncertain && reply.LastEdit > c.lastEdit && slices.ContainsFunc(reply.Refusals, isConflict) {
+			return false, c.overtaken() // the value in its way may have replaced that of its own first copy
+		}
 		c.conclude(message, sent, reply)
 		return true, nil
 	case wire.KeysNeeded:
 		return c.includeKeys(message, sent, reply.Unknown), nil
 	case wire.EditSince:
 		if c.uncertain && c.queue.kind != wire.Delete {
-			return false, fault.New(fault.Unavailable,
-				"shard %d: the write was interrupted, and a deletion or replacement has come since", c.shard.number)
+			return false, c.overtaken()
 		}
 		return reply.LastEdit != c.lastEdit, nil
+	case wire.Withdrawn:
+		c.dropWithdrawn(reply)
+		return true, nil
 	case wire.NotLeader:
 		return reply.Leader != wire.NoLeader && reply.Term > to.term, nil
 	default:
 		return false, nil
 	}
+}
+
+func isConflict(r batch.Refusal) bool { return r.Reason == batch.Conflict }
+
+// overtaken is the error of a call whose outcome an edit has made unknowable.
+func (c *call) overtaken() error {
+	return fault.New(fault.Unavailable,
+		"shard %d: the write was interrupted, and a deletion or replacement has come since", c.shard.number)
+}
+
+// nextHeader returns all of the next attempt but its payload.
+func (c *call) nextHeader(to route) wire.WriteRequest {
+	// A deletion may be repeated at will: whatever it then removes was written while it was under way.
+	if !c.uncertain || c.queue.kind == wire.Delete {
+		c.lastEdit = to.lastEdit
+	}
+	header := wire.WriteRequest{Kind: c.queue.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}
+	if c.shard.needsAttempts.Load() {
+		header.NamesAttempts, header.Attempts = true, c.clientAttempts()
+	}
+	return header
 }
 
 // reserve pays for the buffer of a batch, and for a reply that refuses all of it. It must not join the

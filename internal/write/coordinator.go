@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -62,7 +63,7 @@ type Coordinator struct {
 	// Its few calls' worth comes out of what a node's budget leaves beside the ledger.
 	lastResort *flow.Ledger
 	// Each kind has a queue for each shard, so that an edit which must wait holds up no write.
-	queues [wire.Delete + 1][]queue
+	queues [wire.Withdraw + 1][]queue
 	// intake guards what waits in all queues. A request joins hundreds, and a lock for each would cost more than the rest.
 	intake     sync.Mutex
 	keyDemand  keyDemand
@@ -71,6 +72,8 @@ type Coordinator struct {
 	splitters  sync.Pool
 	// callTime is a moving average of the time that shards take to save a call, in nanoseconds.
 	callTime atomic.Int64
+	// epoch is the latest that a shard has named in refusing an attempt.
+	epoch atomic.Uint64
 
 	// A call serves many requests, so it ends with the Coordinator and not with any of them.
 	ctx     context.Context
@@ -97,7 +100,7 @@ func New(cfg Config) *Coordinator {
 	for i := range known {
 		known[i] = shard{number: i, replicas: cfg.Topology.Replicas(i), route: noRoute()}
 	}
-	for kind := wire.Samples; kind <= wire.Delete; kind++ {
+	for _, kind := range []wire.Kind{wire.Samples, wire.Replace, wire.Delete, wire.Withdraw} {
 		c.queues[kind] = newQueues(c, kind, known)
 	}
 	return c
@@ -135,7 +138,7 @@ func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, er
 func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, prepaid int64) (Result, error) {
 	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid, paid: prepaid}
 	defer memory.release()
-	r := newRequest(source)
+	r := newRequest(attemptOf(ctx), source)
 	defer r.close()
 
 	err := c.start(ctx, r, c.queues[kind], memory)
@@ -241,7 +244,7 @@ func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Ki
 	}
 	requests := make([]*request, len(shards))
 	for i, shard := range shards {
-		r := newRequest(nil)
+		r := newRequest(attemptOf(ctx), nil)
 		r.items.Store(&flow.Buffer{Bytes: payload})
 		r.unsaved.Store(1)
 		c.queues[kind][shard].add(span{r, 0, uint32(len(payload))})
@@ -256,7 +259,7 @@ func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Ki
 			cause = err
 		}
 	}
-	if cause == nil || ctx.Err() != nil || fault.Is(cause, fault.BadRequest) {
+	if cause == nil || ctx.Err() != nil || fault.Is(cause, fault.BadRequest) || errors.Is(cause, ErrWithdrawn) {
 		return cause
 	}
 	failure := fault.New(fault.ShardUnavailable, format, missed, cause)

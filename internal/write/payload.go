@@ -27,7 +27,7 @@ func (c *call) measure() int {
 	for i := range c.spans {
 		size += c.spans[i].size()
 	}
-	if c.queue.kind == wire.Delete { // it cannot be cut
+	if c.queue.kind == wire.Delete || c.queue.kind == wire.Withdraw { // they cannot be cut
 		return size
 	}
 	return min(size, c.server.callBytes)
@@ -37,6 +37,7 @@ func (c *call) measure() int {
 // It returns no spans if all their requests are over.
 func (c *call) encode(header wire.WriteRequest, room []byte) (message []byte, sent []sentSpan) {
 	message = header.Append(room[:0:len(room)])
+	c.payloadAt = len(message)
 	c.attempts++
 	for i := range c.spans {
 		if i%warmSpans == 0 {
@@ -103,8 +104,8 @@ type itemFinder struct {
 	passed, end int
 }
 
-func newItemFinder(message []byte, sent []sentSpan) itemFinder {
-	return itemFinder{message: message, spans: sent, end: wire.WriteHeaderBytes}
+func (c *call) newItemFinder(message []byte, sent []sentSpan) itemFinder {
+	return itemFinder{message: message, spans: sent, end: c.payloadAt}
 }
 
 // find sets f.item. It returns nil if the message has no such item, or the item's request is over.
@@ -127,7 +128,7 @@ func (f *itemFinder) find(index int) *sentSpan {
 
 // includeKeys makes the next attempt carry the keys of some items, and reports whether it will differ from the last.
 func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (changed bool) {
-	items := newItemFinder(message, sent)
+	items := c.newItemFinder(message, sent)
 	for _, index := range unknown {
 		if s := items.find(index); s != nil && !s.needsKeys {
 			s.needsKeys, changed = true, true
@@ -143,7 +144,7 @@ func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (chan
 	if c.unknown == nil {
 		c.unknown = make(map[series.ID]int, len(unknown))
 	}
-	items = newItemFinder(message, sent)
+	items = c.newItemFinder(message, sent)
 	for _, index := range unknown {
 		s := items.find(index)
 		if _, isNoted := c.unknown[items.item.ID]; s == nil || isNoted {
@@ -158,7 +159,7 @@ func (c *call) includeKeys(message []byte, sent []sentSpan, unknown []int) (chan
 
 // conclude gives each request its own refusals, and ends the spans that are saved.
 func (c *call) conclude(message []byte, sent []sentSpan, reply wire.WriteReply) {
-	items := newItemFinder(message, sent)
+	items := c.newItemFinder(message, sent)
 	for _, refusal := range reply.Refusals {
 		if s := items.find(refusal.Item); s != nil {
 			refuseItem(s.request, items.item, refusal, reply.Cutoff)

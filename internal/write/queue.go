@@ -126,11 +126,17 @@ func (q *queue) pace() (linger time.Duration) {
 	return linger
 }
 
+// mayShare reports whether two spans may go in one call. A leader may refuse a withdrawal for its epoch,
+// and that must fail no other.
+func (q *queue) mayShare(a, b span) bool {
+	return q.kind != wire.Delete && (q.kind != wire.Withdraw || a.request.epoch == b.request.epoch)
+}
+
 // gather takes the first spans that can share a call. It needs the intake lock.
 func (q *queue) gather() []sentSpan {
 	taken, size := make([]sentSpan, 0, len(q.waiting)), 0
 	for _, s := range q.waiting {
-		if len(taken) > 0 && (q.kind == wire.Delete || size+s.size() > q.server.callBytes) {
+		if len(taken) > 0 && (!q.mayShare(taken[0].span, s) || size+s.size() > q.server.callBytes) {
 			break
 		}
 		taken, size = append(taken, sentSpan{span: s}), size+s.size()

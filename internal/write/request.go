@@ -9,13 +9,17 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
 
 // A request is one write or edit, from when it is split until it is answered.
 type request struct {
-	// items holds the items in order of shard, or a deletion. It is nil once the request is over,
+	// items holds the items in order of shard, or what every shard gets. It is nil once the request is over,
 	// so that the spans which a stuck shard still has neither send it nor keep its memory alive.
-	items   atomic.Pointer[flow.Buffer]
+	items atomic.Pointer[flow.Buffer]
+	// attempt is the one that the request belongs to, if any. epoch is that of the attempt which it withdraws.
+	attempt withdrawal.Attempt
+	epoch   uint64
 	unsaved atomic.Int32 // spans
 	arrived time.Time
 	ended   chan error // keeps the first outcome
@@ -34,8 +38,8 @@ type request struct {
 	keyMemory        *flow.Reservation // of keys that were read again
 }
 
-func newRequest(source Source) *request {
-	return &request{source: source, arrived: time.Now(), ended: make(chan error, 1)}
+func newRequest(attempt withdrawal.Attempt, source Source) *request {
+	return &request{attempt: attempt, source: source, arrived: time.Now(), ended: make(chan error, 1)}
 }
 
 // wait returns the request's outcome. From then on, no call that has yet to choose its route will carry it.

@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -30,6 +31,8 @@ const (
 type shard struct {
 	number   int
 	replicas [topology.Replicas]*topology.Node
+	// needsAttempts says that it has withdrawn something, and so has asked for wire.WriteRequest.NamesAttempts.
+	needsAttempts atomic.Bool
 
 	mu    sync.Mutex
 	route route
@@ -95,7 +98,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
 	switch {
-	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget):
+	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), wire.NeedsAttempts(err):
 	case err == nil && reply.Outcome == wire.NotLeader && reply.Leader != wire.NoLeader && reply.Term > to.term:
 		c.shard.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
 	case err != nil, reply.Outcome == wire.NotLeader, to.isRelayed() && time.Now().After(to.relayUntil):

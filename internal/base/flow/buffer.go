@@ -2,10 +2,10 @@ package flow
 
 import (
 	"math/bits"
-	"sync"
 	"weak"
 
 	"kestrelgrid.example/sluice/internal/base/invariants"
+	"kestrelgrid.example/sluice/internal/base/reuse"
 )
 
 // The range of buffer sizes. Each is a power of two.
@@ -20,26 +20,30 @@ type Buffer struct {
 	self  weak.Pointer[Buffer]
 }
 
-// A pool holds idle buffers of one size, until the collector wants them back.
-// A sync.Pool would keep one for each processor that the others cannot take, so a
-// stream's memory would creep up for as long as its goroutines move about.
-type pool struct {
-	mu   sync.Mutex
-	idle []weak.Pointer[Buffer]
-}
+// A Pool holds idle buffers, usually of one size, until the collector wants them back.
+type Pool struct{ idle reuse.Pool[Buffer] }
 
-var pools [21]pool
+var pools [21]Pool
 
-func poolFor(size int) *pool { return &pools[bits.TrailingZeros(uint(size))] }
+func poolFor(size int) *Pool { return &pools[bits.TrailingZeros(uint(size))] }
 
-func (p *pool) take() (b *Buffer) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for b == nil && len(p.idle) > 0 {
-		last := len(p.idle) - 1
-		b, p.idle = p.idle[last].Value(), p.idle[:last]
+// Get returns an empty buffer whose capacity is size.
+func (p *Pool) Get(size int) *Buffer {
+	b := p.idle.Take()
+	for b.Bytes != nil && cap(b.Bytes) != size { // it is left to the collector
+		b = p.idle.Take()
+	}
+	if b.Bytes == nil {
+		b.Bytes, b.self = make([]byte, 0, size), weak.Make(b)
 	}
 	return b
+}
+
+// Put takes b back. Nothing may use its bytes afterwards.
+func (p *Pool) Put(b *Buffer) {
+	invariants.Poison(b.Bytes[:cap(b.Bytes)])
+	b.Bytes = b.Bytes[:0]
+	p.idle.PutWeak(b.self)
 }
 
 // BufferSize returns the capacity of the buffer that holds n bytes. Credit is
@@ -49,12 +53,7 @@ func BufferSize(n int) int { return 1 << bits.Len(uint(max(n, MinBuffer)-1)) }
 // NewBuffer returns an empty buffer with room for n bytes, at most MaxBuffer.
 func NewBuffer(n int) *Buffer {
 	size := BufferSize(n)
-	if b := poolFor(size).take(); b != nil {
-		return b
-	}
-	b := &Buffer{Bytes: make([]byte, 0, size)}
-	b.self = weak.Make(b)
-	return b
+	return poolFor(size).Get(size)
 }
 
 // Detach moves b's bytes to a new buffer, without copying them, and leaves b empty and as large as it was.
@@ -64,12 +63,5 @@ func (b *Buffer) Detach() *Buffer {
 	return other
 }
 
-// Release returns b to the pool. Nothing may use its bytes afterwards.
-func (b *Buffer) Release() {
-	invariants.Poison(b.Bytes[:cap(b.Bytes)])
-	b.Bytes = b.Bytes[:0]
-	p := poolFor(cap(b.Bytes))
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.idle = append(p.idle, b.self)
-}
+// Release returns a buffer of NewBuffer's to its pool. Nothing may use its bytes afterwards.
+func (b *Buffer) Release() { poolFor(cap(b.Bytes)).Put(b) }

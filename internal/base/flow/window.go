@@ -22,9 +22,6 @@ const SteadyWindow = 64 << 10
 // maxBurst keeps the credit that is held back small beside what a long link has in flight.
 const maxBurst = 1 << 20
 
-// SmoothFrame is the largest frame of a smooth window.
-const SmoothFrame = 64 << 10
-
 // WindowLimits bound a Window.
 type WindowLimits struct {
 	Floor, Max int
@@ -33,6 +30,9 @@ type WindowLimits struct {
 	Horizon time.Duration
 	// Siblings is the number of windows that divide the account's fair share.
 	Siblings int
+	// ReadsAhead says that the floor is large, and that the stream is known to be long. Such a window grants
+	// half of itself at a time from the start, in frames that the sender does not take for a slow reader's.
+	ReadsAhead bool
 }
 
 // A Window is the receiver's half of flow control. It grants only credit that
@@ -42,9 +42,6 @@ type WindowLimits struct {
 type Window struct {
 	// Grant sends each grant but the first. The owner sets it.
 	Grant func(Grant)
-	// Smooth makes the window ask for small frames, and grant credit for each. That costs more wake-ups.
-	// But a sender answers a grant all at once, and whatever shares its core or its link waits behind that.
-	Smooth bool
 
 	account *Account
 	limits  WindowLimits
@@ -89,11 +86,11 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) {
 	w.total += w.consumed
 
 	target := max(int(w.recent), min(w.total/4, SteadyWindow))
-	if starved { // a window of one frame would cost a round trip for each
+	if starved && !w.limits.ReadsAhead { // a window of one frame would cost a round trip for each
 		target = max(target, 2*w.limits.Floor)
 	}
 	grant := w.resize(max(w.limits.Floor, min(target, w.limits.Max, w.share())))
-	if moreComing { // the frame still to come lasts about as long as this one did
+	if moreComing && !w.limits.ReadsAhead { // the frame still to come lasts about as long as this one did
 		grant.Leeway = interval / 8
 	}
 	w.Grant(grant)
@@ -103,7 +100,10 @@ func (w *Window) Consume(bytes int, starved bool, now time.Time) {
 // frames can grow no more, they go in bursts. A window that is still growing needs
 // every grant early.
 func (w *Window) burst() int {
-	if w.Smooth || w.frame < w.limits.MaxFrame || w.total < 2*w.size {
+	if w.limits.ReadsAhead {
+		return max(w.frame, min(w.size/2, maxBurst))
+	}
+	if w.frame < w.limits.MaxFrame || w.total < 2*w.size {
 		return w.frame
 	}
 	return max(w.frame, min(w.size/3, maxBurst))
@@ -128,6 +128,13 @@ func (w *Window) Fit(frame int) error {
 	return nil
 }
 
+// Restart returns the first grant for a new sender, and forgets all that the old one was granted.
+// The consumer still has a frame of the given buffer size, or of none, and will Consume it.
+func (w *Window) Restart(held int) Grant {
+	w.outstanding = held
+	return w.resize(w.size)
+}
+
 // resize moves the window towards target. Credit cannot be taken back, so it
 // shrinks only as frames are consumed.
 func (w *Window) resize(target int) Grant {
@@ -138,8 +145,8 @@ func (w *Window) resize(target int) Grant {
 	// whenever the receiver has run dry with no grant due.
 	target = min(target, w.size)
 	w.frame = min(floorPowerOfTwo(max(target/4, min(target/2, SteadyWindow/2))), w.limits.MaxFrame)
-	if w.Smooth {
-		w.frame = min(w.frame, SmoothFrame)
+	if w.limits.ReadsAhead {
+		w.frame = min(floorPowerOfTwo(target/2), w.limits.MaxFrame)
 	}
 	grant := Grant{Bytes: w.size - w.outstanding, Frame: w.frame}
 	w.outstanding, w.consumed = w.size, 0

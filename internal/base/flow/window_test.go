@@ -1,27 +1,38 @@
 package flow_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
-func TestASmoothWindowGrantsOneSmallFrameAtATime(t *testing.T) {
+func TestAWindowThatReadsAheadGrantsHalvesInLargeFramesHoweverSlowItsReaderIs(t *testing.T) {
+	const size, frame = 512 << 10, 128 << 10
 	account, now := flow.NewAccount(flow.NewLedger(1<<30).Empty(flow.Pinned)), time.Unix(0, 0)
-	limits := flow.WindowLimits{Floor: 64 << 10, Max: 4 << 20, MaxFrame: flow.MaxBuffer, Horizon: time.Second, Siblings: 1}
-	window, last, err := flow.NewWindow(account, limits, now)
-	if err != nil {
-		t.Fatal(err)
+	limits := flow.WindowLimits{Floor: size, Max: 4 << 20, MaxFrame: frame, Horizon: time.Second, Siblings: 1, ReadsAhead: true}
+	window, first, err := flow.NewWindow(account, limits, now)
+	if want := (flow.Grant{Bytes: size, Frame: frame}); err != nil || first != want {
+		t.Fatalf("the first grant is %+v, %v; want %+v", first, err, want)
 	}
-	window.Grant = func(g flow.Grant) { last = g }
-	for _, smooth := range []bool{false, true, false} {
-		window.Smooth = smooth
-		for range 1000 {
-			window.Consume(last.Frame, false, now)
-		}
-		if isSmall := last.Frame == flow.SmoothFrame && last.Bytes == last.Frame; isSmall != smooth {
-			t.Errorf("with Smooth %t, a grant is %+v", smooth, last)
-		}
+	var grants []flow.Grant
+	window.Grant = func(g flow.Grant) { grants = append(grants, g) }
+	for range 10 {
+		now = now.Add(time.Minute)
+		window.Consume(frame, true, now)
+	}
+	if want := slices.Repeat([]flow.Grant{{Bytes: size / 2, Frame: frame}}, 5); !slices.Equal(grants, want) {
+		t.Errorf("ten frames brought the grants %+v, want %+v", grants, want)
+	}
+}
+
+func TestAWindowThatReadsAheadAsksForFramesOfHalfItsSize(t *testing.T) {
+	const size = 128 << 10
+	account := flow.NewAccount(flow.NewLedger(1 << 30).Empty(flow.Pinned))
+	limits := flow.WindowLimits{Floor: size, Max: size, MaxFrame: flow.MaxBuffer, Siblings: 1, ReadsAhead: true}
+	_, first, err := flow.NewWindow(account, limits, time.Unix(0, 0))
+	if want := (flow.Grant{Bytes: size, Frame: size / 2}); err != nil || first != want {
+		t.Errorf("the first grant is %+v, %v; want %+v", first, err, want)
 	}
 }

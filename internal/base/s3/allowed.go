@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // IsBelow reports whether the URL target lies below one of the URLs in roots. It compares the scheme,
@@ -24,7 +25,7 @@ func stepsOf(address string) []string {
 		return nil
 	}
 	port := cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
-	steps := []string{u.Scheme, strings.ToLower(u.Hostname()), port}
+	steps := []string{u.Scheme, strings.Map(lowerASCII, u.Hostname()), port}
 	for _, escaped := range strings.Split(strings.TrimSuffix(u.EscapedPath(), "/"), "/")[1:] {
 		step, err := url.PathUnescape(escaped)
 		if err != nil || isAmbiguous(step) {
@@ -33,4 +34,12 @@ func stepsOf(address string) []string {
 		steps = append(steps, step)
 	}
 	return steps
+}
+
+// lowerASCII leaves other letters alone. Unicode gives İ the lower case i, but a host with it is another host.
+func lowerASCII(r rune) rune {
+	if r > unicode.MaxASCII {
+		return r
+	}
+	return unicode.ToLower(r)
 }

@@ -3,10 +3,11 @@ package s3
 import "testing"
 
 func TestIsBelow(t *testing.T) {
-	roots := []string{"https://s3.example.net/lake/night/", "http://127.0.0.1:8333"}
+	roots := []string{"https://s3.example.net/lake/night/", "http://127.0.0.1:8333", "http://minio.invalid/lake/"}
 	for target, want := range map[string]bool{
 		"https://s3.example.net/lake/night/a.parquet?uploadId=../..": true,
 		"https://S3.Example.net:443/lake/nig%68t/a%20b/c":            true,
+		"http://MINIO.invalid/lake/a":                                true,
 		"http://127.0.0.1:8333/any/thing":                            true,
 
 		"https://s3.example.net/lake/night":                     false,
@@ -23,6 +24,8 @@ func TestIsBelow(t *testing.T) {
 		"https://s3.example.net@example.org/lake/night/a":       false,
 		"https://example.org#@s3.example.net/lake/night/a":      false,
 		"https://example.org/https://s3.example.net/lake/night": false,
+		"http://mİnio.invalid/lake/a":                           false,
+		"http://m%C4%B0nio.invalid/lake/a":                      false,
 		"http://127.0.0.1:83330/a":                              false,
 		"/lake/night/a":                                         false,
 		"":                                                      false,

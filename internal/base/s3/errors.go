@@ -1,53 +1,122 @@
 package s3
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"net/http"
-	"time"
+	"regexp"
 
+	awsretry "github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
-// ErrChanged means that an object is not as a request's condition says.
-var ErrChanged = errors.New("the object has changed")
+var (
+	// ErrChanged means that an object is not as a request's condition says.
+	ErrChanged = errors.New("the object has changed")
+	// ErrUnfit means that a store's conditional writes do not work.
+	ErrUnfit = errors.New("it cannot take an export")
+	// ErrUploadLost means that an upload can never be completed. No other error says that.
+	ErrUploadLost = errors.New("the upload is lost")
+)
 
-// errNoUpload means that an upload was completed or aborted.
-var errNoUpload = errors.New("the upload is gone")
+// A refusal is an error that the store has answered with. It wraps a *fault.Error.
+type refusal struct {
+	status  int
+	code    string
+	message string
+}
 
-// refusal returns the error that an answer of the store stands for. It is fault.Unavailable if another try may help.
-func refusal(status int, code, message string) error {
-	described := func(c fault.Code) error {
-		return fault.New(c, "the store answers %d %.100s: %.300s", status, code, message)
+// secrets matches the values of a signature's parameters, and anything as long as a signature or a token.
+// Stores quote a request in their messages, and a part's signature lets anybody send that part.
+var secrets = regexp.MustCompile(
+	`(?i)(signature|credential|security-token)(=|%3D)[^&\s,]+|[0-9a-f]{64,}|[0-9a-z+/=%]{100,}`)
+
+func (r *refusal) Error() string { return r.Unwrap().Error() }
+
+func (r *refusal) Unwrap() error {
+	if r.status/100 == 3 {
+		return fault.New(fault.BadRequest, "the store answers %d, and redirects are not followed; "+
+			"check AWS_REGION and AWS_ENDPOINT_URL", r.status)
+	}
+	return fault.New(r.kind(), "the store answers %d %.100s: %.300s", r.status, redact(r.code), redact(r.message))
+}
+
+func redact(text string) string { return secrets.ReplaceAllString(text, "[redacted]") }
+
+// kind is fault.Unavailable if the cause may pass. The code counts first, since any error can come inside a 200.
+func (r *refusal) kind() fault.Code {
+	_, throttled := awsretry.DefaultThrottleErrorCodes[r.code]
+	switch r.code {
+	case "IncompleteBody", "RequestTimeout", "ConditionalRequestConflict", "OperationAborted", "KMS.ThrottlingException":
+		return fault.Unavailable
+	case accessDenied:
+		return fault.Unauthorized
 	}
 	switch {
-	case code == "NoSuchUpload":
-		return fmt.Errorf("%w: %w", errNoUpload, described(fault.BadRequest))
-	case code == "NoSuchKey" || code == "NotFound":
-		return fs.ErrNotExist
-	case status == http.StatusPreconditionFailed:
-		return ErrChanged
-	case status == http.StatusUnauthorized || status == http.StatusForbidden:
-		return described(fault.Unauthorized)
-	case status/100 == 3:
-		return fault.New(fault.BadRequest, "the store answers %d, and redirects are not followed; "+
-			"check AWS_REGION and AWS_ENDPOINT_URL", status)
-	case status == http.StatusNotImplemented:
-		return described(fault.BadRequest)
-	case status/100 != 4, status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
-		code == "BadDigest", code == "XAmzContentSHA256Mismatch", code == "IncompleteBody", // damage on the way
-		code == "RequestTimeout", code == "ConditionalRequestConflict":
-		return described(fault.Unavailable)
+	case r.Is(ErrUploadLost), r.status == http.StatusNotImplemented:
+		return fault.BadRequest
+	case throttled, r.isDamage(), r.status/100 != 4, r.status == http.StatusRequestTimeout, r.status == http.StatusTooManyRequests:
+		return fault.Unavailable
+	case r.isExpiry(), r.status == http.StatusUnauthorized, r.status == http.StatusForbidden:
+		return fault.Unauthorized
 	}
-	return described(fault.BadRequest)
+	return fault.BadRequest
+}
+
+// isDamage reports whether the request's body did not match its checksum. Each store has its own word for that.
+func (r *refusal) isDamage() bool {
+	return r.code == "BadDigest" || r.code == "InvalidDigest" ||
+		r.code == "XAmzContentSHA256Mismatch" || r.code == "XAmzContentChecksumMismatch"
+}
+
+// isExpiry reports whether new credentials may help.
+func (r *refusal) isExpiry() bool {
+	return r.code == "ExpiredToken" || r.code == "TokenRefreshRequired" || r.code == "InvalidToken"
+}
+
+func (r *refusal) Is(target error) bool {
+	return target == ErrUploadLost &&
+		(r.code == noUpload || r.code == invalidPart || r.code == "InvalidPartOrder" || r.code == "EntityTooSmall")
+}
+
+const (
+	// noUpload is the code for an upload that was completed or aborted.
+	noUpload     = "NoSuchUpload"
+	invalidPart  = "InvalidPart"
+	accessDenied = "AccessDenied"
+)
+
+// refused returns the error that an answer of the store stands for.
+func refused(status int, code, message string) error {
+	switch {
+	case code == "NoSuchKey":
+		return fs.ErrNotExist
+	case code == "PreconditionFailed" || status == http.StatusPreconditionFailed:
+		return ErrChanged
+	}
+	return &refusal{status, code, message}
+}
+
+// hasStatus reports whether err is a refusal with that status.
+func hasStatus(err error, status int) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.status == status
+}
+
+// hasCode reports whether err is a refusal with that code.
+func hasCode(err error, code string) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.code == code
+}
+
+// lacks is the error of an answer that claims success without showing it. Gateways make those
+// when they lose the store in the middle of a request.
+func lacks(what string) error {
+	return fault.New(fault.Unavailable, "the store's answer lacks %s", what)
 }
 
 // connectionError marks err as worth another try, unless it is a mistake of configuration.
@@ -55,46 +124,38 @@ func connectionError(err error) error {
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		return fault.New(fault.Unauthorized, "%v; name the store's authority in AWS_CA_BUNDLE", err)
 	}
-	return fault.New(fault.Unavailable, "the store cannot be reached: %v", err)
+	return fault.New(fault.Unavailable, "the store cannot be reached: %s", redact(err.Error()))
 }
 
-// fromLibrary translates an error of the client library.
+// credentialsError translates a failure to renew the credentials, as if the library had met it within a request.
+func credentialsError(err error) error {
+	return fromLibrary(&smithy.OperationError{ServiceID: "S3", OperationName: "UploadPart", Err: err})
+}
+
+// fromLibrary takes the client library's wrappers off an error, or translates it.
 func fromLibrary(err error) error {
+	if _, wrapped := errors.AsType[*smithy.OperationError](err); !wrapped {
+		return err
+	}
+	if r, ok := errors.AsType[*refusal](err); ok {
+		return r
+	}
+	if s, ok := errors.AsType[silence](err); ok {
+		return s
+	}
 	if own, ok := errors.AsType[*fault.Error](err); ok {
 		return own
 	}
 	response, answered := errors.AsType[*smithyhttp.ResponseError](err)
-	api, explained := errors.AsType[smithy.APIError](err)
-	switch {
-	case err == nil:
-		return nil
-	case answered && explained:
-		return refusal(response.HTTPStatusCode(), api.ErrorCode(), api.ErrorMessage())
+	switch api, explained := errors.AsType[smithy.APIError](err); {
+	case errors.Is(err, ErrChanged):
+		return ErrChanged
+	case answered && errors.Is(err, fs.ErrNotExist):
+		return fs.ErrNotExist
+	case answered && explained: // by the service that issues the credentials
+		return &refusal{response.HTTPStatusCode(), api.ErrorCode(), api.ErrorMessage()}
 	case answered:
-		return refusal(response.HTTPStatusCode(), "", response.Err.Error())
+		return &refusal{response.HTTPStatusCode(), "", response.Err.Error()}
 	}
 	return fault.New(fault.BadRequest, "%v", err)
-}
-
-// retry calls try until its error is not fault.Unavailable, or until it has failed for as long as patience.
-func retry(ctx context.Context, patience time.Duration, try func() error) error {
-	const firstPause, longestPause = 20 * time.Millisecond, time.Second
-	var failing time.Time
-	for pause := firstPause; ; pause = min(2*pause, longestPause) {
-		err := try()
-		if failing.IsZero() {
-			failing = time.Now()
-		}
-		switch {
-		case err != nil && ctx.Err() != nil:
-			return context.Cause(ctx)
-		case !fault.Is(err, fault.Unavailable):
-			return err
-		case time.Since(failing) >= patience:
-			return fmt.Errorf("%w (gave up after %v)", err, time.Since(failing).Round(time.Second))
-		}
-		if !timing.Sleep(ctx, pause/2+rand.N(pause)) {
-			return context.Cause(ctx)
-		}
-	}
 }

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -36,10 +38,10 @@ func (f fileSystem) locate(name string) Location {
 func (f fileSystem) Open(name string) (fs.File, error) {
 	at := f.locate(name)
 	if at.Key != "" {
-		// Some stores answer for a folder as for an empty object.
+		// Some stores answer for a folder as for an empty object, and rights to a folder don't cover its own name.
 		if object, err := f.bucket.Head(f.ctx, at.Key); err == nil && object.Size > 0 {
 			return &file{fsys: f, object: object}, nil
-		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) && !hasStatus(err, http.StatusForbidden) {
 			return nil, err
 		}
 	}
@@ -84,15 +86,15 @@ func (f *file) Read(p []byte) (n int, err error) {
 	if f.offset >= f.object.Size {
 		return 0, io.EOF
 	}
-	err = f.call(func() (err error) {
+	err = f.call(func(link Link) (err error) {
 		if f.body == nil {
-			if f.body, err = f.get(f.offset, f.object.Size); err != nil {
+			if f.body, err = f.get(link, f.offset, f.object.Size); err != nil {
 				return err
 			}
 		}
 		if n, err = io.ReadAtLeast(f.body, p, min(len(p), 1)); err != nil {
 			f.Close()
-			return connectionError(err)
+			return cutShort(err)
 		}
 		return nil
 	})
@@ -139,20 +141,28 @@ func (f *file) restOfBlock(offset int64) ([]byte, error) {
 }
 
 func (f *file) fetch(p []byte, offset int64) error {
-	return f.call(func() error {
-		body, err := f.get(offset, offset+int64(len(p)))
+	return f.call(func(link Link) error {
+		body, err := f.get(link, offset, offset+int64(len(p)))
 		if err != nil {
 			return err
 		}
 		defer body.Close()
 		if _, err := io.ReadFull(body, p); err != nil {
-			return connectionError(err)
+			return cutShort(err)
 		}
 		return nil
 	})
 }
 
-func (f *file) call(request func() error) error {
+// cutShort explains why an answer's body has ended before its range.
+func cutShort(err error) error {
+	if fault.Is(err, fault.Unavailable) {
+		return err
+	}
+	return lacks("its end")
+}
+
+func (f *file) call(request func(Link) error) error {
 	err := f.fsys.bucket.call(f.fsys.ctx, "reading", f.object.Key, request)
 	if errors.Is(err, ErrChanged) || errors.Is(err, fs.ErrNotExist) {
 		return fault.New(fault.BadRequest, "%s was replaced or deleted while it was read", path.Base(f.object.Key))
@@ -160,14 +170,20 @@ func (f *file) call(request func() error) error {
 	return err
 }
 
-func (f *file) get(start, end int64) (io.ReadCloser, error) {
+func (f *file) get(link Link, start, end int64) (io.ReadCloser, error) {
 	b := f.fsys.bucket
 	out, err := b.client.GetObject(f.fsys.ctx, &s3.GetObjectInput{
 		Bucket: &b.name, Key: &f.object.Key, IfMatch: &f.object.ETag,
 		Range: new(fmt.Sprintf("bytes=%d-%d", start, end-1)),
-	})
+	}, b.via(link, objectBody))
 	if err != nil {
 		return nil, err
+	}
+	// A whole object, or a gateway's page, must not pass for the bytes at start.
+	isRange := strings.HasPrefix(aws.ToString(out.ContentRange), fmt.Sprintf("bytes %d-", start))
+	if isWhole := start == 0 && aws.ToString(out.ETag) == f.object.ETag; !isRange && !isWhole {
+		out.Body.Close()
+		return nil, lacks("the range that was asked for")
 	}
 	return out.Body, nil
 }

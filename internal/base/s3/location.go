@@ -1,7 +1,7 @@
 // Package s3 reads and writes object storage that speaks S3's protocol.
 //
 // A Bucket has the credentials. A Writer needs none: it sends each part of an
-// upload to a URL that the holder of the Bucket has signed for just those bytes.
+// upload with a Signature that the holder of the Bucket has made for just that part.
 package s3
 
 import (
@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -21,21 +22,26 @@ type Location struct {
 	Key string
 }
 
-// IsURL reports whether path is meant as a Location.
-func IsURL(path string) bool { return strings.HasPrefix(path, scheme) }
+// IsURL reports whether path is meant as a Location, even if it is misspelt, as in s3:lake.
+func IsURL(path string) bool { return strings.HasPrefix(strings.ToLower(path), "s3:") }
 
 // Parse reads s3://BUCKET/KEY. As in other tools, the key is plain text, with no escapes.
 func Parse(path string) (Location, error) {
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, scheme), "/")
 	l := Location{bucket, strings.TrimSuffix(key, "/")}
 	switch {
-	case !IsURL(path) || bucket == "" || url.QueryEscape(bucket) != bucket || isAmbiguous(bucket):
-		return l, fmt.Errorf("%q is not of the form s3://BUCKET/PREFIX", path)
+	case !strings.HasPrefix(path, scheme) || bucket == "" || url.QueryEscape(bucket) != bucket || isAmbiguous(bucket):
+		return l, fmt.Errorf("%q is not of the form s3://BUCKET/PREFIX (a local path of this name starts with ./)", path)
+	case strings.ContainsFunc(key, isUnlistable):
+		return l, fmt.Errorf("%q has a control character, which a store's listings cannot carry", path)
 	case !utf8.ValidString(key) || l.Key != "" && slices.ContainsFunc(strings.Split(l.Key, "/"), isAmbiguous):
 		return l, fmt.Errorf("%q must be UTF-8, with no step that is empty, . or .., and no backslash", path)
 	}
 	return l, nil
 }
+
+// isUnlistable reports whether XML lacks r, or may read it as another character.
+func isUnlistable(r rune) bool { return unicode.IsControl(r) || r == 0xFFFE || r == 0xFFFF }
 
 // isAmbiguous reports whether stores and proxies disagree on where a path with this step leads.
 func isAmbiguous(step string) bool {

@@ -1,74 +1,82 @@
 package s3
 
 import (
-	"bytes"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"encoding/xml"
-	"io"
+	"encoding/hex"
+	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"sync"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/socket"
 )
 
-// A Signer returns a URL that accepts a PUT of just the bytes that part describes.
-// The URL lets anybody send them, so it must never reach a log or an error.
-type Signer func(ctx context.Context, part Digest) (url string, err error)
+func contentMD5(sum [md5.Size]byte) string { return base64.StdEncoding.EncodeToString(sum[:]) }
 
-func digest(content []byte) string {
-	sum := md5.Sum(content)
-	return base64.StdEncoding.EncodeToString(sum[:])
+func bare(etag string) string { return strings.Trim(etag, `"`) }
+
+func isMD5(etag string, sum [md5.Size]byte) bool { return bare(etag) == hex.EncodeToString(sum[:]) }
+
+// isDamaged reports whether etag has half of the right one, but is not that. An ETag
+// of other bytes has no such likeness, and nor has one that is no MD5, as under SSE-KMS, to an MD5.
+func isDamaged(etag, right string) bool {
+	const shortest = 2 * md5.Size
+	right = bare(right)
+	return len(right) >= shortest && bare(etag) != right &&
+		(strings.Contains(etag, right[:len(right)/2]) || strings.Contains(etag, right[len(right)/2:]))
 }
 
-// sendPart asks for a signature before each try, so that none can expire.
-func (l Link) sendPart(ctx context.Context, sign Signer, number int32, content []byte) (Part, error) {
-	part, description := Part{Number: number}, Digest{number, int64(len(content)), digest(content)}
-	err := retry(ctx, l.Patience, func() error {
-		url, err := sign(ctx, description)
-		if err == nil {
-			part.ETag, err = l.put(ctx, url, description.MD5, content)
+// sendPart asks for a signature before each try. crc is the content's CRC-32C.
+func (l Link) sendPart(ctx context.Context, sign Signer, number int32, content []byte, crc uint32) (Part, error) {
+	part, description := Part{Number: number}, Digest{Number: number, Bytes: int64(len(content))}
+	var usualETag string
+	if !l.Trailers {
+		sum := md5.Sum(content)
+		description.MD5, usualETag = contentMD5(sum), hex.EncodeToString(sum[:])
+	}
+	err := l.retry(ctx, patience{usual: l.Patience}, func(link Link) error {
+		signature, err := sign(ctx, description)
+		if err != nil {
+			return err
+		}
+		earlier := part.ETag
+		part.ETag, err = link.put(ctx, signature, content, crc)
+		if err == nil && isDamaged(part.ETag, usualETag) && part.ETag != earlier { // twice the same is the store's own form
+			return lacks("the part's ETag")
 		}
 		return err
 	})
 	return part, err
 }
 
-func (l Link) put(ctx context.Context, url, md5 string, content []byte) (etag string, err error) {
+func (l Link) put(ctx context.Context, signature Signature, content []byte, crc uint32) (etag string, err error) {
+	var request *http.Request
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		if below := socket.BatchingBelow(got.Conn); below != nil {
-			below.Expect(len(content))
+			below.Expect(int(request.ContentLength))
 		}
 	}})
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, url, nil)
-	if err != nil {
-		return "", fault.New(fault.BadRequest, "a part's URL is malformed")
+	if request, err = signature.request(ctx); err != nil {
+		return "", err
 	}
-	body := &loanedBody{content: bytes.NewReader(content)}
+	body := &loanedBody{content: net.Buffers{content}}
+	if signature.Part.MD5 == "" {
+		before, after := chunkAround(int64(len(content)), crc)
+		body.content = net.Buffers{before, content, after}
+	}
 	defer body.Close()
-	request.Body, request.ContentLength = body, int64(len(content))
-	if len(content) == 0 {
-		request.Body = http.NoBody
-	}
-	request.Header.Set("Content-MD5", md5)
-	response, err := l.Do(request)
+	request.Body = body
+	response, err := l.exchange(request, noBody)
 	if err != nil {
 		return "", err
 	}
 	defer response.Body.Close()
-	text, err := io.ReadAll(io.LimitReader(response.Body, 16<<10))
-	if err != nil {
-		return "", err
-	}
-	var failure struct{ Code, Message string }
-	_ = xml.Unmarshal(text, &failure) // if it is no XML, the status must do
 	const longestETag = 256
-	etag = response.Header.Get("ETag")
-	if response.StatusCode != http.StatusOK || failure.Code != "" || etag == "" || len(etag) > longestETag {
-		return "", refusal(response.StatusCode, failure.Code, failure.Message)
+	if etag = response.Header.Get("ETag"); etag == "" || len(etag) > longestETag {
+		return "", lacks("an ETag")
 	}
 	return etag, nil
 }
@@ -77,7 +85,7 @@ func (l Link) put(ctx context.Context, url, md5 string, content []byte) (etag st
 // answer may read on after it has returned, by when the content's memory is in new use.
 type loanedBody struct {
 	mu      sync.Mutex
-	content *bytes.Reader
+	content net.Buffers
 }
 
 func (b *loanedBody) Read(p []byte) (int, error) {
@@ -89,6 +97,6 @@ func (b *loanedBody) Read(p []byte) (int, error) {
 func (b *loanedBody) Close() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.content.Reset(nil)
+	b.content = nil
 	return nil
 }

@@ -49,15 +49,32 @@ func NewTransport(socketBytes int) (*http.Transport, error) {
 // A Link is a way to the store. It follows no redirect.
 type Link struct {
 	Transport http.RoundTripper
-	// Patience is how long a request that keeps failing is tried. Half of it is the longest silence within one try.
+	// Patience is how long a request that keeps failing is tried. Half of it is the longest silence within
+	// the first try, and each timeout doubles that.
 	Patience time.Duration
+	// Trailers gives each part a CRC-32C in place of an MD5. It is for a store that Bucket.ChecksTrailers,
+	// and for uploads whose part numbers have no gap, as Amazon's demands with such checksums.
+	Trailers bool
+
+	equalPartsOnly bool              // the store completes no upload whose parts grow
+	timeouts       int               // of the request's earlier tries
+	onAnswer       func(http.Header) // may be nil
 }
 
-// Do sends a request, and cuts it when no byte has moved for too long. Its errors never quote the URL.
-func (l Link) Do(request *http.Request) (*http.Response, error) {
+// A silence is the error of a try in which no byte has moved for that long. It wraps a *fault.Error.
+type silence time.Duration
+
+func (s silence) Error() string { return s.Unwrap().Error() }
+
+func (s silence) Unwrap() error {
+	return fault.New(fault.Unavailable, "the store does not answer: it was silent for %v", time.Duration(s))
+}
+
+// do sends a request, and cuts it when no byte has moved for too long. Its errors never quote the URL.
+func (l Link) do(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
-	w := &watchdog{ctx: ctx, cancel: cancel, limit: max(l.Patience/2, time.Second)}
-	w.timer = time.AfterFunc(w.limit, func() { cancel(fmt.Errorf("it was silent for %v", w.limit)) })
+	w := &watchdog{ctx: ctx, cancel: cancel, limit: max(l.Patience/2, time.Second) << l.timeouts}
+	w.timer = time.AfterFunc(w.limit, func() { cancel(silence(w.limit)) })
 	defer w.timer.Stop()
 	request = request.WithContext(ctx)
 	if request.Body != nil && request.Body != http.NoBody {
@@ -67,6 +84,9 @@ func (l Link) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		defer cancel(nil)
 		return nil, w.explain(err)
+	}
+	if l.onAnswer != nil {
+		l.onAnswer(response.Header)
 	}
 	response.Body = receivedBody{response.Body, w}
 	return response, nil
@@ -80,8 +100,8 @@ type watchdog struct {
 }
 
 func (w *watchdog) explain(err error) error {
-	if w.ctx.Err() != nil {
-		return fault.New(fault.Unavailable, "the store does not answer: %v", context.Cause(w.ctx))
+	if s, ok := errors.AsType[silence](context.Cause(w.ctx)); ok {
+		return s
 	}
 	return connectionError(err)
 }

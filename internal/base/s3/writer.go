@@ -2,10 +2,13 @@ package s3
 
 import (
 	"context"
+	"hash/crc32"
 	"slices"
 	"sync"
 
+	"kestrelgrid.example/sluice/internal/base/crc"
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 )
 
 const (
@@ -14,24 +17,29 @@ const (
 	// PartBytes is the usual size of a part.
 	PartBytes = 8 << 20
 
-	maxParts = 10_000
-	// An upload's size is not known beforehand, so its parts double after each partsPerSize, up to 64 times the first.
-	partsPerSize, maxDoublings = 1000, 6
+	// MaxParts is the highest number that a part may have.
+	MaxParts = 10_000
+	// An upload's size is not known beforehand. So after equalParts, its parts double
+	// with each partsPerSize, up to 64 times the first.
+	equalParts, partsPerSize, maxDoublings = 6000, 500, 6
 )
 
-// Buffers is the memory in which Writers fill parts, and keep them until they are stored.
+// Buffers limits the memory in which Writers fill parts, and keep them until they are stored.
 type Buffers struct {
 	partBytes int
-	free      chan []byte
+	inUse     chan struct{}
 }
 
 // NewBuffers returns count buffers, which cost nothing until they are used.
-func NewBuffers(count, partBytes int) Buffers {
-	b := Buffers{partBytes, make(chan []byte, count)}
-	for range count {
-		b.free <- nil
-	}
-	return b
+func NewBuffers(count, partBytes int) Buffers { return Buffers{partBytes, make(chan struct{}, count)} }
+
+// idle passes buffers from part to part and from file to file, the warmest first.
+// They are garbage while they lie here, so nobody need reserve them.
+var idle flow.Pool
+
+func (b Buffers) release(buffer *flow.Buffer) {
+	idle.Put(buffer)
+	<-b.inUse
 }
 
 // A Writer cuts what is written into parts, and sends them side by side. So a
@@ -43,10 +51,12 @@ type Writer struct {
 	sign    Signer
 	buffers Buffers
 
-	next    int32  // the number of the part being filled
-	filling []byte // nil between parts
+	next    int32        // the number of the part being filled
+	filling *flow.Buffer // nil between parts
 	sent    []*sentPart
 	sending sync.WaitGroup
+	// These are the CRC-32C of the part being filled, and of all before it.
+	fillingCRC, sentCRC uint32
 }
 
 // A sentPart is valid once done is closed.
@@ -69,9 +79,10 @@ func (w *Writer) Write(p []byte) (int, error) {
 		if err := w.takeBuffer(); err != nil {
 			return len(p) - len(rest), err
 		}
-		n := min(len(rest), w.partBytes()-len(w.filling))
-		w.filling, rest = append(w.filling, rest[:n]...), rest[n:]
-		if len(w.filling) == w.partBytes() {
+		n := min(len(rest), w.partBytes()-len(w.filling.Bytes))
+		w.filling.Bytes = append(w.filling.Bytes, rest[:n]...)
+		w.fillingCRC, rest = crc32.Update(w.fillingCRC, castagnoli, rest[:n]), rest[n:]
+		if len(w.filling.Bytes) == w.partBytes() {
 			w.send()
 		}
 	}
@@ -79,21 +90,22 @@ func (w *Writer) Write(p []byte) (int, error) {
 }
 
 func (w *Writer) partBytes() int {
-	return w.buffers.partBytes << min(w.next/partsPerSize, maxDoublings)
+	if w.next <= equalParts || w.link.equalPartsOnly {
+		return w.buffers.partBytes
+	}
+	return w.buffers.partBytes << min(1+(w.next-equalParts)/partsPerSize, maxDoublings)
 }
 
 func (w *Writer) takeBuffer() error {
 	switch {
 	case w.filling != nil:
 		return nil
-	case w.next > maxParts:
-		return fault.New(fault.BadRequest, "the file is too large for the %d parts of one upload", maxParts)
+	case w.next > MaxParts:
+		return fault.New(fault.BadRequest, "the file is too large for the %d parts of one upload", MaxParts)
 	}
 	select {
-	case buffer := <-w.buffers.free:
-		if w.filling = buffer[:0]; cap(buffer) < w.partBytes() {
-			w.filling = make([]byte, 0, w.partBytes())
-		}
+	case w.buffers.inUse <- struct{}{}:
+		w.filling = idle.Get(w.partBytes())
 		return nil
 	case <-w.ctx.Done():
 		return context.Cause(w.ctx)
@@ -103,29 +115,35 @@ func (w *Writer) takeBuffer() error {
 func (w *Writer) send() {
 	content, number, sent := w.filling, w.next, &sentPart{done: make(chan struct{})}
 	w.filling, w.next, w.sent = nil, number+1, append(w.sent, sent)
+	sum := w.fillingCRC
+	w.sentCRC, w.fillingCRC = crc.Join(w.sentCRC, sum, int64(len(content.Bytes))), 0
 	w.sending.Go(func() {
 		defer close(sent.done)
-		if sent.Part, sent.err = w.link.sendPart(w.ctx, w.sign, number, content); sent.err != nil {
+		if sent.Part, sent.err = w.link.sendPart(w.ctx, w.sign, number, content.Bytes, sum); sent.err != nil {
 			w.fail(sent.err)
 		}
-		w.buffers.free <- content
+		w.buffers.release(content)
 	})
 }
+
+func (w *Writer) unsent() []byte {
+	if w.filling == nil {
+		return nil
+	}
+	return w.filling.Bytes
+}
+
+// CRC32C returns the checksum of all that was written.
+func (w *Writer) CRC32C() uint32 { return crc.Join(w.sentCRC, w.fillingCRC, int64(len(w.unsent()))) }
 
 // Next returns the number of the first part that has not been sent.
 func (w *Writer) Next() int32 { return w.next }
 
-// HalfFull reports whether the part being filled is large enough to be sent as it is, and worth a number.
-func (w *Writer) HalfFull() bool { return len(w.filling) >= max(MinPartBytes, w.partBytes()/2) }
-
-// Mark sends the part being filled if S3 would take it, and else returns a copy of it.
+// Mark returns a copy of the part being filled. It sends no short part, which some stores take only as the last.
 // Any goroutine may call stored, which waits for the parts that were sent before Mark returned.
 func (w *Writer) Mark() (unsent []byte, stored func() ([]Part, error)) {
-	if len(w.filling) >= MinPartBytes {
-		w.send()
-	}
 	sent := w.sent
-	return slices.Clone(w.filling), func() (parts []Part, err error) {
+	return slices.Clone(w.unsent()), func() (parts []Part, err error) {
 		for _, part := range sent {
 			<-part.done
 			if part.err != nil {
@@ -151,7 +169,7 @@ func (w *Writer) Discard() {
 	w.fail(nil)
 	w.sending.Wait()
 	if w.filling != nil {
-		w.buffers.free <- w.filling
+		w.buffers.release(w.filling)
 		w.filling = nil
 	}
 }

@@ -9,15 +9,15 @@ import (
 	. "github.com/mmcloughlin/avo/reg"
 )
 
-// Processors without AVX-512 get only the checksum, which is the dearest loop, in AVX2.
-// It takes whole strides, and stops at one with a NaN or an integer beyond 2^51. Go does the rest.
+// Processors without AVX-512 get only the dearest loops in AVX2. Those take whole strides, and Go does the rest.
+// The checksum stops at a stride with a NaN or an integer beyond 2^51.
 const (
 	narrowLanes = 4
 	narrowWays  = 4
 	narrowBytes = 32
 )
 
-// avx2Loops writes the functions that vector/checksum_amd64.go calls.
+// avx2Loops writes the functions that vector/avx2_amd64.go calls for the checksum.
 func avx2Loops() {
 	c := newNarrowConstants()
 	const times = "times []int64, salts *[4]uint64, stride uint64) (total uint64, done int)"

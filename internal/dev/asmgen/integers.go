@@ -30,6 +30,15 @@ func integerLoops() {
 	})
 	function("followsLine", "(x []int64, start, step int64) int", followsLine)
 	function("rises", "(x []int64, previous int64) bool", rises)
+	function("spread", "(x []int64, origin int64) uint64", func() {
+		x, origin, bits := address("x"), broadcast(integer("origin")), zero()
+		forEach("loop", length("x"), []Register{x}, func(m mask) {
+			z := m.load(at(x))
+			VPSUBQ(origin, z, z)
+			m.apply(VPORQ, z, bits, bits)
+		})
+		Store(reduce(VPORQ, bits), ReturnIndex(0))
+	})
 
 	function("lineRange", "(x []int64, start, step int64) (low, high int64)", func() { findRange(aboveLine()) })
 	function("deltaRange", "(x []int64, previous, step int64) (low, high int64)", func() { findRange(deltas()) })
@@ -53,8 +62,10 @@ func aboveLine() func(VecVirtual) {
 
 // predecessors returns code that gives each lane of successive vectors the element
 // before it. The first gets the parameter previous.
-func predecessors() func(VecVirtual) VecVirtual {
-	last := broadcast(integer("previous"))
+func predecessors() func(VecVirtual) VecVirtual { return following(broadcast(integer("previous"))) }
+
+// following is predecessors with the last lane of last for the first. It keeps the latest vector in last.
+func following(last VecVirtual) func(VecVirtual) VecVirtual {
 	return func(z VecVirtual) VecVirtual {
 		before := ZMM()
 		VALIGNQ(U8(lanes-1), last, z, before)

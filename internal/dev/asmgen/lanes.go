@@ -23,6 +23,19 @@ func defineLaneNumbers() {
 	}
 }
 
+// byteTable returns a vector of constant bytes. The name must be unique.
+func byteTable(name string, value func(i int) int) VecVirtual {
+	table := GLOBL(name, RODATA|NOPTR)
+	for lane := range lanes {
+		var word uint64
+		for i := range 8 {
+			word |= uint64(value(8*lane+i)) << (8 * i)
+		}
+		DATA(8*lane, U64(word))
+	}
+	return mask{}.load(table)
+}
+
 // function writes the twin of the Go function with the given name.
 func function(name, signature string, body func()) { routine(name+"AVX512", signature, body) }
 

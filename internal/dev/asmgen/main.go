@@ -20,9 +20,11 @@ func main() {
 	case "vector":
 		integerLoops()
 		packingLoops()
+		huffmanLoop()
 		floatLoops()
 		checksumLoops()
 		avx2Loops()
+		avx2PackingLoops()
 		prefetchLoop()
 		sipHashLoop()
 		xxHashLoop()

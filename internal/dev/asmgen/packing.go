@@ -11,7 +11,7 @@ import (
 // and those before them in its first byte fit 64 bits.
 
 const (
-	everyByte = 0x0101010101010101
+	everyByte, everyShort = 0x0101010101010101, 0x0001000100010001
 	// prefetchBytes is how far ahead the unpacker asks for memory. Frames arrive cold from the kernel.
 	prefetchBytes = 1536
 )
@@ -19,6 +19,7 @@ const (
 // packingLoops writes the twins of vector/packing.go and vector/rice.go.
 func packingLoops() {
 	function("pack", "(dst []byte, x []int64, width uint)", pack)
+	function("packShorts", "(dst []byte, x []uint16, width uint)", packShorts)
 	function("unpackLine", "(x []int64, src []byte, width uint, start, step int64)", func() {
 		l := newLine(integer("start"), integer("step"))
 		unpack(func(z VecVirtual, _ mask) {
@@ -100,15 +101,21 @@ func unpack(finish func(VecVirtual, mask)) {
 func runningTotal() func(VecVirtual) {
 	l, none, lastLane := newLine(integer("previous"), integer("step")), zero(), constant(lanes-1)
 	return func(z VecVirtual) {
-		shifted, total := ZMM(), ZMM()
-		for _, by := range []U8{1, 2, 4} {
-			VALIGNQ(lanes-by, none, z, shifted)
-			VPADDQ(shifted, z, z)
-		}
+		total := ZMM()
+		addEarlierLanes(z, none)
 		VPERMQ(z, lastLane, total)
 		VPADDQ(l.stride, total, total)
 		VPADDQ(l.points, z, z)
 		VPADDQ(total, l.points, l.points)
+	}
+}
+
+// addEarlierLanes adds to each lane of z those before it. none is zero.
+func addEarlierLanes(z, none VecVirtual) {
+	shifted := ZMM()
+	for _, by := range []U8{1, 2, 4} {
+		VALIGNQ(lanes-by, none, z, shifted)
+		VPADDQ(shifted, z, z)
 	}
 }
 
@@ -210,4 +217,47 @@ func pack() {
 		VPORQ(odd, z, z)
 	})
 	Label("end")
+}
+
+// packShorts packs each group of eight within its 16 bytes, and then drops the bytes that are left over.
+func packShorts() {
+	x, n, dst, width := address("x"), length("x"), address("dst"), integer("width")
+	SHRQ(U8(2), n) // counts lanes
+	single, pair, four, rest := ZMM(), broadcast(width), ZMM(), ZMM()
+	VPBROADCASTD(width.(GP).As32(), single)
+	VPSLLQ(U8(2), pair, four)
+	VPSLLQ(U8(1), pair, pair)
+	VPSUBQ(four, constant(64), rest)
+	VPSLLDQ(U8(8), rest, rest) // for the second lane of a group
+	used, kept, joiner := lowBits(width), K(), newJoiner()
+	IMULQ(scalar(everyShort), used)
+	KMOVQ(used, kept)
+	forEach("loop", n, []Register{x}, func(m mask) {
+		z, second := m.load(at(x)), ZMM()
+		joiner.join(z, single, pair)
+		VPSRLDQ(U8(8), z, second)
+		VPSLLVQ(four, second, second)
+		VPSRLVQ(rest, z, z)
+		VPORQ(second, z, z)
+		VPCOMPRESSB_Z(z, kept, z)
+		VMOVDQU64(z, at(dst))
+		LEAQ(Mem{Base: dst, Index: width, Scale: 4}, dst)
+	})
+}
+
+// A joiner lays the four 16-bit fields of each lane end to end.
+type joiner struct{ lowShorts, lowHalves VecVirtual }
+
+func newJoiner() joiner { return joiner{constant(0x0000FFFF0000FFFF), constant(1<<32 - 1)} }
+
+// join takes the width of the first field in each 32 bits, and of the first two in each lane.
+func (j joiner) join(z, single, pair VecVirtual) {
+	const firstAndSecondOrThird U8 = 0xEA
+	high := ZMM()
+	VPSRLD(U8(16), z, high)
+	VPSLLVD(single, high, high)
+	VPTERNLOGQ(firstAndSecondOrThird, high, j.lowShorts, z)
+	VPSRLQ(U8(32), z, high)
+	VPSLLVQ(pair, high, high)
+	VPTERNLOGQ(firstAndSecondOrThird, high, j.lowHalves, z)
 }

@@ -46,7 +46,7 @@ func (d Devices) Run(ctx context.Context, r *Rig) (Figures, error) {
 	if r.Data.StoredSeries == 0 {
 		return nil, errors.New("there are no devices to ask for; give --stored-series")
 	}
-	devices := d.list(r)
+	devices := d.list(r.data, r.data.size, r.random)
 	// The first queries open the links, as only those after a start have to.
 	if _, err := d.ask(ctx, r, devices, d.Clients, d.Duration/2); err != nil {
 		return nil, err
@@ -70,11 +70,14 @@ func (d Devices) Run(ctx context.Context, r *Rig) (Figures, error) {
 	return f, nil
 }
 
-// list returns every device but the huge one, in a random order.
-func (d Devices) list(r *Rig) (devices []*device) {
-	start, end := max(r.data.start, r.data.end+1-60*minute), r.data.end
-	byName, c := make(map[string]*device), r.data.cursor()
-	for n := range r.data.size {
+// list returns up to so many devices, without the huge one, in a random order.
+func (d Devices) list(data *dataset, most int64, random *rand.Rand) (devices []*device) {
+	start, end := max(data.start, data.end+1-60*minute), data.end
+	byName, c := make(map[string]*device), data.cursor()
+	for n := range data.size {
+		if data.fleet.Series(n).Device() >= most {
+			continue
+		}
 		key := c.key(n)
 		name := string(key.Get("device"))
 		if name == hugeDevice {
@@ -86,13 +89,13 @@ func (d Devices) list(r *Rig) (devices []*device) {
 		}
 		samples := c.samples(n, start, end)
 		if d.Endpoint == "query_range" {
-			samples = atEachMinute(c.samples(n, max(r.data.start, start-promql.DefaultLookback), end), start, end)
+			samples = atEachMinute(c.samples(n, max(data.start, start-promql.DefaultLookback), end), start, end)
 		}
 		if samples.Len() > 0 {
 			byName[name].want.Add(key.Hash(), int64(samples.Len()), samples.Summarize().Sum)
 		}
 	}
-	r.random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
+	random.Shuffle(len(devices), func(i, j int) { devices[i], devices[j] = devices[j], devices[i] })
 	return devices
 }
 

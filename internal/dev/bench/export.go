@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // An Export times `sluice export`.
@@ -23,6 +24,8 @@ type Export struct {
 	Parallel int
 	// Discard sends the output to the null device, and not to files.
 	Discard bool
+	// InCluster, if set, is the s3:// URL below which the servers write the files.
+	InCluster string
 	// Cold drops the storage nodes' files from the page cache before each run.
 	Cold bool
 }
@@ -100,6 +103,8 @@ func (e Export) execute(ctx context.Context, r *Rig) (run exportRun, err error) 
 	}
 	defer os.RemoveAll(outDir)
 	switch {
+	case e.InCluster != "":
+		args = append(args, "--in-cluster", "--out", e.InCluster+"/"+filepath.Base(outDir))
 	case e.Format == "none":
 	case e.Discard:
 		args = append(args, "--out", "-")
@@ -107,21 +112,9 @@ func (e Export) execute(ctx context.Context, r *Rig) (run exportRun, err error) 
 		args = append(args, "--out", filepath.Join(outDir, "export"))
 	}
 
-	var stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, r.Program, args...)
 	cmd.Env = append(os.Environ(), "SLUICE_TOKEN="+r.access.Token, "SLUICE_CA_FILE="+r.access.CAFile)
-	cmd.Stderr = &stderr
-	began := time.Now()
-	if err := cmd.Run(); err != nil {
-		return run, fmt.Errorf("sluice export: %w\n%s", err, &stderr)
-	}
-	run.wall, run.cpu = time.Since(began), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()
-
-	lines := bytes.Split(bytes.TrimSpace(stderr.Bytes()), []byte("\n"))
-	if len(lines) < 2 || json.Unmarshal(lines[len(lines)-2], &run) != nil {
-		return run, fmt.Errorf("sluice export gave no figures:\n%s", &stderr)
-	}
-	if run.trailer, err = result.ParseEnding(lines[len(lines)-1]); err != nil {
+	if run, err = runExport(cmd); err != nil {
 		return run, err
 	}
 	return run, eachFile(outDir, func(_ string, size int64) error {
@@ -143,10 +136,32 @@ func (r *Rig) checkExport(ctx context.Context, got result.Trailer) error {
 		}
 		r.expected = &want
 	}
+	return checkTrailer(got, *r.expected)
+}
+
+// runExport runs a `sluice export --stats`.
+func runExport(cmd *exec.Cmd) (run exportRun, err error) {
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	began := time.Now()
+	if err := cmd.Run(); err != nil {
+		return run, fmt.Errorf("sluice export: %w\n%s", err, &stderr)
+	}
+	run.wall, run.cpu = time.Since(began), cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime()
+
+	lines := bytes.Split(bytes.TrimSpace(stderr.Bytes()), []byte("\n"))
+	if len(lines) < 2 || json.Unmarshal(lines[len(lines)-2], &run) != nil {
+		return run, fmt.Errorf("sluice export gave no figures; it needs --stats:\n%s", &stderr)
+	}
+	run.trailer, err = result.ParseEnding(lines[len(lines)-1])
+	return run, err
+}
+
+func checkTrailer(got result.Trailer, want series.Totals) error {
 	if got.Partial() {
 		return fmt.Errorf("%w: the export lacks %d shards", errWrongAnswer, len(got.Missing))
 	}
-	return check("the export", got.Totals, *r.expected)
+	return check("the export", got.Totals, want)
 }
 
 func (r *Rig) evictDisks() error {

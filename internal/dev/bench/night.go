@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/sink"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -33,6 +34,8 @@ type Night struct {
 	Stride int64
 	// QuietFor is how long the storage nodes must be quiet after the writing.
 	QuietFor time.Duration
+	// Tasks, unless it is zero, has the servers export in so many tasks at once, to the bucket of a sink.
+	Tasks int
 
 	wantRaw, wantAggregate *series.Totals
 }
@@ -103,8 +106,12 @@ func (n *Night) write(ctx context.Context, r *Rig, data *dataset, until int64, f
 func (n *Night) timeRaw(ctx context.Context, r *Rig, f *Figures) error {
 	r.expected = n.wantRaw
 	var run exportRun
+	export := Export{Format: "none"}
+	if n.Tasks > 0 {
+		export = Export{Format: "parquet", Parallel: n.Tasks, InCluster: "s3://" + sink.Bucket}
+	}
 	err := timeCold(r, "export_", f, func() (_ time.Duration, err error) {
-		run, err = Export{Format: "none"}.execute(ctx, r)
+		run, err = export.execute(ctx, r)
 		return run.wall, err
 	})
 	if err == nil {

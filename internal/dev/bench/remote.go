@@ -1,11 +1,14 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/transfer/export"
@@ -58,8 +61,8 @@ func (r Remote) Totals(ctx context.Context, match []string) (series.Totals, erro
 	return data.totals(ctx, match)
 }
 
-// Backfill is Send for whole days of a few series at a time, which takes a fraction of the time.
-func (r Remote) Backfill(ctx context.Context, servers []string) (Figures, error) {
+// Backfill is Send for so many minutes of a few series at a time, which takes a fraction of the time.
+func (r Remote) Backfill(ctx context.Context, servers []string, stride int64) (Figures, error) {
 	clients := make([]*fetch.Client, r.Senders)
 	for i := range clients {
 		client, err := fetch.New(fetch.Config{Servers: []string{servers[i%len(servers)]}, RetryFor: senderPatience})
@@ -71,7 +74,7 @@ func (r Remote) Backfill(ctx context.Context, servers []string) (Figures, error)
 	}
 	data, began := r.dataset().during(r.From, r.To), time.Now()
 	days := load{
-		data: data, start: data.start, end: data.end, minutes: dayMinutes,
+		data: data, start: data.start, end: data.end, minutes: stride,
 		writers: r.Senders, part: r.Part, parts: r.Parts,
 	}
 	err := days.send(ctx, clients)
@@ -101,4 +104,34 @@ func (r Remote) Check(ctx context.Context, servers []string) (Figures, error) {
 	f.add("series", float64(want.Series))
 	f.add("samples", float64(want.Samples))
 	return f, check("the export of what was written", got.Totals, want)
+}
+
+// Ask queries the last hour of one device after another, with pauses, until ctx ends. It checks every answer.
+func (r Remote) Ask(ctx context.Context, servers []string, pause time.Duration) (Figures, error) {
+	client, err := fetch.New(fetch.Config{Servers: servers})
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	const asked = 100
+	d := Devices{Endpoint: "export"}
+	devices := d.list(r.dataset().during(r.From, r.To), asked, rand.New(rand.NewPCG(r.Generator.Seed, 0)))
+	var (
+		answer bytes.Buffer
+		times  []time.Duration
+	)
+	for timing.Sleep(ctx, pause) {
+		device, began := devices[len(times)%len(devices)], time.Now()
+		if err := readAnswer(context.WithoutCancel(ctx), client, device.request, &answer); err != nil {
+			return nil, err
+		}
+		times = append(times, time.Since(began))
+		if err := d.check(device, answer.Bytes()); err != nil {
+			return nil, err
+		}
+	}
+	var f Figures
+	f.add("queries", float64(len(times)))
+	f.addSpread("query", times)
+	return f, nil
 }

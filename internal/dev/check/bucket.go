@@ -18,8 +18,10 @@ import (
 
 // A bucket is a place in an object store.
 type bucket struct {
-	client                 *s3.Client
-	endpoint, name, prefix string
+	client       *s3.Client
+	store        *url.URL
+	endpoint     string // by which the product reaches the store
+	name, prefix string
 }
 
 func newBucket(address string, client *http.Client) (*bucket, error) {
@@ -27,14 +29,15 @@ func newBucket(address string, client *http.Client) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &bucket{endpoint: u.Scheme + "://" + u.Host}
+	b := &bucket{store: &url.URL{Scheme: u.Scheme, Host: u.Host}}
+	b.endpoint = b.store.String()
 	b.name, b.prefix, _ = strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
 	keys := aws.Credentials{AccessKeyID: os.Getenv("AWS_ACCESS_KEY_ID"), SecretAccessKey: os.Getenv("AWS_SECRET_ACCESS_KEY")}
 	if u.Host == "" || b.name == "" || !keys.HasKeys() {
 		return nil, errors.New("a bucket needs a URL with its name in the path, $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
 	}
 	b.client = s3.New(s3.Options{
-		BaseEndpoint: &b.endpoint, UsePathStyle: true, Region: "us-east-1", HTTPClient: client,
+		BaseEndpoint: new(b.store.String()), UsePathStyle: true, Region: "us-east-1", HTTPClient: client,
 		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return keys, nil }),
 	})
 	return b, nil
@@ -47,35 +50,53 @@ func (b *bucket) environment() []string {
 
 func (b *bucket) url(folder string) string { return "s3://" + path.Join(b.name, b.prefix, folder) }
 
-// take returns the objects below a folder by their names in it, and deletes them.
-func (b *bucket) take(ctx context.Context, folder string) (map[string][]byte, error) {
-	files, prefix := map[string][]byte{}, path.Join(b.prefix, folder)+"/"
-	for pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &prefix}); pages.HasMorePages(); {
+func (b *bucket) key(folder, name string) *string {
+	return new(path.Join(b.prefix, folder) + "/" + name)
+}
+
+// list returns the names of the objects below a folder, in order.
+func (b *bucket) list(ctx context.Context, folder string) (names []string, _ error) {
+	prefix := b.key(folder, "")
+	for pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: prefix}); pages.HasMorePages(); {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
 			return nil, err
 		}
 		for _, object := range page.Contents {
-			if files[strings.TrimPrefix(*object.Key, prefix)], err = b.takeObject(ctx, object); err != nil {
-				return nil, err
-			}
+			names = append(names, strings.TrimPrefix(*object.Key, *prefix))
 		}
 	}
-	return files, nil
+	return names, nil
 }
 
-func (b *bucket) takeObject(ctx context.Context, object types.Object) ([]byte, error) {
-	response, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: object.Key})
-	if err != nil {
+// read returns nil if there is no such object.
+func (b *bucket) read(ctx context.Context, folder, name string) ([]byte, error) {
+	response, err := b.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(folder, name)})
+	if _, absent := errors.AsType[*types.NoSuchKey](err); absent {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(response.Body)
+	return io.ReadAll(response.Body)
+}
+
+// take returns the objects below a folder by their names in it, and deletes them.
+func (b *bucket) take(ctx context.Context, folder string) (map[string][]byte, error) {
+	names, err := b.list(ctx, folder)
 	if err != nil {
 		return nil, err
 	}
-	_, err = b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: object.Key})
-	return content, err
+	files := map[string][]byte{}
+	for _, name := range names {
+		if files[name], err = b.read(ctx, folder, name); err != nil {
+			return nil, err
+		}
+		if _, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.key(folder, name)}); err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
 }
 
 // takeFolder is take for a folder on this machine.

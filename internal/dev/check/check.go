@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -142,7 +143,12 @@ func (c *checker) onCluster(ctx context.Context) (err error) {
 		}
 	}
 	cfg := c.labConfig("nodes")
-	cfg.Retention, cfg.WrongClockProgram, cfg.ShardBy, cfg.ExportTo = retention(), wrongClockProgram, c.cfg.ShardBy, c.cfg.Bucket
+	cfg.Retention, cfg.WrongClockProgram, cfg.ShardBy = retention(), wrongClockProgram, c.cfg.ShardBy
+	if c.bucket != nil {
+		unreliable := startUnreliableStore(c.bucket.store, c.tally)
+		defer unreliable.Close()
+		c.bucket.endpoint, cfg.ExportTo = unreliable.URL, unreliable.URL+"/"+path.Join(c.bucket.name, c.bucket.prefix)+"/"
+	}
 	if c.generates() {
 		cfg.Synthetic = c.cfg.Synthetic
 	}
@@ -189,7 +195,10 @@ func (c *checker) rounds(ctx context.Context) error {
 	if c.cfg.Token != "" {
 		c.checkTokens(ctx)
 	}
-	c.editors = []*editor{{checker: c, name: "first"}, {checker: c, name: "second"}, {checker: c, name: "third", byCommand: true}}
+	c.editors = []*editor{
+		{checker: c, name: "first"}, {checker: c, name: "second"}, {checker: c, name: "third", byCommand: true},
+		{checker: c, name: "fourth", withdrawer: &withdrawer{checker: c}},
+	}
 	clients := c.clients()
 	c.began = time.Now()
 	for round := 0; round < 2 || time.Since(c.began) < c.cfg.Duration; round++ {
@@ -291,11 +300,11 @@ func (c *checker) clients() []paced {
 		{c.partialExport, 100 * ms}, {c.partialBulkExport, 1000 * ms}, {c.remoteRead, 1000 * ms},
 		{c.rangeQuery, 300 * ms}, {c.queryExport, 300 * ms}, {c.queryExport, 1000 * ms}, {c.pipedQuery, 1000 * ms},
 		{c.listSeries, 1000 * ms}, {c.listValues, 1000 * ms},
-		{c.editors[0].step, 100 * ms}, {c.editors[1].step, 1000 * ms}, {c.editors[2].step, 300 * ms},
+		{c.editors[0].step, 100 * ms}, {c.editors[1].step, 1000 * ms}, {c.editors[2].step, 300 * ms}, {c.editors[3].step, 100 * ms},
 		{c.calendarQuery, 1000 * ms}, {c.folderExport, 3000 * ms},
 	}
 	if c.bucket != nil {
-		clients = append(clients, paced{c.bucketExport, 500 * ms}, paced{c.bucketExport, 2000 * ms})
+		clients = append(clients, paced{c.bucketExport, 500 * ms}, paced{c.bucketExport, 2000 * ms}, paced{c.bulkTasks, 5000 * ms})
 	}
 	return clients
 }

@@ -121,6 +121,9 @@ func (c *checker) superviseExport(ctx context.Context, r *rand.Rand, flags []str
 		want = 1
 	}
 	c.tally.Require(record.Explicit, o.kind() != "cut" && cmd.ProcessState.ExitCode() == want, "sluice %q ended with %v: %s", args, err, &stderr)
+	if bytes.Contains(stderr.Bytes(), []byte("ranges again")) {
+		c.tally.Count("resumed exports that found changed ranges", 1)
+	}
 	if o.trailer != nil && bytes.Count(stderr.Bytes(), []byte("\n")) > 1 {
 		c.tally.Count("commands that finished after a warning", 1)
 	}
@@ -165,17 +168,37 @@ func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
 	if r.IntN(3) == 0 {
 		q.PromQL, q.Match, q.Step = fmt.Sprintf(pick(r, costlyQueries()), q.Match[0]), nil, 2*minute
 	}
-	format, out := pick(r, []string{"none", "native", "parquet", "arrow", "csv"}), filepath.Join(c.cfg.Dir, "bulk", "export")
+	format, out := pick(r, []string{"none", "native", "parquet", "arrow", "csv"}), ""
 	flags := append(q.Flags(), "--format="+format, fmt.Sprint("--parallel=", pick(r, []int{1, 1, 4})))
 	if format != "none" {
+		out = filepath.Join(c.cfg.Dir, "bulk", "export")
 		defer os.RemoveAll(filepath.Dir(out))
 		flags = append(flags, "--out", out, "--resume")
 		short, cancel := context.WithTimeout(ctx, time.Duration(r.IntN(1500))*time.Millisecond)
 		defer cancel()
 		c.runExport(short, r, slices.Clone(flags), discard)
 	}
+	c.runInBulk(ctx, r, "bulk exports", q, flags, out)
+}
+
+// bulkTasks has the servers write so much to the bucket that every task fills its large windows many times.
+func (c *checker) bulkTasks(ctx context.Context, r *rand.Rand) {
+	if !c.generates() {
+		return
+	}
+	q, folder := c.generated(), fmt.Sprintf("%s-%016x", c.run, r.Uint64())
+	q.Start = q.End - 4*bulkRange
+	out := c.bucket.url(folder)
+	c.runInBulk(ctx, r, "bulk exports in the cluster", q, append(q.Flags(), "--out", out, "--in-cluster", fmt.Sprint("--parallel=", 1+r.IntN(4))), out)
+	if _, err := c.bucket.take(ctx, folder); ctx.Err() == nil {
+		c.tally.Require(record.Published, err == nil, "%s: %v", out, err)
+	}
+}
+
+// runInBulk compares an export of generated series with the reference, and with its files if it has an out.
+func (c *checker) runInBulk(ctx context.Context, r *rand.Rand, kind string, q wire.Query, flags []string, out string) {
 	o := c.runExport(ctx, r, flags, discard)
-	if c.tally.Count("bulk exports: "+o.kind(), 1); o.trailer == nil {
+	if c.tally.Count(kind+": "+o.kind(), 1); o.trailer == nil {
 		return
 	}
 	c.tally.Count("samples read in bulk", int(o.trailer.Samples))
@@ -183,7 +206,7 @@ func (c *checker) bulkExport(ctx context.Context, r *rand.Rand) {
 	if ctx.Err() == nil {
 		c.tally.Require(record.Reference, o.trailer.Totals == want, "sluice export %q gave %v, but the reference %+v, %v", flags, o, want, err)
 	}
-	if format != "none" {
+	if out != "" {
 		if stored, err := c.printedTrailer(ctx, "verify", out); ctx.Err() == nil {
 			c.tally.Require(record.Resumed, stored == o.trailer.Totals, "sluice export %q gave %v, but its files hold %+v, %v", flags, o, stored, err)
 		}

@@ -3,7 +3,6 @@ package check
 import (
 	"context"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -27,6 +26,7 @@ type editor struct {
 	*checker
 	name             string
 	byCommand        bool             // it edits with `sluice delete` and `sluice import --replace`
+	withdrawer       *withdrawer      // if it withdraws the requests that get no final answer
 	series           []*record.Edited // mostly the last one is edited
 	requests, doubts int              // since that one was begun
 	sent             int              // requests in all, which numbers their values
@@ -62,6 +62,12 @@ func (e *editor) step(ctx context.Context, r *rand.Rand) {
 		first, end = 0, editedSlots
 	}
 	e.change(ctx, r, s, first, end)
+	if e.withdrawer != nil {
+		e.withdrawer.deliverLate(ctx, r)
+		if r.IntN(40) == 0 {
+			e.withdrawer.crowd(ctx, r)
+		}
+	}
 
 	short, cancel := context.WithTimeout(ctx, 2*time.Second) // so that edits go on while reads wait
 	defer cancel()
@@ -80,6 +86,7 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	var answer receipt
+	withdrawn := false
 	changed, ids := []*record.Edited{s}, []string{s.Labels.Get("id")}
 	switch {
 	case kind == "delete":
@@ -92,7 +99,7 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 		if e.byCommand {
 			answer = e.runEdit(ctx, r, "", append([]string{"delete", "--yes"}, q.Flags()...))
 		} else {
-			answer = e.postDeletion(ctx, server, q)
+			answer, withdrawn = e.send(ctx, r, server, deletion(q))
 		}
 	case kind == "replace" && e.byCommand:
 		answer = e.runEdit(ctx, r, table(s.Labels, s.Times[first:end], value), []string{"import", "--replace", "-"})
@@ -103,10 +110,10 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 		}
 		header, body := wire.WriteV1([]wire.Series{sent})
 		path := map[string]string{"write": "/api/v1/write", "replace": "/api/v1/admin/replace"}[kind]
-		answer = e.postWrite(ctx, server+path, header, body)
+		answer, withdrawn = e.send(ctx, r, server, request{path, header, body})
 	}
 	e.history.Info("edit", "kind", kind, "server", server, "series", s.Labels, "ids", ids, "first", first, "last", end-1,
-		"value", value, "status", answer.status, "saved", answer.saved, "text", answer.text)
+		"value", value, "status", answer.status, "saved", answer.saved, "text", answer.text, "withdrawn", withdrawn)
 	e.tally.Count(fmt.Sprintf("editors' %s requests with status %d", kind, answer.status), 1)
 
 	switch {
@@ -120,10 +127,14 @@ func (e *editor) change(ctx context.Context, r *rand.Rand, s *record.Edited, fir
 		mayRetry := answer.status == 0 || answer.status == http.StatusServiceUnavailable ||
 			kind == "delete" && answer.status == http.StatusTooManyRequests
 		e.tally.Require(record.Answered, mayRetry, "a %s of %s got %d: %s", kind, s.Labels, answer.status, answer.text)
-		for _, s := range changed {
-			s.Doubt(first, end, value)
+		note := (*record.Edited).Withdraw
+		if !withdrawn {
+			note = (*record.Edited).Doubt
+			e.doubts++
 		}
-		e.doubts++
+		for _, s := range changed {
+			note(s, first, end, value)
+		}
 	}
 }
 
@@ -148,19 +159,22 @@ func (c *checker) runEdit(ctx context.Context, r *rand.Rand, stdin string, args 
 	return receipt{status: http.StatusNoContent, text: string(output)}
 }
 
-func (c *checker) postDeletion(ctx context.Context, server string, q wire.Query) receipt {
-	response, err := c.postQuery(ctx, server+"/api/v1/admin/tsdb/delete_series", q)
-	if err != nil {
-		return receipt{text: err.Error()}
+func deletion(q wire.Query) request {
+	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
+	return request{"/api/v1/admin/tsdb/delete_series", header, []byte(q.Form().Encode())}
+}
+
+func (e *editor) send(ctx context.Context, r *rand.Rand, server string, req request) (answer receipt, withdrawn bool) {
+	if e.withdrawer != nil {
+		return e.withdrawer.send(ctx, r, server, req)
 	}
-	defer response.Body.Close()
-	reason, _ := io.ReadAll(io.LimitReader(response.Body, 400)) // only for the history
-	return receipt{status: response.StatusCode, text: string(reason)}
+	return e.postWrite(ctx, server+req.path, req.header, req.body), false
 }
 
 // requireAdmin fails if a server refuses the editors' requests for their token. It deletes nothing that exists.
 func (c *checker) requireAdmin(ctx context.Context) error {
-	answer := c.postDeletion(ctx, c.roots[0], (&editor{checker: c, name: "none"}).query())
+	req := deletion((&editor{checker: c, name: "none"}).query())
+	answer := c.postWrite(ctx, c.roots[0]+req.path, req.header, req.body)
 	if answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden {
 		return fmt.Errorf("the run deletes its own series, so it needs the admin token: %s", answer.text)
 	}

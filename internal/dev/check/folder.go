@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -19,6 +21,8 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/check/record"
 	"kestrelgrid.example/sluice/internal/dev/check/wire"
 )
+
+const manifestName = "_manifest.json"
 
 // A place is a folder of Parquet files, to which several runs of `sluice export` write.
 type place struct {
@@ -40,6 +44,9 @@ func (p *place) question(r *rand.Rand, like wire.Query) wire.Query {
 	q := like
 	q.Partial, q.ShardWait = false, 0
 	q.End -= r.Int64N(hour)
+	if r.IntN(3) > 0 { // only a range that has ended is compared when it is resumed
+		q.End = min(q.End, p.now-hour-r.Int64N(hour))
+	}
 	for p.audits[q.End] != nil {
 		q.End++
 	}
@@ -73,11 +80,29 @@ func (p *place) runAlone(ctx context.Context, r *rand.Rand, q wire.Query) {
 
 // runKilled kills an export at any stage, and resumes it.
 func (p *place) runKilled(ctx context.Context, r *rand.Rand, q wire.Query) {
-	short, kill := context.WithTimeout(ctx, anyStage(r))
-	defer kill()
-	p.runExport(short, r, p.flags(r, q), discard)
-	p.earlier = false // it may have been killed while it published
-	p.runAlone(ctx, r, q)
+	if r.IntN(3) == 0 {
+		short, kill := context.WithTimeout(ctx, anyStage(r))
+		defer kill()
+		p.runExport(short, r, p.flags(r, q), discard)
+	} else {
+		p.runTerminated(ctx, r, q)
+	}
+	p.writeLate(ctx, r, q)
+	fresh := p.record.Audit("resumed export to "+p.out, q)
+	o := p.runExport(ctx, r, p.flags(r, q), discard)
+	if p.note(o); o.trailer != nil && q.End < p.now {
+		p.audits[q.End] = fresh // it must hold what was saved between the two runs
+	}
+}
+
+// runTerminated sends an export SIGTERM, at which it saves its work.
+func (p *place) runTerminated(ctx context.Context, r *rand.Rand, q wire.Query) {
+	short, terminate := context.WithTimeout(ctx, anyStage(r))
+	defer terminate()
+	cmd := p.command(short, slices.Concat([]string{"export"}, p.flags(r, q), serverFlags(r, p.roots))...)
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, 5*time.Second
+	output, err := cmd.CombinedOutput()
+	p.history.Info("terminated command", "args", cmd.Args, "error", err, "output", string(output))
 }
 
 // runRivals starts a second export while the first is at any stage. It may freeze the first until the second has ended.
@@ -107,6 +132,7 @@ func (c *checker) folderExport(ctx context.Context, r *rand.Rand) {
 func (c *checker) bucketExport(ctx context.Context, r *rand.Rand) {
 	folder := fmt.Sprintf("%s-%016x", c.run, r.Uint64())
 	p, like := c.newPlace(c.bucket.url(folder)), c.largeQuery(r)
+	stopWatching := p.watch(ctx, folder)
 	if r.IntN(2) == 0 {
 		p.runAlone(ctx, r, p.question(r, like))
 		p.earlier, p.published = len(p.published) > 0, nil
@@ -117,6 +143,7 @@ func (c *checker) bucketExport(ctx context.Context, r *rand.Rand) {
 	} else {
 		p.runRivals(ctx, r, q, pick(r, []wire.Query{q, p.question(r, like)}), fate == "frozen")
 	}
+	stopWatching()
 	files, err := c.bucket.take(ctx, folder)
 	p.judge(ctx, "a bucket, with a client "+fate, files, err)
 }
@@ -126,7 +153,7 @@ func (p *place) judge(ctx context.Context, kind string, files map[string][]byte,
 	if ctx.Err() != nil {
 		return
 	}
-	text, found := files["_manifest.json"]
+	text, found := files[manifestName]
 	if err == nil && !found && !p.earlier && len(p.published) == 0 {
 		p.tally.Count("exports to "+kind+": none published", 1)
 		return
@@ -140,19 +167,27 @@ func (p *place) judge(ctx context.Context, kind string, files map[string][]byte,
 		p.tally.Broken(record.Published, "%s has the manifest %q, but runs have published %+v: %v", p.out, text, p.published, err)
 		return
 	}
-	var named []string
 	for _, file := range manifest.Files {
-		named = append(named, file.Name)
 		if err := wire.ReadParquet(files[file.Name], audit.Add); err != nil {
 			p.tally.Broken(record.Published, "%s: %s, of %d bytes: %v", p.out, file.Name, len(files[file.Name]), err)
 			return
 		}
 	}
 	audit.End(manifest.Trailer)
-	matched := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
-		return path.Ext(name) != ".parquet" || path.Dir(name) != "."
+	matched, named := parquetNames(slices.Sorted(maps.Keys(files))), manifest.Names()
+	// A run that failed in its commit leaves a guard, at which a reader of the pattern fails too.
+	guarded := len(p.published) == 0 && slices.ContainsFunc(matched, func(name string) bool {
+		return isGuard(name) && !bytes.HasSuffix(files[name], []byte("PAR1"))
 	})
-	p.tally.Require(record.Published, slices.Equal(matched, named), "%s: *.parquet is %q, but the manifest names %q", p.out, matched, named)
+	p.tally.Require(record.Published, guarded || slices.Equal(matched, named),
+		"%s: *.parquet is %q, but the manifest names %q", p.out, matched, named)
 	p.tally.Count("exports to "+kind+": judged", 1)
 	p.tally.Count("samples read from Parquet", int(manifest.Trailer.Samples))
 }
+
+// parquetNames returns the names that *.parquet matches.
+func parquetNames(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return path.Ext(name) != ".parquet" || path.Dir(name) != "." })
+}
+
+func isGuard(name string) bool { return strings.HasPrefix(name, "incomplete-") }

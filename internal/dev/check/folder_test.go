@@ -41,6 +41,8 @@ func TestFoldersAreJudged(t *testing.T) {
 		"a loser's manifest":     {func(p *place, _ folder) { p.published[0].Samples++ }, record.Published},
 		"a file missing":         {func(_ *place, f folder) { delete(f, "1.parquet") }, record.Published},
 		"a file too many":        {func(_ *place, f folder) { f["2.parquet"] = short }, record.Published},
+		"a commit that failed":   {func(p *place, f folder) { p.published, f["incomplete-a.parquet"], f["part.parquet"] = nil, nil, short }, ""},
+		"a guard after exit 0":   {func(_ *place, f folder) { f["incomplete-a.parquet"] = nil }, record.Published},
 		"a sample missing":       {func(_ *place, f folder) { f["1.parquet"] = short }, record.Kept},
 	} {
 		c := &checker{tally: record.NewTally(slog.New(slog.DiscardHandler))}

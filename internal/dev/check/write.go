@@ -65,6 +65,18 @@ func (c *checker) backfill(ctx context.Context, r *rand.Rand) {
 	}
 }
 
+// writeLate sends a sample in a query's range for many series, so that every range of keys is likely to change.
+func (c *checker) writeLate(ctx context.Context, r *rand.Rand, q wire.Query) {
+	var parts []record.Part
+	for _, s := range c.plan.plain {
+		first, _ := slices.BinarySearch(s.Times, q.Start)
+		if end, _ := slices.BinarySearch(s.Times, min(q.End, c.now)); first < end && r.IntN(4) == 0 {
+			parts = append(parts, record.Part{Series: s, Slots: []int{first + r.IntN(end-first)}})
+		}
+	}
+	c.write(ctx, r, "late", parts)
+}
+
 // race sends rival values for the same slots at once, each beside a sample that has no rival.
 func (c *checker) race(ctx context.Context, r *rand.Rand) {
 	s := pick(r, c.plan.raced)
@@ -179,10 +191,17 @@ func (c *checker) forbiddenSeries(r *rand.Rand) wire.Series {
 	return wire.Series{Labels: wire.FromMap(labels), Samples: []wire.Sample{sample}}
 }
 
+// A request changes data.
+type request struct {
+	path   string
+	header http.Header
+	body   []byte
+}
+
 // A receipt is the answer to a write. Its status is 0 if none came.
 type receipt struct {
-	status, saved, expired int
-	text                   string
+	status, saved, expired, epoch int
+	text                          string
 }
 
 func (c *checker) postWrite(ctx context.Context, url string, header http.Header, body []byte) receipt {
@@ -197,6 +216,7 @@ func (c *checker) postWrite(ctx context.Context, url string, header http.Header,
 		answer.saved = -1
 	}
 	answer.expired, _ = strconv.Atoi(response.Header.Get("X-Sluice-Samples-Expired")) // it is absent if there are none
+	answer.epoch, _ = strconv.Atoi(response.Header.Get("X-Sluice-Epoch"))
 	return answer
 }
 

@@ -1,13 +1,16 @@
 package exportsim
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"hash/crc32"
+	"maps"
 	"net/http"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/dev/s3test"
@@ -17,32 +20,37 @@ import (
 
 // A bucketWatch is what checkChange remembers. It belongs to the store's lock.
 type bucketWatch struct {
-	record   s3test.Object
-	earlier  map[string]bool // the ETags that the record has had
-	owner    any             // the process that wrote the record last
-	manifest s3test.Object
-	// isLate says that the manifest was written by a run that was no longer the owner.
-	isLate bool
+	record, manifest history
+	owner            any // the process that wrote the record last
+}
+
+// A history holds the ETags that an object has had.
+type history []string
+
+// add reports whether the object has changed. A late request's condition would hold again if it went back.
+func (h *history) add(w *world, name string, now s3test.Object) (changed bool) {
+	if len(*h) > 0 && (*h)[len(*h)-1] == now.ETag {
+		return false
+	}
+	if (slices.Contains(*h, now.ETag) || now.ETag == "" && len(*h) > 0) && !w.bucket.IgnoresConditions {
+		w.t.Errorf("the %s has gone back to earlier bytes, or to none", name)
+	}
+	*h = append(*h, now.ETag)
+	return true
 }
 
 // checkChange holds after every single request: a manifest describes exactly the files that are there.
-// Only one that arrives late, during a later run's commit, may not.
+// A commit may instead warn readers: by a placeholder for a single file's manifest, or by a guard among
+// a folder's files, at which whoever reads them all fails. The files that a manifest names are there even then.
 func (w *world) checkChange(r *http.Request, objects map[string]s3test.Object) {
-	watch, sender := &w.watch, r.Context().Value(senderKey{})
+	objects = maps.Clone(objects)
+	maps.DeleteFunc(objects, isPlanted)
 	record, manifest := find(objects, "job.json"), find(objects, "manifest.json")
-	if record.ETag != watch.record.ETag {
-		if watch.earlier[record.ETag] && !w.bucket.IgnoresConditions {
-			w.t.Errorf("the record has gone back to earlier bytes")
-		}
-		if watch.earlier == nil {
-			watch.earlier = make(map[string]bool)
-		}
-		watch.record, watch.owner, watch.earlier[record.ETag] = record, sender, true
+	if w.watch.record.add(w, "record", record) {
+		w.watch.owner = r.Context().Value(senderKey{})
 	}
-	if manifest.ETag != watch.manifest.ETag {
-		watch.manifest, watch.isLate = manifest, sender != watch.owner
-	}
-	if manifest.ETag == "" || watch.isLate && isCommitting(record) {
+	w.watch.manifest.add(w, "manifest", manifest)
+	if manifest.ETag == "" || isPlaceholder(manifest) && isCommitting(record) {
 		return
 	}
 	m, err := files.ParseManifest(manifest.Content)
@@ -58,10 +66,23 @@ func (w *world) checkChange(r *http.Request, objects map[string]s3test.Object) {
 			}
 		}
 	}
-	if named != len(m.Files) || len(objects) != named+2 {
+	if named != len(m.Files) || len(objects) != named+2 && (!isGuarded(objects) || !isCommitting(record)) {
 		w.t.Errorf("mixed export: after %s %s, the manifest names %d files, of which %d are there, among %d",
 			r.Method, r.URL.Path, len(m.Files), named, len(objects)-2)
 	}
+}
+
+func isPlaceholder(manifest s3test.Object) bool {
+	return bytes.HasPrefix(manifest.Content, []byte(`{"being_replaced_by"`))
+}
+
+func isGuarded(objects map[string]s3test.Object) bool {
+	for key, object := range objects {
+		if strings.HasSuffix(key, ".parquet") && !bytes.HasSuffix(object.Content, []byte("PAR1")) {
+			return true
+		}
+	}
+	return false
 }
 
 func find(objects map[string]s3test.Object, suffix string) s3test.Object {
@@ -72,6 +93,8 @@ func find(objects map[string]s3test.Object, suffix string) s3test.Object {
 	}
 	return s3test.Object{}
 }
+
+func hasWork(record s3test.Object) bool { return bytes.Contains(record.Content, []byte(`"uploads"`)) }
 
 func isCommitting(record s3test.Object) bool {
 	var envelope struct{ Content struct{ Commit any } }
@@ -106,9 +129,15 @@ func (w *world) requireIdle() {
 	}
 }
 
-func (w *world) requireNoUploads() {
+func (w *world) requireNoUploads(except ...string) {
 	w.t.Helper()
-	if n := w.bucket.Uploads(); n != 0 {
-		w.t.Fatalf("%d uploads are left over", n)
+	if left := slices.DeleteFunc(w.bucket.UploadIDs(), func(id string) bool { return slices.Contains(except, id) }); len(left) > 0 {
+		w.t.Fatalf("%d uploads are left over", len(left))
 	}
+}
+
+// unrecordedUploads returns those that a later run can find only in a listing.
+func (w *world) unrecordedUploads() []string {
+	record := find(w.bucket.Objects(), "job.json").Content
+	return slices.DeleteFunc(w.bucket.UploadIDs(), func(id string) bool { return bytes.Contains(record, []byte(`"`+id+`"`)) })
 }

@@ -25,6 +25,9 @@ func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
 	simulate(t, 1, small, func(w *world) {
 		w.bucket.IgnoresConditions = true
 		w.start(inCluster, 20, nil).mustFail("ignores If-Match")
+		if left := w.bucket.Objects(); len(left) > 0 {
+			w.t.Errorf("the refusal leaves %d objects", len(left))
+		}
 		w.requireNoUploads()
 	})
 }
@@ -43,6 +46,18 @@ func TestRequestsThatGoWrongAreMadeAgain(t *testing.T) {
 	requireEvents(t, total, "a flipped bit", "a lost answer", "an error under status 200", "the store asks to slow down")
 }
 
+func TestAStoreThatIgnoresTrailersGetsMD5s(t *testing.T) {
+	total := make(map[string]int)
+	for seed := range uint64(8) {
+		addTo(total, simulate(t, seed, small, func(w *world) {
+			w.bucket.IgnoresTrailers = true
+			w.setMishaps(0.15)
+			w.requireHolds(w.start(inCluster, 20, nil).mustSucceed().want)
+		}))
+	}
+	requireEvents(t, total, "a flipped bit")
+}
+
 // stopWhen kills a run at the first step at which its record is as wanted.
 func (w *world) stopWhen(r *run, wanted func(record s3test.Object) bool) {
 	for step := range 200 {
@@ -55,8 +70,7 @@ func (w *world) stopWhen(r *run, wanted func(record s3test.Object) bool) {
 }
 
 func TestUploadsThatALifecycleRuleHasRemovedCostOnlyWork(t *testing.T) {
-	hasFiles := func(record s3test.Object) bool { return strings.Contains(string(record.Content), `"uploads"`) }
-	for _, stage := range []func(s3test.Object) bool{hasFiles, isCommitting} {
+	for _, stage := range []func(s3test.Object) bool{hasWork, isCommitting} {
 		simulate(t, 1, small, func(w *world) {
 			w.lastNight(inCluster)
 			w.start(inCluster, 20, func(r *run) { w.stopWhen(r, stage) }).mustFail("")
@@ -206,6 +220,29 @@ func timeOf(t *testing.T, fault func(*process)) (took time.Duration) {
 func TestAMachineThatVanishesCostsLittle(t *testing.T) {
 	usual, took := timeOf(t, func(*process) {}), timeOf(t, (*process).freeze)
 	if t.Log(usual, took); took > usual*5/4 {
+		t.Errorf("held up: the job takes %v, and %v without the fault", took, usual)
+	}
+}
+
+// With one task at a time, no other shows that it is slow, and no slot comes free for a rival.
+func TestTheOnlyBusyWorkerIsReplacedOnceItIsSilent(t *testing.T) {
+	options := apitest.Options{Data: apitest.Generate(40, 30), FrameBytes: 200}
+	options.OnFrame = func(context.Context, int) error {
+		time.Sleep(100 * time.Millisecond)
+		return nil
+	}
+	timeWith := func(fault func(*process)) (took time.Duration) {
+		simulate(t, 1, options, func(w *world) {
+			job, began := inCluster, time.Now()
+			job.Parallel = 1
+			w.after(500*time.Millisecond, func() { fault(w.server("leaf-0").process) })
+			w.requireHolds(w.start(job, 20, nil).mustSucceed().want)
+			took = time.Since(began)
+		})
+		return took
+	}
+	usual, took := timeWith(func(*process) {}), timeWith((*process).freeze)
+	if t.Log(usual, took); took < usual+time.Second || took > usual+3*time.Second {
 		t.Errorf("held up: the job takes %v, and %v without the fault", took, usual)
 	}
 }

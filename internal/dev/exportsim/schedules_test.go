@@ -12,13 +12,14 @@ import (
 
 var schedules = flag.Int("schedules", 100, "the number of random schedules")
 
-// Up to four drivers race for one place, while any process fails at any step, and requests go wrong.
+// Up to four drivers race for one place, while any process fails at any step, and requests go wrong, on any kind of store.
 func TestSchedules(t *testing.T) {
 	var mu sync.Mutex
 	total := make(map[string]int)
 	t.Cleanup(func() {
 		requireEvents(t, total, "a run gives way", "finishing an earlier run", "going on after", "trying again",
-			"a flipped bit", "a lost answer", "an error under status 200", "the last owner has succeeded")
+			"a flipped bit", "a lost answer", "an error under status 200", "the last owner has succeeded",
+			"a commit is undone", "an empty 200", "half an answer", "409 OperationAborted")
 	})
 	for seed := range *schedules {
 		if testing.Short() && seed >= 10 {
@@ -34,15 +35,18 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
-func pick[T any](w *world, choices map[string]T) T {
-	names := slices.Sorted(maps.Keys(choices))
-	return choices[names[w.intN(len(names))]]
+func pickName[T any](w *world, choices map[string]T) string {
+	return slices.Sorted(maps.Keys(choices))[w.intN(len(choices))]
 }
+
+func pick[T any](w *world, choices map[string]T) T { return choices[pickName(w, choices)] }
 
 func randomSchedule(w *world) {
 	job := pick(w, kinds)
 	w.lastNight(job)
 	w.setMishaps(float64(w.intN(3)) * 0.04)
+	w.bucket.Quirks = pick(w, stores)
+	w.spoilAtRandom(float64(w.intN(3)) * 0.05)
 	strike := func(p, at *process, steps int, longest time.Duration) {
 		outage, length := pick(w, outages), w.upTo(longest)
 		at.at(at.stepsMade()+w.intN(steps), func() { outage(p, length) })
@@ -83,6 +87,10 @@ func randomSchedule(w *world) {
 			w.requireHolds(r.want)
 		}
 	}
+	var unfindable []string
+	if w.bucket.ListsUploadsByKey && job.Format == "parquet" {
+		unfindable = w.unrecordedUploads()
+	}
 	w.requireHolds(w.start(job, 20, nil).mustSucceed().want)
-	w.requireNoUploads()
+	w.requireNoUploads(unfindable...)
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,6 +63,9 @@ type world struct {
 	// mishaps is the chance of each thing that can go wrong with one request to the store.
 	mishaps float64
 
+	// spoiler, if set, chooses further mishaps.
+	spoiler atomic.Pointer[func(*http.Request) s3test.Mishap]
+
 	watch bucketWatch
 }
 
@@ -71,6 +75,7 @@ type server struct {
 	tree    *apitest.Server
 	mux     *http.ServeMux
 	methods map[string]transport.CallHandler
+	config  task.Config
 }
 
 const roots, leaves = 2, 8
@@ -78,8 +83,9 @@ const roots, leaves = 2, 8
 // simulate runs scenario in a new world, and then checks what must hold after any. It returns what has happened.
 func simulate(t *testing.T, seed uint64, options apitest.Options, scenario func(*world)) (events map[string]int) {
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.UnixMilli(apitest.Start).AddDate(0, 0, 1))) // so the exported day has ended
 		w := &world{t: t, data: options.Data, random: rand.New(rand.NewPCG(seed, 0)), events: make(map[string]int)}
-		w.store, w.bucket = w.newProcess("the store"), &s3test.Memory{OnChange: w.checkChange}
+		w.store, w.bucket = w.newProcess("the store"), &s3test.Memory{OnChange: w.checkChange, Mishap: w.chooseMishap}
 		w.startServers(options)
 		defer func() {
 			for _, p := range w.processes {
@@ -123,10 +129,11 @@ func (w *world) startServers(options apitest.Options) {
 		}
 		s.tree = apitest.New(own)
 		endpoints.RegisterOpener(s.mux, endpoints.Config{Topology: cluster, Ledger: s.tree.Ledger, Log: log}, s.tree.Open)
-		task.Register(s.mux, task.Config{
+		s.config = task.Config{
 			Open: s.tree.Open, Topology: cluster, Self: node, Network: s, Ledger: s.tree.Ledger, Log: log,
 			Store: storeLink{s.process},
-		})
+		}
+		task.Register(s.mux, s.config)
 		w.servers = append(w.servers, s)
 	}
 }
@@ -179,6 +186,7 @@ func (w *world) after(d time.Duration, f func()) {
 // calmDown ends all faults, and waits until every run has ended and every request has arrived.
 func (w *world) calmDown() {
 	w.setMishaps(0)
+	w.spoiler.Store(nil)
 	w.mu.Lock()
 	processes := slices.Clone(w.processes)
 	w.mu.Unlock()
@@ -212,11 +220,13 @@ var (
 // It calls plan first, which may be nil.
 func (w *world) start(job export.Job, minutes int, plan func(*run)) *run {
 	r := &run{process: w.newProcess(fmt.Sprintf("the export of %d minutes", minutes)), ended: make(chan struct{})}
-	job.Query.Match, job.Query.End = []string{"m"}, apitest.Start+int64(minutes)*60_000-1
+	if job.Query.Match == nil {
+		job.Query.Match = []string{"m"}
+	}
+	job.Query.End = apitest.Start + int64(minutes)*60_000 - 1
 	r.want = w.through(job.Query.End).Totals()
-	var err error
-	if job.Client, err = fetch.New(fetch.Config{Servers: []string{"http://root-0", "http://root-1"}}); err != nil {
-		w.t.Fatal(err)
+	if job.Client == nil {
+		job.Client = w.clientOf("http://root-0", "http://root-1")
 	}
 	job.Client.Simulate(rootLink{r.process})
 	job.Store = storeLink{r.process}
@@ -245,8 +255,19 @@ func (w *world) start(job export.Job, minutes int, plan func(*run)) *run {
 		if r.err != nil && strings.Contains(r.err.Error(), "has taken over") {
 			w.note("a run gives way")
 		}
+		if r.err != nil && strings.Contains(r.err.Error(), "must be made again") {
+			w.note("a commit is undone")
+		}
 	})
 	return r
+}
+
+func (w *world) clientOf(servers ...string) *fetch.Client {
+	client, err := fetch.New(fetch.Config{Servers: servers})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return client
 }
 
 func (w *world) through(end int64) (data apitest.Data) {

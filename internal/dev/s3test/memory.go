@@ -1,10 +1,11 @@
-// Package s3test gives tests an object store: a real SeaweedFS on loopback, or one in memory.
+// Package s3test gives tests an object store: a real SeaweedFS or MinIO on loopback, or one in memory.
 package s3test
 
 import (
 	"bytes"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/sink"
 )
 
 // Bucket is the one bucket of every store here.
@@ -26,7 +29,7 @@ func Environment(endpoint string) []string {
 	return []string{
 		"AWS_ENDPOINT_URL=" + endpoint, "AWS_ENDPOINT_URL_S3=" + endpoint, "AWS_REGION=us-east-1",
 		"AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey, "AWS_SESSION_TOKEN=", "AWS_PROFILE=",
-		"AWS_CA_BUNDLE=",
+		"AWS_CA_BUNDLE=", "SLUICE_S3_SSE=", "SLUICE_S3_SSE_KMS_KEY_ID=",
 		"AWS_EC2_METADATA_DISABLED=true", "AWS_CONFIG_FILE=/dev/null", "AWS_SHARED_CREDENTIALS_FILE=/dev/null",
 	}
 }
@@ -34,8 +37,9 @@ func Environment(endpoint string) []string {
 // Memory is a store that holds requests to what S3's documents say, where SeaweedFS is laxer. It checks
 // what a signature covers, but not the signature itself. The zero value is an empty bucket.
 type Memory struct {
-	// IgnoresConditions makes it a store that Sluice must refuse.
-	IgnoresConditions bool
+	Quirks
+	// Mishap, if set, chooses what goes wrong with a request. It returns nil for nothing.
+	Mishap func(*http.Request) Mishap
 	// OnChange, if set, sees the objects after each request that may have changed them.
 	OnChange func(r *http.Request, objects map[string]Object)
 
@@ -43,6 +47,31 @@ type Memory struct {
 	objects map[string]Object
 	uploads map[string]*upload
 	begun   int
+	written map[string]time.Time // by key
+}
+
+// Quirks are the lasting ways in which real stores differ from Amazon's usual answers.
+type Quirks struct {
+	// IgnoresConditions makes it a store that Sluice must refuse.
+	IgnoresConditions bool
+	// IgnoresDeleteCondition deletes whatever If-Match says, as MinIO does.
+	IgnoresDeleteCondition bool
+	// RefusesDeleteCondition answers 501 to a DELETE with If-Match.
+	RefusesDeleteCondition bool
+	// MatchesMissingKey takes a PUT with If-Match if the key has no object, as MinIO does.
+	MatchesMissingKey bool
+	// ListsUploadsByKey takes the prefix of a listing of uploads for a whole key, as MinIO does.
+	ListsUploadsByKey bool
+	// BareETags finds no match for a write's If-Match in quotes, as Ceph does.
+	BareETags bool
+	// OpaqueETags gives objects and parts ETags that are no MD5, as under SSE-KMS.
+	OpaqueETags bool
+	// IgnoresTrailers takes a part whatever the CRC after it says.
+	IgnoresTrailers bool
+	// EqualParts completes only an upload whose parts but the last have one size, as R2 does.
+	EqualParts bool
+	// OneWriteASecond answers 429 to a PUT within a second of the key's last, as R2 does.
+	OneWriteASecond bool
 }
 
 // An Object does not change.
@@ -77,20 +106,40 @@ func (m *Memory) Restore(objects map[string]Object) {
 	m.objects, m.uploads = maps.Clone(objects), nil
 }
 
-// Uploads counts those that have not ended.
-func (m *Memory) Uploads() int {
+// UploadIDs names the uploads that have not ended.
+func (m *Memory) UploadIDs() []string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.uploads)
+	return slices.Collect(maps.Keys(m.uploads))
 }
 
 func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	content, err := io.ReadAll(r.Body)
+	if m.Mishap != nil {
+		if mishap := m.Mishap(r); mishap != nil {
+			mishap(w, r, http.HandlerFunc(m.answer))
+			return
+		}
+	}
+	m.answer(w, r)
+}
+
+func (m *Memory) answer(w http.ResponseWriter, r *http.Request) {
+	var received bytes.Buffer
+	_, err := sink.CopyBody(&received, r)
+	if errors.Is(err, sink.ErrBadDigest) && m.IgnoresTrailers {
+		err = nil
+	}
+	content := received.Bytes()
 	sum := md5.Sum(content)
 	body := Object{Content: content, ETag: fmt.Sprintf(`"%x"`, sum)}
+	if m.OpaqueETags {
+		body.ETag = fmt.Sprintf(`"%x"`, md5.Sum(sum[:]))
+	}
 	key, inBucket := strings.CutPrefix(r.URL.Path, "/"+Bucket)
 	var refused *refusal
 	switch claimed := r.Header.Get("Content-MD5"); {
+	case errors.Is(err, sink.ErrBadDigest):
+		refused = &refusal{http.StatusBadRequest, "BadDigest"}
 	case err != nil:
 		refused = &refusal{http.StatusBadRequest, "IncompleteBody"}
 	case !inBucket:
@@ -101,8 +150,7 @@ func (m *Memory) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refused = m.serve(w, r, strings.TrimPrefix(key, "/"), body)
 	}
 	if refused != nil {
-		w.WriteHeader(refused.status)
-		fmt.Fprintf(w, "<Error><Code>%s</Code><Message>refused</Message></Error>", refused.code)
+		Refuse(refused.status, refused.code)(w, r, nil)
 	}
 }
 
@@ -111,6 +159,9 @@ func (m *Memory) serve(w http.ResponseWriter, r *http.Request, key string, body 
 	defer m.mu.Unlock()
 	if m.objects == nil {
 		m.objects = make(map[string]Object)
+	}
+	if m.written == nil {
+		m.written = make(map[string]time.Time)
 	}
 	if m.OnChange != nil && r.Method != http.MethodGet && r.Method != http.MethodHead {
 		defer m.OnChange(r, m.objects)
@@ -133,18 +184,27 @@ func (m *Memory) serve(w http.ResponseWriter, r *http.Request, key string, body 
 func (m *Memory) serveObject(w http.ResponseWriter, r *http.Request, key string, body Object) *refusal {
 	object, exists := m.objects[key]
 	match, noneMatch := r.Header.Get("If-Match"), r.Header.Get("If-None-Match")
-	if m.IgnoresConditions {
+	puts, deletes := r.Method == http.MethodPut, r.Method == http.MethodDelete
+	if m.IgnoresConditions || m.IgnoresDeleteCondition && deletes || m.MatchesMissingKey && puts && !exists {
 		match, noneMatch = "", ""
 	}
+	matches := strings.Trim(match, `"`) == strings.Trim(object.ETag, `"`)
+	if m.BareETags && (puts || deletes) {
+		matches = match == strings.Trim(object.ETag, `"`)
+	}
 	switch {
+	case m.RefusesDeleteCondition && deletes && match != "":
+		return &refusal{http.StatusNotImplemented, "NotImplemented"}
+	case m.OneWriteASecond && puts && time.Since(m.written[key]) < time.Second:
+		return &refusal{http.StatusTooManyRequests, "TooManyRequests"}
 	case !exists && (match != "" || r.Method == http.MethodGet || r.Method == http.MethodHead):
 		return &refusal{http.StatusNotFound, "NoSuchKey"}
-	case match != "" && match != object.ETag, noneMatch != "" && exists:
+	case match != "" && !matches, noneMatch != "" && exists:
 		return &refusal{http.StatusPreconditionFailed, "PreconditionFailed"}
-	case r.Method == http.MethodPut:
-		m.objects[key] = body
+	case puts:
+		m.objects[key], m.written[key] = body, time.Now()
 		w.Header().Set("ETag", body.ETag)
-	case r.Method == http.MethodDelete:
+	case deletes:
 		delete(m.objects, key)
 		w.WriteHeader(http.StatusNoContent)
 	default:

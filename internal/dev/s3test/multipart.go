@@ -4,10 +4,13 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+
+	"kestrelgrid.example/sluice/internal/dev/sink"
 )
 
 const (
@@ -34,7 +37,7 @@ func (m *Memory) begin(w io.Writer, r *http.Request, key string) {
 func (m *Memory) listUploads(w io.Writer, prefix, after string) {
 	var ids []string
 	for id, u := range m.uploads {
-		if strings.HasPrefix(u.key, prefix) {
+		if u.key == prefix || prefix == "" || !m.ListsUploadsByKey && strings.HasPrefix(u.key, prefix) {
 			ids = append(ids, id)
 		}
 	}
@@ -58,34 +61,59 @@ func (m *Memory) serveUpload(w http.ResponseWriter, r *http.Request, key string,
 		return &refusal{http.StatusNotFound, "NoSuchUpload"}
 	case r.Method == http.MethodPut:
 		return u.put(w, r, body)
+	case r.Method == http.MethodGet:
+		after, _ := strconv.Atoi(r.URL.Query().Get("part-number-marker")) // 0 if there is none
+		u.list(w, after)
+		return nil
 	case r.Method == http.MethodDelete:
 		w.WriteHeader(http.StatusNoContent)
 	default:
-		object, refused := u.join(body.Content)
+		object, refused := u.join(body.Content, m.EqualParts)
 		if refused != nil {
 			return refused
 		}
 		object.ETag, object.metadata = `"upload-`+id+`"`, u.metadata
 		m.objects[key] = object
-		fmt.Fprint(w, "<CompleteMultipartUploadResult></CompleteMultipartUploadResult>")
+		fmt.Fprintf(w, "<CompleteMultipartUploadResult><ETag>%s</ETag></CompleteMultipartUploadResult>", object.ETag)
 	}
 	delete(m.uploads, id)
 	return nil
 }
 
-// put takes only a part whose signature binds its bytes. That is Sluice's rule, and the others are S3's.
+func (u *upload) list(w io.Writer, after int) {
+	numbers := slices.DeleteFunc(slices.Sorted(maps.Keys(u.parts)), func(n int) bool { return n <= after })
+	fmt.Fprintf(w, "<ListPartsResult><IsTruncated>%t</IsTruncated>", len(numbers) > pageSize)
+	for _, n := range numbers[:min(len(numbers), pageSize)] {
+		fmt.Fprintf(w, "<Part><PartNumber>%d</PartNumber><ETag>%s</ETag><Size>%d</Size></Part>",
+			n, u.parts[n].ETag, len(u.parts[n].Content))
+	}
+	if len(numbers) > pageSize {
+		fmt.Fprintf(w, "<NextPartNumberMarker>%d</NextPartNumberMarker>", numbers[pageSize-1])
+	}
+	fmt.Fprint(w, "</ListPartsResult>")
+}
+
+// put takes only a part whose signature binds its length, and demands a checksum. That is Sluice's rule, and the others are S3's.
 func (u *upload) put(w http.ResponseWriter, r *http.Request, body Object) *refusal {
 	number, _ := strconv.Atoi(r.URL.Query().Get("partNumber"))
 	signed := strings.Split(r.URL.Query().Get("X-Amz-SignedHeaders"), ";")
+	bound, length := []string{"content-length", "content-md5", "host"}, strconv.FormatInt(r.ContentLength, 10)
+	if sink.HasTrailer(r) {
+		_, list, _ := strings.Cut(r.Header.Get("Authorization"), "SignedHeaders=")
+		list, _, _ = strings.Cut(list, ",")
+		signed = strings.Split(list, ";")
+		bound, length = []string{"content-length", "host", "x-amz-trailer"}, r.Header.Get("X-Amz-Decoded-Content-Length")
+	}
 	for name := range r.Header {
 		if name := strings.ToLower(name); strings.HasPrefix(name, "x-amz-") && !slices.Contains(signed, name) {
 			return &refusal{http.StatusForbidden, "AccessDenied"}
 		}
 	}
 	switch {
-	case !slices.Equal(signed, []string{"content-length", "content-md5", "host"}) || r.Header.Get("Content-MD5") == "":
+	case slices.ContainsFunc(bound, func(name string) bool { return !slices.Contains(signed, name) }),
+		r.Header.Get("Content-MD5") == "" && !sink.HasTrailer(r):
 		return &refusal{http.StatusForbidden, "SignatureDoesNotMatch"}
-	case r.ContentLength != int64(len(body.Content)):
+	case length != strconv.Itoa(len(body.Content)):
 		return &refusal{http.StatusLengthRequired, "MissingContentLength"}
 	case number < 1 || number > maxParts:
 		return &refusal{http.StatusBadRequest, "InvalidArgument"}
@@ -95,7 +123,7 @@ func (u *upload) put(w http.ResponseWriter, r *http.Request, body Object) *refus
 	return nil
 }
 
-func (u *upload) join(request []byte) (whole Object, _ *refusal) {
+func (u *upload) join(request []byte, equalParts bool) (whole Object, _ *refusal) {
 	var list struct {
 		Part []struct {
 			PartNumber int
@@ -105,6 +133,7 @@ func (u *upload) join(request []byte) (whole Object, _ *refusal) {
 	if xml.Unmarshal(request, &list) != nil || len(list.Part) == 0 {
 		return whole, &refusal{http.StatusBadRequest, "MalformedXML"}
 	}
+	first := len(u.parts[list.Part[0].PartNumber].Content)
 	for i, listed := range list.Part {
 		switch part := u.parts[listed.PartNumber]; {
 		case part.ETag == "" || part.ETag != listed.ETag:
@@ -113,6 +142,8 @@ func (u *upload) join(request []byte) (whole Object, _ *refusal) {
 			return whole, &refusal{http.StatusBadRequest, "InvalidPartOrder"}
 		case i < len(list.Part)-1 && len(part.Content) < minPartBytes:
 			return whole, &refusal{http.StatusBadRequest, "EntityTooSmall"}
+		case equalParts && (len(part.Content) > first || i < len(list.Part)-1 && len(part.Content) < first):
+			return whole, &refusal{http.StatusBadRequest, "InvalidPart"}
 		default:
 			whole.Content = append(whole.Content, part.Content...)
 		}

@@ -40,6 +40,20 @@ func TestAggregateSchedules(t *testing.T) {
 	})
 }
 
+// The same query fits this server when it is no task.
+func TestATaskLeavesItsOperatorsTheirMemory(t *testing.T) {
+	r, s := rand.New(rand.NewPCG(1, 1)), plain(0, 5, 1)
+	s.task, s.ledger = true, 12<<20
+	for n := range 400 {
+		s.data.add(heavySeries(r, n, 5, 8<<10), nil)
+	}
+	scenario(t, "3 MiB of keys", s, func(_ *testing.T, c *cluster) {
+		req := everything()
+		req.Query, req.Start, req.End, req.Step = `stddev by (odd) (max_over_time({n!=""}[20m]))`, 0, chunk.Window, 60_000
+		c.mustRead(req, nil)
+	})
+}
+
 // evaluateAlone computes a PromQL query from the saved samples, on one shard and in one pass.
 func (d *dataset) evaluateAlone(req stream.Request) []point {
 	after := req.After

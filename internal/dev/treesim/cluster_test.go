@@ -3,6 +3,7 @@ package treesim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -27,6 +28,16 @@ type setup struct {
 	data    *dataset
 	latency time.Duration
 	rate    float64
+	// machines, if not zero, is how many the nodes are spread over. link, if not zero, is the rate of each.
+	machines int
+	link     float64
+	// task makes each query a range of an export. A server then reads up to children shards or leaves itself.
+	task     bool
+	children int
+	// heavy is how many of a schedule's series have large keys.
+	heavy int
+	// writing makes every replica say that it has just saved a write.
+	writing bool
 	// ledger is each node's capacity, unless ledgers names another.
 	ledger  int64
 	ledgers map[string]int64
@@ -73,6 +84,7 @@ func (p *process) streams() int {
 // startCluster must run inside a synctest bubble.
 func startCluster(t *testing.T, s setup) *cluster {
 	c := &cluster{setup: s, t: t, topology: topology.New(s.shape), fabric: newFabric(s.latency, s.rate), running: map[string]*process{}}
+	c.place()
 	for _, node := range c.topology.Nodes {
 		c.start(node.Name)
 	}
@@ -88,6 +100,26 @@ func startCluster(t *testing.T, s setup) *cluster {
 		}
 	})
 	return c
+}
+
+// place deals the nodes out. The first root is on the first machine, and a shard's replicas follow each other.
+func (c *cluster) place() {
+	links := make([]machineLink, c.machines)
+	if c.link > 0 {
+		c.fabric.links = map[string]*machineLink{}
+	}
+	for i, node := range c.topology.Nodes {
+		node.Memory = int64(c.children) << 20
+		if c.machines == 0 {
+			continue
+		}
+		machine := i % c.machines
+		node.Address = fmt.Sprintf("machine-%d:%d", machine, i)
+		if c.link > 0 {
+			links[machine] = machineLink{queue{rate: c.link}, queue{rate: c.link}}
+			c.fabric.links[node.Name] = &links[machine]
+		}
+	}
 }
 
 func (c *cluster) start(name string) {
@@ -135,6 +167,11 @@ func (c *cluster) start(name string) {
 				return s, nil
 			},
 		})
+		if c.writing {
+			p.network.YieldTo(time.Now)
+		} else {
+			p.network.YieldTo(p.storage.LastSmallScan)
+		}
 	} else {
 		p.engine = query.NewEngine(query.Config{
 			Topology: c.topology, Self: node, Network: p.network, Ledger: p.ledger, Log: log,

@@ -114,6 +114,15 @@ func noise(r *rand.Rand, n int) (s chunk.Samples) {
 	return s
 }
 
+// heavySeries has a key of about so many bytes, which do not compress. That fills frames with little to check.
+func heavySeries(r *rand.Rand, n, shards, bytes int) stored {
+	padding := make([]byte, bytes)
+	for i := range padding {
+		padding[i] = byte('!' + r.IntN(90))
+	}
+	return stored{keyOf(n, string(padding)), r.IntN(shards), noise(r, 2)}
+}
+
 // randomDataset has long series, large keys, and replicas that lack samples or an edit.
 func randomDataset(r *rand.Rand, shards int) *dataset {
 	d := newDataset(shards)

@@ -31,6 +31,11 @@ func script(file, old, broken, name string) mutation {
 	return mutation{file, old, broken, "query/hedge", "TestScripts", "testdata/" + name}
 }
 
+// limit breaks a rule of package inflight that one of its own tests holds in place.
+func limit(file, old, broken, test, symptom string) mutation {
+	return mutation{"link/inflight/" + file, old, broken, "link/inflight", test, symptom}
+}
+
 var mutations = map[string]mutation{
 	// These give wrong answers.
 	"an input skips a millisecond":   slip("query/input.go", "in", 1, "wrong answer"),
@@ -55,10 +60,16 @@ var mutations = map[string]mutation{
 	"a spare leaves out the rest of the cursor's block": {"promql/layout.go",
 		"appendPosition(bytes.Clone(group), blockOf(next))", "appendPosition(bytes.Clone(group), next)",
 		here, "TestAggregateSchedules", "wrong answer"},
+	"a moved input repeats the frame at hand": {"query/input.go", "rest.After = last.Position()", "_ = last",
+		here, "TestALostMachineCostsOneTimeout/subtrees/killed", " follows "},
+	"a moved subtree reports its gap again": {"query/input.go", "			rest.DropShard(record.Shard())\n", "",
+		"query", "TestAMovedInputAsksForWhatFollowsItsFrame", "it asks for"},
 
 	// These make a query wait for ever.
 	"an opening edit counts as a delivery": {"query/attempt.go", "ok && a.takeLoneEdit(frame)", "false",
 		here, "TestWhatNoReplicaCanReadEndsTheQueryAlsoAfterAnEdit", "does not fail with the cause"},
+	"the witness keeps meeting a frame from the data's old node": {"query/quorum.go",
+		"case q.data.node != q.data.hedge.Primary():", "case false:", here, "TestAWitnessNeverConfirmsItself", "deadline"},
 	"work that always fails renews the patience": script(machine, " && m.wait.breaks < maxBreaks", "", "stuck"),
 
 	// These only cost time or memory.
@@ -88,7 +99,7 @@ var mutations = map[string]mutation{
 		"link/feed", "TestWindowsThatAreTooLargeForTheReaderAreParked", "was opened"},
 	"a slow reader keeps its scan": {"link/feed/parking.go", "p.parking.Ledger != nil && slowReader", "false && slowReader",
 		"storage", "TestASlowReaderHoldsNoScanBetweenFrames", "the stream holds"},
-	"grants are never held": {"link/transport/inbound.go", "g.Leeway >= minLeeway", "false",
+	"grants are never held": {"link/transport/grant.go", "g.Leeway >= minLeeway", "false",
 		here, "TestSlowReadersShareTheirCreditMessages", "woke its child"},
 	"credit comes in no bursts": {"base/flow/window.go", "max(w.frame, min(w.size/3, maxBurst))", "w.frame",
 		"base/flow", "TestALargeWindowGrantsInBursts", "grants for"},
@@ -98,6 +109,71 @@ var mutations = map[string]mutation{
 		here, "TestASmallQueryPassesTheStartsOfACrowd", "not paced"},
 	"no query is interactive": {"query/admission.go", "return d != nil", "return false",
 		here, "TestASmallQueryPassesTheStartsOfACrowd", "behind the crowd"},
+
+	// These make a lost machine cost more.
+	"nobody calls the roll": {"query/refill.go", "r.tickRollCall(time.Now())", "",
+		here, "TestALostMachineCostsOneTimeout/replicas/frozen", "has cost"},
+	"a broken link moves only its own input": {"query/refill.go", "in.run.moveBroken(time.Now())", "",
+		here, "TestALostMachineCostsOneTimeout/subtrees/killed", "has cost"},
+	"silent nodes are forgotten": {"query/watch.go", "answered != nil && !answered()", "answered != nil && false",
+		here, "TestALostMachineIsAvoidedUntilItAnswers", "forgotten"},
+	"silent nodes are never forgiven": {"query/watch.go", "answered != nil && !answered()", "answered != nil",
+		here, "TestALostMachineIsAvoidedUntilItAnswers", "although they answer"},
+	"a node that cannot be dialled is no suspect": {"query/attempt.go", "if a.stream.Liveness().RoundTrip == 0 {", "if false {",
+		here, "TestALostMachineIsAvoidedUntilItAnswers", "again"},
+	"a roll call does not wait for most": {"query/rollcall.go", " || 2*len(silent) > len(r.attempts)", "",
+		here, "TestOverloadIsNoLostMachine", "blamed"},
+	"a roll call does not wait while answers come": {"query/rollcall.go", " || len(silent) < before-before/8", "",
+		here, "TestOverloadIsNoLostMachine", "blamed"},
+	"an input moves to a suspect": script("query/hedge/choose.go", "node == nil || rank != healthy", "node == nil || rank < 0", "move"),
+
+	// These make queues long, or leave links idle.
+	"grants pass the limiter": {"link/transport/grant.go", "g.Frame < inflight.LargeFrame &&", "g.Frame < inflight.LargeFrame<<10 &&",
+		here, "TestATaskFillsItsLinkWithAShortQueue/alone", "the queue grows"},
+	"the bound is spent on handshakes": {"link/transport/grant.go", "if in.link.connected.Err() != nil {", "if true {",
+		here, "TestSlowHandshakesLetNoGrantsPileUp", "the queue grows"},
+	"a task does not read ahead": {"query/reach.go", "; !who.Task {", "; true {",
+		here, "TestATaskFillsItsLinkWithAShortQueue/alone", "the queue grows"},
+	"reading ahead takes the operators' memory": {"query/reach.go", "if who.Plan != nil {", "if false {",
+		here, "TestATaskLeavesItsOperatorsTheirMemory", "bytes of memory"},
+	"a task reads its own machine's data from afar": {"query/quorum.go", "first = local", "",
+		"query", "TestATaskTakesTheDataFromItsOwnMachine", "from afar"},
+	"a lost replica's load goes to one other": {"query/quorum.go", "slices.Reverse(nodes)", "",
+		"query", "TestTwoReplicasShareTheLoadOfALostOne", "is the spare"},
+	"all tasks begin with the first shard": {"query/plan.go", "groups = slices.Concat(groups[first:], groups[:first])", "_ = slices.Clip(groups[first:])",
+		here, "TestTasksBeginAtDifferentShards", "the same quarters"},
+	"a held stream looks stuck": {"query/attempt.go", " || a.isHeld(), Blocked", ", Blocked",
+		here, "TestAStreamThatWaitsForItsGrantIsNotReplaced", "spares were opened"},
+	"a held stream looks slow at a tick": {"query/refill.go", "m.Excuse(time.Now(), in.primary.stream.HeldUp())", "",
+		here, "TestAStreamThatWaitsForItsGrantIsNotReplaced", "spares were opened"},
+	"a held stream looks slow at its frame": {"query/refill.go", "in.hedge.Excuse(time.Now(), a.stream.HeldUp())", "",
+		here, "TestAStreamThatIsPacedIsNotTakenForSlow", "spares were opened"},
+	"writes are not passed up": {"link/transport/grant.go", "return n.limiter.State().YieldUntil", "return time.Time{}",
+		here, "TestLightWritesCostAnExportNoPause/large_frames", "never heard"},
+	"small grants bring no news of writes": {"link/transport/probe.go", "limiter.Hear(yieldUntil)", "",
+		here, "TestLightWritesCostAnExportNoPause/small_frames", "never heard"},
+	"a job yields to its own parts": {"storage/server.go", "err == nil && !isPart &&", "err == nil && (isPart || true) &&",
+		here, "TestAnExportYieldsOnlyToOtherWork", "yields: true"},
+	"a needed stream waits for the bound": limit("limiter.go", "case len(l.line) > 0 && l.line[0].isStarved():", "case false:",
+		"TestANeededStreamPassesTheLineAndTheBoundOnce", "granted"),
+	"a lease never ends": limit("limiter.go", "lease = 100 * time.Millisecond", "lease = time.Hour",
+		"TestDeadMachinesDoNotKeepTheBoundSpent", "the queue grows"),
+	"one machine may have the whole bound": limit("limiter.go", "machineShares = 2", "machineShares = 1000",
+		"TestOneMachineGetsOnlyItsShare", "granted"),
+	"a first grant is as large as any": limit("limiter.go", "s.begun, frames = true, 1", "",
+		"TestEachInputGetsAFirstFrameBeforeAnyGetsMore", "granted"),
+	"grants are not paced": limit("limiter.go", "rate > 0 {", "rate < 0 {",
+		"TestResultsTakeWhatWritesLeaveOfTheCores/1_servers", "at most"),
+	"the target ignores writes": limit("bound.go", "target = min(target, yieldingTarget+s.Shortest)", "",
+		"TestBesideWritesTheQueueIsShort", "the queue grows"),
+	"the target ignores the path": limit("bound.go", "yieldingTarget+s.Shortest", "yieldingTarget",
+		"TestBesideWritesTheQueueIsShort", "is only"),
+	"the target is the same for any bound": limit("bound.go", " * math.Sqrt(b.bytes/usualBound)", "",
+		"TestTwoOnAMachineShareItsLink", "unfair"),
+	"a late answer has any weight": limit("bound.go", "max(-lateWeight, ", "max(-1e9, ",
+		"TestAFewSickNodesDoNotLowerTheBound", "the bound is"),
+	"a bound grows unused": limit("bound.go", "room < 0 || b.binding", "true",
+		"TestABoundThatIsNotUsedDoesNotGrow", "the bound is"),
 }
 
 // TestSimulationCatchesMutants shows that the tests can fail, and that each tuning mechanism has one that needs it.

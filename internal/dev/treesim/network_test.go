@@ -18,6 +18,7 @@ type fabric struct {
 	pipes    map[*pipe]struct{}
 	writes   atomic.Int64
 	writesBy map[string]int
+	links    map[string]*machineLink // by node; nil unless links have a size
 
 	frozen map[string]int // by node: neither reads nor writes
 	deaf   map[string]int // by node: what is sent to it is held up
@@ -45,6 +46,30 @@ func (f *fabric) change(edit func()) {
 	}
 }
 
+// A machineLink is shared by all connections between its machine and others.
+type machineLink struct{ out, in queue }
+
+// A queue passes bytes in order of arrival, at a rate.
+type queue struct {
+	rate      float64
+	busyUntil time.Time
+	totals
+}
+
+// totals sum up what has passed a queue.
+type totals struct {
+	packets               int
+	busy, waited, longest time.Duration
+}
+
+// add returns when the bytes will have passed.
+func (q *queue) add(bytes int) time.Time {
+	wait, takes := max(0, time.Until(q.busyUntil)), time.Duration(float64(bytes)/q.rate*float64(time.Second))
+	q.busyUntil = time.Now().Add(wait + takes)
+	q.totals = totals{q.packets + 1, q.busy + takes, q.waited + wait, max(q.longest, wait)}
+	return q.busyUntil
+}
+
 // A pipe is one direction of a connection. Like TCP, it delays but never reorders.
 type pipe struct {
 	*fabric
@@ -59,6 +84,8 @@ type pipe struct {
 type packet struct {
 	bytes []byte
 	due   time.Time
+	// ahead is a queue that it has yet to join when it is due.
+	ahead *queue
 }
 
 var errClosed = errors.New("connection closed")
@@ -78,14 +105,32 @@ func (p *pipe) write(b []byte) {
 		b[len(b)/2] ^= 4
 		delete(p.corrupt, p.from)
 	}
+	var ahead *queue
+	if from, to := p.links[p.from], p.links[p.to]; from != to {
+		if left := from.out.add(len(b)); left.After(p.busyUntil) {
+			p.busyUntil = left
+		}
+		ahead = &to.in
+	}
 	due := p.busyUntil.Add(p.latency)
-	p.packets = append(p.packets, packet{b, due})
-	time.AfterFunc(due.Sub(now), func() {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.wake.Broadcast()
-	})
+	p.packets = append(p.packets, packet{b, due, ahead})
+	time.AfterFunc(due.Sub(now), p.arrive)
 }
+
+// arrive moves on the packets that are due.
+func (p *pipe) arrive() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i := 0; p.links != nil && i < len(p.packets); i++ {
+		if k := &p.packets[i]; k.ahead != nil && !k.due.After(time.Now()) {
+			k.due, k.ahead = k.ahead.add(len(k.bytes)), nil
+			time.AfterFunc(time.Until(k.due), p.arrive)
+		}
+	}
+	p.wake.Broadcast()
+}
+
+func (k packet) hasArrived() bool { return k.ahead == nil && !k.due.After(time.Now()) }
 
 func (p *pipe) isHeld() bool {
 	return p.from != p.to && p.mute[p.from]+p.deaf[p.to] > 0 || p.frozen[p.from]+p.frozen[p.to] > 0
@@ -110,7 +155,7 @@ func (c conn) Read(b []byte) (int, error) {
 	p := c.in
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for !p.readClosed && (len(p.packets) == 0 || p.packets[0].due.After(time.Now()) || p.isHeld()) {
+	for !p.readClosed && (len(p.packets) == 0 || !p.packets[0].hasArrived() || p.isHeld()) {
 		p.wake.Wait()
 	}
 	if p.readClosed || p.packets[0].bytes == nil {

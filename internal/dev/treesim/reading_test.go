@@ -103,7 +103,7 @@ func (c *cluster) readFrom(ctx context.Context, root *topology.Node, req stream.
 	if p == nil {
 		return fault.New(fault.Unavailable, "connection refused")
 	}
-	result, err := p.engine.Open(ctx, req, query.Client{})
+	result, err := p.engine.Open(ctx, req, query.Client{Task: c.task})
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,9 @@ func plain(n, shards int, tiers ...int) setup {
 
 func scenario(t *testing.T, name string, s setup, run func(t *testing.T, c *cluster)) {
 	t.Run(name, func(t *testing.T) {
+		if testing.Short() && s.link > 0 {
+			t.Skip("with the race detector, 200 nodes take half a minute")
+		}
 		t.Parallel()
 		synctest.Test(t, func(t *testing.T) { run(t, startCluster(t, s)) })
 	})
@@ -41,7 +44,9 @@ func scenario(t *testing.T, name string, s setup, run func(t *testing.T, c *clus
 // mustRead requires the whole, right result.
 func (c *cluster) mustRead(req stream.Request, each func(frames int)) *reading {
 	c.t.Helper()
-	got, err := c.read(c.t.Context(), req, each)
+	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Minute)
+	defer cancel()
+	got, err := c.read(ctx, req, each)
 	if err == nil {
 		err = got.check(c.data.expect(req), true)
 	}
@@ -393,21 +398,29 @@ func TestTheDataMovesOntoTheWitness(t *testing.T) {
 				}
 			})
 		})
-		// A fetch prefers the witness, and leaves it only if that stalls for a moment.
-		scenario(t, fmt.Sprint(cast, " with a stall"), s, func(_ *testing.T, c *cluster) {
-			stalled, lost := c.topology.Replicas(0)[cast/3].Name, c.topology.Replicas(0)[cast%3].Name
-			switches := int64(-1) // when the stall began
-			c.mustRead(everything(), func(int) {
-				switch stats := c.process("root-0").engine.Stats(); {
-				case stats.Fetches == 0:
-				case switches < 0:
-					switches = stats.Switches
-					time.AfterFunc(time.Second, freeze(c, stalled))
-				case stats.Switches > switches:
-					c.kill(lost)
-				}
+		// A fetch prefers the witness, and leaves it only if that stalls. After a long stall the witness has moved too.
+		for name, isBrief := range map[string]bool{" with a stall": false, " with a brief stall": true} {
+			scenario(t, fmt.Sprint(cast, name), s, func(_ *testing.T, c *cluster) {
+				stalled, lost := c.topology.Replicas(0)[cast/3].Name, c.topology.Replicas(0)[cast%3].Name
+				engine, switches := c.process("root-0").engine, int64(-1) // when the stall began
+				c.mustRead(everything(), func(int) {
+					switch stats := engine.Stats(); {
+					case stats.Fetches == 0:
+					case switches < 0:
+						switches = stats.Switches
+						thaw, end := freeze(c, stalled), time.Now().Add(time.Second)
+						go func() {
+							for time.Now().Before(end) && (!isBrief || engine.Stats().Switches == stats.Switches) {
+								time.Sleep(time.Millisecond)
+							}
+							thaw()
+						}()
+					case stats.Switches > switches:
+						c.kill(lost)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -28,6 +28,10 @@ var (
 // explicit error after a right beginning. The last two need a shard without a quorum.
 func TestSchedules(t *testing.T) { runSchedules(t, *schedules, randomRequest) }
 
+// A server that stands in for others holds all their groups, each with its key. With less
+// than this it may refuse PromQL over large keys, and the schedule must then pass with this much.
+const roomForLargeKeys = 30 << 20
+
 type requestMaker func(*rand.Rand, *dataset) stream.Request
 
 func runSchedules(t *testing.T, count int, newRequest requestMaker) {
@@ -40,26 +44,31 @@ func runSchedules(t *testing.T, count int, newRequest requestMaker) {
 		}
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				outcome := runSchedule(t, seed, newRequest)
-				mu.Lock()
-				defer mu.Unlock()
-				outcomes[outcome]++
-			})
+			var outcome string
+			synctest.Test(t, func(t *testing.T) { outcome = runSchedule(t, seed, newRequest, 0) })
+			if outcome == "refused" {
+				synctest.Test(t, func(t *testing.T) { outcome += ", then " + runSchedule(t, seed, newRequest, roomForLargeKeys) })
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			outcomes[outcome]++
 		})
 	}
 }
 
-func runSchedule(t *testing.T, seed uint64, newRequest requestMaker) (outcome string) {
+func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, leastLedger int64) (outcome string) {
 	r := rand.New(rand.NewPCG(seed, 1))
-	c := startCluster(t, randomSetup(r, seed))
-	req := newRequest(r, c.data)
+	s := randomSetup(r, seed).withRandomMachines()
+	req := newRequest(r, s.data)
+	s.ledger = max(s.ledger, leastLedger)
+	c := startCluster(t, s)
 	harsh := r.IntN(3) == 0
 	if harsh {
 		req.AllowPartial, req.ShardWait = r.IntN(3) > 0 && req.Query == "", time.Duration(r.IntN(3000))*time.Millisecond
 	}
 
 	t.Logf("%+v, %d series, harsh %v, step %d %s, content %d, after %.60s %d", c.shape, len(c.data.saved), harsh, req.Step, req.Agg, req.Content, req.After.Key, req.After.Time)
+	t.Logf("%d machines at %v, task %v with %d children, writing %v", c.machines, c.link, c.task, c.children, c.writing)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	var faults sync.WaitGroup
@@ -79,7 +88,8 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker) (outcome st
 	if wrong := got.check(c.data.expect(req), err == nil); wrong != nil {
 		t.Errorf("wrong answer: %v (the query ended with %v)", wrong, err)
 	}
-	if err != nil && (!harsh || !fault.Is(err, fault.ShardUnavailable)) {
+	refused := fault.Is(err, fault.MemoryBudget) && req.Query != "" && s.heavy > 0 && s.ledger < roomForLargeKeys
+	if err != nil && !refused && (!harsh || !fault.Is(err, fault.ShardUnavailable)) {
 		t.Errorf("the query failed: %v", err)
 	}
 	if len(got.gaps) > 0 && !req.AllowPartial {
@@ -88,6 +98,8 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker) (outcome st
 	time.Sleep(11 * time.Second) // a lease
 	c.requireIdle()
 	switch {
+	case refused:
+		return "refused"
 	case err != nil:
 		return "error"
 	case len(got.gaps) > 0:
@@ -109,6 +121,22 @@ func randomSetup(r *rand.Rand, seed uint64) setup {
 		// The smallest leaves nothing for windows to grow into.
 		ledger: []int64{12 << 20, 30 << 20, 1 << 30}[r.IntN(3)],
 	}
+}
+
+// withRandomMachines spreads half of all setups over machines, most of them for a task with more than a few frames.
+func (s setup) withRandomMachines() setup {
+	r := rand.New(rand.NewPCG(s.seed, 3))
+	if r.IntN(2) == 0 {
+		return s
+	}
+	s.machines, s.link, s.writing = 1+r.IntN(6), float64(r.IntN(4))*5e6, r.IntN(2) == 0
+	s.task, s.children = r.IntN(4) > 0, r.IntN(9)
+	s.heavy = 200 * r.IntN(3)
+	for n := range s.heavy {
+		victim := r.IntN(40) // few replicas lack anything
+		s.data.add(heavySeries(r, 1000+n, s.shape.Shards, 8<<10), func(int) int { return victim })
+	}
+	return s
 }
 
 func randomRequest(r *rand.Rand, d *dataset) stream.Request {
@@ -134,8 +162,19 @@ func randomRequest(r *rand.Rand, d *dataset) stream.Request {
 	return req
 }
 
-// torment afflicts one node after another. Unless it is harsh, it keeps to one
-// replica of each shard, spares the roots all but death, and ends within the shard wait.
+// expendable returns the nodes of a machine that torment may afflict at once.
+func (c *cluster) expendable(machine string, harsh bool) (names []string) {
+	for _, node := range c.topology.Nodes {
+		isSpared := node.Role == topology.Root || node.Role == topology.Storage && !harsh && node.Replica != (int(c.seed)+node.Shard)%3
+		if node.Host() == machine && !isSpared {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// torment afflicts one node or machine after another. Unless it is harsh, it keeps
+// to one replica of each shard, spares the roots all but death, and ends within the shard wait.
 func (c *cluster) torment(ctx context.Context, r *rand.Rand, harsh bool) {
 	pause := func(longest time.Duration) bool {
 		select {
@@ -156,6 +195,9 @@ func (c *cluster) torment(ctx context.Context, r *rand.Rand, harsh bool) {
 			victims, longest = append(victims, replicas[(node.Replica+1)%3].Name), 4*longest
 		case node.Role == topology.Storage:
 			victims[0] = replicas[(int(c.seed)+node.Shard)%3].Name
+		}
+		if c.machines > 1 && node.Role != topology.Root && r.IntN(2) == 0 {
+			victims = c.expendable(node.Host(), harsh)
 		}
 		var ends []func()
 		for _, name := range victims {

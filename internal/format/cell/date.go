@@ -32,7 +32,7 @@ const (
 
 // clockSpelling matches a time of day, and perhaps a zone.
 var clockSpelling = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)^(\d{1,2}?)(?:[:.]?(\d\d)(?:[:.]?(\d\d)(?:[.,](\d+))?)?)?[ \x{202f}]?(am|pm)?` +
+	return regexp.MustCompile(`(?i)^(\d{1,2}?)(?:[:.]?(\d\d)(?:[:.]?(\d\d)(?:[.,](\d+))?)?)? ?(am|pm)?` +
 		` ?\(?(z|utc|gmt|(?-i:[A-Z]{1,4}T|ME[S]?Z))?\)?(?:([-+])(\d\d):?(\d\d)?(?: [a-z]{3,4})?)?$`)
 })
 
@@ -105,7 +105,9 @@ func isoDate(cell string) (Time, bool) {
 }
 
 // startOfInterval cuts "from - to" at a dash that can't be the sign of an offset.
+// It also makes every space a plain one, since web pages and spreadsheets put in those that don't break.
 func startOfInterval(cell string) string {
+	cell = strings.Join(strings.Fields(cell), " ")
 	for _, dash := range []string{" - ", "–", " to ", " bis "} {
 		if from, _, ok := strings.Cut(cell, dash); ok {
 			return strings.TrimSpace(from)

@@ -88,6 +88,12 @@ func (p *Parser) digits(whole, fraction string) (Time, error) {
 	return Time{Millis: millis(t)}, err
 }
 
+// IsPackedDate reports whether text is a date like 20270103, perhaps with a time of day after it.
+func IsPackedDate(text string) bool {
+	_, ok := packedDate(text)
+	return ok
+}
+
 func packedDate(digits string) (Time, bool) {
 	if n := len(digits); n < 8 || n > 14 || n%2 != 0 || digits < "19" || digits >= "21" {
 		return Time{}, false
@@ -159,5 +165,5 @@ func NamesTime(name string) bool {
 			return true
 		}
 	}
-	return name == "t" || name == "ts" || name == "ds" || name == "day"
+	return name == "t" || name == "ts" || name == "ds" || name == "dt" || name == "day"
 }

@@ -78,30 +78,30 @@ func rates(tb testing.TB, piece stream.Record) stream.Record {
 	return stream.AppendPiece(nil, piece.Key(), s.Summarize(), new(chunk.Encoder).Append(nil, s))
 }
 
-// blockMaker is what the encoders have in common.
-type blockMaker interface {
-	Full() bool
-	Flush(dst []byte) []byte
-}
-
 // encodeAll verifies and encodes each stretch, and returns the number of samples.
-func encodeAll(tb testing.TB, e blockMaker, stretches [][]stream.Record, block *[]byte, emit func()) (samples int) {
+func encodeAll(tb testing.TB, e encoder, stretches [][]stream.Record, emit func(block []byte)) (samples int) {
 	var decoder result.Decoder
+	var block []byte
+	scaled, isParquet := e.(viaChunks)
 	for _, records := range stretches {
 		for i, record := range records {
-			if scaled, ok := e.(*parquet.Encoder); ok {
+			if isParquet {
 				s, values, err := decoder.DecodeScaled(record)
 				check(tb, err)
-				scaled.Add(record.Key(), s, values)
+				scaled.Encoder.Add(record.Key(), s, values)
 			} else {
 				s, err := decoder.Decode(record)
 				check(tb, err)
-				e.(encoder).Add(record.Key(), s)
+				e.Add(record.Key(), s)
 			}
 			samples += record.Summary().Count
-			if e.Full() || i == len(records)-1 {
-				*block = e.Flush((*block)[:0])
-				emit()
+			switch {
+			case !e.Full() && i < len(records)-1:
+			case isParquet:
+				emit(scaled.Encoder.Flush())
+			default:
+				block = e.Flush(block[:0])
+				emit(block)
 			}
 		}
 	}
@@ -112,11 +112,10 @@ func TestParquetOfTheNightlyExportIsCompact(t *testing.T) {
 	if testing.Short() {
 		t.Skip("encodes 37 million samples")
 	}
-	var block []byte
 	size := 0
-	samples := encodeAll(t, parquet.NewEncoder(nil), nightly(t, "mix"), &block, func() { size += len(block) })
-	if perSample := float64(size) / float64(samples); perSample > 2.25 {
-		t.Errorf("%.2f bytes a sample, want at most 2.25", perSample)
+	samples := encodeAll(t, viaChunks{parquet.NewEncoder(nil)}, nightly(t, "mix"), func(block []byte) { size += len(block) })
+	if perSample := float64(size) / float64(samples); perSample > 1.95 {
+		t.Errorf("%.2f bytes a sample, want at most 1.95", perSample)
 	}
 }
 
@@ -133,17 +132,16 @@ func BenchmarkEncode(b *testing.B) {
 			stretches := nightly(b, shape)
 			for _, format := range []struct {
 				name string
-				blockMaker
+				encoder
 			}{
-				{"none", discard{}}, {"parquet", parquet.NewEncoder(nil)},
-				{"plain-parquet", parquet.NewPlainEncoder(nil)},
+				{"none", discard{}}, {"parquet", viaChunks{parquet.NewEncoder(nil)}},
+				{"plain-parquet", viaChunks{parquet.NewPlainEncoder(nil)}},
 				{"arrow", arrow.NewEncoder(nil)}, {"csv", csv.NewEncoder(nil)},
 			} {
 				b.Run(format.name, func(b *testing.B) {
-					var block []byte
 					var size, samples int
 					for b.Loop() {
-						samples += encodeAll(b, format.blockMaker, stretches, &block, func() { size += len(block) })
+						samples += encodeAll(b, format.encoder, stretches, func(block []byte) { size += len(block) })
 					}
 					b.ReportMetric(float64(b.Elapsed())/float64(samples), "ns/sample")
 					b.ReportMetric(float64(size)/float64(samples), "B/sample")
@@ -179,8 +177,7 @@ func BenchmarkVerifyParquet(b *testing.B) {
 			folder, err := parquet.OpenFolder(dir, nil, "", nil)
 			check(b, err)
 			defer folder.Close()
-			var block []byte
-			samples := encodeAll(b, parquet.NewEncoder(nil), stretches, &block, func() { check(b, folder.Write(block)) })
+			samples := encodeAll(b, viaChunks{parquet.NewEncoder(nil)}, stretches, func(block []byte) { check(b, folder.Write(block)) })
 			part, err := folder.Cut()()
 			check(b, err)
 			var state result.State

@@ -45,6 +45,8 @@ func (e viaChunks) Add(key series.Key, s chunk.Samples) {
 	e.Encoder.Add(key, scaled, values)
 }
 
+func (e viaChunks) Flush(dst []byte) []byte { return append(dst, e.Encoder.Flush()...) }
+
 func check(tb testing.TB, err error) {
 	if err != nil {
 		tb.Helper()

@@ -8,8 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -17,22 +15,14 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-const (
-	manifestVersion = 1
-	// FolderManifest starts with an underscore, so that Spark and pyarrow pass over it.
-	FolderManifest = "_manifest.json"
-	// ManifestSuffix makes the name of a single file's manifest.
-	ManifestSuffix = ".manifest.json"
-
-	// UnfinishedSuffix ends the name of the folder in which an export is built.
-	UnfinishedSuffix = ".partial"
-)
+const manifestVersion = 1
 
 // A Manifest says what an export was asked for, and what it must hold.
 type Manifest struct {
 	Version int    `json:"version"` // set by Text
 	Cluster string `json:"cluster,omitempty"`
-	// Began is the start of the job's first run. The export holds every write that was saved before then.
+	// Began is the start of the job's first run, or of a later one that compared the earlier work with the cluster.
+	// The export holds every write that was saved before then.
 	Began        time.Time      `json:"began,omitzero"`
 	Finished     time.Time      `json:"finished,omitzero"`
 	Format       string         `json:"format"`
@@ -47,6 +37,8 @@ type Manifest struct {
 	// WholeFrom is the query's start, or the retention cutoff if the export skipped expired time.
 	// The releases before wrote neither of the two.
 	WholeFrom *int64 `json:"whole_from_ms,omitempty"`
+	// Lineage is when the cluster last had `sluice init` or an override, and so may have lost data. 0 means unknown.
+	Lineage int64 `json:"lineage_ms,omitempty"`
 	// JobMinimum is what the parts of a split job must hold together.
 	JobMinimum Minimum `json:"job_minimum,omitzero"`
 }
@@ -83,19 +75,6 @@ func manifestPath(path string, isFolder bool) string {
 		return filepath.Join(path, FolderManifest)
 	}
 	return path + ManifestSuffix
-}
-
-// WithoutManifests returns the exports that paths name, each once. A pattern such as parts/*
-// also matches manifests. Each stands for its file, so that a file that is missing is noticed.
-func WithoutManifests(paths []string) []string {
-	var exports []string
-	for _, path := range paths {
-		export, isManifest := strings.CutSuffix(path, ManifestSuffix)
-		if !isManifest || !slices.Contains(paths, export) {
-			exports = append(exports, export)
-		}
-	}
-	return exports
 }
 
 // Text returns m as it is stored.
@@ -137,15 +116,28 @@ func loadManifest(fsys fs.FS, path string) (*Manifest, error) {
 	return m, nil
 }
 
+type placeholder struct {
+	ReplacedBy string `json:"being_replaced_by"`
+}
+
+// Placeholder returns what stands in a manifest's place while the upload with the given token replaces its file.
+func Placeholder(token string) []byte {
+	text, _ := json.Marshal(placeholder{token}) // strings always marshal
+	return append(text, '\n')
+}
+
 // ParseManifest reads what Text returned.
 func ParseManifest(text []byte) (*Manifest, error) {
 	var outline struct {
 		Version int
 		Trailer *json.RawMessage
+		placeholder
 	}
 	switch err := json.Unmarshal(text, &outline); {
 	case err != nil:
 		return nil, err
+	case outline.ReplacedBy != "":
+		return nil, errors.New("an export is replacing this file, or was stopped while it did so; the next one finishes that")
 	case outline.Version != manifestVersion:
 		return nil, fmt.Errorf("the manifest is in version %d, and this program reads version %d",
 			outline.Version, manifestVersion)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"strings"
 
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -16,8 +15,7 @@ import (
 func partsIn(dir place) (places []place, err error) {
 	entries, err := fs.ReadDir(dir.fsys, dir.path)
 	for _, entry := range entries {
-		// Hidden files, such as macOS leaves on foreign disks, are no data to other readers either.
-		if name := entry.Name(); strings.HasSuffix(name, parquet.Extension) && !strings.HasPrefix(name, ".") {
+		if name := entry.Name(); isPart(name) && !entry.IsDir() {
 			places = append(places, dir.child(name))
 		}
 	}

@@ -2,13 +2,18 @@ package files
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"path"
+	"strings"
+	"syscall"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
+
+const wildcards = "*?["
 
 // A place is a file or a folder, on a disk or in a bucket.
 type place struct {
@@ -16,8 +21,11 @@ type place struct {
 	path string
 }
 
+// buckets holds those that are open, by name, so that their files share credentials and connections.
+type buckets map[string]fs.FS
+
 // locate takes a local path or s3://BUCKET/KEY. Requests to a bucket end with ctx.
-func locate(ctx context.Context, name string) (place, error) {
+func (b buckets) locate(ctx context.Context, name string) (place, error) {
 	if !s3.IsURL(name) {
 		return place{table.Disk{}, name}, nil
 	}
@@ -25,11 +33,46 @@ func locate(ctx context.Context, name string) (place, error) {
 	if err != nil {
 		return place{}, err
 	}
-	bucket, err := s3.Open(ctx, at.Bucket, s3.Link{})
-	if err != nil {
-		return place{}, err
+	if b[at.Bucket] == nil {
+		bucket, err := s3.Open(ctx, at.Bucket, s3.Link{})
+		if err != nil {
+			return place{}, err
+		}
+		b[at.Bucket] = bucket.FS(ctx)
 	}
-	return place{bucket.FS(ctx), path.Clean(at.Key)}, nil
+	return place{b[at.Bucket], path.Clean(at.Key)}, nil
+}
+
+func (p place) exists() bool {
+	_, err := fs.Stat(p.fsys, p.path)
+	return err == nil
+}
+
+// glob returns the paths that match, in order. Unlike fs.Glob, it does not take a folder that cannot
+// be listed for an empty one. As in a shell, only a point matches the point that starts a name.
+func (p place) glob(pattern string) (paths []string, _ error) {
+	if !strings.ContainsAny(pattern, wildcards) {
+		return []string{pattern}, nil
+	}
+	folders, err := p.glob(path.Dir(pattern))
+	if err != nil {
+		return nil, err
+	}
+	pattern = path.Base(pattern)
+	for _, folder := range folders {
+		entries, err := fs.ReadDir(p.fsys, folder)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if matches, err := path.Match(pattern, entry.Name()); err != nil {
+				return nil, err
+			} else if matches && (entry.Name()[0] != '.' || pattern[0] == '.') {
+				paths = append(paths, path.Join(folder, entry.Name()))
+			}
+		}
+	}
+	return paths, nil
 }
 
 func (p place) child(name string) place { return place{p.fsys, path.Join(p.path, name)} }

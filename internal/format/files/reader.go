@@ -60,22 +60,23 @@ type Reader struct {
 // Open opens a file or a folder of Parquet files, and its manifest. path is local, or s3://BUCKET/KEY.
 // The Reader's requests to a bucket end with ctx.
 func Open(ctx context.Context, path string) (*Reader, error) {
-	at, err := locate(ctx, path)
+	at, err := make(buckets).locate(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	return openAt(path, at)
+	return Input{path, at}.Open()
 }
 
-func openAt(name string, at place) (*Reader, error) {
-	file, info, err := at.open()
+// Open opens the input and its manifest.
+func (in Input) Open() (*Reader, error) {
+	file, info, err := in.at.open()
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{Name: name, at: at, closers: []io.Closer{file}}
+	r := &Reader{Name: in.Name, at: in.at, closers: []io.Closer{file}}
 	if err := r.open(file, info); err != nil {
 		r.Close()
-		return nil, fmt.Errorf("%s: %w", name, err)
+		return nil, fmt.Errorf("%s: %w", in.Name, err)
 	}
 	return r, nil
 }
@@ -105,7 +106,7 @@ func (r *Reader) open(file openFile, info fs.FileInfo) (err error) {
 	}
 	if r.isFolder {
 		parts, err := partsIn(r.at)
-		r.exported = len(parts) > 0 && !isForeignParquet(parts[0])
+		r.exported = true
 		r.openParquet(parts)
 		return err
 	}
@@ -197,6 +198,12 @@ func (r *Reader) Exported() bool { return r.exported || r.Manifest != nil }
 
 // IsPipe reports whether the input can be read only once.
 func (r *Reader) IsPipe() bool { return r.isPipe }
+
+// IsFolder reports whether the input is the folder of an export.
+func (r *Reader) IsFolder() bool { return r.isFolder }
+
+// IsLonePart reports whether the input is one Parquet file of an export, which cannot be verified by itself.
+func (r *Reader) IsLonePart() bool { return r.IsParquet() && !r.Exported() && isExportedParquet(r.at) }
 
 // IsCSV reports whether the input is in none of the other formats.
 func (r *Reader) IsCSV() bool {

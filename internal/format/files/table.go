@@ -21,21 +21,21 @@ func (r *Reader) IsTable() bool {
 	return isArrow || r.IsCSV() || r.IsParquet()
 }
 
-// Table returns an input for which IsTable holds by its columns, in place of reading it as an export.
+// Table returns a file for which IsTable holds by its columns, in place of reading it as an export.
 func (r *Reader) Table(o csv.Options) (table.Source, error) {
+	source, err := r.ownColumns(o)
+	if err != nil {
+		return nil, err
+	}
+	return withPartitions(source, r.at.path), nil
+}
+
+func (r *Reader) ownColumns(o csv.Options) (table.Source, error) {
 	switch runs := r.runs.(type) {
 	case *csvRuns:
 		return csv.NewTable(runs.text, o)
 	case *arrow.Reader:
 		return runs.Table(), nil
-	}
-	if r.isFolder {
-		f, err := openFolder(r.at, o)
-		if err != nil {
-			return nil, err
-		}
-		r.closers = append(r.closers, f)
-		return f, nil
 	}
 	t, file, err := openParquetTable(r.at)
 	if err != nil {
@@ -63,14 +63,14 @@ func openParquetTable(at place) (*parquet.Table, io.Closer, error) {
 	return t, file, nil
 }
 
-// isForeignParquet reports whether a file is sound Parquet that no export wrote.
-func isForeignParquet(at place) bool {
+// isExportedParquet reports whether a file is sound Parquet that an export wrote.
+func isExportedParquet(at place) bool {
 	t, file, err := openParquetTable(at)
 	if err != nil {
 		return false
 	}
 	defer file.Close()
-	return !t.Exported()
+	return t.Exported()
 }
 
 // csvRuns reads a CSV export in the order of its rows.

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,21 +25,26 @@ type Verified struct {
 	Manifest *Manifest
 }
 
-// VerifyAll verifies the exports at paths on all cores. A row group of Parquet is
-// read by one core, and so is a whole file of any other format.
+// VerifyAll verifies the exports that Find finds at paths.
 func VerifyAll(ctx context.Context, paths []string) ([]Verified, error) {
+	found, err := Find(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	return found.Verify(ctx)
+}
+
+// Verify verifies the inputs on all cores. A row group of Parquet is
+// read by one core, and so is a whole file of any other format.
+func (f Found) Verify(ctx context.Context) ([]Verified, error) {
 	buffers := newBuffers()
-	verified, errs := make([]Verified, len(paths)), make([]error, len(paths))
+	verified, errs := make([]Verified, len(f.Inputs)), make([]error, len(f.Inputs))
 	var exports errgroup.Group // without a context, so that every bad export is named
 	exports.SetLimit(runtime.GOMAXPROCS(0))
-	for i, path := range paths {
-		if strings.HasSuffix(filepath.Clean(path), UnfinishedSuffix) {
-			errs[i] = fmt.Errorf("%s is an unfinished export; run its command again with --resume", path)
-			continue
-		}
+	for i, in := range f.Inputs {
 		exports.Go(func() error {
 			var r *Reader
-			r, errs[i] = Open(ctx, path)
+			r, errs[i] = in.Open()
 			if errs[i] == nil {
 				defer r.Close()
 				verified[i], errs[i] = r.verify(func(c *content) error { return r.sumUp(ctx, buffers, c) })

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -59,8 +60,7 @@ func newColumn(index int, name string, head []*table.Batch, o Options) *column {
 	} else if strings.EqualFold(name, metricName) {
 		c.name = metricName
 	}
-	isBreak := func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
-	c.word = strings.Join(strings.FieldsFunc(strings.ToLower(name), isBreak), "_")
+	c.word = strings.Join(strings.FieldsFunc(strings.ToLower(name), isWordBreak), "_")
 
 	kind := table.Text
 	for _, batch := range head {
@@ -248,6 +248,11 @@ func (c *column) bounds() (least, greatest int) {
 	return least, greatest
 }
 
+// digits returns the length of the shortest cell.
+func (c *column) digits() int {
+	return len(slices.MinFunc(c.sample, func(a, b string) int { return len(a) - len(b) }))
+}
+
 // countsRows reports whether each cell is one more than the last.
 func (c *column) countsRows() bool {
 	least, greatest := c.bounds()
@@ -285,6 +290,30 @@ func (c *column) isIdentifier() bool {
 		strings.HasSuffix(last, "id") && slices.Contains(strings.Fields(things), strings.TrimSuffix(last, "id")) ||
 		slices.ContainsFunc(c.sample, hasLeadingZero)
 }
+
+// mayBeFloatedID recognises ids that pandas or a spreadsheet has made floats of, such as 100234.0 and 9.9E+17.
+func (c *column) mayBeFloatedID() bool {
+	least := math.Pow10(floatDigits)
+	if c.isIdentifier() {
+		least = 0
+	}
+	isOther := func(text string) bool {
+		number, err := new(cell.Parser).Number(text)
+		return err != nil || number < least || number > math.Floor(number) // NaN is neither
+	}
+	return c.content == fraction && !c.isMeasured() && !slices.ContainsFunc(c.sample, isOther) &&
+		slices.ContainsFunc(c.sample, func(text string) bool { return strings.ContainsAny(text, "0123456789") })
+}
+
+// isAboutRecord reports whether the name says that a time is when the row was written or changed.
+func (c *column) isAboutRecord() bool {
+	const verbs = "corrected correction created creation updated update modified changed edited revised revision " +
+		"inserted loaded imported exported extracted ingested received processed published"
+	words := strings.FieldsFunc(strings.ToLower(spellings().camelBreak.ReplaceAllString(c.name, "$1 $2")), isWordBreak)
+	return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(strings.Fields(verbs), word) })
+}
+
+func isWordBreak(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 
 // isMeasured reports whether the name has a unit or a quantity in it.
 func (c *column) isMeasured() bool {

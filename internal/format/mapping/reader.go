@@ -33,6 +33,8 @@ type Reader struct {
 	ahead  []*job
 	ended  bool
 	counts Counts
+	// firstUntimed says where the first row without a time is, and why.
+	firstUntimed error
 }
 
 // A job maps one block.
@@ -44,6 +46,9 @@ type job struct {
 	samples       *Samples
 	err           error
 }
+
+// ErrNoRows is wrapped by the error for a table whose columns get no roles, because it has only their names.
+var ErrNoRows = errors.New("the table has no rows")
 
 // NewReader reads the first rows, and gives each column its role.
 func NewReader(source table.Source, o Options) (*Reader, error) {
@@ -64,6 +69,10 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 	}
 	var err error
 	if r.plan, err = newPlan(schema, head, o); err != nil {
+		hasRows := slices.ContainsFunc(head, func(batch *table.Batch) bool { return len(batch.Lines) > 0 })
+		if r.ended && !hasRows && len(schema.Names)-schema.Partitions > 1 {
+			return nil, fmt.Errorf("%w: %w", ErrNoRows, err)
+		}
 		return nil, err
 	}
 	for _, batch := range head {
@@ -106,13 +115,13 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 		r.start(block)
 	}
 	if len(r.ahead) == 0 {
-		return nil, io.EOF
+		return nil, r.end(io.EOF)
 	}
 	j := r.ahead[0]
 	r.ahead[0], r.ahead = nil, r.ahead[1:]
 	<-j.done
 	if j.batch == nil {
-		return nil, j.err
+		return nil, r.end(j.err)
 	}
 	if j.before != r.parser.Known && (j.err != nil || j.after != r.parser.Known) {
 		j.run(r.plan, r.parser)
@@ -130,8 +139,19 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 	if j.err != nil {
 		return nil, r.locate(j.batch, r.counts.Rows, j.err)
 	}
+	if r.firstUntimed == nil && j.samples.Untimed > 0 {
+		r.firstUntimed = r.locate(j.batch, r.counts.Rows, j.samples.firstUntimed)
+	}
 	r.counts.Add(j.samples.Counts)
 	return j.samples, nil
+}
+
+// end returns the source's last error, unless that is io.EOF and every row was skipped.
+func (r *Reader) end(err error) error {
+	if errors.Is(err, io.EOF) && r.counts.Untimed > 0 && r.counts.Untimed == r.counts.Rows {
+		return fmt.Errorf("no row has a time: %w", r.firstUntimed)
+	}
+	return err
 }
 
 // lookAhead learns from later rows until one settles the doubt. In a pipe it sees only those in memory.
@@ -165,8 +185,8 @@ func (r *Reader) lookAhead(ctx context.Context, doubt cell.Ambiguity) error {
 
 func (r *Reader) locate(batch *table.Batch, rowsBefore int64, err error) error {
 	at, _ := errors.AsType[rowError](err)
-	place := Place(batch.File, batch.Lines[at.row], r.IsCSV())
-	if r.IsCSV() && batch.File == "" {
+	place := Place("", batch.Lines[at.row], r.IsCSV())
+	if r.IsCSV() {
 		place += fmt.Sprintf(" (data row %d)", rowsBefore+int64(at.row)+1)
 	}
 	return fmt.Errorf("%s: %w", place, err)

@@ -68,6 +68,8 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 	switch {
 	case p.isBookkeeping(c, rows):
 		return skippedSilently
+	case c.partition:
+		return p.roleOfPartition(c)
 	case c.unnamed && c.content == empty:
 		p.guards = append(p.guards, guard{c, p.isAbsent})
 		return skippedSilently
@@ -81,16 +83,18 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 		return unread
 	case c.named("note notes comment comments remark remarks") && !rows.splitBy(c):
 		return unread
+	case p.LabelColumns == nil && p.allLabels == nil && c.mayBeFloatedID():
+		return inDoubt
 	case wide && (c.content == fraction || c.content == empty && !c.isIdentifier()):
 		return asValue
-	case p.LabelColumns != nil || p.allLabels != nil && !c.partition:
+	case p.LabelColumns != nil || p.allLabels != nil:
 		if wide && numeric && !c.isIdentifier() {
 			return asValue
 		}
 		return unread
 	case wide && c.isIdentifier() && c.content == integer && rows.cutUpBy(c) && 4*c.distinct() > len(c.cells):
 		return inDoubt // "meter" may be what the meter shows
-	case c.partition || c.isIdentifier() && c.content != fraction:
+	case c.isIdentifier() && c.content != fraction:
 		return asLabel
 	case c.content == empty:
 		p.guards = append(p.guards, guard{c, func(text string) bool { return !cell.IsNumber(text) }})
@@ -99,6 +103,20 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 		return roleOfText(c, wide, rows)
 	}
 	return p.roleOfNumbers(c, wide, rows)
+}
+
+// roleOfPartition takes a folder's name for a label, unless it says when: a series goes on from day to day.
+func (p *plan) roleOfPartition(c *column) role {
+	const timeNames = calendarNames + " day hour minute second yyyy yy mm dd hh yr mo hr ym ymd yyyymm yyyymmdd"
+	switch isNumber := c.content == integer; {
+	case p.LabelColumns != nil, c.content == clock, c.holdsTimes(), c.named(timeNames):
+		return unread
+	case isNumber && (cell.NamesTime(c.name) || c.named(periodNames)):
+		return unread
+	case isNumber && !c.isIdentifier() && cell.IsPackedDate(c.sample[0]):
+		return inDoubt
+	}
+	return asLabel
 }
 
 // isBookkeeping recognises the numbers of rows, an export's series_id, and what InfluxDB says of its query.
@@ -134,6 +152,9 @@ func roleOfText(c *column, wide bool, rows *rowGroups) role {
 	return asLabel
 }
 
+// A float holds any whole number of floatDigits. Few readings have idDigits, and those change.
+const floatDigits, idDigits = 15, 10
+
 // roleOfNumbers tells identifiers from readings. An identifier tells apart the rows of one time, or never changes.
 func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 	distinct := c.distinct()
@@ -146,6 +167,11 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 		return inDoubt
 	case identifies && whole:
 		return asLabel
+	case whole && c.digits() > floatDigits && (distinct == 1 || rows.splitBy(c)):
+		p.guards = append(p.guards, guard{c, func(text string) bool { return len(text) > floatDigits }})
+		return asLabel
+	case wide && whole && (c.digits() > floatDigits || c.digits() >= idDigits && distinct == 1 && len(c.cells) > 1):
+		return inDoubt
 	case wide && c.content != quantity:
 		return asValue
 	case whole && distinct == 1 && greatest != 0:
@@ -172,7 +198,8 @@ func (p *plan) askAbout(doubts []*column) error {
 	}
 	fmt.Fprintf(&message, "; add the flags that fit:\n  to leave out: %s", flags("--drop-label", doubts...))
 	fmt.Fprintf(&message, "\n  as labels:    %s", flags("--label-column", slices.Concat(p.labels, doubts)...))
-	if !slices.ContainsFunc(doubts, func(c *column) bool { return c.content != integer && c.content != fraction }) {
+	if !slices.ContainsFunc(doubts, func(c *column) bool { return c.content != integer && c.content != fraction }) &&
+		!slices.ContainsFunc(doubts, func(c *column) bool { return c.partition }) {
 		fmt.Fprintf(&message, "\n  as readings:  %s", flags("--value-column", slices.Concat(p.values, doubts)...))
 		if p.times.holdsDays() && p.times.main != nil && len(doubts) == 1 && doubts[0].content == integer {
 			fmt.Fprintf(&message, "\n  as the hour:  %s", flags("--time-column", p.times.main, doubts[0]))

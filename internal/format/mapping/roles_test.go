@@ -86,6 +86,62 @@ func TestRoles(t *testing.T) {
 	}
 }
 
+func TestTheTimeOfACorrectionIsNotThatOfItsReading(t *testing.T) {
+	for text, want := range map[string]string{
+		"READ_DATE,CORRECTED_DATE,kw|D,2027-05-15 05:41:07,1":              "kw 14T00:00 1",
+		"READ_DATE,lastModified,FROM_TIME,TO_TIME,kw|D,T2,06:00,06:15,1":   "kw 14T06:00 1",
+		"installed,created_at,kw|D,T1,1|D,T2,2":                            "!--time-column created_at",
+		"created_at,kw|T1,1":                                               "kw 14T06:00 1",
+		"Dato,Rettet,kw|D,2027-05-15 05:41:07,1":                           "!--time-column Dato",
+		"Dato,Kl,Rettet,kw|D,05:00,T2,1|D,06:00,T2,2":                      "!--time-column Dato --time-column Kl",
+		"Dato,Kl,Tidspunkt,kw|14.05.2027,08:00,T1,1|14.05.2027,09:00,T2,2": "kw 14T06:00 1|kw 14T07:00 2",
+		"Dato,Tidspunkt,kw|14.05.2027,T1,1":                                "kw 14T06:00 1",
+		"Montert,Tidspunkt,kw|2019-03-01,T1,1|2019-03-01,T2,2":             "kw 14T06:00 1|kw 14T07:00 2",
+		"Dato,HourUTC,kw|2027-05-15,2027-05-14 23:00,1":                    "kw 14T23:00 1",
+	} {
+		expect(t, file(text), settings{}, short, want)
+	}
+}
+
+func TestALongNumberThatNeverChangesIsNoReading(t *testing.T) {
+	const id, other = "990000000000000001", "990000000000000002"
+	for text, want := range map[string]string{
+		"punkt,time,kw|" + id + ",T1,1.5":                         "kw,punkt=" + id + " 14T06:00 1.5",
+		"punkt,time,kw|" + id + ",T1,1.5|" + other + ",T1,2.5":    "kw,punkt=" + id + " 14T06:00 1.5|kw,punkt=" + other + " 14T06:00 2.5",
+		"punkt,time,kw|" + id + ",T1,1.5|" + other + ",T2,2.5":    "!--label-column punkt",
+		"punkt,time,kw|1200023305967,T1,1.5|1200023305967,T2,2.5": "!--label-column punkt",
+		"time,octets|T1,1200023305967|T2,1200023305968":           "octets 14T06:00 1.200023305967e+12|octets 14T07:00 1.200023305968e+12",
+	} {
+		expect(t, file(text), settings{}, short, want)
+	}
+}
+
+func TestAnIDThatBecameAFloatIsNoReading(t *testing.T) {
+	for text, want := range map[string]string{
+		"meter_id,time,kw|100234.0,T1,1.5|100235.0,T2,2.5":   "!--label-column meter_id",
+		"punkt;time;kw|9,9E+17;T1;1,5|9,9E+17;T2;2,5":        "!--label-column punkt",
+		"punkt;time;kw|990.000.000.000.000.001;T1;1,5":       "!--label-column punkt",
+		"punkt,time,kw|NaN,T1,1.5|990000000000000001,T2,2.5": "!--label-column punkt",
+		"meter,time|100.0,T1|100.5,T2":                       "meter 14T06:00 100|meter 14T07:00 100.5",
+		"time,count|T1,100.0":                                "count 14T06:00 100",
+	} {
+		expect(t, file(text), settings{}, short, want)
+	}
+}
+
+func TestAnySpaceInATimeIsASpace(t *testing.T) {
+	for _, space := range []string{"\u00a0", "\u202f", "\u2009", "\u3000"} {
+		for _, text := range []string{
+			"period,kw|2027-05-14 06:00:00_ to 2027-05-14 06:15:00,1",
+			"period,kw|2027-05-14_06:00_-_2027-05-14_06:15,1",
+			"at,kw|14_May_2027_6:00_AM,1",
+			"date,start,kw|D,06:00_to_06:15,1",
+		} {
+			expect(t, file(strings.ReplaceAll(text, "_", space)), settings{}, short, "kw 14T06:00 1")
+		}
+	}
+}
+
 func TestNumberedColumnsAreThePeriodsOfADay(t *testing.T) {
 	header, row := "date", "2027-05-14"
 	for n := 1; n <= 288; n++ {

@@ -31,12 +31,12 @@ type Sample struct {
 
 // Samples are those of some rows, in the table's order.
 type Samples struct {
-	// File is the file's path inside a folder, or empty.
-	File string
 	// Keys may have a key twice, and keys without a sample.
 	Keys []series.Key
 	List []Sample
 	Counts
+	// firstUntimed says why the first of the Untimed rows has no time.
+	firstUntimed error
 }
 
 // Counts say what was met in some rows.
@@ -92,7 +92,7 @@ func (p *plan) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ c
 		plan: p, batch: batch, parser: parser, zone: cell.Zone{Location: p.Zone, IntervalEnd: p.IntervalEnd},
 		lastLabelRow: -1, firstSeries: make(map[*[]series.Key]int32),
 	}
-	m.out = Samples{File: batch.File, List: make([]Sample, 0, len(batch.Lines)*len(p.values))}
+	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(p.values))}
 	m.out.Rows = int64(len(batch.Lines))
 	var doubt error
 	for row := range batch.Lines {
@@ -116,7 +116,9 @@ func (m *mapper) mapRow(row int) error {
 	case untimed && m.startsTable(row):
 		return errors.New("a second table begins here, with other columns; save it as a file of its own")
 	case untimed && m.SkipUntimed:
-		m.out.Untimed++
+		if m.out.Untimed++; m.out.Untimed == 1 {
+			m.out.firstUntimed = rowError{timeErr, row}
+		}
 		return nil
 	case untimed:
 		return fmt.Errorf("%w; if the row holds units, a total or a remark, --skip-untimed skips such rows",

@@ -106,13 +106,20 @@ func (p *plan) findDate() (err error) {
 			return nil
 		}
 	}
+	// The date of a folder, or of a row's correction, is the time only for lack of another.
+	candidate := func(c *column) bool { return c.holdsTimes() && !c.partition && !c.isAboutRecord() }
+	if !p.has(candidate) {
+		candidate = (*column).holdsTimes
+	}
 	for _, wanted := range []func(*column) bool{
-		func(c *column) bool { return c.holdsTimes() && !c.holdsDays() },
-		func(c *column) bool { return c.holdsTimes() && c.named("timestamp datetime time date") },
-		(*column).holdsTimes,
+		func(c *column) bool { return candidate(c) && !c.holdsDays() },
+		func(c *column) bool { return candidate(c) && c.named("timestamp datetime time date") },
+		candidate,
 	} {
-		if t.main, err = p.takeOne(wanted); t.main != nil || err != nil {
+		if t.main, err = p.takeOne(wanted); err != nil {
 			return err
+		} else if t.main != nil {
+			return p.checkRivals()
 		}
 	}
 	t.year, t.month, t.day = p.take(named("year yr")), p.take(named("month mo")), p.take(named("day dy"))
@@ -126,14 +133,75 @@ func (p *plan) findDate() (err error) {
 		"or if the file has no header, name its columns with --header", list(p.columns...))
 }
 
+// checkRivals asks if another column may as well be the time as the chosen one. It may if it tells more
+// rows apart, or if it is a column of days that tells as many apart, and gives other days.
+func (p *plan) checkRivals() error {
+	main := p.times.main
+	if main.isStart() || main.isUTC() || main.named("timestamp datetime time") && !main.holdsDays() {
+		return nil
+	}
+	clocks := p.free(func(c *column) bool { return c.content == clock && !c.partition })
+	withClock := func(c *column) []*column {
+		if c.holdsDays() && len(clocks) > 0 {
+			return []*column{c, clocks[0]}
+		}
+		return []*column{c}
+	}
+	for _, other := range p.free(func(c *column) bool { return c.holdsTimes() && !c.partition }) {
+		if other.holdsDays() == main.holdsDays() && !other.isAboutRecord() {
+			continue // takeOne has chosen between them by their names
+		}
+		more := newRowGroups(withClock(other)).times - newRowGroups(withClock(main)).times
+		if more > 0 || more == 0 && other.holdsDays() && !other.isAboutRecord() && !sameDays(main, other) {
+			return fmt.Errorf("the columns %s both hold times; name the one to use, as in %s or %s", list(other, main),
+				flags("--time-column", withClock(other)...), flags("--time-column", withClock(main)...))
+		}
+	}
+	return nil
+}
+
+// sameDays reports whether two columns give the same date in most rows, in some order of day and month.
+func sameDays(a, b *column) bool {
+	for _, order := range []string{cell.DayFirst, cell.MonthFirst} {
+		day := func(c *column, row int) int64 {
+			dialect := cell.Dialect{DateOrder: order}
+			t, _ := (&cell.Parser{Told: dialect, Known: dialect}).Time(c.timeText(c.cells[row]))
+			return t.Millis / cell.DayMillis // 0 for a cell that is no time, which its row will report
+		}
+		rows, same := min(len(a.cells), sampleCells), 0
+		for row := range rows {
+			if first := day(a, row); first != 0 && first == day(b, row) {
+				same++
+			}
+		}
+		if 2*same >= rows {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *column) isStart() bool {
+	return strings.Contains(c.word, "start") || c.mentions("from begin beginning von van fra")
+}
+
+func (c *column) isUTC() bool {
+	offset, ok := c.offsetInName()
+	return ok && offset == 0
+}
+
 func (p *plan) findClock() (err error) {
 	t := &p.times
-	if t.clock, err = p.takeOne(func(c *column) bool { return c.content == clock }); t.clock != nil || err != nil {
+	// If the folders give a day that is not the table's, their hour is not the table's either.
+	otherDay := p.has(func(c *column) bool { return c.partition && (c.holdsTimes() || c.named("day dd")) })
+	fits := func(c *column) bool { return !c.partition || !otherDay }
+	t.clock, err = p.takeOne(func(c *column) bool { return c.content == clock && fits(c) })
+	if t.clock != nil || err != nil {
 		return err
 	}
 	t.clock = p.take(func(c *column) bool {
 		countsPeriods := c.named(periodNames) && c.content == integer && c.distinct() > 1
-		return c.content != empty && c.named(hourNames) || countsPeriods
+		return fits(c) && (c.content != empty && c.named(hourNames) || countsPeriods)
 	})
 	return nil
 }
@@ -147,10 +215,8 @@ func (p *plan) takeOne(wanted func(*column) bool) (*column, error) {
 		func(c *column) bool { return !c.partition },
 		// "To time" goes with "To date".
 		func(c *column) bool { return p.times.main != nil && firstWord(c) == firstWord(p.times.main) },
-		func(c *column) bool {
-			return strings.Contains(c.word, "start") || c.mentions("from begin beginning von van fra")
-		},
-		func(c *column) bool { offset, ok := c.offsetInName(); return ok && offset == 0 },
+		(*column).isStart,
+		(*column).isUTC,
 	} {
 		if slices.ContainsFunc(found, preferred) {
 			found = slices.DeleteFunc(found, func(c *column) bool { return !preferred(c) })

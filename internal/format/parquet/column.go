@@ -11,15 +11,14 @@ import (
 // A column collects the finished pages of one column of a row group.
 type column struct {
 	element format.SchemaElement
-	codec   codec
+	codec   format.CompressionCodec
 
 	dictionary, data pages
 	encodings        []format.Encoding
 	rows             int64
 	statistics       format.Statistics
 
-	scratch    []byte // free for building a page
-	compressed []byte
+	scratch []byte // free for building a page
 }
 
 type pages struct {
@@ -27,60 +26,58 @@ type pages struct {
 	uncompressed int
 }
 
-// addPage adds a page as it is, which suits one that is bit-packed already.
-func (c *column) addPage(encoding format.Encoding, rows int, page []byte) {
-	if len(page) > maxLiteral {
-		c.compressPage(encoding, rows, page)
-		return
-	}
-	c.compressed = c.codec.literalPrefix(c.compressed[:0], len(page))
-	c.store(&c.data, c.nextHeader(encoding, rows, len(page)), c.compressed, page)
-}
-
-func (c *column) compressPage(encoding format.Encoding, rows int, page []byte) {
-	c.compressed = c.codec.compress(c.compressed[:0], page)
-	c.store(&c.data, c.nextHeader(encoding, rows, len(page)), c.compressed, nil)
-}
-
-// nextHeader counts a data page's rows, and returns its header.
-func (c *column) nextHeader(encoding format.Encoding, rows, size int) pageHeader {
+// addPage adds a page that had size bytes before it was compressed.
+func (c *column) addPage(encoding format.Encoding, rows, size int, compressed []byte) {
 	c.rows += int64(rows)
 	nulls := c.statistics.NullCount // a column with nulls has one page
-	return pageHeader{kind: format.DataPage, encoding: encoding, values: rows, nulls: nulls, uncompressed: size}
+	header := pageHeader{kind: format.DataPage, encoding: encoding, values: rows, nulls: nulls, uncompressed: size}
+	c.store(&c.data, header, compressed)
 }
 
-func (c *column) setDictionary(entries int, page []byte) {
-	c.compressed = c.codec.compress(c.compressed[:0], page)
-	header := pageHeader{kind: format.DictionaryPage, encoding: format.Plain, values: entries, uncompressed: len(page)}
-	c.store(&c.dictionary, header, c.compressed, nil)
+func (c *column) setDictionary(entries, size int, compressed []byte) {
+	header := pageHeader{kind: format.DictionaryPage, encoding: format.Plain, values: entries, uncompressed: size}
+	c.store(&c.dictionary, header, compressed)
 }
 
-// store appends a page, whose compressed form is head and then tail.
-func (c *column) store(to *pages, header pageHeader, head, tail []byte) {
-	if !slices.Contains(c.encodings, header.encoding) {
-		c.encodings = append(c.encodings, header.encoding)
-	}
-	header.compressed = len(head) + len(tail)
-	header.crc = crc32.Update(crc32.ChecksumIEEE(head), crc32.IEEETable, tail)
+func (c *column) store(to *pages, header pageHeader, compressed []byte) {
+	c.uses(header.encoding)
+	header.compressed, header.crc = len(compressed), crc32.ChecksumIEEE(compressed)
 	start := len(to.stored)
 	to.stored = header.append(to.stored)
 	to.uncompressed += len(to.stored) - start + header.uncompressed
-	to.stored = append(append(to.stored, head...), tail...)
+	to.stored = append(to.stored, compressed...)
 }
 
-// flush appends the pages to the block that begins at dst[start], and empties c.
-func (c *column) flush(dst []byte, start int) ([]byte, format.ColumnMetaData) {
+func (c *column) size() int { return len(c.dictionary.stored) + len(c.data.stored) }
+
+// uses lists an encoding in the column's metadata.
+func (c *column) uses(encoding format.Encoding) {
+	if !slices.Contains(c.encodings, encoding) {
+		c.encodings = append(c.encodings, encoding)
+	}
+}
+
+// flush appends the pages to a block, and empties c.
+func (c *column) flush(dst []byte) ([]byte, format.ColumnMetaData) {
 	metadata := format.ColumnMetaData{
 		Type: c.element.Type.V, PathInSchema: []string{c.element.Name},
-		Codec: c.codec.name(), Encoding: c.encodings, NumValues: c.rows, Statistics: c.statistics,
+		Codec: c.codec, Encoding: c.encodings, NumValues: c.rows, Statistics: c.statistics,
 		TotalUncompressedSize: int64(c.dictionary.uncompressed + c.data.uncompressed),
-		TotalCompressedSize:   int64(len(c.dictionary.stored) + len(c.data.stored)),
-		DataPageOffset:        int64(len(dst) - start + len(c.dictionary.stored)),
+		TotalCompressedSize:   int64(c.size()),
+		DataPageOffset:        int64(len(dst) + len(c.dictionary.stored)),
 	}
-	dst = append(append(dst, c.dictionary.stored...), c.data.stored...)
+	dst = appendUnlessThere(append(dst, c.dictionary.stored...), c.data.stored)
 	c.dictionary, c.data = pages{stored: c.dictionary.stored[:0]}, pages{stored: c.data.stored[:0]}
 	c.encodings, c.rows, c.statistics = nil, 0, format.Statistics{}
 	return dst, metadata
+}
+
+// appendUnlessThere is append, but copies nothing if p follows dst in memory already.
+func appendUnlessThere(dst, p []byte) []byte {
+	if spare := dst[len(dst):cap(dst)]; len(p) > 0 && len(spare) >= len(p) && &spare[0] == &p[0] {
+		return dst[:len(dst)+len(p)]
+	}
+	return append(dst, p...)
 }
 
 // bounds are the least and the greatest value seen, by which readers skip row groups.

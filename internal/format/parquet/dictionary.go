@@ -1,11 +1,14 @@
 package parquet
 
 import (
+	"bytes"
+	"math/bits"
 	"slices"
 
 	"github.com/parquet-go/bitpack/unsafecast"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
 const (
@@ -16,140 +19,126 @@ const (
 	slotCount    = 1 << slotBits
 )
 
-// A dictionary numbers values by their bits, in the order of their first use.
+// A dictionary numbers values by their bits: in the order of their first use, until it is ranked.
 type dictionary struct {
+	// entries has each value at its index. An index that the ranking has passed over has the first value.
 	entries [1 << 16]uint64
 	size    int
+	hasNaN  bool
 	// slots is a hash table of indices, with linear probing. An empty slot is 0, so the
 	// first entry is found at any of them. It never fills, since the user gives up at maxEntries.
 	slots [slotCount]uint16
-	// shortcut spares most values the hash table.
-	shortcut integerTable
+	// windows spare most values the hash table. A row group has room for a few scales, or distant levels.
+	windows [4]integerWindow
+	opened  int
+	ranking ranking
+	missed  [chunk.MaxSamples]byte // scratch space
 }
 
-// An integerTable finds a dictionary's indices by a chunk's integers, for a window of them at one scale.
-// Neighbouring series of a metric use a small part of it, which stays in the fastest cache.
-type integerTable struct {
-	scale chunk.Scale
-	first int64 // of the window
-	used  bounds[int64]
-	// indices holds one more than each index, so that 0 means an integer that has not come yet.
-	indices [windowIntegers]uint16
+// values returns the entries up to the last index that may be in use.
+func (d *dictionary) values() []float64 {
+	return unsafecast.Slice[float64](d.entries[:max(d.size, int(d.ranking.span))])
 }
 
-const windowIntegers = 1 << 16
-
-func (t *integerTable) covers(integer int64) bool { return uint64(integer-t.first) < windowIntegers }
-
-// aim moves the window to a piece if need be, and reports whether it lies there.
-func (t *integerTable) aim(integers []int64, scale chunk.Scale) bool {
-	const longPiece = 256 // a shorter one would not repay clearing the table
-	switch {
-	case scale == chunk.FloatBits:
-		return false
-	case t.used.any && scale == t.scale && t.covers(integers[0]):
-		return true
-	case t.used.any && len(integers) < longPiece:
-		return false
-	}
-	t.reset()
-	t.scale, t.first = scale, integers[0]-windowIntegers/2
-	return true
-}
-
-// find fills in indices for as long as the integers are in t, and returns how many were.
-func (t *integerTable) find(indices []int32, integers []int64) (found int) {
-	indices = indices[:len(integers)]
-	first := t.first
-	for ; found < len(integers)-3; found += 4 {
-		x, out := (*[4]int64)(integers[found:]), (*[4]int32)(indices[found:])
-		p, q, r, s := x[0]-first, x[1]-first, x[2]-first, x[3]-first
-		a, b := int32(t.indices[uint16(p)])-1, int32(t.indices[uint16(q)])-1
-		c, d := int32(t.indices[uint16(r)])-1, int32(t.indices[uint16(s)])-1
-		if a|b|c|d < 0 || uint64(p|q|r|s) >= windowIntegers {
-			break
-		}
-		out[0], out[1], out[2], out[3] = a, b, c, d
-	}
-	for ; found < len(integers) && t.covers(integers[found]) && t.indices[integers[found]-first] > 0; found++ {
-		indices[found] = int32(t.indices[integers[found]-first]) - 1
-	}
-	return found
-}
-
-func (t *integerTable) add(integer int64, index int32) {
-	t.indices[integer-t.first] = uint16(index + 1)
-	t.used.add(integer - t.first)
-}
-
-func (t *integerTable) reset() {
-	clear(t.indices[t.used.low : t.used.high+1])
-	t.used = bounds[int64]{}
-}
-
-func (d *dictionary) values() []float64 { return unsafecast.Slice[float64](d.entries[:d.size]) }
-
-// appendIndices takes from 1 to trialEntries values, and the integers that stand for them.
-func (d *dictionary) appendIndices(dst []int32, values []float64, integers []int64, scale chunk.Scale) []int32 {
+// appendIndices takes a piece, and the values that its integers stand for.
+func (d *dictionary) appendIndices(dst []uint16, s *chunk.Scaled, values []float64) []uint16 {
 	words := unsafecast.Slice[uint64](values)
 	if d.size == 0 {
-		d.entries[0], d.size = words[0], 1
+		d.entries[0], d.size, d.hasNaN = words[0], 1, vector.IsNaN(words[0])
 	}
 	start := len(dst)
 	dst = slices.Grow(dst, len(values))[:start+len(values)]
-	done := 0
-	if d.shortcut.aim(integers, scale) {
-		done = d.indexByInteger(dst[start:], words, integers)
+	if s.Table != nil {
+		d.indexByTable(dst[start:], s.Table)
+	} else if w := d.windowFor(s.Integers, s.Scale); w != nil {
+		d.indexByInteger(dst[start:], words, s.Integers, w)
+	} else {
+		d.indexByHash(dst[start:], words)
 	}
-	d.indexByHash(dst[start+done:], words[done:])
 	return dst
 }
 
-// indexByInteger goes on until an integer lies outside the window, and returns how many it did.
-func (d *dictionary) indexByInteger(indices []int32, words []uint64, integers []int64) (done int) {
-	for ; ; done++ {
-		done += d.shortcut.find(indices[done:], integers[done:])
-		if done == len(words) || !d.shortcut.covers(integers[done]) {
-			return done
-		}
-		indices[done] = d.findOrAdd(words[done])
-		d.shortcut.add(integers[done], indices[done])
+// indexByTable looks each distinct value up only once.
+func (d *dictionary) indexByTable(indices []uint16, table *chunk.Table) {
+	var known [chunk.MaxEntries]uint16
+	d.indexByHash(known[:], unsafecast.Slice[uint64](table.Values))
+	rest := table.Indexes
+	for ; len(rest) > 4 && len(indices) > 4; rest, indices = rest[4:], indices[4:] {
+		indices[0], indices[1] = known[uint(rest[0])%chunk.MaxEntries], known[uint(rest[1])%chunk.MaxEntries]
+		indices[2], indices[3] = known[uint(rest[2])%chunk.MaxEntries], known[uint(rest[3])%chunk.MaxEntries]
+	}
+	for row, entry := range rest {
+		indices[row] = known[entry]
 	}
 }
 
-func (d *dictionary) indexByHash(indices []int32, words []uint64) {
+// windowFor returns a window that holds all of a piece, or nil.
+func (d *dictionary) windowFor(integers []int64, scale chunk.Scale) *integerWindow {
+	if scale == chunk.FloatBits {
+		return nil
+	}
+	for i := range d.opened {
+		if w := &d.windows[i]; w.scale == scale && w.holds(integers) {
+			return w
+		}
+	}
+	if d.opened == len(d.windows) || !d.windows[d.opened].open(integers, scale) {
+		return nil
+	}
+	d.opened++
+	return &d.windows[d.opened-1]
+}
+
+func (d *dictionary) indexByInteger(indices []uint16, words []uint64, integers []int64, w *integerWindow) {
+	for row := 0; row < len(integers); {
+		row += w.find(indices[row:], integers[row:])
+		for end := min(row+findRows, len(integers)); row < end; row++ {
+			index, found := w.get(integers[row])
+			if !found {
+				index = d.findOrAdd(words[row])
+				w.set(integers[row], index)
+			}
+			indices[row] = index
+		}
+	}
+}
+
+func (d *dictionary) indexByHash(indices []uint16, words []uint64) {
+	missed := d.missed[:len(words)]
+	d.findFirst(indices, missed, words)
 	for row := 0; ; row++ {
-		row += d.findFirst(indices[row:], words[row:])
-		if row == len(words) {
+		next := bytes.IndexByte(missed[row:], 1)
+		if next < 0 {
 			return
 		}
+		row += next
 		indices[row] = d.findOrAdd(words[row])
 	}
 }
 
-// findFirst fills in indices for as long as values are in their first slots, and
-// returns how many were. It calls nothing, so that its loop stays in registers.
-func (d *dictionary) findFirst(indices []int32, words []uint64) (found int) {
-	indices = indices[:len(words)]
+// findFirst fills in the indices of the values that are in their first slots, and marks the other rows.
+// It has no branch, so the processor waits for many slots at once, and never guesses wrong.
+func (d *dictionary) findFirst(indices []uint16, missed []byte, words []uint64) {
+	indices, missed = indices[:len(words)], missed[:len(words)]
 	for row, word := range words {
-		i := d.slots[firstSlot(word)]
+		i, miss := d.slots[firstSlot(word)], byte(0)
 		if d.entries[i] != word {
-			return row
+			miss = 1
 		}
-		indices[row] = int32(i)
+		indices[row], missed[row] = i, miss
 	}
-	return len(words)
 }
 
-func (d *dictionary) findOrAdd(word uint64) int32 {
+func (d *dictionary) findOrAdd(word uint64) (index uint16) {
 	for slot := firstSlot(word); ; slot = (slot + 1) % slotCount {
 		switch i := d.slots[slot]; {
 		case d.entries[i] == word:
-			return int32(i)
+			return i
 		case i == 0:
-			d.entries[d.size], d.slots[slot] = word, uint16(d.size)
-			d.size++
-			return int32(d.size - 1)
+			index = d.ranking.next(d.size)
+			d.entries[index], d.slots[slot] = word, index
+			d.size, d.hasNaN = d.size+1, d.hasNaN || vector.IsNaN(word)
+			return index
 		}
 	}
 }
@@ -161,8 +150,40 @@ func (d *dictionary) pays(rows int) bool {
 	return d.size < trialEntries || d.size < maxEntries && d.size < rows-rows/32
 }
 
-func (d *dictionary) reset() {
-	d.size = 0
+// rank renumbers the entries by how often they are among rows, which are all so far, and those too.
+func (d *dictionary) rank(rows []uint16) {
+	const minRowsEach = 4 // fewer say too little
+	if d.size*minRowsEach > len(rows) {
+		return
+	}
+	moved := d.ranking.rank(rows, d.size)
+	for row, index := range rows {
+		rows[row] = moved[index]
+	}
+	for i := range d.opened {
+		d.windows[i].renumber(moved)
+	}
+
+	old := d.entries[len(d.entries)-d.size:] // which lies beyond the span, since rows are at most a page and a piece
+	copy(old, d.entries[:])
+	vector.FillLine(unsafecast.Slice[int64](d.entries[:d.ranking.span]), int64(old[slices.Index(moved, 0)]), 0)
 	clear(d.slots[:])
-	d.shortcut.reset()
+	for i, word := range old {
+		slot := firstSlot(word)
+		for d.slots[slot] != 0 {
+			slot = (slot + 1) % slotCount
+		}
+		d.entries[moved[i]], d.slots[slot] = word, moved[i]
+	}
+}
+
+// width returns the bits of an index.
+func (d *dictionary) width() uint { return uint(max(1, bits.Len(uint(d.size-1)))) }
+
+func (d *dictionary) reset() {
+	d.size, d.hasNaN, d.ranking.span = 0, false, 0
+	clear(d.slots[:])
+	for ; d.opened > 0; d.opened-- {
+		clear(d.windows[d.opened-1].indices[:])
+	}
 }

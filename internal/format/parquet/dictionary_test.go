@@ -26,7 +26,7 @@ func TestDictionaryNumbersEachValueOnce(t *testing.T) {
 	var decoder chunk.Decoder
 	for first := range kinds {
 		d.reset()
-		want := map[uint64]int32{}
+		want := map[uint64]uint16{}
 		for turn := range 10 * len(kinds) {
 			var s chunk.Samples
 			for i := range []int64{chunk.MaxSamples, 1, 30, 700, 3}[turn%5] {
@@ -36,10 +36,10 @@ func TestDictionaryNumbersEachValueOnce(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for row, index := range d.appendIndices(nil, values, scaled.Integers, scaled.Scale) {
+			for row, index := range d.appendIndices(nil, &scaled, values) {
 				word := math.Float64bits(values[row])
 				if _, known := want[word]; !known {
-					want[word] = int32(len(want))
+					want[word] = uint16(len(want))
 				}
 				if index != want[word] || math.Float64bits(d.values()[index]) != word {
 					t.Fatalf("%v has the index %d, want %d", values[row], index, want[word])

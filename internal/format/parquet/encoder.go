@@ -2,6 +2,7 @@ package parquet
 
 import (
 	"math"
+	"slices"
 
 	"github.com/parquet-go/parquet-go/format"
 
@@ -13,13 +14,13 @@ import (
 const (
 	// BlockSamples is the number of samples that makes a good row group.
 	BlockSamples = 1 << 20
-	// pageSamples is where a page of samples ends.
-	pageSamples = 16 << 10
 	// sampleBytes is what a value takes that doesn't compress. Buffers get the size for a block of
 	// those at once: pages cost nothing until used, and growing by steps would use many.
 	sampleBytes = 9
 	// seriesBytes is what a series takes in each column that is constant along it, beside its text.
 	seriesBytes = 64
+	// metadataBytes is what a column takes in the metadata, beside its name.
+	metadataBytes = 2*maxBoundBytes + 256
 	// A limited block ends when its series take textPerSample for each sample that it may have.
 	textPerSample = 2
 )
@@ -32,6 +33,10 @@ type Encoder struct {
 	// text counts the bytes of the block's series, up to maxText.
 	text, maxText int
 	json          []byte // scratch space
+	// space is where a block is made. The values' pages, which are most of it, are written straight to their
+	// place. Before them is room for what precedes them, whose size is known only at the end.
+	space []byte
+	room  int
 
 	runs        table.Runs
 	times       timeColumn
@@ -52,16 +57,16 @@ func NewEncoder(labelColumns table.Columns) *Encoder {
 		e.columns = append(e.columns, &e.promoted[i].column)
 	}
 	for i, element := range newSchema(labelColumns)[1:] {
-		e.columns[i].element, e.columns[i].codec = element, snappyCodec{}
+		e.columns[i].element, e.columns[i].codec = element, format.Snappy
 	}
-	e.stale.codec = newZstdCodec()
+	e.values.codec, e.stale.codec = format.Zstd, format.Zstd
 	return e
 }
 
-// NewPlainEncoder is NewEncoder without BYTE_STREAM_SPLIT, which some readers lack.
+// NewPlainEncoder is NewEncoder for readers that lack BYTE_STREAM_SPLIT, or misread wide differences.
 func NewPlainEncoder(labelColumns table.Columns) *Encoder {
 	e := NewEncoder(labelColumns)
-	e.values.plain, e.values.codec = true, e.stale.codec
+	e.values.plain = newZstdEncoder()
 	return e
 }
 
@@ -73,10 +78,12 @@ func (e *Encoder) Limit(blockSamples int) {
 // EncoderBytes bounds the memory of an Encoder with that Limit, and of the block that it flushes.
 func EncoderBytes(blockSamples int) int {
 	const (
-		// The dictionary, the compressor, pages, and the copies of one series whose labels need most escapes.
-		fixed = 5 << 20
-		// Times and values lie in their columns and in the block. Those that grow by steps may have a quarter to spare.
-		perSample = sampleBytes + 8*5/4 + (sampleBytes+8)*5/4
+		// The dictionary with its windows and ranking takes 2 MiB. Pages being made take as much, the compressors'
+		// scratch space 1, and the copies of one series whose labels need most escapes 1.
+		fixed = 6 << 20
+		// Times lie in their column, and then in the block's room, of which an eighth is spare. Values
+		// lie only in the block. Whatever grows by steps may have a quarter to spare.
+		perSample = (8 + 8*9/8 + sampleBytes) * 5 / 4
 		// Text also lies in a dictionary, and in its compressed page.
 		textCopies = 5
 	)
@@ -88,8 +95,8 @@ func (e *Encoder) Add(key series.Key, s chunk.Scaled, values []float64) {
 	if s.Len() == 0 {
 		return
 	}
-	if e.values.data.stored == nil {
-		e.values.data.stored = make([]byte, 0, sampleBytes*e.blockSamples)
+	if e.space == nil {
+		e.setSpace(make([]byte, 0, sampleBytes*e.blockSamples), e.blockSamples/2)
 	}
 	e.runs.Add(key, s.Len())
 	if e.runs.Len() > e.labels.count {
@@ -98,23 +105,19 @@ func (e *Encoder) Add(key series.Key, s chunk.Scaled, values []float64) {
 		e.text += len(e.json) + len(key) + seriesBytes*(2+len(e.promoted))
 	}
 	e.times.add(&s)
-	e.values.add(values, s.Integers, s.Scale)
-	if s.Scale != chunk.FloatBits || !e.values.sawNaN {
-		e.stale.add(false, s.Len())
-		return
-	}
-	for _, v := range values {
-		e.stale.add(series.IsStale(v), 1)
+	e.values.add(&s, values)
+	if e.values.mayHoldNaN(s.Scale) {
+		e.stale.mark(e.runs.Rows()-s.Len(), values)
 	}
 }
 
 // Full reports whether the block must be flushed before more is added.
 func (e *Encoder) Full() bool { return e.runs.Full(e.blockSamples) || e.text >= e.maxText }
 
-// Flush appends the block to dst, and begins the next.
-func (e *Encoder) Flush(dst []byte) []byte {
+// Flush returns the block, which is valid until the next Add, and begins the next.
+func (e *Encoder) Flush() []byte {
 	if e.runs.Rows() == 0 {
-		return dst
+		return nil
 	}
 	var index uint32
 	for key, rows := range e.runs.All() {
@@ -127,49 +130,43 @@ func (e *Encoder) Flush(dst []byte) []byte {
 	}
 	e.times.end()
 	e.values.end()
-	e.stale.end()
+	e.stale.end(e.runs.Rows(), &e.values.frame)
 	e.labels.end()
 	e.ids.end()
 	for i := range e.promoted {
 		e.promoted[i].end()
 	}
 
-	if size := sampleBytes * e.blockSamples; e.runs.Rows() > e.blockSamples/2 && cap(dst) < size {
-		dst = append(make([]byte, 0, size), dst...)
+	block := e.assemble()
+	e.runs.Reset()
+	e.text = 0
+	return block
+}
+
+// assemble lays the finished columns end to end, and adds their metadata.
+func (e *Encoder) assemble() []byte {
+	head, values := e.labels.size()+e.times.size()+len(e.values.dictionary.stored), e.values.data.stored
+	rest := -head
+	for _, c := range e.columns {
+		rest += c.size() + metadataBytes
 	}
-	group, start := format.RowGroup{NumRows: int64(e.runs.Rows())}, len(dst)
+	if head > e.room || e.room+rest > cap(e.space) {
+		room := max(e.room, head+head/8)
+		e.setSpace(slices.Grow(e.space[:0], room+rest), room)
+		e.values.data.stored = append(e.values.data.stored, values...)
+	}
+	block := e.space[e.room-head : e.room-head]
+	group := format.RowGroup{NumRows: int64(e.runs.Rows())}
 	for _, c := range e.columns {
 		var metadata format.ColumnMetaData
-		dst, metadata = c.flush(dst, start)
+		block, metadata = c.flush(block)
 		group.Columns = append(group.Columns, format.ColumnChunk{MetaData: metadata})
 		group.TotalByteSize += metadata.TotalUncompressedSize
 		group.TotalCompressedSize += metadata.TotalCompressedSize
 	}
-	e.runs.Reset()
-	e.text = 0
-	return appendFooter(dst, &group)
+	return appendFooter(block, &group)
 }
 
-// A staleColumn holds booleans. They are stored plain, a bit each, because fastparquet
-// silently misreads run-length booleans. zstd takes out the difference.
-type staleColumn struct {
-	column
-	runs   runLengths
-	bounds bounds[int64]
-}
-
-func (c *staleColumn) add(stale bool, rows int) {
-	bit := uint32(0)
-	if stale {
-		bit = 1
-	}
-	c.runs.add(bit, rows)
-	c.bounds.add(int64(bit))
-}
-
-func (c *staleColumn) end() {
-	c.scratch = c.runs.appendBits(c.scratch[:0])
-	c.compressPage(format.Plain, c.runs.rows(), c.scratch)
-	c.statistics = c.bounds.statistics(func(bit int64) []byte { return []byte{byte(bit)} })
-	c.runs, c.bounds = c.runs[:0], bounds[int64]{}
+func (e *Encoder) setSpace(space []byte, room int) {
+	e.space, e.room, e.values.data.stored = space, room, space[room:room]
 }

@@ -18,6 +18,9 @@ const Extension = ".parquet"
 // A Folder writes blocks into numbered part files. One goroutine uses it at a
 // time, but several Folders with different prefixes may share a directory.
 type Folder struct {
+	// Suffix follows the Extension in the names of new parts.
+	Suffix string
+
 	dir, prefix string
 	columns     table.Columns
 	queue       *direct.Queue
@@ -41,7 +44,7 @@ func OpenFolder(dir string, columns table.Columns, prefix string, closed []table
 	for _, entry := range entries {
 		name := entry.Name()
 		kept := slices.ContainsFunc(closed, func(file table.File) bool { return file.Name == name })
-		if !kept && strings.HasPrefix(name, f.prefix) && strings.HasSuffix(name, Extension) {
+		if !kept && strings.HasPrefix(name, f.prefix) && strings.Contains(name, Extension) {
 			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
 		}
 	}
@@ -92,7 +95,7 @@ func (f *Folder) begin() error {
 	if f.part != nil {
 		return nil
 	}
-	file, err := f.queue.Create(filepath.Join(f.dir, fmt.Sprintf("%s%05d%s", f.prefix, f.next, Extension)))
+	file, err := f.queue.Create(filepath.Join(f.dir, fmt.Sprintf("%s%05d%s", f.prefix, f.next, Extension+f.Suffix)))
 	if err != nil {
 		return err
 	}

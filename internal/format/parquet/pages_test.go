@@ -9,6 +9,8 @@ import (
 	"github.com/parquet-go/parquet-go/encoding/delta"
 	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
 )
 
 func TestPageHeadersAreTheLibrarys(t *testing.T) {
@@ -40,16 +42,19 @@ func TestTheLibraryReadsDeltas(t *testing.T) {
 		"gaps":     func() int64 { return 60_000 * (1 + r.Int64N(100)/99*77) },
 		"any":      func() int64 { return int64(r.Uint64()) >> r.IntN(64) },
 	} {
-		for want := []int64{-90_000}; len(want) < 2*evenBlockDeltas+3; want = append(want, want[len(want)-1]+step()) {
-			pages := [][]byte{new(deltaEncoder).append(nil, want)}
-			if name == "even" {
-				pages = append(pages, appendEvenDeltas(nil, want[0], step(), len(want)))
-			}
-			for _, page := range pages {
-				got, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, page)
-				if err != nil || !slices.Equal(got, want) {
-					t.Fatalf("%s: %d integers come back as %v (%v)", name, len(want), got, err)
+		var page deltaPage
+		for want := []int64{-90_000}; len(want) < 5*blockDeltas; want = append(want, want[len(want)-1]+step()) {
+			for run := range slices.Chunk(want, 1+r.IntN(len(want))) {
+				s := chunk.Scaled{Times: run, Integers: run}
+				if name == "even" {
+					s.Times, s.First, s.Step = nil, run[0], step()
 				}
+				page.add(&s)
+			}
+			encoded, _ := page.finish(nil)
+			got, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, encoded)
+			if err != nil || !slices.Equal(got, want) {
+				t.Fatalf("%s: %d integers come back as %v (%v)", name, len(want), got, err)
 			}
 		}
 	}

@@ -1,49 +1,18 @@
 package parquet
 
 import (
-	"bytes"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/klauspost/compress/snappy"
-	"github.com/klauspost/compress/zstd"
-
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
-
-func FuzzCodecs(f *testing.F) {
-	f.Add(appendPlain(nil, []float64{1e8, 1e8 + 450, 1e8 + 901, 1e8 + 901, math.Pi, 0, 0}))
-	f.Add(make([]byte, 800))
-	f.Add([]byte{})
-	f.Add(append(bytes.Repeat([]byte("no eight repeat"), 80), make([]byte, 800)...))
-	decoder, err := zstd.NewReader(nil)
-	if err != nil {
-		f.Fatal(err)
-	}
-	defer decoder.Close()
-	decoders := map[codec]func([]byte) ([]byte, error){
-		snappyCodec{}:  func(src []byte) ([]byte, error) { return snappy.DecodeStrict(nil, src) },
-		newZstdCodec(): func(src []byte) ([]byte, error) { return decoder.DecodeAll(src, nil) },
-	}
-	f.Add(make([]byte, maxLiteral))
-	f.Fuzz(func(t *testing.T, page []byte) {
-		page = page[:min(len(page), maxLiteral)]
-		for c, decode := range decoders {
-			for _, stored := range [][]byte{
-				c.compress([]byte("x"), page), append(c.literalPrefix([]byte("x"), len(page)), page...),
-			} {
-				if got, err := decode(stored[1:]); err != nil || !bytes.Equal(got, page) {
-					t.Fatalf("%v: %x comes back as %x, %v", c.name(), page, got, err)
-				}
-			}
-		}
-	})
-}
 
 // add gives e a series piece by piece, as an export would.
 func add(t *testing.T, e *Encoder, key series.Key, s chunk.Samples) {
@@ -66,9 +35,13 @@ func TestValuesThatOutgrowTheDictionaryStayCompact(t *testing.T) {
 		value func(i uint64) float64
 		most  float64
 	}{
-		{"a counter", func(i uint64) float64 { return float64(1e11 + 400*i + series.Mix(i)%300) }, 3.5},
-		{"noise", func(i uint64) float64 { return 1 + float64(series.Mix(i)>>16)/(1<<52) }, 6.5},
-		{"noise that is held", func(i uint64) float64 { return float64(series.Mix(i / 5)) }, 3},
+		{"a counter", func(i uint64) float64 { return float64(1e11 + 400*i + series.Mix(i)%300) }, 1.8},
+		{"a counter of tenths", func(i uint64) float64 { return float64(1e7+15*i+series.Mix(i)%15) / 10 }, 2.2},
+		{"an uptime", func(i uint64) float64 { return float64(1e7 + 60*i) }, 0.2},
+		{"noise", func(i uint64) float64 { return 1 + float64(series.Mix(i)>>16)/(1<<52) }, 6.1},
+		{"noise that is held", func(i uint64) float64 { return float64(series.Mix(i / 5)) }, 2},
+		{"noise by day", func(i uint64) float64 { return float64(series.Mix(i) * min(i/500%3, 1)) }, 5},
+		{"noise twice", func(i uint64) float64 { return float64(series.Mix(i/chunk.MaxSamples/2<<16 + i%chunk.MaxSamples)) }, 4},
 	} {
 		var s chunk.Samples
 		for i := range uint64(BlockSamples) {
@@ -76,16 +49,64 @@ func TestValuesThatOutgrowTheDictionaryStayCompact(t *testing.T) {
 		}
 		e := NewEncoder(nil)
 		add(t, e, series.Key("a\x00b\x00"), s)
-		if size := float64(len(e.Flush(nil))) / BlockSamples; size > c.most {
+		if size := float64(len(e.Flush())) / BlockSamples; size > c.most {
 			t.Errorf("%s takes %.2f bytes a sample, want at most %v", c.name, size, c.most)
 		}
+	}
+}
+
+func TestADictionarysIndicesComeNearTheirEntropy(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for _, c := range []struct {
+		name  string
+		value func() float64
+		most  float64
+	}{
+		{"a bell", func() float64 { return math.Round(23000+150*r.NormFloat64()) / 100 }, 1.1},
+		{"a long tail", func() float64 { return math.Round(200*r.ExpFloat64()) / 500 }, 1.1},
+		{"odd steps", func() float64 { return math.Round(30*r.NormFloat64()) * 400 / 32767 }, 1.1},
+		// This suits a ranking least, since it takes an index's bits to be independent.
+		{"a peak among equals", func() float64 { return float64(r.IntN(300) * (r.IntN(3) / 2)) }, 1.3},
+	} {
+		var s chunk.Samples
+		counts := map[float64]float64{}
+		for i := range int64(BlockSamples) {
+			s.Append(i, c.value())
+			counts[s.Values[i]]++
+		}
+		var entropy float64
+		for _, count := range counts {
+			entropy += count * math.Log2(BlockSamples/count) / 8
+		}
+		e := NewEncoder(nil)
+		add(t, e, series.Key("a\x00b\x00"), s)
+		if size := float64(len(e.Flush())); size > c.most*entropy {
+			t.Errorf("%s takes %.2f times its entropy", c.name, size/entropy)
+		}
+	}
+}
+
+func TestSeriesWithTheSameJitterShareIt(t *testing.T) {
+	size := func(phases uint64) int {
+		e := NewEncoder(nil)
+		for n := range uint64(90) {
+			var s chunk.Samples
+			for i := range uint64(1440) {
+				s.Append(int64(60_000*i+series.Mix(n/phases<<16+i)%100), 1)
+			}
+			add(t, e, fmt.Appendf(nil, "a\x00%02d\x00", n), s)
+		}
+		return len(e.Flush())
+	}
+	if apart, alike := size(1), size(3); alike > apart*2/3 {
+		t.Errorf("three phases take %d bytes, and unrelated series %d", alike, apart)
 	}
 }
 
 func TestReopenedFolderKeepsOnlyClosedParts(t *testing.T) {
 	dir, e := t.TempDir(), NewEncoder(nil)
 	add(t, e, series.Key("a\x00b\x00"), chunk.Samples{Times: []int64{1}, Values: []float64{1}})
-	block := e.Flush(nil)
+	block := e.Flush()
 	writeParts := func(prefix string, closed []table.File, n int) []table.File {
 		folder, err := OpenFolder(dir, nil, prefix, closed)
 		for ; err == nil && n > 0; n-- {
@@ -125,7 +146,7 @@ func TestPartsAreModerate(t *testing.T) {
 	}
 	e := NewEncoder(nil)
 	add(t, e, series.Key("a\x00b\x00"), noise)
-	block := e.Flush(nil)
+	block := e.Flush()
 	folder, err := OpenFolder(t.TempDir(), nil, "00-", nil)
 	for size := 0; err == nil && !folder.Full() && size < 1e9; size += len(block) {
 		err = folder.Write(block)

@@ -48,7 +48,7 @@ func writePart(t *testing.T, tamper func(*Encoder)) (file []byte, want []row) {
 		t.Fatal(err)
 	}
 	defer folder.Close()
-	err = folder.Write(e.Flush(nil))
+	err = folder.Write(e.Flush())
 	part, cutErr := folder.Cut()()
 	file, readErr := os.ReadFile(filepath.Join(dir, part.Name))
 	if err := errors.Join(err, cutErr, readErr); err != nil {

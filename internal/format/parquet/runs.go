@@ -14,7 +14,7 @@ const maxBoundBytes = 512
 // A runColumn is constant along each series: a dictionary entry and one run of
 // its index, however many samples the series has.
 type runColumn struct {
-	column
+	snappyColumn
 	entries []byte // in the plain encoding
 	count   int
 	// known, if set, numbers the texts of a column in which they may recur. Arrow
@@ -79,19 +79,21 @@ func (c *runColumn) end() {
 	page := c.scratch[:0]
 	if c.element.RepetitionType.V == format.Optional {
 		page = c.present.appendSized(page)
+		c.uses(format.RLE)
 	}
 	if c.count == 0 {
-		c.addPage(format.Plain, c.present.rows(), page)
+		c.compressPage(format.Plain, c.present.rows(), page)
 	} else {
 		width := bits.Len(uint(c.count))
 		page = c.indices.append(append(page, byte(width)), width)
-		c.setDictionary(c.count, c.entries)
-		c.addPage(format.RLEDictionary, c.present.rows(), page)
+		c.setDictionary(c.count, len(c.entries), c.compress(c.entries))
+		c.compressPage(format.RLEDictionary, c.present.rows(), page)
 	}
 	c.scratch = page
 	clear(c.known)
 	*c = runColumn{
-		column: c.column, known: c.known, entries: c.entries[:0], indices: c.indices[:0], present: c.present[:0],
+		snappyColumn: c.snappyColumn, known: c.known,
+		entries: c.entries[:0], indices: c.indices[:0], present: c.present[:0],
 	}
 }
 
@@ -102,6 +104,11 @@ type runLengths []runLength
 type runLength struct {
 	value uint32
 	rows  int
+}
+
+func (r runLength) append(dst []byte, width int) []byte {
+	dst = le.AppendUint32(binary.AppendUvarint(dst, uint64(r.rows)<<1), r.value)
+	return dst[:len(dst)-4+(width+7)/8]
 }
 
 func (r *runLengths) add(value uint32, rows int) {
@@ -130,8 +137,7 @@ func (r *runLengths) rows() (total int) {
 // append encodes values of the given width in bits.
 func (r *runLengths) append(dst []byte, width int) []byte {
 	for _, run := range *r {
-		dst = le.AppendUint32(binary.AppendUvarint(dst, uint64(run.rows)<<1), run.value)
-		dst = dst[:len(dst)-4+(width+7)/8]
+		dst = run.append(dst, width)
 	}
 	return dst
 }
@@ -141,20 +147,5 @@ func (r *runLengths) appendSized(dst []byte) []byte {
 	start := len(dst)
 	dst = r.append(le.AppendUint32(dst, 0), 1)
 	le.PutUint32(dst[start:], uint32(len(dst)-start-4))
-	return dst
-}
-
-// appendBits spells single bits out, eight to a byte and the lowest first.
-func (r *runLengths) appendBits(dst []byte) []byte {
-	start, row := len(dst), 0
-	dst = append(dst, make([]byte, (r.rows()+7)/8)...)
-	for _, run := range *r {
-		if run.value != 0 {
-			for i := row; i < row+run.rows; i++ {
-				dst[start+i/8] |= 1 << (i % 8)
-			}
-		}
-		row += run.rows
-	}
 	return dst
 }

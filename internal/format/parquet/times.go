@@ -1,122 +1,85 @@
 package parquet
 
 import (
-	"encoding/binary"
-	"math/bits"
-	"slices"
+	"bytes"
 
+	"github.com/parquet-go/bitpack/unsafecast"
+	"github.com/parquet-go/parquet-go/encoding/delta"
 	"github.com/parquet-go/parquet-go/format"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
-// longRun is the number of timestamps that are worth a page of their own.
-const longRun = 256
+const (
+	// A page of timestamps ends at either size.
+	timePageRows, timePageBytes = 64 << 10, 64 << 10
+	// longRun is the number of timestamps that can be worth a page of their own.
+	longRun = 256
+	// safeWidth is the most bits of a difference that fastparquet reads right. Beyond them it errs in silence,
+	// so such a page is plain.
+	safeWidth = 28
+	// stepBackBytes is the size of a block in which time steps back by a day.
+	stepBackBytes = blockDeltas * 27 / 8
+)
 
-// A timeColumn holds differences between timestamps. A long run gets its own
-// page: the step back in time to the next series would widen 128 differences.
-// Short runs share a page, and Snappy finds that they repeat each other.
+// A timeColumn holds differences between timestamps. Runs should share pages, each of which costs a reader as much as
+// hundreds of rows. But the step back in time to the next series widens a whole block of differences. So they share one
+// only where Snappy takes that out again: if they are short, or even, or have the same times, as a device's series do.
 type timeColumn struct {
-	column
-	pending []int64
-	bounds  bounds[int64]
-	deltas  deltaEncoder
+	snappyColumn
+	page   deltaPage
+	bounds bounds[int64]
+
+	// These describe the last run. Its times are kept if repeating them would save more than stepping back costs.
+	short, even bool
+	costly      []int64
 }
 
 func (c *timeColumn) add(s *chunk.Scaled) {
-	c.bounds.add(s.Time(0))
-	c.bounds.add(s.Time(s.Len() - 1))
-	if s.Len() < longRun {
-		c.addShort(s)
-		return
-	}
-	c.endPage()
-	if s.Times == nil {
-		c.scratch = appendEvenDeltas(c.scratch[:0], s.First, s.Step, s.Len())
-	} else {
-		c.scratch = c.deltas.append(c.scratch[:0], s.Times)
-	}
-	c.addPage(format.DeltaBinaryPacked, s.Len(), c.scratch)
-}
-
-func (c *timeColumn) addShort(s *chunk.Scaled) {
-	at := len(c.pending)
-	c.pending = slices.Grow(c.pending, s.Len())[:at+s.Len()]
-	if s.Times == nil {
-		vector.FillLine(c.pending[at:], s.First-s.Step, s.Step)
-	} else {
-		copy(c.pending[at:], s.Times)
-	}
-	if len(c.pending) >= pageSamples {
+	first, last := s.Time(0), s.Time(s.Len()-1)
+	c.bounds.add(first)
+	c.bounds.add(last)
+	short, even := s.Len() < longRun, s.Times == nil
+	repeats := !even && bytes.Equal(unsafecast.Slice[byte](c.costly), unsafecast.Slice[byte](s.Times))
+	near := uint64(max(last, c.page.last)-min(first, c.page.last)) < 1<<(safeWidth-1)
+	if shares := short && c.short || near && (repeats || even && c.even); !shares || c.full() {
 		c.endPage()
 	}
+	before := len(c.page.blocks)
+	c.page.add(s)
+	c.short, c.even = short, even
+	if !repeats {
+		c.costly = c.costly[:0]
+		if len(c.page.blocks)-before > 2*stepBackBytes {
+			c.costly = append(c.costly, s.Times...)
+		}
+	}
+}
+
+func (c *timeColumn) full() bool {
+	return c.page.rows >= timePageRows || len(c.page.blocks) >= timePageBytes
 }
 
 func (c *timeColumn) endPage() {
-	if len(c.pending) > 0 {
-		c.scratch = c.deltas.append(c.scratch[:0], c.pending)
-		c.compressPage(format.DeltaBinaryPacked, len(c.pending), c.scratch)
-		c.pending = c.pending[:0]
+	rows := c.page.rows
+	if rows == 0 {
+		return
+	}
+	var width uint
+	c.scratch, width = c.page.finish(c.scratch[:0])
+	switch {
+	case width > safeWidth:
+		times, err := new(delta.BinaryPackedEncoding).DecodeInt64(nil, c.scratch)
+		must(err)
+		c.compressPage(format.Plain, rows, unsafecast.Slice[byte](times))
+	case rows == len(c.costly) && width <= 8: // one run's jitter, in which Snappy would find nothing
+		c.wrapPage(format.DeltaBinaryPacked, rows, c.scratch)
+	default:
+		c.compressPage(format.DeltaBinaryPacked, rows, c.scratch)
 	}
 }
 
 func (c *timeColumn) end() {
 	c.endPage()
-	c.statistics, c.bounds = c.bounds.statistics(plainInt), bounds[int64]{}
-}
-
-// DELTA_BINARY_PACKED has blocks of differences. A block is its least difference, a
-// width for each of its parts, and the parts, packed. Every block but an even
-// column's is small, so that a gap widens few differences.
-const (
-	blockDeltas, evenBlockDeltas = 128, 2048
-	blockParts                   = 4
-	partDeltas                   = blockDeltas / blockParts
-)
-
-func appendDeltaHeader(dst []byte, block, count int, first int64) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(block)), blockParts)
-	return binary.AppendVarint(binary.AppendUvarint(dst, uint64(count)), first)
-}
-
-// appendEvenDeltas appends count integers that lie a step apart, as DELTA_BINARY_PACKED.
-func appendEvenDeltas(dst []byte, first, step int64, count int) []byte {
-	dst = appendDeltaHeader(dst, evenBlockDeltas, count, first)
-	for left := count - 1; left > 0; left -= evenBlockDeltas {
-		dst = append(binary.AppendVarint(dst, step), make([]byte, blockParts)...)
-	}
-	return dst
-}
-
-// A deltaEncoder holds the scratch space for DELTA_BINARY_PACKED. The library's encoder is
-// slower, and pads its last block in a way that makes it some 40 bits wide.
-type deltaEncoder struct{ block [blockDeltas]int64 }
-
-// append appends integers, of which there must be some.
-func (e *deltaEncoder) append(dst []byte, x []int64) []byte {
-	dst = appendDeltaHeader(dst, blockDeltas, len(x), x[0])
-	for i := 1; i < len(x); i += blockDeltas {
-		dst = e.appendBlock(dst, x[i-1], x[i:min(i+blockDeltas, len(x))])
-	}
-	return dst
-}
-
-func (e *deltaEncoder) appendBlock(dst []byte, previous int64, x []int64) []byte {
-	least, _ := vector.DeltaRange(x, previous, 0)
-	vector.SubtractDeltas(e.block[:len(x)], x, previous, least)
-	clear(e.block[len(x):])
-	dst = binary.AppendVarint(dst, least)
-	widths := len(dst)
-	dst = append(dst, make([]byte, blockParts)...)
-	for i := 0; i < len(x); i += partDeltas {
-		part := e.block[i : i+partDeltas]
-		low, high := vector.LineRange(part, 0, 0)
-		width, at := uint(bits.Len64(uint64(low|high))), len(dst) // a negative one has wrapped around
-		dst[widths+i/partDeltas] = byte(width)
-		size := vector.PackedBytes(partDeltas, width)
-		dst = slices.Grow(dst, size)[:at+size]
-		vector.Pack(dst[at:], part, width)
-	}
-	return dst
+	c.statistics, c.bounds, c.costly = c.bounds.statistics(plainInt), bounds[int64]{}, c.costly[:0]
 }

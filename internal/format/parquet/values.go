@@ -1,141 +1,141 @@
 package parquet
 
 import (
-	"math"
-	"math/bits"
 	"slices"
 
-	"github.com/parquet-go/parquet-go/encoding/bytestreamsplit"
+	"github.com/klauspost/compress/zstd"
 	"github.com/parquet-go/parquet-go/encoding/plain"
-	"github.com/parquet-go/parquet-go/encoding/rle"
 	"github.com/parquet-go/parquet-go/format"
 
+	"kestrelgrid.example/sluice/internal/format/zstdframe"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
+// These are the rows of a page. Larger pages share their codes and matches among more rows, and smaller ones stay
+// in the cache. A page of indices has exactly so many: after an odd number, DuckDB unpacks the next page bit by bit.
+const indexPageRows, splitPageRows, plainPageRows = 64 << 10, 32 << 10, 16 << 10
+
 // A valueColumn begins each row group with a dictionary, which suits gauges and
 // states, and goes on with split values if they turn out not to repeat. Series
 // come sorted by name, so a row group seldom mixes kinds.
-//
-// A page of split values has all their first bytes, then all their second bytes,
-// and so on. The bytes that a counter or a noisy float keeps thus form long runs.
 type valueColumn struct {
 	column
 	known   dictionary
-	indices []int32   // of the page being filled, while the dictionary is in use
+	indices []uint16  // of the page being filled, while the dictionary is in use
 	pending []float64 // likewise, afterwards
-	packed  []byte
-	gaveUp  bool // on the dictionary
-	plain   bool // values are never split
+	gaveUp  bool      // on the dictionary
+	// pieceRows is the length of the last piece in pending.
+	pieceRows int
 
-	bounds   bounds[float64]
-	sawNaN   bool
-	extremes [2]int64 // scratch space
+	frame zstdframe.Writer
+	// codes has one for each plane. Pages that are not split use the first.
+	codes [planes]zstdframe.Huffman
+	// plain, if set, compresses values in place of splitting them.
+	plain      *zstd.Encoder
+	compressed []byte
+
+	seen valueStatistics
 }
 
-// add takes the values of one piece, and the integers that stand for them.
-func (c *valueColumn) add(values []float64, integers []int64, scale chunk.Scale) {
+// add takes a piece, and the values that its integers stand for.
+func (c *valueColumn) add(s *chunk.Scaled, values []float64) {
 	if c.gaveUp {
-		c.observePiece(values, integers, scale)
-		if len(c.pending)+len(values) > pageSamples { // a page that is one block of zstd is quicker
-			c.endPage()
-		}
-		c.pending = append(c.pending, values...)
-		return
+		c.addPending(s, values)
+	} else {
+		c.addIndices(s, values)
 	}
-	before := c.known.size
-	c.indices = c.known.appendIndices(c.indices, values, integers, scale)
-	c.observe(c.known.values()[before:])
-	c.gaveUp = !c.known.pays(int(c.rows) + len(c.indices))
-	if c.gaveUp || len(c.indices) >= pageSamples {
-		c.endPage()
+	if c.mayHoldNaN(s.Scale) {
+		c.seen.countNaNs(values)
 	}
 }
 
-// observePiece is observe in less time. A scale keeps the order of its integers, and so
-// do the bits of floats from zero to infinity.
-func (c *valueColumn) observePiece(values []float64, integers []int64, scale chunk.Scale) {
-	const infinity = 0x7FF << 52
-	low, high := vector.LineRange(integers, 0, 0)
-	if scale == chunk.FloatBits && (low < 0 || high > infinity) {
-		c.observe(values)
-		return
-	}
-	c.extremes = [2]int64{low, high}
-	c.observe(scale.Floats(c.extremes[:]))
+// mayHoldNaN is about the piece that was added last.
+func (c *valueColumn) mayHoldNaN(scale chunk.Scale) bool {
+	return (c.seen.sawNaN || c.known.hasNaN) && scale == chunk.FloatBits
 }
 
-func (c *valueColumn) observe(values []float64) {
-	low, high := math.Inf(1), math.Inf(-1)
-	for _, v := range values {
-		if v < low {
-			low = v
-		}
-		if v > high {
-			high = v
-		} else if math.IsNaN(v) {
-			c.sawNaN = true
-		}
+func (c *valueColumn) addPending(s *chunk.Scaled, values []float64) {
+	c.seen.observePiece(values, s.Integers, s.Scale)
+	most := splitPageRows
+	if c.plain != nil {
+		most = plainPageRows
 	}
-	if low <= high {
-		c.bounds.add(low)
-		c.bounds.add(high)
+	if len(c.pending)+len(values) > most {
+		c.endPending()
+	}
+	c.pending, c.pieceRows = append(c.pending, values...), len(values)
+}
+
+func (c *valueColumn) addIndices(s *chunk.Scaled, values []float64) {
+	c.indices = c.known.appendIndices(c.indices, s, values)
+	if c.gaveUp = !c.known.pays(int(c.rows) + len(c.indices)); c.gaveUp {
+		c.endDictionary()
+	} else if len(c.indices) >= indexPageRows {
+		c.addIndexPage(indexPageRows)
 	}
 }
 
-func (c *valueColumn) endPage() {
+// addIndexPage takes the first rows of c.indices.
+func (c *valueColumn) addIndexPage(rows int) {
+	if c.rows == 0 {
+		c.known.rank(c.indices)
+	}
+	c.scratch = appendIndices(c.scratch[:0], c.indices[:rows], c.known.width())
+	c.frame.Begin(len(c.scratch))
+	c.frame.AddCoded(c.scratch, &c.codes[0])
+	c.addPage(format.RLEDictionary, rows, len(c.scratch), c.frame.End())
+	c.indices = append(c.indices[:0], c.indices[rows:]...)
+}
+
+func (c *valueColumn) endDictionary() {
 	if len(c.indices) > 0 {
-		// The library's DictionaryEncoding would search the indices for their width.
-		encoding := rle.Encoding{BitWidth: max(1, bits.Len(uint(c.known.size-1)))}
-		var err error
-		c.packed, err = encoding.EncodeInt32(c.packed, c.indices)
-		must(err)
-		c.scratch = append(append(c.scratch[:0], byte(encoding.BitWidth)), c.packed...)
-		c.addPage(format.RLEDictionary, len(c.indices), c.scratch)
+		c.addIndexPage(len(c.indices))
 	}
-	if len(c.pending) > 0 {
-		kind, encode := format.ByteStreamSplit, new(bytestreamsplit.Encoding).EncodeDouble
-		if c.plain || mostlyHeld(c.pending) {
-			kind, encode = format.Plain, new(plain.Encoding).EncodeDouble
-		}
-		var err error
-		c.scratch, err = encode(c.scratch, c.pending)
-		must(err)
-		c.compressPage(kind, len(c.pending), c.scratch)
-	}
-	c.indices, c.pending = c.indices[:0], c.pending[:0]
+	c.seen.observe(c.known.values())
+	c.scratch = appendPlain(c.scratch[:0], c.known.values())
+	c.codes[0].Forget()
+	c.setDictionary(len(c.scratch)/8, len(c.scratch), c.compressFloats(c.scratch))
+	c.codes[0].Forget()
+	c.known.reset()
 }
 
-// mostlyHeld guesses whether most values repeat the one before. Splitting would cut each such repeat in eight.
-func mostlyHeld(values []float64) bool {
-	const stride = 61
-	held := 0
-	for i := 1; i < len(values); i += stride {
-		if values[i] == values[i-1] {
-			held++
-		}
+// compressFloats finds values that end alike: whole numbers, decimals with the same fraction, or the same value.
+func (c *valueColumn) compressFloats(page []byte) []byte {
+	c.frame.Begin(len(page))
+	c.frame.AddWords(page, &c.codes[0])
+	return c.frame.End()
+}
+
+func (c *valueColumn) endPending() {
+	switch rows := len(c.pending); {
+	case rows == 0:
+	case c.plain != nil:
+		c.scratch = appendPlain(c.scratch[:0], c.pending)
+		c.compressed = c.plain.EncodeAll(c.scratch, c.compressed[:0])
+		c.addPage(format.Plain, rows, len(c.scratch), c.compressed)
+	case mostlyHeld(c.pending):
+		c.scratch = appendPlain(c.scratch[:0], c.pending)
+		c.addPage(format.Plain, rows, len(c.scratch), c.compressFloats(c.scratch))
+	default:
+		c.scratch = slices.Grow(c.scratch[:0], planes*rows)[:planes*rows]
+		vector.SplitBytes(c.scratch, c.pending)
+		c.frame.Begin(len(c.scratch))
+		addPlanes(&c.frame, c.scratch, isRepetitive(c.pending, c.pieceRows), &c.codes)
+		c.addPage(format.ByteStreamSplit, rows, len(c.scratch), c.frame.End())
 	}
-	return 2*held*stride > len(values)
+	c.pending = c.pending[:0]
 }
 
 func (c *valueColumn) end() {
-	c.endPage()
-	c.scratch = appendPlain(c.scratch[:0], c.known.values())
-	c.setDictionary(c.known.size, c.scratch)
-	// Readers disagree on where NaN sorts, so bounds beside one would hide rows.
-	if !c.sawNaN {
-		// The format asks that a bound of zero cover both zeros.
-		if c.bounds.low == 0 {
-			c.bounds.low = math.Copysign(0, -1)
-		}
-		if c.bounds.high == 0 {
-			c.bounds.high = 0
-		}
-		c.statistics = c.bounds.statistics(func(v float64) []byte { return appendPlain(nil, []float64{v}) })
+	if !c.gaveUp {
+		c.endDictionary()
 	}
-	c.known.reset()
-	c.gaveUp, c.sawNaN, c.bounds = false, false, bounds[float64]{}
+	c.endPending()
+	for i := range c.codes {
+		c.codes[i].Forget()
+	}
+	c.statistics, c.gaveUp = c.seen.end(), false
 }
 
 func appendPlain(dst []byte, values []float64) []byte {

@@ -29,7 +29,8 @@ type Writer struct {
 func NewWriter(out io.Writer, columns table.Columns) *Writer {
 	schema := newSchema(columns)
 	return &Writer{out: out, metadata: format.FileMetaData{
-		Version: 2, Schema: schema, CreatedBy: createdBy,
+		Version: 1, // which the format asks of every writer, whatever features it uses
+		Schema:  schema, CreatedBy: createdBy,
 		KeyValueMetadata: []format.KeyValue{{Key: table.VersionKey, Value: table.Version}},
 		ColumnOrders:     slices.Repeat([]format.ColumnOrder{{Value: &format.TypeDefinedOrder{}}}, len(schema)-1),
 	}}

@@ -49,6 +49,14 @@ func (s *State) Append(span *Span) error {
 // Trailer returns the trailer of a result that ends here.
 func (s *State) Trailer() Trailer { return Trailer{Totals: s.Tally.Totals(), Missing: s.Missing} }
 
+// MissingShards lists the shards that have a gap.
+func (s *State) MissingShards() (shards []int) {
+	for _, gap := range s.Missing {
+		shards = append(shards, gap.Shard)
+	}
+	return shards
+}
+
 // Clone returns a copy that later records do not change.
 func (s *State) Clone() State {
 	clone := *s

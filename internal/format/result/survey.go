@@ -2,7 +2,9 @@ package result
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -20,7 +22,7 @@ const (
 	BySeries Measure = "series"
 	// ByBytes suits parts that are each bound by a link.
 	ByBytes Measure = "bytes"
-	// ByWork suits parts that are bound by cores. A sample costs them about as much as a byte does.
+	// ByWork suits parts that are bound by cores. A sample costs them about half as much as a byte.
 	ByWork Measure = "work"
 )
 
@@ -37,6 +39,27 @@ type Survey struct {
 	Shards []int `json:"shards"`
 	// SeriesOnShards is the part of Series that lies on those.
 	SeriesOnShards int64 `json:"series_on_shards"`
+}
+
+// WriteJSON writes s one border at a time, since a thousand long ones take far more memory as text than as keys.
+func (s Survey) WriteJSON(w io.Writer) error {
+	borders := s.Borders
+	s.Borders = []series.Key{}
+	text, _ := json.Marshal(s) // a survey always marshals
+	const list = `"borders":[` // no string can hold this, as its quotes would be escaped
+	head, tail, _ := bytes.Cut(text, []byte(list))
+	text = slices.Concat(head, []byte(list))
+	for i, border := range borders {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		if _, err := w.Write(border.AppendJSON(text)); err != nil {
+			return err
+		}
+		text = nil
+	}
+	_, err := w.Write(slices.Concat(text, tail, []byte("\n")))
+	return err
 }
 
 // CheckBorders reports why borders do not cut a result into that many parts.

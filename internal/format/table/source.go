@@ -29,8 +29,6 @@ const BatchCells = 64 << 10
 
 // A Batch is some rows of a table, by column.
 type Batch struct {
-	// File is the file's path inside a folder, or empty.
-	File    string
 	Columns []Vector
 	// Lines has each row's line in a CSV file, or its number in any other, counted from 1.
 	Lines []int64

@@ -7,6 +7,7 @@ package task
 
 import (
 	"net/url"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
@@ -27,8 +28,12 @@ const (
 	ServerField  = "server" // the name of the worker that the message is for
 )
 
-// PollWait is the longest that a worker holds a Poll back while it has no part to be signed.
+// PollWait is the longest that a worker holds a Poll back while no part waits for its signature.
 const PollWait = 250 * time.Millisecond
+
+// HeartbeatInterval is that of a root's answers to a Task and a Poll. A poll that is on time needs none, and each
+// wakes the driver. Two of them still fit in the second within which a proxy must notice that the driver is gone.
+const HeartbeatInterval = PollWait + 50*time.Millisecond
 
 // A Search asks which servers can write a job's files.
 type Search struct {
@@ -51,7 +56,7 @@ type Worker struct {
 	MachineCores int `json:"machine_cores"`
 }
 
-// Cores is the most that one task can use, since one goroutine merges for it.
+// Cores is about what one task keeps busy, since one goroutine merges for it.
 const Cores = 4
 
 // A Task is to write the start of a range of keys as one Parquet file. That is usually all of the range.
@@ -67,6 +72,8 @@ type Task struct {
 	State        result.State `json:"state"`
 	LabelColumns []string     `json:"label_columns,omitempty"`
 	PlainValues  bool         `json:"plain_values,omitempty"`
+	// Trailers says that the store checks a CRC after each part. A worker that does not know the field sends MD5s.
+	Trailers bool `json:"trailers,omitempty"`
 	// Patience is how long the worker tries a store that fails.
 	Patience time.Duration `json:"patience"`
 }
@@ -82,12 +89,37 @@ type Outcome struct {
 	// Columns has a bit for each label column that has a value.
 	Columns  uint64   `json:"columns"`
 	Warnings []string `json:"warnings,omitempty"`
+	// Excess is the stream.Scattered excess of the task's scans. Only that of a whole job may be worth a warning.
+	Excess int64 `json:"excess_bytes,omitzero"`
 }
 
-// A Poll brings a task the URLs of parts, by their numbers.
+// A Poll brings a task the signatures of parts.
 type Poll struct {
-	ID     string           `json:"id"`
-	Signed map[int32]string `json:"signed,omitempty"`
+	ID string `json:"id"`
+	// Signed has the URLs of parts with an MD5, by their numbers. Trailed is for the others.
+	Signed  map[int32]string `json:"signed,omitempty"`
+	Trailed []s3.Signature   `json:"trailed,omitempty"`
+}
+
+// Add puts a signature into p.
+func (p *Poll) Add(s s3.Signature) {
+	if s.Part.MD5 == "" {
+		p.Trailed = append(p.Trailed, s)
+		return
+	}
+	if p.Signed == nil {
+		p.Signed = make(map[int32]string)
+	}
+	p.Signed[s.Part.Number] = s.URL
+}
+
+// Signature returns that of a part, if p has it.
+func (p Poll) Signature(part s3.Digest) (_ s3.Signature, ok bool) {
+	if i := slices.IndexFunc(p.Trailed, func(s s3.Signature) bool { return s.Part == part }); i >= 0 {
+		return p.Trailed[i], true
+	}
+	url, ok := p.Signed[part.Number]
+	return s3.Signature{Part: part, URL: url}, ok && part.MD5 != ""
 }
 
 // Written counts what a task has put into its file.
@@ -100,6 +132,6 @@ type Written struct {
 // A Status is zero for a task that has not begun, or has ended.
 type Status struct {
 	Written
-	// Unsigned lists all parts that wait for a URL, so a Status may be lost.
+	// Unsigned lists all parts that want a signature, so a Status may be lost.
 	Unsigned []s3.Digest `json:"unsigned,omitempty"`
 }

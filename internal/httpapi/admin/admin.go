@@ -5,6 +5,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -94,6 +95,7 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 	}
 	cfg.Log.Warn("an operator overrides the waits of shards", "shards", len(nodes)/topology.Replicas)
 	replies, errs := askEach[wire.OverrideReply](ctx, cfg.Network, nodes, wire.Override, struct{}{})
+	cfg.spreadLineage(ctx, nodes, replies, errs)
 	waiting := []Overridden{}
 	for i, reply := range replies {
 		if errs[i] != nil {
@@ -104,6 +106,25 @@ func (cfg Config) override(ctx context.Context, req OverrideRequest) ([]Overridd
 		}
 	}
 	return waiting, nil
+}
+
+// spreadLineage has the peers of a replica that took an override begin a lineage too, if they have answered.
+// Otherwise a backup would miss the loss while that one replica is away. nodes lists whole shards.
+func (cfg Config) spreadLineage(ctx context.Context, nodes []*topology.Node, replies []wire.OverrideReply, errs []error) {
+	overridden := make(map[int]bool)
+	for i, reply := range replies {
+		overridden[nodes[i].Shard] = overridden[nodes[i].Shard] || reply.Taken
+	}
+	var peers []*topology.Node
+	for i, node := range nodes {
+		if overridden[node.Shard] && !replies[i].Taken && errs[i] == nil {
+			peers = append(peers, node)
+		}
+	}
+	_, errs = askEach[struct{}](ctx, cfg.Network, peers, wire.Lineage, struct{}{})
+	if err := errors.Join(errs...); err != nil {
+		cfg.Log.Warn("not every replica has recorded the override for backups", "error", err)
+	}
 }
 
 func askEach[Reply any](

@@ -5,15 +5,23 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
 // AnswerJSON sends what ask returns, and until then the heartbeats that r asks for.
+// An answer with a method WriteJSON is sent piece by piece.
 // It returns ask's error if the status can still tell of it.
 func AnswerJSON(w http.ResponseWriter, r *http.Request, ask func() (any, error)) error {
+	return AnswerJSONEvery(native.HeartbeatInterval, w, r, ask)
+}
+
+// AnswerJSONEvery is AnswerJSON with another interval between heartbeats.
+func AnswerJSONEvery(interval time.Duration, w http.ResponseWriter, r *http.Request, ask func() (any, error)) error {
 	out := respond.NewWriter(w)
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds heartbeats back
@@ -24,11 +32,15 @@ func AnswerJSON(w http.ResponseWriter, r *http.Request, ask func() (any, error))
 	}
 	var answer any
 	var err error
-	newHeartbeat(w, r, space).during(func() { answer, err = ask() })
+	waiting := newHeartbeat(w, r, space)
+	waiting.interval = interval
+	waiting.during(func() { answer, err = ask() })
 	if r.Context().Err() != nil { // a client that is still there is to ask another server
 		err = fault.New(fault.Unavailable, "the request was cut: %v", context.Cause(r.Context()))
 	}
-	switch {
+	switch long, isLong := answer.(interface{ WriteJSON(io.Writer) error }); {
+	case err == nil && isLong:
+		_ = long.WriteJSON(out)
 	case err == nil:
 		_ = json.NewEncoder(out).Encode(answer)
 	case out.Written() == 0:

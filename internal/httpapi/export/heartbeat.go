@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"net/http"
 	"sync"
 	"time"
@@ -12,6 +13,8 @@ import (
 // can tell a slow result from a frozen server. It costs nothing at other times.
 type heartbeat struct {
 	beat func()
+	// interval is native.HeartbeatInterval if it is zero.
+	interval time.Duration
 
 	mu    sync.Mutex
 	timer *time.Timer
@@ -47,9 +50,10 @@ func (h *heartbeat) set(on bool) {
 	case !on:
 		h.timer.Stop()
 	case h.timer == nil:
-		h.timer = time.AfterFunc(native.HeartbeatInterval, h.fire)
+		h.interval = cmp.Or(h.interval, native.HeartbeatInterval)
+		h.timer = time.AfterFunc(h.interval, h.fire)
 	default:
-		h.timer.Reset(native.HeartbeatInterval)
+		h.timer.Reset(h.interval)
 	}
 }
 
@@ -58,6 +62,6 @@ func (h *heartbeat) fire() {
 	defer h.mu.Unlock()
 	if h.on {
 		h.beat()
-		h.timer.Reset(native.HeartbeatInterval)
+		h.timer.Reset(h.interval)
 	}
 }

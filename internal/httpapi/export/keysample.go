@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// sampleBytes bounds the keys that a survey keeps. Their weights take less than that again.
-const sampleBytes = 1 << 20
+const (
+	// sampleBytes bounds the keys that a survey keeps. Their weights take less than that again.
+	sampleBytes = 1 << 20
+	sliceBytes  = 24
+)
 
 // A keySample keeps every stride-th key of a sorted stream, and doubles the
 // stride whenever they take more than sampleBytes.
@@ -21,7 +25,6 @@ type keySample struct {
 }
 
 func (k *keySample) add(key series.Key) {
-	const sliceBytes = 24
 	k.seen++
 	if (k.seen-1)%k.stride != 0 {
 		return
@@ -36,6 +39,17 @@ func (k *keySample) add(key series.Key) {
 		clear(k.keys[len(kept):])
 		k.keys = kept
 	}
+}
+
+// answerBytes returns the memory of the sample, its weights, its borders, and the text of one of them.
+func (k *keySample) answerBytes() int {
+	// JSON takes six bytes for some characters, and the encoder makes two copies.
+	const textPerByte = 6 * 3
+	longest := 0
+	for _, key := range k.keys {
+		longest = max(longest, len(key))
+	}
+	return 2*k.bytes + result.MaxParts*sliceBytes + textPerByte*longest
 }
 
 // borders returns the last key of each part but the last, for parts of equal weight.

@@ -1,4 +1,5 @@
-// Package export serves /api/v1/export, and what its clients ask beside it: surveys, counts and the retention cutoff.
+// Package export serves /api/v1/export, and what its clients ask beside it: surveys, trailers, counts
+// and the retention cutoff. It also hears how their jobs have ended.
 package export
 
 import (
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -33,6 +35,7 @@ type server struct {
 	Config
 	open    backend.Opener
 	metrics metrics
+	jobs    *jobMetrics
 	// formatters counts the extra goroutines that format text, for all exports together.
 	formatters chan struct{}
 	// striped maps an id to the *nativeExport that connections may join with it.
@@ -50,15 +53,17 @@ func Register(mux *http.ServeMux, config Config) {
 func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 	// More would find no core, and stalled readers could use them to hold all Elastic memory.
 	formatters := min(2*int64(runtime.GOMAXPROCS(0)), config.Ledger.Limit(flow.Elastic)/2/formatterBytes)
-	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics)}
+	s := &server{Config: config, open: open, metrics: newMetrics(config.Metrics), jobs: newJobMetrics(config.Metrics)}
 	s.formatters = make(chan struct{}, formatters)
 	s.histories = semaphore.NewWeighted(config.Ledger.Limit(flow.Elastic) / historyShare)
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
 		mux.HandleFunc(method+" /api/v1/export/survey", respond.OrError(s.serveSurvey))
+		mux.HandleFunc(method+" /api/v1/export/trailer", respond.OrError(s.serveTrailer))
 		mux.HandleFunc(method+" "+CountPath, respond.OrError(s.serveCount))
 	}
 	mux.HandleFunc("POST /api/v1/export/stripe", respond.OrError(s.serveStripe))
+	mux.HandleFunc("POST "+result.JobPath, respond.OrError(s.serveJob))
 	mux.HandleFunc("GET "+RetentionPath, respond.OrError(s.serveRetention))
 }
 

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
@@ -25,14 +27,18 @@ const (
 	firstThin = piece.SampleThin
 	// keysPerPart makes a part's size good to about 5%.
 	keysPerPart = 500
+	// A query's last step stands for all, unless they have no more than surveyedPoints together.
+	surveyedPoints = 4 << 20
 
-	// Of the sampled series, up to weighedSeries are read for their last weighedTime, to learn their sizes.
-	weighedSeries = 4096
-	weighedTime   = 24 * time.Hour
+	// Some of the sampled series are read for their last weighedTime, to learn their sizes. From a cold disk, a series
+	// alone costs many times its share of an export, so they are one in weighedShare of the result, within limits.
+	weighedShare              = 128
+	leastWeighed, mostWeighed = 256, 4096
+	weighedTime               = 24 * time.Hour
 	// pieceBytes is about what a piece takes on the wire beside its chunk, with a key much like the one before.
 	pieceBytes = 24
-	// weighTimeout gives up on that, and cuts by series.
-	weighTimeout = 5 * time.Second
+	// refineTimeout gives up on those sizes, or on a query's other steps.
+	refineTimeout = 5 * time.Second
 )
 
 func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
@@ -59,7 +65,9 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
 	}
 
 	who := query.Client{Address: r.RemoteAddr, Purpose: "survey", Overhead: 3 * sampleBytes}
-	surveyor := surveyor{server: s, who: who, combines: plan != nil && plan.CombinesSeries()}
+	account := flow.NewAccount(s.Ledger.Empty(flow.Pinned))
+	defer account.Close()
+	surveyor := surveyor{server: s, who: who, account: account, combines: plan != nil && plan.CombinesSeries()}
 	s.setHeaders(w, "application/json")
 	return AnswerJSON(w, r, func() (any, error) { return surveyor.survey(r.Context(), req, parts, by) })
 }
@@ -68,6 +76,8 @@ func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
 type surveyor struct {
 	server *server
 	who    query.Client
+	// account holds the final sample, which outlasts its query until the client has read the answer.
+	account *flow.Account
 	// combines says that the result's series are known only once its query has read all shards.
 	combines bool
 }
@@ -88,6 +98,7 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 	if req.Query == "" {
 		req.Step, req.Agg = 0, ""
 	}
+	req.LastStepOnly = req.Query != ""
 	if req.AllowPartial { // then the other shards will do as a sample
 		req.ShardWait = min(req.ShardWait, time.Second)
 	}
@@ -99,15 +110,22 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 			return result.Survey{}, err
 		}
 		whole := thin == 1 && shards == len(all)
+		exact := whole && !req.LastStepOnly
+		if whole && !exact {
+			sample, exact = s.sampleAllSteps(ctx, req, sample)
+		}
 		if whole || sample.seen >= wanted/2 {
-			if by != result.BySeries && parts > 1 && req.Query == "" { // a query's series have the same steps
-				s.weigh(ctx, req, sample, by)
+			if err := s.account.Require(sample.answerBytes()); err != nil {
+				return result.Survey{}, err
 			}
 			found := int64(sample.seen) * int64(thin)
+			total := found * int64(len(all)) / int64(max(shards-sample.gaps, 1))
+			if by != result.BySeries && parts > 1 && req.Query == "" { // a query's series have the same steps
+				s.weigh(ctx, req, sample, by, total)
+			}
 			return result.Survey{
 				Cluster: cluster.Cluster, Shards: req.Shards, SeriesOnShards: found, Borders: sample.borders(parts),
-				Exact:  whole && sample.gaps == 0,
-				Series: found * int64(len(all)) / int64(max(shards-sample.gaps, 1)),
+				Exact: exact && sample.gaps == 0, Series: total,
 			}, nil
 		}
 		// The sample grows first by thinning less, which costs no further scans, and only then by more shards.
@@ -117,6 +135,22 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 			thin -= thin % firstThin
 		}
 	}
+}
+
+// sampleAllSteps improves on the sample of a query's last step, which lacks the series that ended earlier,
+// if that looks cheap and proves to be. What a query that combines series reads cannot be told from its result.
+func (s surveyor) sampleAllSteps(ctx context.Context, req stream.Request, last *keySample) (_ *keySample, ok bool) {
+	if last.seen > 0 && (s.combines || (req.End-req.Start)/req.Step > surveyedPoints/int64(last.seen)) {
+		return last, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, refineTimeout)
+	defer cancel()
+	req.LastStepOnly = false
+	all, err := s.sampleKeys(ctx, req)
+	if err != nil {
+		return last, false
+	}
+	return all, true
 }
 
 // spread picks n of shards, evenly, so that they sit under different servers.
@@ -131,26 +165,29 @@ func spread(shards []int, n int) []int {
 func (s surveyor) sampleKeys(ctx context.Context, req stream.Request) (*keySample, error) {
 	if req.Query == "" {
 		req.Content = stream.Keys
-	} else {
-		req.Start = req.End - (req.End-req.Start)%req.Step // the last step stands for all
 	}
 	sample := &keySample{stride: 1}
+	var last series.Key
 	return sample, s.read(ctx, req, func(record stream.Record) {
 		switch record.Kind() {
 		case stream.Name, stream.Piece:
-			sample.add(record.Key())
+			if !bytes.Equal(record.Key(), last) {
+				sample.add(record.Key())
+				last = append(last[:0], record.Key()...)
+			}
 		case stream.Gap:
 			sample.gaps++
 		}
 	})
 }
 
-// weigh reads some of the series that req has sampled, and gives the sample their sizes.
+// weigh reads some of the series that req has sampled from so many, and gives the sample their sizes.
 // Any borders give the same export, so a failure only leaves the sample as it is.
-func (s surveyor) weigh(ctx context.Context, req stream.Request, sample *keySample, by result.Measure) {
-	ctx, cancel := context.WithTimeout(ctx, weighTimeout)
+func (s surveyor) weigh(ctx context.Context, req stream.Request, sample *keySample, by result.Measure, total int64) {
+	ctx, cancel := context.WithTimeout(ctx, refineTimeout)
 	defer cancel()
-	req.Thin *= sample.seen/weighedSeries + 1
+	days := max((float64(req.End)-float64(req.Start))/float64(weighedTime.Milliseconds()), 1)
+	req.Thin *= sample.seen/int(min(max(float64(total)*days/weighedShare, leastWeighed), mostWeighed)) + 1
 	if req.End-req.Start > 2*weighedTime.Milliseconds() {
 		recent := req
 		recent.End = max(req.Start, min(req.End, time.Now().UnixMilli()))
@@ -170,7 +207,7 @@ func (s surveyor) weights(ctx context.Context, req stream.Request, keys []series
 		}
 		weight := len(record.Chunk()) + pieceBytes
 		if by == result.ByWork {
-			weight += record.Summary().Count
+			weight += record.Summary().Count / 2
 		}
 		scale.add(record.Key(), weight)
 	})
@@ -181,7 +218,9 @@ func (s surveyor) weights(ctx context.Context, req stream.Request, keys []series
 }
 
 func (s surveyor) read(ctx context.Context, req stream.Request, visit func(stream.Record)) error {
-	source, err := s.server.open(ctx, req, s.who)
+	who := s.who
+	who.Task = req.Query == "" && len(req.Shards) <= firstShards // a whole job waits for these few
+	source, err := s.server.open(ctx, req, who)
 	if err != nil {
 		return err
 	}

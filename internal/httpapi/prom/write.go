@@ -111,6 +111,9 @@ func (s *server) receive(w http.ResponseWriter, r *http.Request, endpoint string
 // writeStatus gives 503 to all that may work the next time. Prometheus drops its
 // samples on any 4xx, and by default even on 429.
 func writeStatus(err error) int {
+	if errors.Is(err, write.ErrWithdrawn) {
+		return statusOf(err)
+	}
 	switch status := statusOf(err); status {
 	case http.StatusOK:
 		return http.StatusNoContent
@@ -138,7 +141,7 @@ func (s *server) write(reader *bodyReader, save saveFunc, tally *receipt) error 
 	switch err := saveAll(ctx, save, source, tally); {
 	case err == nil:
 		return tally.err()
-	case fault.Is(err, fault.MemoryBudget):
+	case fault.Is(err, fault.MemoryBudget), errors.Is(err, write.ErrWithdrawn):
 		return err
 	default: // whatever its code, the sender must not drop the samples
 		return fault.New(fault.Unavailable, "%v", err)

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -27,6 +28,7 @@ const (
 type Network interface {
 	Handle(method string, h transport.CallHandler)
 	Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error)
+	LinkedRoots() []*topology.Node
 }
 
 // Config describes a Service.
@@ -68,29 +70,36 @@ func New(cfg Config) *Service {
 type question struct {
 	// Below asks about the node's descendants instead of the node.
 	Below bool `json:"below,omitempty"`
-	// Cancel is the id of a query to end. Only query servers are asked then.
+	// Cancel is the id of a query to end.
 	Cancel string `json:"cancel,omitempty"`
+	// Roots names those in the topology of the server that began the gathering.
+	Roots []string `json:"roots,omitempty"`
+	// Limit, if set, replaces answerLimit for a node's report on itself.
+	Limit time.Duration `json:"limit_ns,omitempty"`
 }
+
+func (q question) limit() time.Duration { return cmp.Or(q.Limit, answerLimit) }
 
 // Gather returns the state of the whole cluster.
 func (s *Service) Gather(ctx context.Context) *Cluster {
-	t := s.cfg.Topology
-	return summarise(t, s.cfg.Self, s.gather(ctx, t.Tier(t.Height()), ""))
+	reports, added := s.gatherAll(ctx, question{})
+	return summarise(s.cfg.Topology, added, s.cfg.Self, reports)
 }
 
 // Cancel ends a query on whichever server runs it, and returns that server's name.
 func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
-	t, silent := s.cfg.Topology, 0
 	if s.cfg.Cancel(id) {
 		// The others are told too, as the query's client may ask any of them for the rest.
-		go s.gather(context.WithoutCancel(ctx), t.Tier(t.Height()), id)
+		go s.gatherAll(context.WithoutCancel(ctx), question{Cancel: id})
 		return s.cfg.Self.Name, nil
 	}
-	for _, r := range s.gather(ctx, t.Tier(t.Height()), id) {
+	reports, _ := s.gatherAll(ctx, question{Cancel: id})
+	silent := 0
+	for _, r := range reports {
 		if r.Cancelled {
 			return r.Node.Name, nil
 		}
-		if r.Node.State == Unreachable {
+		if r.Node.State == Unreachable && r.Node.Role != topology.Storage {
 			silent++
 		}
 	}
@@ -101,31 +110,65 @@ func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
 	return "", err
 }
 
-// gather returns the reports of nodes and all their descendants.
-func (s *Service) gather(ctx context.Context, nodes []*topology.Node, cancel string) []Report {
+// gatherAll asks the nodes of this server's topology, and then the roots that were added after it started.
+// A root that runs a query has a link to one of the former, which reports it.
+func (s *Service) gatherAll(ctx context.Context, q question) (reports []Report, added []*topology.Node) {
+	roots := s.cfg.Topology.Tier(s.cfg.Topology.Height())
+	for _, root := range roots {
+		q.Roots = append(q.Roots, root.Name)
+	}
+	reports = s.gather(ctx, roots, q)
+	for _, r := range reports {
+		added = append(added, r.AddedRoots...)
+	}
+	added = distinct(added)
+	return append(reports, askEach(added, func(root *topology.Node) []Report {
+		own, _ := s.askAboutItself(ctx, root, question{Cancel: q.Cancel})
+		return own
+	})...), added
+}
+
+// distinct sorts nodes by name, and keeps one of each.
+func distinct(nodes []*topology.Node) []*topology.Node {
+	slices.SortFunc(nodes, func(a, b *topology.Node) int { return strings.Compare(a.Name, b.Name) })
+	return slices.CompactFunc(nodes, func(a, b *topology.Node) bool { return a.Name == b.Name })
+}
+
+// askEach asks all nodes at once.
+func askEach(nodes []*topology.Node, ask func(*topology.Node) []Report) []Report {
 	reports := make([][]Report, len(nodes))
 	var group sync.WaitGroup
 	for i, n := range nodes {
-		if cancel == "" || n.Role != topology.Storage {
-			group.Go(func() { reports[i] = s.gatherTree(ctx, n, cancel) })
-		}
+		group.Go(func() { reports[i] = ask(n) })
 	}
 	group.Wait()
 	return slices.Concat(reports...)
 }
 
-func (s *Service) gatherTree(ctx context.Context, n *topology.Node, cancel string) []Report {
-	own, err := s.ask(ctx, n, question{Cancel: cancel}, answerLimit)
+// gather returns the reports of nodes and all their descendants.
+func (s *Service) gather(ctx context.Context, nodes []*topology.Node, q question) []Report {
+	return askEach(nodes, func(n *topology.Node) []Report {
+		own, answered := s.askAboutItself(ctx, n, q)
+		if answered && n.Role != topology.Storage {
+			down := q
+			down.Below = true
+			if below, err := s.ask(ctx, n, down, time.Duration(n.Tier+1)*answerLimit); err == nil {
+				return append(own, below...)
+			}
+		}
+		return append(own, s.gather(ctx, children(s.cfg.Topology, n), q)...)
+	})
+}
+
+// askAboutItself returns a node's report, or else one that says why there is none.
+func (s *Service) askAboutItself(ctx context.Context, n *topology.Node, q question) (_ []Report, answered bool) {
+	q.Below = false
+	own, err := s.ask(ctx, n, q, q.limit())
 	if err != nil {
 		reason := strings.TrimPrefix(fault.From(err).Message, string(Unreachable)+": ")
-		own = []Report{{Node: Node{Name: n.Name, State: Unreachable, Reason: reason}}}
-	} else if n.Role != topology.Storage {
-		below, err := s.ask(ctx, n, question{Below: true, Cancel: cancel}, time.Duration(n.Tier+1)*answerLimit)
-		if err == nil {
-			return append(own, below...)
-		}
+		own = []Report{{Node: Node{Name: n.Name, Role: n.Role, State: Unreachable, Reason: reason}}}
 	}
-	return append(own, s.gather(ctx, children(s.cfg.Topology, n), cancel)...)
+	return own, err == nil
 }
 
 func (s *Service) ask(ctx context.Context, n *topology.Node, q question, limit time.Duration) ([]Report, error) {
@@ -152,13 +195,25 @@ func (s *Service) ask(ctx context.Context, n *topology.Node, q question, limit t
 
 func (s *Service) answer(ctx context.Context, q question) []Report {
 	if q.Below {
-		return s.gather(ctx, children(s.cfg.Topology, s.cfg.Self), q.Cancel)
+		return s.gather(ctx, children(s.cfg.Topology, s.cfg.Self), q)
 	}
-	if q.Cancel != "" {
-		return []Report{{Node: Node{Name: s.cfg.Self.Name}, Cancelled: s.cfg.Cancel != nil && s.cfg.Cancel(q.Cancel)}}
+	var r Report
+	if q.Cancel == "" {
+		r = s.report()
+	} else {
+		r.Cancelled = s.cfg.Cancel != nil && s.cfg.Cancel(q.Cancel)
 	}
-	r := s.cfg.Report()
 	r.Node.Name = s.cfg.Self.Name
+	if len(q.Roots) > 0 {
+		isKnown := func(root *topology.Node) bool { return slices.Contains(q.Roots, root.Name) }
+		r.AddedRoots = distinct(slices.DeleteFunc(s.cfg.Network.LinkedRoots(), isKnown))
+	}
+	return []Report{r}
+}
+
+// report returns this node's state, cut to a size that can travel.
+func (s *Service) report() Report {
+	r := s.cfg.Report()
 	slices.SortStableFunc(r.Queries, oldestFirst)
 	r.MoreQueries = max(0, len(r.Queries)-maxQueries)
 	r.Queries = r.Queries[:len(r.Queries)-r.MoreQueries]
@@ -170,7 +225,7 @@ func (s *Service) answer(ctx context.Context, q question) []Report {
 	for i := range r.Suspects {
 		r.Suspects[i].By = s.cfg.Self.Name
 	}
-	return []Report{r}
+	return r
 }
 
 // clip cuts text after the given number of characters.

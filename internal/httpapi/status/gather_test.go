@@ -34,6 +34,8 @@ type fakeNetwork struct {
 
 func (n fakeNetwork) Handle(_ string, h transport.CallHandler) { n.handlers[n.self.Name] = h }
 
+func (n fakeNetwork) LinkedRoots() []*topology.Node { return nil }
+
 func (n fakeNetwork) Call(ctx context.Context, to *topology.Node, _ string, request []byte) ([]byte, error) {
 	n.mu.Lock()
 	n.peers[n.self.Name][to.Name] = true

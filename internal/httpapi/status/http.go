@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
@@ -34,6 +35,7 @@ type Cancelled struct {
 // Register adds the page and its API to a query server's routes.
 func (s *Service) Register(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+Path, s.serveStatus)
+	mux.HandleFunc("GET "+result.LineagePath, s.serveLineage)
 	mux.HandleFunc("POST "+CancelPath, s.serveCancel)
 	mux.HandleFunc("GET "+AssetsPath+"{file}",
 		func(w http.ResponseWriter, r *http.Request) { servePage(w, r, r.PathValue("file")) })
@@ -51,14 +53,24 @@ func servePage(w http.ResponseWriter, r *http.Request, file string) {
 }
 
 func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
+	s.serveGathered(w, r, func() any {
+		if r.URL.Query().Get(CheckParameter) == "true" {
+			return s.check(r.Context())
+		}
+		return s.Gather(r.Context())
+	})
+}
+
+func (s *Service) serveLineage(w http.ResponseWriter, r *http.Request) {
+	s.serveGathered(w, r, func() any { return s.Lineage(r.Context()) })
+}
+
+// serveGathered answers with what gather returns, once it is this request's turn.
+func (s *Service) serveGathered(w http.ResponseWriter, r *http.Request, gather func() any) {
 	select {
 	case s.gathering <- struct{}{}:
 		defer func() { <-s.gathering }()
-		if r.URL.Query().Get(CheckParameter) == "true" {
-			writeJSON(w, s.check(r.Context()))
-		} else {
-			writeJSON(w, s.Gather(r.Context()))
-		}
+		writeJSON(w, gather())
 	case <-time.After(sendLimit):
 		respond.Error(w, fault.New(fault.MemoryBudget, "too many clients ask for the status at once; retry later"))
 	case <-r.Context().Done():

@@ -51,6 +51,8 @@ type Disk struct {
 	SizeBytes       int64      `json:"size_bytes"`
 	// Version is that of the shard's log and files. It rises once all three replicas run a newer release.
 	Version uint64 `json:"version,omitempty"`
+	// Lineage is when it last had `sluice init` or took an override, in milliseconds, if it knows.
+	Lineage int64 `json:"lineage_ms,omitempty"`
 	// Checked is when the scrub last read all of the store, if it has since the node started.
 	Checked *time.Time `json:"checked,omitempty"`
 }
@@ -90,6 +92,8 @@ type Report struct {
 	MoreQueries int `json:"more_queries,omitempty"`
 	// Cancelled says that the node ran the query that it was asked to cancel.
 	Cancelled bool `json:"cancelled,omitempty"`
+	// AddedRoots have a link to the node, and are not among those that the question names.
+	AddedRoots []*topology.Node `json:"added_roots,omitempty"`
 }
 
 // A Shard is a shard that lacks at least one of its replicas.
@@ -116,8 +120,8 @@ type Cluster struct {
 	Nodes       []Node    `json:"nodes"`
 }
 
-// summarise joins the reports, in the topology's order.
-func summarise(t *topology.Topology, server *topology.Node, reports []Report) *Cluster {
+// summarise joins the reports, in the topology's order. The added roots come last.
+func summarise(t *topology.Topology, added []*topology.Node, server *topology.Node, reports []Report) *Cluster {
 	c := &Cluster{
 		Cluster: t.Cluster, Server: server.Name, Time: time.Now(), Shards: t.Shards, ShardBy: t.ShardBy,
 		Degraded: []Shard{}, Suspects: []Suspect{}, Queries: []Query{},
@@ -132,7 +136,8 @@ func summarise(t *topology.Topology, server *topology.Node, reports []Report) *C
 	slices.SortStableFunc(c.Queries, oldestFirst)
 	slices.SortStableFunc(c.Suspects, func(a, b Suspect) int { return cmp.Compare(a.Node, b.Node) })
 
-	for _, n := range t.Nodes {
+	nodes := slices.Concat(t.Nodes, added)
+	for _, n := range nodes {
 		node := byName[n.Name]
 		node.Name, node.Role, node.BudgetBytes = n.Name, n.Role, n.Memory
 		node.State = cmp.Or(node.State, Unreachable)
@@ -148,7 +153,7 @@ func summarise(t *topology.Topology, server *topology.Node, reports []Report) *C
 			byName[child.Name] = node
 		}
 	}
-	for _, n := range t.Nodes {
+	for _, n := range nodes {
 		c.Nodes = append(c.Nodes, byName[n.Name])
 	}
 

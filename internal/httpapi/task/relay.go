@@ -7,11 +7,13 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
@@ -52,9 +54,9 @@ func Register(mux *http.ServeMux, config Config) {
 	for method, handle := range s.calls {
 		config.Network.Handle(method, handle)
 	}
-	mux.HandleFunc("POST "+task.WorkersPath, s.serve(s.findWorkers))
+	mux.HandleFunc("POST "+task.WorkersPath, s.serve(native.HeartbeatInterval, s.findWorkers))
 	for path, method := range map[string]string{task.RunPath: runCall, task.PollPath: pollCall} {
-		mux.HandleFunc("POST "+path, s.serve(func(ctx context.Context, worker string, message []byte) ([]byte, error) {
+		mux.HandleFunc("POST "+path, s.serve(task.HeartbeatInterval, func(ctx context.Context, worker string, message []byte) ([]byte, error) {
 			to := s.Topology.Node(worker)
 			if to == nil || to.Role == topology.Storage {
 				return nil, fault.New(fault.Unavailable, "%s knows no query server %.100q", s.Self.Name, worker)
@@ -65,7 +67,9 @@ func Register(mux *http.ServeMux, config Config) {
 }
 
 // serve returns the handler of a path whose answer comes from ask.
-func (s *server) serve(ask func(ctx context.Context, worker string, message []byte) ([]byte, error)) http.HandlerFunc {
+func (s *server) serve(heartbeats time.Duration,
+	ask func(ctx context.Context, worker string, message []byte) ([]byte, error),
+) http.HandlerFunc {
 	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
 		form, err := params.Read(w, r, s.Ledger)
 		if err != nil {
@@ -80,7 +84,7 @@ func (s *server) serve(ask func(ctx context.Context, worker string, message []by
 			return err
 		}
 		defer memory.Release()
-		return export.AnswerJSON(w, r, func() (any, error) {
+		return export.AnswerJSONEvery(heartbeats, w, r, func() (any, error) {
 			answer, err := ask(r.Context(), form.Get(task.ServerField), []byte(form.Get(task.MessageField)))
 			return json.RawMessage(answer), err
 		})

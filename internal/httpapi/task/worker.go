@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,18 +19,13 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
-	"kestrelgrid.example/sluice/internal/transfer/export"
+	"kestrelgrid.example/sluice/internal/transfer/worker"
 )
-
-// bytesPerChild is the memory that a server should have for each shard or leaf that it reads itself.
-// Beside the windows, that is for links and sockets, which the ledger does not count.
-const bytesPerChild = 1 << 20
 
 type server struct {
 	Config
-	worker *export.Worker
+	worker *worker.Worker
 	calls  map[string]transport.CallHandler
 	tasks  *prometheus.CounterVec
 	bytes  prometheus.Counter
@@ -37,13 +33,13 @@ type server struct {
 
 func newServer(config Config) *server {
 	s := &server{Config: config}
-	s.worker = &export.Worker{
+	s.worker = &worker.Worker{
 		ExportTo: config.Topology.ExportTo, Ledger: config.Ledger, Cores: runtime.GOMAXPROCS(0),
 		Transport: sync.OnceValues(func() (http.RoundTripper, error) {
 			if config.Store != nil {
 				return config.Store, nil
 			}
-			return s3.NewTransport(export.SocketBytes(config.Ledger))
+			return s3.NewTransport(worker.SocketBytes(config.Ledger))
 		}),
 	}
 	s.calls = map[string]transport.CallHandler{
@@ -123,26 +119,13 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	}
 	who := query.Client{
 		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
-		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Tier: s.tierFor(plan),
+		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, Excess: new(atomic.Int64),
 	}
-	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64) (export.Source, error) {
+	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64) (worker.Source, error) {
 		who.Overhead = taskBytes + form.Bytes()
 		defer form.Release()
 		return s.Open(ctx, req, who)
 	})
-	outcome.Warnings = plan.ExportWarnings()
+	outcome.Warnings, outcome.Excess = plan.ExportWarnings(), who.Excess.Load()
 	return outcome, err
-}
-
-// tierFor returns the lowest tier that this server has the memory to play, since each hop costs a copy and a cipher.
-// But the leaves stay in for a query that computes, and the whole tree for one that has only this task.
-func (s *server) tierFor(plan *promql.Plan) int {
-	t, children := s.Topology, int(s.Self.Memory/bytesPerChild)
-	switch {
-	case plan == nil && t.Shards <= children:
-		return 1
-	case (plan == nil || !plan.CombinesSeries()) && len(t.Tier(1)) <= children:
-		return 2
-	}
-	return t.Height()
 }

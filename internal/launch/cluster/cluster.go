@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/lineage"
 	"kestrelgrid.example/sluice/internal/storage/replica"
 )
 
@@ -118,7 +119,11 @@ func FormatDisks(ctx context.Context, t *topology.Topology, nodes []*topology.No
 		if n.Role != topology.Storage {
 			return nil
 		}
-		if err := replica.Init(t, n); err != nil {
+		err := replica.Init(t, n)
+		if err == nil {
+			err = lineage.In(n.DataDir).Begin()
+		}
+		if err != nil {
 			return fmt.Errorf("formatting the disk of %s: %w", n.Name, err)
 		}
 		return nil

@@ -33,7 +33,7 @@ func scheduleFor(role topology.Role, nodes, cores int) schedule {
 	case role == topology.Root:
 		return schedule{}
 	case crowded && role == topology.Mid:
-		return schedule{procs: leastProcs, slack: time.Millisecond}
+		return schedule{procs: 2 * leastProcs, slack: time.Millisecond}
 	case crowded:
 		return schedule{procs: 1, slack: time.Millisecond}
 	default:

@@ -40,7 +40,7 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	l.outbox.put(message{header: h, prefix: method, payload: request})
 	select {
 	case r := <-c:
-		if r.err != nil && !l.connected.Load() {
+		if r.err != nil && l.connected.Err() == nil {
 			return nil, unsentError{r.err}
 		}
 		return r.payload, r.err
@@ -60,17 +60,6 @@ func (e unsentError) Unwrap() error { return e.error }
 func IsUnsent(err error) bool {
 	_, unsent := errors.AsType[unsentError](err)
 	return unsent
-}
-
-// A refusedError is the failure of a link at whose address nothing listens.
-type refusedError struct{ error }
-
-func (e refusedError) Unwrap() error { return e.error }
-
-// IsRefused reports whether a call failed because nothing listens at its peer's address.
-func IsRefused(err error) bool {
-	_, refused := errors.AsType[refusedError](err)
-	return refused
 }
 
 func tooLarge(what string, payload []byte) error {

@@ -32,7 +32,10 @@ const (
 // A release that makes one still speaks the version before, so that nodes can be upgraded one by one.
 type versionRange struct{ Oldest, Newest uint32 }
 
-var supported = versionRange{Oldest: 2, Newest: 2}
+// version3 adds kindEndWithExcess and kindPacked.
+const version3 = 3
+
+var supported = versionRange{Oldest: 2, Newest: version3}
 
 // agree returns the version of a link between two releases, or 0 if they have none in common.
 func (r versionRange) agree(other versionRange) uint32 {
@@ -54,6 +57,8 @@ type hello struct {
 	Join  bool
 	// Calls says that the link is for calls, and not for streams.
 	Calls bool
+	// Root is the dialler, if that is a root.
+	Root *topology.Node `json:",omitempty"`
 }
 
 type identity struct {
@@ -91,6 +96,7 @@ func (l *link) dial(join bool) (net.Conn, error) {
 	began := time.Now()
 	greeting, _ := json.Marshal(hello{ // plain fields always marshal
 		From: n.cfg.Self.Name, Versions: supported, To: n.identify(l.peer), Token: l.token, Join: join, Calls: l.calls,
+		Root: n.introduction(),
 	})
 	var refusal []byte
 	if err = writeHello(conn, 0, greeting); err == nil {
@@ -215,7 +221,11 @@ func (n *Network) admit(h hello) (*link, error) {
 	if peer == nil { // a query server that was added after this node started
 		peer = &topology.Node{Name: h.From}
 	}
-	l = newLink(n, peer, h.Token, func() { delete(n.accepted, h.Token) })
+	l = newLink(n, peer, h.Token, func() {
+		delete(n.accepted, h.Token)
+		delete(n.roots, h.Token)
+	})
+	l.version = supported.agree(h.Versions)
 	if h.Calls && len(n.accepted) >= n.keptLinks() {
 		if err := l.rent(); err != nil {
 			return nil, err
@@ -223,6 +233,9 @@ func (n *Network) admit(h hello) (*link, error) {
 		l.send(kindRented, 0, 0, 0)
 	}
 	n.accepted[h.Token] = l
+	if h.Root != nil {
+		n.roots[h.Token] = h.Root
+	}
 	return l, nil
 }
 

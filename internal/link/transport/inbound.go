@@ -1,13 +1,18 @@
 package transport
 
 import (
+	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/inflight"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -25,8 +30,12 @@ type Inbound struct {
 	id    uint64
 	ready chan struct{}
 	ended chan struct{}
+	// limited is set from the first large grant on. Its lock comes before mu.
+	limited atomic.Pointer[inflight.Stream]
 
 	mu      sync.Mutex
+	request []byte
+	opened  bool // request has been sent
 	credit  int
 	frames  []Frame // by number; connections may deliver them out of order
 	next    uint32
@@ -34,23 +43,27 @@ type Inbound struct {
 	outcome error  // io.EOF, or what went wrong
 	endedAt time.Time
 	sparse  time.Duration
+	excess  int64
 	closed  bool
+	linkErr error
 
 	needFrame uint32
 	needBytes int
 	probedAt  time.Time // zero unless a probe is unanswered
-	heardThen uint64    // the link's count at probedAt
-	waitsFor  string
-	work      uint32
+	// heardThen and receivedThen are the link's counts at probedAt.
+	heardThen, receivedThen uint64
+	sampling                bool // that probe is the limiter's
+	waitsFor                string
+	work                    uint32
 }
 
-// Open asks a node for a stream. The request carries the first credit.
+// Open asks a node for a stream. The request carries the first credit, and waits with that if it is large.
 func (n *Network) Open(to *topology.Node, request []byte, first flow.Grant) *Inbound {
 	l := n.linkTo(to, false)
-	in := &Inbound{link: l, id: l.newID(), credit: first.Bytes}
+	in := &Inbound{link: l, id: l.newID(), request: request}
 	in.ready, in.ended = make(chan struct{}, 1), make(chan struct{})
 	l.add(in.id, in)
-	l.outbox.put(message{header: grantHeader(kindOpen, in.id, first), payload: request})
+	in.Grant(first)
 	return in
 }
 
@@ -85,76 +98,18 @@ func (in *Inbound) Need() (bytes int) {
 	return bytes
 }
 
-// The range of delays for which a grant is held back.
-const (
-	minLeeway = 5 * time.Millisecond
-	maxLeeway = 100 * time.Millisecond
-)
-
-// Grant sends credit. Slow streams on one link send theirs together, so that the
-// peer wakes once for them all, and answers with one write.
-func (in *Inbound) Grant(g flow.Grant) {
-	in.mu.Lock()
-	in.credit += g.Bytes
-	over := in.outcome != nil
-	in.mu.Unlock()
-	m := message{header: grantHeader(kindCredit, in.id, g)}
-	switch {
-	case over:
-	case g.Leeway >= minLeeway && in.link.isShared():
-		in.link.outbox.putWithin(m, min(g.Leeway, maxLeeway))
-	default:
-		in.link.outbox.put(m)
-	}
-}
-
-// Probe asks the sender what it is waiting for, unless the last probe is unanswered.
-func (in *Inbound) Probe() {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.probedAt.IsZero() {
-		in.probedAt, in.heardThen = time.Now(), in.link.heard.Load()
-		in.link.send(kindProbe, in.id, 0, 0)
-	}
-}
-
-// Liveness is what is known about the sender of a stream that is quiet.
-type Liveness struct {
-	// Heard counts all messages from that node. It stands still if the node does.
-	Heard uint64
-	// Unanswered is how long ago a probe or a handshake began, if nothing has been heard since.
-	Unanswered time.Duration
-	// RoundTrip is the shortest one seen, or zero until the node has been reached.
-	RoundTrip time.Duration
-	// Work changes while the sender, or the node that it waits for, works with nothing to send.
-	Work uint32
-	// WaitsFor is the descendant that the sender last said it was waiting for.
-	WaitsFor string
-	// EndedAt is when the stream ended or broke, if it has.
-	EndedAt time.Time
-}
-
-// Liveness returns the sender's signs of life.
-func (in *Inbound) Liveness() Liveness {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	p := Liveness{
-		Heard: in.link.heard.Load(), RoundTrip: time.Duration(in.link.roundTrip.Load()),
-		Work: in.work, WaitsFor: in.waitsFor, EndedAt: in.endedAt,
-	}
-	if p.RoundTrip == 0 {
-		p.Unanswered = time.Since(in.link.began)
-	} else if !in.probedAt.IsZero() && p.Heard == in.heardThen {
-		p.Unanswered = time.Since(in.probedAt)
-	}
-	return p
-}
-
 // Sparse returns what the sender gave to Outbound.Sparse, once the stream has ended.
 func (in *Inbound) Sparse() time.Duration {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	return in.sparse
+}
+
+// Excess returns what the sender gave to Outbound.Excess, once the stream has ended.
+func (in *Inbound) Excess() int64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.excess
 }
 
 // LinkBytes counts the bytes that have come over the stream's link, for any stream.
@@ -163,12 +118,16 @@ func (in *Inbound) LinkBytes() uint64 { return in.link.received.Load() }
 // Close drops the stream and its frames. The channel closes once the sender
 // has let go of it too, or the link has broken.
 func (in *Inbound) Close() <-chan struct{} {
+	in.leaveLimiter()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, f := range in.frames {
 		f.Release()
 	}
 	in.frames, in.closed = nil, true
+	if !in.opened { // the sender has never heard of it
+		in.end(context.Canceled)
+	}
 	if in.outcome == nil {
 		in.link.send(kindCancel, in.id, 0, 0)
 	} else {
@@ -178,12 +137,25 @@ func (in *Inbound) Close() <-chan struct{} {
 }
 
 func (in *Inbound) receive(h header, r *reader) error {
-	if h.kind == kindData {
+	if h.kind.isFrame() {
 		return in.receiveFrame(h, r)
 	}
 	payload, err := r.payload(h)
 	if err != nil {
 		return err
+	}
+	var excess uint64
+	if h.kind == kindEndWithExcess {
+		excess, _ = binary.Uvarint(payload) // it only decides on a warning
+		h.kind, payload = kindEnd, nil
+	}
+	switch h.kind {
+	case kindStatus:
+		in.receiveStatus(h, payload)
+		return nil
+	case kindEnd:
+		in.leaveLimiter()
+	default:
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -192,7 +164,7 @@ func (in *Inbound) receive(h header, r *reader) error {
 		if in.outcome != nil { // another connection has broken the link, and may have taken frames with it
 			return nil
 		}
-		in.last, in.sparse = h.a, time.Duration(h.b)*time.Second
+		in.last, in.sparse, in.excess = h.a, time.Duration(h.b)*time.Second, int64(excess)
 		if len(payload) == 0 {
 			in.end(io.EOF)
 		} else {
@@ -207,22 +179,26 @@ func (in *Inbound) receive(h header, r *reader) error {
 		}
 		in.needFrame, in.needBytes = h.a, int(h.b)
 		flow.Signal(in.ready)
-	case kindStatus:
-		if !in.probedAt.IsZero() {
-			in.link.observeRoundTrip(time.Since(in.probedAt))
-		}
-		in.probedAt, in.work, in.waitsFor = time.Time{}, h.a, string(payload)
 	default:
 		return unexpected(h)
 	}
 	return nil
 }
 
-var errOverdrawn = errors.New("the peer sent a frame without credit")
+var (
+	errOverdrawn  = errors.New("the peer sent a frame without credit")
+	errBadPacking = errors.New("a packed frame does not unpack to its size")
+)
 
 func (in *Inbound) receiveFrame(h header, r *reader) error {
+	size, starved := h.length, time.Duration(h.b)*time.Microsecond
+	if h.kind == kindPacked {
+		if size, starved = int(h.b), 0; size < h.length || size > flow.MaxBuffer {
+			return errBadPacking
+		}
+	}
 	in.mu.Lock()
-	in.credit -= flow.BufferSize(h.length)
+	in.credit -= flow.BufferSize(size)
 	overdrawn, closed := in.credit < 0, in.closed
 	in.mu.Unlock()
 	switch {
@@ -231,9 +207,16 @@ func (in *Inbound) receiveFrame(h header, r *reader) error {
 	case closed:
 		return r.skip(h)
 	}
-	frame := Frame{flow.NewBuffer(h.length), time.Duration(h.b) * time.Microsecond, h.a}
-	frame.Bytes = frame.Bytes[:h.length]
-	err := r.fill(h, frame.Bytes)
+	frame := Frame{Buffer: flow.NewBuffer(size), Starved: starved, number: h.a}
+	frame.Bytes = frame.Bytes[:size]
+	payload := frame.Bytes[size-h.length:]
+	err := r.fill(h, payload)
+	if err == nil && h.kind == kindPacked && !stream.Unpack(frame.Bytes, payload) {
+		err = errBadPacking
+	}
+	if limited := in.limited.Load(); limited != nil {
+		limited.Arrived(cap(frame.Bytes))
+	}
 
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -251,12 +234,13 @@ func (in *Inbound) receiveFrame(h header, r *reader) error {
 }
 
 func (in *Inbound) broken(err error) {
+	in.leaveLimiter()
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.outcome != nil && in.next+uint32(len(in.frames)) == in.last {
 		return // everything had arrived
 	}
-	in.last = 0
+	in.last, in.linkErr = 0, err
 	in.end(err)
 }
 

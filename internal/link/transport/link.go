@@ -8,7 +8,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -33,12 +32,16 @@ type link struct {
 	network *Network
 	peer    *topology.Node
 	token   string
+	version uint32            // as agreed, on the listening side
 	calls   bool              // it was dialled from here, for calls
 	memory  *flow.Reservation // nil unless this side rents it
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	outbox  *outbox
 	began   time.Time
+	// connected ends once a dial from here has succeeded.
+	connected    context.Context
+	setConnected context.CancelFunc
 
 	// These belong to the network's lock.
 	forget  func() // removes the link from its network
@@ -49,7 +52,6 @@ type link struct {
 	received  atomic.Uint64 // bytes received
 	roundTrip atomic.Int64  // the shortest seen
 	near      atomic.Bool   // its path is short
-	connected atomic.Bool   // it was dialled from here, and that succeeded
 
 	mu        sync.Mutex
 	exchanges map[uint64]exchange
@@ -62,6 +64,7 @@ func newLink(n *Network, peer *topology.Node, token string, forget func()) *link
 	l := &link{network: n, peer: peer, token: token, forget: forget, began: time.Now()}
 	l.outbox, l.exchanges = newOutbox(), make(map[uint64]exchange)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	l.connected, l.setConnected = context.WithCancel(context.Background())
 	return l
 }
 
@@ -71,7 +74,7 @@ func (l *link) connect() {
 		l.fail(err)
 		return
 	}
-	l.connected.Store(true)
+	l.setConnected()
 	if l.ctx.Err() != nil { // its calls may have been told that they were never sent
 		_ = conn.Close()
 		return
@@ -149,7 +152,7 @@ func (l *link) dispatch(h header, r *reader) error {
 	}
 	l.mu.Lock()
 	e := l.exchanges[h.id]
-	if h.kind == kindData {
+	if h.kind.isFrame() {
 		l.widen(h.length)
 	}
 	l.mu.Unlock()
@@ -201,11 +204,8 @@ func (l *link) remove(id uint64) {
 // failure returns what l's exchanges are told when it breaks.
 func (l *link) failure(cause error) error {
 	err := &fault.Error{Code: fault.Unavailable, Node: l.peer.Name, Message: fmt.Sprintf("unreachable: %v", cause)}
-	switch {
-	case fault.Is(cause, fault.MemoryBudget): // the peer could not rent the link, and is only busy
+	if fault.Is(cause, fault.MemoryBudget) { // the peer could not rent the link, and is only busy
 		err.Code, err.Message = fault.MemoryBudget, cause.Error()
-	case errors.Is(cause, syscall.ECONNREFUSED):
-		return refusedError{err}
 	}
 	return err
 }

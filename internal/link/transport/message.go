@@ -45,10 +45,14 @@ const (
 	kindData   // sequence number, microseconds starved; records
 	kindEnd    // sequence number, seconds as for Outbound.Sparse; an error or nothing
 	kindNeed   // sequence number, size of that frame
-	kindStatus // a count of work done; the node waited for, or nothing
+	kindStatus // a count of work done, milliseconds for which to yield; the node waited for, or nothing
 	kindReply  // 1 if it failed; the reply or the error
 	kindRented
+	kindEndWithExcess // as kindEnd, after no error; the uvarint bytes given to Outbound.Excess
+	kindPacked        // sequence number, size of the records; those, as stream.Pack leaves them
 )
+
+func (k kind) isFrame() bool { return k == kindData || k == kindPacked }
 
 // A header precedes each payload: kind, length, exchange id, two arguments, and
 // the checksum of all that and the payload.
@@ -93,7 +97,7 @@ func (m *message) finish() {
 // nearly all the bytes, so they use XXH3, which is three times as fast. TLS has a stronger check of its own.
 func checksum(k kind, crc uint32, payload []byte, isSecure bool) uint32 {
 	switch {
-	case k != kindData:
+	case !k.isFrame():
 		return crc32.Update(crc, castagnoli, payload)
 	case isSecure:
 		return crc
@@ -137,7 +141,7 @@ func (r *reader) header() (header, error) {
 	}
 	limit := maxControlBytes
 	switch h.kind {
-	case kindData:
+	case kindData, kindPacked:
 		limit = flow.MaxBuffer
 	case kindOpen, kindCall, kindReply:
 		limit = MaxCallBytes + maxControlBytes
@@ -178,13 +182,13 @@ func (r *reader) skip(h header) error {
 		if _, err := io.ReadFull(r.in, part); err != nil {
 			return err
 		}
-		if h.kind == kindData {
+		if h.kind.isFrame() {
 			_, _ = data.Write(part) // a hash takes all
 		} else {
 			crc = crc32.Update(crc, castagnoli, part)
 		}
 	}
-	if h.kind == kindData && !r.isSecure {
+	if h.kind.isFrame() && !r.isSecure {
 		crc ^= uint32(data.Sum64())
 	}
 	if crc != h.crc {

@@ -15,9 +15,12 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -35,12 +38,15 @@ type Config struct {
 
 // A Network is one node's links to all others, which it dials when first needed.
 type Network struct {
-	cfg Config
+	cfg        Config
+	limiter    *inflight.Limiter
+	lastServed atomic.Pointer[func() time.Time]
 
 	mu       sync.Mutex
 	closed   bool
 	dialled  map[route]*link
-	accepted map[string]*link // by token
+	accepted map[string]*link          // by token
+	roots    map[string]*topology.Node // those that have dialled, by token
 	methods  map[string]CallHandler
 	streams  StreamHandler
 	onBreak  func(peer *topology.Node)
@@ -59,8 +65,10 @@ func NewNetwork(cfg Config) *Network {
 	}
 	return &Network{
 		cfg:      cfg,
+		limiter:  inflight.NewLimiter(),
 		dialled:  make(map[route]*link),
 		accepted: make(map[string]*link),
+		roots:    make(map[string]*topology.Node),
 		methods:  make(map[string]CallHandler),
 	}
 }

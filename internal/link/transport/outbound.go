@@ -2,12 +2,15 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A StreamHandler serves one stream, and returns nil only if it sent all of it.
@@ -28,9 +31,11 @@ type Outbound struct {
 	credit   *flow.Credit
 	cancel   context.CancelCauseFunc
 	frames   uint32
+	packs    bool
 	waitsFor atomic.Value // a string
 	work     atomic.Uint32
 	sparse   atomic.Uint32 // seconds
+	excess   atomic.Int64
 }
 
 // Credit returns what may be sent.
@@ -39,6 +44,11 @@ func (out *Outbound) Credit() *flow.Credit { return out.credit }
 // Send queues a frame on which credit has been spent, and releases it once it is written.
 func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}
+	if size := len(frame.Bytes); out.packs {
+		if frame.Bytes = stream.Pack(frame.Bytes); len(frame.Bytes) < size {
+			h.kind, h.b = kindPacked, uint32(size) // a storage node has no input to be starved by
+		}
+	}
 	out.link.outbox.put(message{header: h, payload: frame.Bytes, frame: frame, credit: out.credit})
 	out.frames++
 }
@@ -61,6 +71,9 @@ func (out *Outbound) Sparse(interval time.Duration) {
 	}
 }
 
+// Excess adds to the bytes that storage has read in vain for the stream, which the end message gives to a peer that knows of them.
+func (out *Outbound) Excess(bytes int64) { out.excess.Add(bytes) }
+
 func (out *Outbound) receive(h header, r *reader) error {
 	if _, err := r.payload(h); err != nil {
 		return err
@@ -73,8 +86,7 @@ func (out *Outbound) receive(h header, r *reader) error {
 		}
 		out.credit.Add(grant)
 	case kindProbe:
-		node, _ := out.waitsFor.Load().(string)
-		out.link.outbox.put(message{header: header{kind: kindStatus, id: out.id, a: out.work.Load()}, prefix: node})
+		out.answerProbe()
 	case kindCancel:
 		out.cancel(context.Canceled)
 	default:
@@ -103,6 +115,8 @@ func (l *link) acceptStream(h header, r *reader) error {
 		return err
 	}
 	out := &Outbound{link: l, id: h.id, credit: flow.NewCredit(grant)}
+	// Heads are a tenth of a replica's data, and all of its digests. On one machine, bytes cost less than packing.
+	out.packs = l.version >= version3 && n.cfg.Self.Role == topology.Storage && l.peer.Host() != n.cfg.Self.Host()
 	n.mu.Lock()
 	handler := n.streams
 	n.mu.Unlock()
@@ -153,5 +167,8 @@ func growStack(never *byte) {
 func (out *Outbound) end(err error) {
 	payload := encodeError(err, out.link.network.cfg.Self.Name)
 	h := header{kind: kindEnd, id: out.id, a: out.frames, b: out.sparse.Load()}
+	if excess := out.excess.Load(); err == nil && excess > 0 && out.link.version >= version3 {
+		h.kind, payload = kindEndWithExcess, binary.AppendUvarint(nil, uint64(excess))
+	}
 	out.link.outbox.put(message{header: h, payload: payload})
 }

@@ -73,7 +73,7 @@ func (o *outbox) putWithin(m message, delay time.Duration) {
 // withdraw drops the payloads still queued for an exchange.
 func (o *outbox) withdraw(id uint64) {
 	drop := func(m message) bool {
-		if m.id != id || m.kind != kindData && m.kind != kindCall {
+		if m.id != id || !m.kind.isFrame() && m.kind != kindCall {
 			return false
 		}
 		m.finish()

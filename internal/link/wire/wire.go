@@ -16,6 +16,7 @@ import (
 const (
 	Peek     = "shard.peek"     // PeekRequest → PeekReply
 	Override = "shard.override" // nothing → OverrideReply
+	Lineage  = "shard.lineage"  // nothing → nothing, once the disk has begun a new lineage
 
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply

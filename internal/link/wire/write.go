@@ -9,6 +9,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
 
 // Write is the call from a query server to a shard's leader: WriteRequest → WriteReply.
@@ -18,8 +19,19 @@ import (
 // which nothing was appended.
 const Write = "shard.write"
 
-// Withdraw is a call between query servers: an attempt's ID → nothing, once no more will be done for it.
-const Withdraw = "write.withdraw"
+// ErrNoWithdrawals refuses a Withdraw that some replica could not read in its log.
+var ErrNoWithdrawals = fault.New(fault.BadRequest,
+	"nothing can be withdrawn until every storage node is upgraded and has met its peers")
+
+// ErrAttemptsNeeded refuses a request without NamesAttempts. Only a server that cannot set that passes it on.
+var ErrAttemptsNeeded = fault.New(fault.BadRequest,
+	"this query server is too old to say whether the request was withdrawn; upgrade it, or use another")
+
+// NeedsAttempts reports whether a replica has answered with ErrAttemptsNeeded.
+func NeedsAttempts(err error) bool { return hasMessage(err, ErrAttemptsNeeded) }
+
+// IsUnreadable reports whether a replica could not read a request, as one of version 3 cannot read Withdraw.
+func IsUnreadable(err error) bool { return hasMessage(err, fault.From(malformed("write"))) }
 
 // A Kind says what a WriteRequest asks for.
 type Kind uint8
@@ -35,7 +47,12 @@ const (
 	// Leading, and the others with NotLeader. A writer sends it to the followers while its call
 	// to the leader is overdue, so a follower takes it as a reason to check that its leader lives.
 	Locate
+	// Withdraw has the shard refuse, from now on, the attempts that withdrawal.Append has put in its payload.
+	Withdraw
 )
+
+// IsEdit reports whether the kind changes saved samples.
+func (k Kind) IsEdit() bool { return k == Replace || k == Delete }
 
 // A Deletion is the payload of Delete. Both ends of its range are inclusive.
 type Deletion struct {
@@ -56,34 +73,70 @@ type WriteRequest struct {
 	Relay bool
 	// Linger is how long the leader may hold the request, so that others share its round of syncs.
 	// It travels in whole milliseconds, up to 255.
-	Linger  time.Duration
-	Payload []byte
+	Linger time.Duration
+	// NamesAttempts says that Attempts lists every attempt of which the payload has a part. A leader whose log has
+	// withdrawn one of them appends nothing. Replicas of version 3 cannot read it, so a server sets it only when
+	// asked: from its first withdrawal on, a shard answers all other requests with ErrAttemptsNeeded.
+	NamesAttempts bool
+	Attempts      []withdrawal.Attempt
+	Payload       []byte
 }
 
-// WriteHeaderBytes is what an encoded WriteRequest holds before its payload.
-const WriteHeaderBytes = 1 + 8 + 1 + 1
+const (
+	fixedHeaderBytes = 1 + 8 + 1 + 1
+	countBytes       = 4
+)
+
+// The flags of an encoded WriteRequest.
+const (
+	flagRelay = 1 << iota
+	flagAttempts
+	allFlags = flagRelay | flagAttempts
+)
+
+// HeaderBytes returns what the encoded request holds before its payload.
+func (r WriteRequest) HeaderBytes() int {
+	if !r.NamesAttempts {
+		return fixedHeaderBytes
+	}
+	return fixedHeaderBytes + countBytes + len(r.Attempts)*withdrawal.AttemptBytes
+}
 
 // Append appends the encoded request to dst. The payload comes last, so more of it may be appended.
 func (r WriteRequest) Append(dst []byte) []byte {
 	dst = append(dst, byte(r.Kind))
 	dst = le.AppendUint64(dst, r.LastEdit)
-	var relay byte
+	var flags byte
 	if r.Relay {
-		relay = 1
+		flags |= flagRelay
 	}
-	dst = append(dst, relay, byte(min(r.Linger.Milliseconds(), math.MaxUint8)))
+	if r.NamesAttempts {
+		flags |= flagAttempts
+	}
+	dst = append(dst, flags, byte(min(r.Linger.Milliseconds(), math.MaxUint8)))
+	if r.NamesAttempts {
+		dst = withdrawal.Append(le.AppendUint32(dst, uint32(len(r.Attempts))), r.Attempts...)
+	}
 	return append(dst, r.Payload...)
 }
 
 // ParseWriteRequest reads what WriteRequest.Append wrote. The payload shares src's memory.
-func ParseWriteRequest(src []byte) (WriteRequest, error) {
-	if len(src) < WriteHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Locate || src[9] > 1 {
+func ParseWriteRequest(src []byte) (r WriteRequest, err error) {
+	if len(src) < fixedHeaderBytes || Kind(src[0]) < Samples || Kind(src[0]) > Withdraw || src[9] > allFlags {
 		return WriteRequest{}, malformed("write")
 	}
-	return WriteRequest{
-		Kind: Kind(src[0]), LastEdit: le.Uint64(src[1:]), Relay: src[9] == 1,
-		Linger: time.Duration(src[10]) * time.Millisecond, Payload: src[WriteHeaderBytes:],
-	}, nil
+	r = WriteRequest{
+		Kind: Kind(src[0]), LastEdit: le.Uint64(src[1:]), Relay: src[9]&flagRelay != 0,
+		NamesAttempts: src[9]&flagAttempts != 0, Linger: time.Duration(src[10]) * time.Millisecond,
+	}
+	if rest := src[fixedHeaderBytes:]; r.NamesAttempts {
+		if len(rest) < countBytes || int64(le.Uint32(rest))*withdrawal.AttemptBytes > int64(len(rest)-countBytes) {
+			return WriteRequest{}, malformed("list of attempts")
+		}
+		r.Attempts, err = withdrawal.Decode(rest[countBytes:][:int(le.Uint32(rest))*withdrawal.AttemptBytes])
+	}
+	r.Payload = src[r.HeaderBytes():]
+	return r, err
 }
 
 // An Outcome says what became of a WriteRequest. All but Saved promise that nothing was appended.
@@ -102,6 +155,8 @@ const (
 	Busy
 	// Leading is a leader's answer to Locate.
 	Leading
+	// Withdrawn means that the shard refuses the attempts in Refused.
+	Withdrawn
 )
 
 // NoLeader is the Leader of a replica that knows none.
@@ -124,12 +179,16 @@ type WriteReply struct {
 	Refusals []batch.Refusal
 	// Cutoff is the earliest time that the shard keeps, if any refusal is batch.Expired.
 	Cutoff int64
+	// Refused lists attempts, for Withdrawn. Epoch is then the earliest that the shard takes.
+	Refused []withdrawal.Attempt
+	Epoch   uint64
 }
 
 const (
 	replyHeaderBytes = 1 + 1 + 8 + 8 + 8 + 4
 	unknownBytes     = 4
 	refusalBytes     = 4 + 1 + 2 + 8
+	epochBytes       = 8
 )
 
 // Append appends the encoded reply to dst.
@@ -139,6 +198,9 @@ func (r WriteReply) Append(dst []byte) []byte {
 	dst = le.AppendUint64(dst, r.LastEdit)
 	dst = le.AppendUint64(dst, uint64(r.Cutoff))
 	dst = le.AppendUint32(dst, uint32(len(r.Unknown)))
+	if r.Outcome == Withdrawn {
+		return withdrawal.Append(le.AppendUint64(dst, r.Epoch), r.Refused...)
+	}
 	for _, item := range r.Unknown {
 		dst = le.AppendUint32(dst, uint32(item))
 	}
@@ -163,12 +225,25 @@ func ParseWriteReply(src []byte) (WriteReply, error) {
 		LastEdit: le.Uint64(src[10:]),
 		Cutoff:   int64(le.Uint64(src[18:])),
 	}
-	unknown := int64(le.Uint32(src[26:]))
-	src = src[replyHeaderBytes:]
-	refusals := int64(len(src)) - unknown*unknownBytes
-	if r.Outcome < Saved || r.Outcome > Leading || r.Leader < NoLeader || r.Leader >= topology.Replicas ||
-		refusals < 0 || refusals%refusalBytes != 0 {
+	isSound := r.Outcome >= Saved && r.Outcome <= Withdrawn && r.Leader >= NoLeader && r.Leader < topology.Replicas
+	if !isSound || !r.readLists(int64(le.Uint32(src[26:])), src[replyHeaderBytes:]) {
 		return WriteReply{}, malformed("reply to a write")
+	}
+	return r, nil
+}
+
+// readLists reads what follows a reply's header, which has given the length of Unknown.
+func (r *WriteReply) readLists(unknown int64, src []byte) (ok bool) {
+	if r.Outcome == Withdrawn {
+		if unknown > 0 || len(src) < epochBytes {
+			return false
+		}
+		refused, err := withdrawal.Decode(src[epochBytes:])
+		r.Epoch, r.Refused = le.Uint64(src), refused
+		return err == nil
+	}
+	if refusals := int64(len(src)) - unknown*unknownBytes; refusals < 0 || refusals%refusalBytes != 0 {
+		return false
 	}
 	for range unknown {
 		r.Unknown = append(r.Unknown, int(le.Uint32(src)))
@@ -182,7 +257,7 @@ func ParseWriteReply(src []byte) (WriteReply, error) {
 			Time:   int64(le.Uint64(src[7:])),
 		})
 	}
-	return r, nil
+	return true
 }
 
 var le = binary.LittleEndian

@@ -6,10 +6,18 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/model/batch"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
+
+var attempts = []withdrawal.Attempt{{Epoch: 1, Hash: 2}, {Hash: 3}}
 
 func FuzzWriteRequest(f *testing.F) {
 	f.Add(WriteRequest{Kind: Replace, LastEdit: 7, Payload: []byte("batch")}.Append(nil))
+	named := WriteRequest{Kind: Delete, NamesAttempts: true, Attempts: attempts, Payload: []byte("{}")}
+	if got, err := ParseWriteRequest(named.Append(nil)); err != nil || !reflect.DeepEqual(got, named) {
+		f.Fatalf("%+v came back as %+v: %v", named, got, err)
+	}
+	f.Add(named.Append(nil))
 	f.Add([]byte{1})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		request, err := ParseWriteRequest(encoded)
@@ -20,14 +28,17 @@ func FuzzWriteRequest(f *testing.F) {
 }
 
 func FuzzWriteReply(f *testing.F) {
-	want := WriteReply{
+	for _, want := range []WriteReply{{
 		Outcome: Saved, Leader: NoLeader, Term: 2, LastEdit: 3, Cutoff: -4, Unknown: []int{5, 6},
 		Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired, Count: 1536, Time: -9}},
+	}, {
+		Outcome: Withdrawn, Refused: attempts, Epoch: 4,
+	}} {
+		if got, err := ParseWriteReply(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
+			f.Fatalf("%+v came back as %+v: %v", want, got, err)
+		}
+		f.Add(want.Append(nil))
 	}
-	if got, err := ParseWriteReply(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
-		f.Fatalf("%+v came back as %+v: %v", want, got, err)
-	}
-	f.Add(want.Append(nil))
 	f.Add([]byte("short"))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		reply, err := ParseWriteReply(encoded)

@@ -146,9 +146,8 @@ func (r *reader) readColumn(x []int64) {
 
 // readBlock fills the start of x, and returns that part.
 func (r *reader) readBlock(x []int64, previous int64) []int64 {
-	tag := r.byte()
-	start := previous + r.varint()
-	step := r.varint()
+	tag, offset, step := r.blockHeader()
+	start := previous + offset
 	block, width := x[:min(blockLen, len(x))], uint(tag&^deltaBit)
 	switch packed := r.src; {
 	case tag == runTag:

@@ -12,7 +12,7 @@ import (
 var ErrMalformed = errors.New("malformed chunk")
 
 // A Decoder turns chunks of any version into samples. The zero value is ready. It grows
-// to 25 KiB, or 41 with corrections and tables, and 12 more with DecodeScaled. Then it allocates nothing.
+// to 25 KiB, or 41 with corrections and tables, and up to 28 more with DecodeScaled. Then it allocates nothing.
 type Decoder struct {
 	reader
 	wanted goal
@@ -24,6 +24,7 @@ type Decoder struct {
 	newest  byte   // the newest version among the chunks read
 
 	integers, corrections, entries []int64
+	table                          Table
 }
 
 // A goal says what a Decoder's caller wants.
@@ -124,7 +125,7 @@ func (d *Decoder) readSamples(count int, scaleByte byte) {
 	}
 	d.last = s.Time(count - 1)
 	if scaleByte == tableScale && d.version > 1 {
-		s.Scale = d.readTable(s.Integers)
+		d.readTable(s)
 	} else {
 		s.Scale = d.readValues(s.Integers, scaleByte)
 	}

@@ -3,6 +3,7 @@ package chunk
 import (
 	"encoding/binary"
 
+	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/vector"
 )
 
@@ -33,14 +34,31 @@ func (r *reader) bytes(n uint64) []byte {
 }
 
 func (r *reader) byte() byte {
-	if b := r.bytes(1); b != nil {
-		return b[0]
+	if len(r.src) == 0 {
+		r.fail("cut short")
+		return 0
 	}
-	return 0
+	b := r.src[0]
+	r.src = r.src[1:]
+	return b
+}
+
+// blockHeader reads a byte and two varints. Nearly always they lie within one word.
+func (r *reader) blockHeader() (tag byte, offset, step int64) {
+	if src := r.src; len(src) > 1+varint.WordBytes {
+		word := binary.LittleEndian.Uint64(src[1:])
+		first, firstSize := varint.FromWord(word)
+		second, secondSize := varint.FromWord(word >> (8 * firstSize & 63))
+		if size := firstSize + secondSize; size <= varint.WordBytes {
+			r.src = src[1+size:]
+			return src[0], varint.Unzigzag(first), varint.Unzigzag(second)
+		}
+	}
+	return r.byte(), r.varint(), r.varint()
 }
 
 func (r *reader) uvarint() uint64 {
-	v, n := binary.Uvarint(r.src)
+	v, n := varint.Read(r.src)
 	if n <= 0 {
 		r.fail("cut short, or a number overflows")
 		return 0
@@ -49,7 +67,4 @@ func (r *reader) uvarint() uint64 {
 	return v
 }
 
-func (r *reader) varint() int64 {
-	v := r.uvarint()
-	return int64(v>>1) ^ -int64(v&1)
-}
+func (r *reader) varint() int64 { return varint.Unzigzag(r.uvarint()) }

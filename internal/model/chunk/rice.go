@@ -148,8 +148,12 @@ func (r *reader) readRice(x []int64, previous, step int64) {
 		return
 	}
 	ones := r.ones.Find(unary)
-	for g, kind := range groups {
-		part, low, packed := group(x, g), uint(kind-1), r.src
+	for from, to := 0, 1; from < len(groups); to++ {
+		kind := groups[from]
+		if to < len(groups) && groups[to] == kind { // one call takes both
+			continue
+		}
+		part, low, packed := x[from*groupLen:min(to*groupLen, len(x))], uint(kind-1), r.src
 		switch {
 		case kind == flatGroup:
 			vector.FillLine(part, previous, step)
@@ -159,6 +163,6 @@ func (r *reader) readRice(x []int64, previous, step int64) {
 			vector.UnpackRice(part, packed, low, ones, previous, step)
 			ones = ones[len(part):]
 		}
-		previous = part[len(part)-1]
+		previous, from = part[len(part)-1], to
 	}
 }

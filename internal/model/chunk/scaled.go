@@ -16,6 +16,14 @@ type Scaled struct {
 
 	Integers []int64
 	Scale    Scale
+	// Table is set by DecodeScaled if the chunk has one.
+	Table *Table
+}
+
+// A Table lists a run's distinct values, of which there are at most MaxEntries. Sample i has Values[Indexes[i]].
+type Table struct {
+	Values  []float64
+	Indexes []int64
 }
 
 // Len returns the number of samples.
@@ -31,7 +39,7 @@ func (s *Scaled) Time(i int) int64 {
 
 // Keep drops all but samples i up to j.
 func (s *Scaled) Keep(i, j int) {
-	s.First, s.Integers = s.First+int64(i)*s.Step, s.Integers[i:j]
+	s.First, s.Integers, s.Table = s.First+int64(i)*s.Step, s.Integers[i:j], nil
 	if s.Times != nil {
 		s.Times = s.Times[i:j]
 	}

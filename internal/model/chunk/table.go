@@ -11,7 +11,8 @@ import (
 const (
 	// tableScale is the scale byte of such a chunk.
 	tableScale = 0xFE
-	maxEntries = 512
+	// MaxEntries is the size of the largest table.
+	MaxEntries = 512
 	// A table rarely pays among fewer values, or if they take fewer bits each without it.
 	minTabled, minTabledBits = 256, 2
 	// A search for a table ends once it has found this many entries, and a third of the values seen besides.
@@ -45,7 +46,7 @@ func isDense(x []int64, unit int64) bool {
 func (t *tableWriter) collect(values []float64) (ok bool) {
 	clear(t.slots[:])
 	t.found, t.numbers = t.found[:0], resize(t.numbers, len(values))
-	most := min(maxEntries, len(values)/2)
+	most := min(MaxEntries, len(values)/2)
 	for i, bits := range asIntegers(values) {
 		slot := t.slot(bits)
 		if *slot == 0 {
@@ -89,34 +90,38 @@ func (t *tableWriter) append(dst []byte, c *conversion, columns *columnWriter) [
 	dst = binary.AppendUvarint(dst, uint64(len(t.entries)))
 	dst = c.append(append(dst, c.scaleByte()), columns)
 
-	var ranks [maxEntries]uint16
+	var ranks [MaxEntries]uint16
 	for rank, bits := range t.entries {
 		ranks[*t.slot(bits)-1] = uint16(rank)
 	}
 	indexes := resize(c.integers, len(t.numbers))
 	for i, number := range t.numbers {
-		indexes[i] = int64(ranks[number%maxEntries])
+		indexes[i] = int64(ranks[number%MaxEntries])
 	}
 	return columns.append(dst, indexes, 0)
 }
 
-// readTable is readValues for a chunk with a table.
-func (d *Decoder) readTable(x []int64) Scale {
+// readTable fills in the values of a chunk with a table.
+func (d *Decoder) readTable(s *Scaled) {
 	count := d.uvarint()
-	if count == 0 || count > maxEntries {
+	if count == 0 || count > MaxEntries {
 		d.fail("table size out of range")
-		return FloatBits
+		return
 	}
 	d.entries = resize(d.entries, int(count))
-	entries := d.entries
-	scale := d.readValues(entries, d.byte())
-	d.readColumn(x)
-	for i, index := range x {
+	entries, x, indexes := d.entries, s.Integers, s.Integers
+	s.Scale = d.readValues(entries, d.byte())
+	if d.wanted.integers {
+		d.table = Table{resize(d.table.Values, len(entries)), resize(d.table.Indexes, len(x))}
+		s.Scale.floats(d.table.Values, entries)
+		s.Table, indexes = &d.table, d.table.Indexes
+	}
+	d.readColumn(indexes)
+	for i, index := range indexes[:len(x)] {
 		if uint64(index) >= uint64(len(entries)) {
 			d.fail("index out of range")
 			break
 		}
 		x[i] = entries[index]
 	}
-	return scale
 }

@@ -47,6 +47,10 @@ type Tree struct {
 type head struct {
 	record stream.Record
 	first  series.Cursor
+	// prefix has the first prefixLen bytes of the key, which settle nearly every match. The keys
+	// themselves lie in as many frames as there are inputs, so each would miss the cache and the TLB.
+	prefix    [128]byte
+	prefixLen int
 }
 
 // New returns the merge of inputs, which it owns.
@@ -148,7 +152,9 @@ func (t *Tree) load(input int) (gap stream.Record, err error) {
 	case err == nil && record.Kind() == stream.Gap:
 		return record, nil
 	case err == nil:
-		t.heads[input] = head{record, record.First()}
+		h := &t.heads[input]
+		h.record, h.first = record, record.First()
+		h.prefixLen = copy(h.prefix[:], h.first.Key)
 	case errors.Is(err, io.EOF):
 		t.heads[input] = head{}
 	default:
@@ -161,6 +167,9 @@ func (t *Tree) before(i, j int) bool {
 	a, b := &t.heads[i], &t.heads[j]
 	if a.record == nil || b.record == nil {
 		return b.record == nil
+	}
+	if order := bytes.Compare(a.prefix[:a.prefixLen], b.prefix[:b.prefixLen]); order != 0 {
+		return order < 0
 	}
 	if order := a.first.Compare(b.first); order != 0 {
 		return order < 0

@@ -131,6 +131,28 @@ func matchesAll(matchers []*Compiled, key series.Key) bool {
 	return true
 }
 
+// Implies reports whether other is sure to pick every series that f picks. It may
+// miss that where they differ in more than added matchers and chosen values.
+func (f Filter) Implies(other Filter) bool {
+	return !slices.ContainsFunc(f, func(given []*Compiled) bool {
+		return !slices.ContainsFunc(other, func(wanted []*Compiled) bool { return impliesAll(given, wanted) })
+	})
+}
+
+func impliesAll(given, wanted []*Compiled) bool {
+	for _, m := range wanted {
+		if !slices.ContainsFunc(given, m.followsFrom) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Compiled) followsFrom(given *Compiled) bool {
+	return c.Name == given.Name &&
+		(c.Type == given.Type && c.Value == given.Value || given.Type == labels.MatchEqual && c.Matches(given.Value))
+}
+
 // Instructions returns about how long c's program is, or 0 if it only compares texts.
 func (c *Compiled) Instructions() int { return c.instructions }
 

@@ -122,3 +122,39 @@ func FuzzMatchesAgreesWithPrometheus(f *testing.F) {
 		}
 	})
 }
+
+func TestImplies(t *testing.T) {
+	filter := func(texts string) Filter {
+		selectors, err := Parse(strings.Split(texts, " or ")...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		compiled, err := Compile(selectors)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return compiled
+	}
+	for _, c := range []struct {
+		given, other string
+		want         bool
+	}{
+		{`{a="1"}`, `{a="1"}`, true},
+		{`m{b!="2",a=~"1.*"}`, `{a=~"1.*"}`, true},
+		{`{a="1"} or {b="2",c="3"}`, `{b="2"} or {a=~"[0-9]"}`, true},
+		{`m{a=""}`, `m{a!="1"}`, true},
+		{`{a="1"}`, Everything, true},
+		{Everything, `{a="1"}`, false},
+		{`{a="1"}`, `{a="1",b="2"}`, false},
+		{`{a="1"}`, `{b="1"}`, false},
+		{`{a="1"} or {a="2"}`, `{a="1"}`, false},
+		{`{a=~"1."}`, `{a="1."}`, false},
+		{`{a=~"1+"}`, `{a=~".\\+"}`, false},
+		{`m{a!="1"}`, `m{a="1"}`, false},
+		{`m{a="1"}`, `m{a!="1"}`, false},
+	} {
+		if got := filter(c.given).Implies(filter(c.other)); got != c.want {
+			t.Errorf("%s implies %s: %t", c.given, c.other, got)
+		}
+	}
+}

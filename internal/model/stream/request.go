@@ -89,6 +89,8 @@ type Request struct {
 	Lookback int64 `cbor:"-"`
 	// CheckLookback reads enough of a short range to tell whether Lookback is too short for some series.
 	CheckLookback bool `cbor:"-"`
+	// LastStepOnly evaluates Query at its last step alone. start(), end() and range() still mean the whole range.
+	LastStepOnly bool `cbor:"-"`
 	// SkipExpired takes what retention has deleted as empty. Otherwise a Start in that time is an error.
 	SkipExpired bool `cbor:"-"`
 }
@@ -124,4 +126,18 @@ type Source interface {
 	Next() (Record, error)
 	// Close frees the source without draining it.
 	Close()
+}
+
+// Scattered is a Source that reads its series from among others.
+type Scattered interface {
+	// Excess returns, after Close, about how many bytes it would not have read if its series lay together.
+	Excess() int64
+}
+
+// ExcessOf returns the Excess of a source that has any.
+func ExcessOf(source Source) int64 {
+	if scattered, ok := source.(Scattered); ok {
+		return scattered.Excess()
+	}
+	return 0
 }

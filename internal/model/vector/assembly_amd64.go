@@ -17,6 +17,9 @@ func followsLineAVX512(x []int64, start int64, step int64) int
 func risesAVX512(x []int64, previous int64) bool
 
 //go:noescape
+func spreadAVX512(x []int64, origin int64) uint64
+
+//go:noescape
 func lineRangeAVX512(x []int64, start int64, step int64) (low int64, high int64)
 
 //go:noescape
@@ -35,6 +38,9 @@ func zigzagDeltasAVX512(residuals []int64, x []int64, previous int64, step int64
 func packAVX512(dst []byte, x []int64, width uint)
 
 //go:noescape
+func packShortsAVX512(dst []byte, x []uint16, width uint)
+
+//go:noescape
 func unpackLineAVX512(x []int64, src []byte, width uint, start int64, step int64)
 
 //go:noescape
@@ -47,6 +53,9 @@ func unpackRiceAVX512(x []int64, src []byte, width uint, ones []byte, previous i
 func findOnesAVX512(places []byte, src []byte) int
 
 //go:noescape
+func packCodesAVX512(dst []byte, src []byte, code *[256]uint16) (bits int)
+
+//go:noescape
 func divideAVX512(values []float64, x []int64, divisor float64)
 
 //go:noescape
@@ -54,6 +63,9 @@ func multiplyAVX512(values []float64, x []int64, factor float64)
 
 //go:noescape
 func narrowAVX512(values []float64)
+
+//go:noescape
+func splitBytesAVX512(dst []byte, values []float64)
 
 //go:noescape
 func truncateAVX512(x []int64, values []float64)
@@ -72,6 +84,24 @@ func sumAVX2(values []float64, times []int64, salts *[4]uint64, stride uint64) (
 
 //go:noescape
 func divideAndSumAVX2(values []float64, x []int64, divisor float64, times []int64, salts *[4]uint64, stride uint64) (total uint64, done int)
+
+//go:noescape
+func spreadAVX2(x []int64, origin int64) uint64
+
+//go:noescape
+func rangeAVX2(x []int64, origin int64) (low int64, high int64)
+
+//go:noescape
+func subtractLineAVX2(residuals []int64, x []int64, points *[4]int64, stride int64)
+
+//go:noescape
+func splitBytesAVX2(dst []byte, planeBytes int, values []float64)
+
+//go:noescape
+func packShortsAVX2(dst []byte, x []uint16, width uint)
+
+//go:noescape
+func joinCodesBMI2(dst []byte, src []byte, entries *[256]uint64) (bits int, seen uint64)
 
 //go:noescape
 func prefetch(b []byte)

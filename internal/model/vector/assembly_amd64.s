@@ -181,6 +181,47 @@ loopDone:
 	VZEROUPPER
 	RET
 
+// func spreadAVX512(x []int64, origin int64) uint64
+// Requires: AVX, AVX512BW, AVX512F, BMI2
+TEXT ·spreadAVX512(SB), NOSPLIT, $0-40
+	MOVQ         x_base+0(FP), AX
+	MOVQ         origin+24(FP), CX
+	VPBROADCASTQ CX, Z0
+	VPXORQ       Z1, Z1, Z1
+	MOVQ         x_len+8(FP), CX
+
+loop:
+	CMPQ      CX, $0x08
+	JL        loopRest
+	VMOVDQU64 (AX), Z2
+	VPSUBQ    Z0, Z2, Z2
+	VPORQ     Z2, Z1, Z1
+	ADDQ      $0x40, AX
+	SUBQ      $0x08, CX
+	JMP       loop
+
+loopRest:
+	TESTQ       CX, CX
+	JZ          loopDone
+	MOVQ        $-1, DX
+	BZHIQ       CX, DX, DX
+	KMOVQ       DX, K1
+	VMOVDQU64.Z (AX), K1, Z2
+	VPSUBQ      Z0, Z2, Z2
+	VPORQ       Z2, Z1, K1, Z1
+
+loopDone:
+	VALIGNQ $0x04, Z1, Z1, Z0
+	VPORQ   Z0, Z1, Z1
+	VALIGNQ $0x02, Z1, Z1, Z0
+	VPORQ   Z0, Z1, Z1
+	VALIGNQ $0x01, Z1, Z1, Z0
+	VPORQ   Z0, Z1, Z1
+	VMOVQ   X1, AX
+	MOVQ    AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
 // func lineRangeAVX512(x []int64, start int64, step int64) (low int64, high int64)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, BMI2
 TEXT ·lineRangeAVX512(SB), NOSPLIT, $0-56
@@ -566,6 +607,78 @@ end:
 	VZEROUPPER
 	RET
 
+// func packShortsAVX512(dst []byte, x []uint16, width uint)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI2, BMI2
+TEXT ·packShortsAVX512(SB), NOSPLIT, $0-56
+	MOVQ         x_base+24(FP), AX
+	MOVQ         x_len+32(FP), CX
+	MOVQ         dst_base+0(FP), DX
+	MOVQ         width+48(FP), BX
+	SHRQ         $0x02, CX
+	VPBROADCASTQ BX, Z1
+	VPBROADCASTD BX, Z0
+	VPSLLQ       $0x02, Z1, Z2
+	VPSLLQ       $0x01, Z1, Z1
+	MOVQ         $0x0000000000000040, SI
+	VPBROADCASTQ SI, Z3
+	VPSUBQ       Z2, Z3, Z3
+	VPSLLDQ      $0x08, Z3, Z3
+	MOVQ         $-1, SI
+	BZHIQ        BX, SI, SI
+	MOVQ         $0x0000ffff0000ffff, DI
+	VPBROADCASTQ DI, Z4
+	MOVQ         $0x00000000ffffffff, DI
+	VPBROADCASTQ DI, Z5
+	MOVQ         $0x0001000100010001, DI
+	IMULQ        DI, SI
+	KMOVQ        SI, K1
+
+loop:
+	CMPQ          CX, $0x08
+	JL            loopRest
+	VMOVDQU64     (AX), Z6
+	VPSRLD        $0x10, Z6, Z7
+	VPSLLVD       Z0, Z7, Z7
+	VPTERNLOGQ    $0xea, Z7, Z4, Z6
+	VPSRLQ        $0x20, Z6, Z7
+	VPSLLVQ       Z1, Z7, Z7
+	VPTERNLOGQ    $0xea, Z7, Z5, Z6
+	VPSRLDQ       $0x08, Z6, Z7
+	VPSLLVQ       Z2, Z7, Z7
+	VPSRLVQ       Z3, Z6, Z6
+	VPORQ         Z7, Z6, Z6
+	VPCOMPRESSB.Z Z6, K1, Z6
+	VMOVDQU64     Z6, (DX)
+	LEAQ          (DX)(BX*4), DX
+	ADDQ          $0x40, AX
+	SUBQ          $0x08, CX
+	JMP           loop
+
+loopRest:
+	TESTQ         CX, CX
+	JZ            loopDone
+	MOVQ          $-1, SI
+	BZHIQ         CX, SI, SI
+	KMOVQ         SI, K2
+	VMOVDQU64.Z   (AX), K2, Z6
+	VPSRLD        $0x10, Z6, Z7
+	VPSLLVD       Z0, Z7, Z7
+	VPTERNLOGQ    $0xea, Z7, Z4, Z6
+	VPSRLQ        $0x20, Z6, Z7
+	VPSLLVQ       Z1, Z7, Z7
+	VPTERNLOGQ    $0xea, Z7, Z5, Z6
+	VPSRLDQ       $0x08, Z6, Z0
+	VPSLLVQ       Z2, Z0, Z0
+	VPSRLVQ       Z3, Z6, Z6
+	VPORQ         Z0, Z6, Z6
+	VPCOMPRESSB.Z Z6, K1, Z6
+	VMOVDQU64     Z6, (DX)
+	LEAQ          (DX)(BX*4), DX
+
+loopDone:
+	VZEROUPPER
+	RET
+
 // func unpackLineAVX512(x []int64, src []byte, width uint, start int64, step int64)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, AVX512VBMI, BMI2, MMX+
 TEXT ·unpackLineAVX512(SB), NOSPLIT, $0-72
@@ -900,6 +1013,194 @@ done:
 	VZEROUPPER
 	RET
 
+// func packCodesAVX512(dst []byte, src []byte, code *[256]uint16) (bits int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI, AVX512VBMI2, CMOV, POPCNT
+TEXT ·packCodesAVX512(SB), NOSPLIT, $0-64
+	MOVQ         src_base+24(FP), AX
+	MOVQ         src_len+32(FP), CX
+	MOVQ         code+48(FP), DX
+	VMOVDQU64    lowBytes<>+0(SB), Z0
+	VMOVDQU64    (DX), Z1
+	VPERMT2B     64(DX), Z0, Z1
+	VMOVDQU64    128(DX), Z2
+	VPERMT2B     192(DX), Z0, Z2
+	VMOVDQU64    256(DX), Z3
+	VPERMT2B     320(DX), Z0, Z3
+	VMOVDQU64    384(DX), Z4
+	VPERMT2B     448(DX), Z0, Z4
+	VMOVDQU64    highBytes<>+0(SB), Z0
+	VMOVDQU64    (DX), Z9
+	VPERMT2B     64(DX), Z0, Z9
+	VMOVDQU64    128(DX), Z10
+	VPERMT2B     192(DX), Z0, Z10
+	VMOVDQU64    256(DX), Z11
+	VPERMT2B     320(DX), Z0, Z11
+	VMOVDQU64    384(DX), Z12
+	VPERMT2B     448(DX), Z0, Z12
+	MOVQ         $0x0000ffff0000ffff, DX
+	VPBROADCASTQ DX, Z0
+	MOVQ         $0x00000000ffffffff, DX
+	VPBROADCASTQ DX, Z13
+	MOVQ         dst_base+0(FP), DX
+	VPXORQ       Z5, Z5, Z5
+	VPXORQ       Z6, Z6, Z6
+	VPXORQ       Z7, Z7, Z7
+	VPXORQ       Z8, Z8, Z8
+	MOVQ         $0x0000000000000007, BX
+	VPBROADCASTQ BX, Z14
+	MOVQ         $0xffffffffffffffff, BX
+	VPBROADCASTQ BX, Z15
+	MOVQ         $0x0001000100010001, BX
+	VPBROADCASTQ BX, Z16
+	MOVQ         $0x0fff0fff0fff0fff, BX
+	VPBROADCASTQ BX, Z17
+	MOVQ         $0xffffffffffffffff, BX
+	VPBROADCASTQ BX, Z18
+	VMOVDQU64    lastCodeFirst<>+0(SB), Z19
+
+loop:
+	SUBQ          $0x40, CX
+	JL            done
+	VPERMB        (AX)(CX*1), Z19, Z20
+	VPMOVB2M      Z20, K1
+	KNOTQ         K1, K2
+	VMOVDQA64     Z20, Z21
+	VPERMI2B      Z2, Z1, K2, Z21
+	VPERMI2B      Z4, Z3, K1, Z21
+	VMOVDQA64     Z20, Z22
+	VPERMI2B      Z10, Z9, K2, Z22
+	VPERMI2B      Z12, Z11, K1, Z22
+	VPMINUB       Z22, Z18, Z18
+	VPUNPCKLBW    Z22, Z21, Z20
+	VPUNPCKHBW    Z22, Z21, Z21
+	VPSRLW        $0x0c, Z20, Z22
+	VPANDQ        Z17, Z20, Z20
+	VPANDQ        Z0, Z22, Z23
+	VPMADDWD      Z16, Z22, Z24
+	VPANDQ        Z13, Z24, Z24
+	VPSRLD        $0x10, Z20, Z25
+	VPSLLVD       Z23, Z25, Z25
+	VPTERNLOGQ    $0xea, Z25, Z0, Z20
+	VPSRLQ        $0x20, Z20, Z25
+	VPSLLVQ       Z24, Z25, Z25
+	VPTERNLOGQ    $0xea, Z25, Z13, Z20
+	VPSADBW       Z8, Z22, Z22
+	VMOVDQA64     Z22, Z23
+	VALIGNQ       $0x07, Z8, Z23, Z24
+	VPADDQ        Z24, Z23, Z23
+	VALIGNQ       $0x06, Z8, Z23, Z24
+	VPADDQ        Z24, Z23, Z23
+	VALIGNQ       $0x04, Z8, Z23, Z24
+	VPADDQ        Z24, Z23, Z23
+	VPERMQ        Z23, Z14, Z24
+	VPSUBQ        Z22, Z23, Z23
+	VPADDQ        Z5, Z23, Z23
+	VPADDQ        Z24, Z5, Z5
+	VPANDQ        Z14, Z23, Z23
+	VPADDQ        Z23, Z22, Z22
+	VPANDNQ       Z22, Z14, Z22
+	VPSLLVQ       Z23, Z20, Z20
+	VPSRLVQ       Z22, Z20, Z23
+	VALIGNQ       $0x07, Z6, Z23, Z24
+	VMOVDQA64     Z23, Z6
+	VPORQ         Z24, Z20, Z20
+	VPSRLVQ       Z22, Z20, Z23
+	VALIGNQ       $0x07, Z7, Z23, Z24
+	VMOVDQA64     Z23, Z7
+	VPORQ         Z24, Z20, Z20
+	VPSLLVQ       Z22, Z15, Z22
+	VPTESTNMB     Z22, Z22, K1
+	VPCOMPRESSB.Z Z20, K1, Z20
+	VMOVDQU64     Z20, (DX)
+	KMOVQ         K1, BX
+	POPCNTQ       BX, BX
+	ADDQ          BX, DX
+	VPSRLW        $0x0c, Z21, Z20
+	VPANDQ        Z17, Z21, Z21
+	VPANDQ        Z0, Z20, Z22
+	VPMADDWD      Z16, Z20, Z23
+	VPANDQ        Z13, Z23, Z23
+	VPSRLD        $0x10, Z21, Z24
+	VPSLLVD       Z22, Z24, Z24
+	VPTERNLOGQ    $0xea, Z24, Z0, Z21
+	VPSRLQ        $0x20, Z21, Z24
+	VPSLLVQ       Z23, Z24, Z24
+	VPTERNLOGQ    $0xea, Z24, Z13, Z21
+	VPSADBW       Z8, Z20, Z20
+	VMOVDQA64     Z20, Z22
+	VALIGNQ       $0x07, Z8, Z22, Z23
+	VPADDQ        Z23, Z22, Z22
+	VALIGNQ       $0x06, Z8, Z22, Z23
+	VPADDQ        Z23, Z22, Z22
+	VALIGNQ       $0x04, Z8, Z22, Z23
+	VPADDQ        Z23, Z22, Z22
+	VPERMQ        Z22, Z14, Z23
+	VPSUBQ        Z20, Z22, Z22
+	VPADDQ        Z5, Z22, Z22
+	VPADDQ        Z23, Z5, Z5
+	VPANDQ        Z14, Z22, Z22
+	VPADDQ        Z22, Z20, Z20
+	VPANDNQ       Z20, Z14, Z20
+	VPSLLVQ       Z22, Z21, Z21
+	VPSRLVQ       Z20, Z21, Z22
+	VALIGNQ       $0x07, Z6, Z22, Z23
+	VMOVDQA64     Z22, Z6
+	VPORQ         Z23, Z21, Z21
+	VPSRLVQ       Z20, Z21, Z22
+	VALIGNQ       $0x07, Z7, Z22, Z23
+	VMOVDQA64     Z22, Z7
+	VPORQ         Z23, Z21, Z21
+	VPSLLVQ       Z20, Z15, Z20
+	VPTESTNMB     Z20, Z20, K1
+	VPCOMPRESSB.Z Z21, K1, Z21
+	VMOVDQU64     Z21, (DX)
+	KMOVQ         K1, BX
+	POPCNTQ       BX, BX
+	ADDQ          BX, DX
+	JMP           loop
+
+done:
+	VPERMQ    Z7, Z14, Z0
+	VMOVQ     X0, (DX)
+	VMOVQ     X5, AX
+	MOVQ      $0xffffffffffffffff, CX
+	VPTESTNMB Z18, Z18, K1
+	KORTESTQ  K1, K1
+	CMOVQNE   CX, AX
+	MOVQ      AX, bits+56(FP)
+	VZEROUPPER
+	RET
+
+DATA lowBytes<>+0(SB)/8, $0x0e0c0a0806040200
+DATA lowBytes<>+8(SB)/8, $0x1e1c1a1816141210
+DATA lowBytes<>+16(SB)/8, $0x2e2c2a2826242220
+DATA lowBytes<>+24(SB)/8, $0x3e3c3a3836343230
+DATA lowBytes<>+32(SB)/8, $0x4e4c4a4846444240
+DATA lowBytes<>+40(SB)/8, $0x5e5c5a5856545250
+DATA lowBytes<>+48(SB)/8, $0x6e6c6a6866646260
+DATA lowBytes<>+56(SB)/8, $0x7e7c7a7876747270
+GLOBL lowBytes<>(SB), RODATA|NOPTR, $64
+
+DATA highBytes<>+0(SB)/8, $0x0f0d0b0907050301
+DATA highBytes<>+8(SB)/8, $0x1f1d1b1917151311
+DATA highBytes<>+16(SB)/8, $0x2f2d2b2927252321
+DATA highBytes<>+24(SB)/8, $0x3f3d3b3937353331
+DATA highBytes<>+32(SB)/8, $0x4f4d4b4947454341
+DATA highBytes<>+40(SB)/8, $0x5f5d5b5957555351
+DATA highBytes<>+48(SB)/8, $0x6f6d6b6967656361
+DATA highBytes<>+56(SB)/8, $0x7f7d7b7977757371
+GLOBL highBytes<>(SB), RODATA|NOPTR, $64
+
+DATA lastCodeFirst<>+0(SB)/8, $0x38393a3b3c3d3e3f
+DATA lastCodeFirst<>+8(SB)/8, $0x18191a1b1c1d1e1f
+DATA lastCodeFirst<>+16(SB)/8, $0x3031323334353637
+DATA lastCodeFirst<>+24(SB)/8, $0x1011121314151617
+DATA lastCodeFirst<>+32(SB)/8, $0x28292a2b2c2d2e2f
+DATA lastCodeFirst<>+40(SB)/8, $0x08090a0b0c0d0e0f
+DATA lastCodeFirst<>+48(SB)/8, $0x2021222324252627
+DATA lastCodeFirst<>+56(SB)/8, $0x0001020304050607
+GLOBL lastCodeFirst<>(SB), RODATA|NOPTR, $64
+
 // func divideAVX512(values []float64, x []int64, divisor float64)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, BMI2, SSE2
 TEXT ·divideAVX512(SB), NOSPLIT, $0-56
@@ -1005,6 +1306,153 @@ loopRest:
 loopDone:
 	VZEROUPPER
 	RET
+
+// func splitBytesAVX512(dst []byte, values []float64)
+// Requires: AVX, AVX512F, AVX512VBMI
+TEXT ·splitBytesAVX512(SB), NOSPLIT, $0-48
+	MOVQ      values_base+24(FP), AX
+	MOVQ      values_len+32(FP), CX
+	MOVQ      dst_base+0(FP), DX
+	MOVQ      values_len+32(FP), BX
+	VMOVDQU64 evenBytes<>+0(SB), Z0
+	VMOVDQU64 oddBytes<>+0(SB), Z1
+
+loop:
+	CMPQ      CX, $0x40
+	JL        rest
+	VMOVDQU64 (AX), Z2
+	VMOVDQU64 64(AX), Z3
+	VMOVDQU64 128(AX), Z4
+	VMOVDQU64 192(AX), Z5
+	VMOVDQU64 256(AX), Z6
+	VMOVDQU64 320(AX), Z7
+	VMOVDQU64 384(AX), Z8
+	VMOVDQU64 448(AX), Z9
+	VMOVDQA64 Z0, Z10
+	VPERMI2B  Z3, Z2, Z10
+	VMOVDQA64 Z0, Z11
+	VPERMI2B  Z5, Z4, Z11
+	VMOVDQA64 Z0, Z12
+	VPERMI2B  Z7, Z6, Z12
+	VMOVDQA64 Z0, Z13
+	VPERMI2B  Z9, Z8, Z13
+	VMOVDQA64 Z1, Z14
+	VPERMI2B  Z3, Z2, Z14
+	VMOVDQA64 Z1, Z2
+	VPERMI2B  Z5, Z4, Z2
+	VMOVDQA64 Z1, Z3
+	VPERMI2B  Z7, Z6, Z3
+	VMOVDQA64 Z1, Z4
+	VPERMI2B  Z9, Z8, Z4
+	VMOVDQA64 Z0, Z5
+	VPERMI2B  Z11, Z10, Z5
+	VMOVDQA64 Z0, Z6
+	VPERMI2B  Z13, Z12, Z6
+	VMOVDQA64 Z0, Z7
+	VPERMI2B  Z2, Z14, Z7
+	VMOVDQA64 Z0, Z8
+	VPERMI2B  Z4, Z3, Z8
+	VMOVDQA64 Z1, Z9
+	VPERMI2B  Z11, Z10, Z9
+	VMOVDQA64 Z1, Z10
+	VPERMI2B  Z13, Z12, Z10
+	VMOVDQA64 Z1, Z11
+	VPERMI2B  Z2, Z14, Z11
+	VMOVDQA64 Z1, Z2
+	VPERMI2B  Z4, Z3, Z2
+	VMOVDQA64 Z0, Z3
+	VPERMI2B  Z6, Z5, Z3
+	VMOVDQA64 Z0, Z4
+	VPERMI2B  Z8, Z7, Z4
+	VMOVDQA64 Z0, Z12
+	VPERMI2B  Z10, Z9, Z12
+	VMOVDQA64 Z0, Z13
+	VPERMI2B  Z2, Z11, Z13
+	VMOVDQA64 Z1, Z14
+	VPERMI2B  Z6, Z5, Z14
+	VMOVDQA64 Z1, Z5
+	VPERMI2B  Z8, Z7, Z5
+	VMOVDQA64 Z1, Z6
+	VPERMI2B  Z10, Z9, Z6
+	VMOVDQA64 Z1, Z7
+	VPERMI2B  Z2, Z11, Z7
+	MOVQ      DX, SI
+	VMOVDQU64 Z3, (SI)
+	ADDQ      BX, SI
+	VMOVDQU64 Z4, (SI)
+	ADDQ      BX, SI
+	VMOVDQU64 Z12, (SI)
+	ADDQ      BX, SI
+	VMOVDQU64 Z13, (SI)
+	ADDQ      BX, SI
+	VMOVDQU64 Z14, (SI)
+	ADDQ      BX, SI
+	VMOVDQU64 Z5, (SI)
+	ADDQ      BX, SI
+	VMOVDQU64 Z6, (SI)
+	ADDQ      BX, SI
+	VMOVDQU64 Z7, (SI)
+	ADDQ      BX, SI
+	ADDQ      $0x00000200, AX
+	ADDQ      $0x40, DX
+	SUBQ      $0x40, CX
+	JMP       loop
+
+rest:
+	SUBQ $0x01, CX
+	JL   done
+	MOVQ DX, SI
+	MOVB (AX), DI
+	MOVB DI, (SI)
+	ADDQ BX, SI
+	MOVB 1(AX), DI
+	MOVB DI, (SI)
+	ADDQ BX, SI
+	MOVB 2(AX), DI
+	MOVB DI, (SI)
+	ADDQ BX, SI
+	MOVB 3(AX), DI
+	MOVB DI, (SI)
+	ADDQ BX, SI
+	MOVB 4(AX), DI
+	MOVB DI, (SI)
+	ADDQ BX, SI
+	MOVB 5(AX), DI
+	MOVB DI, (SI)
+	ADDQ BX, SI
+	MOVB 6(AX), DI
+	MOVB DI, (SI)
+	ADDQ BX, SI
+	MOVB 7(AX), DI
+	MOVB DI, (SI)
+	ADDQ BX, SI
+	ADDQ $0x08, AX
+	INCQ DX
+	JMP  rest
+
+done:
+	VZEROUPPER
+	RET
+
+DATA evenBytes<>+0(SB)/8, $0x0e0c0a0806040200
+DATA evenBytes<>+8(SB)/8, $0x1e1c1a1816141210
+DATA evenBytes<>+16(SB)/8, $0x2e2c2a2826242220
+DATA evenBytes<>+24(SB)/8, $0x3e3c3a3836343230
+DATA evenBytes<>+32(SB)/8, $0x4e4c4a4846444240
+DATA evenBytes<>+40(SB)/8, $0x5e5c5a5856545250
+DATA evenBytes<>+48(SB)/8, $0x6e6c6a6866646260
+DATA evenBytes<>+56(SB)/8, $0x7e7c7a7876747270
+GLOBL evenBytes<>(SB), RODATA|NOPTR, $64
+
+DATA oddBytes<>+0(SB)/8, $0x0f0d0b0907050301
+DATA oddBytes<>+8(SB)/8, $0x1f1d1b1917151311
+DATA oddBytes<>+16(SB)/8, $0x2f2d2b2927252321
+DATA oddBytes<>+24(SB)/8, $0x3f3d3b3937353331
+DATA oddBytes<>+32(SB)/8, $0x4f4d4b4947454341
+DATA oddBytes<>+40(SB)/8, $0x5f5d5b5957555351
+DATA oddBytes<>+48(SB)/8, $0x6f6d6b6967656361
+DATA oddBytes<>+56(SB)/8, $0x7f7d7b7977757371
+GLOBL oddBytes<>(SB), RODATA|NOPTR, $64
 
 // func truncateAVX512(x []int64, values []float64)
 // Requires: AVX, AVX512BW, AVX512DQ, AVX512F, BMI2
@@ -2138,6 +2586,439 @@ end:
 	VMOVQ        X0, AX
 	MOVQ         AX, total+96(FP)
 	MOVQ         DI, done+104(FP)
+	VZEROUPPER
+	RET
+
+// func spreadAVX2(x []int64, origin int64) uint64
+// Requires: AVX, AVX2
+TEXT ·spreadAVX2(SB), NOSPLIT, $0-40
+	MOVQ         origin+24(FP), AX
+	VMOVQ        AX, X0
+	VPBROADCASTQ X0, Y0
+	VPXOR        Y1, Y1, Y1
+	MOVQ         x_base+0(FP), AX
+	MOVQ         x_len+8(FP), CX
+	MOVQ         $0x0000000000000000, DX
+
+loop:
+	VMOVDQU (AX)(DX*8), Y2
+	VPSUBQ  Y0, Y2, Y2
+	VPOR    Y2, Y1, Y1
+	VMOVDQU 32(AX)(DX*8), Y2
+	VPSUBQ  Y0, Y2, Y2
+	VPOR    Y2, Y1, Y1
+	ADDQ    $0x08, DX
+	CMPQ    DX, CX
+	JL      loop
+	VPERMQ  $0x4e, Y1, Y0
+	VPOR    Y0, Y1, Y1
+	VPERMQ  $0xb1, Y1, Y0
+	VPOR    Y0, Y1, Y1
+	VMOVQ   X1, AX
+	MOVQ    AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+// func rangeAVX2(x []int64, origin int64) (low int64, high int64)
+// Requires: AVX, AVX2
+TEXT ·rangeAVX2(SB), NOSPLIT, $0-48
+	MOVQ         $0x7fffffffffffffff, AX
+	VMOVQ        AX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         $0x8000000000000000, AX
+	VMOVQ        AX, X1
+	VPBROADCASTQ X1, Y1
+	MOVQ         $0x7fffffffffffffff, AX
+	VMOVQ        AX, X2
+	VPBROADCASTQ X2, Y2
+	MOVQ         $0x8000000000000000, AX
+	VMOVQ        AX, X3
+	VPBROADCASTQ X3, Y3
+	MOVQ         origin+24(FP), AX
+	VMOVQ        AX, X4
+	VPBROADCASTQ X4, Y4
+	MOVQ         x_base+0(FP), AX
+	MOVQ         x_len+8(FP), CX
+	MOVQ         $0x0000000000000000, DX
+
+loop:
+	VMOVDQU   (AX)(DX*8), Y5
+	VPSUBQ    Y4, Y5, Y5
+	VPCMPGTQ  Y5, Y0, Y6
+	VBLENDVPD Y6, Y5, Y0, Y0
+	VPCMPGTQ  Y1, Y5, Y6
+	VBLENDVPD Y6, Y5, Y1, Y1
+	VMOVDQU   32(AX)(DX*8), Y5
+	VPSUBQ    Y4, Y5, Y5
+	VPCMPGTQ  Y5, Y2, Y6
+	VBLENDVPD Y6, Y5, Y2, Y2
+	VPCMPGTQ  Y3, Y5, Y6
+	VBLENDVPD Y6, Y5, Y3, Y3
+	ADDQ      $0x08, DX
+	CMPQ      DX, CX
+	JL        loop
+	VPCMPGTQ  Y2, Y0, Y4
+	VBLENDVPD Y4, Y2, Y0, Y0
+	VPCMPGTQ  Y1, Y3, Y2
+	VBLENDVPD Y2, Y3, Y1, Y1
+	VPERMQ    $0x4e, Y0, Y2
+	VPCMPGTQ  Y2, Y0, Y3
+	VBLENDVPD Y3, Y2, Y0, Y0
+	VPERMQ    $0xb1, Y0, Y2
+	VPCMPGTQ  Y2, Y0, Y3
+	VBLENDVPD Y3, Y2, Y0, Y0
+	VMOVQ     X0, AX
+	MOVQ      AX, low+32(FP)
+	VPERMQ    $0x4e, Y1, Y0
+	VPCMPGTQ  Y1, Y0, Y2
+	VBLENDVPD Y2, Y0, Y1, Y1
+	VPERMQ    $0xb1, Y1, Y0
+	VPCMPGTQ  Y1, Y0, Y2
+	VBLENDVPD Y2, Y0, Y1, Y1
+	VMOVQ     X1, AX
+	MOVQ      AX, high+40(FP)
+	VZEROUPPER
+	RET
+
+// func subtractLineAVX2(residuals []int64, x []int64, points *[4]int64, stride int64)
+// Requires: AVX, AVX2
+TEXT ·subtractLineAVX2(SB), NOSPLIT, $0-64
+	MOVQ         x_base+24(FP), AX
+	MOVQ         residuals_base+0(FP), CX
+	MOVQ         stride+56(FP), DX
+	VMOVQ        DX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         points+48(FP), DX
+	VMOVDQU      (DX), Y1
+	MOVQ         x_len+32(FP), DX
+	MOVQ         $0x0000000000000000, BX
+
+loop:
+	VMOVDQU (AX)(BX*8), Y2
+	VPSUBQ  Y1, Y2, Y2
+	VMOVDQU Y2, (CX)(BX*8)
+	VPADDQ  Y0, Y1, Y1
+	VMOVDQU 32(AX)(BX*8), Y2
+	VPSUBQ  Y1, Y2, Y2
+	VMOVDQU Y2, 32(CX)(BX*8)
+	VPADDQ  Y0, Y1, Y1
+	ADDQ    $0x08, BX
+	CMPQ    BX, DX
+	JL      loop
+	VZEROUPPER
+	RET
+
+// func splitBytesAVX2(dst []byte, planeBytes int, values []float64)
+// Requires: AVX, AVX2
+TEXT ·splitBytesAVX2(SB), NOSPLIT, $0-56
+	MOVQ         values_base+32(FP), AX
+	MOVQ         dst_base+0(FP), CX
+	MOVQ         planeBytes+24(FP), DX
+	MOVQ         $0x00ff00ff00ff00ff, BX
+	VMOVQ        BX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         values_len+40(FP), BX
+	MOVQ         $0x0000000000000000, SI
+
+loop:
+	VMOVDQU     (AX)(SI*8), X1
+	VINSERTI128 $0x01, 128(AX)(SI*8), Y1, Y1
+	VMOVDQU     16(AX)(SI*8), X2
+	VINSERTI128 $0x01, 144(AX)(SI*8), Y2, Y2
+	VMOVDQU     32(AX)(SI*8), X3
+	VINSERTI128 $0x01, 160(AX)(SI*8), Y3, Y3
+	VMOVDQU     48(AX)(SI*8), X4
+	VINSERTI128 $0x01, 176(AX)(SI*8), Y4, Y4
+	VMOVDQU     64(AX)(SI*8), X5
+	VINSERTI128 $0x01, 192(AX)(SI*8), Y5, Y5
+	VMOVDQU     80(AX)(SI*8), X6
+	VINSERTI128 $0x01, 208(AX)(SI*8), Y6, Y6
+	VMOVDQU     96(AX)(SI*8), X7
+	VINSERTI128 $0x01, 224(AX)(SI*8), Y7, Y7
+	VMOVDQU     112(AX)(SI*8), X8
+	VINSERTI128 $0x01, 240(AX)(SI*8), Y8, Y8
+	VPAND       Y0, Y1, Y9
+	VPAND       Y0, Y2, Y10
+	VPACKUSWB   Y10, Y9, Y9
+	VPSRLW      $0x08, Y1, Y1
+	VPSRLW      $0x08, Y2, Y2
+	VPACKUSWB   Y2, Y1, Y1
+	VPAND       Y0, Y3, Y2
+	VPAND       Y0, Y4, Y10
+	VPACKUSWB   Y10, Y2, Y2
+	VPSRLW      $0x08, Y3, Y3
+	VPSRLW      $0x08, Y4, Y4
+	VPACKUSWB   Y4, Y3, Y3
+	VPAND       Y0, Y5, Y4
+	VPAND       Y0, Y6, Y10
+	VPACKUSWB   Y10, Y4, Y4
+	VPSRLW      $0x08, Y5, Y5
+	VPSRLW      $0x08, Y6, Y6
+	VPACKUSWB   Y6, Y5, Y5
+	VPAND       Y0, Y7, Y6
+	VPAND       Y0, Y8, Y10
+	VPACKUSWB   Y10, Y6, Y6
+	VPSRLW      $0x08, Y7, Y7
+	VPSRLW      $0x08, Y8, Y8
+	VPACKUSWB   Y8, Y7, Y7
+	VPAND       Y0, Y9, Y8
+	VPAND       Y0, Y2, Y10
+	VPACKUSWB   Y10, Y8, Y8
+	VPSRLW      $0x08, Y9, Y9
+	VPSRLW      $0x08, Y2, Y2
+	VPACKUSWB   Y2, Y9, Y9
+	VPAND       Y0, Y4, Y2
+	VPAND       Y0, Y6, Y10
+	VPACKUSWB   Y10, Y2, Y2
+	VPSRLW      $0x08, Y4, Y4
+	VPSRLW      $0x08, Y6, Y6
+	VPACKUSWB   Y6, Y4, Y4
+	VPAND       Y0, Y1, Y6
+	VPAND       Y0, Y3, Y10
+	VPACKUSWB   Y10, Y6, Y6
+	VPSRLW      $0x08, Y1, Y1
+	VPSRLW      $0x08, Y3, Y3
+	VPACKUSWB   Y3, Y1, Y1
+	VPAND       Y0, Y5, Y3
+	VPAND       Y0, Y7, Y10
+	VPACKUSWB   Y10, Y3, Y3
+	VPSRLW      $0x08, Y5, Y5
+	VPSRLW      $0x08, Y7, Y7
+	VPACKUSWB   Y7, Y5, Y5
+	VPAND       Y0, Y8, Y7
+	VPAND       Y0, Y2, Y10
+	VPACKUSWB   Y10, Y7, Y7
+	VPSRLW      $0x08, Y8, Y8
+	VPSRLW      $0x08, Y2, Y2
+	VPACKUSWB   Y2, Y8, Y8
+	VPAND       Y0, Y6, Y2
+	VPAND       Y0, Y3, Y10
+	VPACKUSWB   Y10, Y2, Y2
+	VPSRLW      $0x08, Y6, Y6
+	VPSRLW      $0x08, Y3, Y3
+	VPACKUSWB   Y3, Y6, Y6
+	VPAND       Y0, Y9, Y3
+	VPAND       Y0, Y4, Y10
+	VPACKUSWB   Y10, Y3, Y3
+	VPSRLW      $0x08, Y9, Y9
+	VPSRLW      $0x08, Y4, Y4
+	VPACKUSWB   Y4, Y9, Y9
+	VPAND       Y0, Y1, Y4
+	VPAND       Y0, Y5, Y10
+	VPACKUSWB   Y10, Y4, Y4
+	VPSRLW      $0x08, Y1, Y1
+	VPSRLW      $0x08, Y5, Y5
+	VPACKUSWB   Y5, Y1, Y1
+	LEAQ        (CX)(SI*1), DI
+	VMOVDQU     Y7, (DI)
+	ADDQ        DX, DI
+	VMOVDQU     Y2, (DI)
+	ADDQ        DX, DI
+	VMOVDQU     Y3, (DI)
+	ADDQ        DX, DI
+	VMOVDQU     Y4, (DI)
+	ADDQ        DX, DI
+	VMOVDQU     Y8, (DI)
+	ADDQ        DX, DI
+	VMOVDQU     Y6, (DI)
+	ADDQ        DX, DI
+	VMOVDQU     Y9, (DI)
+	ADDQ        DX, DI
+	VMOVDQU     Y1, (DI)
+	ADDQ        DX, DI
+	ADDQ        $0x20, SI
+	CMPQ        SI, BX
+	JL          loop
+	VZEROUPPER
+	RET
+
+// func packShortsAVX2(dst []byte, x []uint16, width uint)
+// Requires: AVX, AVX2
+TEXT ·packShortsAVX2(SB), NOSPLIT, $0-56
+	MOVQ         x_base+24(FP), AX
+	MOVQ         dst_base+0(FP), CX
+	MOVQ         width+48(FP), DX
+	VMOVQ        DX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         $0x0000000000000040, BX
+	VMOVQ        BX, X3
+	VPBROADCASTQ X3, Y3
+	VPSLLQ       $0x01, Y0, Y1
+	VPSLLQ       $0x02, Y0, Y2
+	VPBROADCASTD X0, Y0
+	VPSUBQ       Y2, Y3, Y3
+	VPSLLDQ      $0x08, Y3, Y3
+	MOVQ         $0x0000ffff0000ffff, BX
+	VMOVQ        BX, X4
+	VPBROADCASTQ X4, Y4
+	MOVQ         $0x00000000ffffffff, BX
+	VMOVQ        BX, X5
+	VPBROADCASTQ X5, Y5
+	MOVQ         x_len+32(FP), BX
+	MOVQ         $0x0000000000000000, SI
+
+loop:
+	VMOVDQU      (AX)(SI*2), Y6
+	VPSRLD       $0x10, Y6, Y7
+	VPSLLVD      Y0, Y7, Y7
+	VPAND        Y4, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPSRLQ       $0x20, Y6, Y7
+	VPSLLVQ      Y1, Y7, Y7
+	VPAND        Y5, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPSRLDQ      $0x08, Y6, Y7
+	VPSLLVQ      Y2, Y7, Y7
+	VPSRLVQ      Y3, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VMOVDQU      X6, (CX)
+	VEXTRACTI128 $0x01, Y6, (CX)(DX*1)
+	LEAQ         (CX)(DX*2), CX
+	ADDQ         $0x10, SI
+	CMPQ         SI, BX
+	JL           loop
+	VZEROUPPER
+	RET
+
+// func joinCodesBMI2(dst []byte, src []byte, entries *[256]uint64) (bits int, seen uint64)
+// Requires: AVX, BMI2
+TEXT ·joinCodesBMI2(SB), NOSPLIT, $0-72
+	MOVQ dst_base+0(FP), AX
+	MOVQ src_base+24(FP), CX
+	MOVQ src_len+32(FP), DX
+	MOVQ entries+48(FP), BX
+	MOVQ $0x0000000000000000, SI
+	MOVQ $0x0000000000000000, DI
+	MOVQ $0x0000000000000000, R8
+
+loop:
+	MOVBLZX -1(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R9
+	MOVL    R9, R10
+	MOVBLZX -2(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	MOVBLZX -3(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	MOVBLZX -4(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	SHRXQ   R10, SI, SI
+	ORQ     R9, SI
+	ORQ     R10, R8
+	ADDQ    R10, DI
+	MOVQ    DI, R9
+	NEGQ    R9
+	SHRXQ   R9, SI, R9
+	MOVQ    R9, (AX)
+	MOVBLZX DI, R9
+	SHRQ    $0x03, R9
+	ADDQ    R9, AX
+	ANDQ    $0x07, DI
+	MOVBLZX -5(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R9
+	MOVL    R9, R10
+	MOVBLZX -6(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	MOVBLZX -7(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	MOVBLZX -8(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	SHRXQ   R10, SI, SI
+	ORQ     R9, SI
+	ORQ     R10, R8
+	ADDQ    R10, DI
+	MOVQ    DI, R9
+	NEGQ    R9
+	SHRXQ   R9, SI, R9
+	MOVQ    R9, (AX)
+	MOVBLZX DI, R9
+	SHRQ    $0x03, R9
+	ADDQ    R9, AX
+	ANDQ    $0x07, DI
+	MOVBLZX -9(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R9
+	MOVL    R9, R10
+	MOVBLZX -10(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	MOVBLZX -11(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	MOVBLZX -12(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	SHRXQ   R10, SI, SI
+	ORQ     R9, SI
+	ORQ     R10, R8
+	ADDQ    R10, DI
+	MOVQ    DI, R9
+	NEGQ    R9
+	SHRXQ   R9, SI, R9
+	MOVQ    R9, (AX)
+	MOVBLZX DI, R9
+	SHRQ    $0x03, R9
+	ADDQ    R9, AX
+	ANDQ    $0x07, DI
+	MOVBLZX -13(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R9
+	MOVL    R9, R10
+	MOVBLZX -14(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	MOVBLZX -15(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	MOVBLZX -16(CX)(DX*1), R11
+	MOVQ    (BX)(R11*8), R11
+	ADDL    R11, R10
+	SHRXQ   R11, R9, R9
+	ORQ     R11, R9
+	SHRXQ   R10, SI, SI
+	ORQ     R9, SI
+	ORQ     R10, R8
+	ADDQ    R10, DI
+	MOVQ    DI, R9
+	NEGQ    R9
+	SHRXQ   R9, SI, R9
+	MOVQ    R9, (AX)
+	MOVBLZX DI, R9
+	SHRQ    $0x03, R9
+	ADDQ    R9, AX
+	ANDQ    $0x07, DI
+	SUBQ    $0x10, DX
+	JG      loop
+	MOVQ    dst_base+0(FP), CX
+	SUBQ    CX, AX
+	LEAQ    (DI)(AX*8), AX
+	MOVQ    AX, bits+56(FP)
+	MOVQ    R8, seen+64(FP)
 	VZEROUPPER
 	RET
 

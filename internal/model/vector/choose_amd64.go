@@ -3,9 +3,10 @@ package vector
 import "golang.org/x/sys/cpu"
 
 var avx512 = loops{
-	fillLineAVX512, stretchAVX512, followsLineAVX512, risesAVX512,
+	fillLineAVX512, stretchAVX512, followsLineAVX512, risesAVX512, spreadAVX512,
 	lineRangeAVX512, deltaRangeAVX512, subtractLineAVX512, subtractDeltasAVX512,
 	packAVX512, unpackLineAVX512, unpackDeltasAVX512,
+	splitBytesAVX512, packShortsAVX512, packCodesAVX512,
 	zigzagDeltasAVX512, findOnesAVX512, unpackRiceAVX512,
 	divideAVX512, multiplyAVX512, narrowAVX512, truncateAVX512, roundAVX512,
 	sumAVX512, divideAndSumAVX512,
@@ -15,7 +16,7 @@ var avx512 = loops{
 // AVX-512 takes AMD's Zen 4, Intel's Ice Lake, or a successor.
 func available() []*loops {
 	x, all := &cpu.X86, []*loops{&plain}
-	if x.HasAVX2 {
+	if x.HasAVX2 && x.HasBMI2 {
 		all = append(all, &avx2)
 	}
 	basics := x.HasAVX512F && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL && x.HasBMI1 && x.HasBMI2 && x.HasPOPCNT

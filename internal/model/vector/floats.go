@@ -1,6 +1,10 @@
 package vector
 
-import "math"
+import (
+	"math"
+
+	"github.com/parquet-go/parquet-go/encoding/bytestreamsplit"
+)
 
 // Divide sets values[i] to float64(x[i]) / divisor, which is a power of ten from 1 to 10^22.
 func Divide(values []float64, x []int64, divisor float64) {
@@ -88,6 +92,13 @@ func round(x []int64, values []float64, factor float64) {
 	for i, v := range values {
 		x[i] = Nearest(v * factor)
 	}
+}
+
+// SplitBytes writes the least significant byte of each value to dst, then the next byte of each, and so on.
+func SplitBytes(dst []byte, values []float64) { fastest.splitBytes(dst[:8*len(values)], values) }
+
+func splitBytes(dst []byte, values []float64) {
+	_, _ = new(bytestreamsplit.Encoding).EncodeDouble(dst[:0], values) // in place, as there is room; it cannot fail
 }
 
 // Nearest returns the integer nearest to v. From 2^51 on it returns some other integer.

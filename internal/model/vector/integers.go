@@ -54,6 +54,21 @@ func rises(x []int64, previous int64) bool {
 	return true
 }
 
+// Spread returns the bits that any of x less origin has.
+func Spread(x []int64, origin int64) uint64 { return fastest.spread(x, origin) }
+
+func spread(x []int64, origin int64) uint64 {
+	var even, odd int64
+	for ; len(x) > 8; x = x[8:] {
+		even |= (x[0] - origin) | (x[2] - origin) | (x[4] - origin) | (x[6] - origin)
+		odd |= (x[1] - origin) | (x[3] - origin) | (x[5] - origin) | (x[7] - origin)
+	}
+	for _, v := range x {
+		even |= v - origin
+	}
+	return uint64(even | odd)
+}
+
 // LineRange returns the least and the greatest of what SubtractLine would give.
 func LineRange(x []int64, start, step int64) (low, high int64) {
 	return fastest.lineRange(x, start, step)

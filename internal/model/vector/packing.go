@@ -1,6 +1,11 @@
 package vector
 
-import "github.com/parquet-go/bitpack"
+import (
+	"encoding/binary"
+
+	"github.com/parquet-go/bitpack"
+	"github.com/parquet-go/bitpack/unsafecast"
+)
 
 // maxVectorWidth is the greatest width that the assembly packs and unpacks.
 const maxVectorWidth = 56
@@ -23,6 +28,33 @@ func Pack(dst []byte, x []int64, width uint) {
 func pack(dst []byte, x []int64, width uint) {
 	if width > 0 {
 		bitpack.Pack(dst, x, width)
+	}
+}
+
+// PackShorts is Pack for groups of eight integers that fit a width from 1 to 16. dst needs Slack.
+func PackShorts(dst []byte, x []uint16, width uint) {
+	if width-1 >= 16 || len(x)%8 != 0 {
+		panic("vector: too wide integers, or a part of a group")
+	}
+	fastest.packShorts(dst[:PackedBytes(len(x), width)+Slack], x, width)
+}
+
+func packShorts(dst []byte, x []uint16, width uint) {
+	const evenShorts, lowHalf = 0x0000_FFFF_0000_FFFF, 1<<32 - 1
+	if width == 16 {
+		copy(dst, unsafecast.Slice[byte](x))
+		return
+	}
+	// Close the gaps between neighbours, then between pairs, and then between fours.
+	single, pair, four := (16-width)&63, (32-2*width)&63, 4*width
+	for i, group := range unsafecast.Slice[[2]uint64](x) {
+		a, b := group[0], group[1]
+		a, b = a&evenShorts|a&^evenShorts>>single, b&evenShorts|b&^evenShorts>>single
+		a, b = a&lowHalf|a&^lowHalf>>pair, b&lowHalf|b&^lowHalf>>pair
+		at := uint(i) * width
+		out := dst[at : at+16]
+		binary.LittleEndian.PutUint64(out, a|b<<(four&63))
+		binary.LittleEndian.PutUint64(out[8:], b>>(-four&63))
 	}
 }
 

@@ -49,14 +49,27 @@ func (o *Ones) Find(src []byte) []byte {
 	return o.places[:1+count]
 }
 
-func findOnes(places, src []byte) (count int) {
-	for at := 0; at < len(src); at += 8 {
-		var padded [8]byte
-		copy(padded[:], src[at:])
-		for word := binary.LittleEndian.Uint64(padded[:]); word != 0; word &= word - 1 {
-			places[count] = byte(8*at + bits.TrailingZeros64(word))
-			count++
+// A onesTable has for each byte the places of its ones, a byte each, and their number.
+type onesTable struct {
+	places [256]uint64
+	counts [256]uint8
+}
+
+var onesOf = func() (table onesTable) {
+	for b := range 256 {
+		for rest := uint8(b); rest != 0; rest &= rest - 1 {
+			table.places[b] |= uint64(bits.TrailingZeros8(rest)) << (8 * table.counts[b])
+			table.counts[b]++
 		}
+	}
+	return table
+}()
+
+func findOnes(places, src []byte) (count int) {
+	const everyByte = 0x0101_0101_0101_0101
+	for i, b := range src {
+		binary.LittleEndian.PutUint64(places[count:count+8], onesOf.places[b]|uint64(uint8(8*i))*everyByte)
+		count += int(onesOf.counts[b])
 	}
 	return count
 }

@@ -1,8 +1,8 @@
 // Package vector holds the loops that touch every sample of an export: packing
-// and unpacking integers, turning them into floats, and the checksum.
+// and unpacking integers, turning them into floats, the checksum, and Huffman codes.
 //
 // Each loop exists in plain Go, and in AVX-512 assembly that internal/dev/asmgen
-// writes. The checksum also exists in AVX2. All give the same bits, and the fastest
+// writes. The dearest also exist in AVX2. All give the same bits, and the fastest
 // that the processor has is used. GODEBUG=cpu.avx512f=off,cpu.avx2=off hides both.
 //
 // Integer arithmetic wraps. A line is the points start + (i+1)×step, from i = 0.
@@ -19,6 +19,7 @@ type loops struct {
 	stretch        func(x []int64, origin, unit int64)
 	followsLine    func(x []int64, start, step int64) int
 	rises          func(x []int64, previous int64) bool
+	spread         func(x []int64, origin int64) uint64
 	lineRange      func(x []int64, start, step int64) (low, high int64)
 	deltaRange     func(x []int64, previous, step int64) (low, high int64)
 	subtractLine   func(residuals, x []int64, start, step int64)
@@ -27,6 +28,10 @@ type loops struct {
 	pack         func(dst []byte, x []int64, width uint)
 	unpackLine   func(x []int64, src []byte, width uint, start, step int64)
 	unpackDeltas func(x []int64, src []byte, width uint, previous, step int64)
+
+	splitBytes func(dst []byte, values []float64)
+	packShorts func(dst []byte, x []uint16, width uint)
+	packCodes  func(dst, src []byte, code *Code) (bits int)
 
 	zigzagDeltas func(residuals, x []int64, previous, step int64) uint64
 	findOnes     func(places, src []byte) int
@@ -43,8 +48,9 @@ type loops struct {
 }
 
 var plain = loops{
-	fillLine, stretch, followsLine, rises, lineRange, deltaRange, subtractLine, subtractDeltas,
+	fillLine, stretch, followsLine, rises, spread, lineRange, deltaRange, subtractLine, subtractDeltas,
 	pack, unpackLine, unpackDeltas,
+	splitBytes, packShorts, packCodes,
 	zigzagDeltas, findOnes, unpackRice,
 	divide, multiply, narrow, truncate, round,
 	sum, divideAndSum,

@@ -17,7 +17,8 @@ import (
 type input struct {
 	x, out, times []int64
 	packed, unary []byte
-	ones          []byte
+	ones, spare   []byte
+	code          Code
 	width         uint
 	start, step   int64
 	power         float64
@@ -32,6 +33,7 @@ var calls = map[string]func(l *loops, in *input) any{
 	"stretch":        func(l *loops, in *input) any { l.stretch(in.x, in.start, in.step); return nil },
 	"followsLine":    func(l *loops, in *input) any { return l.followsLine(in.x, in.start, in.step) },
 	"rises":          func(l *loops, in *input) any { return l.rises(in.x, in.start) },
+	"spread":         func(l *loops, in *input) any { return l.spread(in.x, in.start) },
 	"lineRange":      func(l *loops, in *input) any { return pair(l.lineRange(in.x, in.start, in.step)) },
 	"deltaRange":     func(l *loops, in *input) any { return pair(l.deltaRange(in.x, in.start, in.step)) },
 	"subtractLine":   func(l *loops, in *input) any { l.subtractLine(in.out, in.x, in.start, in.step); return nil },
@@ -44,6 +46,28 @@ var calls = map[string]func(l *loops, in *input) any{
 	"unpackDeltas": func(l *loops, in *input) any {
 		l.unpackDeltas(in.out, in.packed, in.width, in.start, in.step)
 		return nil
+	},
+	"splitBytes": func(l *loops, in *input) any {
+		dst := in.spare[len(in.spare)-8*len(in.x):]
+		l.splitBytes(dst, in.values())
+		return dst
+	},
+	"packShorts": func(l *loops, in *input) any {
+		width := in.width%16 + 1
+		x := unsafecast.Slice[uint16](in.x[len(in.x)%2:])
+		for i := range x {
+			x[i] >>= 16 - width
+		}
+		size := PackedBytes(len(x), width)
+		dst := in.spare[len(in.spare)-size-Slack:]
+		l.packShorts(dst, x, width)
+		return dst[:size]
+	},
+	"packCodes": func(l *loops, in *input) any {
+		src := unsafecast.Slice[byte](in.x[len(in.x)%(codeStride/8):])
+		dst := in.spare[len(in.spare)-PackedBytes(len(src), MaxCodeBits)-Slack:]
+		bits := l.packCodes(dst, src, &in.code)
+		return []any{bits, dst[:(bits+8)/8]}
 	},
 	"zigzagDeltas": func(l *loops, in *input) any { return l.zigzagDeltas(in.out, in.x, in.start, in.step) },
 	"findOnes": func(l *loops, in *input) any {
@@ -75,7 +99,7 @@ func pair(a, b int64) [2]int64 { return [2]int64{a, b} }
 // guarded is memory in which every other page may not be touched.
 type guarded []byte
 
-const guardedSlices = 6
+const guardedSlices = 7
 
 func newGuarded(t testing.TB) guarded {
 	page := unix.Getpagesize()
@@ -109,6 +133,14 @@ func (g guarded) input(seed uint64) *input {
 	in.width, in.power = r.UintN(maxVectorWidth+1), math.Pow10(r.IntN(23))
 	in.packed = g.random(r, 3, PackedBytes(n, in.width))
 	in.ones, in.unary = g.random(r, 4, n+1), g.random(r, 5, r.IntN(MaxUnaryBytes+1))
+	in.spare = g.random(r, 6, 11*n+Slack)
+	for b, longest := 0, 1+r.IntN(MaxCodeBits); b < len(in.code); b++ {
+		length := 1 + r.IntN(longest)
+		in.code[b] = uint16(length<<LengthShift | r.IntN(1<<length))
+	}
+	if r.IntN(4) == 0 {
+		in.code[r.IntN(len(in.code))] = 0
+	}
 
 	shift, kind := r.IntN(64), r.IntN(3)
 	for i := range in.x {

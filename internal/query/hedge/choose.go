@@ -43,11 +43,27 @@ func (c *candidate) observe(s Signs) (silences int) {
 	} else if c.ticks == 1 {
 		c.quiet += int(s.Unanswered / Tick)
 	}
-	limit := silentTicks + int(2*s.RoundTrip/Tick)
-	if s.RoundTrip == 0 {
-		limit += 2 // for the handshake
+	return c.quiet / SilentTicks(s.RoundTrip)
+}
+
+// SilentTicks returns after how many ticks an unanswered probe means silence. roundTrip is as in Signs.
+func SilentTicks(roundTrip time.Duration) int {
+	if roundTrip == 0 {
+		return silentTicks + 2 // for the handshake
 	}
-	return c.quiet / limit
+	return silentTicks + int(2*roundTrip/Tick)
+}
+
+// Move reports that the primary is gone, although the input is not dry yet.
+// If a node is free that is no suspect, that is the primary from now on, and Move returns true.
+func (m *Machine) Move(now time.Time) bool {
+	m.wait = wait{}
+	node, rank := m.next(now)
+	if node == nil || rank != healthy {
+		return false
+	}
+	m.primary, m.replaced, m.pace.trial = candidate{node: node}, true, nil
+	return true
 }
 
 func (m *Machine) replacePrimary(now time.Time) error {

@@ -48,6 +48,9 @@ const (
 	silent // asking costs a timeout
 )
 
+// suspectFor is how long a slow or silent node is avoided.
+const suspectFor = 30 * time.Second
+
 // A Suspect is a node that new streams avoid for a while.
 type Suspect struct {
 	Node, Reason string
@@ -76,13 +79,30 @@ func NewHealth(announce func(Suspect)) *Health {
 	}
 }
 
-// Silent records that node has not even acknowledged a cancellation.
+// Silent records that node has left a cancellation or a roll call unanswered.
 func (h *Health) Silent(now time.Time, node *topology.Node) {
 	h.blame(now, node, silent, "it does not answer")
 }
 
+// Failed records that node has broken a stream.
+func (h *Health) Failed(now time.Time, node *topology.Node, reason string) {
+	h.blame(now, node, failed, reason)
+}
+
+// SilentNodes returns the nodes that are avoided now for their silence.
+func (h *Health) SilentNodes(now time.Time) (nodes []*topology.Node) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for node, suspect := range h.suspects {
+		if suspect.rank == silent && now.Before(suspect.until) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 func (h *Health) blame(now time.Time, node *topology.Node, rank rank, reason string) {
-	suspect := Suspect{Node: node.Name, Reason: reason, until: now.Add(30 * time.Second), rank: rank}
+	suspect := Suspect{Node: node.Name, Reason: reason, until: now.Add(suspectFor), rank: rank}
 	if rank == failed {
 		suspect.until = now.Add(2 * time.Second)
 	}

@@ -159,6 +159,15 @@ func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Dur
 	m.pace.overdue = measure{}
 }
 
+// Excuse reports that for some of this wait, the primary had not been asked yet.
+func (m *Machine) Excuse(now time.Time, held time.Duration) {
+	if m.state != Flowing {
+		m.countWaiting(now)
+		held = min(held, m.pace.waited)
+		m.pace.waited, m.pace.own = m.pace.waited-held, m.pace.own-held
+	}
+}
+
 // Failed reports that node ended its stream with err. A node that lacks memory is not blamed. Its
 // refusal ends a new query at once, while a running query tries the other nodes.
 func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, running bool) error {
@@ -173,7 +182,7 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	m.wait.tried = append(m.wait.tried, node)
 	nodesFault := err.Code == fault.Unavailable || err.Code == fault.Internal && m.Route.Tier == 0
 	if nodesFault {
-		m.Health.blame(now, node, failed, err.Message)
+		m.Health.Failed(now, node, err.Message)
 	}
 	if node == m.primary.node {
 		if !nodesFault && err.Code != fault.Cancelled && (err.Code != fault.MemoryBudget || !running) {

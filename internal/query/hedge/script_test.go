@@ -29,6 +29,7 @@ import (
 //	tick N PRIMARY [SPARE]   N ticks pass, in which each is quiet, answers, works or is blocked
 //	stream TIME NODE=TIME... frames flow for a time, and each node takes so long for one
 //	progress TIME NODE=...   the same, with only Progress records in the frames
+//	move                     the primary is found gone while the input still has records
 //	pong NODE                the node answers a ping
 //	sleep TIME
 //	next-tick WAITING        prints when the next tick is due, with so many streams waiting
@@ -145,6 +146,8 @@ func (s *server) apply(t *testing.T, words []string) error {
 		return s.stream(must(time.ParseDuration(words[1])), words[2:], stream.AppendName(nil, nil))
 	case "progress":
 		return s.stream(must(time.ParseDuration(words[1])), words[2:], stream.AppendProgress(nil, nil))
+	case "move":
+		m.Move(s.now)
 	case "pong":
 		s.pongs = append(s.pongs, s.nodes[words[1]])
 	case "sleep":

@@ -63,7 +63,7 @@ func (s *session) compareWithPeers() {
 	pass := loadProgress[comparison](s, compareFile)
 	dice := series.Mix(uint64(s.cfg.Self.Shard*raft.Size + s.self))
 	for pause := scrubStep + time.Duration(dice%uint64(minRest)); timing.Sleep(s.ctx, pause); {
-		if pause = minRest; !s.uses(version3) || !s.Ready() {
+		if pause = minRest; !s.uses(version3) || !s.isCurrent() {
 			continue
 		}
 		resumed := pass.Slice != nil
@@ -161,7 +161,7 @@ func (s *session) compare(peer peerStore, source *store.Store, slice *store.Slic
 
 // tally is Store.Tally as of the entry applied or a later one. A replica that has not caught up has nothing to compare.
 func (s *session) tally(ctx context.Context, slice *store.Slice, applied uint64, maxPieces int) (store.Tally, error) {
-	if !s.Ready() {
+	if !s.isCurrent() {
 		return store.Tally{}, s.notReady()
 	}
 	source := s.stepUpTo(ctx, applied)

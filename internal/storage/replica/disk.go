@@ -96,7 +96,7 @@ func (r *Replica) mount(ctx context.Context) error {
 		s.end(err)
 		return errors.Join(err, opened.Close())
 	}
-	if err := r.checkEra(opened, log); err != nil {
+	if err := r.checkEra(opened, log, contents); err != nil {
 		s.end(err)
 		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil || !errors.Is(err, errOverridden) {
 			return errors.Join(err, closeErr)

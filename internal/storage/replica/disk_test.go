@@ -28,6 +28,16 @@ func (m *machine) failReads(suffix string, count int64) *atomic.Int64 {
 	return left
 }
 
+// failWrites makes every write fail in the files whose paths contain part.
+func (m *machine) failWrites(part string) {
+	m.intercept(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && strings.Contains(op.Path, part) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
 // saveOnTwo saves writes that only two replicas have, and stops all three.
 func (s *shard) saveOnTwo() (written values, holders [2]int) {
 	leader, second, third := s.leader()

@@ -23,7 +23,7 @@ type markedStore struct {
 	era   uint64
 }
 
-// markEra gives the store and the log the era of the last commit.
+// markEra gives the store and the log the era of the last commit. It comes before that commit is applied.
 func (s *session) markEra() {
 	next := markedStore{s.store.Load(), raft.Era(s.node.Status().Commit.Term)}
 	if next.era == 0 || next == s.marked {
@@ -39,11 +39,15 @@ func (s *session) markEra() {
 }
 
 // checkEra returns errOverridden if the store is from before an override that the log is from after.
-func (r *Replica) checkEra(opened *store.Store, log *wal.Log) error {
-	if log.StoreEra() == 0 || opened.Applied() == 0 {
+//
+// The log may hold entries of an era before it names that era. A store that claims one of them has the file too.
+func (r *Replica) checkEra(opened *store.Store, log *wal.Log, contents wal.Contents) error {
+	claimed := min(max(opened.Applied(), contents.State.Base.Index), contents.Log.Last().Index)
+	era := max(log.StoreEra(), raft.Era(contents.Log.At(claimed).Term))
+	if era == 0 || opened.Applied() == 0 {
 		return nil
 	}
-	_, err := r.cfg.fs.Stat(r.cfg.fs.PathJoin(r.path(storeDir), eraFile(log.StoreEra())))
+	_, err := r.cfg.fs.Stat(r.cfg.fs.PathJoin(r.path(storeDir), eraFile(era)))
 	if errors.Is(err, os.ErrNotExist) {
 		return errOverridden
 	}

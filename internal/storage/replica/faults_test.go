@@ -379,6 +379,53 @@ func TestAWriteThatIsTriedAgainDoesNotUndoADeletion(t *testing.T) {
 	})
 }
 
+// A refusal says that a sample is not saved. But its first copy was, and readers may have seen it.
+func TestAWriteThatIsTriedAgainIsNotRefusedForItsOwnReplacement(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(point{"x", 9000}.with(9))
+		leader, _, _ := s.leader()
+		heal := s.impose(false, func(r route) bool { return r.to == s.topology.Tier(1)[0] })
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			if result, err := s.writers[0].Write(s.t.Context(), []write.Series{x.with(1)}); err == nil {
+				s.t.Errorf("the write ended with %v", result)
+			}
+		})
+		s.expect(values{x: 1, {"x", 9000}: 9}, leader)
+		_, err := s.writers[1].Replace(s.t.Context(), []write.Series{x.with(2)})
+		s.must(err)
+		s.crash(leader)
+		s.start(leader)
+		heal()
+		writer.Wait()
+		s.expect(values{x: 2, {"x", 9000}: 9}, A, B, C)
+	})
+}
+
+// No edit can have caused that refusal, so it is as true of a repeat as of a first attempt.
+func TestAWriteThatIsTriedAgainIsRefusedForItsAgeBesideEdits(t *testing.T) {
+	inShard(t, options{retention: kept}, func(s *shard) {
+		recent, old := point{"x", daysAgo(0)}, point{"x", daysAgo(12)}
+		s.save(recent.with(1))
+		s.await("past the cutoff", func() bool { return s.status(s.leading()).Cutoff > old.time })
+		leader, _, _ := s.leader()
+		heal := s.impose(false, func(r route) bool { return r.to == s.topology.Tier(1)[0] })
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			if result, err := s.writers[0].Write(s.t.Context(), []write.Series{old.with(1)}); result.Expired != 1 {
+				s.t.Errorf("the write ended with %v, %v", result, err)
+			}
+		})
+		time.Sleep(100 * time.Millisecond)
+		_, err := s.writers[1].Replace(s.t.Context(), []write.Series{recent.with(2)})
+		s.must(err)
+		s.crash(leader)
+		s.start(leader)
+		heal()
+		writer.Wait()
+	})
+}
+
 func TestAnIdleShardOnlyGreets(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.save(x.with(1))

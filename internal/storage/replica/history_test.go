@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
 
 // A history is what clients have asked of a shard and been told. It judges what readers are shown.
@@ -14,6 +15,8 @@ import (
 type history struct {
 	mu  sync.Mutex
 	ops map[point][]*op
+	// attempts are those whose withdrawal was confirmed.
+	attempts []withdrawal.Attempt
 }
 
 // An op is a write, a replacement or a deletion, as it concerns one point.
@@ -34,13 +37,15 @@ const (
 	refused
 	// expired is a refusal too. But an earlier attempt may have been saved, and shows if the cutoff is taken back.
 	expired
+	// withdrawn means that it may have taken effect until it ended, but cannot any more.
+	withdrawn
 )
 
 func (o *op) String() string {
 	kind := map[wire.Kind]string{wire.Samples: "write", wire.Replace: "replace", wire.Delete: "delete"}[o.kind]
 	const clock = "04:05.000000"
 	return fmt.Sprintf("\n\t%s %v from %s to %s: %s", kind, o.value, o.began.Format(clock), o.ended.Format(clock),
-		[...]string{"unknown", "saved", "refused", "expired"}[o.outcome])
+		[...]string{"unknown", "saved", "refused", "expired", "withdrawn"}[o.outcome])
 }
 
 func (h *history) begin(p point, kind wire.Kind, value float64) *op {
@@ -55,6 +60,19 @@ func (h *history) end(o *op, how outcome) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	o.ended, o.outcome = time.Now(), how
+}
+
+func (h *history) endWithdrawn(o *op, attempt withdrawal.Attempt) {
+	h.end(o, withdrawn)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.attempts = append(h.attempts, attempt)
+}
+
+func (h *history) withdrawnAttempts() []withdrawal.Attempt {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clone(h.attempts)
 }
 
 // forgive lets all that began from a time on be lost, as an operator does by an override.
@@ -74,10 +92,15 @@ func (h *history) forgive(since time.Time) {
 func (h *history) mayBeReplaced(p point, from time.Time) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return slices.ContainsFunc(h.ops[p], func(o *op) bool { return o.kind == wire.Replace && !o.savedBefore(from) })
+	return slices.ContainsFunc(h.ops[p], func(o *op) bool { return o.kind == wire.Replace && !o.settledBefore(from) })
 }
 
 func (o *op) savedBefore(t time.Time) bool { return o.outcome == saved && o.ended.Before(t) }
+
+// settledBefore reports whether o has had all its effect before a time.
+func (o *op) settledBefore(t time.Time) bool {
+	return o.savedBefore(t) || o.outcome == withdrawn && o.ended.Before(t)
+}
 
 // precedes reports whether o cannot take effect after edit. A write that has failed may still take effect
 // later, but not behind an edit that began after the failure. And none takes effect twice.
@@ -124,7 +147,7 @@ func judgePoint(ops []*op, value float64, held bool, began time.Time) (problem s
 		// A saved value gives way only to an edit that may have come after it, and to nothing only by a deletion.
 		undone := slices.ContainsFunc(ops, func(edit *op) bool {
 			undoes := edit.kind == wire.Delete || edit.kind == wire.Replace && held
-			return undoes && edit != o && edit.outcome != refused && !edit.savedBefore(o.began)
+			return undoes && edit != o && edit.outcome != refused && !edit.settledBefore(o.began)
 		})
 		if o.kind != wire.Delete && !undone {
 			return fmt.Sprintf("%v was saved", o.value)

@@ -222,3 +222,22 @@ func TestADiskThatIsFullAndSlowKeepsNoFenceUp(t *testing.T) {
 		}
 	})
 }
+
+// A start ends the term of both peers. The leader may hear of that from the other one first.
+func TestALeaderCampaignsAtOnceWhenAStartEndsItsTerm(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		leader, restarted, _ := s.leader()
+		s.crash(restarted)
+		from, to := s.machines[restarted].node, s.machines[leader].node
+		const late = 20 * time.Millisecond
+		time.AfterFunc(late, s.impose(true, func(r route) bool {
+			return r.from == from && r.to == to || r.from == to && r.to == from
+		}))
+		s.start(restarted)
+		time.Sleep(late / 4)
+		if pause := s.save(y.with(2)); pause > 3*late {
+			s.t.Errorf("the write took %v", pause)
+		}
+	})
+}

@@ -78,7 +78,8 @@ func (s *session) mend() {
 }
 
 func (s *session) mendAll() error {
-	memory, err := s.cfg.Ledger.Await(s.ctx, flow.Background, 2*int64(s.cfg.limits.batchBytes))
+	damaged := s.store.Load()
+	memory, err := s.cfg.Ledger.Await(s.ctx, flow.Background, damaged.MendBytes()+2*int64(s.cfg.limits.batchBytes))
 	if err != nil {
 		return err
 	}
@@ -87,7 +88,7 @@ func (s *session) mendAll() error {
 	for _, peer := range raft.Peers(s.self) {
 		opts.Peers = append(opts.Peers, peerStore{s, peer})
 	}
-	return s.store.Load().Mend(s.ctx, opts)
+	return damaged.Mend(s.ctx, opts)
 }
 
 // unmendable says why the store has damage that the last attempt could not mend, if it has.

@@ -243,3 +243,25 @@ func TestAnOverrideGivesUpOnlyTheSamplesThatNoReplicaHas(t *testing.T) {
 		s.save(y.with(1))
 	})
 }
+
+func TestAMendOfLateReadingsFetchesLittleOfTheDaysAroundThem(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		const days = 20
+		want, late := values{}, meterDay{}
+		for i := range days {
+			day := newMeterDay(daysAgo(days-i), days, 200)
+			day.addTo(want)
+			s.sealDay(day, A, B, C)
+			late = append(late, newMeterDay(daysAgo(days-i)+1, days, 1)[i])
+		}
+		late.addTo(want)
+		path := s.sealDay(late, A, B, C)[A]
+		s.damage(A, path, len(s.contents(A, path))*7/10, 1) // in its page
+		held := s.status(A).DiskBytes
+		s.awaitWhole(want, A)
+		fetched, grown := s.live(A).fetchedBytes.Load(), s.status(A).DiskBytes-held
+		if fetched == 0 || fetched > held/10 || grown > held/100 {
+			t.Errorf("a store of %d bytes has fetched %d, and grown by %d", held, fetched, grown)
+		}
+	})
+}

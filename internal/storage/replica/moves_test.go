@@ -17,7 +17,7 @@ func (s *schedule) chooseMoves() []func() {
 	moves := slices.Repeat([]func(){s.write, s.write, s.write, s.startAny, s.heal}, 3)
 	for _, move := range []func(){
 		s.replace, s.remove, s.crashAny, s.restart, s.stopAny, s.doom, s.blackout, s.spoil, s.backUp, s.flip,
-		s.partition, s.holdReplies, s.troubleDisk, s.flushAny, s.missetClock, s.calm,
+		s.partition, s.holdReplies, s.troubleDisk, s.flushAny, s.missetClock, s.calm, s.withdrawOrRelease,
 	} {
 		moves = append(moves, slices.Repeat([]func(){move}, s.random.IntN(4))...)
 	}
@@ -27,6 +27,8 @@ func (s *schedule) chooseMoves() []func() {
 		"moveAway": s.moveAway, "split": s.split, "bootOldMachine": s.bootOldMachine, "loseTwo": s.loseTwo,
 		"endure": s.endure, "writeBesideEdits": s.writeBesideEdits, "fillAll": s.fillAll, "damageTwo": s.damageTwo,
 		"editBehindARetry": s.editBehindARetry, "returnUnderAFence": s.returnUnderAFence,
+		"endureASlowDisk": s.endureASlowDisk, "fillBesideAnAbsence": s.fillBesideAnAbsence,
+		"replaceDisksInTurn": s.replaceDisksInTurn,
 	}
 	for _, name := range slices.Sorted(maps.Keys(rarer)) {
 		if count := pick(s.random, 0, 0, 1, 2); !slices.Contains(strings.Split(*without, ","), name) {
@@ -36,7 +38,7 @@ func (s *schedule) chooseMoves() []func() {
 	if *often != "" {
 		moves = append(moves, slices.Repeat([]func(){rarer[*often]}, 6)...)
 	}
-	if s.knows == version2 {
+	if s.knows != 0 {
 		moves = append(moves, s.changeRelease, s.changeRelease, s.changeRelease)
 	}
 	return moves

@@ -19,6 +19,17 @@ var (
 // lastCallTimeout is how long an override waits for a peer that it is about to give up.
 const lastCallTimeout = 1500 * time.Millisecond
 
+// answerOverride is override, and tells Config.OnOverride of one that was taken.
+func (r *Replica) answerOverride(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
+	reply, err := r.override(from, struct{}{})
+	if reply.Taken && r.cfg.OnOverride != nil {
+		if err := r.cfg.OnOverride(); err != nil {
+			r.cfg.Log.Error("the override is not recorded for backups", "error", err)
+		}
+	}
+	return reply, err
+}
+
 // override lets a blocked replica go on with the peers that answer. One that is not blocked
 // gives up the samples that all three have lost, and otherwise ignores it.
 func (r *Replica) override(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {

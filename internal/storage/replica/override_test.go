@@ -2,10 +2,13 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"maps"
 	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
 
 // override waits until a replica is blocked, and overrides that.
@@ -131,6 +134,9 @@ func TestAStoreAloneFromBeforeAnOverrideIsSetAside(t *testing.T) {
 		s.replaceFolder(ahead, storeDir, before)
 		s.start(ahead)
 		s.expect(written, A, B, C)
+		if !s.has(ahead, storeDir+"/"+eraFile(1)) {
+			s.t.Error("broken promise: the new store does not name its era, and would be set aside too")
+		}
 	})
 }
 
@@ -148,5 +154,28 @@ func TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore(t *testing.T) {
 				s.t.Errorf("%s answers %v, and should lend: %t", letter(source), err, lends)
 			}
 		}
+	})
+}
+
+// The log learns of the override, and names the store's era, in several writes. A crash may part them.
+func TestAStoreFromBeforeAnOverrideIsSetAsideBesideALogThatNamesNoEra(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		ahead, blank, _ := s.loseWrites()
+		before := s.backup(ahead)
+		s.start(A, B, C)
+		s.override(blank)
+		s.awaitReady(A, B, C)
+		written := s.fill("fresh", 40)
+		written[x] = 1
+		s.expect(written, A, B, C)
+		s.crash(ahead)
+
+		m := s.machines[ahead]
+		log, _, err := wal.Open(logOptions(m.disk, s.topology, m.node))
+		s.must(err)
+		s.must(errors.Join(log.SetStoreEra(0), log.Close()))
+		s.replaceFolder(ahead, storeDir, before)
+		s.start(ahead)
+		s.expect(written, A, B, C)
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -22,22 +21,12 @@ import (
 // The old store may hold the last good copy of a range that is damaged on the peer. So it gives way only to a
 // snapshot whose every byte has been checked, and supplies the peer's mend meanwhile. An empty store has nothing
 // to lose: it takes any copy, knows which files of it are damaged, and mends those from the third replica.
-//
-// What has been copied outlasts a failed call and a restart of either side. It is of use only with the same peer,
-// whose files differ from the other's. So the replica waits for that peer, the longer the more it has.
-const (
-	refillPause = 200 * time.Millisecond
-	// maxRefillPatience is enough for a machine to boot.
-	maxRefillPatience = 10 * time.Minute
-)
+const refillPause = 200 * time.Millisecond
 
 // refiller is what the applier's goroutine remembers from one attempt at a refill to the next.
 type refiller struct {
-	// copy is what has come from the peer source, if anything. It last grew, to bytes, at grew.
-	copy   *store.Copy
-	source int
-	bytes  int64
-	grew   time.Time
+	// copy is nil if nothing has been fetched.
+	copy *partialCopy
 	// damaged is the file of each peer's last snapshot that did not match its checksum, if one did not.
 	damaged [raft.Size]tree.Extent
 	// tidy says that the disk is known to hold no copy.
@@ -46,8 +35,12 @@ type refiller struct {
 
 // refill makes one attempt with each peer that is worth it. The loop asks again if that was not enough.
 func (s *session) refill(needed uint64) {
+	r, sources := &s.applier.refiller, s.view.Load().sources
+	if r.copy == nil && !r.tidy {
+		r.copy = findPartialCopy(s.cfg.fs, s.path(refillDir), identity(s.cfg.Topology, s.cfg.Self))
+	}
 	var failures error
-	for _, peer := range s.refillSources() {
+	for _, peer := range r.copy.order(slices.DeleteFunc(sources[:], func(peer int) bool { return peer == raft.None })) {
 		err := s.refillFrom(peer, needed)
 		s.refilling.Store(nil)
 		if err == nil {
@@ -55,7 +48,8 @@ func (s *session) refill(needed uint64) {
 			return
 		}
 		failures = errors.Join(failures, fmt.Errorf("copying from %s: %w", s.name(peer), err))
-		if s.applier.refiller.waitsForSource() {
+		if r.copy.patience() > 0 {
+			failures = r.copy.explainWait(failures)
 			break
 		}
 	}
@@ -69,58 +63,36 @@ func (s *session) refill(needed uint64) {
 	timing.Sleep(s.ctx, pause)
 }
 
-// refillSources returns the peers to try, the best first.
-func (s *session) refillSources() []int {
-	r, reachable := &s.applier.refiller, s.view.Load().sources
-	for _, peer := range raft.Peers(s.self) {
-		if _, err := s.cfg.fs.Stat(s.copyPath(peer)); r.copy == nil && err == nil { // from before a restart
-			s.beginCopy(peer)
-		}
-	}
-	sources := slices.DeleteFunc(reachable[:], func(peer int) bool { return peer == raft.None })
-	if r.copy != nil && r.bytes > 0 && (r.waitsForSource() || slices.Contains(sources, r.source)) {
-		others := slices.DeleteFunc(sources, func(peer int) bool { return peer == r.source })
-		return slices.Insert(others, 0, r.source)
-	}
-	return sources
-}
-
-// waitsForSource reports whether it is too soon to begin again with another peer.
-func (r *refiller) waitsForSource() bool {
-	patience := min(time.Duration(r.bytes/slowestLink)*time.Second, maxRefillPatience)
-	return r.copy != nil && time.Since(r.grew) < patience
-}
-
-func (s *session) copyPath(peer int) string {
-	return s.cfg.fs.PathJoin(s.path(refillDir), strconv.Itoa(peer))
-}
-
-func (s *session) beginCopy(peer int) {
-	r := &s.applier.refiller
-	r.copy, r.source = store.NewCopy(s.cfg.fs, s.copyPath(peer), identity(s.cfg.Topology, s.cfg.Self)), peer
-	r.bytes, r.grew, r.tidy = r.copy.Bytes(), time.Now(), false
-}
-
 // dropCopy deletes what has been copied.
 func (s *session) dropCopy() {
 	s.discard(refillDir)
-	s.applier.refiller = refiller{damaged: s.applier.refiller.damaged, tidy: true}
+	s.applier.refiller.copy, s.applier.refiller.tidy = nil, true
 }
 
 // dropNeedlessCopy deletes what a refill has left, if the replica has caught up without it.
 func (s *session) dropNeedlessCopy() {
-	if !s.applier.refiller.tidy && s.Ready() && s.store.Load().Stats().DamagedFiles == 0 {
+	if !s.applier.refiller.tidy && s.Ready() {
 		s.dropCopy()
 	}
 }
 
 func (s *session) refillFrom(peer int, needed uint64) error {
+	if err := (peerStore{s, peer}).check(); err != nil {
+		return err
+	}
 	memory, err := s.cfg.Ledger.Await(s.ctx, flow.Background, int64(s.cfg.limits.batchBytes))
 	if err != nil {
 		return err
 	}
 	defer memory.Release()
 	r := &s.applier.refiller
+	resumes := r.copy != nil && r.copy.source == peer
+	if resumes { // before there is a snapshot, which the peer would drop meanwhile
+		s.refilling.Store(&refillProgress{peer: peer, done: r.copy.bytes})
+		if err := r.copy.Resume(s.ctx); err != nil {
+			return err
+		}
+	}
 	from := &download{session: s, peer: peer, request: snapshotRequest{
 		ID: s.cfg.random(), Needed: needed, Bytes: s.cfg.limits.batchBytes,
 		Sound: s.store.Load().Stats().Series > 0, Suspect: r.damaged[peer].Size > 0, Damaged: r.damaged[peer],
@@ -129,16 +101,13 @@ func (s *session) refillFrom(peer int, needed uint64) error {
 	if err := from.fetch(); err != nil {
 		return err
 	}
-	if r.copy == nil || r.source != peer {
+	if !resumes {
 		s.dropCopy()
-		s.beginCopy(peer)
+		r.copy, r.tidy = newPartialCopy(s.cfg.fs, s.path(refillDir), identity(s.cfg.Topology, s.cfg.Self), peer), false
 	}
-	s.cfg.Log.Info("refilling the store", "from", s.name(peer), "bytes", from.size, "kept", r.bytes)
+	s.cfg.Log.Info("refilling the store", "from", s.name(peer), "bytes", from.size, "kept", r.copy.bytes)
 
-	err = r.copy.Fill(from.from, from.request.Sound)
-	if bytes := r.copy.Bytes(); bytes != r.bytes {
-		r.bytes, r.grew = bytes, time.Now()
-	}
+	err = r.copy.fill(from)
 	if errors.Is(err, store.ErrFull) {
 		err = errors.Join(err, s.makeRoom(from))
 	}
@@ -148,7 +117,7 @@ func (s *session) refillFrom(peer int, needed uint64) error {
 	if err != nil {
 		return err
 	}
-	s.replaceStore(func() error { return s.cfg.fs.Rename(s.copyPath(peer), s.path(storeDir)) })
+	s.replaceStore(func() error { return s.cfg.fs.Rename(r.copy.dir, s.path(storeDir)) })
 	s.dropCopy()
 	s.cfg.Log.Info("refilled the store", "index", s.store.Load().Applied())
 	return s.ctx.Err()
@@ -158,7 +127,7 @@ func (s *session) refillFrom(peer int, needed uint64) error {
 // Either may hold the last good copy of something, so it first reads the peer's whole snapshot.
 func (s *session) makeRoom(from *download) error {
 	setAside := s.damagedStores()
-	if len(setAside) == 0 && !s.storeIsInTheWay(from.size-s.applier.refiller.bytes) {
+	if len(setAside) == 0 && !s.storeIsInTheWay(from.size-s.applier.refiller.copy.bytes) {
 		return nil
 	}
 	if len(setAside) == 0 && s.view.Load().bothCommit < s.store.Load().Applied() {

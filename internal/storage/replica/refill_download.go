@@ -37,9 +37,12 @@ type download struct {
 	request snapshotRequest // whose Offset is that of unread
 	size    int64
 	unread  []byte
+	// rate is that from the first reply, which may have waited for a flush, to the last.
+	rate  rate
+	first time.Time
 }
 
-// A refillProgress says how far a download is.
+// A refillProgress says how far a download is. Its size is 0 while an earlier copy is read again.
 type refillProgress struct {
 	peer       int
 	done, size int64
@@ -89,6 +92,11 @@ func (d *download) fetch() error {
 		return fault.New(fault.Internal, "%s sent an empty part of a snapshot", s.name(d.peer))
 	}
 	d.size, d.unread = int64(binary.LittleEndian.Uint64(reply)), reply[sizeBytes:]
+	if d.first.IsZero() {
+		d.first = time.Now()
+	} else {
+		d.rate = rate{d.rate.bytes + int64(len(d.unread)), time.Since(d.first)}
+	}
 	s.fetchedBytes.Add(int64(len(d.unread)))
 	s.refilling.Store(&refillProgress{d.peer, d.request.Offset + int64(len(d.unread)), d.size})
 	return nil

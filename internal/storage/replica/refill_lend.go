@@ -129,11 +129,30 @@ func (s *snapshots) pinned(now time.Time) uint64 {
 	return lowest
 }
 
-func (s *snapshots) close() {
+// replacedBytes returns how much of the disk only the snapshots still use.
+func (s *snapshots) replacedBytes() (bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.closed = true
+	for _, l := range s.lent {
+		if l.Snapshot != nil {
+			bytes += l.ReplacedBytes()
+		}
+	}
+	return bytes
+}
+
+// recall drops them all.
+func (s *snapshots) recall() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for peer := range s.lent {
 		s.drop(peer)
 	}
+}
+
+func (s *snapshots) close() {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	s.recall()
 }

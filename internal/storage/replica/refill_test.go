@@ -4,6 +4,7 @@ import (
 	"maps"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -54,6 +55,107 @@ func TestARefillResumes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// mostlyRefill empties C's disk, and returns when three quarters of a store of about 8 MB have come from source.
+// Each call brings 128 KiB.
+func mostlyRefill(t *testing.T, distance time.Duration, test func(s *shard, source int, size int64)) {
+	limits := limitsFor(64 << 20)
+	limits.spareBytes, limits.entries, limits.batchBytes = 1, 8, 128<<10
+	inShard(t, options{memory: 64 << 20, limits: limits}, func(s *shard) {
+		for batch := range newMeterDay(daysAgo(10), 800, 1440).inBatches {
+			s.save(batch...)
+		}
+		time.Sleep(time.Hour) // the day becomes one segment
+		s.fill("x", 30)       // so that no log holds it
+		s.flush(A, B, C)
+		size := s.storeOf(A).Stats().DiskBytes
+		s.setDistance(s.machines[C].node, distance)
+		s.wipe(C)
+		s.start(C)
+		for s.live(C).fetchedBytes.Load() < size*3/4 {
+			time.Sleep(distance)
+		}
+		test(s, s.live(C).refilling.Load().peer, size)
+	})
+}
+
+// A source drops a snapshot that is unread for 30 s. Reading a day of a full node takes longer, as it does here.
+func TestARefillResumesAfterReadingMuchAgain(t *testing.T) {
+	mostlyRefill(t, 50*time.Millisecond, func(s *shard, source int, size int64) {
+		s.machines[C].intercept(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, refillDir) {
+				time.Sleep(3 * time.Second)
+			}
+			return nil
+		})
+		s.end(C, 100)
+		s.start(C)
+		time.Sleep(10 * time.Second)
+		if said := s.status(C).Waiting; !strings.HasPrefix(said, "checking the") {
+			s.t.Errorf("the replica says %q", said)
+		}
+		s.await("copying", func() bool { return s.live(C).fetchedBytes.Load() > size/16 })
+		s.crash(source)
+		time.Sleep(2 * time.Second)
+		s.start(source)
+		s.awaitReady(C)
+		if fetched := s.live(C).fetchedBytes.Load(); fetched > size/2 || s.live(C).damages.Load() > 0 {
+			s.t.Errorf("the last quarter of a store of %d bytes took %d", size, fetched)
+		}
+		if trace := s.trace.String(); strings.Contains(trace, "no longer kept") {
+			s.t.Error("the source has dropped a snapshot")
+		}
+	})
+}
+
+func TestARefillWaitsForItsSourceAsLongAsItsCopyTook(t *testing.T) {
+	for name, c := range map[string]struct{ distance, least, most time.Duration }{
+		"in 1 s": {5 * time.Millisecond, 5 * time.Second, 7 * time.Second},
+		"in 9 s": {100 * time.Millisecond, 8 * time.Second, 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mostlyRefill(t, c.distance, func(s *shard, source int, _ int64) {
+				s.crash(source)
+				crashed := time.Now()
+				time.Sleep(3 * time.Second)
+				said := s.status(C).Waiting
+				for progress := (*refillProgress)(nil); progress == nil || progress.peer == source; {
+					if time.Sleep(time.Millisecond); time.Since(crashed) > c.most {
+						s.t.Fatalf("it still waits after %v, and says %q", c.most, s.status(C).Waiting)
+					}
+					progress = s.live(C).refilling.Load()
+				}
+				if waited := time.Since(crashed); waited < c.least || !strings.HasPrefix(said, "waits up to") {
+					s.t.Errorf("it has waited %v, and said %q", waited, said)
+				}
+				s.awaitReady(C)
+			})
+		})
+	}
+}
+
+// The disk may have other nodes, and the replica's own log may be needed for a quorum.
+func TestACopyThatCannotFitTakesNoRoom(t *testing.T) {
+	inShard(t, options{limits: sizedLimits}, func(s *shard) {
+		s.saveMergedDays(3)
+		s.crash(B)
+		s.save(x.with(1))
+		s.awaitFence(B)
+		s.machines[C].leaveFree(600 << 10)
+		var tight atomic.Bool
+		s.machines[C].intercept(func(errorfs.Op) error {
+			tight.CompareAndSwap(false, s.freeBytes(C) < 500<<10)
+			return nil
+		})
+		session := s.live(C).session.Load()
+		session.mending.needsCopy.Store(true)
+		session.wakeLoop()
+		time.Sleep(time.Minute)
+		if s.machines[C].intercept(nil); tight.Load() || s.count(wire.Snapshot) == 0 {
+			s.t.Errorf("after %d calls for a copy, it is %v that the disk was tight", s.count(wire.Snapshot), tight.Load())
+		}
+	})
 }
 
 func TestAFullDiskGivesUpItsStoreOnlyForAWholeOne(t *testing.T) {

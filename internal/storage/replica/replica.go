@@ -36,6 +36,8 @@ type Config struct {
 	Log      *slog.Logger
 	// Memory is for the store and the log. It is not on the ledger.
 	Memory int64
+	// OnOverride, if set, is called when the replica has taken an override, and so may have lost saved writes.
+	OnOverride func() error
 
 	// A simulation sets these. By default they are the real disk, clock and randomness, and limits that suit Memory.
 	fs     vfs.FS
@@ -126,7 +128,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(tallyCall, (*session).answerTally)
 	cfg.Network.Handle(wire.Write, r.write)
 	wire.HandleJSON(cfg.Network, wire.Peek, r.peek)
-	wire.HandleJSON(cfg.Network, wire.Override, r.override)
+	wire.HandleJSON(cfg.Network, wire.Override, r.answerOverride)
 	go func() { r.done <- r.run(ctx) }()
 	return r, nil
 }

@@ -21,7 +21,30 @@ func (s *session) checkRoom() {
 	s.storeIsFull = s.store.Load().Full()
 }
 
-func (s *session) lacksRoom() bool { return s.log.Full() || s.storeIsFull }
+// hasRoomToLead reports whether the first entry of a term fits the log.
+func (s *session) hasRoomToLead() bool {
+	bytes := wal.RecordBytes(raft.Entry{})
+	if !s.log.Fits(bytes) {
+		s.log.Reserve(0)
+	}
+	return s.log.Fits(bytes)
+}
+
+func (s *session) diskIsFull() bool { return s.log.Full() || s.storeIsFull }
+
+// lacksRoom also counts memory. A crowded log is trimmed long before its places fill its share of that,
+// unless the store takes or seals no entries.
+func (s *session) lacksRoom() bool {
+	return s.diskIsFull() || s.isCrowded() && s.log.MemoryBytes() >= s.cfg.Memory/logShare
+}
+
+// errNoRoom names a replica that lacks room. A peer's notes do not tell a full disk from a log that is too long.
+func errNoRoom(name string, mayBeStuck bool) error {
+	if mayBeStuck {
+		return fault.New(fault.ShardUnavailable, "the disk of %s is full, or its store is stuck", name)
+	}
+	return fault.New(fault.ShardUnavailable, "the disk of %s is full", name)
+}
 
 func hasSamples(e raft.Entry) bool {
 	kind := command.KindOf(e.Data)
@@ -64,7 +87,7 @@ func (s *session) counts(peer int) bool {
 // frees says that its last command may free space.
 func (s *session) refuseForRoom(bytes int, frees bool) error {
 	if !s.log.Reserve(bytes) || !frees && s.lacksRoom() {
-		return fault.New(fault.ShardUnavailable, "the disk of %s is full", s.cfg.Self.Name)
+		return errNoRoom(s.cfg.Self.Name, !s.diskIsFull())
 	}
 	full, failing := raft.None, 0
 	for _, peer := range raft.Peers(s.self) {
@@ -83,7 +106,7 @@ func (s *session) refuseForRoom(bytes int, frees bool) error {
 	}
 	switch {
 	case full != raft.None:
-		return fault.New(fault.ShardUnavailable, "the disk of %s is full", s.name(full))
+		return errNoRoom(s.name(full), s.contacts[full].notes.Stuck)
 	case failing == raft.Size-1:
 		return fault.New(fault.ShardUnavailable, "neither follower can take samples; `sluice status` says why")
 	default:

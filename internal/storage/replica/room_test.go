@@ -2,10 +2,17 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -107,4 +114,236 @@ func TestALeaderWithNoRoomForItsRefillHoldsUpNoDeletion(t *testing.T) {
 		}
 		s.awaitWhole(want, A, B, C)
 	})
+}
+
+// A copy of a disk lacks the space that the log had allocated beyond its end.
+func TestAReplicaWithNoRoomForAnEntryDoesNotCampaign(t *testing.T) {
+	inShard(t, options{limits: roomyLimits, preferred: new(A)}, func(s *shard) {
+		s.save(manySeries("large")...) // so that no padding follows it
+		time.Sleep(time.Second)
+		s.crash(A, B, C)
+		s.restore(A, s.backup(A))
+		s.machines[A].leaveFree(0)
+		s.start(A, B, C)
+		first := s.live(A).session.Load()
+		time.Sleep(time.Minute)
+		if first.ctx.Err() != nil {
+			s.t.Fatal(first.ended())
+		}
+		s.save(y.with(2))
+
+		s.machines[A].repair()
+		s.await("led by the preferred replica", func() bool { return s.leading() == A })
+	})
+}
+
+// sizedLimits are a real node's, made about 1,000 times smaller.
+var sizedLimits = limits{64 << 10, 100_000, 64 << 10, 64 << 10, 16 << 10, 4 << 10}
+
+// saveMergedDays saves so many days of 300 KB, and gives each time to become one segment.
+func (s *shard) saveMergedDays(count int) {
+	for day := range count {
+		for batch := range slices.Chunk(newMeterDay(daysAgo(20-day), 100, 400), 5) {
+			s.save(batch...)
+		}
+	}
+	time.Sleep(time.Second)
+	s.flush(A, B, C)
+	time.Sleep(time.Hour)
+}
+
+// repeatWrites adds at least so many bytes to the logs, and next to none to the stores.
+func (s *shard) repeatWrites(bytes int64) {
+	s.t.Helper()
+	const meters, readings = 2, 400
+	batch := newMeterDay(daysAgo(0), meters, readings)
+	for range bytes / (meters * readings * 7) {
+		s.save(batch...)
+	}
+}
+
+func (s *shard) storeOf(replica int) *store.Store { return s.live(replica).session.Load().store.Load() }
+
+func (s *shard) freeBytes(replica int) int64 {
+	usage, err := s.machines[replica].space.GetDiskUsage("")
+	s.must(err)
+	return int64(usage.AvailBytes)
+}
+
+func TestTheLogForAnAbsentPeerLeavesRoomForWritesAndMerges(t *testing.T) {
+	limits := sizedLimits
+	limits.spareBytes, limits.unflushedBytes = 16<<10, 16<<10 // which a full node's day dwarfs too
+	inShard(t, options{memory: 256 << 10, limits: limits}, func(s *shard) {
+		const days = 8
+		s.saveMergedDays(days)
+		size := s.storeOf(A).Stats().DiskBytes
+		s.stop(C)
+		s.machines[A].leaveFree(size / days * 3 / 2)
+		s.machines[B].leaveFree(size / days * 3 / 2)
+		for range 10 {
+			s.repeatWrites(size / 8)
+			if free := s.freeBytes(A); free < size/days {
+				s.t.Fatalf("%d bytes are free, and a day has %d", free, size/days)
+			}
+		}
+		s.start(C)
+		s.awaitReady(C)
+	})
+}
+
+func TestTheLogForAnAbsentPeerLeavesRoomForWritesOnADiskTooTightForMerges(t *testing.T) {
+	limits := sizedLimits
+	limits.spareBytes = 1 << 20
+	inShard(t, options{limits: limits}, func(s *shard) {
+		s.saveMergedDays(2)
+		s.stop(C)
+		s.machines[A].leaveFree(500 << 10)
+		s.machines[B].leaveFree(500 << 10)
+		s.repeatWrites(2 << 20)
+	})
+}
+
+// They leave the memtable empty, so the store has no reason of its own to flush.
+func TestRepeatedWritesFillNoDisk(t *testing.T) {
+	limits := sizedLimits
+	limits.unflushedBytes = 1 << 20
+	inShard(t, options{limits: limits}, func(s *shard) {
+		s.repeatWrites(10 << 10)
+		s.flush(A, B, C)
+		for _, m := range s.machines {
+			m.leaveFree(400 << 10)
+		}
+		s.repeatWrites(1 << 20)
+	})
+}
+
+// A snapshot does not bring the space that a store holds back for its manifest.
+func TestARefilledStoreTakesNoRoomThatItHasPromisedToWrites(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		s.fill("x", 30)
+		s.repeatWrites(10 << 10)
+		s.flush(A, B, C)
+		s.wipe(C)
+		s.start(C)
+		s.awaitReady(C)
+		promised := s.storeOf(C).SpareBytes()
+		s.save(x.with(1))
+		s.flush(C)
+		if taken := promised - s.storeOf(C).SpareBytes(); taken > 20<<10 {
+			s.t.Errorf("one sample has taken %d bytes", taken)
+		}
+	})
+}
+
+func TestAShortAbsenceCostsNoRefillOnADiskTooTightForMerges(t *testing.T) {
+	inShard(t, options{limits: sizedLimits}, func(s *shard) {
+		s.saveMergedDays(2)
+		s.stop(C)
+		s.machines[A].leaveFree(450 << 10)
+		s.machines[B].leaveFree(450 << 10)
+		s.repeatWrites(40 << 10)
+		s.flush(A, B)
+		s.start(C)
+		if s.awaitReady(C); s.count(wire.Snapshot) > 0 {
+			s.t.Error("the replica was refilled")
+		}
+	})
+}
+
+// refillSlowly empties a disk, and makes its refill about as slow as it can be without losing its snapshot.
+func (s *shard) refillSlowly(replica int) {
+	s.wipe(replica)
+	s.machines[replica].intercept(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && strings.Contains(op.Path, refillDir) {
+			time.Sleep(12 * time.Second)
+		}
+		return nil
+	})
+	s.start(replica)
+	s.await("refilling", func() bool { return s.live(replica).refilling.Load() != nil })
+}
+
+func TestASlowRefillLeavesItsSourceMemory(t *testing.T) {
+	const memory, entryBytes = 64 << 10, 16
+	inShard(t, options{memory: memory, limits: tinyLimits}, func(s *shard) {
+		s.fill("x", 30)
+		s.flush(A, B, C)
+		s.refillSlowly(C)
+		source := s.live(s.live(C).refilling.Load().peer).session.Load()
+		s.fill("y", 1000)
+		synctest.Wait()
+		if entries := source.log.Len(); entries*entryBytes > memory/logShare || s.status(C).Voting {
+			s.t.Errorf("the source keeps %d entries, and C says %+v", entries, s.status(C))
+		}
+		s.machines[C].intercept(nil)
+		s.awaitReady(C)
+	})
+}
+
+// A snapshot holds on to the log after it, and to the files that merges and deletions replace.
+func TestASlowRefillLeavesItsSourceRoomForWrites(t *testing.T) {
+	for name, load := range map[string]func(s *shard, size int64){
+		"the log grows": func(s *shard, size int64) { s.repeatWrites(size) },
+		"an edit rewrites each day": func(s *shard, size int64) {
+			for day := range 8 {
+				firstReadings := deletion(".+", daysAgo(20-day), daysAgo(20-day)+1000)
+				firstReadings.Selectors[0][0].Type = labels.MatchRegexp
+				s.must(s.writers[0].Delete(s.t.Context(), firstReadings))
+				time.Sleep(2 * greetEvery)
+				if free := min(s.freeBytes(A), s.freeBytes(B)); free < size/3 {
+					s.t.Fatalf("%d bytes are free, beside a store of %d", free, size)
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{limits: sizedLimits}, func(s *shard) {
+				s.saveMergedDays(8)
+				size := s.storeOf(A).Stats().DiskBytes
+				s.machines[A].leaveFree(size * 3 / 4)
+				s.machines[B].leaveFree(size * 3 / 4)
+				s.refillSlowly(C)
+				load(s, size)
+				if s.status(C).Voting {
+					s.t.Fatal("the refill has ended too soon")
+				}
+				s.machines[C].intercept(nil)
+				s.awaitReady(C)
+			})
+		})
+	}
+}
+
+// A store that takes nothing lets the log be trimmed of nothing, and each entry has its place in memory.
+func TestAStuckStoreKeepsItsLogWithinItsMemory(t *testing.T) {
+	const memory, entryBytes = 64 << 10, 16
+	for _, alone := range []bool{false, true} {
+		inShard(t, options{memory: memory, limits: limitsFor(memory)}, func(s *shard) {
+			written := s.fill("x", 1)
+			leader, stuck, third := s.leader()
+			s.machines[stuck].failWrites("store/")
+			if alone {
+				s.crash(third)
+			}
+			for i := range 1000 {
+				p := point{"y", int64(i)}
+				if _, err := s.writers[0].Write(s.t.Context(), []write.Series{p.with(1)}); err == nil {
+					written[p] = 1
+				} else if alone && strings.Contains(err.Error(), s.machines[stuck].node.Name) {
+					break
+				} else {
+					s.t.Fatal(err)
+				}
+			}
+			synctest.Wait()
+			if entries := s.live(stuck).session.Load().log.Len(); entries*entryBytes > memory/logShare+entryBytes {
+				s.t.Errorf("it keeps %d entries, and says %+v", entries, s.status(stuck))
+			}
+			s.machines[stuck].intercept(nil)
+			s.save(x.with(1))
+			written[x] = 1
+			s.awaitReady(stuck)
+			s.expect(written, leader, stuck)
+		})
+	}
 }

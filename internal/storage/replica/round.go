@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -28,8 +29,8 @@ const (
 // A proposal is a command on its way into the log.
 type proposal struct {
 	command []byte
-	// lastEdit is wire.WriteRequest.LastEdit.
-	lastEdit uint64
+	// request is the call that the command was made from, or nil if it is the leader's own.
+	request *wire.WriteRequest
 	// term, if not 0, is the only one in which the command may be appended.
 	term uint64
 	// frees says that the command may free space, and so may use what a full disk holds back.
@@ -46,8 +47,15 @@ type result struct {
 	outcome wire.Outcome
 	store.Result
 	cutoff int64
-	// err says that the outcome is unknown, unless it is a fault.ShardUnavailable: then nothing was appended.
+	// refused and epoch are for wire.Withdrawn.
+	refused []withdrawal.Attempt
+	epoch   uint64
+	// err says that the outcome is unknown, but for the exceptions that wire.Write names.
 	err error
+}
+
+func (r result) reply() wire.WriteReply {
+	return wire.WriteReply{Outcome: r.outcome, Refusals: r.Refusals, Cutoff: r.cutoff, Refused: r.refused, Epoch: r.epoch}
 }
 
 var errRefilled = fault.New(fault.Unavailable, "the replica's store was refilled while it saved the write")
@@ -68,7 +76,7 @@ type queue struct {
 // rounds is the loop's side of the proposals.
 type rounds struct {
 	// term is that in which this replica last led. No round starts until the store has applied gate:
-	// the leader's first entry, or its latest edit or cutoff. So the store always knows the log's last of each.
+	// the leader's first entry, or its latest edit or withdrawal. So the store always knows the log's last of each.
 	term, gate uint64
 	// current says that the replica leads, and that the store had applied gate when the loop's step began.
 	current bool
@@ -100,7 +108,7 @@ func (s *session) propose(ctx context.Context, p *proposal) (result, error) {
 
 // proposeOwn saves a command of the leader's own, which is right only in the given term.
 func (s *session) proposeOwn(ctx context.Context, term uint64, command []byte) error {
-	r, err := s.propose(ctx, &proposal{command: command, lastEdit: math.MaxUint64, term: term, frees: true})
+	r, err := s.propose(ctx, &proposal{command: command, term: term, frees: true})
 	if err == nil && r.outcome != wire.Saved {
 		return fault.New(fault.Unavailable, "the replica no longer leads, or its disk is full")
 	}
@@ -203,7 +211,7 @@ func (s *session) startRound() {
 		taken += size
 		p.position = s.node.Propose(p.command)
 		r.waiting = append(r.waiting, p)
-		if store.IsEdit(p.command) {
+		if store.IsEdit(p.command) || store.IsWithdrawal(p.command) {
 			r.gate = p.position.Index
 			return
 		}
@@ -212,11 +220,13 @@ func (s *session) startRound() {
 
 // refuse says why p may not join a round that would then take so many bytes of the disk.
 func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
-	switch {
-	case p.term != 0 && p.term != s.rounds.term:
+	if p.term != 0 && p.term != s.rounds.term {
 		return result{outcome: wire.NotLeader}, true
-	case s.couldUndo(store.IsEdit(p.command), p.lastEdit):
-		return result{outcome: wire.EditSince}, true
+	}
+	if p.request != nil {
+		if refusal, refused := s.refuseLate(p.request); refused {
+			return refusal, true
+		}
 	}
 	err := s.refuseForRoom(bytes, p.frees)
 	if err != nil {

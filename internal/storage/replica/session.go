@@ -126,6 +126,7 @@ func (s *session) step(event func()) {
 
 	s.node.Stored(s.store.Load().Durable())
 	s.node.Mended(s.store.Load().Mended())
+	s.node.SetRoom(s.hasRoomToLead())
 	if event != nil {
 		event()
 	}
@@ -140,7 +141,6 @@ func (s *session) step(event func()) {
 	s.expire()
 	s.sweep()
 	s.mend()
-	s.markEra()
 	s.startRound()
 	if !s.persistAndPublish() {
 		return
@@ -173,6 +173,7 @@ func (s *session) persistAndPublish() bool {
 		s.reply()
 		s.reply = nil
 	}
+	s.markEra()
 	s.feedApplier()
 	s.callPeers()
 	return s.ctx.Err() == nil

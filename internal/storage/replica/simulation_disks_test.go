@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -147,7 +148,42 @@ func (s *schedule) damageTwo() {
 		s.wipe(third)
 	}
 	s.start(A, B, C)
+	s.awaitScrubbed()
+}
 
+// replaceDisksInTurn follows the manual: it empties one disk, and the next as soon as the first replica is ready.
+// The third, which is the likely source, has damage that it does not know of yet. Mends may be held up.
+func (s *schedule) replaceDisksInTurn() {
+	if s.bad.replica != raft.None || s.isMixed() || s.times("replace disks in turn") > 0 {
+		return
+	}
+	s.recover()
+	s.awaitEqual(func(*reading) bool { return true })
+	s.flush(A, B, C)
+	second, first, source := s.leader()
+	s.note("replace disks in turn", letter(first), letter(second))
+	s.damageAny(source, "live damage", pick(s.random, "store/*.samples", "store/0*"), 1)
+	lift := s.impose(true, func(r route) bool { return r.method == wire.Supply })
+	time.AfterFunc(logUniform(s.random, time.Millisecond, 20*time.Second), lift)
+	s.wipe(first)
+	s.start(first)
+	hasCopiedDamage := false
+	s.await("ready on a new disk", func() bool {
+		status := s.status(first)
+		hasCopiedDamage = hasCopiedDamage || status.DamagedFiles > 0
+		return status.Ready
+	})
+	if hasCopiedDamage {
+		s.tally("refill has copied damage")
+	}
+	s.note("wipe", letter(second))
+	s.wipe(second)
+	s.start(second)
+	s.awaitScrubbed()
+}
+
+// awaitScrubbed waits until all three replicas have found and mended all damage, under edits.
+func (s *schedule) awaitScrubbed() {
 	var scrubs [raft.Size]badDisk
 	for i := range scrubs {
 		scrubs[i] = badDisk{replica: i, passes: 2, checked: time.Now()}
@@ -228,4 +264,10 @@ func (s *schedule) slowDisk() {
 	i, sync := s.victim(), pick(s.random, 100*time.Millisecond, 400*time.Millisecond, 1200*time.Millisecond)
 	s.note("disk is slow", letter(i), sync)
 	s.machines[i].faults.slowSync.Store(int64(sync))
+}
+
+// endureASlowDisk does together what two moves seldom do in a row.
+func (s *schedule) endureASlowDisk() {
+	s.slowDisk()
+	s.endure()
 }

@@ -9,7 +9,7 @@ import (
 
 // These are the simulation's moves of an operator.
 
-// isMixed reports whether a replica runs the last release, which has fewer safeguards.
+// isMixed reports whether a replica runs version 2, which has fewer safeguards.
 func (s *schedule) isMixed() bool {
 	return slices.ContainsFunc(s.machines[:], func(m *machine) bool { return m.knows == version2 })
 }
@@ -19,14 +19,14 @@ func (s *schedule) changeRelease() {
 	i := s.random.IntN(raft.Size)
 	m := s.machines[i]
 	switch {
-	case m.knows == version2:
+	case m.knows != 0:
 		s.note("upgrade", letter(i))
 		s.stop(i)
 		m.knows, s.upgraded[i] = 0, true
 	case slices.Contains(s.upgraded[:], false):
 		s.note("downgrade", letter(i))
 		s.stop(i)
-		m.knows = version2
+		m.knows = s.knows
 		s.recover() // as the manual says, so that both peers know of it before the next upgrade
 	}
 	s.start(i)

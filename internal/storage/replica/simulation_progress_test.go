@@ -269,16 +269,50 @@ func (s *schedule) fillAll() {
 	s.await("read after a deletion on full disks", func() bool { return s.countReadable() >= 2 })
 }
 
+// fillBesideAnAbsence takes one replica away, and sends its peers twice as much log as they have room for.
+// The stores hardly grow, since it repeats one write. So the two must go on saving, and the third must catch up.
+func (s *schedule) fillBesideAnAbsence() {
+	if s.bad.replica != raft.None || s.isMixed() || s.times("fill beside an absence") > 0 {
+		return
+	}
+	s.recover()
+	const samples, sampleBytes = 300, 8
+	filler := []write.Series{s.newFiller(daysAgo(0), samples)}
+	isSaved := func() bool {
+		_, err := s.writers[0].Write(s.t.Context(), filler)
+		return err == nil
+	}
+	s.await("written to", isSaved)
+	s.awaitEqual(func(*reading) bool { return true })
+	s.flush(A, B, C)
+	absent, spare := s.victim(), pick[int64](s.random, 20_000, 40_000)
+	s.note("fill beside an absence", letter(absent), spare)
+	pick(s.random, s.crashOne, s.stop)(absent)
+	for _, i := range raft.Peers(absent) {
+		kept := s.freeBytes(i) - s.storeOf(i).SpareBytes()
+		s.machines[i].leaveFree(kept + spare)
+	}
+	for range 2 * spare / (samples * sampleBytes) {
+		s.await("written to beside an absent replica", isSaved)
+	}
+	s.note("outlasts an absence on tight disks")
+	s.recover()
+}
+
 // fillerName names a series that only takes space. The history knows nothing of it.
 const fillerName = "filler"
 
-func (s *schedule) writeFiller(dayStart int64, count int) (write.Result, error) {
+func (s *schedule) newFiller(dayStart int64, count int) write.Series {
 	filler := point{fillerName, dayStart + int64(s.newValue())*1000}.with(0)
 	for i := range count - 1 {
 		filler.Times = append(filler.Times, filler.Times[i]+1)
 		filler.Values = append(filler.Values, s.random.Float64())
 	}
-	result, err := s.writers[0].Write(s.t.Context(), []write.Series{filler})
+	return filler
+}
+
+func (s *schedule) writeFiller(dayStart int64, count int) (write.Result, error) {
+	result, err := s.writers[0].Write(s.t.Context(), []write.Series{s.newFiller(dayStart, count)})
 	s.note("filler", count, err)
 	return result, err
 }

@@ -67,6 +67,8 @@ func TestSimulation(t *testing.T) {
 		"live damage", "damage two", "half spoiled", "read errors", "override", "old machine boots", "upgrade", "downgrade",
 		"write beside edits", "serves beside a silent replica", "serves beside an ailing replica", "outruns a slow disk",
 		"all disks are full", "edit behind a retry", "return under a fence",
+		"outlasts an absence on tight disks", "refill has copied damage",
+		"withdrawn", "refused as withdrawn", "refused for its epoch",
 	} {
 		if total[event] == 0 && *schedules >= 300 {
 			t.Errorf("no schedule had %q", event)
@@ -107,7 +109,7 @@ type schedule struct {
 	backups      [raft.Size][]*vfs.MemFS
 	bad          badDisk
 	disturbances []disturbance
-	// upgraded says which replicas have ever run the newest release, in a schedule that begins with the last one.
+	// upgraded says which replicas have ever run the newest release, in a schedule that begins with an older one.
 	upgraded [raft.Size]bool
 	clients  sync.WaitGroup
 
@@ -126,7 +128,7 @@ func simulate(t *testing.T, seed uint64, verbose bool) (seen map[string]int) {
 		memory:    pick[int64](random, 64<<10, 1<<20),
 		limits:    pick(random, tinyLimits, limits{64 << 10, 1000, 1 << 20, 1 << 20, 4 << 10, 1 << 10}),
 		syncTime:  pick(random, time.Millisecond, 20*time.Millisecond, 200*time.Millisecond),
-		knows:     pick[uint64](random, 0, 0, 0, 0, version2),
+		knows:     pick[uint64](random, 0, 0, 0, version3, version2),
 		preferred: pick(random, nil, new(A), new(B), new(C)),
 	}
 	inShard(t, o, func(shard *shard) {

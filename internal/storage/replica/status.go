@@ -20,7 +20,7 @@ import (
 
 // Status describes a replica for an operator.
 type Status struct {
-	// Ready says that it has caught up and answers reads, and Voting that it counts for writes.
+	// Ready says that it holds every saved write, as far as it knows, and Voting that it counts for writes.
 	Ready  bool `json:"ready"`
 	Voting bool `json:"voting"`
 	// Waiting says what keeps it from either, or how far its catch-up is.
@@ -57,15 +57,10 @@ type Status struct {
 
 // counters outlast sessions.
 type counters struct {
-	lastSync              atomic.Pointer[logSync]
+	lastWrite             atomic.Pointer[time.Time]
 	damages, fetchedBytes atomic.Int64
 	refilling             atomic.Pointer[refillProgress]
 	checked               atomic.Pointer[time.Time]
-}
-
-type logSync struct {
-	at   time.Time
-	took time.Duration
 }
 
 // noteWrites follows a sync of entries. Those of elections and upkeep don't count, since no client waits for them.
@@ -74,24 +69,16 @@ func (s *session) noteWrites(entries []raft.Entry) {
 		kind := command.KindOf(e.Data)
 		return e.Kind == raft.Command && (kind == command.Write || kind == command.Replace)
 	}) {
-		s.lastSync.Store(&logSync{s.now, s.syncTime})
+		s.lastWrite.Store(new(s.now))
 	}
 }
 
-// LastSync returns when the log last saved samples, and how long that took. Both are zero if it never has.
-func (r *Replica) LastSync() (at time.Time, took time.Duration) {
-	if last := r.lastSync.Load(); last != nil {
-		return last.at, last.took
+// LastWrite returns when the log last saved samples, or zero if it never has.
+func (r *Replica) LastWrite() time.Time {
+	if at := r.lastWrite.Load(); at != nil {
+		return *at
 	}
-	return time.Time{}, 0
-}
-
-// Ready reports whether the replica has caught up, and has a disk that works.
-func (r *Replica) Ready() bool {
-	s := r.session.Load()
-	v := s.view.Load()
-	behind := s.applier.failure.Load() != nil && s.store.Load().Applied() < v.Commit.Index
-	return v.caughtUp && s.ctx.Err() == nil && !s.isStalled() && r.refilling.Load() == nil && !behind
+	return time.Time{}
 }
 
 // Status returns the replica's state now.
@@ -131,6 +118,9 @@ func (s *session) waiting() string {
 		return s.ended().Error()
 	case s.isStalled():
 		return "a write to its disk has not finished"
+	case refill != nil && refill.size == 0:
+		return fmt.Sprintf("checking the %s that it has copied from %s",
+			humanize.IBytes(uint64(refill.done)), s.name(refill.peer))
 	case refill != nil:
 		done, size := humanize.IBytes(uint64(refill.done)), humanize.IBytes(uint64(refill.size))
 		return fmt.Sprintf("copying from %s: %s of %s", s.name(refill.peer), done, size)
@@ -155,7 +145,12 @@ func (s *session) waiting() string {
 	case !v.caughtUp && v.leader == raft.None:
 		return "waits for a leader"
 	case !v.caughtUp:
-		return fmt.Sprintf("applying the log, at entry %d of %d", s.store.Load().Applied(), v.Commit.Index)
+		end := max(v.Commit.Index, v.peerCommit)
+		return fmt.Sprintf("applying the log, at entry %d of %d", s.store.Load().Applied(), end)
+	case v.isCutOff():
+		return "reaches neither peer, so it may lack their latest writes"
+	case v.behind || s.store.Load().Applied() < v.needed:
+		return fmt.Sprintf("has fallen behind, and is at entry %d of %d", v.Commit.Index, v.peerCommit)
 	case s.store.Load().Stats().DamagedFiles > 0:
 		return "mending damaged files from its peers"
 	case len(s.differences()) > 0:

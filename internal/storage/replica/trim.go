@@ -20,6 +20,9 @@ type trimming struct {
 	// purged is the store's Purged at that time.
 	purged int64
 	flush  job
+	// mergeBytes is the store's MergeBytes, when it was durable up to measured.
+	mergeBytes int64
+	measured   uint64
 }
 
 // trim drops the entries that the store holds durably and that no peer needs, and reports whether there were any.
@@ -30,29 +33,36 @@ func (s *session) trim() bool {
 	if t.damaged <= base {
 		t.damaged = 0
 	}
-	crowded := s.log.Len() > s.cfg.limits.entries
+	crowded := s.isCrowded()
 	// The store flushes by its own needs, and does not know the log's.
 	wanted := max(t.damaged, t.eraseThrough)
 	if crowded {
 		wanted = max(wanted, base+uint64(s.log.Len()/2))
 	}
-	if s.isOverdueForAFlush(durable) {
+	if s.isOverdueForAFlush(durable) || s.outgrowsRoom(s.log.FreedBy(source.Applied())-s.log.FreedBy(durable)) {
 		wanted = max(wanted, durable+1)
 	}
 	if durable < wanted && source.Applied() >= wanted {
 		s.start(&t.flush, "a flush", func() error { return source.Flush(s.ctx) })
 	}
 
-	limit := min(durable, s.node.Status().Commit.Index, s.snapshots.pinned(s.now))
-	if limit <= base && t.damaged == 0 {
-		return false
-	}
+	unneeded := min(durable, s.node.Status().Commit.Index) // by this replica
+	limit := min(unneeded, s.snapshots.pinned(s.now))
 	held := limit
 	for _, peer := range raft.Peers(s.self) {
 		status, _ := s.node.Peer(peer)
 		held = min(held, status.Commit.Index)
 	}
 	through := s.log.Boundary(held)
+	if s.keepsTooMuch(s.log.FreedBy(unneeded) - s.log.FreedBy(held) + s.snapshots.replacedBytes()) {
+		through = max(through, s.giveWay(held, limit))
+	}
+	if limit < unneeded && s.log.MemoryBytes() > s.cfg.Memory/logShare/2 { // the other half is for batches
+		s.snapshots.recall()
+	}
+	if limit <= base && t.damaged == 0 {
+		return false
+	}
 	// A log that has outgrown the store is slower to send than a snapshot. A full disk needs the space more.
 	if crowded || s.log.Full() || s.log.BytesThrough(limit) > max(s.cfg.limits.spareBytes, source.Stats().DiskBytes) {
 		through = max(through, min(limit, base+uint64(s.log.Len()/4)+1))
@@ -62,6 +72,40 @@ func (s *session) trim() bool {
 	}
 	s.node.Trim(through)
 	return s.node.Base() > base
+}
+
+func (s *session) isCrowded() bool { return s.log.Len() > s.cfg.limits.entries }
+
+// outgrowsRoom reports whether so many bytes, which could be freed, are more than the room that is left for writes.
+// Whatever is freed then is gone before the disk counts as full.
+func (s *session) outgrowsRoom(bytes int64) bool {
+	return bytes > 0 && bytes > s.store.Load().SpareBytes()
+}
+
+// keepsTooMuch reports whether so many bytes, which only peers need, take room that writes or merges need.
+// Up to limits.spareBytes they give way only to writes. On a disk that is too tight for merges,
+// every restart of a peer would otherwise cost a refill.
+func (s *session) keepsTooMuch(kept int64) bool {
+	return s.outgrowsRoom(kept) || kept > s.cfg.limits.spareBytes && !s.hasRoomToMerge()
+}
+
+func (s *session) hasRoomToMerge() bool {
+	t, source := &s.trimming, s.store.Load()
+	if durable := source.Durable(); durable != t.measured {
+		t.mergeBytes, t.measured = source.MergeBytes(), durable
+	}
+	return source.SpareBytes() >= t.mergeBytes
+}
+
+// giveWay frees some of what is kept for peers, and returns the index through which to trim. That ends the oldest
+// file that a peer at held needs. If the snapshots need it too, which begin at limit, they go first:
+// a peer then takes a newer one and keeps what it has copied, and does not finish a copy that no log continues.
+func (s *session) giveWay(held, limit uint64) (through uint64) {
+	if s.log.FreedBy(limit) > s.log.FreedBy(held) {
+		return min(limit, s.log.EndOfFile(max(held, s.node.Base())+1))
+	}
+	s.snapshots.recall()
+	return 0
 }
 
 // isOverdueForAFlush reports whether the entries after durable take too much of the disk. A store with few

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math/bits"
+
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 )
@@ -10,31 +12,26 @@ const (
 	// version2 is the first with a log. It has no way to name itself, and refuses a message that does.
 	version2 = 2
 	version3 = 3
+	// version4 logs withdrawals.
+	version4 = 4
 
 	newestVersion = wal.NewestVersion
 )
 
 // uses reports whether all three replicas know a version, so that its entries, calls and files may be used.
 // Once true it stays so, unless the log is lost: then it is false until a peer has been heard.
-//
-//nolint:unparam // there is only one newer version so far
 func (r *Replica) uses(version uint64) bool { return r.version.Load() >= version }
 
-// newIncarnation returns a number for one start. Those of version 2 are odd, so an even one tells
-// a peer that it may send more, in a message that version 2 can still read.
+// newIncarnation returns a number for one start. It ends in a zero bit for each version after 2,
+// so it tells a peer what this replica knows, in a message that version 2 can still read.
 func (r *Replica) newIncarnation() uint64 {
-	if r.cfg.knows == version2 {
-		return r.cfg.random() | 1
-	}
-	return r.cfg.random()&^1 | 2
+	lowest := uint64(1) << (r.cfg.knows - version2)
+	return r.cfg.random()&^(lowest-1) | lowest
 }
 
-// impliedVersion returns the least version that a replica with this incarnation knows.
+// impliedVersion returns the version that a replica with this incarnation knows.
 func impliedVersion(incarnation uint64) uint64 {
-	if incarnation%2 == 1 {
-		return version2
-	}
-	return version3
+	return version2 + uint64(bits.TrailingZeros64(incarnation))
 }
 
 // readsExtension reports whether a request to a peer may have an extension.

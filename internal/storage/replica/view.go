@@ -20,8 +20,11 @@ type view struct {
 	bothCommit uint64
 	// leaderHeard is when a follower last heard from its leader.
 	leaderHeard time.Time
-	// readable says that Commit covers all that the replica has helped to commit, and caughtUp that it has been ready.
-	readable, caughtUp bool
+	// readable says that Commit covers all that the replica has helped to commit, and caughtUp that it has caught
+	// up since its start. behind says that the shard may be going on without it.
+	readable, caughtUp, behind bool
+	// needed is the index that a refill must reach, or 0.
+	needed uint64
 	// blocked says that obstacle ends only when a peer returns, or by an override.
 	obstacle raft.Obstacle
 	blocked  bool
@@ -40,15 +43,15 @@ type view struct {
 	logBytes  int64
 }
 
-// readiness is what the loop remembers of the way from a start to being ready.
-type readiness struct {
-	// commit is the commit index when the replica became readable.
-	readable, caughtUp bool
-	commit             uint64
-	// probed is when the disk was last tried.
-	probed time.Time
-	// overridden says that an operator has ended a wait of this session.
-	overridden bool
+// isCutOff reports whether both peers are away.
+func (v *view) isCutOff() bool {
+	away := 0
+	for _, err := range v.away {
+		if err != nil {
+			away++
+		}
+	}
+	return away == raft.Size-1
 }
 
 // publish replaces the view, and logs what has changed.
@@ -56,8 +59,8 @@ func (s *session) publish() {
 	v := view{
 		Status: s.node.Status(), leader: s.node.Leader(), excluded: s.node.Excluded(), readable: s.node.Readable(),
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
-		lacksRoom: raft.None, full: s.lacksRoom(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
-		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64,
+		lacksRoom: raft.None, full: s.diskIsFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
+		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
 	}
 	s.version.Store(max(v.Version, version2))
 	old := s.view.Load()
@@ -97,7 +100,7 @@ func (s *session) publish() {
 	if v.sources[1] != raft.None && v.sources[1] == v.leader {
 		v.sources[0], v.sources[1] = v.sources[1], v.sources[0] // the leader's log is the one that must be kept
 	}
-	v.caughtUp = s.isCaughtUp(&v)
+	v.caughtUp, v.behind = s.isCaughtUp(&v), s.isBehind(&v)
 
 	if old != nil && *old == v {
 		return
@@ -108,22 +111,6 @@ func (s *session) publish() {
 	}
 	s.view.Store(new(v))
 	s.changed.fire()
-}
-
-// isCaughtUp reports whether the replica has been ready. It first waits for a leader, and for the lift of its fence,
-// if those can come: operators take readiness as leave to send writes, and to stop the next replica.
-func (s *session) isCaughtUp(v *view) bool {
-	r := &s.readiness
-	if v.readable && !r.readable {
-		r.readable, r.commit = true, v.Commit.Index
-	}
-	if !r.caughtUp && r.readable && s.store.Load().Applied() >= r.commit {
-		peers := raft.Peers(s.self)
-		fenced := v.excluded == s.self
-		awaitsLeader := v.leader == raft.None && (s.counts(peers[0]) || s.counts(peers[1]))
-		r.caughtUp = v.blocked || !fenced && !awaitsLeader
-	}
-	return r.caughtUp
 }
 
 func (s *session) logChanges(old, v *view) {

@@ -70,13 +70,29 @@ func refusal(err error) error {
 	return fault.New(fault.ShardUnavailable, "%s", fault.From(err).Message)
 }
 
+// refuseLate refuses a call that may be the late copy of one which its server or its client has given up.
+// It is exact only while the store has applied rounds.gate.
+func (s *session) refuseLate(req *wire.WriteRequest) (_ result, refused bool) {
+	withdrawals := s.store.Load().Withdrawals()
+	if attempts := withdrawals.Refused(req.Attempts); len(attempts) > 0 {
+		return result{outcome: wire.Withdrawn, refused: attempts, epoch: withdrawals.Epoch()}, true
+	}
+	if !req.NamesAttempts && !withdrawals.IsZero() {
+		return result{err: wire.ErrAttemptsNeeded}, true
+	}
+	return result{outcome: wire.EditSince}, s.couldUndo(req.Kind, req.LastEdit)
+}
+
 // couldUndo reports whether a late copy of a call could undo an edit after the last that it knows of.
-// Plain samples cannot undo a replacement, since they never change a saved value.
-func (s *session) couldUndo(isEdit bool, knownEdit uint64) bool {
-	if isEdit {
+func (s *session) couldUndo(kind wire.Kind, knownEdit uint64) bool {
+	switch kind {
+	case wire.Withdraw:
+		return false
+	case wire.Samples: // they never change a saved value, and so undo no replacement
+		return s.store.Load().LastDeletion() > knownEdit
+	default:
 		return s.store.Load().LastEdit() > knownEdit
 	}
-	return s.store.Load().LastDeletion() > knownEdit
 }
 
 // saveInTurn is save, and keeps the turn of a writer that must come again.
@@ -99,11 +115,11 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 		return wire.WriteReply{}, err
 	}
 	defer memory.Release()
-	for isEdit := req.Kind != wire.Samples; ; {
-		if s.couldUndo(isEdit, req.LastEdit) {
-			return wire.WriteReply{Outcome: wire.EditSince}, nil
+	for {
+		if refusal, refused := s.refuseLate(&req); refused {
+			return refusal.reply(), refusal.err
 		}
-		if isEdit {
+		if req.Kind.IsEdit() {
 			if err := s.queue.turns.await(ctx, from); err != nil {
 				return wire.WriteReply{}, refusal(err)
 			}
@@ -123,26 +139,33 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 		case len(unknown) > 0:
 			return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, nil
 		}
-		p := &proposal{command: command, lastEdit: req.LastEdit, frees: req.Kind == wire.Delete}
+		p := &proposal{command: command, request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw}
 		if req.Linger > 0 {
 			p.startBy = time.Now().Add(req.Linger)
 		}
 		result, err := s.propose(ctx, p)
 		if err != nil || !result.Stale {
-			return wire.WriteReply{Outcome: result.outcome, Refusals: result.Refusals, Cutoff: result.cutoff}, err
+			return result.reply(), err
 		}
 	}
 }
 
 func (s *session) prepare(req wire.WriteRequest) (command []byte, unknown []int, err error) {
 	defer s.watchStore()()
-	if req.Kind != wire.Delete {
+	switch req.Kind {
+	case wire.Delete:
+		var deletion wire.Deletion
+		if err := json.Unmarshal(req.Payload, &deletion); err != nil {
+			return nil, nil, fault.New(fault.BadRequest, "a deletion: %v", err)
+		}
+		command, err = s.store.Load().PrepareDeletion(deletion.Selectors, deletion.Start, deletion.End)
+	case wire.Withdraw:
+		if !s.uses(version4) {
+			return nil, nil, wire.ErrNoWithdrawals
+		}
+		command, err = s.store.Load().PrepareWithdrawal(req.Payload)
+	default:
 		return s.store.Load().Prepare(req.Payload, req.Kind == wire.Replace)
 	}
-	var deletion wire.Deletion
-	if err := json.Unmarshal(req.Payload, &deletion); err != nil {
-		return nil, nil, fault.New(fault.BadRequest, "a deletion: %v", err)
-	}
-	command, err = s.store.Load().PrepareDeletion(deletion.Selectors, deletion.Start, deletion.End)
 	return command, nil, err
 }

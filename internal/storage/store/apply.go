@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -38,9 +37,12 @@ type Result struct {
 
 // Apply carries out the command of the log's entry with the given index. Indexes must rise, and
 // may skip. An empty command only moves Applied. Apply keeps none of cmd's memory, and waits
-// while the memtables are full. After an error, the same entry must be applied again before any
-// other. A part of it may show meanwhile, which changes neither its effect nor its Result.
+// while the memtables are full, or too many deletions wait to be purged. After an error, the same entry must be
+// applied again before any other. A part of it may show meanwhile, which changes neither its effect nor its Result.
 func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (result Result, err error) {
+	if err := s.awaitTombstoneRoom(ctx, cmd); err != nil {
+		return Result{}, fmt.Errorf("entry %d: %w", index, err)
+	}
 	if err := s.enter(ctx); err != nil {
 		return Result{}, err
 	}
@@ -135,8 +137,9 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 	switch kind := command.KindOf(cmd); kind {
 	case command.Delete:
 		s.LastEdit, s.Removed = s.Index, s.Index
-		left.tombstone = &tombstone{Index: s.Index, Generation: s.Generation, Command: bytes.Clone(cmd)}
-		return left.tombstone.compile()
+		var err error
+		left.tombstone, err = newTombstone(s, cmd)
+		return err
 
 	case command.Cutoff:
 		t, err := command.Integer(cmd)
@@ -172,6 +175,9 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 		index, err := command.Integer(cmd)
 		s.Swept, s.Marked = max(s.Swept, uint64(index)), numberSet{}
 		return err
+
+	case command.Withdraw:
+		return s.withdraw(cmd)
 
 	default:
 		return fmt.Errorf("%w: kind %d", command.ErrMalformed, kind)
@@ -210,7 +216,7 @@ func (s *Store) makeRoom(ctx context.Context) error {
 // freeze starts a new memtable, and has the active one sealed with what its last command has left.
 func (s *Store) freeze(f frozen) {
 	state := &s.machine.state
-	f.memtable, f.end = s.view.Load().active, state.clone()
+	f.memtable, f.end = s.view.Load().active, s.view.Load().frozenCopy(*state)
 	s.machine.newest.grow(state.NextNumber, s.budget.newest())
 	for number, t := range f.samples.Newest {
 		s.machine.newest.raise(number, t)
@@ -222,6 +228,19 @@ func (s *Store) freeze(f frozen) {
 	s.lastEdit.Store(state.LastEdit)
 	s.applied.Store(state.Index)
 	s.jobs.update(nil)
+}
+
+// frozenCopy returns a copy of s that no command changes. Thousands of deletions may wait to be sealed,
+// so those with equal marks share them. Marks only come off, so their count tells.
+func (v *view) frozenCopy(s state) state {
+	if len(v.frozen) > 0 && s.Marked.Bitmap != nil {
+		last := v.frozen[len(v.frozen)-1].end
+		if last.MarkIndex == s.MarkIndex && last.Marked.len() == s.Marked.len() {
+			s.Marked = last.Marked
+			return s
+		}
+	}
+	return s.clone()
 }
 
 // Flush makes Durable reach what Applied was at the call.

@@ -4,9 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/invariants"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -51,6 +55,29 @@ func (f *fleet) reportScans(name string, dayNumber int64) {
 	}
 }
 
+// BenchmarkRanges scans a merged day in 128 ranges of keys, as a job's tasks do, for the data replica and for the witness.
+func BenchmarkRanges(b *testing.B) {
+	const ranges = 128
+	invariants.Enabled = false // or each buffer that a scan releases is overwritten
+	defer func() { invariants.Enabled = true }()
+	f := newFleet(b, *benchSeries)
+	f.backfill(0)
+	flush(b, f.store)
+	names := must(drain(f.store.Scan(stream.Request{End: series.MaxTime, Content: stream.Keys}, everything)))
+	for name, content := range map[string]stream.Content{"data": stream.Samples, "witness": stream.Digests} {
+		req, all := stream.Request{Start: firstDay, End: firstDay + day - 1, Content: content}, time.Duration(0)
+		for part := range slices.Chunk(names, len(names)/ranges+1) {
+			req.After, req.Through = series.After(req.Through, nil), part[len(part)-1].Key()
+			took, records := f.fastest(req, "*")
+			if all += took; records != len(part) {
+				b.Fatalf("%d series, not %d", records, len(part))
+			}
+		}
+		b.ReportMetric(all.Seconds()*1e6/ranges, name+"-µs/scan")
+	}
+	f.reportScans("whole", 0)
+}
+
 // generation writes a quarter of an hour on a day. Nine devices in ten have a label that is new that day.
 func (f *fleet) generation(dayNumber int) {
 	for i := range *benchSeries {
@@ -82,24 +109,51 @@ func BenchmarkEndedSeries(b *testing.B) {
 	f.reportScans("after", 10)
 }
 
-// BenchmarkTombstones reads a day of short series, before and after 250 deletions of a meter that wait to be purged.
+// BenchmarkTombstones reads a day of short series, before and after deletions that wait to be purged, and then purges them.
+// There are as many as -deletions says, or as the store admits. Each takes one meter, and names others that do not exist.
 func BenchmarkTombstones(b *testing.B) {
+	list := func(i, count int) string {
+		ids := []string{fmt.Sprintf("ied-%07d", i)}
+		for j := range count - 1 {
+			ids = append(ids, fmt.Sprintf("ied-9%06d", (i*count+j)%1e6))
+		}
+		return strings.Join(ids, "|")
+	}
+	for name, pattern := range map[string]func(meter int) string{
+		"meter":  func(i int) string { return list(i, 1) },
+		"list":   func(i int) string { return list(i, 200) },
+		"prefix": func(i int) string { return fmt.Sprintf("ied-%07d.*", i) },
+		"suffix": func(i int) string { return fmt.Sprintf(".*%07d", i) },
+	} {
+		b.Run(name, func(b *testing.B) { benchmarkTombstones(b, pattern) })
+	}
+}
+
+func benchmarkTombstones(b *testing.B, pattern func(meter int) string) {
 	f := newFleet(b, 0)
 	f.generation(0)
 	flush(b, f.store)
 	today := stream.Request{Start: firstDay, End: firstDay + day - 1}
 	before, _ := f.fastest(today, "*")
-	for _, segment := range f.store.view.Load().Segments {
-		segment.damaged.Store(true) // keeps the purge away
-	}
-	for i := range 250 {
-		must(apply(f.store, deletion(f.store, fmt.Sprintf(`{device="ied-%07d"}`, i*7), firstDay, firstDay+day)))
+	release, admitted := holdPurges(f.store), 0
+	for ; admitted < *benchDeletions; admitted++ {
+		selectors := must(selector.Parse(fmt.Sprintf(`{device=~%q}`, pattern(admitted*7))))
+		cmd, err := f.store.PrepareDeletion(selectors, firstDay, firstDay+day)
+		if errors.Is(err, ErrBusy) {
+			break
+		}
+		must(apply(f.store, must(cmd, err)))
 	}
 	flush(b, f.store)
 	after, records := f.fastest(today, "*")
-	if n := len(f.store.view.Load().tombstones()); n != 250 || records != *benchSeries-250*20 {
+	if n := len(f.store.view.Load().Tombstones); n != admitted || records != *benchSeries-admitted*20 {
 		b.Fatalf("%d tombstones leave %d series", n, records)
 	}
+	began := time.Now()
+	release()
+	flush(b, f.store)
+	b.ReportMetric(float64(admitted), "deletions")
 	b.ReportMetric(before.Seconds()*1e3, "before-ms")
 	b.ReportMetric(after.Seconds()*1e3, "after-ms")
+	b.ReportMetric(time.Since(began).Seconds()*1e3, "purge-ms")
 }

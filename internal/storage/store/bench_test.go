@@ -26,12 +26,13 @@ import (
 
 // Run the benchmarks with -benchtime 1x: each loads a store on the real disk.
 var (
-	benchSeries   = flag.Int("series", 100_000, "series in a benchmark's store")
-	benchMinutes  = flag.Int("minutes", dayMinutes, "minutes that a benchmark writes one at a time")
-	benchDays     = flag.Int("bench-days", 400, "days in the store of BenchmarkAllTime")
-	benchStep     = flag.Int("step", 1, "minutes between the samples of a shuffled series; BenchmarkAllTime writes one sample in so many")
-	benchColocate = flag.String("colocate", "", "a selector of the series that a benchmark's store keeps together")
-	benchMemory   = flag.Int64("memory", 852, "a benchmark store's memory in MiB; the default is that of a 2 GiB node")
+	benchSeries    = flag.Int("series", 100_000, "series in a benchmark's store")
+	benchMinutes   = flag.Int("minutes", dayMinutes, "minutes that a benchmark writes one at a time")
+	benchDays      = flag.Int("bench-days", 400, "days in the store of BenchmarkAllTime")
+	benchStep      = flag.Int("step", 1, "minutes between the samples of a shuffled series; BenchmarkAllTime writes one sample in so many")
+	benchColocate  = flag.String("colocate", "", "a selector of the series that a benchmark's store keeps together")
+	benchDeletions = flag.Int("deletions", 250, "deletions that wait in BenchmarkTombstones")
+	benchMemory    = flag.Int64("memory", 852, "a benchmark store's memory in MiB; the default is that of a 2 GiB node")
 )
 
 const (

@@ -18,9 +18,15 @@ func (b budget) command() int64 { return min(int64(b)/5, 8<<20) }
 // diskMargin is the free space that is kept beyond what the memtables need, for the commands that are under way.
 func (b budget) diskMargin() int64 { return b.command() }
 
-// tombstones is for the selectors of the deletions that wait to be purged. They
+// tombstones is what a leader lets the deletions take that wait to be purged. They
 // take the first freeTombstoneBytes from the process's slack, and the rest from the memtables.
 func (b budget) tombstones() int64 { return max(int64(b)/8, freeTombstoneBytes) }
+
+// holdsTombstone reports whether there is room for another, beside so many that hold so much. A store takes twice
+// what a leader admits, so a follower whose purges merely trail the leader's does not have to wait.
+func (b budget) holdsTombstone(waiting int, held, bytes int64) bool {
+	return waiting == 0 || waiting < 2*maxTombstones && held+bytes <= 2*b.tombstones()
+}
 
 const freeTombstoneBytes = 4 << 20
 
@@ -44,6 +50,6 @@ func (s *Store) indexBytes(v *view) int64 {
 func (s *Store) memtableLimits(v *view) (freeze, wait int64) {
 	b := s.budget
 	wait = int64(b) - (1+maxJobs)*b.job() - b.reading() - b.command() - s.indexBytes(v)
-	wait -= max(v.tombstoneBytes()-freeTombstoneBytes, 0)
+	wait -= max(v.tombstones.bytes-freeTombstoneBytes, 0)
 	return wait * 7 / 10, wait
 }

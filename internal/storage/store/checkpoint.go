@@ -25,7 +25,8 @@ type contents struct {
 	// Segments are oldest first. Two hold a sample for the same series and time only after an
 	// edit or a mend. Then a tombstone hides the older, or else the newer wins.
 	Segments   []*segmentFile
-	Tombstones []*tombstone
+	Tombstones []*tombstone `json:",omitzero"`
+	backlog    int          // how many of the last are not compiled
 	// Mended is the last entry whose effects a mend may have brought into the files.
 	Mended uint64 `json:",omitzero"`
 }
@@ -198,9 +199,12 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 		return nil, fmt.Errorf("%w: %s holds %v, but this node is %v", ErrWrongDisk, s.dir, m.Identity, s.id)
 	}
 	for _, t := range m.Tombstones {
-		if err := t.compile(); err != nil {
+		if err := t.measure(); err != nil {
 			return nil, fmt.Errorf("the deletion at index %d: %w", t.Index, err)
 		}
+	}
+	if err := m.compileTombstones(s.budget); err != nil {
+		return nil, err
 	}
 	for _, f := range m.Segments {
 		f.Since = cmp.Or(f.Since, m.State.Index) // earlier releases did not record it
@@ -274,8 +278,14 @@ func (s *Store) replaceCheckpoint(
 	c.Tables, c.Segments, c.Tombstones = slices.Clone(c.Tables), slices.Clone(c.Segments), slices.Clone(c.Tombstones)
 	change(&c)
 	c.Tombstones = where(c.Tombstones, func(t *tombstone) bool { return slices.ContainsFunc(c.Segments, t.hides) })
+	if err := c.compileTombstones(s.budget); err != nil {
+		return nil, err
+	}
 	if s.usesVersion3() {
 		c.Version = 3
+	}
+	if !c.State.Withdrawals.IsZero() {
+		c.Version = 4
 	}
 	if err := s.writeManifest(&manifest{s.id, c}); err != nil {
 		return nil, err
@@ -290,9 +300,7 @@ func (s *Store) replaceCheckpoint(
 			s.discard(f.disk.Path)
 		}
 	}
-	if len(kept) > 0 {
-		s.keepReserve()
-	}
+	s.keepReserve(&c)
 	return old, nil
 }
 

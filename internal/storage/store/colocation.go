@@ -11,6 +11,7 @@ import (
 
 // A colocation divides the series into those that match Options.Colocate and the others. Each
 // half of a day has segments of its own, so an export of the first reads nothing of the second.
+// For the same reason, each file of the table has an excerpt of the first.
 type colocation struct {
 	filter selector.Filter
 	name   string // empty without a filter
@@ -39,6 +40,14 @@ func newColocation(filter selector.Filter) *colocation {
 
 // halfOfSeries returns the half that a series belongs to.
 func (c *colocation) halfOfSeries(key series.Key) half { return half{c.name, c.filter.Matches(key)} }
+
+// halfOfAll returns the half that every series of a filter is known to belong to.
+func (c *colocation) halfOfAll(filter selector.Filter) half {
+	if c.name == "" || !filter.Implies(c.filter) {
+		return half{}
+	}
+	return half{c.name, true}
+}
 
 // halfOfSegment returns what is known of f's series.
 func (c *colocation) halfOfSegment(f *segmentFile) half {

@@ -179,7 +179,7 @@ func (w *writer) prefetchIfCold(from int, span piece.Range) error {
 func (w *writer) focus(number uint64, span piece.Range) (err error) {
 	var key series.Key
 	inFiles := w.sealedMayHold(number, span)
-	if inFiles || len(w.saved.tombstones) > 0 {
+	if inFiles || w.saved.tombstones != nil {
 		key, err = w.keyOf(number)
 		if err != nil {
 			return err

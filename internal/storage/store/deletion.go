@@ -1,7 +1,10 @@
 package store
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -13,8 +16,8 @@ const maxTombstones = 4096
 
 // PrepareDeletion returns the command that deletes the selected series' samples from start to end, inclusive.
 //
-// Applying a deletion never waits, so this is where deletions are held to the pace of the seals and the
-// purges: with ErrBusy, or with ErrFull if those cannot go on for want of room.
+// All later entries would wait for one that a store has no room for. So this is where deletions are held to the pace
+// of the seals and the purges: with ErrBusy, or with ErrFull if those cannot go on for want of room.
 func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64) ([]byte, error) {
 	if len(selectors) == 0 || start > end {
 		return nil, fault.New(fault.BadRequest, "a deletion needs a selector, and a start that is not after its end")
@@ -28,28 +31,28 @@ func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64)
 		return nil, fault.New(fault.BadRequest, "a deletion has an unknown kind of matcher")
 	}
 	limit := s.budget.tombstones()
-	bytes, err := selector.HeldBytes(selectors, limit)
+	held, err := selector.HeldBytes(selectors, limit)
 	if err != nil {
 		return nil, err
 	}
-	if bytes > limit {
+	if held > limit {
 		return nil, fault.New(fault.BadRequest, "the regular expressions of a deletion would take %d bytes when compiled, "+
-			"and this storage node's memory allows %d; list plain values, as in a|b|c, or send several deletions", bytes, limit)
+			"and this storage node's memory allows %d; list plain values, as in a|b|c, or send several deletions", held, limit)
 	}
 	if _, err := selector.Compile(selectors); err != nil {
 		return nil, err
 	}
-	if err := s.admitDeletion(selectors, bytes); err != nil {
+	if err := s.admitDeletion(selectors, held+tombstoneOverhead(cmd, selectors)); err != nil {
 		return nil, err
 	}
 	return cmd, nil
 }
 
-func (s *Store) admitDeletion(selectors []selector.Selector, bytes int64) error {
+func (s *Store) admitDeletion(selectors []selector.Selector, held int64) error {
 	v := s.view.Load()
-	waiting := len(v.tombstones())
+	waiting := len(v.tombstones.all)
 	_, unsealed := v.countFrozen()
-	unpurged := waiting >= maxTombstones || waiting > 0 && v.tombstoneBytes()+bytes > s.budget.tombstones()
+	unpurged := waiting >= maxTombstones || waiting > 0 && v.tombstones.bytes+held > s.budget.tombstones()
 	if !unpurged && unsealed < maxFrozen/4 {
 		return nil
 	}
@@ -63,4 +66,53 @@ func (s *Store) admitDeletion(selectors []selector.Selector, bytes int64) error 
 	}
 	return fmt.Errorf("%w, so %d earlier deletions cannot be purged; add room, or delete whole days with the selector *",
 		ErrFull, waiting)
+}
+
+// awaitTombstoneRoom holds a command back while the store has a backlog, or no room for it as a deletion. A leader's
+// limit is no bound for a replica that catches up, which gets in seconds what the leader took hours to purge.
+// It must not be called under s.applying, which the ticks and the mends that purges depend on may need.
+func (s *Store) awaitTombstoneRoom(ctx context.Context, cmd []byte) error {
+	t, isDeletion := tombstone{Command: cmd}, command.KindOf(cmd) == command.Delete
+	if isDeletion {
+		if err := t.measure(); err != nil {
+			return err
+		}
+	}
+	hasRoom := func(v *view) bool {
+		return v.backlog == 0 && (!isDeletion || s.budget.holdsTombstone(len(v.tombstones.all), v.tombstones.bytes, t.bytes))
+	}
+	if hasRoom(s.view.Load()) {
+		return nil
+	}
+	q := &s.jobs
+	q.update(func() { q.sealErr = nil })
+	err := q.await(ctx, func() (bool, error) { return hasRoom(s.view.Load()) || !q.sealing && q.jobs == 0, nil })
+	if v := s.view.Load(); err == nil && !hasRoom(v) {
+		return fmt.Errorf("%d deletions cannot be purged, and leave no room for more: %w", len(v.tombstones.all), s.purgeObstacle(v))
+	}
+	return err
+}
+
+// purgeObstacle says why tombstones wait although no job runs.
+func (s *Store) purgeObstacle(v *view) error {
+	hidden := where(v.Segments, v.removals(true).hide)
+	switch {
+	case s.err() != nil:
+		return s.err()
+	case slices.ContainsFunc(slices.Collect(v.files), func(f file) bool { return f.damaged.Load() }):
+		return ErrCorrupt
+	case s.Full() || slices.ContainsFunc(hidden, func(f *segmentFile) bool { return f.Size > s.spareRoom() }):
+		return ErrFull
+	default:
+		return ErrBusy
+	}
+}
+
+// newTombstone keeps none of cmd's memory.
+func newTombstone(at *state, cmd []byte) (*tombstone, error) {
+	t := &tombstone{Index: at.Index, Generation: at.Generation, Command: bytes.Clone(cmd)}
+	if err := t.measure(); err != nil {
+		return nil, err
+	}
+	return t, t.compile()
 }

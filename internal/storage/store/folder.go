@@ -109,8 +109,11 @@ func (f folder) writeManifest(m *manifest) error {
 	return err
 }
 
-// keepReserve sets space aside if it can: enough for a manifest of twice the size.
-func (f folder) keepReserve() {
+// keepReserve sets space aside if it can: enough for a manifest of twice the size. An empty store has nothing to free.
+func (f folder) keepReserve(c *contents) {
+	if len(c.Tables)+len(c.Segments) == 0 {
+		return
+	}
 	size := int64(reserveBytes)
 	if info, err := f.fs.Stat(f.path(manifestName)); err == nil {
 		size *= 1 + 2*info.Size()/reserveBytes
@@ -119,8 +122,8 @@ func (f folder) keepReserve() {
 		return
 	}
 	if file, err := f.fs.Create(f.path(reserveName), vfs.WriteCategoryUnspecified); err == nil {
-		_, _ = file.Write(make([]byte, size))
-		_ = file.Close()
+		_, _ = file.Write(make([]byte, size)) // a part of it is better than none
+		_ = errors.Join(file.Sync(), file.Close(), disk.SyncDir(f.fs, f.dir))
 	}
 }
 

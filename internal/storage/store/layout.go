@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 )
@@ -150,11 +151,26 @@ func (l *layout) isMerging() bool {
 	return slices.ContainsFunc(l.Segments, func(f *segmentFile) bool { return f.busy })
 }
 
-// rewrites yields the jobs that may take long and that no write depends on, the most urgent first.
-func (l *layout) rewrites(yield func(job) bool) {
-	for _, jobs := range []func(func(job) bool) bool{l.purges, l.splits, l.lastMerges, l.packs, l.colocations} {
-		if !jobs(yield) {
-			return
+// A queue has rewrites: jobs that may take long, and that no write depends on.
+// Edits can keep any queue filled for ever, so the queues take turns.
+type queue int
+
+const (
+	segmentPurges queue = iota
+	tablePurges
+	rearrangements // in the order in which none undoes another
+)
+
+// rewrites yields the jobs of a queue, the most urgent first.
+func (l *layout) rewrites(q queue) iter.Seq[job] {
+	return func(yield func(job) bool) {
+		switch q {
+		case segmentPurges:
+			l.purges(yield)
+		case tablePurges:
+			l.tablePurges(yield)
+		case rearrangements:
+			_ = l.splits(yield) && l.lastMerges(yield) && l.packs(yield) && l.colocations(yield)
 		}
 	}
 }
@@ -183,7 +199,7 @@ func (l *layout) fits(inputs []file) bool {
 const maxChecked = 64
 
 // purges takes what was deleted, replaced or has expired off the disk.
-func (l *layout) purges(yield func(job) bool) bool {
+func (l *layout) purges(yield func(job) bool) {
 	overriding := where(l.Segments, func(f *segmentFile) bool { return f.Overrides > 0 })
 	var unchecked, affected []*segmentFile
 	for _, f := range l.Segments {
@@ -209,22 +225,25 @@ func (l *layout) purges(yield func(job) bool) bool {
 			continue
 		}
 		if !yield(job{kind: purge, segments: []*segmentFile{f}}) {
-			return false
+			return
 		}
 	}
 	for some := range slices.Chunk(unchecked, maxChecked) {
 		if !yield(job{kind: inspect, segments: some}) {
-			return false
+			return
 		}
 	}
+}
+
+// tablePurges takes the keys of dropped series off the disk.
+func (l *layout) tablePurges(yield func(job) bool) {
 	for i, f := range l.Tables {
 		tables := l.Tables[i : i+1]
 		if f.available() && l.Dropped.meets(f.numbers()) && l.fits(filesOf(tables)) &&
 			!yield(job{kind: mergeTables, tables: tables}) {
-			return false
+			return
 		}
 	}
-	return true
 }
 
 // splits moves the samples of long periods to shorter ones.
@@ -337,10 +356,17 @@ func (l *layout) groupsAt(level int) []*group {
 	return slices.SortedFunc(maps.Values(joined), comparePlaces)
 }
 
-// colocations divides the days that were written under another Options.Colocate, or none.
+// colocations rewrites the tables and divides the days that were written under another Options.Colocate, or none.
 func (l *layout) colocations(yield func(job) bool) bool {
 	if l.colocation.name == "" || !l.mayDivide {
 		return true
+	}
+	for i, f := range l.Tables {
+		tables := l.Tables[i : i+1]
+		if f.Excerpt.Name != l.colocation.name && f.available() && l.fits(filesOf(tables)) &&
+			!yield(job{kind: excerpt, tables: tables}) {
+			return false
+		}
 	}
 	for _, g := range slices.Backward(l.groups) {
 		if g.level == 0 && g.half == (half{}) && !l.offer(yield, colocate, g.segments) {

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"compress/flate"
 	"encoding/binary"
 	"encoding/json"
@@ -17,8 +19,9 @@ import (
 //
 // Version 3 may have a segment for each day, which is more than a reader of version 2 bears, and its manifest
 // is compressed. The files are the same. A store moves to it at its first change after Options.Version3 says so.
+// Version 4 adds withdrawals to the manifest, and a store moves to it with its first one.
 const (
-	FormatVersion = 3
+	FormatVersion = 4
 	oldestFormat  = 2
 )
 
@@ -33,15 +36,84 @@ type manifest struct {
 // encode returns the manifest twice over, so that it survives a damaged block. A last checksum covers both copies.
 // The first release checks that one before it reads the version, and would otherwise take a newer store for damaged.
 func (m *manifest) encode() ([]byte, error) {
-	text, err := json.Marshal(m)
-	if err == nil && m.Version >= 3 {
-		text, err = deflate(text)
+	out := bytes.NewBuffer(binary.LittleEndian.AppendUint32([]byte(manifestMagic), m.Version))
+	var err error
+	if m.Version >= 3 {
+		w := deflaters.Get().(*flate.Writer)
+		defer deflaters.Put(w)
+		defer w.Reset(nil) // or the pool would keep out
+		w.Reset(out)
+		err = errors.Join(m.writeJSON(w), w.Close())
+	} else {
+		err = m.writeJSON(out)
 	}
 	if err != nil {
 		return nil, err
 	}
-	header := binary.LittleEndian.AppendUint32([]byte(manifestMagic), m.Version)
-	return disk.Seal(bytes.Repeat(disk.Seal(append(header, text...)), 2)), nil
+	once := disk.Seal(out.Bytes())
+	return disk.Seal(append(append(make([]byte, 0, 2*len(once)+disk.ChecksumBytes), once...), once...)), nil
+}
+
+// manifestCopies is about how many times its own size a deletion's command takes while the manifest is encoded.
+const manifestCopies = 2
+
+const tombstonesField = "Tombstones"
+
+// writeJSON writes the tombstones one at a time. They may have many megabytes, which package json would hold several times over.
+func (m manifest) writeJSON(w io.Writer) error {
+	out, tombstones := bufio.NewWriter(w), m.Tombstones // it keeps the first error for Flush
+	m.Tombstones = nil
+	rest, err := json.Marshal(&m)
+	if err != nil {
+		return err
+	}
+	_, _ = fmt.Fprintf(out, "%s,%q:[", rest[:len(rest)-1], tombstonesField)
+	for i, t := range tombstones {
+		if i > 0 {
+			_ = out.WriteByte(',')
+		}
+		if err := json.NewEncoder(out).Encode(t); err != nil {
+			return err
+		}
+	}
+	_, _ = out.WriteString("]}")
+	return out.Flush()
+}
+
+// readJSON reads the tombstones one at a time too.
+func (m *manifest) readJSON(r io.Reader) error {
+	in, rest := json.NewDecoder(r), make(map[string]json.RawMessage)
+	_, err := in.Token()
+	for err == nil && in.More() {
+		var name json.Token
+		if name, err = in.Token(); name == tombstonesField {
+			m.Tombstones, err = readTombstones(in)
+		} else if err == nil {
+			var value json.RawMessage
+			err = in.Decode(&value)
+			rest[fmt.Sprint(name)] = value
+		}
+	}
+	if err == nil {
+		_, err = in.Token() // More is also false if the text is cut short
+	}
+	text, _ := json.Marshal(rest) // it has been parsed
+	return cmp.Or(err, json.Unmarshal(text, m))
+}
+
+func readTombstones(in *json.Decoder) (all []*tombstone, _ error) {
+	if start, err := in.Token(); start == nil { // null
+		return nil, err
+	}
+	for in.More() {
+		t := new(tombstone)
+		if err := in.Decode(t); err != nil {
+			return nil, err
+		}
+		all = append(all, t)
+	}
+	_, err := in.Token()
+	return all, err
 }
 
 func decodeManifest(path string, data []byte) (*manifest, error) {
@@ -65,7 +137,7 @@ func decodeManifest(path string, data []byte) (*manifest, error) {
 			body = flate.NewReader(body)
 		}
 		m := &manifest{contents: contents{Version: version}}
-		if err := json.NewDecoder(body).Decode(m); err != nil {
+		if err := m.readJSON(body); err != nil {
 			return nil, disk.Corrupt(path, "%v", err)
 		}
 		return m, nil
@@ -78,13 +150,3 @@ var deflaters = sync.Pool{New: func() any {
 	w, _ := flate.NewWriter(nil, flate.BestSpeed) // it fails only for an unknown level
 	return w
 }}
-
-func deflate(text []byte) ([]byte, error) {
-	var out bytes.Buffer
-	w := deflaters.Get().(*flate.Writer)
-	defer deflaters.Put(w)
-	w.Reset(&out)
-	_, err := w.Write(text)
-	err = errors.Join(err, w.Close())
-	return out.Bytes(), err
-}

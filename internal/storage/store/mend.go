@@ -25,20 +25,38 @@ func (s *Store) Mended() uint64 { return s.view.Load().Mended }
 // A file that cannot be mended stays as it is, and holds up no other. The error is ErrOutOfStep if
 // the peers have dropped series that a table has lost: then only a copy of a whole store helps.
 func (s *Store) Mend(ctx context.Context, opts MendOptions) (err error) {
-	// Tables come first, since a segment is rewritten by walking them.
-	for f := range s.view.Load().files {
-		if !f.damaged.Load() {
-			continue
+	m := &mender{store: s, ctx: ctx, peers: opts.Peers, pageBytes: opts.PageBytes, acceptLoss: opts.AcceptLoss}
+	failed := make(map[int64]bool)
+	for {
+		f, found := s.view.Load().nextToMend(failed)
+		if !found {
+			return err
 		}
-		m := &mender{store: s, ctx: ctx, peers: opts.Peers, pageBytes: opts.PageBytes, acceptLoss: opts.AcceptLoss}
 		if failure := s.notice(m.mend(f.Number)); failure != nil {
+			failed[f.Number] = true
 			err = errors.Join(err, fmt.Errorf("%s: %w", s.filePath(f.Number, f.suffix), failure))
 		}
 	}
-	return err
 }
 
-// A mender mends one file.
+// MendBytes is what Mend holds beside two pages: as much as a scan, and the buffers of a merge.
+func (s *Store) MendBytes() int64 { return ScanBytes + s.budget.job() }
+
+// nextToMend returns a damaged file. Tables come first, since a segment is rewritten by walking them.
+// Segments of many days come last, since they would take in what the days have lost.
+func (c *contents) nextToMend(failed map[int64]bool) (_ file, found bool) {
+	segments := slices.SortedStableFunc(slices.Values(c.Segments), func(a, b *segmentFile) int {
+		return periodOf(a.Times).level - periodOf(b.Times).level
+	})
+	for f := range (&contents{Tables: c.Tables, Segments: segments}).files {
+		if f.damaged.Load() && !failed[f.Number] {
+			return f, true
+		}
+	}
+	return file{}, false
+}
+
+// A mender mends one file at a time.
 type mender struct {
 	store      *Store
 	ctx        context.Context
@@ -47,27 +65,44 @@ type mender struct {
 	acceptLoss bool
 
 	contents *contents
+	removals removals // those of contents
+	throttle *throttle
 	reach    uint64 // of the pages that this attempt has fetched
+	shrunk   shrunk
 }
 
 func (m *mender) stopped() error { return cmp.Or(m.ctx.Err(), m.store.stopped()) }
 
-// mend does nothing if the file has gone meanwhile.
-func (m *mender) mend(number int64) error {
-	c, h, err := m.store.jobs.claim(m.ctx, number)
-	if h == nil {
+// mend may leave a damaged rest of the file, as a new one. It does nothing if the file has gone meanwhile.
+func (m *mender) mend(number int64) (err error) {
+	c, err := m.store.jobs.claim(m.ctx, number)
+	if c == nil {
 		return err
 	}
-	defer m.store.jobs.unclaim(c, h)
-	m.contents = &c.contents
-	if i := slices.IndexFunc(c.Tables, func(f *tableFile) bool { return f.handle == h }); i >= 0 {
+	defer func() { m.store.jobs.unclaim(c, err == nil) }()
+	m.contents, m.removals, m.throttle = &c.contents, c.removals, m.store.newThrottle(repair)
+	if i := slices.IndexFunc(c.Tables, func(f *tableFile) bool { return f.Number == number }); i >= 0 {
 		err = m.mendTable(c.Tables[i])
 	} else {
-		i := slices.IndexFunc(c.Segments, func(f *segmentFile) bool { return f.handle == h })
+		i := slices.IndexFunc(c.Segments, func(f *segmentFile) bool { return f.Number == number })
 		err = m.mendSegment(c.Segments[i])
 	}
-	if err == nil {
+	if err == nil && m.shrunk.from != number {
 		m.store.opts.Log.Info("mended a file of the store", "file", number)
 	}
 	return err
+}
+
+// ifRoom rewrites a file of some size, unless that would only fill the disk. Little may
+// be left of a file after a removal, so each new one is worth a try.
+func (m *mender) ifRoom(h *handle, size int64, rewrite func() error) error {
+	room, removal, tried := m.throttle.room(), m.removals.last, false
+	if size <= room {
+		return rewrite()
+	}
+	m.store.jobs.update(func() { tried, h.lackedRoom = h.lackedRoom == removal, removal })
+	if !tried {
+		return rewrite()
+	}
+	return fmt.Errorf("%w: its mend needs %d bytes, and writes leave %d", ErrFull, size, max(room, 0))
 }

@@ -8,12 +8,13 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
 
-// A segmentMend copies what is readable of a segment, and fills the rest from the peers.
+// A segmentMend copies what is readable of a segment or its front, and fills the rest from the peers.
 // No peer need be at the same place in the log, which under edits it never is.
 //
 // A peer that has applied all that went into the segment is trusted. It may have gone further, so its
@@ -27,10 +28,7 @@ import (
 type segmentMend struct {
 	*mender
 	file *segmentFile
-	gaps []segment.Gap
-	// total is the old segment's. Its Sum is unknown if that was not recorded, and pages are lost.
-	total    segment.Total
-	knowsSum bool
+	segment.Part
 }
 
 // An attempt is one try at writing the new segment.
@@ -39,30 +37,26 @@ type attempt struct {
 	terms Want // what a peer must have applied
 	// trusting takes what such a peer supplies, even if that does not match.
 	trusting bool
-	// others, if set, reads the rest of the store. A peer also supplies what lies there, which a match must leave out.
-	others *reader
+	// others, if set, is what to leave out of all that a peer has in a lost range.
+	others *others
 	// lossy leaves out what no peer can supply.
 	lossy bool
 
+	through series.Cursor // the end of a front
 	out     *segmentWriter
 	written segment.Total
 	cursor  *segment.Cursor
 	ahead   []segment.Gap // those that it has not passed
 	inGap   *supply       // for the first of them
 	codec   piece.Codec
-	kept    chunk.Samples
+
+	tombstones *tombstoneFinder // the durable ones that hide some of the segment, if the attempt is trusting
+	matched    []*tombstone     // the current series
 }
 
-func (m *mender) mendSegment(f *segmentFile) (err error) {
-	s := m.store
-	mend := &segmentMend{mender: m, file: f}
-	if mend.gaps, mend.total, err = f.open().FindGaps(m.stopped); err != nil {
-		return err
-	}
-	mend.knowsSum = len(mend.gaps) == 0 || f.Sum != 0
-	if len(mend.gaps) > 0 {
-		mend.total = segment.Total{Samples: f.Samples, Sum: f.Sum}
-	}
+// mendPart writes a part of f anew.
+func (m *mender) mendPart(f *segmentFile, part segment.Part) error {
+	s, mend := m.store, &segmentMend{m, f, part}
 
 	// A write that finds its sample in the segment adds it nowhere else. So the entries that
 	// went into the segment include those that an earlier mend has brought, once they are applied.
@@ -75,7 +69,7 @@ func (m *mender) mendSegment(f *segmentFile) (err error) {
 	trusted := Want{AnyEdit: true, LastEdit: s.LastEdit()}
 	trusted.Durable = max(f.Since, f.Deleted, f.Replaced, min(s.Mended(), s.Applied()))
 
-	err = mend.try(&attempt{terms: trusted, trusting: true})
+	err := mend.try(&attempt{terms: trusted, trusting: true, others: mend.shownByOthers()})
 	loss, lacking := errors.AsType[*LossError](err)
 	switch {
 	case !lacking:
@@ -83,7 +77,7 @@ func (m *mender) mendSegment(f *segmentFile) (err error) {
 	case loss.OutOfStep() && mend.match() == nil:
 		return nil
 	case m.acceptLoss:
-		return mend.try(&attempt{terms: trusted, trusting: true, lossy: true})
+		return mend.try(&attempt{terms: trusted, trusting: true, lossy: true, others: mend.shownByOthers()})
 	default:
 		return loss
 	}
@@ -97,57 +91,63 @@ func (m *segmentMend) match() error {
 	}
 	defer v.release()
 	// A peer at the same edit has no sample that is wrong. So without a sum, it is enough that none is missing.
-	terms := Want{AnyEdit: m.knowsSum, LastEdit: m.store.LastEdit()}
-	if !m.knowsSum && m.store.Applied() < v.Mended {
+	terms := Want{AnyEdit: m.HasSum, LastEdit: m.store.LastEdit()}
+	if !m.HasSum && m.store.Applied() < v.Mended {
 		return ErrOutOfStep
 	}
 	for range m.peers {
 		m.peers = rotate(m.peers)
-		if err = m.try(&attempt{terms: terms, others: m.othersIn(v)}); err == nil {
+		if err = m.try(&attempt{terms: terms, others: m.storedByOthers(v)}); err == nil {
 			return nil
 		}
 		// After a replacement or a mend, the segment may share samples with the others.
-		if errors.Is(err, errIncomplete) && m.knowsSum && m.try(&attempt{terms: terms}) == nil {
+		if errors.Is(err, errIncomplete) && m.HasSum && m.try(&attempt{terms: terms}) == nil {
 			return nil
 		}
 	}
 	return err
 }
 
-// othersIn returns a reader of all that v has beside the segment, deleted or not.
-func (m *segmentMend) othersIn(v *view) *reader {
-	r := newReader(where(v.Segments, func(f *segmentFile) bool {
-		return f.handle != m.file.handle && f.Times.Overlaps(m.file.Times)
-	}), nil, 0)
-	for memtable := range v.memtables {
-		r.addMemtable(memtable, false)
-	}
-	return r
-}
-
-// try writes a new segment, and puts it in the place of the old.
+// try writes a new segment, and puts it in the place of the part.
 func (m *segmentMend) try(a *attempt) error {
 	s, f := m.store, m.file
-	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.gaps, 0
+	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.Gaps, 0
+	if a.trusting {
+		a.tombstones = m.removals.tombstones.pick(func(t *tombstone) bool { return t.Index <= m.removals.index && t.hides(f) })
+	}
+	var rest []*segmentFile
+	if m.Rest != nil {
+		linked, err := s.linkRest(f, *m.Rest)
+		if err != nil {
+			return err
+		}
+		rest, a.through = append(rest, linked), m.Rest.Moved.End()
+	}
 	exact := false
 	outputs, err := s.writeSegments(nil, func(w *segmentWriter) error {
-		a.out = w
-		err := s.rowsOf(tableCursors(m.contents.Tables, nil, f.numbers(), nil))(a.copySeries)
-		exact = m.knowsSum && a.written == m.total
-		complete := exact || !m.knowsSum && a.written.Samples == m.total.Samples
+		a.out, w.pause = w, m.throttle.pause
+		tables := tableCursors(m.contents.Tables, nil, f.numbers(), nil)
+		err := s.rowsBetween(tables, f.Moved.End().Key, a.through.Key)(a.copySeries)
+		exact = m.HasSum && a.written == m.Total
+		complete := exact || !m.HasSum && a.written.Samples == m.Total.Samples
 		if err == nil && !a.trusting && !complete {
 			return errIncomplete
 		}
 		return err
 	})
 	if err != nil {
+		s.discardAll(filesOf(rest))
 		return err
 	}
-	return s.commit(filesOf(outputs), nil, func(c *contents) {
+	added := slices.Concat(outputs, rest)
+	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
 			out.Deleted, out.Replaced, out.Since, out.Overrides = f.Deleted, f.Replaced, f.Since, f.Overrides
 		}
-		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, outputs)
+		for _, linked := range rest {
+			linked.follow(f)
+		}
+		c.Segments = replaceFiles(c.Segments, []*segmentFile{f}, added)
 		if !exact {
 			c.Mended = max(c.Mended, m.reach)
 		}
@@ -159,7 +159,12 @@ func (a *attempt) copySeries(row table.Row) error {
 		return nil
 	}
 	a.cursor.Focus(row.Key, row.Number)
-	for t := a.file.Times.Start; t <= a.file.Times.End; t++ {
+	a.matched = a.tombstones.appendMatches(a.matched[:0], row.Key)
+	end := a.file.Times.End
+	if bytes.Equal(row.Key, a.through.Key) {
+		end = a.through.Time
+	}
+	for t := a.file.Times.Start; t <= end; t++ {
 		var err error
 		if gap := a.gapAt(series.Cursor{Key: row.Key, Time: t}); gap != nil {
 			t, err = a.fillGap(row, t, gap)
@@ -192,6 +197,7 @@ func (a *attempt) fillGap(row table.Row, t int64, gap *segment.Gap) (end int64, 
 	}
 	if a.inGap == nil {
 		a.inGap = a.ask(series.Cursor{Key: row.Key, Time: t - 1}, gap.Through.Key, a.file.Times)
+		a.inGap.others = a.others
 	}
 	return end, a.fill(a.inGap, row, end)
 }
@@ -202,15 +208,25 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 	if err != nil || summary.Count == 0 {
 		return a.file.Times.End, err
 	}
+	times := piece.Range{Start: summary.MinTime, End: summary.MaxTime}
+	if a.trusting && a.isRemoved(times) {
+		return times.End, nil
+	}
 	a.codec.Buffer, err = a.cursor.AppendEncoded(a.codec.Buffer[:0], &a.codec)
 	if errors.Is(err, ErrCorrupt) {
-		times := piece.Range{Start: summary.MinTime, End: summary.MaxTime}
 		return times.End, a.fill(a.ask(series.Cursor{Key: row.Key, Time: times.Start - 1}, row.Key, times), row, times.End)
 	}
 	if err != nil {
 		return 0, err
 	}
 	return summary.MaxTime, a.add(row, summary, a.codec.Buffer)
+}
+
+// isRemoved reports whether all that the current series has in times is deleted or has expired. A purge
+// waits for the mend. If that copied such samples, no deletion could make room for it on a full disk.
+func (a *attempt) isRemoved(times piece.Range) bool {
+	return times.End < a.removals.purged ||
+		slices.ContainsFunc(a.matched, func(t *tombstone) bool { return t.times.Hull(times) == t.times })
 }
 
 func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range) *supply {
@@ -233,9 +249,8 @@ func (a *attempt) fill(in *supply, row table.Row, end int64) error {
 		if !bytes.Equal(record.Key(), row.Key) {
 			continue
 		}
-		samples, err := record.Samples(&a.codec.Decoder)
-		if err == nil {
-			err = a.addSupplied(row, samples.Between(a.file.Times.Start, end))
+		if record.Kind() != stream.Digest { // which stands for pieces that the others hold
+			err = a.addSupplied(row, record, end)
 		}
 		if err != nil || record.Summary().MaxTime >= end {
 			return err
@@ -250,9 +265,14 @@ func (a *attempt) giveUp(row table.Row, loss error) error {
 	return nil
 }
 
-func (a *attempt) addSupplied(row table.Row, samples chunk.Samples) (err error) {
+func (a *attempt) addSupplied(row table.Row, record stream.Record, end int64) error {
+	samples, err := record.Samples(&a.codec.Decoder)
+	if err != nil {
+		return err
+	}
+	samples = samples.Between(a.file.Times.Start, end)
 	if a.others != nil && samples.Len() > 0 {
-		samples, err = a.withoutOthers(row, samples)
+		samples, err = a.others.leaveOut(row, samples)
 	}
 	if err != nil || samples.Len() == 0 {
 		return err
@@ -261,31 +281,9 @@ func (a *attempt) addSupplied(row table.Row, samples chunk.Samples) (err error) 
 	return a.add(row, samples.Summarize(), a.codec.Buffer)
 }
 
-// withoutOthers leaves out the times at which the rest of the store has a sample.
-func (a *attempt) withoutOthers(row table.Row, samples chunk.Samples) (chunk.Samples, error) {
-	span := piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}
-	a.others.rewind()
-	a.others.focus(row.Key, row.Number, span)
-	a.kept.Reset()
-	for samples.Len() > 0 {
-		held, err := a.others.Samples(samples.Times[0], span.End)
-		if err != nil {
-			return chunk.Samples{}, err
-		}
-		known := span.End // held has all up to this time
-		if held.Len() == chunk.MaxSamples {
-			known = held.Times[held.Len()-1]
-		}
-		for ; samples.Len() > 0 && samples.Times[0] <= known; samples = samples.Slice(1, samples.Len()) {
-			if _, found := slices.BinarySearch(held.Times, samples.Times[0]); !found {
-				a.kept.Append(samples.Times[0], samples.Values[0])
-			}
-		}
-	}
-	return a.kept, nil
-}
-
 func (a *attempt) add(row table.Row, summary chunk.Summary, encoded []byte) error {
-	a.written.Add(summary)
+	if a.written.Add(summary); !a.trusting && a.written.Samples > a.Total.Samples {
+		return errIncomplete
+	}
 	return a.out.add(row, summary, encoded)
 }

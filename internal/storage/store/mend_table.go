@@ -18,6 +18,10 @@ var errIncomplete = errors.New("the peers hold other data than the file has lost
 // A peer of the same generation has the same series. Any other has some too many or too few. Then the
 // table's own tree of IDs tells which belong to it, and its count whether those are all.
 func (m *mender) mendTable(f *tableFile) error {
+	return m.ifRoom(f.handle, f.Size, func() error { return m.fillTable(f) })
+}
+
+func (m *mender) fillTable(f *tableFile) error {
 	state := &m.contents.State
 	want := Want{FirstNumber: f.FirstNumber, LastNumber: f.LastNumber, Durable: state.Index, Generation: state.Generation}
 	err := m.rewriteTable(f, want)
@@ -38,7 +42,7 @@ func (m *mender) mendTable(f *tableFile) error {
 func (m *mender) rewriteTable(f *tableFile, want Want) error {
 	dropped := m.contents.Dropped
 	missing := f.Len() - dropped.len() + dropped.without(dropped, f.numbers()).len()
-	return m.store.replaceTables(m.contents, []*tableFile{f}, func(add func(table.Row) error) error {
+	return m.store.replaceTables(m.contents, []*tableFile{f}, m.throttle, func(add func(table.Row) error) error {
 		keep := func(row table.Row) error {
 			if dropped.has(row.Number) {
 				return nil

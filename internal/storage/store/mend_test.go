@@ -221,6 +221,19 @@ func TestAPeerThatIsBehindMendsOnlyWhatItHasExactly(t *testing.T) {
 			}
 		})
 	}
+	t.Run("a chunk, after a write to it", func(t *testing.T) {
+		s, behind := newStore(t, Options{}), newStore(t, Options{})
+		for _, store := range []*Store{s, behind} {
+			save(t, store, numbered(0), evenly(epoch, minute, 10, 1))
+		}
+		save(t, s, numbered(0), evenly(epoch+10*minute, minute, 1, 1))
+		flush(t, s)
+		flipBit(t, s.fs, segmentPath(s), 0)
+		scrubAll(t, s)
+		if mend(s, behind) == nil {
+			t.Fatal("a peer that lacks a lost sample has mended the segment")
+		}
+	})
 }
 
 // The peer no longer has the lost chunk as it was, and the store has sealed entries that the peer lacks.

@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
@@ -12,8 +11,8 @@ import (
 // newMergeReader returns a reader of some segments, without the samples that have been deleted or replaced.
 func newMergeReader(c *contents, r removals, inputs []*segmentFile) *reader {
 	inOrder := where(c.Segments, func(f *segmentFile) bool { return slices.Contains(inputs, f) })
-	tombstones := where(r.tombstones, func(t *tombstone) bool {
-		return slices.ContainsFunc(inputs, t.hides)
+	tombstones := r.tombstones.pick(func(t *tombstone) bool {
+		return t.Index <= r.index && slices.ContainsFunc(inputs, t.hides)
 	})
 	reader := newReader(inOrder, tombstones, readAheadBytes)
 	reader.subtractOverriders(c)
@@ -23,10 +22,14 @@ func newMergeReader(c *contents, r removals, inputs []*segmentFile) *reader {
 // mergeSegments writes a job's segments anew, in the place of the newest of them.
 func (s *Store) mergeSegments(l *layout, j job) error {
 	c, r, inputs := l.contents, l.removals, j.segments
-	pause := (&throttle{store: s, kind: j.kind, resumed: time.Now(), applied: s.Applied()}).pause
+	pause := s.newThrottle(j.kind).pause
 	var rest []*segmentFile
 	if j.frontBytes > 0 {
-		f, err := s.withoutFront(inputs[0], j.frontBytes, pause)
+		left, err := inputs[0].open().WithoutFront(j.frontBytes, pause)
+		if err != nil {
+			return err
+		}
+		f, err := s.linkRest(inputs[0], left)
 		if err != nil {
 			return err
 		}
@@ -56,7 +59,7 @@ func (s *Store) mergeSegments(l *layout, j job) error {
 			out.Since = c.State.Index // and not durable: an edit during the merge may have missed all inputs
 		}
 		for _, f := range rest {
-			f.former = inputs[0].handle
+			f.follow(inputs[0])
 		}
 		for _, f := range added {
 			f.covered.Store(covered)
@@ -85,9 +88,9 @@ func replaceFiles[F comparable](all, inputs, outputs []F) []F {
 }
 
 // mergeTables writes one table in the place of some neighbours, without the dropped series.
-func (s *Store) mergeTables(c *contents, inputs []*tableFile) error {
+func (s *Store) mergeTables(c *contents, inputs []*tableFile, kind jobKind) error {
 	rows := s.rowsOf(tableCursors(inputs, nil, allNumbers, nil))
-	return s.replaceTables(c, inputs, func(add func(table.Row) error) error {
+	return s.replaceTables(c, inputs, s.newThrottle(kind), func(add func(table.Row) error) error {
 		return rows(func(row table.Row) error {
 			if c.Dropped.has(row.Number) {
 				return nil
@@ -98,8 +101,8 @@ func (s *Store) mergeTables(c *contents, inputs []*tableFile) error {
 }
 
 // replaceTables puts rows in the place of some neighbours. The rows must leave out what c has dropped.
-func (s *Store) replaceTables(c *contents, inputs []*tableFile, rows rowSource) error {
-	outputs, err := s.writeTable(rows)
+func (s *Store) replaceTables(c *contents, inputs []*tableFile, t *throttle, rows rowSource) error {
+	outputs, err := s.writeTable(t.pace(rows))
 	if err != nil {
 		return err
 	}

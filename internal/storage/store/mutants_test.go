@@ -9,7 +9,7 @@ import (
 
 var mutants = flag.Bool("mutants", false, "run tests on broken copies of the code, and require that they fail")
 
-// TestMendingCatchesMutants shows that each rule of a mend is needed.
+// TestMendingCatchesMutants shows that each rule of a mend, and of the jobs beside it, is needed.
 //
 //	go test ./internal/storage/store -run Mutants -v -mutants
 func TestMendingCatchesMutants(t *testing.T) {
@@ -27,6 +27,22 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"out.Since = c.State.Index", "out.Since = durable"},
 		"a peer that is behind need not match": {"TestAPeerThatIsBehindMendsOnlyWhatItHasExactly", "mend_segment.go",
 			"!a.trusting && !complete", "!a.trusting && !complete && false"},
+		"a mend leaves out a replacement of what the others hold": {"TestAMendKeepsReplacementsOfWhatOtherSegmentsHold",
+			"mend_others.go", "!found || !o.anyValue &&", "!found || false &&"},
+		"a mend counts on deleted samples of the others": {"TestAMendKeepsWhatWasWrittenAgainAfterADeletion", "mend_others.go",
+			"{ return t.times.Overlaps(m.file.Times) }", "{ return false }"},
+		"a mend counts on a segment that is being purged": {"TestAMendDoesNotCountOnASampleThatAPurgeIsTakingAway", "scheduler.go",
+			"if older.mayBeOverriddenBy(v.Segments[i])", "if false"},
+		"a mend applies a deletion that is older than its segment": {"TestAMendKeepsWhatWasWrittenAgainAfterADeletion",
+			"mend_segment.go", " && t.hides(f)", ""},
+		"a mend drops a chunk of which some is deleted": {"TestAMendKeepsWhatADeletionHasLeftOfAChunk", "mend_segment.go",
+			"t.times.Hull(times) == t.times", "t.times.Overlaps(times)"},
+		"what is left of a damaged segment counts as sound": {"TestAMendOfFrontsGoesOnAfterARestartAndInACopy", "shrink.go",
+			"whole.handle, whole.damaged.Load()", "whole.handle, false"},
+		"a mend frees a front that a snapshot reads": {"TestAMendFreesNoFrontThatASnapshotReads", "mend_front.go",
+			"case f.mayFreeFront():", "case true:"},
+		"purges always go first": {"TestEditsThatOutrunTheirPurgesStarveNoOtherJob", "scheduler.go",
+			"append(slices.Delete(q.turns, i, i+1), next)", "q.turns[i-i:]"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 	"kestrelgrid.example/sluice/internal/storage/store/table"
@@ -42,6 +43,9 @@ func (s *Store) writeTable(rows rowSource) (_ []*tableFile, err error) {
 				return err
 			}
 			w = table.NewWriter(out, s.fs, s.filePath(f.Number, ""), s.hasher, s.budget.job())
+			if c := s.view.Load().colocation; c.name != "" && s.usesVersion3() {
+				w.AddExcerpt(c.name, c.filter.Matches)
+			}
 		}
 		return w.Add(row.Key, row.Number)
 	})
@@ -77,10 +81,7 @@ type segmentWriter struct {
 	unpaused int
 }
 
-const (
-	pauseBytes = 256 << 10
-	rowBytes   = 26 // about what a fragment takes in its page
-)
+const pauseBytes = 256 << 10
 
 type segmentPart struct {
 	number int64
@@ -128,7 +129,7 @@ func (w *segmentWriter) divideDays(times piece.Range) {
 
 // add appends a fragment. Fragments must come in order of key and time. It may change the bytes of encoded.
 func (w *segmentWriter) add(row table.Row, summary chunk.Summary, encoded []byte) (err error) {
-	if w.unpaused += len(encoded) + rowBytes; w.unpaused > pauseBytes && w.pause != nil {
+	if w.unpaused += len(encoded) + segment.RowBytes; w.unpaused > pauseBytes && w.pause != nil {
 		w.unpaused = 0
 		if err := w.pause(); err != nil {
 			return err
@@ -163,17 +164,11 @@ func (w *segmentWriter) copy(files []*tableFile, fresh []*table.Fresh, r *reader
 	if err != nil {
 		return err
 	}
-	walk := walk{reader: r, chunks: true}
-	err = walk.seek(append(parts, tableCursors(nil, fresh, r.numbers, nil)...), w.from)
+	walk := newWalk(r, &stream.Request{Content: stream.Samples})
+	err = walk.seek(append(parts, tableCursors(nil, fresh, r.numbers, nil)...), w.from, w.through.Key)
 	for err == nil && walk.row.Key != nil {
-		if !w.through.IsZero() {
-			order := bytes.Compare(walk.row.Key, w.through.Key)
-			if order > 0 {
-				break
-			}
-			if order == 0 {
-				span.End = w.through.Time
-			}
+		if bytes.Equal(walk.row.Key, w.through.Key) {
+			span.End = w.through.Time
 		}
 		err = w.copySeries(walk.row, r, span)
 		if err == nil {
@@ -240,10 +235,13 @@ func (w *segmentWriter) copySeries(row table.Row, r *reader, span piece.Range) e
 type rowSource func(visit func(table.Row) error) error
 
 // rowsOf returns the selected series of some parts of the table.
-func (s *Store) rowsOf(parts []table.Cursor) rowSource {
+func (s *Store) rowsOf(parts []table.Cursor) rowSource { return s.rowsBetween(parts, nil, nil) }
+
+// rowsBetween is rowsOf from one key through another. An empty key is no bound.
+func (s *Store) rowsBetween(parts []table.Cursor, from, through series.Key) rowSource {
 	return func(visit func(table.Row) error) error {
 		var rows table.Merged
-		err := rows.Seek(parts, nil)
+		err := rows.Seek(parts, from, through)
 		for err == nil && rows.Row().Key != nil {
 			if row := rows.Row(); row.Selected {
 				err = visit(row)

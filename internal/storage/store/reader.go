@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
@@ -28,8 +29,7 @@ type reader struct {
 	cursors    *segment.Pool
 	memtables  []*memtableReader
 	large      []*memtable // those that are worth warming
-	tombstones []*tombstone
-	index      tombstoneIndex    // of those
+	tombstones *tombstoneFinder
 	overriders []*segment.Cursor // segments that take samples away, and add none
 	colocation *colocation       // nil unless it tells some of the segments apart
 
@@ -42,7 +42,7 @@ type reader struct {
 	matched []*tombstone
 
 	// The union has the layers of the current series in one window.
-	union   piece.Union
+	union   *piece.Union
 	window  *window
 	layers  []piece.Layer
 	masks   []*piece.Mask // the first masked are in use
@@ -75,12 +75,13 @@ type memtableReader struct {
 	layers []piece.Layer // of loaded
 }
 
-func newReader(segments []*segmentFile, tombstones []*tombstone, readAhead int64) *reader {
+var idleUnions reuse.Pool[piece.Union]
+
+func newReader(segments []*segmentFile, tombstones *tombstoneFinder, readAhead int64) *reader {
 	r := &reader{
-		windows: newWindows(segments), tombstones: tombstones, span: allTimes, numbers: noNumbers,
+		windows: newWindows(segments), tombstones: tombstones, span: allTimes, numbers: noNumbers, union: idleUnions.Take(),
 		cursors: segment.NewPool(max(cursorBytes-len(segments)*segment.IdleCursorBytes, cursorBytes/4)),
 	}
-	r.index.all = tombstones
 	share := readAhead / int64(max(len(segments), 2))
 	for _, f := range segments {
 		r.segments = append(r.segments, &segmentReader{segmentFile: f, pool: r.cursors, readAhead: share})
@@ -91,19 +92,34 @@ func newReader(segments []*segmentFile, tombstones []*tombstone, readAhead int64
 
 // newViewReader returns a reader of all that v holds in span.
 func newViewReader(v *view, span piece.Range, readAhead int64) *reader {
-	segments := where(v.Segments, func(f *segmentFile) bool { return f.Times.Overlaps(span) })
-	tombstones := where(v.tombstones(), func(t *tombstone) bool { return t.times.Overlaps(span) })
+	return newHalfReader(v, half{}, span, readAhead)
+}
+
+// newHalfReader is newViewReader for the series of one half.
+func newHalfReader(v *view, h half, span piece.Range, readAhead int64) *reader {
+	segments := where(v.Segments, func(f *segmentFile) bool {
+		return f.Times.Overlaps(span) && (h == half{} || v.colocation.halfOfSegment(f).includes(h))
+	})
+	tombstones := v.tombstones.pick(func(t *tombstone) bool { return t.times.Overlaps(span) })
 	r := newReader(segments, tombstones, readAhead)
 	r.span, r.skipsDeleted = span, true
 	for _, f := range r.segments {
-		if f.half = v.colocation.halfOfSegment(f.segmentFile); f.half != (half{}) {
-			r.colocation = v.colocation
+		if its := v.colocation.halfOfSegment(f.segmentFile); h == (half{}) && its != h {
+			f.half, r.colocation = its, v.colocation
 		}
 	}
 	for m := range v.memtables {
 		r.addMemtable(m, m == v.active)
 	}
 	return r
+}
+
+// close leaves r's memory, and so the pieces that it has returned, to other readers. It is optional.
+func (r *reader) close() {
+	r.cursors.Close()
+	r.union.Focus(nil)
+	idleUnions.Put(r.union)
+	*r = reader{}
 }
 
 // addMemtable adds one that is newer than all that r has.
@@ -143,7 +159,7 @@ func (r *reader) subtractOverriders(c *contents) {
 // focus turns to a series, in the memtables and in the segments that overlap span. It reads no file.
 func (r *reader) focus(key series.Key, number uint64, span piece.Range) {
 	r.series = focusedSeries{key, number, r.halfOf(key), span, r.series.turn + 1}
-	r.matched = r.index.appendMatches(r.matched[:0], key)
+	r.matched = r.tombstones.appendMatches(r.matched[:0], key)
 	for _, c := range r.overriders {
 		c.Focus(key, number)
 	}
@@ -281,10 +297,21 @@ func tablesOf(files []*tableFile, numbers numberRange) []*tableFile {
 func tableCursors(
 	files []*tableFile, fresh []*table.Fresh, numbers numberRange, selection *table.Selection,
 ) []table.Cursor {
+	return halfCursors(half{}, files, fresh, numbers, selection)
+}
+
+// halfCursors is tableCursors for a selection within one half.
+func halfCursors(
+	h half, files []*tableFile, fresh []*table.Fresh, numbers numberRange, selection *table.Selection,
+) []table.Cursor {
 	files = tablesOf(files, numbers)
 	var cursors []table.Cursor
 	for _, f := range files {
-		cursors = append(cursors, f.open().Cursor(selection, tableReadAheadBytes/int64(len(files))))
+		cursor := (*table.File).Cursor
+		if h.Matching && f.Excerpt.Name == h.Colocation {
+			cursor = (*table.File).ExcerptCursor
+		}
+		cursors = append(cursors, cursor(f.open(), selection, tableReadAheadBytes/int64(len(files))))
 	}
 	for _, f := range fresh {
 		if first, next := f.Numbers(); first < next && numbers.overlaps(numberRange{first, next - 1}) {

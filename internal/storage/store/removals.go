@@ -1,38 +1,40 @@
 package store
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
-	"kestrelgrid.example/sluice/internal/storage/store/table"
 )
 
 // removals are the deletions and the purge that jobs may carry out: those up to an index.
 type removals struct {
 	index      uint64
-	last       uint64 // of a command that has removed or replaced anything
-	tombstones []*tombstone
+	last       uint64        // of a command that has removed or replaced anything
+	tombstones *tombstoneSet // which may have later ones too
 	purged     int64
+	partial    bool // a backlog of durable deletions follows index
 }
 
 // removals returns the durable ones. On a full disk no more can become durable, so it returns
 // all. Replaying the commands before them then meets fewer conflicts, but ends in the same state.
 func (v *view) removals(diskFull bool) removals {
-	end, tombstones := v.State, v.Tombstones
+	end := v.State
 	if diskFull && len(v.frozen) > 0 {
-		end, tombstones = v.frozen[len(v.frozen)-1].end, v.tombstones()
+		end = v.frozen[len(v.frozen)-1].end
 	}
-	return removals{end.Index, max(end.Removed, end.LastEdit), tombstones, end.Purged}
+	r := removals{end.Index, max(end.Removed, end.LastEdit), v.tombstones, end.Purged, v.backlog > 0}
+	if r.partial {
+		r.index = v.Tombstones[len(v.compiled())].Index - 1
+	}
+	return r
 }
 
 // hide reports whether f may hold samples that have been deleted.
 func (r removals) hide(f *segmentFile) bool {
-	for _, t := range slices.Backward(r.tombstones) {
-		if t.Index <= f.Deleted || t.hides(f) {
+	for _, t := range slices.Backward(r.tombstones.all) {
+		if t.Index <= f.Deleted || t.Index <= r.index && t.hides(f) {
 			return t.Index > f.Deleted
 		}
 	}
@@ -109,67 +111,4 @@ func (c *contents) overridesLeft(inputs []*segmentFile) (left overrides) {
 		}
 	}
 	return left
-}
-
-// inspectSegments marks those that hold deleted or replaced samples for a purge, and records that the others hold none.
-func (s *Store) inspectSegments(c *contents, r removals, segments []*segmentFile) (err error) {
-	var clean []*segmentFile
-	for _, f := range segments {
-		var affected bool
-		if affected, err = s.isAffected(c, r, f); err != nil {
-			break
-		}
-		if affected {
-			s.jobs.update(func() { f.affected = true })
-		} else {
-			clean = append(clean, f)
-		}
-	}
-	if len(clean) == 0 {
-		return err
-	}
-	durable := c.State.Index
-	return errors.Join(err, s.commit(nil, nil, func(c *contents) {
-		for _, f := range clean {
-			marked := *f
-			marked.Deleted, marked.Replaced = max(f.Deleted, r.index), durable
-			c.Segments[slices.Index(c.Segments, f)] = &marked
-		}
-	}))
-}
-
-var errFound = errors.New("found")
-
-func (s *Store) isAffected(c *contents, r removals, f *segmentFile) (bool, error) {
-	reader := newMergeReader(c, r, []*segmentFile{f})
-	// A series that has been dropped since a deletion is not in the table, so the search would miss it.
-	dropped := slices.ContainsFunc(reader.tombstones, func(t *tombstone) bool {
-		return t.Generation < c.State.Generation
-	})
-	if dropped {
-		return true, nil
-	}
-	var selection *table.Selection
-	if len(reader.overriders) == 0 {
-		var filter selector.Filter
-		for _, t := range reader.tombstones {
-			filter = append(filter, t.filter...)
-		}
-		selection = table.NewSelection(filter, nil, false)
-	}
-	err := s.rowsOf(tableCursors(c.Tables, nil, reader.numbers, selection))(func(row table.Row) error {
-		reader.focus(row.Key, row.Number, allTimes)
-		if reader.masked == 0 {
-			return nil
-		}
-		hides, err := reader.masks[0].MayHide()
-		if hides {
-			return errFound
-		}
-		return err
-	})
-	if errors.Is(err, errFound) {
-		return true, nil
-	}
-	return false, err
 }

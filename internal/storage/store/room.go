@@ -32,3 +32,9 @@ func (s *Store) spareRoom() int64 {
 	}
 	return spare
 }
+
+// jobRoom returns what jobs may write. One that runs out of it stops before the store is Full.
+func (s *Store) jobRoom() int64 { return s.spareRoom() - s.stoppingBytes() }
+
+// stoppingBytes is what a job may write from one pause to the next, with what its buffers held.
+func (s *Store) stoppingBytes() int64 { return pauseBytes + 4*int64(s.budget.buffer()) }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -228,7 +229,8 @@ func TestADayBecomesOneSegmentHoursAfterMidnight(t *testing.T) {
 // A slowDisk takes a millisecond over each read that was not announced.
 type slowDisk struct {
 	vfs.FS
-	waits int
+	reads, waits int
+	fetched      atomic.Int64 // pages
 }
 
 func (d *slowDisk) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -248,7 +250,10 @@ func (f *slowFile) Prefetch(offset, length int64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for page := offset >> 12; page<<12 < offset+length; page++ {
-		f.cached[page] = true
+		if !f.cached[page] {
+			f.cached[page] = true
+			f.owner.fetched.Add(1)
+		}
 	}
 	return nil
 }
@@ -257,7 +262,7 @@ func (f *slowFile) ReadAt(p []byte, offset int64) (int, error) {
 	f.mu.Lock()
 	cached := f.cached[offset>>12] && f.cached[(offset+int64(len(p))-1)>>12]
 	f.mu.Unlock()
-	if !cached {
+	if f.owner.reads++; !cached {
 		f.owner.waits++
 		time.Sleep(time.Millisecond)
 	}

@@ -49,6 +49,7 @@ type scan struct {
 	store  *Store
 	req    stream.Request
 	filter *selector.Prefilter
+	half   half // that all of filter's series belong to
 	// listing, if set, passes over the series that would add nothing to a list of labels.
 	listing *table.Listing
 	// hidden makes the scan see past the cutoff, back to what has been purged.
@@ -70,12 +71,15 @@ type scan struct {
 	focused  bool  // the reader is at the current series
 	finished bool  // with the current series
 	effort   int   // since the last record
+	excess   int64 // of the readers that it has closed
 	record   stream.Record
 	err      error
 }
 
 func newScan(s *Store, req stream.Request, filter selector.Filter) *scan {
-	return &scan{store: s, req: req, filter: selector.NewPrefilter(filter)}
+	return &scan{
+		store: s, req: req, filter: selector.NewPrefilter(filter), half: s.view.Load().colocation.halfOfAll(filter),
+	}
 }
 
 func (s *scan) start() error {
@@ -101,6 +105,9 @@ func (s *scan) open() (err error) {
 	if applied < s.view.Mended {
 		return ErrOutOfStep
 	}
+	if err := s.view.refuseForBacklog(); err != nil {
+		return err
+	}
 	earliest := s.view.state.Cutoff
 	switch {
 	case s.hidden:
@@ -109,15 +116,15 @@ func (s *scan) open() (err error) {
 		return fault.Expired(earliest)
 	}
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
-	s.reader = newViewReader(s.view, s.span, readAheadBytes)
+	s.reader = newHalfReader(s.view, s.half, s.span, readAheadBytes)
 
 	after := s.req.After
 	if s.record != nil {
 		after = s.record.Position()
 	}
 	s.census = census{reader: s.reader}
-	s.walk = &walk{reader: s.reader, chunks: s.req.Content == stream.Samples, cuts: s.req.Content == stream.Digests}
-	if err := s.walk.seek(s.tableCursors(), after.Key); err != nil {
+	s.walk = newWalk(s.reader, &s.req)
+	if err := s.walk.seek(s.tableCursors(), after.Key, s.req.Through); err != nil {
 		return err
 	}
 	s.from, s.focused, s.finished = s.span.Start, false, false
@@ -147,7 +154,7 @@ func (s *scan) tableCursors() []table.Cursor {
 		numbers = s.listed
 	}
 	selection := table.NewSelection(s.filter.Filter, s.listing, piece.WithinSample(&s.req))
-	return tableCursors(s.view.Tables, fresh, numbers, selection)
+	return halfCursors(s.half, s.view.Tables, fresh, numbers, selection)
 }
 
 // Next implements stream.Source. Costly regular expressions run here, without the
@@ -167,7 +174,7 @@ func (s *scan) nextCandidate() (stream.Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err == nil {
-		s.err = s.store.err()
+		s.err = s.store.stopped()
 	}
 	if s.err == nil && s.view != s.store.view.Load() {
 		s.err = s.open()
@@ -192,7 +199,7 @@ func (s *scan) advance() error {
 			s.from, s.focused = s.span.Start, false
 		}
 		row := s.walk.row
-		if row.Key == nil || len(s.req.Through) > 0 && bytes.Compare(row.Key, s.req.Through) > 0 {
+		if row.Key == nil {
 			return io.EOF
 		}
 		s.finished = true
@@ -201,7 +208,7 @@ func (s *scan) advance() error {
 		} else if found, err := s.read(row); found || err != nil {
 			return err
 		}
-		s.effort += emptyEffort * (1 + len(s.reader.windows)*len(s.reader.layers) + s.reader.index.cost())
+		s.effort += emptyEffort * (1 + len(s.reader.windows)*len(s.reader.layers) + s.reader.tombstones.tried())
 		if s.effort > maxEffort {
 			s.record = stream.AppendProgress(s.record[:0], row.Key)
 			return nil
@@ -280,6 +287,19 @@ func (s *scan) Close() {
 	s.err = ErrClosed
 }
 
+// usualAmplification is more than a scan of series that lie together reads for each byte of their own.
+const usualAmplification = 3
+
+// Excess implements stream.Scattered.
+func (s *scan) Excess() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.half.Matching { // they are as close together as they can be
+		return 0
+	}
+	return max(s.excess, 0)
+}
+
 // unpinScans takes an old view from the scans that wait for their readers. Each
 // could otherwise keep another sealed memtable in memory.
 func (s *Store) unpinScans() {
@@ -302,6 +322,11 @@ func (s *scan) unpin() {
 }
 
 func (s *scan) release() {
+	if s.walk != nil {
+		fetched, used := s.reader.cursors.Traffic()
+		s.excess += fetched - usualAmplification*used
+		s.walk.close()
+	}
 	if s.view != nil {
 		s.view.release()
 		s.view, s.reader, s.walk, s.census = nil, nil, nil, census{}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -25,6 +26,7 @@ type scheduler struct {
 	fullSince time.Time // of the last seal, if it found the disk full
 	jobs      int
 	rewriting bool
+	turns     []queue         // the one that has waited longest comes first
 	failed    map[string]bool // the jobs that wait for the next tick
 
 	timer    *time.Timer // nil in an idle store
@@ -33,12 +35,13 @@ type scheduler struct {
 
 func (q *scheduler) init(s *Store) {
 	q.store, q.changed, q.failed = s, make(chan struct{}), make(map[string]bool)
+	q.turns = []queue{segmentPurges, tablePurges, rearrangements}
 	q.calendar.delay = lastMergeDelay(s.id)
 }
 
 // update calls change under q.mu, and then starts what is due.
 func (q *scheduler) update(change func()) {
-	room, version3 := q.store.spareRoom(), q.store.usesVersion3()
+	room, version3 := q.store.jobRoom(), q.store.usesVersion3()
 	q.mu.Lock()
 	if change != nil {
 		change()
@@ -89,19 +92,29 @@ func (q *scheduler) startJobs(v *view, room int64, version3 bool) {
 			now.finished = q.calendar.due
 		}
 		l := newLayout(&v.contents, now)
-		started := !q.rewriting && q.startFirst(v.checkpoint, l, l.rewrites, true) ||
-			q.startFirst(v.checkpoint, l, l.upkeep, false)
+		started := !q.rewriting && q.startRewrite(v.checkpoint, l) || q.startFirst(v.checkpoint, l, l.upkeep, false)
 		if !started {
 			return
 		}
 	}
 }
 
+// startRewrite starts a job of the first queue that has one, and sends that queue to the back.
+func (q *scheduler) startRewrite(c *checkpoint, l *layout) bool {
+	for i, next := range q.turns {
+		if q.startFirst(c, l, l.rewrites(next), true) {
+			q.turns = append(slices.Delete(q.turns, i, i+1), next)
+			return true
+		}
+	}
+	return false
+}
+
 // startFirst starts the first of some jobs that has not just failed, if there is one.
-func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs func(func(job) bool), rewrite bool) bool {
+func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[job], rewrite bool) bool {
 	for j := range jobs {
 		name := j.String()
-		if q.failed[name] {
+		if q.failed[name] || !l.removals.allow(j) {
 			continue
 		}
 		mark := func(busy bool, count int) {
@@ -201,30 +214,59 @@ func (q *scheduler) awaitSeals(ctx context.Context, ready func(*view) bool) erro
 	})
 }
 
-// claim waits until no job uses a file, and keeps jobs from it. The handle is nil if there is no such file.
-func (q *scheduler) claim(ctx context.Context, number int64) (c *checkpoint, h *handle, _ error) {
+// A claim keeps jobs from a file that is being mended.
+type claim struct {
+	*checkpoint
+	removals removals  // the durable ones
+	handles  []*handle // the file's is the first
+}
+
+// claim waits until no job uses a file. The claim is nil if there is no such file.
+//
+// It includes the segments that the file overrides. A mend leaves out the samples that those
+// have too, and a job would take just these out of them.
+func (q *scheduler) claim(ctx context.Context, number int64) (c *claim, _ error) {
 	err := q.await(ctx, func() (bool, error) {
 		v, err := q.store.acquire()
 		if err != nil {
 			return false, err
 		}
-		files := slices.Collect(v.files)
-		i := slices.IndexFunc(files, func(f file) bool { return f.Number == number })
-		if i < 0 || files[i].busy {
-			v.release()
-			return i < 0, nil
+		var handles []*handle
+		for f := range v.files {
+			if f.Number == number {
+				handles = append(handles, f.handle)
+			}
 		}
-		c, h = v.checkpoint, files[i].handle
-		h.busy = true
+		if i := slices.IndexFunc(v.Segments, func(f *segmentFile) bool { return f.Number == number }); i >= 0 {
+			for _, older := range v.Segments[:i] {
+				if older.mayBeOverriddenBy(v.Segments[i]) {
+					handles = append(handles, older.handle)
+				}
+			}
+		}
+		if len(handles) == 0 || slices.ContainsFunc(handles, func(h *handle) bool { return h.busy }) {
+			v.release()
+			return len(handles) == 0, nil
+		}
+		c = &claim{v.checkpoint, v.removals(false), handles}
+		c.mark(true)
 		return true, nil
 	})
-	return c, h, err
+	return c, err
 }
 
-func (q *scheduler) unclaim(c *checkpoint, h *handle) {
+func (c *claim) mark(busy bool) {
+	for _, h := range c.handles {
+		h.busy = busy
+	}
+}
+
+// unclaim ends a claim. If the file was mended, jobs that have failed are tried again, since it may have been the cause.
+func (q *scheduler) unclaim(c *claim, mended bool) {
 	c.release()
 	q.update(func() {
-		h.busy = false
-		q.retryLocked() // the damage may have been the cause
+		if c.mark(false); mended {
+			q.retryLocked()
+		}
 	})
 }

@@ -42,11 +42,11 @@ func (s *Store) seal(c *contents, batch []*frozen) error {
 		}
 	}
 	last := batch[len(batch)-1]
-	applied, deleted := tombstones, last.end.Index
+	deleted := last.end.Index
 	if last.isCostly() {
-		applied, deleted = tombstones[:len(tombstones)-1], last.tombstone.Index-1
+		deleted = last.tombstone.Index - 1
 	}
-	r := newReader(nil, applied, 0)
+	r := newReader(nil, newTombstoneSet(tombstones).pick(func(t *tombstone) bool { return t.Index <= deleted }), 0)
 	for _, f := range batch {
 		r.addMemtable(f.memtable, false)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,7 +46,7 @@ func TestASeriesIsTriedOnlyOnTheDeletionsThatNameIt(t *testing.T) {
 		m.remove(filterFor(match), epoch, epoch+day)
 	}
 	flush(t, s)
-	counter, tombstones := &tryCounter{Context: t.Context()}, s.view.Load().tombstones()
+	counter, tombstones := &tryCounter{Context: t.Context()}, s.view.Load().tombstones.all
 	if len(tombstones) != deletions {
 		t.Fatalf("%d deletions wait", len(tombstones))
 	}
@@ -95,8 +96,13 @@ func TestAScanPassesOverSeriesThatHaveEnded(t *testing.T) {
 	}
 }
 
+// A scan whose reads are slow looks ahead. In the bubble they take no time, however busy the machine is.
 func TestAListOfLabelsReadsAboutOneSeriesForEachField(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, listLabelsAndCountPages)
+}
+
+func listLabelsAndCountPages(t *testing.T) {
 	metered := &meteredDisk{FS: vfs.NewMem(), suffix: segmentSuffix}
 	s, m := churned(t, metered, 60_000)
 	for i, labels := range []map[string]string{

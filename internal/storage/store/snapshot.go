@@ -19,6 +19,9 @@ type Snapshot struct {
 	checkpoint *checkpoint
 	header     []byte
 	closed     bool // under store.mu
+	// replaced is ReplacedBytes, while the store has the checkpoint measured.
+	replaced int64
+	measured *checkpoint
 }
 
 // Snapshot returns the store as it is at Durable. Flush first for a recent one.
@@ -42,6 +45,24 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 		snapshot.Size += f.extent.Size
 	}
 	return snapshot, nil
+}
+
+// ReplacedBytes returns how much the snapshot keeps on the disk of files that have left the store.
+// Only one goroutine may call it.
+func (s *Snapshot) ReplacedBytes() int64 {
+	current := s.store.view.Load().checkpoint
+	if current == s.measured {
+		return s.replaced
+	}
+	sizes := make(map[int64]int64)
+	for f := range current.files {
+		sizes[f.Number] = f.extent.Size
+	}
+	s.replaced, s.measured = 0, current
+	for f := range s.checkpoint.files {
+		s.replaced += f.extent.Size - sizes[f.Number] // a split frees a segment from its front
+	}
+	return s.replaced
 }
 
 // ReadAt implements io.ReaderAt.

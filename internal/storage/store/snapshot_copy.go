@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
 
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
@@ -32,13 +34,48 @@ func (*DamagedCopyError) Error() string { return "a file of the peer's store is 
 // The folder has a manifest only once the copy is complete.
 type Copy struct {
 	folder
-	id    Identity
-	whole map[string]tree.Extent // the files that are known to be complete and durable, by path
+	id Identity
+	// held is what each file holds durably, by path. So Fill reads nothing but its snapshot, which a long pause would lose.
+	held map[string]summer
 }
 
-// NewCopy returns a copy in dir, which may hold what an earlier one has left. No store may be open there.
+// NewCopy returns a copy in dir. It keeps what an earlier one has left only after Resume. No store may be open there.
 func NewCopy(fs vfs.FS, dir string, id Identity) *Copy {
-	return &Copy{folder{fs, dir}, id, make(map[string]tree.Extent)}
+	return &Copy{folder{fs, dir}, id, make(map[string]summer)}
+}
+
+// Resume reads the files that an earlier Copy has left, for their checksums. It passes over those that it cannot read.
+func (c *Copy) Resume(ctx context.Context) error {
+	paths, _, err := c.list()
+	for _, path := range paths {
+		if _, known := c.held[path]; known {
+			continue
+		}
+		if sum, err := c.reread(ctx, path); err == nil {
+			c.held[path] = sum
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (c *Copy) reread(ctx context.Context, path string) (sum summer, err error) {
+	f, err := c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return sum, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	for buffer := make([]byte, copyBufferBytes); err == nil; {
+		if ctx.Err() != nil {
+			return sum, ctx.Err()
+		}
+		var n int
+		n, err = f.ReadAt(buffer, sum.Size)
+		_, _ = sum.Write(buffer[:n])
+	}
+	if !errors.Is(err, io.EOF) {
+		return sum, err
+	}
+	return sum, f.SyncData()
 }
 
 // Restore wipes dir, and durably fills it from any replica's snapshot. The store must not be open.
@@ -72,7 +109,7 @@ func (c *Copy) Verify(snapshot SnapshotReader) error {
 		return err
 	}
 	for f := range m.files {
-		if c.whole[c.filePath(f.Number, f.suffix)] != f.extent {
+		if c.held[c.filePath(f.Number, f.suffix)].Extent != f.extent {
 			var read summer
 			if _, err := io.CopyN(&read, snapshot(offset), f.extent.Size); err != nil {
 				return fmt.Errorf("reading a snapshot: %w", err)
@@ -124,6 +161,9 @@ func (c *Copy) fill(m *manifest, offset int64, snapshot SnapshotReader, sound bo
 		if err := c.keepOnly(m); err != nil {
 			return err
 		}
+		if err := c.checkRoom(m); err != nil {
+			return err
+		}
 		for f := range m.files {
 			err := c.fillFile(f, func(skip int64) io.Reader { return snapshot(offset + skip) })
 			_, f.Suspect = errors.AsType[*DamagedCopyError](err)
@@ -139,81 +179,98 @@ func (c *Copy) fill(m *manifest, offset int64, snapshot SnapshotReader, sound bo
 	})
 }
 
-// keepOnly removes the folder's manifest, and the files that m does not name.
+// keepOnly removes the folder's manifest, and the files that m does not name or whose checksums are unknown.
 func (c *Copy) keepOnly(m *manifest) error {
 	stale, formatted, err := c.list()
 	if err != nil {
 		return err
 	}
 	for f := range m.files {
-		stale = slices.DeleteFunc(stale, func(path string) bool { return path == c.filePath(f.Number, f.suffix) })
+		if wanted := c.filePath(f.Number, f.suffix); c.held[wanted].Size > 0 {
+			stale = slices.DeleteFunc(stale, func(path string) bool { return path == wanted })
+		}
 	}
 	if formatted {
 		stale = slices.Insert(stale, 0, c.path(manifestName))
 	}
 	for _, path := range stale {
-		delete(c.whole, path)
-		if err := c.fs.Remove(path); err != nil {
+		if err := c.remove(path); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Copy) fillFile(f file, source SnapshotReader) error {
-	path := c.filePath(f.Number, f.suffix)
-	if c.whole[path] == f.extent {
-		return nil
+// checkRoom fails if the rest of the files do not fit the disk. A copy that went
+// on until it was stopped would leave no room for writes, also to the disk's other nodes.
+func (c *Copy) checkRoom(m *manifest) error {
+	var lacking int64
+	for f := range m.files {
+		lacking += f.extent.Size - c.held[c.filePath(f.Number, f.suffix)].Size
 	}
-	delete(c.whole, path)
-	kept, sound, err := c.complete(path, f.extent, source)
-	if kept > 0 && !sound && (err == nil || errors.Is(err, ErrCorrupt)) {
-		// What was there has not survived a crash, or is of another file.
-		if err = c.fs.Remove(path); err == nil {
-			_, sound, err = c.complete(path, f.extent, source)
-		}
+	if usage, err := c.fs.GetDiskUsage(c.dir); err == nil && lacking > 0 && uint64(lacking) > usage.AvailBytes {
+		return fmt.Errorf("%w: the copy needs %s more, and %s are free",
+			ErrFull, humanize.IBytes(uint64(lacking)), humanize.IBytes(usage.AvailBytes))
 	}
-	switch {
-	case err != nil:
-		return disk.WriteError(err)
-	case !sound:
-		return &DamagedCopyError{f.extent}
-	}
-	c.whole[path] = f.extent
 	return nil
 }
 
-// complete appends what a file lacks. It returns how much was there, and whether the result is what is wanted.
-func (c *Copy) complete(path string, want tree.Extent, source SnapshotReader) (kept int64, sound bool, err error) {
+func (c *Copy) fillFile(f file, source SnapshotReader) error {
+	path := c.filePath(f.Number, f.suffix)
+	kept := c.held[path].Size
+	err := c.complete(path, f.extent, source)
+	if err == nil && kept > 0 && c.held[path].Extent != f.extent {
+		// What was there has not survived a crash, or is of another file.
+		if err = c.remove(path); err == nil {
+			err = c.complete(path, f.extent, source)
+		}
+	}
+	if err == nil && c.held[path].Extent != f.extent {
+		return &DamagedCopyError{f.extent}
+	}
+	return disk.WriteError(err)
+}
+
+// complete appends to a file until it is as long as wanted, and makes it durable.
+func (c *Copy) complete(path string, want tree.Extent, source SnapshotReader) (err error) {
+	sum, exists := c.held[path]
+	if exists && sum.Size >= want.Size {
+		return nil
+	}
 	out, err := c.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return 0, false, err
+		return err
 	}
 	defer func() { err = errors.Join(err, out.Close()) }()
-	info, err := out.Stat()
-	if err != nil {
-		return 0, false, err
-	}
-	var sum summer
-	kept, buffer := info.Size(), make([]byte, min(copyBufferBytes, want.Size))
-	if _, err := io.CopyBuffer(&sum, io.NewSectionReader(out, 0, kept), buffer); err != nil {
-		return kept, false, disk.ReadError(path, err)
-	}
-	for synced := kept; sum.Size < want.Size; {
-		part, at := buffer[:min(int64(len(buffer)), want.Size-sum.Size)], sum.Size
-		n, readErr := io.ReadFull(source(at), part)
-		_, _ = sum.Write(part[:n])
-		if _, err = out.WriteAt(part[:n], at); err == nil && sum.Size-synced > copySyncBytes {
-			synced, err = sum.Size, out.SyncData()
+	for buffer := make([]byte, min(copyBufferBytes, want.Size)); sum.Size < want.Size && err == nil; {
+		stretch := &io.LimitedReader{R: source(sum.Size), N: min(copySyncBytes, want.Size-sum.Size)}
+		err = appendAll(out, &sum, stretch, buffer)
+		if syncErr := out.SyncData(); syncErr != nil { // nobody knows what the file holds now
+			return errors.Join(syncErr, c.remove(path))
 		}
+	}
+	c.held[path] = sum
+	return err
+}
+
+// appendAll writes all of a stretch of a snapshot behind what sum covers, and extends sum by what was written.
+func appendAll(out io.WriterAt, sum *summer, stretch *io.LimitedReader, buffer []byte) error {
+	for stretch.N > 0 {
+		n, readErr := io.ReadFull(stretch, buffer[:min(int64(len(buffer)), stretch.N)])
+		if _, err := out.WriteAt(buffer[:n], sum.Size); err != nil {
+			return err
+		}
+		_, _ = sum.Write(buffer[:n])
 		if readErr != nil {
-			return kept, false, fmt.Errorf("reading a snapshot: %w", readErr)
-		}
-		if err != nil {
-			return kept, false, err
+			return fmt.Errorf("reading a snapshot: %w", readErr)
 		}
 	}
-	return kept, sum.Extent == want, out.SyncData()
+	return nil
+}
+
+func (c *Copy) remove(path string) error {
+	delete(c.held, path)
+	return c.fs.Remove(path)
 }
 
 // A summer is the size and checksum of what is written to it.

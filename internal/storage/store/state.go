@@ -1,14 +1,10 @@
 package store
 
 import (
-	"math"
-	"unsafe"
-
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
 )
@@ -28,6 +24,8 @@ type state struct {
 	// Marked are the series of the Mark at MarkIndex that have not been written since.
 	MarkIndex uint64
 	Marked    numberSet `json:",omitzero"`
+
+	Withdrawals withdrawal.List `json:",omitzero"`
 }
 
 func (s state) clone() state {
@@ -109,31 +107,4 @@ func (r numberRange) overlaps(other numberRange) bool {
 
 func (r numberRange) hull(other numberRange) numberRange {
 	return numberRange{min(r.first, other.first), max(r.last, other.last)}
-}
-
-// A tombstone hides the samples that a deletion has taken, until every older segment has been purged of them.
-type tombstone struct {
-	Index, Generation uint64
-	Command           []byte
-
-	times  piece.Range
-	filter selector.Filter
-	bytes  int64 // that it holds
-}
-
-func (t *tombstone) compile() error {
-	d, err := command.DecodeDeletion(t.Command)
-	if err != nil {
-		return err
-	}
-	t.times = piece.Range{Start: max(d.Start, series.MinTime), End: min(d.End, series.MaxTime)}
-	t.filter, err = selector.Compile(d.Selectors)
-	held, _ := selector.HeldBytes(d.Selectors, math.MaxInt64) // the leader has checked them
-	t.bytes = int64(unsafe.Sizeof(*t)+unsafe.Sizeof(selector.Compiled{})) + int64(len(t.Command)) + held
-	return err
-}
-
-// hides reports whether f may still hold samples that t has deleted.
-func (t *tombstone) hides(f *segmentFile) bool {
-	return t.Index > f.Deleted && t.times.Overlaps(f.Times)
 }

@@ -125,14 +125,15 @@ func Open(dir string, id Identity, opts Options) (*Store, error) {
 	s.applied.Store(c.State.Index)
 	s.lastEdit.Store(c.State.LastEdit)
 	s.cache.generation = c.State.Generation
-	s.view.Store(&view{
-		checkpoint: c, active: newMemtable(c.State, 0), state: c.State, colocation: newColocation(opts.Colocate),
-	})
+	v := &view{checkpoint: c, active: newMemtable(c.State, 0), state: c.State, colocation: newColocation(opts.Colocate)}
+	v.gatherTombstones()
+	s.view.Store(v)
 	for f := range c.files {
 		if f.Suspect || f.sequential().Size != f.extent.Size {
 			s.reportDamage(f.handle, disk.Corrupt(f.disk.Path, "it is missing, cut short or copied from a damaged one"))
 		}
 	}
+	s.keepReserve(&c.contents) // a copy comes without it
 	s.jobs.init(s)
 	s.jobs.update(func() {
 		if len(c.Segments) > 0 {

@@ -25,6 +25,8 @@ type Want struct {
 	Through series.Key
 	// A segment wants their pieces from Start to End.
 	Start, End int64
+	// Held are the first of those pieces that the asker has in other files. A peer of an earlier release ignores it.
+	Held *Held `json:",omitzero"`
 	// A table wants those with these numbers, each as a Digest whose Sum is its number. They are 0 for a segment.
 	FirstNumber, LastNumber uint64
 
@@ -35,6 +37,14 @@ type Want struct {
 }
 
 func (w *Want) inTable() bool { return w.LastNumber != 0 }
+
+// startOf returns the first time in span that is wanted of a series.
+func (w *Want) startOf(key series.Key, span piece.Range) int64 {
+	if bytes.Equal(key, w.After.Key) {
+		return max(span.Start, w.After.Time+1)
+	}
+	return span.Start
+}
 
 // A Page is the answer to a Want.
 type Page struct {
@@ -69,10 +79,7 @@ func (s *Store) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
 			return len(records) < bytes, nil
 		})
 	} else {
-		err = s.visitPieces(ctx, v, &w, piece.Joined, func(key series.Key, p piece.Piece) bool {
-			records = stream.AppendPiece(records, key, p.Summary, p.Encoded)
-			return len(records) < bytes
-		})
+		records, err = s.supplyPieces(ctx, v, &w, bytes)
 	}
 	switch {
 	case err != nil && len(records) == 0: // otherwise the next request will meet it
@@ -81,6 +88,20 @@ func (s *Store) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
 		return Page{}, ErrOutOfStep
 	}
 	return Page{records, s.reach()}, nil
+}
+
+// supplyPieces leaves out the pieces that are held. If it ends with such a one, a Digest says how far it has come.
+func (s *Store) supplyPieces(ctx context.Context, v *view, w *Want, bytes int) (records stream.Record, _ error) {
+	var passed stream.Record
+	err := s.visitPieces(ctx, v, w, piece.Joined, func(key series.Key, p piece.Piece) bool {
+		if passed = passed[:0]; len(p.Encoded) == 0 {
+			passed = stream.AppendDigest(passed, key, p.Summary)
+		} else {
+			records = stream.AppendPiece(records, key, p.Summary, p.Encoded)
+		}
+		return len(records) < bytes && !w.Held.endsBy(series.Cursor{Key: key, Time: p.MaxTime})
+	})
+	return append(records, passed...), err
 }
 
 func (s *Store) isAtEdit(w *Want) bool {
@@ -107,7 +128,7 @@ func (s *Store) visitRows(
 		fresh = append(fresh, m.series)
 	}
 	var rows table.Merged
-	err := rows.Seek(tableCursors(v.Tables, fresh, numbers, nil), w.After.Key)
+	err := rows.Seek(tableCursors(v.Tables, fresh, numbers, nil), w.After.Key, nil)
 	for ; err == nil; err = cmp.Or(ctx.Err(), s.stopped(), rows.Next()) {
 		row, order := rows.Row(), -1
 		if len(w.Through) > 0 {
@@ -129,20 +150,19 @@ func (s *Store) visitRows(
 }
 
 // visitPieces calls visit for the pieces in w's range, until that returns false.
-// It sees past the cutoff, back to what has been purged.
+// It sees past the cutoff, back to what has been purged. A piece that is held comes without its chunk.
 func (s *Store) visitPieces(
 	ctx context.Context, v *view, w *Want, form piece.Form, visit func(series.Key, piece.Piece) (more bool),
 ) error {
+	if v.backlog > 0 {
+		return ErrOutOfStep
+	}
 	span := piece.Range{Start: max(w.Start, v.state.Purged), End: min(w.End, series.MaxTime)}
 	r := newViewReader(v, span, 0)
 	return s.visitRows(ctx, v, w, r.numbers, func(row table.Row) (bool, error) {
-		from := span.Start
-		if bytes.Equal(row.Key, w.After.Key) {
-			from = max(from, w.After.Time+1)
-		}
 		r.focus(row.Key, row.Number, span)
-		for from <= span.End {
-			p, err := r.Piece(from, span.End, form)
+		for from := w.startOf(row.Key, span); from <= span.End; {
+			p, err := w.Held.readPiece(r, row.Key, piece.Range{Start: from, End: span.End}, form)
 			if err != nil || p.Count == 0 {
 				return true, err
 			}
@@ -160,6 +180,8 @@ type supply struct {
 	mender *mender
 	peers  []Peer // one that fails goes to the end
 	want   Want
+	others *others // if set, the peers are told what they need not send
+	listed bool    // want.Held has been set
 
 	record stream.Record // peeked, and not yet popped
 	unread []byte
@@ -192,6 +214,13 @@ func (in *supply) pop() { in.record = nil }
 
 func (in *supply) fetch() error {
 	m := in.mender
+	if in.others != nil && (!in.listed || in.want.Held.endsBy(in.want.After)) {
+		held, err := in.others.list(&in.want, min(maxHeld, 1+m.pageBytes/heldBytes))
+		if err != nil {
+			return err
+		}
+		in.want.Held, in.listed = held, true
+	}
 	lacking := &LossError{After: in.want.After.Clone(), Through: bytes.Clone(in.want.Through)}
 	for range in.peers {
 		page, err := in.peers[0].Supply(m.ctx, in.want, m.pageBytes)

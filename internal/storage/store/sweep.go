@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
@@ -21,11 +22,17 @@ const sweepSeries = 1 << 16
 // everything selects every series.
 var everything = selector.Filter{nil}
 
+// sweepPatience is how long a sweep waits for purges. One sweep then serves a whole burst
+// of deletions, and inspections still find the deleted series in the table.
+const sweepPatience = time.Minute
+
 // SweepDue reports whether deletions or retention may have left series without samples. It is cheap.
 func (s *Store) SweepDue() bool {
 	v := s.view.Load()
-	return v.state.Removed > v.state.Swept && len(v.tombstones()) == 0
+	return v.state.isUnswept() && (len(v.tombstones.all) == 0 || time.Since(v.unsweptSince) >= sweepPatience)
 }
+
+func (s state) isUnswept() bool { return s.Removed > s.Swept }
 
 // Sweep drops such series from the table. The leader runs it, in the background, when SweepDue says so.
 // propose appends a command to the log, and returns once this store has applied it. Sweep may be cut off anywhere.

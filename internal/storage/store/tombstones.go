@@ -2,181 +2,153 @@ package store
 
 import (
 	"bytes"
-	"cmp"
+	"math"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
+	"strings"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/storage/store/table"
+	"kestrelgrid.example/sluice/internal/storage/store/command"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
-// A tombstoneIndex finds the tombstones that match a series, without trying each. Most deletions
-// name their series by a label, such as a meter's. So it files each selector under one value
-// that it requires, and tries only those that are filed under a value of the series.
-type tombstoneIndex struct {
-	all []*tombstone // the oldest first
-	// tried counts the series so far. A reader of a few needs no index.
-	tried int
+// A tombstone hides the samples that a deletion has taken, until every older segment has been purged of them.
+type tombstone struct {
+	Index, Generation uint64
+	Command           []byte
 
-	built   bool
-	labels  []indexedLabel // in the order of keys
-	entries []indexEntry   // by hash
-	unfiled []int32        // these are tried on every series
-
-	candidates []int32
+	// These are set by measure.
+	times piece.Range
+	bytes int64 // that it holds once it is compiled
+	// These are set by compile.
+	filter  selector.Filter
+	filings [][]filing // for each selector
 }
 
-// An indexedLabel is a name that selectors are filed under. Its filter has a bit for each of their values' hashes.
-type indexedLabel struct {
-	name   series.Key
-	filter []uint64
+func (t *tombstone) measure() error {
+	d, err := command.DecodeDeletion(t.Command)
+	if err != nil {
+		return err
+	}
+	t.times = piece.Range{Start: max(d.Start, series.MinTime), End: min(d.End, series.MaxTime)}
+	held, _ := selector.HeldBytes(d.Selectors, math.MaxInt64) // the leader has checked them
+	t.bytes = held + tombstoneOverhead(t.Command, d.Selectors)
+	return nil
 }
 
-type indexEntry struct {
-	hash      uint32
-	tombstone int32
+// tombstoneOverhead bounds what a deletion holds beside its selectors' expressions.
+func tombstoneOverhead(cmd []byte, selectors []selector.Selector) int64 {
+	const (
+		fixedBytes   = 1 << 10 // the tombstone, and the memtable that it has frozen
+		matcherBytes = 512
+	)
+	bytes := fixedBytes + len(cmd)*(1+manifestCopies)
+	for _, m := range slices.Concat(selectors...) {
+		clues := 1 + strings.Count(m.Value, "|") // of a list; any other expression is charged far more than it has
+		bytes += matcherBytes + clues*clueBytes
+	}
+	return int64(bytes)
 }
 
-const (
-	// indexAfter is how many series are worth the index.
-	indexAfter = 16
-	// maxIndexEntries keeps it to 200 KiB.
-	maxIndexEntries = 16 << 10
-)
+func (t *tombstone) compile() error {
+	d, err := command.DecodeDeletion(t.Command)
+	if err != nil {
+		return err
+	}
+	t.filter, err = selector.Compile(d.Selectors)
+	t.filings = make([][]filing, len(t.filter))
+	for i, matchers := range t.filter {
+		t.filings[i] = filingsOf(matchers)
+	}
+	return err
+}
+
+// hides reports whether f may still hold samples that t has deleted.
+func (t *tombstone) hides(f *segmentFile) bool {
+	return t.Index > f.Deleted && t.times.Overlaps(f.Times)
+}
+
+// A tombstoneSet is compiled tombstones, the oldest first. It is immutable, and all its readers share one index.
+type tombstoneSet struct {
+	all   []*tombstone
+	bytes int64
+	index func() *tombstoneIndex // builds it at the first call
+}
+
+func newTombstoneSet(all []*tombstone) *tombstoneSet {
+	s := &tombstoneSet{all: all, index: sync.OnceValue(func() *tombstoneIndex { return newTombstoneIndex(all) })}
+	for _, t := range all {
+		s.bytes += t.bytes
+	}
+	return s
+}
+
+// pick returns a finder of the tombstones that keep accepts, or nil if there are none.
+func (s *tombstoneSet) pick(keep func(*tombstone) bool) *tombstoneFinder {
+	if !slices.ContainsFunc(s.all, keep) {
+		return nil
+	}
+	f := &tombstoneFinder{set: s, picked: make([]bool, len(s.all))}
+	for i, t := range s.all {
+		f.picked[i] = keep(t)
+	}
+	return f
+}
+
+// A tombstoneFinder matches one reader's series with some tombstones of a set. A nil one has none.
+type tombstoneFinder struct {
+	set    *tombstoneSet
+	picked []bool
+
+	index      *tombstoneIndex // nil until the first series
+	unfiled    []int32         // those of the index that are picked
+	candidates []int32         // of the last series
+	prefix     series.Key      // if not empty, all keys that start with it have those candidates
+}
+
+// all yields the picked tombstones, the oldest first.
+func (f *tombstoneFinder) all(yield func(*tombstone) bool) {
+	for i := 0; f != nil && i < len(f.picked); i++ {
+		if f.picked[i] && !yield(f.set.all[i]) {
+			return
+		}
+	}
+}
 
 // appendMatches appends the tombstones whose selectors pick a series, the oldest first.
-func (x *tombstoneIndex) appendMatches(dst []*tombstone, key series.Key) []*tombstone {
-	if len(x.all) == 0 {
+func (f *tombstoneFinder) appendMatches(dst []*tombstone, key series.Key) []*tombstone {
+	if f == nil {
 		return dst
 	}
-	if x.tried++; x.tried <= indexAfter {
-		for _, t := range x.all {
-			if t.filter.Matches(key) {
-				dst = append(dst, t)
-			}
-		}
-		return dst
+	if len(f.prefix) == 0 || !bytes.HasPrefix(key, f.prefix) {
+		f.findCandidates(key)
 	}
-	if !x.built {
-		x.build()
-	}
-	for _, i := range x.findCandidates(key) {
-		if t := x.all[i]; t.filter.Matches(key) {
+	for _, i := range f.candidates {
+		if t := f.set.all[i]; f.picked[i] && t.filter.Matches(key) {
 			dst = append(dst, t)
 		}
 	}
 	return dst
 }
 
-// cost returns how many tombstones are tried on every series.
-func (x *tombstoneIndex) cost() int {
-	if x.built {
-		return len(x.unfiled)
+func (f *tombstoneFinder) findCandidates(key series.Key) {
+	if f.index == nil {
+		f.index = f.set.index()
+		f.unfiled = where(f.index.unfiled, func(i int32) bool { return f.picked[i] })
 	}
-	return len(x.all)
+	found, prefix := f.index.appendFiled(append(f.candidates[:0], f.unfiled...), key)
+	if len(found) > max(len(f.unfiled), 1) {
+		slices.Sort(found)
+		found = slices.Compact(found)
+	}
+	f.candidates, f.prefix = found, append(f.prefix[:0], prefix...)
 }
 
-func (x *tombstoneIndex) findCandidates(key series.Key) []int32 {
-	x.candidates = x.candidates[:0]
-	for labels := x.labels; len(labels) > 0 && len(key) > 0; {
-		var name, value series.Key
-		name, key = key.CutEncodedField()
-		value, key = key.CutEncodedField()
-		for len(labels) > 0 && bytes.Compare(labels[0].name, name) < 0 {
-			labels = labels[1:]
-		}
-		if len(labels) > 0 && bytes.Equal(labels[0].name, name) {
-			x.addCandidates(labels[0].filter, hashValue(value))
-			labels = labels[1:]
-		}
+// tried returns about how many tombstones the last series was tried on.
+func (f *tombstoneFinder) tried() int {
+	if f == nil {
+		return 0
 	}
-	if len(x.candidates) == 0 {
-		return x.unfiled
-	}
-	x.candidates = append(x.candidates, x.unfiled...)
-	slices.Sort(x.candidates)
-	return slices.Compact(x.candidates)
-}
-
-func (x *tombstoneIndex) addCandidates(filter []uint64, hash uint32) {
-	if word, bit := filterBit(filter, hash); *word&bit == 0 {
-		return
-	}
-	i, _ := slices.BinarySearchFunc(x.entries, hash, func(e indexEntry, hash uint32) int { return cmp.Compare(e.hash, hash) })
-	for ; i < len(x.entries) && x.entries[i].hash == hash; i++ {
-		x.candidates = append(x.candidates, x.entries[i].tombstone)
-	}
-}
-
-func hashValue(field series.Key) uint32 { return uint32(xxhash.Sum64(field)) }
-
-func filterBit(filter []uint64, hash uint32) (word *uint64, bit uint64) {
-	return &filter[uint64(hash)*uint64(len(filter))>>32], 1 << (hash % 64)
-}
-
-func (x *tombstoneIndex) build() {
-	// A value that many selectors require, such as a metric's name, would leave many to try.
-	uses := make(map[[2]string]int)
-	for _, t := range x.all {
-		for _, m := range slices.Concat(t.filter...) {
-			if values := table.Required(m); len(values) == 1 {
-				uses[[2]string{m.Name, values[0]}]++
-			}
-		}
-	}
-	hashes := make(map[string][]uint32) // by name
-	for i, t := range x.all {
-		if !x.file(int32(i), t.filter, uses, hashes) {
-			x.unfiled = append(x.unfiled, int32(i))
-		}
-	}
-	for name, all := range hashes {
-		label := indexedLabel{series.AppendField(nil, name), make([]uint64, len(all)/2+1)}
-		for _, hash := range all {
-			word, bit := filterBit(label.filter, hash)
-			*word |= bit
-		}
-		x.labels = append(x.labels, label)
-	}
-	slices.SortFunc(x.labels, func(a, b indexedLabel) int { return bytes.Compare(a.name, b.name) })
-	slices.SortFunc(x.entries, func(a, b indexEntry) int { return cmp.Compare(a.hash, b.hash) })
-	x.built = true
-}
-
-// file enters a tombstone's selectors, and reports whether it could enter them all.
-func (x *tombstoneIndex) file(i int32, filter selector.Filter, uses map[[2]string]int, hashes map[string][]uint32) bool {
-	var field series.Key
-	for _, matchers := range filter {
-		m := rarest(matchers, uses)
-		if m == nil || len(x.entries)+len(table.Required(m)) > maxIndexEntries {
-			return false
-		}
-		for _, value := range table.Required(m) {
-			field = series.AppendField(field[:0], value)
-			hash := hashValue(field)
-			x.entries, hashes[m.Name] = append(x.entries, indexEntry{hash, i}), append(hashes[m.Name], hash)
-		}
-	}
-	return true
-}
-
-// rarest returns the matcher whose required value the fewest selectors share, or nil if none requires one.
-func rarest(matchers []*selector.Compiled, uses map[[2]string]int) (best *selector.Compiled) {
-	least := 0
-	for _, m := range matchers {
-		values := table.Required(m)
-		if values == nil {
-			continue
-		}
-		shared := 2 * uses[[2]string{m.Name, values[0]}]
-		if m.Name == "__name__" { // of two that are equally rare here, this has more series
-			shared++
-		}
-		if best == nil || shared < least {
-			best, least = m, shared
-		}
-	}
-	return best
+	return len(f.candidates)
 }

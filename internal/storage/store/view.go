@@ -19,6 +19,10 @@ type view struct {
 	// state is as of the last command that was not a Write or a Replace. Its Marked is not for reading.
 	state      state
 	colocation *colocation
+	// tombstones are those on disk and those in memory, but for the backlog.
+	tombstones *tombstoneSet
+	// unsweptSince is when the first removal after the last sweep came, or else when that sweep ended.
+	unsweptSince time.Time
 }
 
 // A memtable holds what the commands after the index began have added.
@@ -114,22 +118,17 @@ func (v *view) maySealMore() bool {
 	return byWrites < maxFrozenByWrites
 }
 
-// tombstones returns those on disk and those in memory.
-func (v *view) tombstones() []*tombstone {
-	all := slices.Clip(v.Tombstones)
+// gatherTombstones sets v.tombstones. It keeps the set, and so its index, unless they have changed.
+func (v *view) gatherTombstones() {
+	all := v.compiled()
 	for _, f := range v.frozen {
 		if f.tombstone != nil {
 			all = append(all, f.tombstone)
 		}
 	}
-	return all
-}
-
-func (v *view) tombstoneBytes() (bytes int64) {
-	for _, t := range v.tombstones() {
-		bytes += t.bytes
+	if v.tombstones == nil || !slices.Equal(all, v.tombstones.all) {
+		v.tombstones = newTombstoneSet(all)
 	}
-	return bytes
 }
 
 func (v *view) isDropped(number uint64) bool {
@@ -152,7 +151,12 @@ func (s *Store) acquire() (*view, error) {
 func (s *Store) publish(change func(*view)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v := *s.view.Load()
+	old := s.view.Load()
+	v := *old
 	change(&v)
+	v.gatherTombstones()
+	if !old.state.isUnswept() || old.state.Swept != v.state.Swept {
+		v.unsweptSince = time.Now()
+	}
 	s.view.Store(&v)
 }

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 	"kestrelgrid.example/sluice/internal/storage/store/segment"
@@ -15,18 +17,18 @@ import (
 // For the disk it keeps three batches of series under way. While the first is read, the kernel fetches
 // the chunks of the second and the pages of the third, which name its chunks.
 type walk struct {
-	rows   table.Merged
-	reader *reader
-	// chunks says that the reader needs all chunks, and cuts that it needs those which its span cuts.
-	chunks, cuts bool
-	flushing     chan struct{} // holds a token for each flush under way
+	rows     table.Merged
+	reader   *reader
+	req      *stream.Request // says which series and chunks the reader needs
+	flushing chan struct{}   // holds a token for each flush under way
 
 	row     table.Row
 	ahead   []table.Row // the rest of the first batch
 	batches [3]rowBatch
-	warmed  int // of ahead
-	passed  int // the series so far
-	recodes int // the reader's, at the last batch
+	wanted  []focusedSeries // scratch for ask
+	warmed  int             // of ahead
+	passed  int             // the series so far
+	recodes int             // the reader's, at the last batch
 	// coldBatches is how many more batches are prefetched. Prefetched reads never wait,
 	// so only by stopping can the walk find out whether the disk is still cold.
 	coldBatches int
@@ -56,8 +58,30 @@ const announcedPerWait = 16
 // maxColdBatches is how long a walk trusts that the disk is cold.
 const maxColdBatches = 32
 
-func (w *walk) seek(parts []table.Cursor, key series.Key) error {
-	err := w.rows.Seek(parts, key)
+var idleWalks reuse.Pool[walk]
+
+// newWalk returns a walk for the reader of a request.
+func newWalk(r *reader, req *stream.Request) *walk {
+	w := idleWalks.Take()
+	*w = walk{
+		reader: r, req: req, recodes: r.union.Recodes,
+		batches: w.batches, wanted: w.wanted,
+	}
+	for i := range w.batches {
+		w.batches[i].rows = w.batches[i].rows[:0]
+	}
+	return w
+}
+
+// close leaves the memory of w, its cursors and its reader to other walks. It is optional.
+func (w *walk) close() {
+	w.rows.Close()
+	w.reader.close()
+	idleWalks.Put(w)
+}
+
+func (w *walk) seek(parts []table.Cursor, from, through series.Key) error {
+	err := w.rows.Seek(parts, from, through)
 	w.row = w.rows.Row()
 	return err
 }
@@ -99,7 +123,6 @@ func (w *walk) lookAhead() error {
 			return err
 		}
 	}
-	w.reader.cursors.Announced = len(first.rows) > 0
 	var err error
 	if len(first.rows) == 0 && len(w.reader.large) > 0 {
 		err = w.fill(first, min(w.passed/2, head.WarmSeries)) // many scans are closed after a few series
@@ -149,15 +172,16 @@ func (w *walk) prefetchChunks(rows []table.Row) error {
 	r := w.reader
 	recodes := r.union.Recodes - w.recodes
 	w.recodes = r.union.Recodes
+	cuts := w.req.Content == stream.Digests // it needs only the chunks that its span cuts
 	switch {
 	case len(rows) == 0:
 		return nil
-	case w.chunks, w.cuts && recodes*announcedPerWait > len(rows):
+	case w.req.Content == stream.Samples, cuts && recodes*announcedPerWait > len(rows):
 		limit := prefetchBytes / int64(len(rows)*len(r.segments))
 		return w.ask(r.segments, rows, func(c *segment.Cursor, p *tree.Prefetcher) error {
 			return c.PrefetchChunks(p, r.span, limit)
 		})
-	case w.cuts:
+	case cuts:
 		cut := where(r.segments, func(f *segmentReader) bool { return f.IsCutAt(r.span.Start) || f.IsCutAt(r.span.End+1) })
 		return w.ask(cut, rows, func(c *segment.Cursor, p *tree.Prefetcher) error { return c.PrefetchCuts(p, r.span) })
 	default:
@@ -167,20 +191,22 @@ func (w *walk) prefetchChunks(rows []table.Row) error {
 
 // ask has the kernel fetch the blocks that visit finds for some series in some segments.
 func (w *walk) ask(segments []*segmentReader, rows []table.Row, visit func(*segment.Cursor, *tree.Prefetcher) error) error {
-	halves := make([]half, len(rows))
-	for i, row := range rows {
-		halves[i] = w.reader.halfOf(row.Key)
+	w.wanted = w.wanted[:0]
+	for _, row := range rows {
+		if row.Selected && w.req.Wants(row.Key) {
+			w.wanted = append(w.wanted, focusedSeries{key: row.Key, number: row.Number, half: w.reader.halfOf(row.Key)})
+		}
 	}
 	for _, f := range segments {
 		prefetcher := tree.Prefetcher{File: f.disk}
 		if f.cursor != nil {
 			f.cursor.Rewind()
 		}
-		for i, row := range rows {
-			if !row.Selected || !f.mayHold(row.Number, halves[i]) {
+		for _, s := range w.wanted {
+			if !f.mayHold(s.number, s.half) {
 				continue
 			}
-			if err := visit(f.focus(row.Key, row.Number), &prefetcher); err != nil {
+			if err := visit(f.focus(s.key, s.number), &prefetcher); err != nil {
 				return err
 			}
 		}
@@ -189,20 +215,25 @@ func (w *walk) ask(segments []*segmentReader, rows []table.Row, visit func(*segm
 	return nil
 }
 
-// flush asks on another goroutine, since the kernel takes more CPU to start a read than the scan takes to use it.
+// flush asks for p's blocks. A long walk does so on another goroutine, since the kernel takes more CPU to start a read
+// than the scan takes to use it. A short one would only wait for that goroutine, and pay for waking its thread.
 func (w *walk) flush(h *handle, p tree.Prefetcher) {
+	if p.IsEmpty() || w.passed < len(w.batches)*batchSeries {
+		p.Flush()
+		return
+	}
 	if w.flushing == nil {
 		w.flushing = make(chan struct{}, maxFlushes)
 	}
 	w.flushing <- struct{}{}
 	h.users.Add(1)
-	go func() {
+	go func(flushing chan struct{}) { // w may be another walk by then
 		p.Flush()
 		if h.users.Add(-1) == 0 {
 			h.close()
 		}
-		<-w.flushing
-	}()
+		<-flushing
+	}(w.flushing)
 }
 
 // fill takes at most count series from the table.
@@ -251,6 +282,7 @@ const prefetchBytes = 4 << 20
 
 // prefetchAt has the kernel fetch the pages that would hold one sample, and returns how many they are.
 func (r *reader) prefetchAt(key series.Key, number uint64, t int64) (pages int, _ error) {
+	r.rewind()
 	h := r.halfOf(key)
 	for _, i := range r.windows.at(t).segments {
 		f := r.segments[i]

@@ -2,153 +2,144 @@ package export
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
 	"path"
-	"regexp"
-	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/s3"
-	"kestrelgrid.example/sluice/internal/format/files"
-	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/transfer/export/bucket"
 )
 
 const (
-	// The jobRecord lies inside a folder, or beside a file.
-	folderRecord, recordSuffix = "_job.json", ".job.json"
 	// windDown is how long a run that has failed or was cancelled may take to save its work and tidy up.
 	windDown = 5 * time.Second
 	// A client has this many parts in memory, which are being filled or sent.
 	sharedBuffers, buffersPerLane = 6, 2
 )
 
-var uploadedPart = regexp.MustCompile(`^part-\d+-\d+-[a-z2-7]{10}\.parquet$`)
-
-// A bucketDestination builds the output as multipart uploads, which no reader sees, and publishes them in a commit.
+// A bucketDestination builds the output as multipart uploads, and has a bucket.Place publish them.
 type bucketDestination struct {
-	job         Job
-	format      format
-	bucket      *s3.Bucket
-	at          s3.Location
-	manifestKey string
-	owner       ownership
+	job     Job
+	format  format
+	store   *s3.Bucket
+	at      s3.Location
+	place   *bucket.Place
+	buffers s3.Buffers
 	// ctx outlasts the run's by windDown.
 	ctx    context.Context
 	cancel context.CancelFunc
-
-	buffers s3.Buffers
-	// tidy says that the record is as the run leaves it, and that no upload is left over.
-	tidy bool
-
-	mu    sync.Mutex
-	begun []s3.Upload // by this run, or by the one that it goes on from
 }
 
-// newBucketDestination changes nothing in the bucket yet.
+// openBucket makes sure that the job can run before it takes the place over from another.
+func (r *run) openBucket(ctx context.Context) (_ *bucketDestination, err error) {
+	b, err := newBucketDestination(ctx, r.Job, r.format, r.id)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			b.cancel()
+		}
+	}()
+	if r.InCluster {
+		if err := r.findWorkers(ctx, b); err != nil {
+			return nil, err
+		}
+	}
+	found, err := b.earlier()
+	if err != nil {
+		return nil, err
+	}
+	if err := r.divide(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.checkReplaces(found); err != nil {
+		return nil, err
+	}
+	if err := b.takeOver(ctx, &r.checkpoint); err != nil {
+		return nil, err
+	}
+	lanes := min(max(r.Parallel, len(r.checkpoint.unfinished())), MaxParallel)
+	b.buffers = s3.NewBuffers(sharedBuffers+buffersPerLane*lanes, s3.PartBytes)
+	return b, nil
+}
+
+// newBucketDestination sends nothing to the store yet.
 func newBucketDestination(ctx context.Context, job Job, format format, run string) (*bucketDestination, error) {
 	at, err := s3.Parse(job.Out)
 	if err != nil {
 		return nil, err
 	}
-	bucket, err := s3.Open(ctx, at.Bucket, s3.Link{Transport: job.Store, Patience: job.Client.RetryFor()})
+	store, err := s3.Open(ctx, at.Bucket, s3.Link{Transport: job.Store, Patience: job.Client.RetryFor()})
 	if err != nil {
 		return nil, err
 	}
-	b := &bucketDestination{job: job, format: format, bucket: bucket, at: at}
-	b.manifestKey, b.owner = at.Key+files.ManifestSuffix, ownership{bucket: bucket, at: at, run: run}
-	b.owner.at.Key += recordSuffix
-	if format.folder {
-		b.manifestKey, b.owner.at.Key = at.Child(files.FolderManifest), at.Child(folderRecord)
+	if err := store.CheckWritable(); err != nil {
+		return nil, err
 	}
+	b := &bucketDestination{job: job, format: format, store: store, at: at}
+	b.place = bucket.New(bucket.Config{
+		Store: store, At: at, Folder: format.folder, Run: run, Incidental: isIncidental, Notify: job.Notify,
+	})
 	b.ctx, b.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() { time.AfterFunc(windDown, b.cancel) })
 	return b, nil
 }
 
-// takeOver makes the run the owner, and deals with what an earlier run has left. It loads c if the job resumes.
+// takeOver makes the run the owner, and deals with what an earlier run has left. It replaces c if the job resumes.
 func (b *bucketDestination) takeOver(ctx context.Context, c *checkpoint) error {
-	err := b.owner.take(ctx, func(found jobRecord) error {
-		_, err := b.job.obstacle(found.Checkpoint, found.Saved, b.at.String())
+	var saved *checkpoint
+	found, err := b.place.Take(ctx, func(found bucket.Work) (err error) {
+		saved, err = b.accept(found, c.Cluster)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	open, err := b.openUploads(ctx)
-	if err != nil {
-		return err
-	}
-	found := b.owner.record
-	if found.Commit != nil {
-		b.job.Notify(fmt.Sprintf("finishing an earlier run, which was publishing %v", b.at))
-		if err := b.carryOut(ctx, found.Commit, open); errors.Is(err, errUnfinishable) {
-			b.job.Notify(err.Error())
-		} else if err != nil {
-			return err
+	resumes, err := b.job.resumes(saved, found.Saved, b.at.String(), func() (lost, err error) {
+		if err = b.place.CheckUploads(ctx, saved.uploads()); errors.Is(err, s3.ErrUploadLost) {
+			return err, nil
 		}
-	}
-	resumes, err := b.job.resumes(found.Checkpoint, found.Saved, b.at.String(), func() error {
-		if lost := without(found.Checkpoint.uploads(), open); len(lost) > 0 {
-			return fmt.Errorf("the upload of %s is gone", lost[0].Key)
-		}
-		return nil
+		return nil, err
 	})
 	if err != nil {
 		return err
 	}
 	if !resumes {
-		return b.keepOnly(ctx, nil, open)
+		return b.place.Start(ctx, bucket.Work{})
 	}
-	*c, b.begun = *found.Checkpoint.clone(), found.Checkpoint.uploads()
-	if first := &c.Lanes[0].Stored; !b.format.folder {
-		first.NextPart += skippedParts
+	*c = *saved
+	if !b.format.folder {
+		c.Lanes[0].Stored.skipParts()
 	}
-	return b.keepOnly(ctx, c.clone(), open)
-}
-
-// keepOnly records saved, which may be nil, and aborts those of the open uploads that it does not name.
-// They were listed before that write, so if it succeeds, none of them is a successor's.
-func (b *bucketDestination) keepOnly(ctx context.Context, saved *checkpoint, open []s3.Upload) error {
-	if err := b.owner.write(ctx, saved, nil); err != nil {
+	// The work is no newer for being taken up, so it keeps its age.
+	if found.Checkpoint, err = json.Marshal(c); err != nil {
 		return err
 	}
-	return forEach(ctx, without(open, saved.uploads()), b.bucket.Abort)
+	return b.place.Start(ctx, found)
 }
 
-// openUploads returns the uploads of any run to this place that have not ended.
-func (b *bucketDestination) openUploads(ctx context.Context) ([]s3.Upload, error) {
-	prefix := b.at.Key
-	if b.format.folder {
-		prefix = b.at.Child("")
+// accept returns the checkpoint of found, if it has one. It fails if a job on that cluster must leave it alone.
+func (b *bucketDestination) accept(found bucket.Work, cluster string) (saved *checkpoint, err error) {
+	if found.Checkpoint == nil || !b.job.Resume {
+		return nil, nil
 	}
-	uploads, err := b.bucket.Uploads(ctx, prefix)
-	return slices.DeleteFunc(uploads, func(u s3.Upload) bool {
-		name := strings.TrimPrefix(u.Key, prefix)
-		return b.format.folder && !uploadedPart.MatchString(name) || !b.format.folder && name != ""
-	}), err
-}
-
-// partKey names a file of a lane. No two runs share a name.
-func (b *bucketDestination) partKey(lane, number int) string {
-	return b.at.Child(fmt.Sprintf("part-%04d-%05d-%s%s", lane, number, b.owner.run, parquet.Extension))
+	if err := json.Unmarshal(found.Checkpoint, &saved); err != nil {
+		return nil, fault.New(fault.BadRequest, "the checkpoint of %v: %v; leave out --resume to start again", b.at, err)
+	}
+	reason, err := b.job.obstacle(saved, found.Saved, b.at.String())
+	if err == nil && reason == "" && b.job.wants(saved) && saved.Cluster != cluster {
+		err = fault.New(fault.BadRequest, "%v is an unfinished export of another cluster, %.64q; "+
+			"leave out --resume to start again", b.at, saved.Cluster)
+	}
+	return saved, err
 }
 
 // begin is not cut short with its attempt, since an upload whose id is unknown cannot be aborted.
-func (b *bucketDestination) begin(key string) (s3.Upload, error) {
-	upload, err := b.bucket.Begin(b.ctx, key)
-	if err == nil {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.begun = append(b.begun, upload)
-	}
-	return upload, err
-}
+func (b *bucketDestination) begin(key string) (s3.Upload, error) { return b.place.Begin(b.ctx, key) }
 
 func (b *bucketDestination) open(lane int, was stored) (sink, error) {
 	if b.format.folder {
@@ -158,63 +149,22 @@ func (b *bucketDestination) open(lane int, was stored) (sink, error) {
 }
 
 func (b *bucketDestination) save(c *checkpoint) error {
-	return b.owner.write(b.ctx, c.clone(), nil)
-}
-
-// A bucketOccupant is what a new export would replace in a bucket.
-type bucketOccupant struct {
-	earlier
-	// parts lists the keys of a folder's files.
-	parts []string
-}
-
-// findEarlier fails if the place is taken by anything but an object or an earlier export's folder.
-func (b *bucketDestination) findEarlier(ctx context.Context) (found bucketOccupant, err error) {
-	var object s3.Object
-	if b.at.Key != "" {
-		if object, err = b.bucket.Head(ctx, b.at.Key); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return found, err
-		}
-	}
-	text, _, err := b.bucket.Get(ctx, b.manifestKey)
-	if err != nil {
-		return found, err
-	}
-	names, err := b.bucket.List(ctx, b.at.Child(""))
+	work, err := bucket.NewWork(c, c.uploads())
 	switch {
 	case err != nil:
-		return found, err
-	case b.format.folder && object.Size > 0:
-		return found, fault.New(fault.BadRequest, "%v is a file, and this format writes a folder", b.at)
-	case !b.format.folder && len(names) > 0:
-		return found, fault.New(fault.BadRequest,
-			"%v is a folder, and this format writes a file; name a file inside it", b.at)
+		return err
+	case b.format.folder || c.Lanes[0].Done:
+		return b.place.SaveSoon(b.ctx, work)
 	}
-	found.holdsData = object.Size > 0
-	listed := map[string]bool{}
-	if manifest, err := files.ParseManifest(text); err == nil {
-		found.earlier = earlierOf(manifest)
-		for _, file := range manifest.Files {
-			listed[file.Name] = true
-		}
-	}
-	interrupted := slices.Contains(names, folderRecord) // a commit may have removed the manifest that listed them
-	for _, name := range names {
-		switch {
-		case name == files.FolderManifest || name == folderRecord || isIncidental(name):
-		case uploadedPart.MatchString(name), partName.MatchString(name) && (listed[name] || interrupted):
-			found.parts = append(found.parts, b.at.Child(name))
-		default:
-			return found, fault.New(fault.BadRequest,
-				"%v holds %q, which is no part of an export; choose a new or an empty prefix", b.at, name)
-		}
-	}
-	return found, nil
+	return b.place.Save(b.ctx, work) // an objectSink may run only so far ahead of the record
 }
 
 func (b *bucketDestination) earlier() (earlier, error) {
-	found, err := b.findEarlier(b.ctx)
-	return found.earlier, err
+	found, err := b.place.Earlier(b.ctx)
+	if found.Manifest != nil {
+		return earlierOf(found.Manifest), err
+	}
+	return earlier{holdsData: found.Bytes > 0}, err
 }
 
 func (b *bucketDestination) finish(c *checkpoint) error {
@@ -226,37 +176,7 @@ func (b *bucketDestination) finish(c *checkpoint) error {
 	if err != nil {
 		return err
 	}
-	old, err := b.findEarlier(b.ctx)
-	if err != nil {
-		return err
-	}
-	open, err := b.openUploads(b.ctx)
-	if err != nil {
-		return err
-	}
-	manifest, err := c.manifest(content).Text()
-	if err != nil {
-		return err
-	}
-	pending := &commit{Complete: uploads, Delete: old.parts, Manifest: string(manifest)}
-	if err = b.owner.write(b.ctx, nil, pending); err == nil {
-		err = b.carryOut(b.ctx, pending, open)
-	}
-	switch {
-	case errors.Is(err, errUnfinishable):
-		return errors.Join(err, b.keepOnly(b.ctx, nil, open))
-	case errors.Is(err, errTakenOver):
-		return err
-	case err != nil:
-		return fmt.Errorf("%w; the export may be half published, and the next run to %v finishes that first", err, b.at)
-	}
-	b.tidy = true
-	if err := b.keepOnly(b.ctx, nil, without(open, uploads)); errors.Is(err, errTakenOver) {
-		return err
-	} else if err != nil { // the export is published, and the next run does the same
-		b.job.Notify(fmt.Sprintf("warning: tidying up failed: %v", err))
-	}
-	return nil
+	return b.place.Publish(b.ctx, c.manifest(content), uploads)
 }
 
 // assembleParts returns a folder's uploads and files.
@@ -285,23 +205,8 @@ func (b *bucketDestination) assembleObject(c *checkpoint) ([]s3.Upload, []table.
 	return whole.Uploads, []table.File{file}, err
 }
 
-// close fails only to say that the run was taken over, which is then the cause of its other failures.
-// What it fails to tidy up harms nothing, and the next run or the bucket's lifecycle rule removes it.
 func (b *bucketDestination) close(keep bool) error {
 	defer b.cancel()
-	if b.tidy {
-		return nil
-	}
 	defer time.AfterFunc(windDown, b.cancel).Stop()
-	last := b.owner.record
-	if !keep {
-		last.Checkpoint = nil
-	}
-	// After this write, or a successor's, no earlier one can land. So an upload that the record lacks stays out of it.
-	err := b.owner.write(b.ctx, last.Checkpoint, last.Commit)
-	if err != nil && !errors.Is(err, errTakenOver) {
-		return nil
-	}
-	_ = forEach(b.ctx, without(b.begun, b.owner.record.uploads()), b.bucket.Abort)
-	return err
+	return b.place.Close(b.ctx, keep)
 }

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/envelope"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/transfer/encode"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -24,19 +26,20 @@ type checkpoint struct {
 	Cluster string      `json:"cluster"`
 	Began   time.Time   `json:"began,omitzero"`
 	Lanes   []laneState `json:"lanes"`
-	// WholeFrom and JobMinimum are the manifest's.
+	// WholeFrom, Lineage and JobMinimum are the manifest's.
 	WholeFrom  *int64        `json:"whole_from_ms,omitempty"`
+	Lineage    int64         `json:"lineage_ms,omitempty"`
 	JobMinimum files.Minimum `json:"job_minimum,omitzero"`
 	// Sealed says that the output is whole, and lacks at most its final name.
 	Sealed bool `json:"sealed,omitempty"`
 }
 
 type laneState struct {
-	Through series.Key   `json:"through"`
-	State   result.State `json:"state"`
-	Stored  stored       `json:"stored"`
-	Columns columnSet    `json:"columns,omitempty"`
-	Done    bool         `json:"done,omitempty"`
+	Through series.Key       `json:"through"`
+	State   result.State     `json:"state"`
+	Stored  stored           `json:"stored"`
+	Columns encode.ColumnSet `json:"columns,omitempty"`
+	Done    bool             `json:"done,omitempty"`
 }
 
 // A spec is what decides an export's content.
@@ -110,11 +113,8 @@ func (c *checkpoint) parts() (parts []table.File) {
 	return parts
 }
 
-// uploads lists those of a job in a bucket, in order. It accepts nil.
+// uploads lists those of a job in a bucket, in order.
 func (c *checkpoint) uploads() (uploads []s3.Upload) {
-	if c == nil {
-		return nil
-	}
 	for _, lane := range c.Lanes {
 		uploads = append(uploads, lane.Stored.Uploads...)
 	}
@@ -133,7 +133,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		Cluster: c.Cluster, Began: manifestTime(c.Began), Finished: manifestTime(time.Now()),
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
-		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, JobMinimum: c.JobMinimum,
+		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage, JobMinimum: c.JobMinimum,
 	}
 }
 
@@ -146,7 +146,7 @@ func (c *checkpoint) load(path string) error {
 		return err
 	}
 	var saved checkpoint
-	if err := openEnvelope(text, checkpointVersion, &saved); err != nil {
+	if err := envelope.Unmarshal(text, checkpointVersion, &saved); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	*c = saved
@@ -154,5 +154,5 @@ func (c *checkpoint) load(path string) error {
 }
 
 func (c *checkpoint) store(path string) error {
-	return writeEnvelope(path, checkpointVersion, c)
+	return envelope.WriteFile(path, checkpointVersion, c)
 }

@@ -22,12 +22,12 @@ type destination interface {
 
 // earlier is what is known of an output that has a job's final name. It is zero if there is none.
 type earlier struct {
-	cluster   string // empty if no manifest names it
+	manifest  *files.Manifest // nil if there is none that can be read
 	holdsData bool
 }
 
 func earlierOf(manifest *files.Manifest) earlier {
-	return earlier{manifest.Cluster, manifest.Trailer.Samples > 0}
+	return earlier{manifest, manifest.Trailer.Samples > 0}
 }
 
 // streams reports whether the output is standard output, a pipe or a device.

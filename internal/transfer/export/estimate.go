@@ -47,7 +47,7 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 	if err != nil || survey.Series == 0 {
 		return Estimate{}, err
 	}
-	query, budget := job.Query, int64(max(format.batch.Samples, blockSamples)*estimateBlocks)
+	query, budget := job.Query, int64(max(format.blocks.Batch.Samples, blockSamples)*estimateBlocks)
 	query.Shards, query.Thin = survey.Shards, powerOfTwo(survey.SeriesOnShards/pilotSeries)
 	for {
 		var p probe
@@ -90,7 +90,7 @@ func (p *probe) read(ctx context.Context, source *fetch.Stream, end int64, forma
 		return nil
 	}
 	var (
-		encode      = format.newEncoder(count)
+		encode      = format.blocks.NewEncoder(count)
 		batcher     = result.Batcher{Frames: source}
 		state       result.State
 		run, batch  []byte

@@ -3,13 +3,11 @@
 //
 // A job is one or more lanes, each a range of keys that goes through a pipeline into
 // files of its own. A destination joins them in key order at the end, and publishes them.
-// The pipelines run in the client (lane.go) or, for a bucket, on query servers (driver.go and worker.go).
+// The pipelines run in the client (lane.go) or, for a bucket, on query servers (incluster.go).
 package export
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -23,10 +21,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/transfer/driver"
+	"kestrelgrid.example/sluice/internal/transfer/export/bucket"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
@@ -34,7 +33,7 @@ const (
 	// MaxParallel limits Job.Parallel.
 	MaxParallel = 64
 	// MaxTasks replaces it for Job.InCluster.
-	MaxTasks = result.MaxParts / rangesPerTask
+	MaxTasks = driver.MaxTasks
 	// maxEncoders bounds a job's memory on a large machine. That many outrun any link.
 	maxEncoders = 32
 )
@@ -43,6 +42,8 @@ const (
 type Job struct {
 	Client *fetch.Client
 	Query  fetch.Query
+	// Name is given to a job that recurs, so that the servers can show its last success.
+	Name string
 
 	// Format is one of Formats, and Compression is empty, gzip or zstd.
 	Format, Compression string
@@ -67,7 +68,7 @@ type Job struct {
 	Minimum files.Minimum
 	// JobMinimum goes into the manifest of a split job's part, for the check of all parts together.
 	JobMinimum files.Minimum
-	// Overwrite allows replacing an export that another cluster made.
+	// Overwrite allows replacing an export of another cluster or query.
 	Overwrite bool
 	// Notify, if set, is told of warnings, and of what Resume does.
 	Notify func(message string)
@@ -93,7 +94,8 @@ type run struct {
 	id          string
 	format      format
 	destination destination
-	earlier     earlier // as the run found it
+	bucket      *bucketDestination // the destination, if it is one
+	earlier     earlier            // as the run found it
 	workers     []task.Worker
 
 	reporting sync.Mutex
@@ -112,11 +114,14 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	if job.Notify == nil {
 		job.Notify = func(string) {}
 	}
-	r := &run{Job: job, id: strings.ToLower(rand.Text()[:10]), format: format, checkpoint: job.newCheckpoint()}
+	r := &run{Job: job, id: bucket.NewID(), format: format, checkpoint: job.newCheckpoint()}
 	trailer, err := r.do(ctx)
 	switch {
 	case err != nil && ctx.Err() != nil:
-		err = fault.New(fault.Cancelled, "%v", context.Cause(ctx))
+		aftermath, leftAny := errors.AsType[bucket.Aftermath](err)
+		if err = fault.New(fault.Cancelled, "%v", context.Cause(ctx)); leftAny {
+			err = fmt.Errorf("%w; %w", err, aftermath)
+		}
 	case errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT):
 		err = fmt.Errorf("the disk is full: %w", err)
 		if !job.streams() {
@@ -138,7 +143,10 @@ func (j Job) check() (format, error) {
 	case err != nil:
 	case j.Parallel < 0 || j.Parallel > MaxParallel && !j.InCluster || j.Parallel > MaxTasks:
 		err = fmt.Errorf("--parallel must be from 1 to %d, or to %d with --in-cluster", MaxParallel, MaxTasks)
-	case j.InCluster && (!j.toBucket() || !f.folder):
+	case j.InCluster && !f.folder && j.toBucket():
+		err = fmt.Errorf("--in-cluster writes parquet only, and --format or the extension of --out asks for %s; "+
+			"without --in-cluster, the client writes that to the bucket", j.Format)
+	case j.InCluster && !j.toBucket():
 		err = errors.New("--in-cluster writes parquet to a bucket, so it needs --out s3://BUCKET/PREFIX")
 	case j.toBucket() && !f.folder && (strings.HasSuffix(j.Out, "/") || strings.Count(j.Out, "/") < 3):
 		err = fmt.Errorf("--format %s writes a file, so --out must end with its name", j.Format)
@@ -155,7 +163,8 @@ func (j Job) check() (format, error) {
 func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	switch {
 	case r.toBucket():
-		r.destination, err = r.openBucket(ctx)
+		r.bucket, err = r.openBucket(ctx)
+		r.destination = r.bucket
 	case r.streams():
 		r.destination, err = openOutput(r.Job, r.format)
 	default:
@@ -166,7 +175,7 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	}
 	err = r.produce(ctx)
 	closing := r.destination.close(r.resumable(err))
-	if errors.Is(closing, errTakenOver) { // which is then why the run has failed
+	if errors.Is(closing, bucket.ErrTakenOver) { // which is then why the run has failed
 		return trailer, closing
 	}
 	if err = errors.Join(err, closing); err != nil {
@@ -175,53 +184,21 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	return r.checkpoint.trailer(), nil
 }
 
-// openBucket makes sure that the job can run before it takes the place over from another.
-func (r *run) openBucket(ctx context.Context) (destination, error) {
-	b, err := newBucketDestination(ctx, r.Job, r.format, r.id)
-	if err != nil {
-		return nil, err
-	}
-	if r.InCluster {
-		err = r.findWorkers(ctx, b)
-	}
-	var found bucketOccupant
-	if err == nil {
-		found, err = b.findEarlier(ctx)
-	}
-	if err == nil {
-		err = r.checkOwner(found.earlier)
-	}
-	if err == nil {
-		err = b.takeOver(ctx, &r.checkpoint)
-	}
-	if err != nil {
-		b.cancel()
-	}
-	lanes := min(max(r.Parallel, len(r.checkpoint.unfinished())), MaxParallel)
-	b.buffers = s3.NewBuffers(sharedBuffers+buffersPerLane*lanes, s3.PartBytes)
-	return b, err
-}
-
-func (r *run) findWorkers(ctx context.Context, b *bucketDestination) error {
-	address, err := b.bucket.Address(ctx, b.partKey(0, 0))
-	if err != nil {
-		return err
-	}
-	found, err := r.Client.Workers(ctx, address)
-	r.workers, r.checkpoint.Cluster = found.Workers, cmp.Or(r.Query.Cluster, found.Cluster)
-	return err
-}
-
 func (r *run) produce(ctx context.Context) (err error) {
 	r.checkpoint.JobMinimum = r.JobMinimum
 	if r.earlier, err = r.destination.earlier(); err != nil {
 		return err
 	}
+	if err := r.checkReplaces(r.earlier); err != nil {
+		return err
+	}
 	switch {
 	case len(r.checkpoint.Lanes) == 0:
-		err = r.divide(ctx)
-	case len(r.checkpoint.unfinished()) == 0:
-		err = r.confirmCluster(ctx)
+		if err = r.divide(ctx); err == nil {
+			err = r.destination.save(&r.checkpoint)
+		}
+	case r.checkpoint.trailer().Samples > 0:
+		err = r.recheck(ctx)
 	}
 	if err != nil {
 		return err
@@ -229,7 +206,7 @@ func (r *run) produce(ctx context.Context) (err error) {
 	saved := r.checkpoint.trailer()
 	r.progress = Progress{Series: saved.Series, Samples: saved.Samples}
 	if r.InCluster {
-		err = r.drive(ctx, r.destination.(*bucketDestination))
+		err = r.drive(ctx)
 	} else {
 		err = r.runLanes(ctx)
 	}
@@ -239,6 +216,7 @@ func (r *run) produce(ctx context.Context) (err error) {
 	if err := r.review(); err != nil {
 		return err
 	}
+	r.noteLineage(ctx)
 	return r.destination.finish(&r.checkpoint)
 }
 
@@ -249,14 +227,6 @@ func (r *run) resumable(err error) bool {
 		return false
 	}
 	return r.checkpoint.Sealed || r.checkpoint.trailer().Samples > 0
-}
-
-// confirmCluster makes sure that a resumed job with nothing left to fetch has its data from the cluster that it names.
-func (r *run) confirmCluster(ctx context.Context) error {
-	query := r.Query
-	query.Cluster = r.checkpoint.Cluster
-	_, err := r.Client.Survey(ctx, query, 1)
-	return err
 }
 
 func (r *run) runLanes(ctx context.Context) error {
@@ -291,7 +261,7 @@ func (r *run) save(index int, state laneState, origin fetch.Origin) error {
 	defer func() { <-r.saving }()
 	r.checkpoint.Lanes[index] = state
 	r.checkpoint.noteOrigin(origin)
-	if err := r.checkOwner(r.earlier); err != nil { // now, and not after hours
+	if err := r.checkReplaces(r.earlier); err != nil { // now, and not after hours
 		return err
 	}
 	return r.destination.save(&r.checkpoint)

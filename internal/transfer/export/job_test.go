@@ -19,6 +19,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/format/envelope"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -137,6 +138,11 @@ func TestParallelLanesFetchEachPieceOnce(t *testing.T) {
 // interrupt runs a job until it has a checkpoint with samples, and returns the job that resumes it.
 func interrupt(t *testing.T, options apitest.Options, name string, parallel int) Job {
 	t.Helper()
+	return interruptThrough(t, options, name, parallel, series.MaxTime)
+}
+
+func interruptThrough(t *testing.T, options apitest.Options, name string, parallel int, end int64) Job {
+	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	out := filepath.Join(t.TempDir(), name)
@@ -156,6 +162,7 @@ func interrupt(t *testing.T, options apitest.Options, name string, parallel int)
 	}
 	job := newJob(t, apitest.Serve(t, options), name)
 	job.Out, job.Parallel, job.Query.AllowPartial, job.partInterval = out, parallel, options.Gaps != nil, checkpointInterval
+	job.Query.End = end
 	if _, err := Run(ctx, job); !fault.Is(err, fault.Cancelled) || exists(job.Out) {
 		t.Fatalf("the first run ended with %v; its output exists: %v", err, exists(job.Out))
 	}
@@ -494,9 +501,16 @@ func FuzzCheckpoint(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var c checkpoint
-		err := openEnvelope(text, checkpointVersion, &c)
+		err := envelope.Unmarshal(text, checkpointVersion, &c)
 		if err == nil && !bytes.Equal(c.Lanes[0].Through, saved.Lanes[0].Through) || err != nil && bytes.Equal(text, seed) {
 			t.Errorf("got %+v, %v", c, err)
 		}
 	})
+}
+
+func TestInClusterNamesTheFormatThatItCannotWrite(t *testing.T) {
+	err := Job{InCluster: true, Out: "s3://lake/x.native", Format: "native"}.Check()
+	if err == nil || !strings.Contains(err.Error(), "asks for native") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"kestrelgrid.example/sluice/internal/transfer/encode"
 )
 
 // A lane fetches one range of keys through a pipeline into a sink, and makes checkpoints on the way.
@@ -16,7 +18,7 @@ type lane struct {
 	index    int
 	saved    laneState
 	intake   *intake
-	pipeline pipeline
+	pipeline encode.Pipeline
 
 	// These belong to whoever has the pipeline's turn.
 	sink       sink
@@ -29,8 +31,8 @@ func (r *run) newLane(index int, saved laneState) *lane {
 	l := &lane{job: r, index: index, saved: saved}
 	l.intake = newIntake(r.Client.Open(r.restOf(saved), saved.State.Missing, index))
 	p := &l.pipeline
-	p.format, p.state, p.batcher.Frames, p.written = r.format, saved.State.Clone(), l.intake, l.written
-	p.columns.Store(saved.Columns)
+	p.Encoding, p.State, p.Batcher.Frames, p.Written = r.format.blocks, saved.State.Clone(), l.intake, l.written
+	p.Columns.Store(saved.Columns)
 	return l
 }
 
@@ -41,7 +43,7 @@ func (l *lane) run(ctx context.Context, encoders int) (err error) {
 		return err
 	}
 	defer l.sink.close()
-	l.pipeline.write = l.sink.write
+	l.pipeline.Write = l.sink.write
 
 	var filling sync.WaitGroup
 	defer filling.Wait()
@@ -49,11 +51,11 @@ func (l *lane) run(ctx context.Context, encoders int) (err error) {
 	defer stopStream()
 	filling.Go(func() { l.intake.fill(streamCtx) })
 
-	err = l.pipeline.run(context.WithoutCancel(ctx), encoders, stopStream)
+	err = l.pipeline.Run(context.WithoutCancel(ctx), encoders, stopStream)
 	if err := errors.Join(err, l.background.Wait()); err != nil {
 		return err
 	}
-	end := l.pipeline.end
+	end := l.pipeline.End()
 	switch {
 	case errors.Is(end, io.EOF):
 		return l.mark(true)()
@@ -64,10 +66,10 @@ func (l *lane) run(ctx context.Context, encoders int) (err error) {
 }
 
 // written reports a batch, and starts a checkpoint if one is due.
-func (l *lane) written(added Progress, stalled bool) error {
-	if added.Samples > 0 {
-		added.WireBytes, l.unmarked = l.intake.stream.TakeWireBytes(), true
-		l.job.report(added)
+func (l *lane) written(series, samples int64, stalled bool) error {
+	if samples > 0 {
+		l.unmarked = true
+		l.job.report(Progress{Series: series, Samples: samples, WireBytes: l.intake.stream.TakeWireBytes()})
 	}
 	due := stalled || l.sink.due(l.saving.Load())
 	if !due || !l.unmarked {
@@ -88,7 +90,7 @@ func (l *lane) written(added Progress, stalled bool) error {
 // mark returns the function that makes everything up to here durable, and then says so in the checkpoint.
 func (l *lane) mark(done bool) (save func() error) {
 	p := &l.pipeline
-	state := laneState{Through: l.saved.Through, State: p.state.Clone(), Columns: p.columns.Load(), Done: done}
+	state := laneState{Through: l.saved.Through, State: p.State.Clone(), Columns: p.Columns.Load(), Done: done}
 	persist, origin := l.sink.mark(), *l.intake.origin.Load()
 	l.unmarked = false
 	return func() (err error) {

@@ -6,8 +6,9 @@ import (
 	"strings"
 )
 
-// remotePath matches gs://bucket/key, host:/folder and user@host:folder.
-var remotePath = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+._-]*:/|[^/:@]+@[^/:]+:)`)
+// remotePath matches gs://bucket/key, host:/folder, rclone's remote:bucket/key, and user@host:folder.
+// A time of day in a name is none of those.
+var remotePath = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+._-]*:([A-Za-z][^/:]*)?/|[^/:@]+@[^/:]+:)`)
 
 // CheckPath refuses a path that is legal, but would silently mean another place than its author had in mind.
 func CheckPath(path string) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 
+	"kestrelgrid.example/sluice/internal/format/envelope"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -40,7 +41,7 @@ func LoadPlan(path string) (Plan, error) {
 	if err != nil {
 		return p, err
 	}
-	if err = openEnvelope(text, planVersion, &p); err == nil {
+	if err = envelope.Unmarshal(text, planVersion, &p); err == nil {
 		err = result.CheckBorders(p.Borders, p.Parts())
 	}
 	if err != nil {
@@ -50,7 +51,7 @@ func LoadPlan(path string) (Plan, error) {
 }
 
 // Save writes p to path.
-func (p Plan) Save(path string) error { return writeEnvelope(path, planVersion, p) }
+func (p Plan) Save(path string) error { return envelope.WriteFile(path, planVersion, p) }
 
 // Parts returns the number of parts.
 func (p Plan) Parts() int { return len(p.Borders) + 1 }

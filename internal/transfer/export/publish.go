@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -21,8 +22,7 @@ var partName = regexp.MustCompile(`^part-\d+-\d+\.parquet$`)
 
 // isIncidental reports whether a folder's entry is one that systems and tools leave, and that readers pass over.
 func isIncidental(name string) bool {
-	others := []string{"lost+found", "Thumbs.db", "desktop.ini", "@eaDir"}
-	return strings.HasPrefix(name, ".") || slices.Contains(others, name)
+	return strings.HasPrefix(name, ".") || files.IsMarker(name)
 }
 
 // occupants are what a new export would replace at its final name.
@@ -98,16 +98,33 @@ func (s *staging) publish(c *checkpoint) error {
 	if err != nil {
 		return err
 	}
-	switch {
-	case !s.format.folder:
+	if !s.format.folder {
 		return s.publishFile(c, old)
-	case s.inside || old.shared:
+	}
+	if err := s.guard(); err != nil {
+		return err
+	}
+	if s.inside || old.shared {
 		return s.publishParts(c, old)
+	}
+	if err := s.nameParts(c, s.path(dataName)); err != nil {
+		return err
 	}
 	if err := s.setAside(s.out); err != nil {
 		return err
 	}
 	return s.renameData()
+}
+
+// guard comes before the staging folder gets parts under their final names, be they new or replaced.
+// A reader of **/*.parquet would count their rows twice, so it gets a file that it cannot open.
+func (s *staging) guard() error {
+	const text = "Sluice is publishing an export, or was stopped while it did so. Run its command again.\n"
+	dir := s.path(guardName) // so deep that */*.parquet, which is right all along, does not reach it
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "incomplete"+parquet.Extension), []byte(text), 0o666)
 }
 
 func (s *staging) publishFile(c *checkpoint, old occupants) error {
@@ -140,12 +157,7 @@ func (s *staging) publishParts(c *checkpoint, old occupants) error {
 	if err := s.setAside(old.paths...); err != nil {
 		return err
 	}
-	for _, part := range c.parts() {
-		if err := moveInto(s.out, filepath.Join(s.path(dataName), part.Name)); err != nil {
-			return err
-		}
-	}
-	if err := syncDir(s.out); err != nil {
+	if err := s.nameParts(c, s.out); err != nil {
 		return err
 	}
 	if err := moveInto(s.out, files.ManifestPath(s.path(dataName))); err != nil {
@@ -155,6 +167,16 @@ func (s *staging) publishParts(c *checkpoint, old occupants) error {
 		return err
 	}
 	return syncDir(s.out)
+}
+
+// nameParts moves the parts into dir, under their final names.
+func (s *staging) nameParts(c *checkpoint, dir string) error {
+	for _, part := range c.parts() {
+		if err := os.Rename(filepath.Join(s.path(dataName), part.Name), filepath.Join(dir, finalName(part))); err != nil {
+			return err
+		}
+	}
+	return syncDir(dir)
 }
 
 // setAside moves those of paths that exist into the staging folder, which is removed once the export is published.

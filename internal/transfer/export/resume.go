@@ -13,12 +13,12 @@ import (
 )
 
 // abandonedAfter is the age of a checkpoint that belongs to an earlier job, such as last
-// night's. Going on from it would leave out what was written to its series since then.
+// night's. Where its series cannot be compared with the cluster's, they would lack too much.
 const abandonedAfter = 12 * time.Hour
 
 // resumes reports whether the job goes on from saved, which may be nil, and tells the user.
-// It was left in where at the given time, and checkStored fails if what it counts on has changed since.
-func (j Job) resumes(saved *checkpoint, left time.Time, where string, checkStored func() error) (bool, error) {
+// It last grew in where at the given time. checkStored says what has changed of that since, or why it cannot tell.
+func (j Job) resumes(saved *checkpoint, left time.Time, where string, checkStored func() (changed, err error)) (bool, error) {
 	if !j.wants(saved) {
 		return false, nil
 	}
@@ -27,8 +27,10 @@ func (j Job) resumes(saved *checkpoint, left time.Time, where string, checkStore
 		return false, err
 	}
 	if reason == "" {
-		if err := checkStored(); err != nil {
-			reason = err.Error()
+		if changed, err := checkStored(); err != nil {
+			return false, err
+		} else if changed != nil {
+			reason = changed.Error()
 		}
 	}
 	if reason != "" {
@@ -81,7 +83,8 @@ func (s *staging) resume() (*checkpoint, error) {
 	if published := saved.Sealed && !exists(s.path(dataName)); published {
 		return nil, nil
 	}
-	if ok, err := s.job.resumes(saved, info.ModTime(), s.dir, func() error { return s.checkStored(saved) }); !ok {
+	checkStored := func() (changed, _ error) { return s.checkStored(saved), nil }
+	if ok, err := s.job.resumes(saved, info.ModTime(), s.dir, checkStored); !ok {
 		return nil, err
 	}
 	return saved, nil

@@ -1,12 +1,15 @@
 package export
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
+	"slices"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/transfer/encode"
 )
 
 // errRejected marks a result that arrived whole, but is not to be published.
@@ -19,7 +22,7 @@ func (r *run) review() error {
 	if err != nil {
 		return err
 	}
-	if err := r.checkOwner(replaced); err != nil {
+	if err := r.checkReplaces(replaced); err != nil {
 		return err
 	}
 	switch err := r.Minimum.Check(found); {
@@ -31,7 +34,7 @@ func (r *run) review() error {
 		r.Notify("warning: no series matches in this range, so the export is empty")
 		return nil
 	}
-	var filled columnSet
+	var filled encode.ColumnSet
 	for _, lane := range r.checkpoint.Lanes {
 		filled |= lane.Columns
 	}
@@ -43,33 +46,51 @@ func (r *run) review() error {
 	return nil
 }
 
-// checkOwner keeps what may be another cluster's only backup.
-func (r *run) checkOwner(replaced earlier) error {
-	if r.Overwrite || replaced.cluster == "" || r.checkpoint.Cluster == "" || replaced.cluster == r.checkpoint.Cluster {
+// checkReplaces keeps what may be another cluster's only backup, or the work of another job with the same --out.
+func (r *run) checkReplaces(replaced earlier) error {
+	was, other := replaced.manifest, ""
+	switch {
+	case r.Overwrite || was == nil:
+	case was.Cluster != "" && r.checkpoint.Cluster != "" && was.Cluster != r.checkpoint.Cluster:
+		other = fmt.Sprintf("another cluster, %.64q", was.Cluster)
+	case replaced.holdsData:
+		other = otherQuery(was.Query, r.checkpoint.Spec.Query)
+	}
+	if other == "" {
 		return nil
 	}
-	return reject("%s is an export of another cluster, %.64q; choose another --out, or add --overwrite",
-		r.Out, replaced.cluster)
+	return reject("%s is an export of %s; choose another --out, or add --overwrite", r.Out, other)
+}
+
+// otherQuery says how was differs from now, unless the two can be one job on different days.
+// A job's range of time moves, and so do the borders of its parts.
+func otherQuery(was, now files.Query) string {
+	switch {
+	case was.PromQL != now.PromQL && was.PromQL != "":
+		return fmt.Sprintf("another query, %.200q", was.PromQL)
+	case was.PromQL != now.PromQL || !sameSet(was.Match, now.Match):
+		return fmt.Sprintf("other series, %.200s", strings.Join(was.Match, " and "))
+	case was.Step != now.Step || was.Agg != now.Agg:
+		return "another --step or --agg"
+	case !sameSet(was.Shards, now.Shards):
+		return "other shards"
+	case was.Zone != now.Zone || isDay(was) && isDay(now) && was.Start != now.Start && was.Start < now.End && now.Start < was.End:
+		return "days in another time zone"
+	}
+	return ""
+}
+
+// isDay reports whether q's range can be a day of some zone's calendar. Two days of one zone never overlap.
+func isDay(q files.Query) bool {
+	const zoneUnit, hour = 15 * 60_000, 60 * 60_000
+	length := q.End - q.Start + 1
+	return q.Start%zoneUnit == 0 && length%zoneUnit == 0 && length >= 23*hour && length <= 25*hour
+}
+
+func sameSet[T cmp.Ordered](a, b []T) bool {
+	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
 }
 
 func reject(format string, args ...any) error {
 	return fmt.Errorf("%w; %w", fault.New(fault.BadRequest, format, args...), errRejected)
-}
-
-// A columnSet has bit i set if some series has the i-th of a job's label columns, of which there are at most 64.
-type columnSet = uint64
-
-// addColumns adds to set the labels that a series of records has. The records must have been verified.
-func addColumns(set columnSet, labels []string, records []byte) columnSet {
-	for record, err := range stream.All(records) {
-		if err != nil || bits.OnesCount64(set) == len(labels) {
-			break
-		}
-		for i, label := range labels {
-			if set&(1<<i) == 0 && record.Kind() == stream.Piece && record.Key().Get(label) != nil {
-				set |= 1 << i
-			}
-		}
-	}
-	return set
 }

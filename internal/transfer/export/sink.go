@@ -37,6 +37,8 @@ type stored struct {
 	// A single file goes on with the part NextPart. That begins with Tail, the bytes that were too few for a part.
 	NextPart int32  `json:"next_part,omitempty"`
 	Tail     []byte `json:"tail,omitempty"`
+	// Stride is the most parts that its run sends before it marks again, once that has had to grow.
+	Stride int32 `json:"stride,omitempty"`
 }
 
 // A streamSink writes to an output, so it has nothing to make durable.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -20,13 +21,17 @@ import (
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
-// What the staging folder holds.
+// What the staging folder holds. Spark and pyarrow pass over names that begin with an underscore.
 const (
-	lockName       = "lock"
-	checkpointName = "checkpoint.json"
-	dataName       = "data"     // becomes OUT; lanes after the first have their number appended
-	replacedName   = "replaced" // an earlier export, on its way out
+	lockName       = files.UnfinishedLock
+	checkpointName = "_checkpoint.json"
+	dataName       = "_data"     // becomes OUT; lanes after the first have their number appended
+	replacedName   = "_replaced" // an earlier export, on its way out
+	guardName      = "_guard"
 )
+
+// stagedSuffix keeps a part that is not published from patterns such as **/*.parquet, which pass over nothing.
+const stagedSuffix = ".tmp"
 
 // A staging is a destination that builds the output in the folder OUT.partial, and
 // gives it its final name once it is whole. Every step is either recorded in the
@@ -84,18 +89,43 @@ func isMountPoint(path string) bool {
 func (s *staging) acquire() error {
 	entries, _ := os.ReadDir(s.dir) // MkdirAll reports what is wrong with it
 	inUse := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !isIncidental(e.Name()) })
+	if exists(s.path(files.OldUnfinishedLock)) {
+		return s.adopt(entries)
+	}
 	if inUse && !exists(s.path(lockName)) {
 		return fault.New(fault.BadRequest, "%s is in the way, and is not an unfinished export", s.dir)
 	}
 	if err := os.MkdirAll(s.dir, 0o777); err != nil {
 		return err
 	}
-	s.lock = flock.New(s.path(lockName))
+	return s.tryLock(lockName)
+}
+
+func (s *staging) tryLock(name string) error {
+	s.lock = flock.New(s.path(name))
 	locked, err := s.lock.TryLock()
 	if err == nil && !locked {
 		return fault.New(fault.BadRequest, "another export is writing to %s", s.out)
 	}
 	return err
+}
+
+// adopt locks the staging folder of an earlier release, and gives its entries their underscores.
+// The lock is renamed last, so that a run which dies here leaves the rest to the next.
+func (s *staging) adopt(entries []fs.DirEntry) error {
+	err := s.tryLock(files.OldUnfinishedLock)
+	for _, entry := range entries {
+		if name := entry.Name(); err == nil && name != files.OldUnfinishedLock && name[0] != '_' {
+			err = os.Rename(s.path(name), s.path("_"+name))
+		}
+	}
+	if err == nil {
+		err = os.Rename(s.path(files.OldUnfinishedLock), s.path(lockName))
+	}
+	if err != nil {
+		return errors.Join(err, s.lock.Close())
+	}
+	return nil
 }
 
 func (s *staging) prepare(c *checkpoint) (err error) {
@@ -130,7 +160,7 @@ func (s *staging) lanePath(lane int) string {
 
 func (s *staging) open(lane int, was stored) (sink, error) {
 	if s.format.folder {
-		folder, err := parquet.OpenFolder(s.path(dataName), s.format.columns, fmt.Sprintf("%02d-", lane), was.Parts)
+		folder, err := s.openFolder(lane, was.Parts)
 		return &folderSink{folder, was.Parts, cmp.Or(s.job.partInterval, defaultPartInterval), time.Now()}, err
 	}
 	file, err := openFileSink(s.lanePath(lane), was)
@@ -140,6 +170,14 @@ func (s *staging) open(lane int, was stored) (sink, error) {
 		}
 	}
 	return file, err
+}
+
+func (s *staging) openFolder(lane int, closed []table.File) (*parquet.Folder, error) {
+	folder, err := parquet.OpenFolder(s.path(dataName), s.format.columns, fmt.Sprintf("%02d-", lane), closed)
+	if err == nil {
+		folder.Suffix = stagedSuffix
+	}
+	return folder, err
 }
 
 func (s *staging) save(c *checkpoint) error {
@@ -212,7 +250,7 @@ func (s *staging) assembleFile(c *checkpoint) error {
 func (s *staging) assembleFolder(c *checkpoint) error {
 	dir := s.path(dataName)
 	if len(c.parts()) == 0 { // a part without rows gives readers the schema
-		folder, err := parquet.OpenFolder(dir, s.format.columns, "00-", nil)
+		folder, err := s.openFolder(0, nil)
 		if err != nil {
 			return err
 		}
@@ -223,13 +261,17 @@ func (s *staging) assembleFolder(c *checkpoint) error {
 		}
 		c.Lanes[0].Stored.Parts = []table.File{part}
 	}
-	for _, part := range c.parts() {
+	parts := c.parts()
+	for i, part := range parts {
 		if err := part.Check(table.Disk{}, dir); err != nil {
 			return err
 		}
+		parts[i].Name = finalName(part)
 	}
-	return c.manifest(c.parts()).Save(files.ManifestPath(dir))
+	return c.manifest(parts).Save(files.ManifestPath(dir))
 }
+
+func finalName(part table.File) string { return strings.TrimSuffix(part.Name, stagedSuffix) }
 
 func (s *staging) close(keep bool) error {
 	if keep {
@@ -262,18 +304,21 @@ func (s *staging) remove() error {
 	return err
 }
 
-// empty removes all but the lock. The checkpoint goes first, as it speaks of the rest.
+// empty removes all but the lock. The checkpoint goes first, as it speaks of the rest, and the guard last.
 func (s *staging) empty() error {
 	if err := os.RemoveAll(s.path(checkpointName)); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(s.dir)
 	for _, entry := range entries {
-		if entry.Name() != lockName {
-			err = errors.Join(err, os.RemoveAll(s.path(entry.Name())))
+		if name := entry.Name(); name != lockName && name != guardName {
+			err = errors.Join(err, os.RemoveAll(s.path(name)))
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(s.path(guardName))
 }
 
 func exists(path string) bool {

@@ -2,38 +2,15 @@ package export
 
 import (
 	"cmp"
-	"hash"
-	"hash/crc32"
-	"io"
 	"path"
 	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/s3"
-	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/transfer/encode"
+	"kestrelgrid.example/sluice/internal/transfer/export/bucket"
 )
-
-// A parquetUpload sends one Parquet file to a store, from a client or from a server.
-type parquetUpload struct {
-	file  *parquet.Writer
-	parts *s3.Writer
-	crc   hash.Hash32
-}
-
-func newParquetUpload(parts *s3.Writer, columns table.Columns) *parquetUpload {
-	crc := crc32.New(crc32.MakeTable(crc32.Castagnoli))
-	return &parquetUpload{parquet.NewWriter(io.MultiWriter(crc, parts), columns), parts, crc}
-}
-
-// finish waits until all parts are stored. The file that it returns has no name.
-func (u *parquetUpload) finish() (table.File, []s3.Part, error) {
-	if err := u.file.Finish(); err != nil {
-		return table.File{}, nil, err
-	}
-	parts, err := u.parts.Finish()
-	return table.File{Bytes: u.file.Size(), Rows: u.file.Rows(), CRC32C: u.crc.Sum32()}, parts, err
-}
 
 // withFile returns s with one more file of a folder in a bucket.
 func (s stored) withFile(upload s3.Upload, file table.File, parts []s3.Part) stored {
@@ -49,7 +26,7 @@ type partsSink struct {
 	marked      time.Time
 
 	upload s3.Upload
-	open   *parquetUpload // nil between files
+	open   *encode.ParquetUpload // nil between files
 }
 
 func (s *partsSink) begin() (err error) {
@@ -57,11 +34,13 @@ func (s *partsSink) begin() (err error) {
 		return nil
 	}
 	b := s.destination
-	if s.upload, err = b.begin(b.partKey(s.lane, s.next)); err != nil {
+	if s.upload, err = b.begin(b.place.PartKey(s.lane, s.next)); err != nil {
 		return err
 	}
-	parts := s3.NewWriter(b.ctx, b.bucket.Link(), b.bucket.Signer(s.upload), b.buffers, 1)
-	s.open, s.next = newParquetUpload(parts, b.format.columns), s.next+1
+	link := b.store.Link()
+	link.Trailers = b.store.ChecksTrailers(b.ctx, s.upload)
+	parts := s3.NewWriter(b.ctx, link, b.store.Signer(s.upload), b.buffers, 1)
+	s.open, s.next = encode.NewParquetUpload(parts, b.format.columns), s.next+1
 	return nil
 }
 
@@ -69,12 +48,12 @@ func (s *partsSink) write(block []byte) error {
 	if err := s.begin(); err != nil {
 		return err
 	}
-	return s.open.file.Add(block)
+	return s.open.File.Add(block)
 }
 
 func (s *partsSink) due(bool) bool {
 	interval := cmp.Or(s.destination.job.partInterval, defaultPartInterval)
-	return s.open != nil && s.open.file.Full() || time.Since(s.marked) >= interval
+	return s.open != nil && s.open.File.Full() || time.Since(s.marked) >= interval
 }
 
 func (s *partsSink) mark() func() (stored, error) {
@@ -84,8 +63,8 @@ func (s *partsSink) mark() func() (stored, error) {
 		if open == nil {
 			return s.stored, nil
 		}
-		defer open.parts.Discard()
-		file, parts, err := open.finish()
+		defer open.Discard()
+		file, parts, err := open.Finish()
 		s.stored = s.stored.withFile(upload, file, parts)
 		return s.stored, err
 	}
@@ -93,16 +72,17 @@ func (s *partsSink) mark() func() (stored, error) {
 
 func (s *partsSink) close() {
 	if s.open != nil {
-		s.open.parts.Discard()
+		s.open.Discard()
 	}
 }
 
-// A run that goes on with an upload must not use a part's number that its predecessor may yet send.
-// That one waits for its last checkpoint every partsPerMark parts, so it is at most twice that ahead of it.
-const (
-	partsPerMark = 8
-	skippedParts = 4 * partsPerMark
-)
+// A run that goes on with an upload must not use a part's number that its predecessor may yet send. That one marks
+// at least once a stride of parts, and first waits for its last checkpoint. The stride at most doubles at a mark,
+// so the predecessor is at most three strides ahead of its checkpoint. spareParts is for the blocks that overshoot.
+const firstStride, spareParts = 4, 32
+
+// skipParts is for a run that goes on from s.
+func (s *stored) skipParts() { s.NextPart, s.Stride = s.NextPart+3*s.Stride+spareParts, 0 }
 
 // An objectSink writes a single file to a bucket, as one upload that a later run can go on with.
 type objectSink struct {
@@ -111,6 +91,7 @@ type objectSink struct {
 
 	marked     time.Time
 	markedPart int32
+	endedPart  bool // the last write has filled a part
 }
 
 func (b *bucketDestination) openObjectSink(was stored) (*objectSink, error) {
@@ -123,7 +104,7 @@ func (b *bucketDestination) openObjectSink(was stored) (*objectSink, error) {
 		unsent = b.format.header
 		was = stored{Bytes: int64(len(unsent)), CRC: updateCRC(0, unsent), Uploads: []s3.Upload{upload}, NextPart: 1}
 	}
-	parts := s3.NewWriter(b.ctx, b.bucket.Link(), b.bucket.Signer(was.Uploads[0]), b.buffers, was.NextPart)
+	parts := s3.NewWriter(b.ctx, b.store.Link(), b.store.Signer(was.Uploads[0]), b.buffers, was.NextPart)
 	s := &objectSink{parts: parts, written: was, marked: time.Now(), markedPart: was.NextPart}
 	if _, err := parts.Write(unsent); err != nil {
 		s.close()
@@ -134,18 +115,25 @@ func (b *bucketDestination) openObjectSink(was stored) (*objectSink, error) {
 
 func (s *objectSink) write(block []byte) error {
 	s.written.Bytes, s.written.CRC = s.written.Bytes+int64(len(block)), updateCRC(s.written.CRC, block)
+	filling := s.parts.Next()
 	_, err := s.parts.Write(block)
+	s.endedPart = s.parts.Next() != filling
 	return err
 }
 
-// due waits until the bytes that are not sent make a part, or they would have to lie in the checkpoint.
+// due waits for the end of a part, since the bytes that are not sent have to lie in the checkpoint.
 func (s *objectSink) due(busy bool) bool {
-	sent := s.parts.Next() - s.markedPart
-	wanted := sent >= partsPerMark/2 || !busy && time.Since(s.marked) >= time.Second
-	return sent >= partsPerMark || wanted && s.parts.HalfFull()
+	return s.hasGoneAStride() || !busy && s.endedPart && time.Since(s.marked) >= bucket.SaveInterval
+}
+
+func (s *objectSink) hasGoneAStride() bool {
+	return s.parts.Next()-s.markedPart >= max(s.written.Stride, firstStride)
 }
 
 func (s *objectSink) mark() func() (stored, error) {
+	if s.hasGoneAStride() && time.Since(s.marked) < bucket.SaveInterval { // it grows until the time comes first
+		s.written.Stride = max(2*s.written.Stride, firstStride)
+	}
 	tail, sent := s.parts.Mark()
 	s.marked, s.markedPart = time.Now(), s.parts.Next()
 	now := s.written

@@ -3,23 +3,24 @@ package fetch
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
 
 const (
 	// offerLimit is how long a server has to ask for a body, while there are others that have not been tried.
 	offerLimit = 5 * time.Second
-	// withdrawalLimit is a little longer than a server waits for the others to confirm a withdrawal.
-	withdrawalLimit = 5 * time.Second
+	// withdrawalLimit is a little longer than a server waits for a shard.
+	withdrawalLimit = 12 * time.Second
 )
 
 // Change is Do for a request whose body changes data. If it succeeds, no earlier attempt can still take effect.
@@ -29,17 +30,22 @@ const (
 // If that cannot be confirmed, Change fails.
 func (c *Client) Change(ctx context.Context, request Request) (*http.Response, error) {
 	for tries := c.newAttempts(0); ; {
-		server := tries.server()
-		response, unanswered, err := c.offer(ctx, server, request, tries.failures+1 < len(c.config.Servers))
+		server, epoch := tries.server(), max(c.epoch.Load(), withdrawal.FirstEpoch)
+		name := withdrawal.NewName(epoch)
+		response, unanswered, err := c.offer(ctx, server, request, name, tries.failures+1 < len(c.config.Servers))
 		if err == nil {
 			tries.succeeded()
 			return response, nil
 		}
-		err = tries.failed(ctx, err)
-		if err == nil && unanswered != nil {
-			err = c.withdraw(ctx, &attempts{client: c, index: tries.index}, *unanswered)
+		if next := nextEpoch(err); next > epoch && !unanswered {
+			c.epoch.Store(next)
+			continue
 		}
-		if err != nil && unanswered != nil {
+		err = tries.failed(ctx, err)
+		if err == nil && unanswered {
+			err = c.withdraw(ctx, &attempts{client: c, index: tries.index}, name)
+		}
+		if err != nil && unanswered {
 			return nil, fault.New(fault.From(err).Code,
 				"%s took a request and gave no answer, so it may still carry it out; "+
 					"run this again once that server answers, or has been restarted (%v)", server, err)
@@ -49,18 +55,26 @@ func (c *Client) Change(ctx context.Context, request Request) (*http.Response, e
 	}
 }
 
-// offer makes one attempt. If that fails, and may still take effect, it also returns its withdrawal.
+// nextEpoch returns the epoch that a refusal asks for, or 0.
+func nextEpoch(err error) (epoch uint64) {
+	if refusal, ok := errors.AsType[*StatusError](err); ok {
+		epoch, _ = strconv.ParseUint(refusal.Header.Get(writeproto.EpochHeader), 10, 64) // 0 without the header
+	}
+	return epoch
+}
+
+// offer makes one attempt. If that fails, unanswered says that it may still take effect.
 func (c *Client) offer(
-	ctx context.Context, server string, request Request, hasOthers bool,
-) (_ *http.Response, unanswered *writeproto.Withdrawal, _ error) {
+	ctx context.Context, server string, request Request, name string, hasOthers bool,
+) (_ *http.Response, unanswered bool, _ error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	r, err := c.newRequest(ctx, server, request)
 	if err != nil {
 		cancel(nil)
-		return nil, nil, err
+		return nil, false, err
 	}
-	id, body := rand.Text(), &offeredBody{bytes: request.Body}
-	r.Header.Set(writeproto.AttemptHeader, id)
+	body := &offeredBody{bytes: request.Body}
+	r.Header.Set(writeproto.AttemptHeader, name)
 	r.Header.Set("Expect", "100-continue")
 	r.Body, r.GetBody = body.open(), func() (io.ReadCloser, error) { return body.open(), nil }
 
@@ -73,20 +87,17 @@ func (c *Client) offer(
 	response, err := c.roundTrip(r)
 	if err == nil {
 		response.Body = cancelOnClose{response.Body, cancel}
-		return response, nil, nil
+		return response, false, nil
 	}
 	defer cancel(nil)
 
 	refusal, hasStatus := errors.AsType[*StatusError](err)
-	if body.holdBack() || hasStatus && (refusal.fromServer || refusal.Status < http.StatusInternalServerError) {
-		return nil, nil, err
-	}
-	timedOut := ctx.Err() != nil || hasStatus && refusal.Status == http.StatusGatewayTimeout
-	return nil, &writeproto.Withdrawal{Attempt: id, Cut: !timedOut}, err
+	isAnswered := hasStatus && (refusal.fromServer || refusal.Status < http.StatusInternalServerError)
+	return nil, !body.holdBack() && !isAnswered, err
 }
 
-func (c *Client) withdraw(ctx context.Context, tries *attempts, withdrawal writeproto.Withdrawal) error {
-	body, err := json.Marshal(withdrawal)
+func (c *Client) withdraw(ctx context.Context, tries *attempts, name string) error {
+	body, err := json.Marshal(writeproto.Withdrawal{Attempt: name})
 	if err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func (c *scriptedCluster) write(t *testing.T, first http.HandlerFunc, withdrawal
 			c.accepted = append(c.accepted, string(body))
 			w.WriteHeader(http.StatusNoContent)
 		case json.Unmarshal(body, &withdrawal) == nil && withdrawal.Attempt == c.firstID:
-			c.accepted = append(c.accepted, map[bool]string{true: "cut", false: "silent"}[withdrawal.Cut])
+			c.accepted = append(c.accepted, "withdrawal")
 			w.WriteHeader(withdrawalStatus)
 		default:
 			t.Errorf("%s got %s", r.URL.Path, body)
@@ -79,9 +79,9 @@ func TestOnlyAnAttemptThatMayStillTakeEffectIsWithdrawn(t *testing.T) {
 		want  []string
 	}{
 		"a server's 503": {takeAndAnswer(503, writeproto.WrittenHeader), []string{"samples"}},
-		"a proxy's 502":  {takeAndAnswer(502), []string{"cut", "samples"}},
-		"a proxy's 503":  {takeAndAnswer(503), []string{"cut", "samples"}},
-		"a proxy's 504":  {takeAndAnswer(504), []string{"silent", "samples"}},
+		"a proxy's 502":  {takeAndAnswer(502), []string{"withdrawal", "samples"}},
+		"a proxy's 503":  {takeAndAnswer(503), []string{"withdrawal", "samples"}},
+		"a proxy's 504":  {takeAndAnswer(504), []string{"withdrawal", "samples"}},
 		"frozen already": {frozen, []string{"samples"}},
 	} {
 		var cluster scriptedCluster

@@ -44,9 +44,10 @@ type Config struct {
 type Client struct {
 	config    Config
 	transport *http.Transport
-	preferred atomic.Int64 // the server that answered last
-	answered  atomic.Bool  // some server has
-	cutoff    atomic.Int64 // the retention cutoff that the user was last told of
+	preferred atomic.Int64  // the server that answered last
+	answered  atomic.Bool   // some server has
+	cutoff    atomic.Int64  // the retention cutoff that the user was last told of
+	epoch     atomic.Uint64 // that a server has last asked attempts to name
 }
 
 // New checks config and returns a Client. It connects to nothing yet.

@@ -61,7 +61,8 @@ func (s *Stream) Origin() Origin { return Origin{s.query.Cluster, s.start()} }
 // WarningPrefix begins a message to Config.Notify that passes a server's warning on.
 const WarningPrefix = "warning: "
 
-func (c *Client) warn(warnings []string) {
+// Warn passes the servers' warnings on to Config.Notify.
+func (c *Client) Warn(warnings []string) {
 	for _, warning := range warnings {
 		c.config.Notify(WarningPrefix + warning)
 	}
@@ -194,6 +195,6 @@ func (s *Stream) finish(ending []byte) error {
 		return fault.New(fault.Internal, "the server left out shards, which was not allowed")
 	}
 	s.warnings = sent.Warnings
-	s.attempts.client.warn(s.warnings)
+	s.attempts.client.Warn(s.warnings)
 	return io.EOF
 }

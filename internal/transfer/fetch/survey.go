@@ -17,15 +17,23 @@ func (c *Client) SurveyBy(ctx context.Context, query Query, parts int, by result
 	values := query.values()
 	values.Set("by", string(by))
 	values.Set("parts", strconv.Itoa(parts))
-	for attempts := c.newAttempts(0); ; {
-		var survey result.Survey
-		err := c.post(ctx, attempts.server(), attempts.silenceLimit(), Form("/api/v1/export/survey", values), &survey)
+	var survey result.Survey
+	if err := c.ask(ctx, 0, Form("/api/v1/export/survey", values), &survey); err != nil {
+		return result.Survey{}, err
+	}
+	return survey, result.CheckBorders(survey.Borders, parts)
+}
+
+// ask posts request until a server has answered it in JSON, or has failed it for good. It begins at the lane-th.
+func (c *Client) ask(ctx context.Context, lane int, request Request, answer any) error {
+	for attempts := c.newAttempts(lane); ; {
+		err := c.post(ctx, attempts.server(), attempts.silenceLimit(), request, answer)
 		if err == nil {
 			attempts.succeeded()
-			return survey, result.CheckBorders(survey.Borders, parts)
+			return nil
 		}
 		if err := attempts.failed(ctx, err); err != nil {
-			return result.Survey{}, err
+			return err
 		}
 	}
 }

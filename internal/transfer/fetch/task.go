@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
 )
 
@@ -86,18 +85,11 @@ type Route struct {
 func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.Outcome, err error) {
 	t.Parameters = query.values()
 	if len(t.State.Missing) > 0 {
-		t.Parameters.Set("skip_shards", list(shardsOf(t.State.Missing)))
+		t.Parameters.Set("skip_shards", list(t.State.MissingShards()))
 	}
 	err = r.ask(ctx, task.RunPath, maxSilence, t, &outcome)
-	r.root.client.warn(outcome.Warnings)
+	r.root.client.Warn(outcome.Warnings)
 	return outcome, err
-}
-
-func shardsOf(missing []result.MissingShard) (shards []int) {
-	for _, gap := range missing {
-		shards = append(shards, gap.Shard)
-	}
-	return shards
 }
 
 // Poll returns a task's status once it has a part to be signed, or after task.PollWait.

@@ -3,7 +3,6 @@ package upload
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -21,37 +20,45 @@ import (
 // Where backups of one cluster overlap, the one that began last decides. That goes for its samples,
 // and also for the lack of one, wherever it can have missed nothing: within its selectors, keys
 // and times, less its missing shards and the time that had expired. So a restore brings back
-// neither a value that was replaced nor one that was deleted.
+// neither a value that was replaced nor one that was deleted. But across a loss of data, only its samples decide.
 type backup struct {
-	path     string
+	files.Input
 	manifest *files.Manifest
 	filter   selector.Filter
 	// oldest is the time of its oldest sample, or series.MaxTime.
 	oldest int64
+	// lineage is the latest that its manifest, or that of an earlier backup, names.
+	lineage int64
+	// lossBefore has the later backups before which the cluster may have lost data, and the sign of that.
+	lossBefore map[*backup]string
 }
 
 // newBackup returns nil if the export is none.
-func newBackup(path string, m *files.Manifest, oldest int64) (*backup, error) {
+func newBackup(in files.Input, m *files.Manifest, oldest int64) (*backup, error) {
 	if m == nil || m.Cluster == "" || m.Began.IsZero() || m.Query.Step != 0 || m.Query.PromQL != "" {
 		return nil, nil
 	}
-	b := &backup{path: path, manifest: m, oldest: oldest}
+	b := &backup{Input: in, manifest: m, oldest: oldest, lossBefore: make(map[*backup]string)}
 	selectors, err := selector.Parse(m.Query.Match...)
 	if err == nil {
 		b.filter, err = selector.Compile(selectors)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", files.ManifestPath(path), err)
+		return nil, fmt.Errorf("%s: its manifest: %w", in.Name, err)
 	}
 	return b, nil
 }
 
 func (b *backup) began() int64 { return cmp.Or(b.manifest.BeganMillis, b.manifest.Began.UnixMilli()) }
 
+func (b *backup) compareAge(other *backup) int {
+	return cmp.Or(cmp.Compare(b.began(), other.began()), b.manifest.Finished.Compare(other.manifest.Finished))
+}
+
 // supersedes reports whether b is a later view of some of earlier's time.
 func (b *backup) supersedes(earlier *backup) bool {
 	m, other := b.manifest, earlier.manifest
-	isLater := cmp.Or(cmp.Compare(b.began(), earlier.began()), m.Finished.Compare(other.Finished)) > 0
+	isLater := b.compareAge(earlier) > 0
 	return m.Cluster == other.Cluster && isLater && m.Query.Start <= other.Query.End && earlier.oldest <= m.Query.End
 }
 
@@ -90,13 +97,14 @@ func (b *backup) mayLack(key series.Key) bool {
 // A laterBackup follows the reading of an earlier one, and says which of its samples are superseded.
 type laterBackup struct {
 	*backup
+	// afterLoss says that a sample which it lacks may have been lost, and not deleted.
+	afterLoss bool
 	// asks says that its query takes in the earlier backup's present series. It has all
 	// of that series' samples between from and to, inclusive.
 	asks     bool
 	from, to int64
 
 	// It is read only where its manifest leaves doubt. The two are in the same order, so one pass is enough.
-	open   func() (*files.Reader, error)
 	reader *files.Reader
 	key    series.Key
 	times  []int64
@@ -126,14 +134,12 @@ func (l *laterBackup) beginSeries(key series.Key) error {
 	return err
 }
 
-// decides must be called in the order of samples.
-func (l *laterBackup) decides(sample series.Cursor) (bool, error) {
-	switch t := sample.Time; {
-	case !l.asks:
-		return false, nil
-	case l.from <= t && t <= l.to:
-		return true, nil
-	case t < l.oldest || t > l.manifest.Query.End:
+// covers reports whether it would have the present series' sample at t, if the cluster had had one.
+func (l *laterBackup) covers(t int64) bool { return l.asks && l.from <= t && t <= l.to }
+
+// has must be called in the order of samples.
+func (l *laterBackup) has(sample series.Cursor) (bool, error) {
+	if !l.asks || sample.Time < l.oldest || sample.Time > l.manifest.Query.End {
 		return false, nil
 	}
 	if err := l.seek(sample); err != nil || l.ended {
@@ -146,7 +152,7 @@ func (l *laterBackup) decides(sample series.Cursor) (bool, error) {
 // seek reads up to the first run of samples that does not end before position.
 func (l *laterBackup) seek(position series.Cursor) (err error) {
 	if l.reader == nil {
-		if l.reader, err = l.open(); err != nil {
+		if l.reader, err = l.Open(); err != nil {
 			return err
 		}
 	}
@@ -157,7 +163,7 @@ func (l *laterBackup) seek(position series.Cursor) (err error) {
 		var run chunk.Samples
 		l.key, run, err = l.reader.Next()
 		if l.times, l.ended = run.Times, errors.Is(err, io.EOF); err != nil && !l.ended {
-			return fmt.Errorf("%s: %w", l.path, err)
+			return fmt.Errorf("%s: %w", l.Name, err)
 		}
 	}
 	return nil
@@ -169,15 +175,16 @@ type sieve struct {
 	key     series.Key
 	kept    chunk.Samples
 	skipped int64
+	// onLost, if set, is told of each sample that is kept although a backup from after a loss lacks it.
+	onLost func(sample series.Cursor, later *backup) error
 }
 
 // newSieve returns the sieve for one of all backups. If that is nil, it lets everything through.
-func newSieve(ctx context.Context, earlier *backup, all []*backup) *sieve {
+func newSieve(earlier *backup, all []*backup) *sieve {
 	s := new(sieve)
 	for _, b := range all {
 		if earlier != nil && b.supersedes(earlier) {
-			open := func() (*files.Reader, error) { return files.Open(ctx, b.path) }
-			s.later = append(s.later, &laterBackup{backup: b, open: open})
+			s.later = append(s.later, &laterBackup{backup: b, afterLoss: earlier.lossBefore[b] != ""})
 		}
 	}
 	return s
@@ -219,9 +226,18 @@ func (s *sieve) sift(key series.Key, samples chunk.Samples) error {
 }
 
 func (s *sieve) isSuperseded(t int64) (bool, error) {
+	if slices.ContainsFunc(s.later, func(later *laterBackup) bool { return later.covers(t) && !later.afterLoss }) {
+		return true, nil
+	}
+	sample := series.Cursor{Key: s.key, Time: t}
 	for _, later := range s.later {
-		if decides, err := later.decides(series.Cursor{Key: s.key, Time: t}); decides || err != nil {
-			return decides, err
+		if has, err := later.has(sample); has || err != nil {
+			return has, err
+		}
+	}
+	for _, later := range s.later {
+		if s.onLost != nil && later.covers(t) {
+			return false, s.onLost(sample, later.backup)
 		}
 	}
 	return false, nil

@@ -104,6 +104,9 @@ func TestTheOrderOfRowsSettlesTheRepeatedHour(t *testing.T) {
 		{"02:30,4 03:00,5", "", "01:30=4 02:00=5"},
 		{"01:00,0 02:00,1 03:00,3", "", "!--repeated-hour"},
 		{"01:00,0 02:00,1 03:00,3", Last, "23:00=0 01:00=1 02:00=3"},
+		{"01:00,0 02:00,1 03:00,3", First, "23:00=0 00:00=1 02:00=3"},
+		{"01:30,0 02:00,1 02:30,2 03:00,3", First, "23:30=0 00:00=1 00:30=2 02:00=3"},
+		{"02:00,1 05:00,3", First, "00:00=1 04:00=3"},
 		{"02:00,1 01:00,0 02:00,2 03:00,3", "", "!--repeated-hour"},
 		{"02:00,1 02:00,2 02:00,3", "", "!--repeated-hour"},
 	} {
@@ -155,9 +158,16 @@ func TestFoldersAddColumns(t *testing.T) {
 	require(t, got, `{__name__="kw",site="a/b"} 06:00=1 {__name__="kw",site="c"} 06:00=2`)
 	texts["site=d/year=2027/0.csv"] = "kw,time\n3,2027-05-14 06:00\n"
 	got, _ = delivered(t, Config{Paths: []string{write(t, texts)}})
-	require(t, got, "!site=d/year=2027/0.csv has the columns")
+	require(t, got, `{__name__="kw",site="a/b"} 06:00=1 {__name__="kw",site="c"} 06:00=2 {__name__="kw",site="d"} 06:00=3`)
 	got, _ = delivered(t, Config{Paths: []string{t.TempDir()}, Unchecked: true})
-	require(t, got, "!the folder has no")
+	require(t, got, "!nothing to read")
+}
+
+func TestSkippingEveryRowIsAnError(t *testing.T) {
+	cfg := piped("period,kw\nearly,1.5\nlate,2.5\n")
+	cfg.Mapping.TimeColumns, cfg.Mapping.SkipUntimed = []string{"period"}, true
+	got, _ := delivered(t, cfg)
+	require(t, got, `!no row has a time: line 2 (data row 1): time "early"`)
 }
 
 func TestJSONLinesOfAnotherStore(t *testing.T) {

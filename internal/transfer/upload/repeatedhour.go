@@ -77,7 +77,9 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 	case ok || !slices.ContainsFunc(rows, func(s *mapping.Sample) bool { return !s.Absent }):
 	case r.RepeatedHour == Last:
 		second = rows
-	case r.RepeatedHour != First:
+	case r.RepeatedHour == First:
+		second = nil
+	default:
 		local := time.UnixMilli(first.Time).In(r.Mapping.Zone).Format(time.DateTime)
 		return fmt.Errorf("%s: the time %s happens twice in %v, where the clocks go back, "+
 			"and the order of the rows of %v does not show which is meant; "+

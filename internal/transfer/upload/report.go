@@ -1,12 +1,5 @@
 package upload
 
-import (
-	"bytes"
-
-	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/series"
-)
-
 // A Report says what an import did, whether or not it failed.
 type Report struct {
 	// Saved counts the samples that the cluster confirmed.
@@ -35,42 +28,4 @@ type Skipped struct {
 	// Absent counts empty cells, Untimed rows without a time, and Duplicates the
 	// values after the first for one series and time.
 	Absent, Untimed, Duplicates int64
-}
-
-// previewSeries is how many series a Preview shows.
-const previewSeries = 10
-
-// A Preview describes what an import would save.
-type Preview struct {
-	// A series counts once for all tables together, and once for each export that has it.
-	Series, Samples  int64
-	MinTime, MaxTime int64
-	// First has the first sample of each of the first series.
-	First []FirstSample
-
-	key series.Key
-}
-
-// A FirstSample is the oldest of its series.
-type FirstSample struct {
-	Key   series.Key
-	Time  int64
-	Value float64
-}
-
-func (p *Preview) add(key series.Key, samples chunk.Samples) error {
-	if p.Samples == 0 {
-		p.MinTime, p.MaxTime = series.MaxTime, series.MinTime
-	}
-	if !bytes.Equal(key, p.key) {
-		p.key = append(p.key[:0], key...)
-		p.Series++
-		if len(p.First) < previewSeries {
-			p.First = append(p.First, FirstSample{bytes.Clone(key), samples.Times[0], samples.Values[0]})
-		}
-	}
-	p.Samples += int64(samples.Len())
-	p.MinTime = min(p.MinTime, samples.Times[0])
-	p.MaxTime = max(p.MaxTime, samples.Times[samples.Len()-1])
-	return nil
 }

@@ -6,6 +6,7 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,9 @@ type Config struct {
 	// Duplicates chooses between two values for one series and time. RepeatedHour chooses between
 	// the two meanings of a local time, if the order of rows doesn't. Empty means Fail.
 	Duplicates, RepeatedHour string
+	// Lost says what becomes of samples that a later backup lacks, if their cluster may have lost data in between.
+	// Empty means Fail.
+	Lost string
 	// Replace makes the values replace saved ones. Where exports overlap, the later path wins, unless
 	// they are backups of one cluster. Tables come last.
 	Replace bool
@@ -54,6 +58,8 @@ type job struct {
 	report  Report
 	spool   *spool
 	origins origins
+	notes   notes
+	roles   mapping.Roles
 	inputs  []*input
 	backups []*backup
 	// afterExport, if set, is called when an export that is not in the spool has been delivered.
@@ -76,31 +82,41 @@ func Run(ctx context.Context, cfg Config) (Report, error) {
 	if sendErr := out.finish(&j.report); err == nil || errors.Is(err, errStopped) {
 		err = sendErr
 	}
-	return j.report, err
+	return j.report, cmp.Or(err, j.checkRestored(j.report.Saved+j.report.Expired))
 }
 
 // DryRun does all that Run does but send, and so needs no Cluster.
 func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 	j := &job{Config: cfg, spool: newSpool()}
 	defer j.close()
-	var preview Preview
 	if err := j.check(ctx); err != nil {
-		return preview, Report{}, err
+		return Preview{}, Report{}, err
 	}
-	err := j.deliver(ctx, preview.add)
-	return preview, j.report, err
+	var p previewer
+	if len(j.inputs) > 1 {
+		p.seen = newSpool()
+		defer p.seen.close()
+	}
+	err := j.deliver(ctx, p.add)
+	if err == nil && p.seen != nil {
+		err = p.recount(ctx)
+	}
+	return p.Preview, j.report, cmp.Or(err, j.checkRestored(p.Samples))
 }
 
 func (j *job) check(ctx context.Context) error {
-	for _, path := range j.Paths {
-		in, err := j.newInput(ctx, path)
-		if err != nil {
-			return err
-		}
-		j.inputs = append(j.inputs, in)
+	j.notes.say = j.Note
+	defer j.notes.sumUp()
+	if err := j.findInputs(ctx); err != nil {
+		return err
+	}
+	for _, in := range j.inputs {
 		if err := j.inspect(ctx, in); err != nil {
 			return err
 		}
+	}
+	if err := j.findLosses(ctx); err != nil {
+		return err
 	}
 	for _, in := range j.inputs { // only now, since any backup may supersede samples of any other
 		if in.spool == nil {
@@ -143,7 +159,7 @@ func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
 
 // readCurrent is readExport without the samples that a later backup has superseded.
 func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) error {
-	sieve := newSieve(ctx, in.backup, j.backups)
+	sieve := newSieve(in.backup, j.backups)
 	defer sieve.close()
 	err := j.readExport(ctx, in, sieve.before(visit))
 	j.report.Superseded += sieve.skipped
@@ -152,7 +168,7 @@ func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) e
 
 // readExport reads an export to its end, and verifies it on the way unless the user said not to.
 func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) error {
-	r, err := in.open(ctx)
+	r, err := in.open()
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/check/record"
@@ -78,9 +79,35 @@ func (s strike) damageAll(ctx context.Context) error {
 	})
 }
 
+// replaceInTurn replaces each disk as soon as all replicas are ready. The first refill may copy from the last
+// victim, whose data has just been damaged. If it is ready too soon, the next wipe takes the only good copy.
+func (s strike) replaceInTurn(ctx context.Context) error {
+	defer s.watchReadiness(ctx)()
+	damaged := s.victims[len(s.victims)-1]
+	for i, n := range s.victims {
+		err := strike{victims: []*node{n}}.restart(ctx, syscall.SIGKILL, func(*node) error {
+			if err := os.RemoveAll(n.DataDir); err != nil || i > 0 {
+				return err
+			}
+			return damaged.whileFrozen(ctx, func() error {
+				_, err := damaged.flipBits(s.rand, isData)
+				return err
+			})
+		})
+		if err != nil {
+			return err
+		}
+		if err := s.lab.awaitReady(ctx, s.victims...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // damageFiles starts the victims on damaged files, and waits until they have scrubbed and mended them. The
 // disks then stay in use, so the shard's next faults show whether the mended data is whole.
 func (s strike) damageFiles(ctx context.Context, harm func(*node) ([]flip, error)) error {
+	defer s.watchReadiness(ctx)()
 	signal := s.anySignal()
 	if err := each(s.victims, func(n *node) error { return n.stop(signal) }); err != nil {
 		return err

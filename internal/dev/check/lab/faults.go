@@ -96,11 +96,13 @@ func (s strike) restoreOld(ctx context.Context) error {
 
 func (n *node) oldDisk() string { return filepath.Join(n.dir, "old") }
 
-func (n *node) copyRunningDisk(ctx context.Context) error {
+func (n *node) copyRunningDisk(ctx context.Context) error { return n.whileFrozen(ctx, n.copyDisk) }
+
+func (n *node) whileFrozen(ctx context.Context, do func() error) error {
 	n.signal(syscall.SIGSTOP)
 	defer n.signal(syscall.SIGCONT)
 	Sleep(ctx, 100*time.Millisecond) // for system calls under way
-	return n.copyDisk()
+	return do()
 }
 
 func (n *node) copyDisk() error {

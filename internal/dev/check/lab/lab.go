@@ -1,7 +1,7 @@
 // Package lab runs a cluster on this machine, and does it harm.
 //
-// Each node is a one-node "machine" with a topology file of its own, in which every peer's address is a relay in this
-// process. So any direction between any two nodes can be cut, without privileges, and nodes still run under their caps.
+// Each node is a one-node "machine" on a loopback address of its own. In its topology file, every peer's address is a relay
+// in this process. So any direction between any two nodes can be cut, without privileges, and nodes still run under their caps.
 package lab
 
 import (
@@ -100,8 +100,9 @@ func (l *Lab) layOut(ctx context.Context) error {
 	for i := range 3 * l.cfg.Shards {
 		add(entry{Name: fmt.Sprintf("storage-%d-%c", i/3, 'a'+i%3), Role: "storage", Shard: i / 3, Replica: i % 3, Memory: l.cfg.StorageMemory})
 	}
-	for _, from := range l.nodes {
-		reserved, err := reservePort(nodePorts)
+	for i, from := range l.nodes {
+		from.host = net.IPv4(127, 1, byte(i/250), byte(1+i%250)).String()
+		reserved, err := reservePort(from.host, nodePorts)
 		if err != nil {
 			return err
 		}
@@ -124,28 +125,28 @@ func (l *Lab) layOut(ctx context.Context) error {
 const nodePorts, twinPorts = 7000, 8000
 
 // reservePort listens below the ports of outgoing connections, which could take a dead node's.
-func reservePort(first int) (listener net.Listener, err error) {
+func reservePort(host string, first int) (listener net.Listener, err error) {
 	for range 100 {
-		if listener, err = net.Listen("tcp", fmt.Sprint("127.0.0.1:", first+mathrand.IntN(1000))); err == nil {
+		if listener, err = net.Listen("tcp", fmt.Sprint(host, ":", first+mathrand.IntN(1000))); err == nil {
 			break
 		}
 	}
 	return listener, err
 }
 
-// connect gives a node its view of the cluster. Peers are on "localhost", so that only the node is on the host 127.0.0.1.
+// connect gives a node its view of the cluster. Each relay is on its target's host, so all nodes see the same machines.
 func (l *Lab) connect(ctx context.Context, from *node, cluster string) error {
 	var entries []entry
 	for _, to := range l.nodes {
 		e := to.entry
 		if to != from {
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			listener, err := net.Listen("tcp", to.host+":0")
 			if err != nil {
 				return err
 			}
 			r := relay{listener, to.Address, l.paths[[2]*node{from, to}], l.paths[[2]*node{to, from}]}
 			l.relays.Go(func() { r.serve(ctx) })
-			e.Address = fmt.Sprint("localhost:", listener.Addr().(*net.TCPAddr).Port)
+			e.Address = listener.Addr().String()
 		}
 		entries = append(entries, e)
 	}

@@ -19,7 +19,7 @@ import (
 type node struct {
 	entry
 	cfg         *Config
-	dir         string
+	host, dir   string
 	process     *os.Process // nil while it is meant to be down
 	cgroup      string
 	harmedUntil atomic.Int64 // Unix nanoseconds
@@ -38,11 +38,11 @@ func (n *node) sluice(args ...string) error {
 
 func (n *node) create() error {
 	if n.Role == "storage" {
-		if err := n.sluice("init", "--topology", n.topologyFile(), "--host", "127.0.0.1"); err != nil {
+		if err := n.sluice("init", "--topology", n.topologyFile(), "--host", n.host); err != nil {
 			return err
 		}
 	}
-	if err := n.sluice("up", "--dir", n.runDir(), "--topology", n.topologyFile(), "--host", "127.0.0.1"); err != nil {
+	if err := n.sluice("up", "--dir", n.runDir(), "--topology", n.topologyFile(), "--host", n.host); err != nil {
 		return err
 	}
 	return n.attach()

@@ -51,6 +51,7 @@ func storageFaults(beyond bool) []kind {
 			kind{"terminate two", 2, strike.terminate},
 			kind{"two empty disks, then their own", 2, strike.mislay},
 			kind{"damage all data files of two", 2, strike.damageData},
+			kind{"damage one, and replace all disks in turn", 3, strike.replaceInTurn},
 			kind{"damage all three", 3, strike.damageAll},
 			kind{"pause two", 2, strike.pause},
 			kind{"cut off two", 2, network(held, true, true)},

@@ -31,7 +31,7 @@ func (s strike) twin(ctx context.Context) (err error) {
 	if err := os.WriteFile(twin.topologyFile(), bytes.ReplaceAll(view, []byte(n.DataDir), []byte(twin.DataDir)), 0o644); err != nil {
 		return err
 	}
-	reserved, err := reservePort(twinPorts)
+	reserved, err := reservePort(n.host, twinPorts)
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,13 @@ func (e *Edited) Doubt(first, end int, value float64) {
 	}
 }
 
+// Withdraw notes such a request once it is withdrawn. It may have taken effect by now, but cannot later.
+func (e *Edited) Withdraw(first, end int, value float64) {
+	for i := first; i < end; i++ {
+		e.slots[i].answered = append(e.slots[i].answered, value)
+	}
+}
+
 // Edit notes a replacement or deletion that has succeeded.
 func (e *Edited) Edit(first, end int, value float64) {
 	for i := first; i < end; i++ {

@@ -27,6 +27,8 @@ func TestEditsAreJudged(t *testing.T) {
 		"the old value":              {replacement, [2]float64{1, 1}, record.Revised},
 		"in doubt, without effect":   {func(e *record.Edited) { e.Doubt(0, 2, none) }, [2]float64{1, 1}, ""},
 		"in doubt, and late":         {func(e *record.Edited) { e.Doubt(0, 1, 3); deletion(e) }, [2]float64{3, 1}, ""},
+		"withdrawn too late":         {func(e *record.Edited) { e.Withdraw(0, 1, 3) }, [2]float64{3, 1}, ""},
+		"withdrawn, and late":        {func(e *record.Edited) { e.Withdraw(0, 1, 3); deletion(e) }, [2]float64{3, 1}, record.Revised},
 		"written again":              {rewrite, [2]float64{3, 1}, ""},
 		"written again, and lost":    {rewrite, [2]float64{none, 1}, record.Revised},
 		"refused after a deletion":   {refusal, [2]float64{none, 1}, record.Rewritable},

@@ -42,6 +42,9 @@ const (
 	Writable   Promise = "writes go on with one replica of each shard away or restarting"
 	Restored   Promise = "backups restore to what the last one held"
 	Sole       Promise = "a second process of a replica's name is refused"
+	Withdrawn  Promise = "a withdrawn request is refused, whenever and wherever it arrives"
+	Readable   Promise = "a bucket keeps its manifest, and *.parquet is its files or meets a guard"
+	Unready    Promise = "a replica that knows of damage is not ready"
 )
 
 // Promises lists them all.
@@ -49,7 +52,7 @@ func Promises() []Promise {
 	return []Promise{
 		Kept, Unchanged, Once, Ordered, Genuine, Refused, Answered, Resampled, Evaluated, Trailed,
 		Explicit, Gaps, Resumed, Reference, Available, Recovers, Budget, Freed, Fair, Listed, Expires,
-		Revised, Rewritable, Mended, Guarded, Published, Writable, Restored, Sole,
+		Revised, Rewritable, Mended, Guarded, Published, Writable, Restored, Sole, Withdrawn, Readable, Unready,
 	}
 }
 

@@ -18,6 +18,14 @@ type Manifest struct {
 	Files   []struct{ Name string }
 }
 
+// Names returns those of the files.
+func (m Manifest) Names() (names []string) {
+	for _, file := range m.Files {
+		names = append(names, file.Name)
+	}
+	return names
+}
+
 // A Row is one sample in a Parquet file.
 type Row struct {
 	Labels    string  `parquet:"labels"`

@@ -96,7 +96,7 @@ func TestPromQLInTheClusterEqualsTheReference(t *testing.T) {
 		flags, before := []string{"--query", query, "--day", "2027-01-03", "--step", "1h"}, tasks()
 		want := r.run(append([]string{"reference", "--synthetic-series", "2000"}, flags...)...).Succeeded().Stdout
 		r.exports(strings.TrimSpace(want),
-			append([]string{"export", "--in-cluster", "--parallel", "2", "--out", r.url("q")}, flags...)...)
+			append([]string{"export", "--in-cluster", "--parallel", "2", "--overwrite", "--out", r.url("q")}, flags...)...)
 		if ran := tasks() - before; ran >= 8 != isSplit {
 			t.Errorf("%s took %v tasks", query, ran)
 		}

@@ -115,7 +115,7 @@ func TestARootIsKilledWhileAWorkerCrawls(t *testing.T) {
 // Two jobs meet each fault together, one with a part on its way and one inside its commit.
 func TestTheStoreIsKilledOrFrozen(t *testing.T) {
 	t.Parallel()
-	store, err := s3test.StartSeaweed(e2e.Tool(t, "weed"))
+	store, err := s3test.Start(e2e.Tool(t, s3test.Program()))
 	must(t, err)
 	t.Cleanup(func() { must(t, store.Close()) })
 	isCompletion := func(r *http.Request) bool { return r.Method == http.MethodPost && r.URL.Query().Has("uploadId") }

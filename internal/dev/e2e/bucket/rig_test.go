@@ -16,11 +16,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
 	"kestrelgrid.example/sluice/internal/dev/s3test"
 )
@@ -49,7 +51,7 @@ func TestMain(m *testing.M) {
 // shared is the store of all tests that leave it running.
 var shared struct {
 	once  sync.Once
-	store *s3test.Seaweed
+	store *s3test.Server
 	err   error
 }
 
@@ -62,11 +64,11 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// A rig is a cluster, and a SeaweedFS behind a gateway with TLS.
+// A rig is a cluster, and a real store behind a gateway with TLS.
 type rig struct {
 	*e2e.Cluster
 	t        *testing.T
-	store    *s3test.Seaweed
+	store    *s3test.Server
 	endpoint string
 	// folder is the bucket and the prefix below which the servers may write.
 	folder string
@@ -80,13 +82,13 @@ type hook func(w http.ResponseWriter, r *http.Request, pass func())
 
 func newRig(t *testing.T, flags ...string) *rig {
 	t.Parallel()
-	weed := e2e.Tool(t, "weed")
-	shared.once.Do(func() { shared.store, shared.err = s3test.StartSeaweed(weed) })
+	program := e2e.Tool(t, s3test.Program())
+	shared.once.Do(func() { shared.store, shared.err = s3test.Start(program) })
 	must(t, shared.err)
 	return rigOn(t, shared.store, flags...)
 }
 
-func rigOn(t *testing.T, store *s3test.Seaweed, flags ...string) *rig {
+func rigOn(t *testing.T, store *s3test.Server, flags ...string) *rig {
 	r := &rig{t: t, store: store, folder: "lake/" + strings.ToLower(rand.Text()) + "/"}
 	target, err := url.Parse(r.store.URL)
 	must(t, err)
@@ -128,7 +130,10 @@ func (r *rig) intercept(h hook) { r.hook.Store(&h) }
 
 func (r *rig) stopIntercepting() { r.hook.Store(nil) }
 
-func isPart(r *http.Request) bool { return r.URL.Query().Has("partNumber") }
+// isPart is false for the parts with which a client probes the store.
+func isPart(r *http.Request) bool {
+	return r.URL.Query().Has("partNumber") && r.URL.Query().Get("partNumber") != strconv.Itoa(s3.MaxParts)
+}
 
 func (r *rig) command(args ...string) *exec.Cmd {
 	cmd := e2e.Command(r.t, args...)

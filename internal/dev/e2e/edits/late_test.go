@@ -207,7 +207,7 @@ func TestACommandGoesOnWhenItsServerDies(t *testing.T) {
 }
 
 // freeze pauses a node, and waits until all its threads have stopped. On a busy machine
-// some run on after the signal, for long enough to confirm a withdrawal.
+// some run on after the signal, for long enough to serve a request.
 func freeze(t *testing.T, c *e2e.Cluster, name string) {
 	c.Pause(name)
 	e2e.Eventually(t, func() error {
@@ -221,11 +221,34 @@ func freeze(t *testing.T, c *e2e.Cluster, name string) {
 	})
 }
 
-func TestACommandFailsWhileAFrozenServerHoldsItsRequest(t *testing.T) {
+func TestACommandGoesOnWhileAFrozenServerHoldsItsRequest(t *testing.T) {
 	c := oneShard(t, "--roots", "2")
 	r := startRelay(t, c.Node("root-1").URL, delayBody, func() { freeze(t, c, "root-1") })
 	command := correctedCommands(t)["delete"]
-	command.run(t, c, r, "--retry-for", "1ms").Exited(1, r.url, "may still carry it out")
+	command.run(t, c, r).Succeeded()
+	want := command.correct(t, c)
 	c.Resume("root-1")
 	r.release(t)
+	c.RequireHolds(0, want)
+}
+
+func TestACommandFailsWhileAShardCannotSaveItsWithdrawal(t *testing.T) {
+	c := oneShard(t, "--roots", "2")
+	r := startRelay(t, c.Node("root-1").URL, delayBody, func() {
+		c.Kill(replicas[0])
+		c.Kill(replicas[1])
+	})
+	correctedCommands(t)["delete"].run(t, c, r, "--retry-for", "1ms").Exited(1, r.url, "may still carry it out")
+}
+
+// The other root has never heard of the one that is added.
+func TestALateDeletionThroughAnAddedRootHasNoEffect(t *testing.T) {
+	c := oneShard(t)
+	c.AddRoot("root-1")
+	command := correctedCommands(t)["delete"]
+	r := startRelay(t, c.Node("root-1").URL, delayBuffered, func() {})
+	command.run(t, c, r).Succeeded()
+	want := command.correct(t, c)
+	r.release(t)
+	c.RequireHolds(0, want)
 }

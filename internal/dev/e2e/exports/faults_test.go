@@ -88,7 +88,7 @@ func TestAFailureNeverLooksLikeSuccess(t *testing.T) {
 				}
 			}
 			e2e.Eventually(t, func() error {
-				_, err := os.Stat(filepath.Join(out+".partial", "data", "part-00-00000.parquet"))
+				_, err := os.Stat(filepath.Join(out+".partial", "_data", "part-00-00000.parquet.tmp"))
 				return err
 			})
 

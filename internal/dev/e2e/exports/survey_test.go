@@ -84,6 +84,28 @@ func TestEstimatesComeCloseToTheExport(t *testing.T) {
 	}
 }
 
+func TestASurveyOfAQueryKnowsItsWholeRange(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "1", "--leaves", "1", "--mids", "0")
+	const noon = 1798977600000 // 2027-01-03
+	for i, at := range []int64{noon - 6*3600_000, noon} {
+		labels := map[string]string{"__name__": "kw", "meter": strconv.Itoa(i)}
+		write(t, c, client.Series{Labels: labels, Timestamps: []int64{at}, Values: []float64{1}})
+	}
+	for _, query := range []string{"sum_over_time(kw[range()])", "sum by (meter) (sum_over_time(kw[range()]))", "kw"} {
+		for _, when := range [][]string{{"--day", "2027-01-03"}, {"--start", "2027-01-03", "--end", "2027-01-04T00:00:00Z"}} {
+			job := slices.Concat([]string{"--query", query, "--step", "6h", "--format", "none"}, when)
+			want := c.Sluice("export", job...).Succeeded().LastLine()
+			if got := c.Sluice("export", append(job, "--parallel", "2")...).Succeeded().LastLine(); got != want {
+				t.Errorf("%q: two ranges give %s, and one %s", job, got, want)
+			}
+			if got := estimateOf(t, c, job...); got.Series != 2 || got.Samples != trailerOf(t, want).Samples {
+				t.Errorf("%q: the estimate is %+v, for %s", job, got, want)
+			}
+		}
+	}
+}
+
 func TestAThinnedExportHoldsItsShareOfSeries(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "2", "--leaves", "1", "--mids", "0", "--synthetic-series", "20000")

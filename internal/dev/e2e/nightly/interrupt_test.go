@@ -69,13 +69,13 @@ func TestAStalledOrTerminatedExportKeepsWhatCame(t *testing.T) {
 }
 
 // leaveUnpublished runs an export whose final name is taken meanwhile, so that it fails with all its parts finished.
-func leaveUnpublished(t *testing.T, c *e2e.Cluster) (out string) {
+func leaveUnpublished(t *testing.T, c *e2e.Cluster, job []string) (out string) {
 	out = filepath.Join(t.TempDir(), "night")
-	cmd := e2e.Command(t, slices.Concat([]string{"export", "--server", c.URL}, generated("--out", out))...)
+	cmd := e2e.Command(t, slices.Concat([]string{"export", "--server", c.URL, "--out", out}, job)...)
 	c.Pause("root-0")
 	must(t, cmd.Start())
 	e2e.Eventually(t, func() error {
-		_, err := os.Stat(filepath.Join(out+".partial", "checkpoint.json"))
+		_, err := os.Stat(filepath.Join(out+".partial", "_checkpoint.json"))
 		return err
 	})
 	must(t, os.WriteFile(out, nil, 0o666))
@@ -89,16 +89,30 @@ func leaveUnpublished(t *testing.T, c *e2e.Cluster) (out string) {
 
 func TestAnotherClusterPublishesNoUnfinishedExport(t *testing.T) {
 	t.Parallel()
-	out := leaveUnpublished(t, upNoisy(t, "10"))
+	out := leaveUnpublished(t, upNoisy(t, "10"), generated())
 	up(t).Sluice("export", generated("--out", out, "--resume")...).Exited(1, "began on cluster")
+}
+
+func TestAResumedNightHasTheReadingsThatCameLate(t *testing.T) {
+	t.Parallel()
+	c := up(t)
+	c.Save(sample("a", midnight).With(sample("b", midnight)))
+	night := []string{"--match", "*", "--day", "2027-01-03", "--step", "1m"}
+	out := leaveUnpublished(t, c, night)
+	c.Save(sample("a", midnight+day/2))
+	want := c.Sluice("export", append(night, "--format", "none")...).Succeeded().LastLine()
+	c.Sluice("export", append(night, "--out", out, "--resume")...).Exited(0, "going on after 2 series")
+	if got := string(verified(t, out).Line()); got != want+"\n" {
+		t.Errorf("got %s, want %s", got, want)
+	}
 }
 
 func TestADamagedPartIsNotPublished(t *testing.T) {
 	t.Parallel()
 	c := upNoisy(t, "2000")
 	want := c.Sluice("export", generated("--format", "none")...).Succeeded().LastLine()
-	out := leaveUnpublished(t, c)
-	overwrite(t, filepath.Join(out+".partial", "data", "part-00-00000.parquet"), 1<<20, 4096)
+	out := leaveUnpublished(t, c, generated())
+	overwrite(t, filepath.Join(out+".partial", "_data", "part-00-00000.parquet.tmp"), 1<<20, 4096)
 	c.Sluice("export", generated("--out", out, "--resume")...).Succeeded()
 	if got := string(verified(t, out).Line()); got != want+"\n" {
 		t.Errorf("got %s, want %s", got, want)

@@ -93,12 +93,13 @@ func TestAnEmptyResultReplacesNoData(t *testing.T) {
 			return c.Sluice("export", append(more, "--match", match, "--day", "2027-01-03", "--out", out)...)
 		}
 		export("grid_volts").Succeeded()
-		export("grid_vlots").Exited(1, "no series matches")
+		export("grid_vlots").Exited(1, "other series, grid_volts", "--overwrite")
+		export("grid_vlots", "--overwrite").Exited(1, "no series matches")
 		export("grid_volts", "--min-series", "2").Exited(1, "has 1 series", "nothing is published")
 		if verified(t, out).Samples != 1 || exists(out+".partial") {
 			t.Errorf("%s is replaced, or its staging folder is left", name)
 		}
-		export("grid_vlots", "--min-series", "0").Exited(0, "warning")
+		export("grid_vlots", "--overwrite", "--min-series", "0").Exited(0, "warning")
 		export("grid_vlots").Exited(0, "warning")
 		if verified(t, out).Samples != 0 {
 			t.Errorf("%s is not replaced", name)

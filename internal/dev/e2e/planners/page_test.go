@@ -137,12 +137,9 @@ func TestThePlannersPageRunsFromTopToBottom(t *testing.T) {
 	requireAnswers(t, answers, out, strings.Join(top, ", "), strings.Join(byDay, ", "), readings, highest)
 }
 
-// Each feeder has two meters of 100 kW, which report every 15 minutes, and never at one moment. They peak
+// saveKnownPeaks gives each feeder two meters of 100 kW, which report every 15 minutes, and never at one moment. They peak
 // at times that a day in UTC, or one of 24 hours, would give to another date.
-func TestThePlannersPageOnMetersWithKnownPeaks(t *testing.T) {
-	t.Parallel()
-	c := up(t, 1)
-	var meters []client.Series
+func saveKnownPeaks(t *testing.T, c *e2e.Cluster) (meters []client.Series) {
 	for i, odd := range []map[time.Time]float64{
 		{utc(25, 22, 15): 700, utc(26, 12, 0): 600}, {utc(26, 12, 0): 300, utc(26, 23, 15): 950},
 		{utc(26, 22, 30): 650.5, utc(25, 21, 15): 500}, {utc(26, 22, 30): 100.5, utc(26, 5, 0): math.NaN()},
@@ -155,7 +152,13 @@ func TestThePlannersPageOnMetersWithKnownPeaks(t *testing.T) {
 		meters = append(meters, s)
 	}
 	check(t, connect(t, c).Write(t.Context(), meters...))
+	return meters
+}
 
+func TestThePlannersPageOnMetersWithKnownPeaks(t *testing.T) {
+	t.Parallel()
+	c := up(t, 1)
+	meters := saveKnownPeaks(t, c)
 	keepsTheCluster := func(s e2e.Snippet) bool { return !strings.Contains(s.Text, "--dir cluster") }
 	answers, out := follow(t, t.TempDir(), keepsTheCluster, "SLUICE_SERVER="+c.URL)
 	requireAnswers(t, answers, out, "fdr-0=900, fdr-1=751, fdr-2=500",

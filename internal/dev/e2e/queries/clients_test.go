@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
@@ -176,4 +178,36 @@ func TestTheQueryBoxPlots(t *testing.T) {
 	ask("sum(")
 	tab.Shows("unclosed left parenthesis")
 	tab.Has("#query figure:not([hidden])", 0)
+}
+
+func TestTheReadTokenPlotsAndSeesNoStatus(t *testing.T) {
+	t.Parallel()
+	tab := browser.Open(t)
+	c := e2e.Up(t, "--secure", "--shards", "1", "--leaves", "1", "--mids", "0", "--synthetic-series", "2000")
+	target, err := url.Parse(c.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httputil.NewSingleHostReverseProxy(target) // since the browser does not know the cluster's authority
+	proxy.Transport = c.HTTP.Transport
+	front := httptest.NewServer(proxy)
+	t.Cleanup(front.Close)
+	signIn := func(role, says string, sections int) {
+		t.Helper()
+		token, err := os.ReadFile(filepath.Join(c.Dir, "credentials", role+".token"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		tab.Do(chromedp.SendKeys("#token", strings.TrimSpace(string(token))+"\r"))
+		tab.Shows(says)
+		tab.Await(`[...document.querySelectorAll("h2")].filter((h) => h.checkVisibility()).length === %d`, sections)
+	}
+	tab.Do(chromedp.Navigate(front.URL))
+
+	signIn("read", "Signed in to read", 1)
+	tab.Do(chromedp.SendKeys("[name=query]", "sum by (phase) (grid_current_amperes)\r"))
+	tab.Has("#query svg path", 4)
+	tab.Screenshot("reader")
+	signIn("write", "Not signed in: this request needs the read token", 0)
+	signIn("admin", "Every shard has a quorum", 4)
 }

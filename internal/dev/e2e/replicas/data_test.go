@@ -215,13 +215,17 @@ func storage(shards int, replica rune) []string {
 	return names
 }
 
-// without runs writes while the named nodes are frozen.
+// without waits until all nodes are ready, and runs writes while the named ones are frozen.
 func without(c *e2e.Cluster, names []string, writes func(url string)) {
 	c.AwaitReady()
+	whileFrozen(c, names, func() { writes(c.URL) })
+}
+
+func whileFrozen(c *e2e.Cluster, names []string, run func()) {
 	for _, name := range names {
 		c.Pause(name)
 	}
-	writes(c.URL)
+	run()
 	for _, name := range names {
 		c.Resume(name)
 	}

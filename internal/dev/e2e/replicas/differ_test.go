@@ -38,8 +38,9 @@ func upOneShard(t *testing.T) *e2e.Cluster {
 // It requires that the lag lasts, and that the leaves have met it.
 func requireUnited(t *testing.T, c *e2e.Cluster, shards int, lagging, frozen rune, exports func()) {
 	t.Helper()
-	without(c, storage(shards, frozen), func(string) { exports() })
 	whole := 'a' + 'b' + 'c' - lagging - frozen
+	c.AwaitReady(append(storage(shards, whole), storage(shards, frozen)...)...)
+	whileFrozen(c, storage(shards, frozen), exports)
 	for shard, name := range storage(shards, lagging) {
 		if applied(c, name) >= applied(c, storage(shards, whole)[shard]) {
 			t.Errorf("%s has missed nothing", name)

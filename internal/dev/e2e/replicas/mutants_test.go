@@ -23,7 +23,7 @@ func TestFaultTestsCatchMutants(t *testing.T) {
 		"a leaf cannot unite a few samples": {here, "TestReplicasThatMissedWritesGiveOneAnswer", "ends with {", noUnion},
 		"a leaf cannot unite a day":         {here, "TestMissedWritesAreExportedThroughSmallServers", "ends with {", noUnion},
 		"an unanswered request is not withdrawn": {"dev/e2e/edits", "TestACommandThatSucceededHasNoLaterEffect", "_test.go",
-			[]string{"transfer/fetch/change.go", "if err == nil && unanswered != nil {", "if false {"}},
+			[]string{"transfer/fetch/change.go", "if err == nil && unanswered {", "if false {"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, "../../../"+m.edit[0], m.edit[1:]...).In("../../../" + m.pkg)

@@ -3,6 +3,7 @@ package upgrade_test
 import (
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,8 +15,8 @@ import (
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 )
 
-// lastRelease is the commit from which clusters upgrade node by node.
-const lastRelease = "a9136c6"
+// The commits from which clusters upgrade node by node.
+const secondRelease, lastRelease = "a9136c6", "3d8839f"
 
 // A fleet is a cluster of two shards and two of each query server, under traffic. Each node runs either release.
 type fleet struct {
@@ -57,7 +58,7 @@ func (f *fleet) restart(name, program string, meanwhile ...func(name string)) {
 func (f *fleet) move(program string, names ...string) {
 	f.t.Helper()
 	for _, name := range names {
-		f.t.Log(name, "goes to", map[string]string{f.old: lastRelease, f.new: "this release"}[program])
+		f.t.Log(name, "goes to", map[string]string{f.old: "the old release", f.new: "this release"}[program])
 		f.restart(name, program)
 		f.traffic.awaitRounds()
 	}
@@ -165,18 +166,78 @@ func (f *fleet) finish() {
 	f.RequireAlive()
 }
 
-func TestRollingUpgrade(t *testing.T) {
+var (
+	storage = []string{replicaA, "storage-1-b", replicaB, "storage-1-c", replicaC, "storage-1-a"}
+	servers = []string{"leaf-0", "leaf-1", "mid-0", "mid-1", "root-0", "root-1"}
+)
+
+// requireWithdrawal withdraws an attempt through a server, and requires a status and a phrase in the answer.
+func (f *fleet) requireWithdrawal(server string, status int, phrase string) {
+	f.t.Helper()
+	reply := e2e.Post(f.t, f.Node(server).URL+"/api/v1/write/withdraw", http.Header{}, []byte(`{"attempt":"held"}`))
+	if reply.Status != status || !strings.Contains(reply.Text, phrase) {
+		f.t.Fatalf("a withdrawal through %s got %d %s", server, reply.Status, reply.Text)
+	}
+}
+
+// requireLateDeletionRefused requires that a server refuses the withdrawn attempt, and says why.
+func (f *fleet) requireLateDeletionRefused(server, phrase string) {
+	f.t.Helper()
+	reply := e2e.Post(f.t, f.Node(server).URL+"/api/v1/admin/tsdb/delete_series",
+		http.Header{"X-Sluice-Attempt": {"held"}, "Content-Type": {"application/x-www-form-urlencoded"}},
+		[]byte(url.Values{"match[]": {`{__name__=~".+"}`}}.Encode()))
+	if !strings.Contains(reply.Text, phrase) {
+		f.t.Fatalf("a withdrawn deletion through %s got %d %s", server, reply.Status, reply.Text)
+	}
+}
+
+func TestRollingUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
 	old := e2e.Release(t, lastRelease)
-	storage := []string{replicaA, "storage-1-b", replicaB, "storage-1-c", replicaC, "storage-1-a"}
-	servers := []string{"leaf-0", "leaf-1", "mid-0", "mid-1", "root-0", "root-1"}
+
+	t.Run("query servers first, and back once", func(t *testing.T) {
+		f := upOld(t, old)
+		f.move(f.new, "root-0")
+		f.requireWithdrawal("root-1", http.StatusServiceUnavailable, "root-0 has not confirmed it")
+		f.move(f.new, "root-1", "mid-0", "mid-1", "leaf-0", "leaf-1")
+		f.move(f.new, storage[:4]...)
+		f.requireVersion(3, storage...)
+		f.requireWithdrawal("root-0", http.StatusBadRequest, "until every storage node is upgraded")
+		f.move(f.old, replicaA)
+		f.move(f.new, replicaA, storage[4], storage[5])
+		f.requireVersion(4, storage...)
+		f.requireWithdrawal("root-0", http.StatusNoContent, "")
+		f.requireLateDeletionRefused("root-1", "withdrawn this request")
+		f.restart(replicaB, f.new, f.requireRefused)
+		f.finish()
+	})
+	t.Run("storage first", func(t *testing.T) {
+		f := upOld(t, old)
+		f.move(f.new, storage...)
+		f.requireVersion(4, storage...)
+		f.move(f.new, "root-1")
+		f.traffic.sendTo(f.Node("root-1").URL)
+		f.requireWithdrawal("root-1", http.StatusNoContent, "")
+		f.requireLateDeletionRefused("root-0", "upgrade it")
+		header, body := e2e.Samples{{Name: "late", Time: newYear}: 1}.RemoteWrite()
+		if reply := e2e.Post(t, f.Node("root-0").URL+"/api/v1/write", header, body); reply.Status != http.StatusServiceUnavailable {
+			t.Fatalf("a write that may have been withdrawn got %d %s, want one that is sent again", reply.Status, reply.Text)
+		}
+		f.move(f.new, servers[:5]...)
+		f.finish()
+	})
+}
+
+func TestRollingUpgradeFromTheSecondRelease(t *testing.T) {
+	t.Parallel()
+	old := e2e.Release(t, secondRelease)
 
 	t.Run("storage first", func(t *testing.T) {
 		f := upOld(t, old)
 		f.move(f.new, storage[:4]...)
 		f.requireVersion(2, storage[:4]...)
 		f.move(f.new, storage[4:]...)
-		f.requireVersion(3, storage...)
+		f.requireVersion(4, storage...)
 		f.move(f.new, servers...)
 		f.restart(replicaB, f.new, f.requireRefused)
 		f.finish()

@@ -26,7 +26,7 @@ function renderHeader(cluster) {
   $("#verdict").className = lost ? "bad" : "";
   const { shard_by: label, skew } = cluster;
   const placement = label && skew ? ` · sharded by ${label}: shard ${skew.largest_shard} has ${skew.ratio.toFixed(1)} times the mean number of series` : "";
-  $("#source").textContent = `as ${cluster.server} saw it at ${new Date(cluster.time).toLocaleTimeString()}${placement}`;
+  show($("#source"), `as ${cluster.server} saw it at ${new Date(cluster.time).toLocaleTimeString()}${placement}`);
 }
 
 function renderAttention(cluster) {
@@ -121,6 +121,21 @@ function renderNodes(cluster) {
   $("#nodes tbody").replaceChildren(...rows);
 }
 
+// The cluster's state shows other users' queries, so it needs the admin token. A reader still gets the query box.
+async function askForToken() {
+  try {
+    await call("GET", "api/v1/status/buildinfo");
+    Object.assign($("main"), { hidden: false, className: "reader" });
+    show($("#problem"), "");
+    show($("#source"), "Signed in to read. The cluster's state needs the admin token.");
+  } catch (error) {
+    $("main").hidden = true;
+    show($("#problem"), sessionStorage.getItem("token") ? `Not signed in: ${error.message}` : "");
+    show($("#source"), "");
+  }
+  $("#login").hidden = false;
+}
+
 async function refresh() {
   try {
     const cluster = await call("GET", "api/v1/status");
@@ -130,11 +145,7 @@ async function refresh() {
   } catch (error) {
     show($("#verdict"), "");
     $("main").className = "stale";
-    if (error.code === "unauthorized") {
-      show($("#problem"), sessionStorage.getItem("token") ? `Not signed in: ${error.message}` : "");
-      $("#login").hidden = false;
-      return;
-    }
+    if (error.code === "unauthorized") return askForToken();
     show($("#problem"), `No answer from this server: ${error.message}`);
     setTimeout(refreshWhenSeen, refreshMs);
     return;

@@ -28,6 +28,8 @@ type election struct {
 	campaignAt time.Time
 	wait       time.Duration
 	hadLeader  bool
+	// incumbent says that the last leader that the replica knew was itself.
+	incumbent bool
 	// A leader retracts at retractAt, if that is not zero, and the commit index is still stuckAt.
 	stuckAt      uint64
 	retractAt    time.Time
@@ -39,19 +41,35 @@ type election struct {
 // elect campaigns while the shard has no leader that serves it.
 func (m *Machine) elect() {
 	e, leader := &m.election, m.shard.Leader
-	e.hadLeader = e.hadLeader || leader != raft.None
+	if leader != raft.None {
+		e.hadLeader, e.incumbent = true, leader == m.Self
+	}
 	switch {
 	case m.shard.Role == raft.Recovering, m.isLeaving() && m.leaving.absent == raft.None:
 	case m.leads(), leader != raft.None && m.trustsLeader():
 		e.campaignAt, e.wait = time.Time{}, 0
 	case leader != raft.None:
 		m.replaceLeader()
+	case e.incumbent && e.term != m.shard.Term && m.isDeposedByAStart():
+		m.campaign()
 	case e.campaignAt.IsZero() || e.term != m.shard.Term:
 		m.postponeCampaign() // another replica may be about to win
 	case m.due(e.campaignAt) && !m.awaitsVote():
 		m.campaign()
 	}
 	e.term = m.shard.Term
+}
+
+// isDeposedByAStart reports whether a term has begun for a peer's recovery, and nobody campaigns in it.
+// Package raft campaigns when a leader is greeted. But the third replica may bring the news first, or a later term.
+func (m *Machine) isDeposedByAStart() bool {
+	for _, peer := range raft.Peers(m.Self) {
+		p, third := m.peer(peer), m.peer(raft.Third(m.Self, peer))
+		if p.Reachable && p.Role == raft.Recovering && third.Role == raft.Follower {
+			return m.shard.Role == raft.Follower
+		}
+	}
+	return false
 }
 
 // replaceLeader campaigns against a leader that is silent or slow.

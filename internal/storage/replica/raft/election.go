@@ -1,14 +1,18 @@
 package raft
 
 // Campaign starts an election, or starts it again. The caller decides when a leader is missing.
-// It does nothing on a leader, or on a replica that is recovering or fenced.
+// It does nothing on a leader, or on a replica that is recovering, fenced or without room.
 func (n *Node) Campaign() {
 	if n.role != Leader && n.mayLead() {
 		n.askForVotes(PreCandidate)
 	}
 }
 
-func (n *Node) mayLead() bool { return n.role != Recovering && n.Excluded() != n.self }
+// SetRoom says whether the log has room for the first entry of a term. A replica that won without it would fail
+// and start again, which ends any term that a peer has won meanwhile.
+func (n *Node) SetRoom(fits bool) { n.noRoom = !fits }
+
+func (n *Node) mayLead() bool { return n.role != Recovering && n.Excluded() != n.self && !n.noRoom }
 
 // askForVotes asks each peer that counts. One vote, with the replica's own, is a quorum.
 func (n *Node) askForVotes(role Role) {

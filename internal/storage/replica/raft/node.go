@@ -72,6 +72,8 @@ type Node struct {
 	inherited uint64
 	conflict  Conflict
 	unsaved   Update
+	// noRoom says that the log could not take the first entry of a term.
+	noRoom bool
 }
 
 // A peer is what a Node knows of another replica.

@@ -17,7 +17,7 @@ const (
 	// the disk. Version 1 of a replica's disk had no such log.
 	oldestVersion = 2
 	// NewestVersion is the newest that this release knows.
-	NewestVersion = 3
+	NewestVersion = 4
 	// The state file is one slot, twice, so that damage to either is harmless. A slot holds the version,
 	// the commit position, the length of the state, the state in JSON, zeros, and a checksum.
 	slotBytes       = 1024

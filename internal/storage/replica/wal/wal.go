@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -207,23 +208,46 @@ func (l *Log) BytesThrough(index uint64) int64 {
 	return bytes
 }
 
+// MemoryBytes returns what the places of the entries may take, in a slice that has just grown.
+func (l *Log) MemoryBytes() int64 { return 2 * int64(len(l.places)) * int64(unsafe.Sizeof(place{})) }
+
 // Boundary returns the highest index up to limit through which trimming frees whole files, or 0 if none would be.
 func (l *Log) Boundary(limit uint64) uint64 {
+	if count := l.countBefore(l.firstKept(limit)); count > 0 {
+		return l.state.Raft.Base.Index + count
+	}
+	return 0
+}
+
+// FreedBy returns the size of the files that trimming through an index would free.
+func (l *Log) FreedBy(index uint64) (bytes int64) {
+	for _, s := range l.segments[:l.firstKept(index)-l.segments[0].number] {
+		bytes += s.end
+	}
+	return bytes
+}
+
+// EndOfFile returns the last index in the file that holds an entry.
+func (l *Log) EndOfFile(index uint64) uint64 {
 	base := l.state.Raft.Base.Index
-	if limit <= base {
-		return 0
+	return base + l.countBefore(l.places[index-base-1].Segment+1)
+}
+
+// firstKept returns the number of the first file that trimming through an index would leave.
+func (l *Log) firstKept(index uint64) uint32 {
+	base := l.state.Raft.Base.Index
+	if index <= base {
+		return l.segments[0].number
 	}
-	kept := l.tail().number
-	if i := limit - base; i < uint64(len(l.places)) {
-		kept = l.places[i].Segment
-	}
-	count, _ := slices.BinarySearchFunc(l.places, kept, func(p place, number uint32) int {
+	return l.placeAfter(int(min(index-base, uint64(len(l.places))))).Segment
+}
+
+// countBefore returns how many entries lie in the files before the one with a number.
+func (l *Log) countBefore(number uint32) uint64 {
+	count, _ := slices.BinarySearchFunc(l.places, number, func(p place, number uint32) int {
 		return cmp.Compare(p.Segment, number)
 	})
-	if count == 0 {
-		return 0
-	}
-	return base + uint64(count)
+	return uint64(count)
 }
 
 // Close closes the files. Everything that Save was given is durable already.

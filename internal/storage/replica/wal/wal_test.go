@@ -280,3 +280,23 @@ func TestTheStateKeepsItsFormat(t *testing.T) {
 		t.Errorf("the state is\n%s, want\n%s", l.encoded, want)
 	}
 }
+
+func TestTrimmingToTheEndOfAFileFreesIt(t *testing.T) {
+	l, m := create(t, smallLog(vfs.NewMem()))
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 500 {
+		var update raft.Update
+		update, m = m.next(random)
+		must(t, l.Save(update))
+		if random.IntN(4) == 0 {
+			must(t, l.Roll()) // which may leave a first file without entries
+		}
+		for index := m.state.Base.Index + 1; index <= m.last(); index++ {
+			end := l.EndOfFile(index)
+			if end < index || end < m.last() && l.FreedBy(end) <= l.FreedBy(end-1) {
+				t.Fatalf("the file of entry %d ends at %d, which frees %d bytes", index, end, l.FreedBy(end))
+			}
+		}
+	}
+	must(t, l.Close())
+}

@@ -11,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/varint"
 	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
 
 // ErrMalformed means that bytes are not a command of this release.
@@ -38,6 +39,8 @@ const (
 	Drop
 	// Swept says that the removals up to an index have left no empty series.
 	Swept
+	// Withdraw has the shard refuse some attempts from now on.
+	Withdraw
 )
 
 // KindOf returns a command's kind.
@@ -73,6 +76,20 @@ func Numbers(command []byte) (markIndex uint64, numbers *roaring64.Bitmap, err e
 		return 0, nil, ErrMalformed
 	}
 	return markIndex, numbers, nil
+}
+
+// WithAttempts returns a Withdraw.
+func WithAttempts(attempts []withdrawal.Attempt) []byte {
+	return withdrawal.Append([]byte{byte(Withdraw)}, attempts...)
+}
+
+// Attempts undoes WithAttempts.
+func Attempts(command []byte) ([]withdrawal.Attempt, error) {
+	attempts, err := withdrawal.Decode(readBody(command).Rest)
+	if err != nil {
+		return nil, ErrMalformed
+	}
+	return attempts, nil
 }
 
 // A Deletion is the content of a Delete.

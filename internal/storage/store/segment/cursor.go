@@ -28,6 +28,7 @@ type Cursor struct {
 	onPage, past bool
 	block        tree.Block
 	bound        bound
+	asked        bool  // it is nowhere, and bound is that of the page which PrefetchPage has asked for
 	announced    int64 // the ordinal of the page at the last PrefetchDirectory
 
 	key     series.Key
@@ -66,7 +67,7 @@ func (c *Cursor) Focus(key series.Key, number uint64) {
 }
 
 // Rewind lets the next Focus go anywhere.
-func (c *Cursor) Rewind() { c.onPage, c.past = false, false }
+func (c *Cursor) Rewind() { c.onPage, c.past, c.asked = false, false, false }
 
 // Cold reports whether reads are waiting for the disk.
 func (c *Cursor) Cold() bool { return c.pages.Cold() || c.chunks.Cold() }
@@ -86,6 +87,7 @@ func (c *Cursor) At(t int64) (chunk.Summary, error) {
 	c.picked = c.page.skip(c.number, c.picked, t)
 	for ; c.picked.row < c.page.rows && c.page.number(c.picked) == c.number; c.picked = c.page.next(c.picked) {
 		if c.page.maxTime(c.picked) >= t {
+			c.pool.used += RowBytes
 			return c.page.summary(c.picked), nil
 		}
 	}
@@ -146,7 +148,8 @@ func (c *Cursor) locate() {
 
 // enter takes the outcome of a move of the directory, and reads the page there.
 func (c *Cursor) enter(moved error) error {
-	c.onPage, c.past, c.located = false, false, false
+	c.Rewind()
+	c.located = false
 	if moved != nil {
 		return moved
 	}
@@ -189,6 +192,7 @@ func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
 		return dst, err
 	}
 	block := c.page.chunk(c.picked)
+	c.pool.used += int64(block.Size)
 	dst = slices.Grow(dst, int(block.Size))
 	data, err := c.chunks.Read(block, dst[len(dst):])
 	return dst[:len(dst)+len(data)], err
@@ -207,15 +211,18 @@ func (c *Cursor) Samples(codec *piece.Codec) (s chunk.Samples, err error) {
 	return s, nil
 }
 
-// PrefetchPage asks for the page that At(t) would read. It ends with a Rewind.
+// PrefetchPage asks for the page that At(t) would read, unless it has just done so. It leaves c on no page.
 func (c *Cursor) PrefetchPage(p *tree.Prefetcher, t int64) error {
+	if c.asked && bytes.Compare(c.key, c.bound.key()) < 0 {
+		return nil
+	}
 	c.Rewind()
-	if err := c.seek(t); err != nil {
+	if err := c.seek(t); err != nil || !c.directory.Valid() || len(c.directory.Value()) != tree.BlockBytes {
 		return err
 	}
-	if c.directory.Valid() && len(c.directory.Value()) == tree.BlockBytes {
-		p.Add(tree.ReadBlock(c.directory.Value()))
-	}
+	c.pages.Announce(p, tree.ReadBlock(c.directory.Value()))
+	c.bound = c.directory.AppendKey(c.bound[:0])
+	c.asked = len(c.bound) >= boundSuffixBytes
 	return nil
 }
 
@@ -242,7 +249,7 @@ func (c *Cursor) PrefetchChunks(p *tree.Prefetcher, span piece.Range, limit int6
 			return err
 		}
 		block := c.page.chunk(c.picked)
-		p.Add(block)
+		c.chunks.Announce(p, block)
 		limit -= int64(block.Size)
 		t = s.MaxTime + 1
 	}
@@ -260,7 +267,7 @@ func (c *Cursor) PrefetchCuts(p *tree.Prefetcher, span piece.Range) error {
 			return err
 		}
 		if s.Count > 0 && s.MinTime < border {
-			p.Add(c.page.chunk(c.picked))
+			c.chunks.Announce(p, c.page.chunk(c.picked))
 		}
 	}
 	return nil

@@ -33,35 +33,32 @@ func (f Front) after(b bound) bound {
 }
 
 // WithoutFront describes what is left of f once about so many more bytes have moved.
-// The segment must have two pages left. It reads those bytes, so pause is called now and then.
+// The segment must have more, and two pages. It reads those bytes, so pause is called now and then.
 func (f *File) WithoutFront(size int64, pause func() error) (Info, error) {
-	var (
-		c     = f.Cursor(256 << 10)
-		rest  = f.Info
-		moved Total
-	)
-	for {
-		if err := c.enter(c.directory.Goto(rest.Moved.Pages)); err != nil {
-			return Info{}, err
-		}
-		rest.Moved.Bytes = c.first.chunk
-		if rest.Moved.Bytes-f.Moved.Bytes >= size || rest.PagesLeft() == 1 {
-			break
-		}
-		for at := c.first; at.row < c.page.rows; at = c.page.next(at) {
-			moved.Add(c.page.summary(at))
-			rest.Fragments--
-		}
-		rest.Moved.Pages, rest.Moved.Bound = rest.Moved.Pages+1, bytes.Clone(c.bound)
+	s, err := f.survey(size, pause)
+	if err != nil {
+		return Info{}, err
 	}
-	rest.Samples -= moved.Samples
-	if f.Sum != 0 {
-		rest.Sum -= moved.Sum
+	if len(s.gaps) > 0 {
+		return Info{}, disk.Corrupt(f.Disk.Path, "some of its pages cannot be read")
 	}
+	rest := f.without(s)
 	front, err := f.checksum(f.Moved.Bytes, rest.Moved.Bytes, pause)
-	rest.Size -= rest.Moved.Bytes - f.Moved.Bytes
 	rest.Checksum = crc.Tail(f.Checksum, front, rest.Size)
 	return rest, err
+}
+
+// without takes a front away, as far as its readable pages tell. It leaves the checksum.
+func (f *File) without(s survey) Info {
+	rest := f.Info
+	rest.Moved = s.front
+	rest.Size -= s.front.Bytes - f.Moved.Bytes
+	rest.Samples -= s.readable.Samples
+	rest.Fragments -= s.fragments
+	if f.Sum != 0 {
+		rest.Sum -= s.readable.Sum
+	}
+	return rest
 }
 
 // PagesLeft returns how many follow the front.

@@ -28,6 +28,8 @@ const (
 	minDetailsBytes = 4 + 8 + 3
 	maxRowBytes     = wordBytes + 4 + 8 + binary.MaxVarintLen64 + 4 + 2 + 8
 
+	// RowBytes is about what a fragment takes in its page.
+	RowBytes = 26
 	// MaxNumber is the greatest number of a series that a row can hold.
 	MaxNumber = 1<<42 - 1
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
@@ -17,13 +18,12 @@ const keptBoundBytes = 256
 // A Pool bounds the memory of the cursors of one goroutine, however many segments they read.
 // Once it is used up, a cursor that moves takes its buffers from another.
 type Pool struct {
-	// Announced says that what the cursors are about to read has been prefetched.
-	Announced bool
-
 	limit, bytes int
+	cursors      []*Cursor
 	holders      []*Cursor
 	probe        bound
 	rewinds      uint64
+	used         int64 // the bytes of the rows and chunks that its cursors have returned
 	slowPages    int
 }
 
@@ -33,6 +33,8 @@ type buffers struct {
 	page      page
 	bytes     int
 }
+
+var idleBuffers reuse.Pool[buffers]
 
 // NewPool returns a pool whose cursors hold about so many bytes of buffers together.
 func NewPool(bytes int) *Pool { return &Pool{limit: bytes} }
@@ -44,9 +46,29 @@ func (p *Pool) Cursor(f *File, readAhead int64) *Cursor {
 		pages: tree.NewReader(f.Disk, nil, readAhead/4), chunks: tree.NewReader(f.Disk, f.Bulk, readAhead*3/4),
 	}
 	c.pages.CountWith(&p.slowPages)
-	c.pages.Follow(&p.Announced)
-	c.chunks.Follow(&p.Announced)
+	p.cursors = append(p.cursors, c)
 	return c
+}
+
+// Close leaves the memory of all cursors to other pools. None may be used afterwards.
+func (p *Pool) Close() {
+	for _, c := range p.cursors {
+		c.pages.Release()
+		c.chunks.Release()
+		if c.buffers != nil {
+			idleBuffers.Put(c.buffers)
+		}
+		*c = Cursor{}
+	}
+	*p = Pool{}
+}
+
+// Traffic returns how many bytes of pages and chunks the cursors have read, and how many of those were their series' own.
+func (p *Pool) Traffic() (fetched, used int64) {
+	for _, c := range p.cursors {
+		fetched += c.pages.Fetched + c.chunks.Fetched
+	}
+	return fetched, p.used
 }
 
 // Rewind lets the next Focus of each cursor go anywhere.
@@ -61,7 +83,10 @@ func (p *Pool) lend(c *Cursor) {
 	for p.bytes+need > p.limit && len(p.holders) > 0 {
 		b = p.reclaim()
 	}
-	if b == nil || b.bytes > 2*need {
+	if b == nil {
+		b = idleBuffers.Take()
+	}
+	if b.bytes > 2*need {
 		b = new(buffers)
 	}
 	b.directory.Reset(c.file.Disk, c.file.Directory, 0)
@@ -78,7 +103,7 @@ func (p *Pool) reclaim() *buffers {
 	b := c.buffers
 	c.buffers, p.bytes = nil, p.bytes-b.bytes
 	if cap(c.bound) > keptBoundBytes {
-		c.bound, c.onPage = nil, false
+		c.bound, c.onPage, c.asked = nil, false, false
 	}
 	return b
 }

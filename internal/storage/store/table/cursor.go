@@ -1,6 +1,7 @@
 package table
 
 import (
+	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
@@ -8,7 +9,7 @@ import (
 const (
 	// directTests is how many keys a new cursor tests itself before it turns to the
 	// postings. A scan for a slow reader is often closed before that would pay.
-	directTests = 64
+	directTests = 16
 	// prefetchSeries is how many selected series a cursor asks the disk for at once.
 	prefetchSeries = 512
 	// maxPassed is how many series outside its subset a cursor passes over before it stops at one.
@@ -17,23 +18,36 @@ const (
 
 type fileCursor struct {
 	selection  *Selection
-	subset     *Subset // nil for all series
-	end        int64   // beyond the ordinals that it may move to
+	subset     *Subset    // nil for all series
+	end        int64      // beyond the ordinals that it may move to
+	through    series.Key // the last key that is wanted, until end reflects it
 	tested     int
-	group      *group
+	group      group // none, until it turns to the postings
 	keys       keysReader
 	ordinal    int64
 	row        Row
 	prefetched int64 // the last ordinal that prefetch has dealt with
 }
 
+var idleCursors reuse.Pool[fileCursor]
+
 // Cursor returns a cursor over the selected series, or all if selection is nil.
 // It holds Info.CursorBytes, and readAhead bytes of keys.
 func (f *File) Cursor(selection *Selection, readAhead int64) Cursor {
-	c := &fileCursor{selection: selection}
+	c := idleCursors.Take()
+	*c = fileCursor{selection: selection, group: group{last: -1}, keys: c.keys, row: Row{Key: c.row.Key[:0]}}
 	c.keys.reset(f, readAhead)
 	c.end = c.keys.end()
 	return c
+}
+
+func (c *fileCursor) Close() {
+	c.selection.release()
+	c.keys.blocks.Release()
+	const usualBytes = 32 << 10
+	if c.keys.file.CursorBytes() <= usualBytes { // the next file's cursor may not hold what long keys took
+		idleCursors.Put(c)
+	}
 }
 
 func (c *fileCursor) Row() *Row { return &c.row }
@@ -44,8 +58,9 @@ func (c *fileCursor) Narrow(subset *Subset) {
 	}
 }
 
-func (c *fileCursor) Seek(key series.Key) error {
-	ordinal, err := c.keys.search(key, &c.row)
+func (c *fileCursor) Seek(from, through series.Key) error {
+	c.through = through
+	ordinal, err := c.keys.search(from, &c.row)
 	if err != nil {
 		return err
 	}
@@ -140,10 +155,7 @@ func (c *fileCursor) test(ordinal int64) error {
 
 // advanceInGroup moves to what the postings pick next, and reports whether that is the group's end.
 func (c *fileCursor) advanceInGroup(ordinal int64) (atEnd bool, _ error) {
-	if c.group == nil {
-		c.group = &group{last: -1}
-	}
-	g := c.group
+	g := &c.group
 	if ordinal < g.first || ordinal > g.last || g.patience < 0 {
 		if err := c.selection.evaluate(c.keys.file, ordinal, g); err != nil {
 			return false, err
@@ -169,16 +181,23 @@ func (c *fileCursor) advanceInGroup(ordinal int64) (atEnd bool, _ error) {
 
 // prefetch asks for the pages of the selected series from ordinal on, as far as those are known.
 func (c *fileCursor) prefetch(ordinal int64) error {
+	g := &c.group
+	if c.selection != nil && (g.last < 0 || ordinal < g.first) {
+		return nil
+	}
+	if len(c.through) > 0 { // only a cursor that waits for the disk gains by this search
+		beyond, err := c.keys.search(c.through, &c.row)
+		if err != nil {
+			return err
+		}
+		c.end, c.through = min(c.end, beyond+1), nil
+	}
 	prefetcher := tree.Prefetcher{File: c.keys.file.Disk}
 	defer prefetcher.Flush()
 	last := c.end - 1
-	g := c.group
-	if c.selection != nil && (g == nil || ordinal < g.first) {
-		return nil
-	}
 	for range prefetchSeries {
-		if g != nil {
-			ordinal, last = g.next(ordinal), g.last
+		if c.selection != nil {
+			ordinal, last = g.next(ordinal), min(last, g.last)
 		}
 		if ordinal > last {
 			break

@@ -147,12 +147,14 @@ type freshCursor struct {
 // maxTests is how many keys a freshCursor tests before it stops at an unselected one.
 const maxTests = 1024
 
+func (*freshCursor) Close() {}
+
 func (c *freshCursor) Row() *Row { return &c.row }
 
 func (c *freshCursor) Narrow(subset *Subset) { c.subset = subset }
 
-func (c *freshCursor) Seek(key series.Key) error {
-	c.next = c.search(key)
+func (c *freshCursor) Seek(from, _ series.Key) error {
+	c.next = c.search(from)
 	return c.Next()
 }
 

@@ -90,9 +90,13 @@ func appendEdits(dst []byte, base, key series.Key) []byte {
 func applyEdits(dst, base series.Key, edits []byte) series.Key {
 	for len(edits) > 0 {
 		var same, skip, add int
-		same, edits = cutSize(edits)
-		skip, edits = cutSize(edits)
-		add, edits = cutSize(edits)
+		if len(edits) >= 3 && edits[0]|edits[1]|edits[2] < 0x80 { // as in nearly every edit
+			same, skip, add, edits = int(edits[0]), int(edits[1]), int(edits[2]), edits[3:]
+		} else {
+			same, edits = cutSize(edits)
+			skip, edits = cutSize(edits)
+			add, edits = cutSize(edits)
+		}
 		if same+skip > len(base) || add > len(edits) {
 			return nil
 		}
@@ -124,7 +128,7 @@ type keysReader struct {
 }
 
 func (r *keysReader) reset(f *File, readAhead int64) {
-	r.file, r.rows = f, nil
+	r.file, r.rows = f, r.rows[:0]
 	r.blocks.Reset(f.Disk, f.Keys, readAhead)
 }
 

@@ -18,21 +18,25 @@ type Row struct {
 
 // A Cursor walks one part of the table in key order.
 type Cursor interface {
-	// Seek moves to key, or to what follows it.
-	Seek(key series.Key) error
+	// Seek moves to from, or to what follows it. The cursor may end anywhere after through, unless that is empty.
+	Seek(from, through series.Key) error
 	// Next moves to the next series.
 	Next() error
 	// Row returns the place where the cursor keeps its current series.
 	Row() *Row
 	// Narrow lets later moves pass over the series outside a subset.
 	Narrow(*Subset)
+	// Close leaves the cursor's memory, and so its row, to others. It is optional.
+	Close()
 }
 
 // Merged walks several parts as one. A key that was dropped and has come back is in two parts,
 // and only the later one counts.
 type Merged struct {
+	all     []Cursor
 	parts   []part // those with series left
 	current []part
+	through series.Key
 }
 
 type part struct {
@@ -40,11 +44,11 @@ type part struct {
 	row *Row
 }
 
-// Seek starts a walk through parts, the oldest first, at key or what follows it.
-func (m *Merged) Seek(parts []Cursor, key series.Key) error {
-	m.parts = m.parts[:0]
+// Seek starts a walk through parts, the oldest first, from one key through another. An empty key is no bound.
+func (m *Merged) Seek(parts []Cursor, from, through series.Key) error {
+	m.all, m.parts, m.through = parts, m.parts[:0], through
 	for _, c := range parts {
-		if err := c.Seek(key); err != nil {
+		if err := c.Seek(from, through); err != nil {
 			return err
 		}
 		m.parts = append(m.parts, part{c, c.Row()})
@@ -71,6 +75,14 @@ func (m *Merged) Narrow(subset *Subset) {
 	}
 }
 
+// Close closes all parts.
+func (m *Merged) Close() {
+	for _, c := range m.all {
+		c.Close()
+	}
+	*m = Merged{}
+}
+
 // findLeast looks at every part. Parts are few, so a loser tree would not help.
 func (m *Merged) findLeast() {
 	m.parts = slices.DeleteFunc(m.parts, func(p part) bool { return p.row.Key == nil })
@@ -86,6 +98,9 @@ func (m *Merged) findLeast() {
 		if order <= 0 {
 			m.current = append(m.current, p)
 		}
+	}
+	if len(m.current) > 0 && len(m.through) > 0 && bytes.Compare(m.current[0].row.Key, m.through) > 0 {
+		m.parts, m.current = m.parts[:0], m.current[:0]
 	}
 }
 

@@ -2,11 +2,13 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"kestrelgrid.example/sluice/internal/base/reuse"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
@@ -33,6 +35,17 @@ type evaluation struct {
 	key, target []byte
 	met, listed bitmap
 	reads       int // of postings, in this evaluation
+}
+
+var idleEvaluations reuse.Pool[evaluation]
+
+// release leaves the memory for reading postings to other selections. It accepts nil.
+func (s *Selection) release() {
+	if s != nil && s.evaluation != nil {
+		s.file = nil
+		idleEvaluations.Put(s.evaluation)
+		s.evaluation = nil
+	}
 }
 
 // A condition is a matcher in terms of postings. They list only the series that
@@ -75,6 +88,19 @@ func NewSelection(filter selector.Filter, listing *Listing, sampled bool) *Selec
 	return s
 }
 
+// BeatsReading reports whether a Selection finds filter's series faster than a look at every key does.
+func BeatsReading(filter selector.Filter) bool {
+	// A look at a group's keys takes as long as so many lookups of a value, or as a few searches through a label's values.
+	const keysCost, searchCost = groupSpan / 16, groupSpan / 128
+	cost := 0
+	for _, m := range slices.Concat(filter...) {
+		if cost += cmp.Or(len(required(m)), searchCost); cost > keysCost {
+			return false
+		}
+	}
+	return true
+}
+
 // A group is the selected series among those with ordinals from first to last.
 type group struct {
 	first, last int64
@@ -91,7 +117,7 @@ func (g *group) next(ordinal int64) int64 { return g.first + g.selected.next(ord
 // evaluate fills g for the group of the series with the given ordinal.
 func (s *Selection) evaluate(file *File, ordinal int64, g *group) error {
 	if s.evaluation == nil {
-		s.evaluation = new(evaluation)
+		s.evaluation = idleEvaluations.Take()
 	}
 	if s.file != file {
 		s.file = file

@@ -52,7 +52,7 @@ func newSieve(filter selector.Filter, sampled bool) sieve {
 	for _, matchers := range filter {
 		alternatives := sieve{base}
 		for _, m := range matchers {
-			if values := Required(m); values != nil && len(values)*len(alternatives) <= maxAlternatives {
+			if values := required(m); values != nil && len(values)*len(alternatives) <= maxAlternatives {
 				alternatives = alternatives.require(m.Name, values)
 			}
 		}

@@ -22,12 +22,12 @@ func spanOf(filter selector.Filter) span {
 	var names []string
 	for _, matchers := range filter {
 		i := slices.IndexFunc(matchers, func(m *selector.Compiled) bool {
-			return m.Name == "__name__" && Required(m) != nil
+			return m.Name == "__name__" && required(m) != nil
 		})
 		if i < 0 {
 			return span{}
 		}
-		names = append(names, Required(matchers[i])...)
+		names = append(names, required(matchers[i])...)
 	}
 	if len(names) == 0 {
 		return span{}
@@ -40,8 +40,8 @@ func spanOf(filter selector.Filter) span {
 	return s
 }
 
-// Required returns the values of which a series must have one to satisfy m, or nil if m is not of that kind.
-func Required(m *selector.Compiled) []string {
+// required returns the values of which a series must have one to satisfy m, or nil if m is not of that kind.
+func required(m *selector.Compiled) []string {
 	switch {
 	case m.Matches(""):
 		return nil

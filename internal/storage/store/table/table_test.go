@@ -84,7 +84,7 @@ func TestCursorsAgreeWithTheFilter(t *testing.T) {
 }
 
 func selects(c Cursor, from series.Key, want []Row) bool {
-	for must(0, c.Seek(from)); c.Row().Key != nil; must(0, c.Next()) {
+	for must(0, c.Seek(from, nil)); c.Row().Key != nil; must(0, c.Next()) {
 		if row := c.Row(); row.Selected {
 			if len(want) == 0 || !bytes.Equal(row.Key, want[0].Key) || row.Number != want[0].Number {
 				return false

@@ -31,6 +31,9 @@ func (c *Cursor) Reset(file *disk.File, root Root, readAhead int64) {
 	}
 }
 
+// Release leaves what c has read ahead to other readers.
+func (c *Cursor) Release() { c.leaves.Release() }
+
 // Valid reports whether c is at an entry, and not past the last.
 func (c *Cursor) Valid() bool { return c.ordinal < c.root.Entries }
 

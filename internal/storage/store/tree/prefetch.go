@@ -26,6 +26,9 @@ func (p *Prefetcher) Add(b Block) {
 	p.spans = join(p.spans, span{b.Offset, b.Offset + int64(b.Size)}, nearBytes)
 }
 
+// IsEmpty reports whether Flush would ask for nothing.
+func (p *Prefetcher) IsEmpty() bool { return len(p.spans) == 0 }
+
 // join extends the last of spans by next if at most gap bytes lie between, and otherwise appends it.
 func join(spans []span, next span, gap int64) []span {
 	if n := len(spans); n > 0 {

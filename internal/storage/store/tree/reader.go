@@ -2,34 +2,56 @@ package tree
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
 // nearBytes is the gap that costs about as much to read over as another system call.
 const nearBytes = 8 << 10
 
+// bulkBytes is the run from which the kernel may read ahead too. It goes megabytes
+// beyond what it is asked for, which a scan of a short range of keys has no use for.
+const bulkBytes = 4 << 20
+
 // cacheTime is more than a read takes from the page cache, and less than from a disk.
 func cacheTime(size int64) time.Duration { return 20*time.Microsecond + time.Duration(size/2) }
 
 // A Reader reads blocks, and reads ahead for as long as they follow one another closely.
 type Reader struct {
+	// Fetched counts the bytes that it has read, in the whole pages that a disk delivers.
+	Fetched int64
+
 	file, bulk *disk.File
 
-	buf             []byte
-	offset          int64 // of buf
-	end             int64 // of the last block read
+	buf             *flow.Buffer // what it has read ahead, if anything
+	offset          int64        // of buf
+	end             int64        // of the last block read
 	ahead, maxAhead int64
-	slowReads       int  // in a row
-	shared          *int // counts them in its place, if it is set
-	announced       *bool
+	slowReads       int   // in a row
+	shared          *int  // counts them in its place, if it is set
+	run             int64 // the bytes of blocks that have followed one another closely
+	fetchedPages    int64 // where the last read ended, in pages
+	announced       int64 // the end of the last block that was given to a Prefetcher
 }
 
-// NewReader returns a reader that holds at most maxAhead bytes. Reads of that
-// full size go to bulk, another handle of file, unless that is nil.
+// NewReader returns a reader that holds at most maxAhead bytes. A long run of blocks
+// is read from bulk, another handle of file, unless that is nil.
 func NewReader(file, bulk *disk.File, maxAhead int64) Reader {
-	return Reader{file: file, bulk: bulk, maxAhead: maxAhead}
+	if maxAhead < flow.MinBuffer {
+		return Reader{file: file}
+	}
+	return Reader{file: file, bulk: bulk, maxAhead: 1 << (bits.Len64(uint64(min(maxAhead, flow.MaxBuffer))) - 1)}
+}
+
+// Release leaves r's memory to other readers. It may go on reading.
+func (r *Reader) Release() {
+	if r.buf != nil {
+		r.buf.Release()
+		r.buf = nil
+	}
 }
 
 // Cold reports whether reads are waiting for the disk. One slow
@@ -39,49 +61,79 @@ func (r *Reader) Cold() bool { return *r.slow() >= 2 }
 // CountWith has r count its slow reads together with other readers, none of which may read often enough to tell.
 func (r *Reader) CountWith(slowReads *int) { r.shared = slowReads }
 
-// Follow names a flag which says that r's blocks have been given to a Prefetcher. While it is set, r reads ahead
-// only from bulk. Any other read beyond those blocks would wait for the disk.
-func (r *Reader) Follow(announced *bool) { r.announced = announced }
+// Announce gives p a block that r will read. Until it has, r reads
+// no further ahead than that, since anything beyond would wait for the disk.
+func (r *Reader) Announce(p *Prefetcher, b Block) {
+	p.Add(b)
+	r.announced = max(r.announced, b.Offset+int64(b.Size))
+}
 
-func (r *Reader) isBulk(size int64) bool { return size == r.maxAhead && r.bulk != nil }
+func (r *Reader) isBulk() bool { return r.run >= bulkBytes && r.ahead == r.maxAhead && r.bulk != nil }
 
 func (r *Reader) slow() *int { return cmp.Or(r.shared, &r.slowReads) }
 
 // Read returns the block's bytes, in buf if it is large enough.
 func (r *Reader) Read(b Block, buf []byte) (_ []byte, err error) {
 	at, size := b.Offset-r.offset, int64(b.Size)
-	switch gap := b.Offset - r.end; {
-	case gap < 0:
-		r.ahead = 0
-	case gap > nearBytes:
-		r.ahead = max(r.ahead-gap, 0)
-	default:
-		r.ahead = min(r.ahead+(gap+size)/2, r.maxAhead)
-	}
-	r.end = b.Offset + size
-	if at < 0 || at > int64(len(r.buf))-size {
+	adjoins := b.Offset == r.end
+	r.follow(b)
+	if r.buf == nil || at < 0 || at > int64(len(r.buf.Bytes))-size {
 		ahead := min(r.ahead, r.file.Size-b.Offset)
-		if ahead <= 2*size || r.announced != nil && *r.announced && !r.isBulk(ahead) {
+		if b.Offset < r.announced && !r.isBulk() {
+			ahead = min(ahead, r.announced-b.Offset)
+			if !adjoins { // the gaps between blocks may not have been announced
+				ahead = 0
+			}
+		}
+		if ahead <= 2*size {
 			if buf, err = r.fetch(buf, b.Offset, size); err != nil {
 				return nil, err
 			}
 			return buf, b.Check(r.file, buf)
 		}
-		if ahead > int64(cap(r.buf)) {
-			r.buf = make([]byte, min(4*ahead, r.maxAhead))
-		}
-		if r.buf, err = r.fetch(r.buf, b.Offset, ahead); err != nil {
+		if err := r.readAhead(b.Offset, ahead); err != nil {
 			return nil, err
 		}
-		r.offset, at = b.Offset, 0
+		at = 0
 	}
 	buf = disk.Resize(buf, int(size))
-	copy(buf, r.buf[at:])
+	copy(buf, r.buf.Bytes[at:])
 	return buf, b.Check(r.file, buf)
 }
 
+// follow judges from the next block how much is worth reading ahead.
+func (r *Reader) follow(b Block) {
+	switch gap, size := b.Offset-r.end, int64(b.Size); {
+	case gap < 0:
+		r.ahead = 0
+	case gap > nearBytes:
+		r.ahead = max(r.ahead-gap, 0)
+	default:
+		r.ahead, r.run = min(r.ahead+(gap+size)/2, r.maxAhead), r.run+gap+size
+	}
+	if r.ahead == 0 {
+		r.run = 0
+	}
+	r.end = b.Offset + int64(b.Size)
+}
+
+func (r *Reader) readAhead(offset, size int64) error {
+	if r.buf == nil || size > int64(cap(r.buf.Bytes)) {
+		r.Release()
+		r.buf = flow.NewBuffer(int(min(4*size, r.maxAhead)))
+	}
+	data, err := r.fetch(r.buf.Bytes, offset, size)
+	r.buf.Bytes, r.offset = r.buf.Bytes[:len(data)], offset
+	return err
+}
+
 func (r *Reader) fetch(buf []byte, offset, size int64) ([]byte, error) {
-	if r.isBulk(size) {
+	first, end := offset/pageBytes, (offset+size-1)/pageBytes+1
+	if first == r.fetchedPages-1 { // the last read has brought that one
+		first++
+	}
+	r.Fetched, r.fetchedPages = r.Fetched+(end-first)*pageBytes, end
+	if r.isBulk() {
 		*r.slow() = 0
 		return r.bulk.Fetch(buf, offset, int(size))
 	}

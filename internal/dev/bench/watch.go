@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// The stages of an export, as the programs that do them are called.
+const (
+	storageStage = "storage"
+	queryStage   = "query"
+	sinkStage    = "sink"
+)
+
+// A Reading is all that one machine has used since some moment.
+type Reading struct {
+	At time.Time `json:"at"`
+	// Busy and Idle are core-seconds, and Stages splits Sluice's share of Busy by subcommand.
+	Busy   float64            `json:"busy"`
+	Idle   float64            `json:"idle"`
+	Stages map[string]float64 `json:"stages"`
+	// These are bytes.
+	Received float64 `json:"received"`
+	Sent     float64 `json:"sent"`
+	DiskRead float64 `json:"disk_read"`
+}
+
+// since returns what was used between two readings.
+func (r Reading) since(earlier Reading) Reading { return r.plus(earlier, -1) }
+
+func (r Reading) plus(o Reading, times float64) Reading {
+	stages := make(map[string]float64)
+	maps.Copy(stages, r.Stages)
+	for stage, seconds := range o.Stages {
+		stages[stage] += times * seconds
+	}
+	return Reading{
+		At: r.At, Busy: r.Busy + times*o.Busy, Idle: r.Idle + times*o.Idle, Stages: stages,
+		Received: r.Received + times*o.Received, Sent: r.Sent + times*o.Sent, DiskRead: r.DiskRead + times*o.DiskRead,
+	}
+}
+
+// A Watch answers each request with its machine's Reading. It needs Linux.
+type Watch struct {
+	// Interface is the network interface that leads to the other machines.
+	Interface string
+
+	mu        sync.Mutex
+	processes map[process]*watched
+}
+
+// A process is named by its id and its start, since ids are used again.
+type process struct {
+	id      int
+	started uint64
+}
+
+// A watched is kept after its process has ended, so that no total falls.
+type watched struct {
+	stage         string
+	cpu, diskRead float64
+}
+
+func (w *Watch) ServeHTTP(out http.ResponseWriter, _ *http.Request) {
+	reading, err := w.read()
+	if err != nil {
+		http.Error(out, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	_ = json.NewEncoder(out).Encode(reading) // the client notices
+}
+
+func (w *Watch) read() (Reading, error) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return Reading{}, err
+	}
+	devices, err := fs.NetDev()
+	if err != nil {
+		return Reading{}, err
+	}
+	r := Reading{At: time.Now(), Stages: make(map[string]float64)}
+	r.Busy, r.Idle = machineSeconds()
+	r.Received, r.Sent = float64(devices[w.Interface].RxBytes), float64(devices[w.Interface].TxBytes)
+
+	procs, err := fs.AllProcs()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, proc := range procs {
+		w.update(proc)
+	}
+	for _, p := range w.processes {
+		r.Stages[p.stage] += p.cpu
+		r.DiskRead += p.diskRead
+	}
+	return r, err
+}
+
+func (w *Watch) update(proc procfs.Proc) {
+	stat, err := proc.Stat()
+	if err != nil || !strings.HasPrefix(stat.Comm, "sluice") {
+		return
+	}
+	id := process{proc.PID, stat.Starttime}
+	if w.processes[id] == nil {
+		args, _ := proc.CmdLine()
+		if len(args) < 2 || !strings.HasPrefix(filepath.Base(args[0]), "sluice") {
+			return
+		}
+		if w.processes == nil {
+			w.processes = make(map[process]*watched)
+		}
+		w.processes[id] = &watched{stage: args[1]}
+	}
+	p := w.processes[id]
+	p.cpu = stat.CPUTime()
+	if io, err := proc.IO(); err == nil {
+		p.diskRead = float64(io.ReadBytes)
+	}
+}
+
+// machineSeconds returns the time of all cores since the machine's start, or zeros where there is no /proc.
+func machineSeconds() (busy, idle float64) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, _ := fs.Stat()
+	c := stat.CPUTotal
+	return c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal, c.Idle + c.Iowait
+}
+
+func busySeconds() float64 {
+	busy, _ := machineSeconds()
+	return busy
+}

@@ -1,0 +1,220 @@
+package treesim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// These tests put the whole tree on links of a size. Package inflight shows how the bound settles in longer runs.
+
+// rootQueue returns what has passed into the root's machine since the last call.
+func (c *cluster) rootQueue() (passed totals) {
+	c.fabric.change(func() {
+		q := &c.fabric.links["root-0"].in
+		passed, q.totals = q.totals, totals{}
+	})
+	return passed
+}
+
+func (c *cluster) yields(name string) bool { return c.process(name).network.InFlight().Rate > 0 }
+
+// The windows hold the whole result. Neither a first grant, a probe, a spare nor a move may ask for all that at once.
+func TestATaskFillsItsLinkWithAShortQueue(t *testing.T) {
+	for name, test := range map[string]struct {
+		writing, loss bool
+		leastFull     float64
+		mean          time.Duration
+	}{
+		"alone":         {false, false, 0.9, 30 * time.Millisecond},
+		"beside writes": {true, false, 0.6, 10 * time.Millisecond},
+		"with a loss":   {false, true, 0.5, 30 * time.Millisecond},
+	} {
+		s := fleet(1)
+		s.task, s.writing = true, test.writing
+		scenario(t, name, s, func(t *testing.T, c *cluster) {
+			for range 3 { // until the bound has settled
+				c.mustRead(allRanges(), nil)
+			}
+			c.rootQueue()
+			began := time.Now()
+			c.mustRead(allRanges(), func(frames int) {
+				if frames == 10 && test.loss {
+					c.afflict(freeze, c.doomed(topology.Storage))
+				}
+			})
+			q, took := c.rootQueue(), time.Since(began)
+			full, mean := q.busy.Seconds()/took.Seconds(), q.waited/time.Duration(q.packets)
+			t.Logf("in %v the link is %.2f full, and its queue %v on average and %v at most", took, full, mean, q.longest)
+			if full < test.leastFull {
+				t.Errorf("the link is only %.2f full", full)
+			}
+			if mean > test.mean || q.longest > 50*time.Millisecond {
+				t.Errorf("the queue grows to %v, and is %v on average", q.longest, mean)
+			}
+		})
+	}
+}
+
+// Grants to links that are still being dialled would outlast their leases, and then all be answered at once.
+func TestSlowHandshakesLetNoGrantsPileUp(t *testing.T) {
+	s := fleet(1)
+	s.task = true
+	scenario(t, "800 ms", s, func(t *testing.T, c *cluster) {
+		time.AfterFunc(800*time.Millisecond, deafen(c, "root-0"))
+		c.export(nil)
+		if q := c.rootQueue(); q.longest > 50*time.Millisecond {
+			t.Errorf("the queue grows to %v", q.longest)
+		}
+	})
+}
+
+// On the slower link the leaves' windows stay small, and so do their frames.
+func TestLightWritesCostAnExportNoPause(t *testing.T) {
+	for name, test := range map[string]struct {
+		link    float64
+		longest time.Duration
+	}{"large frames": {gigabit / 2, 100 * time.Millisecond}, "small frames": {gigabit / 8, 250 * time.Millisecond}} {
+		s := fleet(8, 1)
+		s.writing, s.link = true, test.link
+		scenario(t, name, s, func(t *testing.T, c *cluster) {
+			yielded, longest := false, time.Duration(0)
+			for began := time.Now(); time.Since(began) < 6*time.Second; {
+				got := c.mustRead(everything(), func(int) { yielded = yielded || c.yields("root-0") })
+				longest = max(longest, got.longestPause)
+			}
+			if t.Logf("paused for %v", longest); longest > test.longest {
+				t.Errorf("the client saw a pause of %v", longest)
+			}
+			if !yielded {
+				t.Error("the root never heard of the writes")
+			}
+		})
+	}
+}
+
+func TestAnExportYieldsOnlyToOtherWork(t *testing.T) {
+	small, part, survey := everything(), everything(), everything()
+	small.End, part.Through, survey.Thin = -1, keyOf(99, ""), 64
+	survey.End = -1
+	for name, test := range map[string]struct {
+		other  *stream.Request
+		yields bool
+	}{"a small query": {&small, true}, "a range of its own": {&part, false}, "a survey": {&survey, false}, "nothing": {}} {
+		s := fleet(8, 1)
+		s.task = true
+		scenario(t, name+", with a machine away", s, func(t *testing.T, c *cluster) {
+			c.afflict(vanish, c.doomed(topology.Storage))
+			yielded := false
+			var others sync.WaitGroup
+			others.Go(func() {
+				for i := 0; i < 10 && test.other != nil; i++ {
+					if _, err := c.read(t.Context(), *test.other, nil); err != nil {
+						t.Error(err)
+					}
+					time.Sleep(20 * time.Millisecond)
+				}
+			})
+			c.mustRead(allRanges(), func(int) { yielded = yielded || c.yields("root-0") })
+			others.Wait()
+			if yielded != test.yields {
+				t.Errorf("the export yields: %v", yielded)
+			}
+			if time.Sleep(time.Second); c.yields("root-0") {
+				t.Error("the root goes on yielding")
+			}
+		})
+	}
+}
+
+// So many tasks share the least pace that each merge waits longer for its grants than for a node that is stuck.
+func TestAStreamThatWaitsForItsGrantIsNotReplaced(t *testing.T) {
+	s := fleet(1)
+	s.task, s.writing = true, true
+	scenario(t, "64 tasks", s, func(t *testing.T, c *cluster) {
+		c.export(nil)
+		c.fabric.change(func() { c.fabric.latency = 10 * time.Millisecond }) // which passes for a queue
+		c.export(nil)
+		races := c.races()
+		var tasks sync.WaitGroup
+		for shard := range fleetShards {
+			tasks.Go(func() {
+				req := everything()
+				req.Shards = []int{shard}
+				if err := c.readFrom(t.Context(), c.topology.Node("root-0"), req, &reading{}, func() {}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if tasks.Wait(); c.races() > races || len(c.suspects()) > 0 {
+			t.Errorf("%d spares were opened, and %v blamed", c.races()-races, c.suspects())
+		}
+	})
+}
+
+// Each wait for the pace is shorter than a tick, but together they are most of the time.
+func TestAStreamThatIsPacedIsNotTakenForSlow(t *testing.T) {
+	r, s := rand.New(rand.NewPCG(1, 1)), fleet(1)
+	s.shape.Shards, s.data, s.task, s.writing = 1, newDataset(1), true, true
+	for n := range 4000 {
+		s.data.add(heavySeries(r, n, 1, 2<<10), nil)
+	}
+	scenario(t, "one shard", s, func(t *testing.T, c *cluster) {
+		c.export(nil)
+		c.fabric.change(func() { c.fabric.latency = 2 * time.Millisecond }) // which passes for a queue
+		c.export(nil)
+		races := c.races()
+		if c.export(nil); c.races() > races {
+			t.Errorf("%d spares were opened", c.races()-races)
+		}
+	})
+}
+
+func TestTasksBeginAtDifferentShards(t *testing.T) {
+	var first atomic.Pointer[string]
+	s := fleet(1)
+	s.task, s.work = true, func(node string) time.Duration {
+		first.CompareAndSwap(nil, &node)
+		return 0
+	}
+	scenario(t, "16 tasks", s, func(t *testing.T, c *cluster) {
+		req, quarters := everything(), map[int]bool{}
+		req.Through = keyOf(1000, "")
+		c.mustRead(req, nil) // dials the links
+		for range 16 {
+			first.Store(nil)
+			c.mustRead(req, nil)
+			quarters[c.topology.Node(*first.Load()).Shard*4/fleetShards] = true
+		}
+		if len(quarters) < 3 {
+			t.Errorf("all begin in the same quarters of the shards: %v", quarters)
+		}
+	})
+}
+
+// Every replica takes longer for its first read than a grant's lease lasts.
+func TestColdDisksAreNoStragglers(t *testing.T) {
+	for _, writing := range []bool{false, true} {
+		s := fleet(1)
+		var warm sync.Map
+		s.task, s.writing = true, writing
+		s.work = func(node string) time.Duration {
+			if _, isWarm := warm.LoadOrStore(node, true); isWarm {
+				return 0
+			}
+			return 300 * time.Millisecond
+		}
+		scenario(t, fmt.Sprint("writing: ", writing), s, func(t *testing.T, c *cluster) {
+			took := c.export(nil)
+			if t.Logf("took %v", took); c.races() > 0 || len(c.suspects()) > 0 {
+				t.Errorf("%d spares were opened, and %v blamed", c.races(), c.suspects())
+			}
+		})
+	}
+}

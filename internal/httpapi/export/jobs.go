@@ -1,0 +1,90 @@
+package export
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+)
+
+// maxJobNames is how many named jobs a server shows. Beyond that, it forgets the one that it heard of longest ago.
+const maxJobNames = 256
+
+// jobMetrics count the jobs that clients report.
+type jobMetrics struct {
+	ended       *prometheus.CounterVec
+	lastSuccess *prometheus.GaugeVec
+
+	mu    sync.Mutex
+	names []string // the latest last
+}
+
+func newJobMetrics(registerer prometheus.Registerer) *jobMetrics {
+	factory := promauto.With(registerer)
+	m := &jobMetrics{
+		ended: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "sluice_export_jobs_total",
+			Help: "Runs of sluice export that have reported their end, by outcome: complete, partial, rejected, or an error's code.",
+		}, []string{"outcome"}),
+		lastSuccess: factory.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "sluice_export_job_last_success_timestamp_seconds",
+			Help: "When a job of this --name last reported a complete export to this server, or 0 if it has only failed.",
+		}, []string{"name"}),
+	}
+	for _, outcome := range result.JobOutcomes() {
+		m.ended.WithLabelValues(outcome)
+	}
+	m.lastSuccess.WithLabelValues("")
+	return m
+}
+
+func (m *jobMetrics) add(job result.Job) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.ended.WithLabelValues(job.Outcome).Inc()
+	if lastSuccess := m.lastSuccess.WithLabelValues(job.Name); job.Outcome == "complete" {
+		lastSuccess.SetToCurrentTime()
+	}
+	m.names = append(slices.DeleteFunc(m.names, func(name string) bool { return name == job.Name }), job.Name)
+	if len(m.names) > maxJobNames {
+		m.lastSuccess.DeleteLabelValues(m.names[0])
+		m.names = slices.Delete(m.names, 0, 1)
+	}
+}
+
+// serveJob logs and counts a job that has ended.
+func (s *server) serveJob(w http.ResponseWriter, r *http.Request) error {
+	form, err := params.Read(w, r, s.Ledger)
+	if err != nil {
+		return err
+	}
+	defer form.Release()
+	var job result.Job
+	switch err := json.Unmarshal([]byte(form.Get("job")), &job); {
+	case err != nil:
+		return fault.New(fault.BadRequest, "job: %.200v", err)
+	case !slices.Contains(result.JobOutcomes(), job.Outcome):
+		return fault.New(fault.BadRequest, "%.64q is no outcome of a job", job.Outcome)
+	case len(job.Name) > result.MaxJobName:
+		return fault.New(fault.BadRequest, "the job's name has %d bytes; the limit is %d", len(job.Name), result.MaxJobName)
+	}
+	s.jobs.add(job)
+	detail := []any{"series", job.Series, "samples", job.Samples}
+	if job.Error != "" {
+		detail = []any{"error", fmt.Sprintf("%.1000s", job.Error)}
+	}
+	s.Log.Info("export job", append([]any{
+		"outcome", job.Outcome, "name", job.Name, "client", r.RemoteAddr, "out", fmt.Sprintf("%.300s", job.Out),
+		"seconds", job.Seconds,
+	}, detail...)...)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

@@ -1,0 +1,74 @@
+package export
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"strconv"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/query"
+)
+
+// serveTrailer answers with the trailer that an export would have now, and sends none of its samples.
+func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request) error {
+	form, err := params.Read(w, r, s.Ledger)
+	if err != nil {
+		return err
+	}
+	defer form.Release()
+	req, plan, err := form.ExportPlan(s.Topology)
+	if err != nil {
+		return err
+	}
+	last := series.After(req.Through, nil)
+	if text := form.Get("through_time"); text != "" {
+		if last.Time, err = strconv.ParseInt(text, 10, 64); err != nil || last.IsZero() {
+			return fault.New(fault.BadRequest, "through_time is in Unix milliseconds, and needs through")
+		}
+	}
+	who := query.Client{
+		Address: r.RemoteAddr, Purpose: "trailer", Plan: plan, Overhead: 4*typicalKeyBytes + decoderBytes,
+	}
+	s.setHeaders(w, "application/json")
+	return AnswerJSON(w, r, func() (any, error) {
+		source, err := s.open(r.Context(), req, who)
+		if err != nil {
+			return nil, err
+		}
+		defer source.Close()
+		return trailerThrough(r.Context(), source, last)
+	})
+}
+
+// trailerThrough sums up source, but for what follows last in its series. It decodes only the piece that last cuts.
+func trailerThrough(ctx context.Context, source backend.Source, last series.Cursor) (result.Trailer, error) {
+	var span result.Span
+	for record, err := range backend.Records(ctx, source) {
+		if err != nil {
+			return result.Trailer{}, err
+		}
+		if record.Kind() == stream.Piece && record.Summary().MaxTime > last.Time && bytes.Equal(record.Key(), last.Key) {
+			samples, err := record.Samples(new(chunk.Decoder))
+			if head := samples.Between(series.MinTime, last.Time); err == nil && head.Len() > 0 {
+				err = span.Add(last.Key, head.Summarize())
+			}
+			if err != nil {
+				return result.Trailer{}, err
+			}
+			break
+		}
+		if err := span.AddRecords(record); err != nil {
+			return result.Trailer{}, err
+		}
+	}
+	var state result.State
+	err := state.Append(&span)
+	return state.Trailer(), err
+}

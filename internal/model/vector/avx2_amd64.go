@@ -1,0 +1,98 @@
+package vector
+
+import "kestrelgrid.example/sluice/internal/model/series"
+
+// avx2 has the dearest loops in assembly, as far as whole strides go, and the plain loops for all else.
+var avx2 = func() loops {
+	l := plain
+	l.sum, l.divideAndSum = sumNarrow, divideAndSumNarrow
+	l.spread, l.lineRange = spreadNarrow, lineRangeNarrow
+	l.subtractLine, l.unpackLine = subtractLineNarrow, unpackLineNarrow
+	l.splitBytes, l.packShorts, l.packCodes = splitBytesNarrow, packShortsNarrow, packCodesNarrow
+	return l
+}()
+
+func sumNarrow(values []float64, times []int64, start, step int64) (uint64, bool) {
+	salts := firstSalts(start, step)
+	total, done := sumAVX2(values, times, &salts, series.Salt(4*step))
+	rest, hasNaN := sum(values[done:], times[min(done, len(times)):], start+int64(done)*step, step)
+	return total + rest, hasNaN
+}
+
+func divideAndSumNarrow(values []float64, x []int64, divisor float64, times []int64, start, step int64) uint64 {
+	salts := firstSalts(start, step)
+	total, done := divideAndSumAVX2(values, x, divisor, times, &salts, series.Salt(4*step))
+	times = times[min(done, len(times)):]
+	return total + divideAndSum(values[done:], x[done:], divisor, times, start+int64(done)*step, step)
+}
+
+func firstSalts(start, step int64) (salts [4]uint64) {
+	for i := range salts {
+		salts[i] = series.Salt(start + int64(i+1)*step)
+	}
+	return salts
+}
+
+// narrowStride is how many integers a turn of a loop takes. The assembly needs one turn at least.
+const narrowStride = 8
+
+func spreadNarrow(x []int64, origin int64) uint64 {
+	n := len(x) &^ (narrowStride - 1)
+	if n == 0 {
+		return spread(x, origin)
+	}
+	return spreadAVX2(x[:n], origin) | spread(x[n:], origin)
+}
+
+func lineRangeNarrow(x []int64, start, step int64) (low, high int64) {
+	n := len(x) &^ (narrowStride - 1)
+	if n == 0 || step != 0 {
+		return lineRange(x, start, step)
+	}
+	low, high = rangeAVX2(x[:n], start)
+	restLow, restHigh := lineRange(x[n:], start, 0)
+	return min(low, restLow), max(high, restHigh)
+}
+
+func subtractLineNarrow(residuals, x []int64, start, step int64) {
+	n := len(x) &^ (narrowStride - 1)
+	if n > 0 {
+		subtractLineAVX2(residuals, x[:n], &[4]int64{start + step, start + 2*step, start + 3*step, start + 4*step}, 4*step)
+	}
+	if n < len(x) {
+		subtractLine(residuals[n:], x[n:], start+int64(n)*step, step)
+	}
+}
+
+func unpackLineNarrow(x []int64, src []byte, width uint, start, step int64) {
+	unpack(x, src, width)
+	subtractLineNarrow(x, x, -start, -step)
+}
+
+func splitBytesNarrow(dst []byte, values []float64) {
+	const stride = 32
+	last := len(values) - stride
+	if last < 0 {
+		splitBytes(dst, values)
+		return
+	}
+	splitBytesAVX2(dst, len(values), values[:len(values)&^(stride-1)])
+	splitBytesAVX2(dst[last:], len(values), values[last:]) // which does some again
+}
+
+func packShortsNarrow(dst []byte, x []uint16, width uint) {
+	const stride = 16
+	n := len(x) &^ (stride - 1)
+	if n > 0 {
+		packShortsAVX2(dst, x[:n], width)
+	}
+	packShorts(dst[PackedBytes(n, width):], x[n:], width)
+}
+
+func packCodesNarrow(dst, src []byte, code *Code) (bits int) {
+	if len(src) == 0 {
+		return packCodes(dst, src, code)
+	}
+	entries := widen(code)
+	return bitsUnlessMissing(joinCodesBMI2(dst, src, &entries))
+}

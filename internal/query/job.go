@@ -1,0 +1,126 @@
+package query
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/link/inflight"
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
+)
+
+// The sizes of an input's window.
+const (
+	windowFloor = 16 << 10
+	digestFloor = 4 << 10
+	// A tier's windows divide tierWindows by their shards, within these bounds.
+	tierWindows          = 768 << 20
+	windowMin, windowMax = 1 << 20, 8 << 20
+	// secondShare divides the window of a shard's second replica. It applies whether that sends
+	// digests or samples, so that a leaf's memory does not depend on how its replicas differ.
+	secondShare = 4
+	// Frames above frameMax would save no wake-ups, since credit is granted in bursts,
+	// and each further size would keep a pool of idle buffers.
+	frameMax = 128 << 10
+	// windowHorizon is longer than it takes to replace a node, so the tiers above rarely notice that.
+	windowHorizon = 500 * time.Millisecond
+	// A window that reads ahead holds two large frames at least. A witness needs no more.
+	readAheadMin, readAheadMax = 2 * inflight.LargeFrame, 4 * frameMax
+	// runBytes covers a run's stack, and the state of its inputs is inputBytes each.
+	runBytes   = 16 << 10
+	inputBytes = 1 << 10
+)
+
+// A job is what a run is to do, which settles the memory that it needs.
+type job struct {
+	feed.OpenRequest
+	plan *promql.Plan // set on the server that runs a client's PromQL
+	// readAhead, if not zero, is the window that each input has from the start. A window that follows its
+	// input's rate would stay tiny in a merge of hundreds, and each small frame would wake a cold process.
+	readAhead int
+}
+
+// readingAhead returns j with the largest such windows whose floor is within free, if there are any.
+func (e *Engine) readingAhead(j job, free int64) job {
+	for j.readAhead = readAheadMax; j.readAhead >= readAheadMin; j.readAhead -= readAheadMin {
+		if e.floor(j) <= free {
+			return j
+		}
+	}
+	j.readAhead = 0
+	return j
+}
+
+// spareMemory is what reading ahead may take of a server that needs half of its Pinned memory for other things:
+// for the subtrees of other tasks, or for the operators of a query that computes.
+func (e *Engine) spareMemory() int64 {
+	return (e.cfg.Ledger.Free(flow.Pinned) - e.cfg.Ledger.Limit(flow.Pinned)/2) / 2
+}
+
+// windowLimits sizes the window of an input for req. In a wide tree each input
+// carries a small part of the stream, and needs no more than that for its bursts.
+func (r *run) windowLimits(req stream.Request, role role) flow.WindowLimits {
+	limits := flow.WindowLimits{Floor: windowFloor, MaxFrame: frameMax, Horizon: windowHorizon, Siblings: r.inputs + 1}
+	limits.Max = min(max(tierWindows/r.cfg.Topology.Shards*max(len(req.Shards), 1), windowMin), windowMax)
+	if role != dataRole {
+		limits.Max /= secondShare
+	}
+	switch {
+	case r.req.readAhead > 0 && role == dataRole:
+		limits.Floor, limits.ReadsAhead = r.req.readAhead, true
+	case r.req.readAhead > 0 && role == witnessRole:
+		limits.Floor, limits.ReadsAhead = readAheadMin, true
+	case req.Content == stream.Digests:
+		limits.Floor = digestFloor
+	}
+	return limits
+}
+
+// floor is the memory with which a run can always advance: every input's least
+// window, and one more for a spare. One is enough, since a run waits for one
+// input at a time.
+func (e *Engine) floor(j job) int64 {
+	window, witness := windowFloor, digestFloor
+	if j.readAhead > 0 {
+		window, witness = j.readAhead, readAheadMin
+	}
+	each := window
+	if j.Tier == 1 {
+		each += witness + reconcileFloor
+	}
+	inputs := streamsOf(j.plan) * e.children(j.Tier, j.Shards)
+	return int64(e.overhead(j) + feed.PumpFloor + inputs*each + window)
+}
+
+// overhead is what a run holds beside its windows and frames.
+func (e *Engine) overhead(j job) int {
+	// Each child is sent a copy of the request, and each input keeps a cursor.
+	each := inputBytes + 2*len(j.After.Key) + len(j.Through) + len(j.Stage)
+	for _, s := range j.Selectors {
+		each += selectorBytes(s)
+	}
+	once := runBytes
+	if j.Tier == 1 {
+		each, once = 2*each, once+unionBytes
+	}
+	if j.plan != nil || j.Stage != nil {
+		once += operatorFloor + promql.FoldBytes
+		if j.Tier == 1 {
+			each += streamsOf(j.plan) * promql.ShardBytes
+		}
+	}
+	if j.plan != nil {
+		once += j.plan.Bytes()
+		each += j.plan.StageBytes()
+	}
+	return once + each*e.children(j.Tier, j.Shards)
+}
+
+func selectorBytes(s selector.Selector) (n int) {
+	for _, m := range s {
+		n += 8 + len(m.Name) + len(m.Value)
+	}
+	return n
+}

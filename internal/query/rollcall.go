@@ -1,0 +1,78 @@
+package query
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/query/hedge"
+)
+
+// rollCallGap is the least time between two roll calls of one run. Each wakes every node below it.
+const rollCallGap = time.Second
+
+// A rollCall finds the other inputs of a run that a lost machine has taken with it. They still have
+// records, so nothing watches them yet. Each would hold up the merge in its turn, for a timeout or a handshake.
+type rollCall struct {
+	began time.Time
+	ticks int // since it began
+	// missing has the streams that have not answered yet, and what their links had heard before.
+	missing map[*attempt]uint64
+}
+
+// callRoll probes every input, since one has gone silent.
+func (r *run) callRoll(now time.Time) {
+	if now.Sub(r.rollCall.began) < rollCallGap {
+		return
+	}
+	r.rollCall = rollCall{began: now, missing: make(map[*attempt]uint64, len(r.attempts))}
+	for a := range r.attempts {
+		r.rollCall.missing[a] = a.stream.Liveness().Heard
+		a.stream.Probe()
+	}
+}
+
+// tickRollCall moves the inputs that have left the roll call unanswered. Overload makes
+// many late, so it waits until most have answered, and until the answers have dried up.
+func (r *run) tickRollCall(now time.Time) {
+	call := &r.rollCall
+	before, timeout := len(call.missing), 0
+	if before == 0 {
+		return
+	}
+	call.ticks++
+	for a, heard := range call.missing {
+		seen := a.stream.Liveness()
+		if _, open := r.attempts[a]; !open || seen.Heard != heard || !seen.EndedAt.IsZero() {
+			delete(call.missing, a)
+		} else {
+			timeout = max(timeout, hedge.SilentTicks(seen.RoundTrip))
+		}
+	}
+	silent := call.missing
+	if call.ticks < timeout || 2*len(silent) > len(r.attempts) || len(silent) < before-before/8 {
+		return
+	}
+	call.missing = nil
+	for a := range silent {
+		if a.input.hedge.State() == hedge.Flowing {
+			r.health.Silent(now, a.node)
+			a.input.move(now)
+		}
+	}
+}
+
+// moveBroken moves every input whose link has broken, since one has.
+func (r *run) moveBroken(now time.Time) {
+	var broken []*attempt
+	for a := range r.attempts {
+		if a.input.hedge.State() == hedge.Flowing && a.stream.Liveness().Broken != nil {
+			broken = append(broken, a)
+		}
+	}
+	for _, a := range broken {
+		if err := fault.From(a.stream.Liveness().Broken); err.Code == fault.Unavailable {
+			r.health.Failed(now, a.node, err.Message)
+			a.input.move(now)
+		}
+	}
+}

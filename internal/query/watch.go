@@ -1,0 +1,60 @@
+package query
+
+import (
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/query/hedge"
+)
+
+// watchPeriod is how often a silent node is pinged.
+const watchPeriod = 10 * time.Second
+
+// A watch keeps silent nodes suspect until they answer, so that no later query has to find them again.
+// An answer does not end that at once: a node behind a slow link answers as soon as nobody reads from it.
+type watch struct {
+	health  *hedge.Health
+	network *transport.Network
+	pings   map[*topology.Node]func() bool // belongs to review
+
+	mu      sync.Mutex
+	timer   *time.Timer // nil while there are no suspects
+	stopped bool
+}
+
+// start is for each new suspect.
+func (w *watch) start() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.timer == nil {
+		w.timer = time.AfterFunc(watchPeriod, w.review)
+	}
+}
+
+func (w *watch) stop() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.stopped = true
+}
+
+// review holds no lock while it blames a node, since that may call start.
+func (w *watch) review() {
+	now, before := time.Now(), w.pings
+	w.pings = make(map[*topology.Node]func() bool)
+	for _, node := range w.health.SilentNodes(now) {
+		if answered := before[node]; answered != nil && !answered() {
+			w.health.Silent(now, node)
+		}
+		w.pings[node] = w.network.Ping(node)
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.stopped || len(w.health.Suspects(now)) == 0 {
+		w.timer = nil
+	} else {
+		w.timer.Reset(watchPeriod)
+	}
+}

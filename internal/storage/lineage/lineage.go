@@ -1,0 +1,62 @@
+// Package lineage records when a disk last went on without all that its cluster may have saved before:
+// at `sluice init`, and at an override. A backup carries the latest such time of all disks, so that a
+// restore can tell samples that were lost from samples that were deleted.
+//
+// It is a time and not an id, because each machine is formatted on its own, and they agree on nothing yet.
+package lineage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/envelope"
+)
+
+const (
+	fileName = "lineage.json"
+	version  = 1
+)
+
+type content struct {
+	Began int64 `json:"began_ms"`
+}
+
+// A Record is that of one data folder. It is kept in memory too, so that a disk which hangs delays no reader.
+type Record struct {
+	path  string
+	began atomic.Int64
+}
+
+// In returns the record of a data folder, before Load or Begin.
+func In(dataDir string) *Record { return &Record{path: filepath.Join(dataDir, fileName)} }
+
+// Load reads the record. A disk that was refilled has none, nor has one of an earlier release.
+func (r *Record) Load() error {
+	text, err := os.ReadFile(r.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var c content
+	if err := envelope.Unmarshal(text, version, &c); err != nil {
+		return fmt.Errorf("%s: %w", r.path, err)
+	}
+	r.began.Store(c.Began)
+	return nil
+}
+
+// Begin starts a new lineage now.
+func (r *Record) Begin() error {
+	now := time.Now().UnixMilli()
+	r.began.Store(now)
+	return envelope.WriteFile(r.path, version, content{now})
+}
+
+// Began returns when the lineage began, in milliseconds, or 0 if the disk does not know.
+func (r *Record) Began() int64 { return r.began.Load() }

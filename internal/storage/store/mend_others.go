@@ -1,0 +1,153 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// others are the files beside a segment that is being mended.
+//
+// A lost page leaves only a range of keys and the segment's times. For a few late samples, that range is most of the
+// store. So the peers are told which pieces the others have, and what the others have of the rest is left out.
+// Where the others are damaged too, they count as having nothing.
+type others struct {
+	*mender
+	reader *reader
+	// anyValue also leaves out a sample if the others have another value for its time.
+	anyValue bool
+	kept     chunk.Samples
+}
+
+// shownByOthers is what a scan would find without the segment, even after a crash. So
+// leaving it out changes no answer. A sample with another value may be a replacement, and stays.
+func (m *segmentMend) shownByOthers() *others {
+	if m.contents.backlog > 0 { // then nothing tells what they show
+		return nil
+	}
+	tombstones := m.removals.tombstones.pick(func(t *tombstone) bool { return t.times.Overlaps(m.file.Times) })
+	return &others{mender: m.mender, reader: newReader(m.neighbours(m.contents), tombstones, 0)}
+}
+
+// storedByOthers is all that v has beside the segment, deleted or not, and so what the segment is unlikely to have held.
+func (m *segmentMend) storedByOthers(v *view) *others {
+	r := newReader(m.neighbours(&v.contents), nil, 0)
+	for memtable := range v.memtables {
+		r.addMemtable(memtable, false)
+	}
+	return &others{mender: m.mender, reader: r, anyValue: true}
+}
+
+func (m *segmentMend) neighbours(c *contents) []*segmentFile {
+	return where(c.Segments, func(f *segmentFile) bool { return f.handle != m.file.handle && f.Times.Overlaps(m.file.Times) })
+}
+
+// leaveOut returns those of a series' samples that the others lack.
+func (o *others) leaveOut(row table.Row, samples chunk.Samples) (chunk.Samples, error) {
+	span := piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}
+	o.reader.rewind()
+	o.reader.focus(row.Key, row.Number, span)
+	o.kept.Reset()
+	for samples.Len() > 0 {
+		held, err := o.reader.Samples(samples.Times[0], span.End)
+		if errors.Is(o.store.notice(err), ErrCorrupt) {
+			held = chunk.Samples{}
+		} else if err != nil {
+			return chunk.Samples{}, err
+		}
+		known := span.End // held has all up to this time
+		if held.Len() == chunk.MaxSamples {
+			known = held.Times[held.Len()-1]
+		}
+		for ; samples.Len() > 0 && samples.Times[0] <= known; samples = samples.Slice(1, samples.Len()) {
+			i, found := slices.BinarySearch(held.Times, samples.Times[0])
+			if !found || !o.anyValue && math.Float64bits(held.Values[i]) != math.Float64bits(samples.Values[0]) {
+				o.kept.Append(samples.Times[0], samples.Values[0])
+			}
+		}
+	}
+	return o.kept, nil
+}
+
+var errListed = errors.New("the list is full")
+
+// list returns up to limit pieces that the others have in w's range, from its start. It reads their pages, and few chunks.
+func (o *others) list(w *Want, limit int) (*Held, error) {
+	var (
+		held Held
+		r    = o.reader
+		span = piece.Range{Start: max(w.Start, o.contents.State.Purged), End: w.End}
+	)
+	r.rewind()
+	tables := tableCursors(o.contents.Tables, nil, r.numbers, nil)
+	err := o.store.rowsBetween(tables, w.After.Key, w.Through)(func(row table.Row) error {
+		r.focus(row.Key, row.Number, span)
+		for from := w.startOf(row.Key, span); from <= span.End; {
+			p, err := r.Piece(from, span.End, piece.Summarized)
+			if errors.Is(o.store.notice(err), ErrCorrupt) {
+				break // nothing tells where the damage ends, and span may be decades
+			}
+			if err != nil || p.Count == 0 {
+				return cmp.Or(err, o.stopped())
+			}
+			if held.Hashes = append(held.Hashes, hashOf(row.Key, p.Summary)); len(held.Hashes) == limit {
+				held.LastKey, held.LastTime = bytes.Clone(row.Key), p.MaxTime
+				return errListed
+			}
+			from = p.MaxTime + 1
+		}
+		return o.stopped()
+	})
+	if errors.Is(err, errListed) {
+		err = nil
+	}
+	if err != nil || len(held.Hashes) == 0 {
+		return nil, err
+	}
+	slices.Sort(held.Hashes)
+	return &held, nil
+}
+
+// Held are pieces that a peer need not send. A nil Held has none.
+type Held struct {
+	Hashes []uint64 // in rising order
+	// The list ends with this position. Without a key, it reaches to the end of the range.
+	LastKey  []byte
+	LastTime int64
+}
+
+const (
+	// maxHeld bounds a request, and the time that a peer spends on it.
+	maxHeld = 4096
+	// heldBytes is what a hash takes as JSON and once it is decoded.
+	heldBytes = 32
+)
+
+func hashOf(key series.Key, s chunk.Summary) uint64 {
+	return series.Mix(xxhash.Sum64(key)+uint64(s.Count)) + s.Sum + s.NaNSum
+}
+
+// endsBy reports whether the list says nothing of what follows a position.
+func (h *Held) endsBy(position series.Cursor) bool {
+	return h != nil && len(h.LastKey) > 0 && position.Covers(series.Cursor{Key: h.LastKey, Time: h.LastTime})
+}
+
+// readPiece returns the first piece in span of the series that r is at. If it is held, its chunk is not read.
+func (h *Held) readPiece(r *reader, key series.Key, span piece.Range, form piece.Form) (piece.Piece, error) {
+	if h != nil {
+		p, err := r.Piece(span.Start, span.End, piece.Summarized)
+		if _, held := slices.BinarySearch(h.Hashes, hashOf(key, p.Summary)); held || err != nil || p.Count == 0 {
+			return piece.Piece{Summary: p.Summary, Last: p.Last}, err
+		}
+	}
+	return r.Piece(span.Start, span.End, form)
+}

@@ -1,0 +1,21 @@
+package store
+
+// These let a replica tell how much of the disk it may use for its peers.
+
+// SpareBytes returns how much more can be put on the disk before the store is Full.
+func (s *Store) SpareBytes() int64 { return s.spareRoom() }
+
+// MergeBytes returns the most that a merge of the present files may write: all tables, or the segments of one period.
+func (s *Store) MergeBytes() (most int64) {
+	v := s.view.Load()
+	for _, f := range v.Tables {
+		most += f.Size
+	}
+	periods := make(map[period]int64)
+	for _, f := range v.Segments {
+		p := periodOf(f.Times)
+		periods[p] += f.Size
+		most = max(most, periods[p])
+	}
+	return most
+}

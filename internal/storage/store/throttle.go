@@ -1,0 +1,88 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// A throttle keeps a job from the room that seals need, and from the time that writes and scans need.
+type throttle struct {
+	store *Store
+	kind  jobKind
+	// borrowed is how much more than Store.jobRoom it may take.
+	borrowed int64
+
+	resumed time.Time
+	applied uint64 // by then
+}
+
+const (
+	// After a turn of work, a job that yields rests for so many turns if a scan is open, or else if writes have come.
+	turn         = 10 * time.Millisecond
+	restForScan  = 9
+	restForWrite = 1
+)
+
+func (s *Store) newThrottle(kind jobKind) *throttle {
+	t := &throttle{store: s, kind: kind, resumed: time.Now(), applied: s.Applied()}
+	// On a disk that is as good as full, a purge may be all that can make room, and it may wait for a mend.
+	if margin := s.budget.diskMargin(); (kind == purge || kind == repair) && s.jobRoom() < margin {
+		t.borrowed = margin + s.stoppingBytes()
+	}
+	return t
+}
+
+// room returns how much more the job may write.
+func (t *throttle) room() int64 { return t.store.jobRoom() + t.borrowed }
+
+// pause is called before each pauseBytes that the job writes.
+func (t *throttle) pause() error {
+	s := t.store
+	if t.room() < 0 {
+		return fmt.Errorf("%w: what is left is kept for the memtables", ErrFull)
+	}
+	worked := time.Since(t.resumed)
+	if !t.kind.yields() || worked < turn {
+		return nil
+	}
+	var turns int64
+	switch {
+	case len(s.view.Load().Tombstones) > 0: // their purges wait for this job
+	case s.isScanned():
+		turns = restForScan
+	case s.Applied() != t.applied:
+		turns = restForWrite
+	}
+	select {
+	case <-time.After(time.Duration(turns) * min(worked, 10*turn)):
+	case <-s.life.Done():
+	}
+	t.resumed, t.applied = time.Now(), s.Applied()
+	return s.stopped()
+}
+
+// pace pauses between the rows of a table that is being written.
+func (t *throttle) pace(rows rowSource) rowSource {
+	return func(add func(table.Row) error) error {
+		unpaused := 0
+		return rows(func(row table.Row) error {
+			if unpaused += len(row.Key) + segment.RowBytes; unpaused > pauseBytes {
+				unpaused = 0
+				if err := t.pause(); err != nil {
+					return err
+				}
+			}
+			return add(row)
+		})
+	}
+}
+
+func (s *Store) isScanned() bool {
+	for range s.scans.Range {
+		return true
+	}
+	return false
+}

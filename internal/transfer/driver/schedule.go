@@ -1,0 +1,342 @@
+package driver
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/task"
+)
+
+const (
+	// Each task has a scan and a link to most storage nodes, so many cost those more than they gain. Unless the job says
+	// otherwise, machines get a second task only up to defaultTasks in all, and a first up to defaultMachines.
+	defaultTasks, defaultMachines = 32, 64
+	// silentAfter is when an attempt whose polls get no answer is taken for lost. It goes on, in case it is not.
+	silentAfter = 1500 * time.Millisecond
+	// raceAfter is the least age of an attempt that counts as slow.
+	raceAfter = time.Second
+
+	// A worker rests after a failure, and for twice as long after each further one.
+	firstRest, longestRest = 100 * time.Millisecond, 2 * time.Second
+	// suspectFor is how long a failure makes the worker's machine the last choice.
+	suspectFor = 10 * time.Second
+	// budgetPatience is how long a worker is asked again that has no memory to spare.
+	budgetPatience = 30 * time.Minute
+	// maxBreaks is how often a file may be begun and not finished, since it may be what breaks the workers.
+	maxBreaks = 8
+)
+
+// A schedule decides which worker attempts the next file of which lane, and when. It has no clock, and does no I/O.
+//
+// A lane whose attempt is slow gets a rival, and one whose attempts have all failed or gone silent gets a new one.
+// Both come before the lanes that have not begun. The first attempt to end well wins.
+type schedule struct {
+	tasks int // at once
+	// patience is how long a worker may keep failing before it is no longer asked.
+	patience time.Duration
+	workers  []*workerState
+	lanes    []*laneSchedule // that are not done
+	running  []*attempt
+	reports  map[report]*testimony
+	// heard is the last sign of life in an attempt that then failed.
+	heard    time.Time
+	recalled bool // since the last win
+	// These describe the attempts that have won.
+	durations []time.Duration
+	rates     []float64
+}
+
+type workerState struct {
+	task.Worker
+	// slots is how many tasks it gets at once: as many as it has the cores, and has shown the memory, for.
+	slots int
+	// failing is when its failures began, since it last won.
+	failing, failed, restsUntil time.Time
+	rest                        time.Duration
+	retired                     bool
+	// shunnedUntil makes it the last resort, after a report that no other worker has confirmed.
+	shunnedUntil time.Time
+}
+
+type laneSchedule struct {
+	index  int
+	breaks int
+	// doubted has made a report on the lane's next file, which another worker is to confirm.
+	doubted *workerState
+	// patient says that the next file needs the whole wait for shards.
+	patient bool
+}
+
+// An attempt is one worker's try at a lane's next file.
+type attempt struct {
+	lane         *laneSchedule
+	worker       *workerState
+	began, heard time.Time
+	written      task.Written
+	// givenUp, if not nil, lists the shards for whose sake its wait is short.
+	givenUp []int
+}
+
+func (a *attempt) isSilent(now time.Time) bool { return now.Sub(a.heard) >= silentAfter }
+
+// rate is in the units of result.ByWork. Samples alone go four times as fast for one metric as for another.
+func (a *attempt) rate(now time.Time) float64 {
+	return float64(a.written.Samples/2+a.written.Bytes) / max(now.Sub(a.began), time.Millisecond).Seconds()
+}
+
+func newSchedule(workers []task.Worker, lanes []int, tasks int, patience time.Duration) *schedule {
+	s := &schedule{tasks: tasks, patience: patience, reports: make(map[report]*testimony)}
+	for _, w := range workers {
+		s.workers = append(s.workers, &workerState{Worker: w, slots: slots(w)})
+	}
+	for _, index := range lanes {
+		s.lanes = append(s.lanes, &laneSchedule{index: index})
+	}
+	return s
+}
+
+// slots returns how many tasks w has the cores for.
+func slots(w task.Worker) int { return max(1, w.Cores/task.Cores) }
+
+// tasksFor returns how many tasks keep the workers' machines busy.
+func tasksFor(workers []task.Worker) (tasks int) {
+	busy := make(map[string]int)
+	for _, w := range workers {
+		for range slots(w) {
+			if busy[w.Machine] < w.MachineCores {
+				busy[w.Machine] += min(w.Cores, task.Cores)
+				tasks++
+			}
+		}
+	}
+	if tasks > defaultTasks { // all get as many, since tasks that share a link take that much longer
+		return min(max(defaultTasks/len(busy), 1)*len(busy), defaultMachines)
+	}
+	return max(tasks, 1)
+}
+
+func (s *schedule) done() bool { return len(s.lanes) == 0 }
+
+// next returns an attempt to start now, or nil.
+func (s *schedule) next(now time.Time) *attempt {
+	answering := 0
+	for _, a := range s.running {
+		if !a.isSilent(now) {
+			answering++
+		}
+	}
+	// Overload makes every attempt look silent, so only a few are replaced at a time.
+	if answering >= s.tasks || len(s.running) >= s.tasks+max(2, s.tasks/8) {
+		return nil
+	}
+	lanes := s.unattended(now)
+	if slow := s.slowest(len(lanes) > 0, now); slow != nil {
+		lanes = slices.Insert(lanes, 0, slow)
+	}
+	for _, lane := range lanes {
+		if worker := s.pick(lane, now); worker != nil {
+			return s.start(lane, worker, now)
+		}
+		if lane.doubted == nil { // only a second opinion must wait for certain workers
+			break
+		}
+	}
+	return nil
+}
+
+func (s *schedule) start(lane *laneSchedule, worker *workerState, now time.Time) *attempt {
+	a := &attempt{lane: lane, worker: worker, began: now, heard: now}
+	if !lane.patient {
+		a.givenUp = s.givenUp()
+	}
+	s.running = append(s.running, a)
+	return a
+}
+
+// unattended returns the lanes without an attempt that answers.
+func (s *schedule) unattended(now time.Time) (lanes []*laneSchedule) {
+	for _, lane := range s.lanes {
+		if !slices.ContainsFunc(s.running, func(a *attempt) bool { return a.lane == lane && !a.isSilent(now) }) {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
+}
+
+// slowest returns the lane whose only attempt is furthest below half the usual rate. One that is merely
+// long is left alone, since a rival would have as far to go.
+//
+// While other lanes wait, a race takes a worker from them. Then the attempt must be twice as slow again,
+// and slower than those beside it too, since writes or the store may have slowed them all.
+func (s *schedule) slowest(othersWait bool, now time.Time) (lane *laneSchedule) {
+	if len(s.rates) == 0 || len(s.running) == 0 {
+		return nil
+	}
+	least, age := median(s.rates)/2, max(median(s.durations)/2, raceAfter)
+	if othersWait {
+		var present []float64
+		for _, a := range s.running {
+			present = append(present, a.rate(now))
+		}
+		least = min(median(s.rates), median(present)) / 4
+	}
+	for _, a := range s.running {
+		if now.Sub(a.began) >= age && a.rate(now) < least && len(s.attemptsAt(a.lane)) == 1 {
+			lane, least = a.lane, a.rate(now)
+		}
+	}
+	return lane
+}
+
+// median sorts values.
+func median[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func (s *schedule) attemptsAt(lane *laneSchedule) []*attempt {
+	return slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.lane != lane })
+}
+
+// pick returns a free worker on the least busy machine, and there one with the cores and the memory to spare.
+// Among equals it takes the first, so the same few get task after task, and keep their links to the storage nodes.
+func (s *schedule) pick(lane *laneSchedule, now time.Time) *workerState {
+	onWorker, onMachine, suspect := map[*workerState]int{}, map[string]int{}, map[string]int{}
+	for _, a := range s.running {
+		onWorker[a.worker]++
+		onMachine[a.worker.Machine]++
+		if a.isSilent(now) || a.lane == lane {
+			onWorker[a.worker], suspect[a.worker.Machine] = a.worker.slots, 1
+		}
+	}
+	for _, w := range s.workers {
+		if now.Sub(w.failed) < suspectFor {
+			suspect[w.Machine] = 1
+		}
+	}
+	free := slices.DeleteFunc(s.trusted(lane, now), func(w *workerState) bool {
+		return now.Before(w.restsUntil) || onWorker[w] >= w.slots
+	})
+	if len(free) == 0 {
+		return nil
+	}
+	cores := func(w *workerState) int { return min(w.Cores/(onWorker[w]+1), task.Cores) }
+	return slices.MinFunc(free, func(a, b *workerState) int {
+		return cmp.Or(cmp.Compare(suspect[a.Machine], suspect[b.Machine]), cmp.Compare(a.rest, b.rest),
+			cmp.Compare(onMachine[a.Machine]*b.MachineCores, onMachine[b.Machine]*a.MachineCores),
+			cmp.Compare(cores(b), cores(a)), cmp.Compare(onWorker[a], onWorker[b]))
+	})
+}
+
+// isRunning is false for an attempt that has lost.
+func (s *schedule) isRunning(a *attempt) bool { return slices.Contains(s.running, a) }
+
+// excuse ends an attempt whose failure is not its worker's.
+func (s *schedule) excuse(a *attempt) {
+	s.drop(a)
+	a.worker.retired = false
+}
+
+func (s *schedule) drop(a *attempt) {
+	s.running = slices.DeleteFunc(s.running, func(other *attempt) bool { return other == a })
+}
+
+// won ends a and its rivals, which it returns. The lane now misses the given shards, and may need no further file.
+func (s *schedule) won(a *attempt, missing []int, laneDone bool, now time.Time) (losers []*attempt) {
+	s.drop(a)
+	s.refute(a, missing)
+	losers = s.attemptsAt(a.lane)
+	for _, loser := range losers {
+		s.drop(loser)
+		if loser.began.Before(a.began) {
+			loser.restWorker(now)
+		}
+	}
+	*a.worker, *a.lane = workerState{Worker: a.worker.Worker, slots: a.worker.slots}, laneSchedule{index: a.lane.index}
+	s.recalled = false
+	if a.written.Samples > 0 {
+		s.durations, s.rates = append(s.durations, now.Sub(a.began)), append(s.rates, a.rate(now))
+	}
+	if laneDone {
+		s.lanes = slices.DeleteFunc(s.lanes, func(lane *laneSchedule) bool { return lane == a.lane })
+	}
+	return losers
+}
+
+// failed ends a, and returns the job's error if that cannot go on.
+func (s *schedule) failed(a *attempt, err error, now time.Time) error {
+	s.drop(a)
+	failure, w, patience := fault.From(err), a.worker, s.patience
+	switch {
+	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes:
+		patience = 0
+	case failure.Code == fault.MemoryBudget:
+		patience = budgetPatience
+		s.limitToRunning(w)
+	case failure.Code == fault.Cancelled:
+		return err
+	case failure.Code != fault.Unavailable || failure.Store:
+		a.lane.breaks++
+		if s.believes(a, now, report{code: failure.Code, store: failure.Store}) || a.lane.breaks >= maxBreaks {
+			return err
+		}
+		return nil
+	}
+	if a.written.Samples > 0 {
+		a.lane.breaks++
+	}
+	if w.failing.IsZero() {
+		w.failing = now
+	}
+	if failure.Code == fault.MemoryBudget && patience > 0 {
+		s.heard = now
+	} else if a.heard.After(a.began) && a.heard.After(s.heard) {
+		s.heard = a.heard
+	}
+	a.restWorker(now)
+	w.retired = now.Sub(w.failing) >= patience
+	switch {
+	case a.lane.breaks >= maxBreaks:
+		return fmt.Errorf("%w (gave up after %d attempts at one file)", err, maxBreaks)
+	case !slices.ContainsFunc(s.workers, func(w *workerState) bool { return !w.retired }) && len(s.running) == 0:
+		if failure.Code != fault.Unavailable || !s.recall() {
+			return fmt.Errorf("%w (gave up on all %d servers)", err, len(s.workers))
+		}
+	}
+	return nil
+}
+
+// limitToRunning gives a worker no more tasks at once than it has now. Otherwise two would
+// compete for its memory whenever one ends, and a large early lane could lose to all later ones.
+func (s *schedule) limitToRunning(w *workerState) {
+	others := slices.DeleteFunc(slices.Clone(s.running), func(a *attempt) bool { return a.worker != w })
+	if len(others) > 0 {
+		w.slots = min(w.slots, len(others))
+	}
+}
+
+// recall asks the retired workers again, with a patience that begins at the last sign of life: while one
+// worked, the others may have come back. It does so once for each win, since the job may be what makes them fail.
+func (s *schedule) recall() bool {
+	if s.recalled || s.heard.IsZero() {
+		return false
+	}
+	for _, w := range s.workers {
+		w.failing, w.retired = s.heard, false
+	}
+	s.recalled = true
+	return true
+}
+
+// restWorker keeps the worker of a failed attempt from the next. One that was silent would hold that up too.
+func (a *attempt) restWorker(now time.Time) {
+	w := a.worker
+	w.rest = min(max(2*w.rest, firstRest), longestRest)
+	w.failed, w.restsUntil = now, now.Add(w.rest)
+	if a.isSilent(now) {
+		w.restsUntil = now.Add(suspectFor)
+	}
+}

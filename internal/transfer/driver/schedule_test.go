@@ -1,0 +1,111 @@
+package driver
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/task"
+)
+
+// playOutages runs one file, which takes work, on workers that are down in the given spans of seconds.
+// It returns how long the job ran. A worker that is down refuses with code.
+func playOutages(work time.Duration, down map[string][][2]int, code func(second int) fault.Code) (time.Duration, error) {
+	var workers []task.Worker
+	for _, name := range []string{"a", "b"}[:len(down)] {
+		workers = append(workers, task.Worker{Name: name, Machine: name, Cores: 1, MachineCores: 1})
+	}
+	s, began := newSchedule(workers, []int{0}, 1, 30*time.Second), time.Unix(1, 0)
+	var a *attempt
+next:
+	for now := began; ; now = now.Add(100 * time.Millisecond) {
+		if a == nil {
+			if a = s.next(now); a == nil {
+				continue
+			}
+		}
+		second := int(now.Sub(began).Seconds())
+		for _, span := range down[a.worker.Name] {
+			if span[0] <= second && second < span[1] {
+				if err := s.failed(a, fault.New(code(second), "refused"), now); err != nil {
+					return now.Sub(began), err
+				}
+				a = nil
+				continue next
+			}
+		}
+		if a.heard = now; now.Sub(a.began) >= work {
+			return now.Sub(began), nil
+		}
+	}
+}
+
+func TestAJobGivesUpOnlyWhenNoWorkerHasAnsweredForItsPatience(t *testing.T) {
+	const forever = 1 << 20
+	unavailable := func(int) fault.Code { return fault.Unavailable }
+	for name, down := range map[string]map[string][][2]int{
+		"two rolling restarts":          {"a": {{0, 10}, {80, 90}}, "b": {{40, 50}, {120, 130}}},
+		"two restarts of the only one":  {"a": {{0, 20}, {60, 80}}},
+		"one is back, the other leaves": {"a": {{0, 10}, {80, 90}}, "b": {{40, 50}, {120, forever}}},
+	} {
+		if after, err := playOutages(time.Minute, down, unavailable); err != nil {
+			t.Errorf("%s: after %v: %v", name, after, err)
+		}
+	}
+	if after, err := playOutages(time.Minute, map[string][][2]int{"a": {{0, 60}}}, func(second int) fault.Code {
+		if second < 40 {
+			return fault.MemoryBudget
+		}
+		return fault.Unavailable
+	}); err != nil {
+		t.Errorf("a restart after a wait for memory: after %v: %v", after, err)
+	}
+
+	gone := map[string][][2]int{"a": {{10, forever}}, "b": {{10, forever}}}
+	if after, err := playOutages(time.Minute, gone, unavailable); err == nil || after < 40*time.Second || after > 45*time.Second {
+		t.Errorf("with all gone after 10 s, the job ended after %v with %v", after, err)
+	}
+}
+
+// fleet returns the workers of equal machines.
+func fleet(machines, machineCores, workersEach, cores int) (workers []task.Worker) {
+	for i := range machines * workersEach {
+		workers = append(workers, task.Worker{
+			Name: fmt.Sprint(i), Machine: fmt.Sprint(i / workersEach), Cores: cores, MachineCores: machineCores,
+		})
+	}
+	return workers
+}
+
+func TestTasksFollowTheCoresAndSpreadEvenly(t *testing.T) {
+	for name, test := range map[string]struct {
+		workers []task.Worker
+		want    int
+	}{
+		"one core":                     {fleet(1, 1, 1, 1), 1},
+		"one large worker":             {fleet(1, 32, 1, 32), 8},
+		"workers that share the cores": {fleet(1, 8, 10, 8), 2},
+		"workers of one core":          {fleet(1, 8, 10, 1), 8},
+		"16 machines":                  {fleet(16, 8, 4, 8), 32},
+		"10 large machines":            {fleet(10, 64, 4, 64), 30},
+		"24 machines":                  {fleet(24, 8, 4, 8), 24},
+		"40 machines":                  {fleet(40, 8, 4, 8), 40},
+		"200 machines":                 {fleet(200, 8, 1, 8), defaultMachines},
+	} {
+		tasks := tasksFor(test.workers)
+		if tasks != test.want {
+			t.Errorf("%s: %d tasks, want %d", name, tasks, test.want)
+		}
+		s, now := newSchedule(test.workers, inTurn(make([]Range, rangesPerTask*tasks)), tasks, time.Minute), time.Unix(1, 0)
+		onMachine := map[string]int{}
+		for a := s.next(now); a != nil; a = s.next(now) {
+			onMachine[a.worker.Machine]++
+		}
+		for machine, n := range onMachine {
+			if n*len(onMachine) != tasks {
+				t.Errorf("%s: machine %s has %d of the %d tasks", name, machine, n, tasks)
+			}
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
+)
+
+// RunAndReport is Run. Then it tells a server how the job has ended, for its log and its alerts.
+// An export to a stream is reported only if it has a name, since its request is counted anyway.
+func RunAndReport(ctx context.Context, job Job) (result.Trailer, error) {
+	began := time.Now()
+	trailer, err := Run(ctx, job)
+	if ctx.Err() != nil || job.Name == "" && job.streams() {
+		return trailer, err
+	}
+	ended := result.Job{
+		Name: job.Name, Out: job.Out, Outcome: trailer.Status(),
+		Series: trailer.Series, Samples: trailer.Samples, Seconds: time.Since(began).Seconds(),
+	}
+	if err != nil {
+		ended.Outcome, ended.Error = string(fault.From(err).Code), fmt.Sprintf("%.1000v", err)
+	}
+	if errors.Is(err, errRejected) {
+		ended.Outcome = result.Rejected
+	}
+	if unheard := job.Client.Report(ctx, ended); unheard != nil && err == nil && job.Name != "" {
+		job.Notify(fmt.Sprintf("warning: no server has noted this run, so an alert may take it for missing: %v", unheard))
+	}
+	return trailer, err
+}

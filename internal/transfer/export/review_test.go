@@ -1,0 +1,50 @@
+package export
+
+import (
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/apitest"
+	"kestrelgrid.example/sluice/internal/format/files"
+)
+
+func TestAnotherQueryNeedsOverwrite(t *testing.T) {
+	data := apitest.Generate(5, 10)
+	job := newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "out.parquet")
+	requireRun(t, job, data)
+	job.Query.Match = []string{"m", "n"}
+	if _, err := Run(t.Context(), job); err == nil || !strings.Contains(err.Error(), "--overwrite") {
+		t.Errorf("got %v", err)
+	}
+	job.Overwrite = true
+	requireRun(t, job, data)
+}
+
+func TestWhatMakesAnotherQuery(t *testing.T) {
+	const hour = 3_600_000
+	moved := func(start, end int64) func(*files.Query) {
+		return func(q *files.Query) { q.Start, q.End = q.Start+start, q.End+end }
+	}
+	for name, c := range map[string]struct {
+		change func(*files.Query)
+		want   string
+	}{
+		"the next day":                {moved(24*hour, 24*hour), ""},
+		"the day before, of 25 hours": {moved(-25*hour, -24*hour), ""},
+		"a range that ends now":       {moved(hour+1234, hour+1235), ""},
+		"selectors in another order":  {func(q *files.Query) { q.Match = []string{"b", "a"} }, ""},
+		"other borders":               {func(q *files.Query) { q.Through = apitest.Key("a", "b") }, ""},
+		"the day of Oslo":             {moved(-hour, -hour), "days in another time zone"},
+		"steps in a zone":             {func(q *files.Query) { q.Zone = "Europe/Oslo" }, "days in another time zone"},
+		"a selector less":             {func(q *files.Query) { q.Match = []string{"a"} }, "other series, a and b"},
+		"PromQL":                      {func(q *files.Query) { q.Match, q.PromQL = nil, "a" }, "other series, a and b"},
+		"steps":                       {func(q *files.Query) { q.Step = hour }, "another --step or --agg"},
+		"one shard":                   {func(q *files.Query) { q.Shards = []int{7} }, "other shards"},
+	} {
+		was := files.Query{Match: []string{"a", "b"}, Start: 480 * hour, End: 504*hour - 1}
+		now := was
+		if c.change(&now); otherQuery(was, now) != c.want {
+			t.Errorf("%s: got %q, want %q", name, otherQuery(was, now), c.want)
+		}
+	}
+}

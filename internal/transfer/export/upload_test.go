@@ -1,0 +1,75 @@
+package export
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/dev/s3test"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
+)
+
+type handlerTransport struct{ http.Handler }
+
+func (h handlerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Body == nil {
+		r.Body = http.NoBody
+	}
+	answer := httptest.NewRecorder()
+	h.ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// A link takes 100 parts a second, which are small here.
+func TestAFastUploadMarksOnceASecondAndStaysInReach(t *testing.T) {
+	for _, variable := range s3test.Environment("http://127.0.0.1:1") {
+		name, value, _ := strings.Cut(variable, "=")
+		t.Setenv(name, value)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		client, err := fetch.New(fetch.Config{Servers: []string{"http://127.0.0.1:1"}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		job := Job{Client: client, Out: "s3://lake/file", Store: handlerTransport{new(s3test.Memory)}}
+		b, err := newBucketDestination(t.Context(), job, format{}, "run")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer time.Sleep(2 * windDown)
+		part := make([]byte, 16)
+		b.buffers = s3.NewBuffers(8, len(part))
+		sink, err := b.openObjectSink(stored{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer sink.close()
+		var marks []stored
+		for range 2000 {
+			time.Sleep(10 * time.Millisecond)
+			if err := sink.write(part); err != nil {
+				t.Fatal(err)
+			}
+			if !sink.due(false) {
+				continue
+			}
+			mark, err := sink.mark()()
+			if err != nil {
+				t.Fatal(err)
+			}
+			marks = append(marks, mark)
+		}
+		if len(marks) < 20 || len(marks) > 25 {
+			t.Errorf("20 s have %d marks", len(marks))
+		}
+		for i, resumed := range marks[:len(marks)-2] { // a run gets two marks further before it waits for this one
+			if resumed.skipParts(); resumed.NextPart < marks[i+2].NextPart+spareParts/2 {
+				t.Errorf("a run goes on at part %d, and its predecessor may reach %d", resumed.NextPart, marks[i+2].NextPart)
+			}
+		}
+	})
+}

@@ -1,0 +1,41 @@
+package upload
+
+import (
+	"flag"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/mutant"
+)
+
+var mutants = flag.Bool("mutants", false, "run tests on broken copies of the code, and require that they fail")
+
+// TestRestoresCatchMutants takes out each rule by which a restore tells lost samples from deleted ones.
+func TestRestoresCatchMutants(t *testing.T) {
+	const (
+		here, status, backup = "transfer/upload", "httpapi/status", "dev/e2e/backup"
+		asks                 = "TestARestoreAsksAboutWhatMayHaveBeenLost"
+		gathers              = "TestTheLatestLineageComesInTimeDespiteFrozenNodes"
+		overrides            = "TestABackupAfterAnOverrideSupersedesNothingThatWasLost"
+	)
+	// Paths are below internal.
+	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
+		"a new lineage supersedes the old":  {here, asks, here + "/lost.go", "later.lineage > earlier.began()", "false"},
+		"a lineage is not handed on":        {here, asks, here + "/lost.go", "max(latest[b.manifest.Cluster], ", "max("},
+		"a backup without one is believed":  {here, asks, here + "/lost.go", "2*lacks > s.covered", "false"},
+		"a restore of nothing succeeds":     {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
+		"any disk speaks for all":           {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},
+		"one replica speaks for its shard":  {status, gathers, status + "/lineage.go", ">= 2", ">= 1"},
+		"a peer's override is not recorded": {backup, overrides, "httpapi/admin/admin.go", "overridden[node.Shard] &&", "false &&"},
+		"an override begins no lineage": {backup, overrides,
+			"storage/replica/override.go", "reply.Taken && r.cfg.OnOverride != nil", "false"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			planted := mutant.New(t, "../../"+m.file, m.old, m.broken).In("../../" + m.pkg)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Setenv("SLUICE_TEST_PROGRAM", "") // so that a test of real processes builds its own
+			t.Logf("%.300s", planted.Failures(t, m.test, "_test.go", "-failfast")[0])
+		})
+	}
+}

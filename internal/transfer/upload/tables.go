@@ -1,0 +1,105 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/mapping"
+	"kestrelgrid.example/sluice/internal/format/table"
+)
+
+// spoolTables reads an input by its columns. Each part of an export is a table of its own.
+func (j *job) spoolTables(ctx context.Context, in *input) error {
+	if !in.isFolder {
+		return j.spoolTable(ctx, in)
+	}
+	parts, err := in.Parts()
+	for _, part := range parts {
+		if err == nil {
+			err = j.spoolTable(ctx, &input{Input: part})
+		}
+	}
+	return err
+}
+
+func (j *job) spoolTable(ctx context.Context, in *input) error {
+	r, err := in.open()
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	if in.isPipe && r.IsCSV() {
+		j.notes.add(r.Name, "CSV has no trailer, so a pipe that was cut short looks whole; "+
+			"from sluice export, pipe --format native instead")
+	}
+	switch err := j.spoolRows(ctx, in, r); {
+	case errors.Is(err, mapping.ErrNoRows) && len(j.inputs) > 1: // as Spark writes for an empty partition
+		j.notes.add(r.Name, mapping.ErrNoRows.Error())
+	case err != nil:
+		return fmt.Errorf("%s: %w", r.Name, err)
+	}
+	return nil
+}
+
+func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
+	source, err := j.table(r)
+	if err != nil {
+		return err
+	}
+	rows, err := mapping.NewReader(source, j.Mapping)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		for _, note := range rows.Notes() {
+			j.notes.add(r.Name, note)
+		}
+	}()
+	if err := j.roles.Add(r.Name, rows); err != nil {
+		return err
+	}
+	if !in.isPipe {
+		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(in) }
+	}
+	for ctx.Err() == nil {
+		samples, err := rows.Next(ctx)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		for _, key := range samples.Keys {
+			if err := checkWritable(key); err != nil {
+				return err
+			}
+		}
+		j.report.Absent += samples.Absent
+		j.report.Untimed += samples.Untimed
+		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(origin{r.Name, rows.IsCSV()})); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (j *job) table(r *files.Reader) (table.Source, error) {
+	options := j.CSV
+	options.TimeColumns, options.ValueColumns = j.Mapping.TimeColumns, j.Mapping.ValueColumns
+	return r.Table(options)
+}
+
+func (j *job) reopenTable(in *input) (_ table.Source, closeTable func(), _ error) {
+	r, err := in.open()
+	if err != nil {
+		return nil, nil, err
+	}
+	source, err := j.table(r)
+	if err != nil {
+		r.Close()
+		return nil, nil, err
+	}
+	return source, r.Close, nil
+}

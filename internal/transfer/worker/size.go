@@ -1,0 +1,82 @@
+package worker
+
+import (
+	"cmp"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/parquet"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+const (
+	// maxFileBytes ends a task inside its range. It bounds the work that a failure loses.
+	// The next task fetches again all that this one has read ahead, so usual ranges must stay below it.
+	maxFileBytes = 2 << 30
+	// maxEncoders keep up with the one goroutine that merges, on any kind of series.
+	maxEncoders = 6
+	// runBytes cuts a series that comes in many small pieces, which a batch would else hold whole.
+	runBytes = 128 << 10
+	// batchBytesPerSample ends a batch of samples that hardly compress.
+	batchBytesPerSample = 4
+
+	// A socket's send buffer grows to about tunedSocketBytes. A server with a ledger below smallLedger caps it instead.
+	tunedSocketBytes, cappedSocketBytes = 4 << 20, 256 << 10
+	smallLedger                         = 256 << 20
+	// clientBytes covers the certificates of the store's authorities, and the goroutines of a task.
+	clientBytes = 1 << 20
+)
+
+// SocketBytes returns the cap on the send buffers of a Worker with that ledger, or zero for none.
+func SocketBytes(ledger *flow.Ledger) int {
+	if ledger.Limit(flow.Pinned) < smallLedger {
+		return cappedSocketBytes
+	}
+	return 0
+}
+
+// A taskSize is how much a task does at once.
+type taskSize struct {
+	encoders, blockSamples int
+	// parts are being filled or sent, each over a socket of its own.
+	parts, partBytes, socketBytes int
+	// footerBytes ends a file with many row groups.
+	footerBytes int
+}
+
+// sizeTask returns the fastest size that takes at most half of the free memory, or else the smallest.
+func sizeTask(ledger *flow.Ledger, cores int) taskSize {
+	s := taskSize{
+		encoders: min(cores, maxEncoders), blockSamples: parquet.BlockSamples, footerBytes: 16 << 20,
+		parts: 5, partBytes: s3.PartBytes,
+		socketBytes: cmp.Or(2*SocketBytes(ledger), tunedSocketBytes), // Linux doubles a cap
+	}
+	for s.bytes() > ledger.Free(flow.Pinned)/2 {
+		switch {
+		case s.blockSamples > parquet.BlockSamples/4:
+			s.blockSamples, s.footerBytes = s.blockSamples/2, min(s.footerBytes, 8<<20)
+		case s.parts > 2:
+			s.parts, s.partBytes = s.parts-1, s3.MinPartBytes
+		case s.encoders > 1:
+			s.encoders--
+		case s.blockSamples > parquet.BlockSamples/16:
+			s.blockSamples, s.footerBytes = s.blockSamples/2, s.footerBytes/3
+		case s.parts > 1:
+			s.parts--
+		default:
+			return s
+		}
+	}
+	return s
+}
+
+func (s taskSize) batchBytes() int { return batchBytesPerSample * s.blockSamples }
+
+// bytes returns the memory that a task of this size holds at most.
+func (s taskSize) bytes() int64 {
+	// A batch overshoots by a run, and that by a record. Its slice grows by a quarter.
+	const run = runBytes + stream.MaxRecordBytes
+	batch := (s.batchBytes() + run) * 5 / 4
+	encoders := s.encoders * (batch + parquet.EncoderBytes(s.blockSamples))
+	return int64(encoders + run + s.parts*(s.partBytes+s.socketBytes) + s.footerBytes + clientBytes)
+}

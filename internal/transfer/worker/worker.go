@@ -1,0 +1,196 @@
+// Package worker does the tasks of in-cluster exports on a query server: it turns a range of keys
+// into one Parquet file, and uploads that with the URLs that the driver signs.
+package worker
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/url"
+	"path"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/table"
+	"kestrelgrid.example/sluice/internal/format/task"
+	"kestrelgrid.example/sluice/internal/transfer/encode"
+)
+
+// driverSilence ends a task whose driver is frozen, or cut off with its connections open.
+const driverSilence = 10 * time.Second
+
+// A Worker does the tasks of in-cluster exports on a query server.
+// It has no credentials, and keeps nothing after a task.
+type Worker struct {
+	// ExportTo lists the URLs below which it may write.
+	ExportTo []string
+	// Transport returns the way to the store.
+	Transport func() (http.RoundTripper, error)
+	Ledger    *flow.Ledger
+	// Cores is how many the server may use.
+	Cores int
+
+	tasks sync.Map // by id, of *runningTask
+}
+
+// A Source is the result of a task's query.
+type Source interface {
+	result.Frames
+	// Context ends when the query is cancelled.
+	Context() context.Context
+	Close()
+}
+
+// An Opener starts a task's query, and reserves the task's own memory with it.
+type Opener func(ctx context.Context, taskBytes int64) (Source, error)
+
+// Run does a task. It ends early with ctx, or when nobody polls.
+func (w *Worker) Run(ctx context.Context, t task.Task, open Opener) (outcome task.Outcome, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	size := sizeTask(w.Ledger, w.Cores)
+	running := &runningTask{worker: w, signatures: newSignatures(size.partBytes)}
+	running.abandoned = time.AfterFunc(driverSilence, func() {
+		cancel(fault.New(fault.Unavailable, "the task's driver was silent for %v", driverSilence))
+	})
+	defer running.abandoned.Stop()
+	if _, exists := w.tasks.LoadOrStore(t.ID, running); exists {
+		return outcome, fault.New(fault.Unavailable, "the task is running already")
+	}
+	defer w.tasks.Delete(t.ID)
+
+	source, err := open(ctx, size.bytes())
+	if err == nil {
+		defer source.Close()
+		defer context.AfterFunc(source.Context(), func() { cancel(context.Cause(source.Context())) })()
+		outcome, err = running.write(ctx, t, size, source)
+	}
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return outcome, err
+}
+
+// Poll hands a task its signatures, and returns its status.
+func (w *Worker) Poll(ctx context.Context, poll task.Poll) task.Status {
+	found, ok := w.tasks.Load(poll.ID)
+	if !ok {
+		return task.Status{}
+	}
+	running := found.(*runningTask)
+	running.abandoned.Reset(driverSilence)
+	running.signatures.accept(poll)
+	for limit := time.After(task.PollWait); ; {
+		if status, urgent := running.status(); urgent {
+			return status
+		}
+		select {
+		case <-running.signatures.needed:
+		case <-limit:
+			status, _ := running.status()
+			return status
+		case <-ctx.Done():
+			return task.Status{}
+		}
+	}
+}
+
+type runningTask struct {
+	worker     *Worker
+	abandoned  *time.Timer
+	signatures *signatures
+
+	mu      sync.Mutex
+	written task.Written
+}
+
+// write makes the task's file.
+func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, source Source) (task.Outcome, error) {
+	columns, err := table.NewColumns(t.LabelColumns)
+	if err != nil {
+		return task.Outcome{}, fault.New(fault.BadRequest, "%v", err)
+	}
+	transport, err := r.worker.Transport()
+	if err != nil {
+		return task.Outcome{}, err
+	}
+	link := s3.Link{Transport: transport, Patience: t.Patience, Trailers: t.Trailers}
+	parts := s3.NewWriter(ctx, link, r.sign, s3.NewBuffers(size.parts, size.partBytes), 1)
+	upload := encode.NewParquetUpload(parts, columns)
+	defer upload.Discard()
+
+	p := &encode.Pipeline{State: t.State}
+	p.Encoding = encode.BoundedParquet(columns, t.PlainValues, size.blockSamples, size.batchBytes())
+	p.Batcher = result.Batcher{Frames: source, RunBytes: runBytes, HoldsNoFrames: true}
+	defer p.Batcher.Close()
+	p.Write = upload.File.Add
+	p.Written = func(series, _ int64, _ bool) error {
+		if upload.File.Size() >= maxFileBytes || upload.File.FooterBytes() >= size.footerBytes {
+			p.Stop()
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.written = task.Written{
+			Series: r.written.Series + series, Samples: upload.File.Rows(), Bytes: upload.File.Size(),
+		}
+		return nil
+	}
+	if err := p.Run(ctx, size.encoders, func() {}); err != nil {
+		return task.Outcome{}, blameStore(err)
+	}
+	whole := p.End() == io.EOF //nolint:errorlint // an error that only wraps it is a failure
+	if p.End() != nil && !whole {
+		return task.Outcome{}, p.End()
+	}
+	outcome := task.Outcome{State: p.State, Columns: p.Columns.Load(), Done: whole}
+	if upload.File.Rows() > 0 {
+		outcome.File, outcome.Parts, err = upload.Finish()
+	}
+	return outcome, blameStore(err)
+}
+
+// blameStore tells the driver that an upload's failure is no sign of a lost worker.
+func blameStore(err error) error {
+	if !fault.Is(err, fault.Unavailable) {
+		return err
+	}
+	return &fault.Error{Code: fault.Unavailable, Message: err.Error(), Store: true}
+}
+
+// sign is the task's s3.Signer.
+func (r *runningTask) sign(ctx context.Context, part s3.Digest) (s3.Signature, error) {
+	signature, err := r.signatures.await(ctx, part)
+	if err != nil {
+		return signature, err
+	}
+	return signature, r.worker.CheckAddress(signature.URL)
+}
+
+// status is urgent if a part waits for its signature.
+func (r *runningTask) status() (status task.Status, urgent bool) {
+	status.Unsigned, urgent = r.signatures.unsigned()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	status.Written = r.written
+	return status, urgent
+}
+
+// CheckAddress reports why w may not write to the URL address.
+func (w *Worker) CheckAddress(address string) error {
+	if s3.IsBelow(address, w.ExportTo) {
+		return nil
+	}
+	u, err := url.Parse(address)
+	if err != nil {
+		return fault.New(fault.BadRequest, "the store's address is no URL")
+	}
+	dir, _ := path.Split(u.Path)
+	folder := &url.URL{Scheme: u.Scheme, Host: u.Host, Path: dir} // without the signature
+	return fault.New(fault.BadRequest, `the servers may not write to %.300s; add that address, or one above it, `+
+		`to the topology's "export_to" (the flag --export-to of up and topology), and restart the query servers`,
+		folder)
+}

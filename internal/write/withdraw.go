@@ -1,0 +1,88 @@
+package write
+
+import (
+	"context"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/withdrawal"
+)
+
+// withdrawalBytes is what a withdrawal holds for each shard: a span in a queue, and then in a call.
+const withdrawalBytes = 64
+
+// ErrWithdrawn ends a request whose client has withdrawn it.
+var ErrWithdrawn = fault.New(fault.Cancelled, "the client has withdrawn this request")
+
+type attemptKey struct{}
+
+// WithAttempt returns a context whose writes and edits belong to an attempt, and so can be withdrawn.
+func WithAttempt(ctx context.Context, attempt withdrawal.Attempt) context.Context {
+	return context.WithValue(ctx, attemptKey{}, attempt)
+}
+
+func attemptOf(ctx context.Context) withdrawal.Attempt {
+	attempt, _ := ctx.Value(attemptKey{}).(withdrawal.Attempt)
+	return attempt
+}
+
+// Withdraw saves on every shard that an attempt is withdrawn. Once it has returned nil, whatever the attempt
+// has not yet changed stays unchanged, whichever server holds it, and for however long.
+func (c *Coordinator) Withdraw(ctx context.Context, attempt withdrawal.Attempt) error {
+	queues := c.queues[wire.Withdraw]
+	memory, err := c.cfg.Ledger.Reserve(flow.Work, int64(len(queues))*withdrawalBytes)
+	if err != nil {
+		return err
+	}
+	defer memory.Release()
+	r := newRequest(withdrawal.Attempt{}, nil) // a withdrawal cannot be withdrawn
+	r.epoch = attempt.Epoch
+	r.items.Store(&flow.Buffer{Bytes: withdrawal.Append(nil, attempt)})
+	r.unsaved.Store(int32(len(queues)))
+	for shard := range queues {
+		queues[shard].add(span{r, 0, withdrawal.AttemptBytes})
+	}
+	return r.wait(ctx)
+}
+
+// Epoch returns the latest epoch that a shard has asked this server for.
+func (c *Coordinator) Epoch() uint64 { return max(c.epoch.Load(), withdrawal.FirstEpoch) }
+
+// CheckEpoch refuses an attempt that a shard is known to refuse for its epoch.
+func (c *Coordinator) CheckEpoch(attempt withdrawal.Attempt) error {
+	if epoch := c.Epoch(); attempt.IsBefore(epoch) {
+		return fault.New(fault.Unavailable, "the attempt's epoch has ended; make a new attempt in epoch %d", epoch)
+	}
+	return nil
+}
+
+// clientAttempts returns the attempts of the requests that wait for the call.
+func (c *call) clientAttempts() (attempts []withdrawal.Attempt) {
+	for i := range c.spans {
+		if r := c.spans[i].request; r.attempt != (withdrawal.Attempt{}) && !r.isOver() {
+			attempts = append(attempts, r.attempt)
+		}
+	}
+	return attempts
+}
+
+// dropWithdrawn fails the requests whose attempts the leader has refused. The others go on.
+func (c *call) dropWithdrawn(reply wire.WriteReply) {
+	for known := c.server.epoch.Load(); known < reply.Epoch; known = c.server.epoch.Load() {
+		c.server.epoch.CompareAndSwap(known, reply.Epoch)
+	}
+	slices.SortFunc(reply.Refused, withdrawal.Compare)
+	for i := range c.spans {
+		r := c.spans[i].request
+		if _, isRefused := slices.BinarySearchFunc(reply.Refused, r.attempt, withdrawal.Compare); !isRefused {
+			continue
+		}
+		if err := c.server.CheckEpoch(r.attempt); err != nil {
+			r.fail(err)
+		} else {
+			r.fail(ErrWithdrawn)
+		}
+	}
+}
