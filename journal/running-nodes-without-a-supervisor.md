@@ -20,7 +20,7 @@ Ports from `listen(0)` lie in the ephemeral range. While a node is down, any of 
 port, and the restart fails. So ports come from outside that range. A registry of claimed ports would need a shared file and cleaning up;
 instead a cluster takes blocks of 32 in which every port is free, and listens on each block's first port until its nodes are up. One live
 node then protects its stopped neighbours. A cluster that is wholly down is not protected: a new small cluster takes its block about once in 800
-times, and the restart then names the port.
+times. The restart then [moves to other ports](bugs/a-stopped-cluster-loses-its-ports.md).
 
 ## Entering the cgroup
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +20,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
+	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -185,12 +185,13 @@ func (c *Compare) startPeers(ctx context.Context, r *Rig) error {
 
 // startPeer runs a peer until the rig closes, and returns when it has the data and is at rest.
 func (r *Rig) startPeer(ctx context.Context, p peer) (*fetch.Client, error) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	var guard ports.Guard // until the peer listens
+	defer guard.Release()
+	addresses, err := guard.Claim(1)
 	if err != nil {
 		return nil, err
 	}
-	address := free.Addr().String()
-	free.Close()
+	address := addresses[0]
 	log, err := os.Create(filepath.Join(r.scratch, p.program+".log"))
 	if err != nil {
 		return nil, err

@@ -8,11 +8,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/cgroup"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
+	"kestrelgrid.example/sluice/internal/launch/ports"
 )
 
 // A Cluster is a set of real processes that is stopped when its test ends.
@@ -24,7 +26,10 @@ type Cluster struct {
 	// HTTP trusts the cluster's certificates, if it has any.
 	HTTP *http.Client
 
-	t testing.TB
+	t     testing.TB
+	guard ports.Guard
+	// beforeStop runs keepPorts once.
+	beforeStop func()
 }
 
 // Up starts a new cluster with the given flags of `sluice up`, and waits until it is ready.
@@ -39,10 +44,12 @@ func Up(t testing.TB, flags ...string) *Cluster {
 func New(t testing.TB) *Cluster {
 	t.Helper()
 	c := &Cluster{Dir: t.TempDir(), t: t}
+	c.beforeStop = sync.OnceFunc(c.keepPorts)
 	dismiss, err := cluster.DownOnExit(c.Dir, Program(t))
 	c.check(err)
 	t.Cleanup(func() {
 		defer dismiss()
+		defer c.guard.Release()
 		if _, err := os.Stat(c.TopologyFile()); err != nil {
 			return
 		}
@@ -69,6 +76,7 @@ func (c *Cluster) Up(flags ...string) {
 // Down stops every node, and keeps the data.
 func (c *Cluster) Down() {
 	c.t.Helper()
+	c.beforeStop()
 	Run(c.t, "down", "--dir", c.Dir).Succeeded()
 }
 
@@ -102,6 +110,9 @@ func (c *Cluster) Node(name string) cluster.Node {
 // Signal sends a signal to a running node.
 func (c *Cluster) Signal(name string, sig syscall.Signal) {
 	c.t.Helper()
+	if sig != syscall.SIGSTOP && sig != syscall.SIGCONT {
+		c.beforeStop()
+	}
 	c.check(cluster.Signal(c.Dir, name, sig))
 }
 

@@ -175,7 +175,8 @@ func TestAPortInUseIsNamed(t *testing.T) {
 	defer squatter.Close()
 	e2e.Run(t, "start", "--dir", c.Dir, "leaf-0").Exited(1, "leaf-0", address, "in use")
 	c.Down()
-	e2e.Run(t, "up", "--dir", c.Dir).Exited(1, "leaf-0", address, "in use")
+	e2e.Run(t, "up", "--dir", c.Dir).Exited(0, "leaf-0", address, "in use")
+	requireReferenceExport(t, c.URL) // the root's port was free
 }
 
 func TestAFailedUpLeavesNothingRunning(t *testing.T) {
@@ -256,7 +257,7 @@ func TestAFleetStartsAMachineAtATime(t *testing.T) {
 	}
 	dir := t.TempDir()
 	file, credentials := filepath.Join(dir, "fleet.json"), filepath.Join(dir, "credentials")
-	port := fmt.Sprint(2000 + os.Getpid()%2000*4) // below the ports of loopback clusters
+	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block
 	plan := append(tiny("--out", file, "--data-dir", dir, "--base-port", port), hosts...)
 	e2e.Run(t, append([]string{"topology"}, plan...)...).Succeeded()
 	e2e.Run(t, append([]string{"topology"}, plan...)...).Exited(1, "exists")

@@ -61,7 +61,7 @@ func TestANodeWhoseNameMeansLoopbackListensForItsPeers(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	fleet, credentials, hosts := filepath.Join(dir, "fleet.json"), filepath.Join(dir, "credentials"), filepath.Join(dir, "hosts")
-	port := freeLoopbackPort(t)
+	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t))
 	// An idle root dials nobody, so the other machines need not exist.
 	must(t, os.WriteFile(hosts, []byte("127.0.1.1 db1\n192.0.2.2 db2\n192.0.2.3 db3\n"), 0o644))
 	e2e.Run(t, "topology", "--shards", "1", "--leaves", "0", "--mids", "0", "--base-port", port, "--out", fleet,
@@ -83,14 +83,6 @@ func TestANodeWhoseNameMeansLoopbackListensForItsPeers(t *testing.T) {
 	must(t, dial("127.0.0.1")) // any address but the one in the hosts file
 }
 
-func freeLoopbackPort(t *testing.T) string {
-	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
-}
-
 func TestStartFollowsAnEditedTopology(t *testing.T) {
 	t.Parallel()
 	original := e2e.Up(t, tiny()...) // for its ports and its disks
@@ -104,7 +96,7 @@ func TestStartFollowsAnEditedTopology(t *testing.T) {
 	root := edited.Node("root-0")
 	root.Memory = 128 << 20
 	added := *root
-	added.Name, added.Address = "root-1", "127.0.0.1:"+freeLoopbackPort(t)
+	added.Name, added.Address = "root-1", e2e.FreeAddress(t)
 	edited.Nodes = append(edited.Nodes, &added)
 	must(t, edited.Save(source))
 

@@ -6,9 +6,8 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +17,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"kestrelgrid.example/sluice/internal/launch/ports"
 )
 
 const accessKey, secretKey = "test", "only-for-tests"
@@ -45,6 +46,7 @@ type Server struct {
 	// URL is its gateway's.
 	URL string
 
+	guard       ports.Guard
 	dir         string
 	sockets     []string // that it makes outside dir
 	args        []string
@@ -64,7 +66,7 @@ func Start(program string) (*Server, error) {
 	case Seaweed:
 		err = s.configureSeaweed()
 	case MinIO:
-		s.configureMinIO()
+		err = s.configureMinIO()
 	default:
 		err = fmt.Errorf("%s is neither %s nor %s", program, Seaweed, MinIO)
 	}
@@ -83,41 +85,34 @@ func (s *Server) configureSeaweed() error {
 		"-s3.port.iceberg=0", "-volume.max=64", "-master.volumeSizeLimitMB=1024", "-volume.minFreeSpace=0",
 		"-master.electionTimeout=100ms", "-master.heartbeatInterval=50ms")
 	parts := []string{"s3", "master", "volume", "filer"}
-	port := freePorts(2 * len(parts))
-	s.URL = fmt.Sprint("http://127.0.0.1:", port)
-	for _, part := range parts {
-		s.args = append(s.args, fmt.Sprintf("-%s.port=%d", part, port), fmt.Sprintf("-%s.port.grpc=%d", part, port+1))
-		s.sockets = append(s.sockets, fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, port+1))
-		port += 2
+	addresses, err := s.guard.Claim(2 * len(parts))
+	if err != nil {
+		return err
+	}
+	s.URL = "http://" + addresses[0]
+	for i, part := range parts {
+		port, grpcPort := netip.MustParseAddrPort(addresses[2*i]).Port(), netip.MustParseAddrPort(addresses[2*i+1]).Port()
+		s.args = append(s.args, fmt.Sprintf("-%s.port=%d", part, port), fmt.Sprintf("-%s.port.grpc=%d", part, grpcPort))
+		s.sockets = append(s.sockets, fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", part, grpcPort))
 	}
 	identities := fmt.Sprintf(`{"identities": [{"name": "test", "actions": ["Admin", "Read", "Write", "List"],
 		"credentials": [{"accessKey": %q, "secretKey": %q}]}]}`, accessKey, secretKey)
 	return os.WriteFile(filepath.Join(s.dir, "s3.json"), []byte(identities), 0o600)
 }
 
-func (s *Server) configureMinIO() {
-	address := fmt.Sprint("127.0.0.1:", freePorts(1))
-	s.URL = "http://" + address
-	s.args = append(s.args, "server", "--quiet", "--address", address, "data")
+func (s *Server) configureMinIO() error {
+	addresses, err := s.guard.Claim(1)
+	if err != nil {
+		return err
+	}
+	s.URL = "http://" + addresses[0]
+	s.args = append(s.args, "server", "--quiet", "--address", addresses[0], "data")
 	s.environment = []string{
 		"MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey,
 		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off",
 		"MINIO_KMS_SECRET_KEY=" + KMSKey + ":" + base64.StdEncoding.EncodeToString(make([]byte, 32)),
 	}
-}
-
-// freePorts returns the first of count ports that are free, below those that clusters and outgoing connections take.
-func freePorts(count int) int {
-	const lowest, highest = 2000, 10_000
-	first := lowest + rand.N((highest-lowest)/count)*count
-	for port := first; port < first+count; port++ {
-		l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		if err != nil {
-			return freePorts(count)
-		}
-		l.Close()
-	}
-	return first
+	return nil
 }
 
 // Start starts it again after Kill.
@@ -180,6 +175,7 @@ func (s *Server) Close() (err error) {
 	if s.cmd != nil {
 		s.Kill()
 	}
+	s.guard.Release()
 	for _, path := range append(s.sockets, s.dir) {
 		err = errors.Join(err, os.RemoveAll(path))
 	}

@@ -2,15 +2,16 @@ package cluster
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"path/filepath"
 	"strings"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/link/auth"
 )
 
@@ -22,17 +23,21 @@ const (
 	probeTimeout   = 5 * time.Second
 )
 
-// awaitListening waits until each node accepts connections.
-func (f *folder) awaitListening(ctx context.Context, nodes []Node) error {
+// awaitListening waits until each node answers, ready or not. A connection would prove
+// nothing: the kernel accepts one for a node that is about to refuse its disk.
+func (f *folder) awaitListening(ctx context.Context, state *State, nodes []Node) error {
 	ctx, cancel := context.WithTimeout(ctx, listenPatience)
 	defer cancel()
-	dialer := net.Dialer{Timeout: probeTimeout}
+	client, err := state.HTTPClient()
+	if err != nil {
+		return err
+	}
 	return f.await(ctx, nodes, func(ctx context.Context, n Node) error {
-		conn, err := dialer.DialContext(ctx, "tcp", n.address())
-		if err != nil {
-			return err
+		err := n.Ready(ctx, client)
+		if errors.As(err, new(refusal)) || errors.As(err, new(*tls.CertificateVerificationError)) {
+			return nil
 		}
-		return conn.Close()
+		return err
 	})
 }
 
@@ -41,6 +46,9 @@ func (f *folder) awaitListening(ctx context.Context, nodes []Node) error {
 func (s *State) AwaitReady(ctx context.Context, dir string) error {
 	client, err := s.HTTPClient()
 	if err != nil {
+		return err
+	}
+	if dir, err = ospath.Abs(dir); err != nil {
 		return err
 	}
 	f := &folder{path: dir}
@@ -70,6 +78,9 @@ func (n Node) Ready(ctx context.Context, client *http.Client) error {
 	return body.Close()
 }
 
+// A refusal is a node's answer with another status than 200.
+type refusal struct{ error }
+
 // get returns the body of a successful answer.
 func (n Node) get(ctx context.Context, client *http.Client, path string) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, n.URL+path, nil)
@@ -83,7 +94,7 @@ func (n Node) get(ctx context.Context, client *http.Client, path string) (io.Rea
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
 		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
-		return nil, fmt.Errorf("%s: %s", resp.Status, strings.TrimSpace(string(reason)))
+		return nil, refusal{fmt.Errorf("%s: %s", resp.Status, strings.TrimSpace(string(reason)))}
 	}
 	return resp.Body, nil
 }

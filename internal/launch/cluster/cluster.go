@@ -22,9 +22,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/model/topology"
-	"kestrelgrid.example/sluice/internal/storage/lineage"
-	"kestrelgrid.example/sluice/internal/storage/replica"
 )
 
 // TopologyFile is the name of the topology in a cluster's folder.
@@ -45,6 +44,10 @@ type folder struct {
 
 // openFolder waits for its turn at an existing cluster's folder.
 func openFolder(ctx context.Context, dir string) (*folder, error) {
+	dir, err := ospath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
 	if _, err := os.Stat(filepath.Join(dir, TopologyFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no cluster in %s; `sluice up` makes one", dir)
 	}
@@ -53,7 +56,7 @@ func openFolder(ctx context.Context, dir string) (*folder, error) {
 
 // createFolder makes a cluster's folder if need be, and waits for its turn at it.
 func createFolder(ctx context.Context, dir string) (*folder, error) {
-	path, err := filepath.Abs(dir)
+	path, err := ospath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -111,23 +114,6 @@ func NodesOn(t *topology.Topology, host string) ([]*topology.Node, error) {
 			t.Nodes[0].Host())
 	}
 	return nodes, nil
-}
-
-// FormatDisks prepares the disks of those nodes that have one, for a new cluster.
-func FormatDisks(ctx context.Context, t *topology.Topology, nodes []*topology.Node) error {
-	return forEach(ctx, nodes, func(_ context.Context, n *topology.Node) error {
-		if n.Role != topology.Storage {
-			return nil
-		}
-		err := replica.Init(t, n)
-		if err == nil {
-			err = lineage.In(n.DataDir).Begin()
-		}
-		if err != nil {
-			return fmt.Errorf("formatting the disk of %s: %w", n.Name, err)
-		}
-		return nil
-	})
 }
 
 // forEach calls do for several items at a time, and returns the first error.

@@ -36,6 +36,9 @@ func Start(ctx context.Context, dir, program, name string, warn func(error)) (No
 	if l.topology, err = f.followSource(l.topology, l.state, warn); err != nil {
 		return Node{}, err
 	}
+	if err := f.followFolder(l.topology, l.state); err != nil {
+		return Node{}, err
+	}
 	planned := l.topology.Node(name)
 	if planned == nil || !l.state.isLocal(planned) {
 		return Node{}, fmt.Errorf("the cluster in %s has no node %q; %s lists them", f.path, name, stateFile)
@@ -50,7 +53,7 @@ func Start(ctx context.Context, dir, program, name string, warn func(error)) (No
 		return Node{}, err
 	}
 	f.close() // other nodes may start while this one does
-	return *node, f.awaitListening(ctx, []Node{*node})
+	return *node, f.awaitListening(ctx, l.state, []Node{*node})
 }
 
 // refresh returns a stopped node's entry, brought up to date with the topology, in which it may be new.
@@ -88,15 +91,9 @@ func (l *launcher) launch(ctx context.Context, nodes []*Node) error {
 }
 
 func (l *launcher) requireFreePort(ctx context.Context, node *Node) error {
-	// A process that was just killed may close its socket after its pid file.
 	ctx, cancel := context.WithTimeout(ctx, exitGrace)
 	defer cancel()
-	var err error
-	poll(ctx, func() bool {
-		err = probeAddress(node.address())
-		return !errors.Is(err, syscall.EADDRINUSE)
-	})
-	if errors.Is(err, syscall.EADDRINUSE) {
+	if err := awaitFree(ctx, node.address()); errors.Is(err, syscall.EADDRINUSE) {
 		return fmt.Errorf("%s cannot start: its address %s is already in use by another program", node.Name,
 			node.address())
 	} else if err != nil {

@@ -2,12 +2,10 @@ package cluster
 
 import (
 	"maps"
-	"net"
 	"reflect"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -147,55 +145,5 @@ func TestSpecSurvivesItsTopology(t *testing.T) {
 		if got := SpecOf(want.newTopology()); !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, want %+v", got, want)
 		}
-	}
-}
-
-func TestClaimsNeitherOverlapNorUseEphemeralPorts(t *testing.T) {
-	claims := make([]*portClaim, 20)
-	var wg sync.WaitGroup
-	for i := range claims {
-		wg.Go(func() {
-			var err error
-			if claims[i], err = claimPorts(70); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	wg.Wait()
-	low, high := ephemeralPorts()
-	seen := make(map[int]bool)
-	for _, claim := range claims {
-		if claim == nil {
-			continue
-		}
-		claim.release()
-		for _, address := range claim.addresses {
-			_, text, _ := net.SplitHostPort(address)
-			port, _ := strconv.Atoi(text)
-			if seen[port] || port >= low && port <= high {
-				t.Errorf("port %d is given twice, or is ephemeral", port)
-			}
-			seen[port] = true
-		}
-	}
-	if len(seen) != 20*70 {
-		t.Errorf("got %d ports, want %d", len(seen), 20*70)
-	}
-}
-
-func TestOneLiveNodeHoldsItsBlock(t *testing.T) {
-	claim, err := claimPorts(5)
-	if err != nil {
-		t.Fatal(err)
-	}
-	node, err := net.Listen("tcp", claim.addresses[4])
-	claim.release()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer node.Close()
-	if guard := guardBlock(node.Addr().(*net.TCPAddr).Port - 5); guard != nil {
-		guard.Close()
-		t.Error("another cluster could take the ports of this one's stopped nodes")
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"os"
-	"path/filepath"
 
+	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -17,7 +17,7 @@ type Source struct {
 }
 
 func readSource(path string) (Source, error) {
-	path, err := filepath.Abs(path)
+	path, err := ospath.Abs(path)
 	if err != nil {
 		return Source{}, err
 	}

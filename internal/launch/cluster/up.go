@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/ospath"
+	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -58,6 +60,8 @@ func Up(ctx context.Context, opts Options) (*State, error) {
 		return nil, err
 	}
 
+	var guard ports.Guard // until the nodes listen
+	defer guard.Release()
 	t, err := topology.Load(f.file(TopologyFile))
 	isNew := errors.Is(err, fs.ErrNotExist)
 	switch {
@@ -66,13 +70,10 @@ func Up(ctx context.Context, opts Options) (*State, error) {
 		state.Host = opts.Host
 		t, err = f.adopt(opts.TopologyFile, t, state)
 	case isNew:
-		var ports *portClaim
-		if t, ports, err = f.create(ctx, opts.Spec); err == nil {
-			defer ports.release()
-		}
+		t, err = f.create(ctx, opts.Spec, &guard)
 	default:
 		if t, err = f.followSource(t, state, opts.Warn); err == nil {
-			err = f.reopen(t, state.Host, opts.Accept)
+			err = f.reopen(ctx, t, state, &guard, opts)
 		}
 	}
 	if err == nil {
@@ -87,7 +88,7 @@ func Up(ctx context.Context, opts Options) (*State, error) {
 
 	l := &launcher{folder: f, topology: t, state: state, program: opts.Program, warn: opts.Warn}
 	if err = l.launch(ctx, state.nodePointers()); err == nil {
-		err = f.awaitListening(ctx, state.Nodes)
+		err = f.awaitListening(ctx, state, state.Nodes)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.stop(context.WithoutCancel(ctx), state))
@@ -118,66 +119,51 @@ func (f *folder) requireStopped(ctx context.Context) error {
 }
 
 // create makes a new cluster on loopback. The topology is written last: until then there is no cluster.
-func (f *folder) create(ctx context.Context, spec Spec) (*topology.Topology, *portClaim, error) {
+func (f *folder) create(ctx context.Context, spec Spec, guard *ports.Guard) (*topology.Topology, error) {
 	if err := spec.Validate(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	t := spec.newTopology()
 	disks := f.placeDisks(t)
 	for _, disk := range disks {
 		if _, err := os.Lstat(disk); err == nil {
-			return nil, nil, fmt.Errorf("%s is there, but %s is not; put the topology back, or use another folder",
+			return nil, fmt.Errorf("%s is there, but %s is not; put the topology back, or use another folder",
 				disk, f.file(TopologyFile))
 		}
 	}
-	ports, err := claimPorts(len(t.Nodes))
-	if err != nil {
-		return nil, nil, err
+	if err := assignAddresses(t.Nodes, guard); err != nil {
+		return nil, err
 	}
-	for i, n := range t.Nodes {
-		n.Address = ports.addresses[i]
-	}
-	if err = FormatDisks(ctx, t, t.Nodes); err == nil {
+	err := FormatDisks(ctx, t, t.Nodes)
+	if err == nil {
 		err = t.Save(f.file(TopologyFile))
 	}
 	if err != nil {
-		ports.release()
 		for _, disk := range disks {
 			err = errors.Join(err, os.RemoveAll(disk))
 		}
-		return nil, nil, err
+		return nil, err
 	}
-	return t, ports, nil
-}
-
-// placeDisks puts every storage node's data in the folder, and returns the paths.
-func (f *folder) placeDisks(t *topology.Topology) []string {
-	var disks []string
-	for _, n := range t.Nodes {
-		if n.Role == topology.Storage {
-			n.DataDir = f.file(n.Name)
-			disks = append(disks, n.DataDir)
-		}
-	}
-	return disks
+	return t, nil
 }
 
 // reopen prepares the folder's own cluster for a restart.
-func (f *folder) reopen(t *topology.Topology, host string, accept func(Spec) error) error {
-	if accept != nil {
-		if err := accept(SpecOf(t)); err != nil {
+func (f *folder) reopen(ctx context.Context, t *topology.Topology, state *State, guard *ports.Guard, opts Options) error {
+	if opts.Accept != nil {
+		if err := opts.Accept(SpecOf(t)); err != nil {
 			return err
 		}
 	}
-	if host != "" {
+	if state.Host != "" {
 		return nil
 	}
-	if local, _ := NodesOn(t, loopback); len(local) < len(t.Nodes) {
+	if local, _ := NodesOn(t, ports.Host); len(local) < len(t.Nodes) {
 		return fmt.Errorf("%s spans machines; name this one with --topology and --host", f.file(TopologyFile))
 	}
-	// A folder that was moved or copied must use its own disks, not those of the original.
-	f.placeDisks(t)
-	return t.Save(f.file(TopologyFile))
+	if err := f.followFolder(t, state); err != nil {
+		return err
+	}
+	return f.reclaimAddresses(ctx, t, guard, opts.Warn)
 }
 
 // amend saves the settings that this start changes.
@@ -202,7 +188,7 @@ func (f *folder) configure(state *State, t *topology.Topology, opts Options) err
 		state.Credentials = f.file(credentialsDir)
 		err = auth.Issue(state.Credentials, t, false)
 	case opts.Credentials != "":
-		state.Credentials, err = filepath.Abs(opts.Credentials)
+		state.Credentials, err = ospath.Abs(opts.Credentials)
 	}
 	if err != nil {
 		return err

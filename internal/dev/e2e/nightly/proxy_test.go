@@ -41,10 +41,7 @@ func proxies(t *testing.T) []proxy {
 // start runs p in front of the cluster's two roots, and returns its URL.
 func (p proxy) start(t *testing.T, c *e2e.Cluster) string {
 	program, dir := e2e.Tool(t, p.program), t.TempDir()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	address := free.Addr().String()
-	must(t, free.Close())
+	address := e2e.FreeAddress(t)
 	settings := strings.NewReplacer(
 		"listen 8080", "listen "+address, "bind :8080", "bind "+address,
 		"10.0.0.1:9400", strings.TrimPrefix(c.Node("root-0").URL, "http://"),

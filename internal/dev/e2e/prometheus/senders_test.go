@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -79,14 +78,6 @@ func background(t *testing.T, line string, environment ...string) {
 			t.Logf("%s logged:\n%s", line, log.String()[max(0, log.Len()-3000):])
 		}
 	})
-}
-
-func freeAddress(t *testing.T) string {
-	t.Helper()
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	defer free.Close()
-	return free.Addr().String()
 }
 
 // call waits until a server that is starting has answered a GET, or a POST if there is a body.
@@ -166,7 +157,7 @@ func valueOf(metrics, name string) string {
 func TestSendersVmagentAndVmctl(t *testing.T) {
 	t.Parallel()
 	r := newReceiver(t)
-	agent, victoria := freeAddress(t), freeAddress(t)
+	agent, victoria := e2e.FreeAddress(t), e2e.FreeAddress(t)
 	background(t, r.manual("vmagent")+" -httpListenAddr="+agent)
 	background(t, "victoria-metrics -retentionPeriod=100y -storageDataPath=data -httpListenAddr="+victoria)
 	const values = `"values":[230.5,229.25]`

@@ -63,7 +63,7 @@ func runPrometheus(ctx context.Context, t *testing.T, config string, flags ...st
 	check(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
 	log, err := os.Create(filepath.Join(dir, "log"))
 	check(t, err)
-	address := freeAddress(t)
+	address := e2e.FreeAddress(t)
 
 	cmd := exec.CommandContext(ctx, e2e.Tool(t, "prometheus"), "--web.listen-address", address, "--web.enable-remote-write-receiver")
 	cmd.Args = append(cmd.Args, flags...)

@@ -4,7 +4,6 @@ package queries_test
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -126,14 +125,9 @@ func TestVmalertRecordsAndAlerts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	free.Close()
 	// The cluster stands in for the notifier too, and answers it with what it does not understand.
 	cmd := exec.CommandContext(t.Context(), vmalert, "-rule", rules, "-datasource.url", c.URL, "-remoteWrite.url", c.URL,
-		"-remoteWrite.flushInterval", "200ms", "-notifier.url", c.URL, "-httpListenAddr", free.Addr().String())
+		"-remoteWrite.flushInterval", "200ms", "-notifier.url", c.URL, "-httpListenAddr", e2e.FreeAddress(t))
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
 	}

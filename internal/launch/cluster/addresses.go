@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"kestrelgrid.example/sluice/internal/launch/ports"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// assignAddresses gives each node a free address on loopback.
+func assignAddresses(nodes []*topology.Node, guard *ports.Guard) error {
+	addresses, err := guard.Claim(len(nodes))
+	for i, address := range addresses {
+		nodes[i].Address = address
+	}
+	return err
+}
+
+// reclaimAddresses guards a stopped cluster's addresses, or moves it to others if any was taken meanwhile.
+//
+// Roots stay where they can, since clients know them. All other nodes move together: what has taken
+// the port may be a copy of this cluster, whose nodes would take these for their peers.
+func (f *folder) reclaimAddresses(ctx context.Context, t *topology.Topology, guard *ports.Guard, warn func(error)) error {
+	var addresses []string
+	for _, n := range t.Nodes {
+		addresses = append(addresses, n.Address)
+	}
+	// Another command with the guard is about to leave the block, or to start its nodes there.
+	patient, cancel := context.WithTimeout(ctx, exitGrace)
+	defer cancel()
+	poll(patient, func() bool { return guard.Keep(addresses) })
+
+	patient, cancel = context.WithTimeout(ctx, exitGrace)
+	defer cancel()
+	taken := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool {
+		return !errors.Is(awaitFree(patient, n.Address), syscall.EADDRINUSE)
+	})
+	if len(taken) == 0 || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	warn(fmt.Errorf("the address of %s, %s, is in use by another program, so the nodes move to other ports",
+		taken[0].Name, taken[0].Address))
+	moving := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool {
+		return n.Role == topology.Root && !slices.Contains(taken, n)
+	})
+	if err := assignAddresses(moving, guard); err != nil {
+		return err
+	}
+	for _, n := range moving {
+		if n.Role == topology.Root {
+			warn(fmt.Errorf("%s has moved to %s; point its clients there", n.Name, n.Address))
+		}
+	}
+	return t.Save(f.file(TopologyFile))
+}
+
+// awaitFree returns the error from listening on address. While that is in use, it waits until
+// ctx ends: a process that was just killed may close its socket after its pid file.
+func awaitFree(ctx context.Context, address string) (err error) {
+	poll(ctx, func() bool {
+		err = ports.Probe(address)
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
+	return err
+}

@@ -1,0 +1,122 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"kestrelgrid.example/sluice/internal/base/ospath"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/storage/lineage"
+	"kestrelgrid.example/sluice/internal/storage/replica"
+)
+
+// FormatDisks prepares the disks of those nodes that have one, for a new cluster.
+func FormatDisks(ctx context.Context, t *topology.Topology, nodes []*topology.Node) error {
+	return forEach(ctx, nodes, func(_ context.Context, n *topology.Node) error {
+		if n.Role != topology.Storage {
+			return nil
+		}
+		err := replica.Init(t, n)
+		if err == nil {
+			err = lineage.In(n.DataDir).Begin()
+		}
+		if err != nil {
+			return fmt.Errorf("formatting the disk of %s: %w", n.Name, err)
+		}
+		return nil
+	})
+}
+
+// placeDisks puts every storage node's data in the folder, and returns the paths.
+func (f *folder) placeDisks(t *topology.Topology) []string {
+	var disks []string
+	for _, n := range t.Nodes {
+		if n.Role == topology.Storage {
+			n.DataDir = f.file(n.Name)
+			disks = append(disks, n.DataDir)
+		}
+	}
+	return disks
+}
+
+// followFolder makes a loopback cluster whose folder was moved or copied use what came along,
+// and not what is in the earlier place. A disk outside the folder is the operator's choice, and stays.
+func (f *folder) followFolder(t *topology.Topology, state *State) error {
+	if state.Host != "" {
+		return nil
+	}
+	if len(state.Nodes) == 0 {
+		return f.requireOneDiskEach(t)
+	}
+	earlier := filepath.Dir(filepath.Dir(state.Nodes[0].Log))
+	if ospath.Same(earlier, f.path) {
+		return nil
+	}
+	for _, n := range t.Nodes {
+		n.DataDir = f.bring(n.DataDir, earlier)
+	}
+	if err := f.requireOtherDisks(t, earlier); err != nil {
+		return err
+	}
+	state.Credentials = f.bring(state.Credentials, earlier)
+	for i := range state.Nodes {
+		n := &state.Nodes[i]
+		if !f.owns(*n) {
+			n.PID, n.Cgroup = 0, ""
+		}
+		n.Log, n.DataDir = f.bring(n.Log, earlier), f.bring(n.DataDir, earlier)
+	}
+	if err := t.Save(f.file(TopologyFile)); err != nil {
+		return err
+	}
+	return state.save(f.path)
+}
+
+// bring returns where a path is now, if it lay in the folder's earlier place.
+func (f *folder) bring(path, earlier string) string {
+	inside, ok := below(earlier, path)
+	if here, isHere := below(f.path, path); !ok || isHere && len(here) < len(inside) {
+		return path
+	}
+	return f.file(inside)
+}
+
+// below returns path from dir, and whether it lies there.
+func below(dir, path string) (string, bool) {
+	relative, err := filepath.Rel(dir, path)
+	return relative, err == nil && filepath.IsLocal(relative)
+}
+
+// requireOtherDisks refuses a copy that would run on a disk of its original.
+func (f *folder) requireOtherDisks(t *topology.Topology, originalDir string) error {
+	original, err := topology.Load(filepath.Join(originalDir, TopologyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // it was moved
+	} else if err != nil {
+		return fmt.Errorf("%s is a copy of %s, whose disks cannot be told: %w", f.path, originalDir, err)
+	}
+	for _, n := range t.Nodes {
+		if twin := original.Node(n.Name); twin != nil && n.Role == topology.Storage && ospath.Same(n.DataDir, twin.DataDir) {
+			return fmt.Errorf(`%s is a copy of %s, and both would use %s; copy that too and change its "data_dir" in %s, `+
+				"or delete the original's %s", f.path, originalDir, n.DataDir, f.file(TopologyFile), TopologyFile)
+		}
+	}
+	return nil
+}
+
+// requireOneDiskEach is for a folder without a record of its last start, where a move and an edit look alike.
+func (f *folder) requireOneDiskEach(t *topology.Topology) error {
+	for _, n := range t.Nodes {
+		own := f.file(n.Name)
+		if _, err := os.Stat(own); err == nil && n.Role == topology.Storage && !ospath.Same(own, n.DataDir) {
+			return fmt.Errorf(`without %s, it is unclear whether the data of %s is in %s or in %s; `+
+				`change its "data_dir" in %s to the first, or move the first away`,
+				stateFile, n.Name, own, n.DataDir, f.file(TopologyFile))
+		}
+	}
+	return nil
+}
