@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,15 +22,20 @@ const (
 	stagedDir    = "migration.new"
 	stagedRecord = "migration.record"
 	scratchDir   = "migration.scratch"
-	retiredDir   = "migration.old"
-	droppedDir   = "migration.dropped"
+	// retiredDir is named otherwise, since an operator may delete all of those.
+	retiredDir = "retired"
+
+	// Earlier releases had these in place of retiredDir.
+	earlierRetiredDir = "migration.old"
+	earlierDroppedDir = "migration.dropped"
 )
 
 // A folder is a node's data folder. The old store is untouched until one rename retires it.
 // Every step after that is repeated by the next start, until the retired store is gone.
 type folder struct {
-	fs  vfs.FS
-	dir string
+	fs      vfs.FS
+	dir     string
+	replica int
 }
 
 func (f folder) path(name string) string { return f.fs.PathJoin(f.dir, name) }
@@ -80,15 +86,46 @@ func (f folder) unstage() error {
 // retire gives up the old store. The staged one takes its place.
 func (f folder) retire() error { return f.move(storeDir, retiredDir) }
 
-// drop gives up an old store of which a peer has every saved write.
-func (f folder) drop() error { return f.move(storeDir, droppedDir) }
-
 // keep sets a folder aside for an operator, if it is there.
 func (f folder) keep(name string) error {
 	if present, err := f.has(name); !present {
 		return err
 	}
 	return disk.SetAside(f.fs, f.path(name), f.path(keptDir))
+}
+
+// prepare readies the folder for a start. If the old store was retired, but what was to
+// replace it is gone, it is put back: no replica was ever opened on the new one.
+func (f folder) prepare() error {
+	if early, _ := f.has(earlierRetiredDir); early { // a folder that cannot be read fails below
+		if err := f.move(earlierRetiredDir, retiredDir); err != nil {
+			return err
+		}
+	}
+	if err := f.keep(earlierDroppedDir); err != nil {
+		return err
+	}
+	if retired, err := f.has(retiredDir); !retired {
+		return err
+	}
+	if switched, err := f.has(recordName); switched || err != nil {
+		return err
+	}
+	if record, err := f.readRecord(stagedRecord); record != nil || err != nil {
+		return err
+	}
+	if err := f.keep(storeDir); err != nil {
+		return err
+	}
+	return f.move(retiredDir, storeDir)
+}
+
+// forgetSwitch clears what an earlier switch has left beside a store of format 1, which has come back since.
+func (f folder) forgetSwitch() error {
+	if err := f.keep(retiredDir); err != nil {
+		return err
+	}
+	return f.remove(recordName)
 }
 
 // finish does what remains once the old store is retired, or has vanished.
@@ -118,23 +155,22 @@ func (f folder) finish(startLog func(index uint64, fenced int) error) error {
 			return err
 		}
 	}
-	return errors.Join(f.unstage(), f.remove(scratchDir), f.remove(droppedDir))
+	return errors.Join(f.unstage(), f.remove(scratchDir))
 }
 
-// releaseRetired deletes the old store if a whole one has taken its place, and otherwise keeps it.
+// releaseRetired deletes the old store if the new one has all of it, and otherwise keeps it.
 func (f folder) releaseRetired() error {
 	record, err := f.readRecord(recordName)
 	if err != nil {
 		return err
 	}
-	release := f.remove
-	if record == nil || record.Partial {
-		release = f.keep
-	}
-	if err := release(damagedDir); err != nil {
+	if err := f.keep(damagedDir); err != nil { // it was never read
 		return err
 	}
-	return release(retiredDir)
+	if record == nil || !slices.Contains(record.Replaces, f.replica) {
+		return f.keep(retiredDir)
+	}
+	return f.remove(retiredDir)
 }
 
 // move durably renames, unless that is done.

@@ -9,8 +9,8 @@
 //  4. Once all sources have it, each retires its old store, and starts its log.
 //
 // No old store changes before step 4, so a crash costs only time. A replica that is no source waits
-// until a peer has finished, and is refilled like any that has lost its disk. It drops its old store if that peer
-// vouches for every saved write, and otherwise sets it aside.
+// until a peer has finished, and is refilled like any that has lost its disk. An old store is deleted only if
+// all of it was read into the new one. Any other is set aside.
 package migrate
 
 import (
@@ -56,7 +56,9 @@ type Config struct {
 	FS vfs.FS
 }
 
-func (cfg Config) folder() folder { return folder{cmp.Or(cfg.FS, vfs.Default), cfg.Self.DataDir} }
+func (cfg Config) folder() folder {
+	return folder{cmp.Or(cfg.FS, vfs.Default), cfg.Self.DataDir, cfg.Self.Replica}
+}
 
 func (cfg Config) identity() store.Identity {
 	t := cfg.Topology
@@ -88,11 +90,17 @@ type Migration struct {
 // Begin returns the Migration that must run before the node's replica may open, or nil if there is none.
 func Begin(cfg Config) (*Migration, error) {
 	f := cfg.folder()
+	if err := f.prepare(); err != nil {
+		return nil, err
+	}
 	old, err := legacy.Open(f.fs, f.path(storeDir), cfg.identity())
 	if errors.Is(err, legacy.ErrAbsent) {
 		return nil, f.finish(cfg.StartLog)
 	} else if err != nil {
 		return nil, err
+	}
+	if err := f.forgetSwitch(); err != nil {
+		return nil, errors.Join(err, old.Close())
 	}
 	m := &Migration{cfg: cfg, nodes: cfg.Topology.Replicas(cfg.Self.Shard), folder: f, old: old}
 	m.activity.Store(new("greets its peers"))
@@ -185,10 +193,13 @@ func (m *Migration) Run(ctx context.Context) error {
 	if err == nil {
 		err = giveUp()
 	}
-	if err == nil {
-		err = m.folder.finish(m.cfg.StartLog)
+	if err != nil {
+		return err
 	}
-	return err
+	if err := m.folder.finish(m.cfg.StartLog); err != nil {
+		return fmt.Errorf("%w; it is too late to go back to the old binary, so mend this and restart the node", err)
+	}
+	return nil
 }
 
 // step does what the replicas' reports call for. At the end it returns the way to give up the old store.
@@ -204,10 +215,6 @@ func (m *Migration) step(ctx context.Context) (giveUp func() error, wait time.Du
 		}
 		if err := m.unstage(); err != nil {
 			return nil, 0, err
-		}
-		if slices.ContainsFunc(all[:], (*report).isWhole) {
-			m.describe("drops its old store, since the shard was upgraded without it")
-			return m.folder.drop, 0, nil
 		}
 		m.describe("moves its old store to the folder %q, since it may hold writes that the shard lacks", keptDir)
 		return func() error { return m.folder.keep(storeDir) }, 0, nil

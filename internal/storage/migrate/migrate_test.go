@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -177,6 +178,43 @@ func TestAPowerCutAtAnySyncLosesNothing(t *testing.T) {
 			if !contents(t, cut).equal(want) {
 				t.Fatalf("a cut at sync %d has changed the samples", i)
 			}
+		}
+	})
+}
+
+// The manual lets an operator delete migration.* until a shard has finished.
+func TestDeletingTheConversionsFilesLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := unpack(t, "differing")
+		cuts := upgrade(t, all, true)
+		want, switching := contents(t, all), 0
+		for i, cut := range cuts {
+			var names []string
+			for replica, node := range oneShard().Replicas(0) {
+				dir := "/" + node.Name
+				own, err := cut[replica].List(dir)
+				must(t, err)
+				for _, name := range own {
+					if strings.HasPrefix(name, "migration.") {
+						must(t, cut[replica].RemoveAll(path.Join(dir, name)))
+					}
+				}
+				names = append(names, own...)
+			}
+			if slices.Contains(names, recordName) || !slices.Contains(names, retiredDir) {
+				continue
+			}
+			switching++
+			upgrade(t, cut, false)
+			for replica, node := range oneShard().Replicas(0) {
+				must(t, cut[replica].RemoveAll(path.Join("/", node.Name, keptDir)))
+			}
+			if !contents(t, cut).equal(want) {
+				t.Fatalf("deleting at sync %d has changed the samples", i)
+			}
+		}
+		if switching == 0 {
+			t.Fatal("no cut has a retired store that is out of the operator's reach")
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/migrate/legacy"
 )
 
-// noReplica is the Fenced of a shard without a fence.
+// noReplica stands for none.
 const noReplica = -1
 
 var errLostDisks = errors.New(
@@ -33,11 +33,6 @@ type report struct {
 	Snapshot uint64 `json:"snapshot,omitempty"`
 }
 
-// isWhole reports whether the replica was upgraded from old stores that had every saved write.
-func (r *report) isWhole() bool {
-	return r != nil && r.Upgraded && r.Staged != nil && !r.Staged.Partial
-}
-
 // reports holds each replica's report, or nil if it did not answer.
 type reports [topology.Replicas]*report
 
@@ -50,11 +45,12 @@ type staged struct {
 	ID     uint64 `json:"id"`
 	Index  uint64 `json:"index"` // the last that it has applied
 	Cutoff int64  `json:"cutoff"`
-	Fenced int    `json:"fenced"`
+	// Fenced is a replica that was left out. Only an earlier release, whose work this one may finish, leaves one out.
+	Fenced int `json:"fenced"`
 	// View is what the old stores knew. If that has risen, the old release has run again, and may have saved more.
 	View view `json:"view"`
-	// Partial says that it was made under an override, so that other old stores may hold more.
-	Partial bool `json:"partial,omitempty"`
+	// Replaces lists the replicas whose old stores hold nothing that it lacks. No other old store is ever deleted.
+	Replaces []int `json:"replaces,omitempty"`
 }
 
 // A plan says which old stores hold every saved write between them.
@@ -63,14 +59,14 @@ type plan struct {
 	// sources lists those replicas in order. They are also the ones that stage the new store.
 	sources []int
 	view    view // what the sources know
-	// fenced is the replica that the sources had fenced, and covering one that holds all that was saved with it.
-	fenced, covering int
-	// partial says that an override has let one source do.
-	partial bool
+	// covering is a source that holds all that was saved with a fenced replica's votes, or noReplica.
+	covering int
 }
 
-// makePlan applies the old release's rules for a restart of the whole shard: it takes all three
-// replicas, of which one may have lost its disk, or the two that had fenced the third.
+// makePlan takes all three replicas, of which one may have lost its disk.
+//
+// A fence does not excuse the third. Two old copies of disks that had fenced it
+// look like two current ones, and only the third knows that it has since returned.
 func makePlan(all reports, nodes [topology.Replicas]*topology.Node) (*plan, error) {
 	var known, joined view
 	var absent, lost []string
@@ -81,46 +77,26 @@ func makePlan(all reports, nodes [topology.Replicas]*topology.Node) (*plan, erro
 			known, joined = join(known, r.Old.View), join(joined, r.Old.Joined)
 		}
 	}
-	p := &plan{reports: all, fenced: noReplica, covering: noReplica}
-	for i, r := range all {
-		if r != nil && r.Old != nil && !r.Old.Lost && !r.Old.Forgets(joined[i]) {
-			p.sources = append(p.sources, i)
-		} else if r != nil {
-			lost = append(lost, nodes[i].Name)
-		}
-	}
-	p.findFence(known)
-	for _, i := range p.sources {
-		p.view = join(p.view, all[i].Old.View)
-	}
-	switch {
-	case p.fenced != noReplica:
-		return p, nil
-	case len(absent) > 0:
+	if len(absent) > 0 {
 		return nil, fmt.Errorf("waits for %s to run this release; if one is gone for good, start it on an empty disk",
 			strings.Join(absent, " and "))
-	case len(p.sources) == 1 && all[p.sources[0]].Overridden:
-		p.partial = true
-	case len(p.sources) < 2:
+	}
+	p := &plan{reports: all, covering: noReplica}
+	for i, r := range all {
+		if r.Old == nil || r.Old.Lost || r.Old.Forgets(joined[i]) {
+			lost = append(lost, nodes[i].Name)
+			continue
+		}
+		p.sources, p.view = append(p.sources, i), join(p.view, r.Old.View)
+		fenced := slices.Index(known[:], r.Old.Covers)
+		if p.covering == noReplica && r.Old.Covers.Fenced() && fenced >= 0 && fenced != i {
+			p.covering = i
+		}
+	}
+	if overridden := len(p.sources) == 1 && all[p.sources[0]].Overridden; len(p.sources) < 2 && !overridden {
 		return nil, fmt.Errorf("%s %w", strings.Join(lost, " and "), errLostDisks)
 	}
 	return p, nil
-}
-
-// findFence leaves out a replica that was fenced, whether it answers or not, so that its peers agree on the plan.
-func (p *plan) findFence(known view) {
-	for _, i := range p.sources {
-		covers := p.reports[i].Old.Covers
-		fenced := slices.Index(known[:], covers)
-		if !covers.Fenced() || fenced < 0 || fenced == i {
-			continue
-		}
-		if partner := 0 + 1 + 2 - i - fenced; p.reports[partner] != nil {
-			p.fenced, p.covering = fenced, i
-			p.sources = slices.DeleteFunc(p.sources, func(source int) bool { return source == fenced })
-			return
-		}
-	}
 }
 
 func join(a, b view) view {
@@ -139,6 +115,14 @@ func (p *plan) cutoff() int64 {
 	}
 	slices.Sort(cutoffs)
 	return cutoffs[min(1, len(cutoffs)-1)]
+}
+
+// replaces lists the sources of which the new store will have everything.
+// After an override there is none, so that the operator keeps all that is left.
+func (p *plan) replaces() []int {
+	return slices.DeleteFunc(slices.Clone(p.sources), func(i int) bool {
+		return len(p.sources) == 1 || p.reports[i].Cutoff < p.cutoff()
+	})
 }
 
 // holder returns the first source that has staged a store which is still whole.

@@ -46,26 +46,55 @@ func parseReports(text string) (all reports) {
 
 func TestPlan(t *testing.T) {
 	for disks, want := range map[string]string{
-		"crashed crashed crashed":   "[0 1 2], fenced -1",
-		"blank crashed crashed":     "[1 2], fenced -1",
-		"crashed refilling crashed": "[0 2], fenced -1",
-		"crashed crashed old":       "[0 1], fenced -1",
+		"crashed crashed crashed":   "[0 1 2], covering -1",
+		"blank crashed crashed":     "[1 2], covering -1",
+		"crashed refilling crashed": "[0 2], covering -1",
+		"crashed crashed old":       "[0 1], covering -1",
 		"clean clean absent":        "waits for storage-0-c",
 		"blank old crashed":         "storage-0-a and storage-0-b have empty, old",
-		"covering covering absent":  "[0 1], fenced 2",
-		"covering covering crashed": "[0 1], fenced 2",
-		"blank covering absent":     "[1], fenced 2",
+		"covering covering absent":  "waits for storage-0-c",
+		"covering covering blank":   "[0 1], covering 0",
+		"covering covering crashed": "[0 1 2], covering 0",
+		"blank covering absent":     "waits for storage-0-c",
+		"blank covering blank":      "storage-0-a and storage-0-c have empty, old",
+		"blank covering crashed":    "[1 2], covering 1",
 		"absent covering crashed":   "waits for storage-0-a",
 		"fencing fencing absent":    "waits for storage-0-c",
 		"covering lifted absent":    "waits for storage-0-c",
+		"covering lifted crashed":   "[0 1 2], covering -1",
 	} {
 		p, err := makePlan(parseReports(disks), oneShard().Replicas(0))
 		got := fmt.Sprint(err)
 		if err == nil {
-			got = fmt.Sprint(p.sources, ", fenced ", p.fenced)
+			got = fmt.Sprint(p.sources, ", covering ", p.covering)
 		}
 		if !strings.HasPrefix(got, want) {
 			t.Errorf("%s: got %q, want %q", disks, got, want)
+		}
+	}
+}
+
+func TestOnlyAStoreThatIsReadWholeIsReplaced(t *testing.T) {
+	for _, test := range []struct {
+		disks   string
+		cutoffs [3]int64
+		want    string
+	}{
+		{"crashed crashed crashed", [3]int64{5, 5, 5}, "5 [0 1 2]"},
+		{"covering covering crashed", [3]int64{0, 9, 0}, "0 [0 1 2]"},
+		{"crashed crashed crashed", [3]int64{0, 9, 9}, "9 [1 2]"},
+		{"crashed crashed blank", [3]int64{0, 9, 0}, "9 [1]"},
+		{"crashed crashed old", [3]int64{5, 5, 5}, "5 [0 1]"},
+		{"crashed blank blank", [3]int64{5, 0, 0}, "5 []"},
+	} {
+		all := parseReports(test.disks)
+		for i, r := range all {
+			r.Cutoff, r.Overridden = test.cutoffs[i], true
+		}
+		p, err := makePlan(all, oneShard().Replicas(0))
+		must(t, err)
+		if got := fmt.Sprint(p.cutoff(), p.replaces()); got != test.want {
+			t.Errorf("%s with the cutoffs %v: got the cutoff and replaced stores %s, want %s", test.disks, test.cutoffs, got, test.want)
 		}
 	}
 }
@@ -86,8 +115,10 @@ func TestChoose(t *testing.T) {
 		{"clean clean clean", []uint64{5, 4, contested}, contested},
 		{"clean clean clean", []uint64{5, 0, contested}, contested},
 		{"clean blank clean", []uint64{5, 4}, contested},
-		{"fencing covering absent", []uint64{4, 5}, 5},
-		{"fencing covering absent", []uint64{4, 0}, 4},
+		{"fencing covering blank", []uint64{4, 5}, 5},
+		{"fencing covering blank", []uint64{4, 0}, 4},
+		{"covering covering crashed", []uint64{5, 5, 4}, 5},
+		{"covering covering crashed", []uint64{0, 0, 4}, 4},
 	} {
 		p, err := makePlan(parseReports(test.disks), oneShard().Replicas(0))
 		must(t, err)

@@ -14,7 +14,8 @@ import (
 
 // unite stages the union of the sources' old stores.
 func (m *Migration) unite(ctx context.Context, p *plan) error {
-	record := &staged{ID: rand.Uint64() | 1, Cutoff: p.cutoff(), Fenced: p.fenced, View: p.view, Partial: p.partial}
+	record := &staged{ID: rand.Uint64() | 1, Cutoff: p.cutoff(), Fenced: noReplica, View: p.view,
+		Replaces: p.replaces()}
 	var sources []stream.Source
 	for _, replica := range p.sources {
 		sources = append(sources, m.readFrom(ctx, replica, record.Cutoff))

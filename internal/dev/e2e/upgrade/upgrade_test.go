@@ -53,7 +53,7 @@ func requireWhole(t *testing.T, c *e2e.Cluster, from int64, want e2e.Samples) e2
 	c.Save(more)
 	c.RequireEveryPairHolds(from, want.With(more))
 	for _, name := range replicas {
-		for _, pattern := range []string{"store/*.segment", "store/*.log", "migration*"} {
+		for _, pattern := range []string{"store/*.segment", "store/*.log", "migration*", "retired"} {
 			if left, _ := filepath.Glob(filepath.Join(c.Node(name).DataDir, pattern)); len(left) > 0 {
 				t.Errorf("%v are left", left)
 			}
@@ -91,6 +91,9 @@ func TestReplicasThatDiffer(t *testing.T) {
 	unpack(t, c, "differing", replicaB)
 	c.Start(replicaB)
 	requireWhole(t, c, allTime, want.Only(func(p e2e.Point) bool { return p.Name != "dense" }))
+	if _, err := os.Stat(filepath.Join(c.Node(replicaB).DataDir, "overridden", "store", "MANIFEST")); err != nil {
+		t.Errorf("an old store that nobody has read is not kept: %v", err)
+	}
 }
 
 func TestAReplicaThatIsGoneIsWaitedForAndReplaced(t *testing.T) {
@@ -136,17 +139,20 @@ func TestAFencedReplica(t *testing.T) {
 		c.Up()
 		requireWhole(t, c, allTime, batches(4))
 	})
-	for name, wiped := range map[string][]string{"absent": nil, "absent, and a peer empty": {replicaA}} {
+	// Disks that have fenced it may be old copies, so the upgrade cannot go on without it.
+	for name, wiped := range map[string][]string{
+		"late": nil, "late, and a peer empty": {replicaA}, "gone for good": {replicaC},
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := oldCluster(t, "fenced")
 			for _, name := range wiped {
 				c.Wipe(name)
 			}
 			start(c, root, replicaA, replicaB)
-			c.AwaitReady(root, replicaA, replicaB)
-			c.Save(batch(4))
-			c.RequireHolds(allTime, batches(5))
+			awaitWaiting(t, c, replicaB, "waits for "+replicaC)
 			c.Start(replicaC)
+			c.AwaitReady()
+			c.Save(batch(4))
 			requireWhole(t, c, allTime, batches(5))
 		})
 	}
