@@ -24,7 +24,7 @@ func (c *exportCommand) readPart(given func(flag string) bool) error {
 		return usagef("--part: %v", err)
 	}
 	query.AllowPartial = c.job.Query.AllowPartial
-	c.job.Query, c.job.JobMinimum, c.day = query, plan.Minimum, plan.Day
+	c.job.Query, c.job.Planned, c.job.JobMinimum, c.day = query, plan.Made, plan.Minimum, plan.Day
 	return nil
 }
 

@@ -20,12 +20,12 @@ func newVerifyCommand() *cobra.Command {
 checksums and prints their trailers. A PATH may be s3://BUCKET/KEY, and - is
 standard input. A folder, a prefix or a pattern stands for all that it holds.
 
-Given the parts of a job that was split by key, it also proves that they join with
-no gap or overlap, and prints the one trailer of the whole. That must not be empty,
-nor below the --min-series or --min-samples of the job's plan.
+Given the parts of a job that was split by key, it also proves that they are of one
+plan and join with no gap or overlap, and prints the one trailer of the whole. That
+must not be empty, nor below the --min-series or --min-samples of the job's plan.
 
 Exit status: 0 complete, 1 damaged, cut short or too small,
-3 sound but with shards missing.`,
+3 sound but not whole: shards are missing, or it is one part of a split job.`,
 		Example: `  sluice verify night.parquet
   sluice verify night-part-*.parquet
   sluice verify s3://lake/night/2027-01-03`,
@@ -35,7 +35,7 @@ Exit status: 0 complete, 1 damaged, cut short or too small,
 			if err != nil {
 				return err
 			}
-			trailers, err := trailersOf(cmd, verified, minimum)
+			trailers, err := trailersOf(verified, minimum)
 			if err != nil {
 				return err
 			}
@@ -44,7 +44,16 @@ Exit status: 0 complete, 1 damaged, cut short or too small,
 					return err
 				}
 			}
-			if slices.ContainsFunc(trailers, result.Trailer.Partial) {
+			for _, v := range verified {
+				if v.Unchecked != "" {
+					cmd.PrintErrf("sluice: %s: %s\n", v.Name, v.Unchecked)
+				}
+			}
+			isLonePart := len(verified) == 1 && verified[0].IsPart()
+			if isLonePart {
+				cmd.PrintErrf("%s holds one range of keys; name all parts at once to verify the whole job\n", verified[0].Name)
+			}
+			if isLonePart && verified[0].IsPlanned() || slices.ContainsFunc(trailers, result.Trailer.Partial) {
 				return exitPartial
 			}
 			return nil
@@ -75,17 +84,18 @@ func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
 }
 
 // trailersOf returns a trailer for each export, or one for all parts of a job.
-func trailersOf(cmd *cobra.Command, verified []files.Verified, minimum files.Minimum) ([]result.Trailer, error) {
-	if slices.ContainsFunc(verified, files.Verified.IsPart) {
-		if len(verified) > 1 {
-			whole, err := joinParts(verified, minimum)
-			return []result.Trailer{whole}, err
-		}
-		cmd.PrintErrf("%s holds one range of keys; name all parts at once to verify the whole job\n", verified[0].Name)
+func trailersOf(verified []files.Verified, minimum files.Minimum) ([]result.Trailer, error) {
+	if len(verified) > 1 && slices.ContainsFunc(verified, files.Verified.IsPart) {
+		whole, err := joinParts(verified, minimum)
+		return []result.Trailer{whole}, err
 	}
 	var trailers []result.Trailer
 	for _, v := range verified {
-		if err := minimum.Check(v.Trailer.Totals); err != nil {
+		err := minimum.Check(v.Trailer.Totals)
+		if v.IsPlanned() && !v.IsPart() { // its plan has one part
+			_, err = joinParts([]files.Verified{v}, minimum)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", v.Name, err)
 		}
 		trailers = append(trailers, v.Trailer)

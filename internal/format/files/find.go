@@ -47,11 +47,11 @@ func Find(ctx context.Context, paths []string) (Found, error) {
 	f := finder{buckets: make(buckets)}
 	var named []Input
 	for _, name := range paths {
-		at, err := f.buckets.locate(ctx, name)
+		in, err := f.buckets.locate(ctx, name)
 		if err != nil {
 			return Found{}, err
 		}
-		matches, err := expand(Input{name, at})
+		matches, err := expand(in)
 		if err != nil {
 			return Found{}, err
 		}
@@ -183,7 +183,7 @@ func (f *finder) add(in Input, mode fs.FileMode) error {
 		return nil
 	case isUnfinished(base):
 		return errUnfinished(in)
-	case IsMarker(base):
+	case isMarker(base):
 		f.passOver(in, "it holds no data")
 		return nil
 	}
@@ -231,9 +231,9 @@ func (f *finder) addFolder(folder Input) error {
 		name := entry.Name()
 		switch file, isManifest := strings.CutSuffix(name, ManifestSuffix); {
 		case isExport && (isPart(name) && !entry.IsDir() || name == FolderManifest), isManifest && has[file]:
-		case name == deltaLog || isJobRecord(name) || IsMarker(name) || isUnfinished(name) && !has[FolderManifest]:
+		case name == deltaLog || isJobRecord(name) || isMarker(name) || isUnfinished(name) && !has[FolderManifest]:
 			err = f.add(folder.child(name), entry.Type())
-		case has[FolderManifest]:
+		case has[FolderManifest]: // Verify fails if other programs would read it
 			f.passOver(folder.child(name), "it is no part of the export")
 		case isHidden(name):
 			f.passOver(folder.child(name), fmt.Sprintf("its name starts with %q", name[:1]))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -142,6 +143,12 @@ func (f fixture) write(tb testing.TB, m files.Manifest) string {
 			check(tb, err)
 			m.Files = append(m.Files, file)
 		}
+	}
+	if m.Format != "parquet" {
+		content, err := os.ReadFile(path)
+		check(tb, err)
+		sum := crc32.Checksum(content, crc32.MakeTable(crc32.Castagnoli))
+		m.Files = []table.File{{Name: filepath.Base(path), Bytes: int64(len(content)), CRC32C: sum}}
 	}
 	check(tb, m.Save(files.ManifestPath(path)))
 	return path

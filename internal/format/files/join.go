@@ -2,8 +2,10 @@ package files
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -14,12 +16,20 @@ func (v Verified) IsPart() bool {
 	return v.Manifest != nil && (len(v.Manifest.Query.After) > 0 || len(v.Manifest.Query.Through) > 0)
 }
 
+// IsPlanned reports whether v is a part of a split job, even the only one.
+func (v Verified) IsPlanned() bool {
+	return v.Manifest != nil && (!v.Manifest.Planned.IsZero() || !v.Manifest.JobMinimum.IsZero())
+}
+
 // Join proves that parts, in any order, are one job with no gap and no overlap,
 // and returns the trailer that the job would have had in one piece.
 //
 // Each part was checked to lie within its range of keys and to match its trailer.
 // So it remains to show that the ranges, laid end to end, cover all keys.
 func Join(parts []Verified) (whole result.Trailer, err error) {
+	if len(parts) == 0 {
+		return whole, errors.New("there is no part")
+	}
 	if err := checkOneJob(parts); err != nil {
 		return whole, err
 	}
@@ -76,6 +86,22 @@ func checkOneJob(parts []Verified) error {
 			return fmt.Errorf("%s and %s have different label columns: %q and %q",
 				table.Name, part.Name, table.Manifest.LabelColumns, m.LabelColumns)
 		}
+	}
+	return checkOnePlan(parts)
+}
+
+// checkOnePlan finds a part that an earlier job has left, which may have had the same query and the same borders.
+// A part that names no plan, as those of earlier releases do, must have begun after the others' plan was made.
+func checkOnePlan(parts []Verified) error {
+	newest := slices.MaxFunc(parts, func(a, b Verified) int { return a.Manifest.Planned.Compare(b.Manifest.Planned) })
+	planned := newest.Manifest.Planned
+	for _, part := range parts {
+		m := part.Manifest
+		if m.Planned.Equal(planned) || m.Planned.IsZero() && !m.Began.Before(planned.Truncate(time.Second)) {
+			continue
+		}
+		return fmt.Errorf("%s is older than the plan of %s, which was made at %s; export that part again",
+			part.Name, newest.Name, planned.Format(time.RFC3339))
 	}
 	return nil
 }

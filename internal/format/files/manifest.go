@@ -39,6 +39,8 @@ type Manifest struct {
 	WholeFrom *int64 `json:"whole_from_ms,omitempty"`
 	// Lineage is when the cluster last had `sluice init` or an override, and so may have lost data. 0 means unknown.
 	Lineage int64 `json:"lineage_ms,omitempty"`
+	// Planned is when the plan was made, if the export is a part of a split job. It identifies the plan.
+	Planned time.Time `json:"planned,omitzero"`
 	// JobMinimum is what the parts of a split job must hold together.
 	JobMinimum Minimum `json:"job_minimum,omitzero"`
 }
@@ -67,10 +69,11 @@ type Query struct {
 // folder, or beside a file.
 func ManifestPath(path string) string {
 	info, err := os.Stat(path)
-	return manifestPath(path, err == nil && info.IsDir())
+	return ManifestOf(path, err == nil && info.IsDir())
 }
 
-func manifestPath(path string, isFolder bool) string {
+// ManifestOf is ManifestPath for a caller that knows what the export is.
+func ManifestOf(path string, isFolder bool) string {
 	if isFolder {
 		return filepath.Join(path, FolderManifest)
 	}
@@ -126,6 +129,9 @@ func Placeholder(token string) []byte {
 	return append(text, '\n')
 }
 
+// ErrPlaceholder is what ParseManifest makes of a Placeholder.
+var ErrPlaceholder = errors.New("an export is replacing this file, or was stopped while it did so; the next one finishes that")
+
 // ParseManifest reads what Text returned.
 func ParseManifest(text []byte) (*Manifest, error) {
 	var outline struct {
@@ -137,7 +143,7 @@ func ParseManifest(text []byte) (*Manifest, error) {
 	case err != nil:
 		return nil, err
 	case outline.ReplacedBy != "":
-		return nil, errors.New("an export is replacing this file, or was stopped while it did so; the next one finishes that")
+		return nil, ErrPlaceholder
 	case outline.Version != manifestVersion:
 		return nil, fmt.Errorf("the manifest is in version %d, and this program reads version %d",
 			outline.Version, manifestVersion)

@@ -38,8 +38,11 @@ func isHidden(name string) bool {
 	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "_") && !strings.Contains(name, "=")
 }
 
-// IsMarker recognises what schedulers, Spark and operating systems leave beside data.
-func IsMarker(name string) bool {
+// IsIncidental reports whether a folder's entry is one that systems and tools leave beside an export's files.
+func IsIncidental(name string) bool { return strings.HasPrefix(name, ".") || isMarker(name) }
+
+// isMarker recognises what schedulers, Spark and operating systems leave beside data.
+func isMarker(name string) bool {
 	return slices.ContainsFunc([]string{
 		"_SUCCESS", "_temporary", "_metadata", "_common_metadata", "_started_*", "_committed_*", "*_$folder$",
 		"lost+found", "Thumbs.db", "desktop.ini", "@eaDir",

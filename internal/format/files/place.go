@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
@@ -25,22 +26,28 @@ type place struct {
 type buckets map[string]fs.FS
 
 // locate takes a local path or s3://BUCKET/KEY. Requests to a bucket end with ctx.
-func (b buckets) locate(ctx context.Context, name string) (place, error) {
+func (b buckets) locate(ctx context.Context, name string) (Input, error) {
 	if !s3.IsURL(name) {
-		return place{table.Disk{}, name}, nil
+		name, err := ospath.Cleanable(name)
+		return Input{name, place{table.Disk{}, name}}, err
 	}
 	at, err := s3.Parse(name)
 	if err != nil {
-		return place{}, err
+		return Input{}, err
 	}
 	if b[at.Bucket] == nil {
 		bucket, err := s3.Open(ctx, at.Bucket, s3.Link{})
 		if err != nil {
-			return place{}, err
+			return Input{}, err
 		}
 		b[at.Bucket] = bucket.FS(ctx)
 	}
-	return place{b[at.Bucket], path.Clean(at.Key)}, nil
+	return Input{name, place{b[at.Bucket], path.Clean(at.Key)}}, nil
+}
+
+func (p place) isLocal() bool {
+	_, ok := p.fsys.(table.Disk)
+	return ok
 }
 
 func (p place) exists() bool {

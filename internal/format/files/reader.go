@@ -54,17 +54,20 @@ type Reader struct {
 	isPipe   bool
 	at       place
 	dir      string // in which the manifest lies
-	closers  []io.Closer
+	// manifestOf is the path that the manifest is named after: at, or where that leads.
+	manifestOf string
+	written    *summingReader // nil unless this is a single file in the form that its manifest describes
+	closers    []io.Closer
 }
 
 // Open opens a file or a folder of Parquet files, and its manifest. path is local, or s3://BUCKET/KEY.
 // The Reader's requests to a bucket end with ctx.
 func Open(ctx context.Context, path string) (*Reader, error) {
-	at, err := make(buckets).locate(ctx, path)
+	in, err := make(buckets).locate(ctx, path)
 	if err != nil {
 		return nil, err
 	}
-	return Input{path, at}.Open()
+	return in.Open()
 }
 
 // Open opens the input and its manifest.
@@ -99,9 +102,8 @@ func (r *Reader) Close() {
 }
 
 func (r *Reader) open(file openFile, info fs.FileInfo) (err error) {
-	manifest := manifestPath(r.at.path, info.IsDir())
-	r.dir, r.isFolder, r.isPipe = filepath.Dir(manifest), info.IsDir(), !info.IsDir() && !info.Mode().IsRegular()
-	if r.Manifest, err = loadManifest(r.at.fsys, manifest); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	r.isFolder, r.isPipe = info.IsDir(), !info.IsDir() && !info.Mode().IsRegular()
+	if err := r.findManifest(); err != nil {
 		return err
 	}
 	if r.isFolder {
@@ -121,9 +123,29 @@ func (r *Reader) open(file openFile, info fs.FileInfo) (err error) {
 		if err != nil {
 			return err
 		}
-		return r.openStream(stream)
+		err = r.openStream(stream)
+		r.written = nil // no export is in that form
+		return err
 	}
 	return r.openStream(file)
+}
+
+// findManifest looks first where an export writes it, which is beside a link's target.
+func (r *Reader) findManifest() (err error) {
+	paths := []string{r.at.path}
+	if r.at.isLocal() && !r.isFolder && !r.isPipe {
+		if target, err := filepath.EvalSymlinks(r.at.path); err == nil { // /dev/stdin may lead to a deleted file
+			paths = []string{target, r.at.path}
+		}
+	}
+	for _, r.manifestOf = range paths {
+		manifest := ManifestOf(r.manifestOf, r.isFolder)
+		r.dir = filepath.Dir(manifest)
+		if r.Manifest, err = loadManifest(r.at.fsys, manifest); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Reader) openParquet(places []place) {
@@ -136,13 +158,16 @@ func (r *Reader) openStream(stream io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if plain, err := decompress(in, head); err != nil {
-		return err
-	} else if plain != nil {
-		r.closers = append(r.closers, plain)
-		if in, head, err = peek(plain); err != nil {
+	var content io.Reader = in
+	if compression := compressionOf(head); compression != "" {
+		plain, err := decompress(r.sumIfWritten(in, compression), compression)
+		if err != nil {
 			return err
 		}
+		content, r.closers = plain, append(r.closers, plain)
+	}
+	if in, head, err = peek(r.sumIfWritten(content, "")); err != nil {
+		return err
 	}
 	skip := func(prefix string) io.Reader {
 		if strings.HasPrefix(head, prefix) {
@@ -178,19 +203,26 @@ func peek(stream io.Reader) (*bufio.Reader, string, error) {
 	return in, string(head), err
 }
 
-// decompress returns nil if the stream is not compressed.
-func decompress(stream io.Reader, head string) (io.ReadCloser, error) {
+// compressionOf returns the name that a manifest would give the compression of a stream that begins with head.
+func compressionOf(head string) string {
 	switch {
 	case strings.HasPrefix(head, gzipMagic):
-		return gzip.NewReader(stream)
+		return "gzip"
 	case strings.HasPrefix(head, zstdMagic):
-		decoder, err := zstd.NewReader(stream, zstd.WithDecoderMaxWindow(maxZstdWindow))
-		if err != nil {
-			return nil, err
-		}
-		return decoder.IOReadCloser(), nil
+		return "zstd"
 	}
-	return nil, nil
+	return ""
+}
+
+func decompress(stream io.Reader, compression string) (io.ReadCloser, error) {
+	if compression == "gzip" {
+		return gzip.NewReader(stream)
+	}
+	decoder, err := zstd.NewReader(stream, zstd.WithDecoderMaxWindow(maxZstdWindow))
+	if err != nil {
+		return nil, err
+	}
+	return decoder.IOReadCloser(), nil
 }
 
 // Exported reports whether the input claims to be an export, which can be verified.
@@ -234,7 +266,7 @@ func (r *Reader) trailer() (trailer result.Trailer, err error) {
 	}
 	if r.Manifest != nil && !bytes.Equal(trailer.Line(), r.Manifest.Trailer.Line()) {
 		return trailer, fmt.Errorf("its trailer is not the one in %s, which may belong to another export",
-			r.Name+ManifestSuffix)
+			r.manifestOf+ManifestSuffix)
 	}
 	return trailer, nil
 }

@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"path/filepath"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/format/arrow"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -23,6 +21,8 @@ type Verified struct {
 	Trailer result.Trailer
 	// Manifest is nil if there is none.
 	Manifest *Manifest
+	// Unchecked is empty, or tells the user what the manifest no longer covers.
+	Unchecked string
 }
 
 // VerifyAll verifies the exports that Find finds at paths.
@@ -99,27 +99,26 @@ func (r *Reader) verify(sumUp func(*content) error) (v Verified, err error) {
 	if err := r.Manifest.Query.check(&found); err != nil || found.filesChecked {
 		return v, err
 	}
-	return v, r.checkContent()
+	if r.IsParquet() {
+		return v, r.checkParts()
+	}
+	v.Unchecked, err = r.checkBytes()
+	return v, err
 }
 
-// checkContent finds damage where the trailer's checksum doesn't reach: in label columns,
-// series ids, staleness flags and Parquet's statistics. It passes over a single file
-// that was renamed or converted since, such as one that was compressed.
-func (r *Reader) checkContent() error {
+// checkParts finds damage where the trailer's checksum doesn't reach, as in Parquet's statistics.
+func (r *Reader) checkParts() error {
 	var checks errgroup.Group
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	for _, file := range r.Manifest.Files {
-		asWritten := r.Manifest.Format == "parquet" ||
-			file.Name == filepath.Base(r.Name) && file.Check(r.at.fsys, r.dir) == nil
-		if asWritten && file.CRC32C != 0 {
+		if file.CRC32C != 0 {
 			checks.Go(func() error { return file.CheckContent(r.at.fsys, r.dir) })
 		}
 	}
 	return checks.Wait()
 }
 
-// checkFiles finds what is wrong without reading a sample. A file that the
-// manifest doesn't list is wrong too, since other programs would read it.
+// checkFiles finds what is wrong without reading a sample.
 func (r *Reader) checkFiles() error {
 	parts, isParquet := r.runs.(*parts)
 	_, isArrow := r.runs.(*arrow.Reader)
@@ -134,19 +133,9 @@ func (r *Reader) checkFiles() error {
 		return fmt.Errorf("a CSV file's trailer lies beside it, and there is no %s",
 			filepath.Base(r.Name)+ManifestSuffix)
 	case !isParquet:
-		return nil // it may have been renamed or compressed since
+		return nil // checkBytes comes once it is read
 	}
-	for _, part := range parts.places {
-		if !slices.ContainsFunc(r.Manifest.Files, func(f table.File) bool { return f.Name == part.base() }) {
-			return fmt.Errorf("%s is not in the manifest", part.base())
-		}
-	}
-	for _, file := range r.Manifest.Files {
-		if err := file.Check(r.at.fsys, r.dir); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.checkListed(parts.places)
 }
 
 // check reports samples that q did not ask for.

@@ -73,9 +73,6 @@ func TestVerifyFindsEveryCut(t *testing.T) {
 		path := awkward(t, 0, 3, 3).write(t, files.Manifest{Format: format})
 		whole, err := os.ReadFile(path)
 		check(t, err)
-		if format == "csv" { // the last row's series_id holds nothing of its sample
-			whole = whole[:bytes.LastIndexByte(whole, ',')+1]
-		}
 		for size := range whole {
 			check(t, os.WriteFile(path, whole[:size], 0o666))
 			if _, err := verify(t, path); err == nil {

@@ -29,13 +29,23 @@ type Encoder struct {
 
 	text  []byte
 	emit  func(text []byte) error
-	stale bool // the line has a staleness marker
+	stale bool                  // the line has a staleness marker
+	gaps  []result.MissingShard // for the next line
 }
 
 // NewEncoder returns an Encoder that passes its text to emit, which must not
 // keep it, whenever buffer is nearly full.
 func NewEncoder(buffer []byte, emit func(text []byte) error) *Encoder {
 	return &Encoder{text: buffer[:0], emit: emit}
+}
+
+// Announce has the next line name gaps. A line of their own would break readers that go on after the last line's series.
+func (e *Encoder) Announce(gaps []result.MissingShard) { e.gaps = gaps }
+
+// HasLine reports whether Encode makes a line of batch.
+func HasLine(batch []byte) bool {
+	key, _, _ := firstRun(batch) // Encode reports what is wrong
+	return key != nil
 }
 
 // Encode verifies and formats a batch from a result.Batcher. It returns the text
@@ -92,7 +102,25 @@ func (e *Encoder) line(key series.Key, run []byte) error {
 			return err
 		}
 	}
+	if err := e.missingShards(); err != nil {
+		return err
+	}
 	e.text = append(e.text, "}\n"...)
+	return nil
+}
+
+func (e *Encoder) missingShards() error {
+	opening := `,"missing_shards":[`
+	for _, gap := range e.gaps {
+		text, _ := gap.MarshalJSON() // it always marshals
+		if err := e.makeRoom(len(text) + strideBytes); err != nil {
+			return err
+		}
+		e.text, opening = append(append(e.text, opening...), text...), ","
+	}
+	if len(e.gaps) > 0 {
+		e.text, e.gaps = append(e.text, ']'), nil
+	}
 	return nil
 }
 

@@ -2,6 +2,7 @@ package result
 
 import (
 	"bytes"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -55,6 +56,19 @@ func (s *State) MissingShards() (shards []int) {
 		shards = append(shards, gap.Shard)
 	}
 	return shards
+}
+
+// GapsSince returns the gaps that s has gained since its Missing was known.
+func (s *State) GapsSince(known []MissingShard) (news []MissingShard) {
+	if len(known) == len(s.Missing) && (len(known) == 0 || &known[0] == &s.Missing[0]) { // any change makes a new list
+		return nil
+	}
+	for _, gap := range s.Missing {
+		if !slices.ContainsFunc(known, func(k MissingShard) bool { return k.Shard == gap.Shard && gap.After.Covers(k.After) }) {
+			news = append(news, gap)
+		}
+	}
+	return news
 }
 
 // Clone returns a copy that later records do not change.

@@ -54,10 +54,11 @@ type textExport struct {
 	mu        sync.Mutex
 	batcher   result.Batcher
 	line      ordered.Line
-	longLines *flow.Reservation // beyond lineBytes
-	longest   int64             // the part of longLines that the longest line so far has needed
-	refuseAt  time.Time         // the end of firstLineWait, once it has begun
-	end       error             // what ended the batches
+	longLines *flow.Reservation     // beyond lineBytes
+	longest   int64                 // the part of longLines that the longest line so far has needed
+	refuseAt  time.Time             // the end of firstLineWait, once it has begun
+	end       error                 // what ended the batches
+	announced []result.MissingShard // the gaps that a line has named
 
 	// midLine belongs to whoever has the turn. It says that a line is only partly sent.
 	midLine bool
@@ -223,8 +224,18 @@ func (f *formatter) take() bool {
 	}
 	if f.end == nil {
 		f.turn, f.sending = f.line.Take(), false
+		f.announceGaps()
 	}
 	return f.end == nil
+}
+
+// announceGaps names each gap no later than on the first line that it affects. The trailer
+// would come too late for a client whose response breaks, and who then asks for the rest.
+func (f *formatter) announceGaps() {
+	if news := f.state.GapsSince(f.announced); len(news) > 0 && ndjson.HasLine(f.batch) {
+		f.encoder.Announce(news)
+		f.announced = f.state.Missing
+	}
 }
 
 func (f *formatter) emit(text []byte) error {

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/transfer/export/bucket"
 )
@@ -82,7 +83,7 @@ func newBucketDestination(ctx context.Context, job Job, format format, run strin
 	}
 	b := &bucketDestination{job: job, format: format, store: store, at: at}
 	b.place = bucket.New(bucket.Config{
-		Store: store, At: at, Folder: format.folder, Run: run, Incidental: isIncidental, Notify: job.Notify,
+		Store: store, At: at, Folder: format.folder, Run: run, Incidental: files.IsIncidental, Notify: job.Notify,
 	})
 	b.ctx, b.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() { time.AfterFunc(windDown, b.cancel) })
@@ -164,7 +165,7 @@ func (b *bucketDestination) earlier() (earlier, error) {
 	if found.Manifest != nil {
 		return earlierOf(found.Manifest), err
 	}
-	return earlier{holdsData: found.Bytes > 0}, err
+	return earlier{unreadable: found.Unreadable, holdsData: found.Bytes > 0}, err
 }
 
 func (b *bucketDestination) finish(c *checkpoint) error {

@@ -26,9 +26,10 @@ type checkpoint struct {
 	Cluster string      `json:"cluster"`
 	Began   time.Time   `json:"began,omitzero"`
 	Lanes   []laneState `json:"lanes"`
-	// WholeFrom, Lineage and JobMinimum are the manifest's.
+	// WholeFrom, Lineage, Planned and JobMinimum are the manifest's.
 	WholeFrom  *int64        `json:"whole_from_ms,omitempty"`
 	Lineage    int64         `json:"lineage_ms,omitempty"`
+	Planned    time.Time     `json:"planned,omitzero"`
 	JobMinimum files.Minimum `json:"job_minimum,omitzero"`
 	// Sealed says that the output is whole, and lacks at most its final name.
 	Sealed bool `json:"sealed,omitempty"`
@@ -57,7 +58,9 @@ func (j Job) spec() spec {
 }
 
 func (j Job) newCheckpoint() checkpoint {
-	return checkpoint{Spec: j.spec(), Cluster: j.Query.Cluster, Began: time.Now().UTC(), WholeFrom: new(j.Query.Start)}
+	return checkpoint{
+		Spec: j.spec(), Cluster: j.Query.Cluster, Began: time.Now().UTC(), WholeFrom: new(j.Query.Start), Planned: j.Planned,
+	}
 }
 
 func describe(q fetch.Query) files.Query {
@@ -133,7 +136,8 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		Cluster: c.Cluster, Began: manifestTime(c.Began), Finished: manifestTime(time.Now()),
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
-		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage, JobMinimum: c.JobMinimum,
+		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
+		Planned: c.Planned, JobMinimum: c.JobMinimum,
 	}
 }
 

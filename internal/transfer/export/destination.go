@@ -22,12 +22,13 @@ type destination interface {
 
 // earlier is what is known of an output that has a job's final name. It is zero if there is none.
 type earlier struct {
-	manifest  *files.Manifest // nil if there is none that can be read
-	holdsData bool
+	manifest   *files.Manifest // nil if there is none that can be read
+	unreadable error           // why not, if there is one
+	holdsData  bool
 }
 
 func earlierOf(manifest *files.Manifest) earlier {
-	return earlier{manifest, manifest.Trailer.Samples > 0}
+	return earlier{manifest: manifest, holdsData: manifest.Trailer.Samples > 0}
 }
 
 // streams reports whether the output is standard output, a pipe or a device.

@@ -66,7 +66,8 @@ type Job struct {
 	// Minimum is the least that may be published. If it is zero, an empty
 	// result is published too, but not in place of one that has data.
 	Minimum files.Minimum
-	// JobMinimum goes into the manifest of a split job's part, for the check of all parts together.
+	// Planned and JobMinimum go into the manifest of a split job's part, for the check of all parts together.
+	Planned    time.Time
 	JobMinimum files.Minimum
 	// Overwrite allows replacing an export of another cluster or query.
 	Overwrite bool
@@ -79,6 +80,7 @@ type Job struct {
 	Store http.RoundTripper
 
 	partInterval time.Duration // replaces defaultPartInterval in tests
+	disk         disk
 }
 
 // Progress counts what is verified and written, by earlier runs too.

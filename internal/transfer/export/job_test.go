@@ -282,30 +282,6 @@ func TestResumeStartsAgain(t *testing.T) {
 	}
 }
 
-// The process died after it had moved last night's export away, and before the new one had its name.
-func TestAnExportThatWasSetAsideComesBack(t *testing.T) {
-	data := apitest.Generate(5, 10)
-	server, empty := apitest.Serve(t, apitest.Options{Data: data}), apitest.Serve(t, apitest.Options{})
-	for name, moved := range map[string][]string{"out.parquet": {""}, "out.csv": {"", ".manifest.json"}} {
-		job := newJob(t, server, name)
-		want := requireRun(t, job, data)
-		dead := &staging{dir: job.Out + files.UnfinishedSuffix}
-		write(t, dead.path(lockName), nil)
-		for _, suffix := range moved {
-			if err := dead.setAside(job.Out + suffix); err != nil {
-				t.Fatal(err)
-			}
-		}
-		job.Client = newJob(t, empty, "").Client
-		if _, err := Run(t.Context(), job); !errors.Is(err, errRejected) {
-			t.Errorf("%s: got %v", name, err)
-		}
-		if got, err := verify(t, job.Out); err != nil || got.Totals != want.Totals {
-			t.Errorf("%s: the earlier export gives %+v, %v", name, got, err)
-		}
-	}
-}
-
 func TestAnInterruptedExchangeOfPartsIsFinished(t *testing.T) {
 	data := apitest.Generate(5, 10)
 	job := newJob(t, apitest.Serve(t, apitest.Options{Data: data}), "out.parquet")

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
+	"time"
 
+	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/format/envelope"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
@@ -17,6 +20,8 @@ const planVersion = 1
 // A Plan cuts one job into key ranges, for several clients. Its borders are chosen
 // once, so the parts meet exactly, whatever is written afterwards.
 type Plan struct {
+	// Made tells the parts of this plan from those of another for the same query. Earlier releases wrote none.
+	Made    time.Time   `json:"made,omitzero"`
 	Cluster string      `json:"cluster"`
 	Query   files.Query `json:"query"`
 	// Day is the date that the query's range stands for, if it was given as one.
@@ -31,7 +36,9 @@ type Plan struct {
 // NewPlan cuts query into parts of about the same number of bytes, since each is bound by its client's link.
 func NewPlan(ctx context.Context, client *fetch.Client, query fetch.Query, parts int) (Plan, error) {
 	survey, err := client.SurveyBy(ctx, query, parts, result.ByBytes)
-	return Plan{Cluster: survey.Cluster, Query: describe(query), Series: survey.Series, Borders: survey.Borders}, err
+	return Plan{
+		Made: time.Now().UTC(), Cluster: survey.Cluster, Query: describe(query), Series: survey.Series, Borders: survey.Borders,
+	}, err
 }
 
 // LoadPlan reads what Save wrote.
@@ -50,8 +57,17 @@ func LoadPlan(path string) (Plan, error) {
 	return p, nil
 }
 
-// Save writes p to path.
-func (p Plan) Save(path string) error { return envelope.WriteFile(path, planVersion, p) }
+// Save writes p to path, and makes the folders that are missing.
+func (p Plan) Save(path string) error {
+	path, err := ospath.Target(path)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
+		return err
+	}
+	return envelope.WriteFile(path, planVersion, p)
+}
 
 // Parts returns the number of parts.
 func (p Plan) Parts() int { return len(p.Borders) + 1 }

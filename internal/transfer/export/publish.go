@@ -2,211 +2,152 @@ package export
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
-// incompleteName marks a folder whose parts are being exchanged one by one.
-const incompleteName = "_incomplete"
+// incompleteName is a guard: it is no Parquet file, so a reader of a pattern fails where it would count too few rows or too many.
+const incompleteName = "incomplete" + parquet.Extension
 
-var partName = regexp.MustCompile(`^part-\d+-\d+\.parquet$`)
-
-// isIncidental reports whether a folder's entry is one that systems and tools leave, and that readers pass over.
-func isIncidental(name string) bool {
-	return strings.HasPrefix(name, ".") || files.IsMarker(name)
-}
-
-// occupants are what a new export would replace at its final name.
-type occupants struct {
-	// paths lists the earlier export's files, with the manifest first.
-	paths []string
-	// shared says that the folder also has incidental entries, which must stay.
-	shared bool
-}
-
-// findEarlier fails if the final name is taken by anything but a file or an earlier export's folder.
-func (s *staging) findEarlier() (occupants, error) {
-	info, err := os.Stat(s.out)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return occupants{}, nil
-	case err != nil:
-		return occupants{}, err
-	case s.format.folder && info.IsDir():
-		return s.findEarlierParts()
-	case s.format.folder:
-		return occupants{}, fault.New(fault.BadRequest, "%s is a file, and this format writes a folder", s.out)
-	case info.IsDir():
-		return occupants{}, fault.New(fault.BadRequest,
-			"%s is a folder, and this format writes a file; name a file inside it", s.out)
-	case isMountPoint(s.out):
-		return occupants{}, fault.New(fault.BadRequest,
-			"%s is mounted by itself, so it cannot be replaced; mount its folder", s.out)
-	}
-	return occupants{paths: []string{files.ManifestPath(s.out), s.out}}, nil
-}
-
-func (s *staging) findEarlierParts() (occupants, error) {
-	manifestPath := files.ManifestPath(s.out)
-	listed := map[string]bool{}
-	if manifest, err := files.LoadManifest(manifestPath); err == nil {
-		for _, file := range manifest.Files {
-			listed[file.Name] = true
-		}
-	}
-	interrupted := exists(filepath.Join(s.out, incompleteName))
-	found := occupants{paths: []string{manifestPath}}
-	entries, err := os.ReadDir(s.out)
-	for _, entry := range entries {
-		switch name := entry.Name(); {
-		case name == filepath.Base(manifestPath) || name == incompleteName:
-		case listed[name] || interrupted && partName.MatchString(name):
-			found.paths = append(found.paths, filepath.Join(s.out, name))
-		case isIncidental(name):
-			found.shared = true
-		default:
-			return occupants{}, fault.New(fault.BadRequest,
-				"%s holds %q, which is no part of an export; choose a new or an empty folder", s.out, name)
-		}
-	}
-	return found, err
-}
-
-func (s *staging) earlier() (earlier, error) {
-	info, err := os.Stat(s.out)
-	if err != nil {
-		return earlier{}, nil
-	}
-	if manifest, err := files.LoadManifest(files.ManifestPath(s.out)); err == nil {
-		return earlierOf(manifest), nil
-	}
-	return earlier{holdsData: !info.IsDir() && info.Size() > 0}, nil
-}
-
-// publish gives the sealed output its final name. Whatever has that name has its manifest too.
+// publish gives the sealed output its final name. All that takes room on the disk is written
+// before the earlier export is touched. A failure leaves that in place, and c fit to be resumed.
 func (s *staging) publish(c *checkpoint) error {
 	old, err := s.findEarlier()
 	if err != nil {
 		return err
 	}
+	content, err := s.gather(c)
+	if err == nil {
+		err = s.putInPlace(content, old)
+	}
+	if err != nil && !s.mayBeReplacing() {
+		_ = s.scatter(c) // the next run tries again
+	}
+	return err
+}
+
+// ready is where the output lies just before it is published, with its manifest and under its final names.
+func (s *staging) ready() string { return filepath.Join(s.path(readyName), filepath.Base(s.out)) }
+
+// A renaming takes a file from where it was written to where it is ready.
+type renaming struct{ written, ready string }
+
+// content returns c's files as the manifest lists them, and how each gets its name.
+func (s *staging) content(c *checkpoint) (content []table.File, renamings []renaming) {
 	if !s.format.folder {
-		return s.publishFile(c, old)
+		whole := c.Lanes[0].Stored
+		file := table.File{Name: filepath.Base(s.out), Bytes: whole.Bytes, Rows: c.trailer().Samples, CRC32C: whole.CRC}
+		return []table.File{file}, []renaming{{s.path(dataName), s.ready()}}
 	}
-	if err := s.guard(); err != nil {
-		return err
-	}
-	if s.inside || old.shared {
-		return s.publishParts(c, old)
-	}
-	if err := s.nameParts(c, s.path(dataName)); err != nil {
-		return err
-	}
-	if err := s.setAside(s.out); err != nil {
-		return err
-	}
-	return s.renameData()
-}
-
-// guard comes before the staging folder gets parts under their final names, be they new or replaced.
-// A reader of **/*.parquet would count their rows twice, so it gets a file that it cannot open.
-func (s *staging) guard() error {
-	const text = "Sluice is publishing an export, or was stopped while it did so. Run its command again.\n"
-	dir := s.path(guardName) // so deep that */*.parquet, which is right all along, does not reach it
-	if err := os.MkdirAll(dir, 0o777); err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(dir, "incomplete"+parquet.Extension), []byte(text), 0o666)
-}
-
-func (s *staging) publishFile(c *checkpoint, old occupants) error {
-	slices.Reverse(old.paths) // the file goes before its manifest
-	if err := s.setAside(old.paths...); err != nil {
-		return err
-	}
-	whole := c.Lanes[0].Stored
-	file := table.File{Name: filepath.Base(s.out), Bytes: whole.Bytes, Rows: c.trailer().Samples, CRC32C: whole.CRC}
-	if err := c.manifest([]table.File{file}).Save(files.ManifestPath(s.out)); err != nil {
-		return err
-	}
-	return s.renameData()
-}
-
-func (s *staging) renameData() error {
-	if err := os.Rename(s.path(dataName), s.out); err != nil {
-		return err
-	}
-	return syncDir(filepath.Dir(s.out))
-}
-
-// publishParts exchanges the content of a folder that must itself stay. That takes
-// many steps, so the old manifest leaves first and the new one comes last.
-func (s *staging) publishParts(c *checkpoint, old occupants) error {
-	marker := filepath.Join(s.out, incompleteName)
-	if err := os.WriteFile(marker, nil, 0o666); err != nil {
-		return err
-	}
-	if err := s.setAside(old.paths...); err != nil {
-		return err
-	}
-	if err := s.nameParts(c, s.out); err != nil {
-		return err
-	}
-	if err := moveInto(s.out, files.ManifestPath(s.path(dataName))); err != nil {
-		return err
-	}
-	if err := os.Remove(marker); err != nil {
-		return err
-	}
-	return syncDir(s.out)
-}
-
-// nameParts moves the parts into dir, under their final names.
-func (s *staging) nameParts(c *checkpoint, dir string) error {
 	for _, part := range c.parts() {
-		if err := os.Rename(filepath.Join(s.path(dataName), part.Name), filepath.Join(dir, finalName(part))); err != nil {
+		written := filepath.Join(s.path(dataName), part.Name)
+		part.Name = strings.TrimSuffix(part.Name, stagedSuffix)
+		content, renamings = append(content, part), append(renamings, renaming{written, filepath.Join(s.ready(), part.Name)})
+	}
+	return content, renamings
+}
+
+// gather makes the output ready.
+func (s *staging) gather(c *checkpoint) ([]table.File, error) {
+	manifest := files.ManifestOf(s.ready(), s.format.folder)
+	dir := filepath.Dir(manifest)
+	if err := s.disk.mkdirAll(dir); err != nil {
+		return nil, err
+	}
+	if s.format.folder {
+		// A reader of **/*.parquet would count rows twice. The guard lies so deep that */*.parquet does not reach it.
+		if err := s.writeGuard(s.path(guardName)); err != nil {
+			return nil, err
+		}
+	}
+	content, renamings := s.content(c)
+	if err := s.disk.do(func() error { return c.manifest(content).Save(manifest) }); err != nil {
+		return nil, err
+	}
+	for i, r := range renamings {
+		if err := s.disk.rename(r.written, r.ready); err != nil {
+			return nil, err
+		}
+		if err := s.disk.do(func() error { return content[i].Check(table.Disk{}, dir) }); err != nil {
+			return nil, err
+		}
+	}
+	return content, s.disk.sync(dir, s.path(readyName))
+}
+
+// scatter undoes gather, or as much of it as was done.
+func (s *staging) scatter(c *checkpoint) error {
+	_, renamings := s.content(c)
+	for _, r := range renamings {
+		if err := s.disk.rename(r.ready, r.written); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return syncDir(dir)
-}
-
-// setAside moves those of paths that exist into the staging folder, which is removed once the export is published.
-func (s *staging) setAside(paths ...string) error {
-	if err := os.MkdirAll(s.path(replacedName), 0o777); err != nil {
-		return err
-	}
-	for _, path := range paths {
-		if err := moveInto(s.path(replacedName), path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range []string{readyName, earlierName, guardName} {
+		if err := s.disk.removeAll(s.path(name)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// putBack undoes setAside after a run that died before the new output had its name. So the
-// earlier export, which may be the only backup, is not lost if the next run fails too.
-func (s *staging) putBack() error {
-	replaced := filepath.Join(s.path(replacedName), filepath.Base(s.out))
-	if exists(s.out) || !exists(replaced) {
-		return nil
+func (s *staging) writeGuard(dir string) error {
+	if err := s.disk.mkdirAll(dir); err != nil {
+		return err
 	}
-	if manifest := files.ManifestPath(replaced); !s.format.folder && exists(manifest) {
-		if err := moveInto(filepath.Dir(s.out), manifest); err != nil {
-			return err
-		}
-	}
-	return os.Rename(replaced, s.out)
+	return s.disk.writeFile(filepath.Join(dir, incompleteName),
+		"Sluice is publishing an export, or was stopped while it did so. Run its command again.\n")
 }
 
-func moveInto(dir, path string) error {
-	return os.Rename(path, filepath.Join(dir, filepath.Base(path)))
+// putInPlace orders its renames so that a file is never there without its manifest, nor a folder's manifest without its parts.
+func (s *staging) putInPlace(content []table.File, old occupants) (err error) {
+	name := filepath.Base(s.out)
+	var r replacement
+	switch {
+	case !s.format.folder:
+		r = replacement{Old: []string{name, name + files.ManifestSuffix}, New: []string{name + files.ManifestSuffix, name}}
+	case s.stays || old.shared:
+		r = replacement{Inside: true, Old: slices.Insert(old.parts, 0, files.FolderManifest)}
+		for _, part := range content {
+			r.New = append(r.New, part.Name)
+		}
+		r.New = append(r.New, files.FolderManifest)
+	default:
+		if old.exist {
+			if err := s.swapFolder(); !errors.Is(err, errors.ErrUnsupported) {
+				return err
+			}
+		}
+		r = replacement{Old: []string{name}, New: []string{name}}
+	}
+	public, _, _ := s.folders(r)
+	if r.Old, _, err = s.sortOut(r.Old, public); err != nil {
+		return err
+	}
+	return s.replace(r)
+}
+
+// swapFolder replaces a folder in one step.
+func (s *staging) swapFolder() error {
+	if err := s.disk.swap(s.ready(), s.out); err != nil {
+		return err
+	}
+	err := s.disk.sync(filepath.Dir(s.out))
+	if err != nil && s.disk.swap(s.ready(), s.out) != nil {
+		return fmt.Errorf("%s holds the new export, which a power cut may take back: %w", s.out, err)
+	}
+	return err
+}
+
+// mayBeReplacing reports whether the staging folder may hold files that the output lacks.
+func (s *staging) mayBeReplacing() bool {
+	recorded, err := s.disk.has(s.path(replacementName))
+	return recorded || err != nil
 }

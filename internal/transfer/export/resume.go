@@ -58,6 +58,11 @@ func (j Job) obstacle(saved *checkpoint, left time.Time, where string) (reason s
 			where, saved.Spec)
 	case saved.Spec.String() != wanted.String():
 		return where + " is an unfinished export of another range of time", nil
+	case !saved.Planned.Equal(j.Planned):
+		return where + " is an unfinished part of another plan", nil
+	case saved.Began.UnixMilli() <= j.Query.End && j.Query.End < time.Now().UnixMilli():
+		// As --day today is to the next morning's --day yesterday.
+		return where + " began before its range of time had ended", nil
 	case saved.trailer().Partial() && !j.Query.AllowPartial:
 		return "", fault.New(fault.BadRequest,
 			"%s lacks shard %d; add --allow-partial, or leave out --resume to start again",
@@ -80,10 +85,14 @@ func (s *staging) resume() (*checkpoint, error) {
 		s.job.Notify(err.Error() + "; starting again")
 		return nil, nil
 	}
-	if published := saved.Sealed && !exists(s.path(dataName)); published {
-		return nil, nil
+	checkStored := func() (changed, _ error) {
+		if saved.Sealed {
+			if err := s.scatter(saved); err != nil {
+				return nil, err
+			}
+		}
+		return s.checkStored(saved), nil
 	}
-	checkStored := func() (changed, _ error) { return s.checkStored(saved), nil }
 	if ok, err := s.job.resumes(saved, info.ModTime(), s.dir, checkStored); !ok {
 		return nil, err
 	}

@@ -48,6 +48,9 @@ func (r *run) review() error {
 
 // checkReplaces keeps what may be another cluster's only backup, or the work of another job with the same --out.
 func (r *run) checkReplaces(replaced earlier) error {
+	if err := r.checkReadable(replaced); err != nil {
+		return err
+	}
 	was, other := replaced.manifest, ""
 	switch {
 	case r.Overwrite || was == nil:
@@ -60,6 +63,15 @@ func (r *run) checkReplaces(replaced earlier) error {
 		return nil
 	}
 	return reject("%s is an export of %s; choose another --out, or add --overwrite", r.Out, other)
+}
+
+// checkReadable does not reject the work, since the manifest may be read at the next try.
+func (j Job) checkReadable(replaced earlier) error {
+	if replaced.unreadable == nil || j.Overwrite {
+		return nil
+	}
+	return fault.New(fault.BadRequest, "%s may be an export of another cluster or query, since its manifest cannot be read: %v; "+
+		"choose another --out, or add --overwrite", j.Out, replaced.unreadable)
 }
 
 // otherQuery says how was differs from now, unless the two can be one job on different days.

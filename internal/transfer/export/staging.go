@@ -7,15 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/parquet"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -23,11 +20,13 @@ import (
 
 // What the staging folder holds. Spark and pyarrow pass over names that begin with an underscore.
 const (
-	lockName       = files.UnfinishedLock
-	checkpointName = "_checkpoint.json"
-	dataName       = "_data"     // becomes OUT; lanes after the first have their number appended
-	replacedName   = "_replaced" // an earlier export, on its way out
-	guardName      = "_guard"
+	lockName        = files.UnfinishedLock
+	checkpointName  = "_checkpoint.json"
+	dataName        = "_data"    // what lanes write; those after the first have their number appended
+	readyName       = "_ready"   // the whole output, on its way in
+	earlierName     = "_earlier" // an earlier export, on its way out
+	replacementName = "_replacement.json"
+	guardName       = "_guard"
 )
 
 // stagedSuffix keeps a part that is not published from patterns such as **/*.parquet, which pass over nothing.
@@ -40,98 +39,40 @@ type staging struct {
 	job      Job
 	format   format
 	out, dir string
-	// inside says that out is a folder that cannot be renamed, so dir is OUT/.partial.
-	inside bool
-	lock   *flock.Flock
+	// stays says that out is a folder that cannot be renamed. dir may then be OUT/.partial.
+	stays bool
+	lock  *flock.Flock
+	disk  disk
 }
 
 // openStaging locks the staging folder. It loads c from there if the job resumes, and else empties it.
 func openStaging(job Job, format format, c *checkpoint) (destination, error) {
-	out, err := filepath.Abs(job.Out)
+	out, err := ospath.Target(job.Out)
 	if err != nil {
 		return nil, err
 	}
-	if target, err := filepath.EvalSymlinks(out); err == nil { // as a shell does, write to where a link leads
-		out = target
+	if err := checkNotNested(out); err != nil {
+		return nil, err
 	}
-	s := &staging{job: job, format: format, out: out, dir: out + files.UnfinishedSuffix}
-	if format.folder && mustStay(out) {
-		s.inside, s.dir = true, filepath.Join(out, files.UnfinishedSuffix)
-	}
+	s := &staging{job: job, format: format, out: out, disk: job.disk}
 	if err := s.acquire(); err != nil {
 		return nil, err
 	}
+	if err := s.settle(); err != nil {
+		return nil, errors.Join(err, s.close(true))
+	}
 	if err := s.prepare(c); err != nil {
-		keep := exists(s.path(checkpointName))
-		return nil, errors.Join(err, s.close(keep))
+		return nil, errors.Join(err, s.close(s.holdsWork()))
 	}
 	return s, nil
 }
 
-// mustStay reports whether path is a folder that cannot be exchanged for another:
-// a mount point, the working directory, or an entry of a folder that we may not change.
-func mustStay(path string) bool {
-	info, err := os.Stat(path)
-	if err != nil || !info.IsDir() {
-		return false
-	}
-	if working, err := os.Stat("."); err == nil && os.SameFile(info, working) {
-		return true
-	}
-	return isMountPoint(path) || unix.Access(filepath.Dir(path), unix.W_OK) != nil
-}
-
-func isMountPoint(path string) bool {
-	mounted, _ := mountinfo.Mounted(path) // if it cannot be told, a rename is the best try
-	return mounted
-}
-
-func (s *staging) acquire() error {
-	entries, _ := os.ReadDir(s.dir) // MkdirAll reports what is wrong with it
-	inUse := slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return !isIncidental(e.Name()) })
-	if exists(s.path(files.OldUnfinishedLock)) {
-		return s.adopt(entries)
-	}
-	if inUse && !exists(s.path(lockName)) {
-		return fault.New(fault.BadRequest, "%s is in the way, and is not an unfinished export", s.dir)
-	}
-	if err := os.MkdirAll(s.dir, 0o777); err != nil {
-		return err
-	}
-	return s.tryLock(lockName)
-}
-
-func (s *staging) tryLock(name string) error {
-	s.lock = flock.New(s.path(name))
-	locked, err := s.lock.TryLock()
-	if err == nil && !locked {
-		return fault.New(fault.BadRequest, "another export is writing to %s", s.out)
-	}
-	return err
-}
-
-// adopt locks the staging folder of an earlier release, and gives its entries their underscores.
-// The lock is renamed last, so that a run which dies here leaves the rest to the next.
-func (s *staging) adopt(entries []fs.DirEntry) error {
-	err := s.tryLock(files.OldUnfinishedLock)
-	for _, entry := range entries {
-		if name := entry.Name(); err == nil && name != files.OldUnfinishedLock && name[0] != '_' {
-			err = os.Rename(s.path(name), s.path("_"+name))
-		}
-	}
-	if err == nil {
-		err = os.Rename(s.path(files.OldUnfinishedLock), s.path(lockName))
-	}
-	if err != nil {
-		return errors.Join(err, s.lock.Close())
-	}
-	return nil
+func (s *staging) holdsWork() bool {
+	has, err := s.disk.has(s.path(checkpointName))
+	return has || err != nil
 }
 
 func (s *staging) prepare(c *checkpoint) (err error) {
-	if err := s.putBack(); err != nil {
-		return err
-	}
 	if _, err := s.findEarlier(); err != nil {
 		return err
 	}
@@ -246,35 +187,25 @@ func (s *staging) assembleFile(c *checkpoint) error {
 	return err
 }
 
-// assembleFolder checks the parts, and puts the manifest beside them.
+// assembleFolder gives an empty export a part without rows, from which readers get the schema.
 func (s *staging) assembleFolder(c *checkpoint) error {
-	dir := s.path(dataName)
-	if len(c.parts()) == 0 { // a part without rows gives readers the schema
-		folder, err := s.openFolder(0, nil)
-		if err != nil {
-			return err
-		}
-		defer folder.Close()
-		part, err := folder.Cut()()
-		if err != nil {
-			return err
-		}
+	if len(c.parts()) > 0 {
+		return nil
+	}
+	folder, err := s.openFolder(0, nil)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	part, err := folder.Cut()()
+	if err == nil {
 		c.Lanes[0].Stored.Parts = []table.File{part}
 	}
-	parts := c.parts()
-	for i, part := range parts {
-		if err := part.Check(table.Disk{}, dir); err != nil {
-			return err
-		}
-		parts[i].Name = finalName(part)
-	}
-	return c.manifest(parts).Save(files.ManifestPath(dir))
+	return err
 }
 
-func finalName(part table.File) string { return strings.TrimSuffix(part.Name, stagedSuffix) }
-
 func (s *staging) close(keep bool) error {
-	if keep {
+	if keep || s.mayBeReplacing() {
 		return s.lock.Close()
 	}
 	// The export's outcome is settled, and leftovers harm no later one.
@@ -296,6 +227,9 @@ func (s *staging) remove() error {
 	const tries, pause = 50, 10 * time.Millisecond
 	for range tries {
 		err = os.Remove(s.dir)
+		if errors.Is(err, fs.ErrNotExist) || exists(s.path(lockName)) { // the next job has the folder
+			return nil
+		}
 		if !errors.Is(err, unix.ENOTEMPTY) {
 			break
 		}
@@ -306,34 +240,22 @@ func (s *staging) remove() error {
 
 // empty removes all but the lock. The checkpoint goes first, as it speaks of the rest, and the guard last.
 func (s *staging) empty() error {
-	if err := os.RemoveAll(s.path(checkpointName)); err != nil {
+	if err := s.disk.removeAll(s.path(checkpointName)); err != nil {
 		return err
+	}
+	if exists(s.path(earlierName)) { // no replacement's record may come back without the files that it names
+		if err := s.disk.sync(s.dir); err != nil {
+			return err
+		}
 	}
 	entries, err := os.ReadDir(s.dir)
 	for _, entry := range entries {
 		if name := entry.Name(); name != lockName && name != guardName {
-			err = errors.Join(err, os.RemoveAll(s.path(name)))
+			err = errors.Join(err, s.disk.removeAll(s.path(name)))
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(s.path(guardName))
-}
-
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	err = dir.Sync()
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		err = nil // SMB shares, among others, have no way to sync a folder
-	}
-	return errors.Join(err, dir.Close())
+	return s.disk.removeAll(s.path(guardName))
 }

@@ -13,6 +13,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/format/table"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -52,7 +53,7 @@ func exported(t *testing.T, began int64, samples string, change func(*files.Mani
 		tally.Add(named(t, sample[:1]), 1, run.Summarize().Sum)
 		fmt.Fprintf(&text, `"{""__name__"":""%c""}",%d,%v`+"\n", sample[0], run.Times[0], value)
 	}
-	m.Trailer.Totals = tally.Totals()
+	m.Trailer.Totals, m.Files = tally.Totals(), []table.File{{Name: "backup.csv", Bytes: int64(text.Len())}}
 	if change != nil {
 		change(&m)
 	}

@@ -50,7 +50,7 @@ func (p *Place) newCommit(ctx context.Context, manifest files.Manifest, uploads 
 		return c, err
 	}
 	earlier, err := p.loadManifest(ctx)
-	c.Delete = p.ownFiles(p.owner.record, earlier)
+	c.Delete = p.ownFiles(p.owner.record, earlier.Manifest)
 	return c, err
 }
 

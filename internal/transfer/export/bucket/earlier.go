@@ -18,6 +18,8 @@ import (
 type Earlier struct {
 	// Manifest is nil if there is none that can be read.
 	Manifest *files.Manifest
+	// Unreadable says why not, if there is one.
+	Unreadable error
 	// Bytes is the size of a single file.
 	Bytes int64
 }
@@ -32,7 +34,7 @@ func (p *Place) Earlier(ctx context.Context) (Earlier, error) {
 
 func (p *Place) findFile(ctx context.Context) (Earlier, error) {
 	at := p.config.At
-	manifest, names, err := p.look(ctx)
+	found, names, err := p.look(ctx)
 	if err != nil {
 		return Earlier{}, err
 	}
@@ -40,7 +42,8 @@ func (p *Place) findFile(ctx context.Context) (Earlier, error) {
 		return Earlier{}, fault.New(fault.BadRequest, "%v is a folder, and this format writes a file; name a file inside it", at)
 	}
 	object, err := p.head(ctx, at.Key)
-	return Earlier{manifest, object.Size}, err
+	found.Bytes = object.Size
+	return found, err
 }
 
 // findFolder believes in a stranger's file once it has seen it twice under the same record. A commit
@@ -52,11 +55,11 @@ func (p *Place) findFolder(ctx context.Context) (Earlier, error) {
 		if err != nil {
 			return Earlier{}, err
 		}
-		manifest, names, err := p.look(ctx)
-		stranger := p.firstStranger(names, p.ownFiles(r, manifest))
+		found, names, err := p.look(ctx)
+		stranger := p.firstStranger(names, p.ownFiles(r, found.Manifest))
 		switch {
 		case err != nil || stranger == "":
-			return Earlier{Manifest: manifest}, err
+			return found, err
 		case stranger == suspect && etag == suspectedAt, try == tries:
 			return Earlier{}, fault.New(fault.BadRequest,
 				"%v holds %q, which is no part of an export; choose a new or an empty prefix", p.config.At, stranger)
@@ -66,10 +69,10 @@ func (p *Place) findFolder(ctx context.Context) (Earlier, error) {
 }
 
 // look returns the manifest, and the names below the place.
-func (p *Place) look(ctx context.Context) (manifest *files.Manifest, names []string, _ error) {
+func (p *Place) look(ctx context.Context) (found Earlier, names []string, _ error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		manifest, err = p.loadManifest(ctx)
+		found, err = p.loadManifest(ctx)
 		return err
 	})
 	group.Go(func() (err error) {
@@ -77,7 +80,7 @@ func (p *Place) look(ctx context.Context) (manifest *files.Manifest, names []str
 		return err
 	})
 	err := group.Wait()
-	return manifest, names, err
+	return found, names, err
 }
 
 // ownFiles returns the sorted keys in a folder that r or m names. m may be nil, or an edit that points elsewhere.

@@ -9,13 +9,20 @@ import (
 	"kestrelgrid.example/sluice/internal/format/files"
 )
 
-// loadManifest returns nil if there is none that can be read.
-func (p *Place) loadManifest(ctx context.Context) (*files.Manifest, error) {
+// loadManifest returns the manifest, or else why the one that is there cannot be read. A placeholder counts as none.
+func (p *Place) loadManifest(ctx context.Context) (Earlier, error) {
 	text, _, err := p.config.Store.Get(ctx, p.manifestKey)
-	if m, unreadable := files.ParseManifest(text); unreadable == nil {
-		return m, err
+	if err != nil || len(text) == 0 {
+		return Earlier{}, err
 	}
-	return nil, err
+	switch m, err := files.ParseManifest(text); {
+	case err == nil:
+		return Earlier{Manifest: m}, nil
+	case errors.Is(err, files.ErrPlaceholder):
+		return Earlier{}, nil
+	default:
+		return Earlier{Unreadable: err}, nil
+	}
 }
 
 // setManifest returns once it has read text back, or one of the texts that follow it. The condition of its

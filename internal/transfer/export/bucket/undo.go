@@ -61,7 +61,7 @@ func (p *Place) undoFolder(ctx context.Context, c *commit) (holds string, err er
 	if err := p.deleteGuarded(ctx, c, keys(c.Complete)); err != nil {
 		return "", err
 	}
-	if manifest, err := p.loadManifest(ctx); manifest == nil {
+	if found, err := p.loadManifest(ctx); found.Manifest == nil {
 		return holdsNoManifest, err
 	}
 	return holdsEarlier, nil

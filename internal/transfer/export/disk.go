@@ -1,0 +1,97 @@
+package export
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// A disk makes the calls that publishing consists of. Its zero value is the real one.
+// A test sets fail, which comes before each call, to break any of them.
+type disk struct{ fail func() error }
+
+func (d disk) do(call func() error) error {
+	if d.fail != nil {
+		if err := d.fail(); err != nil {
+			return err
+		}
+	}
+	return call()
+}
+
+// has fails if it cannot tell.
+func (d disk) has(path string) (bool, error) {
+	err := d.do(func() error {
+		_, err := os.Lstat(path)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ENOTDIR) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// rename replaces an empty folder too, unlike os.Rename.
+func (d disk) rename(from, to string) error {
+	return d.do(func() error { return renameWith(unix.Rename, from, to) })
+}
+
+// swap exchanges two names in one step. It fails with errors.ErrUnsupported if the file system cannot.
+func (d disk) swap(a, b string) error {
+	err := d.do(func() error { return renameWith(renameSwap, a, b) })
+	if errors.Is(err, unix.EINVAL) {
+		return errors.ErrUnsupported
+	}
+	return err
+}
+
+func renameWith(call func(from, to string) error, from, to string) error {
+	for {
+		switch err := call(from, to); {
+		case err == nil:
+			return nil
+		case !errors.Is(err, unix.EINTR):
+			return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
+		}
+	}
+}
+
+func (d disk) mkdirAll(path string) error {
+	return d.do(func() error { return os.MkdirAll(path, 0o777) })
+}
+
+func (d disk) removeAll(path string) error { return d.do(func() error { return os.RemoveAll(path) }) }
+
+func (d disk) writeFile(path, text string) error {
+	return d.do(func() error { return os.WriteFile(path, []byte(text), 0o666) })
+}
+
+// sync makes the names in some folders durable.
+func (d disk) sync(dirs ...string) error {
+	for _, dir := range dirs {
+		if err := d.do(func() error { return syncDir(dir) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	err = dir.Sync()
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		err = nil // SMB shares, among others, have no way to sync a folder
+	}
+	return errors.Join(err, dir.Close())
+}
+
+// exists is for a choice in which either answer is safe.
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
