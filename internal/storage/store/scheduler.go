@@ -25,6 +25,7 @@ type scheduler struct {
 	sealErr   error     // of the last seal; it is tried again at the next tick, or when someone waits for it
 	fullSince time.Time // of the last seal, if it found the disk full
 	jobs      int
+	finished  int // jobs so far, any of which may have made room
 	rewriting bool
 	turns     []queue         // the one that has waited longest comes first
 	failed    map[string]bool // the jobs that wait for the next tick
@@ -72,11 +73,14 @@ func (q *scheduler) startSeal(v *view) {
 		return
 	}
 	q.sealing = true
-	c, batch := v.checkpoint, nextSeal(v.frozen)
+	c, batch, finished := v.checkpoint, nextSeal(v.frozen), q.finished
 	q.start(c, "seal", func() error { return q.store.seal(&c.contents, batch) }, func(err error) {
 		q.sealing, q.sealErr, q.fullSince = false, err, time.Time{}
 		if errors.Is(err, ErrFull) {
 			q.fullSince = time.Now()
+			if q.finished > finished { // what a job has freed meanwhile came too late, or was still open for this seal
+				q.sealErr = nil
+			}
 		}
 	})
 }
@@ -130,11 +134,13 @@ func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[job], rew
 		q.start(c, name, func() error { return q.store.run(l, j) }, func(err error) {
 			mark(false, -1)
 			switch {
-			case err == nil && !q.fullSince.IsZero():
-				q.sealErr = nil // there may be room now
+			case err == nil:
+				if q.finished++; !q.fullSince.IsZero() {
+					q.sealErr = nil // there may be room now
+				}
 			case errors.Is(err, ErrFull) && j.kind == purge && j.segments[0].Size > l.room:
 				j.segments[0].lackedRoom = l.removals.last
-			case err != nil:
+			default:
 				q.failed[name] = true
 			}
 		})
