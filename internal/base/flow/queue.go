@@ -118,11 +118,12 @@ func (l *Ledger) head(class Class) *waiter {
 	return nil
 }
 
-// shed refuses the latest client of a queue that is too long. A node's own work always has a place.
+// shed refuses the latest client of a queue that is too long. A node's own work always has a place,
+// and so has a patient client.
 func (l *Ledger) shed(class Class) {
 	var clients int64
 	for _, w := range l.waiting {
-		if w.class == class && w.ticket.places != nil && !w.absent {
+		if w.class == class && w.ticket.places != nil && !w.ticket.Patient && !w.absent {
 			clients++
 		}
 		if clients > l.queueLength {

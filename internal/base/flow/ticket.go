@@ -21,6 +21,8 @@ const (
 type Ticket struct {
 	// InteractiveOnly bars the request from waiting for Pinned memory, and so from running long.
 	InteractiveOnly bool
+	// Patient gives the request a place in a queue of any length, since something else bounds its kind.
+	Patient bool
 	// Retry says that the request has taken the place of a refused one.
 	Retry bool
 	// Extra is what the request turned out to need after its admission. It is kept with the

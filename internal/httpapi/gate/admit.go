@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/socket"
+	"kestrelgrid.example/sluice/internal/base/timing"
 )
 
 // A Lane is a kind of request, as far as its connection is concerned.
@@ -38,6 +39,10 @@ const (
 // smallReadTime stops a client that never reads its small result from keeping such a slot.
 const smallReadTime = 10 * time.Second
 
+// A writer without room waits in its slot, since a herd of senders passes in a moment. Its time in the
+// backlog counts, so the probes that are behind writers there wait no longer than this either.
+const writerWait, writerPoll = 2 * time.Second, 10 * time.Millisecond
+
 // Enter serves r with next, if there is memory for its connection and headers.
 // Otherwise it returns fault.MemoryBudget, which the caller is to send.
 func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next http.Handler) error {
@@ -61,6 +66,12 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 	host, _, _ := net.SplitHostPort(r.RemoteAddr)
 	r = r.WithContext(g.cfg.Ledger.Arrive(r.Context(), host))
 	leave, err := g.admit(lane, c, headCost(r))
+	if lane == Write {
+		g.cfg.Ledger.TicketOf(r.Context()).Patient = true // the gate bounds the writers
+		for err != nil && c.waited() < writerWait && timing.Sleep(r.Context(), writerPoll) {
+			leave, err = g.admit(lane, c, headCost(r))
+		}
+	}
 	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupy(smallReadShare) {
 		g.cfg.Ledger.TicketOf(r.Context()).InteractiveOnly = true
 		ctx, cancel := context.WithTimeoutCause(r.Context(), smallReadTime,

@@ -90,6 +90,13 @@ func (c *conn) enter(state http.ConnState) {
 	}
 }
 
+// waited returns the age of the present request.
+func (c *conn) waited() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.since)
+}
+
 func (c *conn) releaseSlot() {
 	if c.hasSlot {
 		c.hasSlot = false
