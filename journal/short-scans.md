@@ -64,6 +64,8 @@ A scan uses the excerpt only if its selector is sure to lie within `colocate`: i
 
 ## The warning
 
+It was [taken out](bugs/the-colocate-warning-came-by-chance.md) before any release had it.
+
 Nothing told a user that one flag would save most of the night's reads. Only storage knows what it reads, and only the root or the driver knows the export's size.
 
 | Option | Verdict |

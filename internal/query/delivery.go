@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -30,8 +29,7 @@ type delivery struct {
 	finished chan struct{}
 	ready    chan struct{}
 	credit   *flow.Credit
-	plan     *promql.Plan  // nil if the request asks for what is stored
-	excess   *atomic.Int64 // nil if the client does not ask
+	plan     *promql.Plan // nil if the request asks for what is stored
 
 	runAccount *flow.Account // belongs to the run's goroutine
 	started    func()        // frees the start slot
@@ -50,7 +48,6 @@ type delivery struct {
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
 func (r *Result) deliver(req job, memory *flow.Reservation, window int) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: req.plan, waitsFor: WaitsForTurn}
-	d.excess = r.who.Excess
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
 	d.runAccount = flow.NewAccount(memory)
 	// The account was made to cover both of these.
@@ -156,12 +153,6 @@ func (d *delivery) Credit() *flow.Credit { return d.credit }
 func (d *delivery) Worked() {}
 
 func (d *delivery) Sparse(interval time.Duration) { d.plan.NoteSparse(interval) }
-
-func (d *delivery) Excess(bytes int64) {
-	if d.excess != nil {
-		d.excess.Add(bytes)
-	}
-}
 
 func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
 	d.sent++

@@ -132,7 +132,6 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
 	if in.ended {
-		in.run.out.Excess(a.stream.Excess())
 		if interval := a.stream.Sparse(); interval > 0 {
 			in.run.out.Sparse(interval)
 		}

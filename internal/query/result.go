@@ -25,8 +25,6 @@ type Client struct {
 	Overhead int64
 	// Plan is set if the caller has compiled the request itself, to read the plan's notes later.
 	Plan *promql.Plan
-	// Excess, if set, adds up the stream.Scattered excess of the query's scans as they end.
-	Excess *atomic.Int64
 	// Task says that the query is a part of a large job, such as a range of an in-cluster export.
 	// The server then skips
 	// the tiers that it has the memory to do without, and reads far ahead.

@@ -123,7 +123,6 @@ func (s *scan) reportCostly(record stream.Record) {
 func (s *scan) Close() {
 	if s.source != nil {
 		s.source.Close()
-		s.out.Excess(stream.ExcessOf(s.written))
 	}
 	s.memory.Release()
 	s.server.samples.Add(int64(s.samples))

@@ -80,7 +80,6 @@ func (r *reader) Credit() *flow.Credit { return r.credit }
 func (*reader) Worked()                {}
 func (*reader) Need(int)               {}
 func (*reader) WaitsFor(string)        {}
-func (*reader) Excess(int64)           {}
 func (*reader) Sparse(time.Duration)   {}
 
 func (r *reader) Send(frame *flow.Buffer, _ time.Duration) {

@@ -89,8 +89,6 @@ type Outcome struct {
 	// Columns has a bit for each label column that has a value.
 	Columns  uint64   `json:"columns"`
 	Warnings []string `json:"warnings,omitempty"`
-	// Excess is the stream.Scattered excess of the task's scans. Only that of a whole job may be worth a warning.
-	Excess int64 `json:"excess_bytes,omitzero"`
 }
 
 // A Poll brings a task the signatures of parts.

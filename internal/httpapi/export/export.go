@@ -42,8 +42,6 @@ type export struct {
 	source backend.Source // nil if the request was refused
 	state  result.State
 	sent   atomic.Int64
-	// These are the result's bytes as records, and what storage has read beside them.
-	size, excess atomic.Int64
 
 	format, match string
 	req           stream.Request
@@ -128,7 +126,7 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	if err := e.Cancelled.Check(form.Get("continues")); err != nil {
 		return nil, err
 	}
-	who.Plan, who.Excess = e.plan, &e.excess
+	who.Plan = e.plan
 	e.waiting = newHeartbeat(e.response, r, heartbeatFrame)
 	e.waiting.during(func() { e.source, err = e.open(e.ctx, e.req, who) })
 	return send, e.explain(err)
@@ -144,9 +142,6 @@ func (e untallied) Next(ctx context.Context) (*flow.Buffer, error) {
 	frame, err := e.source.Next(ctx)
 	if err != nil && !backend.IsWhole(err) {
 		return nil, fault.From(e.explain(err))
-	}
-	if frame != nil {
-		e.size.Add(int64(len(frame.Bytes)))
 	}
 	return frame, err
 }
@@ -186,7 +181,7 @@ func (e *export) samples() int64 { return e.state.Tally.Closed.Samples + e.state
 func (e *export) ending(err error) ([]byte, error) {
 	if backend.IsWhole(err) {
 		trailer := e.state.Trailer()
-		trailer.Warnings = append(e.plan.ExportWarnings(), result.ScatterWarnings(e.size.Load(), e.excess.Load())...)
+		trailer.Warnings = e.plan.ExportWarnings()
 		return trailer.Line(), nil
 	}
 	err = e.explain(err)

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -119,13 +118,13 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	}
 	who := query.Client{
 		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
-		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, Excess: new(atomic.Int64),
+		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true,
 	}
 	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64) (worker.Source, error) {
 		who.Overhead = taskBytes + form.Bytes()
 		defer form.Release()
 		return s.Open(ctx, req, who)
 	})
-	outcome.Warnings, outcome.Excess = plan.ExportWarnings(), who.Excess.Load()
+	outcome.Warnings = plan.ExportWarnings()
 	return outcome, err
 }

@@ -26,8 +26,6 @@ type Outlet interface {
 	Worked()
 	// Sparse says that a series with this interval misses steps for want of look-back. Any goroutine may call it.
 	Sparse(interval time.Duration)
-	// Excess adds to the stream.Scattered excess of the stream's scans. Any goroutine may call it.
-	Excess(bytes int64)
 }
 
 // An Opener opens the source of a request. A pump calls it again, for the rest

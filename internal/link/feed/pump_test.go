@@ -23,7 +23,6 @@ func (c *counter) Credit() *flow.Credit { return c.credit }
 func (*counter) Worked()                {}
 func (*counter) Need(int)               {}
 func (*counter) WaitsFor(string)        {}
-func (*counter) Excess(int64)           {}
 func (*counter) Sparse(time.Duration)   {}
 
 func (c *counter) Send(frame *flow.Buffer, _ time.Duration) {

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -43,7 +42,6 @@ type Inbound struct {
 	outcome error  // io.EOF, or what went wrong
 	endedAt time.Time
 	sparse  time.Duration
-	excess  int64
 	closed  bool
 	linkErr error
 
@@ -105,13 +103,6 @@ func (in *Inbound) Sparse() time.Duration {
 	return in.sparse
 }
 
-// Excess returns what the sender gave to Outbound.Excess, once the stream has ended.
-func (in *Inbound) Excess() int64 {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.excess
-}
-
 // LinkBytes counts the bytes that have come over the stream's link, for any stream.
 func (in *Inbound) LinkBytes() uint64 { return in.link.received.Load() }
 
@@ -144,11 +135,6 @@ func (in *Inbound) receive(h header, r *reader) error {
 	if err != nil {
 		return err
 	}
-	var excess uint64
-	if h.kind == kindEndWithExcess {
-		excess, _ = binary.Uvarint(payload) // it only decides on a warning
-		h.kind, payload = kindEnd, nil
-	}
 	switch h.kind {
 	case kindStatus:
 		in.receiveStatus(h, payload)
@@ -164,7 +150,7 @@ func (in *Inbound) receive(h header, r *reader) error {
 		if in.outcome != nil { // another connection has broken the link, and may have taken frames with it
 			return nil
 		}
-		in.last, in.sparse, in.excess = h.a, time.Duration(h.b)*time.Second, int64(excess)
+		in.last, in.sparse = h.a, time.Duration(h.b)*time.Second
 		if len(payload) == 0 {
 			in.end(io.EOF)
 		} else {

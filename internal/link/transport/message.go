@@ -48,8 +48,7 @@ const (
 	kindStatus // a count of work done, milliseconds for which to yield; the node waited for, or nothing
 	kindReply  // 1 if it failed; the reply or the error
 	kindRented
-	kindEndWithExcess // as kindEnd, after no error; the uvarint bytes given to Outbound.Excess
-	kindPacked        // sequence number, size of the records; those, as stream.Pack leaves them
+	kindPacked // sequence number, size of the records; those, as stream.Pack leaves them
 )
 
 func (k kind) isFrame() bool { return k == kindData || k == kindPacked }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"encoding/binary"
 	"math"
 	"sync/atomic"
 	"time"
@@ -35,7 +34,6 @@ type Outbound struct {
 	waitsFor atomic.Value // a string
 	work     atomic.Uint32
 	sparse   atomic.Uint32 // seconds
-	excess   atomic.Int64
 }
 
 // Credit returns what may be sent.
@@ -70,9 +68,6 @@ func (out *Outbound) Sparse(interval time.Duration) {
 		old = out.sparse.Load()
 	}
 }
-
-// Excess adds to the bytes that storage has read in vain for the stream, which the end message gives to a peer that knows of them.
-func (out *Outbound) Excess(bytes int64) { out.excess.Add(bytes) }
 
 func (out *Outbound) receive(h header, r *reader) error {
 	if _, err := r.payload(h); err != nil {
@@ -167,8 +162,5 @@ func growStack(never *byte) {
 func (out *Outbound) end(err error) {
 	payload := encodeError(err, out.link.network.cfg.Self.Name)
 	h := header{kind: kindEnd, id: out.id, a: out.frames, b: out.sparse.Load()}
-	if excess := out.excess.Load(); err == nil && excess > 0 && out.link.version >= version3 {
-		h.kind, payload = kindEndWithExcess, binary.AppendUvarint(nil, uint64(excess))
-	}
 	out.link.outbox.put(message{header: h, payload: payload})
 }

@@ -130,35 +130,6 @@ func TestALinkUsesTheNewestVersionThatBothEndsSpeak(t *testing.T) {
 	}
 }
 
-// A node of version 2 would break the link at a message that it does not know.
-func TestOnlyAPeerThatKnowsOfAnExcessIsToldOfIt(t *testing.T) {
-	n := newTestNetwork(t, small(), "storage-0-a")
-	n.HandleStreams(func(_ context.Context, out *Outbound, _ []byte) error {
-		out.Excess(5 << 30)
-		return nil
-	})
-	for theirs, want := range map[versionRange]kind{{2, 2}: kindEnd, supported: kindEndWithExcess} {
-		dialler, listener := net.Pipe()
-		defer dialler.Close()
-		go n.Accept(listener)
-		greeting, _ := json.Marshal(hello{From: "root-0", Versions: theirs, To: n.identify(n.cfg.Self), Token: fmt.Sprint(theirs)})
-		err := writeHello(dialler, 0, greeting)
-		if err == nil {
-			_, err = readHello(dialler)
-		}
-		if open := (message{header: header{kind: kindOpen, id: 1, b: flow.MinBuffer}}); err == nil {
-			_, err = dialler.Write(open.appendHead(nil, false))
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		r := reader{in: dialler}
-		if h, err := r.header(); err != nil || h.kind != want || want == kindEnd && h.length+int(h.b) != 0 {
-			t.Errorf("%v: got %+v, %v", theirs, h, err)
-		}
-	}
-}
-
 func TestStripedFramesArriveInOrder(t *testing.T) {
 	const frames, size = 500, 64 << 10
 	root, storage := pair(t)

@@ -127,17 +127,3 @@ type Source interface {
 	// Close frees the source without draining it.
 	Close()
 }
-
-// Scattered is a Source that reads its series from among others.
-type Scattered interface {
-	// Excess returns, after Close, about how many bytes it would not have read if its series lay together.
-	Excess() int64
-}
-
-// ExcessOf returns the Excess of a source that has any.
-func ExcessOf(source Source) int64 {
-	if scattered, ok := source.(Scattered); ok {
-		return scattered.Excess()
-	}
-	return 0
-}

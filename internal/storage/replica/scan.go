@@ -107,9 +107,6 @@ func (s *scan) Next() (stream.Record, error) {
 	return record, nil
 }
 
-// Excess implements stream.Scattered.
-func (s *scan) Excess() int64 { return stream.ExcessOf(s.Source) }
-
 // unavailable turns the store's failures into those on which a caller tries another replica.
 func unavailable(err error) error {
 	for _, passing := range [...]error{store.ErrCorrupt, store.ErrClosed, store.ErrFull, store.ErrOutOfStep} {

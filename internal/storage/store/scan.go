@@ -71,7 +71,6 @@ type scan struct {
 	focused  bool  // the reader is at the current series
 	finished bool  // with the current series
 	effort   int   // since the last record
-	excess   int64 // of the readers that it has closed
 	record   stream.Record
 	err      error
 }
@@ -287,19 +286,6 @@ func (s *scan) Close() {
 	s.err = ErrClosed
 }
 
-// usualAmplification is more than a scan of series that lie together reads for each byte of their own.
-const usualAmplification = 3
-
-// Excess implements stream.Scattered.
-func (s *scan) Excess() int64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.half.Matching { // they are as close together as they can be
-		return 0
-	}
-	return max(s.excess, 0)
-}
-
 // unpinScans takes an old view from the scans that wait for their readers. Each
 // could otherwise keep another sealed memtable in memory.
 func (s *Store) unpinScans() {
@@ -323,8 +309,6 @@ func (s *scan) unpin() {
 
 func (s *scan) release() {
 	if s.walk != nil {
-		fetched, used := s.reader.cursors.Traffic()
-		s.excess += fetched - usualAmplification*used
 		s.walk.close()
 	}
 	if s.view != nil {

@@ -10,7 +10,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/s3"
-	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -41,8 +40,6 @@ type driver struct {
 	cutoff   int64
 	saving   bool
 	noticed  time.Time
-	// These are the bytes of the files so far, and what storage has read beside them.
-	size, excess int64
 }
 
 // Run does the ranges that are not done.
@@ -83,7 +80,6 @@ func (d *driver) loop(ctx context.Context, helpers *sync.WaitGroup) error {
 		}
 	}
 	d.report()
-	d.Client.Warn(result.ScatterWarnings(d.size, d.excess))
 	return nil
 }
 
@@ -229,7 +225,6 @@ func (d *driver) won(work assignment, upload s3.Upload, outcome task.Outcome) er
 	if added > 0 {
 		lane.Files++
 	}
-	d.size, d.excess = d.size+outcome.File.Bytes, d.excess+outcome.Excess
 	lane.State, lane.Done = outcome.State, outcome.Done
 	d.output.Add(work.index, File{Outcome: outcome, Upload: upload, WholeFrom: work.query.Start})
 	a.written = task.Written{Samples: added, Bytes: outcome.File.Bytes}

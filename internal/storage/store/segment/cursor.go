@@ -87,7 +87,6 @@ func (c *Cursor) At(t int64) (chunk.Summary, error) {
 	c.picked = c.page.skip(c.number, c.picked, t)
 	for ; c.picked.row < c.page.rows && c.page.number(c.picked) == c.number; c.picked = c.page.next(c.picked) {
 		if c.page.maxTime(c.picked) >= t {
-			c.pool.used += RowBytes
 			return c.page.summary(c.picked), nil
 		}
 	}
@@ -192,7 +191,6 @@ func (c *Cursor) AppendEncoded(dst []byte, _ *piece.Codec) ([]byte, error) {
 		return dst, err
 	}
 	block := c.page.chunk(c.picked)
-	c.pool.used += int64(block.Size)
 	dst = slices.Grow(dst, int(block.Size))
 	data, err := c.chunks.Read(block, dst[len(dst):])
 	return dst[:len(dst)+len(data)], err

@@ -23,7 +23,6 @@ type Pool struct {
 	holders      []*Cursor
 	probe        bound
 	rewinds      uint64
-	used         int64 // the bytes of the rows and chunks that its cursors have returned
 	slowPages    int
 }
 
@@ -61,14 +60,6 @@ func (p *Pool) Close() {
 		*c = Cursor{}
 	}
 	*p = Pool{}
-}
-
-// Traffic returns how many bytes of pages and chunks the cursors have read, and how many of those were their series' own.
-func (p *Pool) Traffic() (fetched, used int64) {
-	for _, c := range p.cursors {
-		fetched += c.pages.Fetched + c.chunks.Fetched
-	}
-	return fetched, p.used
 }
 
 // Rewind lets the next Focus of each cursor go anywhere.

@@ -21,9 +21,6 @@ func cacheTime(size int64) time.Duration { return 20*time.Microsecond + time.Dur
 
 // A Reader reads blocks, and reads ahead for as long as they follow one another closely.
 type Reader struct {
-	// Fetched counts the bytes that it has read, in the whole pages that a disk delivers.
-	Fetched int64
-
 	file, bulk *disk.File
 
 	buf             *flow.Buffer // what it has read ahead, if anything
@@ -33,7 +30,6 @@ type Reader struct {
 	slowReads       int   // in a row
 	shared          *int  // counts them in its place, if it is set
 	run             int64 // the bytes of blocks that have followed one another closely
-	fetchedPages    int64 // where the last read ended, in pages
 	announced       int64 // the end of the last block that was given to a Prefetcher
 }
 
@@ -128,11 +124,6 @@ func (r *Reader) readAhead(offset, size int64) error {
 }
 
 func (r *Reader) fetch(buf []byte, offset, size int64) ([]byte, error) {
-	first, end := offset/pageBytes, (offset+size-1)/pageBytes+1
-	if first == r.fetchedPages-1 { // the last read has brought that one
-		first++
-	}
-	r.Fetched, r.fetchedPages = r.Fetched+(end-first)*pageBytes, end
 	if r.isBulk() {
 		*r.slow() = 0
 		return r.bulk.Fetch(buf, offset, int(size))
