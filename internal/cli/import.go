@@ -30,16 +30,15 @@ func newImportCommand() *cobra.Command {
 		Use:   "import --server URL FILE...",
 		Short: "Write exports, or CSV, Parquet and Arrow tables, into a cluster",
 		Long: `Import writes exports of any format, or tables in CSV, Parquet or Arrow, into a
-cluster. All input is read and checked first, so a bad file saves nothing. Only an
-export from a pipe is checked as it is sent. A FILE may be s3://BUCKET/KEY, or - for
-standard input. A folder, a prefix or a pattern stands for all that it holds. Importing
-the same samples again is harmless. Where backups of one cluster overlap, the one that
-began last decides, unless the cluster lost data in between.
+cluster. All input is read and checked first, so a bad file saves nothing. A FILE may
+be s3://BUCKET/KEY, or - for standard input. A folder, a prefix or a pattern stands for
+all that it holds. Importing the same samples again is harmless. Where backups of one
+cluster overlap, the one that began last decides, unless the cluster lost data in between.
 
 A table needs times, and one or more columns of readings, each of which becomes a
 series. Other columns become labels. Import says what it takes each column for, and
 where a file leaves doubt, it stops and gives the flags to add. --dry-run shows the
-result and saves nothing. Large tables are sorted in $TMPDIR.`,
+result and saves nothing. Large tables, and exports from a pipe, need room in $TMPDIR.`,
 		Example: `  sluice import --server http://127.0.0.1:40100 night.parquet
   sluice import --dry-run --tz Europe/Oslo meters.csv
   sluice import --server http://127.0.0.1:40100 --label __name__=grid_volts --tz Europe/Oslo meters.csv`,

@@ -1,6 +1,7 @@
 package arrow
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ func (g guard) Message() (_ *ipc.Message, err error) {
 	case err != nil:
 		return nil, err
 	case string(prefix) == endOfStream:
-		return nil, io.EOF
+		return nil, g.end()
 	case string(prefix[:len(Magic)]) != Magic:
 		return nil, errors.New("the file is damaged: a message lacks its marker")
 	}
@@ -60,6 +61,18 @@ func (g guard) Message() (_ *ipc.Message, err error) {
 		return nil, err
 	}
 	return ipc.NewMessage(memory.NewBufferBytes(metadata), memory.NewBufferBytes(body)), nil
+}
+
+// end returns io.EOF if nothing follows the stream but the footer of a file, which a pipe brings along.
+func (g guard) end() error {
+	rest, err := io.ReadAll(io.LimitReader(g.stream, maxMetadataBytes))
+	if err != nil {
+		return err
+	}
+	if at, ok := findFooter(bytes.NewReader(rest), int64(len(rest))); len(rest) > 0 && (!ok || at > maxPadding) {
+		return errJoined
+	}
+	return io.EOF
 }
 
 func (g guard) read(size, limit int64) ([]byte, error) {

@@ -34,6 +34,11 @@ func Header(columns table.Columns) []byte {
 	return line
 }
 
+// BeginsExport reports whether a file's first bytes are those of a Header. Other programs don't quote these names.
+func BeginsExport(head string) bool {
+	return strings.HasPrefix(head, strings.TrimSuffix(string(Header(nil)), "\n"))
+}
+
 // An Encoder makes blocks of whole lines.
 type Encoder struct {
 	columns table.Columns

@@ -16,6 +16,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"kestrelgrid.example/sluice/internal/format/arrow"
+	"kestrelgrid.example/sluice/internal/format/csv"
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/ndjson"
 	"kestrelgrid.example/sluice/internal/format/parquet"
@@ -189,7 +190,7 @@ func (r *Reader) openStream(stream io.Reader) error {
 		}
 		r.runs, r.exported = batches, batches.Exported()
 	default:
-		r.runs = &csvRuns{text: in}
+		r.runs, r.exported = &csvRuns{text: in}, csv.BeginsExport(head)
 	}
 	return nil
 }

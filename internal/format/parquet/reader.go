@@ -25,22 +25,6 @@ type File struct {
 	own bool
 }
 
-func openFooter(r io.ReaderAt, size int64) (*parquet.File, error) {
-	// The library allocates whatever length the file claims for its footer.
-	var tail [4 + len(Magic)]byte
-	_, err := r.ReadAt(tail[:], size-int64(len(tail)))
-	if err != nil || string(tail[4:]) != Magic || int64(le.Uint32(tail[:])) > size {
-		return nil, errors.New("the Parquet footer is missing: the file was cut short")
-	}
-	file, err := parquet.OpenFile(r, size,
-		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(64<<10))
-	if err != nil {
-		return nil, err
-	}
-	version, _ := file.Lookup(table.VersionKey)
-	return file, table.CheckVersion(version)
-}
-
 // OpenFile reads the footer.
 func OpenFile(r io.ReaderAt, size int64) (_ *File, err error) {
 	defer table.Recover(&err)

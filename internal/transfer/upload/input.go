@@ -17,7 +17,9 @@ type input struct {
 	isPipe, isFolder bool
 	unread           *files.Reader // opened to learn the format; nil once open has returned it
 	// spool is nil for an export that is sent in its own order.
-	spool  func(context.Context, *input) error
+	spool func(context.Context, *input) error
+	// held has the samples of an export from a pipe, once it has been read.
+	held   *held
 	backup *backup // nil for any other input
 }
 
@@ -62,13 +64,16 @@ func (in *input) open() (*files.Reader, error) {
 }
 
 func (in *input) close() {
+	if in.held != nil {
+		in.held.file.Close()
+	}
 	if in.unread != nil {
 		in.unread.Close()
 		in.unread = nil
 	}
 }
 
-// inspect decides how an input is to be read. It verifies an export, unless that is in a pipe.
+// inspect decides how an input is to be read. It verifies an export.
 func (j *job) inspect(ctx context.Context, in *input) error {
 	r, err := in.open()
 	if err != nil {
@@ -81,13 +86,16 @@ func (j *job) inspect(ctx context.Context, in *input) error {
 	switch remapped := j.Mapping.NamesColumns(); {
 	case r.IsTable() && (!r.Exported() || j.Unchecked):
 		in.spool = j.spoolTables
+	case r.IsCSV() && r.Manifest == nil:
+		return fmt.Errorf("%s is a CSV export without its manifest, so nothing shows that it is whole; "+
+			"keep the manifest beside the file, or pipe --format native, or take it as it is with --unchecked", r.Name)
 	case remapped && !r.IsTable():
 		return fmt.Errorf("%s has no columns to name; the flags for that are for CSV, Parquet and Arrow", r.Name)
 	case remapped && in.isPipe:
 		return fmt.Errorf("%s is an export in a pipe; to name its columns, add --unchecked", r.Name)
 	case r.JSONLines() != nil && j.Unchecked:
 		in.spool = j.spoolJSONLines
-	case !in.isPipe:
+	default:
 		return j.inspectExport(ctx, in)
 	}
 	if !in.isPipe {
@@ -99,10 +107,16 @@ func (j *job) inspect(ctx context.Context, in *input) error {
 func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
 	manifest, oldest := in.unread.Manifest, series.MaxTime
 	labels := relabeler{labels: j.Mapping.Labels}
-	err = j.readExport(ctx, in, labels.before(func(_ series.Key, samples chunk.Samples) error {
+	visit := labels.before(func(_ series.Key, samples chunk.Samples) error {
 		oldest = min(oldest, samples.Times[0])
 		return nil
-	}))
+	})
+	if in.isPipe {
+		manifest = nil // a restore opens its backups again
+		in.held, err = hold(visit, func(visit files.Visitor) error { return j.readExport(ctx, in, visit) })
+	} else {
+		err = j.readExport(ctx, in, visit)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -3,7 +3,6 @@ package upload
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -38,7 +37,7 @@ func newSpool() *spool {
 func (s *spool) add(keys []series.Key, samples []mapping.Sample, origin int64) error {
 	if len(s.samples) > 0 && (len(s.samples)+len(samples) > s.maxSamples || s.keyBytes > s.maxKeyBytes) {
 		if err := s.spill(); err != nil {
-			return fmt.Errorf("sorting the samples in a temporary file: %w; $TMPDIR names another folder for it", err)
+			return tempFileError(err)
 		}
 	}
 	s.indices = s.indices[:0]
@@ -66,11 +65,7 @@ func (s *spool) add(keys []series.Key, samples []mapping.Sample, origin int64) e
 
 func (s *spool) spill() (err error) {
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "sluice-import-"); err != nil {
-			return err
-		}
-		// Without a name, the file goes with the process, however that ends.
-		if err := os.Remove(s.file.Name()); err != nil {
+		if s.file, err = newTempFile(); err != nil {
 			return err
 		}
 	}

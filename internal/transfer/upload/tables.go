@@ -32,8 +32,7 @@ func (j *job) spoolTable(ctx context.Context, in *input) error {
 	}
 	defer r.Close()
 	if in.isPipe && r.IsCSV() {
-		j.notes.add(r.Name, "CSV has no trailer, so a pipe that was cut short looks whole; "+
-			"from sluice export, pipe --format native instead")
+		j.notes.add(r.Name, "CSV has no trailer, so a pipe that was cut short looks whole")
 	}
 	switch err := j.spoolRows(ctx, in, r); {
 	case errors.Is(err, mapping.ErrNoRows) && len(j.inputs) > 1: // as Spark writes for an empty partition

@@ -1,8 +1,8 @@
 // Package upload writes files into a cluster.
 //
 // Nothing is sent until all input has been read and found sound. Exports are in order
-// and have a trailer, so they are verified and then read again. Everything else goes
-// through a spool, which sorts it, and so brings any two values for one time together.
+// and have a trailer, so they are verified and then read again, from a copy if they came through a pipe.
+// Everything else goes through a spool, which sorts it, and so brings any two values for one time together.
 package upload
 
 import (
@@ -66,7 +66,7 @@ type job struct {
 	afterExport func() error
 }
 
-// Run imports the files. A bad file saves nothing, except that an export from a pipe is checked as it is sent.
+// Run imports the files. A bad file saves nothing.
 func Run(ctx context.Context, cfg Config) (Report, error) {
 	j := &job{Config: cfg, spool: newSpool()}
 	defer j.close()
@@ -168,6 +168,9 @@ func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) e
 
 // readExport reads an export to its end, and verifies it on the way unless the user said not to.
 func (j *job) readExport(ctx context.Context, in *input, visit files.Visitor) error {
+	if in.held != nil {
+		return in.held.each(ctx, visit)
+	}
 	r, err := in.open()
 	if err != nil {
 		return err

@@ -55,14 +55,14 @@ func TestDryRunNeedsNoClusterAndShowsTheResult(t *testing.T) {
 	}
 }
 
-func TestACSVExportCutInAPipeGetsANotice(t *testing.T) {
+func TestACSVExportCutInAPipeIsRefused(t *testing.T) {
 	t.Parallel()
 	c := up(t, 1)
 	fill(t, c)
 	whole := c.Sluice("export", "--match", "m00", "--day", "2027-01-03", "--format", "csv").Succeeded().Stdout
 	cmd := e2e.Command(t, "import", "--server", c.URL, "-")
 	cmd.Stdin = strings.NewReader(strings.Join(strings.SplitAfter(whole, "\n")[:100], ""))
-	e2e.Finish(t, cmd).Exited(0, "CSV has no trailer", "--format native")
+	e2e.Finish(t, cmd).Exited(1, "without its manifest", "--format native", "\n0 samples saved")
 }
 
 func TestARestoreSkipsAndCountsWhatHasExpired(t *testing.T) {
