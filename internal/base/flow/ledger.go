@@ -107,6 +107,14 @@ func (l *Ledger) Reserve(class Class, bytes int64) (*Reservation, error) {
 	return r, nil
 }
 
+// Charge counts bytes that exist already and have lost their owner. It cannot fail, so it may pass the limits.
+func (l *Ledger) Charge(class Class, bytes int64) *Reservation {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.used[class] += bytes
+	return &Reservation{ledger: l, class: class, bytes: bytes}
+}
+
 // Empty returns a reservation of no bytes, to be resized later.
 func (l *Ledger) Empty(class Class) *Reservation { return &Reservation{ledger: l, class: class} }
 

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -112,14 +113,19 @@ func (p *Pump) Run(req stream.Request, open Opener) error {
 	p.closeSource()
 	p.Flush() // what came before a failure is right, and need not be read again
 	p.copier.drain()
-	for err == nil {
-		// The frames' memory stays reserved until they have left.
+	return cmp.Or(err, p.awaitSent())
+}
+
+// awaitSent keeps the frames' memory reserved until they have left, or the stream is cancelled.
+func (p *Pump) awaitSent() error {
+	for {
 		if _, queued := p.out.Credit().State(); queued == 0 {
-			break
+			return nil
 		}
-		err = p.wait()
+		if err := p.wait(); err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 func (p *Pump) run(open Opener) error {

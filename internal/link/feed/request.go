@@ -7,6 +7,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // An OpenRequest is what a parent sends to open a stream on a child.
@@ -24,6 +25,8 @@ type OpenRequest struct {
 	// Lineage has a random id for each stream on the path from the root to this
 	// one, so that an ancestor can cancel past a frozen server.
 	Lineage []uint64 `cbor:"-2,keyasint,omitzero"`
+	// Parent is the node that sent the request, as its link says.
+	Parent *topology.Node `cbor:"-"`
 }
 
 // Label values need not be UTF-8. Constant options cannot be invalid.

@@ -48,6 +48,7 @@ func (s *Server) serve(ctx context.Context, out *transport.Outbound, request []b
 	if err != nil {
 		return err
 	}
+	req.Parent = out.Receiver()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	entry := &served{req.Lineage, cancel}

@@ -45,8 +45,9 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 		}
 		return r.payload, r.err
 	case <-ctx.Done():
-		l.outbox.withdraw(id)
-		l.send(kindCancel, id, 0, 0)
+		if !l.withdraw(id) {
+			l.send(kindCancel, id, 0, 0)
+		}
 		return nil, ctx.Err()
 	}
 }

@@ -106,7 +106,7 @@ func (in *Inbound) Sparse() time.Duration {
 // LinkBytes counts the bytes that have come over the stream's link, for any stream.
 func (in *Inbound) LinkBytes() uint64 { return in.link.received.Load() }
 
-// Close drops the stream and its frames. The channel closes once the sender
+// Close drops the stream, its request and its frames. The channel closes once the sender
 // has let go of it too, or the link has broken.
 func (in *Inbound) Close() <-chan struct{} {
 	in.leaveLimiter()
@@ -115,8 +115,8 @@ func (in *Inbound) Close() <-chan struct{} {
 	for _, f := range in.frames {
 		f.Release()
 	}
-	in.frames, in.closed = nil, true
-	if !in.opened { // the sender has never heard of it
+	in.request, in.frames, in.closed = nil, nil, true
+	if !in.opened || in.link.withdraw(in.id) { // the sender has never heard of it
 		in.end(context.Canceled)
 	}
 	if in.outcome == nil {
@@ -125,6 +125,12 @@ func (in *Inbound) Close() <-chan struct{} {
 		in.link.remove(in.id)
 	}
 	return in.ended
+}
+
+func (in *Inbound) isClosed() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.closed
 }
 
 func (in *Inbound) receive(h header, r *reader) error {

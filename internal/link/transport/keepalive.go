@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -36,7 +37,26 @@ func (s *keepalive) stop() {
 // Ping pings a node over the link that streams use, and returns a function that
 // reports whether it has been heard from since.
 func (n *Network) Ping(node *topology.Node) (answered func() bool) {
+	return n.linkTo(node, false).ping()
+}
+
+// Reaches pings a node in the same way, and reports whether it answers before ctx ends.
+func (n *Network) Reaches(ctx context.Context, node *topology.Node) bool {
 	l := n.linkTo(node, false)
+	answered, look := l.ping(), time.Tick(5*time.Millisecond)
+	for !answered() {
+		select {
+		case <-look:
+		case <-l.ctx.Done():
+			return false
+		case <-ctx.Done():
+			return answered()
+		}
+	}
+	return true
+}
+
+func (l *link) ping() (answered func() bool) {
 	heard := l.heard.Load()
 	l.send(kindPing, 0, 0, 0)
 	return func() bool { return l.heard.Load() != heard }

@@ -62,7 +62,7 @@ type link struct {
 
 func newLink(n *Network, peer *topology.Node, token string, forget func()) *link {
 	l := &link{network: n, peer: peer, token: token, forget: forget, began: time.Now()}
-	l.outbox, l.exchanges = newOutbox(), make(map[uint64]exchange)
+	l.outbox, l.exchanges = newOutbox(n.cfg.Ledger), make(map[uint64]exchange)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.connected, l.setConnected = context.WithCancel(context.Background())
 	return l

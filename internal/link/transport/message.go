@@ -53,6 +53,9 @@ const (
 
 func (k kind) isFrame() bool { return k == kindData || k == kindPacked }
 
+// isPaidBySender is true of the payloads that an exchange's owner has reserved memory for.
+func (k kind) isPaidBySender() bool { return k.isFrame() || k == kindOpen || k == kindCall }
+
 // A header precedes each payload: kind, length, exchange id, two arguments, and
 // the checksum of all that and the payload.
 type header struct {

@@ -13,7 +13,7 @@ import (
 )
 
 // A StreamHandler serves one stream, and returns nil only if it sent all of it.
-// Its context ends when the receiver cancels or the link breaks.
+// Its context ends when the receiver cancels or the link breaks. After an error, frames that have not left are dropped.
 type StreamHandler func(ctx context.Context, out *Outbound, request []byte) error
 
 // HandleStreams registers the handler that runs, on its own goroutine, for each stream.
@@ -35,6 +35,9 @@ type Outbound struct {
 	work     atomic.Uint32
 	sparse   atomic.Uint32 // seconds
 }
+
+// Receiver returns the node that has asked for the stream.
+func (out *Outbound) Receiver() *topology.Node { return out.link.peer }
 
 // Credit returns what may be sent.
 func (out *Outbound) Credit() *flow.Credit { return out.credit }
@@ -137,8 +140,10 @@ func (l *link) acceptStream(h header, r *reader) error {
 		err := fault.Contain(func() error { return handler(ctx, out, request) })
 		l.remove(h.id)
 		if ctx.Err() != nil {
-			l.outbox.withdraw(h.id)
 			err = context.Cause(ctx)
+		}
+		if err != nil && l.withdraw(h.id) {
+			out.frames = 0 // so the receiver waits for none
 		}
 		cancel(nil)
 		memory.Release()

@@ -19,8 +19,9 @@ const (
 )
 
 // An outbox queues a link's messages. Its size needs no limit of its own: each
-// payload is paid for by its sender's reservation until it is finished.
+// payload is paid for by its sender's reservation until it is finished or withdrawn.
 type outbox struct {
+	ledger             *flow.Ledger
 	wakeFirst, wakeAny chan struct{}
 
 	mu     sync.Mutex
@@ -29,13 +30,24 @@ type outbox struct {
 	urgent []message
 	// bulk travels on whichever connection is free.
 	bulk []message
+	// writing has the payloads that a connection has taken, and not yet written.
+	writing []writing
 	// due is when the held messages among urgent must leave. It is zero if there are none.
 	due   time.Time
 	timer *time.Timer
 }
 
-func newOutbox() *outbox {
-	o := &outbox{wakeFirst: make(chan struct{}, 1), wakeAny: make(chan struct{}, 1)}
+// A writing is a payload that can no longer be dropped.
+type writing struct {
+	by    *writer
+	id    uint64
+	bytes int
+	// charge pays for it once its sender has withdrawn it.
+	charge *flow.Reservation
+}
+
+func newOutbox(ledger *flow.Ledger) *outbox {
+	o := &outbox{ledger: ledger, wakeFirst: make(chan struct{}, 1), wakeAny: make(chan struct{}, 1)}
 	o.timer = time.AfterFunc(time.Hour, func() { flow.Signal(o.wakeFirst) })
 	o.timer.Stop()
 	return o
@@ -70,18 +82,32 @@ func (o *outbox) putWithin(m message, delay time.Duration) {
 	}
 }
 
-// withdraw drops the payloads still queued for an exchange.
-func (o *outbox) withdraw(id uint64) {
+// withdraw drops an exchange's request or frames, and reports whether any were still queued.
+// One that is being written is charged to the ledger until that ends.
+func (o *outbox) withdraw(id uint64) (dropped bool) {
 	drop := func(m message) bool {
-		if m.id != id || !m.kind.isFrame() && m.kind != kindCall {
+		if m.id != id || !m.kind.isPaidBySender() {
 			return false
 		}
 		m.finish()
+		dropped = true
 		return true
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.urgent, o.bulk = slices.DeleteFunc(o.urgent, drop), slices.DeleteFunc(o.bulk, drop)
+	for i := range o.writing {
+		if w := &o.writing[i]; w.id == id && w.charge == nil {
+			w.charge = o.ledger.Charge(flow.Work, int64(w.bytes))
+		}
+	}
+	return dropped
+}
+
+func (o *outbox) isWritingWithdrawn() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.ContainsFunc(o.writing, func(w writing) bool { return w.charge != nil })
 }
 
 func (o *outbox) close() {
@@ -93,8 +119,8 @@ func (o *outbox) close() {
 	o.closed, o.urgent, o.bulk = true, nil, nil
 }
 
-// take moves the next batch to dst: urgent messages, then at most one large one.
-func (o *outbox) take(dst []message, first bool) []message {
+// take moves w's next batch to dst: urgent messages, then at most one large one.
+func (o *outbox) take(dst []message, w *writer, first bool) []message {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if first {
@@ -116,7 +142,28 @@ func (o *outbox) take(dst []message, first bool) []message {
 			flow.Signal(o.wakeAny)
 		}
 	}
+	for i := range dst {
+		if m := &dst[i]; m.kind.isPaidBySender() {
+			o.writing = append(o.writing, writing{by: w, id: m.id, bytes: cap(m.payload)})
+		}
+	}
 	return dst
+}
+
+// finish lets go of a batch that w has written, or has failed to.
+func (o *outbox) finish(batch []message, w *writer) {
+	o.mu.Lock()
+	o.writing = slices.DeleteFunc(o.writing, func(done writing) bool {
+		if done.by == w {
+			done.charge.Release()
+		}
+		return done.by == w
+	})
+	o.mu.Unlock()
+	for i := range batch {
+		batch[i].finish()
+	}
+	clear(batch)
 }
 
 // drain writes messages to conn until that fails or ctx ends.
@@ -126,9 +173,9 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure boo
 		wakeFirst = o.wakeFirst
 	}
 	var batch []message
-	w := writer{conn: conn, isSecure: isSecure}
+	w := &writer{conn: conn, isSecure: isSecure}
 	for {
-		batch = o.take(batch[:0], first)
+		batch = o.take(batch[:0], w, first)
 		if len(batch) == 0 {
 			select {
 			case <-wakeFirst:
@@ -140,10 +187,7 @@ func (o *outbox) drain(ctx context.Context, conn quiet.Conn, first, isSecure boo
 			continue
 		}
 		err := w.write(batch)
-		for i := range batch {
-			batch[i].finish()
-		}
-		clear(batch)
+		o.finish(batch, w)
 		if err != nil {
 			return err
 		}
