@@ -110,31 +110,34 @@ func (a *attempt) probe() hedge.Signs {
 
 // drop cancels the stream, and returns a channel that closes once the node has acknowledged that.
 // If it does not, the nodes below it are told directly.
+//
+// What waits for that node, here and in close, must not refer to the run, whose memory is given back meanwhile.
 func (a *attempt) drop() <-chan struct{} {
 	delete(a.run.attempts, a)
 	ended := a.stream.Close()
-	if !flow.IsClosed(ended) && a.tier > 0 {
+	if engine, id, tier, shards := a.run.Engine, a.id, a.tier, a.shards; !flow.IsClosed(ended) && tier > 0 {
 		time.AfterFunc(cancelWait, func() {
 			if !flow.IsClosed(ended) {
-				a.run.abandon(a.id, a.tier, a.shards)
+				engine.abandon(id, tier, shards)
 			}
 		})
 	}
 	return ended
 }
 
-// close drops the stream, and frees its window. A node that does not acknowledge that is a suspect until it does.
+// close drops the stream, and frees its window. A node that does not acknowledge that becomes a suspect.
 func (a *attempt) close() {
 	if a == nil {
 		return
 	}
 	a.window.Close()
-	seen := a.stream.Liveness()
+	health, node, inbound := a.run.health, a.node, a.stream
+	seen := inbound.Liveness()
 	heard, ended := seen.Heard, a.drop()
 	if seen.RoundTrip == 0 && seen.EndedAt.IsZero() {
 		time.AfterFunc(cancelWait-seen.Unanswered, func() {
-			if a.stream.Liveness().RoundTrip == 0 { // it cannot even be dialled
-				a.run.health.Silent(time.Now(), a.node)
+			if inbound.Liveness().RoundTrip == 0 { // it cannot even be dialled
+				health.Silent(time.Now(), node)
 			}
 		})
 	}
@@ -145,12 +148,17 @@ func (a *attempt) close() {
 		if flow.IsClosed(ended) {
 			return
 		}
-		if a.stream.Liveness().Heard == heard {
-			a.run.health.Silent(time.Now(), a.node)
+		if inbound.Liveness().Heard == heard {
+			health.Silent(time.Now(), node)
 		}
-		<-ended
-		if a.stream.Liveness().Heard != heard {
-			a.run.health.HeardFrom(a.node)
+		select {
+		case <-ended:
+		case <-time.After(releaseWait - cancelWait):
+			health.Stuck(time.Now(), node) // silence weighs more
+			<-ended
+		}
+		if inbound.Liveness().Heard != heard {
+			health.HeardFrom(node)
 		}
 	})
 }

@@ -77,6 +77,7 @@ func NewEngine(cfg Config) *Engine {
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.turn = slices.Index(cfg.Topology.Nodes, cfg.Self)
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)
+	cfg.Network.Handle(reachMethod, e.answerReach)
 	return e
 }
 

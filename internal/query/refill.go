@@ -36,6 +36,9 @@ func (in *input) refill() error {
 		r.missedShard = true
 		in.hangUp()
 	}
+	if route := in.hedge.Route; route.Tier == 0 && fault.Is(err, fault.ShardUnavailable) {
+		return r.doubt(route.Shard, err)
+	}
 	return err
 }
 

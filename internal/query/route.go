@@ -58,6 +58,9 @@ func (e *Engine) children(tier int, shards []int) int {
 // frozen tiers must fit into the second within which everything is freed.
 const cancelWait = 250 * time.Millisecond
 
+// releaseWait is that second. A child that answers, and takes longer, has a hung disk or a long queue on its link.
+const releaseWait = time.Second
+
 // abandon ends the descendants of a stream whose server, of the given tier, does not answer.
 func (e *Engine) abandon(id uint64, tier int, shards []int) {
 	if tier == 0 {

@@ -149,6 +149,7 @@ func (c *cluster) start(name string) {
 		p.storage = storage.NewServer(storage.Config{
 			Network: p.network, Ledger: p.ledger, Log: log,
 			Scan: func(_ context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
+				c.fabric.awaitDisk(name)
 				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
 				s := newScan(held, req, filter, cut)
 				if edit != req.KnownEdit {
@@ -220,7 +221,7 @@ func (s coldScan) Next() (stream.Record, error) {
 func (c *cluster) dial(from, to string) (net.Conn, error) {
 	time.Sleep(2 * c.latency)
 	p := c.process(to)
-	if p == nil {
+	if p == nil || !c.fabric.mayDial(from) {
 		return nil, errors.New("connection refused")
 	}
 	dialler, listener := c.fabric.connect(from, to)

@@ -17,6 +17,9 @@ const (
 	here    = "dev/treesim"
 	machine = "query/hedge/machine.go"
 	pace    = "query/hedge/pace.go"
+	stuck   = "query/hedge/stuck.go"
+	choose  = "query/hedge/choose.go"
+	opinion = "query/opinion.go"
 )
 
 // slip moves a cursor by some milliseconds. One at the end of its series stays, or the fault would be a gross one.
@@ -72,13 +75,45 @@ var mutations = map[string]mutation{
 		"case q.data.node != q.data.hedge.Primary():", "case false:", here, "TestAWitnessNeverConfirmsItself", "deadline"},
 	"work that always fails renews the patience": script(machine, " && m.wait.breaks < maxBreaks", "", "stuck"),
 
+	// These fail a query that a spare could answer.
+	"a stuck node always needs the budget":            script(stuck, "m.primary.idle >= certainlyStuck*m.stuckAfter() ||", "", "turns"),
+	"a known stuck node needs the budget":             script(stuck, "|| m.Health.rank(now, m.primary.node) == stuck", "", "turns"),
+	"a stuck spare keeps its turn":                    script(machine, "m.isStuck(m.primary) && m.isStuck(m.spare)", "false", "turns"),
+	"turns stay short":                                script(stuck, "<<m.wait.stuckRounds", "", "stuck"),
+	"a stuck node is no suspect":                      script(machine, "m.blameStuck(now)", "", "turns"),
+	"a node is blamed for what held up its spare too": script(stuck, " && m.spare.idle < m.stuckAfter()", "", "turns"),
+	"an answer clears a stuck node":                   script("query/hedge/health.go", "h.clear(node, failed, silent) }", "h.clear(node, failed, silent, stuck) }", "turns"),
+	"a node may keep a cancelled stream": {"query/attempt.go", "health.Stuck(time.Now(), node)", "",
+		here, "TestReadsGoOnBesideAHungDisk/impatient", "were late"},
+	"a shard is given up before its spare's turn": script(choose, " && !slices.ContainsFunc(m.Route.Nodes, hasHope)", " && hasHope != nil", "turns"),
+	"a server asks for no second opinion": {opinion, "other.replicas > own &&", "false &&",
+		here, "TestReadsGoOnBesideAServerThatCannotReachStorage/a_mid/0s", "queries failed"},
+	"a server that reaches nobody is believed": {opinion, "own == 0 && !answered", "own < 0 && !answered",
+		here, "TestReadsGoOnBesideAServerThatCannotReachStorage/cannot_dial/0s", "queries failed"},
+	"one refusal ends a new query": {machine, "running || m.mayHaveRoom(now, err)", "running",
+		here, "TestANodeThatAloneLacksMemoryRefusesNoQuery", "queries failed"},
+	"each tier asks again for what was refused below": {choose, "refusal.Node == m.primary.node.Name &&", "refusal != nil &&",
+		here, "TestARefusalFromBelowIsNotAskedForAgain", "were asked"},
+
+	// These hold memory that is not reserved.
+	"a closed stream's request stays queued": {"link/transport/inbound.go", " || in.link.withdraw(in.id)", "",
+		"link/transport", "TestTheRequestsOfClosedStreamsDoNotPileUpForAFrozenNode", "without a reservation"},
+	"a failed stream's frames stay queued": {"link/transport/outbound.go", "err != nil && l.withdraw(h.id)", "ctx.Err() != nil && l.withdraw(h.id)",
+		"link/transport", "TestTheFramesOfAFailedStreamAreDropped", "without a reservation"},
+	"a payload that is being written is free": {"link/transport/outbox.go", "flow.Work, int64(w.bytes)", "flow.Work, 0",
+		"link/transport", "TestACallThatIsHalfWrittenStaysReserved", "0 bytes are reserved"},
+	"a blocked write goes on for nobody": {"link/transport/unsent.go", "l.fail(errBlocked)", "",
+		"link/transport", "TestTheRequestsOfClosedStreamsDoNotPileUpForAFrozenNode", "goes on"},
+	"the wait for a frozen child holds the run": {"query/attempt.go", "health.HeardFrom(node)", "a.run.health.HeardFrom(node)",
+		here, "TestACancelledQueryIsGarbageAlthoughItsChildIsFrozen", "still in memory"},
+
 	// These only cost time or memory.
 	"a slow replica is kept": {pace, "if lag.length < time.Duration(enough)*period {", "if enough > 0 {",
 		here, "TestASlowDiskIsReplaced", "1/10 of its speed"},
 	"a slow scan fills its frames": {"link/feed/pump.go", "			p.flushIfDue()\n", "",
 		here, "TestASlowScanDoesNotWaitToFillItsFrames", "saw a pause"},
 	"a late frame is waited for": script(pace, "p.overdue = soonest", "", "slow"),
-	"a stuck node is kept": {machine, "&& !m.wait.racedStuck:", "&& false:",
+	"a stuck node is kept": {machine, "case m.isStuck(m.primary):", "case false:",
 		here, "TestAHungScanIsReplaced", "no answer"},
 	"work is not reported": {"link/feed/pump.go", "p.out.Worked()", "",
 		here, "TestANodeAtWorkIsNotReplaced", "spares were opened"},
@@ -119,7 +154,7 @@ var mutations = map[string]mutation{
 		here, "TestALostMachineIsAvoidedUntilItAnswers", "forgotten"},
 	"silent nodes are never forgiven": {"query/watch.go", "answered != nil && !answered()", "answered != nil",
 		here, "TestALostMachineIsAvoidedUntilItAnswers", "although they answer"},
-	"a node that cannot be dialled is no suspect": {"query/attempt.go", "if a.stream.Liveness().RoundTrip == 0 {", "if false {",
+	"a node that cannot be dialled is no suspect": {"query/attempt.go", "if inbound.Liveness().RoundTrip == 0 {", "if false {",
 		here, "TestALostMachineIsAvoidedUntilItAnswers", "again"},
 	"a roll call does not wait for most": {"query/rollcall.go", " || 2*len(silent) > len(r.attempts)", "",
 		here, "TestOverloadIsNoLostMachine", "blamed"},

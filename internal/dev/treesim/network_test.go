@@ -26,14 +26,38 @@ type fabric struct {
 	slow   map[string]float64
 	// corrupt lists the nodes whose next write gets a bit flipped.
 	corrupt map[string]bool
+	// cut holds up single paths. hung and undialling are by node: its disk does not answer, or its dials fail.
+	cut              map[path]int
+	hung, undialling map[string]int
+	changed          *sync.Cond
 }
 
+type path struct{ from, to string }
+
 func newFabric(latency time.Duration, rate float64) *fabric {
-	return &fabric{
+	f := &fabric{
 		latency: latency, rate: rate, pipes: map[*pipe]struct{}{}, writesBy: map[string]int{},
 		frozen: map[string]int{}, deaf: map[string]int{}, mute: map[string]int{},
 		slow: map[string]float64{}, corrupt: map[string]bool{},
+		cut: map[path]int{}, hung: map[string]int{}, undialling: map[string]int{},
 	}
+	f.changed = sync.NewCond(&f.mu)
+	return f
+}
+
+// awaitDisk returns once a node's disk answers.
+func (f *fabric) awaitDisk(name string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for f.hung[name] > 0 {
+		f.changed.Wait()
+	}
+}
+
+func (f *fabric) mayDial(name string) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.undialling[name] == 0
 }
 
 // change edits the conditions and lets every reader look again.
@@ -41,6 +65,7 @@ func (f *fabric) change(edit func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	edit()
+	f.changed.Broadcast()
 	for p := range f.pipes {
 		p.wake.Broadcast()
 	}
@@ -133,7 +158,7 @@ func (p *pipe) arrive() {
 func (k packet) hasArrived() bool { return k.ahead == nil && !k.due.After(time.Now()) }
 
 func (p *pipe) isHeld() bool {
-	return p.from != p.to && p.mute[p.from]+p.deaf[p.to] > 0 || p.frozen[p.from]+p.frozen[p.to] > 0
+	return p.from != p.to && p.mute[p.from]+p.deaf[p.to]+p.cut[path{p.from, p.to}] > 0 || p.frozen[p.from]+p.frozen[p.to] > 0
 }
 
 // A conn is one end of a connection.

@@ -34,7 +34,11 @@ const roomForLargeKeys = 30 << 20
 
 type requestMaker func(*rand.Rand, *dataset) stream.Request
 
-func runSchedules(t *testing.T, count int, newRequest requestMaker) {
+// runSchedules draws the faults from mishaps, or with none from those that strike a whole node.
+func runSchedules(t *testing.T, count int, newRequest requestMaker, mishaps ...mishap) {
+	if mishaps == nil {
+		mishaps = []mishap{kill, drain, freeze, deafen, mute, cutOff, vanish, slowBy(10), slowBy(50), corrupt}
+	}
 	var mu sync.Mutex
 	outcomes := map[string]int{}
 	t.Cleanup(func() { t.Log(outcomes) })
@@ -45,9 +49,9 @@ func runSchedules(t *testing.T, count int, newRequest requestMaker) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			var outcome string
-			synctest.Test(t, func(t *testing.T) { outcome = runSchedule(t, seed, newRequest, 0) })
+			synctest.Test(t, func(t *testing.T) { outcome = runSchedule(t, seed, newRequest, mishaps, 0) })
 			if outcome == "refused" {
-				synctest.Test(t, func(t *testing.T) { outcome += ", then " + runSchedule(t, seed, newRequest, roomForLargeKeys) })
+				synctest.Test(t, func(t *testing.T) { outcome += ", then " + runSchedule(t, seed, newRequest, mishaps, roomForLargeKeys) })
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -56,7 +60,7 @@ func runSchedules(t *testing.T, count int, newRequest requestMaker) {
 	}
 }
 
-func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, leastLedger int64) (outcome string) {
+func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []mishap, leastLedger int64) (outcome string) {
 	r := rand.New(rand.NewPCG(seed, 1))
 	s := randomSetup(r, seed).withRandomMachines()
 	req := newRequest(r, s.data)
@@ -74,7 +78,7 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, leastLedger
 	var faults sync.WaitGroup
 	for range r.IntN(4) {
 		own := rand.New(rand.NewPCG(r.Uint64(), 2))
-		faults.Go(func() { c.torment(ctx, own, harsh) })
+		faults.Go(func() { c.torment(ctx, own, mishaps, harsh) })
 	}
 	stallAt, stall, dawdle := r.IntN(40), time.Duration(r.IntN(30))*time.Second, time.Duration(r.IntN(3)*r.IntN(20))*time.Millisecond
 	got, err := c.read(ctx, req, func(frames int) {
@@ -175,7 +179,7 @@ func (c *cluster) expendable(machine string, harsh bool) (names []string) {
 
 // torment afflicts one node or machine after another. Unless it is harsh, it keeps
 // to one replica of each shard, spares the roots all but death, and ends within the shard wait.
-func (c *cluster) torment(ctx context.Context, r *rand.Rand, harsh bool) {
+func (c *cluster) torment(ctx context.Context, r *rand.Rand, mishaps []mishap, harsh bool) {
 	pause := func(longest time.Duration) bool {
 		select {
 		case <-time.After(time.Duration(r.Int64N(int64(longest)))):
@@ -184,7 +188,6 @@ func (c *cluster) torment(ctx context.Context, r *rand.Rand, harsh bool) {
 			return false
 		}
 	}
-	mishaps := []mishap{kill, drain, freeze, deafen, mute, cutOff, vanish, slowBy(10), slowBy(50), corrupt}
 	for i := 0; i < 8 && pause(150*time.Millisecond); i++ {
 		node, afflict := c.topology.Nodes[r.IntN(len(c.topology.Nodes))], mishaps[r.IntN(len(mishaps))]
 		victims, longest := []string{node.Name}, []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 5 * time.Second}[r.IntN(3)]

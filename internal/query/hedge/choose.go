@@ -28,6 +28,7 @@ type candidate struct {
 	onTrial   bool // it was opened because the primary seemed slow
 	// Ticks of this wait: in all, since the node last worked, and since it was last heard.
 	ticks, idle, quiet int
+	silences           int // as observe last returned
 }
 
 // observe counts a tick. It returns how long the node has been quiet, in multiples of the time that means silence.
@@ -43,7 +44,12 @@ func (c *candidate) observe(s Signs) (silences int) {
 	} else if c.ticks == 1 {
 		c.quiet += int(s.Unanswered / Tick)
 	}
-	return c.quiet / SilentTicks(s.RoundTrip)
+	c.silences = c.quiet / SilentTicks(s.RoundTrip)
+	return c.silences
+}
+
+func (c *candidate) isGone() bool {
+	return c.silences > 0 && time.Duration(c.quiet)*Tick >= minSilentWait
 }
 
 // SilentTicks returns after how many ticks an unanswered probe means silence. roundTrip is as in Signs.
@@ -110,6 +116,25 @@ func (m *Machine) next(now time.Time) (best *topology.Node, bestRank rank) {
 		}
 	}
 	return best, bestRank
+}
+
+// mayHaveRoom reports whether a new query that the primary has refused should ask another node. A refusal
+// from further down has been round that node's spares already. The parent keeps its memory for its own job.
+func (m *Machine) mayHaveRoom(now time.Time, refusal *fault.Error) bool {
+	node, rank := m.next(now)
+	return refusal.Node == m.primary.node.Name && (m.spare.node != nil || node != nil && rank <= slow)
+}
+
+// isHopeless reports whether every node has had its turn in this wait, and those that are open are gone or hung.
+func (m *Machine) isHopeless(now time.Time) bool {
+	isLost := func(c candidate) bool {
+		return c.isGone() || now.Sub(m.wait.began) >= minStuckWait && c.idle >= stuckTicks
+	}
+	hasHope := func(node *topology.Node) bool {
+		hadTurn := m.wait.failures[node] != nil || node == m.spare.node && isLost(m.spare)
+		return node != m.primary.node && !m.Barred(node) && !hadTurn
+	}
+	return isLost(m.primary) && !slices.ContainsFunc(m.Route.Nodes, hasHope)
 }
 
 // giveUp returns the error for an input that no node will serve.

@@ -44,11 +44,12 @@ const (
 	healthy rank = iota
 	failed       // it says no at once, so asking again costs next to nothing
 	slow
+	stuck // it answers, but does not do its work
 	lastResort
 	silent // asking costs a timeout
 )
 
-// suspectFor is how long a slow or silent node is avoided.
+// suspectFor is how long a slow, stuck or silent node is avoided.
 const suspectFor = 30 * time.Second
 
 // A Suspect is a node that new streams avoid for a while.
@@ -82,6 +83,11 @@ func NewHealth(announce func(Suspect)) *Health {
 // Silent records that node has left a cancellation or a roll call unanswered.
 func (h *Health) Silent(now time.Time, node *topology.Node) {
 	h.blame(now, node, silent, "it does not answer")
+}
+
+// Stuck records that node answers, but has left undone what another could do, or has not let go of a stream.
+func (h *Health) Stuck(now time.Time, node *topology.Node) {
+	h.blame(now, node, stuck, "it answers, but delivers nothing")
 }
 
 // Failed records that node has broken a stream.
@@ -118,11 +124,16 @@ func (h *Health) blame(now time.Time, node *topology.Node, rank rank, reason str
 	}
 }
 
-// HeardFrom clears a node that has answered, unless it is slow, which an answer does not disprove.
-func (h *Health) HeardFrom(node *topology.Node) {
+// HeardFrom clears a node that has answered, unless it is slow or stuck, which an answer does not disprove.
+func (h *Health) HeardFrom(node *topology.Node) { h.clear(node, failed, silent) }
+
+// delivered clears a node that has sent a stream's first frame, unless it is slow.
+func (h *Health) delivered(node *topology.Node) { h.clear(node, failed, silent, stuck) }
+
+func (h *Health) clear(node *topology.Node, ranks ...rank) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.suspects[node].rank != slow {
+	if slices.Contains(ranks, h.suspects[node].rank) {
 		delete(h.suspects, node)
 	}
 }

@@ -23,6 +23,7 @@ import (
 //	Waiting         Trying    the primary is slow
 //	Trying          Racing    the spare's head start is over
 //	Racing, Trying  Waiting   either node fails, or the spare is silent
+//	Racing          Racing    both are stuck, and another node has its turn
 //	Waiting         Retrying  the last node of a round fails
 //	Retrying        Waiting   the pause is over
 //	any             Flowing   a node delivers
@@ -43,9 +44,6 @@ const (
 	Tick = 40 * time.Millisecond
 	// silentTicks, plus two round trips, pass before an unanswered probe means silence.
 	silentTicks = 3
-	// stuckTicks for each tier pass before a node that answers, but neither sends nor
-	// works, is raced. So the parent nearest to a fault acts first.
-	stuckTicks = 12
 	// headStartTicks is how long Trying lasts.
 	headStartTicks = 3
 	// maxRetryPause separates the rounds of Retrying.
@@ -96,12 +94,20 @@ type wait struct {
 	began, lastEvent time.Time
 	worked           bool // since the last failure
 	breaks           int
-	racedStuck       bool
+	stuckRounds      int
 	// tried lists this round's nodes. Once all have failed, a new round starts at retryAt.
 	tried    []*topology.Node
 	rounds   int
 	retryAt  time.Time
 	failures map[*topology.Node]*fault.Error
+}
+
+// note ends a node's turn in this round.
+func (w *wait) note(node *topology.Node, failure *fault.Error) {
+	if w.failures == nil {
+		w.failures = make(map[*topology.Node]*fault.Error)
+	}
+	w.failures[node], w.tried = failure, append(w.tried, node)
 }
 
 // New returns a machine whose primary is the most promising node.
@@ -141,12 +147,13 @@ func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Dur
 	m.pace.delivered, m.pace.frameWork = mark{now, linkBytes}, 0
 	old := m.primary.node
 	if node != old {
+		m.blameStuck(now)
 		m.primary, m.replaced = m.spare, true
 	}
 	m.state, m.spare = Flowing, candidate{}
 	if !m.primary.delivered {
 		m.primary.delivered = true
-		m.Health.HeardFrom(node)
+		m.Health.delivered(node)
 		if m.replaced {
 			m.Health.Switches.Add(1)
 		}
@@ -168,27 +175,24 @@ func (m *Machine) Excuse(now time.Time, held time.Duration) {
 	}
 }
 
-// Failed reports that node ended its stream with err. A node that lacks memory is not blamed. Its
-// refusal ends a new query at once, while a running query tries the other nodes.
+// Failed reports that node ended its stream with err. A node that lacks memory is not blamed. A running
+// query then waits for one that has some, while a new one only asks each sound node once.
 func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, running bool) error {
 	m.countWaiting(now)
-	if m.wait.failures == nil {
-		m.wait.failures = make(map[*topology.Node]*fault.Error)
-	}
 	if m.wait.worked {
 		m.wait.worked, m.wait.breaks = false, m.wait.breaks+1
 	}
-	m.wait.failures[node] = err
-	m.wait.tried = append(m.wait.tried, node)
+	m.wait.note(node, err)
 	nodesFault := err.Code == fault.Unavailable || err.Code == fault.Internal && m.Route.Tier == 0
 	if nodesFault {
 		m.Health.Failed(now, node, err.Message)
 	}
 	if node == m.primary.node {
-		if !nodesFault && err.Code != fault.Cancelled && (err.Code != fault.MemoryBudget || !running) {
+		mayFit := err.Code == fault.MemoryBudget && (running || m.mayHaveRoom(now, err))
+		if !nodesFault && err.Code != fault.Cancelled && !mayFit {
 			return err // any other node would say the same
 		}
-		m.primary, m.replaced = m.spare, true
+		m.primary, m.replaced, m.wait.stuckRounds = m.spare, true, 0
 		m.primary.onTrial, m.pace.trial = false, nil
 	}
 	m.state, m.spare = Waiting, candidate{}
@@ -223,8 +227,7 @@ func (m *Machine) Tick(now time.Time, primary, spare Signs) (Action, error) {
 	m.reviewWait(mark{now, primary.LinkBytes})
 
 	if m.state != Waiting && m.spare.observe(spare) > 0 && m.hasNext(now) {
-		m.wait.tried = append(m.wait.tried, m.spare.node)
-		m.state, m.spare = Waiting, candidate{}
+		m.dismissSpare()
 	}
 	if m.state == Trying && m.spare.ticks >= headStartTicks {
 		m.state = Racing
@@ -236,28 +239,25 @@ func (m *Machine) Tick(now time.Time, primary, spare Signs) (Action, error) {
 	}
 	switch {
 	case m.state != Waiting:
+		if m.isStuck(m.primary) && m.isStuck(m.spare) {
+			m.raceStuck(now)
+		}
 	case silences > 0:
 		// Overload makes every node look silent, but hardly for this long.
-		certain := silences >= 8 || m.Health.rank(now, m.primary.node) == silent
+		certain := silences >= 8 || m.primary.isGone() || m.Health.rank(now, m.primary.node) == silent
 		if m.hasNext(now) && (certain || m.Health.silenceBudget.AllowN(now, 1)) {
 			node, _ := m.next(now)
 			m.compete(Racing, node)
 			action = ProbeSiblings
 		}
-	case m.primary.idle >= stuckTicks*(m.Route.Tier+1) && !m.wait.racedStuck:
-		if node, _ := m.next(now); node != nil && m.Health.trialBudget.AllowN(now, 1) {
-			m.compete(Racing, node)
-			m.wait.racedStuck = true
-		}
+	case m.isStuck(m.primary):
+		m.raceStuck(now)
 	default:
 		m.considerTrial(now)
 	}
 
 	// Only replicas are given up on here. A subtree that answers gives up by itself, with the true cause.
-	waited := now.Sub(m.wait.began)
-	gone := silences > 0 && time.Duration(m.primary.quiet)*Tick >= minSilentWait
-	hung := waited >= minStuckWait && m.primary.idle >= stuckTicks
-	if m.Route.Tier == 0 && waited >= m.Patience && (gone || hung) {
+	if m.Route.Tier == 0 && now.Sub(m.wait.began) >= m.Patience && m.isHopeless(now) {
 		return "", m.giveUp(now)
 	}
 	return action, nil

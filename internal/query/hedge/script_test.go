@@ -25,12 +25,15 @@ import (
 //
 //	dry                      the input runs out of records
 //	deliver NODE             the node sends a frame
-//	fail NODE CODE [new]     it ends the stream with an error; new is for a query that has sent nothing
+//	fail NODE CODE [new]     it ends the stream with an error; new is for a query that has sent nothing,
+//	               [below]   and below for an error that the node only passes on
 //	tick N PRIMARY [SPARE]   N ticks pass, in which each is quiet, answers, works or is blocked
 //	stream TIME NODE=TIME... frames flow for a time, and each node takes so long for one
 //	progress TIME NODE=...   the same, with only Progress records in the frames
 //	move                     the primary is found gone while the input still has records
 //	pong NODE                the node answers a ping
+//	heard NODE               it acknowledges a cancellation, late
+//	stuck NODE               another input finds it stuck
 //	sleep TIME
 //	next-tick WAITING        prints when the next tick is due, with so many streams waiting
 //
@@ -139,7 +142,11 @@ func (s *server) apply(t *testing.T, words []string) error {
 	case "deliver":
 		m.Delivered(s.now, s.nodes[words[1]], 0, 0)
 	case "fail":
-		return m.Failed(s.now, s.nodes[words[1]], fault.New(fault.Code(words[2]), "%s", words[2]), len(words) == 3)
+		err := &fault.Error{Code: fault.Code(words[2]), Message: words[2], Node: words[1]}
+		if slices.Contains(words, "below") {
+			err.Node = "below"
+		}
+		return m.Failed(s.now, s.nodes[words[1]], err, !slices.Contains(words, "new"))
 	case "tick":
 		return s.tick(must(strconv.Atoi(words[1])), words[2], words[len(words)-1])
 	case "stream":
@@ -150,6 +157,10 @@ func (s *server) apply(t *testing.T, words []string) error {
 		m.Move(s.now)
 	case "pong":
 		s.pongs = append(s.pongs, s.nodes[words[1]])
+	case "heard":
+		s.health.HeardFrom(s.nodes[words[1]])
+	case "stuck":
+		s.health.Stuck(s.now, s.nodes[words[1]])
 	case "sleep":
 		s.now = s.now.Add(must(time.ParseDuration(words[1])))
 	case "next-tick":

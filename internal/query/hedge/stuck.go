@@ -1,0 +1,52 @@
+package hedge
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+)
+
+const (
+	// stuckTicks for each tier pass before a node that answers, but neither sends nor
+	// works, is raced. So the parent nearest to a fault acts first.
+	stuckTicks = 12
+	// After certainlyStuck times as long, that race needs no budget.
+	certainlyStuck = 4
+)
+
+var errNoAnswer = fault.New(fault.Unavailable, "no answer")
+
+func (m *Machine) stuckAfter() int { return stuckTicks * (m.Route.Tier + 1) }
+
+// isStuck reports whether c's turn is over. Turns double with each round, since all nodes may be waiting for the same thing.
+func (m *Machine) isStuck(c candidate) bool { return c.idle >= m.stuckAfter()<<m.wait.stuckRounds }
+
+// raceStuck gives each of the other nodes a turn beside a primary that is stuck.
+func (m *Machine) raceStuck(now time.Time) {
+	node, _ := m.next(now)
+	if node == nil {
+		m.wait.tried, m.wait.stuckRounds = nil, m.wait.stuckRounds+1
+		return
+	}
+	certain := m.primary.idle >= certainlyStuck*m.stuckAfter() || m.Health.rank(now, m.primary.node) == stuck
+	if certain || m.Health.trialBudget.AllowN(now, 1) {
+		m.dismissSpare()
+		m.compete(Racing, node)
+	}
+}
+
+// blameStuck is for a primary that has lost its input. If the spare was stuck too, the fault lay below them both.
+// Silence is not judged here: it ends with any answer.
+func (m *Machine) blameStuck(now time.Time) {
+	if m.primary.idle >= m.stuckAfter() && m.primary.quiet < silentTicks && m.spare.idle < m.stuckAfter() {
+		m.Health.Stuck(now, m.primary.node)
+	}
+}
+
+// dismissSpare ends the turn of a spare that has shown nothing, if there is one.
+func (m *Machine) dismissSpare() {
+	if m.spare.node != nil {
+		m.wait.note(m.spare.node, errNoAnswer)
+		m.state, m.spare = Waiting, candidate{}
+	}
+}

@@ -1,0 +1,104 @@
+package query
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A server that hears nothing from a shard cannot tell whose fault that is. Its parent would believe it, and the
+// client would be told that a sound shard is missing. So it first asks the servers that could stand in for it.
+const (
+	reachMethod = "query.reach" // a shard; the number of its replicas that answer
+	// pingWait is how long a replica may take to answer, and opinionWait a server that counts them.
+	pingWait, opinionWait = 300 * time.Millisecond, 700 * time.Millisecond
+	quorumSize            = 2
+)
+
+// An opinion is how many of a shard's replicas a server reaches.
+type opinion struct {
+	server   *topology.Node
+	answered bool
+	replicas int
+}
+
+// doubt returns missing, the error of a shard without a quorum, unless the fault is this server's own.
+// It then returns one that sends the parent to a spare. That goes only to a server which reaches
+// more replicas, so the one that reaches most has the last word.
+func (r *run) doubt(shard int, missing error) error {
+	ctx, cancel := context.WithTimeout(r.ctx, opinionWait)
+	defer cancel()
+	servers := r.standIns(shard)
+	opinions := make(chan opinion, len(servers))
+	for _, server := range servers {
+		go func() { opinions <- r.ask(ctx, server, shard) }()
+	}
+	own, answered := r.countReplicas(ctx, shard), false
+	if own == topology.Replicas {
+		return missing
+	}
+	for range servers {
+		other := <-opinions
+		if answered = answered || other.answered; other.replicas > own && other.replicas >= quorumSize {
+			return fault.New(fault.Unavailable, "it reaches %d replicas of shard %d, and %s reaches %d",
+				own, shard, other.server.Name, other.replicas)
+		}
+	}
+	if parent := r.req.Parent; own == 0 && !answered && parent != nil && parent.Name != r.cfg.Self.Name {
+		return fault.New(fault.Unavailable, "it reaches no replica of shard %d, and no other server", shard)
+	}
+	return missing
+}
+
+// standIns returns the other servers that may be asked for a shard: its leaves, those above them, and the run's parent.
+func (r *run) standIns(shard int) []*topology.Node {
+	t, servers := r.cfg.Topology, r.route(1, shard).Nodes
+	for tier := 2; tier <= t.Height(); tier++ {
+		servers = append(servers, t.Tier(tier)[t.Owner(tier, shard)])
+	}
+	if parent := r.req.Parent; parent != nil && t.Node(parent.Name) != nil && !slices.Contains(servers, parent) {
+		servers = append(servers, parent)
+	}
+	return slices.DeleteFunc(servers, func(server *topology.Node) bool { return server == r.cfg.Self })
+}
+
+// ask takes a refusal for an answer, with no replicas: the server may be busy, or of an older release.
+func (e *Engine) ask(ctx context.Context, server *topology.Node, shard int) opinion {
+	reply, err := e.cfg.Network.Call(ctx, server, reachMethod, binary.AppendUvarint(nil, uint64(shard)))
+	replicas, _ := binary.Uvarint(reply)
+	return opinion{server, err == nil || ctx.Err() == nil && !transport.IsUnsent(err), int(replicas)}
+}
+
+func (e *Engine) answerReach(ctx context.Context, _ *topology.Node, request []byte) ([]byte, error) {
+	shard, _ := binary.Uvarint(request)
+	if err := e.checkShards([]int{int(shard)}); err != nil {
+		return nil, err
+	}
+	return binary.AppendUvarint(nil, uint64(e.countReplicas(ctx, int(shard)))), nil
+}
+
+// countReplicas returns how many of a shard's replicas answer a ping.
+func (e *Engine) countReplicas(ctx context.Context, shard int) int {
+	ctx, cancel := context.WithTimeout(ctx, pingWait)
+	defer cancel()
+	var (
+		pings   sync.WaitGroup
+		reached atomic.Int64
+	)
+	for _, replica := range e.cfg.Topology.Replicas(shard) {
+		pings.Go(func() {
+			if e.cfg.Network.Reaches(ctx, replica) {
+				reached.Add(1)
+			}
+		})
+	}
+	pings.Wait()
+	return int(reached.Load())
+}
