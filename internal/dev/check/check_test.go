@@ -61,7 +61,10 @@ func TestLyingServer(t *testing.T) {
 		t.Fatal(err)
 	}
 	// It adds no forwarding headers, for which a node without credentials would refuse the run's deletions.
-	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(root) }}
+	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(root)
+		r.Out.Header.Del("Accept-Encoding") // or all but the smallest answers would pass as gzip, unchanged
+	}}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ModifyResponse = func(response *http.Response) error {
 		if response.Request.URL.Path == "/api/v1/query_range" {
