@@ -27,7 +27,7 @@ func ParseTime(text string) (int64, error) {
 		return 0, fmt.Errorf("%.64q is neither RFC 3339, such as 2027-01-03T00:00:00Z, nor Unix seconds%s", text, hint)
 	}
 	if math.IsNaN(millis) || millis < float64(series.MinTime) || millis > float64(series.MaxTime) {
-		return 0, fmt.Errorf("%.64q lies outside the years 1 to 9999; Unix times are in seconds, not milliseconds",
+		return 0, fmt.Errorf("%.64q lies outside the years 1 to 9999; Unix times are in seconds, not milliseconds or nanoseconds",
 			text)
 	}
 	return int64(millis), nil

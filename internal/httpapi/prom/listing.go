@@ -3,6 +3,7 @@ package prom
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -124,13 +125,15 @@ func (s *server) listRequest(form *params.Form, content stream.Content, label st
 }
 
 // listTime reads a bound. For "no bound", Prometheus's clients send its least or greatest time, in either spelling.
+// No other number stands for that, since times in nanoseconds are greater still.
 func listTime(form *params.Form, name string, otherwise int64) (int64, error) {
-	const endOfTime = 9223309901257974 // seconds
+	// In seconds, as clients round them, or else as the least and the greatest milliseconds in 64 bits.
 	seconds, _ := strconv.ParseFloat(form.Get(name), 64)
+	isEndless := math.Abs(math.Abs(seconds)-9223309901257974) <= 2 || math.Abs(math.Abs(seconds)-math.MaxInt64/1000) <= 2
 	switch text := form.Get(name); {
-	case text == "-292273086-05-16T16:47:06Z", seconds <= -endOfTime:
+	case text == "-292273086-05-16T16:47:06Z", isEndless && seconds < 0:
 		return series.MinTime, nil
-	case text == "292277025-08-18T07:12:54.999999999Z", seconds >= endOfTime:
+	case text == "292277025-08-18T07:12:54.999999999Z", isEndless:
 		return series.MaxTime, nil
 	}
 	return form.Time(name, otherwise)
