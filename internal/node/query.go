@@ -45,7 +45,9 @@ func newQueryServer(n *node) *queryServer {
 		Log: n.Log, Metrics: n.metrics})
 	withdraw.Register(n.mux, q.writer)
 	n.handler = withdraw.NameAttempts(n.mux, q.writer)
-	admin.Register(n.mux, admin.Config{Topology: n.Topology, Network: n.network, Coordinator: q.writer, Log: n.Log})
+	admin.Register(n.mux, admin.Config{
+		Topology: n.Topology, Network: n.network, Coordinator: q.writer, Ledger: n.ledger, Log: n.Log,
+	})
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: cancel, ProbeWrites: q.writer.Probe,
 		Report: func() status.Report { return q.report(n.state()) },

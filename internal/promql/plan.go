@@ -91,7 +91,7 @@ func Compile(req stream.Request) (*Plan, error) {
 }
 
 func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
-	expr, err := Parser.ParseExpr(q.Query)
+	expr, err := selector.ParseExpr(Parser, q.Query)
 	if err == nil {
 		start, end := time.UnixMilli(q.Start), time.UnixMilli(q.End)
 		expr, err = prometheus.PreprocessExpr(expr, start, end, milliseconds(q.Step))

@@ -50,6 +50,9 @@ func (e *Error) Error() string {
 	return e.Message
 }
 
+// NeverFits reports whether e refuses a request that needs more memory than can ever be free.
+func (e *Error) NeverFits() bool { return e.Code == MemoryBudget && e.NeededBytes > e.LimitBytes }
+
 // New returns an Error with a formatted message, which is safe to print.
 func New(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: Printable(fmt.Sprintf(format, args...))}

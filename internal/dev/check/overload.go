@@ -33,7 +33,7 @@ func (c *checker) checkOverload(ctx context.Context) {
 // costly returns an endless query that queues for room on the storage nodes.
 func (c *checker) costly() wire.Query {
 	absent := wire.Matcher{Name: "absent", Not: true}
-	for i := range 2000 {
+	for i := range 25_000 {
 		absent.Values = append(absent.Values, fmt.Sprint("name", i))
 	}
 	q := c.endless()

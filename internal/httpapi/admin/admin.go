@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -27,7 +29,6 @@ const (
 )
 
 const (
-	maxBodyBytes = 1 << 20
 	// Replicas are asked maxCalls at a time, and those that are gone must not take long.
 	maxCalls    = 256
 	callTimeout = 3 * time.Second
@@ -38,24 +39,25 @@ type Config struct {
 	Topology    *topology.Topology
 	Network     wire.Network
 	Coordinator *write.Coordinator
+	Ledger      *flow.Ledger
 	Log         *slog.Logger
 }
 
 // Register adds the routes to mux. The caller keeps all but administrators out.
 func Register(mux *http.ServeMux, cfg Config) {
-	mux.Handle("POST "+OverridePath, handle(cfg.override))
-	mux.Handle("POST "+SettlePath, handle(cfg.settle))
+	mux.Handle("POST "+OverridePath, handle(cfg.Ledger, cfg.override))
+	mux.Handle("POST "+SettlePath, handle(cfg.Ledger, cfg.settle))
 }
 
-func handle[Request, Reply any](do func(context.Context, Request) (Reply, error)) http.HandlerFunc {
+func handle[Request, Reply any](ledger *flow.Ledger, do func(context.Context, Request) (Reply, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var request Request
-		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBodyBytes))
-		body.DisallowUnknownFields()
-		if err := body.Decode(&request); err != nil {
-			respond.Error(w, fault.New(fault.BadRequest, "the body: %v", err))
+		memory, err := params.ReadJSON(w, r, ledger, &request)
+		if err != nil {
+			respond.Error(w, err)
 			return
 		}
+		defer memory.Release()
 		reply, err := do(r.Context(), request)
 		if err != nil {
 			respond.Error(w, err)

@@ -202,9 +202,13 @@ func TestFailuresBeforeTheFirstByte(t *testing.T) {
 			t.Errorf("got %s %s", got.Status, got.body)
 		}
 
-		got = get(t, apitest.Serve(t, apitest.Options{Memory: 10 << 10}), "format", format)
-		if got.StatusCode != http.StatusTooManyRequests || got.Header.Get("Retry-After") == "" || !bytes.Contains(got.body, []byte(`"memory_budget"`)) {
-			t.Errorf("got %s %v %s", got.Status, got.Header, got.body)
+		// Only a request that may fit later is told to retry.
+		busy := &fault.Error{Code: fault.MemoryBudget, NeededBytes: 1, LimitBytes: 2}
+		for retry, options := range map[string]apitest.Options{"1": {FrameBytes: 1, OnFrame: failAt(1, busy)}, "": {Memory: 10 << 10}} {
+			got = get(t, apitest.Serve(t, options), "format", format)
+			if got.StatusCode != http.StatusTooManyRequests || got.Header.Get("Retry-After") != retry || !bytes.Contains(got.body, []byte(`"memory_budget"`)) {
+				t.Errorf("got %s %v %s", got.Status, got.Header, got.body)
+			}
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -179,6 +180,7 @@ const slotHeadCost = 3 * smallHead
 func headCost(r *http.Request) int64 {
 	const perHeader = 100
 	cost := 3 * len(r.RequestURI) // as sent, unescaped, and decoded by the handler
+	cost += perHeader * strings.Count(r.URL.RawQuery, "&")
 	for name, values := range r.Header {
 		for _, value := range values {
 			cost += perHeader + len(name) + len(value)

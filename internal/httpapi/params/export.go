@@ -141,8 +141,14 @@ func (f *Form) readKeyRange(req *stream.Request) (err error) {
 
 func (f *Form) key(name string) (key series.Key, err error) {
 	if text := f.Get(name); text != "" {
-		if err := json.Unmarshal([]byte(text), &key); err != nil {
-			return nil, badRequest(`%s must be a JSON object of labels, such as {"__name__":"up"}: %v`, name, err)
+		message := []byte(text)
+		memory, err := ReserveJSON(f.ctx, f.ledger, message)
+		if err != nil {
+			return nil, err
+		}
+		defer memory.Release()
+		if err := json.Unmarshal(message, &key); err != nil {
+			return nil, badRequest(`%s must be a JSON object of labels, such as {"__name__":"up"}: %.200v`, name, err)
 		}
 	}
 	return key, nil

@@ -26,6 +26,8 @@ const (
 
 	// formCopies is how many copies of the parameters parsing them makes.
 	formCopies = 4
+	// entryBytes is what a parameter takes in a map, and in lists of the names. A connection's slot covers fewEntries.
+	entryBytes, fewEntries = 256, 32
 	// formWait is how long reading or parsing large parameters queues for memory.
 	formWait = 3 * time.Second
 )
@@ -38,11 +40,28 @@ type Form struct {
 	memory *flow.Reservation
 }
 
-// reserve takes memory for a step of reading f. Ordinary parameters need little, and pass the queue.
-func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
-	ctx, cancel := context.WithTimeout(f.ctx, formWait)
+// reserve takes memory for a step of reading a request. Ordinary ones need little, and pass the queue.
+func reserve(ctx context.Context, ledger *flow.Ledger, bytes int64) (*flow.Reservation, error) {
+	ctx, cancel := context.WithTimeout(ctx, formWait)
 	defer cancel()
-	return f.ledger.Take(ctx, flow.Work, bytes)
+	return ledger.Take(ctx, flow.Work, bytes)
+}
+
+func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
+	return reserve(f.ctx, f.ledger, bytes)
+}
+
+// reserveEntries adds to f's memory what so many parameters take beside their text.
+func (f *Form) reserveEntries(count int) error {
+	if count <= fewEntries {
+		return nil
+	}
+	memory, err := f.reserve(f.memory.Bytes() + entryBytes*int64(count))
+	if err == nil {
+		f.memory.Release()
+		f.memory = memory
+	}
+	return err
 }
 
 // Read reads r's parameters from its URL and its body. The caller releases the Form.
@@ -63,8 +82,11 @@ func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, e
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(BodyLimit)) // a closed connection fails the read
 	r.Body = http.MaxBytesReader(w, r.Body, body)
-	if f.Values, err = readValues(r); err != nil {
+	if f.Values, err = readValues(r, f.reserveEntries); err != nil {
 		f.Release()
+		if _, ok := errors.AsType[*fault.Error](err); ok {
+			return nil, err
+		}
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			return nil, badRequest("the parameters take more than the limit of %d bytes", MaxFormBytes)
 		}
@@ -100,25 +122,6 @@ func (f *Form) Bytes() int64 { return f.memory.Bytes() }
 
 // Release gives f's reservation back. It may be called again.
 func (f *Form) Release() { f.memory.Release() }
-
-// reserveParser checks texts against the limits, and takes the memory that parsing them needs.
-// The check needs memory too, and only the check can tell how much more the parser will.
-func (f *Form) reserveParser(texts []string, check func(lexed) (int64, error)) (*flow.Reservation, error) {
-	cost, err := parseCost(texts)
-	if err != nil {
-		return nil, err
-	}
-	memory, err := f.reserve(cost)
-	if err != nil {
-		return nil, err
-	}
-	more, err := check(lex(texts))
-	memory.Release()
-	if err != nil {
-		return nil, err
-	}
-	return f.reserve(cost + more)
-}
 
 // Selectors parses the match[] parameters, of which there may be none.
 func (f *Form) Selectors() ([]selector.Selector, error) {

@@ -1,34 +1,39 @@
 package params
 
 import (
-	"regexp"
-	"strings"
+	"context"
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
-// Limits on one request.
+// Limits on one request. Package selector has those on regular expressions.
 const (
 	MaxSelectors     = 1000
 	MaxMatchers      = 4000
 	MaxSelectorBytes = 384 << 10 // all selectors together
-	// MaxUnicodeClasses limits classes such as \pL, each of which is a table of kilobytes,
-	// and wide ranges that ignore case, each of which takes milliseconds to fold.
-	MaxUnicodeClasses = 32
 	// MaxSteps limits the points of one series.
 	MaxSteps = promql.MaxSteps
 	// MaxQueryTokens limits the names, numbers, strings and signs of a
 	// PromQL query, which Prometheus parses recursively.
 	MaxQueryTokens = 4000
+	// maxSelectorTokens is more than selectors within the limits have. The parser keeps an error for each stray one.
+	maxSelectorTokens = 4*MaxMatchers + 4*MaxSelectors
 )
 
-// CheckSelectors applies the limits to selectors that did not come as text,
-// without compiling them.
-func CheckSelectors(selectors []selector.Selector) error {
+// What Prometheus's lexer and parser take, apart from regular expressions. A test compares these rates with the heap.
+const (
+	textBytes          = 16 // for each byte
+	selectorTokenBytes = 256
+	queryTokenBytes    = 512
+)
+
+// CheckSelectors applies the limits to selectors that did not come as text. It reserves what that takes.
+func CheckSelectors(ctx context.Context, ledger *flow.Ledger, selectors []selector.Selector) error {
 	var size, matchers int
 	for _, s := range selectors {
 		for _, m := range s {
@@ -38,73 +43,141 @@ func CheckSelectors(selectors []selector.Selector) error {
 	if err := checkSize(len(selectors), size); err != nil {
 		return err
 	}
-	_, err := checkMatchers(matchers, selector.Patterns(selectors))
+	if err := checkMatchers(matchers); err != nil {
+		return err
+	}
+	_, err := measure(ctx, ledger, selector.Patterns(selectors), 0)
 	return err
 }
 
-// parseCost bounds the memory that parsing texts takes, but for their Expansion.
-// The PromQL parser compiles every regular expression that it meets.
-func parseCost(texts []string) (int64, error) {
-	size, patterns, operators := 0, 0, 0
-	for _, text := range texts {
-		size += len(text)
-		patterns += strings.Count(text, "~") + strings.Count(text, "label_replace")
-		for _, operator := range ".*+?^$(" { // each becomes a node of the pattern's tree
-			operators += strings.Count(text, string(operator))
-		}
+// measure applies the limits to regular expressions, while the caller holds so many bytes for which it has no reservation.
+// It returns the memory that parsing them takes, and what compiling them would add.
+func measure(ctx context.Context, ledger *flow.Ledger, patterns []string, held int64) (costs, error) {
+	if err := selector.CheckTexts(patterns); err != nil || len(patterns) == 0 {
+		return costs{}, err
 	}
-	if patterns == 0 {
-		return 16 * int64(size), checkSize(len(texts), size)
+	parsing := selector.PatternCost(patterns)
+	memory, err := reserve(ctx, ledger, held+parsing)
+	if err != nil {
+		return costs{}, err
 	}
-	cost := 256<<10 + 4<<10*int64(min(patterns, MaxMatchers)) + 128*int64(size) + 384*int64(operators)
-	return cost, checkSize(len(texts), size)
+	defer memory.Release()
+	grown, err := selector.Expand(patterns)
+	return costs{parsing, grown.Bytes}, err
 }
 
-// lexed is what the limits need to know of PromQL texts before the parser compiles their regular expressions.
+type costs struct{ parsing, compiling int64 }
+
+// reserveParser checks texts against the limits, and takes the memory that parsing them needs.
+// Each check needs memory too, and tells how much the next step will.
+func (f *Form) reserveParser(texts []string, check func(lexed) (int64, error)) (*flow.Reservation, error) {
+	size := 0
+	for _, text := range texts {
+		size += len(text)
+	}
+	if err := checkSize(len(texts), size); err != nil {
+		return nil, err
+	}
+	cost := textBytes * int64(size)
+	lexing, err := f.reserve(cost)
+	if err != nil {
+		return nil, err
+	}
+	l := lex(texts)
+	lexing.Release()
+	tokens, err := check(l)
+	if err != nil {
+		return nil, err
+	}
+	patterns, err := measure(f.ctx, f.ledger, l.patterns, cost)
+	if err != nil {
+		return nil, err
+	}
+	if cost += tokens + patterns.parsing; l.replaces {
+		cost += patterns.compiling
+	}
+	return f.reserve(cost)
+}
+
+// lexed is what the limits need to know of PromQL texts before they are parsed.
 type lexed struct {
 	tokens, strings int
 	patterns        []string
+	replaces        bool // a pattern is that of a label_replace, which the planner compiles
 }
 
-// lex leaves mistakes of syntax to the parser, which explains them better.
+// lex leaves mistakes of syntax to the parser, which explains them better. It stops once there are too many tokens.
 func lex(texts []string) (l lexed) {
 	for _, text := range texts {
 		var previous, item parser.Item
+		var open brackets
 		lexer := parser.Lex(text)
-		insideReplace := 0 // parentheses open since a label_replace, any of whose strings may be a pattern
 		for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
-			l.tokens++
-			switch {
-			case item.Typ == parser.COMMENT:
-				continue
-			case item.Typ == parser.LEFT_PAREN && (insideReplace > 0 || previous.Val == "label_replace"):
-				insideReplace++
-			case item.Typ == parser.RIGHT_PAREN && insideReplace > 0:
-				insideReplace--
-			case item.Typ == parser.STRING:
-				l.strings++
-				if insideReplace > 0 || previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX {
-					pattern, _ := strutil.Unquote(item.Val)
-					l.patterns = append(l.patterns, pattern)
-				}
+			if l.tokens++; l.tokens > maxSelectorTokens {
+				return l
 			}
-			previous = item
+			if item.Typ == parser.COMMENT {
+				continue
+			}
+			if item.Typ == parser.STRING {
+				l.addString(item.Val, previous.Typ == parser.EQL_REGEX || previous.Typ == parser.NEQ_REGEX, open.inPattern())
+			}
+			open, previous = open.after(previous, item), item
 		}
 	}
 	return l
 }
 
-// checkAsSelectors applies the limits, and returns the memory that compiling takes beyond parseCost.
-func (l lexed) checkAsSelectors() (int64, error) { return checkMatchers(l.strings, l.patterns) }
+func (l *lexed) addString(quoted string, matches, replaces bool) {
+	if l.strings++; !matches && !replaces {
+		return
+	}
+	pattern, _ := strutil.Unquote(quoted)
+	if !matches {
+		pattern, l.replaces = "^(?s:"+pattern+")$", true
+	}
+	l.patterns = append(l.patterns, pattern)
+}
+
+// brackets has, for each that is open, the commas that are left before a label_replace's pattern, or else a negative number.
+type brackets []int8
+
+func (b brackets) inPattern() bool { return len(b) > 0 && b[len(b)-1] == 0 }
+
+func (b brackets) after(previous, item parser.Item) brackets {
+	switch opens := item.Typ == parser.LEFT_PAREN || item.Typ == parser.LEFT_BRACE; {
+	case opens && previous.Val == "label_replace":
+		return append(b, 4)
+	case opens && b.inPattern():
+		return append(b, 0)
+	case opens:
+		return append(b, -1)
+	case len(b) == 0:
+	case item.Typ == parser.RIGHT_PAREN || item.Typ == parser.RIGHT_BRACE:
+		return b[:len(b)-1]
+	case item.Typ == parser.COMMA && b[len(b)-1] > 0:
+		b[len(b)-1]--
+	}
+	return b
+}
+
+// checkAsSelectors applies the limits, and returns the memory that the parser takes for the tokens.
+func (l lexed) checkAsSelectors() (int64, error) {
+	if err := checkMatchers(l.strings); err != nil {
+		return 0, err
+	}
+	if l.tokens > maxSelectorTokens {
+		return 0, badRequest("the selectors have more than %d names, strings and signs", maxSelectorTokens)
+	}
+	return int64(l.tokens) * selectorTokenBytes, nil
+}
 
 // checkAsQuery is the same for a query.
 func (l lexed) checkAsQuery() (int64, error) {
-	const tokenBytes = 512
 	if l.tokens > MaxQueryTokens {
 		return 0, badRequest("the query has more than %d names, numbers and signs", MaxQueryTokens)
 	}
-	bytes, err := checkMatchers(0, l.patterns)
-	return int64(l.tokens)*tokenBytes + bytes, err
+	return int64(l.tokens) * queryTokenBytes, nil
 }
 
 func checkSize(selectors, size int) error {
@@ -117,33 +190,9 @@ func checkSize(selectors, size int) error {
 	return nil
 }
 
-// checkMatchers returns the memory that the patterns expand to.
-func checkMatchers(matchers int, patterns []string) (int64, error) {
+func checkMatchers(matchers int) error {
 	if matchers > MaxMatchers {
-		return 0, badRequest("the selectors have %d matchers; the limit is %d", matchers, MaxMatchers)
+		return badRequest("the selectors have %d matchers or more; the limit is %d", matchers, MaxMatchers)
 	}
-	classes := 0
-	for _, pattern := range patterns {
-		classes += unicodeClasses(pattern)
-		if classes > MaxUnicodeClasses {
-			return 0, badRequest(`the regular expressions have more than %d Unicode classes such as \pL`,
-				MaxUnicodeClasses)
-		}
-	}
-	grown, err := selector.Expand(patterns)
-	return grown.Bytes, err
-}
-
-var (
-	ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)
-	wideRange   = regexp.MustCompile(`-(\\x\{|[^\x00-\x{7FF}])`)
-)
-
-// unicodeClasses counts, without parsing, at least the classes that MaxUnicodeClasses is about.
-func unicodeClasses(pattern string) int {
-	classes := strings.Count(pattern, `\p`) + strings.Count(pattern, `\P`)
-	if ignoresCase.MatchString(pattern) {
-		classes += len(wideRange.FindAllStringIndex(pattern, MaxUnicodeClasses+1))
-	}
-	return classes
+	return nil
 }

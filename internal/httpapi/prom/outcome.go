@@ -14,7 +14,7 @@ func (e Enveloped) ServeHTTP(w http.ResponseWriter, r *http.Request) { e(w, r) }
 
 // Refuse answers a request that is not let through to e.
 func (Enveloped) Refuse(w http.ResponseWriter, err *fault.Error) {
-	respond.ErrorAs(w, err.Code, outcomeOf(err, false))
+	respond.ErrorAs(w, err, outcomeOf(err, false))
 }
 
 // An outcome is the part of Prometheus's JSON envelope that is not its data.
@@ -33,7 +33,7 @@ func outcomeOf(err error, truncated bool) outcome {
 	switch {
 	case err != nil:
 		failure := fault.From(err)
-		return outcome{Status: "error", ErrorType: errorType(failure.Code), Error: failure.Error(), Fault: failure}
+		return outcome{Status: "error", ErrorType: errorType(failure), Error: failure.Error(), Fault: failure}
 	case truncated:
 		return outcome{Status: "success", Warnings: []string{"results truncated due to limit"}}
 	default:
@@ -41,8 +41,11 @@ func outcomeOf(err error, truncated bool) outcome {
 	}
 }
 
-func errorType(code fault.Code) string {
-	switch code {
+func errorType(failure *fault.Error) string {
+	if failure.NeverFits() {
+		return "execution"
+	}
+	switch failure.Code {
 	case fault.BadRequest:
 		return "bad_data"
 	case fault.MemoryBudget, fault.ShardUnavailable, fault.Unavailable:

@@ -28,7 +28,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		switch {
 		case errors.Is(err, errTimeout):
 			ending.ErrorType = "timeout"
-		case answer.plan != nil && isPermanent(err):
+		case answer.plan != nil && fault.Is(err, fault.BadRequest):
 			status, ending.ErrorType = http.StatusUnprocessableEntity, "execution"
 		case err == nil:
 			warnings, infos := answer.plan.Notes().AsStrings(answer.req.Query, 0, 0)
@@ -38,15 +38,6 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 		s.queryLog.note(endpoint, r, answer, time.Since(began), err)
 		answer.finish(status, ending)
 	}
-}
-
-// isPermanent reports whether a query would fail in the same way if it were sent again.
-func isPermanent(err error) bool {
-	if fault.Is(err, fault.MemoryBudget) {
-		refusal := fault.From(err)
-		return refusal.NeededBytes > refusal.LimitBytes
-	}
-	return fault.Is(err, fault.BadRequest)
 }
 
 func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer) error {

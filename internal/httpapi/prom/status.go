@@ -29,13 +29,16 @@ func statusOf(err error) int {
 	if r, ok := errors.AsType[*rejection](err); ok {
 		return r.status
 	}
+	if fault.From(err).NeverFits() {
+		return http.StatusUnprocessableEntity
+	}
 	return respond.Status(fault.From(err).Code)
 }
 
 // conclude records how a request ended, and tells an overloaded server's clients when to return.
 func (s *server) conclude(w http.ResponseWriter, r *http.Request, endpoint string, status int, err error) {
 	s.requests.WithLabelValues(endpoint, strconv.Itoa(status)).Inc()
-	if fault.Is(err, fault.MemoryBudget) {
+	if fault.Is(err, fault.MemoryBudget) && status != http.StatusUnprocessableEntity {
 		w.Header().Set("Retry-After", "1")
 	}
 	if status == http.StatusInternalServerError {

@@ -33,17 +33,17 @@ func Status(code fault.Code) int {
 // Nothing may have been written to w before.
 func Error(w http.ResponseWriter, err error) {
 	failure := fault.From(err)
-	ErrorAs(w, failure.Code, map[string]any{"error": failure})
+	ErrorAs(w, failure, map[string]any{"error": failure})
 }
 
 // ErrorAs is Error, with another body of JSON.
-func ErrorAs(w http.ResponseWriter, code fault.Code, body any) {
-	if code == fault.MemoryBudget || code == fault.Unavailable {
+func ErrorAs(w http.ResponseWriter, failure *fault.Error, body any) {
+	if failure.Code == fault.MemoryBudget && !failure.NeverFits() || failure.Code == fault.Unavailable {
 		w.Header().Set("Retry-After", "1")
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.WriteHeader(Status(code))
+	w.WriteHeader(Status(failure.Code))
 	_ = json.NewEncoder(w).Encode(body) // fails only if the client is gone
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// A job is offered maxCandidates servers at most. Those that it does not use are its spares.
 	maxCandidates = 256
+	// maxSearchBytes limits the message that each candidate is sent. It holds the address of one object.
+	maxSearchBytes = 16 << 10
 	// Roots are left to their writers and readers if there are enoughOthers.
 	enoughOthers = 8
 	// A search waits searchLimit for the first answer, and stragglerLimit for the rest once half have come.
@@ -24,6 +26,9 @@ const (
 
 // findWorkers answers a task.Search with the candidates that are up, and may write to its address.
 func (s *server) findWorkers(ctx context.Context, _ string, message []byte) ([]byte, error) {
+	if len(message) > maxSearchBytes {
+		return nil, fault.New(fault.BadRequest, "the message has %d bytes; the limit is %d", len(message), maxSearchBytes)
+	}
 	if _, err := s.call(ctx, s.Self, offerCall, message); err != nil {
 		return nil, err
 	}

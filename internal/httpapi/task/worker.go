@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
@@ -42,7 +43,7 @@ func newServer(config Config) *server {
 		}),
 	}
 	s.calls = map[string]transport.CallHandler{
-		offerCall: inJSON(s.offer), runCall: inJSON(s.run), pollCall: inJSON(s.poll),
+		offerCall: inJSON(s.Ledger, s.offer), runCall: inJSON(s.Ledger, s.run), pollCall: inJSON(s.Ledger, s.poll),
 	}
 	factory := promauto.With(config.Metrics)
 	s.tasks = factory.NewCounterVec(prometheus.CounterOpts{
@@ -58,9 +59,14 @@ func newServer(config Config) *server {
 }
 
 func inJSON[Message, Answer any](
-	handle func(context.Context, *topology.Node, Message) (Answer, error),
+	ledger *flow.Ledger, handle func(context.Context, *topology.Node, Message) (Answer, error),
 ) transport.CallHandler {
 	return func(ctx context.Context, root *topology.Node, text []byte) ([]byte, error) {
+		memory, err := params.ReserveJSON(ctx, ledger, text)
+		if err != nil {
+			return nil, err
+		}
+		defer memory.Release()
 		var message Message
 		if err := json.Unmarshal(text, &message); err != nil {
 			return nil, fault.New(fault.BadRequest, "the message is not what the endpoint takes: %.200v", err)
@@ -103,6 +109,9 @@ func (s *server) run(ctx context.Context, root *topology.Node, t task.Task) (tas
 func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (task.Outcome, error) {
 	if len(s.Topology.ExportTo) == 0 {
 		return task.Outcome{}, fault.New(fault.Unavailable, `this server's topology has no "export_to"`)
+	}
+	if len(t.State.Missing) > s.Topology.Shards { // the outcome would repeat them, at many times their size
+		return task.Outcome{}, fault.New(fault.BadRequest, "the task misses more shards than the cluster has")
 	}
 	if err := s.Cancelled.Check(t.Job); err != nil {
 		return task.Outcome{}, err

@@ -30,6 +30,8 @@ const (
 	MaxClueBytes = 63
 	// A pattern gives fewClues, or one for each two of its bytes.
 	fewClues = 16
+	// maxParts is how many parts of a sequence are looked at. Each makes a copy of all the clues.
+	maxParts = 16
 )
 
 // Clues returns lists, such that each value that c accepts fits a clue of every list. So an index can file c under
@@ -41,8 +43,8 @@ func (c *Compiled) Clues() (lists [][]Clue) {
 	case c.Type == labels.MatchEqual:
 		return [][]Clue{{{c.Value, Whole}}}
 	}
-	if values := alternatives(c.Value); values != nil {
-		return [][]Clue{cluesAt(Whole, values)}
+	if c.list != nil {
+		return [][]Clue{cluesAt(Whole, c.list)}
 	}
 	tree, err := parsePattern(c.Value)
 	if err != nil {
@@ -72,6 +74,18 @@ func cluesAt(place Place, texts []string) []Clue {
 	return clues
 }
 
+// wholeValues returns up to maxSet texts among which are all the matches of re, or nil if it finds none.
+func wholeValues(re *syntax.Regexp) (texts []string) {
+	for _, c := range beginnings(re, maxSet) {
+		if c.Place != Whole {
+			return nil
+		}
+		texts = append(texts, c.Text)
+	}
+	slices.Sort(texts)
+	return slices.Compact(texts)
+}
+
 // beginnings returns at most limit clues, which may be empty here, such that each match of re fits one.
 func beginnings(re *syntax.Regexp, limit int) (clues []Clue) {
 	anything := []Clue{{"", Start}}
@@ -85,7 +99,10 @@ func beginnings(re *syntax.Regexp, limit int) (clues []Clue) {
 		clues = []Clue{Clue{}.followedBy(Clue{string(re.Rune), Whole})}
 	case syntax.OpCharClass:
 		for span := range slices.Chunk(re.Rune, 2) {
-			for r := span[0]; r <= span[1] && len(clues) <= limit; r++ {
+			if len(clues)+int(span[1]-span[0]) >= limit {
+				return anything
+			}
+			for r := span[0]; r <= span[1]; r++ {
 				clues = append(clues, Clue{string(r), Whole})
 			}
 		}
@@ -114,12 +131,15 @@ const replacement = string(utf8.RuneError)
 // beginningsOfAll is beginnings for expressions that follow one another.
 func beginningsOfAll(parts []*syntax.Regexp, limit int) []Clue {
 	clues := []Clue{{"", Whole}}
-	for _, part := range parts {
+	for i, part := range parts {
 		if !slices.ContainsFunc(clues, func(c Clue) bool { return c.Place == Whole }) {
 			break
 		}
-		var longer []Clue
+		if i == maxParts {
+			part = &syntax.Regexp{Op: syntax.OpAnyChar} // of which nothing is known
+		}
 		ends := beginnings(part, limit/len(clues))
+		longer := make([]Clue, 0, len(clues)*max(len(ends), 1))
 		for _, c := range clues {
 			if c.Place != Whole {
 				longer = append(longer, c)

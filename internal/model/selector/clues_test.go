@@ -25,7 +25,7 @@ func TestClues(t *testing.T) {
 		`a|`:                `[]`,
 		"\uFFFD.*":          `[]`,
 	} {
-		c, err := compile(Matcher{labels.MatchRegexp, "id", pattern})
+		c, err := compile(Matcher{labels.MatchRegexp, "id", pattern}, new(maxTableWork))
 		if got := fmt.Sprint(c.Clues()); err != nil || got != want {
 			t.Errorf("%s gives %s, %v", pattern, got, err)
 		}
@@ -48,7 +48,7 @@ func TestEachAcceptedValueFitsAClueOfEveryList(t *testing.T) {
 	checked := 0
 	for range 5000 {
 		pattern := join(6, "a", "b", "ab", "é", "\uFFFD", "|", "(", ")", "(a|b.)", "(?i)", "[ab]", "[^a]", ".", ".*", "+", "?", "{2}", "^", "$")
-		c, err := compile(Matcher{labels.MatchType(random.IntN(4)), "id", pattern})
+		c, err := compile(Matcher{labels.MatchType(random.IntN(4)), "id", pattern}, new(maxTableWork))
 		if err != nil {
 			continue
 		}

@@ -3,36 +3,69 @@ package selector
 import (
 	"regexp/syntax"
 	"strings"
-	"unicode/utf8"
-
-	"github.com/prometheus/prometheus/model/labels"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
-// patternByteCost is what parsing a regular expression may take for each byte of it.
-const patternByteCost = 128
+// What parsing a regular expression may take. Its dfa may take as much, once the parser's tree is garbage.
+// A test compares these rates, and those below, with the heap.
+const (
+	patternBytes  = 5 << 10
+	textBytes     = 128 // for each byte
+	operatorBytes = 256 // for each operator and alternative
+	nestingBytes  = 16  // more, for each group around that
+	// setBytes is for a pattern with a choice, whose matches may be spelt out.
+	setBytes = 24 << 10
+	// listedBytes is what each value of a list such as a|b|c takes beside its text.
+	listedBytes = 64
+)
 
-// Cost bounds, from their length alone, the memory of measuring selectors with
-// Expand. With the Expansion's Bytes, it bounds what Compile's result holds.
+// Cost bounds, from their text alone, the memory of measuring selectors with Expand.
+// With the Expansion's Bytes, it bounds that of Compile and of its result.
 func Cost(selectors []Selector) int64 {
+	const matcherBytes = 256
 	var cost int64
 	for _, s := range selectors {
 		for _, m := range s {
-			cost += 128 + int64(len(m.Name)+len(m.Value))
+			cost += matcherBytes + int64(len(m.Name)+len(m.Value))
 		}
 	}
-	for _, pattern := range Patterns(selectors) {
-		cost += 4<<10 + patternByteCost*int64(len(pattern))
+	return cost + PatternCost(Patterns(selectors))
+}
+
+// PatternCost is the part of Cost that is due to regular expressions.
+func PatternCost(patterns []string) (cost int64) {
+	for _, pattern := range patterns {
+		if isList(pattern) {
+			cost += int64(len(pattern) + listedBytes*(1+strings.Count(pattern, "|")))
+		} else {
+			cost += int64(parserBytes(pattern))
+		}
 	}
 	return cost
 }
+
+// parserBytes bounds the memory of parsing pattern.
+func parserBytes(pattern string) int {
+	s := shapeOf(pattern)
+	bytes := patternBytes + textBytes*len(pattern) + s.tableBytes
+	if strings.ContainsAny(pattern, `[\|`) {
+		bytes += setBytes
+	}
+	return bytes + (operatorBytes+nestingBytes*s.nesting)*(s.operators+s.branches)
+}
+
+// maxTableWork limits the steps that building the dfas of one Filter takes, since that cannot be interrupted.
+const maxTableWork = 64 << 20
+
+// tableWork limits the steps that building pattern's dfa takes.
+func tableWork(pattern string) int { return 64<<10 + 4<<10*len(pattern) }
 
 // Patterns returns the selectors' regular expressions.
 func Patterns(selectors []Selector) (patterns []string) {
 	for _, s := range selectors {
 		for _, m := range s {
-			if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
+			if m.isRegexp() {
 				patterns = append(patterns, m.Value)
 			}
 		}
@@ -42,22 +75,22 @@ func Patterns(selectors []Selector) (patterns []string) {
 
 // Limits on the programs that a request's regular expressions compile to, all together.
 const (
-	// MaxInstructions is what they may have beyond two for each byte of their text.
-	// Only counted repeats, as in x{100}, come near it.
+	// MaxInstructions is what counted repeats, as in x{100}, may add to them, beyond making them three times as long.
 	MaxInstructions = 8192
 	// MaxTableEntries limits the instructions times the distinct ranges of characters in
-	// short programs, for which package regexp may build a table of that size. Each byte
+	// short programs, for which package regexp may build a table of that size in label_replace. Each byte
 	// of text adds entriesPerByte to the limit, which covers expressions in ASCII.
 	MaxTableEntries = 150_000
 	entriesPerByte  = 128
 )
 
-// What a compiled expression holds at most. A test compares these rates with the heap.
+// What compiling and running a program takes at most.
 const (
-	instructionBytes = 256
-	entryBytes       = 24
-	choiceBytes      = 16 << 10 // Prometheus may list the strings that a choice leads to
-	shortProgram     = 1000     // instructions
+	instructionBytes = 192
+	// spareInstructionBytes of those are free once the program is compiled, and go to its dfa.
+	spareInstructionBytes = 128
+	entryBytes            = 24
+	shortProgram          = 1000 // instructions
 )
 
 // An Expansion is the size of compiled regular expressions. Their text does not
@@ -68,8 +101,11 @@ type Expansion struct {
 	instructions, tableEntries int
 }
 
-// Expand measures regular expressions, and fails if they are malformed or over a limit.
+// Expand measures regular expressions without compiling them, and fails if they are malformed or over a limit.
 func Expand(patterns []string) (Expansion, error) {
+	if err := CheckTexts(patterns); err != nil {
+		return Expansion{}, err
+	}
 	var total Expansion
 	for _, pattern := range patterns {
 		if isList(pattern) {
@@ -87,31 +123,30 @@ func (e *Expansion) add(pattern string) error {
 	if err != nil {
 		return err
 	}
-	// This limit comes before compiling, which could otherwise take 100 MB.
-	e.instructions += max(0, countInstructions(tree)-2*len(pattern))
+	instructions, uncounted := countInstructions(tree)
+	e.instructions += max(0, instructions-3*uncounted)
 	if e.instructions > MaxInstructions {
 		return fault.New(fault.BadRequest, "counted repeats such as x{1000} add more than %d instructions "+
 			"to the regular expressions; use + or *", MaxInstructions)
 	}
-	program, err := syntax.Compile(tree.Simplify())
-	if err != nil {
-		return badPattern(pattern, err)
-	}
 	entries := countRanges(tree)
-	if len(program.Inst) < shortProgram {
-		entries *= len(program.Inst)
+	if instructions < shortProgram {
+		entries *= instructions
 		e.tableEntries += max(0, entries-entriesPerByte*len(pattern))
 	}
 	if e.tableEntries > MaxTableEntries {
 		return fault.New(fault.BadRequest, `the regular expressions would be too large when compiled. `+
 			`Use + or * for counted repeats of large classes, as in \pL{200}`)
 	}
-	e.Bytes += int64(len(program.Inst)*instructionBytes + entries*entryBytes + countChoices(tree)*choiceBytes)
+	e.Bytes += int64(instructions*instructionBytes + entries*entryBytes)
 	return nil
 }
 
+// patternFlags are those of Prometheus, where a dot also matches a newline.
+const patternFlags = syntax.Perl | syntax.DotNL
+
 func parsePattern(pattern string) (*syntax.Regexp, error) {
-	tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL)
+	tree, err := syntax.Parse(pattern, patternFlags)
 	if err != nil {
 		return nil, badPattern(pattern, err)
 	}
@@ -122,54 +157,58 @@ func badPattern(pattern string, err error) error {
 	return fault.New(fault.BadRequest, "regular expression %.200q: %.200v", pattern, err)
 }
 
-// isList reports whether pattern only lists names, as a dashboard's variable does.
-// Prometheus compiles nothing for those, and parsing one would be a tenth of a small query's work.
-func isList(pattern string) bool {
-	return utf8.ValidString(pattern) && !strings.ContainsAny(pattern, `\.+*?()[]{}^$`)
-}
-
-// countInstructions returns about how many instructions re compiles to.
-func countInstructions(re *syntax.Regexp) int {
-	count := 1
-	if re.Op == syntax.OpLiteral {
-		count = len(re.Rune)
+// countInstructions returns at least how many instructions re compiles to, with its counts and without.
+func countInstructions(re *syntax.Regexp) (count, uncounted int) {
+	own := 1
+	switch re.Op {
+	case syntax.OpLiteral:
+		own = len(re.Rune)
+	case syntax.OpAlternate:
+		own = len(re.Sub)
+	case syntax.OpConcat:
+		own = 0
+	case syntax.OpCapture, syntax.OpStar:
+		own = 2
+	default:
 	}
+	count, uncounted = own, own
 	for _, sub := range re.Sub {
-		count += countInstructions(sub)
+		with, without := countInstructions(sub)
+		count, uncounted = count+with, uncounted+without
 	}
 	if re.Op == syntax.OpRepeat {
-		count *= max(re.Min, re.Max, 1)
+		count = 2 + (count-own)*max(re.Min, re.Max, 1) + max(re.Max-re.Min, 0)
 	}
-	return count
+	return count, uncounted
 }
 
 // countRanges returns the number of distinct characters and ranges of characters in re.
 func countRanges(re *syntax.Regexp) int {
 	ranges := make(map[[2]rune]bool)
-	for todo := []*syntax.Regexp{re}; len(todo) > 0; todo = append(todo[1:], todo[0].Sub...) {
-		for i, r := range todo[0].Rune {
-			if todo[0].Op == syntax.OpLiteral {
+	var add func(*syntax.Regexp)
+	add = func(re *syntax.Regexp) {
+		for i, r := range re.Rune {
+			if re.Op == syntax.OpLiteral {
 				ranges[[2]rune{r, r}] = true
 			} else if i%2 == 1 {
-				ranges[[2]rune{todo[0].Rune[i-1], r}] = true
+				ranges[[2]rune{re.Rune[i-1], r}] = true
 			}
 		}
+		for _, sub := range re.Sub {
+			add(sub)
+		}
 	}
+	add(re)
 	return len(ranges)
 }
 
-// countChoices returns the number of classes and alternations in re that are not repeated.
-func countChoices(re *syntax.Regexp) int {
-	count := 0
-	switch re.Op {
-	case syntax.OpStar, syntax.OpPlus, syntax.OpRepeat:
-		return 0
-	case syntax.OpCharClass, syntax.OpAlternate:
-		count = 1
-	default:
+// HeldBytes returns Cost and the Expansion's Bytes together. It fails as Expand does.
+// Once the sum is known to be over limit, it expands nothing.
+func HeldBytes(selectors []Selector, limit int64) (int64, error) {
+	bytes, patterns := Cost(selectors), Patterns(selectors)
+	if bytes > limit {
+		return bytes, CheckTexts(patterns)
 	}
-	for _, sub := range re.Sub {
-		count += countChoices(sub)
-	}
-	return count
+	grown, err := Expand(patterns)
+	return bytes + grown.Bytes, err
 }

@@ -2,11 +2,8 @@ package selector
 
 import (
 	"context"
-	"io"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,30 +12,35 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// The work of a match is counted in steps: the expression's instructions times the
+// The work of a match is counted in steps: the matcher's Steps times the
 // value's bytes. A step takes up to about 10 ns, and most matches need far fewer.
 const (
-	// longMatch is the number of steps from which a single match can be interrupted.
+	// longMatch is the number of steps from which a single match is too long to run under a lock.
 	longMatch = 2 << 20
 	// readSteps is what comparing a value, or reading it from an index, counts for.
 	readSteps = 4
-	// costlyProgram is the number of instructions from which a Filter is Costly.
-	costlyProgram = 32
+	// costlySteps is the number of matchers, and of steps for each byte, from which a Filter is Costly.
+	costlySteps = 32
+	// maxSet is the most values that SetMatches returns. More are slower to look up than to search for.
+	maxSet = 256
 )
 
 // A Filter is a compiled list of selectors. It picks the series that any of them
 // picks. A selector with no matchers picks every series.
 type Filter [][]*Compiled
 
-// A Compiled is a matcher that is ready for use. Call its own Matches, since that of
-// the embedded matcher cannot be interrupted.
+// A Compiled is a matcher that is ready for use. A match takes time linear in the value's length.
 type Compiled struct {
-	*labels.Matcher
+	Matcher
+	// One of these is set for a regular expression.
+	list []string // sorted
+	dfa  *dfa
+	nfa  *nfa
+
 	matchesEmpty bool
-	instructions int      // 0 unless a regular expression has to run
-	literals     []string // if not nil, a value that matches contains one of these
-	// interruptible is a second program, which is compiled only if a long match comes.
-	interruptible func() *regexp.Regexp
+	set          []string
+	prefix       string
+	literals     []string // with an nfa, and if not nil: a value that matches contains one of these
 
 	ctx       context.Context
 	working   func()
@@ -46,11 +48,12 @@ type Compiled struct {
 }
 
 // Compile prepares selectors for matching. The result is safe for concurrent use.
+// It applies no limits: Cost and Expand do, and say what to reserve first.
 func Compile(selectors []Selector) (Filter, error) {
-	filter := make(Filter, len(selectors))
+	filter, work := make(Filter, len(selectors)), maxTableWork
 	for i, s := range selectors {
 		for _, m := range s {
-			compiled, err := compile(m)
+			compiled, err := compile(m, &work)
 			if err != nil {
 				return nil, fault.New(fault.BadRequest, "matcher on %.64q: %v", m.Name, err)
 			}
@@ -60,31 +63,53 @@ func Compile(selectors []Selector) (Filter, error) {
 	return filter, nil
 }
 
-func compile(m Matcher) (*Compiled, error) {
-	matcher, err := labels.NewMatcher(m.Type, m.Name, m.Value)
-	if err != nil {
-		return nil, err
+// compile takes what it spends on a dfa off work.
+func compile(m Matcher, work *int) (*Compiled, error) {
+	c := &Compiled{Matcher: m, ctx: context.Background(), working: func() {}}
+	if m.isRegexp() {
+		if c.list = alternatives(m.Value); c.list != nil {
+			slices.Sort(c.list)
+			if c.list = slices.Compact(c.list); len(c.list) <= maxSet {
+				c.set = c.list
+			}
+		} else if err := c.compilePattern(work); err != nil {
+			return nil, err
+		}
 	}
-	c := &Compiled{Matcher: matcher, matchesEmpty: matcher.Matches(""), ctx: context.Background(), working: func() {}}
-	if m.Type == labels.MatchEqual || m.Type == labels.MatchNotEqual || isList(m.Value) ||
-		len(matcher.SetMatches()) > 0 {
-		return c, nil
-	}
-	tree, err := parsePattern(m.Value)
-	if err != nil {
-		return nil, err
-	}
-	c.instructions = countInstructions(tree)
-	if !matcher.IsRegexOptimized() {
-		c.literals = requiredLiterals(tree)
-	}
-	c.interruptible = sync.OnceValue(func() *regexp.Regexp {
-		tree, _ := parsePattern(m.Value) // it parsed above
-		// The empty group keeps package regexp from building its large tables a second time.
-		return regexp.MustCompile("()^(?s:" + tree.String() + ")$")
-	})
+	c.matchesEmpty = c.fits("") != m.isNegated()
 	return c, nil
 }
+
+func (c *Compiled) compilePattern(work *int) error {
+	tree, err := parsePattern(c.Value)
+	if err != nil {
+		return err
+	}
+	if first := beginnings(tree, 1); len(first) == 1 {
+		c.prefix = first[0].Text
+	}
+	candidates, literals := wholeValues(tree), requiredLiterals(tree)
+	program, err := newNFA(tree)
+	if err != nil {
+		return badPattern(c.Value, err)
+	}
+	allowed := min(*work, tableWork(c.Value))
+	table, spent := newDFA(program, parserBytes(c.Value)+spareInstructionBytes*len(program.Inst), allowed)
+	if c.dfa, *work = table, *work-spent; table == nil {
+		c.nfa, c.literals = program, literals
+	}
+	c.set = slices.DeleteFunc(candidates, func(value string) bool { return !c.fits(value) })
+	return nil
+}
+
+// SetMatches returns all the values that c's regular expression matches, if they are few. The caller must not change them.
+func (c *Compiled) SetMatches() []string { return c.set }
+
+// List returns the values of a regular expression that only lists them, however many. The caller must not change them.
+func (c *Compiled) List() []string { return c.list }
+
+// Prefix returns a text that every match of c's regular expression starts with.
+func (c *Compiled) Prefix() string { return c.prefix }
 
 // WithContext returns a copy of f whose matchers stop, even in the middle
 // of a value, when ctx ends. They match nothing from then on, so that any loop over
@@ -108,11 +133,11 @@ func (f Filter) cloneWith(change func(*Compiled)) Filter {
 
 // Costly reports whether f may take much longer over a series than reading it does.
 func (f Filter) Costly() bool {
-	instructions := 0
+	steps := 0
 	for _, m := range slices.Concat(f...) {
-		instructions += 1 + m.instructions
+		steps += 1 + m.Steps()
 	}
-	return instructions >= costlyProgram
+	return steps >= costlySteps
 }
 
 // Matches reports whether f picks the series.
@@ -153,27 +178,55 @@ func (c *Compiled) followsFrom(given *Compiled) bool {
 		(c.Type == given.Type && c.Value == given.Value || given.Type == labels.MatchEqual && c.Matches(given.Value))
 }
 
-// Instructions returns about how long c's program is, or 0 if it only compares texts.
-func (c *Compiled) Instructions() int { return c.instructions }
+// Steps returns the most work that c does for each byte of a value, or 0 if it only compares texts.
+func (c *Compiled) Steps() int {
+	switch {
+	case c.nfa != nil:
+		return len(c.nfa.Inst)
+	case c.dfa != nil:
+		return 1
+	default:
+		return 0
+	}
+}
 
 // Matches reports whether c accepts a label's value. The answer for the empty value is always exact.
 func (c *Compiled) Matches(value string) bool {
-	steps := c.instructions * len(value)
 	switch {
 	case value == "":
 		return c.matchesEmpty
 	case c.ctx.Err() != nil:
 		return false
-	case !c.spend(readSteps + steps):
+	case !c.spend(readSteps + c.Steps()*len(value)):
 		return true
-	case steps < longMatch && c.lacksLiterals(value):
-		return c.Type == labels.MatchNotRegexp
-	case steps < longMatch:
-		return c.Matcher.Matches(value)
 	default:
-		matched := c.interruptible().MatchReader(&contextReader{c.ctx, c.working, strings.NewReader(value)})
-		return matched == (c.Type == labels.MatchRegexp) && c.ctx.Err() == nil
+		return c.fits(value) != c.isNegated() && (c.nfa == nil || c.ctx.Err() == nil)
 	}
+}
+
+// fits reports whether value equals c's text, or matches its regular expression.
+func (c *Compiled) fits(value string) bool {
+	switch {
+	case c.list != nil:
+		_, found := slices.BinarySearch(c.list, value)
+		return found
+	case c.dfa != nil:
+		return c.dfa.matches(value)
+	case c.nfa != nil:
+		return !c.lacksLiterals(value) && c.nfa.matches(value, func() bool {
+			c.working()
+			return c.ctx.Err() == nil
+		})
+	default:
+		return value == c.Value
+	}
+}
+
+// lacksLiterals reports whether value has none of the texts that a match needs. That is far
+// quicker than running the program, but cannot be interrupted, and so is not tried for a long match.
+func (c *Compiled) lacksLiterals(value string) bool {
+	isInValue := func(text string) bool { return strings.Contains(value, text) }
+	return c.literals != nil && c.Steps()*len(value) < longMatch && !slices.ContainsFunc(c.literals, isInValue)
 }
 
 // MayRead is for a store that looks c's values up in an index. It calls MayRead before
@@ -181,20 +234,3 @@ func (c *Compiled) Matches(value string) bool {
 func (c *Compiled) MayRead() bool { return c.spend(readSteps) }
 
 func (c *Compiled) spend(steps int) bool { return c.prefilter == nil || c.prefilter.spend(steps) }
-
-// A contextReader ends its text early when ctx ends.
-type contextReader struct {
-	ctx     context.Context
-	working func()
-	text    *strings.Reader
-}
-
-func (r *contextReader) ReadRune() (rune, int, error) {
-	if r.ctx.Err() != nil {
-		return 0, 0, io.EOF
-	}
-	if r.text.Len()%16 == 0 {
-		r.working()
-	}
-	return r.text.ReadRune()
-}

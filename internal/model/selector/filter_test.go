@@ -33,15 +33,15 @@ func keyOf(t *testing.T, value string) series.Key {
 }
 
 func TestLongMatchesAgreeWithPrometheus(t *testing.T) {
-	long := strings.Repeat("aé\n", 500)
+	long := strings.Repeat("aé\n", 600)
 	for _, pattern := range []string{"x{0,999}.*7", "(?i)A.*|y{900}", `x{900}|.*\Q7`, "x{900}|a", "(?-s:.*)|x{900}"} {
 		for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
-			m := filterOf(t, kind, pattern)[0][0]
+			m := withoutTable(t, Matcher{kind, "id", pattern})
 			for _, value := range []string{long, long + "7", long + "7\n", "b" + long} {
-				if m.instructions*len(value) < longMatch {
+				if m.Steps()*len(value) < longMatch {
 					t.Fatalf("%q makes no long match", pattern)
 				}
-				if got, want := m.Matches(value), m.Matcher.Matches(value); got != want {
+				if got, want := m.Matches(value), labels.MustNewMatcher(kind, "id", pattern).Matches(value); got != want {
 					t.Errorf("%v on %.5q...%q gives %t", m, value, value[len(value)-2:], got)
 				}
 			}
@@ -63,8 +63,8 @@ func (e *expiring) Err() error {
 }
 
 func TestCancellationEndsAMatchMidway(t *testing.T) {
-	ctx := &expiring{Context: t.Context(), limit: 100}
-	filter := filterOf(t, labels.MatchRegexp, "(?:[a-z]?.?){600}.*").WithContext(ctx, func() {})
+	ctx := &expiring{Context: t.Context(), limit: 10}
+	filter := filterOf(t, labels.MatchRegexp, "(?:[a-z]?.?){600}.*a").WithContext(ctx, func() {})
 	if filter.Matches(keyOf(t, strings.Repeat("a", 30_000))) {
 		t.Error("a cancelled match picked its series")
 	}
@@ -115,8 +115,8 @@ func FuzzMatchesAgreesWithPrometheus(f *testing.F) {
 			return
 		}
 		for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
-			m, err := compile(Matcher{kind, "id", pattern})
-			if err == nil && m.Matches(value) != m.Matcher.Matches(value) {
+			m, err := compile(Matcher{kind, "id", pattern}, new(maxTableWork))
+			if err == nil && m.Matches(value) != labels.MustNewMatcher(kind, "id", pattern).Matches(value) {
 				t.Errorf("%v on %q gives %t", m, value, m.Matches(value))
 			}
 		}

@@ -8,9 +8,6 @@ import (
 )
 
 // requiredLiterals returns texts of which every match of re contains one, or nil if it finds none.
-//
-// Searching a value for them is far quicker than running the program. Prometheus
-// does this for a single pattern such as .*a[0-9]+, but not for alternatives of such.
 func requiredLiterals(re *syntax.Regexp) (literals []string) {
 	switch re.Op {
 	case syntax.OpLiteral:
@@ -44,10 +41,4 @@ func shortest(texts []string) int {
 		return 0
 	}
 	return len(slices.MinFunc(texts, func(a, b string) int { return len(a) - len(b) }))
-}
-
-// lacksLiterals reports whether value has none of the texts that a match needs.
-func (c *Compiled) lacksLiterals(value string) bool {
-	isInValue := func(text string) bool { return strings.Contains(value, text) }
-	return c.literals != nil && !slices.ContainsFunc(c.literals, isInValue)
 }

@@ -1,14 +1,7 @@
 // Package selector parses PromQL series selectors and matches keys against them.
 package selector
 
-import (
-	"slices"
-
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
-
-	"kestrelgrid.example/sluice/internal/base/fault"
-)
+import "github.com/prometheus/prometheus/model/labels"
 
 // A Matcher is one condition on a label, in the uncompiled form that travels down the tree.
 type Matcher struct {
@@ -16,31 +9,16 @@ type Matcher struct {
 	Name, Value string
 }
 
+func (m Matcher) isRegexp() bool {
+	return m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp
+}
+
+func (m Matcher) isNegated() bool {
+	return m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp
+}
+
 // A Selector picks the series that meet all its matchers.
 type Selector []Matcher
 
 // Everything selects every series, also those without a name, which PromQL cannot say.
 const Everything = "*"
-
-// Parse reads PromQL selectors, or Everything. As in Prometheus, each needs a
-// matcher that refuses the empty string.
-func Parse(texts ...string) ([]Selector, error) {
-	selectors := make([]Selector, len(texts))
-	for i, text := range texts {
-		if text == Everything {
-			continue
-		}
-		matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
-		if err != nil {
-			return nil, fault.New(fault.BadRequest, "selector %.200q: %v", text, err)
-		}
-		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
-			return nil,
-				fault.New(fault.BadRequest, "selector %.200q needs a matcher that refuses the empty string", text)
-		}
-		for _, m := range matchers {
-			selectors[i] = append(selectors[i], Matcher{m.Type, m.Name, m.Value})
-		}
-	}
-	return selectors, nil
-}

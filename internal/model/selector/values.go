@@ -28,29 +28,56 @@ func (s Selector) Values(label string) (fewest []string) {
 	return fewest
 }
 
-// alternatives returns the texts of a pattern such as a|b, or (a\.1|b) as Grafana writes it. For any other pattern
-// it returns nil. It compiles nothing, so it needs no more memory than the pattern has, whatever that is.
-func alternatives(pattern string) (texts []string) {
-	const operators = `\.+*?()|[]{}^$`
+const operators = `\.+*?()[]{}^$`
+
+// listBody returns the a|b of a pattern that only lists values: a|b, or (a\.1|b) as Grafana writes it.
+func listBody(pattern string) (body string, isList bool) {
+	if !strings.ContainsAny(pattern, operators) {
+		return pattern, true
+	}
 	if strings.ContainsRune(pattern, utf8.RuneError) { // which also matches bytes that are not UTF-8
+		return "", false
+	}
+	body = strings.TrimSuffix(strings.TrimPrefix(pattern, "^"), "$")
+	if inner, isGroup := strings.CutSuffix(body, ")"); isGroup && strings.HasPrefix(inner, "(") {
+		body = strings.TrimPrefix(inner[1:], "?:")
+	}
+	for i := 0; i < len(body); i++ {
+		if body[i] == '\\' && i+1 < len(body) && strings.IndexByte(operators+"|-/: ", body[i+1]) >= 0 {
+			i++
+		} else if strings.IndexByte(operators, body[i]) >= 0 {
+			return "", false
+		}
+	}
+	return body, true
+}
+
+// isList reports whether pattern only lists values. Such a one is neither parsed nor compiled.
+func isList(pattern string) bool {
+	_, isList := listBody(pattern)
+	return isList
+}
+
+// alternatives returns the values that pattern lists, or nil if it is no list.
+func alternatives(pattern string) []string {
+	body, isList := listBody(pattern)
+	if !isList {
 		return nil
 	}
-	pattern = strings.TrimSuffix(strings.TrimPrefix(pattern, "^"), "$")
-	if inner, isGroup := strings.CutSuffix(pattern, ")"); isGroup && strings.HasPrefix(inner, "(") {
-		pattern = strings.TrimPrefix(inner[1:], "?:")
+	if !strings.Contains(body, `\`) {
+		return strings.Split(body, "|")
 	}
+	texts := make([]string, 0, strings.Count(body, "|")+1)
 	var text []byte
-	for i := 0; i < len(pattern); i++ {
-		switch c := pattern[i]; {
-		case c == '|':
+	for i := 0; i < len(body); i++ {
+		switch body[i] {
+		case '|':
 			texts, text = append(texts, string(text)), text[:0]
-		case c == '\\' && i+1 < len(pattern) && strings.IndexByte(operators+"-/:", pattern[i+1]) >= 0:
+		case '\\':
 			i++
-			text = append(text, pattern[i])
-		case strings.IndexByte(operators, c) >= 0:
-			return nil
+			fallthrough
 		default:
-			text = append(text, c)
+			text = append(text, body[i])
 		}
 	}
 	return append(texts, string(text))

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,20 +40,22 @@ func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64)
 		return nil, fault.New(fault.BadRequest, "the regular expressions of a deletion would take %d bytes when compiled, "+
 			"and this storage node's memory allows %d; list plain values, as in a|b|c, or send several deletions", held, limit)
 	}
-	if _, err := selector.Compile(selectors); err != nil {
+	t := &tombstone{Command: cmd, bytes: held + tombstoneOverhead(cmd, selectors)}
+	if err := cmp.Or(t.compile(), t.checkWork()); err != nil {
 		return nil, err
 	}
-	if err := s.admitDeletion(selectors, held+tombstoneOverhead(cmd, selectors)); err != nil {
+	if err := s.admitDeletion(t); err != nil {
 		return nil, err
 	}
 	return cmd, nil
 }
 
-func (s *Store) admitDeletion(selectors []selector.Selector, held int64) error {
+func (s *Store) admitDeletion(t *tombstone) error {
 	v := s.view.Load()
 	waiting := len(v.tombstones.all)
 	_, unsealed := v.countFrozen()
-	unpurged := waiting >= maxTombstones || waiting > 0 && v.tombstones.bytes+held > s.budget.tombstones()
+	unpurged := waiting >= maxTombstones || waiting > 0 && v.tombstones.bytes+t.bytes > s.budget.tombstones() ||
+		t.work > 0 && v.tombstones.work+t.work > maxTombstoneWork
 	if !unpurged && unsealed < maxFrozen/4 {
 		return nil
 	}
@@ -60,7 +63,7 @@ func (s *Store) admitDeletion(selectors []selector.Selector, held int64) error {
 		return ErrBusy
 	}
 	// No more samples come, so the memtables do not grow. And a deletion of all series may free whole days.
-	ofAll := len(selectors) == 1 && len(selectors[0]) == 0
+	ofAll := len(t.filter) == 1 && len(t.filter[0]) == 0
 	if !unpurged || ofAll && waiting < 2*maxTombstones {
 		return nil
 	}

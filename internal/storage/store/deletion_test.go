@@ -132,7 +132,7 @@ func TestACostlyDeletionIsLeftToAPurge(t *testing.T) {
 		held.hold(func(op errorfs.Op) bool {
 			return op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, segmentSuffix)
 		})
-		const costly = `{id=~"(.*[a-z]){5}.*(0.*){6}7"}`
+		costly := `{` + strings.Repeat(`id=~"(.*[a-z]){5}.*(0.*){6}7",`, 16) + `}`
 		applyAtOnce(t, s, deletion(s, costly, epoch, epoch))
 		m.remove(filterFor(costly), epoch, epoch)
 		synctest.Wait()

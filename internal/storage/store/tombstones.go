@@ -24,6 +24,7 @@ type tombstone struct {
 	// These are set by compile.
 	filter  selector.Filter
 	filings [][]filing // for each selector
+	work    int        // see measureWork
 }
 
 func (t *tombstone) measure() error {
@@ -60,6 +61,7 @@ func (t *tombstone) compile() error {
 	t.filings = make([][]filing, len(t.filter))
 	for i, matchers := range t.filter {
 		t.filings[i] = filingsOf(matchers)
+		t.work += measureWork(matchers, t.filings[i])
 	}
 	return err
 }
@@ -73,13 +75,14 @@ func (t *tombstone) hides(f *segmentFile) bool {
 type tombstoneSet struct {
 	all   []*tombstone
 	bytes int64
+	work  int
 	index func() *tombstoneIndex // builds it at the first call
 }
 
 func newTombstoneSet(all []*tombstone) *tombstoneSet {
 	s := &tombstoneSet{all: all, index: sync.OnceValue(func() *tombstoneIndex { return newTombstoneIndex(all) })}
 	for _, t := range all {
-		s.bytes += t.bytes
+		s.bytes, s.work = s.bytes+t.bytes, s.work+t.work
 	}
 	return s
 }
@@ -145,10 +148,10 @@ func (f *tombstoneFinder) findCandidates(key series.Key) {
 	f.candidates, f.prefix = found, append(f.prefix[:0], prefix...)
 }
 
-// tried returns about how many tombstones the last series was tried on.
-func (f *tombstoneFinder) tried() int {
-	if f == nil {
-		return 0
+// tried returns about how much work the last series took.
+func (f *tombstoneFinder) tried() (work int) {
+	for i := 0; f != nil && i < len(f.candidates); i++ {
+		work += 1 + f.set.all[f.candidates[i]].work
 	}
-	return len(f.candidates)
+	return work
 }

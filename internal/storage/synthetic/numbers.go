@@ -28,7 +28,9 @@ func (d *domain) seeker(m *selector.Compiled) (_ seeker, steps int) {
 		return d.listSeeker([]string{m.Value}), 0
 	case m.Type == labels.MatchRegexp && len(m.SetMatches()) > 0:
 		return d.listSeeker(m.SetMatches()), 0
-	case m.Type != labels.MatchNotEqual:
+	case m.Type == labels.MatchRegexp && m.List() != nil:
+		return d.listSeeker(m.List()), 0
+	case m.Steps() > 0:
 		if a, ok := newAutomaton(d, m); ok {
 			return a.seek, 0
 		}
@@ -40,7 +42,7 @@ func (d *domain) seeker(m *selector.Compiled) (_ seeker, steps int) {
 			return from
 		}
 		return from + 1
-	}, m.Instructions()
+	}, m.Steps()
 }
 
 func (d *domain) listSeeker(values []string) seeker {

@@ -1,0 +1,56 @@
+package params
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
+
+// What decoding JSON takes. A test compares these rates with the heap, for the largest of the messages' elements.
+const (
+	// jsonCopies is for each byte, which becomes three if it is not UTF-8.
+	jsonCopies = 8
+	// elementBytes is for each member and element, however short: a struct in a slice that grows by copying.
+	elementBytes = 320
+)
+
+// ReserveJSON takes the memory that decoding a client's message needs, and that its result holds.
+func ReserveJSON(ctx context.Context, ledger *flow.Ledger, message []byte) (*flow.Reservation, error) {
+	elements := 0
+	for _, sign := range []byte(",[{") {
+		elements += bytes.Count(message, []byte{sign})
+	}
+	return reserve(ctx, ledger, int64(jsonCopies*len(message)+elementBytes*elements))
+}
+
+// ReadJSON decodes r's body, which may have no unknown field. The caller releases the reservation.
+func ReadJSON(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, into any) (*flow.Reservation, error) {
+	size := r.ContentLength
+	if size < 0 || size > MaxFormBytes {
+		size = MaxFormBytes
+	}
+	reading, err := reserve(r.Context(), ledger, formCopies*size)
+	if err != nil {
+		return nil, err
+	}
+	defer reading.Release()
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, size))
+	if err != nil {
+		return nil, badRequest("the body, which may have %d bytes: %v", MaxFormBytes, err)
+	}
+	memory, err := ReserveJSON(r.Context(), ledger, body)
+	if err != nil {
+		return nil, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		memory.Release()
+		return nil, badRequest("the body: %.200v", err)
+	}
+	return memory, nil
+}
