@@ -175,7 +175,9 @@ func (c *call) conclude(message []byte, sent []sentSpan, reply wire.WriteReply) 
 		case s.request.isOver():
 		case s.size() == 0:
 			s.request.spanSaved()
-		case advanced && !s.needsKeys: // it is larger than a call, so others go before its rest
+		case advanced && !s.needsKeys && !c.uncertain:
+			// It is larger than a call, so others go before its rest. A rest that an
+			// unanswered attempt may have carried stays, since only this call knows of that.
 			c.queue.add(s.span)
 		default:
 			continue
