@@ -80,6 +80,16 @@ func (open Opener) Unexpired(ctx context.Context, req stream.Request, who query.
 	}
 }
 
+// Stored opens all that the shards still have of req, whatever retention hides.
+// It asks for that only after a refusal, since nodes of an earlier release cannot serve it.
+func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+	source, err := open.peek(ctx, req, who)
+	if _, req.Hidden = req.PastCutoff(err); req.Hidden {
+		return open(ctx, req, who)
+	}
+	return source, err
+}
+
 // peek opens a query, and waits for its first frame or its end.
 func (open Opener) peek(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
 	source, err := open(ctx, req, who)

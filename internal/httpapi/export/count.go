@@ -80,8 +80,7 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Sour
 		req.Selectors = append(req.Selectors, append(matchers, written))
 	}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "count", Overhead: form.Bytes()}
-	source, _, err := s.open.Unexpired(r.Context(), req, who)
-	return source, err
+	return s.open.Stored(r.Context(), req, who)
 }
 
 // A counter adds up the summaries of pieces, and decodes none.

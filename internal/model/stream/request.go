@@ -54,6 +54,10 @@ type Request struct {
 	// Thin, if above 1, leaves only one series in Thin, as Keeps says. It does not go with lists of labels.
 	Thin int `cbor:"8,keyasint,omitzero"`
 
+	// Hidden asks for all that storage still has, in place of an error for a Start before the
+	// retention cutoff. That includes the samples that a cutoff hides until it is final.
+	Hidden bool `cbor:"14,keyasint,omitzero"`
+
 	// Groups allows storage to leave out the series that one pass of a query does not need. Only a leaf
 	// sets it. A storage node turns it into Wanted, by promql.GroupFilter.
 	Groups []byte                `cbor:"11,keyasint,omitzero"`

@@ -29,8 +29,8 @@ const (
 // Scan streams the series that filter picks. It shows every entry applied before the call, and may show later ones.
 //
 // If req wants samples or their digests and starts before the Cutoff, the scan fails with
-// fault.Expired, even if the Cutoff passes its start midway. Lists of series and labels
-// only leave the hidden time out.
+// fault.Expired unless it asks for Hidden ones, even if the Cutoff passes its start midway.
+// Lists of series and labels only leave the hidden time out.
 func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source, error) {
 	req.After, req.Through = req.After.Clone(), bytes.Clone(req.Through)
 	if req.Content == stream.LabelNames || req.Content == stream.LabelValues {
@@ -52,8 +52,6 @@ type scan struct {
 	half   half // that all of filter's series belong to
 	// listing, if set, passes over the series that would add nothing to a list of labels.
 	listing *table.Listing
-	// hidden makes the scan see past the cutoff, back to what has been purged.
-	hidden bool
 	// list, if set, picks the rows to return from all those with numbers in listed. Each is
 	// a Digest record whose Sum is the series' number.
 	list   func(*scan, table.Row) (bool, error)
@@ -109,7 +107,7 @@ func (s *scan) open() (err error) {
 	}
 	earliest := s.view.state.Cutoff
 	switch {
-	case s.hidden:
+	case s.req.Hidden:
 		earliest = s.view.state.Purged
 	case s.req.Content != stream.Keys && max(s.req.Start, series.MinTime) < earliest:
 		return fault.Expired(earliest)

@@ -86,7 +86,7 @@ func (s *Store) drop(
 // findEmpty returns the series without samples. If it stops at sweepSeries of them, last is the key of the last.
 func (s *Store) findEmpty(ctx context.Context, req stream.Request) (_ *roaring64.Bitmap, last series.Key, _ error) {
 	sc := newScan(s, req, everything)
-	sc.hidden, sc.listed = true, allNumbers
+	sc.req.Hidden, sc.listed = true, allNumbers
 	sc.list = func(sc *scan, row table.Row) (bool, error) {
 		has, err := sc.hasSamples(row)
 		return !has && err == nil && !sc.view.isDropped(row.Number), err
