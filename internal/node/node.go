@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/httpapi/gate"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/auth"
@@ -84,6 +85,8 @@ func Run(ctx context.Context, cfg Config) error {
 			return err
 		}
 		n.guard.Credentials, serverTLS, peerTLS = credentials, credentials.ServerTLS(), credentials.PeerTLS()
+	} else if err := operator.CreateToken(); err != nil {
+		cfg.Log.Info("there is no operator's token, so only programs that serve nobody may administer this node", "error", err)
 	}
 
 	// The port comes before the disk: it is what stops a second copy of this node.

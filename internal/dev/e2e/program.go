@@ -16,6 +16,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,6 +39,7 @@ const Patience = 2 * time.Minute
 
 // Main builds the binary once, and runs a package's tests. Call it from TestMain.
 func Main(m *testing.M) {
+	http.DefaultClient.Transport = asOperator{http.DefaultTransport}
 	if err := runTests(m); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)

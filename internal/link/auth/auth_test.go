@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -73,6 +75,7 @@ func TestTokens(t *testing.T) {
 
 func TestWithoutTokens(t *testing.T) {
 	const local, remote = "127.0.0.1:5000", "192.0.2.1:5000"
+	proof := operatorsHeader(t)
 	for _, c := range []struct {
 		who, from, host, site string
 		trusted               bool
@@ -87,15 +90,36 @@ func TestWithoutTokens(t *testing.T) {
 		{"another machine", remote, "192.0.2.2:7700", "", true, []Access{Read, Write, Inspect, Peer}},
 	} {
 		r := httptest.NewRequest(http.MethodPost, "http://"+c.host+"/", nil)
-		r.RemoteAddr = c.from
+		r.RemoteAddr, r.Header = c.from, proof.Clone()
 		r.Header.Set("Sec-Fetch-Site", c.site)
 		checkAccess(t, c.who, &Guard{TrustedNetwork: c.trusted}, r, c.allowed...)
+	}
+}
+
+func operatorsHeader(t *testing.T) http.Header {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	if err := operator.CreateToken(); err != nil {
+		t.Fatal(err)
+	}
+	r := httptest.NewRequest(http.MethodPost, "http://localhost/api/v1/admin/cancel", nil)
+	operator.Prove(r)
+	return r.Header
+}
+
+func TestTheEmptyTokenIsNeverGranted(t *testing.T) {
+	g := &Guard{Credentials: &Credentials{grants: grants{sha256.Sum256(nil): Admin}}}
+	for _, header := range []string{"Bearer", "Bearer  "} {
+		r := httptest.NewRequest(http.MethodPost, "https://127.0.0.1/", nil)
+		r.Header.Set("Authorization", header)
+		checkAccess(t, header, g, r)
 	}
 }
 
 func TestAProxyOnTheSameMachineIsNoOperator(t *testing.T) {
 	r := httptest.NewRequest(http.MethodPost, "http://127.0.0.1:7700/", nil)
 	r.RemoteAddr = "127.0.0.1:5000"
+	checkAccess(t, "a silent proxy", new(Guard), r, Read, Write, Inspect, Peer)
+	r.Header = operatorsHeader(t)
 	r.Header.Set("X-Forwarded-For", "192.0.2.1")
 	checkAccess(t, "a proxy", new(Guard), r, Read, Write, Inspect, Peer)
 }

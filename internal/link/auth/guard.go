@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/operator"
 )
 
 // Access is what a route demands of a request.
@@ -69,8 +70,9 @@ func (g *Guard) checkToken(r *http.Request, access Access) error {
 		return refuse("this request needs the %s token, as \"Authorization: Bearer TOKEN\"; "+
 			"commands read it from SLUICE_TOKEN", need)
 	}
-	role, known := g.Credentials.grants[sha256.Sum256([]byte(strings.TrimSpace(token)))]
-	if !known {
+	token = strings.TrimSpace(token)
+	role, known := g.Credentials.grants[sha256.Sum256([]byte(token))]
+	if !known || token == "" { // which a script grants if its variable is not set
 		return refuse("this cluster does not know that token")
 	}
 	if role != need && role != Admin {
@@ -82,7 +84,7 @@ func (g *Guard) checkToken(r *http.Request, access Access) error {
 // checkOrigin guards a node without tokens. Whoever reaches it may read and
 // write, except a foreign web page that acts through a browser: by a form, or by
 // pointing its own name at loopback. And as all who reach it are readers, only
-// its own machine may administer it.
+// an operator on its own machine may administer it.
 func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 	if err := g.crossOrigin.Check(r); err != nil {
 		return refuse("%v", err)
@@ -101,6 +103,13 @@ func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 			return refuse("a node without --credentials serves this only as localhost or by IP address, not as %.100q",
 				host)
 		}
+	}
+	if access != Administer {
+		return nil
+	}
+	if err := operator.Check(r); err != nil {
+		return refuse("a node without --credentials takes admin requests only from its operator, and %v; "+
+			"run `sluice` or curl on its machine, as its user", err)
 	}
 	return nil
 }

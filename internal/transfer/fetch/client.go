@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/operator"
 	"kestrelgrid.example/sluice/internal/base/socket"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
 )
@@ -60,7 +61,7 @@ func New(config Config) (*Client, error) {
 		u, err := url.Parse(server)
 		isHTTP := err == nil && (u.Scheme == "http" || u.Scheme == "https")
 		if !isHTTP || u.Host == "" || u.RawQuery != "" || u.User != nil {
-			return nil, fmt.Errorf("the server %q is not of the form http://HOST:PORT or https://HOST:PORT", server)
+			return nil, fmt.Errorf("the server %q is not of the form http://HOST:PORT or https://HOST:PORT", withoutSecrets(server))
 		}
 		servers[i] = strings.TrimRight(server, "/")
 	}
@@ -95,6 +96,17 @@ func New(config Config) (*Client, error) {
 		// A body that waits for the server's word never leaves without it.
 		ExpectContinueTimeout: 2 * answerLimit,
 	}}, nil
+}
+
+// withoutSecrets leaves out the parts of a URL, however malformed, that may hold a password.
+func withoutSecrets(url string) string {
+	if at := strings.LastIndexByte(url, '@'); at >= 0 {
+		url = "…" + url[at:]
+	}
+	if before, _, hasQuery := strings.Cut(url, "?"); hasQuery {
+		return before + "?…"
+	}
+	return url
 }
 
 // dialer returns a transport's DialContext. Below TLS it reads ahead.
@@ -190,6 +202,7 @@ func (c *Client) newRequest(ctx context.Context, server string, request Request)
 	if c.config.Token != "" {
 		r.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}
+	operator.Prove(r)
 	return r, nil
 }
 

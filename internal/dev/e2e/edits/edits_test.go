@@ -244,7 +244,7 @@ func TestADeletionThatAFrozenServerHeldUndoesNothing(t *testing.T) {
 	c.Save(meters(100))
 	for round := range 5 {
 		c.Pause("root-1")
-		impatient := http.Client{Timeout: 100 * time.Millisecond}
+		impatient := http.Client{Transport: c.HTTP.Transport, Timeout: 100 * time.Millisecond}
 		if response, err := impatient.Post(c.Node("root-1").URL+deletePath+"?match[]=*", "", nil); err == nil {
 			response.Body.Close()
 			t.Fatal("a frozen server has answered")

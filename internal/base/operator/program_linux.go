@@ -1,0 +1,76 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/procfs"
+)
+
+// searching is held while a list of all the machine's sockets takes memory.
+var searching sync.Mutex
+
+// checkProgram fails unless the program that has connected from client to server is known to serve nobody over TCP.
+// A node can look only into the programs of its own user, unless that is root.
+func checkProgram(client, server netip.AddrPort) error {
+	searching.Lock()
+	defer searching.Unlock()
+	inode, serving, err := findSockets(client, server)
+	if err == nil && inode == 0 { // a list can miss a socket while others close
+		inode, serving, err = findSockets(client, server)
+	}
+	if err != nil {
+		return fmt.Errorf("listing the machine's sockets: %w", err)
+	}
+	programs, err := procfs.AllProcs()
+	if err != nil {
+		return err
+	}
+	for _, program := range slices.Backward(programs) { // most likely, it has just been started
+		switch sockets := socketsOf(program); {
+		case !slices.Contains(sockets, inode):
+		case slices.ContainsFunc(sockets, func(inode uint32) bool { return serving[inode] }):
+			return errors.New("the program that has sent it takes connections itself, as a proxy does")
+		default:
+			return nil
+		}
+	}
+	return errors.New("the program that has sent it is not one of the node's user")
+}
+
+// findSockets returns the inode of the client's socket, or 0, and those of all sockets that listen or were accepted.
+// A proxy that forks for each client keeps only the latter.
+func findSockets(client, server netip.AddrPort) (inode uint32, serving map[uint32]bool, err error) {
+	serving = make(map[uint32]bool)
+	listening := make(map[netip.AddrPort]bool)
+	err = eachSocket(func(s socket) {
+		if s.listens {
+			listening[s.local] = true
+		}
+		if listening[s.local] || listening[netip.AddrPortFrom(netip.Addr{}, s.local.Port())] {
+			serving[s.inode] = true
+		}
+		if s.local == canonical(client) && s.remote == canonical(server) {
+			inode = s.inode
+		}
+	})
+	return inode, serving, err
+}
+
+// socketsOf returns the inodes of a program's sockets, or none if it has ended or is closed to this one.
+func socketsOf(program procfs.Proc) (inodes []uint32) {
+	targets, _ := program.FileDescriptorTargets()
+	for _, target := range targets {
+		if number, isSocket := strings.CutPrefix(target, "socket:["); isSocket {
+			if inode, err := strconv.ParseUint(strings.TrimSuffix(number, "]"), 10, 32); err == nil {
+				inodes = append(inodes, uint32(inode))
+			}
+		}
+	}
+	return inodes
+}

@@ -1,0 +1,21 @@
+package e2e
+
+import (
+	"net/http"
+
+	"kestrelgrid.example/sluice/internal/base/operator"
+)
+
+// asOperator is a transport that sends the operator's token, as the commands do.
+// A test's process needs it whenever any test in it listens on a port.
+type asOperator struct{ http.RoundTripper }
+
+func (t asOperator) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	operator.Prove(r)
+	return t.RoundTripper.RoundTrip(r)
+}
+
+func (t asOperator) CloseIdleConnections() {
+	(&http.Client{Transport: t.RoundTripper}).CloseIdleConnections()
+}
