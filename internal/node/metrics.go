@@ -27,8 +27,8 @@ func (n *node) registerMetrics() {
 	n.gauge("connection_slots", "Client connections that fit without drawing on the ledger.",
 		func() int64 { return int64(n.gate.Slots()) })
 	if credentials := n.guard.Credentials; credentials != nil {
-		n.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.",
-			credentials.Certificate().NotAfter.Unix)
+		n.gauge("certificate_expiry_timestamp_seconds", "When this node's certificate, or its authority, expires.",
+			credentials.Expiry().Unix)
 	}
 
 	identity := prometheus.Labels{"node": n.Self.Name, "role": string(n.Self.Role)}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -67,6 +68,7 @@ func parseGrants(text string) (grants, error) {
 type Credentials struct {
 	authority   *x509.CertPool
 	certificate tls.Certificate
+	expiry      time.Time
 	peerName    string
 	grants      grants
 }
@@ -83,9 +85,16 @@ func Load(dir string, t *topology.Topology, node *topology.Node) (*Credentials, 
 	if c.certificate, err = tls.LoadX509KeyPair(file, file); err != nil {
 		return nil, fmt.Errorf("load the certificate of %s: %w", node.Name, err)
 	}
-	if _, err := c.certificate.Leaf.Verify(x509.VerifyOptions{Roots: authority, DNSName: c.peerName}); err != nil {
+	chains, err := c.certificate.Leaf.Verify(x509.VerifyOptions{Roots: authority, DNSName: c.peerName})
+	if err != nil {
 		return nil, fmt.Errorf("%s is no valid certificate of this cluster (`sluice certs --renew` issues one): %w",
 			file, err)
+	}
+	for _, chain := range chains { // there are several while ca.pem has an authority and its renewal
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(c.expiry) {
+			c.expiry = first.NotAfter
+		}
 	}
 
 	file = filepath.Join(dir, GrantsFile)
@@ -98,6 +107,9 @@ func Load(dir string, t *topology.Topology, node *topology.Node) (*Credentials, 
 	}
 	return c, nil
 }
+
+// Expiry returns when the node's certificate or its authority ends.
+func (c *Credentials) Expiry() time.Time { return c.expiry }
 
 // Certificate returns the node's own certificate.
 func (c *Credentials) Certificate() *x509.Certificate { return c.certificate.Leaf }

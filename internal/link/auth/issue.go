@@ -47,6 +47,9 @@ func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) erro
 	if err != nil {
 		return fmt.Errorf("load the certificate authority: %w", err)
 	}
+	if time.Now().After(authority.Leaf.NotAfter) {
+		return fmt.Errorf("the authority in %s has expired; renew it, or delete it to get a new one", caFile)
+	}
 	if absent(filepath.Join(dir, GrantsFile)) {
 		if err := issueTokens(dir); err != nil {
 			return err
