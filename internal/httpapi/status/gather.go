@@ -118,14 +118,26 @@ func (s *Service) gatherAll(ctx context.Context, q question) (reports []Report, 
 		q.Roots = append(q.Roots, root.Name)
 	}
 	reports = s.gather(ctx, roots, q)
+	// While the tree is being changed, the servers' topologies differ, and some nodes are nobody's children.
+	asked := make(map[string]bool, len(reports))
+	for _, r := range reports {
+		asked[r.Node.Name] = true
+	}
+	missed := slices.DeleteFunc(slices.Clone(s.cfg.Topology.Nodes), func(n *topology.Node) bool { return asked[n.Name] })
+	reports = append(reports, s.askDirectly(ctx, missed, q)...)
 	for _, r := range reports {
 		added = append(added, r.AddedRoots...)
 	}
 	added = distinct(added)
-	return append(reports, askEach(added, func(root *topology.Node) []Report {
-		own, _ := s.askAboutItself(ctx, root, question{Cancel: q.Cancel})
+	return append(reports, s.askDirectly(ctx, added, question{Cancel: q.Cancel})...), added
+}
+
+// askDirectly returns the nodes' own reports, without their descendants'.
+func (s *Service) askDirectly(ctx context.Context, nodes []*topology.Node, q question) []Report {
+	return askEach(nodes, func(n *topology.Node) []Report {
+		own, _ := s.askAboutItself(ctx, n, q)
 		return own
-	})...), added
+	})
 }
 
 // distinct sorts nodes by name, and keeps one of each.
