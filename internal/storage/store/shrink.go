@@ -39,7 +39,7 @@ func (s *Store) freeFront(f *segmentFile) {
 	s.jobs.update(func() { f.front, f.former = frontFreed, nil })
 }
 
-// cannotShrink is for a file system without hard links, or without holes.
+// cannotShrink is for a file system without hard links or without holes, and for a file that an operator has linked.
 func (s *Store) cannotShrink(f *segmentFile, err error) {
 	s.opts.Log.Warn("a large segment cannot shrink, so it is rewritten once there is room for all of it",
 		"file", f.disk.Path, "error", err)
