@@ -21,6 +21,7 @@ type importFlags struct {
 	config    upload.Config
 	set, drop []string
 	zone      string
+	dayStart  string
 	dryRun    bool
 }
 
@@ -79,6 +80,8 @@ func (f *importFlags) registerTableFlags(cmd *cobra.Command) {
 		"local times mark the end of an interval, which matters where the clocks change")
 	flags.DurationVar(&mapping.Period, "period", 0,
 		"`length` of the periods that a column counts from 1 each day, such as 30m")
+	flags.StringVar(&f.dayStart, "day-start", "",
+		"the `time` at which the day of a row's date begins, such as 06:00; earlier times belong to the next date")
 	flags.StringVar(&mapping.Dialect.DateOrder, "date-order", "", "`dmy`, mdy or ymd, for dates like 01/02/2027")
 	flags.StringVar(&mapping.Dialect.TimeUnit, "time-unit", "",
 		"the `unit` of times that are numbers: s, ms, us, ns or excel")
@@ -174,6 +177,13 @@ func utcText(millis int64) string { return time.UnixMilli(millis).UTC().Format(t
 
 func (f *importFlags) resolve() (err error) {
 	mapping := &f.config.Mapping
+	if f.dayStart != "" {
+		start, err := time.Parse("15:04", f.dayStart)
+		if err != nil {
+			return usagef("--day-start must be a time of day like 06:00")
+		}
+		mapping.DayStart = new(time.Duration(60*start.Hour()+start.Minute()) * time.Minute)
+	}
 	if err := cmp.Or(mapping.Validate(), f.config.CSV.Validate()); err != nil {
 		return usagef("%v", err)
 	}

@@ -3,6 +3,7 @@ package arrow
 import (
 	"encoding/json"
 	"io"
+	"math/big"
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -72,20 +73,23 @@ func converter(column arrow.Array) (table.Kind, cellAppender) {
 	case *array.Float64:
 		return table.Float, func(v *table.Vector, row int) { v.AppendFloat(a.Value(row)) }
 	case *array.Float32:
-		return table.Float, func(v *table.Vector, row int) { v.AppendFloat(float64(a.Value(row))) }
+		return table.Float, func(v *table.Vector, row int) { v.AppendFloat32(a.Value(row)) }
 	case *array.Float16:
-		return table.Float, func(v *table.Vector, row int) { v.AppendFloat(float64(a.Value(row).Float32())) }
+		return table.Float, func(v *table.Vector, row int) { v.AppendFloat16(a.Value(row)) }
 	case *array.Int64:
 		return table.Integer, func(v *table.Vector, row int) { v.AppendInteger(a.Value(row)) }
 	case *array.Int32:
 		return table.Integer, func(v *table.Vector, row int) { v.AppendInteger(int64(a.Value(row))) }
 	case *array.Int16, *array.Int8, *array.Uint64, *array.Uint32, *array.Uint16, *array.Uint8, *array.Boolean:
 		return table.Text, func(v *table.Vector, row int) { v.AppendText(a.ValueStr(row)) }
+	case *array.Decimal32:
+		return decimals(a, func(row int) *big.Int { return big.NewInt(int64(a.Value(row))) })
+	case *array.Decimal64:
+		return decimals(a, func(row int) *big.Int { return big.NewInt(int64(a.Value(row))) })
 	case *array.Decimal128:
-		scale := a.DataType().(arrow.DecimalType).GetScale()
-		return table.DecimalKind(scale), func(v *table.Vector, row int) {
-			v.AppendDecimal(a.Value(row).BigInt(), scale)
-		}
+		return decimals(a, func(row int) *big.Int { return a.Value(row).BigInt() })
+	case *array.Decimal256:
+		return decimals(a, func(row int) *big.Int { return a.Value(row).BigInt() })
 	case *array.Timestamp:
 		t := a.DataType().(*arrow.TimestampType)
 		if t.TimeZone == "" {
@@ -93,7 +97,7 @@ func converter(column arrow.Array) (table.Kind, cellAppender) {
 		}
 		return table.Instant, times(a.Value, t.Unit.Multiplier())
 	case *array.Date32:
-		return table.LocalTime, times(a.Value, 24*time.Hour)
+		return table.Date, times(a.Value, 24*time.Hour)
 	case *array.Date64:
 		return table.LocalTime, times(a.Value, time.Millisecond)
 	case *array.Time32:
@@ -105,6 +109,9 @@ func converter(column arrow.Array) (table.Kind, cellAppender) {
 	case array.StringLike:
 		// The library's buffers are the collector's, so a text outlives its record batch.
 		return table.Text, func(v *table.Vector, row int) { v.AppendText(a.Value(row)) }
+	case *array.Binary, *array.LargeBinary, *array.BinaryView:
+		binary := a.(interface{ Value(row int) []byte })
+		return table.Text, func(v *table.Vector, row int) { v.AppendBytes(binary.Value(row)) }
 	case *array.Dictionary:
 		kind, add := converter(a.Dictionary())
 		return kind, func(v *table.Vector, row int) {
@@ -118,6 +125,11 @@ func converter(column arrow.Array) (table.Kind, cellAppender) {
 		return mapConverter(a)
 	}
 	return table.Unreadable, nil
+}
+
+func decimals(column arrow.Array, digits func(row int) *big.Int) (table.Kind, cellAppender) {
+	scale := column.DataType().(arrow.DecimalType).GetScale()
+	return table.DecimalKind(scale), func(v *table.Vector, row int) { v.AppendDecimal(digits(row), scale) }
 }
 
 func times[T ~int32 | ~int64](value func(int) T, unit time.Duration) cellAppender {

@@ -55,7 +55,8 @@ func (p *Parser) date(cell string) (Time, error) {
 	if t, ok := isoDate(cell); ok {
 		return t, nil
 	}
-	m := dateSpelling().FindStringSubmatch(startOfInterval(cell))
+	start, end := cutInterval(cell)
+	m := dateSpelling().FindStringSubmatch(start)
 	if m == nil {
 		if isFloat(strings.Replace(cell, ",", ".", 1)) && strings.ContainsAny(cell, "eE") {
 			return Time{}, errors.New("is not a whole Unix time; a spreadsheet may have cut its digits")
@@ -71,7 +72,7 @@ func (p *Parser) date(cell string) (Time, error) {
 		return t, errNotOnCalendar
 	}
 	if m[atClock] != "" {
-		clock, err := parseClock(m[atClock])
+		clock, err := parseStart(m[atClock], end)
 		if err != nil {
 			return t, err
 		}
@@ -104,18 +105,6 @@ func isoDate(cell string) (Time, bool) {
 	return Time{Millis: millis(t), Local: local}, err == nil
 }
 
-// startOfInterval cuts "from - to" at a dash that can't be the sign of an offset.
-// It also makes every space a plain one, since web pages and spreadsheets put in those that don't break.
-func startOfInterval(cell string) string {
-	cell = strings.Join(strings.Fields(cell), " ")
-	for _, dash := range []string{" - ", "–", " to ", " bis "} {
-		if from, _, ok := strings.Cut(cell, dash); ok {
-			return strings.TrimSpace(from)
-		}
-	}
-	return cell
-}
-
 // Date returns the local midnight at which a day begins.
 func Date(year, month, day int) (Time, error) {
 	t := time.Date(year, time.Month(month), day, 0, 0, 0, 0, time.UTC)
@@ -127,12 +116,16 @@ func Date(year, month, day int) (Time, error) {
 
 // At returns the time that clock shows on the day that begins at t.
 func (t Time) At(clock Time) Time {
-	return Time{t.Millis + clock.Millis, t.Local && clock.Local, cmp.Or(clock.Abbreviation, t.Abbreviation)}
+	if clock.Abbreviation == "" {
+		clock.Abbreviation, clock.ofEnd = t.Abbreviation, t.ofEnd
+	}
+	clock.Millis, clock.Local = t.Millis+clock.Millis, t.Local && clock.Local
+	return clock
 }
 
 // Clock reads a time of day, up to 24:00, as a time on the first day of 1970.
 func Clock(cell string) (Time, error) {
-	t, err := parseClock(startOfInterval(cell))
+	t, err := parseStart(cutInterval(cell))
 	if err != nil {
 		return t, fmt.Errorf("time of day %.60q %w", cell, err)
 	}
@@ -141,7 +134,7 @@ func Clock(cell string) (Time, error) {
 
 // IsClock reports whether text is a time of day that can't be taken for a number.
 func IsClock(text string) bool {
-	_, err := parseClock(startOfInterval(text))
+	_, err := parseStart(cutInterval(text))
 	return err == nil && strings.ContainsAny(text, ":mM") && !IsNumber(text)
 }
 
@@ -165,16 +158,22 @@ func parseClock(text string) (Time, error) {
 		return Time{}, errNotOnCalendar
 	}
 	t := Time{Millis: millis(time.Date(1970, 1, 1, hour, minute, second, nanos, time.UTC))}
-	offset := int64(atoi(m[atOffsetHours])*60+atoi(m[atOffsetMinutes])) * time.Minute.Milliseconds()
-	switch zone := strings.ToUpper(m[atZone]); {
-	case m[atOffsetSign] == "-":
-		t.Millis += offset
-	case m[atOffsetSign] == "+" || zone == "Z" || zone == "UTC" || zone == "GMT":
+	if offset, ok := offsetOf(m); ok {
 		t.Millis -= offset
-	default:
-		t.Local, t.Abbreviation = true, zone
+	} else {
+		t.Local, t.Abbreviation = true, strings.ToUpper(m[atZone])
 	}
 	return t, nil
+}
+
+// offsetOf returns how far ahead of UTC a match of clockSpelling is, in milliseconds, if it says so.
+func offsetOf(m []string) (offset int64, ok bool) {
+	offset = int64(atoi(m[atOffsetHours])*60+atoi(m[atOffsetMinutes])) * time.Minute.Milliseconds()
+	if m[atOffsetSign] == "-" {
+		return -offset, true
+	}
+	zone := strings.ToUpper(m[atZone])
+	return offset, m[atOffsetSign] == "+" || zone == "Z" || zone == "UTC" || zone == "GMT"
 }
 
 func (p *Parser) dateFields(m []string) (year, month, day int, err error) {

@@ -18,6 +18,8 @@ type Time struct {
 	Local  bool
 	// Abbreviation, such as CEST, is what a Local time says of its zone.
 	Abbreviation string
+	// ofEnd says that the Abbreviation is that of an interval's end, by when the clocks may have changed.
+	ofEnd bool
 }
 
 // ErrNoTime is wrapped by the error for a cell that does not even look like a time.

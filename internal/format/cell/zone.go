@@ -24,7 +24,7 @@ type Zone struct {
 // the first time, and reports that.
 func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
 	// Some mark summer time with DST, and some the hour that repeats, which is winter time. So it shows nothing.
-	if t.Abbreviation == "DST" && z.Location != nil {
+	if (t.Abbreviation == "DST" || t.ofEnd) && z.Location != nil {
 		t.Abbreviation = ""
 	}
 	if z.IntervalEnd {

@@ -25,6 +25,8 @@ type header struct {
 	bytes     int // up to the end of its line
 	delimiter rune
 	names     []string
+	// annotated says that InfluxDB's annotations precede it, and so may come again before its next table.
+	annotated bool
 }
 
 // findHeader returns the first line that has the names that the user gave or the usual
@@ -38,7 +40,7 @@ func findHeader(head []byte, o Options) (header, error) {
 	for _, delimiter := range delimiters {
 		lines := splitLines(head, delimiter)
 		if at := slices.IndexFunc(lines, o.isNamedBy); at >= 0 {
-			return lines[at], nil
+			return checkTitle(lines, lines[at])
 		}
 		dated := datedLines(lines)
 		if best == nil || len(dated) > len(bestDated) || len(bestDated) == 0 && widest(lines) > widest(best) {
@@ -49,13 +51,48 @@ func findHeader(head []byte, o Options) (header, error) {
 		return header{}, err
 	}
 	if o.Header != nil {
-		return header{delimiter: best[0].delimiter, names: o.Header}, nil
+		return header{delimiter: best[0].delimiter, names: o.Header, annotated: isAnnotation(best[0].names)}, nil
 	}
 	if len(bestDated) == 0 { // the mapping will find the times, or ask for them
 		width := widest(best)
 		return best[slices.IndexFunc(best, func(h header) bool { return len(h.names) == width })], nil
 	}
-	return headerAbove(best, bestDated[0])
+	h, err := headerAbove(best, bestDated[0])
+	if err != nil {
+		return h, err
+	}
+	return checkTitle(best, h)
+}
+
+// checkTitle makes sure that the lines above h are no table of their own. A title may have a date and a number, and
+// names above them, but not several such lines, nor names that h has too.
+func checkTitle(lines []header, h header) (header, error) {
+	var above header // the last line that was no row
+	rows := 0
+	for _, line := range lines[:h.line-1] {
+		h.annotated = h.annotated || isAnnotation(line.names)
+		if blank(line.names) {
+			continue
+		}
+		if !isRow(line.names) {
+			above, rows = line, 0
+			continue
+		}
+		rows++
+		isHeaded := len(above.names) == len(line.names) && !slices.ContainsFunc(above.names, cell.IsNumber)
+		isOther := func(name string) bool { return !slices.Contains(h.names, name) }
+		if rows > 2 || isHeaded && (rows > 1 || !slices.ContainsFunc(above.names, isOther)) {
+			return h, fmt.Errorf("line %d: a second table begins here, with other columns than line %d has; "+
+				"save it as a file of its own", h.line, line.line)
+		}
+	}
+	return h, nil
+}
+
+// isRow reports whether one cell is a time, and another a number.
+func isRow(cells []string) bool {
+	at := slices.IndexFunc(cells, cell.IsTime)
+	return at >= 0 && (slices.ContainsFunc(cells[:at], cell.IsNumber) || slices.ContainsFunc(cells[at+1:], cell.IsNumber))
 }
 
 // splitLines reads each of the first lines as if it were the header.

@@ -172,14 +172,14 @@ func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch,
 			return batch, nil
 		}
 		line, _ := reader.FieldPos(0)
-		if lazyQuotes && slices.ContainsFunc(cells, h.holdsRows) {
+		if slices.ContainsFunc(cells, func(text string) bool { return h.holdsRows(text, lazyQuotes) }) {
 			return nil, fmt.Errorf("line %d: a quote is not closed, and its cell runs into the next rows",
 				before+int64(line))
 		}
 		for i, text := range cells {
 			cells[i] = clean(text)
 		}
-		if blank(cells) || isAnnotation(cells) || slices.EqualFunc(cells, h.names, strings.EqualFold) {
+		if blank(cells) || h.annotated && isAnnotation(cells) || slices.EqualFunc(cells, h.names, strings.EqualFold) {
 			continue
 		}
 		if err := h.appendRow(batch, cells, before+int64(line)); err != nil {
@@ -188,8 +188,22 @@ func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch,
 	}
 }
 
-func (h header) holdsRows(text string) bool {
-	return strings.Contains(text, "\n") && strings.ContainsRune(text, h.delimiter)
+// holdsRows tells a cell that stray quotes have drawn out over rows from a remark of several lines.
+// Where quotes are known to be out of order, it takes less to be sure.
+func (h header) holdsRows(text string, lazyQuotes bool) bool {
+	if !strings.Contains(text, "\n") {
+		return false
+	}
+	delimiters := strings.Count(text, string(h.delimiter))
+	if lazyQuotes {
+		return delimiters > 0
+	}
+	// An export's quotes are in order, and its labels may hold anything.
+	if delimiters < len(h.names)-1 || slices.Contains(h.names, table.Labels) && slices.Contains(h.names, table.SeriesID) {
+		return false
+	}
+	pieces := strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == h.delimiter })
+	return slices.ContainsFunc(pieces, func(piece string) bool { return cell.IsTime(clean(piece)) })
 }
 
 func (h header) appendRow(batch *table.Batch, cells []string, line int64) error {

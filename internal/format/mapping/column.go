@@ -38,6 +38,7 @@ type column struct {
 	// name is made up, as column3, if the table has none.
 	name      string
 	unnamed   bool
+	renamed   bool // since another column has its name
 	partition bool
 	// word is the name in lower case, with an underscore between words, for looking it up.
 	word string
@@ -47,6 +48,8 @@ type column struct {
 	content content
 	// ranges says that the cells end like 08:00-09:00, where the second time is no offset.
 	ranges bool
+	// counts says that its numbers only look like times, as those of a counter of seconds may.
+	counts bool
 	taken  bool // whether it has a role yet
 }
 
@@ -60,7 +63,7 @@ func newColumn(index int, name string, head []*table.Batch, o Options) *column {
 	} else if strings.EqualFold(name, metricName) {
 		c.name = metricName
 	}
-	c.word = strings.Join(strings.FieldsFunc(strings.ToLower(name), isWordBreak), "_")
+	c.word = wordOf(name)
 
 	kind := table.Text
 	for _, batch := range head {
@@ -80,6 +83,10 @@ func newColumn(index int, name string, head []*table.Batch, o Options) *column {
 	c.ranges = holdsRanges(c.sample)
 	c.content = c.classify(kind)
 	return c
+}
+
+func wordOf(name string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(name), isWordBreak), "_")
 }
 
 func (o Options) isAbsent(text string) bool {
@@ -112,18 +119,15 @@ func (c *column) classify(kind table.Kind) content {
 	return text
 }
 
-type patterns struct{ offset, quantity, dayTime, timeRange, camelID, camelBreak, namedZone *regexp.Regexp }
+type patterns struct{ offset, quantity, dayTime, timeRange, camelID, camelBreak *regexp.Regexp }
 
 var spellings = sync.OnceValue(func() (s patterns) {
 	s.offset = regexp.MustCompile(`^(UTC|GMT)?[-+]\d\d:\d\d$`)
 	s.quantity = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?\d+([.,]\d+ ?| )[\pL\p{Sc}°/²³]{1,5}$|^-?[\d.,]+ ?%$`)
 	s.dayTime = regexp.MustCompile(`(?i)[T _](\d\d?:\d\d|\d\d?\.\d\d\b[^.]*$|\d{2}$|\d{6}Z?$)`)
-	s.timeRange = regexp.MustCompile(`(?:^| )(\d\d?:\d\d(?::\d\d)?)-(\d\d?:\d\d(?::\d\d)?)$`)
+	s.timeRange = regexp.MustCompile(`(?:^| )(\d\d?:\d\d(?::\d\d)?)-(\d\d?:\d\d(?::\d\d)?)(?: ?\(?[A-Za-z]{1,5}\)?)?$`)
 	s.camelID = regexp.MustCompile(`[a-z]I[dD]$`)
 	s.camelBreak = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
-	// The letters must begin a word or follow one for a time, since Dutch and mgmt have them too.
-	s.namedZone = regexp.MustCompile(`(?:^|\PL|time|date|stamp|hour|start|end|begin|ts|dt|zeit)(?:utc|gmt)` +
-		`(?:(?:[ _]?([-+]|plus|minus)[ _]?)?(\d\d?)(?:[:_]?(\d\d))?(?:h|[^a-z0-9]|$))?`)
 	return s
 })
 
@@ -159,48 +163,30 @@ func isMidnight(text string) bool {
 	})
 }
 
-// holdsRanges tells 08:00-09:00 from a time with an offset, like 08:00-05:00. A zone has
-// one or two offsets of up to 12 hours, whereas the end of a range follows its start.
-func holdsRanges(sample []string) bool {
-	ends, lengths, count := make(map[int64]bool), make(map[int64]bool), 0
-	var length, latest int64
-	for _, text := range sample {
-		if !strings.Contains(text, ":") {
-			continue
-		}
-		m := spellings().timeRange.FindStringSubmatch(text)
-		if m == nil || strings.Count(m[1], ":") != strings.Count(m[2], ":") {
-			continue
-		}
-		from, fromErr := cell.Clock(m[1])
-		to, toErr := cell.Clock(m[2])
-		if fromErr == nil && toErr == nil {
-			length, latest = (to.Millis-from.Millis+cell.DayMillis)%cell.DayMillis, max(latest, to.Millis)
-			ends[to.Millis], lengths[length] = true, true
-			count++
-		}
-	}
-	regular := len(lengths) == 1 && (len(ends) > 1 || length > 0 && length <= hourMillis)
-	return 2*count > len(sample) && (regular || len(ends) > 2 || latest > 12*hourMillis)
-}
+// isAmong reports whether word is one of some words, which spaces part.
+func isAmong(words, word string) bool { return slices.Contains(strings.Fields(words), word) }
 
-// timeText returns a cell without the end of its range.
-func (c *column) timeText(text string) string {
-	if at := strings.LastIndexByte(text, '-'); c.ranges && at > 0 && strings.Contains(text[:at], ":") {
-		return text[:at]
-	}
-	return text
-}
-
-// named reports whether the column's name is one of some words, which spaces part.
-func (c *column) named(words string) bool {
-	return slices.Contains(strings.Fields(words), c.word)
-}
+// named reports whether the column's name is one of some words.
+func (c *column) named(words string) bool { return isAmong(words, c.word) }
 
 // mentions reports whether a word of the column's name is one of some.
 func (c *column) mentions(words string) bool {
-	parts := strings.Split(c.word, "_")
-	return slices.ContainsFunc(strings.Fields(words), func(word string) bool { return slices.Contains(parts, word) })
+	return slices.ContainsFunc(strings.Split(c.word, "_"), func(word string) bool { return isAmong(words, word) })
+}
+
+// says is mentions for names like lastModified too.
+func (c *column) says(words string) bool {
+	spaced := column{word: wordOf(spellings().camelBreak.ReplaceAllString(c.name, "$1 $2"))}
+	return spaced.mentions(words)
+}
+
+func (c *column) lastWord() string { return c.word[strings.LastIndexByte(c.word, '_')+1:] }
+
+func (c *column) isNumeric() bool { return c.content == integer || c.content == fraction }
+
+// all reports whether every cell of the sample is of some sort.
+func (c *column) all(is func(text string) bool) bool {
+	return !slices.ContainsFunc(c.sample, func(text string) bool { return !is(text) })
 }
 
 func (c *column) distinct() int {
@@ -218,21 +204,6 @@ func (c *column) lookalikes() []string {
 		seen[plain] = text
 	}
 	return nil
-}
-
-// offsetInName returns the offset from UTC, in milliseconds, that a name like HourUTC or "Time (GMT+1)" gives.
-func (c *column) offsetInName() (millis int64, ok bool) {
-	name := spellings().camelBreak.ReplaceAllString(c.name, "$1 $2")
-	m := spellings().namedZone.FindStringSubmatch(strings.ToLower(name))
-	if m == nil {
-		return 0, false
-	}
-	hours, _ := strconv.ParseInt(m[2], 10, 64) // digits, or nothing
-	minutes, _ := strconv.ParseInt(m[3], 10, 64)
-	if millis = hours*hourMillis + minutes*minuteMillis; m[1] == "-" || m[1] == "minus" {
-		millis = -millis
-	}
-	return millis, true
 }
 
 // bounds returns the least and the greatest of the cells that are whole numbers.
@@ -259,36 +230,30 @@ func (c *column) countsRows() bool {
 	return c.content == integer && greatest-least == len(c.cells)-1 && c.distinct() == len(c.cells)
 }
 
-// holdsTimes reports whether the cells are dates, or numbers for times under a name that says so.
-func (c *column) holdsTimes() bool {
-	if c.content == integer || c.content == fraction {
-		return cell.NamesTime(c.name) && isTimeNumber(c.sample[0]) && isTimeNumber(c.sample[len(c.sample)-1])
-	}
-	return c.content == date || c.content == dateTime
-}
-
-// isTimeNumber recognises Unix times, packed dates, and a spreadsheet's numbers for the days of 1982 to 2064.
-func isTimeNumber(text string) bool {
-	day, _ := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
-	return day > 30_000 && day < 60_000 || cell.IsTime(text)
-}
-
-// holdsDays reports whether the cells are dates without a time of day.
-func (c *column) holdsDays() bool {
-	return c.content == date || c.content == integer && len(c.sample[0]) <= len("20060102")
-}
+// things are the words for what has readings. Those in measuredThings also serve as names for the readings
+// themselves, as in a table of the temperatures "ambient" and "transformer".
+const (
+	measuredThings = "transformer line bus unit phase feeder circuit channel sensor plant building house household " +
+		"zone area substation node source"
+	things = measuredThings + " meter station site region device customer account client user serial mpan mprn " +
+		"nmi ean gsrn pod cups esiid ptid dataid zip postcode location name type"
+)
 
 // isIdentifier reports whether the name, or a leading zero, shows that numbers in this column name things.
 func (c *column) isIdentifier() bool {
-	const things = "meter station feeder site zone region area node bus line substation transformer phase channel " +
-		"circuit device sensor unit plant building house household customer account client user serial mpan mprn " +
-		"nmi ean gsrn pod cups esiid ptid dataid zip postcode location name source type"
-	last := c.word[strings.LastIndexByte(c.word, '_')+1:]
-	hasLeadingZero := func(text string) bool { return len(text) > 1 && text[0] == '0' && c.content == integer }
-	return c.named(things) || slices.Contains(strings.Fields("id no nr num number code key name"), last) ||
-		spellings().camelID.MatchString(c.name) ||
-		strings.HasSuffix(last, "id") && slices.Contains(strings.Fields(things), strings.TrimSuffix(last, "id")) ||
-		slices.ContainsFunc(c.sample, hasLeadingZero)
+	return c.named(things) || isAmong("id no nr num number code key name", c.lastWord()) ||
+		spellings().camelID.MatchString(c.name) || c.namesThingsID() || c.hasLeadingZero()
+}
+
+// namesThingsID recognises a name like meterid.
+func (c *column) namesThingsID() bool {
+	thing, ok := strings.CutSuffix(c.lastWord(), "id")
+	return ok && isAmong(things, thing)
+}
+
+func (c *column) hasLeadingZero() bool {
+	isPadded := func(text string) bool { return len(text) > 1 && text[0] == '0' }
+	return c.content == integer && slices.ContainsFunc(c.sample, isPadded)
 }
 
 // mayBeFloatedID recognises ids that pandas or a spreadsheet has made floats of, such as 100234.0 and 9.9E+17.
@@ -307,10 +272,8 @@ func (c *column) mayBeFloatedID() bool {
 
 // isAboutRecord reports whether the name says that a time is when the row was written or changed.
 func (c *column) isAboutRecord() bool {
-	const verbs = "corrected correction created creation updated update modified changed edited revised revision " +
-		"inserted loaded imported exported extracted ingested received processed published"
-	words := strings.FieldsFunc(strings.ToLower(spellings().camelBreak.ReplaceAllString(c.name, "$1 $2")), isWordBreak)
-	return slices.ContainsFunc(words, func(word string) bool { return slices.Contains(strings.Fields(verbs), word) })
+	return c.says("corrected correction created creation updated update modified changed edited revised revision " +
+		"inserted loaded imported exported extracted ingested received processed published")
 }
 
 func isWordBreak(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }

@@ -18,6 +18,9 @@ func newRowGroups(times []*column) *rowGroups {
 	return g
 }
 
+// countGroups returns how many sets of cells the first rows have in some columns.
+func countGroups(columns ...*column) int { return newRowGroups(columns).groups }
+
 func (g *rowGroups) split(label *column) {
 	g.group, g.groups = refine(g.group, label)
 	g.series, _ = refine(g.series, label)
@@ -34,11 +37,13 @@ func (g *rowGroups) splitBy(c *column) bool {
 
 // cutUpBy reports whether c changes within a series but tells no rows of one time apart, as a weekday does.
 func (g *rowGroups) cutUpBy(c *column) bool {
-	if len(g.series) < manyRows || g.splitBy(c) {
-		return false
-	}
+	return len(g.series) >= manyRows && !g.splitBy(c) && g.changes(c)
+}
+
+// changes reports whether c has more than one cell in some series.
+func (g *rowGroups) changes(c *column) bool {
 	_, parts := refine(g.series, c)
-	return parts > slices.Max(g.series)+1
+	return len(g.series) > 0 && parts > slices.Max(g.series)+1
 }
 
 // refine parts the rows of each group by their cells in c, and numbers the new groups from 0.

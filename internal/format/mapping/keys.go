@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"unicode/utf8"
@@ -15,13 +16,6 @@ import (
 
 // seriesOf returns the index of the row's first series. One for each column of values follows it.
 func (m *mapper) seriesOf(row int) (int32, error) {
-	for _, g := range m.guards {
-		if text := m.text(g.column, row); !g.allows(text) {
-			return 0, fmt.Errorf("the column %s has %.40q, unlike in the first rows, so it may hold readings; "+
-				"leave it out with %s, or name it with --label-column or --value-column",
-				list(g.column), text, flags("--drop-label", g.column))
-		}
-	}
 	if m.lastLabelRow >= 0 && m.sameLabels(row, m.lastLabelRow) {
 		return m.lastSeries, nil
 	}
@@ -116,7 +110,13 @@ func (m *mapper) gatherLabels(row int) error {
 		if !utf8.ValidString(value) {
 			return table.ErrNotUTF8
 		}
-		if m.label(c.name) == "" { // an export's JSON is exact, and its other columns are copies
+		switch inJSON := m.label(c.name); {
+		case inJSON != "" && (value == "" || value == strings.TrimSpace(inJSON)): // a copy, and less exact
+		case inJSON != "" && m.LabelColumns == nil:
+			return fmt.Errorf("the folder says that %s is %.40q, and the column %s says %.40q; choose with %s or %s",
+				list(c), value, list(m.allLabels), inJSON,
+				flags("--label-column", c), flags("--label-column", m.allLabels))
+		default:
 			m.setLabel(c.name, value)
 		}
 	}

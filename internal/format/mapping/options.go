@@ -2,7 +2,8 @@
 //
 // The first rows decide what each column is: part of the time, a reading, a label, or
 // nothing. What they leave in doubt is an error that gives the flags to settle it, and
-// a later row that contradicts them is an error too. docs/importing.md has the rules.
+// a later row that contradicts them is an error too. Roles names the labels that only the
+// whole input can bear out. docs/importing.md has the rules.
 package mapping
 
 import (
@@ -32,6 +33,8 @@ type Options struct {
 	Zone *time.Location
 	// Period, if set, is the length of the periods that a column counts from 1 each day.
 	Period time.Duration
+	// DayStart, if set, is when the day of a row's date begins. Earlier times of day belong to the next date.
+	DayStart *time.Duration
 	// IntervalEnd says that local times end their intervals. At a change of the clocks, they have the old offset.
 	IntervalEnd bool
 	// Absent are more texts that stand for no reading.
@@ -47,6 +50,8 @@ func (o Options) Validate() error {
 		return errors.New("--time-column is given once for a time, or twice for a date and a time of day")
 	case o.Period < 0 || o.Period > 24*time.Hour || o.Period%time.Second != 0:
 		return errors.New("--period must be whole seconds, and a day at most")
+	case o.Period != 0 && o.DayStart != nil:
+		return errors.New("--day-start goes with times of day, and --period counts from midnight")
 	}
 	return o.Dialect.Validate()
 }
@@ -54,6 +59,14 @@ func (o Options) Validate() error {
 // NamesColumns reports whether the user gave any column a role.
 func (o Options) NamesColumns() bool {
 	return len(o.TimeColumns)+len(o.ValueColumns)+len(o.LabelColumns) > 0
+}
+
+// inDay moves a time of day, in milliseconds, past the midnight that follows DayStart.
+func (o Options) inDay(clock int64) int64 {
+	if o.DayStart != nil && clock < o.DayStart.Milliseconds() {
+		return clock + cell.DayMillis
+	}
+	return clock
 }
 
 func (o Options) drops(name string) bool {

@@ -3,9 +3,7 @@ package mapping
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -18,6 +16,8 @@ type plan struct {
 	Options
 	schema  table.Schema
 	columns []*column
+	// whole says that the first rows are all that the table has.
+	whole bool
 
 	times  timeColumns
 	values []*column
@@ -26,29 +26,25 @@ type plan struct {
 	// allLabels holds JSON, and stale the flag, as in an export. Either may be nil.
 	allLabels, stale *column
 	labels           []*column
-	// guards are the labels that the first rows did not prove to be labels.
-	guards []guard
-	unread []*column
+	// proven are the guessed labels that the first rows bear out. The whole input must bear out the unproven.
+	proven, unproven []guessedLabel
+	guards           []guard
+	unread           []*column
+	// absentNumbers are those of Options.Absent that are numbers.
+	absentNumbers []float64
 	// notes say what the columns are taken for.
 	notes []string
 
 	keyCache keyCache
 }
 
-// A slot is the time of day that a column's name stands for, or with Options.Period its number.
-type slot struct {
-	clock  cell.Time
-	number int
-}
-
-// A guard refuses a later cell that shows a label column to hold readings.
-type guard struct {
-	*column
-	allows func(text string) bool
-}
-
-func newPlan(schema table.Schema, head []*table.Batch, o Options) (*plan, error) {
-	p := &plan{Options: o, schema: schema}
+func newPlan(schema table.Schema, head []*table.Batch, whole bool, o Options) (*plan, error) {
+	p := &plan{Options: o, schema: schema, whole: whole}
+	for _, text := range o.Absent {
+		if number, err := (&cell.Parser{PreferPoint: true}).Number(text); err == nil {
+			p.absentNumbers = append(p.absentNumbers, number)
+		}
+	}
 	for i, name := range schema.Names {
 		if !utf8.ValidString(name) {
 			return nil, errors.New("the header is not UTF-8; " + encodingAdvice)
@@ -145,46 +141,6 @@ func (p *plan) takeNamed() (err error) {
 	return nil
 }
 
-// findSlots recognises a table with a row for each day and a column for each time of day.
-func (p *plan) findSlots() error {
-	if !p.times.holdsDays() || p.values != nil {
-		return nil
-	}
-	numbered := regexp.MustCompile(`^(?:h|he|hr|hh|hour|p|period)?_?(\d{1,4})$`)
-	start := func(c *column) string { return strings.TrimSpace(strings.Split(c.name, "-")[0]) }
-	columns := p.free(func(c *column) bool { return cell.IsClock(start(c)) })
-	if len(columns) > 1 {
-		for i, c := range columns {
-			at, _ := cell.Clock(start(c))                      // IsClock has read it
-			if i > 0 && at.Millis <= p.slots[0].clock.Millis { // the row runs past midnight
-				at.Millis += cell.DayMillis
-			}
-			p.slots = append(p.slots, slot{clock: at})
-		}
-	} else {
-		columns = p.free(func(c *column) bool { return numbered.MatchString(c.word) })
-		length := periodOf(len(columns))
-		if length == 0 && (p.Period == 0 || len(columns) < 2) {
-			return nil
-		}
-		if len(columns) > 24 && p.Period == 0 {
-			return fmt.Errorf("the columns %s seem to be the periods of each day; give their length, "+
-				"as in --period %dm, or name them with --value-column to make each a series",
-				list(columns...), length)
-		}
-		for i, c := range columns {
-			hour, _ := strconv.Atoi(numbered.FindStringSubmatch(c.word)[1]) // digits only
-			at := cell.Time{Millis: int64(hour) * hourMillis, Local: true}
-			p.slots = append(p.slots, slot{clock: at, number: i + 1})
-		}
-	}
-	for _, c := range columns {
-		c.taken = true
-	}
-	p.values = columns
-	return nil
-}
-
 func (p *plan) check() error {
 	if len(p.values) == 0 {
 		return fmt.Errorf("none of the columns %s plainly holds readings; name those that do with --value-column",
@@ -220,7 +176,7 @@ func (p *plan) renameTwins() error {
 				name = fmt.Sprint(c.name, ".", n)
 			}
 			p.notes = append(p.notes, fmt.Sprintf("column %d is called %q, since %q is taken", c.index+1, name, c.name))
-			c.name = name
+			c.name, c.renamed = name, true
 		}
 		seen[name] = true
 	}
@@ -243,7 +199,7 @@ func (p *plan) describe() (notes []string) {
 	notes = append(notes, roles)
 	if c := p.times.clock; p.Period != 0 {
 		notes = append(notes, "each sample is at the start of its period")
-	} else if c != nil && c.content == integer && !p.times.packedClock || p.slots != nil && p.slots[0].number > 0 {
+	} else if c != nil && c.content == integer && !p.times.packedClock || p.slots != nil && p.slots[0].isHour {
 		notes = append(notes, "hour 1 is read as 01:00; with --period 1h it would start at midnight")
 	}
 	for _, c := range p.labels {

@@ -68,7 +68,7 @@ func NewReader(source table.Source, o Options) (*Reader, error) {
 		head = append(head, batch)
 	}
 	var err error
-	if r.plan, err = newPlan(schema, head, o); err != nil {
+	if r.plan, err = newPlan(schema, head, r.ended, o); err != nil {
 		hasRows := slices.ContainsFunc(head, func(batch *table.Batch) bool { return len(batch.Lines) > 0 })
 		if r.ended && !hasRows && len(schema.Names)-schema.Partitions > 1 {
 			return nil, fmt.Errorf("%w: %w", ErrNoRows, err)

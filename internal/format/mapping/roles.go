@@ -17,8 +17,8 @@ const (
 	asLabel role = iota
 	asValue
 	unread
-	// skippedSilently is for a column that a tool added, such as a row number.
-	skippedSilently
+	// blank is for a column with neither a name nor cells, as a comma at the end of each line makes.
+	blank
 	inDoubt
 )
 
@@ -28,11 +28,9 @@ const calendarNames = "year month week weekday dayofweek day_of_week dayofyear d
 // assignOthers gives the remaining columns their roles.
 func (p *plan) assignOthers() error {
 	wide := p.values == nil
-	rows := newRowGroups(p.times.all())
-	for _, c := range p.labels {
-		rows.split(c)
-	}
+	rows, named := p.groupRows(p.labels), len(p.labels)
 	// Columns that are labels by their name come first, since they decide what the others tell apart.
+	hashes := p.take(func(c *column) bool { return c.holdsHashes() || p.allLabels != nil && called(table.SeriesID)(c) })
 	others := p.free(func(*column) bool { return true })
 	var ordered []*column
 	for _, sure := range []bool{true, false} {
@@ -54,25 +52,41 @@ func (p *plan) assignOthers() error {
 			p.unread = append(p.unread, c)
 		case inDoubt:
 			doubts = append(doubts, c)
-		case skippedSilently:
+		case blank:
 		}
 	}
-	if len(doubts) > 0 {
+	if hashes != nil {
+		p.assignHashes(hashes, rows)
+	}
+	if doubts = append(doubts, p.weighGuesses(p.labels[named:], wide)...); len(doubts) > 0 {
 		return p.askAbout(doubts)
 	}
 	return nil
 }
 
+// groupRows groups the first rows by their time and some labels.
+func (p *plan) groupRows(labels []*column) *rowGroups {
+	rows := newRowGroups(p.times.all())
+	for _, c := range labels {
+		rows.split(c)
+	}
+	return rows
+}
+
 func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
-	numeric := c.content == integer || c.content == fraction
+	numeric := c.isNumeric()
 	switch {
 	case p.isBookkeeping(c, rows):
-		return skippedSilently
+		return unread
 	case c.partition:
 		return p.roleOfPartition(c)
 	case c.unnamed && c.content == empty:
-		p.guards = append(p.guards, guard{c, p.isAbsent})
-		return skippedSilently
+		p.guardRole(c, p.isAbsent)
+		return blank
+	case c.isIndex() && p.LabelColumns == nil && p.allLabels == nil:
+		return inDoubt
+	case c.isIndex() || c.content == offset:
+		return unread
 	case c.unnamed && p.LabelColumns == nil:
 		return inDoubt
 	case c.unnamed || c.content == unreadable || c.content == clock || c.holdsTimes():
@@ -97,19 +111,19 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 	case c.isIdentifier() && c.content != fraction:
 		return asLabel
 	case c.content == empty:
-		p.guards = append(p.guards, guard{c, func(text string) bool { return !cell.IsNumber(text) }})
+		p.guardRole(c, isNoNumber)
 		return asLabel
 	case c.content == text || c.content == boolean:
-		return roleOfText(c, wide, rows)
+		return p.roleOfText(c, wide, rows)
 	}
 	return p.roleOfNumbers(c, wide, rows)
 }
 
 // roleOfPartition takes a folder's name for a label, unless it says when: a series goes on from day to day.
 func (p *plan) roleOfPartition(c *column) role {
-	const timeNames = calendarNames + " day hour minute second yyyy yy mm dd hh yr mo hr ym ymd yyyymm yyyymmdd"
+	const partNames = calendarNames + " day hour minute second yyyy yy mm dd hh yr mo hr ym ymd yyyymm yyyymmdd"
 	switch isNumber := c.content == integer; {
-	case p.LabelColumns != nil, c.content == clock, c.holdsTimes(), c.named(timeNames):
+	case p.LabelColumns != nil, c.content == clock, c.holdsTimes(), c.named(partNames):
 		return unread
 	case isNumber && (cell.NamesTime(c.name) || c.named(periodNames)):
 		return unread
@@ -119,38 +133,23 @@ func (p *plan) roleOfPartition(c *column) role {
 	return asLabel
 }
 
-// isBookkeeping recognises the numbers of rows, an export's series_id, and what InfluxDB says of its query.
-func (p *plan) isBookkeeping(c *column, rows *rowGroups) bool {
-	isHash := func(text string) bool { return len(text) > 12 }
-	switch {
-	case strings.EqualFold(c.name, table.SeriesID):
-		return p.allLabels != nil || c.content == integer && slices.ContainsFunc(c.sample, isHash)
-	case p.times.main != nil && p.times.main.name == "_time" && c.named("result table start stop"):
-		return true
-	case c.content != integer:
-		return false
-	case c.unnamed && c.index == 0 || c.named("unnamed_0 unnamed_0_1 index_level_0"):
-		return true
-	}
-	long := len(c.cells) >= manyRows
-	namesRows := c.name == "#" || c.named("index idx row") || c.named("id no") && long
-	// If all rows have one time, the numbers may be those of meters.
-	return namesRows && c.countsRows() && (!rows.splitBy(c) || long && rows.times > 1)
-}
-
 // manyRows is how many rows it takes to see a pattern in a column.
 const manyRows = 20
 
 // roleOfText takes text for a label, unless it would cut a series up.
-func roleOfText(c *column, wide bool, rows *rowGroups) role {
+func (p *plan) roleOfText(c *column, wide bool, rows *rowGroups) role {
 	switch cutsUp := rows.cutUpBy(c); {
 	case cutsUp && wide && c.content == boolean:
 		return unread
 	case cutsUp && (wide || 2*c.distinct() > len(c.cells)):
 		return inDoubt
+	case wide && c.isMeasured() && !c.isIdentifier(): // its text may stand for readings that are yet to come
+		p.guardRole(c, isNoNumber)
 	}
 	return asLabel
 }
+
+func isNoNumber(text string) bool { return !cell.IsNumber(text) }
 
 // A float holds any whole number of floatDigits. Few readings have idDigits, and those change.
 const floatDigits, idDigits = 15, 10
@@ -168,15 +167,17 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 	case identifies && whole:
 		return asLabel
 	case whole && c.digits() > floatDigits && (distinct == 1 || rows.splitBy(c)):
-		p.guards = append(p.guards, guard{c, func(text string) bool { return len(text) > floatDigits }})
+		p.guardRole(c, func(text string) bool { return len(text) > floatDigits })
 		return asLabel
 	case wide && whole && (c.digits() > floatDigits || c.digits() >= idDigits && distinct == 1 && len(c.cells) > 1):
 		return inDoubt
+	case wide && whole && c.digits() >= idDigits+2 && (distinct == 1 || 2*distinct <= len(c.cells) && rows.changes(c)):
+		return inDoubt // the numbers of meters that report at their own moments, perhaps
 	case wide && c.content != quantity:
 		return asValue
 	case whole && distinct == 1 && greatest != 0:
 		first := c.cells[0]
-		p.guards = append(p.guards, guard{c, func(text string) bool { return text == first }})
+		p.guardRole(c, func(text string) bool { return text == first })
 		return asLabel
 	case !whole && !identifies && (wide || p.slots != nil || p.ValueColumns != nil && (distinct > 1 || c.isMeasured())):
 		return unread
@@ -197,8 +198,8 @@ func (p *plan) askAbout(doubts []*column) error {
 		message.WriteString(" (a column that has no name in the header is called by its number)")
 	}
 	fmt.Fprintf(&message, "; add the flags that fit:\n  to leave out: %s", flags("--drop-label", doubts...))
-	fmt.Fprintf(&message, "\n  as labels:    %s", flags("--label-column", slices.Concat(p.labels, doubts)...))
-	if !slices.ContainsFunc(doubts, func(c *column) bool { return c.content != integer && c.content != fraction }) &&
+	fmt.Fprintf(&message, "\n  as labels:    %s", flags("--label-column", union(p.labels, doubts)...))
+	if !slices.ContainsFunc(doubts, func(c *column) bool { return !c.isNumeric() }) &&
 		!slices.ContainsFunc(doubts, func(c *column) bool { return c.partition }) {
 		fmt.Fprintf(&message, "\n  as readings:  %s", flags("--value-column", slices.Concat(p.values, doubts)...))
 		if p.times.holdsDays() && p.times.main != nil && len(doubts) == 1 && doubts[0].content == integer {
@@ -206,4 +207,10 @@ func (p *plan) askAbout(doubts []*column) error {
 		}
 	}
 	return errors.New(message.String())
+}
+
+func union(a, b []*column) []*column { return append(without(a, b...), b...) }
+
+func without(columns []*column, others ...*column) []*column {
+	return slices.DeleteFunc(slices.Clone(columns), func(c *column) bool { return slices.Contains(others, c) })
 }

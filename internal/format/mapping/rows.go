@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -70,6 +70,8 @@ type mapper struct {
 	lastTime, lastClock         cell.Time
 	lastLabelRow                int
 	lastSeries                  int32
+	// zones has the zones that cells have named, and nil for other texts.
+	zones map[string]*time.Location
 
 	// firstSeries finds the first of a row's series in out.Keys by their entry in the keyCache.
 	firstSeries map[*[]series.Key]int32
@@ -90,7 +92,7 @@ func (e rowError) Unwrap() error { return e.error }
 func (p *plan) mapBatch(batch *table.Batch, parser cell.Parser) (_ *Samples, _ cell.Dialect, err error) {
 	m := &mapper{
 		plan: p, batch: batch, parser: parser, zone: cell.Zone{Location: p.Zone, IntervalEnd: p.IntervalEnd},
-		lastLabelRow: -1, firstSeries: make(map[*[]series.Key]int32),
+		lastLabelRow: -1, firstSeries: make(map[*[]series.Key]int32), zones: make(map[string]*time.Location),
 	}
 	m.out = Samples{List: make([]Sample, 0, len(batch.Lines)*len(p.values))}
 	m.out.Rows = int64(len(batch.Lines))
@@ -127,6 +129,9 @@ func (m *mapper) mapRow(row int) error {
 		return fault
 	case timeErr != nil && !cell.IsAmbiguity(timeErr):
 		return timeErr
+	}
+	if err := m.checkGuards(row); err != nil {
+		return err
 	}
 	first, err := m.seriesOf(row)
 	if err != nil {
@@ -180,24 +185,27 @@ func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) 
 }
 
 func (m *mapper) slotInstant(day cell.Time, s slot) (instant int64, repeated bool, err error) {
-	if m.Period == 0 || s.number == 0 {
+	if s.period == 0 {
 		return m.instant(day.At(s.clock))
 	}
-	t, err := m.startOfPeriod(day, s.number)
+	t, err := m.startOfPeriod(day, s.period)
 	return t.Millis, false, err
 }
 
 func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {
-	switch vector := &m.batch.Columns[c.index]; {
+	vector := &m.batch.Columns[c.index]
+	switch {
 	case vector.IsNull(row):
 		absent = true
 	case vector.Kind == table.Float:
 		v = vector.Floats[row]
-		absent = m.Absent != nil && slices.Contains(m.Absent, vector.Text(row))
-	case vector.Kind == table.Integer && m.Absent == nil:
+	case vector.Kind == table.Integer:
 		v = float64(vector.Integers[row])
 	default:
 		v, absent, err = m.parseValue(c, vector.Text(row))
+	}
+	for _, marker := range m.absentNumbers {
+		absent = absent || err == nil && (v == vector.Stored(marker) || math.IsNaN(v) && math.IsNaN(marker))
 	}
 	// An export has no absent samples, so a null in pandas's copy of one was a NaN.
 	if absent && m.schema.FromPandas && m.allLabels != nil && c.word == table.Value {

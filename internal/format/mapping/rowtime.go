@@ -27,20 +27,48 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 	} else {
 		t, err = m.calendarDay(row)
 	}
-	if err == nil && columns.clock != nil {
+	switch {
+	case err != nil:
+		return t, err
+	case columns.clock != nil:
 		t, err = m.addClock(t, row)
+	case m.slots != nil && sinceMidnight(t) != 0:
+		err = fmt.Errorf("%s has a time of day, unlike in the first rows, so the columns %s can't be times of day too; "+
+			"name them with --value-column to make each a series", list(columns.main), list(m.values...))
+	case m.slots == nil && columns.hasTimeOfDay:
+		day := t.Millis - sinceMidnight(t)
+		t.Millis -= day
+		t, err = m.placeInDay(t, row)
+		t.Millis += day
 	}
-	t = columns.inNamedZone(t)
-	if err != nil || columns.zone == nil || !t.Local {
+	if t = columns.inNamedZone(t); err != nil || !t.Local {
 		return t, err
 	}
-	name := m.text(columns.zone, row)
-	zone, err := cell.Clock("00:00:00 " + name)
-	if err != nil || name == "" {
-		return t, fmt.Errorf("%s has %.40q, which is no offset like +02:00; %s leaves the column out",
-			list(columns.zone), name, flags("--drop-label", columns.zone))
+	return m.inRowsZone(t, row)
+}
+
+func sinceMidnight(t cell.Time) int64 {
+	return (t.Millis%cell.DayMillis + cell.DayMillis) % cell.DayMillis
+}
+
+// placeInDay applies to a time of day the row's AM or PM, and the start of the day.
+func (m *mapper) placeInDay(clock cell.Time, row int) (cell.Time, error) {
+	if c := m.times.half; c != nil && clock.Local {
+		const halfDay = cell.DayMillis / 2
+		switch half, hour := halfOfDay(m.text(c, row)), clock.Millis/hourMillis; {
+		case half == "am" && hour <= 12:
+			clock.Millis %= halfDay
+		case half == "pm" && hour > 0 && hour < 24:
+			clock.Millis = clock.Millis%halfDay + halfDay
+		default:
+			return clock, fmt.Errorf("%s has %.40q, which does not fit the hour %d; %s leaves the column out",
+				list(c), m.text(c, row), hour, flags("--drop-label", c))
+		}
 	}
-	return t.At(zone), nil
+	if clock.Local || m.times.clock == nil {
+		clock.Millis = m.inDay(clock.Millis)
+	}
+	return clock, nil
 }
 
 func (m *mapper) mainTime(row int) (cell.Time, error) {
@@ -48,8 +76,8 @@ func (m *mapper) mainTime(row int) (cell.Time, error) {
 	switch {
 	case vector.IsNull(row):
 		return cell.Time{}, emptyTime{}
-	case vector.Kind == table.Instant || vector.Kind == table.LocalTime:
-		t := cell.Time{Millis: vector.Integers[row], Local: vector.Kind == table.LocalTime}
+	case vector.Kind == table.Instant || vector.Kind == table.LocalTime || vector.Kind == table.Date:
+		t := cell.Time{Millis: vector.Integers[row], Local: vector.Kind != table.Instant}
 		if t.Millis < series.MinTime || t.Millis > series.MaxTime {
 			return t, errors.New("the time is not within the years 1 to 9999")
 		}
@@ -126,8 +154,10 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	}
 	minute, minuteErr := m.wholeNumber(columns.minute, row, 0, 59)
 	second, secondErr := m.wholeNumber(columns.second, row, 0, 59)
-	day.Millis += int64(minute*minuteMillis + second*1000)
-	return day.At(m.lastClock), cmp.Or(minuteErr, secondErr)
+	clock := m.lastClock
+	clock.Millis += int64(minute*minuteMillis + second*1000)
+	clock, err := m.placeInDay(clock, row)
+	return day.At(clock), cmp.Or(minuteErr, secondErr, err)
 }
 
 // startOfPeriod counts the time that has passed since midnight, so a day on which

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -26,24 +25,20 @@ type timeColumns struct {
 	main, year, month, day *column
 	// clock holds a time of day, an hour or the number of a period.
 	clock, minute, second *column
-	// zone holds an offset or an abbreviation.
-	zone *column
+	// half holds AM or PM, and zone an offset or an abbreviation.
+	half, zone *column
+	// zoneName holds names like Europe/Oslo. It is a label too, and is only compared with Options.Zone.
+	zoneName *column
+	// hasTimeOfDay says that main is written with one.
+	hasTimeOfDay bool
 	// packedClock says that 30 means 00:30, as it does beside 2330.
 	packedClock bool
 	// namedOffset is how far ahead of UTC a column's name says that the times are, as in time_utc.
 	namedOffset *int64
 }
 
-// inNamedZone turns a time that names no zone into an instant, if a column's name gives the zone.
-func (t *timeColumns) inNamedZone(local cell.Time) cell.Time {
-	if t.namedOffset == nil || !local.Local || local.Abbreviation != "" {
-		return local
-	}
-	return cell.Time{Millis: local.Millis - *t.namedOffset}
-}
-
 func (t *timeColumns) all() []*column {
-	all := []*column{t.main, t.year, t.month, t.day, t.clock, t.minute, t.second, t.zone}
+	all := []*column{t.main, t.year, t.month, t.day, t.clock, t.minute, t.second, t.half, t.zone}
 	return slices.DeleteFunc(all, func(c *column) bool { return c == nil })
 }
 
@@ -78,116 +73,46 @@ func (p *plan) findTimes() error {
 			return cmp.Or(err, fmt.Errorf("the column %s has times of day, and none has dates", list(t.clock)))
 		}
 	}
+	if t.main != nil {
+		p.findCounters()
+		p.guardRanges(t.main)
+		t.hasTimeOfDay = !t.main.holdsDays() || t.main.holdsMidnights()
+	}
 	if t.holdsDays() {
 		if err := p.findClock(); err != nil {
 			return err
 		}
 	}
-	for _, c := range t.all() {
-		// Files that say UTC+1 often follow summer time all the same, so --tz overrules that.
-		if offset, ok := c.offsetInName(); ok && (offset == 0 || p.Zone == nil) {
-			t.namedOffset = &offset
-		}
-	}
-	t.zone = p.take(func(c *column) bool {
-		abbreviates := c.content == text && c.named("tz timezone time_zone") && cell.IsClock("0:00 "+c.sample[0])
-		return c.content == offset || abbreviates || c.named("utc_offset tz_offset gmt_offset") && c.content != empty
-	})
-	return p.checkClock()
+	p.findHalf()
+	return cmp.Or(p.findZone(), p.checkClock())
 }
 
-func (p *plan) findDate() (err error) {
+// findHalf takes a column of AM and PM. One that has only PM may as well name a pollutant, unless its name tells.
+func (p *plan) findHalf() {
 	t := &p.times
-	for _, name := range []string{table.Timestamp, "datetime", "time"} {
-		t.main = p.take(func(c *column) bool {
-			return strings.EqualFold(c.name, name) && (c.holdsTimes() && !c.holdsDays() || !p.has((*column).holdsTimes))
-		})
-		if t.main != nil {
-			return nil
+	if t.clock == nil && !t.hasTimeOfDay || p.Period != 0 || p.allLabels != nil {
+		return
+	}
+	for _, c := range p.free(func(c *column) bool { return c.content == text && c.all(isHalfOfDay) }) {
+		first := halfOfDay(c.sample[0])
+		isFirst := func(text string) bool { return halfOfDay(text) == first }
+		if c.unnamed || c.named("ampm am_pm meridiem meridian") || !c.all(isFirst) {
+			t.half, c.taken = c, true
+			return
 		}
+		p.guard(c, func(text string) bool { return isFirst(text) || !isHalfOfDay(text) },
+			fmt.Sprintf("so it may be part of the time; call it ampm if it is, or else add %s",
+				flags("--label-column", c)))
 	}
-	// The date of a folder, or of a row's correction, is the time only for lack of another.
-	candidate := func(c *column) bool { return c.holdsTimes() && !c.partition && !c.isAboutRecord() }
-	if !p.has(candidate) {
-		candidate = (*column).holdsTimes
-	}
-	for _, wanted := range []func(*column) bool{
-		func(c *column) bool { return candidate(c) && !c.holdsDays() },
-		func(c *column) bool { return candidate(c) && c.named("timestamp datetime time date") },
-		candidate,
-	} {
-		if t.main, err = p.takeOne(wanted); err != nil {
-			return err
-		} else if t.main != nil {
-			return p.checkRivals()
-		}
-	}
-	t.year, t.month, t.day = p.take(named("year yr")), p.take(named("month mo")), p.take(named("day dy"))
-	if t.year != nil && t.month != nil {
-		return nil
-	}
-	if t.main = p.take(named("date")); t.main != nil && t.year == nil && t.month == nil && t.day == nil {
-		return nil // its cells will say what is wrong with them
-	}
-	return fmt.Errorf("none of the columns %s holds dates in a known spelling; name the one with --time-column, "+
-		"or if the file has no header, name its columns with --header", list(p.columns...))
 }
 
-// checkRivals asks if another column may as well be the time as the chosen one. It may if it tells more
-// rows apart, or if it is a column of days that tells as many apart, and gives other days.
-func (p *plan) checkRivals() error {
-	main := p.times.main
-	if main.isStart() || main.isUTC() || main.named("timestamp datetime time") && !main.holdsDays() {
-		return nil
-	}
-	clocks := p.free(func(c *column) bool { return c.content == clock && !c.partition })
-	withClock := func(c *column) []*column {
-		if c.holdsDays() && len(clocks) > 0 {
-			return []*column{c, clocks[0]}
-		}
-		return []*column{c}
-	}
-	for _, other := range p.free(func(c *column) bool { return c.holdsTimes() && !c.partition }) {
-		if other.holdsDays() == main.holdsDays() && !other.isAboutRecord() {
-			continue // takeOne has chosen between them by their names
-		}
-		more := newRowGroups(withClock(other)).times - newRowGroups(withClock(main)).times
-		if more > 0 || more == 0 && other.holdsDays() && !other.isAboutRecord() && !sameDays(main, other) {
-			return fmt.Errorf("the columns %s both hold times; name the one to use, as in %s or %s", list(other, main),
-				flags("--time-column", withClock(other)...), flags("--time-column", withClock(main)...))
-		}
-	}
-	return nil
-}
+// halfOfDay returns "am" or "pm" for their spellings.
+func halfOfDay(text string) string { return strings.ToLower(strings.ReplaceAll(text, ".", "")) }
 
-// sameDays reports whether two columns give the same date in most rows, in some order of day and month.
-func sameDays(a, b *column) bool {
-	for _, order := range []string{cell.DayFirst, cell.MonthFirst} {
-		day := func(c *column, row int) int64 {
-			dialect := cell.Dialect{DateOrder: order}
-			t, _ := (&cell.Parser{Told: dialect, Known: dialect}).Time(c.timeText(c.cells[row]))
-			return t.Millis / cell.DayMillis // 0 for a cell that is no time, which its row will report
-		}
-		rows, same := min(len(a.cells), sampleCells), 0
-		for row := range rows {
-			if first := day(a, row); first != 0 && first == day(b, row) {
-				same++
-			}
-		}
-		if 2*same >= rows {
-			return true
-		}
-	}
-	return false
-}
+func isHalfOfDay(text string) bool { return halfOfDay(text) == "am" || halfOfDay(text) == "pm" }
 
 func (c *column) isStart() bool {
 	return strings.Contains(c.word, "start") || c.mentions("from begin beginning von van fra")
-}
-
-func (c *column) isUTC() bool {
-	offset, ok := c.offsetInName()
-	return ok && offset == 0
 }
 
 func (p *plan) findClock() (err error) {
@@ -196,8 +121,11 @@ func (p *plan) findClock() (err error) {
 	otherDay := p.has(func(c *column) bool { return c.partition && (c.holdsTimes() || c.named("day dd")) })
 	fits := func(c *column) bool { return !c.partition || !otherDay }
 	t.clock, err = p.takeOne(func(c *column) bool { return c.content == clock && fits(c) })
-	if t.clock != nil || err != nil {
+	if err != nil {
 		return err
+	} else if t.clock != nil {
+		p.guardRanges(t.clock)
+		return nil
 	}
 	t.clock = p.take(func(c *column) bool {
 		countsPeriods := c.named(periodNames) && c.content == integer && c.distinct() > 1
@@ -229,13 +157,26 @@ func (p *plan) takeOne(wanted func(*column) bool) (*column, error) {
 		return nil, fmt.Errorf("the columns %s all hold times; name the one to use, as in %s",
 			list(found...), flags("--time-column", append(p.times.all(), found[0])...))
 	}
+	choice := flags("--time-column", append(p.times.all(), found[0])...)
+	for _, twin := range found[1:] {
+		p.guards = append(p.guards, func(m *mapper, row int) error {
+			if m.text(twin, row) != m.text(found[0], row) {
+				return fmt.Errorf("the columns %s hold different times, unlike in the first rows; "+
+					"name the one to use, as in %s", list(found[0], twin), choice)
+			}
+			return nil
+		})
+	}
 	found[0].taken = true
 	return found[0], nil
 }
 
+// usualPeriods are in minutes.
+func usualPeriods() []int { return []int{60, 30, 15, 10, 5, 1} }
+
 // periodOf returns the minutes in a period, if a day of 24 or 25 hours has so many usual ones. Otherwise it returns 0.
 func periodOf(count int) int {
-	for _, minutes := range []int{60, 30, 15, 10, 5, 1} {
+	for _, minutes := range usualPeriods() {
 		if count*minutes == 24*60 || count*minutes == 25*60 {
 			return minutes
 		}
@@ -257,7 +198,20 @@ func (p *plan) checkClock() error {
 			"give their length, as in --period %dm", list(t.clock), cmp.Or(periodOf(greatest), 30))
 	}
 	if t.clock.content == integer && !t.packedClock {
-		t.minute, t.second = p.take(named("minute min minutes")), p.take(named("second sec"))
+		t.minute = p.take(named("minute min minutes mins minuten minutt minuto"))
+		t.second = p.take(named("second sec seconds secs"))
+	}
+	if t.clock.content == fraction && t.clock.holdsDecimalHours() {
+		return fmt.Errorf("the column %s seems to hold hours with a fraction, so 0.50 may be 00:30 or 00:50; "+
+			"write its times with a colon", list(t.clock))
 	}
 	return nil
+}
+
+// holdsDecimalHours tells 0.50 for half past from 0.30, which some countries write for it.
+func (c *column) holdsDecimalHours() bool {
+	fraction := func(text string) string { return strings.TrimRight(text[strings.IndexAny(text+".", ".,"):], "0") }
+	isWhole := func(text string) bool { return len(fraction(text)) < 2 }
+	isQuarter := func(text string) bool { return isWhole(text) || isAmong("25 5 75", fraction(text)[1:]) }
+	return !c.all(isWhole) && c.all(isQuarter)
 }

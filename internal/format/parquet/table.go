@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/apache/arrow-go/v18/arrow/float16"
 	"github.com/google/uuid"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
@@ -29,7 +30,7 @@ type Table struct {
 type tableColumn struct {
 	name string
 	kind table.Kind
-	// A plain column has one leaf, a map has its keys and its values, and an unreadable one has none.
+	// A plain column has one leaf, a map has its keys and its values, and one of nulls or an unreadable one has none.
 	leaves []*leaf
 	// add appends a value that is not null to a Vector of the kind.
 	add func(*table.Vector, parquet.Value)
@@ -92,7 +93,9 @@ func (t *Table) Next() (_ table.Block, err error) {
 
 func newTableColumn(column *parquet.Column) tableColumn {
 	c := tableColumn{name: column.Name(), kind: table.Unreadable}
-	if column.Leaf() && column.MaxRepetitionLevel() == 0 {
+	if column.Leaf() && isNullType(column.Type()) {
+		c.kind = table.Text
+	} else if column.Leaf() && column.MaxRepetitionLevel() == 0 {
 		c.kind, c.add = converter(column.Type())
 		c.leaves = []*leaf{{index: column.Index()}}
 	} else if groups := column.Columns(); len(groups) == 1 && len(groups[0].Columns()) == 2 {
@@ -104,11 +107,23 @@ func newTableColumn(column *parquet.Column) tableColumn {
 	return c
 }
 
+// isNullType recognises the type that pandas gives a column of None.
+func isNullType(t parquet.Type) bool {
+	logical := t.LogicalType()
+	if logical == nil {
+		return false
+	}
+	_, ok := logical.Value.(*format.NullType)
+	return ok
+}
+
 func (c tableColumn) read(rows int) (table.Vector, error) {
 	v := table.NewVector(c.kind, rows)
 	for range rows {
 		switch {
 		case c.kind == table.Unreadable:
+		case c.leaves == nil:
+			v.AppendNull()
 		case len(c.leaves) == 2:
 			text, err := readMap(c.leaves[0], c.leaves[1])
 			if err != nil {
@@ -169,7 +184,7 @@ func converter(t parquet.Type) (table.Kind, func(*table.Vector, parquet.Value)) 
 		}
 		return table.LocalTime, times(logical.Unit.Value.Duration())
 	case *format.DateType:
-		return table.LocalTime, times(24 * time.Hour)
+		return table.Date, times(24 * time.Hour)
 	case *format.TimeType:
 		return table.TimeOfDay, times(logical.Unit.Value.Duration())
 	case *format.DecimalType:
@@ -179,6 +194,10 @@ func converter(t parquet.Type) (table.Kind, func(*table.Vector, parquet.Value)) 
 			} else {
 				v.AppendDecimal(twosComplement(value.ByteArray()), logical.Scale)
 			}
+		}
+	case *format.Float16Type:
+		return table.Float, func(v *table.Vector, value parquet.Value) {
+			v.AppendFloat16(float16.FromLEBytes(value.ByteArray()))
 		}
 	case *format.UUIDType:
 		return table.Text, func(v *table.Vector, value parquet.Value) {
@@ -203,7 +222,7 @@ func converter(t parquet.Type) (table.Kind, func(*table.Vector, parquet.Value)) 
 	case parquet.Int96:
 		return table.Instant, func(v *table.Vector, value parquet.Value) { v.AppendInteger(int96Millis(value)) }
 	case parquet.Float:
-		return table.Float, func(v *table.Vector, value parquet.Value) { v.AppendFloat(float64(value.Float())) }
+		return table.Float, func(v *table.Vector, value parquet.Value) { v.AppendFloat32(value.Float()) }
 	case parquet.Double:
 		return table.Float, func(v *table.Vector, value parquet.Value) { v.AppendFloat(value.Double()) }
 	case parquet.ByteArray:

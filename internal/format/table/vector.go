@@ -4,6 +4,8 @@ import (
 	"math/big"
 	"strconv"
 	"time"
+
+	"github.com/apache/arrow-go/v18/arrow/float16"
 )
 
 // A Kind is the type of a column's cells.
@@ -15,7 +17,8 @@ const (
 	Float                  // in Floats
 	Integer                // this and the following in Integers
 	Instant                // since 1970
-	LocalTime              // since 1970, as if the clock showed UTC; dates too
+	LocalTime              // since 1970, as if the clock showed UTC
+	Date                   // as the LocalTime of its midnight
 	TimeOfDay              // since midnight
 	Unreadable             // lists and the like, which have no cells
 )
@@ -28,6 +31,8 @@ type Vector struct {
 	Integers []int64
 	// Nulls is nil for Text, where a null is the empty text.
 	Nulls []bool
+	// narrow rounds to the precision that the file has for Floats, if that is less than 64 bits.
+	narrow func(float64) float64
 }
 
 // NewVector returns an empty Vector with room for so many rows.
@@ -56,6 +61,26 @@ func (v *Vector) AppendBytes(text []byte) {
 // AppendFloat adds a cell to a Vector of Float.
 func (v *Vector) AppendFloat(f float64) {
 	v.Floats, v.Nulls = append(v.Floats, f), append(v.Nulls, false)
+}
+
+// AppendFloat32 is AppendFloat for a column of 32 bits.
+func (v *Vector) AppendFloat32(f float32) {
+	v.narrow = func(f float64) float64 { return float64(float32(f)) }
+	v.AppendFloat(float64(f))
+}
+
+// AppendFloat16 is AppendFloat for a column of 16 bits.
+func (v *Vector) AppendFloat16(f float16.Num) {
+	v.narrow = func(f float64) float64 { return float64(float16.New(float32(f)).Float32()) }
+	v.AppendFloat(float64(f.Float32()))
+}
+
+// Stored returns what becomes of a number in this column.
+func (v *Vector) Stored(f float64) float64 {
+	if v.narrow == nil {
+		return f
+	}
+	return v.narrow(f)
 }
 
 // AppendInteger adds a cell to a Vector of Integer or of times.
@@ -119,7 +144,12 @@ func (v *Vector) Text(row int) string {
 	switch v.Kind {
 	case LocalTime:
 		layout = "2006-01-02 15:04:05.999"
+	case Date:
+		layout = time.DateOnly
 	case TimeOfDay:
+		if v.Integers[row] == 24*time.Hour.Milliseconds() {
+			return "24:00:00" // the layout would wrap round to the day's start
+		}
 		layout = "15:04:05.999"
 	}
 	return time.UnixMilli(v.Integers[row]).UTC().Format(layout)

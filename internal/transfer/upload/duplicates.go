@@ -31,6 +31,7 @@ type resolver struct {
 	out  chunk.Samples
 	last mapping.Sample // the last sample in out, with its line
 	hour repeatedHour
+	late lateMidnight
 }
 
 // resolve shows the spool's samples to visit, and counts those that it leaves out.
@@ -70,6 +71,11 @@ func (r *resolver) keep(s mapping.Sample) error {
 	case s.Absent:
 		r.skipped.Absent++
 	case r.out.Len() == 0 || s.Time != r.last.Time:
+		if r.out.Len() > 0 {
+			if err := r.watchMidnight(s); err != nil {
+				return err
+			}
+		}
 		if r.out.Len() == chunk.MaxSamples {
 			if err := r.flush(); err != nil {
 				return err
@@ -116,6 +122,9 @@ func (r *resolver) endSeries() error {
 		if err := r.settleHour(nil); err != nil {
 			return err
 		}
+	}
+	if err := r.endMidnight(); err != nil {
+		return err
 	}
 	return r.flush()
 }

@@ -59,7 +59,7 @@ type job struct {
 	spool   *spool
 	origins origins
 	notes   notes
-	roles   mapping.Roles
+	roles   *mapping.Roles
 	inputs  []*input
 	backups []*backup
 	// afterExport, if set, is called when an export that is not in the spool has been delivered.
@@ -105,7 +105,7 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 }
 
 func (j *job) check(ctx context.Context) error {
-	j.notes.say = j.Note
+	j.notes.say, j.roles = j.Note, mapping.NewRoles()
 	defer j.notes.sumUp()
 	if err := j.findInputs(ctx); err != nil {
 		return err
@@ -127,6 +127,9 @@ func (j *job) check(ctx context.Context) error {
 		}
 	}
 	if err := j.spool.endInput(); err != nil {
+		return err
+	}
+	if err := j.checkLabels(ctx); err != nil {
 		return err
 	}
 	skipped, err := j.resolve(ctx, ignore)

@@ -1,0 +1,78 @@
+package mapping
+
+import (
+	"fmt"
+	"strings"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+)
+
+// cutRange returns the two times of day of a cell that ends like 08:00-09:00, in milliseconds.
+func cutRange(text string) (from, to int64, ok bool) {
+	if !strings.Contains(text, ":") {
+		return 0, 0, false
+	}
+	m := spellings().timeRange.FindStringSubmatch(text)
+	if m == nil || strings.Count(m[1], ":") != strings.Count(m[2], ":") {
+		return 0, 0, false
+	}
+	start, startErr := cell.Clock(m[1])
+	end, endErr := cell.Clock(m[2])
+	return start.Millis, end.Millis, startErr == nil && endErr == nil
+}
+
+// holdsRanges tells 08:00-09:00 from a time with an offset, like 08:00-05:00. An offset has up to
+// 12 hours, whereas the end of a range follows its start, and is the start of the next.
+func holdsRanges(sample []string) bool {
+	starts, ends, lengths := make(map[int64]bool), make(map[int64]bool), make(map[int64]bool)
+	var length, latest int64
+	count, forward := 0, true
+	for _, text := range sample {
+		if from, to, ok := cutRange(text); ok {
+			length, latest = (to-from+cell.DayMillis)%cell.DayMillis, max(latest, to)
+			starts[from], ends[to], lengths[length] = true, true, true
+			count, forward = count+1, forward && (from < to || to == 0)
+		}
+	}
+	links := 0
+	for end := range ends {
+		if starts[end] {
+			links++
+		}
+	}
+	regular := len(lengths) == 1 && (len(ends) > 1 || length > 0 && length <= hourMillis)
+	return 2*count > len(sample) && (regular || forward && links > 1 || latest > 12*hourMillis)
+}
+
+// timeText returns a cell with its range in a form that can't be taken for an offset.
+func (c *column) timeText(text string) string {
+	at := strings.LastIndexByte(text, '-')
+	switch {
+	case !c.ranges || at <= 0 || !strings.Contains(text[:at], ":"):
+		return text
+	case strings.Trim(text[at+1:], "0123456789:") == "":
+		return text[:at]
+	}
+	return text[:at] + " - " + text[at+1:] // a zone follows
+}
+
+// guardRanges is for first rows that all have one range, such as 04:00-05:00. If that end comes back
+// with other starts, it was an offset.
+func (p *plan) guardRanges(c *column) {
+	if !c.ranges {
+		return
+	}
+	start, end, _ := cutRange(c.sample[0])
+	if end > 12*hourMillis || !c.all(func(text string) bool { _, to, _ := cutRange(text); return to == end }) {
+		return
+	}
+	suffix := c.sample[0][strings.LastIndexByte(c.sample[0], '-')+1:]
+	p.guard(c, func(text string) bool {
+		if !strings.HasSuffix(text, suffix) {
+			return true
+		}
+		from, _, _ := cutRange(text)
+		return from == start
+	}, fmt.Sprintf("so -%s may be an offset or the end of a range; write an offset after the seconds, "+
+		"as in 04:00:00-05:00, or a range with spaces, as in 04:00 - 05:00", suffix))
+}

@@ -1,0 +1,168 @@
+package mapping
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+)
+
+// A slot is the time of day that a column's name stands for.
+type slot struct {
+	clock cell.Time
+	// period counts from 1. If it is set, it replaces the clock.
+	period int
+	// isHour says that the name is just the number of an hour.
+	isHour bool
+}
+
+// findSlots recognises a table with a row for each day and a column for each time of day.
+// Each column's name gives its time, wherever it stands.
+func (p *plan) findSlots() error {
+	if !p.times.holdsDays() || p.values != nil {
+		return nil
+	}
+	var found []*family
+	for _, f := range families(p.free(func(c *column) bool { return !c.renamed && !c.partition })) {
+		if f.holdsTimesOfDay(p.Period != 0) {
+			found = append(found, f)
+		}
+	}
+	if len(found) == 0 {
+		return nil
+	}
+	// A few others, such as tariff1 and tariff2, are no second set.
+	slices.SortStableFunc(found, func(a, b *family) int { return len(b.columns) - len(a.columns) })
+	f := found[0]
+	if len(found) > 1 && 2*len(found[1].columns) > len(f.columns) {
+		return fmt.Errorf("the columns like %s seem to be two sets of times of day; "+
+			"leave one set out with --drop-label, or name columns with --value-column to make each a series",
+			list(f.columns[0], found[1].columns[0]))
+	}
+	for _, c := range f.columns {
+		c.taken = true
+	}
+	p.values = f.columns
+	switch clocks := f.timesOfDay(); {
+	case f.clocks == nil && p.Period != 0:
+		return p.numberPeriods(f, clocks)
+	case clocks != nil:
+		return p.placeClocks(clocks)
+	case f.hasFractions():
+		return fmt.Errorf("the columns %s seem to be times of day; write them like 00:30, "+
+			"or name them with --value-column to make each a series", list(f.columns...))
+	case !f.holdsHours():
+		return fmt.Errorf("the columns %s seem to be the periods of each day; give their length, "+
+			"as in --period %dm, or name them with --value-column to make each a series",
+			list(f.columns...), dayMinutes/f.periodsInDay())
+	}
+	for _, hour := range f.numbers {
+		at := cell.Time{Millis: p.inDay(int64(hour) * hourMillis), Local: true}
+		p.slots = append(p.slots, slot{clock: at, isHour: true})
+	}
+	return nil
+}
+
+// numberPeriods takes names for the numbers of periods, counted from 0 or 1. The names may also be the periods'
+// starts or ends, as minutes of the day, or like 0030, and then clocks has their times.
+func (p *plan) numberPeriods(f *family, clocks []cell.Time) error {
+	most, numbers := int(25*time.Hour/p.Period), slices.Clone(f.numbers)
+	if clocks != nil {
+		if err := p.placeClocks(clocks); err != nil {
+			return err
+		}
+		for i, s := range p.slots {
+			numbers[i] = int(s.clock.Millis / minuteMillis)
+		}
+	}
+	areMinutes := clocks != nil || slices.Max(numbers) > most
+	first := 1
+	if slices.Min(numbers) == 0 {
+		first = 0
+	}
+	p.slots = nil
+	for i, n := range numbers {
+		rest := time.Duration(0)
+		if since := time.Duration(n) * time.Minute; areMinutes {
+			n, rest = int(since/p.Period), since%p.Period
+		}
+		if n += 1 - first; rest != 0 || n > most || clocks == nil && f.hasFractions() {
+			return fmt.Errorf("the column %s is no period of %v in a day; write the columns' times like 00:30, "+
+				"or name them with --value-column to make each a series", list(f.columns[i]), p.Period)
+		}
+		p.slots = append(p.slots, slot{period: n})
+	}
+	return nil
+}
+
+// placeClocks gives each column its time on the row's date, or on the next if the row runs past midnight.
+func (p *plan) placeClocks(clocks []cell.Time) error {
+	millis := make([]int64, len(clocks))
+	for i, clock := range clocks {
+		millis[i] = clock.Millis
+	}
+	nextDay, sure := len(clocks), true
+	if p.DayStart == nil {
+		nextDay, sure = p.findMidnight(millis)
+	}
+	if !sure {
+		start := millis[0]
+		if nextDay == len(clocks) {
+			start = slices.Sorted(slices.Values(millis))[1]
+		}
+		return fmt.Errorf("the columns %s are not in the order of time, so some may belong to the next day; "+
+			"add --day-start 00:00 if none does, or say when a row's day begins, as in --day-start %s",
+			list(p.values...), time.UnixMilli(start).UTC().Format("15:04"))
+	}
+	if nextDay < len(clocks) {
+		p.notes = append(p.notes, fmt.Sprintf("a row runs past midnight, so the columns %s are on the next day; "+
+			"--day-start 00:00 keeps them on the row's date", list(p.values[nextDay:]...)))
+	}
+	for i, clock := range clocks {
+		if clock.Millis = p.inDay(clock.Millis); i >= nextDay {
+			clock.Millis += cell.DayMillis
+		}
+		p.slots = append(p.slots, slot{clock: clock})
+	}
+	return nil
+}
+
+// findMidnight returns the first of the columns that belong to the next day, or their number if none does.
+func (p *plan) findMidnight(clocks []int64) (nextDay int, sure bool) {
+	n := len(clocks)
+	var drops []int
+	steps := make(map[int64]bool)
+	for i := 1; i < n; i++ {
+		if clocks[i] <= clocks[i-1] {
+			drops = append(drops, i)
+		}
+		steps[(clocks[i]-clocks[i-1]+cell.DayMillis)%cell.DayMillis] = true
+	}
+	if len(drops) == 1 && clocks[n-1] <= clocks[0] && clocks[0] < cell.DayMillis { // they go once round the clock
+		at := drops[0]
+		areRanges := strings.Contains(p.values[0].name, "-")
+		return at, (at == n-1 && clocks[at] == 0 || n > 2 && (len(steps) == 1 || areRanges)) && !p.beginsLate(at)
+	}
+	// In any other order, 00:00 may be the day's end, unless it stands where its start would.
+	at := slices.Index(clocks, 0)
+	falling := n > 2 && (len(drops) == n-1 || len(drops) == n-2 && at == 0)
+	asText := slices.IsSortedFunc(p.values, func(a, b *column) int { return strings.Compare(a.name, b.name) })
+	return n, at < 0 || len(drops) == 0 || falling && at == n-1 || !falling && (at == 0 || asText) && !p.IntervalEnd
+}
+
+// beginsLate recognises a pivot that has ordered its columns as it met them: they begin
+// with the first reading, and so the first date has none in the columns after midnight.
+func (p *plan) beginsLate(midnight int) bool {
+	dates := p.times.all()
+	for row := range p.values[0].cells {
+		isLater := func(c *column) bool { return c.cells[row] != c.cells[0] }
+		hasReading := func(c *column) bool { return !p.isAbsent(c.cells[row]) }
+		isFirstDate := !slices.ContainsFunc(dates, isLater)
+		if isFirstDate && hasReading(p.values[0]) && !slices.ContainsFunc(p.values[midnight:], hasReading) {
+			return true
+		}
+	}
+	return false
+}

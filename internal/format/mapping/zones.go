@@ -1,0 +1,157 @@
+package mapping
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
+)
+
+// zoneInName matches UTC in a column's name, and the sign, hours, mark and minutes of an offset, and any unit after it.
+// The letters must begin a word or follow one for a time, since Dutch and mgmt have them too.
+var zoneInName = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?:^|\PL|time|date|stamp|hour|start|end|begin|ts|dt|zeit)(?:utc|gmt)` +
+		`(?:[ _(]*([-+±\p{Pd}−]|plus|minus)?[ _]*(\d\d??)(?:([:_.,h]?)(\d\d)|([.,])(\d))?(\pL*)(?:\D|$))?`)
+})
+
+// offsetInName returns the offset from UTC, in milliseconds, that a name like HourUTC or "Time (GMT+1)" gives.
+// It is nil if the name gives none. The error is for an offset that can't be read.
+func (c *column) offsetInName() (*int64, error) {
+	name := spellings().camelBreak.ReplaceAllString(c.name, "$1 $2")
+	if c.renamed {
+		name = name[:strings.LastIndexByte(name, '.')]
+	}
+	m := zoneInName().FindStringSubmatch(strings.ToLower(name))
+	if m == nil {
+		return nil, nil
+	}
+	sign, mark, digits, unit := m[1], m[3]+m[5], m[4]+m[6], m[7]
+	hours, _ := strconv.ParseInt(m[2], 10, 64) // digits, or nothing
+	minutes, _ := strconv.ParseInt(digits, 10, 64)
+	if fraction, ok := map[string]int64{"5": 30, "50": 30, "75": 45}[digits]; ok && (mark == "." || mark == ",") {
+		minutes = fraction
+	}
+	millis := hours*hourMillis + minutes*minuteMillis
+	if sign != "+" && sign != "plus" {
+		millis = -millis
+	}
+	switch {
+	case millis == 0 || unit != "" && (sign == "" || !isAmong("h hr hrs hours", unit)): // as in time_utc_15min
+		return new(int64), nil
+	case sign == "" && hours > 14: // a year, perhaps
+		return new(int64), nil
+	case sign == "" || sign == "±" || !isZoneOffset(millis):
+		return nil, fmt.Errorf("the name of the column %s seems to give a zone, but not plainly; name it with --tz, "+
+			"as in --tz America/New_York, or --tz Etc/GMT+5 for UTC-5 all year", list(c))
+	}
+	return &millis, nil
+}
+
+func (c *column) isUTC() bool {
+	offset, _ := c.offsetInName()
+	return offset != nil && *offset == 0
+}
+
+// isZoneOffset reports whether some zone may be so many milliseconds ahead of UTC.
+func isZoneOffset(millis int64) bool {
+	size := max(millis, -millis)
+	return size <= 14*hourMillis && (size%hourMillis == 0 || size > 2*hourMillis && size%(15*minuteMillis) == 0)
+}
+
+// parseZone reads an offset or an abbreviation, as midnight in that zone.
+func parseZone(text string) (_ cell.Time, ok bool) {
+	zone, err := cell.Clock("00:00:00 " + text)
+	return zone, err == nil && text != "" && isZoneOffset(zone.Millis)
+}
+
+// findZone looks for the times' zone in the names of their columns, and in other columns.
+func (p *plan) findZone() error {
+	t := &p.times
+	for _, c := range t.all() {
+		switch offset, err := c.offsetInName(); {
+		case err != nil && p.Zone == nil:
+			return err
+		case offset != nil && (*offset == 0 || p.Zone == nil):
+			// Files that say UTC+1 often follow summer time all the same, so --tz overrules that.
+			t.namedOffset = offset
+		}
+	}
+	isZone := func(text string) bool { _, ok := parseZone(text); return ok }
+	zones := p.free(func(c *column) bool {
+		abbreviates := c.content == text && c.named("tz timezone time_zone") && isZone(c.sample[0])
+		isLength := c.says("delay drift lag skew latency duration deviation error")
+		return c.content == offset && c.all(isZone) && !isLength || abbreviates ||
+			c.named("utc_offset tz_offset gmt_offset") && c.content != empty
+	})
+	saysZone := func(c *column) bool { return c.says("tz zone timezone zeitzone offset utc gmt") }
+	if slices.ContainsFunc(zones, saysZone) {
+		zones = slices.DeleteFunc(zones, func(c *column) bool { return !saysZone(c) })
+	}
+	if len(zones) > 0 {
+		t.zone, zones[0].taken = zones[0], true
+	}
+	namesZones := func(c *column) bool { return c.content == text && zoneNamed(c.sample[0]) != nil }
+	if names := p.free(namesZones); len(names) > 0 {
+		t.zoneName = names[0]
+	}
+	return nil
+}
+
+// zoneNamed returns nil unless text is a name like Europe/Oslo.
+func zoneNamed(text string) *time.Location {
+	if !strings.Contains(text, "/") {
+		return nil
+	}
+	location, _ := time.LoadLocation(text)
+	return location
+}
+
+// inNamedZone turns a time that names no zone into an instant, if a column's name gives the zone.
+func (t *timeColumns) inNamedZone(local cell.Time) cell.Time {
+	if t.namedOffset == nil || !local.Local || local.Abbreviation != "" {
+		return local
+	}
+	return cell.Time{Millis: local.Millis - *t.namedOffset}
+}
+
+// inRowsZone gives a local time the zone that another cell of its row has.
+func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
+	if c := m.times.zone; c != nil {
+		zone, ok := parseZone(m.text(c, row))
+		if !ok {
+			return t, fmt.Errorf("%s has %.40q, which is no offset like +02:00; %s leaves the column out",
+				list(c), m.text(c, row), flags("--drop-label", c))
+		}
+		return t.At(zone), nil
+	}
+	if c := m.times.zoneName; c != nil && m.Zone != time.UTC {
+		if name := m.text(c, row); !m.isZoneOfTimes(name, t) {
+			return t, fmt.Errorf("%s has %.40q, and the time is not read in that zone; add %s, or --tz UTC if the times "+
+				"are in UTC all the same; a table with local times of several zones must be split by zone",
+				list(c), name, flags("--tz", &column{name: name}))
+		}
+	}
+	return t, nil
+}
+
+// isZoneOfTimes is false if name is that of a zone whose clocks differ, near t, from those that t is read by.
+func (m *mapper) isZoneOfTimes(name string, t cell.Time) bool {
+	location, ok := m.zones[name]
+	if !ok {
+		location = zoneNamed(name)
+		m.zones[name] = location
+	}
+	if location == nil {
+		return true
+	}
+	near := time.UnixMilli(t.Millis)
+	_, named := near.In(location).Zone()
+	_, used := near.In(cmp.Or(m.Zone, time.UTC)).Zone()
+	return named == used
+}

@@ -1,0 +1,77 @@
+package upload
+
+import (
+	"bytes"
+	"cmp"
+	"testing"
+
+	arrowgo "github.com/apache/arrow-go/v18/arrow"
+	parquetgo "github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+// typed returns an Arrow stream with one row, and a column x of some type.
+func typed(t *testing.T, x arrowgo.DataType, cell string) string {
+	fields := []arrowgo.Field{
+		{Name: "date", Type: arrowgo.FixedWidthTypes.Date32}, {Name: "kw", Type: arrowgo.PrimitiveTypes.Float64},
+		{Name: "x", Type: x, Nullable: true},
+	}
+	return arrowTable(t, false, fields, `[{"date": "2027-05-14", "kw": 1, "x": `+cell+`}]`)
+}
+
+func TestArrowsTypesAreRead(t *testing.T) {
+	const kw = `{__name__="kw"} 00:00=1`
+	for _, x := range []arrowgo.DataType{
+		&arrowgo.Decimal32Type{Precision: 9, Scale: 3}, &arrowgo.Decimal64Type{Precision: 18, Scale: 3},
+		&arrowgo.Decimal256Type{Precision: 50, Scale: 3},
+	} {
+		got, _ := delivered(t, piped(typed(t, x, `"-1.5"`)))
+		require(t, got, kw+` {__name__="x"} 00:00=-1.5`)
+	}
+	got, _ := delivered(t, piped(typed(t, arrowgo.BinaryTypes.Binary, `"YQ=="`)))
+	require(t, got, `{__name__="kw",x="a"} 00:00=1`)
+
+	for _, x := range []arrowgo.DataType{arrowgo.PrimitiveTypes.Float32, arrowgo.FixedWidthTypes.Float16} {
+		cfg := piped(typed(t, x, "-999.9"))
+		cfg.Mapping.Absent = []string{"-999.9"}
+		got, _ = delivered(t, cfg)
+		require(t, got, kw)
+	}
+
+	list := typed(t, arrowgo.ListOf(arrowgo.PrimitiveTypes.Float64), "[1]")
+	requireOfFolder(t, write(t, map[string]string{"a": typed(t, arrowgo.PrimitiveTypes.Float64, "1.5"), "b": list}), "!can't be read in")
+}
+
+// annotated is a type of Parquet under another logical type.
+type annotated struct {
+	parquetgo.Type
+	logical format.LogicalType
+}
+
+func (a annotated) LogicalType() *format.LogicalType { return &a.logical }
+
+func TestParquetsTypesAreRead(t *testing.T) {
+	const may14, dayMillis = 20952, 24 * hourMillis
+	half := annotated{parquetgo.FixedLenByteArrayType(2), format.LogicalType{Value: &format.Float16Type{}}}
+	null := annotated{parquetgo.Int32Type, format.LogicalType{Value: &format.NullType{}}}
+	table := func(x parquetgo.Node, cell parquetgo.Value) string {
+		var out bytes.Buffer
+		w := parquetgo.NewWriter(&out, parquetgo.NewSchema("", parquetgo.Group{
+			"date": parquetgo.Date(), "kw": parquetgo.Leaf(parquetgo.DoubleType), "x": x,
+		}))
+		_, err := w.WriteRows([]parquetgo.Row{{
+			parquetgo.Int32Value(may14).Level(0, 0, 0), parquetgo.DoubleValue(1).Level(0, 0, 1), cell.Level(0, 0, 2),
+		}})
+		must(t, cmp.Or(err, w.Close()))
+		return out.String()
+	}
+	halves := table(parquetgo.Leaf(half), parquetgo.FixedLenByteArrayValue([]byte{0x00, 0x3e}))
+	nulls := table(parquetgo.Optional(parquetgo.Leaf(null)), parquetgo.NullValue())
+	requireOfFolder(t, write(t, map[string]string{"a": halves, "b": nulls}), `{__name__="kw"} 00:00=1 {__name__="x"} 00:00=1.5`)
+
+	cfg := inFile(t, table(parquetgo.Time(parquetgo.Millisecond), parquetgo.Int32Value(dayMillis)))
+	cfg.Note = func(string) {}
+	if preview, _, err := DryRun(t.Context(), cfg); err != nil || preview.MinTime != (may14+1)*dayMillis {
+		t.Errorf("24:00 gives %+v, %v", preview, err)
+	}
+}

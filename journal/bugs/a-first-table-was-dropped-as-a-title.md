@@ -1,0 +1,13 @@
+# A first table was dropped as a title
+
+**Class:** loss. **State:** fixed.
+
+**Found by** a model that tested imports and exports independently.
+
+**How it showed.** A logger's file had a day under `time,kw`, and then two under `time,kw,kvar`. The first day's 24 readings were neither saved nor counted.
+
+**Cause.** The header was the line above the most frequent width of rows, and nothing looked at what preceded it.
+
+**Fix.** The file is refused if rows with a time and a number precede the header: three in a row, or two under a header of their own, or one under names that the later header has too. Refusing any one such line would have stopped utilities' titles, which give an account's number and its dates.
+
+**Test.** `TestNoRowIsTakenForSomethingElse` in `internal/format/mapping`.
