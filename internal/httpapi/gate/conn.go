@@ -49,7 +49,7 @@ func newConn(g *Gate, tcp *net.TCPConn) *conn {
 	waited := socket.Age(tcp)
 	return &conn{
 		TCPConn: tcp, gate: g, hasSlot: true, since: time.Now().Add(-waited), backlog: waited,
-		expired: waited > patience,
+		expired: waited > g.siege.patience(),
 	}
 }
 
@@ -58,6 +58,7 @@ func (c *conn) enter(state http.ConnState) {
 	owes := state == http.StateNew || state == http.StateIdle
 	if !owes {
 		c.gate.watch(c, false)
+		c.gate.siege.forget(c)
 	}
 	c.mu.Lock()
 	if c.hurried {
@@ -123,6 +124,8 @@ func (c *conn) applyDeadline() error {
 	switch {
 	case c.dropped:
 		early = c.since // in the past
+	case c.hurried && !c.served:
+		early = time.Now().Add(max(grace, c.gate.siege.patience()-time.Since(c.since)))
 	case c.hurried:
 		early = time.Now().Add(max(grace, patience-time.Since(c.since)))
 	case c.owesBody:
@@ -157,7 +160,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	}
 
 	if c.headBytes >= smallHead && !c.hasLargeHead {
-		c.hasLargeHead = c.gate.acquire(c.gate.largeHeads)
+		c.hasLargeHead = c.gate.acquire(c.gate.largeHeads, nil)
 		if !c.hasLargeHead {
 			return 0, net.ErrClosed
 		}

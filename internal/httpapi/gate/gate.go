@@ -74,6 +74,7 @@ type Gate struct {
 	fastQueues chan struct{} // held by a socket with a large send queue
 	closed     context.Context
 	close      context.CancelFunc
+	siege      siege
 	overflow   [Link]atomic.Int64 // for each lane, what its connections take from the ledger
 
 	mu      sync.Mutex
@@ -94,6 +95,7 @@ func New(listener net.Listener, cfg Config) *Gate {
 	g.slots = make(chan struct{}, max(8, cfg.Bytes*7/8/g.connBytes))
 	g.largeHeads = make(chan struct{}, max(1, cfg.Bytes/16/largeHeadBytes))
 	g.fastQueues = make(chan struct{}, max(1, cfg.Bytes/16/(fastQueueBytes+socket.BatchBytes)))
+	g.siege.checks, g.siege.newcomers = time.NewTicker(siegePatience/2), map[*conn]time.Time{}
 	g.closed, g.close = context.WithCancel(context.Background())
 	return g
 }
@@ -134,10 +136,11 @@ func (g *Gate) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := newConn(g, accepted.(*net.TCPConn))
-	if !g.acquire(g.slots) {
+	if !g.acquire(g.slots, g.siege.checks.C) {
 		_ = accepted.Close()
 		return nil, net.ErrClosed
 	}
+	g.siege.admit(c)
 	if g.cfg.TLS != nil {
 		c.batching = &socket.Batching{Conn: c}
 		return tls.Server(c.batching, g.cfg.TLS), nil
@@ -159,7 +162,8 @@ func (g *Gate) Slots() int { return cap(g.slots) }
 
 // acquire takes a place in a semaphore. If it has to wait, it first shortens the deadlines
 // of the connections that hold a slot without having sent a request. It fails only when the gate is closed.
-func (g *Gate) acquire(semaphore chan<- struct{}) bool {
+// At each of the checks, which may be nil, it looks for a siege.
+func (g *Gate) acquire(semaphore chan<- struct{}, checks <-chan time.Time) bool {
 	select {
 	case semaphore <- struct{}{}:
 		return true
@@ -177,11 +181,15 @@ func (g *Gate) acquire(semaphore chan<- struct{}) bool {
 		defer g.mu.Unlock()
 		g.waiters--
 	}()
-	select {
-	case semaphore <- struct{}{}:
-		return true
-	case <-g.closed.Done():
-		return false
+	for {
+		select {
+		case semaphore <- struct{}{}:
+			return true
+		case <-checks:
+			g.siege.check(g.Slots())
+		case <-g.closed.Done():
+			return false
+		}
 	}
 }
 
