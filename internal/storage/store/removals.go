@@ -81,11 +81,20 @@ func (o overrides) within(times piece.Range) overrides {
 	switch {
 	case !o.meet(times):
 		return overrides{}
-	case periodOf(times).level == 0:
+	case periodOf(times).level == 0 || o.ReplacedDays.Bitmap == nil:
 		return overrides{Overrides: o.Overrides}
 	}
-	return o
+	days := roaring64.New()
+	days.AddRange(dayNumber(times.Start), dayNumber(times.End)+1)
+	days.And(o.ReplacedDays.Bitmap)
+	if days.RunOptimize(); days.GetSerializedSizeInBytes() > maxReplacedDaysBytes {
+		return overrides{Overrides: o.Overrides}
+	}
+	return overrides{o.Overrides, numberSet{days}}
 }
+
+// maxReplacedDaysBytes limits what a segment adds to the manifest. Its days only spare others an inspection.
+const maxReplacedDaysBytes = 512
 
 // mayBeOverriddenBy reports whether a later segment may replace samples which f still holds.
 func (f *segmentFile) mayBeOverriddenBy(later *segmentFile) bool {
