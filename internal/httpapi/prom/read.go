@@ -44,7 +44,7 @@ func (s *server) read(w http.ResponseWriter, reader *bodyReader, out *respond.Wr
 	if err != nil {
 		return err
 	}
-	response := newResponse(request.Response, out, s.ledger)
+	response := newResponse(request.Response, reader.request.UserAgent(), out, s.ledger)
 	defer response.release()
 	response.setHeaders(w.Header())
 

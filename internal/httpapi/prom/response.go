@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/klauspost/compress/s2"
@@ -26,13 +27,14 @@ const (
 
 // A response builds the answer to a read request from pieces of series.
 //
-// The streamed form is sent between series. A series stays in one frame up to
-// the limit, since Prometheus's client takes each frame for a series of its own.
+// The streamed form is sent between series. A series stays in one frame up to the limit, and then goes on in the next.
+// Prometheus's client takes each frame for a series of its own, so its read fails there.
 // The samples form is one message, which is held whole and refused at the limit.
 type response struct {
 	form   readproto.ResponseType
 	out    io.Writer
 	limit  int
+	splits bool              // the client joins the frames of a series
 	memory *flow.Reservation // of buffer's capacity
 	buffer []byte
 
@@ -42,12 +44,13 @@ type response struct {
 	labelsAt    [2]int // where its labels lie; empty if no series is open
 }
 
-func newResponse(form readproto.ResponseType, out io.Writer, ledger *flow.Ledger) *response {
+func newResponse(form readproto.ResponseType, userAgent string, out io.Writer, ledger *flow.Ledger) *response {
 	limit := min(maxFrameBytes, ledger.Limit(flow.Pinned)/8)
 	if form == readproto.Samples {
 		limit = min(maxSamplesResponseBytes, ledger.Limit(flow.Pinned)/4)
 	}
-	return &response{form: form, out: out, limit: int(limit), memory: ledger.Empty(flow.Pinned)}
+	splits := !strings.HasPrefix(userAgent, "Prometheus/")
+	return &response{form: form, out: out, limit: int(limit), splits: splits, memory: ledger.Empty(flow.Pinned)}
 }
 
 func (r *response) release() { r.memory.Release() }
@@ -86,7 +89,11 @@ func (r *response) endQuery() error {
 // add takes the next piece: the encoded labels of its series, and its encoded samples.
 func (r *response) add(labels, data []byte) error {
 	continues := bytes.Equal(labels, r.buffer[r.labelsAt[0]:r.labelsAt[1]])
-	if r.streamed() && len(r.buffer)+len(data)+readproto.FramingBytes > r.limit {
+	if continues && r.streamed() && len(r.buffer)+len(data)+readproto.FramingBytes > r.limit {
+		if !r.splits {
+			return fault.New(fault.BadRequest, "a series exceeds this server's limit of %s for one frame, and Prometheus would "+
+				"take its next frame for another series; ask for a shorter range", humanize.IBytes(uint64(r.limit)))
+		}
 		continues = false
 	}
 	if !continues {

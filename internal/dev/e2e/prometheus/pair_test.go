@@ -84,7 +84,7 @@ func TestSendersAPairCountsEachCounterOnce(t *testing.T) {
 	cluster, _ := up(t)
 	const start, hour = 1767225600, 3600
 	var rows strings.Builder
-	rows.WriteString("timestamp,feeder,meter,replica,grid_energy_total\n")
+	rows.WriteString("timestamp,feeder,meter,_replica,grid_energy_total\n")
 	for i, replica := range []string{"a", "b"} {
 		for at := 7 * i; at < hour; at += 15 {
 			if away := at/600 == 1+2*i; !away {
@@ -92,7 +92,7 @@ func TestSendersAPairCountsEachCounterOnce(t *testing.T) {
 			}
 		}
 	}
-	load := e2e.Command(t, "import", "--server", cluster.URL, "--label-column=feeder", "--label-column=meter", "--label-column=replica", "-")
+	load := e2e.Command(t, "import", "--server", cluster.URL, "--label-column=feeder", "--label-column=meter", "--label-column=_replica", "-")
 	load.Stdin = strings.NewReader(rows.String())
 	e2e.Finish(t, load).Succeeded()
 

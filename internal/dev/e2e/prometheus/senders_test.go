@@ -120,7 +120,7 @@ func TestSendersAPairOfPrometheusServersWithExemplars(t *testing.T) {
 		config += fmt.Sprintf("\nscrape_configs:\n- {job_name: grid, scrape_interval: 200ms, static_configs: [{targets: [%q]}]}\n",
 			target.Listener.Addr())
 		server := startPrometheus(t, config, "--enable-feature=exemplar-storage")
-		r.await(`trips_total{replica="`+replica+`"}`, `"values"`)
+		r.await(`trips_total{_replica="`+replica+`"}`, `"values"`)
 
 		var metrics string
 		e2e.Eventually(t, func() error {
