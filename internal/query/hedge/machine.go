@@ -149,6 +149,8 @@ func (m *Machine) Delivered(now time.Time, node *topology.Node, blocked time.Dur
 	if node != old {
 		m.blameStuck(now)
 		m.primary, m.replaced = m.spare, true
+	} else if m.spare.onTrial {
+		m.pace.lag, m.pace.wins = measure{}, min(m.pace.wins+1, maxWins)
 	}
 	m.state, m.spare = Flowing, candidate{}
 	if !m.primary.delivered {

@@ -15,6 +15,8 @@ const (
 	slowPeriods = 2
 	// lastingPeriods in a row make even a suspect worth trying, since it may have recovered.
 	lastingPeriods = 6
+	// A trial holds the primary back, so the wait for the next doubles with each that it wins, up to maxWins times.
+	maxWins = 3
 )
 
 // A pace finds a node that is merely slow. Some input always sets the merge's pace, so being
@@ -38,6 +40,7 @@ type pace struct {
 	// so far, if it does so even with a frame that came now.
 	lag, overdue measure
 	trial        *trial
+	wins         int // the trials in which the primary delivered first, despite the spare's head start
 	// revertTo is a node that was replaced in a trial, and was the faster one.
 	revertTo *topology.Node
 }
@@ -80,7 +83,7 @@ func (p *pace) restart(now mark, replaced *topology.Node) {
 	if replaced != nil {
 		p.trial = &trial{replaced: replaced, before: p.lag.plus(p.overdue)}
 	}
-	p.lag, p.delivered = measure{}, now
+	p.lag, p.delivered, p.wins = measure{}, now, 0
 	p.beginPeriod()
 }
 
@@ -204,7 +207,7 @@ func (m *Machine) considerTrial(now time.Time) {
 	if lag.ownShare() > 1./3 {
 		enough = slowPeriods + tier
 	}
-	if lag.length < time.Duration(enough)*period {
+	if lag.length < time.Duration(enough<<p.wins)*period {
 		return
 	}
 	node, rank := m.next(now)

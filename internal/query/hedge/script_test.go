@@ -28,7 +28,7 @@ import (
 //	fail NODE CODE [new]     it ends the stream with an error; new is for a query that has sent nothing,
 //	               [below]   and below for an error that the node only passes on
 //	tick N PRIMARY [SPARE]   N ticks pass, in which each is quiet, answers, works or is blocked
-//	stream TIME NODE=TIME... frames flow for a time, and each node takes so long for one
+//	stream TIME NODE=TIME... frames flow for a time, and each node takes so long for one; a spare that takes a second loses
 //	progress TIME NODE=...   the same, with only Progress records in the frames
 //	move                     the primary is found gone while the input still has records
 //	pong NODE                the node answers a ping
@@ -205,7 +205,11 @@ func (s *server) stream(length time.Duration, speeds []string, record stream.Rec
 		sender := m.Primary()
 		if m.State() == hedge.Trying {
 			s.show()
-			sender = m.Spare()
+			if frameTime[m.Spare()] < time.Second {
+				sender = m.Spare()
+			} else if err := s.tick(3, "answers", "answers"); err != nil {
+				return err
+			}
 		}
 		s.now = s.now.Add(frameTime[sender])
 		s.linkBytes[sender] += 1000
