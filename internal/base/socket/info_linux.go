@@ -33,6 +33,17 @@ func RetransmitSooner(conn net.Conn) {
 	})
 }
 
+// SkipLocalPacing gives a connection within one machine the congestion control that every kernel has, and that does not pace.
+// There is no path to measure there. BBR would still hold bursts back, and a small query would wait behind them.
+func SkipLocalPacing(conn net.Conn) {
+	control(conn, func(fd int) {
+		near, _ := conn.LocalAddr().(*net.TCPAddr)
+		if far, ok := conn.RemoteAddr().(*net.TCPAddr); ok && (far.IP.IsLoopback() || far.IP.Equal(near.IP)) {
+			_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		}
+	})
+}
+
 func tcpInfo(conn net.Conn) (info *unix.TCPInfo) {
 	control(conn, func(fd int) {
 		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {

@@ -15,3 +15,6 @@ func RoundTrip(net.Conn) time.Duration { return 0 }
 
 // RetransmitSooner is possible only on Linux.
 func RetransmitSooner(net.Conn) {}
+
+// SkipLocalPacing does nothing: only Linux lets a socket choose.
+func SkipLocalPacing(net.Conn) {}

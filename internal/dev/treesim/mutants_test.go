@@ -208,6 +208,8 @@ var mutations = map[string]mutation{
 		"TestTwoOnAMachineShareItsLink", "unfair"),
 	"a late answer has any weight": limit("bound.go", "max(-lateWeight, ", "max(-1e9, ",
 		"TestAFewSickNodesDoNotLowerTheBound", "the bound is"),
+	"a bound that grew alone is kept beside writes": limit("bound.go", "min(b.bytes, cmp.Or(b.yielded, firstBound))", "max(b.bytes, cmp.Or(b.yielded, firstBound))",
+		"TestAnExportYieldsFromItsFirstNewsOfWrites", "the queue grows"),
 	"a bound grows unused": limit("bound.go", "room < 0 || b.binding", "true",
 		"TestABoundThatIsNotUsedDoesNotGrow", "the bound is"),
 }

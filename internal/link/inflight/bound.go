@@ -1,6 +1,7 @@
 package inflight
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -12,6 +13,7 @@ const (
 	// The targets hold at usualBound. They fall with the square root of the bound, so that servers
 	// which stand in one queue get equal shares. With one fixed target, the first to see it would lose all.
 	usualBound = 1 << 20
+	firstBound = 2 * usualBound
 	// gain is how much a sample without any delay raises the bound. However late one is,
 	// it weighs only as much as lateWeight of those, so a few sick nodes slow nothing down.
 	gain, lateWeight = 0.03, 3
@@ -45,6 +47,8 @@ type Sample struct {
 type bound struct {
 	bytes      float64
 	yieldUntil time.Time
+	// yielded is what bytes was when it last yielded.
+	yielded float64
 	// binding says that a grant has had to wait since the last sample.
 	binding bool
 }
@@ -59,14 +63,19 @@ func (b *bound) rate(now time.Time) float64 {
 	return b.bytes / paceTime.Seconds()
 }
 
-func (b *bound) hear(yieldUntil time.Time) {
+// hear takes the news of writes. A bound that has grown without them may be many times too large, and
+// shrinks only by degrees. So it goes straight back to where it was.
+func (b *bound) hear(now, yieldUntil time.Time) {
+	if !b.yields(now) && now.Before(yieldUntil) {
+		b.bytes = min(b.bytes, cmp.Or(b.yielded, firstBound))
+	}
 	if yieldUntil.After(b.yieldUntil) {
 		b.yieldUntil = yieldUntil
 	}
 }
 
 func (b *bound) observe(now time.Time, s Sample) {
-	b.hear(s.YieldUntil)
+	b.hear(now, s.YieldUntil)
 	target := aloneTarget
 	if b.yields(now) {
 		target = min(target, yieldingTarget+s.Shortest)
@@ -78,6 +87,9 @@ func (b *bound) observe(now time.Time, s Sample) {
 	room := max(-lateWeight, 1-lateness)
 	if room < 0 || b.binding { // a larger bound would go untested, and be far too large once it is used
 		b.bytes = max(leastBound, b.bytes*math.Exp(gain*room))
+	}
+	if b.yields(now) {
+		b.yielded = b.bytes
 	}
 	b.binding = false
 }

@@ -60,7 +60,7 @@ type leased struct {
 
 // NewLimiter returns a limiter with nothing in flight.
 func NewLimiter() *Limiter {
-	l := &Limiter{bound: bound{bytes: 2 * usualBound}, machines: make(map[string]*machine)}
+	l := &Limiter{bound: bound{bytes: firstBound}, machines: make(map[string]*machine)}
 	l.timer = time.AfterFunc(time.Hour, func() { l.update(func(time.Time) { l.due = time.Time{} }) })
 	l.timer.Stop()
 	return l
@@ -83,7 +83,9 @@ func (l *Limiter) WantsNews() bool {
 }
 
 // Hear takes the answer to a probe that WantsNews has asked for.
-func (l *Limiter) Hear(yieldUntil time.Time) { l.update(func(time.Time) { l.bound.hear(yieldUntil) }) }
+func (l *Limiter) Hear(yieldUntil time.Time) {
+	l.update(func(now time.Time) { l.bound.hear(now, yieldUntil) })
+}
 
 // State is what a limiter has learnt.
 type State struct {

@@ -99,6 +99,7 @@ func (l *link) serve(plain net.Conn, first bool) {
 		l.near.Store(true)
 	}
 	socket.RetransmitSooner(plain)
+	socket.SkipLocalPacing(plain)
 	_, isSecure := plain.(*tls.Conn)
 	conn := quiet.Wrap(plain)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
