@@ -1,0 +1,14 @@
+# A restore undoes a correction that an override has lost, although a backup holds it
+
+**Class:** wrong answer. **State:** open.
+
+**Found by** a model that tested the store independently.
+
+**How it showed.** While one replica was down, a reading was corrected from 999 to 1, a series was deleted, and a backup was made. The other two disks were lost, and an override went on from the third.
+After one more backup, `sluice import` of all three gave 999 and the deleted series, with exit 0 and no note, also with `--lost restore`.
+
+**Cause.** Across a loss, a later backup wins wherever it has a sample at the same time. The values are not compared, so only a missing sample makes the restore stop.
+
+**Fix.** None was tried. A differing value may also be a correction from after the loss, so the restore can only stop and ask.
+
+**Test.** `TestARestoreAsksAboutACorrectionThatWasLost` in `internal/transfer/upload`.
