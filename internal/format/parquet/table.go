@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/big"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/apache/arrow-go/v18/arrow/float16"
@@ -20,7 +21,7 @@ import (
 // A Table is a Parquet file with any columns, as a table.Source. It holds a page of each column.
 type Table struct {
 	file    *parquet.File
-	groups  []parquet.RowGroup // yet to be read
+	groups  int // begun
 	columns []tableColumn
 	left    int64 // rows of the current group
 	row     int64
@@ -43,7 +44,7 @@ func OpenTable(r io.ReaderAt, size int64) (_ *Table, err error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Table{file: file, groups: file.RowGroups()}
+	t := &Table{file: file}
 	for _, column := range file.Root().Columns() {
 		t.columns = append(t.columns, newTableColumn(column))
 	}
@@ -69,15 +70,9 @@ func (t *Table) Schema() (s table.Schema) {
 func (t *Table) Next() (_ table.Block, err error) {
 	defer table.Recover(&err)
 	for t.left <= 0 {
-		if len(t.groups) == 0 {
-			return nil, io.EOF
+		if err := t.nextGroup(); err != nil {
+			return nil, err
 		}
-		for _, column := range t.columns {
-			for _, l := range column.leaves {
-				l.start(t.groups[0].ColumnChunks()[l.index])
-			}
-		}
-		t.left, t.groups = t.groups[0].NumRows(), t.groups[1:]
 	}
 	rows := int(min(t.left, int64(max(table.BatchCells/len(t.columns), 64))))
 	batch := table.NewBatch(len(t.columns), rows, t.row)
@@ -89,6 +84,27 @@ func (t *Table) Next() (_ table.Block, err error) {
 	t.left -= int64(rows)
 	t.row += int64(rows)
 	return func() (*table.Batch, error) { return batch, nil }, nil
+}
+
+func (t *Table) nextGroup() (err error) {
+	if t.groups == len(t.file.RowGroups()) {
+		return io.EOF
+	}
+	group, metadata := t.file.RowGroups()[t.groups], t.file.Metadata()
+	for _, column := range t.columns {
+		for _, l := range column.leaves {
+			chunk := group.ColumnChunks()[l.index]
+			if strings.HasPrefix(metadata.CreatedBy, byFastparquet) {
+				chunk, err = mendChunk(t.file, chunk, &metadata.RowGroups[t.groups].Columns[l.index].MetaData)
+			}
+			if err != nil {
+				return fmt.Errorf("column %q, after row %d: %w", column.name, t.row, err)
+			}
+			l.start(chunk)
+		}
+	}
+	t.left, t.groups = group.NumRows(), t.groups+1
+	return nil
 }
 
 func newTableColumn(column *parquet.Column) tableColumn {
