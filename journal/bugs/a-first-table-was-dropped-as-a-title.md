@@ -8,6 +8,7 @@
 
 **Cause.** The header was the line above the most frequent width of rows, and nothing looked at what preceded it.
 
-**Fix.** The file is refused if rows with a time and a number precede the header: three in a row, or two under a header of their own, or one under names that the later header has too. Refusing any one such line would have stopped utilities' titles, which give an account's number and its dates.
+**Fix.** The file is refused if rows with a time and a number precede the header: three alike, or two with times of day under a header of their own, or one under names that the later header has too. Refusing any one such line would have stopped utilities' titles, which give an account's number and its dates.
+A title that lists three meters with their dates looks the same as a table, and must now be cut off.
 
 **Test.** `TestNoRowIsTakenForSomethingElse` in `internal/format/mapping`.

@@ -9,6 +9,6 @@
 **Cause.** Text that changes within a series raised a doubt only in tables without a column named `value`, and only from 20 rows on.
 
 **Fix.** Every guessed label is now checked against all the input, whatever the layout or the size; see [Checking a guessed label](../checking-a-guessed-label.md). Names like `status_code` no longer pass for identifiers.
-A table whose meters never share a time, under a name that import does not know, now needs `--label-column`.
+A table whose meters never share a time and keep no rhythm, under a name that import does not know, now needs `--label-column`.
 
 **Test.** `TestTheFormOfATableChangesNoSample` and `TestTheFlagsThatARefusalNamesSettleIt` in `internal/transfer/upload`.

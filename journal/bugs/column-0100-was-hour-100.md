@@ -8,6 +8,6 @@
 
 **Cause.** Any 24 numbered columns were hours, with no bound on the numbers.
 
-**Fix.** Hours go up to 24. Larger numbers are times of day if they fall on usual steps and cover over half a day, which the numbers of meters do not. Other numbered columns are a series each.
+**Fix.** Hours go up to 24. Larger numbers are times of day if they fall on usual steps and cover a day, or half of one if they have leading zeros, which the numbers of meters do not. Other numbered columns are a series each.
 
 **Test.** `TestAColumnsNameGivesItsTimeWhereverItStands` and `TestOtherNumberedColumnsAreSeriesOrRaiseADoubt` in `internal/format/mapping`.

@@ -64,24 +64,29 @@ func findHeader(head []byte, o Options) (header, error) {
 	return checkTitle(best, h)
 }
 
-// checkTitle makes sure that the lines above h are no table of their own. A title may have a date and a number, and
-// names above them, but not several such lines, nor names that h has too.
+// checkTitle makes sure that the lines above h are no table of their own. A title may have dates and numbers,
+// as a list of meters does, but not many alike, nor with times of day, nor under names that h has too.
 func checkTitle(lines []header, h header) (header, error) {
-	var above header // the last line that was no row
-	rows := 0
+	var above []string // the last line that was no row
+	rows, lastTime := 0, 0
 	for _, line := range lines[:h.line-1] {
 		h.annotated = h.annotated || isAnnotation(line.names)
-		if blank(line.names) {
+		at := timeInRow(line.names)
+		switch {
+		case blank(line.names):
 			continue
-		}
-		if !isRow(line.names) {
-			above, rows = line, 0
+		case at < 0:
+			above, rows = line.names, 0
 			continue
+		case at != lastTime:
+			rows = 0
 		}
-		rows++
-		isHeaded := len(above.names) == len(line.names) && !slices.ContainsFunc(above.names, cell.IsNumber)
+		rows, lastTime = rows+1, at
+		isHeaded := len(above) == len(line.names) && !slices.ContainsFunc(above, cell.IsNumber)
 		isOther := func(name string) bool { return !slices.Contains(h.names, name) }
-		if rows > 2 || isHeaded && (rows > 1 || !slices.ContainsFunc(above.names, isOther)) {
+		hasClock := strings.Contains(strings.Join(line.names, ""), ":")
+		if rows > 2 && (isHeaded || !cell.IsNumber(line.names[at])) ||
+			isHeaded && (rows > 1 && hasClock || !slices.ContainsFunc(above, isOther)) {
 			return h, fmt.Errorf("line %d: a second table begins here, with other columns than line %d has; "+
 				"save it as a file of its own", h.line, line.line)
 		}
@@ -89,10 +94,13 @@ func checkTitle(lines []header, h header) (header, error) {
 	return h, nil
 }
 
-// isRow reports whether one cell is a time, and another a number.
-func isRow(cells []string) bool {
+// timeInRow returns the first cell that is a time, if another is a number. Otherwise it returns -1.
+func timeInRow(cells []string) int {
 	at := slices.IndexFunc(cells, cell.IsTime)
-	return at >= 0 && (slices.ContainsFunc(cells[:at], cell.IsNumber) || slices.ContainsFunc(cells[at+1:], cell.IsNumber))
+	if at < 0 || !slices.ContainsFunc(slices.Delete(slices.Clone(cells), at, at+1), cell.IsNumber) {
+		return -1
+	}
+	return at
 }
 
 // splitLines reads each of the first lines as if it were the header.

@@ -17,7 +17,7 @@ func (p *plan) isBookkeeping(c *column, rows *rowGroups) bool {
 	case c.content != integer:
 		return false
 	case c.isIndex():
-		return c.numbersRows()
+		return c.numbersRows(p.labels)
 	}
 	long := len(c.cells) >= manyRows
 	namesRows := c.name == "#" || c.named("index idx row") || c.named("id no") && long
@@ -31,17 +31,17 @@ func (c *column) isIndex() bool {
 }
 
 // numbersRows tells an index of rows, which may have been filtered, shuffled or joined to others, from one of meters.
-func (c *column) numbersRows() bool {
+func (c *column) numbersRows(labels []*column) bool {
 	const mostRows, smallTable = 1e9, 1e4
 	least, greatest := c.bounds()
 	distinct := c.distinct()
 	if greatest >= mostRows || c.hasLeadingZero() {
 		return false
 	}
-	if distinct == len(c.cells) {
+	if countGroups(append(slices.Clip(labels), c)...) == len(c.cells) {
 		return c.countsRows() || least < smallTable || least < greatest/2
 	}
-	// Only joined tables repeat their numbers, and each counts from 0.
+	// Only joined tables repeat their numbers within a series, and each counts from 0.
 	next := 0
 	skips := func(text string) bool {
 		n, _ := strconv.Atoi(text)
@@ -54,7 +54,8 @@ func (c *column) numbersRows() bool {
 
 // holdsHashes recognises an export's series_id, which has 64 bits.
 func (c *column) holdsHashes() bool {
-	return strings.EqualFold(c.name, table.SeriesID) && c.content == integer && c.digits() > floatDigits
+	isLong := func(text string) bool { return len(text) > floatDigits }
+	return strings.EqualFold(c.name, table.SeriesID) && c.content == integer && slices.ContainsFunc(c.sample, isLong)
 }
 
 // assignHashes leaves out a series_id that only repeats what the labels say. Otherwise it is a label itself.

@@ -278,7 +278,7 @@ func (c *column) isAboutRecord() bool {
 
 func isWordBreak(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 
+const units = "w kw mw wh kwh mwh var kvar mvar kvarh va kva v volt volts amp amps hz power energy load temp"
+
 // isMeasured reports whether the name has a unit or a quantity in it.
-func (c *column) isMeasured() bool {
-	return c.mentions("w kw mw wh kwh mwh var kvar mvar kvarh va kva v volt volts amp amps hz power energy load temp")
-}
+func (c *column) isMeasured() bool { return c.mentions(units) }

@@ -27,7 +27,7 @@ var clockInName, numberInName = sync.OnceValue(func() *regexp.Regexp {
 	const clock = `\d\d?:\d\d(?::\d\d)?(?: ?[ap]m\b)?`
 	return regexp.MustCompile(`(?i)^(\D*)(` + clock + `(?: ?[-–] ?` + clock + `)?)(\D*)$`)
 }), sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(\D*)(\d{1,4})(?:[.,_h](\d\d?))?(\D*)$`)
+	return regexp.MustCompile(`^(\D*)(\d{1,4})(?:[.,_h](\d\d?))?(?: ?[-–] ?\d{1,4})?(\D*)$`)
 })
 
 // families groups columns by their names, and keeps their order.
@@ -66,8 +66,8 @@ func families(columns []*column) (all []*family) {
 
 // These stems say that a number is an hour, and that it is an hour or a period.
 const (
-	hourStems   = "h he hr hour"
-	periodStems = hourStems + " hh p period"
+	hourStems   = "he hr hour"
+	periodStems = hourStems + " h hh p period"
 )
 
 // holdsTimesOfDay tells the times or periods of a day from other numbered columns, such as meters.
@@ -75,19 +75,26 @@ func (f *family) holdsTimesOfDay(toldPeriod bool) bool {
 	const fewestHours = 23
 	stem, n := &column{name: f.stem, word: f.stem}, len(f.columns)
 	switch {
-	case n < 2 || stem.mentions(things):
+	case n < 2 || stem.mentions(things) || stem.mentions(seriesNames):
 		return false
 	case f.clocks != nil:
 		return f.stem == "" || n >= fewestHours
+	case !f.hasFractions() && len(slices.Compact(slices.Sorted(slices.Values(f.numbers)))) < n: // as in 1-1 and 1-2
+		return false
 	case toldPeriod || f.timesOfDay() != nil || f.holdsHours():
 		return true
 	case f.hasFractions():
 		return n >= fewestHours && slices.Max(f.numbers) <= 24
-	case f.stem == "" || stem.named(periodStems) || stem.isMeasured() ||
-		stem.mentions("value val reading interval int slot q qh sp usage consumption"):
+	case !slices.ContainsFunc(strings.Split(f.stem, "_"), saysWhose):
 		return f.periodsInDay() != 0
 	}
 	return len(f.stem) > 3 && (n == 48 || n == 96) && f.periodsInDay() == n
+}
+
+// saysWhose is false for a word of a stem that says only what is measured, or when.
+func saysWhose(word string) bool {
+	const plain = "value val reading interval int slot q qh sp usage consumption"
+	return word != "" && !isAmong(periodStems+" "+units+" "+plain, word)
 }
 
 func (f *family) hasFractions() bool { return strings.Join(f.fractions, "") != "" }
@@ -131,9 +138,10 @@ func (f *family) timesOfDay() (clocks []cell.Time) {
 		minutes = append(minutes, packed/100*60+packed%100)
 		clocks = append(clocks, cell.Time{Millis: int64(minutes[i]) * minuteMillis, Local: true})
 	}
+	isPadded := f.hasFractions() || slices.ContainsFunc(f.columns, func(c *column) bool { return c.name[0] == '0' })
 	for _, step := range usualPeriods() {
 		onSteps := !slices.ContainsFunc(minutes, func(minute int) bool { return minute%step != 0 })
-		if onSteps && 2*len(minutes)*step > dayMinutes {
+		if span := len(minutes) * step; onSteps && (span >= dayMinutes-60 || isPadded && 2*span > dayMinutes) {
 			return clocks
 		}
 	}

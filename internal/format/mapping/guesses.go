@@ -63,17 +63,15 @@ func (p *plan) rivalsOf(label *column, others []*column) []*column {
 	return nil
 }
 
+// seriesNames are like things, but don't show that numbers are no readings.
+const seriesNames = "tag tagname metric measurement measurand field variable parameter quantity signal point series " +
+	"register obis kpi entity topic item asset host hostname instance job replica inverter turbine zähler zählpunkt"
+
 // isSureLabel reports whether a column names things, even if no two of them ever report at one time.
 func (p *plan) isSureLabel(c *column, wide bool) bool {
-	const (
-		// These say something of a row, whatever follows them, as in status_code.
-		ofRows = "status state quality flag flags error reason alarm mode reading record row batch " +
-			"run file version revision tariff sequence seq message"
-		// These name series, where they hold text.
-		ofSeries = "tag tagname metric measurement measurand field variable parameter quantity signal point " +
-			"series register obis kpi entity topic item asset host hostname instance job replica inverter turbine " +
-			"zähler zählpunkt"
-	)
+	// These say something of a row, whatever follows them, as in status_code.
+	const ofRows = "status state quality flag flags error reason alarm mode reading record row batch run file " +
+		"version revision tariff sequence seq message"
 	distinct := c.distinct()
 	hasDigit := func(text string) bool { return strings.ContainsAny(text, "0123456789") }
 	switch {
@@ -87,10 +85,10 @@ func (p *plan) isSureLabel(c *column, wide bool) bool {
 		return true
 	case c.content == integer && wide && !c.hasLeadingZero() && c.named(measuredThings+" meter station site"):
 		return distinct < manyRows && (!c.named(measuredThings) || c.digits() > 5)
-	case isAmong(things, c.lastWord()) || isAmong(ofSeries, c.lastWord()) || c.namesThingsID():
+	case isAmong(things, c.lastWord()) || isAmong(seriesNames, c.lastWord()) || c.namesThingsID():
 		return true
 	}
 	// A bare id may be one of rows.
 	repeats := len(c.cells) < manyRows || 2*distinct <= len(c.cells)
-	return c.isIdentifier() && (c.says(things) || c.says(ofSeries) || repeats)
+	return c.isIdentifier() && (c.says(things) || c.says(seriesNames) || repeats)
 }

@@ -152,7 +152,8 @@ func (p *plan) roleOfText(c *column, wide bool, rows *rowGroups) role {
 func isNoNumber(text string) bool { return !cell.IsNumber(text) }
 
 // A float holds any whole number of floatDigits. Few readings have idDigits, and those change.
-const floatDigits, idDigits = 15, 10
+// Fewer still have the meterDigits of a British meter's number, and those seldom repeat.
+const floatDigits, idDigits, meterDigits = 15, 10, 13
 
 // roleOfNumbers tells identifiers from readings. An identifier tells apart the rows of one time, or never changes.
 func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
@@ -171,7 +172,7 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 		return asLabel
 	case wide && whole && (c.digits() > floatDigits || c.digits() >= idDigits && distinct == 1 && len(c.cells) > 1):
 		return inDoubt
-	case wide && whole && c.digits() >= idDigits+2 && (distinct == 1 || 2*distinct <= len(c.cells) && rows.changes(c)):
+	case wide && whole && c.digits() >= meterDigits && (distinct == 1 || 2*distinct <= len(c.cells) && rows.changes(c)):
 		return inDoubt // the numbers of meters that report at their own moments, perhaps
 	case wide && c.content != quantity:
 		return asValue

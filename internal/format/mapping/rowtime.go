@@ -65,7 +65,9 @@ func (m *mapper) placeInDay(clock cell.Time, row int) (cell.Time, error) {
 				list(c), m.text(c, row), hour, flags("--drop-label", c))
 		}
 	}
-	if clock.Local || m.times.clock == nil {
+	if !clock.Local && m.inDay(0) != 0 {
+		return clock, errors.New("the time has a zone of its own, and --day-start is for local times")
+	} else if clock.Local {
 		clock.Millis = m.inDay(clock.Millis)
 	}
 	return clock, nil

@@ -69,6 +69,7 @@ func TestAColumnsNameGivesItsTimeWhereverItStands(t *testing.T) {
 		{slotColumns(30, 1440, 30, asClock("%02d.%02d")), Options{}},
 		{slotColumns(30, 1440, 30, asClock("[%02d:%02d]")), Options{}},
 		{slotColumns(0, 1410, 30, asClock("kWh %d:%02d")), Options{}},
+		{slotColumns(0, 1410, 30, func(minute int) string { return asClock("%02d%02d-")(minute) + asClock("%02d%02d")(minute+30) }), Options{}},
 		{slotColumns(0, 1380, 60, twelveHours), Options{}},
 		{slotColumns(60, 1440, 60, func(minute int) string { return fmt.Sprint("HE", minute/60) }), Options{}},
 	} {
@@ -120,6 +121,10 @@ func TestOtherNumberedColumnsAreSeriesOrRaiseADoubt(t *testing.T) {
 		{"%d", 1001, 1048, 0, "14T00:00 1"},
 		{"meter_%d", 1, 48, 0, "14T00:00 1"},
 		{"MT_%03d", 1, 96, 0, "14T00:00 1"},
+		{"1-%d", 1, 24, 0, "14T00:00 1"},
+		{"H%d", 1, 20, 0, "14T00:00 1"},
+		{"%d00", 1, 15, 0, "14T00:00 1"},
+		{"m%d_kwh", 1, 24, 0, "14T00:00 1"},
 		{"%d", 1, 12, 0, "14T00:00 1"},
 		{"%d", 1001, 1048, 30 * time.Minute, "!no period of 30m"},
 		{"%d", 1, 47, 0, "!--period 30m"},

@@ -90,7 +90,7 @@ func (p *plan) findTimes() error {
 // findHalf takes a column of AM and PM. One that has only PM may as well name a pollutant, unless its name tells.
 func (p *plan) findHalf() {
 	t := &p.times
-	if t.clock == nil && !t.hasTimeOfDay || p.Period != 0 || p.allLabels != nil {
+	if t.holdsDays() || p.Period != 0 || p.allLabels != nil {
 		return
 	}
 	for _, c := range p.free(func(c *column) bool { return c.content == text && c.all(isHalfOfDay) }) {

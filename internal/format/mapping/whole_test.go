@@ -39,6 +39,7 @@ func TestOnlyNumbersOfRowsAndHashesAreLeftOut(t *testing.T) {
 			t.Errorf("%s with %v gives %s; want %s", c.header, c.first(89), got, c.want)
 		}
 	}
+	expectLast(t, file(",time,meter,kw|3,T1,a,1|3,T1,b,2|4,T2,a,3|4,T2,b,4"), settings{}, "14T07:00 4")
 	expect(t, file("punkt,time,kw|1200023305967,T1,1.5"), settings{}, short, "!--label-column punkt")
 	expectLast(t, long("site,series_id,time,value", "8815514374937151000,2027-03-02 CLOCK,1")+
 		strings.Repeat("a", 80)+",8815514374937151001,2027-03-03,1", settings{}, "!--label-column series_id")
@@ -64,15 +65,17 @@ func TestANamedColumnOverrulesTheJSON(t *testing.T) {
 func TestNoRowIsTakenForSomethingElse(t *testing.T) {
 	const second, both = "time,kw,kvar|T2,2,|2027-05-15,3,|2027-05-16,4,", "kw 14T06:00 1|kw 14T07:00 2"
 	for text, want := range map[string]string{
-		"time,kw|T1,1|" + second:                                          "!line 3: a second table",
-		"at,P|T1,1|T2,1|" + second:                                        "!line 4: a second table",
-		"Dato,P|T1,1|T2,1|time,value|T1,1":                                "!line 4: a second table",
-		"Account,From,To|1234,2027-05-01,2027-05-31||time,kw|T1,1|T2,2":   both,
-		"From,2027-05-01,Meter,12|To,2027-05-31,Sum,3|time,kw|T1,1|T2,2":  both,
-		"site,time,value|#group,T1,1|#default,T2,2":                       "site=#group 14T06:00 1|site=#default 14T07:00 2",
-		`time,kw,note|T1,1,"|T2,2,|2027-05-15,3,"`:                        "!line 2: a quote is not closed",
-		`time,note,kw|T1,"see above,1|T2,5",2`:                            "!line 2: a quote is not closed",
-		`time,kw,note|T1,1,"replaced, tested,|and sealed, by us"|T2,2,""`: both,
+		"time,kw|T1,1|" + second:                                             "!line 3: a second table",
+		"at,P|T1,1|T2,1|" + second:                                           "!line 4: a second table",
+		"Dato,P|T1,1|T2,1|time,value|T1,1":                                   "!line 4: a second table",
+		"Account,From,To|1234,2027-05-01,2027-05-31||time,kw|T1,1|T2,2":      both,
+		"From,2027-05-01,Meter,12|To,2027-05-31,Sum,3|time,kw|T1,1|T2,2":     both,
+		"Meter,Installed|12,2019-01-01|13,2019-01-01|time,kw|T1,1|T2,2":      both,
+		"A,1234567890,B,5|C,1534567890,G,2|E,1634567890,F,5|time,value|T1,1": "value 14T06:00 1",
+		"site,time,value|#group,T1,1|#default,T2,2":                          "site=#group 14T06:00 1|site=#default 14T07:00 2",
+		`time,kw,note|T1,1,"|T2,2,|2027-05-15,3,"`:                           "!line 2: a quote is not closed",
+		`time,note,kw|T1,"see above,1|T2,5",2`:                               "!line 2: a quote is not closed",
+		`time,kw,note|T1,1,"replaced, tested,|and sealed, by us"|T2,2,""`:    both,
 	} {
 		expect(t, file(text), settings{}, short, want)
 	}

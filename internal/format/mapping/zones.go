@@ -70,6 +70,8 @@ func parseZone(text string) (_ cell.Time, ok bool) {
 	return zone, err == nil && text != "" && isZoneOffset(zone.Millis)
 }
 
+const zoneNames = "tz timezone time_zone zeitzone"
+
 // findZone looks for the times' zone in the names of their columns, and in other columns.
 func (p *plan) findZone() error {
 	t := &p.times
@@ -84,7 +86,7 @@ func (p *plan) findZone() error {
 	}
 	isZone := func(text string) bool { _, ok := parseZone(text); return ok }
 	zones := p.free(func(c *column) bool {
-		abbreviates := c.content == text && c.named("tz timezone time_zone") && isZone(c.sample[0])
+		abbreviates := c.content == text && c.named(zoneNames) && isZone(c.sample[0])
 		isLength := c.says("delay drift lag skew latency duration deviation error")
 		return c.content == offset && c.all(isZone) && !isLength || abbreviates ||
 			c.named("utc_offset tz_offset gmt_offset") && c.content != empty
@@ -96,7 +98,9 @@ func (p *plan) findZone() error {
 	if len(zones) > 0 {
 		t.zone, zones[0].taken = zones[0], true
 	}
-	namesZones := func(c *column) bool { return c.content == text && zoneNamed(c.sample[0]) != nil }
+	namesZones := func(c *column) bool {
+		return c.content == text && (c.named(zoneNames) || zoneNamed(c.sample[0]) != nil)
+	}
 	if names := p.free(namesZones); len(names) > 0 {
 		t.zoneName = names[0]
 	}
@@ -130,28 +134,34 @@ func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
 		}
 		return t.At(zone), nil
 	}
-	if c := m.times.zoneName; c != nil && m.Zone != time.UTC {
-		if name := m.text(c, row); !m.isZoneOfTimes(name, t) {
-			return t, fmt.Errorf("%s has %.40q, and the time is not read in that zone; add %s, or --tz UTC if the times "+
-				"are in UTC all the same; a table with local times of several zones must be split by zone",
-				list(c), name, flags("--tz", &column{name: name}))
-		}
+	isDate := m.times.clock == nil && m.slots == nil && !m.times.hasTimeOfDay
+	if m.times.zoneName == nil || m.Zone == time.UTC || isDate {
+		return t, nil
 	}
-	return t, nil
+	return t, m.checkZoneName(m.times.zoneName, t, row)
 }
 
-// isZoneOfTimes is false if name is that of a zone whose clocks differ, near t, from those that t is read by.
-func (m *mapper) isZoneOfTimes(name string, t cell.Time) bool {
+// checkZoneName fails if a row names a zone whose clocks may differ, near t, from those that t is read by.
+func (m *mapper) checkZoneName(c *column, t cell.Time, row int) error {
+	name := m.text(c, row)
 	location, ok := m.zones[name]
 	if !ok {
 		location = zoneNamed(name)
 		m.zones[name] = location
 	}
-	if location == nil {
-		return true
+	offset := func(location *time.Location) int {
+		_, seconds := time.UnixMilli(t.Millis).In(location).Zone()
+		return seconds
 	}
-	near := time.UnixMilli(t.Millis)
-	_, named := near.In(location).Zone()
-	_, used := near.In(cmp.Or(m.Zone, time.UTC)).Zone()
-	return named == used
+	advice := "name the zone as in --tz Europe/Oslo"
+	switch {
+	case location == nil && (m.Zone != nil || cell.IsAbsent(name)):
+		return nil
+	case location != nil && offset(location) == offset(cmp.Or(m.Zone, time.UTC)):
+		return nil
+	case location != nil:
+		advice = "add --tz " + name
+	}
+	return fmt.Errorf("%s has %.40q, and the time is not read in that zone; %s, or --tz UTC if the times "+
+		"are in UTC all the same; a table with local times of several zones must be split by zone", list(c), name, advice)
 }

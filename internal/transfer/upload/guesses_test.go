@@ -122,6 +122,15 @@ func TestTheFormOfATableChangesNoSample(t *testing.T) {
 		"series that are spelled out": {readings("time,__name__,firmware,value", 1, 24, func(_, q int, at string) string {
 			return fmt.Sprintf("%s,info,%s,1.0", at, either(q < 12, "old", "new"))
 		}), "2", false},
+		"rooms at their own moments": {readings("time,rom,value", 3, 24, func(m, q int, at string) string {
+			return fmt.Sprintf("%s,%c,%d.5", ownMoment(m, at), 'a'+m, q)
+		}), "3", true},
+		"a status of a meter with gaps": {readings("time,meter,value,x", 2, 96, func(m, q int, at string) string {
+			return fmt.Sprintf("%s,m%d,%s,%s", at, m, either(q%5 == 0, "", "1.5"), either(q < 48, "read", "guessed"))
+		}), "!--drop-label x", false},
+		"a name for each stretch of readings": {readings("time,meter,value,x", 1, 240, func(_, q int, at string) string {
+			return fmt.Sprintf("%s,m,%s,%c", at, either(q%16 < 4, "", "1.5"), 'a'+q/16)
+		}), "!--drop-label x", false},
 		"a historian's tags": {readings("time,tag,value", 3, 24, func(m, q int, at string) string {
 			return fmt.Sprintf("%s,%c,%d.5", ownMoment(m, at), 'a'+m, q)
 		}), "3", true},

@@ -12,7 +12,8 @@ import (
 )
 
 // checkLabels judges, by all the input, the labels that were guessed and that the tables' first rows do not bear out.
-// Each must tell apart samples of one time. One that doesn't is needless, and must not change within a series.
+// Each must tell apart samples of one time, or meters that report at their own moments.
+// One that doesn't is needless, and must not change within a series.
 func (j *job) checkLabels(ctx context.Context) error {
 	guesses := j.roles.Unproven()
 	if len(guesses) == 0 {
@@ -43,26 +44,11 @@ func (j *job) checkLabels(ctx context.Context) error {
 			return err
 		case effect.cut == nil:
 			needless = append(needless, name)
-		case !effect.tellsApart():
+		case !effect.tellsApart() && !effect.keepsRhythms():
 			return j.roles.AskAbout(name, effect.cut)
 		}
 	}
 	return nil
-}
-
-// A labelEffect is what some labels do to the series that there would be without them.
-type labelEffect struct {
-	// cut is the first series that they cut in parts, or nil.
-	cut series.Key
-	// Of all samples that have the labels, so many share their time with an earlier part's,
-	// and so many are not in their series' largest part.
-	samples, sharing, moved int64
-}
-
-// tellsApart reports whether more samples share their time than a repeated hour or a few corrections explain.
-func (e labelEffect) tellsApart() bool {
-	const many = 20
-	return many*e.sharing >= e.samples || e.sharing >= many && 2*e.sharing >= e.moved
 }
 
 // survey finds the effect of some labels, with others ignored. It sorts the spool again by the remaining
@@ -93,7 +79,7 @@ func (j *job) survey(ctx context.Context, ignored, labels []string, withTimes bo
 	if err == nil {
 		err = joined.endInput()
 	}
-	count := partCounter{parts: make(map[int64]int64)}
+	count := partCounter{parts: make(map[int64]rhythm)}
 	if err == nil {
 		err = joined.each(ctx, count.add)
 	}
@@ -118,44 +104,4 @@ func splitKey(key series.Key, ignored, chosen []string) (rest series.Key, hash i
 		rest = series.NoLabels
 	}
 	return rest, int64(sum)
-}
-
-// A partCounter adds up a labelEffect from sorted samples whose Line says which part of their series they are in.
-type partCounter struct {
-	labelEffect
-	key   series.Key
-	last  mapping.Sample
-	parts map[int64]int64 // the samples of each
-}
-
-func (c *partCounter) add(key series.Key, samples []mapping.Sample) error {
-	if !bytes.Equal(key, c.key) {
-		c.endSeries()
-		c.key = append(c.key[:0], key...)
-	}
-	for _, s := range samples {
-		if len(c.parts) > 0 && s.Time == c.last.Time {
-			if s.Line == c.last.Line {
-				continue
-			}
-			c.sharing++
-		}
-		c.parts[s.Line]++
-		c.last = s
-	}
-	return nil
-}
-
-func (c *partCounter) endSeries() {
-	var total, largest int64
-	for _, samples := range c.parts {
-		total, largest = total+samples, max(largest, samples)
-	}
-	if total > c.parts[0] {
-		c.samples, c.moved = c.samples+total, c.moved+total-largest
-	}
-	if len(c.parts) > 1 && c.cut == nil {
-		c.cut = bytes.Clone(c.key)
-	}
-	c.parts = make(map[int64]int64) // not cleared, since one large map would slow every later series
 }
