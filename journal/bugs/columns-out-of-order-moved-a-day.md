@@ -9,6 +9,7 @@
 **Cause.** Every column whose time was not after the first column's was taken for the next day, for the sake of gas days and of hours that end at 00:00.
 
 **Fix.** Only columns that go once round the clock run into the next day, and import says so. Any other order is read by the names. A pivot makes such an order too, but then its first date has no readings after midnight, and import asks. The answer needed a flag, `--day-start`.
-Asking for every such order would have stopped the gas days that went in rightly. So a table whose columns were rotated by hand, with no empty cell, is still read as one, since nothing in it differs.
+A pivot may have zeros in place of those empty cells, so import also asks unless the day begins as gas days and trading days do, from 22:00 to 09:00.
+Asking for those too would stop the ones that went in rightly. A pivot that begins at such an hour and has no empty cell is still read as one of them, since nothing in it differs.
 
 **Test.** `TestARowRunsPastMidnightOnlyIfItsColumnsShowIt` and `TestAColumnsNameGivesItsTimeWhereverItStands` in `internal/format/mapping`.

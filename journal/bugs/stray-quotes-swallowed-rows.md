@@ -8,6 +8,6 @@
 
 **Cause.** The file is valid CSV, with one long cell. Import looked for rows inside a cell only after it had met a quote that is not valid.
 
-**Fix.** A cell of several lines is refused if it has a row's worth of delimiters, and a time between them. A remark of several lines passes, and so do an export's labels.
+**Fix.** A cell of several lines is refused if it has a row's worth of delimiters, and a time between them, or if each of its lines has that many, and a number. A remark of several lines passes, and so do an export's labels.
 
 **Test.** `TestNoRowIsTakenForSomethingElse` in `internal/format/mapping`.

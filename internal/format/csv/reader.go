@@ -203,7 +203,11 @@ func (h header) holdsRows(text string, lazyQuotes bool) bool {
 		return false
 	}
 	pieces := strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == h.delimiter })
-	return slices.ContainsFunc(pieces, func(piece string) bool { return cell.IsTime(clean(piece)) })
+	lines := strings.Count(text, "\n")
+	fillsLines := lines > 1 && delimiters >= lines*(len(h.names)-1) // then the time may be in several columns
+	return slices.ContainsFunc(pieces, func(piece string) bool {
+		return cell.IsTime(clean(piece)) || fillsLines && cell.IsNumber(clean(piece))
+	})
 }
 
 func (h header) appendRow(batch *table.Batch, cells []string, line int64) error {

@@ -29,8 +29,8 @@ const calendarNames = "year month week weekday dayofweek day_of_week dayofyear d
 func (p *plan) assignOthers() error {
 	wide := p.values == nil
 	rows, named := p.groupRows(p.labels), len(p.labels)
-	// Columns that are labels by their name come first, since they decide what the others tell apart.
 	hashes := p.take(func(c *column) bool { return c.holdsHashes() || p.allLabels != nil && called(table.SeriesID)(c) })
+	// Columns that are labels by their name come first, since they decide what the others tell apart.
 	others := p.free(func(*column) bool { return true })
 	var ordered []*column
 	for _, sure := range []bool{true, false} {

@@ -105,9 +105,10 @@ func TestARowRunsPastMidnightOnlyIfItsColumnsShowIt(t *testing.T) {
 	if err := readSlots(t, hourEnding, Options{DayStart: new(time.Hour)}); err != nil {
 		t.Error(err)
 	}
-	const pivot = "date,12:00,18:00,00:00,06:00|D,1,2,,|2027-05-15,5,6,3,4"
-	expect(t, file(pivot), settings{}, short, "!--day-start 00:00 if none does, or say when a row's day begins, as in --day-start 12:00")
-	expectLast(t, file(pivot), settings{Options: Options{DayStart: new(time.Duration)}}, "15T06:00 4")
+	expect(t, file("date,12:00,18:00,00:00,06:00|D,1,2,0,0"), settings{}, short, "!--day-start 12:00")
+	const pivot = "date,06:00,12:00,18:00,00:00|D,1,2,3,|2027-05-15,5,6,7,4"
+	expect(t, file(pivot), settings{}, short, "!--day-start 00:00 if none does, or say when a row's day begins, as in --day-start 06:00")
+	expectLast(t, file(pivot), settings{Options: Options{DayStart: new(time.Duration)}}, "15T00:00 4")
 }
 
 func TestOtherNumberedColumnsAreSeriesOrRaiseADoubt(t *testing.T) {

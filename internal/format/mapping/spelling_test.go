@@ -229,6 +229,7 @@ func FuzzReader(f *testing.F) {
 	f.Add("Title\r\nlabels;date;time;value;stale\r\n{\"a\":\"b\"};01/02/2027;2:30 PM;1.234;0\r\n{\"a\":\"b\"};13/02/2027;14:31;2,5;\r\n")
 	f.Add("date,hour,kw,n,note\n2027-01-03,1,2.5,7,x\n2027-01-03,2,,8,y\n")
 	f.Add("date,0:30,1:00\n2027-01-03,1,2\n")
+	f.Add(",series_id,start (UTC+5.5),end,x,tz,0100,kWh_1,kWh_2\n0,8815514374937151000,2027-01-03 04:00-05:00,46000,AM,Europe/Oslo,1,2,3\n")
 	f.Add("a\ttime\tvalue\nb\t1799850600.5\t1 234\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		samples, _ := read(text, settings{})

@@ -74,6 +74,7 @@ func TestNoRowIsTakenForSomethingElse(t *testing.T) {
 		"A,1234567890,B,5|C,1534567890,G,2|E,1634567890,F,5|time,value|T1,1": "value 14T06:00 1",
 		"site,time,value|#group,T1,1|#default,T2,2":                          "site=#group 14T06:00 1|site=#default 14T07:00 2",
 		`time,kw,note|T1,1,"|T2,2,|2027-05-15,3,"`:                           "!line 2: a quote is not closed",
+		`year,month,kw,note|2027,1,1,"|2027,2,2,|2027,3,3,"`:                 "!line 2: a quote is not closed",
 		`time,note,kw|T1,"see above,1|T2,5",2`:                               "!line 2: a quote is not closed",
 		`time,kw,note|T1,1,"replaced, tested,|and sealed, by us"|T2,2,""`:    both,
 	} {
