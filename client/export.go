@@ -20,7 +20,7 @@ type Query struct {
 	Match []string
 	// PromQL is an expression to evaluate at each Step, in place of Match.
 	PromQL string
-	// Start and End are both inclusive, to the millisecond.
+	// Start and End are both inclusive, to the millisecond. A zero time is no bound.
 	Start, End time.Time
 
 	// Step, if set, replaces the raw samples by points at Start + i×Step. Each is
@@ -93,7 +93,10 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 		// A batch of this size is one run.
 		records, err = batcher.Next(ctx, records, result.Size{Samples: 1, Bytes: 1})
 		if errors.Is(err, io.EOF) {
-			return newTrailer(state.Trailer(), stream.Warnings()), nil
+			if err := state.CheckWholeFrom(stream.Origin().WholeFrom); err != nil {
+				return Trailer{}, publicError(err)
+			}
+			return newTrailer(state.Trailer(), stream.Origin().Warnings), nil
 		}
 		run = run.emptied()
 		if err := cmp.Or(err, state.Add(records), decoder.Each(records, run.add)); err != nil {
@@ -123,12 +126,12 @@ func (r *run) add(key series.Key, samples chunk.Samples) error {
 
 func (q Query) request() (fetch.Query, error) {
 	request := fetch.Query{
-		Match: q.Match, PromQL: q.PromQL, Start: q.Start.UnixMilli(), End: q.End.UnixMilli(),
+		Match: q.Match, PromQL: q.PromQL, Start: millis(q.Start, series.MinTime), End: millis(q.End, series.MaxTime),
 		Step: q.Step.Milliseconds(), Agg: q.Agg, AllowPartial: q.AllowPartial, Shards: q.Shards,
 		Zone: q.Zone, Lookback: q.Lookback.Milliseconds(),
 	}
-	if q.Step%time.Millisecond != 0 {
-		return request, fmt.Errorf("the step %v is not a whole number of milliseconds", q.Step)
+	if q.Step%time.Millisecond != 0 || q.Lookback%time.Millisecond != 0 {
+		return request, fmt.Errorf("the step %v or the look-back %v is not a whole number of milliseconds", q.Step, q.Lookback)
 	}
 	if q.ShardWait != 0 {
 		request.ShardWait = &q.ShardWait
@@ -141,6 +144,19 @@ func (q Query) request() (fetch.Query, error) {
 		request.After = series.After(key, q.After.Timestamp)
 	}
 	return request, nil
+}
+
+// millis returns t, or none if it is zero. A time outside the years 1 to 9999 becomes the nearest one inside.
+func millis(t time.Time, none int64) int64 {
+	switch seconds := t.Unix(); { // UnixMilli could overflow
+	case t.IsZero():
+		return none
+	case seconds > series.MaxTime/1000:
+		return series.MaxTime
+	case seconds < series.MinTime/1000:
+		return series.MinTime
+	}
+	return t.UnixMilli()
 }
 
 func newTrailer(t result.Trailer, warnings []string) Trailer {

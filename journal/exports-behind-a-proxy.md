@@ -33,4 +33,4 @@ A root must free a cancelled query within a second, so it cannot wait to hand th
 | The client asks its old root what happened | Behind a load balancer it may reach another, and a dead root would delay every failover. |
 | **Every query server remembers the last 1,024 cancelled ids, and a request names the query that it continues** | A cancellation already travels to all of them. It costs no round trip. |
 
-The id is not known when heartbeats send the headers, so it comes in a frame. A server that restarts forgets the ids, and the operator then cancels once more.
+The id is not known when heartbeats send the headers, so it comes in a frame. A root that restarts [asks other nodes for the ids](bugs/a-cancelled-export-went-on.md).

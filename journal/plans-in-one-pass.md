@@ -18,4 +18,4 @@ Under `shard_by`, a few shards are no fair sample, so the survey asks all of the
 
 An estimate now encodes a thinned stream too: 64 series first, which show how many more it can afford. It is no faster, 0.84 s against 0.81, and for Parquet it is less exact.
 It puts the nightly export at 112 GB, where the 48 probes said 97, which is about right. Series that are far apart probably share less in a row group than neighbours do. Series, samples and bytes on the wire are within 2%.
-We kept it for the simpler code. Thinning by runs of neighbours should mend the figure.
+We kept it for the simpler code. The bytes of Parquet [now come from runs of neighbours](bugs/the-estimate-for-parquet-was-too-high.md).

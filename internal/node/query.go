@@ -30,10 +30,6 @@ func newQueryServer(n *node) *queryServer {
 	}
 	q.registerMetrics(n)
 	cancelled := new(export.Cancellations)
-	cancel := func(id string) bool {
-		cancelled.Add(id)
-		return q.engine.Cancel(id)
-	}
 	export.Register(n.mux, export.Config{
 		Engine: q.engine, Topology: n.Topology, Ledger: n.ledger, Log: n.Log, Metrics: n.metrics, Cancelled: cancelled,
 	})
@@ -48,10 +44,13 @@ func newQueryServer(n *node) *queryServer {
 	admin.Register(n.mux, admin.Config{
 		Topology: n.Topology, Network: n.network, Coordinator: q.writer, Ledger: n.ledger, Log: n.Log,
 	})
-	status.New(status.Config{
-		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: cancel, ProbeWrites: q.writer.Probe,
-		Report: func() status.Report { return q.report(n.state()) },
-	}).Register(n.mux)
+	service := status.New(status.Config{
+		Topology: n.Topology, Self: n.Self, Network: n.network, Cancel: q.engine.Cancel, Cancelled: cancelled,
+		ProbeWrites: q.writer.Probe,
+		Report:      func() status.Report { return q.report(n.state()) },
+	})
+	service.RecallCancellations()
+	service.Register(n.mux)
 	return q
 }
 

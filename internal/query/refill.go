@@ -118,10 +118,14 @@ func (in *input) poll(a *attempt) error {
 		return nil
 	}
 	if ended := a.stream.Liveness().EndedAt; in.run.missedShard && !ended.IsZero() {
-		in.hedge.Backdate(ended) // shards that failed together are waited for together
+		in.hedge.Backdate(a.node, ended) // shards that failed together are waited for together
 	}
 	if a.stream.Liveness().Broken != nil {
 		in.run.moveBroken(time.Now())
+	}
+	if a == in.primary { // the machine may name the same node again, which takes a new stream
+		a.close()
+		in.primary = nil
 	}
 	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started() || in.run.racedReplica)
 }
@@ -135,9 +139,12 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
 	if in.ended {
-		if interval := a.stream.Sparse(); interval > 0 {
-			in.run.out.Sparse(interval)
-		}
+		frame.Sparse = a.stream.Sparse()
+	}
+	if frame.Sparse > 0 {
+		in.run.out.Sparse(frame.Sparse)
+	}
+	if in.ended {
 		in.hangUp()
 		return nil
 	}

@@ -10,4 +10,6 @@
 
 **Fix.** The renames are recorded before the first, and an error or the next run takes them back: see [Taking a replacement back](../taking-a-replacement-back.md). The staging folder is never emptied while that record exists. Meanwhile the folder holds a file that no Parquet reader can open, so `*.parquet` fails where it gave half a night. The same record covers single files, and folders on file systems that cannot swap two names. Files that an earlier release had set aside have no record, so the job stops and names them.
 
+Our first version took a failed `lstat` of the folder for its absence, and left the guard in it. A sweep of 351 real runs, with one kind of system call failed or killed by strace in each, found that.
+
 **Test.** `TestAfterAKillAtAnyCallTheNextRunLeavesAWholeExport`, `TestTheEarlierExportOutlivesTheLossOfTheNewOne` and `TestWhatAnEarlierReleaseSetAsideIsKept` in `internal/transfer/export`.

@@ -59,6 +59,9 @@ type Writer struct {
 	fillingCRC, sentCRC uint32
 }
 
+// PartBytes returns the size of a part, or the least if they grow.
+func (b Buffers) PartBytes() int { return b.partBytes }
+
 // A sentPart is valid once done is closed.
 type sentPart struct {
 	Part

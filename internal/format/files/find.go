@@ -107,18 +107,31 @@ func withExportsWhole(named []Input) (inputs []Input) {
 	for _, in := range named {
 		folder, base := in.parent(), in.at.base()
 		key := path.Clean(folder.Name)
-		switch file, isManifest := strings.CutSuffix(in.Name, ManifestSuffix); {
+		switch {
 		case isWhole[key] && (base == FolderManifest || isPart(base)):
 			if !isAdded[key] {
 				inputs, isAdded[key] = append(inputs, folder), true
 			}
-		case !isManifest:
+		case !strings.HasSuffix(in.Name, ManifestSuffix):
 			inputs = append(inputs, in)
-		case !isNamed[path.Clean(file)]:
-			inputs = append(inputs, Input{file, place{in.at.fsys, strings.TrimSuffix(in.at.path, ManifestSuffix)}})
+		default:
+			if file := in.described(); !isNamed[path.Clean(file.Name)] {
+				inputs = append(inputs, file)
+			}
 		}
 	}
 	return inputs
+}
+
+// described returns the file whose manifest in is, which may have been compressed since.
+func (in Input) described() Input {
+	name, at := strings.TrimSuffix(in.Name, ManifestSuffix), strings.TrimSuffix(in.at.path, ManifestSuffix)
+	for _, suffix := range append([]string{""}, compressedSuffixes()...) {
+		if file := (place{in.at.fsys, at + suffix}); file.exists() {
+			return Input{name + suffix, file}
+		}
+	}
+	return Input{name, place{in.at.fsys, at}}
 }
 
 // isExportOf reports whether the folder has a manifest, and no part but those that are named.
@@ -229,7 +242,11 @@ func (f *finder) addFolder(folder Input) error {
 	}
 	for _, entry := range entries {
 		name := entry.Name()
-		switch file, isManifest := strings.CutSuffix(name, ManifestSuffix); {
+		file, isManifest := strings.CutSuffix(name, ManifestSuffix)
+		if isManifest && !has[file] {
+			file = folder.child(name).described().at.base()
+		}
+		switch {
 		case isExport && (isPart(name) && !entry.IsDir() || name == FolderManifest), isManifest && has[file]:
 		case name == deltaLog || isJobRecord(name) || isMarker(name) || isUnfinished(name) && !has[FolderManifest]:
 			err = f.add(folder.child(name), entry.Type())

@@ -37,8 +37,12 @@ type Manifest struct {
 	// WholeFrom is the query's start, or the retention cutoff if the export skipped expired time.
 	// The releases before wrote neither of the two.
 	WholeFrom *int64 `json:"whole_from_ms,omitempty"`
-	// Lineage is when the cluster last had `sluice init` or an override, and so may have lost data. 0 means unknown.
+	// Lineage is when the cluster last had `sluice init` or an override, and so may have lost data. 0 means that it names none.
 	Lineage int64 `json:"lineage_ms,omitempty"`
+	// LineageUnknown says that the cluster could not tell, so it may have lost data at any time before.
+	LineageUnknown bool `json:"lineage_unknown,omitempty"`
+	// Warnings are the servers', from all of the job's runs.
+	Warnings []string `json:"warnings,omitempty"`
 	// Planned is when the plan was made, if the export is a part of a split job. It identifies the plan.
 	Planned time.Time `json:"planned,omitzero"`
 	// JobMinimum is what the parts of a split job must hold together.

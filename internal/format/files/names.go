@@ -31,6 +31,13 @@ func isJobRecord(name string) bool {
 	return name == FolderRecord || strings.HasSuffix(name, RecordSuffix)
 }
 
+// compressedSuffixes are what gzip and zstd add to a file's name.
+func compressedSuffixes() []string { return []string{".gz", ".zst"} }
+
+func cutCompressed(name string) (plain string, ok bool) {
+	return strings.TrimSuffix(name, path.Ext(name)), slices.Contains(compressedSuffixes(), path.Ext(name))
+}
+
 func isUnfinished(name string) bool { return strings.HasSuffix(name, UnfinishedSuffix) }
 
 // isHidden reports whether Spark and pyarrow pass over a name in a folder.

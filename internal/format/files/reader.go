@@ -132,11 +132,17 @@ func (r *Reader) open(file openFile, info fs.FileInfo) (err error) {
 }
 
 // findManifest looks first where an export writes it, which is beside a link's target.
+// A file that was compressed afterwards has it under its former name.
 func (r *Reader) findManifest() (err error) {
 	paths := []string{r.at.path}
 	if r.at.isLocal() && !r.isFolder && !r.isPipe {
 		if target, err := filepath.EvalSymlinks(r.at.path); err == nil { // /dev/stdin may lead to a deleted file
 			paths = []string{target, r.at.path}
+		}
+	}
+	for _, path := range paths {
+		if plain, ok := cutCompressed(path); ok && !r.isFolder && !(place{r.at.fsys, plain}).exists() {
+			paths = append(paths, plain)
 		}
 	}
 	for _, r.manifestOf = range paths {

@@ -90,3 +90,17 @@ func TestPartsMustBeOfOnePlan(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatWasCompressedLaterKeepsItsManifest(t *testing.T) {
+	path := awkward(t, 0, 5, 5).write(t, files.Manifest{Format: "arrow"})
+	plain, err := os.ReadFile(path)
+	check(t, err)
+	check(t, os.WriteFile(path+".gz", gzipped(t, plain), 0o666))
+	check(t, os.Remove(path))
+	for _, named := range []string{path + ".gz", path + files.ManifestSuffix, filepath.Dir(path), path + "*"} {
+		verified, err := files.VerifyAll(t.Context(), []string{named})
+		if err != nil || len(verified) != 1 || verified[0].Manifest == nil {
+			t.Errorf("%s gives %+v, %v", named, verified, err)
+		}
+	}
+}

@@ -36,6 +36,8 @@ const (
 	HeartbeatHeader = "Sluice-Heartbeat"
 	// HeartbeatsInBody passes through any proxy. The first heartbeat makes the status 200, whatever follows.
 	HeartbeatsInBody = "body"
+	// WarningsHeader, on a request, asks for Warning frames.
+	WarningsHeader = "Sluice-Warnings"
 	// StripeHeader, on a response, holds the id with which more connections can join it.
 	StripeHeader = "Sluice-Stripe"
 	// ResendHeader, on a response, says that a frame whose connection is stuck can be asked for again.
@@ -60,6 +62,9 @@ const (
 	Query
 	// Packed holds records with shortened headers and keys. ReadFrame returns it as Records.
 	Packed
+	// Warning holds one of the trailer's warnings, ahead of the records that it concerns, and takes no number.
+	// It goes only to clients that send WarningsHeader.
+	Warning
 )
 
 const (
@@ -71,6 +76,7 @@ const (
 
 	maxRecordsBytes = flow.MaxBuffer
 	maxQueryBytes   = 64
+	maxWarningBytes = 4 << 10
 	maxEndBytes     = 64 << 20
 )
 
@@ -117,6 +123,8 @@ type Frame struct {
 	Ending []byte
 	// QueryID is the payload of a Query frame.
 	QueryID []byte
+	// Warning is the payload of that kind.
+	Warning []byte
 }
 
 // ReadPreamble reads the start of a stream.
@@ -154,6 +162,9 @@ func ReadFrame(r io.Reader) (Frame, error) {
 	case frame.Kind == Query && length <= maxQueryBytes:
 		frame.QueryID = make([]byte, length)
 		payload = frame.QueryID
+	case frame.Kind == Warning && length <= maxWarningBytes:
+		frame.Warning = make([]byte, length)
+		payload = frame.Warning
 	case frame.Kind != Heartbeat || length != 0:
 		return Frame{}, fmt.Errorf("%w: it claims kind %d and %d bytes", ErrDamaged, frame.Kind, length)
 	}

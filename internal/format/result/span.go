@@ -22,6 +22,7 @@ type Span struct {
 	headSum   uint64
 	tally     series.Tally
 	lastTime  int64
+	oldest    int64
 	missing   []MissingShard
 }
 
@@ -64,12 +65,13 @@ func (s *Span) Add(key series.Key, run chunk.Summary) error {
 		return Disorder(s.last(), begin)
 	case s.first.IsZero():
 		s.first.Set(begin)
+		s.oldest = run.MinTime
 	case order < 0 && s.headCount == 0:
 		s.headCount, s.headSum = s.tally.Count, s.tally.Sum
 		s.tally.Count = 0
 	}
 	s.tally.Add(key, run.Count, run.Sum)
-	s.lastTime = run.MaxTime
+	s.lastTime, s.oldest = run.MaxTime, min(s.oldest, run.MinTime)
 	return nil
 }
 

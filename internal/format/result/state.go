@@ -2,8 +2,11 @@ package result
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -14,6 +17,20 @@ type State struct {
 	Tally    series.Tally
 	// Missing holds each shard's earliest gap.
 	Missing []MissingShard
+	// Oldest is the time of the earliest sample. It is nil if there is none, or if an earlier release made the State.
+	Oldest *int64 `json:",omitempty"`
+}
+
+// ErrExpiredMidway means that retention has removed a stretch of time of which a result already had samples.
+var ErrExpiredMidway = errors.New("only some series would have them; export again, or give a start that will not expire meanwhile")
+
+// CheckWholeFrom fails if s has samples before start, from where on the rest of the result was read.
+func (s *State) CheckWholeFrom(start int64) error {
+	if s.Oldest == nil || *s.Oldest >= start {
+		return nil
+	}
+	return fmt.Errorf("%w, so %w",
+		fault.New(fault.BadRequest, "samples before %s have expired during the export", FormatTime(start)), ErrExpiredMidway)
 }
 
 // Add follows the next run of records and checks their order. It reads only their headers and keys.
@@ -37,6 +54,9 @@ func (s *State) Append(span *Span) error {
 	}
 	if span.first.IsZero() {
 		return nil
+	}
+	if s.Oldest == nil || span.oldest < *s.Oldest {
+		s.Oldest = new(span.oldest)
 	}
 	if span.headCount > 0 {
 		s.Tally.Add(span.first.Key, int(span.headCount), span.headSum)

@@ -32,6 +32,8 @@ type Survey struct {
 	// Series is an estimate, unless Exact is set.
 	Series int64 `json:"series"`
 	Exact  bool  `json:"exact"`
+	// Separable says that a thinned export is a fair sample of the result, as it is unless a query combines series.
+	Separable bool `json:"separable,omitempty"`
 	// Borders holds the last series of each part but the last. They are series
 	// of the result, unless it is empty, and repeat if it has too few.
 	Borders []series.Key `json:"borders"`

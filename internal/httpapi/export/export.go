@@ -33,7 +33,8 @@ type export struct {
 	waiting *heartbeat
 	// inBand says that the client takes heartbeats, its query's id and any error as frames.
 	inBand   bool
-	version  int // of the native format
+	warns    bool // the client takes Warning frames
+	version  int  // of the native format
 	stripeID string
 	// ctx ends with the request, or when the query is cancelled.
 	ctx    context.Context
@@ -110,6 +111,7 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	case "native":
 		e.format, send, heartbeatFrame = format, e.sendNative, func() { e.sendHeartbeat(0) }
 		e.stripeID, e.inBand = rand.Text(), r.Header.Get(native.HeartbeatHeader) == native.HeartbeatsInBody
+		e.warns = r.Header.Get(native.WarningsHeader) != ""
 		if e.version, err = nativeVersion(form); err != nil {
 			return nil, err
 		}

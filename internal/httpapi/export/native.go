@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,6 +25,7 @@ type nativeExport struct {
 	taking   sync.Mutex
 	sequence atomic.Uint64 // of the next frame
 	ended    error         // what ended the frames
+	warned   []string
 
 	// The state and failure belong to whoever has the turn.
 	line    ordered.Line
@@ -37,6 +39,7 @@ type frame struct {
 	payload  []byte
 	records  *flow.Buffer // holds the payload, unless this is an End frame
 	failure  error        // what an End frame reports
+	warnings []byte       // whole frames, which go first
 }
 
 func (e *export) sendNative() error {
@@ -85,7 +88,7 @@ func (e *export) sendHeartbeat(nextFrame uint64) {
 // carry writes prefix, f, and then the frames that it can take, until there are no more.
 func (n *nativeExport) carry(s *stripe, prefix []byte, f frame, heartbeats *heartbeat) error {
 	for header := prefix; f.kind != 0; header = header[:0] {
-		header = native.AppendHeader(header, f.kind, f.sequence, f.payload)
+		header = native.AppendHeader(append(header, f.warnings...), f.kind, f.sequence, f.payload)
 		if err := n.send(s, header, f); err != nil {
 			n.cancel(errStripeLost())
 			return err
@@ -105,7 +108,7 @@ func (n *nativeExport) carry(s *stripe, prefix []byte, f frame, heartbeats *hear
 func (n *nativeExport) send(s *stripe, header []byte, f frame) error {
 	switch {
 	case f.records == nil:
-	case n.version > 1 && n.stripes.areSeveral() && s.history.keep(f):
+	case n.version > 1 && f.warnings == nil && n.stripes.areSeveral() && s.history.keep(f):
 		n.frames.Done(f.records)
 		defer s.history.release()
 	default:
@@ -171,10 +174,27 @@ func (n *nativeExport) claim() (frame, *ordered.Turn, error) {
 			n.frames.Done(records)
 		default:
 			f := frame{kind: native.Records, sequence: n.sequence.Add(1) - 1, payload: records.Bytes, records: records}
+			f.warnings = n.newWarnings()
 			return f, n.line.Take(), nil
 		}
 	}
 	return frame{sequence: n.sequence.Load() - 1}, n.line.Take(), n.ended
+}
+
+// newWarnings returns frames for the warnings that the client lacks. The trailer repeats
+// them, but a response that breaks has none, and the next does not see the series again.
+func (n *nativeExport) newWarnings() (frames []byte) {
+	if !n.warns {
+		return nil
+	}
+	warnings := n.plan.ExportWarnings()
+	for _, warning := range warnings {
+		if !slices.Contains(n.warned, warning) {
+			frames = native.AppendFrame(frames, native.Warning, 0, []byte(warning))
+		}
+	}
+	n.warned = warnings
+	return frames
 }
 
 // onlyProgress reports whether a frame holds nothing for the client, and so is no reason to send the status.

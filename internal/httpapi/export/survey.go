@@ -95,6 +95,8 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 	case cluster.ShardBy != "":
 		shards, thin = len(all), firstThin*max(len(all)/firstShards, 1)
 	}
+	// A step's look-back can reach series without a sample in the range, and can miss others.
+	looksBack := req.Query == "" && req.Step != 0 && req.Agg == ""
 	if req.Query == "" {
 		req.Step, req.Agg = 0, ""
 	}
@@ -125,7 +127,7 @@ func (s surveyor) survey(ctx context.Context, req stream.Request, parts int, by 
 			}
 			return result.Survey{
 				Cluster: cluster.Cluster, Shards: req.Shards, SeriesOnShards: found, Borders: sample.borders(parts),
-				Exact: exact && sample.gaps == 0, Series: total,
+				Exact: exact && !looksBack && sample.gaps == 0, Series: total, Separable: !s.combines,
 			}, nil
 		}
 		// The sample grows first by thinning less, which costs no further scans, and only then by more shards.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -40,6 +41,8 @@ type Config struct {
 	Report func() Report
 	// Cancel ends the query with that id, if it runs here. It is nil on storage nodes.
 	Cancel func(id string) bool
+	// Cancelled is where the node remembers cancellations. It may be nil if only the Service needs it.
+	Cancelled *export.Cancellations
 	// ProbeWrites takes an empty write through every shard. It is nil on storage nodes.
 	ProbeWrites func(context.Context) error
 }
@@ -56,6 +59,7 @@ type Service struct {
 
 // New returns a Service that answers other nodes from now on.
 func New(cfg Config) *Service {
+	cfg.Cancelled = cmp.Or(cfg.Cancelled, new(export.Cancellations))
 	s := &Service{cfg: cfg, gathering: make(chan struct{}, 2)}
 	cfg.Network.Handle(method, func(ctx context.Context, _ *topology.Node, request []byte) ([]byte, error) {
 		var q question
@@ -72,6 +76,10 @@ type question struct {
 	Below bool `json:"below,omitempty"`
 	// Cancel is the id of a query to end.
 	Cancel string `json:"cancel,omitempty"`
+	// Ran says that some server has ended that query, so its id is worth remembering.
+	Ran bool `json:"ran,omitempty"`
+	// ListCancelled asks only for those ids.
+	ListCancelled bool `json:"list_cancelled,omitempty"`
 	// Roots names those in the topology of the server that began the gathering.
 	Roots []string `json:"roots,omitempty"`
 	// Limit, if set, replaces answerLimit for a node's report on itself.
@@ -84,30 +92,6 @@ func (q question) limit() time.Duration { return cmp.Or(q.Limit, answerLimit) }
 func (s *Service) Gather(ctx context.Context) *Cluster {
 	reports, added := s.gatherAll(ctx, question{})
 	return summarise(s.cfg.Topology, added, s.cfg.Self, reports)
-}
-
-// Cancel ends a query on whichever server runs it, and returns that server's name.
-func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
-	if s.cfg.Cancel(id) {
-		// The others are told too, as the query's client may ask any of them for the rest.
-		go s.gatherAll(context.WithoutCancel(ctx), question{Cancel: id})
-		return s.cfg.Self.Name, nil
-	}
-	reports, _ := s.gatherAll(ctx, question{Cancel: id})
-	silent := 0
-	for _, r := range reports {
-		if r.Cancelled {
-			return r.Node.Name, nil
-		}
-		if r.Node.State == Unreachable && r.Node.Role != topology.Storage {
-			silent++
-		}
-	}
-	err := fault.New(fault.BadRequest, "no running query has the id %.100q", id)
-	if silent > 0 {
-		err.Message += fmt.Sprintf(", unless it is on one of the %d query servers that did not answer", silent)
-	}
-	return "", err
 }
 
 // gatherAll asks the nodes of this server's topology, and then the roots that were added after it started.
@@ -129,7 +113,7 @@ func (s *Service) gatherAll(ctx context.Context, q question) (reports []Report, 
 		added = append(added, r.AddedRoots...)
 	}
 	added = distinct(added)
-	return append(reports, s.askDirectly(ctx, added, question{Cancel: q.Cancel})...), added
+	return append(reports, s.askDirectly(ctx, added, question{Cancel: q.Cancel, Ran: q.Ran})...), added
 }
 
 // askDirectly returns the nodes' own reports, without their descendants'.
@@ -210,10 +194,13 @@ func (s *Service) answer(ctx context.Context, q question) []Report {
 		return s.gather(ctx, children(s.cfg.Topology, s.cfg.Self), q)
 	}
 	var r Report
-	if q.Cancel == "" {
+	switch {
+	case q.ListCancelled:
+		r.CancelledIDs = s.cfg.Cancelled.IDs()
+	case q.Cancel != "":
+		r.Cancelled = s.cancelHere(q)
+	default:
 		r = s.report()
-	} else {
-		r.Cancelled = s.cfg.Cancel != nil && s.cfg.Cancel(q.Cancel)
 	}
 	r.Node.Name = s.cfg.Self.Name
 	if len(q.Roots) > 0 {

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"context"
 	"embed"
 	"encoding/json"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
 )
 
@@ -61,19 +63,34 @@ func (s *Service) serveStatus(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
+// serveLineage sends heartbeats, so that an export can tell a wait for silent nodes from a frozen server.
 func (s *Service) serveLineage(w http.ResponseWriter, r *http.Request) {
-	s.serveGathered(w, r, func() any { return s.Lineage(r.Context()) })
+	err := export.AnswerJSON(w, r, func() (lineage any, err error) {
+		err = s.inTurn(r.Context(), func() { lineage = s.Lineage(r.Context()) })
+		return lineage, err
+	})
+	if err != nil {
+		respond.Error(w, err)
+	}
 }
 
 // serveGathered answers with what gather returns, once it is this request's turn.
 func (s *Service) serveGathered(w http.ResponseWriter, r *http.Request, gather func() any) {
+	if err := s.inTurn(r.Context(), func() { writeJSON(w, gather()) }); err != nil {
+		respond.Error(w, err)
+	}
+}
+
+func (s *Service) inTurn(ctx context.Context, gather func()) error {
 	select {
 	case s.gathering <- struct{}{}:
 		defer func() { <-s.gathering }()
-		writeJSON(w, gather())
+		gather()
+		return nil
 	case <-time.After(sendLimit):
-		respond.Error(w, fault.New(fault.MemoryBudget, "too many clients ask for the status at once; retry later"))
-	case <-r.Context().Done():
+		return fault.New(fault.MemoryBudget, "too many clients ask for the status at once; retry later")
+	case <-ctx.Done():
+		return fault.New(fault.Unavailable, "the request was cut: %v", context.Cause(ctx))
 	}
 }
 

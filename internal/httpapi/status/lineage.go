@@ -16,15 +16,15 @@ const lineageLimit = 100 * time.Millisecond
 func (s *Service) Lineage(ctx context.Context) result.Lineage {
 	t := s.cfg.Topology
 	reports := s.gather(ctx, t.Tier(t.Height()), question{Limit: lineageLimit})
-	lineage, hasQuorums := lineageOf(summarise(t, nil, s.cfg.Self, reports))
-	if !hasQuorums {
-		again, _ := lineageOf(s.Gather(ctx))
-		lineage.Began = max(lineage.Began, again.Began)
+	lineage := lineageOf(summarise(t, nil, s.cfg.Self, reports))
+	if lineage.Partial {
+		again := lineageOf(s.Gather(ctx))
+		lineage = result.Lineage{Began: max(lineage.Began, again.Began), Partial: again.Partial}
 	}
 	return lineage
 }
 
-func lineageOf(c *Cluster) (lineage result.Lineage, hasQuorums bool) {
+func lineageOf(c *Cluster) (lineage result.Lineage) {
 	answers := make([]int, c.Shards)
 	for _, n := range c.Nodes {
 		if n.Disk != nil {
@@ -32,5 +32,6 @@ func lineageOf(c *Cluster) (lineage result.Lineage, hasQuorums bool) {
 			answers[*n.Shard]++
 		}
 	}
-	return lineage, slices.Min(answers) >= 2
+	lineage.Partial = slices.Min(answers) < 2
+	return lineage
 }

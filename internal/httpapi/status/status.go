@@ -92,6 +92,8 @@ type Report struct {
 	MoreQueries int `json:"more_queries,omitempty"`
 	// Cancelled says that the node ran the query that it was asked to cancel.
 	Cancelled bool `json:"cancelled,omitempty"`
+	// CancelledIDs lists the cancelled queries that the node remembers, if it was asked to.
+	CancelledIDs []string `json:"cancelled_ids,omitempty"`
 	// AddedRoots have a link to the node, and are not among those that the question names.
 	AddedRoots []*topology.Node `json:"added_roots,omitempty"`
 }

@@ -20,7 +20,9 @@ type Frame struct {
 	*flow.Buffer
 	// Starved is how long the sender waited for its own inputs since the frame before.
 	Starved time.Duration
-	number  uint32
+	// Sparse is what the sender has given to Outbound.Sparse since the frame before, if anything. It displaces Starved.
+	Sparse time.Duration
+	number uint32
 }
 
 // An Inbound is the receiving end of a stream. None of its methods waits.
@@ -200,6 +202,9 @@ func (in *Inbound) receiveFrame(h header, r *reader) error {
 		return r.skip(h)
 	}
 	frame := Frame{Buffer: flow.NewBuffer(size), Starved: starved, number: h.a}
+	if h.kind == kindSparse {
+		frame.Starved, frame.Sparse = 0, time.Duration(h.b)*time.Second
+	}
 	frame.Bytes = frame.Bytes[:size]
 	payload := frame.Bytes[size-h.length:]
 	err := r.fill(h, payload)

@@ -49,9 +49,10 @@ const (
 	kindReply  // 1 if it failed; the reply or the error
 	kindRented
 	kindPacked // sequence number, size of the records; those, as stream.Pack leaves them
+	kindSparse // sequence number, seconds as for Outbound.Sparse; records
 )
 
-func (k kind) isFrame() bool { return k == kindData || k == kindPacked }
+func (k kind) isFrame() bool { return k == kindData || k == kindPacked || k == kindSparse }
 
 // isPaidBySender is true of the payloads that an exchange's owner has reserved memory for.
 func (k kind) isPaidBySender() bool { return k.isFrame() || k == kindOpen || k == kindCall }
@@ -143,7 +144,7 @@ func (r *reader) header() (header, error) {
 	}
 	limit := maxControlBytes
 	switch h.kind {
-	case kindData, kindPacked:
+	case kindData, kindPacked, kindSparse:
 		limit = flow.MaxBuffer
 	case kindOpen, kindCall, kindReply:
 		limit = MaxCallBytes + maxControlBytes

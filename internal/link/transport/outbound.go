@@ -25,15 +25,16 @@ func (n *Network) HandleStreams(h StreamHandler) {
 
 // An Outbound is the sending end of a stream. Only its handler uses it.
 type Outbound struct {
-	link     *link
-	id       uint64
-	credit   *flow.Credit
-	cancel   context.CancelCauseFunc
-	frames   uint32
-	packs    bool
-	waitsFor atomic.Value // a string
-	work     atomic.Uint32
-	sparse   atomic.Uint32 // seconds
+	link       *link
+	id         uint64
+	credit     *flow.Credit
+	cancel     context.CancelCauseFunc
+	frames     uint32
+	packs      bool
+	waitsFor   atomic.Value // a string
+	work       atomic.Uint32
+	sparse     atomic.Uint32 // seconds
+	sentSparse uint32
 }
 
 // Receiver returns the node that has asked for the stream.
@@ -45,7 +46,9 @@ func (out *Outbound) Credit() *flow.Credit { return out.credit }
 // Send queues a frame on which credit has been spent, and releases it once it is written.
 func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
 	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}
-	if size := len(frame.Bytes); out.packs {
+	if seconds := out.sparse.Load(); seconds > out.sentSparse && out.link.version >= version3 {
+		h.kind, h.b, out.sentSparse = kindSparse, seconds, seconds
+	} else if size := len(frame.Bytes); out.packs {
 		if frame.Bytes = stream.Pack(frame.Bytes); len(frame.Bytes) < size {
 			h.kind, h.b = kindPacked, uint32(size) // a storage node has no input to be starved by
 		}
@@ -63,7 +66,8 @@ func (out *Outbound) WaitsFor(node string) { out.waitsFor.Store(node) }
 // Worked makes the next answer to a probe show that the stream is being worked on.
 func (out *Outbound) Worked() { out.work.Add(1) }
 
-// Sparse gives the end message the interval of a series that a query's look-back is too short for.
+// Sparse reports the interval of a series that a query's look-back is too short for. The end message has it,
+// and so has the next frame, since the receiver may drop the stream and never see that series again.
 // The longest wins. Any goroutine may call it.
 func (out *Outbound) Sparse(interval time.Duration) {
 	seconds := uint32(min(math.Ceil(interval.Seconds()), math.MaxUint32))

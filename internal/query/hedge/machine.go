@@ -100,6 +100,8 @@ type wait struct {
 	rounds   int
 	retryAt  time.Time
 	failures map[*topology.Node]*fault.Error
+	// failedBefore is a node whose failure is about to be reported, but lies before this wait.
+	failedBefore *topology.Node
 }
 
 // note ends a node's turn in this round.
@@ -184,7 +186,11 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	if m.wait.worked {
 		m.wait.worked, m.wait.breaks = false, m.wait.breaks+1
 	}
-	m.wait.note(node, err)
+	if node == m.wait.failedBefore {
+		m.wait.failedBefore = nil
+	} else {
+		m.wait.note(node, err)
+	}
 	nodesFault := err.Code == fault.Unavailable || err.Code == fault.Internal && m.Route.Tier == 0
 	if nodesFault {
 		m.Health.Failed(now, node, err.Message)
@@ -204,10 +210,11 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	return nil
 }
 
-// Backdate counts the wait from an earlier time, when the input had in fact already failed.
-func (m *Machine) Backdate(began time.Time) {
+// Backdate counts the wait from an earlier time, when the input had in fact already failed on node.
+// It comes before Failed. The node may have come back since, so it keeps its turn.
+func (m *Machine) Backdate(node *topology.Node, began time.Time) {
 	if began.Before(m.wait.began) {
-		m.wait.began = began
+		m.wait.began, m.wait.failedBefore = began, node
 	}
 }
 

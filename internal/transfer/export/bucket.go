@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -29,6 +30,9 @@ type bucketDestination struct {
 	at      s3.Location
 	place   *bucket.Place
 	buffers s3.Buffers
+	// partLimit is that of the last checkpoint that was saved, for a single file. reserveParts raises it.
+	partLimit    atomic.Int32
+	reserveParts func(last int32) error
 	// ctx outlasts the run's by windDown.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -63,6 +67,8 @@ func (r *run) openBucket(ctx context.Context) (_ *bucketDestination, err error) 
 	if err := b.takeOver(ctx, &r.checkpoint); err != nil {
 		return nil, err
 	}
+	b.reserveParts = r.reserveParts
+	b.partLimit.Store(r.checkpoint.partLimit())
 	lanes := min(max(r.Parallel, len(r.checkpoint.unfinished())), MaxParallel)
 	b.buffers = s3.NewBuffers(sharedBuffers+buffersPerLane*lanes, s3.PartBytes)
 	return b, nil
@@ -114,7 +120,7 @@ func (b *bucketDestination) takeOver(ctx context.Context, c *checkpoint) error {
 	}
 	*c = *saved
 	if !b.format.folder {
-		c.Lanes[0].Stored.skipParts()
+		c.skipParts()
 	}
 	// The work is no newer for being taken up, so it keeps its age.
 	if found.Checkpoint, err = json.Marshal(c); err != nil {
@@ -150,14 +156,25 @@ func (b *bucketDestination) open(lane int, was stored) (sink, error) {
 }
 
 func (b *bucketDestination) save(c *checkpoint) error {
-	work, err := bucket.NewWork(c, c.uploads())
-	switch {
-	case err != nil:
-		return err
-	case b.format.folder || c.Lanes[0].Done:
-		return b.place.SaveSoon(b.ctx, work)
+	if !b.format.folder && !c.Lanes[0].Done { // an objectSink may run only so far ahead of the record
+		return b.saveNow(c)
 	}
-	return b.place.Save(b.ctx, work) // an objectSink may run only so far ahead of the record
+	work, err := bucket.NewWork(c, c.uploads())
+	if err != nil {
+		return err
+	}
+	return b.place.SaveSoon(b.ctx, work)
+}
+
+func (b *bucketDestination) saveNow(c *checkpoint) error {
+	work, err := bucket.NewWork(c, c.uploads())
+	if err == nil {
+		err = b.place.Save(b.ctx, work)
+	}
+	if err == nil {
+		b.partLimit.Store(c.partLimit())
+	}
+	return err
 }
 
 func (b *bucketDestination) earlier() (earlier, error) {

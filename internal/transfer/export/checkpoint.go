@@ -26,11 +26,16 @@ type checkpoint struct {
 	Cluster string      `json:"cluster"`
 	Began   time.Time   `json:"began,omitzero"`
 	Lanes   []laneState `json:"lanes"`
-	// WholeFrom, Lineage, Planned and JobMinimum are the manifest's.
-	WholeFrom  *int64        `json:"whole_from_ms,omitempty"`
-	Lineage    int64         `json:"lineage_ms,omitempty"`
-	Planned    time.Time     `json:"planned,omitzero"`
-	JobMinimum files.Minimum `json:"job_minimum,omitzero"`
+	// These are the manifest's.
+	WholeFrom      *int64        `json:"whole_from_ms,omitempty"`
+	Lineage        int64         `json:"lineage_ms,omitempty"`
+	LineageUnknown bool          `json:"-"`
+	Warnings       []string      `json:"warnings,omitempty"`
+	Planned        time.Time     `json:"planned,omitzero"`
+	JobMinimum     files.Minimum `json:"job_minimum,omitzero"`
+
+	// PartLimit lies above all part numbers that a run may have used for a single file in a bucket.
+	PartLimit int32 `json:"part_limit,omitempty"`
 	// Sealed says that the output is whole, and lacks at most its final name.
 	Sealed bool `json:"sealed,omitempty"`
 }
@@ -83,10 +88,23 @@ func (s spec) withoutTimes() spec {
 }
 
 func (c *checkpoint) noteOrigin(origin fetch.Origin) {
-	c.Cluster = origin.Cluster
+	c.Cluster, c.Warnings = origin.Cluster, result.WithWarnings(c.Warnings, origin.Warnings...)
 	if c.WholeFrom != nil { // or else an earlier release began the job, and kept no record
 		c.WholeFrom = new(max(*c.WholeFrom, origin.WholeFrom))
 	}
+}
+
+// checkUnexpired fails if some lane has samples of a time that has expired before another was read.
+func (c *checkpoint) checkUnexpired() error {
+	if c.WholeFrom == nil {
+		return nil
+	}
+	for _, lane := range c.Lanes {
+		if err := lane.State.CheckWholeFrom(*c.WholeFrom); err != nil {
+			return fmt.Errorf("%w; %w", err, errRejected)
+		}
+	}
+	return nil
 }
 
 // trailer returns the trailer of all that c covers.
@@ -137,7 +155,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
-		Planned: c.Planned, JobMinimum: c.JobMinimum,
+		LineageUnknown: c.LineageUnknown, Warnings: c.Warnings, Planned: c.Planned, JobMinimum: c.JobMinimum,
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelgrid.example/sluice/internal/format/native"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -17,7 +19,9 @@ import (
 // An estimate encodes a thinned copy of the result. It begins with pilotSeries,
 // which show how many more it can afford: enough to fill blocks as the export will.
 const (
-	pilotSeries = 64
+	pilotSeries    = 64
+	parallelProbes = 4
+	blindThin      = 1 << 18
 	// An estimate reads about estimateBlocks of its format, each taken for blockSamples at least.
 	estimateBlocks = 48
 	blockSamples   = 100_000
@@ -44,22 +48,81 @@ func EstimateSize(ctx context.Context, job Job) (Estimate, error) {
 		return Estimate{}, err
 	}
 	survey, err := job.Client.Survey(ctx, job.Query, 1)
-	if err != nil || survey.Series == 0 {
+	if err != nil || survey.Series == 0 && (survey.Exact || job.Query.Step == 0) {
 		return Estimate{}, err
 	}
 	query, budget := job.Query, int64(max(format.blocks.Batch.Samples, blockSamples)*estimateBlocks)
 	query.Shards, query.Thin = survey.Shards, powerOfTwo(survey.SeriesOnShards/pilotSeries)
+	if survey.Series == 0 && survey.Separable { // it may have missed a result of any size
+		query.Thin = blindThin
+	}
 	for {
 		var p probe
 		if err := p.measure(ctx, job.Client, query, format); err != nil {
 			return Estimate{}, err
 		}
 		affordable := powerOfTwo(budget / max(p.cost, 1))
+		if p.cost == 0 {
+			affordable = pilotSeries
+		}
 		if query.Thin == 1 || affordable <= 2 {
-			return p.found.scaled(survey.Series), nil
+			estimate := p.found.scaled(countSeries(survey, p.found.Series, query))
+			if format.folder && query.Thin > 1 && (survey.Separable || job.Query.PromQL == "") {
+				return withNeighbours(ctx, job, format, estimate)
+			}
+			return estimate, nil
 		}
 		query.Thin = max(query.Thin/affordable, 1)
 	}
+}
+
+// withNeighbours corrects e's bytes for Parquet, where the series of a row group share dictionaries. Those
+// of a thinned result have less in common than neighbours do, so it encodes a row group from each stretch of keys.
+func withNeighbours(ctx context.Context, job Job, format format, e Estimate) (Estimate, error) {
+	blocks := int(min(e.Samples/int64(format.blocks.Batch.Samples)+1, estimateBlocks))
+	survey, err := job.Client.Survey(ctx, job.Query, blocks)
+	if err != nil {
+		return e, err
+	}
+	probes := make([]probe, blocks)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelProbes)
+	for i := range probes {
+		group.Go(func() error {
+			probes[i].limit = int64(format.blocks.Batch.Samples)
+			_, err := probes[i].read(ctx, job.Client.Open(keyRange(job.Query, survey.Borders, i), nil, i), job.Query.End, format)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return e, err
+	}
+	var all Estimate
+	for _, p := range probes {
+		all = all.plus(p.found.scaled(e.Series)) // the stretches have equally many series
+	}
+	if all.Samples > 0 {
+		e.Bytes = int64(float64(e.Samples) * float64(all.Bytes) / float64(all.Samples))
+	}
+	return e, nil
+}
+
+// countSeries returns the size of a result in which the thinned query has found so many series.
+//
+// A survey has the larger sample. But where there are steps, it goes by a query's last one, or by raw
+// samples. So the query's count stands if it is exact, or differs by more than chance can explain.
+func countSeries(survey result.Survey, found int64, thinned fetch.Query) int64 {
+	weight := float64(thinned.Thin)
+	if survey.SeriesOnShards > 0 {
+		weight *= float64(survey.Series) / float64(survey.SeriesOnShards)
+	}
+	const deviations = 4
+	count, expected := float64(found), float64(survey.Series)/weight
+	differs := math.Abs(count-expected) > deviations*math.Sqrt(max(count, expected))
+	if thinned.Step != 0 && (weight == 1 || survey.Separable && (differs || survey.Series == 0)) {
+		return int64(count * weight)
+	}
+	return survey.Series
 }
 
 // powerOfTwo rounds n down to one, or up to 1. Storage is fastest at such a thinning.
@@ -69,6 +132,7 @@ func powerOfTwo(n int64) int { return 1 << (bits.Len64(uint64(min(max(n, 1), 1<<
 type probe struct {
 	found Estimate
 	cost  int64 // what was read, in samples
+	limit int64 // if set, read stops when it has cost about that
 }
 
 func (p *probe) measure(ctx context.Context, client *fetch.Client, query fetch.Query, format format) error {
@@ -116,6 +180,9 @@ func (p *probe) read(ctx context.Context, source *fetch.Stream, end int64, forma
 		case count >= longSeries:
 			more, cut = false, state.Position.Key
 			unread = float64(count-longSeries/2) * restOf(halfway, state.Position, end)
+		}
+		if p.limit > 0 && max(state.Tally.Totals().Samples, recordBytes/bytesPerSample) >= p.limit {
+			more = false
 		}
 		if len(batch) > 0 && (!more || len(batch) >= batchBytes) {
 			last, err := encode(batch)

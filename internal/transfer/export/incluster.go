@@ -72,7 +72,7 @@ func (o *driverOutput) Add(index int, file driver.File) {
 		lane.Stored = lane.Stored.withFile(file.Upload, file.File, file.Parts)
 	}
 	lane.State, lane.Columns, lane.Done = file.State, lane.Columns|file.Columns, file.Done
-	o.checkpoint.noteOrigin(fetch.Origin{Cluster: o.checkpoint.Cluster, WholeFrom: file.WholeFrom})
+	o.checkpoint.noteOrigin(fetch.Origin{Cluster: o.checkpoint.Cluster, WholeFrom: file.WholeFrom, Warnings: file.Warnings})
 	o.unsaved = true
 }
 

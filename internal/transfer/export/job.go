@@ -7,6 +7,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,6 +108,12 @@ type run struct {
 	checkpoint checkpoint
 }
 
+func newRun(job Job, format format) *run {
+	return &run{
+		Job: job, id: bucket.NewID(), format: format, saving: make(chan struct{}, 1), checkpoint: job.newCheckpoint(),
+	}
+}
+
 // Run does the job, and returns the trailer of the whole export.
 func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	format, err := job.check()
@@ -116,8 +123,12 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	if job.Notify == nil {
 		job.Notify = func(string) {}
 	}
-	r := &run{Job: job, id: bucket.NewID(), format: format, checkpoint: job.newCheckpoint()}
-	trailer, err := r.do(ctx)
+	trailer, err := newRun(job, format).do(ctx)
+	if errors.Is(err, result.ErrExpiredMidway) && !job.streams() { // the cutoff will now stay for a day
+		job.Notify("samples that the export has read have expired; starting again")
+		job.Resume = false
+		trailer, err = newRun(job, format).do(ctx)
+	}
 	switch {
 	case err != nil && ctx.Err() != nil:
 		aftermath, leftAny := errors.AsType[bucket.Aftermath](err)
@@ -236,7 +247,6 @@ func (r *run) runLanes(ctx context.Context) error {
 	for _, i := range r.checkpoint.unfinished() {
 		lanes = append(lanes, r.newLane(i, r.checkpoint.Lanes[i]))
 	}
-	r.saving = make(chan struct{}, 1)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(MaxParallel) // a checkpoint of an in-cluster run can have more
 	for _, l := range lanes {
@@ -263,7 +273,7 @@ func (r *run) save(index int, state laneState, origin fetch.Origin) error {
 	defer func() { <-r.saving }()
 	r.checkpoint.Lanes[index] = state
 	r.checkpoint.noteOrigin(origin)
-	if err := r.checkReplaces(r.earlier); err != nil { // now, and not after hours
+	if err := cmp.Or(r.checkReplaces(r.earlier), r.checkpoint.checkUnexpired()); err != nil { // now, and not after hours
 		return err
 	}
 	return r.destination.save(&r.checkpoint)

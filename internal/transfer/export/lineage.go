@@ -2,19 +2,25 @@ package export
 
 import (
 	"context"
-	"time"
+	"errors"
+	"fmt"
+
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
-// noteLineage records the cluster's lineage, if the export can serve as a backup.
-//
-// Silent nodes may delay the answer, so the wait is kept in proportion to the run. An export is
-// whole without an answer, which an earlier release does not give either: a restore then judges it by its content.
+// noteLineage records the cluster's lineage, if the export can serve as a backup. The export is whole
+// without it, so a failure is only recorded. An earlier release knows of none: a restore then goes by the content.
 func (r *run) noteLineage(ctx context.Context) {
 	if r.streams() || r.Query.Step != 0 || r.Query.PromQL != "" {
 		return
 	}
-	patience := min(time.Second+time.Since(r.checkpoint.Began)/10, time.Minute)
-	if lineage, err := r.Client.Lineage(ctx, patience); err == nil {
-		r.checkpoint.Lineage = max(r.checkpoint.Lineage, lineage.Began)
+	c := &r.checkpoint
+	lineage, err := r.Client.Lineage(ctx)
+	if errors.Is(err, fetch.ErrOldServer) {
+		return
+	}
+	c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
+	if err != nil {
+		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so a restore will ask about samples that this export lacks: %v", err))
 	}
 }

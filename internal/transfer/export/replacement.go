@@ -1,7 +1,9 @@
 package export
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -152,11 +154,11 @@ func (s *staging) move(names []string, from, to string) error {
 
 // forget ends r, once it is wholly done or undone.
 func (s *staging) forget(r replacement) error {
-	if r.Inside && exists(s.out) {
+	if r.Inside {
 		if err := s.disk.removeAll(filepath.Join(s.out, incompleteName)); err != nil {
 			return err
 		}
-		if err := s.disk.sync(s.out); err != nil {
+		if err := s.disk.sync(s.out); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

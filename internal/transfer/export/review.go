@@ -17,6 +17,10 @@ var errRejected = errors.New("nothing is published")
 
 // review looks for the signs of a mistyped selector or label in a whole result, before it is published.
 func (r *run) review() error {
+	if err := r.checkpoint.checkUnexpired(); err != nil {
+		return err
+	}
+	r.Client.Warn(r.checkpoint.Warnings) // an earlier run may have been told
 	found := r.checkpoint.trailer().Totals
 	replaced, err := r.destination.earlier()
 	if err != nil {

@@ -48,7 +48,7 @@ func TestAReaderOfATreeCountsNoRowTwiceWhileAFolderIsReplaced(t *testing.T) {
 			write(t, filepath.Join(job.Out, beside), nil)
 		}
 		job.Notify = func(string) {}
-		r := &run{Job: job, checkpoint: job.newCheckpoint()}
+		r := newRun(job, format{})
 		var err error
 		if r.format, err = job.check(); err == nil {
 			r.destination, err = openStaging(job, r.format, &r.checkpoint)

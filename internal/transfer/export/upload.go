@@ -76,18 +76,37 @@ func (s *partsSink) close() {
 	}
 }
 
-// A run that goes on with an upload must not use a part's number that its predecessor may yet send. That one marks
-// at least once a stride of parts, and first waits for its last checkpoint. The stride at most doubles at a mark,
-// so the predecessor is at most three strides ahead of its checkpoint. spareParts is for the blocks that overshoot.
+// A run that goes on with an upload must not use a part's number that its predecessor may yet send. So a run sends
+// only parts below a limit that its record names. It marks at least once a stride of parts, and first waits for its
+// last checkpoint. The stride at most doubles at a mark, so three strides of room, and spareParts for the blocks that
+// overshoot, seldom make it wait for a higher limit.
 const firstStride, spareParts = 4, 32
 
-// skipParts is for a run that goes on from s.
-func (s *stored) skipParts() { s.NextPart, s.Stride = s.NextPart+3*s.Stride+spareParts, 0 }
+// partLimit returns the first part's number that the run which has saved c may not use.
+func (c *checkpoint) partLimit() int32 {
+	s := c.Lanes[0].Stored
+	return max(c.PartLimit, s.NextPart+3*s.Stride+spareParts)
+}
+
+// skipParts is for a run that goes on from c.
+func (c *checkpoint) skipParts() {
+	s := &c.Lanes[0].Stored
+	s.NextPart, s.Stride = c.partLimit(), 0
+}
+
+// reserveParts raises the run's limit above last. It fails if another run has taken over.
+func (r *run) reserveParts(last int32) error {
+	r.saving <- struct{}{}
+	defer func() { <-r.saving }()
+	r.checkpoint.PartLimit = max(r.checkpoint.PartLimit, last+spareParts)
+	return r.bucket.saveNow(&r.checkpoint)
+}
 
 // An objectSink writes a single file to a bucket, as one upload that a later run can go on with.
 type objectSink struct {
-	parts   *s3.Writer
-	written stored // but for the parts and the tail
+	destination *bucketDestination
+	parts       *s3.Writer
+	written     stored // but for the parts and the tail
 
 	marked     time.Time
 	markedPart int32
@@ -105,8 +124,8 @@ func (b *bucketDestination) openObjectSink(was stored) (*objectSink, error) {
 		was = stored{Bytes: int64(len(unsent)), CRC: updateCRC(0, unsent), Uploads: []s3.Upload{upload}, NextPart: 1}
 	}
 	parts := s3.NewWriter(b.ctx, b.store.Link(), b.store.Signer(was.Uploads[0]), b.buffers, was.NextPart)
-	s := &objectSink{parts: parts, written: was, marked: time.Now(), markedPart: was.NextPart}
-	if _, err := parts.Write(unsent); err != nil {
+	s := &objectSink{destination: b, parts: parts, written: was, marked: time.Now(), markedPart: was.NextPart}
+	if err := s.send(unsent); err != nil {
 		s.close()
 		return nil, err
 	}
@@ -116,8 +135,19 @@ func (b *bucketDestination) openObjectSink(was stored) (*objectSink, error) {
 func (s *objectSink) write(block []byte) error {
 	s.written.Bytes, s.written.CRC = s.written.Bytes+int64(len(block)), updateCRC(s.written.CRC, block)
 	filling := s.parts.Next()
-	_, err := s.parts.Write(block)
+	err := s.send(block)
 	s.endedPart = s.parts.Next() != filling
+	return err
+}
+
+func (s *objectSink) send(block []byte) error {
+	b := s.destination
+	if last := s.parts.Next() + int32(len(block)/b.buffers.PartBytes()) + 1; last >= b.partLimit.Load() {
+		if err := b.reserveParts(last); err != nil {
+			return err
+		}
+	}
+	_, err := s.parts.Write(block)
 	return err
 }
 

@@ -45,14 +45,16 @@ type response struct {
 	window          [reorderFrames]arrival
 	connections     int // that may still deliver a frame
 	queryID         string
+	warnings        []string
 }
 
 // An arrival is a frame with the summary of its records. Each connection's goroutine makes
 // that while the frame is in its cache, so that the frames' one reader has little to do.
 type arrival struct {
 	native.Frame
-	span result.Span
-	err  error // why the records have no summary
+	span     result.Span
+	err      error    // why the records have no summary
+	warnings []string // all that the response has brought so far
 }
 
 var errOlderServer = fault.New(fault.Unavailable,
@@ -75,7 +77,9 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	traced := httptrace.WithClientTrace(r.ctx, &httptrace.ClientTrace{
 		GotConn: func(got httptrace.GotConnInfo) { r.roundTrip = socket.RoundTrip(got.Conn) },
 	})
-	answer, err := r.watchdog.send(traced, r.client, r.server, Form("/api/v1/export", values))
+	request := Form("/api/v1/export", values)
+	request.Header.Set(native.WarningsHeader, "frames")
+	answer, err := r.watchdog.send(traced, r.client, r.server, request)
 	if err != nil {
 		r.cancel(err)
 		return nil, err
@@ -127,6 +131,7 @@ func (r *response) next() (arrival, error) {
 		r.arrived.Wait()
 	}
 	frame := *slot
+	frame.warnings = r.warnings
 	*slot, r.sequence = arrival{}, r.sequence+1
 	r.passed.Broadcast()
 	if frame.Kind == native.Records {
@@ -188,6 +193,10 @@ func (r *response) deliver(frame native.Frame) {
 	defer r.mu.Unlock()
 	if frame.Kind == native.Query {
 		r.queryID = string(frame.QueryID)
+		return
+	}
+	if frame.Kind == native.Warning {
+		r.warnings = result.WithWarnings(r.warnings, string(frame.Warning))
 		return
 	}
 	r.newest = max(r.newest, frame.Sequence)

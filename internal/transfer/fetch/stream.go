@@ -53,10 +53,12 @@ type Origin struct {
 	Cluster string `json:"cluster"`
 	// WholeFrom is the query's start, or a later one if the result skips expired time.
 	WholeFrom int64 `json:"whole_from_ms"`
+	// Warnings are the servers'.
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Origin returns what is known so far. It has the cluster once Next has returned a frame or io.EOF.
-func (s *Stream) Origin() Origin { return Origin{s.query.Cluster, s.start()} }
+func (s *Stream) Origin() Origin { return Origin{s.query.Cluster, s.start(), s.warnings} }
 
 // WarningPrefix begins a message to Config.Notify that passes a server's warning on.
 const WarningPrefix = "warning: "
@@ -67,9 +69,6 @@ func (c *Client) Warn(warnings []string) {
 		c.config.Notify(WarningPrefix + warning)
 	}
 }
-
-// Warnings returns those of the server's trailer, once Next has returned io.EOF.
-func (s *Stream) Warnings() []string { return s.warnings }
 
 // Next returns the next frame, or io.EOF once the result is whole. Calls must
 // not overlap, and ctx must be the same in all.
@@ -146,6 +145,7 @@ func (s *Stream) nextFrame() (arrival, error) {
 	frame, err := s.response.next()
 	if err == nil {
 		s.attempts.succeeded()
+		s.warnings = result.WithWarnings(s.warnings, frame.warnings...)
 		s.wireBytes.Add(int64(frame.WireBytes))
 	}
 	return frame, err
@@ -194,7 +194,7 @@ func (s *Stream) finish(ending []byte) error {
 	if s.state.Trailer().Partial() && !s.query.AllowPartial {
 		return fault.New(fault.Internal, "the server left out shards, which was not allowed")
 	}
-	s.warnings = sent.Warnings
+	s.warnings = result.WithWarnings(s.warnings, sent.Warnings...)
 	s.attempts.client.Warn(s.warnings)
 	return io.EOF
 }

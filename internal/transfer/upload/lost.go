@@ -62,6 +62,8 @@ func (j *job) findLossesAfter(ctx context.Context, in *input) error {
 		case !later.supersedes(earlier):
 		case later.lineage > earlier.began():
 			earlier.lossBefore[later] = "sluice init or an override was run at " + result.FormatTime(later.lineage)
+		case later.manifest.LineageUnknown:
+			earlier.lossBefore[later] = "the later one could not learn whether sluice init or an override was run"
 		case later.manifest.Lineage == 0:
 			unknown = append(unknown, &shortfall{later: later})
 		}

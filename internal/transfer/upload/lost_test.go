@@ -49,6 +49,9 @@ func TestARestoreAsksAboutWhatMayHaveBeenLost(t *testing.T) {
 			[]backup{{"a@3=2 a@4=2 a@5=2 a@6=2", withoutLineage}}, "at least 4 of 4",
 			"a@1=1 a@2=1 a@3=2 a@4=2 a@5=2 a@6=2 b@1=1 b@2=1", "a@3=2 a@4=2 a@5=2 a@6=2",
 		},
+		"the lineage could not be learnt": {
+			[]backup{{"a@1=1 a@2=1 b@1=1", func(m *files.Manifest) { m.LineageUnknown = true }}}, "could not learn", earlier, "a@1=1 a@2=1 b@1=1",
+		},
 		"no lineage, and a deletion": {[]backup{{"a@1=1 a@2=1", withoutLineage}}, "", "a@1=1 a@2=1", "a@1=1 a@2=1"},
 		"no lineage, and a small range": {
 			[]backup{{"a@2=1", func(m *files.Manifest) { m.Lineage, m.Query.Match = 0, []string{"a"} }}},

@@ -24,7 +24,7 @@ func TestRestoresCatchMutants(t *testing.T) {
 		"a backup without one is believed":  {here, asks, here + "/lost.go", "2*lacks > s.covered", "false"},
 		"a restore of nothing succeeds":     {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
 		"any disk speaks for all":           {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},
-		"one replica speaks for its shard":  {status, gathers, status + "/lineage.go", ">= 2", ">= 1"},
+		"one replica speaks for its shard":  {status, gathers, status + "/lineage.go", "< 2", "< 1"},
 		"a peer's override is not recorded": {backup, overrides, "httpapi/admin/admin.go", "overridden[node.Shard] &&", "false &&"},
 		"an override begins no lineage": {backup, overrides,
 			"storage/replica/override.go", "reply.Taken && r.cfg.OnOverride != nil", "false"},
