@@ -26,6 +26,7 @@ func newOverrideCommand() *cobra.Command {
 says for what. This tells such replicas to recover from the peers that answer.
 Writes that were saved only on the missing disks are lost, and exports will not
 say so. Make sure first that the missing nodes are stopped, not merely cut off.
+A node that answers the server or a peer is never given up.
 
 Replicas that are not waiting are left alone.`,
 		Example: "  sluice override --server http://127.0.0.1:40100 --shards 7,12 --accept-data-loss",
@@ -51,7 +52,7 @@ Replicas that are not waiting are left alone.`,
 			}
 			if !taken {
 				return errors.New("nothing was overridden: " +
-					"no replica of these shards is blocked and has a peer that answers")
+					"no replica of these shards is blocked, has a peer that answers, and waits only for what is gone")
 			}
 			return nil
 		},

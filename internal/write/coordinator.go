@@ -57,6 +57,7 @@ type Coordinator struct {
 	metrics
 	cfg    Config
 	hasher series.Hasher
+	shards []shard
 	// callBytes bounds a call's batch, and fullBytes are worth a call of their own.
 	callBytes, fullBytes int
 	// lastResort pays for calls when new connections have filled the ledger, which only calls can drain.
@@ -96,13 +97,14 @@ func New(cfg Config) *Coordinator {
 	c.lastResort = flow.NewLedger(int64(lastResortCalls * c.callBytes))
 	c.splitters.New = func() any { return newSplitter(c.hasher, cfg.Topology.Placement()) }
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	known := make([]shard, shards)
-	for i := range known {
-		known[i] = shard{number: i, replicas: cfg.Topology.Replicas(i), route: noRoute()}
+	c.shards = make([]shard, shards)
+	for i := range c.shards {
+		c.shards[i] = shard{number: i, replicas: cfg.Topology.Replicas(i), route: noRoute()}
 	}
 	for _, kind := range []wire.Kind{wire.Samples, wire.Replace, wire.Delete, wire.Withdraw} {
-		c.queues[kind] = newQueues(c, kind, known)
+		c.queues[kind] = newQueues(c, kind, c.shards)
 	}
+	wire.HandleJSON(cfg.Network, wire.Witness, c.witness)
 	return c
 }
 

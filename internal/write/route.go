@@ -36,6 +36,8 @@ type shard struct {
 
 	mu    sync.Mutex
 	route route
+	// saved is the last entry that it has confirmed to this server.
+	saved wire.Position
 }
 
 // A route is the way to a shard's leader, and what was last heard from there.
@@ -97,6 +99,9 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
+	if c.shard.saved.Less(reply.Position) {
+		c.shard.saved = reply.Position
+	}
 	switch {
 	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), wire.NeedsAttempts(err):
 	case err == nil && reply.Outcome == wire.NotLeader && reply.Leader != wire.NoLeader && reply.Term > to.term:

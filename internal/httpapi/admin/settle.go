@@ -59,7 +59,7 @@ func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, err
 func (cfg Config) peek(ctx context.Context, req SettleRequest) []Holding {
 	nodes := cfg.Topology.Replicas(cfg.Topology.Placement().Shard(req.Series))
 	request := wire.PeekRequest{Key: req.Series, Time: *req.Time}
-	replies, errs := askEach[wire.PeekReply](ctx, cfg.Network, nodes[:], wire.Peek, request)
+	replies, errs := askEach[wire.PeekReply](ctx, cfg.Network, nodes[:], wire.Peek, same(request))
 	holdings := make([]Holding, len(nodes))
 	for i, reply := range replies {
 		holdings[i].Node = nodes[i].Name

@@ -18,6 +18,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/writeproto"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
@@ -26,10 +27,9 @@ import (
 )
 
 // idleLeaders know every series, and confirm each call after a delay.
-type idleLeaders struct {
-	wire.Network
-	delay time.Duration
-}
+type idleLeaders struct{ delay time.Duration }
+
+func (idleLeaders) Handle(string, transport.CallHandler) {}
 
 func (l idleLeaders) Call(_ context.Context, _ *topology.Node, _ string, request []byte) ([]byte, error) {
 	if wire.Kind(request[0]) == wire.Locate {

@@ -2,9 +2,11 @@ package wire
 
 import (
 	"errors"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // A PeekRequest asks what a replica holds for one sample.
@@ -17,6 +19,16 @@ type PeekRequest struct {
 type PeekReply struct {
 	Held bool   `json:"held"`
 	Bits uint64 `json:"bits"`
+}
+
+// A RollCallReply says which of a replica's peers it can call.
+type RollCallReply struct {
+	Running [topology.Replicas]bool `json:"running"`
+}
+
+// An OverrideRequest says which of the shard's replicas are known to run, and so must not be given up.
+type OverrideRequest struct {
+	Running [topology.Replicas]bool `json:"running"`
 }
 
 // An OverrideReply says whether a replica was waiting, and so took the override.
@@ -36,6 +48,12 @@ var ErrTwin = fault.New(fault.Unavailable, "another process answers at the addre
 
 // IsTwin reports whether a node has answered with ErrTwin.
 func IsTwin(err error) bool { return hasMessage(err, ErrTwin) }
+
+// IsUnserved reports whether a node has answered that it does not know a call: it is starting, or of an older release.
+func IsUnserved(err error) bool {
+	failure, ok := errors.AsType[*fault.Error](err)
+	return ok && strings.HasPrefix(failure.Message, "nothing serves ")
+}
 
 // hasMessage stands in for errors.Is, since an error that has crossed a link is a copy.
 func hasMessage(err error, of *fault.Error) bool {

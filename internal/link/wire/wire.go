@@ -15,14 +15,19 @@ import (
 // The calls. A change of encoding needs a new name, unless both ends are known to read it.
 const (
 	Peek     = "shard.peek"     // PeekRequest → PeekReply
-	Override = "shard.override" // nothing → OverrideReply
+	RollCall = "shard.rollcall" // nothing → RollCallReply
+	Override = "shard.override" // OverrideRequest → OverrideReply
 	Lineage  = "shard.lineage"  // nothing → nothing, once the disk has begun a new lineage
+
+	// A replica makes this call to the roots.
+	Witness = "shard.witness" // nothing → the Position of the last write that the server was told is saved there
 
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply
 	Ping     = "shard.ping"     // padding → the same, from a leader, which puts in how long its disk has stalled
 	Echo     = "shard.echo"     // padding → the same
 	Identify = "shard.identify" // nothing → the incarnation of the process that answers
+	Halt     = "shard.halt"     // the incarnation of a peer that has met a contradiction → nothing, once halted
 	Snapshot = "shard.snapshot" // a range of a snapshot of the store → its bytes
 	Supply   = "shard.supply"   // what a damaged file has lost → a page of its records
 )

@@ -162,6 +162,14 @@ const (
 // NoLeader is the Leader of a replica that knows none.
 const NoLeader = -1
 
+// A Position names an entry of a shard's log.
+type Position struct{ Term, Index uint64 }
+
+// Less reports whether p comes before q.
+func (p Position) Less(q Position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
 // A WriteReply answers a WriteRequest. Every reply sets Leader, Term and LastEdit.
 type WriteReply struct {
 	Outcome Outcome
@@ -175,6 +183,9 @@ type WriteReply struct {
 
 	// Unknown lists the indexes of items in rising order, for KeysNeeded.
 	Unknown []int
+	// Position is that of the entry, for Saved. It travels in the place of Unknown, which version 3 then ignores.
+	// A replica of that version leaves it zero.
+	Position Position
 	// Refusals are in the order of their items, for Saved.
 	Refusals []batch.Refusal
 	// Cutoff is the earliest time that the shard keeps, if any refusal is batch.Expired.
@@ -189,6 +200,7 @@ const (
 	unknownBytes     = 4
 	refusalBytes     = 4 + 1 + 2 + 8
 	epochBytes       = 8
+	positionBytes    = 8 + 8
 )
 
 // Append appends the encoded reply to dst.
@@ -197,7 +209,12 @@ func (r WriteReply) Append(dst []byte) []byte {
 	dst = le.AppendUint64(dst, r.Term)
 	dst = le.AppendUint64(dst, r.LastEdit)
 	dst = le.AppendUint64(dst, uint64(r.Cutoff))
-	dst = le.AppendUint32(dst, uint32(len(r.Unknown)))
+	if r.Position == (Position{}) {
+		dst = le.AppendUint32(dst, uint32(len(r.Unknown)))
+	} else {
+		dst = le.AppendUint32(dst, positionBytes/unknownBytes)
+		dst = le.AppendUint64(le.AppendUint64(dst, r.Position.Term), r.Position.Index)
+	}
 	if r.Outcome == Withdrawn {
 		return withdrawal.Append(le.AppendUint64(dst, r.Epoch), r.Refused...)
 	}
@@ -244,6 +261,10 @@ func (r *WriteReply) readLists(unknown int64, src []byte) (ok bool) {
 	}
 	if refusals := int64(len(src)) - unknown*unknownBytes; refusals < 0 || refusals%refusalBytes != 0 {
 		return false
+	}
+	if r.Outcome == Saved && unknown*unknownBytes == positionBytes && le.Uint64(src) > 0 {
+		r.Position = Position{le.Uint64(src), le.Uint64(src[8:])}
+		unknown, src = 0, src[positionBytes:]
 	}
 	for range unknown {
 		r.Unknown = append(r.Unknown, int(le.Uint32(src)))

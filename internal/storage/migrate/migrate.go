@@ -108,6 +108,9 @@ func Begin(cfg Config) (*Migration, error) {
 	cfg.Network.Handle(wire.Raft, func(context.Context, *topology.Node, []byte) ([]byte, error) {
 		return nil, wire.ErrUpgrading
 	})
+	wire.HandleJSON(cfg.Network, wire.RollCall, func(*topology.Node, struct{}) (wire.RollCallReply, error) {
+		return wire.RollCallReply{}, nil
+	})
 	wire.HandleJSON(cfg.Network, wire.Override, m.override)
 	return m, nil
 }

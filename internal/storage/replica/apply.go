@@ -139,7 +139,7 @@ func (s *session) applyBatch(t task) {
 			case outcome.Unsure:
 				p.done <- result{err: errMended}
 			default:
-				p.done <- result{outcome: wire.Saved, Result: outcome, cutoff: s.store.Load().Cutoff()}
+				p.done <- result{outcome: wire.Saved, Result: outcome, position: e.Position, cutoff: s.store.Load().Cutoff()}
 			}
 			t.proposals = t.proposals[1:]
 		}

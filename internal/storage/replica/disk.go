@@ -96,7 +96,8 @@ func (r *Replica) mount(ctx context.Context) error {
 		s.end(err)
 		return errors.Join(err, opened.Close())
 	}
-	if err := r.checkEra(opened, log, contents); err != nil {
+	era, err := r.checkEra(opened, log, contents)
+	if err != nil {
 		s.end(err)
 		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil || !errors.Is(err, errOverridden) {
 			return errors.Join(err, closeErr)
@@ -107,7 +108,7 @@ func (r *Replica) mount(ctx context.Context) error {
 		}
 		return r.mount(ctx)
 	}
-	s.begin(opened, log, contents)
+	s.begin(opened, era, log, contents)
 	r.session.Store(s)
 	return nil
 }

@@ -91,6 +91,13 @@ func (e *envelope) extension(outer *codec) {
 	codeNumber(&c, &e.Slow.Replica, raft.Size-1)
 	codeNumber(&c, &e.Slow.Cause, uint64(leadership.SlowLink))
 	c.flags(&e.Stuck)
+	if e.Knows >= version4 {
+		c.numbers(&e.Stored, &e.Ahead)
+		c.flags(&e.Forced)
+		for i := range e.Leaps {
+			c.numbers(&e.Leaps[i].Index, &e.Leaps[i].From, &e.Leaps[i].To)
+		}
+	}
 	if !c.decoding {
 		outer.bytes(&c.buf)
 	}

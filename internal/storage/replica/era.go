@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"os"
+	"strconv"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -15,7 +15,21 @@ import (
 // override, an empty file in the store's folder names the era, and then the log does. A store that lacks the
 // log's file is a copy from before.
 
-func eraFile(era uint64) string { return fmt.Sprint("ERA-", era) }
+const eraPrefix = "ERA-"
+
+func eraFile(era uint64) string { return fmt.Sprint(eraPrefix, era) }
+
+// storeEra returns the latest era whose file the store has, or 0.
+func (r *Replica) storeEra() (latest uint64, _ error) {
+	names, err := r.cfg.fs.List(r.path(storeDir))
+	for _, name := range names {
+		if number, ok := strings.CutPrefix(name, eraPrefix); ok {
+			era, _ := strconv.ParseUint(number, 10, 64)
+			latest = max(latest, era)
+		}
+	}
+	return latest, err
+}
 
 // markedStore is the store that has the file of an era.
 type markedStore struct {
@@ -38,18 +52,27 @@ func (s *session) markEra() {
 	}
 }
 
-// checkEra returns errOverridden if the store is from before an override that the log is from after.
+// markCopy gives the copy of a peer's store that peer's era, before it becomes this replica's store.
+// After a crash it would otherwise pass for one from before the override.
+func (s *session) markCopy(c *partialCopy) {
+	v := s.view.Load()
+	if era := max(v.eras[c.source], raft.Era(v.Commit.Term)); era > 0 {
+		_ = disk.Replace(s.cfg.fs, c.dir, eraFile(era), nil) // on a full disk, markEra tries again
+	}
+}
+
+// checkEra returns the store's era, or errOverridden if it is from before an override that the log is from after.
 //
 // The log may hold entries of an era before it names that era. A store that claims one of them has the file too.
-func (r *Replica) checkEra(opened *store.Store, log *wal.Log, contents wal.Contents) error {
+func (r *Replica) checkEra(opened *store.Store, log *wal.Log, contents wal.Contents) (uint64, error) {
 	claimed := min(max(opened.Applied(), contents.State.Base.Index), contents.Log.Last().Index)
-	era := max(log.StoreEra(), raft.Era(contents.Log.At(claimed).Term))
-	if era == 0 || opened.Applied() == 0 {
-		return nil
+	era := log.StoreEra()
+	if at := contents.Log.At(claimed); !at.IsAdopted() { // that is no entry, and its store came first
+		era = max(era, raft.Era(at.Term))
 	}
-	_, err := r.cfg.fs.Stat(r.cfg.fs.PathJoin(r.path(storeDir), eraFile(era)))
-	if errors.Is(err, os.ErrNotExist) {
-		return errOverridden
+	reached, err := r.storeEra()
+	if err == nil && reached < era && opened.Applied() > 0 {
+		err = errOverridden
 	}
-	return err
+	return reached, err
 }

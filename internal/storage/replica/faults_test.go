@@ -468,7 +468,7 @@ func TestAnOverrideGivesUpAPeerThatIsGone(t *testing.T) {
 		s.start(leader)
 		s.await("blocked", func() bool { return s.status(leader).Blocked })
 		for i, want := range map[int]bool{second: false, leader: true} {
-			if reply, err := s.live(i).override(s.topology.Tier(1)[0], struct{}{}); err != nil || reply.Taken != want {
+			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || reply.Taken != want {
 				s.t.Fatalf("%c answers the override with %+v, %v", 'A'+i, reply, err)
 			}
 		}

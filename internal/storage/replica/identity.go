@@ -47,10 +47,14 @@ func (s *session) identify(ctx context.Context, peer int) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if len(reply) != 8 {
+	return parseIncarnation(reply)
+}
+
+func parseIncarnation(encoded []byte) (uint64, error) {
+	if len(encoded) != 8 {
 		return 0, errMalformed
 	}
-	return binary.LittleEndian.Uint64(reply), nil
+	return binary.LittleEndian.Uint64(encoded), nil
 }
 
 // identifyByGreeting is identify for version 2, which lacks that call. Two later replicas cannot

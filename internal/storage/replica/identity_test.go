@@ -2,12 +2,14 @@ package replica
 
 import (
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -62,39 +64,62 @@ func (f *fabric) healAll() {
 	clear(f.rules)
 }
 
-// Two disks go back to copies that the shard cannot tell from current ones, and save other entries than the third has.
-func TestAContradictionHaltsAReplicaAndDiscardsNothing(t *testing.T) {
-	inShard(t, options{}, func(s *shard) {
-		s.save(x.with(1))
-		time.Sleep(time.Minute)
-		var copies [raft.Size]*vfs.MemFS
-		for i := range copies {
-			copies[i] = s.backup(i)
-		}
-		s.fill("first", 5)
-		s.flush(A, B, C)
-		first := s.backup(C)
-		for i, disk := range copies {
-			s.restore(i, disk)
-		}
-		s.start(A, B, C)
-		s.awaitReady(A, B, C)
-		s.crash(C)
-		written := s.fill("second", 20)
-		s.awaitFence(C)
+// All disks go back to copies that the shard cannot tell from current ones, and save other entries than one had.
+// The writers, which would know, cannot be asked. Both histories may have had as many starts and elections,
+// and either may be the longer.
+func TestAContradictionHaltsTheShardAndDiscardsNothing(t *testing.T) {
+	for seed := range uint64(8) {
+		restarts, later := seed&1 > 0, []int{1, 20}[seed>>1&1]
+		inShard(t, options{seed: seed, limits: []limits{{}, tinyLimits}[seed>>2]}, func(s *shard) {
+			s.impose(false, func(r route) bool { return r.method == wire.Witness })
+			s.save(x.with(1))
+			time.Sleep(time.Minute)
+			var copies [raft.Size]*vfs.MemFS
+			for i := range copies {
+				copies[i] = s.backup(i)
+			}
+			if restarts {
+				s.crash(A, B, C)
+				s.start(A, B, C)
+				s.awaitReady(A, B, C)
+			}
+			s.fill("first", 5)
+			s.flush(A, B, C)
+			first := s.backup(C)
+			for i, disk := range copies {
+				s.restore(i, disk)
+			}
+			s.start(A, B, C)
+			s.awaitReady(A, B, C)
+			s.crash(C)
+			written := s.fill("second", later)
+			s.awaitFence(C)
+			s.flush(A, B)
 
-		s.restore(C, first)
-		files := s.files(C, "store/*")
-		s.start(C)
-		time.Sleep(10 * time.Minute)
-		if status := s.status(C); status.Ready || !strings.Contains(status.Waiting, "halted") {
-			s.t.Errorf("the replica says %+v", status)
-		}
-		if now := s.files(C, "store/*"); s.has(C, overriddenDir) || len(now) != len(files) {
-			s.t.Errorf("of %v, its store has %v", files, now)
-		}
-		s.save(y.with(2))
-		written[x], written[y] = 1, 2
-		s.expect(written, A, B)
-	})
+			s.restore(C, first)
+			files := s.files(C, "store/*")
+			s.start(C)
+			time.Sleep(10 * time.Minute)
+			for i := range raft.Size {
+				status := s.status(i)
+				if status.Ready || !strings.Contains(status.Waiting, "halted") || s.read(i, 0) != nil || s.has(i, overriddenDir) {
+					s.t.Errorf("%s says %+v", letter(i), status)
+				}
+			}
+			if now := s.files(C, "store/*"); !slices.Equal(now, files) {
+				s.t.Errorf("of %v, the store has %v", files, now)
+			}
+
+			// The runbook's way out, one replica after another.
+			s.wipe(C)
+			for _, i := range []int{C, A, B} {
+				s.crash(i)
+				s.start(i)
+				time.Sleep(noticeTime)
+			}
+			s.save(y.with(2))
+			written[x], written[y] = 1, 2
+			s.expect(written, A, B, C)
+		})
+	}
 }

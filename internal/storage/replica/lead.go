@@ -22,7 +22,8 @@ func (s *session) lead() {
 		status, reachable := s.node.Peer(peer)
 		shard.Peers[peer] = leadership.Peer{
 			Status: status, Report: c.notes.Report, Heard: c.heard, Reachable: reachable, Answered: c.answered,
-			FailingSince: c.failingSince, Failures: c.failures, Voting: c.calling && c.latest.kind == raft.Vote,
+			FailingSince: c.failingSince, Failed: c.failed, Failures: c.failures,
+			Voting: c.calling && c.latest.kind == raft.Vote,
 		}
 	}
 	s.decided = s.leadership.Tick(s.now, shard)
@@ -40,6 +41,9 @@ func (s *session) act(do *leadership.Actions) {
 		if do.Greet[peer] {
 			s.node.Greet(peer)
 		}
+		if do.Greet[peer] && do.Hurry {
+			s.contacts[peer].notBefore = time.Time{}
+		}
 	}
 	if do.Campaign {
 		s.node.Campaign()
@@ -54,7 +58,7 @@ func (s *session) act(do *leadership.Actions) {
 		s.cfg.Log.Warn("the leader takes back entries that no follower has room for")
 	}
 	if do.ProbeDisk {
-		s.probeDisk(true)
+		s.timeDisk()
 	}
 	if !do.WakeAt.IsZero() && s.due(do.WakeAt) {
 		s.wakeLoop()

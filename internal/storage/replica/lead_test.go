@@ -202,25 +202,29 @@ func TestAFollowerBehindASlowLinkCatchesUpAndHoldsUpNoWrite(t *testing.T) {
 
 // Such a follower commits each new leader's first entry, and needs longer for the lift than a leader first waits.
 func TestADiskThatIsFullAndSlowKeepsNoFenceUp(t *testing.T) {
-	inShard(t, options{limits: limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 64 << 10}}, func(s *shard) {
-		s.save(x.with(1))
-		leader, sick, away := s.leader()
-		s.crash(away)
-		s.awaitFence(away)
-		s.machines[sick].leaveFree(0)
-		s.await("full", func() bool { return s.live(sick).session.Load().isFull() })
-		s.machines[sick].faults.slowSync.Store(int64(1200 * time.Millisecond))
-		s.start(away)
-		s.awaitReady(away)
-		s.await("written to", func() bool {
-			_, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)})
-			return err == nil
+	retractions := 0
+	for seed := range uint64(20) {
+		inShard(t, options{seed: seed, limits: limits{64 << 10, 1000, 1 << 20, 1 << 20, 1 << 20, 64 << 10}}, func(s *shard) {
+			s.save(x.with(1))
+			leader, sick, away := s.leader()
+			s.crash(away)
+			s.awaitFence(away)
+			s.machines[sick].leaveFree(0)
+			s.await("full", func() bool { return s.live(sick).session.Load().isFull() })
+			s.machines[sick].faults.slowSync.Store(int64(1200 * time.Millisecond))
+			s.start(away)
+			s.awaitReady(away)
+			s.await("written to", func() bool {
+				_, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)})
+				return err == nil
+			})
+			s.expect(values{x: 1, y: 2}, leader, away)
+			retractions += strings.Count(s.trace.String(), "takes back entries")
 		})
-		s.expect(values{x: 1, y: 2}, leader, away)
-		if !strings.Contains(s.trace.String(), "takes back entries") {
-			s.t.Error("the leader has never lost its patience")
-		}
-	})
+	}
+	if retractions == 0 {
+		t.Error("no leader has ever lost its patience")
+	}
 }
 
 // A start ends the term of both peers. The leader may hear of that from the other one first.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/write"
@@ -234,7 +235,7 @@ func TestAnOverrideGivesUpOnlyTheSamplesThatNoReplicaHas(t *testing.T) {
 			s.t.Fatal("a write was compared with samples that no replica can read")
 		}
 		for i := range s.machines {
-			if reply, err := s.live(i).override(s.topology.Tier(1)[0], struct{}{}); err != nil || !reply.Taken {
+			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
 				s.t.Fatalf("%s answers an override with %+v, %v", letter(i), reply, err)
 			}
 		}

@@ -28,7 +28,8 @@ func (s *schedule) chooseMoves() []func() {
 		"endure": s.endure, "writeBesideEdits": s.writeBesideEdits, "fillAll": s.fillAll, "damageTwo": s.damageTwo,
 		"editBehindARetry": s.editBehindARetry, "returnUnderAFence": s.returnUnderAFence,
 		"endureASlowDisk": s.endureASlowDisk, "fillBesideAnAbsence": s.fillBesideAnAbsence,
-		"replaceDisksInTurn": s.replaceDisksInTurn,
+		"replaceDisksInTurn": s.replaceDisksInTurn, "rollBackTwo": s.rollBackTwo, "fork": s.fork,
+		"overrideAfterARefill": s.overrideAfterARefill,
 	}
 	for _, name := range slices.Sorted(maps.Keys(rarer)) {
 		if count := pick(s.random, 0, 0, 1, 2); !slices.Contains(strings.Split(*without, ","), name) {
@@ -231,8 +232,7 @@ func (s *schedule) returnUnderAFence() {
 	fenced := raft.Peers(leader)[s.random.IntN(2)]
 	third := raft.Third(leader, fenced)
 	s.note("return under a fence", letter(fenced))
-	s.crashOne(fenced)
-	time.Sleep(noticeTime)
+	s.crashAndFence(fenced)
 	heal := s.cut(s.machines[leader].node, s.machines[third].node)
 	s.start(fenced)
 	for range 1 + s.random.IntN(3) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -10,18 +11,31 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// The ends of a session whose log conflicts with its shard's.
-var (
-	errOverridden   = errors.New("after an override, the shard has gone on without what this disk holds")
-	errContradicted = errors.New("this disk and a peer's have saved different entries, and no override explains it")
-)
+// errOverridden ends a session whose disk is then set aside.
+var errOverridden = errors.New("after an override, the shard has gone on without what this disk holds")
 
 // lastCallTimeout is how long an override waits for a peer that it is about to give up.
 const lastCallTimeout = 1500 * time.Millisecond
 
+// answerRollCall names the peers that this replica can call now, for an override that is about to give one up.
+func (r *Replica) answerRollCall(*topology.Node, struct{}) (reply wire.RollCallReply, _ error) {
+	s := r.session.Load()
+	ctx, cancel := context.WithTimeout(s.ctx, lastCallTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, peer := range raft.Peers(r.self) {
+		calls.Go(func() {
+			_, err := s.identify(ctx, peer)
+			reply.Running[peer] = err == nil || wire.IsUnserved(err)
+		})
+	}
+	calls.Wait()
+	return reply, nil
+}
+
 // answerOverride is override, and tells Config.OnOverride of one that was taken.
-func (r *Replica) answerOverride(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
-	reply, err := r.override(from, struct{}{})
+func (r *Replica) answerOverride(from *topology.Node, req wire.OverrideRequest) (wire.OverrideReply, error) {
+	reply, err := r.override(from, req)
 	if reply.Taken && r.cfg.OnOverride != nil {
 		if err := r.cfg.OnOverride(); err != nil {
 			r.cfg.Log.Error("the override is not recorded for backups", "error", err)
@@ -32,7 +46,7 @@ func (r *Replica) answerOverride(from *topology.Node, _ struct{}) (wire.Override
 
 // override lets a blocked replica go on with the peers that answer. One that is not blocked
 // gives up the samples that all three have lost, and otherwise ignores it.
-func (r *Replica) override(from *topology.Node, _ struct{}) (wire.OverrideReply, error) {
+func (r *Replica) override(from *topology.Node, req wire.OverrideRequest) (wire.OverrideReply, error) {
 	s := r.session.Load()
 	v, reply := s.view.Load(), wire.OverrideReply{Waiting: s.waiting()}
 	if !v.blocked {
@@ -50,10 +64,10 @@ func (r *Replica) override(from *topology.Node, _ struct{}) (wire.OverrideReply,
 	}
 	if absent != raft.None {
 		switch err := s.callOnceMore(absent); {
-		case err == nil:
-			return wire.OverrideReply{Waiting: s.name(absent) + " is running, and is not given up"}, nil
 		case wire.IsUpgrading(err): // it may have everything
 			absent = raft.None
+		case err == nil, req.Running[absent]:
+			return wire.OverrideReply{Waiting: s.name(absent) + " is running, and is not given up"}, nil
 		}
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)

@@ -5,10 +5,17 @@ import (
 	"errors"
 	"maps"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 // override waits until a replica is blocked, and overrides that.
@@ -16,7 +23,7 @@ func (s *shard) override(replica int) {
 	s.t.Helper()
 	time.Sleep(2 * maxPause) // so that it has asked every peer that runs
 	s.await("blocked", func() bool { return s.status(replica).Blocked })
-	if reply, err := s.live(replica).override(s.topology.Tier(1)[0], struct{}{}); err != nil || !reply.Taken {
+	if reply, err := s.live(replica).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
 		s.t.Fatalf("%s answers the override with %+v, %v", letter(replica), reply, err)
 	}
 }
@@ -37,11 +44,28 @@ func (s *shard) loseWrites() (ahead, blank, behind int) {
 	return ahead, blank, behind
 }
 
-func TestAStoreThatIsAheadOfAnOverrideIsSetAside(t *testing.T) {
-	for name, overrideIt := range map[string]func(s *shard, ahead, blank int){
-		"it takes the override": func(s *shard, ahead, _ int) { s.override(ahead) },
-		"its peer does":         func(s *shard, _, blank int) { s.override(blank) },
-		"it is away until the log has passed it": func(s *shard, ahead, blank int) {
+// giveUpWrites is loseWrites, and then an override that gives up the store with those writes. It returns a copy of that.
+func (s *shard) giveUpWrites() (ahead int, before *vfs.MemFS, written values) {
+	ahead, blank, behind := s.loseWrites()
+	before = s.backup(ahead)
+	s.start(blank, behind)
+	s.override(blank)
+	s.override(behind)
+	s.awaitReady(blank, behind)
+	s.start(ahead)
+	s.awaitReady(ahead)
+	if !s.has(ahead, overriddenDir+"/"+storeDir) {
+		s.t.Error("the only store with the lost writes is gone")
+	}
+	return ahead, before, values{x: 1}
+}
+
+func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
+	for name, overrideIt := range map[string]func(s *shard, ahead, blank, behind int){
+		"it takes the override": func(s *shard, ahead, _, _ int) { s.override(ahead) },
+		"its peer does":         func(s *shard, _, blank, _ int) { s.override(blank) },
+		"the third is given up": func(s *shard, _, blank, behind int) { s.crash(behind); time.Sleep(noticeTime); s.override(blank) },
+		"it is away while the log goes on": func(s *shard, ahead, blank, _ int) {
 			s.override(blank)
 			s.awaitReady(blank)
 			s.crash(ahead)
@@ -50,24 +74,93 @@ func TestAStoreThatIsAheadOfAnOverrideIsSetAside(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(5) {
 				inShard(t, options{seed: seed}, func(s *shard) {
-					ahead, blank, _ := s.loseWrites()
+					ahead, blank, behind := s.loseWrites()
 					s.start(A, B, C)
-					overrideIt(s, ahead, blank)
-					if name == "it takes the override" { // the same consent covers its blank disk
-						s.awaitReady(ahead)
-					}
+					overrideIt(s, ahead, blank, behind)
 					s.awaitReady(blank)
 					written := s.fill("fresh", 40)
 					written[x] = 1
-					s.start(ahead)
+					for i := range int64(20) {
+						written[point{"lost", i}] = float64(i)
+					}
+					s.start(A, B, C)
 					s.expect(written, A, B, C)
-					if !s.has(ahead, overriddenDir+"/"+storeDir) {
-						s.t.Error("the only store with the lost writes is gone")
+					if s.has(ahead, overriddenDir) {
+						s.t.Error("the only store with the writes was set aside")
 					}
 				})
 			}
 		})
 	}
+}
+
+// The store that was given up is further than the shard's log, or the log has passed it.
+func TestAStoreThatAnOverrideHasGivenUpWinsNoLaterOne(t *testing.T) {
+	for seed := range uint64(6) {
+		inShard(t, options{seed: seed}, func(s *shard) {
+			ahead, before, written := s.giveUpWrites()
+			maps.Copy(written, s.fill("fresh", []int{2, 40}[seed%2]))
+			s.expect(written, A, B, C)
+			blank := raft.Peers(ahead)[0]
+			s.restore(ahead, before)
+			s.wipe(blank)
+			s.start(ahead, blank)
+			s.override(ahead)
+			s.awaitReady(ahead) // the same consent covers its blank disk
+			maps.Copy(written, s.fill("later", 40))
+			s.expect(written, A, B, C)
+			if !s.has(ahead, overriddenDir+"/"+storeDir) {
+				s.t.Error("the store that was given up is gone")
+			}
+		})
+	}
+}
+
+func TestAnOverrideKeepsAStoreThatAMendHasPutAhead(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		written := s.fill("x", 100)
+		s.flush(A, B, C)
+		_, survivor, _ := s.leader()
+		peers, node := raft.Peers(survivor), s.machines[survivor].node
+		s.impose(false, func(r route) bool { return r.method == wire.Raft && r.to == node })
+		s.impose(false, func(r route) bool { return r.method == "reply to "+wire.Raft && r.to == node })
+		s.damage(survivor, s.files(survivor, "store/*.samples")[0], 10, 1)
+		replaced := point{"x", 50}
+		_, err := s.writers[0].Replace(s.t.Context(), []write.Series{replaced.with(-1)})
+		s.must(err)
+		written[replaced] = -1
+		s.await("mended from a peer that is ahead", func() bool {
+			s.read(survivor, 0)
+			mended := s.storeOf(survivor)
+			return mended.Mended() > mended.Applied() && mended.Stats().DamagedFiles == 0
+		})
+
+		s.wipe(peers[:]...)
+		s.healAll()
+		s.start(peers[:]...)
+		s.override(peers[0])
+		s.awaitReady(A, B, C)
+		maps.Copy(written, s.fill("fresh", 5))
+		s.expect(written, A, B, C)
+	})
+}
+
+func TestAnOverrideGivesUpNoPeerThatOthersHear(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.expect(values{x: 1}, C)
+		s.wipe(A)
+		s.cut(s.machines[A].node, s.machines[C].node)
+		s.start(A)
+		s.await("blocked", func() bool { return s.status(A).Blocked })
+		root := s.topology.Tier(1)[0]
+		roll, err := s.live(B).answerRollCall(root, struct{}{})
+		s.must(err)
+		reply, err := s.live(A).override(root, wire.OverrideRequest(roll))
+		if err != nil || reply.Taken || reply.Waiting != "storage-0-c is running, and is not given up" {
+			s.t.Errorf("the override gives %+v, %v", reply, err)
+		}
+	})
 }
 
 func TestADiskFromBeforeAnOverrideIsSetAsideAndRefilled(t *testing.T) {
@@ -113,7 +206,7 @@ func TestAnOverrideGivesUpNoPeerThatHasJustReturned(t *testing.T) {
 		s.start(A, B)
 		s.await("blocked", func() bool { return strings.Contains(s.status(A).Waiting, "waits for storage-0-c (") })
 		s.healAll()
-		if reply, err := s.live(A).override(s.topology.Tier(1)[0], struct{}{}); err != nil || reply.Taken {
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || reply.Taken {
 			s.t.Errorf("the override gives %+v, %v", reply, err)
 		}
 		s.override(A)
@@ -123,18 +216,13 @@ func TestAnOverrideGivesUpNoPeerThatHasJustReturned(t *testing.T) {
 
 func TestAStoreAloneFromBeforeAnOverrideIsSetAside(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
-		ahead, blank, _ := s.loseWrites()
-		before := s.backup(ahead)
-		s.start(A, B, C)
-		s.override(blank)
-		s.awaitReady(A, B, C)
-		written := s.fill("fresh", 40)
-		written[x] = 1
+		ahead, before, written := s.giveUpWrites()
+		maps.Copy(written, s.fill("fresh", 40))
 		s.crash(ahead)
 		s.replaceFolder(ahead, storeDir, before)
 		s.start(ahead)
 		s.expect(written, A, B, C)
-		if !s.has(ahead, storeDir+"/"+eraFile(1)) {
+		if !s.has(ahead, storeDir+"/"+eraFile(raft.Era(s.status(ahead).Term))) {
 			s.t.Error("broken promise: the new store does not name its era, and would be set aside too")
 		}
 	})
@@ -160,13 +248,8 @@ func TestAReplicaThatHasLostItsLogLendsNoCopyOfItsStore(t *testing.T) {
 // The log learns of the override, and names the store's era, in several writes. A crash may part them.
 func TestAStoreFromBeforeAnOverrideIsSetAsideBesideALogThatNamesNoEra(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
-		ahead, blank, _ := s.loseWrites()
-		before := s.backup(ahead)
-		s.start(A, B, C)
-		s.override(blank)
-		s.awaitReady(A, B, C)
-		written := s.fill("fresh", 40)
-		written[x] = 1
+		ahead, before, written := s.giveUpWrites()
+		maps.Copy(written, s.fill("fresh", 40))
 		s.expect(written, A, B, C)
 		s.crash(ahead)
 
@@ -177,5 +260,30 @@ func TestAStoreFromBeforeAnOverrideIsSetAsideBesideALogThatNamesNoEra(t *testing
 		s.replaceFolder(ahead, storeDir, before)
 		s.start(ahead)
 		s.expect(written, A, B, C)
+	})
+}
+
+func TestARefilledStoreOutlastsACrashAfterAnOverride(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		refilled, _, written := s.giveUpWrites()
+		maps.Copy(written, s.fill("fresh", 5))
+		s.expect(written, refilled)
+		s.crash(refilled)
+		s.must(s.machines[refilled].disk.RemoveAll("/data/" + overriddenDir))
+		maps.Copy(written, s.fill("missed", 40))
+		peers := raft.Peers(refilled)
+		s.flush(peers[:]...)
+		s.machines[refilled].intercept(func(op errorfs.Op) error { // as if the crash came first
+			if strings.Contains(op.Path, storeDir+"/"+eraPrefix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s.start(refilled)
+		s.expect(written, refilled)
+		s.crash(refilled)
+		if s.start(refilled); s.has(refilled, overriddenDir) || s.count(wire.Snapshot) == 0 {
+			s.t.Errorf("after %d calls for a snapshot, the store is set aside", s.count(wire.Snapshot))
+		}
 	})
 }

@@ -42,11 +42,12 @@ type contact struct {
 	// heard is when its last message came, with notes. answered is when the last call that it answered began.
 	heard, answered time.Time
 	notes           notes
-	// failures counts the calls that have failed since then. The first began at failingSince, and the last gave err.
-	failures     int
-	failingSince time.Time
-	err          error
-	greeted      time.Time
+	// failures counts the calls that have failed since then. The first began at failingSince.
+	// The last began at failed, and gave err.
+	failures             int
+	failingSince, failed time.Time
+	err                  error
+	greeted              time.Time
 	// halvings keep the calls to a slow peer small enough to arrive.
 	halvings int
 }
@@ -82,19 +83,24 @@ func (s *session) greet() {
 		}
 	}
 	if s.due(s.readiness.probed.Add(greetEvery)) {
-		s.probeDisk(false)
+		s.probeDisk()
 	}
 }
 
-func (s *session) probeDisk(sync bool) {
+// probeDisk syncs, since a device that hangs still takes writes into the page cache.
+func (s *session) probeDisk() {
 	s.readiness.probed = s.now
 	s.checkRoom()
-	began := time.Now()
-	if err := s.log.Probe(sync); err != nil {
+	if err := s.log.Probe(); err != nil {
 		s.end(err)
-	} else if sync {
-		s.synced(began)
 	}
+}
+
+// timeDisk is probeDisk, and counts as one of the log's syncs.
+func (s *session) timeDisk() {
+	began := time.Now()
+	s.probeDisk()
+	s.synced(began)
 }
 
 // callPeers sends each peer its next request.
@@ -229,7 +235,7 @@ func (s *session) miss(peer int, began time.Time, err error) {
 		c.failingSince = began
 	}
 	c.failures++
-	c.err = err
+	c.failed, c.err = began, err
 	s.node.Unreachable(peer)
 }
 
@@ -266,7 +272,7 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 	}
 	return ask(ctx, s, func() func() []byte {
 		if e.Leaving && e.Kind == raft.Hello {
-			s.probeDisk(true) // the peer will need this disk to recover, so it must not take a hung one for present
+			s.timeDisk() // the peer will need this disk to recover, so it must not take a hung one for present
 		}
 		s.hear(&e)
 		asked := e.Kind

@@ -117,6 +117,7 @@ func (s *session) refillFrom(peer int, needed uint64) error {
 	if err != nil {
 		return err
 	}
+	s.markCopy(r.copy)
 	s.replaceStore(func() error { return s.cfg.fs.Rename(r.copy.dir, s.path(storeDir)) })
 	s.dropCopy()
 	s.cfg.Log.Info("refilled the store", "index", s.store.Load().Applied())

@@ -121,6 +121,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	r.handlePeer(wire.Raft, (*session).answerPeer)
+	r.handlePeer(wire.Halt, (*session).answerHalt)
 	r.handlePeer(wire.Ping, (*session).answerPing)
 	r.handlePeer(wire.Echo, (*session).answerEcho)
 	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
@@ -128,6 +129,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(tallyCall, (*session).answerTally)
 	cfg.Network.Handle(wire.Write, r.write)
 	wire.HandleJSON(cfg.Network, wire.Peek, r.peek)
+	wire.HandleJSON(cfg.Network, wire.RollCall, r.answerRollCall)
 	wire.HandleJSON(cfg.Network, wire.Override, r.answerOverride)
 	go func() { r.done <- r.run(ctx) }()
 	return r, nil
@@ -155,7 +157,10 @@ func (r *Replica) run(ctx context.Context) error {
 		}
 		r.cfg.Log.Error(s.ended().Error(), "closing", closeErr)
 		switch {
-		case errors.Is(cause, errContradicted): // an operator decides which disk is right
+		case errors.Is(cause, errContradicted):
+			s.haltPeers(ctx)
+			<-ctx.Done()
+		case errors.Is(cause, errPeerHalted):
 			<-ctx.Done()
 		case wire.IsTwin(cause):
 			timing.Sleep(ctx, twinPause)

@@ -46,7 +46,9 @@ type proposal struct {
 type result struct {
 	outcome wire.Outcome
 	store.Result
-	cutoff int64
+	// position and cutoff are for wire.Saved.
+	position raft.Position
+	cutoff   int64
 	// refused and epoch are for wire.Withdrawn.
 	refused []withdrawal.Attempt
 	epoch   uint64
@@ -55,7 +57,10 @@ type result struct {
 }
 
 func (r result) reply() wire.WriteReply {
-	return wire.WriteReply{Outcome: r.outcome, Refusals: r.Refusals, Cutoff: r.cutoff, Refused: r.refused, Epoch: r.epoch}
+	return wire.WriteReply{
+		Outcome: r.outcome, Position: wire.Position(r.position), Refusals: r.Refusals, Cutoff: r.cutoff,
+		Refused: r.refused, Epoch: r.epoch,
+	}
 }
 
 var errRefilled = fault.New(fault.Unavailable, "the replica's store was refilled while it saved the write")

@@ -9,7 +9,6 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/leadership"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
@@ -72,12 +71,13 @@ func newSession(ctx context.Context, r *Replica) *session {
 	return s
 }
 
-func (s *session) begin(opened *store.Store, log *wal.Log, contents wal.Contents) {
+func (s *session) begin(opened *store.Store, storeEra uint64, log *wal.Log, contents wal.Contents) {
 	s.store.Store(opened)
 	s.log, s.now = log, time.Now()
 	s.node = raft.New(raft.Config{
 		Self: s.self, Incarnation: s.newIncarnation(), Knows: s.cfg.knows,
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
+		StoreEra: storeEra,
 	})
 	s.applier.tasks = make(chan task, maxTasks)
 	s.trimming.purged = opened.Purged()
@@ -95,6 +95,7 @@ func (s *session) begin(opened *store.Store, log *wal.Log, contents wal.Contents
 func (s *session) run() error {
 	s.workers.Go(s.applyTasks)
 	s.workers.Go(s.scrub)
+	s.workers.Go(s.askWitnesses)
 	s.wakeLoop()
 	timer := time.NewTimer(greetEvery)
 	defer timer.Stop()
@@ -264,12 +265,6 @@ func (s *session) ended() error {
 	default:
 		return fault.New(fault.Unavailable, "the replica starts again from its disk: %v", cause)
 	}
-}
-
-// isHalted reports whether the session has ended for a reason that starting again does not remove.
-func (s *session) isHalted() bool {
-	cause := context.Cause(s.ctx)
-	return errors.Is(cause, errContradicted) || wire.IsTwin(cause)
 }
 
 // A job is background work of which one instance runs at a time.

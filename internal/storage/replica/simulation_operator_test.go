@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
@@ -12,6 +13,11 @@ import (
 // isMixed reports whether a replica runs version 2, which has fewer safeguards.
 func (s *schedule) isMixed() bool {
 	return slices.ContainsFunc(s.machines[:], func(m *machine) bool { return m.knows == version2 })
+}
+
+// isOlder reports whether a replica runs any version but the newest.
+func (s *schedule) isOlder() bool {
+	return slices.ContainsFunc(s.machines[:], func(m *machine) bool { return m.knows != 0 })
 }
 
 // changeRelease upgrades a replica, or takes it back while another has never been upgraded.
@@ -65,13 +71,6 @@ func (s *schedule) loseTwo() {
 	}
 	s.recover()
 	s.awaitEqual(func(*reading) bool { return true })
-	// An override keeps what a log has. It sets aside a store that a refill or a mend has put ahead of all logs.
-	s.await("caught up with its store", func() bool {
-		return !slices.ContainsFunc(s.machines[:], func(m *machine) bool {
-			session := m.replica.session.Load()
-			return session.view.Load().Commit.Index < max(session.store.Load().Applied(), session.store.Load().Mended())
-		})
-	})
 	order := s.random.Perm(raft.Size)
 	survivor, first, second := order[0], order[1], order[2]
 	s.note("lose two", "survivor", letter(survivor))
@@ -113,7 +112,7 @@ func (s *schedule) overrideUntilReady(replicas []int) {
 	time.Sleep(noticeTime) // an operator does not give up a replica that is just starting
 	s.await("ready after overrides", func() bool {
 		if i := pick(s.random, replicas...); s.status(i).Blocked {
-			reply, err := s.live(i).override(s.topology.Tier(1)[0], struct{}{})
+			reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
 			s.note("override", letter(i), reply, err)
 			if time.Sleep(s.pause()); restarts > 0 {
 				restarts--

@@ -69,6 +69,7 @@ func TestSimulation(t *testing.T) {
 		"all disks are full", "edit behind a retry", "return under a fence",
 		"outlasts an absence on tight disks", "refill has copied damage",
 		"withdrawn", "refused as withdrawn", "refused for its epoch",
+		"copies with a fence", "the true disk returns", "writers show a loss", "override after a refill",
 	} {
 		if total[event] == 0 && *schedules >= 300 {
 			t.Errorf("no schedule had %q", event)

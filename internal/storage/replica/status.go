@@ -186,6 +186,9 @@ func (r *Replica) explain(v *view) string {
 	case v.neverUsed:
 		return "all three disks of its shard are empty; if the cluster is new, stop its storage nodes, " +
 			"run `sluice init`, and start them again; if the disks were lost, see `sluice override`"
+	case v.obstacle == raft.TwoLost && len(lost) < 2:
+		return "no log has all that the shard has saved, so two replicas have empty or old disks; " +
+			"restore one, or see `sluice override`"
 	case v.obstacle == raft.TwoLost:
 		return strings.Join(lost, " and ") +
 			" have empty or old disks, so saved writes may be lost; restore one, or see `sluice override`"

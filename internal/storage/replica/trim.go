@@ -35,7 +35,8 @@ func (s *session) trim() bool {
 	}
 	crowded := s.isCrowded()
 	// The store flushes by its own needs, and does not know the log's.
-	wanted := max(t.damaged, t.eraseThrough)
+	adopting := s.node.Adopting()
+	wanted := max(t.damaged, t.eraseThrough, adopting)
 	if crowded {
 		wanted = max(wanted, base+uint64(s.log.Len()/2))
 	}
@@ -44,6 +45,11 @@ func (s *session) trim() bool {
 	}
 	if durable < wanted && source.Applied() >= wanted {
 		s.start(&t.flush, "a flush", func() error { return source.Flush(s.ctx) })
+	}
+
+	if 0 < adopting && adopting <= durable {
+		s.node.Trim(adopting)
+		return true
 	}
 
 	unneeded := min(durable, s.node.Status().Commit.Index) // by this replica

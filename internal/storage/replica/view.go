@@ -35,7 +35,9 @@ type view struct {
 	neverUsed bool
 	// sources lists the peers to refill from, the best first, and then raft.None.
 	sources [raft.Size - 1]int
-	full    bool
+	// eras holds that of each peer's last commit.
+	eras [raft.Size]uint64
+	full bool
 	// lacksRoom is a peer that is recovering on a full disk, or raft.None.
 	lacksRoom int
 	mayStop   bool
@@ -73,10 +75,11 @@ func (s *session) publish() {
 	for _, peer := range raft.Peers(s.self) {
 		status, reachable := s.node.Peer(peer)
 		v.lost[peer] = reachable && (status.Lost || status.Joined[peer] < v.Joined[peer])
-		v.neverUsed = v.neverUsed && reachable && status.Lost && status.Last.Index == 0
+		v.neverUsed = v.neverUsed && reachable && status.Lost && status.Last.Index == 0 && status.Ahead == 0
 		if reachable && status.Role == raft.Recovering && s.contacts[peer].notes.full {
 			v.lacksRoom = peer
 		}
+		v.eras[peer] = raft.Era(status.Commit.Term)
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)
 		v.alone = v.alone && (s.isAway(peer) || peer == v.excluded)

@@ -25,23 +25,30 @@ type switchboard struct {
 // rewire restarts each storage node with a topology in which its peers are behind a switchboard.
 func rewire(t *testing.T, c *e2e.Cluster) *switchboard {
 	board := &switchboard{hangUp: map[string][]func(){}}
-	direct, err := topology.Load(c.TopologyFile())
-	must(t, err)
+	nodes := c.State().Nodes
 	c.Down()
-	for _, node := range direct.Nodes {
-		view, err := topology.Load(c.TopologyFile())
-		must(t, err)
-		for _, peer := range view.Replicas(node.Shard) {
-			if node.Role == topology.Storage && peer.Name != node.Name {
-				peer.Address = board.listen(t, node.Name, peer.Name, peer.Address)
-			}
-		}
-		must(t, view.Save(c.TopologyFile()))
-		c.Start(node.Name)
-		must(t, direct.Save(c.TopologyFile()))
+	for _, node := range nodes {
+		board.start(t, c, node.Name)
 	}
 	c.AwaitReady()
 	return board
+}
+
+// start starts a node, which reaches the other replicas of its shard through the switchboard.
+func (b *switchboard) start(t *testing.T, c *e2e.Cluster, name string) {
+	direct, err := topology.Load(c.TopologyFile())
+	must(t, err)
+	view, err := topology.Load(c.TopologyFile())
+	must(t, err)
+	node := view.Nodes[slices.IndexFunc(view.Nodes, func(n *topology.Node) bool { return n.Name == name })]
+	for _, peer := range view.Replicas(node.Shard) {
+		if node.Role == topology.Storage && peer != node {
+			peer.Address = b.listen(t, name, peer.Name, peer.Address)
+		}
+	}
+	must(t, view.Save(c.TopologyFile()))
+	c.Start(name)
+	must(t, direct.Save(c.TopologyFile()))
 }
 
 // listen returns the address at which one node reaches another.

@@ -45,7 +45,7 @@ func (m *Machine) elect() {
 		e.hadLeader, e.incumbent = true, leader == m.Self
 	}
 	switch {
-	case m.shard.Role == raft.Recovering, m.isLeaving() && m.leaving.absent == raft.None:
+	case m.shard.Role == raft.Recovering, m.isLeaving() && m.absent() == raft.None:
 	case m.leads(), leader != raft.None && m.trustsLeader():
 		e.campaignAt, e.wait = time.Time{}, 0
 	case leader != raft.None:
@@ -126,15 +126,18 @@ func (m *Machine) awaitsVote() bool {
 	return false
 }
 
-// fence makes a leader fence a peer that is away, or that a replica which is leaving cannot reach.
+// fence makes a leader fence a peer that is away. Before a stop, both other replicas must have found it absent.
 func (m *Machine) fence() {
 	if m.shard.Excluded != raft.None {
 		return
 	}
 	for _, peer := range raft.Peers(m.Self) {
 		p, third := m.peer(peer), m.peer(raft.Third(m.Self, peer))
-		wanted := m.leaving.absent == peer || third.Absent == peer
-		if third.Reachable && (wanted || p.Failures >= 2 && m.due(p.FailingSince.Add(fenceAfter))) {
+		wanted := m.absent() == peer && third.Absent == peer
+		if !m.isLeaving() && !third.Leaving {
+			wanted = p.Failures >= 2 && m.due(p.FailingSince.Add(fenceAfter))
+		}
+		if third.Reachable && wanted {
 			m.actions.Fence = peer
 		}
 	}

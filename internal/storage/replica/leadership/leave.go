@@ -6,46 +6,69 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// rollCallTimeout is how long a replica that is leaving waits for its peers to answer.
-const rollCallTimeout = time.Second
+// A replica that stops has an absent peer fenced first, so that it can recover without it. But the lift of that fence
+// needs the one that stops. So a peer counts as absent only if it answers neither of the other two, asked in turn.
+const (
+	// rollCallTimeout is how long each waits for the answer.
+	rollCallTimeout = time.Second
+	// fencePatience is how long a replica that is leaving waits for the other to agree, or for a lift.
+	fencePatience = 2*rollCallTimeout + rollCallTimeout/2
+)
 
 // leaving is the state of a stop in good order.
 type leaving struct {
-	since time.Time
-	// absent is the peer that must be fenced first, or raft.None.
-	absent int
+	roll rollCall
 	// fenced says that no fence is needed any more, and done that the replica does not lead either.
 	fenced, done bool
 }
 
+// A rollCall asks anew whether peers are there, since the last call to one may be old.
+type rollCall struct {
+	// since is when it began, or zero, and absent is the peer that it has found missing, or raft.None.
+	since  time.Time
+	absent int
+	begun  bool
+}
+
+func noRollCall() rollCall { return rollCall{absent: raft.None} }
+
 // Leave prepares the shard for this replica's stop. If a peer is absent, it has that one fenced, so that this
 // replica can recover without it. Then it hands over the lead. Actions.MayStop says when that is done.
-func (m *Machine) Leave(now time.Time) { m.leaving.since = now }
+func (m *Machine) Leave(now time.Time) { m.leaving.roll.since = now }
 
-func (m *Machine) isLeaving() bool { return !m.leaving.since.IsZero() }
+func (m *Machine) isLeaving() bool { return !m.leaving.roll.since.IsZero() }
+
+// absent returns the peer that this replica wants fenced for a stop, its own or the third's, or raft.None.
+func (m *Machine) absent() int {
+	if m.isLeaving() {
+		return m.leaving.roll.absent
+	}
+	return m.seconding.absent
+}
 
 // leave takes the next step of Leave.
 func (m *Machine) leave() {
-	l := &m.leaving
+	l, peers := &m.leaving, raft.Peers(m.Self)
 	if !m.isLeaving() || l.done {
 		return
 	}
-	l.fenced = l.fenced || m.shard.Role == raft.Recovering || m.callRoll() && m.fenceAbsent()
+	l.fenced = l.fenced || m.shard.Role == raft.Recovering || m.callRoll(&l.roll, peers[:]...) && m.fenceAbsent()
 	if !l.fenced {
 		return
 	}
-	l.absent = raft.None
+	l.roll.absent = raft.None
 	needsVote := m.shard.Leader == raft.None && !m.due(m.handOver.until) // a successor may
 	l.done = !m.leads() && !needsVote && !m.shard.Applying || m.successor(forLeaving) == raft.None
 }
 
-// callRoll reports whether each peer has either answered or failed since the replica began to leave.
-func (m *Machine) callRoll() bool {
+// callRoll reports whether each of the peers has either answered or failed since the roll call began.
+func (m *Machine) callRoll(roll *rollCall, peers ...int) bool {
+	m.actions.Hurry, roll.begun = m.actions.Hurry || !roll.begun, true
 	complete := true
-	for _, peer := range raft.Peers(m.Self) {
+	for _, peer := range peers {
 		switch p := m.peer(peer); {
-		case p.isAway(), !p.Answered.Before(m.leaving.since):
-		case m.due(m.leaving.since.Add(rollCallTimeout)):
+		case !p.Answered.Before(roll.since), p.isAway() && (peer == m.shard.Excluded || !p.Failed.Before(roll.since)):
+		case m.due(roll.since.Add(rollCallTimeout)):
 			m.actions.Miss[peer], p.Failures, p.Reachable = true, 1, false
 		default:
 			m.actions.Greet[peer], complete = true, false
@@ -54,17 +77,42 @@ func (m *Machine) callRoll() bool {
 	return complete
 }
 
-// fenceAbsent works towards a fence on a peer that is away, and reports whether there is nothing more to wait for.
+// fenceAbsent works towards a fence on a peer that is away, and waits for the lift of one that is not.
+// It reports whether there is nothing more to wait for.
 func (m *Machine) fenceAbsent() bool {
+	roll, excluded := &m.leaving.roll, m.shard.Excluded
 	for _, peer := range raft.Peers(m.Self) {
 		third := raft.Third(m.Self, peer)
-		partner, excluded := m.peer(third), m.shard.Excluded
-		possible := !partner.isAway() && partner.Role != raft.Recovering && !partner.Leaving &&
-			(excluded == raft.None || excluded == peer)
-		if m.peer(peer).isAway() && possible && partner.Vouches != peer {
-			m.leaving.absent, m.actions.Greet[third] = peer, true
+		p, partner := m.peer(peer), m.peer(third)
+		isPatient := func() bool { return !m.due(roll.since.Add(fencePatience)) }
+		switch {
+		case partner.isAway(), partner.Role == raft.Recovering, partner.Leaving, excluded != raft.None && excluded != peer:
+		case !p.isAway() && excluded == peer && !p.Leaving && isPatient():
+			roll.absent = raft.None
+			return false
+		case p.isAway() && partner.Vouches != peer && (excluded == peer || partner.Absent == peer || isPatient()):
+			roll.absent, m.actions.Greet[third] = peer, true
 			return false
 		}
 	}
 	return true
+}
+
+// second checks on a peer that a replica which is leaving has found absent, and tells that one if it is.
+func (m *Machine) second() {
+	for _, third := range raft.Peers(m.Self) {
+		leaver, peer := m.peer(third), raft.Third(m.Self, third)
+		if !leaver.Reachable || !leaver.Leaving || leaver.Absent != peer {
+			continue
+		}
+		if m.seconding.since.IsZero() {
+			m.seconding.since = m.now
+		}
+		m.seconding.absent = raft.None
+		if m.callRoll(&m.seconding, peer) && m.peer(peer).isAway() {
+			m.seconding.absent, m.actions.Greet[third] = peer, m.shard.Excluded == raft.None
+		}
+		return
+	}
+	m.seconding = noRollCall()
 }

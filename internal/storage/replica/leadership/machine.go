@@ -39,9 +39,9 @@ type Peer struct {
 	// Reachable is true from a message of its own until a call to it fails.
 	Reachable bool
 	// Answered is when the last call that it answered began. Failures counts those that have failed
-	// since it was last heard, of which the first began at FailingSince.
-	Answered, FailingSince time.Time
-	Failures               int
+	// since it was last heard, of which the first began at FailingSince, and the last at Failed.
+	Answered, FailingSince, Failed time.Time
+	Failures                       int
 	// Voting says that it has yet to answer a request for its vote.
 	Voting bool
 }
@@ -64,7 +64,8 @@ func (f Fitness) exceeds(other Fitness) bool {
 // A Report is what a replica tells its peers in every message.
 type Report struct {
 	Fitness
-	// Leaving says that it is about to stop. Absent names a peer that it wants fenced first, or is raft.None.
+	// Leaving says that it is about to stop. Absent names a peer that it wants fenced before that, or before the
+	// third replica stops, or is raft.None.
 	Leaving bool
 	Absent  int
 	// Benched says that it has lately lost the lead, and wants it back only in an emergency.
@@ -83,6 +84,8 @@ type Actions struct {
 	Fence, HandOver int
 	// Greet asks for an exchange with a peer, and Miss counts a peer as away until it is heard.
 	Greet, Miss [raft.Size]bool
+	// Hurry says that those exchanges must not wait for the pause after an earlier one.
+	Hurry bool
 	// ProbeDisk asks for a sync, only to time it.
 	ProbeDisk bool
 	// Pause says that a leader must append nothing, and MayStop that a replica which is leaving is done.
@@ -99,8 +102,10 @@ type Machine struct {
 	election election
 	handOver handOver
 	leaving  leaving
-	pace     pace
-	watch    watch
+	// seconding is the roll call for a peer that is leaving.
+	seconding rollCall
+	pace      pace
+	watch     watch
 
 	// These belong to the latest Tick.
 	now     time.Time
@@ -110,7 +115,7 @@ type Machine struct {
 
 // New returns the Machine of a replica that has just started.
 func New(cfg Config) *Machine {
-	return &Machine{Config: cfg, leaving: leaving{absent: raft.None}, shard: Shard{Leader: raft.None}}
+	return &Machine{Config: cfg, leaving: leaving{roll: noRollCall()}, seconding: noRollCall(), shard: Shard{Leader: raft.None}}
 }
 
 // Tick returns what to do now.
@@ -122,6 +127,7 @@ func (m *Machine) Tick(now time.Time, shard Shard) Actions {
 	m.watchLeader()
 	m.elect()
 	m.leave()
+	m.second()
 	if m.leads() {
 		m.fence()
 		m.retract()
@@ -135,7 +141,7 @@ func (m *Machine) Tick(now time.Time, shard Shard) Actions {
 // Report returns what to tell the peers. The caller fills in Fitness.
 func (m *Machine) Report(now time.Time) Report {
 	report := Report{
-		Leaving: m.isLeaving(), Absent: m.leaving.absent, Benched: now.Before(m.handOver.benchedUntil),
+		Leaving: m.isLeaving(), Absent: m.absent(), Benched: now.Before(m.handOver.benchedUntil),
 		Sync: m.pace.sync.at(now), Apply: m.pace.apply.at(now),
 	}
 	if m.leads() {

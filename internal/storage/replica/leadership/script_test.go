@@ -17,7 +17,8 @@ import (
 //
 //	new [B]                     a new Machine, which prefers B
 //	leader B                    an election's outcome; "-" is none
-//	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched or away
+//	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched,
+//	                            away or leaving, or whom it finds absent
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
@@ -127,7 +128,12 @@ func (s *script) set(replica int, name, value string) {
 	case "benched":
 		p.Benched = on
 	case "away":
-		p.Reachable, p.Failures, p.FailingSince = !on, map[bool]int{true: 2}[on], s.now
+		p.Reachable, p.Failures, p.FailingSince, p.Failed = !on, map[bool]int{true: 2}[on], s.now, s.now
+		p.Answered = time.Time{}
+	case "absent":
+		p.Absent = replicaOf(value)
+	case "leaving":
+		p.Leaving = on
 	default:
 		s.times[replica][name] = duration(value)
 		s.hear(replica)

@@ -12,7 +12,9 @@ func (n *Node) Campaign() {
 // and start again, which ends any term that a peer has won meanwhile.
 func (n *Node) SetRoom(fits bool) { n.noRoom = !fits }
 
-func (n *Node) mayLead() bool { return n.role != Recovering && n.Excluded() != n.self && !n.noRoom }
+func (n *Node) mayLead() bool {
+	return n.role != Recovering && n.Excluded() != n.self && !n.noRoom && n.Adopting() == 0
+}
 
 // askForVotes asks each peer that counts. One vote, with the replica's own, is a quorum.
 func (n *Node) askForVotes(role Role) {

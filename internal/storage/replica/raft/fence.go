@@ -12,6 +12,9 @@ package raft
 //   - A log excludes C from the moment it holds the Fence, until its Lift is known to be committed.
 //     So the Fence, the Lift and every election between them need both A and B.
 //   - A replica vouches only from the moment the Fence is known to be committed, until it holds the Lift.
+//
+// A replica that is recovering vouches for nothing, since its disk may be a copy from before the Lift. Two such
+// copies would confirm each other. So if A and B are both down while C is away, they wait for C, fenced or not.
 
 // A FenceEntry is the outline of a Fence or a Lift.
 type FenceEntry struct {
@@ -34,7 +37,7 @@ func (n *Node) Excluded() int {
 
 func (n *Node) vouches() int {
 	f := n.log.lastFence(n.log.last.Index)
-	if f.Index == 0 || f.Lifts || f.Index > n.commit || n.overridden() != None {
+	if f.Index == 0 || f.Lifts || f.Index > n.commit || n.overridden() != None || n.role == Recovering {
 		return None
 	}
 	if f.Replica == n.self {
@@ -54,11 +57,21 @@ func (n *Node) Fence(peer int) {
 	}
 }
 
+// callFencer makes a leader ask whether the third replica is still there, now that the fenced one is back.
+func (n *Node) callFencer(fenced int) {
+	if third := &n.peers[Third(n.self, fenced)]; n.role == Leader {
+		third.answered, third.hello = false, true
+	}
+}
+
 // liftFence lifts the fence on a peer that answers. If the third replica is away, the Lift could
 // not be committed, and would only stop this replica from vouching.
 func (n *Node) liftFence() {
 	peer := n.vouches()
-	if n.role == Leader && peer != None && n.peers[peer].answered && n.follows(Third(n.self, peer)) {
+	if n.role != Leader || peer == None {
+		return
+	}
+	if third := Third(n.self, peer); n.peers[peer].answered && n.peers[third].answered && n.follows(third) {
 		n.append(Entry{Kind: Lift, Replica: peer})
 	}
 }

@@ -41,13 +41,16 @@ func (l *Log) At(index uint64) Position {
 	if index == l.base.Index {
 		return l.base.Position
 	}
-	i, found := slices.BinarySearchFunc(l.terms, index, func(p Position, index uint64) int {
+	i := len(l.terms) - len(l.termsAfter(index)) - 1
+	return Position{l.terms[i].Term, index}
+}
+
+// termsAfter returns the first position of each term that begins after an index.
+func (l *Log) termsAfter(index uint64) []Position {
+	i, _ := slices.BinarySearchFunc(l.terms, index+1, func(p Position, index uint64) int {
 		return cmp.Compare(p.Index, index)
 	})
-	if !found {
-		i--
-	}
-	return Position{l.terms[i].Term, index}
+	return l.terms[i:]
 }
 
 // Holds reports whether p is one of the log's entries, or its base.

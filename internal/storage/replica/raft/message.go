@@ -77,6 +77,10 @@ type Status struct {
 	Last, Commit Position
 	// Vouches names a replica whose fence is committed and has no Lift in this log, or is None.
 	Vouches int
+	// Stored is how far its store is, if that is within its log, and Ahead if it is beyond. Otherwise each is 0.
+	Stored, Ahead uint64
+	// Forced says that it is recovering by an override.
+	Forced bool
 	// Knows is that of its Config. Lost, Joined, Override and Version are those of its State.
 	Knows    uint64
 	Lost     bool
@@ -116,9 +120,11 @@ type Header struct {
 	OK bool
 	// Prev is the position that Entries follow. In a reply to Append it is where the logs are known to match.
 	Prev Position
-	// Trimmed says that the sender no longer has the entries that the peer needs. Its log begins after Base.
+	// Trimmed says that the sender no longer has the entries that the peer needs. Its log begins after Base,
+	// and Leaps are those up to there.
 	Trimmed bool
 	Base    Base
+	Leaps   Leaps
 }
 
 // A Message is a request, or the reply to one. A reply has the Kind of its request.

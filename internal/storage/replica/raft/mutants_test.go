@@ -30,9 +30,9 @@ func TestWalksCatchMutants(t *testing.T) {
 		"recovery fetches nothing": {"recovery.go",
 			" || n.log.last.Less(r.target) ||", " ||"},
 		"recovery needs one peer": {"recovery.go",
-			"if reply.Vouches != None {", "if true {"},
+			"if reply.Vouches != None && reply.Role != Recovering {", "if true {"},
 		"recovery ends no term": {"recovery.go",
-			"n.enterTerm(n.state.Term + 1)", ""},
+			"n.enterTerm(next)", "_ = next"},
 		"recovery hears its peers in two terms": {"recovery.go",
 			"if source.Term != sources[0].Term {", "if false {"},
 		"a recovered replica is readable at once": {"recovery.go",
@@ -69,6 +69,24 @@ func TestWalksCatchMutants(t *testing.T) {
 	}
 }
 
+// TestGuardsCatchMutants does the same for the rules that have a test of their own.
+func TestGuardsCatchMutants(t *testing.T) {
+	for test, m := range map[string][]string{
+		"TestACandidateTakesNoFetchedEntries":                            {"replication.go", "if n.role == Candidate || n.role == Leader ||", "if"},
+		"TestACopyOfAStoreIsKeptThoughItsSourceHasForgottenThoseCommits": {"adopt.go", ", s.Stored)", ")"},
+		"TestAFetchFromAWorseLogReplacesNothing":                         {"replication.go", " || !n.log.last.Less(m.Last) {", " {"},
+		"TestAnOlderReleaseThatVouchesWhileItRecoversIsNotBelieved":      {"recovery.go", " && reply.Role != Recovering", ""},
+	} {
+		t.Run(test, func(t *testing.T) {
+			planted := mutant.New(t, m[0], m[1:]...)
+			if !*mutants {
+				t.Skip("it applies; -mutants runs it")
+			}
+			t.Log(planted.Failures(t, test, "_test.go")[0])
+		})
+	}
+}
+
 // TestScriptsCatchMutants does the same for the rules that walks leave out, or would need millions of seeds for.
 func TestScriptsCatchMutants(t *testing.T) {
 	// Each is how a script fails, a file, and pairs of its text and what replaces it.
@@ -85,6 +103,29 @@ func TestScriptsCatchMutants(t *testing.T) {
 			"max(common, min(heard, n.knows))", "common"},
 		"a version goes back": {"testdata/version", "version.go",
 			"version > n.state.Version", "version != n.state.Version"},
+		"a recovering replica vouches": {"testdata/old_fence", "fence.go",
+			" || n.role == Recovering {", " {"},
+		"a lift does not ask the third replica": {"testdata/fencer_silent", "fence.go",
+			" && n.peers[third].answered", ""},
+		"writers are not believed": {"broken promise", "recovery.go",
+			" && all.best.Less(r.saved):", " && false:"},
+		"terms do not leap": {"testdata/fork", "recovery.go",
+			"next = n.leapFrom(n.state.Term)", ""},
+		"leaps are not remembered": {"testdata/fork", "node.go",
+			"n.noteLeaps(index)", ""},
+		"a refill brings no leaps": {"testdata/fork", "replication.go",
+			"cmp.Or(m.Leaps, n.state.Leaps)", "cmp.Or(n.state.Leaps)"},
+		"a store that no log explains is no obstacle": {"testdata/store_ahead", "recovery.go",
+			"case all.ahead > all.last:", "case false:"},
+		"an override adopts no store": {"testdata/store_ahead", "adopt.go",
+			"n.adopt(Position{n.state.Override.Term - 1, index})", "n.conflict = Overridden"},
+		"a replica recovers before its peer has adopted a store": {"testdata/store_ahead", "recovery.go",
+			"case all.forced && n.isOverriding() && all.ahead > all.commit:\n		return nil,",
+			"case all.forced:\n		return heard,"},
+		"a store is adopted beside a log that is as long": {"testdata/store_beside_tail", "adopt.go",
+			"case index <= all.last:", "case false:"},
+		"a store from before an override is adopted": {"testdata/store_before_override", "adopt.go",
+			" || Era(best.Term) > max(n.storeEra, Era(n.log.At(n.commit).Term))", ""},
 		"the start of a replica that was once given up ends no term": {"testdata/former_absentee", "override.go",
 			"n.welcome(m) //", "//"},
 	} {

@@ -14,6 +14,7 @@ type State struct {
 	Override Override
 	// Version is one that all three replicas know, or 0.
 	Version uint64 `json:",omitempty"`
+	Leaps   Leaps  `json:",omitzero"`
 }
 
 // NewState returns the state of a blank disk. In a cluster that is not new, such a disk is lost.
@@ -32,6 +33,8 @@ type Config struct {
 	Commit uint64
 	// Stored and Mended are the first values for those methods.
 	Stored, Mended uint64
+	// StoreEra is the latest Era that the store is known to have reached.
+	StoreEra uint64
 }
 
 // An Update is what must be durable before anything else happens: first Entries, then State.
@@ -70,6 +73,7 @@ type Node struct {
 	// inherited is how far either had taken the store at the start, or when the current era began.
 	mended    uint64
 	inherited uint64
+	storeEra  uint64
 	conflict  Conflict
 	unsaved   Update
 	// noRoom says that the log could not take the first entry of a term.
@@ -103,8 +107,9 @@ func New(cfg Config) *Node {
 	n := &Node{
 		self: cfg.Self, incarnation: cfg.Incarnation, knows: cfg.Knows, state: cfg.State, log: cfg.Log,
 		commit: max(cfg.Commit, cfg.State.Base.Index), leader: None,
-		stored: cfg.Stored, mended: cfg.Mended, inherited: max(cfg.Stored, cfg.Mended),
+		stored: cfg.Stored, mended: cfg.Mended, inherited: max(cfg.Stored, cfg.Mended), storeEra: cfg.StoreEra,
 	}
+	n.state.Leaps = n.state.Leaps.through(n.commit) // damage may have cut the log short
 	// A crash may have come between saving entries and saving their term.
 	if n.log.last.Term > n.state.Term {
 		n.enterTerm(n.log.last.Term)
@@ -123,11 +128,15 @@ func (n *Node) Update() Update {
 
 // Status returns what the replica would now tell a peer.
 func (n *Node) Status() Status {
-	return Status{
+	status := Status{
 		Role: n.role, Incarnation: n.incarnation, Term: n.state.Term, Last: n.log.last, Commit: n.log.At(n.commit),
 		Vouches: n.vouches(), Lost: n.state.Lost, Joined: n.state.Joined, Override: n.state.Override,
-		Knows: n.knows, Version: n.state.Version,
+		Knows: n.knows, Version: n.state.Version, Ahead: n.ahead(), Forced: n.role == Recovering && n.recovery.forced,
 	}
+	if n.stored <= n.log.last.Index {
+		status.Stored = n.stored
+	}
+	return status
 }
 
 // Base returns the index after which the log begins.
@@ -195,6 +204,7 @@ func (n *Node) Answer(m Message) Message {
 		n.takeOver(m)
 	case Hello:
 	}
+	n.adoptStore()
 	n.recover()
 	reply.Kind, reply.From, reply.Status = m.Kind, n.self, n.Status()
 	return reply
@@ -219,8 +229,13 @@ func (n *Node) Step(m Message) (progress bool) {
 		p.takeOver = false
 	case Hello:
 	}
-	n.plan(m)
+	n.adoptStore()
+	n.recovery.replies[m.From], n.recovery.heard[m.From] = m.Status, true
+	n.plan()
 	n.recover()
+	if !before.answered && m.From == n.vouches() {
+		n.callFencer(m.From)
+	}
 	n.liftFence()
 
 	if m.Kind == Append && p.matched && p.status.Commit != before.status.Commit {
@@ -249,6 +264,10 @@ func (n *Node) observe(m Message) bool {
 	if !n.learnOverride(m) {
 		return false
 	}
+	if n.isForeign(m.Commit) {
+		n.conflict = Contradicted
+		return false
+	}
 	if m.Term > n.state.Term {
 		n.enterTerm(m.Term)
 	}
@@ -271,7 +290,7 @@ func (n *Node) observe(m Message) bool {
 
 func (n *Node) enterTerm(term uint64) {
 	if Era(term) > Era(n.state.Term) {
-		n.inherited = max(n.stored, n.mended)
+		n.inherited, n.needed = max(n.stored, n.mended), 0
 	}
 	n.state.Term, n.state.Vote = term, None
 	n.follow(None)
@@ -293,7 +312,14 @@ func (n *Node) commitTo(index uint64) {
 	if n.log.lastFence(index).Index > n.commit {
 		n.unsaved.SaveCommit = true
 	}
+	n.noteLeaps(index)
 	n.commit = index
+}
+
+// reset drops every entry, and begins the log anew after base.
+func (n *Node) reset(base Base) {
+	n.state.Base, n.log, n.commit = base, NewLog(base), base.Index
+	n.unsaved.Reset = true
 }
 
 // add puts an entry in the log, in place of any that were at its index or later.

@@ -28,7 +28,7 @@ const (
 	// Overridden means that an override has given up entries that this disk may hold.
 	// The replica may start again with a blank disk.
 	Overridden
-	// Contradicted means that no override explains the difference, so nobody knows which side is right.
+	// Contradicted means that no override explains the difference. Each side may lack what the other has saved.
 	Contradicted
 )
 
@@ -46,18 +46,21 @@ func (n *Node) Override(absent int) bool {
 	if !possible || n.Obstacle() == NoObstacle {
 		return false
 	}
-	n.recovery.forced, n.recovery.absent = true, absent
-	n.enterTerm((Era(n.state.Term) + 1) * overrideStep)
-	n.state.Override = Override{n.state.Term, absent}
+	n.recovery.force(absent)
+	n.state.Override = Override{(Era(max(n.state.Term, n.recovery.saved.Term)) + 1) * overrideStep, absent}
+	n.enterTerm(n.leapFrom(n.state.Override.Term)) // replicas that were given up may have begun this era too
 	for _, peer := range Peers(n.self) {
 		n.Greet(peer)
 	}
 	return true
 }
 
+// isOverriding reports whether the log has yet to get the first entry after an override.
+func (n *Node) isOverriding() bool { return n.state.Override.Term > n.log.last.Term }
+
 // overridden returns the absent replica of an override that no leader has yet turned into a fence, or None.
 func (n *Node) overridden() int {
-	if n.state.Override.Term > n.log.last.Term {
+	if n.isOverriding() {
 		return n.state.Override.Absent
 	}
 	return None
@@ -75,7 +78,7 @@ func (n *Node) learnOverride(m Message) bool {
 	case m.Override.Absent == n.self && (n.log.last.Index > 0 || n.stored > 0):
 		n.conflict = Overridden
 	default:
-		n.state.Override = m.Override
+		n.state.Override, n.recovery.planned = m.Override, false
 	}
 	// The peer's log has all that an override kept, and ends before what this one has committed.
 	if m.Last.Index <= n.commit && Era(m.Last.Term) > Era(n.log.At(n.commit).Term) {
@@ -84,11 +87,11 @@ func (n *Node) learnOverride(m Message) bool {
 	return n.conflict == NoConflict
 }
 
-// contradict notes that the replica has committed what the shard, whose log is in the given term, has not.
-func (n *Node) contradict(term uint64) {
+// contradict notes that the replica has committed what the shard, whose log ends at last, has not.
+func (n *Node) contradict(last Position) {
 	switch {
 	case n.conflict != NoConflict:
-	case Era(term) > Era(n.log.At(n.commit).Term):
+	case last.IsAdopted(), Era(last.Term) > Era(n.log.At(n.commit).Term):
 		n.conflict = Overridden
 	default:
 		n.conflict = Contradicted

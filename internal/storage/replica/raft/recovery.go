@@ -1,12 +1,15 @@
 package raft
 
+import "slices"
+
 // Raft trusts a disk to keep every vote and every entry that it acknowledged. A replica cannot tell an old
 // copy of its disk from the current one, so at every start it assumes that it may have lost some.
 //
 //  1. It greets its peers, and each moves to its next term. It greets them again until both are in the same one.
 //     The replica has never led or voted in that term, so no message from before the start can still
 //     complete an election or a commit.
-//  2. From those replies it takes the best log as its target. One peer that vouches for a fence does for both.
+//  2. From those replies it takes the best log as its target. One peer that has recovered itself, and vouches for
+//     a fence, does for both.
 //  3. It fetches until its own log is as good as the target. Only then does it vote and acknowledge.
 //
 // If this replica's disk is bad, then its peers' disks are good, by the one assumption that a shard makes.
@@ -18,6 +21,9 @@ type recovery struct {
 	// replies holds each peer's latest reply, if heard. A request would not do, since it may be older than this start.
 	replies [Size]Status
 	heard   [Size]bool
+	// witnessed says that those who write were asked, and saved is the last entry of which they were told.
+	witnessed bool
+	saved     Position
 	// planned says that the target is known. The peers were in term then.
 	planned bool
 	target  Position
@@ -29,6 +35,9 @@ type recovery struct {
 	// undecided is the end of the log when recovery ended.
 	undecided Position
 }
+
+// force lets the replica recover from what is left after an override.
+func (r *recovery) force(absent int) { r.forced, r.absent, r.planned = true, absent, false }
 
 // An Obstacle is why a shard cannot go on without a peer or an operator.
 type Obstacle int
@@ -51,8 +60,11 @@ func (n *Node) welcome(m Message) {
 		return
 	}
 	p.greeted = m.Incarnation
-	wasLeader := n.role == Leader
-	n.enterTerm(n.state.Term + 1)
+	wasLeader, next := n.role == Leader, n.state.Term+1
+	if n.role == Recovering {
+		next = n.leapFrom(n.state.Term)
+	}
+	n.enterTerm(next)
 	if wasLeader {
 		n.Campaign()
 	}
@@ -70,14 +82,21 @@ func (n *Node) learnJoined(joined [Size]uint64) {
 	}
 }
 
+// Witnessed gives the last entry of which writers were told before this start, as far as they remember.
+// Beside a peer that recovers too, a Node waits for that, since the two may have lost the same entries.
+func (n *Node) Witnessed(saved Position) {
+	n.recovery.witnessed, n.recovery.saved = true, saved
+	n.plan()
+	n.recover()
+}
+
 // plan sets the target if the replies allow it. Every target that they ever allowed is good enough, so the
 // least is kept: the peers' logs grow meanwhile, and may drop entries that were never committed.
-func (n *Node) plan(reply Message) {
+func (n *Node) plan() {
 	if n.role != Recovering {
 		return
 	}
 	r := &n.recovery
-	r.replies[reply.From], r.heard[reply.From] = reply.Status, true
 	sources, _ := n.chooseSources()
 	var target Position
 	for _, source := range sources {
@@ -111,19 +130,27 @@ func (n *Node) chooseSources() ([]Status, Obstacle) {
 		sound++
 		// Under a fence on the third replica, this peer took part in every decision.
 		// Under a fence on this replica, none of its promises has counted since.
-		if reply.Vouches != None {
+		// Older releases also vouch while they recover.
+		if reply.Vouches != None && reply.Role != Recovering {
 			return []Status{reply}, NoObstacle
 		}
 	}
-	switch {
-	case len(heard) == 2 && (sound == 2 || !n.state.Lost || r.forced):
-		return heard, NoObstacle
-	case len(heard) == 1 && r.forced && r.absent != None && !r.heard[r.absent]:
-		return heard, NoObstacle
-	case len(heard) == 2:
+	givenUp := len(heard) == 1 && r.forced && r.absent != None && !r.heard[r.absent]
+	switch all := n.extentWith(heard); {
+	case len(heard) < 2 && !givenUp:
+		return nil, PeerAway
+	case sound < 2 && n.state.Lost && !r.forced:
+		return nil, TwoLost
+	case all.forced && n.isOverriding() && all.ahead > all.commit:
+		return nil, NoObstacle // its replica is about to adopt that store
+	case all.ahead > all.last:
+		return nil, TwoLost // two logs had what that store has
+	case !r.witnessed && slices.ContainsFunc(heard, func(s Status) bool { return s.Role == Recovering }):
+		return nil, NoObstacle
+	case Era(r.saved.Term) >= Era(n.state.Term) && all.best.Less(r.saved):
 		return nil, TwoLost
 	default:
-		return nil, PeerAway
+		return heard, NoObstacle
 	}
 }
 

@@ -1,5 +1,7 @@
 package raft
 
+import "cmp"
+
 // Propose appends a command to a leader's log, and returns its position.
 func (n *Node) Propose(command []byte) Position {
 	if n.role != Leader {
@@ -29,7 +31,7 @@ func (n *Node) appendRequest(to int) Message {
 // offer makes m carry the entries after index.
 func (n *Node) offer(m *Message, index uint64) {
 	if index < n.log.base.Index {
-		m.Trimmed, m.Base = true, n.log.base
+		m.Trimmed, m.Base, m.Leaps = true, n.log.base, n.state.Leaps.through(n.log.base.Index)
 		return
 	}
 	m.Prev = n.log.At(index)
@@ -77,7 +79,7 @@ func (n *Node) accept(m Message) (_ Position, ok bool) {
 	switch {
 	case matched.Index < n.log.base.Index || n.log.Holds(matched):
 	case matched.Index <= n.commit:
-		n.contradict(m.Last.Term)
+		n.contradict(m.Last)
 		return Position{}, false
 	case !m.Trimmed:
 		return Position{}, false
@@ -86,14 +88,14 @@ func (n *Node) accept(m Message) (_ Position, ok bool) {
 		return Position{}, false
 	default:
 		n.checkStore(m.Base.Position)
-		n.state.Base, n.log, n.commit = m.Base, NewLog(m.Base), m.Base.Index
-		n.unsaved.Reset = true
+		n.reset(m.Base)
+		n.state.Leaps = cmp.Or(m.Leaps, n.state.Leaps) // version 3 sends none
 	}
 	for _, e := range m.Entries {
 		switch {
 		case e.Index < n.log.base.Index || n.log.Holds(e.Position):
 		case e.Index <= n.commit:
-			n.contradict(m.Last.Term)
+			n.contradict(m.Last)
 			return Position{}, false
 		default:
 			n.add(e)
@@ -149,6 +151,8 @@ func (n *Node) fetchRequest(to int) Message {
 
 func (n *Node) answerFetch(m Message) (reply Message) {
 	switch {
+	case n.Adopting() > 0:
+		return reply
 	case n.log.Holds(m.Prev):
 		n.offer(&reply, m.Prev.Index)
 	case m.Commit.Index <= n.log.last.Index:

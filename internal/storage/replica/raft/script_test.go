@@ -16,6 +16,9 @@ import (
 //	wipe-log A                 a blank log beside the store
 //	upgrade A                  start again, with a release that knows version 3
 //	backup A, restore A        copy the disk, and stop A and put the copy back
+//	backup A 2, restore A 2    the same, with another copy
+//	forget                     from now on, no writer remembers what was saved
+//	fork                       the same, and the replicas may save different entries
 //	campaign A, greet A, trim A, override A
 //	write A x                  the leader A appends the command x
 //	fence A C, hand-over A B
@@ -31,7 +34,7 @@ import (
 // Every step checks the promises in shard.check. Run with -rewrite to see what a new script gives.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &script{shard: newShard()}
+		s := &script{shard: newShard(), backups: map[string]disk{}}
 		s.run("start A\nstart B\nstart C\nsettle\ncampaign A\nsettle")
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			defer func() {
@@ -48,7 +51,7 @@ func TestScripts(t *testing.T) {
 type script struct {
 	*shard
 	cuts    [Size][Size]bool
-	backups [Size]disk
+	backups map[string]disk
 	held    []*call
 }
 
@@ -79,10 +82,14 @@ func (s *script) step(verb string, args []string) {
 		s.replicas[a].knows = 3
 		s.start(a)
 	case "backup":
-		s.backups[a] = s.replicas[a].disk.clone()
+		s.backups[args[0]+args[1]] = s.replicas[a].disk.clone()
 	case "restore":
 		s.crash(a, true)
-		s.replicas[a].disk = s.backups[a].clone()
+		s.replicas[a].disk = s.backups[args[0]+args[1]].clone()
+	case "fork":
+		s.mayFork, s.forgetful = true, true
+	case "forget":
+		s.forgetful = true
 	case "campaign":
 		s.do(a, (*Node).Campaign)
 	case "greet":
@@ -156,7 +163,7 @@ func (s *script) describe() string {
 	var out strings.Builder
 	for i, r := range s.replicas {
 		if r.node == nil {
-			fmt.Fprintf(&out, "%s down\n", name(i))
+			fmt.Fprintf(&out, "%s %s\n", name(i), map[bool]string{false: "down", true: "halted"}[r.halted])
 			continue
 		}
 		status := r.node.Status()
@@ -166,6 +173,7 @@ func (s *script) describe() string {
 			set  bool
 		}{
 			{"lost", status.Lost},
+			{fmt.Sprint("adopted a store at ", r.disk.state.Base.Index), r.disk.state.Base.IsAdopted()},
 			{"discarded a disk", r.discards > 0},
 			{fmt.Sprint("version ", status.Version), status.Version > 2},
 			{"unreadable", !r.node.Readable() && status.Role != Recovering},

@@ -12,6 +12,10 @@ type shard struct {
 	incarnations uint64
 	// batch is the most entries that a message carries.
 	batch int
+	// mayFork says that more disks have gone bad than the promises allow.
+	mayFork bool
+	// forgetful says that no writer remembers what it was told.
+	forgetful bool
 
 	// committed is the one history, by index. confirmed is the last index of which a writer was told.
 	committed []Entry
@@ -27,6 +31,8 @@ type replica struct {
 	discards int
 	// full makes it refuse a leader's commands, and unreadable makes it send no entries.
 	full, unreadable bool
+	// halted says that it has met a contradiction, and is down for that.
+	halted bool
 	// calls holds the one in flight to each peer.
 	calls [Size]*call
 }
@@ -85,6 +91,11 @@ func (s *shard) start(i int) {
 		Self: i, Incarnation: s.incarnations, State: r.disk.state, Log: log, Commit: r.disk.hint.Index,
 		Stored: r.disk.stored, Knows: max(r.knows, 2),
 	})
+	var saved Position
+	if !s.forgetful {
+		saved = s.committed[s.confirmed].Position
+	}
+	r.node.Witnessed(saved)
 }
 
 // crash stops a replica. Its requests stay on their way, and their replies are lost.
@@ -108,7 +119,11 @@ func (s *shard) do(i int, change func(*Node)) {
 		return
 	}
 	change(r.node)
-	require(r.node.Conflict() != Contradicted, "%s meets a contradiction", name(i))
+	if r.halted = r.node.Conflict() == Contradicted; r.halted {
+		require(s.mayFork, "%s meets a contradiction", name(i))
+		s.crash(i, false)
+		return
+	}
 	if r.node.Conflict() == Overridden {
 		r.discards++
 		s.wipe(i)
@@ -134,6 +149,12 @@ func (s *shard) do(i int, change func(*Node)) {
 func (s *shard) check(i int) {
 	r := &s.replicas[i]
 	status := r.node.Status()
+	if s.mayFork {
+		return
+	}
+	for base := r.disk.state.Base; base.IsAdopted() && uint64(len(s.committed)) <= base.Index; {
+		s.committed = append(s.committed, Entry{}) // only a store has it
+	}
 	for _, e := range r.disk.entries[:status.Commit.Index-r.disk.state.Base.Index] {
 		if e.Index == uint64(len(s.committed)) {
 			s.committed = append(s.committed, e)

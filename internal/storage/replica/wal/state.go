@@ -78,13 +78,8 @@ func (l *Log) SetStoreEra(era uint64) error {
 	return l.saveState(next, l.commit)
 }
 
-// Probe writes to the disk, and so returns only if the disk takes writes. With sync it waits for the device too.
-func (l *Log) Probe(sync bool) error {
-	if sync {
-		return l.saveState(l.state, l.commit)
-	}
-	return l.writeState()
-}
+// Probe writes to the disk and syncs, and so returns only if the device takes writes.
+func (l *Log) Probe() error { return l.saveState(l.state, l.commit) }
 
 func (l *Log) saveState(next state, commit raft.Position) error {
 	encoded, err := json.Marshal(next)

@@ -1,0 +1,87 @@
+package raft
+
+import "slices"
+
+// If two disks go back in time and nobody notices, the shard saves other entries at indexes that it had used.
+// A disk that has the first ones may return, however much later. The two histories must then not be mixed.
+//
+// Left alone, both would count up the same terms, and so pass for each other. But two disks are bad at once only if
+// two replicas recover at once. So when those meet, the term leaps by a random amount. A replica remembers where its
+// committed entries leap, also once they are trimmed, and a position from another history does not fit there.
+
+const (
+	// A leap skips minLeap terms, and fewer than 1<<leapBits more.
+	minLeap, leapBits = 1 << 10, 16
+	// maxLeaps is how many a replica remembers: the first, which tells shards apart, and the latest.
+	// They must fit the log's state on disk.
+	maxLeaps = 4
+)
+
+// A Leap says that the committed entry at Index has the term To, and the one before it the term From.
+type Leap struct {
+	Index uint64 `json:"i,omitzero"`
+	From  uint64 `json:"f,omitzero"`
+	To    uint64 `json:"t,omitzero"`
+}
+
+// Leaps holds those that a replica remembers in order, and then zeros.
+type Leaps [maxLeaps]Leap
+
+func (l *Leaps) count() int {
+	if i := slices.Index(l[:], Leap{}); i >= 0 {
+		return i
+	}
+	return maxLeaps
+}
+
+func (l *Leaps) add(leap Leap) {
+	count := l.count()
+	if count == maxLeaps {
+		count = 1 + copy(l[1:], l[2:])
+	}
+	l[count] = leap
+}
+
+// through returns the leaps up to an index.
+func (l *Leaps) through(index uint64) (kept Leaps) {
+	for i, leap := range l {
+		if leap.Index <= index {
+			kept[i] = leap
+		}
+	}
+	return kept
+}
+
+// leapFrom returns a term far after the given one. Half of each era is left to elections.
+func (n *Node) leapFrom(term uint64) uint64 {
+	if term%overrideStep > overrideStep/2 {
+		return term + 1
+	}
+	const spread = 0x9E3779B97F4A7C15 // carries every bit of the random incarnation into the highest
+	return term + minLeap + (n.incarnation+term)*spread>>(64-leapBits)
+}
+
+// noteLeaps remembers those among the entries that are about to be committed, through index.
+func (n *Node) noteLeaps(index uint64) {
+	for _, first := range n.log.termsAfter(n.commit) {
+		if from := n.log.At(first.Index - 1).Term; first.Index <= index && first.Term-from >= minLeap {
+			n.state.Leaps.add(Leap{Index: first.Index, From: from, To: first.Term})
+		}
+	}
+}
+
+// isForeign reports whether a position that a peer has committed is from another history, and no override parts the two.
+func (n *Node) isForeign(p Position) bool {
+	own := n.log.At(n.commit)
+	if Era(p.Term) != Era(own.Term) || p.IsAdopted() || own.IsAdopted() {
+		return false
+	}
+	known := []Position{n.log.At(min(max(p.Index, n.log.base.Index), n.commit))}
+	for _, leap := range n.state.Leaps[:n.state.Leaps.count()] {
+		known = append(known, Position{leap.From, leap.Index - 1}, Position{leap.To, leap.Index})
+	}
+	// Within one history, terms never fall.
+	return slices.ContainsFunc(known, func(q Position) bool {
+		return p.Index <= q.Index && p.Term > q.Term || p.Index >= q.Index && p.Term < q.Term
+	})
+}

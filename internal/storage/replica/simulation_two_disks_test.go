@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// These moves go beyond the promise of one bad disk at a time. The shard may then wait, but must not answer wrongly.
+
+// beginOnGoodDisks makes the shard whole and equal, and returns its replicas in any order. It does nothing
+// while a disk is bad, or once the move has been made twice.
+func (s *schedule) beginOnGoodDisks(move string) (first, second, third int, ok bool) {
+	if s.bad.replica != raft.None || s.isMixed() || s.times(move) > 1 {
+		return 0, 0, 0, false
+	}
+	s.recover()
+	s.awaitEqual(func(*reading) bool { return true })
+	order := s.random.Perm(raft.Size)
+	s.note(move, letter(order[0]), letter(order[1]), "beside", letter(order[2]))
+	return order[0], order[1], order[2], true
+}
+
+// crashAndFence crashes a replica, and requires that its peers fence it. If one of those turns out to have been fenced
+// just before, for a slow answer, the shard rightly waits, so it tries again.
+func (s *schedule) crashAndFence(replica int) {
+	peers := raft.Peers(replica)
+	isFenced := func() bool {
+		return !slices.ContainsFunc(peers[:], func(i int) bool { return s.status(i).Fenced != s.machines[replica].node.Name })
+	}
+	for range 5 {
+		s.crashOne(replica)
+		s.await("fenced", func() bool {
+			return isFenced() || slices.ContainsFunc(peers[:], func(i int) bool {
+				return s.live(i).session.Load().view.Load().obstacle == raft.FencerAway && s.status(i).Blocked
+			})
+		})
+		if isFenced() {
+			return
+		}
+		s.recover()
+	}
+	s.t.Fatalf("broken promise: %s is never fenced:\n%s", letter(replica), s.describe())
+}
+
+// work makes a few writes and edits, and checks what readers are shown meanwhile.
+func (s *schedule) work() {
+	for range 1 + s.random.IntN(6) {
+		pick(s.random, s.write, s.write, s.replace, s.remove, s.flushAny)()
+		time.Sleep(s.pause())
+		s.check()
+	}
+	s.clients.Wait()
+}
+
+// rollBackTwo takes two disks back to copies, which may hold a fence on the third, or empties one of them.
+// The third has everything, and starts late. Nothing may be lost, with or without an override.
+func (s *schedule) rollBackTwo() {
+	a, b, sound, ok := s.beginOnGoodDisks("roll back two")
+	if !ok {
+		return
+	}
+	if s.random.IntN(3) > 0 {
+		s.crashAndFence(sound)
+		s.note("copies with a fence")
+	}
+	copyOfA, copyOfB := s.backup(a), pick(s.random, s.backup(b), s.backup(b), vfs.NewCrashableMem())
+	if s.random.IntN(2) == 0 {
+		s.blackout()
+	}
+	s.recover()
+	s.work()
+	s.insist()
+	s.awaitEqual(func(*reading) bool { return true })
+	s.crashOne(sound)
+	s.restore(a, copyOfA)
+	s.restore(b, copyOfB)
+	s.start(a, b)
+	time.Sleep(noticeTime)
+	s.work()
+	s.start(sound)
+	s.overrideUntilReady([]int{A, B, C})
+}
+
+// fork takes two disks back while the third lacks what they lose. Only the writers can notice that, and then the
+// shard must wait for an override. If they cannot be asked, one of the true disks returns later.
+// All three must then halt, with their disks, until an operator empties that one.
+func (s *schedule) fork() {
+	a, b, absent, ok := s.beginOnGoodDisks("fork")
+	if !ok {
+		return
+	}
+	copyOfA, copyOfB, lostSince := s.backup(a), s.backup(b), time.Now()
+	s.crashAndFence(absent)
+	s.work()
+	s.insist()
+	s.stop(a)
+	trueDisk := s.backup(a)
+	s.restore(a, copyOfA)
+	s.restore(b, copyOfB)
+	if s.random.IntN(2) == 0 {
+		s.start(A, B, C)
+		time.Sleep(noticeTime)
+		s.note("writers show a loss")
+		s.check()
+		s.forgive(lostSince)
+		s.overrideUntilReady([]int{A, B, C})
+		return
+	}
+	s.forgive(lostSince)
+	defer s.impose(false, func(r route) bool { return r.method == wire.Witness })()
+	s.start(A, B, C)
+	s.awaitReady(A, B, C)
+	s.insist()
+	s.work()
+	if s.random.IntN(2) == 0 {
+		s.flush(A, B, C) // so that no log has the place of the fork any more
+	}
+
+	s.awaitReady(A, B, C)
+	s.note("the true disk returns", letter(a))
+	s.restore(a, trueDisk)
+	s.start(a)
+	s.await("halted by a fork", func() bool { return s.status(A).Halted && s.status(B).Halted && s.status(C).Halted })
+	s.crash(A, B, C)
+	s.wipe(a)
+	s.recover()
+}
+
+// overrideAfterARefill loses two disks just when the third has copied a store, and its log has not followed yet.
+// That store has everything, and the override must keep it.
+func (s *schedule) overrideAfterARefill() {
+	if s.isOlder() {
+		return // `sluice override` refuses
+	}
+	survivor, second, third, ok := s.beginOnGoodDisks("lose two beside a refill")
+	if !ok {
+		return
+	}
+	s.crashAndFence(survivor)
+	if s.random.IntN(2) == 0 {
+		s.wipe(survivor)
+	}
+	s.work()
+	s.insist()
+	s.await("equal", func() bool { return s.status(second).Applied == s.status(third).Applied })
+	s.flush(second, third)
+	if !s.refillAheadOfLog(survivor) {
+		s.recover()
+		return
+	}
+	s.note("override after a refill")
+	s.wipe(second, third)
+	s.heal()
+	running := []int{survivor, second, third}[:2+s.random.IntN(2)]
+	if s.random.IntN(3) == 0 {
+		s.crashOne(survivor)
+	}
+	s.start(running...)
+	s.overrideUntilReady(running)
+	if !slices.Contains(running, third) {
+		s.bad.replica = third
+	}
+}
+
+// refillAheadOfLog starts a replica, and holds up its log once it has asked for a snapshot.
+// It reports whether its store has then got ahead, and otherwise waits until the replica is ready.
+func (s *schedule) refillAheadOfLog(replica int) (isAhead bool) {
+	node, snapshots := s.machines[replica].node, s.count(wire.Snapshot)
+	s.disturb(replica, true, func(r route) bool { // with the fabric's lock
+		return s.calls[wire.Snapshot] > snapshots && r.to == node && (r.method == wire.Raft || r.method == "reply to "+wire.Raft)
+	})
+	s.start(replica)
+	for deadline := time.Now().Add(time.Minute); !isAhead && !s.status(replica).Ready && time.Now().Before(deadline); {
+		time.Sleep(100 * time.Millisecond)
+		session := s.live(replica).session.Load()
+		isAhead = session.store.Load().Durable() > session.view.Load().Last.Index && session.refilling.Load() == nil
+	}
+	return isAhead
+}

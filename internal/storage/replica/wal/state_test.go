@@ -1,0 +1,43 @@
+package wal
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// The terms are those after 200 overrides, and the indexes those of 1,000 entries a second for 30 years.
+func TestTheLargestStateFitsItsSlot(t *testing.T) {
+	const n = 999_999_999_999
+	opts := Options{FS: vfs.NewMem(), Dir: "/log", Owner: "cluster " + strings.Repeat("c", 63) + " shard 99999 replica 2"}
+	if err := Create(opts, raft.NewState(false)); err != nil {
+		t.Fatal(err)
+	}
+	log, _, err := Open(opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	base := raft.Base{Position: raft.Position{Term: n, Index: n}, LastFence: raft.FenceEntry{Index: n}}
+	far := place{math.MaxUint32, math.MaxUint32}
+	largest := state{
+		Owner: opts.Owner, Start: far, Hold: Hold{series.MinTime, series.MinTime, 1e17}, StoreEra: 200,
+		Stored: checkpoint{base, far},
+		Raft: raft.State{
+			Term: n, Vote: raft.None, Base: base, Joined: [...]uint64{n, n, n},
+			Override: raft.Override{Term: n, Absent: raft.None}, Version: NewestVersion,
+		},
+	}
+	for i := range largest.Raft.Leaps {
+		largest.Raft.Leaps[i] = raft.Leap{Index: n, From: n, To: n}
+	}
+	largest.Start.Segment = log.tail().number // a later one would have the log drop its only file
+	if err := log.saveState(largest, base.Position); err != nil || len(log.encoded) > slotBytes-slotHeaderBytes-4-10 {
+		t.Errorf("it has %d bytes: %v", len(log.encoded), err)
+	}
+}

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"context"
+	"sync"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// askWitnesses tells the node of the last entry that the roots know to be saved. That can only show a loss, which
+// takes two bad disks. So a root that does not answer is done without.
+func (s *session) askWitnesses() {
+	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
+	defer cancel()
+	roots := s.cfg.Topology.Tier(s.cfg.Topology.Height())
+	saved := make([]wire.Position, len(roots))
+	var calls sync.WaitGroup
+	for i, root := range roots {
+		calls.Go(func() { saved[i], _ = wire.CallJSON[wire.Position](ctx, s.cfg.Network, root, wire.Witness, struct{}{}) })
+	}
+	calls.Wait()
+	var last raft.Position
+	for _, position := range saved {
+		if last.Less(raft.Position(position)) {
+			last = raft.Position(position)
+		}
+	}
+	s.tell(func() { s.node.Witnessed(last) })
+}
