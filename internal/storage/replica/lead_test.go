@@ -118,6 +118,10 @@ func TestOverloadAloneMovesNoLeader(t *testing.T) {
 			s.setMaxDelay(100 * time.Millisecond)
 			sender := s.startSender()
 			defer sender.stop()
+			s.await("past the first election", func() bool {
+				leader := s.status(A).Leader
+				return leader != "" && s.status(B).Leader == leader && s.status(C).Leader == leader
+			})
 			leader, _, _ := s.leader()
 			term := s.status(leader).Term
 			for _, m := range s.machines {

@@ -82,7 +82,13 @@ func (s *session) greet() {
 			s.node.Greet(peer)
 		}
 	}
-	if s.due(s.readiness.probed.Add(greetEvery)) {
+	switch r := &s.readiness; {
+	case !s.due(r.probed.Add(greetEvery)):
+	case r.synced.After(r.probed): // it is not idle
+		r.probed = r.synced
+		s.checkRoom()
+		s.due(r.probed.Add(greetEvery))
+	default:
 		s.probeDisk()
 	}
 }

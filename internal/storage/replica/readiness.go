@@ -32,8 +32,8 @@ type readiness struct {
 	readable, caughtUp bool
 	commit             uint64
 	lag                lag
-	// probed is when the disk was last tried.
-	probed time.Time
+	// probed is when the disk was last tried, and synced when the log last synced entries.
+	probed, synced time.Time
 	// overridden says that an operator has ended a wait of this session.
 	overridden bool
 }

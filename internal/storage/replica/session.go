@@ -183,7 +183,7 @@ func (s *session) persistAndPublish() bool {
 // synced notes a sync of the log that has just ended.
 func (s *session) synced(began time.Time) {
 	s.now = time.Now()
-	s.syncTime = s.now.Sub(began)
+	s.syncTime, s.readiness.synced = s.now.Sub(began), s.now
 	s.leadership.Synced(s.now, s.syncTime)
 }
 
