@@ -1,6 +1,6 @@
 # A restart makes a replica forget its damage, and say that it is ready
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** a model that tested the store independently.
 
@@ -10,6 +10,6 @@ So the third's disk was replaced, as the manual allows, and the last sound copy 
 **Cause.** The list of damaged files is saved only after a step of the scrub. What a scan finds while the scrub rests is never saved, nor is anything of a store that takes one step.
 The list is also loaded by the scrub's goroutine, and not before the replica can be ready.
 
-**Fix.** None was tried. The list could be saved when damage is reported, and loaded as the disk is opened.
+**Fix.** The list goes to `data_dir/damage`, with a sync, whenever damage is reported or a mend has ended. It is read as the disk is opened, before the replica can be ready. On a disk too full for that small file, the replica keeps trying.
 
 **Test.** `TestKnownDamageOutlastsARestart` in `internal/storage/replica`.

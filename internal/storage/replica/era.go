@@ -63,16 +63,25 @@ func (s *session) markCopy(c *partialCopy) {
 
 // checkEra returns the store's era, or errOverridden if it is from before an override that the log is from after.
 //
-// The log may hold entries of an era before it names that era. A store that claims one of them has the file too.
+// The log may hold entries of an era before it names that era. A store that claims one of them has the file too,
+// unless an older release has applied them. It then gets the file now.
 func (r *Replica) checkEra(opened *store.Store, log *wal.Log, contents wal.Contents) (uint64, error) {
-	claimed := min(max(opened.Applied(), contents.State.Base.Index), contents.Log.Last().Index)
+	claimed := contents.Log.At(min(max(opened.Applied(), contents.State.Base.Index), contents.Log.Last().Index))
 	era := log.StoreEra()
-	if at := contents.Log.At(claimed); !at.IsAdopted() { // that is no entry, and its store came first
-		era = max(era, raft.Era(at.Term))
+	if !claimed.IsAdopted() { // that is no entry, and its store came first
+		era = max(era, raft.Era(claimed.Term))
 	}
 	reached, err := r.storeEra()
-	if err == nil && reached < era && opened.Applied() > 0 {
-		err = errOverridden
+	switch {
+	case err != nil:
+		return 0, err
+	case opened.Applied() > 0 && (reached < log.StoreEra() || reached < era && log.IsMarked()):
+		return 0, errOverridden
+	case log.IsMarked():
+		return reached, nil
+	case era > 0 && disk.Replace(r.cfg.fs, r.path(storeDir), eraFile(era), nil) != nil:
+		return reached, nil // the disk is full
+	default:
+		return max(reached, era), log.SetStoreEra(era)
 	}
-	return reached, err
 }

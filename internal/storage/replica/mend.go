@@ -42,14 +42,18 @@ type mending struct {
 	// differences holds, for each peer, where the scrub has found that its samples are not this replica's.
 	differences [raft.Size]atomic.Pointer[store.Slice]
 
-	hurry chan struct{} // ends the scrub's rest
-	job   job
+	// unrecorded says that the damageFile may be out of date.
+	unrecorded atomic.Bool
+
+	hurry          chan struct{} // ends the scrub's rest
+	job, recording job
 }
 
 // onDamage is called by the store.
 func (s *session) onDamage(error) {
 	s.damages.Add(1) // the store has logged it
 	s.mending.wanted.Store(true)
+	s.mending.unrecorded.Store(true)
 	s.wakeLoop()
 }
 
@@ -62,7 +66,11 @@ func (s *session) mend() {
 	s.start(&m.job, "mending", func() error {
 		m.wanted.Store(false)
 		began := time.Now()
+		before := s.store.Load().Stats().DamagedFiles
 		err := s.mendAll()
+		if s.store.Load().Stats().DamagedFiles < before {
+			m.unrecorded.Store(true)
+		}
 		if err == nil {
 			m.failure.Store(nil)
 			m.acceptLoss.Store(false)

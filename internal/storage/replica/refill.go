@@ -166,6 +166,7 @@ func (s *session) storeIsInTheWay(bytes int64) bool {
 
 // replaceStore deletes the store, and opens what install puts in its place. A failure ends the session.
 func (s *session) replaceStore(install func() error) {
+	hadDamage := s.store.Load().Stats().DamagedFiles > 0
 	_ = s.store.Load().Close() // it is about to be deleted
 	fs, dir := s.cfg.fs, s.path(storeDir)
 	for _, step := range []func() error{
@@ -185,6 +186,9 @@ func (s *session) replaceStore(install func() error) {
 		return
 	}
 	s.store.Store(opened)
+	if hadDamage || opened.Stats().DamagedFiles > 0 {
+		s.mending.unrecorded.Store(true)
+	}
 	// Damage that the store reported as it opened may have been looked for in the old one.
 	s.mending.wanted.Store(true)
 	s.wakeLoop()

@@ -36,6 +36,7 @@ func (s *session) scrub() {
 	pass := loadProgress[scrubPass](s, scrubFile)
 	s.workers.Go(s.compareWithPeers)
 	source.ResumeScrub(pass.Files)
+	pass.Files.Damaged = nil
 	for pause := scrubStep; ; {
 		select {
 		case <-time.After(pause):
@@ -62,7 +63,7 @@ func (s *session) scrub() {
 			pass = scrubPass{}
 		}
 		if began || !finished { // a small store is done in one step, and has nothing to remember
-			pass.Files = source.ScrubProgress()
+			pass.Files.Position = source.ScrubProgress().Position // the damageFile has the rest
 			s.saveProgress(scrubFile, &pass)
 		}
 	}

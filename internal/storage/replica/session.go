@@ -72,6 +72,7 @@ func newSession(ctx context.Context, r *Replica) *session {
 }
 
 func (s *session) begin(opened *store.Store, storeEra uint64, log *wal.Log, contents wal.Contents) {
+	s.recallDamage(opened)
 	s.store.Store(opened)
 	s.log, s.now = log, time.Now()
 	s.node = raft.New(raft.Config{
@@ -142,6 +143,7 @@ func (s *session) step(event func()) {
 	s.expire()
 	s.sweep()
 	s.mend()
+	s.recordDamage()
 	s.startRound()
 	if !s.persistAndPublish() {
 		return

@@ -39,6 +39,8 @@ type state struct {
 	Hold  Hold
 	// StoreEra is the raft.Era that the store is known to have reached.
 	StoreEra uint64 `json:",omitzero"`
+	// Marked says that the store has been marked with each of its eras, which version 2 did not do.
+	Marked bool `json:",omitzero"`
 	// Stored is where the log could begin, if it did not keep entries for its peers.
 	Stored checkpoint `json:",omitzero"`
 }
@@ -71,10 +73,13 @@ func (l *Log) SetHold(h Hold) error {
 // StoreEra returns what was last given to SetStoreEra.
 func (l *Log) StoreEra() uint64 { return l.state.StoreEra }
 
+// IsMarked reports whether this release has called SetStoreEra, since an older one last wrote to the log.
+func (l *Log) IsMarked() bool { return l.state.Marked }
+
 // SetStoreEra saves era.
 func (l *Log) SetStoreEra(era uint64) error {
 	next := l.state
-	next.StoreEra = era
+	next.StoreEra, next.Marked = era, true
 	return l.saveState(next, l.commit)
 }
 
