@@ -2,12 +2,15 @@ package query
 
 import (
 	"context"
+	"errors"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -108,10 +111,32 @@ func (r *Result) admit() (*delivery, error) {
 	}
 }
 
+// retryBriefly gives a query that a lower tier has refused a second run, in which those tiers use Work memory too.
+// Slow readers may have filled them, and not the root. It reports whether the query was small, and has its result now.
+func (r *Result) retryBriefly(refused *delivery, refusal error) bool {
+	if r.retried || r.who.Task || !fault.Is(refusal, fault.MemoryBudget) || fault.From(refusal).Node == "" || refused.sent > 0 {
+		return false
+	}
+	r.replacing.Lock()
+	defer r.replacing.Unlock()
+	req := r.req
+	req.Brief, req.Lineage, r.retried = true, []uint64{r.engine.newStreamID()}, true
+	if !r.sample(req) {
+		return false
+	}
+	d := r.runBriefly(req, smallBytes)
+	if d == nil || !errors.Is(d.outcome, io.EOF) {
+		d.close()
+		return false
+	}
+	r.delivery.Store(d)
+	refused.close()
+	return true
+}
+
 // sample reports whether one shard's part of the result is small. Any shard will do: under shard_by a large
 // result may lie elsewhere, but all that it then gains is an earlier start, and a small run that it soon outgrows.
-func (r *Result) sample() bool {
-	req := r.req
+func (r *Result) sample(req job) bool {
 	if len(req.Shards) <= fewShards {
 		return true
 	}

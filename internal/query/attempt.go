@@ -41,6 +41,7 @@ func (in *input) openIn(window *flow.Window, grant flow.Grant, node *topology.No
 	rest := in.afterFrame()
 	a.tier, a.shards = in.hedge.Route.Tier, rest.Shards
 	req := feed.OpenRequest{Request: rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
+	req.Brief = r.req.Brief && a.tier > 0
 	a.stream = r.cfg.Network.Open(node, req.Encode(), grant)
 	a.seen, window.Grant = a.stream.Liveness(), a.stream.Grant
 	r.attempts[a] = struct{}{}

@@ -60,6 +60,7 @@ type Engine struct {
 	random   *rand.Rand
 	draining bool
 	results  map[string]*Result
+	guests   map[guest][]context.Context // of the streams served for each
 }
 
 // NewEngine starts serving subtrees on cfg.Network.
@@ -72,6 +73,7 @@ func NewEngine(cfg Config) *Engine {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
 		e.watch.start()
 	})
+	e.guests = make(map[guest][]context.Context)
 	e.watch = &watch{health: e.health, network: cfg.Network}
 	e.lastEdits = make([]atomic.Uint64, cfg.Topology.Shards)
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
@@ -91,10 +93,15 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if first, _ := out.Credit().State(); first.Frame >= inflight.LargeFrame {
 		j = e.readingAhead(j, e.spareMemory())
 	}
-	floor, err := e.cfg.Ledger.Reserve(flow.Pinned, e.floor(j))
+	class := flow.Pinned
+	if req.Brief {
+		class = flow.Work
+	}
+	defer e.host(ctx, req)()
+	floor, err := e.cfg.Ledger.Reserve(class, e.floor(j))
 	if err != nil {
 		e.refusals.Add(1)
-		return err
+		return e.explain(err, req)
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()

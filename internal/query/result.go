@@ -42,6 +42,8 @@ type Result struct {
 	cancel        context.CancelCauseFunc
 	isInteractive func() bool              // samples the query, the first time
 	delivery      atomic.Pointer[delivery] // nil while queued
+	replacing     sync.Mutex               // held while Next may replace the delivery
+	retried       bool
 }
 
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
@@ -62,7 +64,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	req.Shards = e.shardsOf(req)
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
 	r.req = e.jobFor(req, who)
-	r.isInteractive = sync.OnceValue(r.sample)
+	r.isInteractive = sync.OnceValue(func() bool { return r.sample(r.req) })
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if err := e.register(r); err != nil {
 		r.cancel(err)
@@ -91,8 +93,13 @@ func (r *Result) Context() context.Context { return r.ctx }
 // Next returns the next frame: whole records, confirmed and in order. io.EOF means that the
 // result is whole. If ctx ends first, Next returns its error and may be called again. Calls must not overlap.
 func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
-	for d := r.delivery.Load(); r.ctx.Err() == nil; {
-		if frame, err := d.poll(); frame != nil || err != nil {
+	for r.ctx.Err() == nil {
+		d := r.delivery.Load()
+		frame, err := d.poll()
+		if err != nil && r.retryBriefly(d, err) {
+			continue
+		}
+		if frame != nil || err != nil {
 			return frame, err
 		}
 		select {
@@ -110,7 +117,9 @@ func (r *Result) Done(frame *flow.Buffer) { r.delivery.Load().done(frame) }
 // Close cancels the query if it still runs, and frees its memory.
 func (r *Result) Close() {
 	r.cancel(context.Canceled)
+	r.replacing.Lock()
 	r.delivery.Load().close()
+	r.replacing.Unlock()
 	r.engine.mu.Lock()
 	defer r.engine.mu.Unlock()
 	delete(r.engine.results, r.id)

@@ -95,6 +95,13 @@ var mutations = map[string]mutation{
 	"each tier asks again for what was refused below": {choose, "refusal.Node == m.primary.node.Name &&", "refusal != nil &&",
 		here, "TestARefusalFromBelowIsNotAskedForAgain", "were asked"},
 
+	"a small query needs Pinned memory below the root": {"query/engine.go", "class = flow.Work", "",
+		here, "TestASmallQueryPassesFullServersBelowTheRoot", "bytes of memory"},
+	"a query is told to wait for itself": {"query/engine.go", "e.explain(err, req)", "err",
+		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "told to retry"},
+	"another query's memory counts as its own": {"query/guests.go", "len(e.guests) == 1 &&", "",
+		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "as its own"},
+
 	// These hold memory that is not reserved.
 	"a closed stream's request stays queued": {"link/transport/inbound.go", " || in.link.withdraw(in.id)", "",
 		"link/transport", "TestTheRequestsOfClosedStreamsDoNotPileUpForAFrozenNode", "without a reservation"},

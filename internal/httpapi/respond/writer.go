@@ -23,6 +23,8 @@ type Writer struct {
 	response http.ResponseWriter
 	control  *http.ResponseController
 	written  int64
+	// blocked is how long writes have waited for the client, since written last passed a multiple of stallBytes.
+	blocked time.Duration
 	// request is the context of a request whose connection is told how much is coming.
 	request context.Context
 
@@ -46,12 +48,13 @@ func NewBulkWriter(w http.ResponseWriter, r *http.Request) *Writer {
 func (w *Writer) Write(p []byte) (int, error) {
 	total := 0
 	for part := range slices.Chunk(p, stallBytes) {
-		w.extend()
+		began := w.extend()
 		if w.request != nil {
 			gate.Expect(w.request, len(part))
 		}
 		n, err := w.response.Write(part)
-		total, w.written = total+n, w.written+int64(n)
+		total += n
+		w.count(n, began)
 		if err != nil {
 			return total, err
 		}
@@ -61,7 +64,7 @@ func (w *Writer) Write(p []byte) (int, error) {
 
 // Flush sends what is buffered.
 func (w *Writer) Flush() error {
-	w.extend()
+	defer w.count(0, w.extend())
 	return w.control.Flush()
 }
 
@@ -101,10 +104,22 @@ func (w *Writer) Stalled(err error) bool {
 	return errors.Is(err, os.ErrDeadlineExceeded) && !w.interrupted
 }
 
-func (w *Writer) extend() {
+// extend gives the next write what is left of StallLimit, and returns the time. A pause between writes is not the client's.
+func (w *Writer) extend() (now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	now = time.Now()
 	if !w.interrupted {
-		_ = w.control.SetWriteDeadline(time.Now().Add(StallLimit)) // a closed connection fails the write
+		_ = w.control.SetWriteDeadline(now.Add(StallLimit - w.blocked)) // a closed connection fails the write
 	}
+	return now
+}
+
+// count notes a write of n bytes that began then.
+func (w *Writer) count(n int, began time.Time) {
+	w.blocked += time.Since(began)
+	if w.written%stallBytes+int64(n) >= stallBytes {
+		w.blocked = 0
+	}
+	w.written += int64(n)
 }

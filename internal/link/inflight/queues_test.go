@@ -239,6 +239,26 @@ func (c *cluster) path(h *host) path {
 	}
 }
 
+// shareCores returns how much of a cluster the results of some servers take beside writes, and how much longer those then take.
+func (w *world) shareCores(servers int) (share, slowdown float64) {
+	c := &cluster{world: w, queue: queue{rate: 1500 << 20}, writes: 2. / 3}
+	alone := c.delay()
+	c.review()
+	w.writing = true
+	for range servers {
+		var paths []path
+		for _, h := range newHosts(16, 0, alone) {
+			paths = append(paths, c.path(h))
+		}
+		w.open(NewLimiter(), paths)
+	}
+	w.run(2 * settle)
+	delays := w.watch(c.delay)
+	share = sum(w.run(4*time.Second)) / c.rate
+	mean, _ := delays()
+	return share, mean.Seconds() / alone.Seconds()
+}
+
 // Where cores are the limit, the aim is that writes take at most 1.75 times as long.
 // Many servers miss it, since the target rises as their bounds fall.
 func TestResultsTakeWhatWritesLeaveOfTheCores(t *testing.T) {
@@ -247,22 +267,7 @@ func TestResultsTakeWhatWritesLeaveOfTheCores(t *testing.T) {
 		mostSlowdown float64
 	}{{1, 1.75}, {8, 2.75}, {64, 5.2}} {
 		simulate(t, fmt.Sprint(test.servers, " servers"), func(t *testing.T, w *world) {
-			c := &cluster{world: w, queue: queue{rate: 1500 << 20}, writes: 2. / 3}
-			alone := c.delay()
-			c.review()
-			w.writing = true
-			for range test.servers {
-				var paths []path
-				for _, h := range newHosts(16, 0, alone) {
-					paths = append(paths, c.path(h))
-				}
-				w.open(NewLimiter(), paths)
-			}
-			w.run(2 * settle)
-			delays := w.watch(c.delay)
-			share := sum(w.run(4*time.Second)) / c.rate
-			mean, _ := delays()
-			slowdown := mean.Seconds() / alone.Seconds()
+			share, slowdown := w.shareCores(test.servers)
 			t.Logf("results take %.3f of the cluster, and others %.2f times as long", share, slowdown)
 			if share < 0.08 || slowdown > test.mostSlowdown {
 				t.Errorf("want 0.08 of it at least, and %v times as long at most", test.mostSlowdown)

@@ -127,6 +127,9 @@ func (l *link) acceptStream(h header, r *reader) error {
 		return r.skip(h)
 	}
 	memory, err := n.cfg.Ledger.Reserve(flow.Pinned, int64(h.length+exchangeBytes))
+	if err != nil { // only the handler can tell whether it is a small query
+		memory, err = n.cfg.Ledger.Reserve(flow.Work, int64(h.length+exchangeBytes))
+	}
 	if err != nil {
 		out.end(err)
 		return r.skip(h)

@@ -125,6 +125,14 @@ func (m *Machine) mayHaveRoom(now time.Time, refusal *fault.Error) bool {
 	return refusal.Node == m.primary.node.Name && (m.spare.node != nil || node != nil && rank <= slow)
 }
 
+// firstRefusal returns the refusal of the node whose job this is, if err is a spare's. That may only be too small for two.
+func (m *Machine) firstRefusal(err *fault.Error) error {
+	if first := m.wait.failures[m.Route.Nodes[0]]; first != nil && first.Code == fault.MemoryBudget && err.Code == first.Code {
+		return first
+	}
+	return err
+}
+
 // isHopeless reports whether every node has had its turn in this wait, and those that are open are gone or hung.
 func (m *Machine) isHopeless(now time.Time) bool {
 	isLost := func(c candidate) bool {

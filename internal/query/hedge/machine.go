@@ -198,7 +198,7 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	if node == m.primary.node {
 		mayFit := err.Code == fault.MemoryBudget && (running || m.mayHaveRoom(now, err))
 		if !nodesFault && err.Code != fault.Cancelled && !mayFit {
-			return err // any other node would say the same
+			return m.firstRefusal(err) // any other node would say the same
 		}
 		m.primary, m.replaced, m.wait.stuckRounds = m.spare, true, 0
 		m.primary.onTrial, m.pace.trial = false, nil

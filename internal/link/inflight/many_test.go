@@ -1,0 +1,20 @@
+package inflight
+
+import (
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+)
+
+func TestWritesComeFirstBesideManyExportingServers(t *testing.T) {
+	knownbug.Expect(t, "times as long", func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("it runs for seconds, and one event at a time")
+		}
+		simulate(t, "64", func(t *testing.T, w *world) {
+			if _, slowdown := w.shareCores(64); slowdown > 1.75 {
+				t.Errorf("writes take %.2f times as long", slowdown)
+			}
+		})
+	})
+}
