@@ -188,7 +188,7 @@ func (c *exportCommand) readQuery(given func(flag string) bool) (err error) {
 	if c.job.Query, err = c.query.resolve(given, now); err != nil {
 		return err
 	}
-	c.day = c.query.date()
+	c.day, c.job.DateZone = c.query.date(), c.query.dateZone()
 	if c.day != "" && c.query.times.day != "today" && c.job.Query.End >= now.UnixMilli() && !c.estimate {
 		return usagef("--day: %s has not ended, and an export of it would pass for the whole day; "+
 			"--day today gives what there is so far", c.day)

@@ -25,6 +25,7 @@ func (c *exportCommand) readPart(given func(flag string) bool) error {
 	}
 	query.AllowPartial = c.job.Query.AllowPartial
 	c.job.Query, c.job.Planned, c.job.JobMinimum, c.day = query, plan.Made, plan.Minimum, plan.Day
+	c.job.DateZone = plan.DateZone
 	return nil
 }
 
@@ -46,7 +47,7 @@ func (c *exportCommand) writePlan(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	plan.Day, plan.Minimum = c.day, c.job.Minimum
+	plan.Day, plan.DateZone, plan.Minimum = c.day, c.job.DateZone, c.job.Minimum
 	if err := plan.Save(c.plan); err != nil {
 		return err
 	}

@@ -57,6 +57,16 @@ func (f *queryFlags) resolve(given func(flag string) bool, now time.Time) (fetch
 // date returns the date that --day stands for, once f is resolved. It is empty without --day.
 func (f *queryFlags) date() string { return f.times.date(f.Start) }
 
+// dateZone returns the time zone of the range, if a date bounds it.
+func (f *queryFlags) dateZone() string {
+	for _, text := range []string{f.times.day, f.times.start, f.times.end} {
+		if _, isDate := parseDate(text, time.Time{}); isDate {
+			return cmp.Or(f.times.zone, "UTC")
+		}
+	}
+	return ""
+}
+
 func (f *queryFlags) readKeyRange(inside bool) error {
 	if err := json.Unmarshal([]byte(cmp.Or(f.through, "null")), &f.Through); err != nil {
 		return usagef("--through must be a JSON object of labels: %v", err)

@@ -52,6 +52,9 @@ func workersOn(cores int) int {
 func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
 	limit := ledger.Limit(flow.Pinned) / 2
+	if held := r.req.taskBytes; held > 0 { // no wait would free that, nor the room that tables leave
+		limit = min(limit, max(ledger.Limit(flow.Pinned)-held-r.floor(r.req)-clientFloor, 0)*2/3)
+	}
 	reserve := func(bytes int64, optional bool) error {
 		bytes = max(0, bytes-operatorFloor)
 		// A table can do with less, so tables leave room to admit other queries.

@@ -40,6 +40,8 @@ type job struct {
 	// readAhead, if not zero, is the window that each input has from the start. A window that follows its
 	// input's rate would stay tiny in a merge of hundreds, and each small frame would wake a cold process.
 	readAhead int
+	// taskBytes is what the task that this job belongs to holds on the same server, for as long as it runs.
+	taskBytes int64
 }
 
 // readingAhead returns j with the largest such windows whose floor is within free, if there are any.

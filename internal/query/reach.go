@@ -41,7 +41,7 @@ func (e *Engine) jobFor(req stream.Request, who Client) job {
 	if j.Tier = e.tierFor(req, who.Plan); !who.Task {
 		return j
 	}
-	j.Tier = min(j.Tier, e.tierForTask(req, who.Plan))
+	j.Tier, j.taskBytes = min(j.Tier, e.tierForTask(req, who.Plan)), who.Overhead
 	if who.Plan != nil {
 		return e.readingAhead(j, e.spareMemory()-who.Overhead)
 	}

@@ -37,7 +37,7 @@ type Error struct {
 	LimitBytes int64 `json:"limit_bytes,omitempty"`
 	// EarliestStart is the retention cutoff in milliseconds, for a BadRequest whose range begins before it.
 	EarliestStart *int64 `json:"earliest_start,omitempty"`
-	// Store says that an Unavailable is about object storage, which a task has tried for all its patience.
+	// Store says that the error is about object storage, which has refused a task, or has outlasted its patience.
 	Store bool `json:"store,omitempty"`
 	// Node is where the failure began, if that was not the node that reports it.
 	Node string `json:"node,omitempty"`

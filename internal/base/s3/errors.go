@@ -101,6 +101,12 @@ func refused(status int, code, message string) error {
 	return &refusal{status, code, message}
 }
 
+// IsRefusal reports whether err is a store's answer.
+func IsRefusal(err error) bool {
+	_, ok := errors.AsType[*refusal](err)
+	return ok
+}
+
 // hasStatus reports whether err is a refusal with that status.
 func hasStatus(err error, status int) bool {
 	r, ok := errors.AsType[*refusal](err)

@@ -43,6 +43,8 @@ type Manifest struct {
 	LineageUnknown bool `json:"lineage_unknown,omitempty"`
 	// Warnings are the servers', from all of the job's runs.
 	Warnings []string `json:"warnings,omitempty"`
+	// DateZone is the time zone of the dates that gave the query's range, if any did.
+	DateZone string `json:"date_tz,omitempty"`
 	// Planned is when the plan was made, if the export is a part of a split job. It identifies the plan.
 	Planned time.Time `json:"planned,omitzero"`
 	// JobMinimum is what the parts of a split job must hold together.

@@ -23,6 +23,7 @@ type Span struct {
 	tally     series.Tally
 	lastTime  int64
 	oldest    int64
+	nanSum    uint64
 	missing   []MissingShard
 }
 
@@ -71,6 +72,9 @@ func (s *Span) Add(key series.Key, run chunk.Summary) error {
 		s.tally.Count = 0
 	}
 	s.tally.Add(key, run.Count, run.Sum)
+	if run.NaNSum != 0 {
+		s.nanSum += run.NaNSum * (key.Hash() | 1)
+	}
 	s.lastTime, s.oldest = run.MaxTime, min(s.oldest, run.MinTime)
 	return nil
 }

@@ -17,6 +17,8 @@ type State struct {
 	Tally    series.Tally
 	// Missing holds each shard's earliest gap.
 	Missing []MissingShard
+	// NaNSum covers the bits of NaNs, and so staleness markers, which the checksum takes all alike.
+	NaNSum uint64 `json:",omitempty"`
 	// Oldest is the time of the earliest sample. It is nil if there is none, or if an earlier release made the State.
 	Oldest *int64 `json:",omitempty"`
 }
@@ -55,6 +57,7 @@ func (s *State) Append(span *Span) error {
 	if span.first.IsZero() {
 		return nil
 	}
+	s.NaNSum += span.nanSum
 	if s.Oldest == nil || span.oldest < *s.Oldest {
 		s.Oldest = new(span.oldest)
 	}

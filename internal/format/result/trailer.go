@@ -21,6 +21,8 @@ type Trailer struct {
 	Missing []MissingShard
 	// Warnings says why a whole result may not be what its user meant. Only a server's response has any.
 	Warnings []string
+	// NaNSum is a State's. Only the answer to a request for nothing but the trailer has it.
+	NaNSum uint64
 }
 
 // A MissingShard is a stretch of a result that lacks all of a shard's data.
@@ -129,13 +131,14 @@ type trailerJSON struct {
 	Checksum string         `json:"checksum"`
 	Missing  []MissingShard `json:"missing_shards"`
 	Warnings []string       `json:"warnings,omitempty"`
+	NaNSum   uint64         `json:"nan_sum,omitempty,string"`
 }
 
 // MarshalJSON writes the public form of a trailer.
 func (t Trailer) MarshalJSON() ([]byte, error) {
 	missing := append([]MissingShard{}, t.Missing...) // [] and not null
 	checksum := fmt.Sprintf("%016x", t.Checksum)
-	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, checksum, missing, t.Warnings})
+	return json.Marshal(trailerJSON{t.Status(), t.Series, t.Samples, checksum, missing, t.Warnings, t.NaNSum})
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.
@@ -149,7 +152,7 @@ func (t *Trailer) UnmarshalJSON(data []byte) error {
 		return fmt.Errorf("the checksum %.40q is not 16 hex digits", j.Checksum)
 	}
 	*t = Trailer{Totals: series.Totals{Series: j.Series, Samples: j.Samples, Checksum: checksum}, Warnings: j.Warnings}
-	t.Missing = append(t.Missing, j.Missing...)
+	t.Missing, t.NaNSum = append(t.Missing, j.Missing...), j.NaNSum
 	if j.Status != t.Status() {
 		return fmt.Errorf("the status is %.40q, but %d shards are missing", j.Status, len(t.Missing))
 	}

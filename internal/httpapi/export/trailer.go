@@ -70,5 +70,7 @@ func trailerThrough(ctx context.Context, source backend.Source, last series.Curs
 	}
 	var state result.State
 	err := state.Append(&span)
-	return state.Trailer(), err
+	trailer := state.Trailer()
+	trailer.NaNSum = state.NaNSum
+	return trailer, err
 }

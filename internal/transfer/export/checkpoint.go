@@ -31,6 +31,7 @@ type checkpoint struct {
 	Lineage        int64         `json:"lineage_ms,omitempty"`
 	LineageUnknown bool          `json:"-"`
 	Warnings       []string      `json:"warnings,omitempty"`
+	DateZone       string        `json:"-"`
 	Planned        time.Time     `json:"planned,omitzero"`
 	JobMinimum     files.Minimum `json:"job_minimum,omitzero"`
 
@@ -155,7 +156,8 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
-		LineageUnknown: c.LineageUnknown, Warnings: c.Warnings, Planned: c.Planned, JobMinimum: c.JobMinimum,
+		LineageUnknown: c.LineageUnknown, Warnings: c.Warnings, DateZone: c.DateZone,
+		Planned: c.Planned, JobMinimum: c.JobMinimum,
 	}
 }
 

@@ -43,6 +43,8 @@ const (
 type Job struct {
 	Client *fetch.Client
 	Query  fetch.Query
+	// DateZone is the time zone of the dates that gave the query's range, if any did.
+	DateZone string
 	// Name is given to a job that recurs, so that the servers can show its last success.
 	Name string
 
@@ -198,7 +200,7 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 }
 
 func (r *run) produce(ctx context.Context) (err error) {
-	r.checkpoint.JobMinimum = r.JobMinimum
+	r.checkpoint.JobMinimum, r.checkpoint.DateZone = r.JobMinimum, r.DateZone
 	if r.earlier, err = r.destination.earlier(); err != nil {
 		return err
 	}
@@ -230,7 +232,10 @@ func (r *run) produce(ctx context.Context) (err error) {
 		return err
 	}
 	r.noteLineage(ctx)
-	return r.destination.finish(&r.checkpoint)
+	if err := r.destination.finish(&r.checkpoint); err != nil {
+		return publishingError{err}
+	}
+	return nil
 }
 
 // resumable reports whether a run that ended with err leaves something to go on from.

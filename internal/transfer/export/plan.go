@@ -26,6 +26,8 @@ type Plan struct {
 	Query   files.Query `json:"query"`
 	// Day is the date that the query's range stands for, if it was given as one.
 	Day string `json:"day,omitempty"`
+	// DateZone is a Job's.
+	DateZone string `json:"date_tz,omitempty"`
 	// Minimum is what the parts must hold together.
 	Minimum files.Minimum `json:"minimum,omitzero"`
 	// Series is an estimate for all parts together.

@@ -75,7 +75,7 @@ func (r *run) changedLanes(ctx context.Context) ([]bool, error) {
 		}
 		group.Go(func() error {
 			now, err := r.Client.Trailer(ctx, query, last, lane.State.MissingShards(), i)
-			changed[i] = now.Totals != lane.State.Trailer().Totals
+			changed[i] = now.Totals != lane.State.Trailer().Totals || now.NaNSum != lane.State.NaNSum
 			return err
 		})
 	}

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -120,6 +121,19 @@ func TestResumeSaysWhatItCannotCompare(t *testing.T) {
 		if err != nil || m.BeganMillis != began.UnixMilli() ||
 			!strings.Contains(notices, reason) || !strings.Contains(notices, began.Format(time.RFC3339)) {
 			t.Errorf("the manifest is as of %v, and the notices are %q: %v", m.Began, notices, err)
+		}
+	}
+}
+
+func TestResumeRedoesANaNThatBecameAStalenessMarker(t *testing.T) {
+	data := pastData(120)
+	data[0].Values[0] = math.NaN()
+	for bits, redoes := range map[uint64]bool{math.Float64bits(math.NaN()): false, series.StaleNaN: true} {
+		job := interruptThrough(t, apitest.Options{Data: data}, "out.native", 1, overBy)
+		now := corrected(data, 0, 0)
+		now[0].Values[0] = math.Float64frombits(bits)
+		if notices := requireResumed(t, job, apitest.Options{Data: now}, now); strings.Contains(notices, "again") != redoes {
+			t.Errorf("%x: the notices are %q", bits, notices)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/base/s3"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
@@ -23,13 +24,29 @@ func RunAndReport(ctx context.Context, job Job) (result.Trailer, error) {
 		Series: trailer.Series, Samples: trailer.Samples, Seconds: time.Since(began).Seconds(),
 	}
 	if err != nil {
-		ended.Outcome, ended.Error = string(fault.From(err).Code), fmt.Sprintf("%.1000v", err)
-	}
-	if errors.Is(err, errRejected) {
-		ended.Outcome = result.Rejected
+		ended.Outcome, ended.Error = outcomeOf(err), fmt.Sprintf("%.1000v", err)
 	}
 	if unheard := job.Client.Report(ctx, ended); unheard != nil && err == nil && job.Name != "" {
 		job.Notify(fmt.Sprintf("warning: no server has noted this run, so an alert may take it for missing: %v", unheard))
 	}
 	return trailer, err
+}
+
+// A publishingError is a destination's failure with a whole result.
+type publishingError struct{ error }
+
+func (e publishingError) Unwrap() error { return e.error }
+
+// outcomeOf keeps bad_request for a user's mistakes, which raise no alert. A store's
+// final refusals have that code too, as of a quota or a lost upload, since no retry helps.
+func outcomeOf(err error) string {
+	failure := fault.From(err)
+	_, whilePublishing := errors.AsType[publishingError](err)
+	switch {
+	case errors.Is(err, errRejected):
+		return result.Rejected
+	case failure.Code == fault.BadRequest && (whilePublishing || failure.Store || s3.IsRefusal(err)):
+		return string(fault.Unavailable)
+	}
+	return string(failure.Code)
 }

@@ -60,6 +60,8 @@ func (r *run) checkReplaces(replaced earlier) error {
 	case r.Overwrite || was == nil:
 	case was.Cluster != "" && r.checkpoint.Cluster != "" && was.Cluster != r.checkpoint.Cluster:
 		other = fmt.Sprintf("another cluster, %.64q", was.Cluster)
+	case replaced.holdsData && was.DateZone != "" && r.DateZone != "" && was.DateZone != r.DateZone:
+		other = fmt.Sprintf("days in another time zone, %.64s", was.DateZone)
 	case replaced.holdsData:
 		other = otherQuery(was.Query, r.checkpoint.Spec.Query)
 	}

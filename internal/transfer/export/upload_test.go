@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,10 +30,7 @@ func (h handlerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // A link takes 100 parts a second, which are small here.
 func TestAFastUploadMarksOnceASecondAndStaysInReach(t *testing.T) {
-	for _, variable := range s3test.Environment("http://127.0.0.1:1") {
-		name, value, _ := strings.Cut(variable, "=")
-		t.Setenv(name, value)
-	}
+	useTestStore(t)
 	synctest.Test(t, func(t *testing.T) {
 		client, err := fetch.New(fetch.Config{Servers: []string{"http://127.0.0.1:1"}})
 		if err != nil {
@@ -84,10 +80,7 @@ func TestAFastUploadMarksOnceASecondAndStaysInReach(t *testing.T) {
 
 // One block is many parts, as a batch of CSV with long labels is.
 func TestARunSendsNoPartThatItsSuccessorMayUse(t *testing.T) {
-	for _, variable := range s3test.Environment("http://127.0.0.1:1") {
-		name, value, _ := strings.Cut(variable, "=")
-		t.Setenv(name, value)
-	}
+	useTestStore(t)
 	const partBytes = 16
 	job := newJob(t, apitest.Serve(t, apitest.Options{Data: apitest.Generate(1, 1)}), "out.native")
 	job.Out, job.Store, job.Resume, job.Notify = "s3://lake/file", handlerTransport{new(s3test.Memory)}, true, func(string) {}

@@ -155,10 +155,10 @@ func (r *runningTask) write(ctx context.Context, t task.Task, size taskSize, sou
 
 // blameStore tells the driver that an upload's failure is no sign of a lost worker.
 func blameStore(err error) error {
-	if !fault.Is(err, fault.Unavailable) {
+	if !fault.Is(err, fault.Unavailable) && !s3.IsRefusal(err) {
 		return err
 	}
-	return &fault.Error{Code: fault.Unavailable, Message: err.Error(), Store: true}
+	return &fault.Error{Code: fault.From(err).Code, Message: err.Error(), Store: true}
 }
 
 // sign is the task's s3.Signer.
