@@ -12,4 +12,4 @@
 
 That alone left 3 or 4 of 12. When the same replica was chosen again at once, the input kept the stream that had ended, and read the old failure a second time. It now closes that stream first.
 
-**Test.** `TestAReplicaThatFailedLongAgoIsAskedAgain` in `internal/query/hedge`.
+**Test.** `TestAReplicaThatFailedLongAgoIsAskedAgain` in `internal/query/hedge`, and `TestAMissingShardCostsNoOtherItsRollingRestart` in `internal/dev/treesim`.

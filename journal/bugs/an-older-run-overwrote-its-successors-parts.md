@@ -8,6 +8,6 @@
 
 **Cause.** A successor skips the part numbers that its predecessor may still use. That distance was a guess, checked only between batches, and one batch was 24 parts.
 
-**Fix.** The distance is now a limit. A run sends no part at or above what its saved record allows. Before a block that would cross it, the run saves a higher limit, which fails once another run owns the record. Ordinary blocks stay below it, and cost nothing more.
+**Fix.** A wider distance hid that case, but not a batch with longer labels. It is now a limit. A run sends no part at or above what its saved record allows. Before a block that would cross it, the run saves a higher limit, which fails once another run owns the record. Ordinary blocks stay below it, and cost nothing more.
 
 **Test.** `TestARunSendsNoPartThatItsSuccessorMayUse` in `internal/transfer/export`.

@@ -95,9 +95,8 @@ func (s *staging) undo(r replacement) error {
 			return err
 		}
 	}
-	if r.Inside {
-		// An empty file serves as well, and needs no room on a full disk.
-		if err := s.disk.writeFile(filepath.Join(s.out, incompleteName), ""); err != nil {
+	if guard := filepath.Join(s.out, incompleteName); r.Inside && !exists(guard) {
+		if err := s.disk.writeFile(guard, ""); err != nil { // an empty one needs no room on a full disk
 			return err
 		}
 	}
