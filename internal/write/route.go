@@ -102,11 +102,13 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	if c.shard.saved.Less(reply.Position) {
 		c.shard.saved = reply.Position
 	}
+	// A leader that was deposed during the call may still have saved it. Its term is then its successor's.
+	hasMoved := reply.Outcome == wire.NotLeader || !to.isRelayed() && reply.Leader != to.replica
 	switch {
 	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), wire.NeedsAttempts(err):
-	case err == nil && reply.Outcome == wire.NotLeader && reply.Leader != wire.NoLeader && reply.Term > to.term:
+	case err == nil && hasMoved && reply.Leader != wire.NoLeader && reply.Term > to.term:
 		c.shard.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
-	case err != nil, reply.Outcome == wire.NotLeader, to.isRelayed() && time.Now().After(to.relayUntil):
+	case err != nil, hasMoved, to.isRelayed() && time.Now().After(to.relayUntil):
 		c.shard.route = noRoute()
 	default:
 		c.shard.route.term, c.shard.route.lastEdit = reply.Term, reply.LastEdit

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -50,4 +51,39 @@ func TestLeavesARelayThatIsCutOffForALeaderThatAnswersAgain(t *testing.T) {
 			t.Errorf("the write took %v", took)
 		}
 	})
+}
+
+// A deposed leader's reply has its successor's term. If the route took that term and kept
+// the replica, no probe could move it, and the next call would wait for the old leader's slow link.
+func TestADeposedLeadersReplyDoesNotPinTheRouteToIt(t *testing.T) {
+	for name, named := range map[string]int{"names its successor": 1, "knows none": wire.NoLeader} {
+		t.Run(name, func(t *testing.T) {
+			withCluster(t, 1, func(f *fakeCluster) {
+				key := f.keyIn(0)
+				f.mustSave(one(key, 1, 1))
+				deposed := false
+				f.intercept = func(ctx context.Context, to *topology.Node, answer func() []byte) ([]byte, error) {
+					switch {
+					case to.Replica != 0:
+					case !deposed: // another is elected while the call is under way, and commits its entry
+						deposed = true
+						reply, err := wire.ParseWriteReply(answer())
+						f.change(0, func(s *fakeShard) {
+							s.leader, s.term = 1, s.term+1
+							reply.Leader, reply.Term = named, s.term
+						})
+						return reply.Append(nil), err
+					case !timing.Sleep(ctx, time.Minute): // probes still get through, but a batch does not
+						return nil, ctx.Err()
+					}
+					return answer(), nil
+				}
+				f.mustSave(one(key, 2, 2))
+				began := time.Now()
+				if f.mustSave(one(key, 3, 3)); time.Since(began) > time.Second {
+					f.t.Errorf("the shard has a sound leader, but a write took %v", time.Since(began))
+				}
+			})
+		})
+	}
 }
