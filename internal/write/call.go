@@ -35,9 +35,9 @@ type call struct {
 	linger time.Duration
 	began  time.Time
 
-	// uncertain says that an attempt got no reply. From then on, lastEdit stays as that attempt had it.
-	uncertain bool
-	lastEdit  uint64
+	// pinned says that lastEdit stays as it is: as an attempt had it that got no reply, or as the request demands.
+	pinned   bool
+	lastEdit uint64
 
 	attempts int
 	// payloadAt is where the items begin in the last attempt's message.
@@ -125,13 +125,13 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	case fault.Is(err, fault.MemoryBudget), fault.Is(err, fault.ShardUnavailable), transport.IsUnsent(err):
 		return false, ctx.Err()
 	case err != nil:
-		c.uncertain = true
+		c.pinned = true
 		return false, ctx.Err()
 	}
 	defer recycle(room)
 	switch reply.Outcome {
 	case wire.Saved:
-		if c.uncertain && reply.LastEdit > c.lastEdit && slices.ContainsFunc(reply.Refusals, isConflict) {
+		if c.pinned && reply.LastEdit > c.lastEdit && slices.ContainsFunc(reply.Refusals, isConflict) {
 			return false, c.overtaken() // the value in its way may have replaced that of its own first copy
 		}
 		c.conclude(message, sent, reply)
@@ -139,7 +139,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	case wire.KeysNeeded:
 		return c.includeKeys(message, sent, reply.Unknown), nil
 	case wire.EditSince:
-		if c.uncertain && c.queue.kind != wire.Delete {
+		if c.pinned && c.queue.kind != wire.Delete {
 			return false, c.overtaken()
 		}
 		return reply.LastEdit != c.lastEdit, nil
@@ -164,7 +164,7 @@ func (c *call) overtaken() error {
 // nextHeader returns all of the next attempt but its payload.
 func (c *call) nextHeader(to route) wire.WriteRequest {
 	// A deletion may be repeated at will: whatever it then removes was written while it was under way.
-	if !c.uncertain || c.queue.kind == wire.Delete {
+	if !c.pinned || c.queue.kind == wire.Delete {
 		c.lastEdit = to.lastEdit
 	}
 	header := wire.WriteRequest{Kind: c.queue.kind, LastEdit: c.lastEdit, Relay: to.isRelayed(), Linger: c.linger}

@@ -135,12 +135,23 @@ func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, er
 	return c.Save(ctx, wire.Replace, sliceSource(samples), 0)
 }
 
+// ReplaceUnlessEdited is Replace for one series, on the condition that its shard has had no deletion or
+// replacement after lastEdit. Otherwise it fails with fault.Unavailable.
+func (c *Coordinator) ReplaceUnlessEdited(ctx context.Context, samples Series, lastEdit uint64) (Result, error) {
+	r := newRequest(attemptOf(ctx), sliceSource([]Series{samples}))
+	r.lastEdit = &lastEdit
+	return c.save(ctx, wire.Replace, r, 0)
+}
+
 // Save is Write or Replace, for as much of source as fits the bytes that the caller has reserved for it.
 // Such a write has already queued once, so it waits for any further memory, where Write fails at once.
 func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, prepaid int64) (Result, error) {
+	return c.save(ctx, kind, newRequest(attemptOf(ctx), source), prepaid)
+}
+
+func (c *Coordinator) save(ctx context.Context, kind wire.Kind, r *request, prepaid int64) (Result, error) {
 	memory := &reservation{ctx: ctx, ledger: c.cfg.Ledger, prepaid: prepaid, paid: prepaid}
 	defer memory.release()
-	r := newRequest(attemptOf(ctx), source)
 	defer r.close()
 
 	err := c.start(ctx, r, c.queues[kind], memory)

@@ -175,7 +175,7 @@ func (c *call) conclude(message []byte, sent []sentSpan, reply wire.WriteReply) 
 		case s.request.isOver():
 		case s.size() == 0:
 			s.request.spanSaved()
-		case advanced && !s.needsKeys && !c.uncertain:
+		case advanced && !s.needsKeys && !c.pinned:
 			// It is larger than a call, so others go before its rest. A rest that an
 			// unanswered attempt may have carried stays, since only this call knows of that.
 			c.queue.add(s.span)

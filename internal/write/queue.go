@@ -99,7 +99,11 @@ func (q *queue) next() *call {
 		q.running--
 		return nil
 	}
-	return &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
+	c := &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
+	if edit := c.spans[0].request.lastEdit; edit != nil {
+		c.pinned, c.lastEdit = true, *edit
+	}
+	return c
 }
 
 // pace waits until a call is allowed or the queue is full. It gives up the intake lock meanwhile.
@@ -127,8 +131,11 @@ func (q *queue) pace() (linger time.Duration) {
 }
 
 // mayShare reports whether two spans may go in one call. A leader may refuse a withdrawal for its epoch,
-// and that must fail no other.
+// or a request for its condition, and that must fail no other.
 func (q *queue) mayShare(a, b span) bool {
+	if a.request.lastEdit != nil || b.request.lastEdit != nil {
+		return false
+	}
 	return q.kind != wire.Delete && (q.kind != wire.Withdraw || a.request.epoch == b.request.epoch)
 }
 

@@ -20,9 +20,11 @@ type request struct {
 	// attempt is the one that the request belongs to, if any. epoch is that of the attempt which it withdraws.
 	attempt withdrawal.Attempt
 	epoch   uint64
-	unsaved atomic.Int32 // spans
-	arrived time.Time
-	ended   chan error // keeps the first outcome
+	// lastEdit, if set, is the last edit of its shard that the request may follow.
+	lastEdit *uint64
+	unsaved  atomic.Int32 // spans
+	arrived  time.Time
+	ended    chan error // keeps the first outcome
 
 	mu     sync.Mutex
 	result Result

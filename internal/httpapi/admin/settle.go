@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -25,6 +27,8 @@ type Holding struct {
 	Node  string  `json:"node"`
 	Bits  *uint64 `json:"bits,omitempty,string"`
 	Error string  `json:"error,omitempty"`
+
+	lastEdit uint64
 }
 
 func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, error) {
@@ -39,12 +43,18 @@ func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, err
 	if err != nil {
 		return nil, err
 	}
-	save := cfg.Coordinator.Write // which refuses to change a saved value
-	if contested {
-		save = cfg.Coordinator.Replace
+	sample := write.Series{
+		Key: req.Series, Samples: chunk.Samples{Times: []int64{*req.Time}, Values: []float64{math.Float64frombits(*req.Bits)}},
 	}
-	sample := chunk.Samples{Times: []int64{*req.Time}, Values: []float64{math.Float64frombits(*req.Bits)}}
-	result, err := save(ctx, []write.Series{{Key: req.Series, Samples: sample}})
+	var result write.Result
+	if contested { // only an edit can change that, and the leader refuses this one if there has been any
+		seen := slices.MaxFunc(holdings, func(a, b Holding) int { return cmp.Compare(a.lastEdit, b.lastEdit) })
+		if result, err = cfg.Coordinator.ReplaceUnlessEdited(ctx, sample, seen.lastEdit); err != nil {
+			return nil, fault.New(fault.From(err).Code, "%v; run this again", err)
+		}
+	} else {
+		result, err = cfg.Coordinator.Write(ctx, []write.Series{sample}) // which refuses to change a saved value
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +72,7 @@ func (cfg Config) peek(ctx context.Context, req SettleRequest) []Holding {
 	replies, errs := askEach[wire.PeekReply](ctx, cfg.Network, nodes[:], wire.Peek, same(request))
 	holdings := make([]Holding, len(nodes))
 	for i, reply := range replies {
-		holdings[i].Node = nodes[i].Name
+		holdings[i].Node, holdings[i].lastEdit = nodes[i].Name, reply.LastEdit
 		if errs[i] != nil {
 			holdings[i].Error = fault.From(errs[i]).Message
 		} else if reply.Held {

@@ -30,18 +30,22 @@ func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, 
 		return wire.PeekReply{}, err
 	}
 	defer source.Close()
+	var reply wire.PeekReply
 	for {
 		switch record, err := source.Next(); {
 		case errors.Is(err, io.EOF):
-			return wire.PeekReply{}, nil
+			return reply, nil
 		case err != nil:
 			return wire.PeekReply{}, err
+		case record.Kind() == stream.Edit:
+			reply.LastEdit = record.EditIndex()
 		case record.Kind() == stream.Piece:
 			samples, err := new(chunk.Decoder).Decode(record.Chunk())
 			if err != nil {
 				return wire.PeekReply{}, err
 			}
-			return wire.PeekReply{Held: true, Bits: math.Float64bits(samples.Values[0])}, nil
+			reply.Held, reply.Bits = true, math.Float64bits(samples.Values[0])
+			return reply, nil
 		}
 	}
 }
