@@ -25,7 +25,7 @@ func TestRestoresCatchMutants(t *testing.T) {
 		"a restore of nothing succeeds":     {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
 		"any disk speaks for all":           {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},
 		"one replica speaks for its shard":  {status, gathers, status + "/lineage.go", "< 2", "< 1"},
-		"a peer's override is not recorded": {backup, overrides, "httpapi/admin/admin.go", "overridden[node.Shard] &&", "false &&"},
+		"a peer's override is not recorded": {backup, overrides, "httpapi/admin/override.go", "overridden[node.Shard] &&", "false &&"},
 		"an override begins no lineage": {backup, overrides,
 			"storage/replica/override.go", "reply.Taken && r.cfg.OnOverride != nil", "false"},
 	} {
