@@ -79,6 +79,8 @@ type replica struct {
 	// inexact is the index up to which a replay may meet other conflicts, because
 	// a mend or a purge on a full disk has run ahead of the durable index.
 	inexact uint64
+	// failed says that the disk has been set to fail since the last start, so the next replay is inexact throughout.
+	failed bool
 
 	mu       sync.Mutex
 	rand     *rand.Rand
@@ -168,7 +170,7 @@ func (h *history) run() {
 			h.append(entry{})
 		case n < 80 && h.failing:
 			r.setFailures(pick(h, 0.02, 0.3, 1))
-			r.inexact = math.MaxUint64
+			r.failed = true
 		default:
 			h.scan(r)
 		}
@@ -200,7 +202,7 @@ func (h *history) apply(r *replica, index uint64) (result Result) {
 func (h *history) catchUp(r *replica) {
 	for index := r.Applied() + 1; index <= uint64(len(h.log)); index++ {
 		got, want := h.apply(r, index), h.log[index-1].result
-		if index <= r.inexact && r.inexact != math.MaxUint64 {
+		if index <= r.inexact {
 			got.Refusals = want.Refusals
 		}
 		if !reflect.DeepEqual(got, want) {
@@ -329,11 +331,19 @@ func (h *history) sweep(r *replica) {
 	}
 }
 
+// inexactAtStart returns inexact for a store that starts from r's files.
+func (h *history) inexactAtStart(r *replica) uint64 {
+	if r.failed {
+		return uint64(len(h.log))
+	}
+	return r.inexact
+}
+
 func (h *history) crash(r *replica) {
 	durable := r.Durable()
 	left := r.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: pick(h, 0, 50, 100), RNG: h.rand})
 	check(h.t, r.Close())
-	r.mem, r.inexact = left, min(r.inexact, uint64(len(h.log)))
+	r.mem, r.inexact, r.failed = left, h.inexactAtStart(r), false
 	r.open(h.t)
 	if r.Durable() < durable || r.Applied() != r.Durable() {
 		h.t.Fatalf("index %d was durable, and the store opens at %d, or %d", durable, r.Durable(), r.Applied())
@@ -355,7 +365,7 @@ func (h *history) restore(r *replica) {
 	h.catchUp(source)
 	check(h.t, r.Close())
 	check(h.t, Restore(r.mem, testDir, testID, io.NewSectionReader(snapshot, 0, snapshot.Size)))
-	r.inexact = min(source.inexact, uint64(len(h.log)))
+	r.inexact, r.failed = h.inexactAtStart(source), false
 	r.open(h.t)
 	if r.Applied() != snapshot.Index {
 		h.t.Fatalf("a snapshot at %d opens at %d", snapshot.Index, r.Applied())
@@ -465,7 +475,7 @@ func (h *history) finish() {
 			samples += f.Samples
 		}
 		// A mend may leave a sample in two files.
-		mended := slices.ContainsFunc(h.replicas[:], func(r *replica) bool { return r.inexact > 0 })
+		mended := slices.ContainsFunc(h.replicas[:], func(r *replica) bool { return r.inexact > 0 || r.failed })
 		if stats := r.Stats(); stats.Series != want.series || samples != want.samples && !mended {
 			h.t.Fatalf("replica %d has %d series and %d samples on disk, not %+v", i, stats.Series, samples, want)
 		}
