@@ -52,7 +52,10 @@ func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64)
 
 func (s *Store) admitDeletion(t *tombstone) error {
 	v := s.view.Load()
-	waiting := len(v.tombstones.all)
+	waiting, ofAll := len(v.tombstones.all), len(t.filter) == 1 && len(t.filter[0]) == 0
+	if !ofAll && s.Full() && !s.hasRoomToList(v.tombstones.all, t) {
+		return errCannotPurge(waiting)
+	}
 	_, unsealed := v.countFrozen()
 	unpurged := waiting >= maxTombstones || waiting > 0 && v.tombstones.bytes+t.bytes > s.budget.tombstones() ||
 		t.work > 0 && v.tombstones.work+t.work > maxTombstoneWork
@@ -63,12 +66,36 @@ func (s *Store) admitDeletion(t *tombstone) error {
 		return ErrBusy
 	}
 	// No more samples come, so the memtables do not grow. And a deletion of all series may free whole days.
-	ofAll := len(t.filter) == 1 && len(t.filter[0]) == 0
 	if !unpurged || ofAll && waiting < 2*maxTombstones {
 		return nil
 	}
-	return fmt.Errorf("%w, so %d earlier deletions cannot be purged; add room, or delete whole days with the selector *",
-		ErrFull, waiting)
+	return errCannotPurge(waiting)
+}
+
+func errCannotPurge(waiting int) error {
+	return fmt.Errorf("%w, and has no room for this deletion beside %d that cannot be purged; "+
+		"add room, or delete whole days with the selector *", ErrFull, waiting)
+}
+
+// hasRoomToList reports whether a manifest that lists t too could still be replaced by the next one.
+// Otherwise no file could be dropped any more. The limit also leaves most of what the log holds back.
+func (s *Store) hasRoomToList(waiting []*tombstone, t *tombstone) bool {
+	const (
+		entryBytes = 32      // beside the command, once it is compressed
+		copies     = 4       // two in each of two manifests
+		fewBytes   = 4 << 10 // are always taken
+	)
+	listed := entryBytes + len(t.Command)
+	for _, other := range waiting {
+		listed += entryBytes + len(other.Command)
+	}
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	room := usage.AvailBytes
+	if reserve, err := s.fs.Stat(s.path(reserveName)); err == nil {
+		room += uint64(reserve.Size())
+	}
+	// A quarter is left for the files' entries, and for deletions of all series.
+	return err != nil || listed <= fewBytes || uint64(copies*listed) <= room/4*3
 }
 
 // awaitTombstoneRoom holds a command back while the store has a backlog, or no room for it as a deletion. A leader's
