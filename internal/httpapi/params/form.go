@@ -66,9 +66,14 @@ func (f *Form) reserveEntries(count int) error {
 
 // Read reads r's parameters from its URL and its body. The caller releases the Form.
 func Read(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
+	return ReadUpTo(MaxFormBytes, w, r, ledger)
+}
+
+// ReadUpTo is Read with another limit than MaxFormBytes. A body of unknown length still has that one.
+func ReadUpTo(limit int64, w http.ResponseWriter, r *http.Request, ledger *flow.Ledger) (*Form, error) {
 	body := r.ContentLength
-	if size := max(body, 0) + int64(len(r.URL.RawQuery)); size > MaxFormBytes {
-		return nil, badRequest("the parameters take %d bytes; the limit is %d", size, MaxFormBytes)
+	if size := max(body, 0) + int64(len(r.URL.RawQuery)); size > limit {
+		return nil, badRequest("the parameters take %d bytes; the limit is %d", size, limit)
 	}
 	if body < 0 {
 		body = MaxFormBytes

@@ -33,6 +33,10 @@ const (
 // answerBytes is reserved for a worker's answer, beyond the size of the message. An outcome lists 200 parts.
 const answerBytes = 32 << 10
 
+// maxFormBytes limits a message, as it is encoded. A task has an export's parameters, and further keys in its state.
+// A key may take 11 bytes for each of its own.
+const maxFormBytes = 3 * params.MaxFormBytes
+
 // Config is what the endpoints need.
 type Config struct {
 	Open     backend.Opener
@@ -71,7 +75,7 @@ func (s *server) serve(heartbeats time.Duration,
 	ask func(ctx context.Context, worker string, message []byte) ([]byte, error),
 ) http.HandlerFunc {
 	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
-		form, err := params.Read(w, r, s.Ledger)
+		form, err := params.ReadUpTo(maxFormBytes, w, r, s.Ledger)
 		if err != nil {
 			return err
 		}

@@ -1,8 +1,12 @@
 package task
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,5 +29,17 @@ func TestAMessageIsDecodedOnlyWithMemoryForIt(t *testing.T) {
 	}
 	if reserved := ledger.Reserved(); reserved != 0 {
 		t.Errorf("%d bytes are still reserved", reserved)
+	}
+}
+
+// Four keys of 30 KiB take this much if each byte is a control character.
+func TestATaskMayBeLargerThanAnExportsParameters(t *testing.T) {
+	s := newServer(Config{Topology: new(topology.Topology), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Metrics: prometheus.NewRegistry()})
+	r := httptest.NewRequest(http.MethodPost, "/", strings.NewReader("message="+strings.Repeat("%5C%5Cu0001", 4*30<<10)))
+	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	w := httptest.NewRecorder()
+	s.serve(time.Minute, func(context.Context, string, []byte) ([]byte, error) { return []byte("{}"), nil })(w, r)
+	if w.Code != http.StatusOK {
+		t.Errorf("got %d %s", w.Code, w.Body)
 	}
 }
