@@ -53,7 +53,8 @@ type Engine struct {
 	// lastEdits has each shard's last edit as of this server's last read of it. A wrong one only costs a frame.
 	lastEdits []atomic.Uint64
 
-	waiting           atomic.Int64 // runs that wait for an input
+	favoured          atomic.Pointer[run] // see isFavoured
+	waiting           atomic.Int64        // runs that wait for an input
 	fetches, refusals atomic.Int64
 
 	mu       sync.Mutex

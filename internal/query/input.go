@@ -22,6 +22,8 @@ type input struct {
 	rest     stream.Request // asks for what follows the frames consumed so far
 	keyBytes int            // required for the cursor in rest
 	limits   flow.WindowLimits
+	// late says that the run had worked for long when it opened the input, as for a further pass. A refusal would undo all that.
+	late bool
 	// peers are the inputs whose records this one confirms. It must not share a node with them.
 	peers []*input
 
@@ -52,7 +54,7 @@ const (
 // openInput asks the best node of route for req, ahead of the first read.
 func (r *run) openInput(req stream.Request, route hedge.Route, role role, peers ...*input) *input {
 	req.After = req.After.Clone()
-	in := &input{run: r, rest: req, peers: peers, limits: r.windowLimits(req, role)}
+	in := &input{run: r, rest: req, peers: peers, limits: r.windowLimits(req, role), late: time.Since(r.began) > smallTime}
 	in.hedge = hedge.New(hedge.Config{
 		Route: route, Health: r.health, Patience: r.req.ShardWait,
 		Barred:   in.servesPeer,

@@ -21,6 +21,7 @@ type run struct {
 	pump    *feed.Pump
 	account *flow.Account
 	timer   *time.Timer
+	began   time.Time
 	env     *promql.Env // set if the run computes
 	inputs  int         // that divide the account's share
 	// attempts holds every open stream from below.
@@ -43,6 +44,7 @@ func (e *Engine) run(ctx context.Context, req job, out feed.Outlet, account *flo
 	r := &run{Engine: e, ctx: ctx, req: req, out: out, account: account, attempts: make(map[*attempt]struct{})}
 	r.pump, r.timer = feed.NewPump(ctx, out, account, parking), time.NewTimer(time.Hour)
 	r.timer.Stop()
+	r.began = time.Now()
 	if req.plan != nil || req.Stage != nil {
 		return r.evaluate(req.plan)
 	}

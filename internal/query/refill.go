@@ -127,7 +127,7 @@ func (in *input) poll(a *attempt) error {
 		a.close()
 		in.primary = nil
 	}
-	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started() || in.run.racedReplica)
+	return in.hedge.Failed(time.Now(), a.node, fault.From(err), in.run.pump.Started() || in.run.racedReplica || in.late)
 }
 
 // accept takes a's frame. A frame without a buffer is the end of the stream.

@@ -103,6 +103,68 @@ func TestAClientThatALeafRefusedKeepsItsPlace(t *testing.T) {
 	})
 }
 
+// crowdedRoot has a query whose groups need a large table on the root. Its crowd takes all that tables may have together.
+func crowdedRoot() (s setup, req stream.Request, crowd func(*cluster)) {
+	s = plain(3000, 1, 1, 1)
+	s.rate, s.ledgers = 100e6, map[string]int64{"root-0": 256 << 20}
+	return s, promQL(`sum by (n) (label_replace(m + m, "odd", "", "", ""))`), func(c *cluster) {
+		c.fillTier(2, c.process("root-0").ledger.Limit(flow.Pinned)/4)
+	}
+}
+
+func TestOneOfManyQueriesGetsItsTables(t *testing.T) {
+	s, req, crowd := crowdedRoot()
+	scenario(t, "in turn", s, func(_ *testing.T, c *cluster) {
+		crowd(c)
+		c.mustRead(req, nil)
+		c.mustRead(req, nil)
+	})
+}
+
+func TestARefusalDoesNotUndoALongQuerysWork(t *testing.T) {
+	s := plain(100, 1, 1, 1)
+	s.work = func(string) time.Duration { return 20 * time.Millisecond }
+	scenario(t, "after its scalar", s, func(_ *testing.T, c *cluster) {
+		time.AfterFunc(time.Second, func() { // what the first stream gives back will not be enough
+			for _, name := range []string{"leaf-0", "root-0"} {
+				ledger := c.process(name).ledger
+				time.AfterFunc(3*time.Second, ledger.Charge(flow.Pinned, ledger.Limit(flow.Pinned)).Release)
+			}
+		})
+		c.mustRead(promQL(`m > scalar(min(m))`), nil)
+		if c.process("leaf-0").engine.Stats().Refusals == 0 {
+			c.t.Error("the leaf has refused nothing")
+		}
+	})
+}
+
+func TestAQueryWithoutRoomForItsTablesDoesNotRunInVain(t *testing.T) {
+	knownbug.Expect(t, "in vain", func(t *testing.T) {
+		s, req, crowd := crowdedRoot()
+		inBubble(t, s, func(c *cluster) {
+			samples := func() (n int64) {
+				for _, replica := range c.topology.Replicas(0) {
+					n += c.process(replica.Name).storage.Samples()
+				}
+				return n
+			}
+			c.mustRead(req, nil)
+			needed := samples()
+			crowd(c)
+			first, err := c.process("root-0").engine.Open(c.t.Context(), req, query.Client{})
+			if err != nil {
+				c.t.Fatal(err)
+			}
+			defer first.Close()
+			time.Sleep(2 * time.Second)
+			before := samples()
+			if _, err := c.read(c.t.Context(), req, nil); err != nil && samples()-before > 2*needed {
+				c.t.Errorf("it has read its input %d times in vain: %v", (samples()-before)/needed, err)
+			}
+		})
+	})
+}
+
 // inBubble is scenario without a subtest.
 func inBubble(t *testing.T, s setup, run func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) { run(startCluster(t, s)) })

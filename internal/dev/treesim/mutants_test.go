@@ -101,6 +101,10 @@ var mutations = map[string]mutation{
 		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "told to retry"},
 	"another query's memory counts as its own": {"query/guests.go", "len(e.guests) == 1 &&", "",
 		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "as its own"},
+	"no query gets its tables": {"query/evaluate.go", "r.req.plan != nil && (r.favoured", "false && (r.favoured",
+		here, "TestOneOfManyQueriesGetsItsTables", "other queries hold"},
+	"a long query counts as new": {"query/refill.go", " || in.late", "",
+		here, "TestARefusalDoesNotUndoALongQuerysWork", "bytes of memory"},
 
 	// These hold memory that is not reserved.
 	"a closed stream's request stays queued": {"link/transport/inbound.go", " || in.link.withdraw(in.id)", "",
