@@ -92,22 +92,34 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 
 // admit returns a stream's account, from which its compiled selectors are already paid.
 func (s *Server) admit(selectors []selector.Selector) (*flow.Account, error) {
-	cost := selector.Cost(selectors)
+	cost, err := s.measure(selectors)
+	if err != nil {
+		return nil, err
+	}
+	// All at once, so that a refusal tells whether the stream can ever fit.
 	floor, err := s.cfg.Ledger.Reserve(flow.Pinned, feed.PumpFloor+cost)
 	if err != nil {
 		return nil, err
 	}
 	account := flow.NewAccount(floor)
-	grown, err := selector.Expand(selector.Patterns(selectors))
-	if err == nil {
-		err = floor.Resize(floor.Bytes() + grown.Bytes)
-	}
-	if err == nil {
-		err = account.Require(int(cost + grown.Bytes))
-	}
-	if err != nil {
+	if err := account.Require(int(cost)); err != nil {
 		account.Close()
 		return nil, err
 	}
 	return account, nil
+}
+
+// measure returns the memory that compiling selectors takes. It reserves what finding that out does.
+func (s *Server) measure(selectors []selector.Selector) (int64, error) {
+	cost, patterns := selector.Cost(selectors), selector.Patterns(selectors)
+	if len(patterns) == 0 {
+		return cost, nil
+	}
+	measuring, err := s.cfg.Ledger.Reserve(flow.Pinned, feed.PumpFloor+cost)
+	if err != nil {
+		return 0, err
+	}
+	defer measuring.Release()
+	grown, err := selector.Expand(patterns)
+	return cost + grown.Bytes, err
 }

@@ -10,7 +10,8 @@
 
 **Fix.** Measuring only parses, and counts instructions in the tree. Counted repeats are compared with the instructions that the pattern has without them. What parsing takes is reckoned from one pass over the text,
 on roots and storage nodes alike; those had lacked the roots' charge for each operator. A request that can never fit gets no `Retry-After`, and 422 on Prometheus's endpoints.
+A storage node reserves its total in one step: at first it grew a reservation, whose refusal named only the growth, and 4,000 names were told to retry on a node that could never hold them.
 
 The rates are tested against what about 1,000 generated patterns allocate. The first run found one more gap: spelling out the values of `[a-p][a-p]()()...` copied all 256 for each part.
 
-**Test.** `TestCostBoundsWhatEachStepAllocates` in `internal/model/selector`, and `TestARequestThatNeverFitsIsNotToldToRetry` in `internal/httpapi/prom`.
+**Test.** `TestCostBoundsWhatEachStepAllocates` in `internal/model/selector`, `TestASelectorThatNeverFitsIsToldSo` in `internal/storage`, and `TestARequestThatNeverFitsIsNotToldToRetry` in `internal/httpapi/prom`.
