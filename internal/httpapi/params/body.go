@@ -63,6 +63,7 @@ func parseBody(header http.Header, body []byte) (url.Values, error) {
 
 func parseParts(parts *multipart.Reader) (url.Values, error) {
 	values := url.Values{}
+	var value bytes.Buffer // a new one for each would take far more than a short part
 	for {
 		part, err := parts.NextPart()
 		if err == io.EOF { //nolint:errorlint // a body that is cut short gives an error that wraps io.EOF
@@ -71,13 +72,13 @@ func parseParts(parts *multipart.Reader) (url.Values, error) {
 		if err != nil {
 			return nil, err
 		}
-		value, err := io.ReadAll(part)
-		if err != nil {
+		value.Reset()
+		if _, err := value.ReadFrom(part); err != nil {
 			return nil, err
 		}
 		if part.FormName() == "" {
 			return nil, errors.New("a part of the body has no name")
 		}
-		values.Add(part.FormName(), string(value))
+		values.Add(part.FormName(), value.String())
 	}
 }
