@@ -29,6 +29,7 @@ type Env struct {
 	Sparse func(interval time.Duration)
 
 	held, reserved int64
+	work           int // since Working was called
 }
 
 // unlimited returns an Env whose memory is not counted.
@@ -142,7 +143,10 @@ func (e *Env) drain(source stream.Source, emit func(stream.Record) error) error 
 		case record.Kind() == stream.Progress:
 			err = e.Working()
 		default:
-			err = emit(record)
+			// A source that is ahead of its reader never waits, and so never looks at its context.
+			if err = e.worked(runWork + len(record)/4); err == nil {
+				err = emit(record)
+			}
 		}
 		if err != nil {
 			return err

@@ -18,6 +18,9 @@ type histogram struct {
 	at   posrange.PositionRange
 }
 
+// These cover a bucket's count at one step, and its bound with its copy, in slices that may be growing.
+const countBytes, boundBytes = 18, 56
+
 func (h *histogram) over(ev *evaluation, members columns) columns {
 	return func(emit func(column) error) error {
 		memory := ev.hold("the buckets of one histogram")
@@ -30,8 +33,12 @@ func (h *histogram) over(ev *evaluation, members columns) columns {
 				ev.note(annotations.NewBadBucketLabelWarning(string(member.key.Get(model.MetricNameLabel)), text, h.at))
 				return nil
 			}
+			needed := int64((len(bounds) + 1) * (countBytes*len(member.values) + boundBytes))
+			if err := memory.resize(max(memory.bytes, needed)); err != nil {
+				return err
+			}
 			bounds, counts = append(bounds, bound), append(counts, member.values...)
-			return memory.resize(int64(8*cap(counts) + 32*cap(bounds)))
+			return nil
 		}
 		var buckets prometheus.Buckets
 		return eachGroup(members, add, func(group series.Key, first int) error {
@@ -40,6 +47,9 @@ func (h *histogram) over(ev *evaluation, members columns) columns {
 			}
 			result = blank(result, len(counts)/len(bounds))
 			for step := range result {
+				if err := ev.worked(len(bounds)); err != nil {
+					return err
+				}
 				buckets = buckets[:0]
 				for i, bound := range bounds {
 					if count := counts[i*len(result)+step]; !isAbsent(count) {

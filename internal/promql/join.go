@@ -36,7 +36,8 @@ func (j *join) over(env *Env, left, right columns) columns {
 		many, one = right, left
 	}
 	return func(emit func(column) error) error {
-		m := &matcher{join: j, emit: emit, memory: env.hold("the labels of one match group"), clashes: newClashes(env)}
+		m := &matcher{join: j, emit: env.counted(emit), clashes: newClashes(env)}
+		m.memory = env.hold("the labels of one match group")
 		defer m.memory.release()
 		defer m.clashes.close()
 		var stop func()

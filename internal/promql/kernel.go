@@ -36,6 +36,14 @@ func (s *slider) chooseKernel() {
 		s.kernel = stepFunc(newestTime).kernel
 	case s.Function == selectSmoothed:
 		s.kernel = stepFunc(s.smoothed).kernel
+	case s.Function == "quantile_over_time":
+		s.kernel = s.onCopy(func(values []float64, step int) (float64, error) {
+			return quantileOf(s.env, s.Args[0].at(step), values)
+		}).kernel
+	case s.Function == "mad_over_time":
+		s.kernel = s.onCopy(func(values []float64, _ int) (float64, error) {
+			return medianDeviation(s.env, values)
+		}).kernel
 	case isTotal:
 		s.total = &runningTotal{op: op}
 		s.kernel = s.total.kernel
@@ -81,6 +89,19 @@ func interpolate(times []int64, values []float64, t int64) float64 {
 	}
 }
 
+// onCopy is for the functions that sort their range. Prometheus's own cannot be
+// interrupted, and make a new copy at each step that is three times as large as the range.
+func (s *slider) onCopy(f func(values []float64, step int) (float64, error)) stepFunc {
+	var scratch []float64
+	return func(_ []int64, values []float64, step int) (result float64) {
+		if s.interrupted == nil {
+			scratch = append(scratch[:0], values...)
+			result, s.interrupted = f(scratch, step)
+		}
+		return result
+	}
+}
+
 // fromTable calls Prometheus's own function.
 func (w *window) fromTable() stepFunc {
 	var (
@@ -93,7 +114,7 @@ func (w *window) fromTable() stepFunc {
 		args     = make([]prometheus.Vector, len(w.Args))
 	)
 	return func(times []int64, values []float64, step int) float64 {
-		points := matrix[0].Floats[:0]
+		points := slices.Grow(matrix[0].Floats[:0], len(times))
 		for i, t := range times {
 			points = append(points, prometheus.FPoint{T: t, F: values[i]})
 		}

@@ -17,16 +17,16 @@ type pointwise struct {
 	Args        []*scalar `json:",omitempty"`
 }
 
-func (p *pointwise) over(in columns) columns {
+func (p *pointwise) over(env *Env, in columns) columns {
 	return func(emit func(column) error) error {
 		apply := p.applyOperator
 		if p.Function != "" {
 			apply = newPointwiseCall(p).apply
 		}
-		return in(func(c column) error {
+		return in(env.counted(func(c column) error {
 			apply(c)
 			return emit(c)
-		})
+		}))
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"container/heap"
 	"math"
-	"slices"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -97,18 +96,25 @@ func (r *ranking) offer(key series.Key, first int, values []float64) {
 }
 
 // winners emits a column for each series that has a place.
-func (r *ranking) winners(first int, emit func(column) error) error {
+func (r *ranking) winners(env *Env, first int, emit func(column) error) error {
 	type place struct {
 		rankedPoint
 		step int
 	}
-	var places []place
+	count := 0
+	for _, p := range r.steps {
+		count += len(p)
+	}
+	places := make([]place, 0, count)
 	for step, p := range r.steps {
 		for _, c := range p {
 			places = append(places, place{c, step})
 		}
 	}
-	slices.SortFunc(places, func(a, b place) int { return bytes.Compare(a.member.key, b.member.key) })
+	byKey := func(a, b place) int { return bytes.Compare(a.member.key, b.member.key) }
+	if err := sortWorking(env, places, byKey); err != nil {
+		return err
+	}
 	var values []float64
 	for len(places) > 0 {
 		winner := places[0].member
@@ -136,10 +142,10 @@ func best(env *Env, r *rank, members columns) columns {
 			current.offer(member.key, member.first, member.values)
 			return memory.resize(int64(current.bytes))
 		}
-		return eachGroup(members, add, func(_ series.Key, first int) error {
+		return eachGroup(members, env.counted(add), func(_ series.Key, first int) error {
 			ended := current
 			current = nil
-			return ended.winners(first, emit)
+			return ended.winners(env, first, env.counted(emit))
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -166,10 +167,13 @@ func (t *table) lowerBorder() {
 
 func (t *table) send(send func(stream.Record) error) error {
 	positions := slices.AppendSeq(make([]string, 0, len(t.cells)), maps.Keys(t.cells))
-	if err := sortWorking(t.env, positions); err != nil {
+	if err := sortWorking(t.env, positions, strings.Compare); err != nil {
 		return err
 	}
 	for _, position := range positions {
+		if err := t.env.worked(runWork + len(position)); err != nil {
+			return err
+		}
 		t.scratch = append(t.scratch[:0], position...)
 		_, first, _ := splitPosition(t.scratch)
 		if err := t.cells[position].write(&t.codec, t.layout.recordKey(t.scratch), first, send); err != nil {
@@ -177,28 +181,6 @@ func (t *table) send(send func(stream.Record) error) error {
 		}
 	}
 	return nil
-}
-
-// sortWorking sorts in parts, between which it calls env.Working: a million positions take a second.
-func sortWorking(env *Env, positions []string) error {
-	const partLen = 8 << 10
-	if len(positions) <= partLen {
-		slices.Sort(positions)
-		return env.Working()
-	}
-	// The positions are distinct and in random order, so any three give a good pivot.
-	a, b, c := positions[0], positions[len(positions)/2], positions[len(positions)-1]
-	pivot, below := max(min(a, b), min(max(a, b), c)), 0
-	for i, position := range positions {
-		if position < pivot {
-			positions[i], positions[below] = positions[below], position
-			below++
-		}
-	}
-	if err := sortWorking(env, positions[:below]); err != nil {
-		return err
-	}
-	return sortWorking(env, positions[below:])
 }
 
 func (t *table) refuse(passes int) error {

@@ -166,5 +166,5 @@ func (op operation) over(env *Env, g grid, in columns) (columns, grid) {
 	if op.Window != nil {
 		return op.Window.over(env, g.samplesOf(in)), op.Window.Grid
 	}
-	return op.Pointwise.over(in), g
+	return op.Pointwise.over(env, in), g
 }

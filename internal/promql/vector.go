@@ -160,6 +160,7 @@ func (v vector) byValue(label string) vector {
 	split := vector{grid: v.grid, nameless: v.nameless && !slices.Contains(metadata, label)}
 	split.open = func(ev *evaluation, _ span) columns {
 		return func(emit func(column) error) error {
+			emit = ev.counted(emit)
 			var part column
 			var text []byte
 			return inner.open(ev, span{})(func(c column) (err error) {
@@ -181,7 +182,7 @@ func (v vector) byValue(label string) vector {
 						return err
 					}
 				}
-				return ev.Working()
+				return nil
 			})
 		}
 	}
@@ -191,6 +192,7 @@ func (v vector) byValue(label string) vector {
 // everyBlock returns the one series of a vector that was reduced over everything, with a column for every block.
 func (v vector) everyBlock(ev *evaluation) columns {
 	return func(emit func(column) error) error {
+		emit = ev.counted(emit)
 		var values []float64
 		next := 0
 		fillUpTo := func(first int) error {

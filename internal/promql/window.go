@@ -124,7 +124,9 @@ type slider struct {
 	memory *holding
 
 	kernel kernel
-	ranges [rangesPerCall]indexRange
+	// interrupted is the error of env.Working that cut a kernel short.
+	interrupted error
+	ranges      [rangesPerCall]indexRange
 	// total is the kernel's state, if the kernel can take a range in parts.
 	total *runningTotal
 	// pinned is the series' value at every step, if the window isPinned.
@@ -135,7 +137,6 @@ type slider struct {
 	step   int           // the first one that is not decided
 	held   chunk.Samples // the samples that it and later steps need
 	column column        // has no values until the block has a point
-	work   int           // samples visited since env.Working was called
 	pace   pace          // of the series, if the window has a look-back
 }
 
@@ -144,12 +145,8 @@ const (
 	freeSamples = 2 * chunk.MaxSamples
 	// windowBytes is that share: those samples and their copy, a column, and its points for the next window.
 	windowBytes = 192 << 10
-	// sampleBytes covers a held sample, and its copy for Prometheus's functions and theirs.
+	// sampleBytes covers a held sample and a kernel's copy of it, each in a slice that may be growing.
 	sampleBytes = 64
-	// workPerReport is the samples that take about a millisecond in the slowest function.
-	workPerReport = 16 << 10
-	// runWork is what a run costs beside its samples.
-	runWork = 256
 )
 
 // add takes the next run of samples, and decides every step whose range has ended.
@@ -164,7 +161,7 @@ func (s *slider) add(key series.Key, run chunk.Samples) error {
 	if s.selectsNewest() {
 		s.pace.add(s.window, run)
 	}
-	if err := s.report(runWork + run.Len()); err != nil {
+	if err := s.env.worked(runWork + run.Len()); err != nil {
 		return err
 	}
 	known := run.Times[run.Len()-1]
@@ -217,10 +214,7 @@ func withoutStale(run chunk.Samples) chunk.Samples {
 
 // slide decides the steps whose samples end by known, and returns what later steps need of run.
 func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err error) {
-	perStep := 0 // samples, if that is the same throughout
-	if interval, even := chunk.Spacing(run.Times); even && s.At == nil && s.Grid.Step%interval == 0 {
-		perStep = int(min(s.Grid.Step/interval, int64(run.Len())))
-	}
+	perStep := -1 // not known yet
 	for s.step < s.Grid.Steps {
 		start, end := s.reach(s.step)
 		expired, _ := slices.BinarySearch(run.Times, start+1)
@@ -231,6 +225,9 @@ func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err 
 			return run, nil
 		case !begun && run.Times[0] > end:
 			s.skipTo(run.Times[0] - end)
+			if err := s.env.worked(1); err != nil {
+				return chunk.Samples{}, err
+			}
 			continue
 		}
 		if i := s.step - s.column.first; i < 0 || i >= len(s.column.values) {
@@ -245,30 +242,49 @@ func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err 
 			}
 			continue
 		}
+		if perStep < 0 {
+			perStep = s.samplesPerStep(run)
+		}
 		ranges, work := s.findRanges(run.Times, known, perStep, len(out))
-		s.kernel(run, ranges, s.step, out[:len(ranges)])
-		s.step += len(ranges)
-		if err := s.report(work); err != nil {
+		if err := s.compute(run, ranges, work, out); err != nil {
 			return chunk.Samples{}, err
 		}
+		s.step += len(ranges)
 	}
 	return run, nil
 }
 
+// samplesPerStep returns how many of run's samples lie between two steps, or 0 if that varies.
+func (w *window) samplesPerStep(run chunk.Samples) int {
+	if interval, even := chunk.Spacing(run.Times); even && w.At == nil && w.Grid.Step%interval == 0 {
+		return int(min(w.Grid.Step/interval, int64(run.Len())))
+	}
+	return 0
+}
+
+// compute calls the kernel for the next steps, whose ranges hold work samples together.
+func (s *slider) compute(run chunk.Samples, ranges []indexRange, work int, out []float64) error {
+	s.kernel(run, ranges, s.step, out[:len(ranges)])
+	if s.interrupted != nil {
+		return s.interrupted
+	}
+	return s.env.worked(work + len(ranges))
+}
+
 // repeat fills out with the value of a pinned window, which it computes at the series' first step.
 func (s *slider) repeat(run chunk.Samples, out []float64) error {
-	work := 0
 	if s.step == 0 {
-		var ranges []indexRange
-		ranges, work = s.findRanges(run.Times, math.MaxInt64, 0, 1)
-		s.kernel(run, ranges, 0, out[:1])
+		ranges, work := s.findRanges(run.Times, math.MaxInt64, 0, 1)
+		if err := s.compute(run, ranges, work, out); err != nil {
+			return err
+		}
 		s.pinned = out[0]
 	}
 	for i := range out {
 		out[i] = s.pinned
 	}
 	s.step += len(out)
-	return s.report(work)
+	return s.env.worked(len(out))
 }
 
 // An indexRange is the samples of one step, from lo up to but without hi. It may be empty.
@@ -323,16 +339,6 @@ func firstAfter(times []int64, t int64, from, guess int) int {
 	return i
 }
 
-// report counts samples visited, and calls env.Working now and then.
-func (s *slider) report(work int) error {
-	s.work += work
-	if s.work < workPerReport {
-		return nil
-	}
-	s.work = 0
-	return s.env.Working()
-}
-
 // skipTo passes the steps that end before a sample, which lies gap after the present step's end.
 func (s *slider) skipTo(gap int64) {
 	if s.At != nil {
@@ -358,7 +364,7 @@ func (s *slider) flush() error {
 	if isBlank(c.values) {
 		return nil
 	}
-	if err := s.report(len(c.values)); err != nil {
+	if err := s.env.worked(len(c.values)); err != nil {
 		return err
 	}
 	return s.emit(c)

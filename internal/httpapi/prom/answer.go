@@ -101,7 +101,7 @@ func (a *answer) copy(ctx context.Context, result backend.Source) error {
 			return err
 		}
 	}
-	return a.addSorted()
+	return a.addSorted(result.Context())
 }
 
 func (a *answer) add(piece stream.Record) error {
@@ -193,8 +193,16 @@ func (a *answer) hold(e element) error {
 	return a.sorting.Resize(bytes)
 }
 
-func (a *answer) addSorted() error {
-	slices.SortStableFunc(a.unsorted, func(x, y element) int { return a.plan.Order.Compare(x.Element, y.Element) })
+func (a *answer) addSorted(ctx context.Context) error {
+	slices.SortStableFunc(a.unsorted, func(x, y element) int {
+		if ctx.Err() != nil {
+			return 0 // which ends the sort in one pass
+		}
+		return a.plan.Order.Compare(x.Element, y.Element)
+	})
+	if len(a.unsorted) > 0 && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
 	for _, e := range a.unsorted {
 		if !a.beginSeries() {
 			break
