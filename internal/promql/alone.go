@@ -10,7 +10,12 @@ import (
 // OpenAlone is Open without a tree, for a reference. It takes what raw yields as one shard, and uses memory freely.
 func (p *Plan) OpenAlone(ctx context.Context, req stream.Request, raw Opener) stream.Source {
 	env := unlimited(ctx.Err)
-	return p.Open(env, req, func(req stream.Request) stream.Source { return OpenShard(env, req, raw) })
+	return p.Open(env, req, func(req stream.Request) stream.Source {
+		if req.Stage == nil {
+			return raw(req)
+		}
+		return OpenShard(env, req, raw)
+	})
 }
 
 // Totals returns the counts and the checksum of what OpenAlone gives for req.

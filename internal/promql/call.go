@@ -54,7 +54,11 @@ func (c *compiler) call(e *parser.Call, g grid) vector {
 	for _, arg := range e.Args[1:] {
 		p.Args = append(p.Args, c.scalar(arg, g))
 	}
-	return c.vector(e.Args[0], g).then(operation{Pointwise: p}).dropName()
+	v := c.vector(e.Args[0], g)
+	if p.Function == "clamp" || strings.HasPrefix(p.Function, "histogram_") { // these may give nothing
+		v = c.beforeFilter(v)
+	}
+	return v.then(operation{Pointwise: p}).dropName()
 }
 
 // overRange compiles a function over a range selector or a subquery. It keeps the name.
@@ -134,7 +138,7 @@ func (c *compiler) histogram(e *parser.Call, args []*scalar, g grid) vector {
 	v, h := c.vector(buckets, g), &histogram{args, buckets.PositionRange()}
 	groups := grouping{Without: true, Labels: []string{model.BucketLabel}}
 	open := func(ev *evaluation, s span) columns { return h.over(ev, v.members(ev, groups, nil, s.ofMembers(g))) }
-	return vector{grid: g, open: open, sorted: true, nameless: v.nameless}.dropName()
+	return vector{grid: g, open: open, sorted: true, nameless: v.nameless, origin: v.originOfGroups()}.dropName()
 }
 
 func (c *compiler) labelReplace(args parser.Expressions) *relabel {

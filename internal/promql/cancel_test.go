@@ -65,10 +65,10 @@ func everyOperation(x string) (queries []string) {
 			queries = append(queries, call)
 		}
 	}
-	for _, op := range strings.Fields("+ - * / % ^ atan2 == != < <= > >= and or unless") {
+	for op := range strings.FieldsSeq("+ - * / % ^ atan2 == != < <= > >= and or unless") {
 		queries = append(queries, x+" "+op+" "+x)
 	}
-	for _, op := range strings.Fields(`sum( avg( min( max( count( group( stddev( stdvar( quantile(0.5, topk(9, bottomk(9, count_values("v", -(`) {
+	for op := range strings.FieldsSeq(`sum( avg( min( max( count( group( stddev( stdvar( quantile(0.5, topk(9, bottomk(9, count_values("v", -(`) {
 		queries = append(queries, op+x+")")
 	}
 	return append(queries, x+" * on () group_left vector(2)", "histogram_quantile(0.5, "+x+")")

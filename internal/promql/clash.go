@@ -1,5 +1,10 @@
 package promql
 
+import (
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
 // clashes decides when two series of a match group on a join's "one" side are an error. As in Prometheus,
 // that is at a step where the "many" side has any point at all. Either may be seen first.
 type clashes struct {
@@ -67,6 +72,48 @@ func (c *clashes) addPoints(many column) error {
 	for i := range b.points {
 		if b.points[i]&b.duplicates[i] != 0 {
 			return b.err
+		}
+	}
+	return nil
+}
+
+// results finds two matches that give the same labels at one step, in one block of a join's match group.
+type results struct {
+	memory *holding
+	steps  map[string][]byte // a bit for each step at which the labels have been given
+	bytes  int64
+}
+
+func newResults(env *Env) *results {
+	return &results{memory: env.hold("the results of one match group")}
+}
+
+func (r *results) close() { r.memory.release() }
+
+func (r *results) reset() { r.steps, r.bytes = nil, 0 }
+
+// add takes the labels that two sides give at the steps where both have a point.
+func (r *results) add(key series.Key, many, one []float64) error {
+	taken := r.steps[string(key)]
+	if taken == nil {
+		size := (len(many) + 7) / 8
+		r.bytes += int64(entryBytes + len(key) + size)
+		if err := r.memory.resize(max(r.memory.bytes, r.bytes)); err != nil {
+			return err
+		}
+		if r.steps == nil {
+			r.steps = make(map[string][]byte)
+		}
+		taken = make([]byte, size)
+		r.steps[string(key)] = taken
+	}
+	for i, v := range many {
+		switch bit := byte(1) << (i % 8); {
+		case isAbsent(v) || isAbsent(one[i]):
+		case taken[i/8]&bit != 0:
+			return fault.New(fault.BadRequest, "multiple matches for labels: grouping labels must ensure unique matches")
+		default:
+			taken[i/8] |= bit
 		}
 	}
 	return nil

@@ -2,7 +2,6 @@ package promql
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -22,6 +21,8 @@ import (
 type compiler struct {
 	*Plan
 	err error
+	// verified has the origins of the first plan, if this is the second.
+	verified []*origin
 }
 
 func (c *compiler) fail(format string, args ...any) {
@@ -184,7 +185,11 @@ func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
 		}
 	}
 	v.selectors = []selector.Selector{matchers}
-	c.Selectors = append(c.Selectors, matchers)
+	v.origin = &origin{selector: matchers, stage: v.stage}
+	if c.verified != nil {
+		v.origin.differing = c.verified[len(c.origins)].differing
+	}
+	c.Selectors, c.origins = append(c.Selectors, matchers), append(c.origins, v.origin)
 	c.streams++
 	return v
 }
@@ -204,10 +209,9 @@ const defaultSubqueryStep = 60_000
 func (c *compiler) subquery(e *parser.SubqueryExpr, w *window) vector {
 	w.Range, w.Offset, w.At = e.Range.Milliseconds(), e.OriginalOffset.Milliseconds(), c.at(e.Timestamp)
 	step := cmp.Or(e.Step.Milliseconds(), defaultSubqueryStep)
-	before, _ := w.reach(0)
-	_, last := w.reach(w.Grid.Steps - 1)
+	first, last := w.needs()
 	// A subquery's steps are the multiples of its step since 1970.
-	start := before - (before%step+step)%step + step
+	start := first + (step-first%step)%step
 	g := newGrid(calendar.Ticks{Start: start, Step: step}, last)
 	if w.Grid.Steps == 0 {
 		g.Steps = 0
@@ -225,7 +229,7 @@ func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
 		verdict = asBool
 	}
 	if e.LHS.Type() == parser.ValueTypeVector && e.RHS.Type() == parser.ValueTypeVector {
-		return joined(&join{op, verdict, e.VectorMatching}, c.vector(e.LHS, g), c.vector(e.RHS, g))
+		return joined(&join{operator: op, verdict: verdict, matching: e.VectorMatching}, c.vector(e.LHS, g), c.vector(e.RHS, g))
 	}
 	p := &pointwise{Grid: g, Operator: op, Verdict: verdict, ScalarFirst: e.LHS.Type() == parser.ValueTypeScalar}
 	series, number := e.LHS, e.RHS
@@ -233,11 +237,20 @@ func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
 		series, number, p.Verdict = number, series, max(verdict, keepRight)
 	}
 	p.Args = []*scalar{c.scalar(number, g)}
-	v := c.vector(series, g).then(operation{Pointwise: p})
+	v := c.vector(series, g)
 	if e.Op.IsComparisonOperator() && !e.ReturnBool {
+		return c.beforeFilter(v).then(operation{Pointwise: p})
+	}
+	return v.then(operation{Pointwise: p}).dropName()
+}
+
+// beforeFilter keeps an operation that removes points from hiding two series with the same labels.
+// That takes all shards. The points that pass are right either way, so a partial result does without.
+func (c *compiler) beforeFilter(v vector) vector {
+	if c.allowsPartial {
 		return v
 	}
-	return v.dropName()
+	return v.distinct()
 }
 
 func joined(j *join, left, right vector) vector {
@@ -253,6 +266,23 @@ func joined(j *join, left, right vector) vector {
 	case j.isSet():
 		v.sorted = v.nameless && matching.equal(withoutName)
 	}
+	many := left
+	if j.isSwapped() {
+		many = right
+	}
+	if j.operator != "or" && len(m.Include) == 0 {
+		v.origin = many.originOfGroups()
+	}
+	if j.dropsName() && !matching.dropsName() {
+		v.erased = metadata // which told match groups apart
+	}
+	if m.Card == parser.CardManyToOne || m.Card == parser.CardOneToMany {
+		erased := m.Include
+		if j.dropsName() && !many.nameless {
+			erased = slices.Concat(erased, metadata)
+		}
+		j.mayCollide = len(erased) > 0 && !many.originOfGroups().assume(erased)
+	}
 	v.open = func(ev *evaluation, s span) columns {
 		s = s.ofMembers(v.grid)
 		result := j.over(ev.Env, left.members(ev, matching, nil, s), right.members(ev, matching, nil, s))
@@ -266,7 +296,6 @@ func joined(j *join, left, right vector) vector {
 
 func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 	v, groups := c.vector(e.Expr, g), groupingOf(e.Without, e.Grouping)
-	v = c.refuseDuplicates(v, groups)
 	switch e.Op {
 	case parser.COUNT_VALUES:
 		label := c.labelName(e.Param, "invalid label name %q")
@@ -279,35 +308,15 @@ func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 		open := func(ev *evaluation, s span) columns {
 			return quantile(ev.Env, q, s.ofMembers(g), func(s span) columns { return v.members(ev, groups, nil, s) })
 		}
-		return vector{grid: g, open: open, sorted: true, nameless: v.nameless || groups.dropsName()}
+		return vector{grid: g, open: open, sorted: true, nameless: v.nameless || groups.dropsName(), origin: v.originOfGroups()}
 	case parser.TOPK, parser.BOTTOMK:
 		r := &rank{K: c.scalar(e.Param, g), Bottom: e.Op == parser.BOTTOMK}
 		c.check(r.K, checkK)
+		v = v.distinct()
 		open := func(ev *evaluation, _ span) columns { return best(ev.Env, r, v.members(ev, groups, r, span{})) }
-		return vector{grid: g, open: open, nameless: v.nameless}
+		return vector{grid: g, open: open, nameless: v.nameless, origin: v.originOfGroups()}
 	}
 	return v.reduce(groups, reducer(e.Op.String()))
-}
-
-var errMayCountTwice = errors.New("a selector without a metric's name is aggregated after the name was dropped, " +
-	`so series that differ only in their names all count; add __name__=~".+" to have them refused`)
-
-// refuseDuplicates guards an aggregation against two series that have the same labels once their names
-// are dropped, as a metric's old and new name do. Finding them takes every series to the root. That is done
-// if the query lists names, or groups by them. A selector without names may pick millions, and gets a warning.
-func (c *compiler) refuseDuplicates(v vector, groups grouping) vector {
-	if !v.mayCollide || !slices.ContainsFunc(v.stage.Relabels, (*relabel).dropsName) {
-		return v
-	}
-	isOnName := func(m selector.Matcher) bool { return m.Name == model.MetricNameLabel }
-	switch hasOneName := v.stage.Name != ""; {
-	case v.nameless && !groups.dropsName(), !hasOneName && slices.ContainsFunc(v.selectors[0], isOnName):
-		return v.sort()
-	case !hasOneName && !c.mayCountTwice:
-		c.mayCountTwice = true
-		c.note(errMayCountTwice)
-	}
-	return v
 }
 
 func checkK(_ *evaluation, k float64) error {

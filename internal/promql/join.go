@@ -20,6 +20,8 @@ type join struct {
 	operator operator // also "and", "or" or "unless"
 	verdict  verdict
 	matching *parser.VectorMatching
+	// mayCollide says that two series of the "many" side may give results with the same labels.
+	mayCollide bool
 }
 
 // isSwapped reports whether the left side is the one that is held. For "or", the left side filters the right.
@@ -40,13 +42,15 @@ func (j *join) over(env *Env, left, right columns) columns {
 		m.memory = env.hold("the labels of one match group")
 		defer m.memory.release()
 		defer m.clashes.close()
+		m.results = newResults(env)
+		defer m.results.close()
 		var stop func()
 		m.nextOne, stop = pull(one)
 		defer stop()
-		if err := many(m.match); err != nil || j.operator != "or" {
+		if err := many(m.match); err != nil {
 			return err
 		}
-		return m.advance([]byte{0xFF})
+		return m.advance([]byte{0xFF}) // the rest of the "one" side may hold an error
 	}
 }
 
@@ -56,6 +60,7 @@ type matcher struct {
 	emit    func(column) error
 	memory  *holding
 	clashes *clashes
+	results *results
 
 	nextOne func() (column, error)
 	head    column // the next of the "one" side
@@ -63,10 +68,11 @@ type matcher struct {
 	ended   bool
 
 	// What the "one" side has at the position block: at each step a value, and which of keys it is from.
-	block  []byte
-	values []float64
-	owners []int
-	keys   []series.Key
+	block    []byte
+	values   []float64
+	owners   []int
+	keys     []series.Key
+	keyBytes int64
 	// matched marks the steps that the "many" side has had a point for.
 	matched []bool
 
@@ -74,34 +80,41 @@ type matcher struct {
 	key, scratch series.Key
 }
 
-// advance loads the "one" side of the block at a position, and passes all before it.
+// advance loads the "one" side of the block at a position. It checks those before it for duplicates.
 func (m *matcher) advance(block []byte) error {
-	m.block, m.keys = append(m.block[:0], block...), m.keys[:0]
-	for bytes := 0; ; m.hasHead = false {
-		if err := m.peek(); err != nil || m.ended {
+	for ; ; m.hasHead = false {
+		if err := m.peek(); err != nil {
 			return err
+		}
+		if m.ended {
+			break
 		}
 		c := m.head
 		_, _, member := splitPosition(c.key)
-		order := slices.Compare(c.key[:len(c.key)-len(member)], block)
-		if order > 0 {
-			return nil
+		position := c.key[:len(c.key)-len(member)]
+		if bytes.Compare(position, block) > 0 {
+			break
 		}
+		m.enter(position)
 		c.key = member
-		if order == 0 {
-			if err := m.hold(c); err != nil {
-				return err
-			}
-			bytes += len(member)
-			if err := m.memory.resize(max(m.memory.bytes, int64(bytes))); err != nil {
-				return err
-			}
+		if err := m.hold(c); err != nil {
+			return err
 		}
 		if m.operator == "or" {
 			if err := m.emit(c); err != nil {
 				return err
 			}
 		}
+	}
+	m.enter(block)
+	return nil
+}
+
+// enter forgets what is held, unless it is of the block at this position.
+func (m *matcher) enter(block []byte) {
+	if !bytes.Equal(block, m.block) {
+		m.block, m.keys, m.keyBytes = append(m.block[:0], block...), m.keys[:0], 0
+		m.results.reset()
 	}
 }
 
@@ -125,6 +138,11 @@ func (m *matcher) hold(c column) error {
 		m.matched = append(m.matched[:0], make([]bool, len(c.values))...)
 	}
 	if len(m.keys) == 0 || !m.isSet() {
+		const sliceBytes = 48 // in a list that grows
+		m.keyBytes += int64(sliceBytes + len(c.key))
+		if err := m.memory.resize(max(m.memory.bytes, m.keyBytes)); err != nil {
+			return err
+		}
 		n := len(m.keys)
 		m.keys = slices.Grow(m.keys, 1)[:n+1]
 		m.keys[n] = append(m.keys[n][:0], c.key...)
@@ -211,14 +229,19 @@ func (m *matcher) combine(c column, owner int) (err error) {
 			}
 		}
 	}
+	if err := m.label(c.key, m.keys[owner]); err != nil {
+		return err
+	}
+	if m.mayCollide {
+		if err := m.results.add(m.key, c.values, m.result); err != nil {
+			return err
+		}
+	}
 	left, right := c.values, m.result
 	if m.isSwapped() {
 		left, right = right, left
 	}
 	m.operator.apply(m.result, left, right, m.verdict)
-	if err := m.label(c.key, m.keys[owner]); err != nil {
-		return err
-	}
 	return m.emit(column{m.key, c.first, m.result})
 }
 

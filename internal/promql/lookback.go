@@ -106,8 +106,5 @@ func (p *Plan) ExportWarnings() (warnings []string) {
 			"lie %v or more apart, and a step looks back only %v; set --lookback (lookback_delta) to their interval",
 			model.Duration(p.sparse), model.Duration(milliseconds(p.lookback))))
 	}
-	if p.mayCountTwice {
-		warnings = append(warnings, errMayCountTwice.Error())
-	}
 	return warnings
 }

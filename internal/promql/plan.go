@@ -51,8 +51,12 @@ type Plan struct {
 
 	lookback       int64
 	checksLookback bool
-	// mayCountTwice says that errMayCountTwice applies.
-	mayCountTwice bool
+	allowsPartial  bool
+	combines       bool
+
+	// origins has one for each selector, until they are verified. recompile then takes into account what differs.
+	origins   []*origin
+	recompile func() *Plan
 
 	operators, operatorBytes, streams, scalarSteps int
 	// prepare is what must still be done before the result is opened. Each is done once,
@@ -72,6 +76,7 @@ func Compile(req stream.Request) (*Plan, error) {
 		plan.mustCover = math.MaxInt64
 	}
 	plan.lookback, plan.checksLookback = cmp.Or(req.Lookback, DefaultLookback), req.CheckLookback
+	plan.allowsPartial = req.AllowPartial
 	ticks, err := calendar.NewTicks(req.Start, req.Step, req.Zone)
 	if err != nil {
 		return nil, fault.New(fault.BadRequest, "tz: %.100v; names look like Europe/Oslo", err)
@@ -83,12 +88,15 @@ func Compile(req stream.Request) (*Plan, error) {
 	if err := compile(req, ticks); err != nil {
 		return nil, err
 	}
-	if req.AllowPartial && plan.CombinesSeries() {
-		return nil, fault.New(fault.BadRequest, "allow_partial cannot be used with a query that combines series: "+
-			"a result that lacks a shard would look whole")
+	plan.combines = plan.result.stage == nil || plan.scalarSteps > 0
+	if req.AllowPartial && plan.combines {
+		return nil, errPartial
 	}
 	return plan, nil
 }
+
+var errPartial = fault.New(fault.BadRequest, "allow_partial cannot be used with a query that combines series: "+
+	"a result that lacks a shard would look whole")
 
 func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 	expr, err := selector.ParseExpr(Parser, q.Query)
@@ -99,18 +107,28 @@ func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 	if err != nil {
 		return fault.New(fault.BadRequest, "%.1000v", err)
 	}
-	p.Type = expr.Type()
-	c := &compiler{Plan: p}
 	if q.LastStepOnly {
 		ticks.Start = ticks.Time(ticks.Through(q.End) - 1)
 	}
-	g := newGrid(ticks, q.End)
+	g, isInstant := newGrid(ticks, q.End), q.Step == 0
+	p.recompile = func() *Plan {
+		c := &compiler{Plan: &Plan{lookback: p.lookback, allowsPartial: p.allowsPartial}, verified: p.origins}
+		c.query(expr, g, isInstant) // which has compiled before
+		return c.Plan
+	}
+	c := &compiler{Plan: p}
+	c.query(expr, g, isInstant)
+	return c.err
+}
+
+func (c *compiler) query(expr parser.Expr, g grid, isInstant bool) {
+	c.Type = expr.Type()
 	switch {
 	case c.Type == parser.ValueTypeVector:
 		c.result, c.Order = c.vector(expr, g), orderOf(expr)
 	case c.Type == parser.ValueTypeScalar:
 		c.result = asVector(c.scalar(expr, g))
-	case q.Step != 0:
+	case !isInstant:
 		c.fail("invalid expression type %q for range query, must be Scalar or instant Vector",
 			parser.DocumentedType(c.Type))
 	case c.Type == parser.ValueTypeString:
@@ -121,7 +139,6 @@ func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 	if c.operators > MaxOperators {
 		c.fail("the query has %d operators; the limit is %d", c.operators, MaxOperators)
 	}
-	return c.err
 }
 
 // compileStep plans the points of req's series at a fixed step. With Agg, the point at t is that
@@ -149,8 +166,9 @@ func CheckAgg(agg string) error {
 	return nil
 }
 
-// CombinesSeries reports whether a series of the result can depend on more than one stored series.
-func (p *Plan) CombinesSeries() bool { return p.result.stage == nil || p.scalarSteps > 0 }
+// CombinesSeries reports whether a series of the result can depend on more than one stored series,
+// other than by their coming to have the same labels.
+func (p *Plan) CombinesSeries() bool { return p.combines }
 
 // Streams returns the most streams that the plan has open from the tree at once.
 func (p *Plan) Streams() int { return p.streams }
@@ -213,12 +231,16 @@ func (ev *evaluation) readRetained(req stream.Request, emit func(stream.Record) 
 // For a request with a Stage, tree must return the merge of the streams that answer it.
 func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 	template := stream.Request{Shards: req.Shards, AllowPartial: req.AllowPartial, ShardWait: req.ShardWait}
-	if !p.CombinesSeries() {
-		template.Thin = req.Thin // storage can thin the result by thinning what it reads
-	}
-	ev := &evaluation{Env: env, plan: p, tree: tree, template: template}
 	return records(func(send func(stream.Record) error) error {
-		if req.Thin != template.Thin {
+		ev := &evaluation{Env: env, plan: p, tree: tree, template: template}
+		switch err := p.verifyOrigins(ev); {
+		case err != nil:
+			return err
+		case !p.combines && p.result.stage != nil:
+			ev.template.Thin = req.Thin // storage can thin the result by thinning what it reads
+		case req.AllowPartial:
+			return errPartial
+		case req.Thin > 1:
 			send = thinned(req, send)
 		}
 		for ; len(p.prepare) > 0; p.prepare = p.prepare[1:] {

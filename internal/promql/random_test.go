@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/teststorage"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 )
@@ -26,7 +27,7 @@ const minute = 60_000
 func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
 
 // awkwardData returns series with gaps, jitter, resets, staleness markers and special values,
-// and with labels that sort before the name. Series of different names take turns.
+// and with labels that sort before the name.
 func awkwardData(r *rand.Rand, special bool) (all []stored) {
 	for len(all) < 24 {
 		set := map[string]string{
@@ -62,6 +63,26 @@ func awkwardData(r *rand.Rand, special bool) (all []stored) {
 			}
 		}
 		all = append(all, s)
+	}
+	return all
+}
+
+// withSuccessors ends some series halfway, and continues each under another name, type or unit.
+// If overlap is set, both have points for a while.
+func withSuccessors(r *rand.Rand, all []stored, overlap bool) []stored {
+	for _, i := range r.Perm(len(all))[:4] {
+		set, change := all[i].key.Map(), pick(r, [2]string{"__name__", "b"}, [2]string{"__type__", "gauge"}, [2]string{"__unit__", "kw"})
+		set[change[0]] = change[1]
+		key, _ := series.KeyFromMap(set)
+		if slices.ContainsFunc(all, func(s stored) bool { return bytes.Equal(s.key, key) }) {
+			continue
+		}
+		resumed := int64(55 * minute)
+		if overlap {
+			resumed = 35 * minute
+		}
+		all = append(all, stored{key, all[i].Between(resumed, series.MaxTime)})
+		all[i].Samples = all[i].Between(0, 35*minute-1)
 	}
 	return all
 }
@@ -163,6 +184,7 @@ func (g *grammar) query() string {
 }
 
 // TestRandomExpressions compares results with Prometheus's engine: to the bit, but for sums across series.
+// What that engine refuses must be refused.
 func TestRandomExpressions(t *testing.T) {
 	t.Parallel()
 	const perData = 100
@@ -171,7 +193,11 @@ func TestRandomExpressions(t *testing.T) {
 			t.Parallel()
 			g := &grammar{Rand: rand.New(rand.NewPCG(seed, 1))}
 			special := seed%2 == 0
-			sound := newTree(awkwardData(g.Rand, special), 1+g.IntN(4))
+			all := awkwardData(g.Rand, special)
+			if seed%3 > 0 {
+				all = withSuccessors(g.Rand, all, seed%3 == 2)
+			}
+			sound := newTree(all, 1+g.IntN(4))
 			db, compared := toStorage(t, sound.series), 0
 			for range perData {
 				req := stream.Request{Query: g.query(), Start: g.Int64N(40) * minute, Step: pick[int64](g.Rand, minute, 97_000, 10*minute)}
@@ -183,16 +209,15 @@ func TestRandomExpressions(t *testing.T) {
 					req.Step = 1700 // several blocks
 				}
 				want, got := ask(t.Context(), defaultEngine, db, req), answer(sound, req)
-				if want.Err != nil {
-					continue // Sluice does not look for every duplicate
-				}
 				if problem := difference(want, got, g.rounds); problem != "" {
 					t.Fatalf("%+v: %s", req, problem)
 				}
 				if problem := difference(got, answer(sound.harsh(g.Uint64(), 2000), req), false); problem != "" {
 					t.Fatalf("%+v with passes and faults: %s", req, problem)
 				}
-				compared += min(len(got.Value.(prometheus.Matrix)), 1)
+				if matrix, _ := got.Value.(prometheus.Matrix); len(matrix) > 0 {
+					compared++
+				}
 			}
 			if compared < perData/3 {
 				t.Errorf("only %d results had any series", compared)
@@ -202,8 +227,11 @@ func TestRandomExpressions(t *testing.T) {
 }
 
 func difference(want, got *prometheus.Result, rounds bool) string {
-	if got.Err != nil {
-		return got.Err.Error()
+	switch {
+	case want.Err != nil && fault.Is(got.Err, fault.BadRequest):
+		return ""
+	case want.Err != nil || got.Err != nil:
+		return fmt.Sprintf("got the error %v, want %v", got.Err, want.Err)
 	}
 	a, b := want.Value.(prometheus.Matrix), got.Value.(prometheus.Matrix)
 	if len(a) != len(b) {

@@ -17,8 +17,12 @@ type vector struct {
 
 	stage     *stage
 	selectors []selector.Selector
-	// mayCollide says that two of the stage's series can come to have the same labels.
-	mayCollide bool
+
+	// erased lists the labels that have been dropped or overwritten since the series were last known to be distinct.
+	erased []string
+	// origin is nil if the series have no one selector's labels. rewritten says that they have been given others.
+	origin    *origin
+	rewritten bool
 
 	// open is set if stage is not. A vector that is not sorted is always opened whole.
 	open func(*evaluation, span) columns
@@ -32,8 +36,11 @@ type vector struct {
 
 // then applies an operation, which keeps the labels.
 func (v vector) then(op operation) vector {
-	if op.Window != nil && (v.stage == nil || v.mayCollide) {
-		v = v.sort() // a window needs each series in one piece
+	switch { // a window needs each series in one piece
+	case op.Window != nil && v.stage == nil:
+		v = v.sort()
+	case op.Window != nil:
+		v = v.distinct()
 	}
 	inner := v
 	v.pieces = nil
@@ -65,13 +72,34 @@ func (v vector) relabel(r *relabel) vector {
 	inner := v
 	v.sorted, v.pieces = false, nil
 	v.nameless = r.dropsName() || v.nameless && !slices.Contains(metadata, r.Target)
+	if r.dropsName() {
+		v.erased = slices.Concat(v.erased, metadata)
+	} else {
+		v.erased, v.rewritten = append(slices.Clip(v.erased), r.Target), true
+	}
 	if v.stage != nil {
 		v.stage.Relabels = append(v.stage.Relabels, r)
-		v.mayCollide = v.mayCollide || !r.dropsName() || v.stage.Name == ""
 		return v
 	}
 	v.open = func(ev *evaluation, _ span) columns { return relabeled(ev.Env, inner.open(ev, span{}), r) }
 	return v
+}
+
+// distinct returns v with no two series that have the same labels.
+// Whatever would count both of them, or could hide one, needs that.
+func (v vector) distinct() vector {
+	if len(v.erased) == 0 || v.origin.assume(v.erased) {
+		return v
+	}
+	return v.sort()
+}
+
+// originOfGroups returns the origin of distinct series that keep some or all of v's labels.
+func (v vector) originOfGroups() *origin {
+	if v.rewritten {
+		return nil
+	}
+	return v.origin
 }
 
 // regrouped returns v's records in a layout. They still have to be folded.
@@ -97,11 +125,9 @@ func (v vector) isInOrder(l *layout) bool {
 func (v vector) read(ev *evaluation, l *layout, s span) records {
 	return func(emit func(stream.Record) error) (err error) {
 		w := v.stage.Operations[0].Window
-		before, _ := w.reach(0)
-		_, last := w.reach(w.Grid.Steps - 1)
 		req := ev.template
 		req.Selectors, req.After, req.Through = v.selectors, s.after, s.through
-		req.Start, req.End = before+1, last
+		req.Start, req.End = w.needs()
 		if w.Grid.Steps == 0 {
 			return nil
 		}
@@ -121,8 +147,11 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 
 // reduce combines the series of each group.
 func (v vector) reduce(g grouping, r reducer) vector {
+	if r != unique {
+		v = v.distinct()
+	}
 	l := &layout{Grid: v.grid, Grouping: g, Reducer: r}
-	result := vector{grid: v.grid, sorted: true, nameless: v.nameless || g.dropsName()}
+	result := vector{grid: v.grid, sorted: true, nameless: v.nameless || g.dropsName(), origin: v.originOfGroups()}
 	result.open = func(ev *evaluation, s span) columns { return finish(ev.Env, l, v.regrouped(ev, l, s)) }
 	if r != unique {
 		result.pieces = func(ev *evaluation, s span) records {
@@ -141,6 +170,7 @@ func (v vector) sort() vector {
 }
 
 // members returns v's columns sorted by group, with their positions as keys. It takes a span of members.
+// Unless r leaves points out, they are distinct.
 func (v vector) members(ev *evaluation, g grouping, r *rank, s span) columns {
 	l := &layout{Grid: v.grid, Grouping: g, Members: true, Rank: r}
 	return finish(ev.Env, l, v.regrouped(ev, l, s))
@@ -156,7 +186,7 @@ func (v vector) onRoot() vector {
 
 // byValue splits each series into one for each of its values, which goes into a label.
 func (v vector) byValue(label string) vector {
-	inner := v.onRoot()
+	inner := v.onRoot().distinct()
 	split := vector{grid: v.grid, nameless: v.nameless && !slices.Contains(metadata, label)}
 	split.open = func(ev *evaluation, _ span) columns {
 		return func(emit func(column) error) error {

@@ -98,6 +98,13 @@ func (w *window) reach(step int) (start, end int64) {
 	return start, end
 }
 
+// needs returns the first and the last time of the samples that any step needs.
+func (w *window) needs() (first, last int64) {
+	before, _ := w.reach(0)
+	_, last = w.reach(w.Grid.Steps - 1)
+	return before + 1, last
+}
+
 // selectsNewest reports whether only a range's newest sample counts. A staleness marker then hides the series.
 func (w *window) selectsNewest() bool { return w.Function == selectValue || w.Function == selectTime }
 

@@ -1,0 +1,142 @@
+package promql
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/model/selector"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// An origin is the selector from which a vector's series have their labels.
+//
+// When a label is dropped or overwritten, two series can come to have the same labels. They are then one series,
+// or an error if both have a point at one step. They may lie on any shards, so finding them takes every series to
+// the root, which an aggregation otherwise avoids. But there are none if all the selected series agree on those
+// labels, as is usual. So a plan assumes that, and asks storage before it runs. If it is wrong, it is compiled again.
+type origin struct {
+	selector selector.Selector
+	stage    *stage
+	// The plan takes the series to agree on the labels in assumed. They are known not to on those in differing.
+	assumed, differing []string
+}
+
+// assume reports whether the plan may rely on the series agreeing on some labels. Those of no origin may not.
+func (o *origin) assume(names []string) bool {
+	if o == nil || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(o.differing, name) }) {
+		return false
+	}
+	for _, name := range names {
+		if !slices.Contains(o.assumed, name) {
+			o.assumed = append(o.assumed, name)
+		}
+	}
+	return true
+}
+
+// verify empties assumed, and moves to differing the labels on which storage shows the series to differ.
+func (o *origin) verify(ev *evaluation) error {
+	// Most likely no series has any of the labels, but for the selector's name. Then one question settles it.
+	var usual series.Key
+	if o.stage.Name != "" {
+		usual = o.stage.named(nil)
+	}
+	first, err := o.findUnlike(ev, usual)
+	for other := first; other != nil; {
+		if other, err = o.findUnlike(ev, first); other == nil {
+			break
+		}
+		o.assumed = slices.DeleteFunc(o.assumed, func(name string) bool {
+			differs := !bytes.Equal(other.Get(name), first.Get(name))
+			if differs {
+				o.differing = append(o.differing, name)
+			}
+			return differs
+		})
+	}
+	if err == nil {
+		o.assumed = nil
+	}
+	return err
+}
+
+// findUnlike returns a selected series that differs from key in an assumed label, or nil.
+func (o *origin) findUnlike(ev *evaluation, key series.Key) (found series.Key, _ error) {
+	w := o.stage.Operations[0].Window
+	if w.Grid.Steps == 0 || len(o.assumed) == 0 {
+		return nil, nil
+	}
+	req := ev.template
+	req.Start, req.End = w.needs()
+	isIrregular := o.stage.Name != "" // whether only such series can be found, which sort first
+	var selectors []selector.Selector
+	for _, name := range o.assumed {
+		if name == model.MetricNameLabel && o.stage.Name != "" {
+			continue
+		}
+		unlike := selector.Matcher{Type: labels.MatchNotEqual, Name: name, Value: string(key.Get(name))}
+		selectors = append(selectors, append(slices.Clip(o.selector), unlike))
+		isIrregular = isIrregular && unlike.Value == "" && slices.Contains(metadata, name)
+	}
+	if isIrregular {
+		req.Through = o.stage.lastIrregular()
+	}
+	for req.Selectors = range slices.Chunk(selectors, selectorsAtOnce(selectors)) {
+		err := ev.readRetained(req, func(record stream.Record) error {
+			if record.Kind() != stream.Piece {
+				return nil
+			}
+			found = bytes.Clone(record.Key())
+			return errStopped
+		})
+		if errors.Is(err, errStopped) {
+			return found, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// selectorsAtOnce returns how many copies of a query's selector may go in one request.
+// Those of a large one could together pass the limits that the query itself keeps.
+func selectorsAtOnce(selectors []selector.Selector) int {
+	const smallBytes = 256 << 10
+	if selector.Cost(selectors) <= smallBytes && matcherBytes(selectors) <= probeBytes {
+		if grown, err := selector.Expand(selector.Patterns(selectors)); err == nil && grown.Bytes <= smallBytes {
+			return max(len(selectors), 1)
+		}
+	}
+	return 1
+}
+
+// probeBytes limits the text of the selectors that go together, of which each child is sent a copy.
+const probeBytes = 2 << 10
+
+func matcherBytes(selectors []selector.Selector) (n int) {
+	for _, m := range slices.Concat(selectors...) {
+		n += len(m.Name) + len(m.Value)
+	}
+	return n
+}
+
+// verifyOrigins makes sure that the plan assumes nothing false.
+func (p *Plan) verifyOrigins(ev *evaluation) error {
+	for _, o := range p.origins {
+		if err := o.verify(ev); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(p.origins, func(o *origin) bool { return len(o.differing) > 0 }) {
+		cautious := p.recompile()
+		p.result, p.prepare = cautious.result, cautious.prepare
+	}
+	p.origins = nil
+	return nil
+}
