@@ -77,7 +77,7 @@ On the full tree, hourly averages by feeder over the nightly 30 million series t
 The 8 million groups are small, so the lower tiers can hardly combine them, and one goroutine added and encoded them. The root's merge now only cuts batches of whole groups for a pool of workers.
 The same pool computes series on a leaf that has cores to spare. The two phases cannot overlap, since no group is known to be whole until every leaf has read everything.
 
-With the pool, on an idle machine, the query takes 1.1 to 1.24 times the raw export; [Performance](../docs/performance.md#promql) has the runs. On a busy one the leaves took 36 s and the root 24.
+With the pool, on an idle machine, the query takes 1.1 to 1.24 times the raw export; [a later entry](series-that-come-to-have-the-same-labels.md#what-it-costs) has the runs. On a busy one the leaves took 36 s and the root 24.
 Summed by vendor, into six groups, the same input took 31 s, so the root's phase is the whole miss. Scattered groups cost no more than ordered ones, since a leaf's table holds all of its groups either way.
 
 ## Memory that was not counted

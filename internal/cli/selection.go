@@ -55,8 +55,14 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.R
 	if err := f.followCalendar(&req); err != nil || req.Query == "" {
 		return req, err
 	}
-	if _, err := promql.Compile(req); err != nil {
+	zoned := req
+	zoned.Zone = f.times.zone
+	plan, err := promql.Compile(zoned)
+	if err != nil {
 		return req, usagef("--query: %v", err)
+	}
+	if plan.UsesZone() {
+		return zoned, nil
 	}
 	return req, nil
 }

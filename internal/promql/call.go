@@ -30,9 +30,9 @@ func (c *compiler) call(e *parser.Call, g grid) vector {
 	case "absent_over_time":
 		return c.overRange(e, "count_over_time", g).absence(c.absentLabels(e.Args[0]))
 	case "label_replace":
-		return c.vector(e.Args[0], g).relabel(c.labelReplace(e.Args))
+		return c.relabel(c.vector(e.Args[0], g), c.labelReplace(e.Args))
 	case "label_join":
-		return c.vector(e.Args[0], g).relabel(c.labelJoin(e.Args))
+		return c.relabel(c.vector(e.Args[0], g), c.labelJoin(e.Args))
 	case "histogram_quantile":
 		return c.histogram(e, []*scalar{c.quantileArg(e.Args[0], g)}, g)
 	case "histogram_fraction":

@@ -21,6 +21,8 @@ import (
 type compiler struct {
 	*Plan
 	err error
+	// zone has the calendar that whole days follow. It is nil for UTC, and inside a subquery.
+	zone *calendar.Zone
 	// verified has the origins of the first plan, if this is the second.
 	verified []*origin
 }
@@ -61,6 +63,20 @@ func (c *compiler) count(expr parser.Expr, g grid) {
 	}
 	c.operators++
 	c.operatorBytes += pointwiseBytes + columns*g.columnBytes()
+}
+
+// sends counts texts that go down the tree with v, if that is a stage.
+func (c *compiler) sends(v vector, texts ...string) {
+	if v.stage != nil {
+		c.textBytes += jsonBytes(texts...)
+	}
+}
+
+// relabel applies label_replace or label_join.
+func (c *compiler) relabel(v vector, r *relabel) vector {
+	c.sends(v, r.Target, r.Text, r.Pattern)
+	c.sends(v, r.Sources...)
+	return v.relabel(r)
 }
 
 func (c *compiler) vector(expr parser.Expr, g grid) vector {
@@ -106,7 +122,7 @@ func (c *compiler) scalar(expr parser.Expr, g grid) *scalar {
 			return constant(g, math.Pi)
 		case "min_of", "max_of":
 			left, right := c.scalar(e.Args[0], g), c.scalar(e.Args[1], g)
-			return &scalar{Grid: g, Operator: operator(e.Func.Name), Left: left, Right: right}
+			return &scalar{Grid: g, Operator: operator(e.Func.Name), Left: left, Right: right, IsCall: true}
 		case "scalar":
 			return c.scalarOf(c.vector(e.Args[0], g))
 		}
@@ -175,7 +191,8 @@ func (c *compiler) rangeSelection(e *parser.MatrixSelector, w *window) vector {
 
 // selection returns the stage that applies w to a selector's series.
 func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
-	w.Offset, w.At, w.Lookback = e.OriginalOffset.Milliseconds(), c.at(e.Timestamp), c.lookback
+	w.Lookback = c.lookback
+	c.place(w, e.OriginalOffset, e.Timestamp)
 	v := vector{grid: w.Grid, stage: &stage{Operations: []operation{{Window: w}}}}
 	var matchers selector.Selector
 	for _, m := range e.LabelMatchers {
@@ -184,6 +201,7 @@ func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
 			v.stage.Name = m.Value
 		}
 	}
+	c.sends(v, v.stage.Name)
 	v.selectors = []selector.Selector{matchers}
 	v.origin = &origin{selector: matchers, stage: v.stage}
 	if c.verified != nil {
@@ -207,7 +225,8 @@ const defaultSubqueryStep = 60_000
 
 // subquery compiles the inner expression, and sets the range of w, the window over it.
 func (c *compiler) subquery(e *parser.SubqueryExpr, w *window) vector {
-	w.Range, w.Offset, w.At = e.Range.Milliseconds(), e.OriginalOffset.Milliseconds(), c.at(e.Timestamp)
+	w.Range = e.Range.Milliseconds()
+	c.place(w, e.OriginalOffset, e.Timestamp)
 	step := cmp.Or(e.Step.Milliseconds(), defaultSubqueryStep)
 	first, last := w.needs()
 	// A subquery's steps are the multiples of its step since 1970.
@@ -220,6 +239,8 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, w *window) vector {
 		c.fail("a subquery has %d steps; the limit is %d", g.Steps, MaxSteps)
 	}
 	c.operatorBytes += windowBytes
+	defer func(zone *calendar.Zone) { c.zone = zone }(c.zone)
+	c.zone = nil
 	return c.vector(e.Expr, g)
 }
 
@@ -229,7 +250,10 @@ func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
 		verdict = asBool
 	}
 	if e.LHS.Type() == parser.ValueTypeVector && e.RHS.Type() == parser.ValueTypeVector {
-		return joined(&join{operator: op, verdict: verdict, matching: e.VectorMatching}, c.vector(e.LHS, g), c.vector(e.RHS, g))
+		left, right := c.vector(e.LHS, g), c.vector(e.RHS, g)
+		c.sends(left, e.VectorMatching.MatchingLabels...)
+		c.sends(right, e.VectorMatching.MatchingLabels...)
+		return joined(&join{operator: op, verdict: verdict, matching: e.VectorMatching}, left, right)
 	}
 	p := &pointwise{Grid: g, Operator: op, Verdict: verdict, ScalarFirst: e.LHS.Type() == parser.ValueTypeScalar}
 	series, number := e.LHS, e.RHS
@@ -296,6 +320,7 @@ func joined(j *join, left, right vector) vector {
 
 func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 	v, groups := c.vector(e.Expr, g), groupingOf(e.Without, e.Grouping)
+	c.sends(v, e.Grouping...)
 	switch e.Op {
 	case parser.COUNT_VALUES:
 		label := c.labelName(e.Param, "invalid label name %q")

@@ -17,8 +17,7 @@ const watchedTime = 60 * 60 * 1000
 
 // watchedAfter returns the time after which w's samples are read, if its look-back is to be checked.
 func (w *window) watchedAfter() int64 {
-	start, _ := w.reach(0)
-	return min(start, w.end(w.Grid.Steps-1)-watchedTime)
+	return min(w.lastUnneeded(0), w.end(w.Grid.Steps-1)-watchedTime)
 }
 
 // firstFrom returns the end of the first range that ends at t or later, or math.MaxInt64 if there is none.

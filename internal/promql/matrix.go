@@ -70,8 +70,7 @@ func (w *window) withEdges(run chunk.Samples) chunk.Samples {
 	if !w.Anchored && !w.Smoothed {
 		return run
 	}
-	end := w.end(0)
-	start := end - w.Range
+	start, end := w.bounds(0)
 	if run.Len() == 0 || run.Times[run.Len()-1] <= start {
 		return chunk.Samples{}
 	}

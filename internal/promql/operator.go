@@ -1,6 +1,9 @@
 package promql
 
-import "math"
+import (
+	"fmt"
+	"math"
+)
 
 // An operator is an arithmetic or a comparison operator, as PromQL spells it.
 type operator string
@@ -34,6 +37,14 @@ var comparisons = map[operator]func(a, b float64) bool{
 	"<=": func(a, b float64) bool { return a <= b },
 	">":  func(a, b float64) bool { return a > b },
 	">=": func(a, b float64) bool { return a >= b },
+}
+
+// UnmarshalText refuses the operators of later releases.
+func (op *operator) UnmarshalText(text []byte) error {
+	if *op = operator(text); arithmetic[*op] == nil && comparisons[*op] == nil {
+		return fmt.Errorf("unknown operator %.64q", text)
+	}
+	return nil
 }
 
 // apply sets dst, which may be left or right, to the result at each step at which both have a point.

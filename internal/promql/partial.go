@@ -1,6 +1,7 @@
 package promql
 
 import (
+	"fmt"
 	"math"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -15,6 +16,15 @@ const (
 	// only is scalar(): the value of the one series, and NaN if there are several.
 	only reducer = "scalar"
 )
+
+// UnmarshalText refuses the reducers of later releases.
+func (r *reducer) UnmarshalText(text []byte) error {
+	switch *r = reducer(text); *r {
+	case unique, only, "min", "max", "sum", "avg", "count", "group", "stddev", "stdvar":
+		return nil
+	}
+	return fmt.Errorf("unknown aggregation %.64q", text)
+}
 
 // A quantity is what a column of a partial holds. The numbers travel between nodes.
 type quantity uint8

@@ -20,7 +20,8 @@ type groupRange struct {
 	// The positions between which the pass lies. Nil is no limit.
 	Least, Greatest []byte
 
-	group series.Key
+	isLong bool
+	group  series.Key
 }
 
 // GroupFilter returns the test that Request.Groups stands for. One goroutine may use it at a time.
@@ -50,11 +51,11 @@ func (r *groupRange) contains(relabels *relabeler, key series.Key) (bool, error)
 		(r.Greatest == nil || bytes.Compare(r.group, groupOf(r.Greatest)) <= 0), nil
 }
 
-// encode returns nil if there is nothing to filter, or if the test could keep a storage node busy for long.
+// encode returns nil if there is nothing to filter, or if the test is large or could keep a storage node busy for long.
 func (r *groupRange) encode() []byte {
 	const maxRelabels, maxBytes, maxText = 4, 128 << 10, 128
 	isCostly := func(l *relabel) bool { return l.Bytes > maxBytes || len(l.Text)+len(l.Sources) > maxText }
-	if r.Least == nil && r.Greatest == nil || len(r.Relabels) > maxRelabels ||
+	if r.Least == nil && r.Greatest == nil || r.isLong || len(r.Relabels) > maxRelabels ||
 		slices.ContainsFunc(r.Relabels, isCostly) {
 		return nil
 	}
@@ -63,7 +64,19 @@ func (r *groupRange) encode() []byte {
 }
 
 func (s *stage) groupRange(least, greatest []byte) *groupRange {
-	return &groupRange{Relabels: s.Relabels, Grouping: s.Layout.Grouping, Least: least, Greatest: greatest}
+	return &groupRange{
+		Relabels: s.Relabels, Grouping: s.Layout.Grouping, Least: least, Greatest: greatest, isLong: s.hasLongText(),
+	}
+}
+
+// hasLongText reports whether s has more text than a copy for each worker or replica should hold.
+func (s *stage) hasLongText() bool {
+	const shortBytes = 16 << 10
+	n := jsonBytes(s.Name) + jsonBytes(s.Layout.Grouping.Labels...)
+	for _, r := range s.Relabels {
+		n += jsonBytes(r.Target, r.Text, r.Pattern) + jsonBytes(r.Sources...)
+	}
+	return n > shortBytes
 }
 
 // passes returns the scan of req's series for regroup. opened, if set, answers req for the first pass.
@@ -136,5 +149,5 @@ func (sh *shard) readPass(req stream.Request, opened records, t *table) records 
 // canBatch reports whether each series gives one column, and the operations fit WorkerBytes.
 func (s *stage) canBatch() bool {
 	// A subquery's window alone exceeds the free share.
-	return s.Layout.Grid.Steps <= blockSteps && s.extraBytes() == 0
+	return s.Layout.Grid.Steps <= blockSteps && s.extraBytes() == 0 && !s.hasLongText()
 }

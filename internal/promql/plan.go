@@ -53,12 +53,15 @@ type Plan struct {
 	checksLookback bool
 	allowsPartial  bool
 	combines       bool
+	usesZone       bool
 
 	// origins has one for each selector, until they are verified. recompile then takes into account what differs.
 	origins   []*origin
 	recompile func() *Plan
 
 	operators, operatorBytes, streams, scalarSteps int
+	// textBytes is what the names, patterns and replacements in its stages take as JSON.
+	textBytes int
 	// prepare is what must still be done before the result is opened. Each is done once,
 	// so that a stream which is opened again sees the same scalars.
 	prepare []func(*evaluation) error
@@ -99,8 +102,12 @@ var errPartial = fault.New(fault.BadRequest, "allow_partial cannot be used with 
 	"a result that lacks a shard would look whole")
 
 func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
+	days, _ := calendar.NewTicks(0, calendar.Day, q.Zone) // making ticks has checked the zone
 	expr, err := selector.ParseExpr(Parser, q.Query)
 	if err == nil {
+		if days.Zone != nil {
+			padOffsets(expr)
+		}
 		start, end := time.UnixMilli(q.Start), time.UnixMilli(q.End)
 		expr, err = prometheus.PreprocessExpr(expr, start, end, milliseconds(q.Step))
 	}
@@ -112,11 +119,12 @@ func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 	}
 	g, isInstant := newGrid(ticks, q.End), q.Step == 0
 	p.recompile = func() *Plan {
-		c := &compiler{Plan: &Plan{lookback: p.lookback, allowsPartial: p.allowsPartial}, verified: p.origins}
+		second := &Plan{lookback: p.lookback, allowsPartial: p.allowsPartial}
+		c := &compiler{Plan: second, zone: days.Zone, verified: p.origins}
 		c.query(expr, g, isInstant) // which has compiled before
-		return c.Plan
+		return second
 	}
-	c := &compiler{Plan: p}
+	c := &compiler{Plan: p, zone: days.Zone}
 	c.query(expr, g, isInstant)
 	return c.err
 }
@@ -170,16 +178,20 @@ func CheckAgg(agg string) error {
 // other than by their coming to have the same labels.
 func (p *Plan) CombinesSeries() bool { return p.combines }
 
+// UsesZone reports whether a range or an offset of the query follows the calendar of the request's Zone.
+func (p *Plan) UsesZone() bool { return p.usesZone }
+
 // Streams returns the most streams that the plan has open from the tree at once.
 func (p *Plan) Streams() int { return p.streams }
 
 // Bytes returns the plan's fixed share of memory on the root, beyond one FoldBytes.
 func (p *Plan) Bytes() int {
-	return p.operatorBytes + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps
+	const copies = 3 // of a stage, while it is encoded
+	return p.operatorBytes + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps + copies*p.textBytes
 }
 
 // StageBytes bounds the size of all the plan's stages, as they are sent to one child.
-func (p *Plan) StageBytes() int { return 512*p.operators + 21*p.scalarSteps }
+func (p *Plan) StageBytes() int { return 512*p.operators + 21*p.scalarSteps + p.textBytes }
 
 func (p *Plan) note(note error) {
 	p.mu.Lock()

@@ -13,6 +13,8 @@ type scalar struct {
 	Values      []uint64 `json:",omitempty"`
 	Operator    operator `json:",omitempty"`
 	Left, Right *scalar  `json:",omitempty"`
+	// IsCall marks min_of and max_of. A node that lacks them checks no Operator, but refuses this field.
+	IsCall bool `json:",omitempty"`
 
 	// block holds the values of the block that was last asked for.
 	block []float64

@@ -79,7 +79,7 @@ func (sh *shard) lastUnneeded() int64 {
 			if step == w.Grid.Steps {
 				return series.EndOfSeries
 			}
-			t, _ = w.reach(step)
+			t = w.lastUnneeded(step)
 		}
 	}
 	return t

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
+	prometheus "github.com/prometheus/prometheus/promql"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -38,9 +40,38 @@ type operation struct {
 	Pointwise *pointwise `json:",omitempty"`
 }
 
+// jsonBytes bounds the length of texts as a list in JSON.
+func jsonBytes(texts ...string) (n int) {
+	for _, text := range texts {
+		n += len(`"",`) + len(text)
+		for _, r := range text {
+			if r < ' ' || strings.ContainsRune("\"\\<>&\u2028\u2029\ufffd", r) {
+				n += len(`\u0000`) - 1
+			}
+		}
+	}
+	return n
+}
+
 func decodeStage(encoded []byte) (*stage, error) {
 	s := new(stage)
-	return s, decodeStrictly(encoded, s)
+	if err := decodeStrictly(encoded, s); err != nil {
+		return nil, err
+	}
+	for _, op := range s.Operations {
+		if !op.isKnown() {
+			return nil, fault.New(fault.Unavailable, "this node does not know a function in the query's plan")
+		}
+	}
+	return s, nil
+}
+
+// isKnown reports whether this release has op's function.
+func (op operation) isKnown() bool {
+	if w := op.Window; w != nil {
+		return w.selectsNewest() || w.Function == selectSmoothed || prometheus.FunctionCalls[w.Function] != nil
+	}
+	return op.Pointwise.Function == "" || prometheus.FunctionCalls[op.Pointwise.Function] != nil
 }
 
 // decodeStrictly refuses unknown fields: a node must not leave out a part of a newer node's query.

@@ -22,6 +22,8 @@ type window struct {
 	// The range of a step at time t is (t-Offset-Range, t-Offset]. At, if set, stands for t.
 	Range, Offset int64
 	At            *int64 `json:",omitempty"`
+	// Zone is set if the days in Range or Offset follow a calendar, but are not counted from steps that do.
+	Zone *calendar.Zone `json:",omitempty"`
 	// These modifiers add the samples up to Lookback before the range. Smoothed adds those after it too.
 	Anchored, Smoothed bool `json:",omitempty"`
 	Lookback           int64
@@ -37,72 +39,10 @@ const (
 	selectSmoothed = "select_smoothed"
 )
 
-// followsCalendar reports whether the steps, and so their ranges, may differ in length.
-func (w *window) followsCalendar() bool { return w.Grid.Zone != nil && w.At == nil }
-
-// bounds returns a step's range: the times after start, up to and including end.
-func (w *window) bounds(step int) (start, end int64) {
-	switch {
-	case w.At != nil:
-		end = *w.At - w.Offset
-	case w.followsCalendar():
-		offsetDays, offset := splitDays(w.Offset)
-		rangeDays, length := splitDays(w.Range)
-		g := w.Grid
-		day := int64(step)*g.Step/calendar.Day - offsetDays
-		return g.Zone.AddDays(g.Start, day-rangeDays) - offset - length, g.Zone.AddDays(g.Start, day) - offset
-	default:
-		end = w.Grid.Time(step) - w.Offset
-	}
-	return end - w.Range, end
-}
-
-// splitDays finds the days of the calendar in a duration. It has some only if it is whole days, give or take the
-// millisecond by which an offset turns a range that includes its end into one that includes its start.
-func splitDays(duration int64) (days, rest int64) {
-	for rest := int64(-1); rest <= 1; rest++ {
-		if (duration-rest)%calendar.Day == 0 {
-			return (duration - rest) / calendar.Day, rest
-		}
-	}
-	return 0, duration
-}
-
-// end returns the end of a step's range.
-func (w *window) end(step int) int64 {
-	_, end := w.bounds(step)
-	return end
-}
-
 // isSameAtEachStep reports whether @ pins the range, and the function looks at nothing that moves.
 func (w *window) isSameAtEachStep() bool {
 	_, usesTime := prometheus.AtModifierUnsafeFunctions[w.Function]
 	return w.At != nil && !usesTime && !slices.ContainsFunc(w.Args, (*scalar).varies)
-}
-
-// isDisjoint reports whether no two steps' ranges overlap.
-func (w *window) isDisjoint() bool {
-	isSure := !w.followsCalendar() || w.Range%calendar.Day == 0
-	return w.Grid.Steps == 1 || w.At == nil && w.Range <= w.Grid.Step && isSure
-}
-
-// reach returns the times of the samples that a step needs: those after start, up to and including end.
-func (w *window) reach(step int) (start, end int64) {
-	start, end = w.bounds(step)
-	if w.Anchored || w.Smoothed {
-		start -= w.Lookback
-	}
-	if w.Smoothed {
-		end += w.Lookback
-	}
-	return start, end
-}
-
-// needs returns the first and the last time of the samples that any step needs.
-func (w *window) needs() (first, last int64) {
-	before, _ := w.reach(0)
-	_, last = w.reach(w.Grid.Steps - 1)
-	return before + 1, last
 }
 
 // selectsNewest reports whether only a range's newest sample counts. A staleness marker then hides the series.
@@ -191,12 +131,12 @@ func (s *slider) reserve(samples int) error {
 	return nil
 }
 
-// keep holds on to what the next step needs of rest, which all lies in that step's range.
+// keep holds on to what later steps need of rest. None of that lies after the next step's range.
 func (s *slider) keep(rest chunk.Samples) {
 	switch {
 	case s.step >= s.Grid.Steps:
 		rest = chunk.Samples{}
-	case s.selectsNewest():
+	case s.selectsNewest() && !s.mayGoBack():
 		rest = rest.Slice(max(rest.Len()-1, 0), rest.Len())
 	case s.total != nil && s.isDisjoint():
 		s.total.add(rest.Values)
@@ -224,6 +164,9 @@ func (s *slider) slide(run chunk.Samples, known int64) (rest chunk.Samples, err 
 	perStep := -1 // not known yet
 	for s.step < s.Grid.Steps {
 		start, end := s.reach(s.step)
+		if s.mayGoBack() {
+			start = s.lastUnneeded(s.step)
+		}
 		expired, _ := slices.BinarySearch(run.Times, start+1)
 		run = run.Slice(expired, run.Len())
 		begun := s.total != nil && s.total.count > 0 // the step's range began in an earlier run

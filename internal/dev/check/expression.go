@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/dev/check/oracle"
 	"kestrelgrid.example/sluice/internal/dev/check/wire"
@@ -22,19 +23,25 @@ type subject struct {
 	start, end int64
 	fine       string   // a label with about a value for each series
 	coarse     []string // labels with fewer
+	// metrics is set if series differ in their names alone. A function that drops names must then pick one.
+	metrics []string
 }
 
 func (c *checker) newSubject(r *rand.Rand) subject {
 	if r.IntN(2) == 0 {
 		q := c.generated()
 		// The record holds no earlier samples, so the range leaves room for windows and offsets.
-		return subject{"generated", q.Match[0], q.Start + 2*hour, q.End, "device", []string{"feeder", "region", "phase"}}
+		s := subject{"generated", q.Match[0], q.Start + 2*hour, q.End, "device", []string{"feeder", "region", "phase"}, nil}
+		if c.generates() {
+			s.metrics = []string{"grid_current_amperes", "grid_energy_watthours_total", "grid_voltage_volts"}
+		}
+		return s
 	}
 	s := pick(r, c.plan.plain)
 	q := c.written(wire.Is("group", s.Labels.Get("group"), fmt.Sprint("g", r.IntN(groups))))
 	start := pick(r, s.Times)
 	end := start + pick(r, []int64{minute, hour, 12 * hour})
-	return subject{"written", q.Match[0], start, end, "id", []string{"group", "twin", "id"}}
+	return subject{"written", q.Match[0], start, end, "id", []string{"group", "twin", "id"}, nil}
 }
 
 // newQuestion returns a random query of up to so many steps.
@@ -52,7 +59,6 @@ func (c *checker) newQuestion(r *rand.Rand, maxSteps int64) question {
 func (s subject) expression(r *rand.Rand) (kind string, expr oracle.Expr) {
 	coarse := pick(r, s.coarse)
 	by := pick(r, [][]string{nil, {coarse}, {coarse}, {coarse, "vendor"}})
-	// Series that lose their names may come to have the same labels, which only an aggregation allows.
 	named := s.read(r, "", "", "last")
 	aggregate := func(by ...string) oracle.Expr {
 		of := s.read(r, "", "", "last", "min", "max", "count", "sum", "avg")
@@ -84,16 +90,20 @@ func (s subject) expression(r *rand.Rand) (kind string, expr oracle.Expr) {
 }
 
 func (s subject) read(r *rand.Rand, aggs ...string) oracle.Read {
-	return oracle.Read{
+	read := oracle.Read{
 		Selector: s.selector, Agg: pick(r, aggs),
 		Range: pick(r, []int64{15_000, minute, 7 * minute}), Offset: pick(r, []int64{0, 0, 0, 1, hour}),
 	}
+	if dropsName := read.Agg != "" && read.Agg != "last"; dropsName && s.metrics != nil {
+		read.Selector = append(slices.Clip(s.selector), wire.Is("__name__", pick(r, s.metrics)))
+	}
+	return read
 }
 
 // costlyQueries are formats for a selector of generated series. They reach what the oracle does not compute.
 func costlyQueries() []string {
 	return []string{
-		"sum by (feeder) (rate(%s[10m]))",
+		"sum by (feeder) (rate(grid_energy_watthours_total%s[10m]))",
 		"stddev by (region) (%s)",
 		"quantile by (region) (0.9, %s)",
 		"topk by (region) (3, %s)",

@@ -3,6 +3,7 @@ package calendar
 
 import (
 	"errors"
+	"math"
 	"sort"
 	"time"
 	_ "time/tzdata" // zones must be known on machines without a database of them
@@ -39,6 +40,19 @@ func (z *Zone) UnmarshalText(name []byte) (err error) {
 func (z *Zone) offset(t int64) int64 {
 	_, seconds := time.UnixMilli(t).In(z.location).Zone()
 	return int64(seconds) * 1000
+}
+
+// Changes returns the last change of the clocks up to t, and the next. Without one it gives the extreme time.
+func (z *Zone) Changes(t int64) (last, next int64) {
+	last, next = math.MinInt64, math.MaxInt64
+	start, end := time.UnixMilli(t).In(z.location).ZoneBounds()
+	if !start.IsZero() {
+		last = start.UnixMilli()
+	}
+	if !end.IsZero() {
+		next = end.UnixMilli()
+	}
+	return last, next
 }
 
 // Reaches returns when the zone's clocks first show a reading, or jump past it. The reading is given as if

@@ -85,7 +85,7 @@ type Request struct {
 	// Step, in milliseconds, replaces the raw samples by points at Start + i×Step.
 	Step int64 `cbor:"-"`
 	Agg  Agg   `cbor:"-"`
-	// Zone names the time zone whose calendar a Step of whole days follows.
+	// Zone names the time zone whose calendar a Step of whole days follows, and a Query's ranges and offsets of whole days.
 	Zone string `cbor:"-"`
 	// Query is a PromQL expression, in place of Selectors. Without a Step it is an instant query at Start.
 	Query string `cbor:"-"`

@@ -34,7 +34,7 @@ func TestEveryFormatEqualsTheReference(t *testing.T) {
 	c := e2e.Up(t, data...)
 	for _, query := range [][]string{
 		day("avg(grid_voltage_volts)", "30s"), // one series without labels, in two blocks
-		day(`sum by (feeder) (avg_over_time({plan=~"p0."}[1h]))`, "1h"),
+		day(`sum by (feeder) (last_over_time({plan=~"p0."}[1h]))`, "1h"),
 		day("grid_reactive_power_kilovars / ignoring (plan) grid_active_power_kilowatts", "15m"),
 	} {
 		want := reference(t, data, query)
@@ -59,7 +59,7 @@ func TestAnAggregateSurvivesDeaths(t *testing.T) {
 	t.Parallel()
 	data := []string{"--synthetic-series", "60000"}
 	c := e2e.Up(t, append(data, "--roots", "2")...)
-	query := day(`avg by (device, phase) (rate({source="synthetic"}[10m]))`, "20m")
+	query := day(`avg by (device, phase) (last_over_time({source="synthetic"}[10m]))`, "20m")
 	cmd := e2e.Command(t, slices.Concat([]string{"export", "--format", "ndjson", "--server", c.URL, "--server", c.Node("root-1").URL}, query)...)
 	var stderr strings.Builder
 	cmd.Stderr = &stderr
@@ -86,6 +86,7 @@ func TestCancellingFreesEveryTierWithinASecond(t *testing.T) {
 	c := e2e.Up(t, "--synthetic-series", "1000000000")
 	for _, query := range []string{
 		`sum by (feeder) (avg_over_time({source="synthetic"}[1h]))`,
+		`sum by (feeder) (last_over_time({source="synthetic"}[1h]))`,
 		`sum(quantile_over_time(0.5, grid_voltage_volts[20d]))`,
 		`max_over_time(vector(time())[2h:1ms]) + on () group_right grid_voltage_volts`,
 	} {

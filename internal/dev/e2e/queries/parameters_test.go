@@ -95,5 +95,5 @@ func TestARenamedMetricIsNotSilentlyCountedTwice(t *testing.T) {
 	const both = `sum(abs({__name__=~"old|new"}))`
 	expect(t, "while both have a point", at(both, "02:00"), 422, "same labelset")
 	expect(t, "once the old one is gone", at(both, "05:30"), 200, `"1.5"]}]},"status":"success"}`)
-	expect(t, "without names", at(`sum(abs({meter="m1"}))`, "02:00"), 200, "differ only in their names")
+	expect(t, "without names", at(`sum(abs({meter="m1"}))`, "02:00"), 422, "same labelset")
 }

@@ -77,7 +77,7 @@ func randomRead(r *rand.Rand) (path string, header http.Header, body []byte) {
 		path = pick(r, "query_range", "export")
 		form = url.Values{"step": {"300"}, "query": {pick(r, a, "sum by (phase) (rate("+a+"[10m]))", a+" or "+b, "topk(2, "+a+")",
 			a+" / on () group_left sum("+b+")", "absent("+a+")", a+" > scalar(avg("+b+"))", "time()",
-			`count by (device) (label_replace(`+a+`, "device", "b", "", ""))`)}}
+			`count by (device) (label_replace(label_join(`+a+`, "was", "", "device"), "device", "b", "", ""))`)}}
 	default:
 		path = pick(r, "export", "export", "series", "labels", "label/device/values", "count")
 	}

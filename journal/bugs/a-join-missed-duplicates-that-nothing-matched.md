@@ -1,0 +1,14 @@
+# A join missed duplicates that nothing matched
+
+**Class:** wrong answer. **State:** fixed.
+
+**Found by** a model that tested the admitted faults. The manual knew of a part of it.
+
+**How it showed.** `cap / on (feeder) {__name__=~"old_kw|new_kw"}` was answered although the right side had two series for one feeder, which the left side lacked. Prometheus refuses it.
+
+**Cause.** The join checked only the match groups that both sides have, and stopped reading the "one" side when the other had ended.
+
+**Fix.** It checks every group, and reads that side to its end. So do `and` and `unless`, whose right side may hold an error of its own. A small left side no longer saves reading a large right one.
+A part of an export sees only its own range of both sides, so it can still miss such a pair. Its values are right.
+
+**Test.** `TestSeriesThatComeToHaveTheSameLabels` and `TestRandomExpressions` in `internal/promql`.

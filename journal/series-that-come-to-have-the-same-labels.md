@@ -1,0 +1,43 @@
+# Series that come to have the same labels
+
+## The problem
+
+When a query drops or overwrites a label, two series can end up alike. Prometheus joins them, or refuses the query if both have a point at one step.
+The two may lie on any shards. An aggregation adds them up on the leaves, long before they could meet, so they counted twice.
+
+Even `sum(rate(m[5m]))` is exposed, since `__type__` and `__unit__` go with the name. So the answer had to be right for the commonest query, and keep it in the tree.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Warn | It was the released behaviour. The warning came whether or not there was a pair, and the sum was wrong. |
+| Always bring the series together on the root | Right, but every `sum(rate(...))` would send all its series to one core. |
+| Cells carry a hash of the erased labels, and the root starts again if a group has two | Every cell grows, and an old leaf would refuse the commonest query throughout an upgrade. |
+| A leaf fails when it meets a series with such a label | It cannot see that two shards have different names, and an old root would not understand the error. |
+| **Ask storage first whether the selected series agree on the erased labels** | Built. If they do, any two differ in a label that is kept. It takes only selectors, which every release knows. |
+
+A plan is compiled on the assumption that they agree, and lists the labels for each selector (`origin`). It then asks for one series that has any of them, other than the selector's name.
+Usually there is none. For `__type__` and `__unit__` such series sort before the rest of their metric, so that is a seek and no scan. If there is one, it asks for a series unlike that one.
+So a fleet in which every series has the same unit keeps its speed. If series differ, the plan is compiled again, and brings them together before the operation that needs it.
+
+A join needs no such sort. Two results with the same labels come from one match group, so it remembers that group's labels.
+
+## What it costs
+
+On 300,000 generated series, 8 shards and 4 leaves on one very busy machine, in three pairs of runs:
+
+| Query | Before | After |
+|---|---|---|
+| `sum(rate(...))` of one feeder | 3.5, 7.8 and 6.7 ms | 9.1, 9.4 and 10.4 ms |
+| `sum by (region) (rate(...))`, over the same sum of `last_over_time`, which asks nothing | 1.02, 1.09 and 1.10 | 0.99, 1.24 and 1.20 |
+| `sum by (feeder)` of a `label_replace` that overwrites `feeder` | 119, 293 and 227 ms | 377, 358 and 334 ms |
+
+The last kind now takes its series to the root, where its groups have 16 passes and not a leaf's 256.
+
+`sum by (feeder) (avg_over_time({plan="p07"}[1h]))` over the generated series is now refused, as Prometheus refuses it. It was the figure for the full tree: 30 million series into 8 million,
+in 56 s (49 to 61) where the raw export took 45 (41 to 56), and in 53 s (48 to 53) with the groups scattered by `label_replace`. No other query has been measured there since.
+
+## What remains
+
+Storage is asked once, when the query begins. A twin whose first sample in the range is saved while the query runs can still count twice in that one answer.
