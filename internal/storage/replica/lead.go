@@ -23,7 +23,7 @@ func (s *session) lead() {
 		shard.Peers[peer] = leadership.Peer{
 			Status: status, Report: c.notes.Report, Heard: c.heard, Reachable: reachable, Answered: c.answered,
 			FailingSince: c.failingSince, Failed: c.failed, Failures: c.failures,
-			Voting: c.calling && c.latest.kind == raft.Vote,
+			Unanswered: c.unanswered, Voting: c.calling && c.latest.kind == raft.Vote,
 		}
 	}
 	s.decided = s.leadership.Tick(s.now, shard)
@@ -45,7 +45,9 @@ func (s *session) act(do *leadership.Actions) {
 			s.contacts[peer].notBefore = time.Time{}
 		}
 	}
-	if do.Campaign {
+	if do.Depose {
+		s.node.Depose()
+	} else if do.Campaign {
 		s.node.Campaign()
 	}
 	if do.Fence != raft.None {

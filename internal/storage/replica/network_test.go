@@ -34,6 +34,8 @@ type fabric struct {
 type route struct {
 	from, to *topology.Node
 	method   string
+	// bytes is the size of a request, and 0 for a reply.
+	bytes int
 }
 
 // A rule catches the messages on some routes. It loses them, or holds them until it is lifted.
@@ -165,7 +167,7 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 		reply []byte
 		err   error
 	}
-	out, back := route{e.node, to, method}, route{to, e.node, "reply to " + method}
+	out, back := route{e.node, to, method, len(request)}, route{to, e.node, "reply to " + method, 0}
 	there, home := e.delays(out, request)
 	done := make(chan outcome, 1)
 	if e.process(e.node) == e {

@@ -47,7 +47,9 @@ type contact struct {
 	failures             int
 	failingSince, failed time.Time
 	err                  error
-	greeted              time.Time
+	// unanswered says that the last call has failed, whatever the peer has sent since.
+	unanswered bool
+	greeted    time.Time
 	// halvings keep the calls to a slow peer small enough to arrive.
 	halvings int
 }
@@ -79,6 +81,9 @@ func (s *session) greet() {
 		suspected := s.suspected[peer].Swap(false) && !s.isAway(peer)
 		if suspected || s.due(c.heard.Add(wait)) && s.due(c.greeted.Add(wait)) {
 			c.greeted = s.now
+			s.node.Greet(peer)
+		}
+		if c.unanswered && s.node.Leader() == s.self {
 			s.node.Greet(peer)
 		}
 	}
@@ -215,7 +220,7 @@ func (s *session) endCall(peer int, reply envelope, err error) {
 	progress := false
 	switch {
 	case err == nil:
-		c.answered = c.called
+		c.answered, c.unanswered = c.called, false
 		s.hear(&reply)
 		progress = s.node.Step(reply.Message)
 	case wire.IsTwin(err):
@@ -241,7 +246,7 @@ func (s *session) miss(peer int, began time.Time, err error) {
 		c.failingSince = began
 	}
 	c.failures++
-	c.failed, c.err = began, err
+	c.failed, c.err, c.unanswered = began, err, true
 	s.node.Unreachable(peer)
 }
 
@@ -282,7 +287,11 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 		}
 		s.hear(&e)
 		asked := e.Kind
+		if asked == raft.Append {
+			s.leadership.Served()
+		}
 		if asked == raft.PreVote && s.defendsLeader(from) {
+			s.leadership.HeardComplaint(s.now)
 			s.checkLeader()
 			e.Kind = raft.Hello // whose reply grants nothing
 		}
@@ -292,5 +301,5 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 	})
 }
 
-// isAway reports whether the last call to a peer has failed.
+// isAway reports whether the last call to a peer has failed, and nothing has been heard of it since.
 func (s *session) isAway(peer int) bool { return s.contacts[peer].failures > 0 }

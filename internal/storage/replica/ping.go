@@ -27,6 +27,8 @@ const (
 	stallAfter = 2 * time.Second
 )
 
+var errAlone = fault.New(fault.Unavailable, "it reaches no follower")
+
 // pingPadding is only read.
 var pingPadding [pingBytes]byte
 
@@ -95,6 +97,9 @@ func (s *session) pingLeader(leader int) {
 		case took > timeout+timeout/10: // this process was held up itself, so the next ping decides
 			s.leadership.WasLate(s.now, min(took-timeout, timeout))
 		default:
+			if fault.From(err).Message == errAlone.Message {
+				s.leadership.Refused(s.now)
+			}
 			if errors.Is(err, context.DeadlineExceeded) { // it may still be heard from, through a slow link
 				s.leadership.TimedOut(began.Add(took), leader, took)
 			}
@@ -130,7 +135,7 @@ func (s *session) answerPing(_ context.Context, _ int, request []byte) ([]byte, 
 	case v.leader != s.self:
 		return nil, fault.New(fault.Unavailable, "it no longer leads")
 	case v.alone:
-		return nil, fault.New(fault.Unavailable, "it reaches no follower")
+		return nil, errAlone
 	case len(request) >= binary.MaxVarintLen64:
 		binary.PutUvarint(request, uint64(s.stall()))
 	}

@@ -12,7 +12,7 @@ import (
 type view struct {
 	raft.Status
 	leader, excluded int
-	// alone says that the replica leads, and that every follower which could commit is away.
+	// alone says that the replica leads, and that no follower which could commit takes its calls.
 	alone bool
 	// peerCommit is the highest commit index that a peer has been known to have.
 	peerCommit uint64
@@ -82,7 +82,7 @@ func (s *session) publish() {
 		v.eras[peer] = raft.Era(status.Commit.Term)
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)
-		v.alone = v.alone && (s.isAway(peer) || peer == v.excluded)
+		v.alone = v.alone && (s.contacts[peer].unanswered || peer == v.excluded)
 		switch {
 		case s.isAway(peer):
 			v.away[peer] = s.contacts[peer].err

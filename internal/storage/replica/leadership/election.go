@@ -78,12 +78,16 @@ func (m *Machine) replaceLeader() {
 	if e.campaignAt.IsZero() {
 		e.campaignAt = m.now.Add(m.reluctance())
 		m.actions.Event = "the leader is much slower than its followers at " + m.watch.cause.String()
-		if m.peer(m.shard.Leader).isAway() {
+		switch {
+		case m.now.Before(m.watch.refusedUntil):
+			m.actions.Event = "the leader reaches no follower"
+		case m.peer(m.shard.Leader).isAway():
 			m.actions.Event = "the leader does not answer"
 		}
 	}
 	if m.due(e.campaignAt) {
 		m.campaign()
+		m.actions.Depose = m.now.Before(m.watch.refusedUntil)
 	}
 }
 
@@ -137,7 +141,7 @@ func (m *Machine) fence() {
 		if !m.isLeaving() && !third.Leaving {
 			wanted = p.Failures >= 2 && m.due(p.FailingSince.Add(fenceAfter))
 		}
-		if third.Reachable && wanted {
+		if third.Reachable && !third.Unanswered && wanted {
 			m.actions.Fence = peer
 		}
 	}

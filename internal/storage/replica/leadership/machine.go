@@ -42,6 +42,8 @@ type Peer struct {
 	// since it was last heard, of which the first began at FailingSince, and the last at Failed.
 	Answered, FailingSince, Failed time.Time
 	Failures                       int
+	// Unanswered says that the last call to it has failed, even if it has been heard since.
+	Unanswered bool
 	// Voting says that it has yet to answer a request for its vote.
 	Voting bool
 }
@@ -78,8 +80,8 @@ type Report struct {
 
 // Actions are what a replica is to do.
 type Actions struct {
-	// Campaign and Retract ask for those methods of its raft.Node.
-	Campaign, Retract bool
+	// Campaign and Retract ask for those methods of its raft.Node. With Depose, that method replaces Campaign.
+	Campaign, Depose, Retract bool
 	// Fence and HandOver name a peer for those methods, or are raft.None.
 	Fence, HandOver int
 	// Greet asks for an exchange with a peer, and Miss counts a peer as away until it is heard.

@@ -39,9 +39,11 @@ type watch struct {
 	slowPings               int
 	judged, distrustedUntil time.Time
 	cause                   Cause
+	// refusedUntil is how long it is distrusted for having said that it reaches no follower.
+	refusedUntil time.Time
 	// firstSlow and lastSlow are the times of the latest run of slow pings.
 	firstSlow, lastSlow time.Time
-	// sluggish is when a ping last took padAfter. wantsPadded says that it was the latest, and was small.
+	// sluggish is when a ping last took padAfter, or a peer complained. wantsPadded says that it was the latest, and was small.
 	sluggish    time.Time
 	wantsPadded bool
 	wantsProbe  bool
@@ -51,7 +53,19 @@ type watch struct {
 func (m *Machine) Pinged(now time.Time, peer int, roundTrip, stall time.Duration) {
 	m.judge(now, peer, roundTrip, stall)
 	m.watch.roundTrips[peer].observe(now, roundTrip)
+	if peer == m.shard.Leader {
+		m.Served()
+	}
 }
+
+// Refused reports that the leader has said that it reaches no follower. Its answers to other calls do not change that.
+func (m *Machine) Refused(now time.Time) { m.watch.refusedUntil = now.Add(distrustFor) }
+
+// Served reports that the leader's own calls arrive again.
+func (m *Machine) Served() { m.watch.refusedUntil = time.Time{} }
+
+// HeardComplaint reports that the other follower misses the leader. It may be one that loses only large packets.
+func (m *Machine) HeardComplaint(now time.Time) { m.watch.sluggish = now }
 
 // TimedOut reports a ping that the leader has not answered. That earns it no more patience.
 func (m *Machine) TimedOut(now time.Time, leader int, after time.Duration) {
@@ -147,14 +161,17 @@ func (m *Machine) watchLeader() {
 	w := &m.watch
 	if w.term != m.shard.Term {
 		w.term, w.slowPings, w.distrustedUntil, w.lastSlow = m.shard.Term, 0, time.Time{}, time.Time{}
+		m.Served()
 	}
 	m.actions.ProbeDisk, w.wantsProbe = w.wantsProbe, false
 }
 
 func (m *Machine) trustsLeader() bool { return m.Trusts(m.now) && !m.peer(m.shard.Leader).isAway() }
 
-// Trusts reports whether a follower has no complaint about its leader's speed.
-func (m *Machine) Trusts(now time.Time) bool { return !now.Before(m.watch.distrustedUntil) }
+// Trusts reports whether a follower has no complaint about its leader's speed or reach.
+func (m *Machine) Trusts(now time.Time) bool {
+	return !now.Before(m.watch.distrustedUntil) && !now.Before(m.watch.refusedUntil)
+}
 
 // PingTimeout returns how long a follower waits for its leader. On an overloaded machine every write is overdue
 // and every ping is slow, and elections would only add to the load. So the timeout follows the recent delays.

@@ -8,6 +8,14 @@ func (n *Node) Campaign() {
 	}
 }
 
+// Depose is Campaign against a leader that answers. It is not asked, since its reply would end the campaign.
+func (n *Node) Depose() {
+	leader := n.leader
+	if n.Campaign(); leader != None && n.role == PreCandidate {
+		n.peers[leader].vote = false
+	}
+}
+
 // SetRoom says whether the log has room for the first entry of a term. A replica that won without it would fail
 // and start again, which ends any term that a peer has won meanwhile.
 func (n *Node) SetRoom(fits bool) { n.noRoom = !fits }

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+// requireSavedWithin sends a batch again after each failure, as a sender does.
+func (s *shard) requireSavedWithin(limit time.Duration, batch ...write.Series) {
+	s.t.Helper()
+	took := s.await("saved", func() bool {
+		_, err := s.writers[0].Write(s.t.Context(), batch)
+		return err == nil
+	})
+	if took > limit {
+		s.t.Errorf("broken promise: the write took %v", took)
+	}
+}
+
+// As behind a wrong firewall rule, everybody can still call it.
+func TestALeaderThatCannotCallItsPeersIsReplaced(t *testing.T) {
+	for seed := range uint64(30) {
+		inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond}, func(s *shard) {
+			s.setMaxDelay(30 * time.Millisecond)
+			s.save(x.with(1))
+			leader, second, third := s.leader()
+			node := s.machines[leader].node
+			s.impose(false, func(r route) bool { return r.from == node && !strings.HasPrefix(r.method, "reply") })
+			s.requireSavedWithin(callTimeout+time.Second, y.with(2))
+			s.expect(values{x: 1, y: 2}, second, third)
+		})
+	}
+}
+
+// A link that has lost a large packet delivers nothing behind it.
+func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
+	for seed := range uint64(10) {
+		inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond}, func(s *shard) {
+			s.save(x.with(1))
+			leader, _, _ := s.leader()
+			node, jammed := s.machines[leader].node, map[*topology.Node]bool{}
+			s.impose(false, func(r route) bool {
+				if r.to != node || strings.HasPrefix(r.method, "reply") {
+					return false
+				}
+				jammed[r.from] = jammed[r.from] || r.bytes > 1500
+				return jammed[r.from]
+			})
+			var batch []write.Series
+			for i := range int64(500) {
+				batch = append(batch, point{strings.Repeat("m", 1+int(i%50)), i}.with(1))
+			}
+			s.requireSavedWithin(3*time.Second, batch...)
+		})
+	}
+}
