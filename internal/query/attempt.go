@@ -23,7 +23,8 @@ type attempt struct {
 	stream *transport.Inbound
 	window *flow.Window
 	seen   transport.Liveness // at the last tick, or when the wait began
-	edit   uint64             // the last that its replica had applied when it opened, as far as is known
+	// standing is its replica's when it opened, or nil while that is the one which the request expects.
+	standing *stream.Standing
 }
 
 // open asks node for the rest of the input.
@@ -37,7 +38,7 @@ func (in *input) open(node *topology.Node) (*attempt, error) {
 
 func (in *input) openIn(window *flow.Window, grant flow.Grant, node *topology.Node) *attempt {
 	r := in.run
-	a := &attempt{run: r, input: in, node: node, id: r.newStreamID(), window: window, edit: in.rest.KnownEdit}
+	a := &attempt{run: r, input: in, node: node, id: r.newStreamID(), window: window}
 	rest := in.afterFrame()
 	a.tier, a.shards = in.hedge.Route.Tier, rest.Shards
 	req := feed.OpenRequest{Request: rest, Tier: a.tier, Lineage: append(slices.Clip(r.req.Lineage), a.id)}
@@ -89,7 +90,7 @@ func (a *attempt) takeLoneEdit(frame transport.Frame) bool {
 	if err != nil || record.Kind() != stream.Edit || len(rest) > 0 {
 		return false
 	}
-	a.edit = record.EditIndex()
+	a.standing = record.Standing()
 	a.window.Consume(cap(frame.Bytes), false, time.Now())
 	a.run.pump.Release(frame.Buffer)
 	return true

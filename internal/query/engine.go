@@ -23,6 +23,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/link/inflight"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
@@ -50,8 +51,8 @@ type Engine struct {
 	spareCores int
 	// turn picks the replicas that this server reads far ahead from. It stays, and so do the links to them.
 	turn int
-	// lastEdits has each shard's last edit as of this server's last read of it. A wrong one only costs a frame.
-	lastEdits []atomic.Uint64
+	// standings has each shard's as of this server's last read of it. A wrong one only costs a frame.
+	standings []atomic.Pointer[stream.Standing]
 
 	favoured          atomic.Pointer[run] // see isFavoured
 	waiting           atomic.Int64        // runs that wait for an input
@@ -76,7 +77,7 @@ func NewEngine(cfg Config) *Engine {
 	})
 	e.guests = make(map[guest][]context.Context)
 	e.watch = &watch{health: e.health, network: cfg.Network}
-	e.lastEdits = make([]atomic.Uint64, cfg.Topology.Shards)
+	e.standings = make([]atomic.Pointer[stream.Standing], cfg.Topology.Shards)
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
 	e.turn = slices.Index(cfg.Topology.Nodes, cfg.Self)
 	e.subtrees = feed.NewServer(cfg.Network, e.serve)

@@ -31,9 +31,9 @@ type input struct {
 	primary, spare *attempt                       // on the nodes that hedge names
 	pings          map[*topology.Node]func() bool // whether each spare has answered, in this wait
 
-	node     *topology.Node // sent the records at hand, or the end of the stream
-	streamID uint64         // on which they came
-	edit     uint64         // the last that a replica had applied when that stream opened
+	node     *topology.Node   // sent the records at hand, or the end of the stream
+	streamID uint64           // on which they came
+	standing *stream.Standing // of that stream's attempt
 	frame    *flow.Buffer
 	starved  bool          // the merge had to wait for frame
 	unread   []byte        // of frame
@@ -87,7 +87,7 @@ func (in *input) peek() (stream.Record, error) {
 		return nil, fault.New(fault.Internal, "from %s: %v", in.node.Name, err)
 	}
 	if record.Kind() == stream.Edit {
-		in.edit, in.unread = record.EditIndex(), unread
+		in.standing, in.unread = record.Standing(), unread
 		return in.peek()
 	}
 	if err := in.run.account.Raise(&in.keyBytes, feed.KeyBytes(record)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -51,6 +52,9 @@ type quorum struct {
 	route  hedge.Route
 	req    stream.Request
 	cursor series.Cursor
+	// expected is the standing that req names. doubted is a replica whose last stream seemed to be from a replaced process.
+	expected *stream.Standing
+	doubted  *topology.Node
 
 	data, witness *input
 	fetch         *input // if set, it stands in for the witness to the end of one series
@@ -60,10 +64,14 @@ type quorum struct {
 	united        *flow.Buffer // holds the last record, if the quorum made it itself
 }
 
+// noStanding is only read.
+var noStanding = new(stream.Standing)
+
 func (r *run) openQuorum(shard int, req stream.Request) *quorum {
 	req.Shards, req.AllowPartial, req.ShardWait = nil, false, 0
-	req.KnownEdit = r.lastEdits[shard].Load()
-	q := &quorum{run: r, shard: shard, route: r.route(0, shard), req: req, cursor: req.After.Clone()}
+	expected := cmp.Or(r.standings[shard].Load(), noStanding)
+	req.KnownEdit = expected.Token()
+	q := &quorum{run: r, shard: shard, route: r.route(0, shard), req: req, cursor: req.After.Clone(), expected: expected}
 	r.orderReplicas(&q.route)
 	q.openInputs()
 	return q
@@ -181,8 +189,13 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 		}
 		switch {
 		case q.data.node != second.node:
-			if q.haveEdits(second) {
+			replaced := cmp.Or(q.replaced(q.data, second), q.replaced(second, q.data))
+			if replaced == nil && q.haveEdits(second) {
+				q.doubted = nil
 				return a, b, nil
+			}
+			if err := q.doubt(replaced); err != nil {
+				return nil, nil, err
 			}
 			q.openInputs()
 		case q.data.node != q.data.hedge.Primary(): // it has moved, so nothing keeps the witness off its old node
@@ -197,13 +210,41 @@ func (q *quorum) heads() (a, b stream.Record, err error) {
 
 // haveEdits reports whether the data input's replica and another one both have the edits from before the query.
 func (q *quorum) haveEdits(second *input) bool {
-	if !q.editsKnown {
-		last := max(q.data.edit, second.edit)
-		q.req.MinEdit, q.data.rest.MinEdit, second.rest.MinEdit = last, last, last
-		q.editsKnown = true
-		q.run.lastEdits[q.shard].Store(last)
+	behind, ahead := q.standing(q.data), q.standing(second)
+	if ahead.Edit < behind.Edit {
+		behind, ahead = ahead, behind
 	}
-	return min(q.data.edit, second.edit) >= q.req.MinEdit
+	if !q.editsKnown {
+		q.req.MinEdit, q.data.rest.MinEdit, second.rest.MinEdit = ahead.Edit, ahead.Edit, ahead.Edit
+		q.editsKnown = true
+		q.run.standings[q.shard].Store(ahead)
+	}
+	return behind.Edit >= q.req.MinEdit
+}
+
+func (q *quorum) standing(in *input) *stream.Standing { return cmp.Or(in.standing, q.expected) }
+
+// replaced returns the node of an input whose process the other's replica knows a successor of, or nil.
+// This server then still has the old address, and the two may both lack writes that the successor has helped to save.
+func (q *quorum) replaced(in, other *input) *topology.Node {
+	if in.standing == other.standing || !q.standing(in).IsReplaced(in.node.Replica, *q.standing(other)) {
+		return nil
+	}
+	return in.node
+}
+
+// doubt leaves out a replica that seems replaced twice in a row. Once may be a restart since its stream opened.
+func (q *quorum) doubt(node *topology.Node) error {
+	again := node != nil && node == q.doubted
+	if q.doubted = node; !again {
+		return nil
+	}
+	q.route.Nodes = slices.DeleteFunc(slices.Clone(q.route.Nodes), func(n *topology.Node) bool { return n == node })
+	if len(q.route.Nodes) < 2 {
+		return fault.New(fault.ShardUnavailable, "%s has the addresses of two replaced processes of shard %d; restart it",
+			q.run.cfg.Self.Name, q.shard)
+	}
+	return nil
 }
 
 func (q *quorum) second() *input { return cmp.Or(q.fetch, q.witness) }

@@ -135,7 +135,7 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 	in.hedge.Excuse(time.Now(), a.stream.HeldUp())
 	in.hedge.Delivered(time.Now(), a.node, frame.Starved, a.stream.LinkBytes())
 	if a.id != in.streamID {
-		in.streamID, in.edit = a.id, a.edit
+		in.streamID, in.standing = a.id, a.standing
 	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
 	if in.ended {

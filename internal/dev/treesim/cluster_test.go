@@ -152,8 +152,9 @@ func (c *cluster) start(name string) {
 				c.fabric.awaitDisk(name)
 				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
 				s := newScan(held, req, filter, cut)
-				if edit != req.KnownEdit {
-					s.edit = stream.AppendEdit(nil, edit)
+				standing := stream.Standing{Edit: edit, Joined: c.data.joined[node.Replica]}
+				if standing.Token() != req.KnownEdit {
+					s.edit = stream.AppendStanding(nil, standing)
 					c.editRecords.Add(1)
 				}
 				if c.unreadable {

@@ -28,6 +28,8 @@ type dataset struct {
 	replicas [][3][]stored // by shard
 	// lagging has, for some shards, the replica that has not applied lastEdit until it is asked to.
 	lagging map[int]int
+	// joined is what each replica of any shard says of the three's last recoveries.
+	joined [3][3]uint64
 }
 
 // lastEdit is the edit that has made the saved samples what they are.

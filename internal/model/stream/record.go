@@ -29,8 +29,8 @@ const (
 	Gap
 	// Cell is what a subtree knows of one group of a PromQL aggregation, at a run of steps. Clients never see one.
 	Cell
-	// Edit opens a replica's stream, and names the last deletion or replacement that the
-	// replica had applied by then, unless that is Request.KnownEdit. It has no position, and goes no
+	// Edit opens a replica's stream, and gives its Standing, such as the last deletion or replacement that the
+	// replica had applied by then, unless Request.KnownEdit stands for that. It has no position, and goes no
 	// further than the leaf.
 	Edit
 )

@@ -21,7 +21,8 @@ const (
 
 // Scan reads the written series, once the store has applied every entry that this replica knows to be committed.
 // Two replicas know that of each write before it is confirmed, so any two scans have it between them.
-// Its first record is an Edit, by which a leaf finds a replica that has missed one, unless the leaf knows it.
+// Its first record is an Edit, by which a leaf finds a replica that has missed one, or a process that was replaced,
+// unless the leaf knows what it says.
 // Scan fails with fault.Unavailable while the replica catches up.
 func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.Filter) (stream.Source, error) {
 	s := r.session.Load()
@@ -47,8 +48,8 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 		return nil, unavailable(err)
 	}
 	result := &scan{Source: opened}
-	if lastEdit != req.KnownEdit {
-		result.edit = stream.AppendEdit(nil, lastEdit)
+	if standing := (stream.Standing{Edit: lastEdit, Joined: v.Joined}); standing.Token() != req.KnownEdit {
+		result.edit = stream.AppendStanding(nil, standing)
 	}
 	return result, nil
 }
