@@ -234,6 +234,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"s.leadership.Refused(s.now)", ""},
 		"a complaint pads no ping": {"TestALeaderThatLosesLargePacketsIsReplaced", "peers.go",
 			"s.leadership.HeardComplaint(s.now)", ""},
+		"a hold outlasts its step": {"TestAStepThatWasTakenBackIsHeldAnewWhenItComesAgain", "retention.go",
+			" && hold.Cutoff == series.MinTime &&", " &&"},
 		"a copy has no era": {"TestARefilledStoreOutlastsACrashAfterAnOverride", "refill.go",
 			"s.markCopy(r.copy)", ""},
 		"a store has no era": {"TestAStoreAloneFromBeforeAnOverrideIsSetAside", "session.go",

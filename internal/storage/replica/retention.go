@@ -92,7 +92,7 @@ func (s *session) agreedCutoffs() (forward, back int64, known bool) {
 func (s *session) countHold() {
 	r, source := &s.retention, s.store.Load()
 	cutoff, hold := source.Cutoff(), &r.hold
-	if hold.Final == cutoff && !r.counted.IsZero() {
+	if hold.Final == cutoff && hold.Cutoff == series.MinTime && !r.counted.IsZero() {
 		return
 	}
 	oldest := max(source.Purged(), source.Stats().MinTime)

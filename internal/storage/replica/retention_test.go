@@ -134,3 +134,21 @@ func TestALargeStepIsFinalAfterADayOfRunningTime(t *testing.T) {
 		s.awaitCutoff(daysAgo(3), daysAgo(3))
 	})
 }
+
+// C keeps the wrong setting, leads, and is never restarted.
+func TestAStepThatWasTakenBackIsHeldAnewWhenItComesAgain(t *testing.T) {
+	simulatesDays(t)
+	inShard(t, options{preferred: new(C)}, func(s *shard) {
+		written := s.saveDays(20)
+		s.reset(0, 3*day, C, A)
+		s.awaitCutoff(daysAgo(3), series.MinTime)
+		s.reset(0, 0, A)
+		s.awaitCutoff(series.MinTime, series.MinTime)
+		time.Sleep(holdFor + time.Hour)
+		s.reset(0, 3*day, A)
+		time.Sleep(time.Hour)
+		s.awaitCutoff(daysAgo(3), series.MinTime)
+		s.reset(0, 0, A)
+		s.expect(written, A, B, C)
+	})
+}
