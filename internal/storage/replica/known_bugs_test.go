@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/write"
+)
+
+const twoSoundReplicasWait = "two sound replicas take no write"
+
+func (s *shard) requireWritable() {
+	time.Sleep(time.Minute)
+	if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}); err != nil {
+		s.t.Fatalf("%s: %v", twoSoundReplicasWait, err)
+	}
+}
+
+func TestAFencedReplicaThatReturnsStandsInForOneThatDies(t *testing.T) {
+	knownbug.Expect(t, twoSoundReplicasWait, func(t *testing.T) {
+		inShard(t, options{}, func(s *shard) {
+			s.save(x.with(1))
+			s.crash(C)
+			s.awaitFence(C)
+			s.crash(B)
+			s.start(C)
+			s.requireWritable()
+		})
+	})
+}
+
+func TestAFencedReplicaThatReturnsStandsInForOneWithNoRoomToCatchUp(t *testing.T) {
+	knownbug.Expect(t, twoSoundReplicasWait, func(t *testing.T) {
+		inShard(t, options{limits: tinyLimits}, func(s *shard) {
+			s.crash(C)
+			s.awaitFence(C)
+			s.fill("x", 40)
+			s.flush(A, B)
+			s.wipe(B)
+			s.start(B)
+			s.machines[B].fill(true)
+			s.start(C)
+			s.requireWritable()
+		})
+	})
+}
+
+func TestAReplicaRestartsOnItsOwnDiskBesideADeadOne(t *testing.T) {
+	knownbug.Expect(t, twoSoundReplicasWait, func(t *testing.T) {
+		inShard(t, options{}, func(s *shard) {
+			s.save(x.with(1))
+			s.crash(C, A) // before C is fenced
+			s.start(A)
+			s.requireWritable()
+		})
+	})
+}
+
+func TestALossThatNoDiskAndNoRootRemembersIsNoticed(t *testing.T) {
+	const unnoticed = "answer without a saved write"
+	knownbug.Expect(t, unnoticed, func(t *testing.T) {
+		inShard(t, options{}, func(s *shard) {
+			s.crash(C)
+			copyOfA, copyOfB := s.backup(A), s.backup(B)
+			s.save(x.with(1))
+			s.restore(A, copyOfA)
+			s.restore(B, copyOfB)
+			s.impose(false, func(r route) bool { return r.method == wire.Witness })
+			s.start(A, B, C)
+			time.Sleep(time.Minute)
+			if a, b := s.read(A, 0), s.read(B, 0); a != nil && b != nil && len(a.values)+len(b.values) == 0 {
+				s.t.Fatal("two replicas", unnoticed)
+			}
+		})
+	})
+}
+
+func TestASmallStepOfTheCutoffCanBeTakenBack(t *testing.T) {
+	const final = "a mistyped retention has deleted a day for good"
+	knownbug.Expect(t, final, func(t *testing.T) {
+		inShard(t, options{retention: 10 * day}, func(s *shard) {
+			written := s.saveDays(11)
+			s.reset(0, 9*day, A, B)
+			time.Sleep(time.Minute)
+			s.reset(0, 10*day, A, B)
+			time.Sleep(time.Minute)
+			for i := range raft.Size {
+				if !maps.Equal(s.read(i, 0).values, written) {
+					s.t.Fatal(final)
+				}
+			}
+		})
+	})
+}

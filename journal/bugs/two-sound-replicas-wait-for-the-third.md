@@ -1,0 +1,13 @@
+# Two sound replicas wait for the third
+
+**Class:** hang. **State:** open.
+
+**Found by** a model that listed what the manual and the journal admit.
+
+**How it showed.** In three ways, each with an explicit error. C is fenced, B dies, and C returns: writes get 503. B is not dead, but too full to catch up: the same. C dies, and A crashes before the fence and restarts on its intact disk: reads fail too. Each lasts until the third replica returns, or an override.
+
+**Cause.** Any one disk may be an old copy. In the first two, B may only be cut off, and would still vouch for the fence; if A and C wrote without it, A could lose its disk and recover from B alone. In the third, A may have saved a write with C alone, and forgotten it.
+
+**Fix.** None keeps the promise about old disks: the replicas cannot tell these states from ones in which going on loses a write. [Lifting a fence](../lifting-a-fence.md) has the argument. A lease on vouching would let a clock decide an answer. A record in `/run` could prove a disk current after a crash without a reboot, and so end the third case for a killed process. It was not tried: it puts state outside the data folder, and cannot tell a disk from a copy of it that has run elsewhere meanwhile.
+
+**Test.** `TestAFencedReplicaThatReturnsStandsInForOneThatDies`, `TestAFencedReplicaThatReturnsStandsInForOneWithNoRoomToCatchUp` and `TestAReplicaRestartsOnItsOwnDiskBesideADeadOne` in `internal/storage/replica`, expected to fail.
