@@ -65,7 +65,7 @@ type Request struct {
 
 	// MinEdit makes a replica wait until it has applied this entry of its log. Only a leaf sets it.
 	MinEdit uint64 `cbor:"20,keyasint,omitzero"`
-	// KnownEdit is the last edit that the leaf expects the replica to have applied. If
+	// KnownEdit is the Token of the Standing that the leaf expects of the replica. If
 	// it is right, the replica sends no Edit record, and an empty result needs no frame.
 	KnownEdit uint64 `cbor:"21,keyasint,omitzero"`
 
