@@ -148,11 +148,13 @@ all peers seemed to be one machine, and most exports ended in the future, where 
 Its stack showed the mend at work, listing what the neighbours of a damaged segment hold. Where a neighbour was damaged too, it tried again for each day of the range and each series, and the checker's samples span 57 years.
 It now goes on with the next series. Before that, the mend in a test of 71 KB read 500 MB.
 
-| Commit | Seed | Store, and query servers | Minutes | Faults | Violations |
+These runs were on four unreleased builds between commits 3d8839f and 4bb6dd0, which the history does not keep.
+
+| Build | Seed | Store, and query servers | Minutes | Faults | Violations |
 |---|---|---|---|---|---|
-| c89be49, without the new checks | 1 | SeaweedFS, 64 MiB | 3 | 177 | 0 |
-| 40fc4c5 | 2 | MinIO, 64 MiB | 4 | 337, of which 232 in the store | 1, the mend |
-| cdfeeec | 2 | The same | 7 | 640, of which 324 in the store | 0 |
-| 088e1f6 | 6 | SeaweedFS, 128 MiB, four shards | 7 | 953, of which 414 in the store | 0 |
+| The first, without the new checks | 1 | SeaweedFS, 64 MiB | 3 | 177 | 0 |
+| The second | 2 | MinIO, 64 MiB | 4 | 337, of which 232 in the store | 1, the mend |
+| The third | 2 | The same | 7 | 640, of which 324 in the store | 0 |
+| The fourth | 6 | SeaweedFS, 128 MiB, four shards | 7 | 953, of which 414 in the store | 0 |
 
 All ran on 8 cores of a shared machine.

@@ -99,8 +99,8 @@ That doubles all but the values of a week of hours, to 0.57 bytes a row. We firs
 
 ## Overlapping dictionaries lose
 
-A reading is near the one before it, but Parquet has no differences of floats. Commit 5a578fe, "Try overlapping dictionaries for Parquet's gauges", lists the sorted values in windows of 256 that begin every 16.
-An index has a byte for its place, and three for its window, which zstd copies from the row before. The next commit took it out.
+A reading is near the one before it, but Parquet has no differences of floats. A trial build lists the sorted values in windows of 256 that begin every 16.
+An index has a byte for its place, and three for its window, which zstd copies from the row before. It was taken out again, and the history does not keep it.
 
 | Ranked, and overlapping | Bytes | Encoding, ns | DuckDB's sum, ns | With the times |
 |---|---|---|---|---|
@@ -134,7 +134,7 @@ This is a profile of one machine's workers in a night on the fleet, in ns a samp
 | The dictionary's page, and assembling the block | 0.5 | Up to 0.2 of that was copying the values onto themselves, which has gone. |
 
 These ran from `sluice up --shards 16 --leaves 8 --mids 2 --synthetic-series 150000000`, for 3 million series, on an idle virtual EPYC with 32 threads and no AVX-512. There was no TLS, and the store was the benchmark's sink.
-The new code is commit 84a510b, which also has [cheaper checks](a-crc-where-the-store-checks-it.md) and streams. Each cell is three runs in turn.
+The new code is an unreleased build from before commit 4bb6dd0. It also has [cheaper checks](a-crc-where-the-store-checks-it.md) and streams. Each cell is three runs in turn.
 
 | | Old: seconds | CPU, ns a sample | New: seconds | CPU |
 |---|---|---|---|---|
