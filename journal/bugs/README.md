@@ -1,0 +1,257 @@
+# Bugs
+
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 13 are open, and 215 are fixed.
+
+## Open
+
+- [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
+- [A loss that no disk and no root remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [A wrong retention on two replicas is final at once, if it is wrong by two days or less](a-small-step-of-retention-is-final-at-once.md) (loss)
+- [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md) (wrong answer)
+- [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md) (wrong answer)
+- [Exports name no gap after an override](exports-name-no-gap-after-an-override.md) (wrong answer)
+- [A nearly full disk refuses the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md) (hang)
+- [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
+- [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md) (hang)
+- [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
+- [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
+- [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
+- [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
+
+## Fixed
+
+### Lost data
+
+- [A backup after the loss of all disks kept the restore from bringing anything back](a-restore-took-a-loss-for-a-deletion.md)
+- [A backup silently got no lineage, and its restore took a loss for a deletion](a-backup-silently-had-no-lineage.md)
+- [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
+- [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
+- [A deletion's end in nanoseconds deleted all time](a-deletion-bound-in-nanoseconds.md)
+- [A first table was dropped as a title](a-first-table-was-dropped-as-a-title.md)
+- [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
+- [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
+- [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
+- [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
+- [A restart makes a replica forget its damage, and say that it is ready](a-restart-made-a-replica-forget-its-damage.md)
+- [A root behind a firewall was taken for dead, and its deletion erased a later write](a-refused-connection-passed-for-a-dead-root.md)
+- [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
+- [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
+- [A stop while a folder was replaced let the next run delete both exports](a-failed-publishing-destroyed-both-exports.md)
+- [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
+- [An empty answer passed for success, and an export exited with 0 without a file](an-empty-200-passed-for-success.md)
+- [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
+- [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
+- [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
+- [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
+- [An override set the last store aside](an-override-set-the-last-store-aside.md)
+- [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
+- [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
+- [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
+- [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
+- [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
+- [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
+- [Of two Parquet files joined by `cat`, only the first was imported](import-read-the-first-of-two-parquet-files.md)
+- [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
+- [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
+- [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
+- [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
+- [`start` in a copied folder ran on the original's disks](start-in-a-copy-uses-the-originals-disks.md)
+- [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
+- [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
+- [The upgrade from format 1 deleted the only copy of writes that an override had given up](the-conversion-drops-an-overridden-disk.md)
+- [The upgrade from format 1 took one replica's cutoff, and deleted the rest](the-conversion-takes-one-replicas-cutoff.md)
+- [The upgrade from format 1 trusted the fence on an old disk](the-conversion-trusts-an-old-fence.md)
+- [Two disks went back in time, and only a root knew what they had lost](a-loss-that-only-a-root-knew-of.md)
+- [Two local exports could hold the staging lock at once](two-exports-held-one-lock.md)
+- [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
+- [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
+- [`up` overwrote an edited `data_dir`, and ran on stale copies](up-overwrites-an-edited-data-dir.md)
+
+### Wrong answers
+
+- [24:00 in a Parquet `TIME` column landed a day early](a-typed-2400-landed-a-day-early.md)
+- [A backup that was gzipped no longer counted as one](a-gzipped-backup-lost-its-manifest.md)
+- [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
+- [A column of meter numbers was dropped without a word](meter-numbers-were-dropped-without-a-word.md)
+- [A complete backup had an expired day for some series only](a-day-expired-in-the-middle-of-a-backup.md)
+- [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
+- [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
+- [A day's end that was written 00:00 landed a day early](a-days-end-written-0000-landed-a-day-early.md)
+- [A dead run's manifest landed beside two exports' files](a-dead-runs-manifest-landed-late.md)
+- [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
+- [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
+- [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
+- [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
+- [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
+- [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
+- [A query with `range()` failed when its export was divided](a-survey-changed-a-querys-range.md)
+- [A resumed export lacked the readings that had come between its runs](a-resumed-export-lacked-late-readings.md)
+- [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
+- [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
+- [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
+- [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
+- [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
+- [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
+- [An offset of 389 days left the calendar](a-long-offset-left-the-calendar.md)
+- [An old store kept samples that an override had given up](an-old-store-kept-what-an-override-gave-up.md)
+- [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
+- [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
+- [Columns of periods were timed by their position](periods-were-timed-by-position.md)
+- [Columns of times that were not in rising order put readings a day late](columns-out-of-order-moved-a-day.md)
+- [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
+- [Exports inside an imported folder were neither verified nor put in order](a-folders-exports-were-not-verified.md)
+- [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
+- [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
+- [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
+- [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
+- [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
+- [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
+- [One server's dead link failed an export, or left a sound shard out of it](one-workers-trouble-failed-the-job.md)
+- [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
+- [Parts of the time in unknown columns became series or labels](parts-of-the-time-became-series-or-labels.md)
+- [Prometheus counted a long series twice in a remote read](prometheus-took-a-frame-for-a-series.md)
+- [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
+- [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
+- [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
+- [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
+- [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
+- [The estimate for Parquet was about 15% too high](the-estimate-for-parquet-was-too-high.md)
+- [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
+- [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
+- [The nightly export went on from a run that began before the day had ended](yesterday-resumed-a-run-of-today.md)
+- [The planners' SQL gave peaks that were too low on the nightly job's files](the-manuals-recipes-gave-low-peaks.md)
+- [The status counted free space in the wrong unit](free-space-was-counted-in-the-wrong-blocks.md)
+- [The warning that sums are too low for want of look-back was lost](the-warning-about-the-look-back-was-lost.md)
+- [Two histories of a shard used the same terms, and passed for each other](forked-logs-passed-for-each-other.md)
+- [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
+- [Verify passed a folder from which pandas read every row twice](verify-passed-a-folder-with-extra-rows.md)
+- [Verify passed a split job of which one part existed](verify-passed-a-job-with-one-part.md)
+- [Verify skipped the CRC of a file whose size had changed](verify-skipped-the-crc-of-a-file-of-another-size.md)
+- [Verify took last week's part for one of this week's job](verify-joined-parts-of-two-plans.md)
+- [Whole-number readings under a name like `transformer` became a label](readings-named-transformer-became-a-label.md)
+- [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md)
+
+### Crashes
+
+- [A padded selector was compiled before its memory was reserved](padded-repeats-killed-nodes.md)
+- [A replica that had missed 300 deletions was killed at each start](missed-deletions-killed-a-replica.md)
+- [A replica whose store was stuck outgrew its memory](a-stuck-store-let-its-log-outgrow-memory.md)
+- [A selector of commas killed the root](a-malformed-selector-killed-roots.md)
+- [A survey of one series with a long label killed both roots](a-survey-of-one-long-label-killed-roots.md)
+- [A task's message killed the server that it named](a-json-message-killed-query-servers.md)
+- [Long text in a plan killed the root](long-text-in-a-plan-killed-the-root.md)
+- [Remote read parsed its patterns with nothing reserved](remote-read-parsed-without-memory.md)
+- [Replacements on very many days grew the manifest until nodes were killed](replaced-days-grew-the-manifest.md)
+- [Requests for a frozen or slow node outlived their query, and the OS killed servers](requests-for-a-frozen-node-outlive-their-query.md)
+- [Requests with many parameters killed the root](many-parameters-killed-roots.md)
+- [Sorting a long range took unreserved memory, and could not be cancelled](sorting-a-long-range-killed-servers.md)
+
+### Hangs and stalls
+
+- [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
+- [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
+- [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
+- [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
+- [A leader that could not call its peers kept the lead](a-leader-that-could-not-dial-kept-the-lead.md)
+- [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
+- [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
+- [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
+- [A query that was in its own way was told to retry, for 30 minutes](a-query-in-its-own-way-is-told-to-retry.md)
+- [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
+- [A refilled store took room that it had promised to writes](a-refilled-store-had-no-reserve.md)
+- [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
+- [A replica that stopped in good order had a sound one fenced](a-stopping-replica-had-a-sound-one-fenced.md)
+- [A replica with no room at all won every election](a-replica-without-room-won-every-election.md)
+- [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
+- [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
+- [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
+- [After a roll call, a witness opened on the same node for ever](a-witness-kept-opening-on-the-same-node.md)
+- [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
+- [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
+- [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
+- [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
+- [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
+- [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
+- [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
+- [The log that was kept for an absent replica filled its peers' disks](the-log-for-an-absent-replica-filled-the-disks.md)
+- [With a slow store, `--in-cluster` never finished](a-worker-had-half-the-clients-patience.md)
+- [With one replica on a hung disk, reads waited a minute and failed](a-hung-disk-stops-reads.md)
+- [Without hard links, a large segment was never split or purged](without-hard-links-a-segment-was-never-split.md)
+- [Writes of the same samples filled the disk with log](repeated-writes-filled-the-disk.md)
+
+### Security
+
+- [A part's signature could reach a worker's log](a-signature-reached-a-workers-log.md)
+- [A usage error quoted the password in a server's URL](a-usage-error-quoted-a-password.md)
+- [Behind a proxy on its machine, a node without credentials let anyone delete](a-local-proxy-opened-the-admin-routes.md)
+- [`export_to` took a host with a dotted İ for a listed one](export-to-took-another-host-for-a-listed-one.md)
+- [Silent connections shut out writes and health checks](silent-connections-shut-others-out.md)
+- [The manual's command could grant the empty token](the-empty-token-could-be-granted.md)
+
+### Other broken promises
+
+- [`_SUCCESS` kept an export from being replaced](a-schedulers-marker-blocked-an-export.md)
+- [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
+- [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
+- [A failed night raised no alert](a-failed-night-raised-no-alert.md)
+- [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
+- [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
+- [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
+- [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
+- [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
+- [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
+- [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
+- [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
+- [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
+- [A repeated write that was too old got 503](a-sample-that-was-too-old-got-503.md)
+- [A replica that was cut off and fenced said that it was ready](a-cut-off-replica-said-ready.md)
+- [A replica's start could pause writes for 290 ms](a-start-paused-writes.md)
+- [A root that computed without output could not be cancelled](a-root-without-output-could-not-be-cancelled.md)
+- [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
+- [A store that took long to complete an upload failed the export](a-slow-completion-was-taken-for-dead.md)
+- [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
+- [A wrong secret, a missing right and a wrong clock all said "Forbidden"](a-stores-first-refusal-named-no-cause.md)
+- [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
+- [An expired token or a throttled KMS ended an export](an-expired-token-ended-an-export.md)
+- [An export of several dates in another time zone replaced the earlier one](another-time-zone-replaced-an-export.md)
+- [An export paused every 5 s beside light writes](an-export-pauses-for-light-writes.md)
+- [An export saved its record up to eight times a second](the-record-was-saved-too-often.md)
+- [An export that was stopped while it published did not say so](a-cancelled-commit-did-not-say-so.md)
+- [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
+- [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
+- [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
+- [Each range of a partial export waited anew for the same missing shard](each-range-waited-anew-for-a-missing-shard.md)
+- [Every export failed on a store that refuses its own quoted ETag](a-store-refused-its-own-etag.md)
+- [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
+- [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
+- [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
+- [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
+- [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
+- [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
+- [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)
+- [Parquet footers departed from the format in three fields](parquet-footers-departed-from-the-format.md)
+- [Plotting on the status page needed the token that deletes](plotting-needed-the-admin-token.md)
+- [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
+- [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
+- [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
+- [Sorting an answer outlasted its timeout](sorting-an-answer-outlasted-its-timeout.md)
+- [`start` and `up --host` sometimes exited with 0 for a node that refused its disk](start-exits-0-for-a-refused-disk.md)
+- [`status` and `cancel` missed the queries of a root that was added later](status-and-cancel-missed-an-added-root.md)
+- [The expiry of an operator's own authority was not seen by the alert](an-authority-expires-unseen.md)
+- [The manual in the release archive had 21 dead links](the-release-archive-had-dead-links.md)
+- [The manual promised `--plain-values` for a Spark that cannot read it](plain-values-did-not-serve-spark-3-2.md)
+- [The manual's `export_to` did not fit Amazon's addresses](the-manuals-export-to-did-not-fit-amazon.md)
+- [The placeholder of a single file could replace its own commit's manifest](a-placeholder-followed-its-own-manifest.md)
+- [The rights that the manual named were not enough for an export](the-manuals-rights-were-not-enough.md)
+- [Times with a no-break space were not read](a-no-break-space-hid-a-time.md)
+- [Two stores that speak S3 could not work, and nothing said so](the-manual-promised-any-s3-store.md)
+- [Waiting deletions made an export take up to 62 times as long](waiting-deletions-slowed-exports.md)
+- [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
+
+### Flaky tests
+
+- [A spare that lost its trial was tried again at once, and a test failed now and then](a-lost-trial-is-repeated-at-once.md)
+- [A stopped cluster lost its ports to a new one](a-stopped-cluster-loses-its-ports.md)
+- [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
+- [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
+- [The warning that names `--colocate` came only by chance](the-colocate-warning-came-by-chance.md)
