@@ -49,8 +49,8 @@ func TestLinksBeyondTheShareAreRentedAndThenClosed(t *testing.T) {
 							t.Errorf("a call beyond the ledger got %v", err)
 						}
 					})
+					synctest.Wait() // or all links could be rented before any call, and leave the calls no memory
 				}
-				synctest.Wait()
 				rented, reserved := links()-hub.keptLinks(), hub.cfg.Ledger.Reserved()
 				if rented <= 0 || reserved < int64(rented*linkBytes) {
 					t.Errorf("%d links are beyond the share, and %d bytes reserved", rented, reserved)
