@@ -21,6 +21,8 @@ A plan is compiled on the assumption that they agree, and lists the labels for e
 Usually there is none. For `__type__` and `__unit__` such series sort before the rest of their metric, so that is a seek and no scan. If there is one, it asks for a series unlike that one.
 So a fleet in which every series has the same unit keeps its speed. If series differ, the plan is compiled again, and brings them together before the operation that needs it.
 
+A twin could be saved between the question and the read. So the selector is narrowed to the values that were found, as with `__unit__=""`. That leaves out only writes which came after the query began.
+
 A join needs no such sort. Two results with the same labels come from one match group, so it remembers that group's labels.
 
 ## What it costs
@@ -29,15 +31,11 @@ On 300,000 generated series, 8 shards and 4 leaves on one very busy machine, in 
 
 | Query | Before | After |
 |---|---|---|
-| `sum(rate(...))` of one feeder | 3.5, 7.8 and 6.7 ms | 9.1, 9.4 and 10.4 ms |
-| `sum by (region) (rate(...))`, over the same sum of `last_over_time`, which asks nothing | 1.02, 1.09 and 1.10 | 0.99, 1.24 and 1.20 |
-| `sum by (feeder)` of a `label_replace` that overwrites `feeder` | 119, 293 and 227 ms | 377, 358 and 334 ms |
+| `sum(rate(...))` of one feeder | 7.6, 8.0 and 8.6 ms | 11.9, 12.3 and 15.1 ms |
+| `sum by (region) (rate(...))`, over the same sum of `last_over_time`, which asks nothing | 1.09, 1.16 and 1.10 | 1.07, 1.05 and 1.31 |
+| `sum by (feeder)` of a `label_replace` that overwrites `feeder` | 230, 207 and 309 ms | 356, 390 and 296 ms |
 
 The last kind now takes its series to the root, where its groups have 16 passes and not a leaf's 256.
 
 `sum by (feeder) (avg_over_time({plan="p07"}[1h]))` over the generated series is now refused, as Prometheus refuses it. It was the figure for the full tree: 30 million series into 8 million,
 in 56 s (49 to 61) where the raw export took 45 (41 to 56), and in 53 s (48 to 53) with the groups scattered by `label_replace`. No other query has been measured there since.
-
-## What remains
-
-Storage is asked once, when the query begins. A twin whose first sample in the range is saved while the query runs can still count twice in that one answer.

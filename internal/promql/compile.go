@@ -203,9 +203,10 @@ func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
 	}
 	c.sends(v, v.stage.Name)
 	v.selectors = []selector.Selector{matchers}
-	v.origin = &origin{selector: matchers, stage: v.stage}
+	v.origin = &origin{selectors: v.selectors, stage: v.stage}
 	if c.verified != nil {
-		v.origin.differing = c.verified[len(c.origins)].differing
+		verified := c.verified[len(c.origins)]
+		v.selectors[0], v.origin.differing = verified.selectors[0], verified.differing
 	}
 	c.Selectors, c.origins = append(c.Selectors, matchers), append(c.origins, v.origin)
 	c.streams++

@@ -2,9 +2,11 @@ package promql_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -88,5 +90,33 @@ func TestAggregationsStayInTheTreeIfSeriesAgree(t *testing.T) {
 				t.Errorf("%.80s over {%s} takes %d records to the root", query, metadata, read)
 			}
 		}
+	}
+}
+
+func TestATwinThatIsSavedDuringAQueryDoesNotCount(t *testing.T) {
+	t.Parallel()
+	for _, query := range []string{"sum(abs(kw))", `sum(abs({meter="m1"}))`, `sum(abs(kw)) + sum(abs({id="1"}))`} {
+		all := []stored{level(t, `kw{meter="m1"}`, 0, 1, 10), level(t, `a{id="1"}`, 0, 1, 0), level(t, `b{id="1",x="1"}`, 0, 1, 0)}
+		twin := level(t, `kw{meter="m1",__unit__="kW"}`, 0, 1, 10)
+		before, after := newTree(slices.Clone(all), 1), newTree(append(all, twin), 1)
+		req := stream.Request{Query: query, Shards: []int{0}}
+		plan, err := promql.Compile(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		source := plan.Open(before.env(), req, func(req stream.Request) stream.Source {
+			if req.Stage == nil {
+				return before.below(req)
+			}
+			return after.below(req)
+		})
+		piece, err := source.Next()
+		if err != nil {
+			t.Fatalf("%s: %v", query, err)
+		}
+		if points, err := piece.Samples(new(chunk.Decoder)); err != nil || points.Values[0] != 10 {
+			t.Errorf("%s gives %v, %v", query, points.Values, err)
+		}
+		source.Close()
 	}
 }

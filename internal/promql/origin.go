@@ -20,8 +20,9 @@ import (
 // the root, which an aggregation otherwise avoids. But there are none if all the selected series agree on those
 // labels, as is usual. So a plan assumes that, and asks storage before it runs. If it is wrong, it is compiled again.
 type origin struct {
-	selector selector.Selector
-	stage    *stage
+	// selectors has one element, and is shared with the vector that reads it.
+	selectors []selector.Selector
+	stage     *stage
 	// The plan takes the series to agree on the labels in assumed. They are known not to on those in differing.
 	assumed, differing []string
 }
@@ -59,10 +60,32 @@ func (o *origin) verify(ev *evaluation) error {
 			return differs
 		})
 	}
-	if err == nil {
-		o.assumed = nil
+	if err != nil {
+		return err
 	}
-	return err
+	if first == nil {
+		first = usual
+	}
+	if !ev.template.AllowPartial { // or a shard that has not answered may have others
+		o.narrowTo(first)
+	}
+	o.assumed = nil
+	return nil
+}
+
+// narrowTo selects only the series that agree with key on the assumed labels. That leaves out
+// none but those which are saved during the query, and which it therefore need not show.
+func (o *origin) narrowTo(key series.Key) {
+	for _, name := range o.unsure() {
+		like := selector.Matcher{Type: labels.MatchEqual, Name: name, Value: string(key.Get(name))}
+		o.selectors[0] = append(slices.Clip(o.selectors[0]), like)
+	}
+}
+
+// unsure returns the assumed labels, but for a name that the selector fixes.
+func (o *origin) unsure() []string {
+	isFixed := func(name string) bool { return name == model.MetricNameLabel && o.stage.Name != "" }
+	return slices.DeleteFunc(slices.Clone(o.assumed), isFixed)
 }
 
 // findUnlike returns a selected series that differs from key in an assumed label, or nil.
@@ -75,12 +98,9 @@ func (o *origin) findUnlike(ev *evaluation, key series.Key) (found series.Key, _
 	req.Start, req.End = w.needs()
 	isIrregular := o.stage.Name != "" // whether only such series can be found, which sort first
 	var selectors []selector.Selector
-	for _, name := range o.assumed {
-		if name == model.MetricNameLabel && o.stage.Name != "" {
-			continue
-		}
+	for _, name := range o.unsure() {
 		unlike := selector.Matcher{Type: labels.MatchNotEqual, Name: name, Value: string(key.Get(name))}
-		selectors = append(selectors, append(slices.Clip(o.selector), unlike))
+		selectors = append(selectors, append(slices.Clip(o.selectors[0]), unlike))
 		isIrregular = isIrregular && unlike.Value == "" && slices.Contains(metadata, name)
 	}
 	if isIrregular {

@@ -11,9 +11,9 @@ So did a renamed metric, a new `__unit__`, and `label_replace`. `sum(max_over_ti
 but `__type__` and `__unit__` go too. Joins checked their results only one to one. The random test skipped every query that Prometheus refuses, and its data had neither label.
 
 **Fix.** Every vector tracks the labels that were erased, and each operation that could count or hide a pair first makes its input distinct: aggregations, `scalar`, `absent`, rankings, subqueries and filters.
-[The design](../series-that-come-to-have-the-same-labels.md) keeps that cheap, and has its costs and the one race that remains. A join refuses two equal results in a match group.
+[The design](../series-that-come-to-have-the-same-labels.md) keeps that cheap, and has its costs. A join refuses two equal results in a match group.
 
 Some tests, and the checker, added up different metrics of one meter after dropping their names. Prometheus refuses those queries too, so they now keep the names or pick one metric.
 
-**Test.** `TestSeriesThatComeToHaveTheSameLabels`, `TestRandomExpressions` and `TestAggregationsStayInTheTreeIfSeriesAgree` in `internal/promql`.
+**Test.** `TestSeriesThatComeToHaveTheSameLabels`, `TestRandomExpressions`, `TestATwinThatIsSavedDuringAQueryDoesNotCount` and `TestAggregationsStayInTheTreeIfSeriesAgree` in `internal/promql`.
 Before the fix the first had 209 differences, and the second failed on 13 of its 15 sets of data. After it, 60,000 random expressions agreed with Prometheus, errors included.
