@@ -12,6 +12,10 @@ A right answer comes before availability, so a shard that cannot tell now waits.
 | Leave no fence at an orderly stop | Snapshots hold fences too. | no |
 | **A replica that is recovering vouches for nothing** | If both others are down at once beside a dead replica, they wait for it. | chosen |
 
+The simulation's move `endure` leaves one replica its faults, ends those of the other two, and asks for writes. In 600 schedules that make it often (`-often endure`, without the moves on two disks),
+the shard waited for the sick replica in 497 of 2,284 such checks under the old rule, and in 538 of 2,229 under the new: 22% against 24%. Those schedules crash replicas far more often than life does.
+In a fleet, the case is a power cut of two racks or of all, while a machine is dead. Its shards then wait until it runs again, on any disk, or for an override.
+
 ## A loss that no disk shows
 
 | Option | Against | |

@@ -44,19 +44,14 @@ func (s *shard) loseWrites() (ahead, blank, behind int) {
 	return ahead, blank, behind
 }
 
-// giveUpWrites is loseWrites, and then an override that gives up the store with those writes. It returns a copy of that.
+// giveUpWrites is loseWrites, the loss of that store too, and an override. It returns a copy of that store's disk.
 func (s *shard) giveUpWrites() (ahead int, before *vfs.MemFS, written values) {
-	ahead, blank, behind := s.loseWrites()
+	ahead, blank, _ := s.loseWrites()
 	before = s.backup(ahead)
-	s.start(blank, behind)
+	s.wipe(ahead)
+	s.start(A, B, C)
 	s.override(blank)
-	s.override(behind)
-	s.awaitReady(blank, behind)
-	s.start(ahead)
-	s.awaitReady(ahead)
-	if !s.has(ahead, overriddenDir+"/"+storeDir) {
-		s.t.Error("the only store with the lost writes is gone")
-	}
+	s.awaitReady(A, B, C)
 	return ahead, before, values{x: 1}
 }
 
@@ -94,6 +89,23 @@ func TestAnOverrideKeepsAStoreThatIsAheadOfEveryLog(t *testing.T) {
 	}
 }
 
+func TestAStoreThatWasAwayAtAnOverrideIsSetAside(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		ahead, blank, behind := s.loseWrites()
+		s.start(blank, behind)
+		s.override(blank)
+		s.override(behind)
+		s.awaitReady(blank, behind)
+		written := s.fill("fresh", 40)
+		written[x] = 1
+		s.start(ahead)
+		s.expect(written, A, B, C)
+		if !s.has(ahead, overriddenDir+"/"+storeDir) {
+			s.t.Error("the only store with the lost writes is gone")
+		}
+	})
+}
+
 // The store that was given up is further than the shard's log, or the log has passed it.
 func TestAStoreThatAnOverrideHasGivenUpWinsNoLaterOne(t *testing.T) {
 	for seed := range uint64(6) {
@@ -103,6 +115,7 @@ func TestAStoreThatAnOverrideHasGivenUpWinsNoLaterOne(t *testing.T) {
 			s.expect(written, A, B, C)
 			blank := raft.Peers(ahead)[0]
 			s.restore(ahead, before)
+			s.replaceFolder(ahead, logDir, nil)
 			s.wipe(blank)
 			s.start(ahead, blank)
 			s.override(ahead)
@@ -269,7 +282,6 @@ func TestARefilledStoreOutlastsACrashAfterAnOverride(t *testing.T) {
 		maps.Copy(written, s.fill("fresh", 5))
 		s.expect(written, refilled)
 		s.crash(refilled)
-		s.must(s.machines[refilled].disk.RemoveAll("/data/" + overriddenDir))
 		maps.Copy(written, s.fill("missed", 40))
 		peers := raft.Peers(refilled)
 		s.flush(peers[:]...)

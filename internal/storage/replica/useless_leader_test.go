@@ -36,6 +36,23 @@ func TestALeaderThatCannotCallItsPeersIsReplaced(t *testing.T) {
 	}
 }
 
+func TestALeaderThatCannotCallItsPeersSaysSoThoughTheyCallIt(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		leader, second, _ := s.leader()
+		leading, following := s.live(leader).session.Load(), s.live(second).session.Load()
+		node := s.machines[leader].node
+		s.impose(false, func(r route) bool { return r.from == node && !strings.HasPrefix(r.method, "reply") })
+		leading.tell(func() { leading.node.Propose(nil) })
+		s.await("alone", func() bool { return leading.view.Load().alone })
+		following.tell(func() { following.node.Greet(leader) })
+		time.Sleep(100 * time.Millisecond)
+		if _, err := leading.answerPing(s.t.Context(), second, nil); err == nil {
+			s.t.Error("it answers a ping")
+		}
+	})
+}
+
 // A link that has lost a large packet delivers nothing behind it.
 func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 	for seed := range uint64(10) {

@@ -162,6 +162,8 @@ func (n *Node) recover() {
 	}
 	if n.inherited > n.log.last.Index && Era(n.state.Term) > Era(n.log.last.Term) {
 		n.conflict = Overridden // the store has applied entries that the override has given up
+	}
+	if n.conflict != NoConflict {
 		return
 	}
 	n.role = Follower
