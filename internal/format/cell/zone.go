@@ -27,6 +27,12 @@ func (z *Zone) Instant(t Time) (instant int64, repeated bool, err error) {
 	if (t.Abbreviation == "DST" || t.ofEnd) && z.Location != nil {
 		t.Abbreviation = ""
 	}
+	switch t.Abbreviation { // the database of zones has only the English names
+	case "MEZ":
+		t.Abbreviation = "CET"
+	case "MESZ":
+		t.Abbreviation = "CEST"
+	}
 	if z.IntervalEnd {
 		inside := t
 		inside.Millis--

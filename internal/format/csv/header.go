@@ -85,7 +85,9 @@ func checkTitle(lines []header, h header) (header, error) {
 		isHeaded := len(above) == len(line.names) && !slices.ContainsFunc(above, cell.IsNumber)
 		isOther := func(name string) bool { return !slices.Contains(h.names, name) }
 		hasClock := strings.Contains(strings.Join(line.names, ""), ":")
-		if rows > 2 && (isHeaded || !cell.IsNumber(line.names[at])) ||
+		// The number of an account may look like a Unix time.
+		isTimed := !cell.IsNumber(line.names[at]) || isHeaded && (at == 0 || cell.NamesTime(above[at]))
+		if rows > 2 && isTimed ||
 			isHeaded && (rows > 1 && hasClock || !slices.ContainsFunc(above, isOther)) {
 			return h, fmt.Errorf("line %d: a second table begins here, with other columns than line %d has; "+
 				"save it as a file of its own", h.line, line.line)

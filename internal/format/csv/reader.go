@@ -172,11 +172,11 @@ func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch,
 			return batch, nil
 		}
 		line, _ := reader.FieldPos(0)
-		if slices.ContainsFunc(cells, func(text string) bool { return h.holdsRows(text, lazyQuotes) }) {
-			return nil, fmt.Errorf("line %d: a quote is not closed, and its cell runs into the next rows",
-				before+int64(line))
-		}
 		for i, text := range cells {
+			if h.holdsRows(cells, i, lazyQuotes) {
+				return nil, fmt.Errorf("line %d: a quote is not closed, and its cell runs into the next rows",
+					before+int64(line))
+			}
 			cells[i] = clean(text)
 		}
 		if blank(cells) || h.annotated && isAnnotation(cells) || slices.EqualFunc(cells, h.names, strings.EqualFold) {
@@ -190,7 +190,8 @@ func (h header) split(rows []byte, before int64, lazyQuotes bool) (*table.Batch,
 
 // holdsRows tells a cell that stray quotes have drawn out over rows from a remark of several lines.
 // Where quotes are known to be out of order, it takes less to be sure.
-func (h header) holdsRows(text string, lazyQuotes bool) bool {
+func (h header) holdsRows(cells []string, column int, lazyQuotes bool) bool {
+	text := cells[column]
 	if !strings.Contains(text, "\n") {
 		return false
 	}
@@ -200,6 +201,11 @@ func (h header) holdsRows(text string, lazyQuotes bool) bool {
 	}
 	// An export's quotes are in order, and its labels may hold anything.
 	if delimiters < len(h.names)-1 || slices.Contains(h.names, table.Labels) && slices.Contains(h.names, table.SeriesID) {
+		return false
+	}
+	// If the row fits the header, the closing quote is in the same column of its own row, after the earlier cells.
+	lastLine := text[strings.LastIndexByte(text, '\n'):]
+	if len(cells) == len(h.names) && strings.Count(lastLine, string(h.delimiter)) < column {
 		return false
 	}
 	pieces := strings.FieldsFunc(text, func(r rune) bool { return r == '\n' || r == h.delimiter })

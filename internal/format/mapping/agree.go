@@ -86,11 +86,14 @@ func (roles *Roles) Unproven() []string {
 	})
 }
 
+// IsStatus reports whether one of the Unproven labels may just tell corrections from the rows that they replace.
+func (roles *Roles) IsStatus(name string) bool { return roles.unproven[name].isStatus() }
+
 // AskAbout returns the error for one of the Unproven labels that would cut a series up.
 func (roles *Roles) AskAbout(name string, cut series.Key) error {
 	label := roles.unproven[name]
-	message := fmt.Sprintf("%s: the column %s changes within the series %.200v, but tells no rows of one time apart, "+
-		"so as a label it would cut the series up; add the flags that fit:\n  to leave out: %s\n  as labels:    %s",
+	message := fmt.Sprintf("%s: the column %s changes within the series %.200v, but tells few or no rows of one time "+
+		"apart, so as a label it would cut the series up; add the flags that fit:\n  to leave out: %s\n  as labels:    %s",
 		label.table, list(label.column), cut,
 		flags("--drop-label", label.column), flags("--label-column", label.labels...))
 	if label.content != boolean && (label.content != text || label.isMeasured()) {

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -17,7 +18,7 @@ func (p *plan) isBookkeeping(c *column, rows *rowGroups) bool {
 	case c.content != integer:
 		return false
 	case c.isIndex():
-		return c.numbersRows(p.labels)
+		return c.numbersRows(p.labels, rows)
 	}
 	long := len(c.cells) >= manyRows
 	namesRows := c.name == "#" || c.named("index idx row") || c.named("id no") && long
@@ -31,15 +32,17 @@ func (c *column) isIndex() bool {
 }
 
 // numbersRows tells an index of rows, which may have been filtered, shuffled or joined to others, from one of meters.
-func (c *column) numbersRows(labels []*column) bool {
+func (c *column) numbersRows(labels []*column, rows *rowGroups) bool {
 	const mostRows, smallTable = 1e9, 1e4
 	least, greatest := c.bounds()
 	distinct := c.distinct()
 	if greatest >= mostRows || c.hasLeadingZero() {
 		return false
 	}
+	// So many meters would have some rows of one time.
+	isNeedless := distinct >= manyRows && !rows.splitBy(c)
 	if countGroups(append(slices.Clip(labels), c)...) == len(c.cells) {
-		return c.countsRows() || least < smallTable || least < greatest/2
+		return c.countsRows() || least < smallTable || least < greatest/2 || isNeedless && (len(labels) > 0 || c.rises())
 	}
 	// Only joined tables repeat their numbers within a series, and each counts from 0.
 	next := 0
@@ -49,7 +52,16 @@ func (c *column) numbersRows(labels []*column) bool {
 		next = n + 1
 		return skipped
 	}
-	return least == 0 && (distinct >= manyRows || !slices.ContainsFunc(c.cells, skips))
+	return least == 0 && (distinct >= manyRows || !slices.ContainsFunc(c.cells, skips)) ||
+		least < manyRows && isNeedless && slices.ContainsFunc(labels, namesMeters)
+}
+
+// namesMeters reports whether a label names what has the readings, and not a site or the like that has several.
+func namesMeters(c *column) bool { return c.says("meter device sensor serial") }
+
+// rises reports whether a column of whole numbers without leading zeros is in their order.
+func (c *column) rises() bool {
+	return slices.IsSortedFunc(c.cells, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
 }
 
 // holdsHashes recognises an export's series_id, which has 64 bits.

@@ -175,9 +175,11 @@ func (c *column) mentions(words string) bool {
 }
 
 // says is mentions for names like lastModified too.
-func (c *column) says(words string) bool {
-	spaced := column{word: wordOf(spellings().camelBreak.ReplaceAllString(c.name, "$1 $2"))}
-	return spaced.mentions(words)
+func (c *column) says(words string) bool { return c.spaced().mentions(words) }
+
+// spaced returns a column that has only c's name, with lastModified as two words.
+func (c *column) spaced() *column {
+	return &column{word: wordOf(spellings().camelBreak.ReplaceAllString(c.name, "$1 $2"))}
 }
 
 func (c *column) lastWord() string { return c.word[strings.LastIndexByte(c.word, '_')+1:] }
@@ -274,6 +276,12 @@ func (c *column) mayBeFloatedID() bool {
 func (c *column) isAboutRecord() bool {
 	return c.says("corrected correction created creation updated update modified changed edited revised revision " +
 		"inserted loaded imported exported extracted ingested received processed published")
+}
+
+// isAboutThing reports whether the name says that a time belongs to the meter, and not to its reading.
+func (c *column) isAboutThing() bool {
+	return c.says("install installed installation commissioned commissioning decommissioned manufactured " +
+		"calibrated calibration warranty expiry expires due boot")
 }
 
 func isWordBreak(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }

@@ -47,7 +47,7 @@ func (c *column) mayCount() bool {
 	saysWhen := slices.ContainsFunc([]string{"date", "datum", "fecha", "stamp", "epoch", "unix", "utc"},
 		func(part string) bool { return strings.Contains(name, part) })
 	return c.isNumeric() && c.holdsTimes() && !c.partition && !saysWhen && !c.named("time zeit t ts ds dt day") &&
-		(!c.isAboutRecord() || isDayNumber(c.sample[0]))
+		(!c.isAboutRecord() && !c.isAboutThing() || isDayNumber(c.sample[0]))
 }
 
 // findCounters marks the columns whose numbers would be times far from those of their rows.
@@ -82,8 +82,10 @@ func (p *plan) findDate() (err error) {
 			return nil
 		}
 	}
-	// The date of a folder, or of a row's correction, is the time only for lack of another.
-	candidate := func(c *column) bool { return c.holdsTimes() && !c.partition && !c.isAboutRecord() }
+	// The date of a folder, of a row's correction or of a meter's installation is the time only for lack of another.
+	candidate := func(c *column) bool {
+		return c.holdsTimes() && !c.partition && !c.isAboutRecord() && !p.datesThing(c)
+	}
 	if !p.has(candidate) {
 		candidate = (*column).holdsTimes
 	}
@@ -112,6 +114,13 @@ func (p *plan) findDate() (err error) {
 		"or if the file has no header, name its columns with --header", list(p.columns...))
 }
 
+// datesThing reports whether c is named like install_date, and gives other days than another column does.
+func (p *plan) datesThing(c *column) bool {
+	return c.isAboutThing() && slices.ContainsFunc(p.columns, func(other *column) bool {
+		return other.holdsTimes() && !withinDays(c, other, 0)
+	})
+}
+
 // leads reports whether c is preferred to a column with times of day although it shows none itself: it is
 // the start of the other's interval, or the same time in UTC, and moves in step with it.
 func (c *column) leads(other *column) bool {
@@ -126,7 +135,8 @@ func (c *column) leads(other *column) bool {
 }
 
 // checkRivals asks if another column may as well be the time as the chosen one. It may if it tells more rows
-// apart, or if it is a column of days that tells as many apart, and gives other days.
+// apart, or if it is a column of days that tells as many apart, and gives other days. So may the time of
+// a row's record, if the chosen column has just one time for each meter, and that is far from it.
 func (p *plan) checkRivals() error {
 	main := p.times.main
 	if main.isStart() || main.isUTC() || main.named(timeNames) && !main.holdsDays() {
@@ -142,7 +152,8 @@ func (p *plan) checkRivals() error {
 		return []*column{c}
 	}
 	names := p.free(func(c *column) bool { return c.content == text || c.isIdentifier() })
-	for _, other := range p.free(func(c *column) bool { return c.holdsTimes() && !c.partition }) {
+	isRival := func(c *column) bool { return c.holdsTimes() && !c.partition && !p.datesThing(c) }
+	for _, other := range p.free(isRival) {
 		if other.holdsDays() == main.holdsDays() && !other.isAboutRecord() {
 			continue // takeOne has chosen between them by their names
 		}
@@ -150,9 +161,11 @@ func (p *plan) checkRivals() error {
 			flags("--time-column", withClock(other)...), flags("--time-column", withClock(main)...))
 		more := countGroups(withClock(other)...) - countGroups(withClock(main)...)
 		// When a row was fetched may differ from meter to meter, and so tell apart only what their names do.
-		suffices := more == 0 || (main.mayCount() || withinDays(main, other, 62)) &&
+		isNear := withinDays(main, other, 62)
+		suffices := more == 0 || (main.mayCount() || isNear) &&
 			countGroups(slices.Concat(names, withClock(other))...) >= countGroups(slices.Concat(names, withClock(main))...)
-		if more > 0 || suffices && other.holdsDays() && !other.isAboutRecord() && !withinDays(main, other, 0) {
+		if more > 0 || suffices && other.holdsDays() && !other.isAboutRecord() && !withinDays(main, other, 0) ||
+			other.isAboutRecord() && !isNear && !main.named("date") && main.goesWith(names) {
 			return fmt.Errorf("the columns %s both hold times; %s", list(other, main), choice)
 		}
 		if other.holdsMidnights() && !other.isAboutRecord() {
@@ -161,6 +174,11 @@ func (p *plan) checkRivals() error {
 		}
 	}
 	return nil
+}
+
+// goesWith reports whether c has several cells, but only one for each set of cells of some labels.
+func (c *column) goesWith(labels []*column) bool {
+	return len(labels) > 0 && c.distinct() > 1 && countGroups(append(slices.Clip(labels), c)...) == countGroups(labels...)
 }
 
 // withinDays reports whether two columns' dates lie at most so far apart in most rows, in some order of day and month.

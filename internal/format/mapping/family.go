@@ -21,6 +21,8 @@ type family struct {
 	clocks    []cell.Time
 	numbers   []int
 	fractions []string
+	// padded says that one of the numbers has a leading zero.
+	padded bool
 }
 
 var clockInName, numberInName = sync.OnceValue(func() *regexp.Regexp {
@@ -59,6 +61,7 @@ func families(columns []*column) (all []*family) {
 			number, _ := strconv.Atoi(m[2]) // digits only
 			f := join(c, m[1]+" "+m[4], true)
 			f.numbers, f.fractions = append(f.numbers, number), append(f.fractions, m[3])
+			f.padded = f.padded || len(m[2]) > 1 && m[2][0] == '0'
 		}
 	}
 	return all
@@ -66,7 +69,7 @@ func families(columns []*column) (all []*family) {
 
 // These stems say that a number is an hour, and that it is an hour or a period.
 const (
-	hourStems   = "he hr hour"
+	hourStems   = "he hr hour hour_ending hour_beginning stunde uhr heure hora uur"
 	periodStems = hourStems + " h hh p period"
 )
 
@@ -75,7 +78,7 @@ func (f *family) holdsTimesOfDay(toldPeriod bool) bool {
 	const fewestHours = 23
 	stem, n := &column{name: f.stem, word: f.stem}, len(f.columns)
 	switch {
-	case n < 2 || stem.mentions(things) || stem.mentions(seriesNames):
+	case n < 2 || stem.mentions(things) || stem.mentions(seriesNames) || stem.named(loneNames):
 		return false
 	case f.clocks != nil:
 		return f.stem == "" || n >= fewestHours
@@ -118,11 +121,22 @@ func (f *family) periodsInDay() int {
 	return 0
 }
 
+// isLettered reports whether other is a name like f's with a letter added, as 3A and 3B have
+// for the hour that repeats in autumn.
+func (f *family) isLettered(other *family) bool {
+	return len(other.columns) == 1 && slices.ContainsFunc([]string{"a", "b", "x"}, func(letter string) bool {
+		return other.stem == wordOf(f.stem+" "+letter) && strings.HasSuffix(other.columns[0].word, letter)
+	})
+}
+
 // timesOfDay returns the names' times. Numbers such as 0030 or 00.30 are times if they are spread evenly
 // over a day, which those of meters are not. For other numbers it returns nil.
 func (f *family) timesOfDay() (clocks []cell.Time) {
 	if f.clocks != nil {
 		return f.clocks
+	}
+	if !f.hasFractions() && !f.padded && f.stem != "" && !isAmong(periodStems+" hrs t time kwh", f.stem) { // as in 100m and 200m
+		return nil
 	}
 	var minutes []int
 	for i, packed := range f.numbers {
@@ -138,10 +152,10 @@ func (f *family) timesOfDay() (clocks []cell.Time) {
 		minutes = append(minutes, packed/100*60+packed%100)
 		clocks = append(clocks, cell.Time{Millis: int64(minutes[i]) * minuteMillis, Local: true})
 	}
-	isPadded := f.hasFractions() || slices.ContainsFunc(f.columns, func(c *column) bool { return c.name[0] == '0' })
+	beginsPadded := f.hasFractions() || slices.ContainsFunc(f.columns, func(c *column) bool { return c.name[0] == '0' })
 	for _, step := range usualPeriods() {
 		onSteps := !slices.ContainsFunc(minutes, func(minute int) bool { return minute%step != 0 })
-		if span := len(minutes) * step; onSteps && (span >= dayMinutes-60 || isPadded && 2*span > dayMinutes) {
+		if span := len(minutes) * step; onSteps && (span >= dayMinutes-60 || beginsPadded && 2*span > dayMinutes) {
 			return clocks
 		}
 	}

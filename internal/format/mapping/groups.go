@@ -27,12 +27,15 @@ func (g *rowGroups) split(label *column) {
 }
 
 // splitBy reports whether c tells apart more rows than a repeated hour or a few corrections explain.
-func (g *rowGroups) splitBy(c *column) bool {
+func (g *rowGroups) splitBy(c *column) bool { return g.splitInShare(c, manyRows) }
+
+// splitInShare reports whether c tells apart at least one in so many rows.
+func (g *rowGroups) splitInShare(c *column, rows int) bool {
 	if g.groups == len(g.group) {
 		return false
 	}
 	_, groups := refine(g.group, c)
-	return 20*(groups-g.groups) >= len(g.group)
+	return rows*(groups-g.groups) >= len(g.group)
 }
 
 // cutUpBy reports whether c changes within a series but tells no rows of one time apart, as a weekday does.

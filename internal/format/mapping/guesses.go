@@ -27,7 +27,7 @@ func (p *plan) weighGuesses(labels []*column, wide bool) (doubts []*column) {
 	kept := p.labels
 	for _, guess := range guesses {
 		others := without(kept, guess.column)
-		if guess.values > 1 && p.groupRows(others).splitBy(guess.column) {
+		if guess.values > 1 && guess.splits(p.groupRows(others)) {
 			p.proven = append(p.proven, guess)
 			doubts = append(doubts, p.rivalsOf(guess.column, others)...)
 		} else {
@@ -35,6 +35,21 @@ func (p *plan) weighGuesses(labels []*column, wide bool) (doubts []*column) {
 		}
 	}
 	return doubts
+}
+
+// StatusShare says that a status must tell apart one in so many rows. That is more than another
+// label must, since a status also tells a correction from the row that it replaces.
+const StatusShare = 4
+
+func (g guessedLabel) isStatus() bool {
+	return g.content == text && g.says("status quality flag flags revision")
+}
+
+func (g guessedLabel) splits(rows *rowGroups) bool {
+	if g.isStatus() {
+		return rows.splitInShare(g.column, StatusShare)
+	}
+	return rows.splitBy(g.column)
 }
 
 // compare puts the label with more values first. Of two that tell the same rows apart, that one is judged first and
@@ -65,19 +80,26 @@ func (p *plan) rivalsOf(label *column, others []*column) []*column {
 
 // seriesNames are like things, but don't show that numbers are no readings.
 const seriesNames = "tag tagname metric measurement measurand field variable parameter quantity signal point series " +
-	"register obis kpi entity topic item asset host hostname instance job replica inverter turbine zähler zählpunkt"
+	"register obis kpi entity topic item asset host hostname instance job replica inverter turbine zähler zählpunkt " +
+	"room flat apartment charger vehicle machine mac eui"
+
+// loneNames name series only as a whole name: a weather_symbol does not.
+const loneNames = "string symbol ticker city country cpu container service endpoint url"
 
 // isSureLabel reports whether a column names things, even if no two of them ever report at one time.
 func (p *plan) isSureLabel(c *column, wide bool) bool {
 	// These say something of a row, whatever follows them, as in status_code.
 	const ofRows = "status state quality flag flags error reason alarm mode reading record row batch run file " +
-		"version revision tariff sequence seq message"
+		"version revision tariff sequence seq message estimate estimated estimation validation qualifier method " +
+		"day weekday month season"
+	words := c.spaced()
+	last := words.lastWord()
 	distinct := c.distinct()
 	hasDigit := func(text string) bool { return strings.ContainsAny(text, "0123456789") }
 	switch {
 	case c.partition || slices.ContainsFunc(p.labels, called(metricName)): // such a table spells out its series
 		return true
-	case c.says(ofRows) || isAmong("source type", c.lastWord()):
+	case words.mentions(ofRows) || isAmong("source type", last):
 		return false
 	case distinct == 1 && p.whole && c.content != empty && c.all(hasDigit): // a file for each meter
 		return true
@@ -85,10 +107,14 @@ func (p *plan) isSureLabel(c *column, wide bool) bool {
 		return true
 	case c.content == integer && wide && !c.hasLeadingZero() && c.named(measuredThings+" meter station site"):
 		return distinct < manyRows && (!c.named(measuredThings) || c.digits() > 5)
-	case isAmong(things, c.lastWord()) || isAmong(seriesNames, c.lastWord()) || c.namesThingsID():
+	case last == "uuid": // there may be one for each row
+		return 2*distinct <= len(c.cells)
+	case isAmong(things, last) || isAmong(seriesNames, last) || c.named(loneNames) || c.namesThingsID():
 		return true
 	}
+	if words.mentions(things) || words.mentions(seriesNames) {
+		return c.isIdentifier() || words.isIdentifier()
+	}
 	// A bare id may be one of rows.
-	repeats := len(c.cells) < manyRows || 2*distinct <= len(c.cells)
-	return c.isIdentifier() && (c.says(things) || c.says(seriesNames) || repeats)
+	return c.isIdentifier() && (len(c.cells) < manyRows || 2*distinct <= len(c.cells))
 }

@@ -23,6 +23,8 @@ type plan struct {
 	values []*column
 	// slots is set if the columns of values are the hours of one series, and has an entry for each.
 	slots []slot
+	// namesHours says that the slots' names are just the numbers of hours.
+	namesHours bool
 	// allLabels holds JSON, and stale the flag, as in an export. Either may be nil.
 	allLabels, stale *column
 	labels           []*column
@@ -199,7 +201,7 @@ func (p *plan) describe() (notes []string) {
 	notes = append(notes, roles)
 	if c := p.times.clock; p.Period != 0 {
 		notes = append(notes, "each sample is at the start of its period")
-	} else if c != nil && c.content == integer && !p.times.packedClock || p.slots != nil && p.slots[0].isHour {
+	} else if c != nil && c.content == integer && !p.times.packedClock || p.namesHours {
 		notes = append(notes, "hour 1 is read as 01:00; with --period 1h it would start at midnight")
 	}
 	for _, c := range p.labels {

@@ -14,8 +14,6 @@ type slot struct {
 	clock cell.Time
 	// period counts from 1. If it is set, it replaces the clock.
 	period int
-	// isHour says that the name is just the number of an hour.
-	isHour bool
 }
 
 // findSlots recognises a table with a row for each day and a column for each time of day.
@@ -25,7 +23,8 @@ func (p *plan) findSlots() error {
 		return nil
 	}
 	var found []*family
-	for _, f := range families(p.free(func(c *column) bool { return !c.renamed && !c.partition })) {
+	all := families(p.free(func(c *column) bool { return !c.renamed && !c.partition }))
+	for _, f := range all {
 		if f.holdsTimesOfDay(p.Period != 0) {
 			found = append(found, f)
 		}
@@ -45,6 +44,13 @@ func (p *plan) findSlots() error {
 		c.taken = true
 	}
 	p.values = f.columns
+	for _, other := range all {
+		if f.isLettered(other) {
+			if err := p.allowEmpty(other.columns[0]); err != nil {
+				return err
+			}
+		}
+	}
 	switch clocks := f.timesOfDay(); {
 	case f.clocks == nil && p.Period != 0:
 		return p.numberPeriods(f, clocks)
@@ -58,10 +64,22 @@ func (p *plan) findSlots() error {
 			"as in --period %dm, or name them with --value-column to make each a series",
 			list(f.columns...), dayMinutes/f.periodsInDay())
 	}
+	var hours []cell.Time
 	for _, hour := range f.numbers {
-		at := cell.Time{Millis: p.inDay(int64(hour) * hourMillis), Local: true}
-		p.slots = append(p.slots, slot{clock: at, isHour: true})
+		hours = append(hours, cell.Time{Millis: int64(hour) * hourMillis, Local: true})
 	}
+	p.namesHours = true
+	return p.placeClocks(hours)
+}
+
+// allowEmpty leaves out the column of a repeated hour, and fails if it has readings.
+func (p *plan) allowEmpty(c *column) error {
+	advice := "give it the plain name of its hour, or leave it out with " + flags("--drop-label", c)
+	if c.content != empty {
+		return fmt.Errorf("the column %s seems to be a time of day too; %s", list(c), advice)
+	}
+	c.taken, p.unread = true, append(p.unread, c)
+	p.guard(c, p.isAbsent, "and seems to be a time of day; "+advice)
 	return nil
 }
 

@@ -60,6 +60,9 @@ func appendMendedPage(dst, stored []byte, compression format.CompressionCodec) (
 	if header.Type != format.DataPage || header.CRC != 0 { // fastparquet writes no CRC
 		return append(dst, stored[:end]...), stored[end:], nil
 	}
+	if compression == format.Lz4 { // fastparquet writes raw blocks under that name, which the library only reads
+		compression = format.Lz4Raw
+	}
 	codec := parquet.LookupCompressionCodec(compression)
 	page, err := codec.Decode(nil, stored[fields.BytesRead():end])
 	if err != nil {

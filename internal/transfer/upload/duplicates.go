@@ -2,6 +2,7 @@ package upload
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -31,7 +32,8 @@ type resolver struct {
 	out  chunk.Samples
 	last mapping.Sample // the last sample in out, with its line
 	hour repeatedHour
-	late lateMidnight
+	// rising is for rows that are oldest first, and falling for the others, whose lines it has negated.
+	rising, falling lateMidnight
 }
 
 // resolve shows the spool's samples to visit, and counts those that it leaves out.
@@ -123,7 +125,7 @@ func (r *resolver) endSeries() error {
 			return err
 		}
 	}
-	if err := r.endMidnight(); err != nil {
+	if err := cmp.Or(r.endMidnight(&r.rising), r.endMidnight(&r.falling)); err != nil {
 		return err
 	}
 	return r.flush()

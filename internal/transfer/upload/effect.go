@@ -25,7 +25,10 @@ type labelEffect struct {
 const many = 20
 
 // tellsApart reports whether more samples share their time than a repeated hour or a few corrections explain.
-func (e labelEffect) tellsApart() bool {
+func (e labelEffect) tellsApart(isStatus bool) bool {
+	if isStatus {
+		return mapping.StatusShare*e.sharing >= e.samples
+	}
 	return many*e.sharing >= e.samples || e.sharing >= many && 2*e.sharing >= e.moved
 }
 

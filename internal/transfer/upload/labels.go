@@ -44,7 +44,7 @@ func (j *job) checkLabels(ctx context.Context) error {
 			return err
 		case effect.cut == nil:
 			needless = append(needless, name)
-		case !effect.tellsApart() && !effect.keepsRhythms():
+		case !effect.tellsApart(j.roles.IsStatus(name)) && !effect.keepsRhythms():
 			return j.roles.AskAbout(name, effect.cut)
 		}
 	}

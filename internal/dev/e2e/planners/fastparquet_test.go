@@ -17,7 +17,7 @@ func TestImportReadsWhatFastparquetWrites(t *testing.T) {
 	// A sample that any file gave another time, value or label would be no duplicate.
 	out := e2e.Run(t, "import", "--dry-run", filepath.Join(dir, "*")).Succeeded()
 	const want = "\n1001 samples would be saved, in 200 series, from 2027-01-03T00:00:00Z to 2027-01-03T16:40:00Z; " +
-		"skipped 7007 duplicates\n"
+		"skipped 8008 duplicates\n"
 	if !strings.HasSuffix(out.Stdout, want) || out.Stderr != "" {
 		t.Errorf("import says:\n%s%s", out.Stdout, out.Stderr)
 	}

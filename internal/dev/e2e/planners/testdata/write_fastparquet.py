@@ -16,6 +16,6 @@ frame = pd.DataFrame({
 categories = frame.assign(meter=pd.Categorical(meters, pd.Index(meters[:200], dtype=object)))
 frame.to_parquet("pyarrow", engine="pyarrow")
 frame.to_parquet("int96", engine="fastparquet", times="int96")
-for compression in ("snappy", "gzip", "zstd", "lz4_raw", None):
+for compression in ("snappy", "gzip", "zstd", "lz4", "lz4_raw", None):
     categories.to_parquet(f"categories-{compression}", engine="fastparquet", compression=compression)
 categories.to_parquet("groups", engine="fastparquet", times="int96", row_group_offsets=[0, 3, 500])

@@ -1,0 +1,116 @@
+package upload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+)
+
+func TestThingsThatReportOnChangeNeedNoFlag(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	rows := ""
+	for i := range 90 {
+		rows += fmt.Sprintf("%d,%c,1.5\n", midnight+int64(i*60_000+random.IntN(60_000)), 'a'+random.IntN(3))
+	}
+	for _, name := range []string{"deviceName", "serialNumber", "MeterName", "deviceEui", "room", "mac", "symbol", "uuid"} {
+		got, _ := delivered(t, piped("time,"+name+",value\n"+rows))
+		if strings.Count(got, "{"+name+"=") != 3 {
+			t.Errorf("%s gives %.300s", name, got)
+		}
+	}
+	for _, name := range []string{"readType", "statusCode", "estimation_code", "validation_code", "dayName", "weather_symbol", "wind_direction"} {
+		got, _ := delivered(t, piped("time,"+name+",value\n"+rows))
+		require(t, got, "!--drop-label "+name)
+	}
+}
+
+func TestCorrectionsMakeNoLabelOfAStatus(t *testing.T) {
+	table := func(rows, repeated int) grid {
+		return readings("time,meter,status,value", 2, rows, func(again, _ int, at string) string {
+			return at + either(again == 0, ",m,measured,1.5", ",m,corrected,2.5")
+		})[:1+rows+repeated]
+	}
+	for _, g := range []grid{table(12, 1), table(96, 24), table(960, 24)} {
+		for _, text := range []string{g.csv(), g.long()} {
+			got, _ := delivered(t, piped(text))
+			require(t, got, "!--drop-label status")
+		}
+	}
+	// A status that most times have twice, as in counts of successes and failures, is a label.
+	for _, text := range []string{table(96, 60).csv(), table(96, 60).long()} {
+		got, _ := delivered(t, piped(text))
+		require(t, fmt.Sprint(strings.Count(got, `{meter="m",status=`)), "2")
+	}
+}
+
+func TestRowsThatRunPastMidnightUnderOneDateRaiseADoubt(t *testing.T) {
+	table := func(days, start int) grid {
+		return readings("date,time,kw", days, 24, func(day, i int, _ string) string {
+			return fmt.Sprintf("2027-05-%d,%02d:00,%d", 14+day, (start+i)%24, i)
+		})
+	}
+	for _, days := range []int{1, 3} {
+		cfg := piped(table(days, 6).csv())
+		got, _ := delivered(t, cfg)
+		require(t, got, "!add --day-start 06:00")
+
+		cfg = piped(table(days, 6).csv())
+		cfg.Mapping.DayStart = new(6 * time.Hour)
+		if got, _ = delivered(t, cfg); !strings.HasPrefix(got, `{__name__="kw"} 06:00=0`) || !strings.HasSuffix(got, "05:00=23") {
+			t.Errorf("with the flag: %s", got)
+		}
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	want, _ := delivered(t, piped(table(1, 0).csv()))
+	for range 200 {
+		got, _ := delivered(t, piped(table(1, 0).shuffled(random).csv()))
+		require(t, got, want)
+	}
+}
+
+func TestADaysEndAboveItsNewestRowRaisesADoubt(t *testing.T) {
+	for start, want := range map[int]string{1: "!add --day-start 00:01", 6: "!add --day-start 06:00"} {
+		got, _ := delivered(t, piped(readings("date,time,kw", 2, 24, func(day, i int, _ string) string {
+			return fmt.Sprintf("2027-05-%d,%02d:00,%d", 15-day, (start+23-i)%24, i)
+		}).csv()))
+		require(t, got, want)
+	}
+}
+
+func TestTablesThatLookLikeFaultyOnesNeedNoFlag(t *testing.T) {
+	for name, c := range map[string]struct{ text, refusal string }{
+		"things under an unknown name": {
+			"time,Raum,value\n2027-05-14 06:01,a,1\n2027-05-14 06:05,b,2\n2027-05-14 06:17,a,3\n", "would cut the series up",
+		},
+		"a title with extremes": {
+			"Summary,When,kW\nMax,2027-05-14 07:00,2\nMin,2027-05-14 06:00,1\n\ntime,value\n2027-05-14 06:00,1\n", "a second table",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, c.refusal, func(t *testing.T) {
+				if got, _ := delivered(t, piped(c.text)); got[0] == '!' {
+					t.Error(got)
+				}
+			})
+		})
+	}
+}
+
+func TestDaysAndHoursMayEachBeInEitherOrder(t *testing.T) {
+	table := func(dayStep, hourStep int) string {
+		return readings("date,time,kw", 3, 24, func(day, i int, _ string) string {
+			day, hour := 15+dayStep*(day-1), i*hourStep+23*(1-hourStep)/2
+			return fmt.Sprintf("2027-05-%d,%02d:00,%d", day, hour, 100*day+hour)
+		}).csv()
+	}
+	want, _ := delivered(t, piped(table(1, 1)))
+	require(t, fmt.Sprint(strings.Count(want, ":00=")), "72")
+	for _, steps := range [][2]int{{1, -1}, {-1, 1}, {-1, -1}} {
+		got, _ := delivered(t, piped(table(steps[0], steps[1])))
+		require(t, got, want)
+	}
+}
