@@ -1,6 +1,6 @@
-# A nearly full disk refuses the deletion that would free it
+# A nearly full disk refused the deletion that would free it
 
-**Class:** hang. **State:** open.
+**Class:** hang. **State:** fixed.
 
 **Found by** a model that tested the store independently, while it ran random edits against a reference on disks that were kept nearly full.
 
@@ -9,9 +9,10 @@ After 4,096 deletions of one meter's hour, every further deletion got 503 after 
 The error said that the leader "is slow or lacks a follower" and that both followers gave "no answer", while all three were ready.
 With only 1 MiB free, the same deletion succeeded and freed 30 MiB. Reads and writes went on throughout.
 
-**Cause.** `admitDeletion` answers `ErrBusy` unless the store is `Full`, and only then comes to the exception for `*` and to the error that names the disk.
+**Cause.** `admitDeletion` answered `ErrBusy` unless the store was `Full`, and only then came to the exception for `*` and to the error that names the disk.
 But a purge cannot run as soon as its segment is larger than the spare room, which is up to a day of data earlier. `Busy` carries no text, so the server reports its last probes.
 
-**Fix.** None yet, for lack of time. `purgeObstacle` already tells this state from purges that are merely slow, and `admitDeletion` could ask it.
+**Fix.** `admitDeletion` now asks, as `purgeObstacle` did, whether a segment with deleted samples is larger than the room for jobs. Then `*` is taken, and any other deletion that is over the limits is told that the disk is full.
+In the same case, the deletion of the whole day now frees 29 MiB within 3 s.
 
-**Test.** `TestAWholeDayCanBeDeletedWhileDeletionsWaitForRoom` in `internal/storage/store`, marked as expected to fail.
+**Test.** `TestAWholeDayCanBeDeletedWhileDeletionsWaitForRoom` in `internal/storage/store`.

@@ -62,10 +62,10 @@ func (s *Store) admitDeletion(t *tombstone) error {
 	if !unpurged && unsealed < maxFrozen/4 {
 		return nil
 	}
-	if !s.Full() {
+	if !s.Full() && (unsealed >= maxFrozen/4 || !s.lacksRoomToPurge(v)) {
 		return ErrBusy
 	}
-	// No more samples come, so the memtables do not grow. And a deletion of all series may free whole days.
+	// On a full disk no more samples come, so the memtables do not grow. And a deletion of all series may free whole days.
 	if !unpurged || ofAll && waiting < 2*maxTombstones {
 		return nil
 	}
@@ -125,17 +125,22 @@ func (s *Store) awaitTombstoneRoom(ctx context.Context, cmd []byte) error {
 
 // purgeObstacle says why tombstones wait although no job runs.
 func (s *Store) purgeObstacle(v *view) error {
-	hidden := where(v.Segments, v.removals(true).hide)
 	switch {
 	case s.err() != nil:
 		return s.err()
 	case slices.ContainsFunc(slices.Collect(v.files), func(f file) bool { return f.damaged.Load() }):
 		return ErrCorrupt
-	case s.Full() || slices.ContainsFunc(hidden, func(f *segmentFile) bool { return f.Size > s.spareRoom() }):
+	case s.Full() || s.lacksRoomToPurge(v):
 		return ErrFull
 	default:
 		return ErrBusy
 	}
+}
+
+// lacksRoomToPurge reports whether a segment with deleted samples cannot be rewritten. That comes long before Full.
+func (s *Store) lacksRoomToPurge(v *view) bool {
+	room := s.jobRoom()
+	return slices.ContainsFunc(where(v.Segments, v.removals(true).hide), func(f *segmentFile) bool { return f.Size > room })
 }
 
 // newTombstone keeps none of cmd's memory.
