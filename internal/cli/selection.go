@@ -52,34 +52,30 @@ func (f *selectionFlags) request(now time.Time, allowPartial bool) (req stream.R
 	if err := params.CheckExport(req); err != nil {
 		return req, usagef("--%v", err)
 	}
-	if err := f.followCalendar(&req); err != nil || req.Query == "" {
-		return req, err
+	hasDays := false
+	if req.Query != "" {
+		if hasDays, err = promql.UsesZone(req); err != nil {
+			return req, usagef("--query: %v", err)
+		}
 	}
-	zoned := req
-	zoned.Zone = f.times.zone
-	plan, err := promql.Compile(zoned)
-	if err != nil {
-		return req, usagef("--query: %v", err)
-	}
-	if plan.UsesZone() {
-		return zoned, nil
-	}
-	return req, nil
+	err = f.followCalendar(&req, hasDays)
+	return req, err
 }
 
-// followCalendar gives req a Zone if that changes its steps.
-func (f *selectionFlags) followCalendar(req *stream.Request) error {
-	if req.Step == 0 || req.Step%calendar.Day != 0 {
+// followCalendar gives req a Zone if that changes its steps, or the days that its query has.
+func (f *selectionFlags) followCalendar(req *stream.Request, hasDays bool) error {
+	isDaily := req.Step != 0 && req.Step%calendar.Day == 0
+	if !isDaily && !hasDays {
 		return nil
 	}
-	ticks, err := calendar.NewTicks(req.Start, req.Step, f.times.zone)
+	days, err := calendar.NewTicks(req.Start, calendar.Day, f.times.zone)
 	if err != nil {
 		return usagef("--tz: %v; names look like Europe/Oslo", err)
 	}
-	if ticks.Zone != nil {
+	if days.Zone != nil {
 		req.Zone = f.times.zone
-		if f.times.allTime { // which begins at a midnight in UTC
-			req.Start = ticks.Zone.Reaches(req.Start + calendar.Day)
+		if isDaily && f.times.allTime { // which begins at a midnight in UTC
+			req.Start = days.Zone.Reaches(req.Start + calendar.Day)
 		}
 	}
 	return nil

@@ -27,7 +27,7 @@ func (f *rangeFlags) register(cmd *cobra.Command) {
 	flags.StringVar(&f.day, "day", "",
 		"a `date` such as 2027-01-03, yesterday or today: from midnight up to, but without, the next")
 	flags.BoolVar(&f.allTime, "all-time", false, "all the time that the cluster keeps")
-	flags.StringVar(&f.zone, "tz", "", "time `zone` of dates and of steps of whole days, such as Europe/Oslo (default UTC)")
+	flags.StringVar(&f.zone, "tz", "", "time `zone` of dates and of whole days in steps and queries, such as Europe/Oslo (default UTC)")
 }
 
 func (f *rangeFlags) given() bool { return *f != rangeFlags{} }

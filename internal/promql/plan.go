@@ -178,8 +178,12 @@ func CheckAgg(agg string) error {
 // other than by their coming to have the same labels.
 func (p *Plan) CombinesSeries() bool { return p.combines }
 
-// UsesZone reports whether a range or an offset of the query follows the calendar of the request's Zone.
-func (p *Plan) UsesZone() bool { return p.usesZone }
+// UsesZone reports whether a range or an offset in req's Query would follow a zone's calendar. Its errors are Compile's.
+func UsesZone(req stream.Request) (bool, error) {
+	req.Zone = "Europe/Oslo" // any zone but UTC gives the same answer
+	plan, err := Compile(req)
+	return err == nil && plan.usesZone, err
+}
 
 // Streams returns the most streams that the plan has open from the tree at once.
 func (p *Plan) Streams() int { return p.streams }

@@ -13,4 +13,4 @@
 Windows assumed that each step's range lies after the last one's. That is false when the clocks go back: 02:00 follows 02:45, yesterday as well. So a window keeps, reads and resumes from the earliest
 time that any later step needs. Such a window finds each step's range by itself, and `rate` over it uses Prometheus's slower function.
 
-**Test.** `TestDaysFollowTheCalendarAtAnyStep` in `internal/promql`.
+**Test.** `TestDaysFollowTheCalendarAtAnyStep` in `internal/promql`, and `TestAQueryGetsTheZoneOnlyIfItHasDays` in `internal/cli`.
