@@ -129,6 +129,9 @@ func parseEnvelope(from int, src []byte) (envelope, error) {
 		e.Knows, e.room = impliedVersion(e.Incarnation), math.MaxInt
 		e.full, e.Stuck = e.Unfit, e.Unfit // it does not tell which
 	}
+	if !e.extended || e.Knows < version4 {
+		e.Stored = e.Last.Index // it does not tell, and its store may be that far
+	}
 	return e, nil
 }
 

@@ -236,6 +236,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"s.leadership.HeardComplaint(s.now)", ""},
 		"a hold outlasts its step": {"TestAStepThatWasTakenBackIsHeldAnewWhenItComesAgain", "retention.go",
 			" && hold.Cutoff == series.MinTime &&", " &&"},
+		"an older release has an empty store": {"TestAnOverrideEndsThoughTheSurvivorsStoreIsAheadOfItsCommit", "envelope.go",
+			"e.Stored = e.Last.Index", ""},
 		"a copy has no era": {"TestARefilledStoreOutlastsACrashAfterAnOverride", "refill.go",
 			"s.markCopy(r.copy)", ""},
 		"a store has no era": {"TestAStoreAloneFromBeforeAnOverrideIsSetAside", "session.go",

@@ -299,3 +299,38 @@ func TestARefilledStoreOutlastsACrashAfterAnOverride(t *testing.T) {
 		}
 	})
 }
+
+// A power cut costs the survivor's log its last commits, which its store has. An older release does not tell of that.
+func TestAnOverrideEndsThoughTheSurvivorsStoreIsAheadOfItsCommit(t *testing.T) {
+	for _, knows := range []uint64{version3, version4} {
+		inShard(t, options{knows: knows, limits: tinyLimits}, func(s *shard) {
+			written := s.fill("x", 30)
+			s.flush(A, B, C)
+			maps.Copy(written, s.fill("y", 3))
+			s.expect(written, A, B, C)
+			m := s.machines[A]
+			m.intercept(func(op errorfs.Op) error {
+				if strings.HasSuffix(op.Path, "log/state") && op.Kind == errorfs.OpFileSyncData {
+					s.plug(m.node, nil)
+					m.faults.remains.CompareAndSwap(nil, survivors(m.disk, 0, 0))
+				}
+				return nil
+			})
+			s.must(s.storeOf(A).Flush(s.t.Context()))
+			time.Sleep(time.Second)
+			s.crash(A, C)
+			m.intercept(nil)
+			s.wipe(B)
+			s.start(A, B)
+			if v := s.live(A).session.Load().view.Load(); v.Stored <= v.Commit.Index {
+				s.t.Fatalf("the store is not ahead of the commit: %+v", v.Status)
+			}
+			s.override(A)
+			s.override(B)
+			s.expect(written, A, B)
+			if s.has(B, overriddenDir) {
+				s.t.Error("the copy was set aside")
+			}
+		})
+	}
+}
