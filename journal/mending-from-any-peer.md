@@ -40,6 +40,8 @@ or drops them with an override. Sluice does neither by itself.
 The same holds if the only peer with the lost samples has missed a deletion among them, which the segment had already carried out, and the log no longer reaches back to it.
 Its copy is then too large, and nothing records which samples are to go. A mend that guessed could bring deleted samples back.
 
+Both have changed since: [a repeat is refused](bugs/a-repeat-of-lost-samples-stopped-the-shard.md), and [missed deletions are kept](bugs/a-mend-refused-a-copy-that-had-missed-a-deletion.md).
+
 ## Behind the store, but not behind the segment
 
 At first a peer was trusted only from the store's last seal on. About once in 25,000 schedules, the simulation had the last good copy on a peer that was behind that, and whose samples did not match either.

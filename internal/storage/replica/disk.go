@@ -157,7 +157,7 @@ func (s *session) openStore() (opened *store.Store, _ error) {
 		opened, err = store.Open(s.path(storeDir), id, store.Options{
 			FS: cfg.fs, Memory: cfg.Memory - cfg.Memory/logShare, Log: cfg.Log,
 			OnDurable: s.wakeLoop, OnDamage: s.onDamage,
-			Colocate: colocate, Version3: func() bool { return s.uses(version3) },
+			Colocate: colocate, Version3: func() bool { return s.uses(version3) }, Replicated: s.replicated,
 		})
 		return err
 	}

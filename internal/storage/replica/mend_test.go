@@ -207,14 +207,18 @@ func (s *shard) loseEverywhere() (want values, day meterDay) {
 	for i, path := range s.sealDay(day, A, B, C) {
 		s.damage(i, path, 10, 1)
 	}
+	s.awaitUnmendable()
+	maps.DeleteFunc(want, func(p point, _ float64) bool { return p.series == "meter0000" })
+	return want, day
+}
+
+func (s *shard) awaitUnmendable() {
 	for i := range s.machines {
 		s.await("said that it cannot be mended", func() bool {
 			waiting := s.status(i).Waiting
 			return strings.Contains(waiting, "cannot mend") && strings.Contains(waiting, "meter0000")
 		})
 	}
-	maps.DeleteFunc(want, func(p point, _ float64) bool { return p.series == "meter0000" })
-	return want, day
 }
 
 func TestStatusNamesDamageThatCannotBeMendedUntilItIsDeleted(t *testing.T) {
@@ -230,10 +234,9 @@ func TestStatusNamesDamageThatCannotBeMendedUntilItIsDeleted(t *testing.T) {
 
 func TestAnOverrideGivesUpOnlyTheSamplesThatNoReplicaHas(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
-		want, day := s.loseEverywhere()
-		if _, err := s.writers[0].Write(s.t.Context(), day[:1]); err == nil {
-			s.t.Fatal("a write was compared with samples that no replica can read")
-		}
+		want, day := values{}, s.repeatLostSamples()
+		day[1:].addTo(want)
+		s.awaitUnmendable()
 		for i := range s.machines {
 			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
 				s.t.Fatalf("%s answers an override with %+v, %v", letter(i), reply, err)

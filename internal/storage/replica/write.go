@@ -139,6 +139,9 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 		case len(unknown) > 0:
 			return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, nil
 		}
+		if err := s.refuseIncomparable(command); err != nil {
+			return wire.WriteReply{}, err
+		}
 		p := &proposal{command: command, request: &req, frees: req.Kind == wire.Delete || req.Kind == wire.Withdraw}
 		if req.Linger > 0 {
 			p.startBy = time.Now().Add(req.Linger)

@@ -27,6 +27,8 @@ type contents struct {
 	Segments   []*segmentFile
 	Tombstones []*tombstone `json:",omitzero"`
 	backlog    int          // how many of the last are not compiled
+	// Spent are the tombstones that hide nothing any more, and that a peer may have missed.
+	Spent []*tombstone `json:",omitzero"`
 	// Mended is the last entry whose effects a mend may have brought into the files.
 	Mended uint64 `json:",omitzero"`
 }
@@ -198,7 +200,7 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 	if m.Identity != s.id {
 		return nil, fmt.Errorf("%w: %s holds %v, but this node is %v", ErrWrongDisk, s.dir, m.Identity, s.id)
 	}
-	for _, t := range m.Tombstones {
+	for _, t := range slices.Concat(m.Tombstones, m.Spent) {
 		if err := t.measure(); err != nil {
 			return nil, fmt.Errorf("the deletion at index %d: %w", t.Index, err)
 		}
@@ -277,7 +279,7 @@ func (s *Store) replaceCheckpoint(
 	c := old.contents
 	c.Tables, c.Segments, c.Tombstones = slices.Clone(c.Tables), slices.Clone(c.Segments), slices.Clone(c.Tombstones)
 	change(&c)
-	c.Tombstones = where(c.Tombstones, func(t *tombstone) bool { return slices.ContainsFunc(c.Segments, t.hides) })
+	s.retireTombstones(&c)
 	if err := c.compileTombstones(s.budget); err != nil {
 		return nil, err
 	}

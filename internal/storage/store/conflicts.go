@@ -162,7 +162,7 @@ func (w *writer) prefetchIfCold(from int, span piece.Range) error {
 		if repeats || !w.sealedMayHold(l.number, piece.Range{Start: l.time, End: l.time}) {
 			continue
 		}
-		key, err := w.keyOf(l.number)
+		key, err := w.keys.keyOf(l.number)
 		if err != nil {
 			return err
 		}
@@ -180,7 +180,7 @@ func (w *writer) focus(number uint64, span piece.Range) (err error) {
 	var key series.Key
 	inFiles := w.sealedMayHold(number, span)
 	if inFiles || w.saved.tombstones != nil {
-		key, err = w.keyOf(number)
+		key, err = w.keys.keyOf(number)
 		if err != nil {
 			return err
 		}
@@ -265,23 +265,29 @@ func (w *writer) coverIfWorthwhile(number uint64, span piece.Range) error {
 	return nil
 }
 
+// A keyFinder finds the keys of a view's series by their numbers.
+type keyFinder struct {
+	view    *view
+	finders []*table.Finder // made when they are needed
+}
+
 // keyOf returns a series' key, which is valid until the next call.
-func (w *writer) keyOf(number uint64) (series.Key, error) {
-	for m := range w.view.memtables {
+func (k *keyFinder) keyOf(number uint64) (series.Key, error) {
+	for m := range k.view.memtables {
 		if key := m.series.Key(number); key != nil {
 			return key, nil
 		}
 	}
-	tables := w.view.Tables
+	tables := k.view.Tables
 	i := slices.IndexFunc(tables, func(f *tableFile) bool { return f.numbers().has(number) })
 	if i < 0 {
 		return nil, nil
 	}
-	if w.finders == nil {
-		w.finders = make([]*table.Finder, len(tables))
+	if k.finders == nil {
+		k.finders = make([]*table.Finder, len(tables))
 	}
-	if w.finders[i] == nil {
-		w.finders[i] = tables[i].open().Finder()
+	if k.finders[i] == nil {
+		k.finders[i] = tables[i].open().Finder()
 	}
-	return w.finders[i].Key(number)
+	return k.finders[i].Key(number)
 }

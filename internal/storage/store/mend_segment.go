@@ -24,7 +24,8 @@ import (
 // It may also lack edits that this store has applied since. Those hide what it supplies, as they hid what was lost.
 //
 // A peer that is further behind may lack samples, or have some that were deleted since. Yet it may hold the last good
-// copy. What it supplies is taken only if the new segment has exactly the old one's count and sum.
+// copy. What it supplies is taken only if the new segment has exactly the old one's count and sum, if need be
+// once the deletions that the peer has missed are taken out.
 type segmentMend struct {
 	*mender
 	file *segmentFile
@@ -39,6 +40,8 @@ type attempt struct {
 	trusting bool
 	// others, if set, is what to leave out of all that a peer has in a lost range.
 	others *others
+	// missed, if set, are deletions to take out of what a peer supplies, unless that peer has applied them.
+	missed *tombstoneFinder
 	// lossy leaves out what no peer can supply.
 	lossy bool
 
@@ -95,15 +98,29 @@ func (m *segmentMend) match() error {
 	if !m.HasSum && m.store.Applied() < v.Mended {
 		return ErrOutOfStep
 	}
+	missed, err := v.carriedOutIn(m.file)
+	if err != nil {
+		return err
+	}
 	for range m.peers {
 		m.peers = rotate(m.peers)
-		if err = m.try(&attempt{terms: terms, others: m.storedByOthers(v)}); err == nil {
+		// A deleted sample may have been written again since, so the peer's copy is also tried as it is.
+		if missed != nil && m.HasSum && m.matchWithout(missed, terms, v) == nil {
 			return nil
 		}
-		// After a replacement or a mend, the segment may share samples with the others.
-		if errors.Is(err, errIncomplete) && m.HasSum && m.try(&attempt{terms: terms}) == nil {
+		if err = m.matchWithout(nil, terms, v); err == nil {
 			return nil
 		}
+	}
+	return err
+}
+
+// matchWithout tries for an exact copy from the first peer, less some deletions.
+func (m *segmentMend) matchWithout(missed *tombstoneFinder, terms Want, v *view) error {
+	err := m.try(&attempt{terms: terms, missed: missed, others: m.storedByOthers(v)})
+	// After a replacement or a mend, the segment may share samples with the others.
+	if errors.Is(err, errIncomplete) && m.HasSum {
+		return m.try(&attempt{terms: terms, missed: missed})
 	}
 	return err
 }
@@ -250,7 +267,7 @@ func (a *attempt) fill(in *supply, row table.Row, end int64) error {
 			continue
 		}
 		if record.Kind() != stream.Digest { // which stands for pieces that the others hold
-			err = a.addSupplied(row, record, end)
+			err = a.addSupplied(row, record, end, in.reach)
 		}
 		if err != nil || record.Summary().MaxTime >= end {
 			return err
@@ -265,12 +282,12 @@ func (a *attempt) giveUp(row table.Row, loss error) error {
 	return nil
 }
 
-func (a *attempt) addSupplied(row table.Row, record stream.Record, end int64) error {
+func (a *attempt) addSupplied(row table.Row, record stream.Record, end int64, reach uint64) error {
 	samples, err := record.Samples(&a.codec.Decoder)
 	if err != nil {
 		return err
 	}
-	samples = samples.Between(a.file.Times.Start, end)
+	samples = a.missed.withoutDeleted(row.Key, samples.Between(a.file.Times.Start, end), reach)
 	if a.others != nil && samples.Len() > 0 {
 		samples, err = a.others.leaveOut(row, samples)
 	}

@@ -64,6 +64,8 @@ type Options struct {
 	// Version3 reports whether all replicas of the shard know that format. Until then the store writes
 	// only what a peer of version 2 can copy. The default is that they do.
 	Version3 func() bool
+	// Replicated returns the last entry that both peers are known to have. The default is that they have all.
+	Replicated func() uint64
 }
 
 // A Store is an open disk. It is safe for concurrent use, but only one goroutine may call Apply.

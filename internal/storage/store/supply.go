@@ -185,6 +185,7 @@ type supply struct {
 
 	record stream.Record // peeked, and not yet popped
 	unread []byte
+	reach  uint64 // of the page that those are from
 	ended  bool
 }
 
@@ -225,7 +226,7 @@ func (in *supply) fetch() error {
 	for range in.peers {
 		page, err := in.peers[0].Supply(m.ctx, in.want, m.pageBytes)
 		if err == nil {
-			in.unread, in.ended = page.Records, len(page.Records) == 0
+			in.unread, in.reach, in.ended = page.Records, page.Reach, len(page.Records) == 0
 			m.reach = max(m.reach, page.Reach)
 			return nil
 		}

@@ -36,6 +36,7 @@ func (s *Store) tick() {
 	if s.enter(s.life) != nil {
 		return
 	}
+	defer s.forgetSpent()
 	defer s.applying.Unlock()
 	v, q := s.view.Load(), &s.jobs
 	m := v.active
@@ -62,8 +63,8 @@ func (s *Store) tick() {
 		s.freeze(frozen{})
 		unsealed = false
 	}
-	// Nothing announces that there is room again, that the peers have been upgraded, or that a snapshot has closed.
-	hindered := !s.usesVersion3() || s.spareRoom() < s.Stats().DiskBytes ||
+	// Nothing announces that there is room again, that the peers have been upgraded or have caught up, or that a snapshot has closed.
+	hindered := !s.usesVersion3() || s.spareRoom() < s.Stats().DiskBytes || len(v.Tombstones)+len(v.Spent) > 0 ||
 		slices.ContainsFunc(v.Segments, func(f *segmentFile) bool { return f.Moved.Pages > 0 })
 
 	q.update(func() {

@@ -11,7 +11,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/command"
 	"kestrelgrid.example/sluice/internal/storage/store/head"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
-	"kestrelgrid.example/sluice/internal/storage/store/table"
 	"kestrelgrid.example/sluice/internal/storage/store/value"
 )
 
@@ -31,6 +30,7 @@ const (
 type writer struct {
 	store   *Store
 	view    *view
+	keys    keyFinder
 	active  *memtable
 	index   uint64
 	replace bool
@@ -43,7 +43,6 @@ type writer struct {
 	nearDays          piece.Range
 	// These are made when the first sample has to be compared with saved ones.
 	saved      *reader
-	finders    []*table.Finder
 	cold       bool // a comparison has waited for the disk
 	prefetched int  // of the lookups
 
@@ -69,7 +68,7 @@ func (s *Store) newWriter() (*writer, error) {
 		return nil, err
 	}
 	s.touch()
-	w := &writer{store: s, view: v, active: v.active, writerScratch: writerScratches.Get().(*writerScratch)}
+	w := &writer{store: s, view: v, keys: keyFinder{view: v}, active: v.active, writerScratch: writerScratches.Get().(*writerScratch)}
 	w.measureSegments()
 	return w, nil
 }

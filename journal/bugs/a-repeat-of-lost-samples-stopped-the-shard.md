@@ -1,0 +1,19 @@
+# A write that repeats lost samples stopped the shard
+
+**Class:** hang. **State:** fixed where the damage is known; open where that write is the first to meet it.
+
+**Found by** a model that read the journal for admitted limits and reproduced them with real processes.
+
+**How it showed.** One bit had flipped in the same chunk on all three replicas. Other series took writes until a sender repeated that old day once. From then on all 17 writes in 44 s got 503, exports of other series failed,
+and so did the deletion that the runbook advises. Only an override ended it.
+
+**Cause.** A write is compared with the saved samples when it is applied. No replica could do that, and every later entry waited behind it.
+
+**Fix.** A leader whose last mend has failed first reads what its damaged segments hold at a write's times. If that fails, the write gets 503 with the cause, and never enters the log. The deletion then works.
+A leader without such damage pays one load of a pointer. Requests that a query server has gathered into the same call get the 503 too, and are sent again.
+
+**Still open.** If no replica has met the damage yet, the write is in the log before anybody knows, and the shard waits for an override as before.
+Skipping the entry is sound only once all three have said that they cannot apply it, since one that could may have confirmed it. That needs a new entry which appliers look ahead for, and there was no time to build and simulate it.
+Having the leader compare every write before it appends would read each repeated sample twice.
+
+**Test.** `TestAWriteThatRepeatsLostSamplesFailsAlone` in `internal/storage/replica`, and `TestAWriteThatIsFirstToMeetLostSamplesFailsAlone`, which is marked as expected to fail.
