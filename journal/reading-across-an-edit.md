@@ -25,7 +25,7 @@ So a leaf now remembers each shard's last edit and sends it along, and a replica
 that frame and nothing else. It cannot be a requirement: after an override, the shard may never reach that edit again.
 
 What got worse: two values for one sample used to be an alarm that called the third replica, and now pass in silence. Replicas that diverged
-through a bug would go unnoticed by the leaf. The simulation of a shard compares their contents instead.
+through a bug would go unnoticed by the leaf. The simulation of a shard compares their contents instead. That alarm [is back](bugs/an-export-took-either-of-two-values.md).
 
 The simulation of the tree gives some shards a replica with old values and deleted series, until it is asked for the edit. With the leaf's check
 taken out, it reports a wrong answer. So did `sluice-check` on such a binary: 11 samples that were wrong after an edit, in one run with 171 faults.

@@ -47,6 +47,7 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 				return usagef("%s is a %s node, which `sluice %s` does not run", name, cfg.Self.Role, kind)
 			}
 			cfg.Log, cfg.Version = log.With("node", name), moduleVersion()
+			warnOfSharedRack(cfg)
 			return node.Run(cmd.Context(), cfg)
 		},
 	}
@@ -65,6 +66,16 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 	_ = cmd.MarkFlagRequired("topology")
 	_ = cmd.MarkFlagRequired("name")
 	return cmd
+}
+
+func warnOfSharedRack(cfg node.Config) {
+	if cfg.Self.Role != topology.Storage {
+		return
+	}
+	if better := cfg.Topology.BetterHosts(cfg.Self); len(better) > 0 {
+		cfg.Log.Warn("if the machines were listed in turn from three racks, this replica shares its rack with a peer; "+
+			"move it to one of the machines of the rack that its shard lacks", "machines", better)
+	}
 }
 
 func newLogger(cmd *cobra.Command, level, format string) (*slog.Logger, error) {

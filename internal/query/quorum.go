@@ -45,7 +45,7 @@ const (
 // A replica that has missed a deletion or a replacement would bring the old samples back into the union. So
 // each stream opens with the last edit that its replica has applied. One of the first two has every edit
 // that was saved before the query began, and from then on only a replica that has come as far is believed.
-// The two may differ by later edits, and then either value will do: each was the saved one during the query.
+// The two may differ by later edits, and then each value was the saved one during the query. A dispute makes sure of that.
 type quorum struct {
 	run    *run
 	shard  int
@@ -59,6 +59,7 @@ type quorum struct {
 	data, witness *input
 	fetch         *input // if set, it stands in for the witness to the end of one series
 	editsKnown    bool   // req.MinEdit covers all edits from before the query
+	dispute       dispute
 	mismatch      int
 	bothSendData  bool
 	united        *flow.Buffer // holds the last record, if the quorum made it itself
@@ -167,7 +168,9 @@ func (q *quorum) Next() (stream.Record, error) {
 			q.mismatch = min(q.mismatch+fetchCost, maxMismatch)
 			continue
 		}
-		return q.reconcile(a, b)
+		if record, err := q.reconcile(a, b); record != nil || err != nil {
+			return record, err
+		}
 	}
 }
 
@@ -264,7 +267,7 @@ func precedes(a, b stream.Record) bool {
 }
 
 // reconcile returns the next record where the replicas differ. A nil record means
-// that its replica has nothing in the range of the other.
+// that its replica has nothing in the range of the other. It returns nil if it has reopened the inputs instead.
 func (q *quorum) reconcile(a, b stream.Record) (stream.Record, error) {
 	record := a
 	if a == nil {
@@ -275,7 +278,7 @@ func (q *quorum) reconcile(a, b stream.Record) (stream.Record, error) {
 	}
 	if a != nil && b != nil || !q.isWhole(record) {
 		var err error
-		if record, err = q.unite(a, b); err != nil {
+		if record, err = q.unite(a, b); record == nil {
 			return nil, err
 		}
 	}

@@ -27,7 +27,7 @@ type union struct {
 var unions = sync.Pool{New: func() any { return new(union) }}
 
 // unite returns one piece with the samples of a and b that follow the cursor, as
-// far as both reach. Either may be nil.
+// far as both reach. Either may be nil. It returns nil if it has reopened the inputs instead.
 func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	u, _ := unions.Get().(*union)
 	defer unions.Put(u)
@@ -48,13 +48,18 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	if bytes.Equal(key, q.cursor.Key) {
 		from = q.cursor.Time + 1
 	}
-	// The two differ in a value only if it was replaced during the query, and then either will do.
+	data, second := sides[0].Between(from, to), sides[1].Between(from, to)
 	u.samples.Reset()
-	u.samples.AppendUnion(sides[1].Between(from, to), sides[0].Between(from, to))
+	u.samples.AppendUnion(second, data)
 	samples := u.samples.Slice(0, min(u.samples.Len(), chunk.MaxSamples))
 	if i := slices.IndexFunc(samples.Values, series.IsContested); i >= 0 {
 		return nil, fault.New(fault.Internal, "the value of %s at %d is contested: before the upgrade, "+
 			"a replica lost it and the others disagreed; choose one with `sluice settle`", key, samples.Times[i])
+	}
+	if at, differ := firstDifference(data, second); differ {
+		if reopened, err := q.arbitrate(key, at); reopened || err != nil {
+			return nil, err
+		}
 	}
 
 	u.encoded = u.encoder.Append(u.encoded[:0], samples)
