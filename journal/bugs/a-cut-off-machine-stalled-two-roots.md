@@ -1,0 +1,14 @@
+# A machine that was cut off stalled two roots' writes for 10 s
+
+**Class:** hang. **State:** open, and not reproduced. It may be fixed.
+
+**Found by** a model that ran faults on a fleet, beside five exports.
+
+**How it showed.** Once: every shard had a new leader within a second, but two of five roots held writes for 10 s. [The run](../leaders-that-move.md) has the figures.
+
+**Cause.** Unknown. [Two causes](../a-relay-to-a-dead-leader.md) that fit were fixed then, and [a third](a-deposed-leader-pins-the-route.md) since.
+
+**Fix.** None. We tried 60 simulated schedules under a steady sender, with syncs of up to 50 ms and messages of up to 91 ms. Each cut off the leader, or a follower just after the server had had to reach the leader through a relay, for 15 s, and then let it return.
+The worst write took 1.02 s. The simulation has no shortage of processors, which one of the two roots had.
+
+**Test.** None, since no case fails.
