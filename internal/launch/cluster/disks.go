@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/ospath"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -45,30 +46,40 @@ func (f *folder) placeDisks(t *topology.Topology) []string {
 
 // followFolder makes a loopback cluster whose folder was moved or copied use what came along,
 // and not what is in the earlier place. A disk outside the folder is the operator's choice, and stays.
+//
+// It also follows a mere change of name, as by a link. That may be gone, or lead elsewhere, by the next start.
 func (f *folder) followFolder(t *topology.Topology, state *State) error {
 	if state.Host != "" {
 		return nil
 	}
-	if len(state.Nodes) == 0 {
-		return f.requireOneDiskEach(t)
+	earlier := f.path
+	if len(state.Nodes) > 0 {
+		earlier = filepath.Dir(filepath.Dir(state.Nodes[0].Log))
+	} else if err := f.requireOneDiskEach(t); err != nil {
+		return err
 	}
-	earlier := filepath.Dir(filepath.Dir(state.Nodes[0].Log))
-	if ospath.Same(earlier, f.path) {
-		return nil
+	changed := earlier != f.path
+	bring := func(path *string) {
+		brought := f.bring(*path, earlier)
+		*path, changed = brought, changed || brought != *path
 	}
 	for _, n := range t.Nodes {
-		n.DataDir = f.bring(n.DataDir, earlier)
+		bring(&n.DataDir)
 	}
 	if err := f.requireOtherDisks(t, earlier); err != nil {
 		return err
 	}
-	state.Credentials = f.bring(state.Credentials, earlier)
+	bring(&state.Credentials)
 	for i := range state.Nodes {
 		n := &state.Nodes[i]
-		if !f.owns(*n) {
+		if !f.holds(n.Log) {
 			n.PID, n.Cgroup = 0, ""
 		}
-		n.Log, n.DataDir = f.bring(n.Log, earlier), f.bring(n.DataDir, earlier)
+		bring(&n.Log)
+		bring(&n.DataDir)
+	}
+	if !changed {
+		return nil
 	}
 	if err := t.Save(f.file(TopologyFile)); err != nil {
 		return err
@@ -76,23 +87,33 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 	return state.save(f.path)
 }
 
-// bring returns where a path is now, if it lay in the folder's earlier place.
+// bring returns a path under the folder's present name, if it lies in the folder or in its earlier place, by any name.
 func (f *folder) bring(path, earlier string) string {
-	inside, ok := below(earlier, path)
-	if here, isHere := below(f.path, path); !ok || isHere && len(here) < len(inside) {
-		return path
+	for dir := filepath.Dir(path); dir != f.path && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if ospath.Same(dir, earlier) || ospath.Same(dir, f.path) {
+			inside, _ := filepath.Rel(dir, path) // dir is a part of it
+			return f.file(inside)
+		}
 	}
-	return f.file(inside)
+	return path
 }
 
-// below returns path from dir, and whether it lies there.
-func below(dir, path string) (string, bool) {
-	relative, err := filepath.Rel(dir, path)
-	return relative, err == nil && filepath.IsLocal(relative)
+// isOutside reports whether n may have a disk outside the folder, perhaps behind a link.
+func (f *folder) isOutside(n *topology.Node) bool {
+	if n.Role != topology.Storage {
+		return false
+	}
+	dir, dirErr := ospath.Target(f.path)
+	disk, diskErr := ospath.Target(n.DataDir)
+	inside, err := filepath.Rel(dir, disk)
+	return errors.Join(dirErr, diskErr, err) != nil || !filepath.IsLocal(inside)
 }
 
 // requireOtherDisks refuses a copy that would run on a disk of its original.
 func (f *folder) requireOtherDisks(t *topology.Topology, originalDir string) error {
+	if ospath.Same(originalDir, f.path) || !slices.ContainsFunc(t.Nodes, f.isOutside) {
+		return nil
+	}
 	original, err := topology.Load(filepath.Join(originalDir, TopologyFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // it was moved
