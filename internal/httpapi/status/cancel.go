@@ -12,12 +12,13 @@ import (
 // Cancel ends a query on whichever server runs it, and returns that server's name.
 func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
 	// All nodes are told of a query that ran, as its client may ask any server for the rest.
-	tellAll := func() { s.gatherAll(context.WithoutCancel(ctx), question{Cancel: id, Ran: true}) }
-	if s.cancelHere(question{Cancel: id}) {
+	tellAll := func() { s.gatherAll(context.WithoutCancel(ctx), question{Cancel: id}) }
+	seek := question{Cancel: id, Seeking: true}
+	if s.cancelHere(seek) {
 		go tellAll()
 		return s.cfg.Self.Name, nil
 	}
-	reports, _ := s.gatherAll(ctx, question{Cancel: id})
+	reports, _ := s.gatherAll(ctx, seek)
 	silent := 0
 	for _, r := range reports {
 		if r.Cancelled {
@@ -38,7 +39,7 @@ func (s *Service) Cancel(ctx context.Context, id string) (string, error) {
 // cancelHere reports whether the query ran on this node.
 func (s *Service) cancelHere(q question) bool {
 	ran := s.cfg.Cancel != nil && s.cfg.Cancel(q.Cancel)
-	if ran || q.Ran {
+	if ran || !q.Seeking {
 		s.cfg.Cancelled.Add(q.Cancel)
 	}
 	return ran

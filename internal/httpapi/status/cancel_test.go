@@ -32,3 +32,13 @@ func TestACancellationOutlivesARestartAndOtherIDs(t *testing.T) {
 		})
 	}
 }
+
+func TestACancellationByAnEarlierReleaseIsRemembered(t *testing.T) {
+	c := newFakeCluster(1, 2)
+	if _, err := c.handlers["root-1"](t.Context(), c.services["root-0"].cfg.Self, []byte(`{"cancel":"q1"}`)); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.services["root-1"].cfg.Cancelled.Check("q1"); !fault.Is(err, fault.Cancelled) {
+		t.Errorf("the rest of it gives %v", err)
+	}
+}

@@ -76,8 +76,9 @@ type question struct {
 	Below bool `json:"below,omitempty"`
 	// Cancel is the id of a query to end.
 	Cancel string `json:"cancel,omitempty"`
-	// Ran says that some server has ended that query, so its id is worth remembering.
-	Ran bool `json:"ran,omitempty"`
+	// Seeking says that no server is known to run that query, so its id is not yet worth remembering.
+	// An earlier release never says so, and tells each node only once.
+	Seeking bool `json:"seeking,omitempty"`
 	// ListCancelled asks only for those ids.
 	ListCancelled bool `json:"list_cancelled,omitempty"`
 	// Roots names those in the topology of the server that began the gathering.
@@ -113,7 +114,7 @@ func (s *Service) gatherAll(ctx context.Context, q question) (reports []Report, 
 		added = append(added, r.AddedRoots...)
 	}
 	added = distinct(added)
-	return append(reports, s.askDirectly(ctx, added, question{Cancel: q.Cancel, Ran: q.Ran})...), added
+	return append(reports, s.askDirectly(ctx, added, question{Cancel: q.Cancel, Seeking: q.Seeking})...), added
 }
 
 // askDirectly returns the nodes' own reports, without their descendants'.
