@@ -123,15 +123,18 @@ func withExportsWhole(named []Input) (inputs []Input) {
 	return inputs
 }
 
-// described returns the file whose manifest in is, which may have been compressed since.
+// described returns the file whose manifest in is, which may have been packed or unpacked since.
 func (in Input) described() Input {
-	name, at := strings.TrimSuffix(in.Name, ManifestSuffix), strings.TrimSuffix(in.at.path, ManifestSuffix)
-	for _, suffix := range append([]string{""}, compressedSuffixes()...) {
-		if file := (place{in.at.fsys, at + suffix}); file.exists() {
-			return Input{name + suffix, file}
+	file := Input{strings.TrimSuffix(in.Name, ManifestSuffix), place{in.at.fsys, strings.TrimSuffix(in.at.path, ManifestSuffix)}}
+	if file.at.exists() {
+		return file
+	}
+	for i, form := range otherForms(file.at.path) {
+		if at := (place{in.at.fsys, form}); at.exists() {
+			return Input{otherForms(file.Name)[i], at}
 		}
 	}
-	return Input{name, place{in.at.fsys, at}}
+	return file
 }
 
 // isExportOf reports whether the folder has a manifest, and no part but those that are named.

@@ -31,11 +31,13 @@ func isJobRecord(name string) bool {
 	return name == FolderRecord || strings.HasSuffix(name, RecordSuffix)
 }
 
-// compressedSuffixes are what gzip and zstd add to a file's name.
-func compressedSuffixes() []string { return []string{".gz", ".zst"} }
-
-func cutCompressed(name string) (plain string, ok bool) {
-	return strings.TrimSuffix(name, path.Ext(name)), slices.Contains(compressedSuffixes(), path.Ext(name))
+// otherForms returns the names that gzip or zstd would give a file, when they pack or unpack it.
+func otherForms(name string) []string {
+	plain := name
+	if suffix := path.Ext(name); suffix == ".gz" || suffix == ".zst" {
+		plain = strings.TrimSuffix(name, suffix)
+	}
+	return slices.DeleteFunc([]string{plain, plain + ".gz", plain + ".zst"}, func(form string) bool { return form == name })
 }
 
 func isUnfinished(name string) bool { return strings.HasSuffix(name, UnfinishedSuffix) }

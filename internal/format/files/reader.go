@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
@@ -55,10 +56,11 @@ type Reader struct {
 	isPipe   bool
 	at       place
 	dir      string // in which the manifest lies
-	// manifestOf is the path that the manifest is named after: at, or where that leads.
-	manifestOf string
-	written    *summingReader // nil unless this is a single file in the form that its manifest describes
-	closers    []io.Closer
+	// manifestPath was found by way of manifestOf, which is at, or where that leads.
+	manifestPath, manifestOf string
+
+	written *summingReader // nil unless this is a single file in the form that its manifest describes
+	closers []io.Closer
 }
 
 // Open opens a file or a folder of Parquet files, and its manifest. path is local, or s3://BUCKET/KEY.
@@ -132,23 +134,25 @@ func (r *Reader) open(file openFile, info fs.FileInfo) (err error) {
 }
 
 // findManifest looks first where an export writes it, which is beside a link's target.
-// A file that was compressed afterwards has it under its former name.
 func (r *Reader) findManifest() (err error) {
 	paths := []string{r.at.path}
 	if r.at.isLocal() && !r.isFolder && !r.isPipe {
 		if target, err := filepath.EvalSymlinks(r.at.path); err == nil { // /dev/stdin may lead to a deleted file
-			paths = []string{target, r.at.path}
-		}
-	}
-	for _, path := range paths {
-		if plain, ok := cutCompressed(path); ok && !r.isFolder && !(place{r.at.fsys, plain}).exists() {
-			paths = append(paths, plain)
+			paths = slices.Compact([]string{target, r.at.path})
 		}
 	}
 	for _, r.manifestOf = range paths {
-		manifest := ManifestOf(r.manifestOf, r.isFolder)
-		r.dir = filepath.Dir(manifest)
-		if r.Manifest, err = loadManifest(r.at.fsys, manifest); !errors.Is(err, fs.ErrNotExist) {
+		r.manifestPath = ManifestOf(r.manifestOf, r.isFolder)
+		r.dir = filepath.Dir(r.manifestPath)
+		if r.Manifest, err = loadManifest(r.at.fsys, r.manifestPath); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if r.isFolder || r.isPipe {
+		return nil
+	}
+	for _, r.manifestOf = range paths {
+		if r.Manifest, r.manifestPath, err = (place{r.at.fsys, r.manifestOf}).formerManifest(); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -272,8 +276,7 @@ func (r *Reader) trailer() (trailer result.Trailer, err error) {
 		return r.Manifest.Trailer, nil // checkFiles has made sure that there is one
 	}
 	if r.Manifest != nil && !bytes.Equal(trailer.Line(), r.Manifest.Trailer.Line()) {
-		return trailer, fmt.Errorf("its trailer is not the one in %s, which may belong to another export",
-			r.manifestOf+ManifestSuffix)
+		return trailer, fmt.Errorf("its trailer is not the one in %s, which may belong to another export", r.manifestPath)
 	}
 	return trailer, nil
 }

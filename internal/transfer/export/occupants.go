@@ -85,7 +85,11 @@ func (s *staging) earlier() (earlier, error) {
 	} else if err != nil {
 		return earlier{}, err
 	}
-	switch manifest, err := files.LoadManifest(files.ManifestOf(s.out, info.IsDir())); {
+	load, path := files.LoadFileManifest, s.out
+	if info.IsDir() {
+		load, path = files.LoadManifest, files.ManifestOf(s.out, true)
+	}
+	switch manifest, err := load(path); {
 	case err == nil:
 		return earlierOf(manifest), nil
 	case errors.Is(err, fs.ErrNotExist):

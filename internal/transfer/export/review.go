@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
@@ -60,7 +61,7 @@ func (r *run) checkReplaces(replaced earlier) error {
 	case r.Overwrite || was == nil:
 	case was.Cluster != "" && r.checkpoint.Cluster != "" && was.Cluster != r.checkpoint.Cluster:
 		other = fmt.Sprintf("another cluster, %.64q", was.Cluster)
-	case replaced.holdsData && was.DateZone != "" && r.DateZone != "" && was.DateZone != r.DateZone:
+	case replaced.holdsData && zonesDiffer(was.DateZone, r.DateZone, was.Query, r.checkpoint.Spec.Query):
 		other = fmt.Sprintf("days in another time zone, %.64s", was.DateZone)
 	case replaced.holdsData:
 		other = otherQuery(was.Query, r.checkpoint.Spec.Query)
@@ -96,6 +97,22 @@ func otherQuery(was, now files.Query) string {
 		return "days in another time zone"
 	}
 	return ""
+}
+
+// zonesDiffer reports whether two zones' clocks differ at a bound of some query. Names do not tell: UTC is also Etc/UTC.
+func zonesDiffer(a, b string, queries ...files.Query) bool {
+	if a == "" || b == "" || a == b {
+		return false
+	}
+	first, firstErr := time.LoadLocation(a)
+	second, secondErr := time.LoadLocation(b)
+	differAt := func(ms int64) bool {
+		_, firstOffset := time.UnixMilli(ms).In(first).Zone()
+		_, secondOffset := time.UnixMilli(ms).In(second).Zone()
+		return firstOffset != secondOffset
+	}
+	return firstErr != nil || secondErr != nil ||
+		slices.ContainsFunc(queries, func(q files.Query) bool { return differAt(q.Start) || differAt(q.End) })
 }
 
 // isDay reports whether q's range can be a day of some zone's calendar. Two days of one zone never overlap.
