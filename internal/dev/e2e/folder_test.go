@@ -59,6 +59,30 @@ func TestUpMovesAClusterWhosePortsWereTaken(t *testing.T) {
 	requireSamples(t, c, "2")
 }
 
+func TestAFailedUpMovesNoNode(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, tiny()...)
+	c.Down()
+	e2e.Eventually(t, func() error {
+		stranger, err := net.Listen("tcp", strings.TrimPrefix(c.URL, "http://"))
+		if err == nil {
+			t.Cleanup(func() { stranger.Close() })
+		}
+		return err
+	})
+	before, err := os.ReadFile(c.TopologyFile())
+	must(t, err)
+	disk := c.Node("storage-0-a").DataDir
+	must(t, os.RemoveAll(disk))
+	must(t, os.WriteFile(disk, nil, 0o644))
+	e2e.Run(t, "up", "--dir", c.Dir).Exited(1, "root-0 has moved", "storage-0-a exited")
+	after, err := os.ReadFile(c.TopologyFile())
+	must(t, err)
+	if url := c.State().URL; string(after) != string(before) || url != c.URL || c.Node("root-0").URL != url {
+		t.Errorf("the root was at %s, and is now at %s, in:\n%s", c.URL, url, after)
+	}
+}
+
 func TestUpObeysAnEditedDataDir(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, tiny()...)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -25,10 +27,7 @@ func assignAddresses(nodes []*topology.Node, guard *ports.Guard) error {
 // Roots stay where they can, since clients know them. All other nodes move together: what has taken
 // the port may be a copy of this cluster, whose nodes would take these for their peers.
 func (f *folder) reclaimAddresses(ctx context.Context, t *topology.Topology, guard *ports.Guard, warn func(error)) error {
-	var addresses []string
-	for _, n := range t.Nodes {
-		addresses = append(addresses, n.Address)
-	}
+	addresses := slices.Collect(maps.Values(addressesOf(t)))
 	// Another command with the guard is about to leave the block, or to start its nodes there.
 	patient, cancel := context.WithTimeout(ctx, exitGrace)
 	defer cancel()
@@ -56,6 +55,44 @@ func (f *folder) reclaimAddresses(ctx context.Context, t *topology.Topology, gua
 		}
 	}
 	return t.Save(f.file(TopologyFile))
+}
+
+// moveBack is for a start that has failed on the new addresses too. What holds
+// the earlier ones may be this cluster's own nodes, which somebody has run by hand.
+func (f *folder) moveBack(addresses map[string]string, warn func(error)) error {
+	t, err := topology.Load(f.file(TopologyFile))
+	if err != nil {
+		return err
+	}
+	for _, n := range t.Nodes {
+		n.Address = addresses[n.Name]
+	}
+	if err := t.Save(f.file(TopologyFile)); err != nil {
+		return err
+	}
+	warn(errors.New("the start has failed, so the nodes keep their earlier ports"))
+	state, err := ReadState(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	state.URL = state.urlOf(t.Tier(t.Height())[0])
+	for _, n := range t.Nodes {
+		if node := state.Node(n.Name); node != nil {
+			node.URL = state.urlOf(n)
+		}
+	}
+	return state.save(f.path)
+}
+
+// addressesOf returns each node's, by its name.
+func addressesOf(t *topology.Topology) map[string]string {
+	addresses := make(map[string]string)
+	for _, n := range t.Nodes {
+		addresses[n.Name] = n.Address
+	}
+	return addresses
 }
 
 // awaitFree returns the error from listening on address. While that is in use, it waits until

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -41,7 +42,7 @@ type Options struct {
 }
 
 // Up starts the nodes, and returns once they all listen. If one cannot, it stops them all.
-func Up(ctx context.Context, opts Options) (*State, error) {
+func Up(ctx context.Context, opts Options) (_ *State, failure error) {
 	f, err := createFolder(ctx, opts.Dir)
 	if err != nil {
 		return nil, err
@@ -73,6 +74,12 @@ func Up(ctx context.Context, opts Options) (*State, error) {
 		t, err = f.create(ctx, opts.Spec, &guard)
 	default:
 		if t, err = f.followSource(t, state, opts.Warn); err == nil {
+			before := addressesOf(t)
+			defer func() {
+				if failure != nil && !maps.Equal(before, addressesOf(t)) {
+					failure = errors.Join(failure, f.moveBack(before, opts.Warn))
+				}
+			}()
 			err = f.reopen(ctx, t, state, &guard, opts)
 		}
 	}
