@@ -20,7 +20,13 @@ func TestAReplacedProcessIsNotBelieved(t *testing.T) {
 		s.data.joined[lacking][replaced], s.data.joined[holder][replaced] = 2, 2
 		scenario(t, fmt.Sprint(replaced), s, func(t *testing.T, c *cluster) {
 			for range 20 { // for every choice of replicas
-				c.mustRead(everything(), nil)
+				got, err := c.read(t.Context(), everything(), nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if err := got.check(c.data.expect(everything()), true); err != nil {
+					t.Fatal("wrong answer:", err)
+				}
 			}
 			c.kill(c.topology.Replicas(0)[holder].Name)
 			if _, err := c.read(t.Context(), everything(), nil); !fault.Is(err, fault.ShardUnavailable) {

@@ -45,17 +45,19 @@ func TestALeaderThatStopsFencesNoPeerThatTheOtherFollowerReaches(t *testing.T) {
 }
 
 func TestAStopWaitsForTheLiftOfAFence(t *testing.T) {
-	inShard(t, options{syncTime: 5 * time.Millisecond}, func(s *shard) {
-		s.save(x.with(1))
-		leader, stopped, fenced := s.leader()
-		heal := s.cut(s.machines[leader].node, s.machines[fenced].node)
-		s.awaitFence(fenced)
-		s.machines[fenced].faults.slowSync.Store(int64(20 * time.Millisecond))
-		s.await("calling it", func() bool { return s.live(leader).session.Load().view.Load().away[fenced] != nil })
-		heal()
-		s.stop(stopped)
-		s.save(y.with(2))
-	})
+	for seed := range uint64(10) {
+		inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond}, func(s *shard) {
+			s.save(x.with(1))
+			leader, stopped, fenced := s.leader()
+			heal := s.cut(s.machines[leader].node, s.machines[fenced].node)
+			s.awaitFence(fenced)
+			s.machines[fenced].faults.slowSync.Store(int64(20 * time.Millisecond))
+			s.await("calling it", func() bool { return s.live(leader).session.Load().view.Load().away[fenced] != nil })
+			heal()
+			s.stop(stopped)
+			s.save(y.with(2))
+		})
+	}
 }
 
 // Such a device still takes writes into the page cache.
