@@ -28,5 +28,5 @@ Two answers are enough only because two disks know. At first only the replicas t
 **Backups without a lineage** are judged by content: import asks if one lacks more than half of an earlier one's samples in its range.
 That goes by its count and its oldest sample. Reading each pair side by side would read a year's 52 full backups once for each of 365 daily ones.
 
-**What it does not see.** Three disks that were all rolled back to a copy keep their lineage. A refilled disk has no record, so a restore hands each lineage on to the later backups;
+**What the time alone does not see,** and [the shards' logs](a-restore-asks.md) now do. Three disks that were all rolled back to a copy keep their lineage. A refilled disk has no record, so a restore hands each lineage on to the later backups;
 it misses one only if two disks of the shard were replaced or missed the override, before the next backup, and the third is replaced too, or slow during that backup. And it compares a storage node's clock with a client's, which must agree to within the time from a backup to the loss.

@@ -24,4 +24,4 @@ A backup is a statement about a region: its selectors, keys and times held exact
 If it lacks shards, the client cannot tell a deleted series from one in a missing shard, as it does not know the placement. So it decides only for the series that it has.
 
 **The price.** A backup that is made after a wrong deletion now carries that deletion into a restore. So the manual's names have the time of the run, no backup replaces another,
-and it says to leave the later ones out. The order rests on the clients' clocks. And [a loss must not pass for a deletion](lost-is-not-deleted.md).
+and it says to leave the later ones out. The order rested on the clients' clocks, and the rules for doubt were guesses, until [a restore began to ask](a-restore-asks.md). And [a loss must not pass for a deletion](lost-is-not-deleted.md).

@@ -34,7 +34,7 @@ func newImportCommand() *cobra.Command {
 cluster. All input is read and checked first, so a bad file saves nothing. A FILE may
 be s3://BUCKET/KEY, or - for standard input. A folder, a prefix or a pattern stands for
 all that it holds. Importing the same samples again is harmless. Where backups of one
-cluster overlap, the one that began last decides, unless the cluster lost data in between.
+cluster overlap, the one that began last decides. Where that is in doubt, import stops.
 
 A table needs times, and one or more columns of readings, each of which becomes a
 series. Other columns become labels. Import says what it takes each column for, and
@@ -55,7 +55,7 @@ result and saves nothing. Large tables, and exports from a pipe, need room in $T
 	flags.StringVar(&config.Duplicates, "duplicates", upload.Fail,
 		"for two values at one time in the input: `fail`, first or last")
 	flags.StringVar(&config.Lost, "lost", upload.Fail,
-		"for samples that a later backup lacks, if the cluster lost data in between: `fail`, restore or skip")
+		"for samples that a later backup lacks, where that need not be a deletion: `fail`, restore or skip")
 	flags.BoolVar(&config.Replace, "replace", false,
 		"replace saved values at the same series and times; needs the admin token")
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")

@@ -5,7 +5,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // disk describes what the replica holds, and the room that it has left.
@@ -25,6 +27,16 @@ func (s *storageNode) disk(dataDir string) *status.Disk {
 		disk.FreeBytes, disk.SizeBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
 	}
 	return disk
+}
+
+// log describes the shard's history, for backups.
+func (s *storageNode) log() (log result.Log) {
+	entries, lastEdit := s.replica.Committed()
+	for _, e := range entries {
+		log.Entries = append(log.Entries, result.Entry{Index: e.Index, Term: e.Term})
+		log.Era, log.LastEdit = raft.Era(e.Term), lastEdit
+	}
+	return log
 }
 
 func (s *storageNode) registerDiskMetrics(n *node) {

@@ -46,7 +46,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		Report: func() status.Report {
 			self := n.state()
 			self.Disk = s.disk(n.Self.DataDir)
-			self.Disk.Lineage = record.Began()
+			self.Disk.Lineage, self.Disk.Log = record.Began(), s.log()
 			return status.Report{Node: self}
 		},
 	})

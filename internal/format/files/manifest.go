@@ -41,6 +41,8 @@ type Manifest struct {
 	Lineage int64 `json:"lineage_ms,omitempty"`
 	// LineageUnknown says that the cluster could not tell, so it may have lost data at any time before.
 	LineageUnknown bool `json:"lineage_unknown,omitempty"`
+	// History is set for raw samples, if the cluster could tell.
+	History *History `json:"history,omitempty"`
 	// Warnings are the servers', from all of the job's runs.
 	Warnings []string `json:"warnings,omitempty"`
 	// DateZone is the time zone of the dates that gave the query's range, if any did.

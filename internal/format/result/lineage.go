@@ -1,13 +1,70 @@
 package result
 
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
 // LineagePath is where a query server answers with a Lineage.
 const LineagePath = "/api/v1/lineage"
 
-// A Lineage says since when a cluster has kept all that it saved.
+// A Lineage says since when a cluster has kept all that it saved, and how far it has come.
 type Lineage struct {
 	// Began is the time of the latest `sluice init` or override that a storage node
 	// reports, in milliseconds. It is 0 if none knows of one.
 	Began int64 `json:"began_ms"`
 	// Partial says that fewer than two replicas of some shard have answered, so there may be a later one.
 	Partial bool `json:"partial,omitempty"`
+	// Now is when the server began to ask, by its own clock.
+	Now int64 `json:"now_ms,omitempty"`
+	// Logs has one for each shard. It is zero unless a replica that is ready has reported it.
+	Logs []Log `json:"logs,omitempty"`
+	// ShardBy is the topology's. Generated says that some series are placed by another rule.
+	ShardBy   string `json:"shard_by,omitempty"`
+	Generated bool   `json:"generated,omitempty"`
+}
+
+// A Log describes the committed part of a shard's log.
+type Log struct {
+	// Era rises with each override.
+	Era uint64 `json:"era,omitempty"`
+	// Entries has those on both sides of a random leap of the term, which tell histories apart, and then the last.
+	Entries []Entry `json:"entries,omitempty"`
+	// LastEdit is the index of the last deletion or replacement.
+	LastEdit uint64 `json:"last_edit,omitempty"`
+}
+
+// End returns the index of the last entry, or 0 if it is unknown.
+func (l Log) End() uint64 {
+	if len(l.Entries) == 0 {
+		return 0
+	}
+	return l.Entries[len(l.Entries)-1].Index
+}
+
+// Diverges reports whether neither log can be the start of the other. Within one history, terms never fall.
+func (l Log) Diverges(other Log) bool {
+	if l.End() == 0 || other.End() == 0 {
+		return false
+	}
+	return l.Era != other.Era || slices.ContainsFunc(l.Entries, func(p Entry) bool {
+		return slices.ContainsFunc(other.Entries, func(q Entry) bool {
+			return p.Index <= q.Index && p.Term > q.Term || p.Index >= q.Index && p.Term < q.Term
+		})
+	})
+}
+
+// An Entry names one of a log. Its text is INDEX@TERM.
+type Entry struct{ Index, Term uint64 }
+
+// MarshalText implements encoding.TextMarshaler.
+func (e Entry) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%d@%d", e.Index, e.Term), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (e *Entry) UnmarshalText(text []byte) error {
+	if _, err := fmt.Fscanf(strings.NewReader(string(text)), "%d@%d", &e.Index, &e.Term); err != nil {
+		return fmt.Errorf("%.40q is not INDEX@TERM: %w", text, err)
+	}
+	return nil
 }

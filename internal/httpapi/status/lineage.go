@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,22 +15,30 @@ const lineageLimit = 100 * time.Millisecond
 // Lineage returns the latest lineage that a storage node reports. Two replicas speak for their shard, since an init
 // reaches all three and an override at least two. So it waits long only if some shard has fewer that are quick.
 func (s *Service) Lineage(ctx context.Context) result.Lineage {
-	t := s.cfg.Topology
+	t, now := s.cfg.Topology, time.Now().UnixMilli()
 	reports := s.gather(ctx, t.Tier(t.Height()), question{Limit: lineageLimit})
 	lineage := lineageOf(summarise(t, nil, s.cfg.Self, reports))
 	if lineage.Partial {
 		again := lineageOf(s.Gather(ctx))
-		lineage = result.Lineage{Began: max(lineage.Began, again.Began), Partial: again.Partial}
+		lineage.Began, lineage.Partial, lineage.Logs = max(lineage.Began, again.Began), again.Partial, again.Logs
 	}
+	lineage.Now, lineage.ShardBy, lineage.Generated = now, t.ShardBy, t.Synthetic.Series > 0
 	return lineage
 }
 
 func lineageOf(c *Cluster) (lineage result.Lineage) {
 	answers := make([]int, c.Shards)
+	lineage.Logs = make([]result.Log, c.Shards)
 	for _, n := range c.Nodes {
 		if n.Disk != nil {
 			lineage.Began = max(lineage.Began, n.Disk.Lineage)
 			answers[*n.Shard]++
+			log := &lineage.Logs[*n.Shard]
+			lastEdit := max(log.LastEdit, n.Disk.Log.LastEdit)
+			if cmp.Or(cmp.Compare(n.Disk.Log.Era, log.Era), cmp.Compare(n.Disk.Log.End(), log.End())) > 0 {
+				*log = n.Disk.Log
+			}
+			log.LastEdit = lastEdit
 		}
 	}
 	lineage.Partial = slices.Min(answers) < 2

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -53,6 +54,8 @@ type Disk struct {
 	Version uint64 `json:"version,omitempty"`
 	// Lineage is when it last had `sluice init` or took an override, in milliseconds, if it knows.
 	Lineage int64 `json:"lineage_ms,omitempty"`
+	// Log is set if the replica is ready.
+	Log result.Log `json:"log,omitzero"`
 	// Checked is when the scrub last read all of the store, if it has since the node started.
 	Checked *time.Time `json:"checked,omitempty"`
 }

@@ -26,14 +26,17 @@ type checkpoint struct {
 	Cluster string      `json:"cluster"`
 	Began   time.Time   `json:"began,omitzero"`
 	Lanes   []laneState `json:"lanes"`
+	// Before is what the cluster said before the first sample was read, if it answered.
+	Before result.Lineage `json:"before,omitzero"`
 	// These are the manifest's.
-	WholeFrom      *int64        `json:"whole_from_ms,omitempty"`
-	Lineage        int64         `json:"lineage_ms,omitempty"`
-	LineageUnknown bool          `json:"-"`
-	Warnings       []string      `json:"warnings,omitempty"`
-	DateZone       string        `json:"-"`
-	Planned        time.Time     `json:"planned,omitzero"`
-	JobMinimum     files.Minimum `json:"job_minimum,omitzero"`
+	WholeFrom      *int64         `json:"whole_from_ms,omitempty"`
+	Lineage        int64          `json:"lineage_ms,omitempty"`
+	LineageUnknown bool           `json:"-"`
+	History        *files.History `json:"-"`
+	Warnings       []string       `json:"warnings,omitempty"`
+	DateZone       string         `json:"-"`
+	Planned        time.Time      `json:"planned,omitzero"`
+	JobMinimum     files.Minimum  `json:"job_minimum,omitzero"`
 
 	// PartLimit lies above all part numbers that a run may have used for a single file in a bucket.
 	PartLimit int32 `json:"part_limit,omitempty"`
@@ -156,7 +159,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		Format: c.Spec.Format, Compression: c.Spec.Compression, Query: c.Spec.Query,
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
-		LineageUnknown: c.LineageUnknown, Warnings: c.Warnings, DateZone: c.DateZone,
+		LineageUnknown: c.LineageUnknown, History: c.History, Warnings: c.Warnings, DateZone: c.DateZone,
 		Planned: c.Planned, JobMinimum: c.JobMinimum,
 	}
 }

@@ -1,17 +1,31 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
+
+func (j Job) isBackup() bool { return !j.streams() && j.Query.Step == 0 && j.Query.PromQL == "" }
+
+// lineageBefore returns zero if no answer comes soon. The clocks of the servers then order the backup.
+func (r *run) lineageBefore(ctx context.Context) (lineage result.Lineage) {
+	if r.isBackup() {
+		lineage, _ = r.Client.LineageOnce(ctx)
+	}
+	return lineage
+}
 
 // noteLineage records the cluster's lineage, if the export can serve as a backup. The export is whole
 // without it, so a failure is only recorded. An earlier release knows of none: a restore then goes by the content.
 func (r *run) noteLineage(ctx context.Context) {
-	if r.streams() || r.Query.Step != 0 || r.Query.PromQL != "" {
+	if !r.isBackup() {
 		return
 	}
 	c := &r.checkpoint
@@ -20,7 +34,32 @@ func (r *run) noteLineage(ctx context.Context) {
 		return
 	}
 	c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
+	c.History = c.history(lineage)
 	if err != nil {
 		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so a restore will ask about samples that this export lacks: %v", err))
 	}
+}
+
+// history joins what the cluster said before and after the export. It is nil if neither answer came.
+func (c *checkpoint) history(after result.Lineage) *files.History {
+	if after.Now == 0 {
+		after = c.Before
+	}
+	if after.Now == 0 {
+		return nil
+	}
+	h := &files.History{
+		Began: cmp.Or(c.Before.Now, after.Now-time.Since(c.Began).Milliseconds()), ShardBy: after.ShardBy, Generated: after.Generated,
+	}
+	for i, log := range after.Logs {
+		shard := files.ShardHistory{Log: log}
+		if i < len(c.Before.Logs) && !c.Before.Logs[i].Diverges(log) {
+			shard.From = c.Before.Logs[i].End()
+			if log.End() == 0 {
+				shard.Log = c.Before.Logs[i]
+			}
+		}
+		h.Shards = append(h.Shards, shard)
+	}
+	return h
 }

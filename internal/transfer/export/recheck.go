@@ -25,6 +25,7 @@ func (r *run) recheck(ctx context.Context) error {
 	if r.Query.End >= c.Began.UnixMilli() { // it changes all the time, so such a job would never resume
 		return r.keepUnchecked(ctx, "its range had not ended")
 	}
+	before := r.lineageBefore(ctx)
 	changed, err := r.changedLanes(ctx)
 	switch {
 	case errors.Is(err, fetch.ErrOldServer), r.Query.AllowPartial && fault.Is(err, fault.ShardUnavailable):
@@ -41,7 +42,7 @@ func (r *run) recheck(ctx context.Context) error {
 			c.Sealed, redone = false, redone+1
 		}
 	}
-	if c.Began = began; redone == 0 { // a checkpoint's age counts from its last progress
+	if c.Began, c.Before = began, before; redone == 0 { // a checkpoint's age counts from its last progress
 		return nil
 	}
 	r.Notify(fmt.Sprintf("the data has changed since then; doing %d of %d ranges again", redone, len(c.Lanes)))

@@ -133,14 +133,19 @@ func TestTheBackupThatBeganLastDecides(t *testing.T) {
 			"b@1=2", lacking(result.MissingShard{After: series.After(named(t, "b"), at(1)), Through: named(t, "b")}),
 			"b@1=2 b@2=1",
 		},
-		"not for another cluster": {"a@2=2", func(m *files.Manifest) { m.Cluster = "other" }, both},
-		"not if it has steps":     {"a@2=2", func(m *files.Manifest) { m.Query.Step = hourMillis }, both},
-		"not if it is a query's":  {"a@2=2", func(m *files.Manifest) { m.Query.PromQL = "a" }, both},
+		"not for a cluster with other series": {"d@2=2", func(m *files.Manifest) { m.Cluster = "other" }, earlier + " d@2=2"},
+		"not if it has steps":                 {"a@2=2", func(m *files.Manifest) { m.Query.Step = hourMillis }, both},
+		"not if it is a query's":              {"a@2=2", func(m *files.Manifest) { m.Query.PromQL = "a" }, both},
 	} {
 		t.Run(name, func(t *testing.T) {
 			paths := []string{exported(t, 1, earlier, nil), exported(t, 2, c.later, c.change)}
+			cfg := Config{Paths: paths, AllowPartial: true}
+			if strings.Contains(name, "names no cutoff") || strings.Contains(name, "shard") { // the manifest leaves doubt
+				requireAsks(t, cfg, "--lost restore")
+				cfg.Lost = Restore
+			}
 			for range 2 {
-				got, report := restored(t, Config{Paths: paths, AllowPartial: true})
+				got, report := restored(t, cfg)
 				skipped := len(strings.Fields(earlier+" "+c.later)) - len(strings.Fields(c.want))
 				if got != c.want || report.Superseded != int64(skipped) {
 					t.Errorf("got %s, with %d skipped\nwant %s", got, report.Superseded, c.want)

@@ -138,7 +138,7 @@ func TestADryRunCountsEachSeriesOnce(t *testing.T) {
 	other := func(m *files.Manifest) { m.Cluster = "other" }
 	table := filepath.Join(write(t, map[string]string{"c.csv": "time,b,c\n2027-05-14,1,1\n"}), "c.csv")
 	paths := []string{exported(t, 1, "a@2=1 b@2=1", nil), exported(t, 2, "a@1=5 b@1=1", other), table}
-	preview, _, err := DryRun(t.Context(), Config{Paths: paths, Note: func(string) {}})
+	preview, _, err := DryRun(t.Context(), Config{Paths: paths, Lost: Restore, Note: func(string) {}})
 	if err != nil || preview.Series != 3 || preview.Samples != 6 || len(preview.First) != 3 || preview.First[0].Value != 5 {
 		t.Errorf("%+v, %v", preview, err)
 	}

@@ -21,6 +21,8 @@ type input struct {
 	// held has the samples of an export from a pipe, once it has been read.
 	held   *held
 	backup *backup // nil for any other input
+	// hasManifest is known once an export has been inspected.
+	hasManifest bool
 }
 
 // findInputs lists what the paths stand for, in their order.
@@ -106,13 +108,13 @@ func (j *job) inspect(ctx context.Context, in *input) error {
 
 func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
 	manifest, oldest := in.unread.Manifest, series.MaxTime
+	in.hasManifest = manifest != nil
 	labels := relabeler{labels: j.Mapping.Labels}
 	visit := labels.before(func(_ series.Key, samples chunk.Samples) error {
 		oldest = min(oldest, samples.Times[0])
 		return nil
 	})
 	if in.isPipe {
-		manifest = nil // a restore opens its backups again
 		in.held, err = hold(visit, func(visit files.Visitor) error { return j.readExport(ctx, in, visit) })
 	} else {
 		err = j.readExport(ctx, in, visit)
@@ -122,14 +124,13 @@ func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
 		return err
 	case j.Mapping.NamesColumns():
 		in.spool = j.spoolTables
-		return nil
 	case labels.mayJoin || j.Duplicates == First || j.Duplicates == Last:
 		in.spool = j.spoolExport
 	}
-	if j.Unchecked { // its manifest may no longer describe it
+	if j.Unchecked || in.isPipe { // its manifest may no longer describe it, and a restore opens its backups again
 		return nil
 	}
-	if in.backup, err = newBackup(in.Input, manifest, oldest); in.backup != nil {
+	if in.backup, err = newBackup(in, manifest, oldest); in.backup != nil {
 		j.backups = append(j.backups, in.backup)
 	}
 	return err

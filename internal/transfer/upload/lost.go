@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -17,110 +20,175 @@ const (
 	Skip    = "skip"
 )
 
-const lostAdvice = "--lost restore brings such samples back, and --lost skip leaves them out, as if they had been deleted"
+// maxQuestions is how many an error lists.
+const maxQuestions = 20
 
 var errNothingRestored = errors.New("nothing is restored, since later backups show every sample as deleted; " +
-	"to undo a deletion, leave out the backups that began after it, or else give --lost skip")
+	"to undo a deletion, leave out the backups that finished after it, or else give --lost skip")
 
-// findLosses notes, for each backup, the later ones before which its cluster may have lost data. That a sample
-// is absent from those does not show that it was deleted, so unless Config.Lost says what to do, it is an error.
-func (j *job) findLosses(ctx context.Context) error {
-	if j.Lost == Skip {
-		return nil
+// A difference is one way in which a later backup departs from an earlier one.
+type difference struct {
+	finding
+	later *successor
+	doubt string
+}
+
+// A tally counts the samples of one difference.
+type tally struct {
+	difference
+	first   series.Cursor
+	samples int
+}
+
+// checkBackups orders the backups, and fails if they differ in a way that neither they nor the flags explain.
+func (j *job) checkBackups(ctx context.Context) error {
+	if err := j.orderBackups(ctx); err != nil {
+		return err
 	}
-	inheritLineages(j.backups)
-	for _, in := range j.inputs {
-		if in.backup == nil {
-			continue
+	var questions, advice []string
+	hasDated := slices.ContainsFunc(j.backups, (*backup).isDated)
+	for _, earlier := range j.backups {
+		if !earlier.hasManifest && hasDated {
+			j.notes.add(earlier.Name, "it has no manifest, so the samples that it lacks are restored from the other backups")
 		}
-		if err := j.findLossesAfter(ctx, in); err != nil {
+		tallies, err := j.compare(ctx, earlier)
+		if err != nil {
 			return err
 		}
-		if len(in.backup.lossBefore) > 0 && j.Lost != Restore {
-			if err := j.requireNoneLost(ctx, in); err != nil {
-				return err
+		for _, t := range tallies {
+			switch choices := j.choices(t.difference); {
+			case choices != "":
+				questions = append(questions, earlier.Name+": "+t.describe())
+				if !slices.Contains(advice, choices) {
+					advice = append(advice, choices)
+				}
+			case t.finding == revived || t.finding == editedLate:
+				j.notes.add(earlier.Name, t.describe())
 			}
 		}
 	}
-	return nil
-}
-
-// inheritLineages hands each lineage on to its cluster's later backups, as the disk that knew of it may be gone.
-func inheritLineages(backups []*backup) {
-	latest := make(map[string]int64)
-	for _, b := range slices.SortedFunc(slices.Values(backups), (*backup).compareAge) {
-		b.lineage = max(latest[b.manifest.Cluster], b.manifest.Lineage)
-		latest[b.manifest.Cluster] = b.lineage
-	}
-}
-
-func (j *job) findLossesAfter(ctx context.Context, in *input) error {
-	earlier := in.backup
-	var unknown []*shortfall
-	for _, later := range j.backups {
-		switch {
-		case !later.supersedes(earlier):
-		case later.lineage > earlier.began():
-			earlier.lossBefore[later] = "sluice init or an override was run at " + result.FormatTime(later.lineage)
-		case later.manifest.LineageUnknown:
-			earlier.lossBefore[later] = "the later one could not learn whether sluice init or an override was run"
-		case later.manifest.Lineage == 0:
-			unknown = append(unknown, &shortfall{later: later})
-		}
-	}
-	if len(unknown) == 0 {
+	if len(questions) == 0 {
 		return nil
 	}
-	err := j.readExport(ctx, in, func(key series.Key, samples chunk.Samples) error {
-		for _, s := range unknown {
-			s.add(key, samples.Times)
-		}
-		return nil
+	if more := len(questions) - maxQuestions; more > 0 {
+		questions = append(questions[:maxQuestions], fmt.Sprintf("and %d more such differences", more))
+	}
+	return errors.New(strings.Join(append(questions, advice...), "\n"))
+}
+
+// compare reads a backup beside its successors, unless their manifests settle everything.
+func (j *job) compare(ctx context.Context, earlier *backup) (tallies []*tally, _ error) {
+	hasDoubt := slices.ContainsFunc(earlier.successors, func(later *successor) bool { return later.doubt != "" })
+	if !hasDoubt && !slices.ContainsFunc(earlier.successors, (*successor).leavesDoubt) {
+		return nil, nil
+	}
+	s := j.newSieve(earlier)
+	defer s.close()
+	s.trustsLater = false // choices allows for the flags
+	byDifference := make(map[difference]*tally)
+	err := j.readExport(ctx, earlier.input, func(key series.Key, samples chunk.Samples) error {
+		return s.each(key, samples, func(t int64, value float64) {
+			d := s.differenceAt(t, value, hasDoubt)
+			if d.later == nil {
+				return
+			}
+			if byDifference[d] == nil {
+				byDifference[d] = &tally{difference: d, first: series.Cursor{Key: key, Time: t}.Clone()}
+				tallies = append(tallies, byDifference[d])
+			}
+			byDifference[d].samples++
+		})
 	})
-	for _, s := range unknown {
-		if lacks := s.atLeast(); 2*lacks > s.covered {
-			earlier.lossBefore[s.later] = fmt.Sprintf("the later one lacks at least %d of %d samples", lacks, s.covered)
+	return tallies, err
+}
+
+// leavesDoubt reports whether b's manifest may not tell what the lack of a sample means.
+func (b *backup) leavesDoubt() bool {
+	from, sureFrom := b.wholeFrom()
+	return from < sureFrom || b.lacksShards() && b.placement().Shards == 0 || b.mayBeEdited
+}
+
+// differenceAt returns zero if nothing about the present series' sample at t is worth a word.
+func (s *sieve) differenceAt(t int64, value float64, hasDoubt bool) difference {
+	found, later := s.judge(t, value)
+	switch {
+	case found == lacking || found == differing:
+		return difference{found, later.successor, later.doubtAt(t)}
+	case found != covered:
+		return difference{}
+	}
+	sample := series.Cursor{Key: s.key, Time: t}
+	if hasDoubt {
+		if d := s.revival(sample); d.later != nil {
+			return d
 		}
 	}
-	return err
-}
-
-// A shortfall shows a loss before a backup that names no lineage: it lacks most of what an earlier one has
-// in its range. It goes by the later backup's count and oldest sample, so that no pair need be read side by side.
-type shortfall struct {
-	later *backup
-	// covered counts the earlier backup's samples in the later one's range, and older those before its oldest.
-	covered, older int64
-}
-
-func (s *shortfall) add(key series.Key, times []int64) {
-	if !s.later.asked(key) || s.later.mayLack(key) {
-		return
+	if !later.mayBeEdited {
+		return difference{}
 	}
-	from, to := s.later.wholeFrom(), s.later.manifest.Query.End
-	for _, t := range times {
-		if from <= t && t <= to {
-			s.covered++
-			if t < s.later.oldest {
-				s.older++
+	if bits, has := later.valueOf(sample); has && bits == math.Float64bits(value) {
+		return difference{}
+	}
+	return difference{finding: editedLate, later: later.successor}
+}
+
+// revival finds a sample that one later backup lacks, and the next of the same cluster has again for no sure reason.
+func (s *sieve) revival(sample series.Cursor) difference {
+	var deleter *laterBackup
+	for i, later := range s.later {
+		switch {
+		case later.cannotDecide || !later.mayCover(sample.Time):
+		case later.lacks(sample):
+			if later.isForeign || later.doubtAt(sample.Time) == "" {
+				deleter = later
 			}
+		case later.isForeign:
+		case deleter == nil, slices.ContainsFunc(s.later[i:], func(last *laterBackup) bool { return !last.isForeign && last.lacks(sample) }):
+			return difference{}
+		case deleter.isForeign:
+			return difference{revived, later.successor, "the backup " + deleter.Name + ", of another cluster, lacks them"}
+		case later.doubt != "":
+			return difference{revived, later.successor, "the backup " + deleter.Name + " lacks them, and " + later.doubt}
+		default: // it was written again
+			return difference{}
 		}
 	}
+	return difference{}
 }
 
-func (s *shortfall) atLeast() int64 {
-	return max(s.older, s.covered-s.later.manifest.Trailer.Samples)
-}
-
-func (j *job) requireNoneLost(ctx context.Context, in *input) error {
-	sieve := newSieve(in.backup, j.backups)
-	defer sieve.close()
-	sieve.onLost = func(sample series.Cursor, later *backup) error {
-		return fmt.Errorf("it has a sample of %v at %s, which the later backup %s lacks, and the cluster may have lost "+
-			"data between the two: %s; %s",
-			sample.Key, result.FormatTime(sample.Time), later.Name, in.backup.lossBefore[later], lostAdvice)
+// choices returns what the user can do about a difference, or nothing if the flags settle it.
+func (j *job) choices(d difference) string {
+	laterWins := j.Lost == Skip && !d.later.cannotDecide
+	choosesValue := j.Duplicates == First || j.Duplicates == Last || j.Replace && d.later.isForeign
+	switch {
+	case laterWins, d.finding == editedLate, d.finding == differing && choosesValue, d.finding != differing && j.Lost == Restore:
+		return ""
+	case j.Mapping.NamesColumns() && d.finding == lacking:
+		return "without the flags for columns the later backup decides; with them, --lost restore brings back all that any backup has"
+	case d.finding == differing:
+		return "of two values, --duplicates first takes that of the file which is named first, and --duplicates last that of the last"
+	case d.finding == revived:
+		return "--lost restore and --lost skip both bring back the deleted samples that a later backup has; delete them again afterwards"
+	case d.later.cannotDecide:
+		return "leave out one of two backups whose order is unknown, or give --lost restore to bring back all that either has"
 	}
-	return j.readExport(ctx, in, sieve.before(ignore))
+	return "--lost restore brings back the samples that a later backup lacks, and --lost skip leaves them out, as if they had been deleted"
+}
+
+func (t *tally) describe() string {
+	samples := fmt.Sprintf("%d of its samples, first %v at %s", t.samples, t.first.Key, result.FormatTime(t.first.Time))
+	switch t.finding {
+	case differing:
+		return fmt.Sprintf("the backup %s has another value for %s; %s", t.later.Name, samples, t.doubt)
+	case revived:
+		return fmt.Sprintf("the backup %s brings back %s; %s", t.later.Name, samples, t.doubt)
+	case editedLate:
+		m := t.later.manifest
+		return fmt.Sprintf("the backup %s deletes or replaces %s. It ran from %s to %s, and may show an edit from that time; "+
+			"to undo one, leave that backup out", t.later.Name, samples, m.Began.Format(time.RFC3339), m.Finished.Format(time.RFC3339))
+	default:
+		return fmt.Sprintf("the backup %s lacks %s; %s", t.later.Name, samples, t.doubt)
+	}
 }
 
 // checkRestored fails if later backups have left nothing of the input, which is never what a restore is for.

@@ -29,9 +29,8 @@ func TestARestoreAsksAboutWhatMayHaveBeenLost(t *testing.T) {
 		"all was lost": {
 			[]backup{{"a@3=2", formattedAt(15)}}, "sluice init", "a@1=1 a@2=1 a@3=2 b@1=1 b@2=1", "a@3=2",
 		},
-		"one sample was lost, and another corrected": {
-			[]backup{{"a@1=2 a@2=1 b@1=1", formattedAt(15)}},
-			`{__name__="b"} at 2027-01-03T02:00:00`, "a@1=2 a@2=1 b@1=1 b@2=1", "a@1=2 a@2=1 b@1=1",
+		"one sample was lost": {
+			[]backup{{"a@1=1 a@2=1 b@1=1", formattedAt(15)}}, `{__name__="b"} at 2027-01-03T02:00:00`, earlier, "a@1=1 a@2=1 b@1=1",
 		},
 		"a deletion before the loss stands": {
 			[]backup{{"a@1=1", nil}, {"", formattedAt(25)}}, "sluice init", "a@1=1", "",
@@ -50,7 +49,8 @@ func TestARestoreAsksAboutWhatMayHaveBeenLost(t *testing.T) {
 			"a@1=1 a@2=1 a@3=2 a@4=2 a@5=2 a@6=2 b@1=1 b@2=1", "a@3=2 a@4=2 a@5=2 a@6=2",
 		},
 		"the lineage could not be learnt": {
-			[]backup{{"a@1=1 a@2=1 b@1=1", func(m *files.Manifest) { m.LineageUnknown = true }}}, "could not learn", earlier, "a@1=1 a@2=1 b@1=1",
+			[]backup{{"a@1=1 a@2=1 b@1=1", func(m *files.Manifest) { m.LineageUnknown, m.History = true, &files.History{Began: m.BeganMillis} }}},
+			"could not learn", earlier, "a@1=1 a@2=1 b@1=1",
 		},
 		"no lineage, and a deletion": {[]backup{{"a@1=1 a@2=1", withoutLineage}}, "", "a@1=1 a@2=1", "a@1=1 a@2=1"},
 		"no lineage, and a small range": {

@@ -34,7 +34,7 @@ type Config struct {
 	// Duplicates chooses between two values for one series and time. RepeatedHour chooses between
 	// the two meanings of a local time, if the order of rows doesn't. Empty means Fail.
 	Duplicates, RepeatedHour string
-	// Lost says what becomes of samples that a later backup lacks, if their cluster may have lost data in between.
+	// Lost says what becomes of samples that a later backup lacks, where that need not be a deletion.
 	// Empty means Fail.
 	Lost string
 	// Replace makes the values replace saved ones. Where exports overlap, the later path wins, unless
@@ -115,7 +115,7 @@ func (j *job) check(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := j.findLosses(ctx); err != nil {
+	if err := j.checkBackups(ctx); err != nil {
 		return err
 	}
 	for _, in := range j.inputs { // only now, since any backup may supersede samples of any other
@@ -162,7 +162,7 @@ func (j *job) deliver(ctx context.Context, visit files.Visitor) error {
 
 // readCurrent is readExport without the samples that a later backup has superseded.
 func (j *job) readCurrent(ctx context.Context, in *input, visit files.Visitor) error {
-	sieve := newSieve(in.backup, j.backups)
+	sieve := j.newSieve(in.backup)
 	defer sieve.close()
 	err := j.readExport(ctx, in, sieve.before(visit))
 	j.report.Superseded += sieve.skipped

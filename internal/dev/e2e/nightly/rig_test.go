@@ -77,7 +77,9 @@ func stallAfter(t *testing.T, c *e2e.Cluster, limit int64) (string, <-chan struc
 	var first sync.Once
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler := http.Handler(http.HandlerFunc(unavailable))
-		first.Do(func() { handler = proxy })
+		if r.URL.Path != result.LineagePath { // an export asks that first
+			first.Do(func() { handler = proxy })
+		}
 		handler.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)

@@ -42,6 +42,17 @@ func (l *Leaps) add(leap Leap) {
 	l[count] = leap
 }
 
+// Sides returns the entries before and after each leap.
+func (l *Leaps) Sides() (sides []Position) {
+	for _, leap := range l[:l.count()] {
+		sides = append(sides, Position{leap.From, leap.Index - 1}, Position{leap.To, leap.Index})
+	}
+	return sides
+}
+
+// Leaps returns those of the committed log.
+func (n *Node) Leaps() Leaps { return n.state.Leaps.through(n.commit) }
+
 // through returns the leaps up to an index.
 func (l *Leaps) through(index uint64) (kept Leaps) {
 	for i, leap := range l {
@@ -76,10 +87,7 @@ func (n *Node) isForeign(p Position) bool {
 	if Era(p.Term) != Era(own.Term) || p.IsAdopted() || own.IsAdopted() {
 		return false
 	}
-	known := []Position{n.log.At(min(max(p.Index, n.log.base.Index), n.commit))}
-	for _, leap := range n.state.Leaps[:n.state.Leaps.count()] {
-		known = append(known, Position{leap.From, leap.Index - 1}, Position{leap.To, leap.Index})
-	}
+	known := append(n.state.Leaps.Sides(), n.log.At(min(max(p.Index, n.log.base.Index), n.commit)))
 	// Within one history, terms never fall.
 	return slices.ContainsFunc(known, func(q Position) bool {
 		return p.Index <= q.Index && p.Term > q.Term || p.Index >= q.Index && p.Term < q.Term

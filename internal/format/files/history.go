@@ -1,0 +1,30 @@
+package files
+
+import (
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/format/result"
+)
+
+// A History places a backup among the others of its cluster, without the client's clock.
+type History struct {
+	// Began is when the export began, in milliseconds by a query server's clock.
+	Began int64 `json:"began_ms"`
+	// Shards has one for each of the cluster's.
+	Shards []ShardHistory `json:"shards"`
+	// ShardBy is the topology's. Generated says that some series are placed by another rule.
+	ShardBy   string `json:"shard_by,omitempty"`
+	Generated bool   `json:"generated,omitempty"`
+}
+
+// A ShardHistory has a shard's log as it was when the export ended.
+type ShardHistory struct {
+	// From is the index at which it ended when the export began, or 0 if that is unknown.
+	From uint64 `json:"from,omitempty"`
+	result.Log
+}
+
+// MayBeEdited reports whether a deletion or a replacement may have fallen inside the export.
+func (h *History) MayBeEdited() bool {
+	return slices.ContainsFunc(h.Shards, func(s ShardHistory) bool { return s.LastEdit > s.From })
+}

@@ -1,0 +1,215 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+)
+
+// A successor is a backup as an earlier one sees it.
+type successor struct {
+	*backup
+	// doubt says why a difference between the two need not come from an edit, if it need not.
+	doubt string
+	// isForeign says that the two are not known to show one cluster.
+	isForeign bool
+	// cannotDecide says that it must supersede nothing, whatever Config.Lost says.
+	cannotDecide bool
+}
+
+// orderBackups gives each backup its successors.
+func (j *job) orderBackups(ctx context.Context) error {
+	slices.SortStableFunc(j.backups, (*backup).compareAge)
+	traceLosses(j.backups)
+	clusters := clusterSeries{job: j, hashes: make(map[string]map[uint64]struct{}), related: make(map[[2]string]bool)}
+	for i, b := range j.backups {
+		for k, other := range j.backups {
+			if some, _ := other.sharesShards(b); !some || !other.overlaps(b) {
+				continue
+			}
+			s := &successor{backup: other, isForeign: b.manifest.Cluster != other.manifest.Cluster || !b.isDated()}
+			switch {
+			case !s.isForeign && !isOrdered(b, other):
+				s.doubt, s.cannotDecide = "nothing shows which of the two is the later", true
+			case k < i:
+				continue
+			case s.isForeign:
+				if related, err := clusters.shareSeries(ctx, b.manifest.Cluster, other.manifest.Cluster); err != nil {
+					return err
+				} else if !related {
+					continue
+				}
+				s.doubt = "they are of two clusters, as after a move or a restore"
+				if !b.isDated() {
+					s.doubt = "no manifest says which cluster the first one shows, and when"
+				}
+			default:
+				s.doubt = signOfLoss(b, other)
+			}
+			if j.Mapping.NamesColumns() {
+				s.doubt, s.cannotDecide = "the flags for columns make plain tables of both", true
+			}
+			b.successors = append(b.successors, s)
+		}
+		if err := j.findShortfalls(ctx, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// began is by a server's clock, or in the manifests of earlier releases by the client's.
+func (b *backup) began() int64 {
+	if h := b.manifest.History; h != nil {
+		return h.Began
+	}
+	return cmp.Or(b.manifest.BeganMillis, b.manifest.Began.UnixMilli())
+}
+
+// compareAge goes by the shards' logs. A clock orders only what those do not.
+func (b *backup) compareAge(other *backup) int {
+	return cmp.Or(b.compareLogs(other), cmp.Compare(b.began(), other.began()), b.manifest.Finished.Compare(other.manifest.Finished))
+}
+
+// compareLogs returns 0 if the logs are unknown, the same, or of two histories, or if the backups began together.
+func (b *backup) compareLogs(other *backup) (order int) {
+	own, others := b.shardsBeside(other)
+	for i, shard := range own {
+		if shard.Diverges(others[i].Log) {
+			return 0
+		}
+		if shard.From == 0 || others[i].From == 0 {
+			continue
+		}
+		next := cmp.Compare(shard.From, others[i].From)
+		if next*order < 0 {
+			return 0
+		}
+		order = cmp.Or(order, next)
+	}
+	return order
+}
+
+// shardsBeside returns nothing unless both backups describe the same shards, in one lineage.
+func (b *backup) shardsBeside(other *backup) (own, others []files.ShardHistory) {
+	m, n := b.manifest, other.manifest
+	if m.Cluster != n.Cluster || m.History == nil || n.History == nil || len(m.History.Shards) != len(n.History.Shards) {
+		return nil, nil
+	}
+	if m.Lineage > other.began() || n.Lineage > b.began() { // a new lineage's log may be the old one cut short
+		return nil, nil
+	}
+	return m.History.Shards, n.History.Shards
+}
+
+// isOrdered reports whether compareAge can be trusted for two backups of one cluster.
+func isOrdered(a, b *backup) bool {
+	if a.began() > b.began() {
+		a, b = b, a
+	}
+	onlyClientKnows := func(b *backup) bool { return b.manifest.LineageUnknown && b.manifest.History == nil }
+	if onlyClientKnows(a) || onlyClientKnows(b) || a.manifest.BeganMillis == 0 && a.compareAge(b) == 0 {
+		return false
+	}
+	// If b ended with a shorter log than a began with, either a server's clock is wrong or a shard went back in time.
+	first, second := a.shardsBeside(b)
+	for i, shard := range second {
+		if 0 < shard.End() && shard.End() < first[i].From && !shard.Diverges(first[i].Log) {
+			return false
+		}
+	}
+	return true
+}
+
+// traceLosses hands each sign of a loss on to the cluster's later backups, as the disks forget them in time.
+func traceLosses(ordered []*backup) {
+	type trace struct {
+		lineage int64
+		forks   int
+		longest map[int]result.Log // by shard, since the last fork
+	}
+	traces := make(map[string]*trace)
+	for _, b := range ordered {
+		t := cmp.Or(traces[b.manifest.Cluster], &trace{longest: make(map[int]result.Log)})
+		traces[b.manifest.Cluster] = t
+		forked := false
+		for i, shard := range cmp.Or(b.manifest.History, &files.History{}).Shards {
+			diverges := shard.Diverges(t.longest[i])
+			if diverges || shard.End() > t.longest[i].End() {
+				t.longest[i] = shard.Log
+			}
+			forked = forked || diverges
+		}
+		if forked {
+			t.forks++
+		}
+		t.lineage = max(t.lineage, b.manifest.Lineage)
+		b.lineage, b.forks = t.lineage, t.forks
+	}
+}
+
+// signOfLoss says why a cluster may have lost data between two of its backups, if their manifests show it.
+func signOfLoss(earlier, later *backup) string {
+	switch {
+	case later.lineage > earlier.began():
+		return mayHaveLost + "sluice init or an override was run at " + result.FormatTime(later.lineage)
+	case later.forks > earlier.forks:
+		return mayHaveLost + "a shard's log has another history, as after sluice init or an override, or on disks that were rolled back"
+	case later.manifest.LineageUnknown:
+		return mayHaveLost + "the later one could not learn whether sluice init or an override was run"
+	}
+	return ""
+}
+
+const mayHaveLost = "the cluster may have lost data between the two: "
+
+// clusterSeries tells a cluster that has taken another's place from one that has nothing to do with it.
+type clusterSeries struct {
+	job     *job
+	hashes  map[string]map[uint64]struct{} // of the series in each cluster's backups
+	related map[[2]string]bool
+}
+
+func (c *clusterSeries) shareSeries(ctx context.Context, a, b string) (bool, error) {
+	if related, known := c.related[[2]string{a, b}]; known {
+		return related, nil
+	}
+	if err := cmp.Or(c.read(ctx, a), c.read(ctx, b)); err != nil {
+		return false, err
+	}
+	related := false
+	for hash := range c.hashes[a] {
+		if _, related = c.hashes[b][hash]; related {
+			break
+		}
+	}
+	c.related[[2]string{a, b}] = related
+	return related, nil
+}
+
+func (c *clusterSeries) read(ctx context.Context, cluster string) error {
+	if c.hashes[cluster] != nil {
+		return nil
+	}
+	hashes := make(map[uint64]struct{})
+	c.hashes[cluster] = hashes
+	for _, b := range c.job.backups {
+		if b.manifest.Cluster != cluster {
+			continue
+		}
+		if err := c.job.readExport(ctx, b.input, func(key series.Key, _ chunk.Samples) error {
+			hashes[xxhash.Sum64(key)] = struct{}{}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
