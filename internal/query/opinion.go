@@ -58,6 +58,7 @@ func (r *run) doubt(shard int, missing error) error {
 }
 
 // standIns returns the other servers that may be asked for a shard: its leaves, those above them, and the run's parent.
+// A query that has come to one root cannot move to another.
 func (r *run) standIns(shard int) []*topology.Node {
 	t, servers := r.cfg.Topology, r.route(1, shard).Nodes
 	for tier := 2; tier <= t.Height(); tier++ {
@@ -66,7 +67,14 @@ func (r *run) standIns(shard int) []*topology.Node {
 	if parent := r.req.Parent; parent != nil && t.Node(parent.Name) != nil && !slices.Contains(servers, parent) {
 		servers = append(servers, parent)
 	}
-	return slices.DeleteFunc(servers, func(server *topology.Node) bool { return server == r.cfg.Self })
+	root := r.cfg.Self
+	if root.Role != topology.Root {
+		root = r.req.Parent
+	}
+	return slices.DeleteFunc(servers, func(server *topology.Node) bool {
+		isOtherRoot := root != nil && root.Role == topology.Root && server.Role == topology.Root && server != root
+		return server == r.cfg.Self || isOtherRoot
+	})
 }
 
 // ask takes a refusal for an answer, with no replicas: the server may be busy, or of an older release.

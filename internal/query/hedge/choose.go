@@ -150,7 +150,7 @@ func (m *Machine) giveUp(now time.Time) error {
 	var causes []string
 	for _, node := range m.Route.Nodes {
 		switch err := m.wait.failures[node]; {
-		case err != nil && err.Code == fault.MemoryBudget:
+		case err != nil && err.Code == fault.MemoryBudget, err != nil && err.Code == fault.ShardUnavailable && m.Route.Tier > 0:
 			return err
 		case m.Barred(node):
 		case err != nil && node != m.primary.node:

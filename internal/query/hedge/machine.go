@@ -9,6 +9,7 @@
 package hedge
 
 import (
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -100,6 +101,8 @@ type wait struct {
 	rounds   int
 	retryAt  time.Time
 	failures map[*topology.Node]*fault.Error
+	// failed lists the nodes that have ended a stream, in any round. The others have at most lost a turn.
+	failed []*topology.Node
 	// failedBefore is a node whose failure is about to be reported, but lies before this wait.
 	failedBefore *topology.Node
 }
@@ -190,6 +193,9 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 		m.wait.failedBefore = nil
 	} else {
 		m.wait.note(node, err)
+		if !slices.Contains(m.wait.failed, node) {
+			m.wait.failed = append(m.wait.failed, node)
+		}
 	}
 	nodesFault := err.Code == fault.Unavailable || err.Code == fault.Internal && m.Route.Tier == 0
 	if nodesFault {
@@ -200,6 +206,7 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 		if !nodesFault && err.Code != fault.Cancelled && !mayFit {
 			return m.firstRefusal(err) // any other node would say the same
 		}
+		m.endRounds(now)
 		m.primary, m.replaced, m.wait.stuckRounds = m.spare, true, 0
 		m.primary.onTrial, m.pace.trial = false, nil
 	}

@@ -1,6 +1,7 @@
 package hedge
 
 import (
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -35,6 +36,17 @@ func (m *Machine) raceStuck(now time.Time) {
 	}
 }
 
+// endRounds is for a subtree whose primary has failed. Once the patience is over, it leaves only the nodes that have not
+// failed yet. Servers that each take long to fail would otherwise be raced against each other for ever.
+func (m *Machine) endRounds(now time.Time) {
+	if m.Route.Tier == 0 || now.Sub(m.wait.began) < m.Patience {
+		return
+	}
+	if m.wait.tried = slices.Clone(m.wait.failed); slices.Contains(m.wait.failed, m.spare.node) {
+		m.spare = candidate{}
+	}
+}
+
 // blameStuck is for a primary that has lost its input. If the spare was stuck too, the fault lay below them both.
 // Silence is not judged here: it ends with any answer.
 func (m *Machine) blameStuck(now time.Time) {
@@ -45,8 +57,13 @@ func (m *Machine) blameStuck(now time.Time) {
 
 // dismissSpare ends the turn of a spare that has shown nothing, if there is one.
 func (m *Machine) dismissSpare() {
-	if m.spare.node != nil {
-		m.wait.note(m.spare.node, errNoAnswer)
-		m.state, m.spare = Waiting, candidate{}
+	if m.spare.node == nil {
+		return
 	}
+	failure := errNoAnswer
+	if earlier := m.wait.failures[m.spare.node]; earlier != nil && m.Route.Tier > 0 {
+		failure = earlier // a server's turn may be shorter than it takes to fail again
+	}
+	m.wait.note(m.spare.node, failure)
+	m.state, m.spare = Waiting, candidate{}
 }

@@ -1,0 +1,44 @@
+package treesim
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A query cannot move to another root, so it is no help that one reaches the shard.
+func TestAShardThatOnlyAnotherRootReachesIsMissing(t *testing.T) {
+	for _, tiers := range [][]int{{2}, {2, 2}, {4, 2, 2}} {
+		for _, wait := range []time.Duration{0, 2 * time.Second, stream.DefaultShardWait} {
+			for _, partial := range []bool{false, true} {
+				scenario(t, fmt.Sprint(tiers, "/", wait, "/partial=", partial), plain(20, 4, tiers...), func(t *testing.T, c *cluster) {
+					for _, node := range c.topology.Nodes {
+						if node.Role != topology.Storage && node.Name != "root-0" {
+							t.Cleanup(cutFrom(topology.Storage)(c, node.Name))
+						}
+					}
+					req := everything()
+					req.Shards, req.ShardWait, req.AllowPartial = []int{0}, wait, partial
+					began, got := time.Now(), &reading{gaps: map[int]series.Cursor{}}
+					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+					defer cancel()
+					err := c.readFrom(ctx, c.topology.Node("root-1"), req, got, func() {})
+					t.Log("it took", time.Since(began))
+					if _, named := got.gaps[0]; partial && (err != nil || !named) {
+						t.Errorf("got %v, with the gaps %v", err, got.gaps)
+					}
+					if !partial && (!fault.Is(err, fault.ShardUnavailable) || !slices.Equal(fault.From(err).Shards, []int{0})) {
+						t.Errorf("got %v", err)
+					}
+				})
+			}
+		}
+	}
+}
