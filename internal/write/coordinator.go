@@ -143,6 +143,15 @@ func (c *Coordinator) ReplaceUnlessEdited(ctx context.Context, samples Series, l
 	return c.save(ctx, wire.Replace, r, 0)
 }
 
+// LastEdit returns the last deletion or replacement that this server has heard of in the shard of a series.
+// A refusal by ReplaceUnlessEdited brings that up to date.
+func (c *Coordinator) LastEdit(key series.Key) uint64 {
+	s := &c.shards[c.cfg.Topology.Placement().Shard(key)]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.route.lastEdit
+}
+
 // Save is Write or Replace, for as much of source as fits the bytes that the caller has reserved for it.
 // Such a write has already queued once, so it waits for any further memory, where Write fails at once.
 func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, prepaid int64) (Result, error) {

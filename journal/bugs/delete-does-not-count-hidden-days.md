@@ -11,7 +11,7 @@ When only one of two shards had the cutoff, it asked about 120 samples, and remo
 
 **Fix.** The count asks each shard for all that it still stores, hidden or not, by a new field of the request. So both cover the same samples.
 Cutting the deletion to the counted range was the other way, but samples that a user has deleted would then come back when the retention is corrected.
-The field is sent only after a shard has refused the range. During an upgrade, a count that reaches before a cutoff therefore fails until the nodes on its way run this release, and nothing is deleted.
+The field is sent only after a shard has refused the range. Nodes of an earlier release refuse it, which has [an entry of its own](delete-failed-in-a-rolling-upgrade.md).
 Remote read and PromQL still begin at the latest cutoff of any shard: a sum over only some shards would be a wrong answer.
 
 **Test.** `TestADeletionCountsWhatRetentionOnlyHides` in `internal/dev/e2e/retention`.

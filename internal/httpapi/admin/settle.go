@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -28,13 +27,14 @@ type Holding struct {
 	Bits  *uint64 `json:"bits,omitempty,string"`
 	Error string  `json:"error,omitempty"`
 
-	lastEdit uint64
+	lastEdit *uint64
 }
 
 func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, error) {
 	if len(req.Series) == 0 || req.Time == nil {
 		return nil, fault.New(fault.BadRequest, `"series" and "time" are needed`)
 	}
+	heard := cfg.Coordinator.LastEdit(req.Series)
 	holdings := cfg.peek(ctx, req)
 	if req.Bits == nil {
 		return holdings, nil
@@ -48,8 +48,7 @@ func (cfg Config) settle(ctx context.Context, req SettleRequest) ([]Holding, err
 	}
 	var result write.Result
 	if contested { // only an edit can change that, and the leader refuses this one if there has been any
-		seen := slices.MaxFunc(holdings, func(a, b Holding) int { return cmp.Compare(a.lastEdit, b.lastEdit) })
-		if result, err = cfg.Coordinator.ReplaceUnlessEdited(ctx, sample, seen.lastEdit); err != nil {
+		if result, err = cfg.Coordinator.ReplaceUnlessEdited(ctx, sample, lastEditShown(holdings, heard)); err != nil {
 			return nil, fault.New(fault.From(err).Code, "%v; run this again", err)
 		}
 	} else {
@@ -80,6 +79,21 @@ func (cfg Config) peek(ctx context.Context, req SettleRequest) []Holding {
 		}
 	}
 	return holdings
+}
+
+// lastEditShown returns the last edit that a look has shown. Replicas of an earlier release
+// do not say, so it is then the one that this server had heard of before the look.
+func lastEditShown(holdings []Holding, heard uint64) uint64 {
+	var named []uint64
+	for _, h := range holdings {
+		if h.lastEdit != nil {
+			named = append(named, *h.lastEdit)
+		}
+	}
+	if len(named) == 0 {
+		return heard
+	}
+	return slices.Max(named)
 }
 
 // isContested needs the word of two replicas, since one may have missed an earlier settlement.

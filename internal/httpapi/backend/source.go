@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
 )
@@ -80,14 +81,18 @@ func (open Opener) Unexpired(ctx context.Context, req stream.Request, who query.
 	}
 }
 
-// Stored opens all that the shards still have of req, whatever retention hides.
-// It asks for that only after a refusal, since nodes of an earlier release cannot serve it.
-func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Client) (Source, error) {
+// Stored opens all that the shards still have of req, whatever retention hides. Nodes of an earlier release cannot
+// serve that. If it needs those, it is Unexpired, so it too returns where the result starts.
+func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Client) (Source, int64, error) {
 	source, err := open.peek(ctx, req, who)
-	if _, req.Hidden = req.PastCutoff(err); req.Hidden {
-		return open(ctx, req, who)
+	if _, isHidden := req.PastCutoff(err); isHidden {
+		all := req
+		all.Hidden = true
+		if source, err = open.peek(ctx, all, who); feed.IsTooNew(err) {
+			return open.Unexpired(ctx, req, who)
+		}
 	}
-	return source, err
+	return source, req.Start, err
 }
 
 // peek opens a query, and waits for its first frame or its end.

@@ -30,10 +30,13 @@ type Count struct {
 	Samples  int64        `json:"samples"`
 	Complete bool         `json:"complete,omitempty"`
 	Error    *fault.Error `json:"error,omitempty"`
+	// UncountedBefore is a retention cutoff that nodes of an earlier release cannot count past. A deletion does reach past it.
+	UncountedBefore *int64 `json:"uncounted_before,omitempty"`
 }
 
 func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
-	source, err := s.openCount(w, r)
+	var c counter
+	source, err := s.openCount(w, r, &c.Count)
 	if err != nil {
 		return err
 	}
@@ -42,7 +45,6 @@ func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 	out := respond.NewWriter(w)
 	send := func(line Count) error { return errors.Join(json.NewEncoder(out).Encode(line), out.Flush()) }
 
-	var c counter
 	for !c.Complete && err == nil {
 		second, cancel := context.WithTimeout(r.Context(), time.Second)
 		err = c.read(second, source)
@@ -61,7 +63,8 @@ func (s *server) serveCount(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Source, error) {
+// openCount notes in count what its source leaves out.
+func (s *server) openCount(w http.ResponseWriter, r *http.Request, count *Count) (backend.Source, error) {
 	form, err := params.Read(w, r, s.Ledger)
 	if err != nil {
 		return nil, err
@@ -80,7 +83,11 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request) (backend.Sour
 		req.Selectors = append(req.Selectors, append(matchers, written))
 	}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "count", Overhead: form.Bytes()}
-	return s.open.Stored(r.Context(), req, who)
+	source, start, err := s.open.Stored(r.Context(), req, who)
+	if err == nil && start > req.Start {
+		count.UncountedBefore = &start
+	}
+	return source, err
 }
 
 // A counter adds up the summaries of pieces, and decodes none.

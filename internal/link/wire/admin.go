@@ -17,10 +17,10 @@ type PeekRequest struct {
 
 // A PeekReply gives the sample's value as IEEE 754 bits, if the replica holds one.
 type PeekReply struct {
-	// LastEdit is the last deletion or replacement that the answer is sure to show.
-	LastEdit uint64 `json:"last_edit,omitempty"`
-	Held     bool   `json:"held"`
-	Bits     uint64 `json:"bits"`
+	// LastEdit is the last deletion or replacement that the answer is sure to show. Earlier releases name none.
+	LastEdit *uint64 `json:"last_edit,omitempty"`
+	Held     bool    `json:"held"`
+	Bits     uint64  `json:"bits"`
 }
 
 // A RollCallReply says which of a replica's peers it can call.

@@ -30,7 +30,7 @@ func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, 
 		return wire.PeekReply{}, err
 	}
 	defer source.Close()
-	var reply wire.PeekReply
+	reply := wire.PeekReply{LastEdit: new(uint64)}
 	for {
 		switch record, err := source.Next(); {
 		case errors.Is(err, io.EOF):
@@ -38,7 +38,7 @@ func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, 
 		case err != nil:
 			return wire.PeekReply{}, err
 		case record.Kind() == stream.Edit:
-			reply.LastEdit = record.EditIndex()
+			*reply.LastEdit = record.EditIndex()
 		case record.Kind() == stream.Piece:
 			samples, err := new(chunk.Decoder).Decode(record.Chunk())
 			if err != nil {
