@@ -17,4 +17,4 @@ With just those two, a tree with mids ended with `unavailable`: the root's own v
 A leaf below a mid does not know its query's root, and still asks the shard's own. Not asking would name a sound shard whenever only the roots reach it, which a firewall's rule makes likelier than this case.
 So with mids the answer is late: in the simulation, with 4 leaves, 2 mids and a wait of 15 s, after 61 s with `allow_partial` and 136 s without. Without mids it takes 15.3 s.
 
-**Test.** `TestAShardThatOnlyAnotherRootReachesIsMissing` in `internal/dev/treesim`, and the script `slow-failures` in `internal/query/hedge/testdata`.
+**Test.** `TestAShardThatOnlyAnotherRootReachesIsMissing` in `internal/dev/treesim`, and the script `unavailable` in `internal/query/hedge/testdata`.
