@@ -134,6 +134,10 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		if c.pinned && reply.LastEdit > c.lastEdit && slices.ContainsFunc(reply.Refusals, isConflict) {
 			return false, c.overtaken() // the value in its way may have replaced that of its own first copy
 		}
+		if c.queue.kind == wire.Replace {
+			// Any earlier attempt would have been an edit, so none was saved. After this one, none can be.
+			c.pinned = false
+		}
 		c.conclude(message, sent, reply)
 		return true, nil
 	case wire.KeysNeeded:
