@@ -50,7 +50,7 @@ var mutations = map[string]mutation{
 	"a replica that has missed an edit is believed": {"query/quorum.go",
 		"return behind.Edit >= q.req.MinEdit", "return true", here, "TestSchedules", "wrong answer"},
 	"a replaced process is believed": {"query/quorum.go", "if replaced == nil && q.haveEdits", "if q.haveEdits",
-		here, "TestAReplacedProcessIsNotBelieved", "wrong answer"},
+		here, "TestAReplacedProcessIsNotBelieved", "points, want"},
 	"a parked source's record is kept": {"link/feed/pump.go", "record = append(held.Bytes, record...)", "",
 		"storage", "TestAParkedScanGoesOnWhereItStopped", "got series"},
 	"a cell is cut by column, not by time": {"promql/codec.go", "seen[column.quantity] = true",
