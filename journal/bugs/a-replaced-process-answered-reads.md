@@ -8,6 +8,6 @@
 
 **Cause.** Any two replicas have every saved write between them only if each name means one process. Peers checked that, but a leaf did not.
 
-**Fix.** The record that opens a scan now also says in which term each replica last recovered, as far as this one knows. If one of a pair knows a later recovery of the other than that one does, the leaf opens both again, and the second time leaves it out. Once may be an ordinary restart. The record is still sent only when it differs from what the leaf expects, and requests have no new field, which older releases would refuse: the field for the expected edit carries a hash instead. So after a restart, a leaf's next query of that shard gets a small frame more. If the partner has not met the successor either, nothing that the leaf can reach knows of it, and no fix exists without clocks. That takes a replica which is cut off from both peers, and a root whose topology is out of date.
+**Fix.** The record that opens a scan now also says in which term each replica last recovered, as far as this one knows. If one of a pair knows a later recovery of the other than that one does, the leaf opens both again, and the second time leaves it out. Once may be an ordinary restart. The record is still sent only when it differs from what the leaf expects, and requests have no new field, which older releases would refuse: the field for the expected edit carries a hash instead. So after a restart, a leaf's next query of that shard gets a small frame more. [One case](a-replaced-process-beside-a-peer-that-missed-it.md) stays open.
 
 **Test.** `TestAReplacedProcessIsNotBelieved` in `internal/dev/treesim`.
