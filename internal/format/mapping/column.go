@@ -286,7 +286,11 @@ func (c *column) isAboutThing() bool {
 
 func isWordBreak(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 
-const units = "w kw mw wh kwh mwh var kvar mvar kvarh va kva v volt volts amp amps hz power energy load temp"
+// units name what is measured. Meters don't add up the gauges among them over a period.
+const (
+	gauges = "v volt volts amp amps hz temp"
+	units  = gauges + " w kw mw wh kwh mwh var kvar mvar kvarh va kva power energy load"
+)
 
 // isMeasured reports whether the name has a unit or a quantity in it.
 func (c *column) isMeasured() bool { return c.mentions(units) }

@@ -207,10 +207,15 @@ func withinDays(a, b *column, days int) bool {
 
 // day returns the date of one of the first rows, in days since 1970.
 func (c *column) day(row int, order string) (_ int64, ok bool) {
+	t, err := c.timeAt(row, order)
+	return t.Millis / cell.DayMillis, err == nil
+}
+
+// timeAt reads one of the first rows, before the order of day and month is known.
+func (c *column) timeAt(row int, order string) (cell.Time, error) {
 	dialect := cell.Dialect{DateOrder: order}
 	if isDayNumber(c.cells[row]) {
 		dialect.TimeUnit = cell.Excel
 	}
-	t, err := (&cell.Parser{Told: dialect, Known: dialect}).Time(c.timeText(c.cells[row]))
-	return t.Millis / cell.DayMillis, err == nil
+	return (&cell.Parser{Told: dialect, Known: dialect}).Time(c.timeText(c.cells[row]))
 }

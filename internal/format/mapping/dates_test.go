@@ -132,7 +132,9 @@ func TestOtherColumnsThatSayWhenAreUsedOrAskedAbout(t *testing.T) {
 		Options
 		want string
 	}{
-		{"date,time,x,kw|D,12:30,AM,1|D,1:30,PM,2", Options{}, "kw 14T00:30 1|kw 14T13:30 2"},
+		{"date,time,x,kw|D,12:30,AM,1|D,1:30,PM,2", Options{}, "!--time-column x"},
+		{"date,time,x,kw|D,12:30,AM,1|D,1:30,PM,2", Options{TimeColumns: []string{"x"}}, "kw 14T00:30 1|kw 14T13:30 2"},
+		{"date,time,ampm,kw|D,12:30,AM,1|D,1:30,PM,2", Options{}, "kw 14T00:30 1|kw 14T13:30 2"},
 		{"time,AM/PM,kw|2027-05-14 1:30,p.m.,1", Options{}, "kw 14T13:30 1"},
 		{"date,hour,ampm,kw|D,13,PM,1|D,13,AM,1", Options{}, "!does not fit the hour 13"},
 		{"date,shift,kw|2027-05-14 00:00,AM,1|2027-05-14 00:00,PM,2", Options{}, "kw,shift=AM 14T00:00 1|kw,shift=PM 14T00:00 2"},
@@ -153,5 +155,5 @@ func TestOtherColumnsThatSayWhenAreUsedOrAskedAbout(t *testing.T) {
 	} {
 		expect(t, file(c.text), settings{Options: c.Options}, short, c.want)
 	}
-	expectLast(t, crowded("date,time,x,kw", "D,1:00,AM,1", "D,1:00,PM,1"), settings{}, "!call it ampm")
+	expectLast(t, crowded("date,time,x,kw", "D,1:00,AM,1", "D,1:00,PM,1"), settings{}, "!--time-column x")
 }

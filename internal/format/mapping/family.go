@@ -80,6 +80,8 @@ func (f *family) holdsTimesOfDay(toldPeriod bool) bool {
 	switch {
 	case n < 2 || stem.mentions(things) || stem.mentions(seriesNames) || stem.named(loneNames):
 		return false
+	case !slices.ContainsFunc(f.columns, func(c *column) bool { return c.content != text }): // a flag for each reading
+		return false
 	case f.clocks != nil:
 		return f.stem == "" || n >= fewestHours
 	case !f.hasFractions() && len(slices.Compact(slices.Sorted(slices.Values(f.numbers)))) < n: // as in 1-1 and 1-2
@@ -88,6 +90,8 @@ func (f *family) holdsTimesOfDay(toldPeriod bool) bool {
 		return true
 	case f.hasFractions():
 		return n >= fewestHours && slices.Max(f.numbers) <= 24
+	case stem.mentions(gauges): // temp1 and V1 are sensors
+		return false
 	case !slices.ContainsFunc(strings.Split(f.stem, "_"), saysWhose):
 		return f.periodsInDay() != 0
 	}

@@ -24,7 +24,7 @@ const (
 
 // Options are what the user says about a table. All may be empty.
 type Options struct {
-	// TimeColumns are a time, or a date and a time of day.
+	// TimeColumns are a time, or a date and a time of day, and perhaps a column of AM and PM.
 	TimeColumns, ValueColumns, LabelColumns []string
 	// Labels are set on every series. An empty value drops the label, and the column of that name.
 	Labels  map[string]string
@@ -43,11 +43,14 @@ type Options struct {
 	SkipUntimed bool
 }
 
+var errTimeColumns = errors.New("--time-column is given once for a time, or twice for a date and a time of day, " +
+	"and once more for a column of AM and PM")
+
 // Validate reports an impossible value, by the name of its flag.
 func (o Options) Validate() error {
 	switch {
-	case len(o.TimeColumns) > 2:
-		return errors.New("--time-column is given once for a time, or twice for a date and a time of day")
+	case len(o.TimeColumns) > 3:
+		return errTimeColumns
 	case o.Period < 0 || o.Period > 24*time.Hour || o.Period%time.Second != 0:
 		return errors.New("--period must be whole seconds, and a day at most")
 	case o.Period != 0 && o.DayStart != nil:

@@ -1,12 +1,14 @@
 package mapping
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -206,6 +208,14 @@ func Place(file string, line int64, isText bool) string {
 
 // IsCSV reports whether the table is text.
 func (r *Reader) IsCSV() bool { return r.plan.schema.Delimiter != 0 }
+
+// Zone returns the zone in which the table writes its times, where its cells give none.
+func (r *Reader) Zone() *time.Location {
+	if offset := r.plan.times.namedOffset; offset != nil {
+		return time.FixedZone("", int(*offset/1000))
+	}
+	return cmp.Or(r.plan.Zone, time.UTC)
+}
 
 // Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
 func (r *Reader) Notes() []string {

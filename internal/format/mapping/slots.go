@@ -161,9 +161,10 @@ func (p *plan) findMidnight(clocks []int64) (nextDay int, sure bool) {
 	if len(drops) == 1 && clocks[n-1] <= clocks[0] && clocks[0] < cell.DayMillis { // they go once round the clock
 		at := drops[0]
 		areRanges := strings.Contains(p.values[0].name, "-")
-		// Gas days and trading days begin in the morning, or late in the evening.
+		// A pivot may fill the day from any start. Gas days and trading days begin in the morning, or late in the evening.
 		isUsualStart := clocks[0] <= 9*hourMillis || clocks[0] >= 22*hourMillis
-		isDay := n > 2 && (len(steps) == 1 || areRanges) && isUsualStart
+		fillsDay := steps[clocks[0]-clocks[n-1]]
+		isDay := n > 2 && (len(steps) == 1 || areRanges) && (isUsualStart || !fillsDay)
 		return at, (isDay || at == n-1 && clocks[at] == 0) && !p.beginsLate(at)
 	}
 	// In any other order, 00:00 may be the day's end, unless it stands where its start would.

@@ -27,7 +27,7 @@ type timeColumns struct {
 	clock, minute, second *column
 	// half holds AM or PM, and zone an offset or an abbreviation.
 	half, zone *column
-	// zoneName holds names like Europe/Oslo. It is a label too, and is only compared with Options.Zone.
+	// zoneName holds names like Europe/Oslo, or numbers. It has another role too, and is only compared with Options.Zone.
 	zoneName *column
 	// hasTimeOfDay says that main is written with one.
 	hasTimeOfDay bool
@@ -35,6 +35,8 @@ type timeColumns struct {
 	packedClock bool
 	// namedOffset is how far ahead of UTC a column's name says that the times are, as in time_utc.
 	namedOffset *int64
+	// namesZone is one of them whose name gives a zone that can't be read, as "Time (EST)" does.
+	namesZone *column
 }
 
 func (t *timeColumns) all() []*column {
@@ -50,9 +52,14 @@ func (t *timeColumns) holdsDays() bool {
 func (p *plan) findTimes() error {
 	t := &p.times
 	given, err := p.takeGiven("--time-column", p.TimeColumns)
+	if at := slices.IndexFunc(given, (*column).holdsHalves); at >= 0 {
+		t.half, given = given[at], without(given, given[at])
+	}
 	switch {
 	case err != nil:
 		return err
+	case len(given) > 2:
+		return errTimeColumns
 	case len(given) == 2 && given[1].holdsTimes():
 		t.main, t.clock = given[1], given[0]
 	case len(given) == 2:
@@ -83,33 +90,9 @@ func (p *plan) findTimes() error {
 			return err
 		}
 	}
-	p.findHalf()
-	return cmp.Or(p.findZone(), p.checkClock())
+	p.findZone()
+	return cmp.Or(p.checkClock(), p.findHalf())
 }
-
-// findHalf takes a column of AM and PM. One that has only PM may as well name a pollutant, unless its name tells.
-func (p *plan) findHalf() {
-	t := &p.times
-	if t.holdsDays() || p.Period != 0 || p.allLabels != nil {
-		return
-	}
-	for _, c := range p.free(func(c *column) bool { return c.content == text && c.all(isHalfOfDay) }) {
-		first := halfOfDay(c.sample[0])
-		isFirst := func(text string) bool { return halfOfDay(text) == first }
-		if c.unnamed || c.named("ampm am_pm meridiem meridian") || !c.all(isFirst) {
-			t.half, c.taken = c, true
-			return
-		}
-		p.guard(c, func(text string) bool { return isFirst(text) || !isHalfOfDay(text) },
-			fmt.Sprintf("so it may be part of the time; call it ampm if it is, or else add %s",
-				flags("--label-column", c)))
-	}
-}
-
-// halfOfDay returns "am" or "pm" for their spellings.
-func halfOfDay(text string) string { return strings.ToLower(strings.ReplaceAll(text, ".", "")) }
-
-func isHalfOfDay(text string) bool { return halfOfDay(text) == "am" || halfOfDay(text) == "pm" }
 
 func (c *column) isStart() bool {
 	return strings.Contains(c.word, "start") || c.mentions("from begin beginning von van fra")

@@ -17,19 +17,28 @@ import (
 // The letters must begin a word or follow one for a time, since Dutch and mgmt have them too.
 var zoneInName = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?:^|\PL|time|date|stamp|hour|start|end|begin|ts|dt|zeit)(?:utc|gmt)` +
-		`(?:[ _(]*([-+±\p{Pd}−]|plus|minus)?[ _]*(\d\d??)(?:([:_.,h]?)(\d\d)|([.,])(\d))?(\pL*)(?:\D|$))?`)
+		`(?:[ _(]*([-+±\p{Pd}−]|plus|minus)?[ _]*(\d\d??)(?:([:_.,h]?)(\d\d)|([.,])(\d))?([ _-](?:min|sec)|\pL*)\pL*(?:\D|$))?`)
 })
 
-// offsetInName returns the offset from UTC, in milliseconds, that a name like HourUTC or "Time (GMT+1)" gives.
-// It is nil if the name gives none. The error is for an offset that can't be read.
-func (c *column) offsetInName() (*int64, error) {
+// zoneWords suggest a zone wherever they stand in a name, and lastZoneWords only at its end.
+const (
+	zoneWords = "est edt ept cst cdt cpt mst mdt pst pdt ppt akst akdt hst eastern central mountain pacific " +
+		"cet cest mez mesz eet eest bst msk jst kst sgt hkt sast brt aest aedt acst acdt awst nzst nzdt " +
+		"africa america asia australia europe"
+	lastZoneWords = "et ct mt pt ist"
+)
+
+// offsetInName returns the offset from UTC, in milliseconds, that a name like HourUTC or "Time (GMT+1)" gives, or nil.
+// A name like "Time (EST)", "Time (GMT/BST)" or time_gmt_05_00 gives a zone, but leaves its offset unclear.
+func (c *column) offsetInName() (_ *int64, unclear bool) {
+	hasWord := c.says(zoneWords) || isAmong(lastZoneWords, c.spaced().lastWord())
 	name := spellings().camelBreak.ReplaceAllString(c.name, "$1 $2")
 	if c.renamed {
 		name = name[:strings.LastIndexByte(name, '.')]
 	}
 	m := zoneInName().FindStringSubmatch(strings.ToLower(name))
 	if m == nil {
-		return nil, nil
+		return nil, hasWord
 	}
 	sign, mark, digits, unit := m[1], m[3]+m[5], m[4]+m[6], m[7]
 	hours, _ := strconv.ParseInt(m[2], 10, 64) // digits, or nothing
@@ -41,16 +50,15 @@ func (c *column) offsetInName() (*int64, error) {
 	if sign != "+" && sign != "plus" {
 		millis = -millis
 	}
-	switch {
-	case millis == 0 || unit != "" && (sign == "" || !isAmong("h hr hrs hours", unit)): // as in time_utc_15min
-		return new(int64), nil
-	case sign == "" && hours > 14: // a year, perhaps
-		return new(int64), nil
-	case sign == "" || sign == "±" || !isZoneOffset(millis):
-		return nil, fmt.Errorf("the name of the column %s seems to give a zone, but not plainly; name it with --tz, "+
-			"as in --tz America/New_York, or --tz Etc/GMT+5 for UTC-5 all year", list(c))
+	isLength := unit != "" && (sign == "" || sign != "+" && !isAmong("h hr hrs hours", unit)) // as in time_utc_15min
+	isYear := sign == "" && hours > 14
+	switch isUTC := millis == 0 || isLength || isYear; {
+	case isUTC && !hasWord:
+		return new(int64), false
+	case isUTC || sign == "" || sign == "±" || !isZoneOffset(millis):
+		return nil, true
 	}
-	return &millis, nil
+	return &millis, false
 }
 
 func (c *column) isUTC() bool {
@@ -73,12 +81,12 @@ func parseZone(text string) (_ cell.Time, ok bool) {
 const zoneNames = "tz timezone time_zone zeitzone"
 
 // findZone looks for the times' zone in the names of their columns, and in other columns.
-func (p *plan) findZone() error {
+func (p *plan) findZone() {
 	t := &p.times
 	for _, c := range t.all() {
-		switch offset, err := c.offsetInName(); {
-		case err != nil && p.Zone == nil:
-			return err
+		switch offset, unclear := c.offsetInName(); {
+		case unclear:
+			t.namesZone = c
 		case offset != nil && (*offset == 0 || p.Zone == nil):
 			// Files that say UTC+1 often follow summer time all the same, so --tz overrules that.
 			t.namedOffset = offset
@@ -99,12 +107,12 @@ func (p *plan) findZone() error {
 		t.zone, zones[0].taken = zones[0], true
 	}
 	namesZones := func(c *column) bool {
-		return c.content == text && (c.named(zoneNames) || zoneNamed(c.sample[0]) != nil)
+		return c.content == text && (c.named(zoneNames) || zoneNamed(c.sample[0]) != nil) ||
+			c.isNumeric() && c.named(zoneNames+" timezone_offset time_zone_offset timezoneoffset tzoffset utcoffset gmtoffset")
 	}
 	if names := p.free(namesZones); len(names) > 0 {
 		t.zoneName = names[0]
 	}
-	return nil
 }
 
 // zoneNamed returns nil unless text is a name like Europe/Oslo.
@@ -135,7 +143,13 @@ func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
 		return t.At(zone), nil
 	}
 	isDate := m.times.clock == nil && m.slots == nil && !m.times.hasTimeOfDay
-	if m.times.zoneName == nil || m.Zone == time.UTC || isDate {
+	switch c := m.times.namesZone; {
+	case isDate:
+		return t, nil
+	case c != nil && m.Zone == nil:
+		return t, fmt.Errorf("the name of the column %s seems to give a zone, but not plainly; name it with --tz, "+
+			"as in --tz America/New_York, --tz Etc/GMT+5 for UTC-5 all year, or --tz UTC", list(c))
+	case m.times.zoneName == nil || m.Zone == time.UTC:
 		return t, nil
 	}
 	return t, m.checkZoneName(m.times.zoneName, t, row)
@@ -155,7 +169,7 @@ func (m *mapper) checkZoneName(c *column, t cell.Time, row int) error {
 	}
 	advice := "name the zone as in --tz Europe/Oslo"
 	switch {
-	case location == nil && (m.Zone != nil || cell.IsAbsent(name)):
+	case location == nil && (m.Zone != nil || cell.IsAbsent(name) || strings.Trim(name, "+-0.,") == ""):
 		return nil
 	case location != nil && offset(location) == offset(cmp.Or(m.Zone, time.UTC)):
 		return nil

@@ -3,73 +3,139 @@ package upload
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/mapping"
 )
 
-// A lateMidnight watches a date whose earliest times stand below its other rows. If they are the very next
-// after the date's last, the table may mean the day's end by 00:00, or the next morning by 00:00 to 05:00.
-type lateMidnight struct {
-	// early is the last of the earliest times, and first the time after it, whose row stands above.
-	early, first mapping.Sample
-	last, before mapping.Sample
-	rows         int // from first to last; 0 while no date is watched
+// A midnightWatch finds files whose days may run past midnight under one date, as from 01:00 to 00:00 or from
+// 06:00 to 05:00. The rows of such a date are rotated: they are in order, but for its earliest, which follow its last.
+type midnightWatch struct {
+	origins origins
+	// date is the series' latest. It has no rows before the series' first sample.
+	date dateRows
+	// files are by the bits of a line that name its file.
+	files map[int64]*dateCounts
 }
 
-// watchMidnight is shown each sample of a series that follows r.last in time.
-func (r *resolver) watchMidnight(s mapping.Sample) error {
-	negated := func(s mapping.Sample) mapping.Sample { return mapping.Sample{Time: s.Time, Line: -s.Line} }
-	mayBegin := sameFile(s.Line, r.last.Line) && r.Mapping.DayStart == nil
-	if err := r.watchOrder(&r.rising, r.last, s, mayBegin); err != nil {
-		return err
-	}
-	return r.watchOrder(&r.falling, negated(r.last), negated(s), mayBegin)
+// dateRows are one series' samples of one date and one file.
+type dateRows struct {
+	rows        int
+	first, last mapping.Sample
+	// end is the next midnight, and lineBefore is of the series' sample before first.
+	end, lineBefore int64
+	// rising is for rows that are oldest first, and falling for those that are newest first.
+	rising, falling orderBreaks
 }
 
-func (r *resolver) watchOrder(w *lateMidnight, last, s mapping.Sample, mayBegin bool) error {
-	if w.rows > 0 && s.Time < w.early.Time+cell.DayMillis+time.Hour.Milliseconds() &&
-		w.last.Line < s.Line && s.Line < w.early.Line {
-		w.before, w.last, w.rows = w.last, s, w.rows+1
-		return nil
+// orderBreaks counts the samples whose rows are out of order, and keeps the last such with the one before it.
+type orderBreaks struct {
+	count       int
+	early, late mapping.Sample
+}
+
+// dateCounts say how the rows of one file's dates are ordered.
+type dateCounts struct {
+	ordered, rotated, shuffled int
+	// together says that some rotated date has no neighbour's rows among its own, as it has if rows came late.
+	together bool
+	// Of the rotated dates, line is that of an early row, latest is the latest of the
+	// early rows' times of day, and start is the earliest of the other rows'.
+	line          int64
+	latest, start time.Duration
+}
+
+const noLine = -1
+
+// add is shown a series' samples in the order of time.
+func (w *midnightWatch) add(s mapping.Sample) {
+	d := &w.date
+	if d.rows == 0 || s.Time >= d.end || !sameFile(s.Line, d.last.Line) {
+		lineBefore := int64(noLine)
+		if d.rows > 0 {
+			lineBefore = d.last.Line
+		}
+		w.endDate(s.Line)
+		at := w.local(s)
+		year, month, day := at.Date()
+		end := time.Date(year, month, day+1, 0, 0, 0, 0, at.Location()).UnixMilli()
+		*d = dateRows{rows: 1, first: s, last: s, end: end, lineBefore: lineBefore}
+		return
 	}
-	if err := r.endMidnight(w); err != nil {
-		return err
+	if s.Line <= d.last.Line {
+		d.rising = orderBreaks{d.rising.count + 1, d.last, s}
 	}
-	if mayBegin && s.Line < last.Line {
-		*w = lateMidnight{early: last, first: s, last: s, rows: 1}
+	if s.Line >= d.last.Line {
+		d.falling = orderBreaks{d.falling.count + 1, d.last, s}
+	}
+	d.rows, d.last = d.rows+1, s
+}
+
+// endDate counts the latest date. It takes the line of the series' next sample, or noLine.
+func (w *midnightWatch) endDate(lineAfter int64) {
+	// Any order of so few rows is sorted or rotated, so they count only if they stand together and end at 00:00.
+	const fewestRows = 3
+	d := w.date
+	if w.date.rows = 0; d.rows < fewestRows {
+		return
+	}
+	file := d.first.Line >> lineBits
+	if w.files[file] == nil {
+		w.files[file] = &dateCounts{start: 24 * time.Hour}
+	}
+	counts := w.files[file]
+	at, isRotated := d.rotation()
+	isAmong := func(line int64) bool { return (at.early.Line < line) != (at.late.Line < line) }
+	switch together := !isAmong(d.lineBefore) && !isAmong(lineAfter); {
+	case d.rising.count == 0 || d.falling.count == 0:
+		counts.ordered++
+	case isRotated && (d.rows > fewestRows || together && w.clock(at.early) == 0):
+		counts.rotated++
+		counts.together = counts.together || together
+		counts.line = cmp.Or(counts.line, at.early.Line)
+		counts.latest, counts.start = max(counts.latest, w.clock(at.early)), min(counts.start, w.clock(at.late))
+	default:
+		counts.shuffled++
+	}
+}
+
+// rotation reports whether the rows would be in order with the early ones on the next day, and where those end.
+func (d dateRows) rotation() (at orderBreaks, ok bool) {
+	// Hours of daylight that are sorted as text, from 10:00 round to 9:00, skip more than this at midnight.
+	const longestGap = 4 * time.Hour
+	if at = d.falling; d.last.Line < d.first.Line {
+		at = d.rising
+	}
+	overMidnight := d.first.Time + cell.DayMillis - d.last.Time
+	return at, at.count == 1 && overMidnight <= max(longestGap.Milliseconds(), at.late.Time-at.early.Time)
+}
+
+// check fails for a file with more rotated dates than shuffled or late rows explain.
+func (w *midnightWatch) check() error {
+	for _, file := range slices.Sorted(maps.Keys(w.files)) {
+		switch c := w.files[file]; {
+		case c.rotated <= 2*c.shuffled || c.rotated <= c.ordered && !c.together:
+		case c.latest == 0:
+			return fmt.Errorf("%s: the time 00:00 follows the last time of its own date, so it may mean the day's end; "+
+				"if it does, add --day-start 00:01, and if not, --day-start 00:00", w.origins.place(c.line))
+		default:
+			return fmt.Errorf("%s: the times up to this one follow the last time of their own date, so they may belong to "+
+				"the next; if they do, add --day-start %s, and if not, --day-start 00:00",
+				w.origins.place(c.line), time.Time{}.Add(c.start).Format("15:04"))
+		}
 	}
 	return nil
 }
 
-func (r *resolver) endMidnight(w *lateMidnight) error {
-	const fewestRows = 3
-	rows := int64(w.rows)
-	w.rows = 0
-	lines, step := w.last.Line-w.before.Line, w.last.Time-w.before.Time
-	if rows < fewestRows || r.clock(w.last.Time+step) != 0 {
-		return nil
-	}
-	early, start := r.clock(w.early.Time), r.clock(w.first.Time)
-	place := func() string { return r.origins.place(max(w.early.Line, -w.early.Line)) }
-	if early == 0 && w.early.Line <= w.last.Line+lines {
-		return fmt.Errorf("%s: the time 00:00 follows the last time of its own date, so it may mean the day's end; "+
-			"if it does, add --day-start 00:01, and if not, --day-start 00:00", place())
-	}
-	// Shuffled rows have short runs by chance, so here the rows must fill the rest of the day at one pace.
-	fillsDay := early < start && start <= 12*time.Hour && w.last.Time-w.early.Time == rows*step &&
-		w.last.Line-w.first.Line == (rows-1)*lines
-	if !fillsDay || w.early.Line != w.last.Line+(1+early.Milliseconds()/step)*lines {
-		return nil
-	}
-	return fmt.Errorf("%s: the times up to this one follow the last time of their own date, so they may belong to "+
-		"the next; if they do, add --day-start %s, and if not, --day-start 00:00",
-		place(), time.Time{}.Add(start).Format("15:04"))
+func (w *midnightWatch) local(s mapping.Sample) time.Time {
+	return time.UnixMilli(s.Time).In(cmp.Or(w.origins[s.Line>>lineBits].zone, time.UTC))
 }
 
 // clock returns the local time of day.
-func (r *resolver) clock(millis int64) time.Duration {
-	hour, minute, second := time.UnixMilli(millis).In(cmp.Or(r.Mapping.Zone, time.UTC)).Clock()
+func (w *midnightWatch) clock(s mapping.Sample) time.Duration {
+	hour, minute, second := w.local(s).Clock()
 	return time.Duration((hour*60+minute)*60+second) * time.Second
 }

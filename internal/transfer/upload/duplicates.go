@@ -32,18 +32,19 @@ type resolver struct {
 	out  chunk.Samples
 	last mapping.Sample // the last sample in out, with its line
 	hour repeatedHour
-	// rising is for rows that are oldest first, and falling for the others, whose lines it has negated.
-	rising, falling lateMidnight
+
+	midnight midnightWatch
 }
 
 // resolve shows the spool's samples to visit, and counts those that it leaves out.
 func (j *job) resolve(ctx context.Context, visit files.Visitor) (Skipped, error) {
 	r := &resolver{Config: &j.Config, origins: j.origins, visit: visit}
+	r.midnight = midnightWatch{origins: j.origins, files: make(map[int64]*dateCounts)}
 	if err := j.spool.each(ctx, r.add); err != nil {
 		return r.skipped, err
 	}
 	err := r.endSeries()
-	return r.skipped, err
+	return r.skipped, cmp.Or(err, r.midnight.check())
 }
 
 func (r *resolver) add(key series.Key, samples []mapping.Sample) error {
@@ -73,10 +74,8 @@ func (r *resolver) keep(s mapping.Sample) error {
 	case s.Absent:
 		r.skipped.Absent++
 	case r.out.Len() == 0 || s.Time != r.last.Time:
-		if r.out.Len() > 0 {
-			if err := r.watchMidnight(s); err != nil {
-				return err
-			}
+		if r.Mapping.DayStart == nil {
+			r.midnight.add(s)
 		}
 		if r.out.Len() == chunk.MaxSamples {
 			if err := r.flush(); err != nil {
@@ -125,9 +124,7 @@ func (r *resolver) endSeries() error {
 			return err
 		}
 	}
-	if err := cmp.Or(r.endMidnight(&r.rising), r.endMidnight(&r.falling)); err != nil {
-		return err
-	}
+	r.midnight.endDate(noLine)
 	return r.flush()
 }
 

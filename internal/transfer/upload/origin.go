@@ -2,6 +2,7 @@ package upload
 
 import (
 	"fmt"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/format/mapping"
 )
@@ -14,6 +15,8 @@ const lineBits = 40
 type origin struct {
 	name   string
 	isText bool
+	// zone is that of a table's dates. Nil means UTC.
+	zone *time.Location
 }
 
 type origins []origin

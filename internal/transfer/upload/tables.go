@@ -63,6 +63,7 @@ func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
 	if !in.isPipe {
 		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(in) }
 	}
+	from := origin{r.Name, rows.IsCSV(), rows.Zone()}
 	for ctx.Err() == nil {
 		samples, err := rows.Next(ctx)
 		if errors.Is(err, io.EOF) {
@@ -77,7 +78,7 @@ func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
 		}
 		j.report.Absent += samples.Absent
 		j.report.Untimed += samples.Untimed
-		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(origin{r.Name, rows.IsCSV()})); err != nil {
+		if err := j.spool.add(samples.Keys, samples.List, j.origins.enter(from)); err != nil {
 			return err
 		}
 	}

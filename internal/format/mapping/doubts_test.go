@@ -1,0 +1,107 @@
+package mapping
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+)
+
+func TestALabelOfAMAndPMKeepsItsSeriesApart(t *testing.T) {
+	table := func(name, when string) string {
+		return fmt.Sprintf("time,%s,value\n%s,AM,1\n%[2]s,PM,2", name, when)
+	}
+	for when, want := range map[string]string{
+		"2027-05-14T06:00:00Z": "06:00", "1810274400": "06:00", "2027-05-14 13:00": "13:00", "5/14/2027 13:00": "13:00",
+		"2027-05-14 00:10": "00:10",
+	} {
+		expect(t, table("team", when), settings{}, short, fmt.Sprintf("team=AM 14T%s 1|team=PM 14T%[1]s 2", want))
+	}
+	const morning = "2027-05-14 06:00"
+	for _, name := range []string{"shift", "country"} {
+		expect(t, table(name, morning), settings{}, short, fmt.Sprintf("%s=AM 14T06:00 1|%[1]s=PM 14T06:00 2", name))
+	}
+	for want, o := range map[string]Options{
+		"!--label-column team":                  {},
+		"team=AM 14T06:00 1|team=PM 14T06:00 2": {LabelColumns: []string{"team"}},
+		"value 14T06:00 1|value 14T18:00 2":     {TimeColumns: []string{"time", "team"}},
+	} {
+		expect(t, table("team", morning), settings{Options: o}, short, want)
+	}
+	expect(t, table("team", "2027-05-14"), settings{Options: Options{TimeColumns: []string{"team"}}}, short, "!none has times of day")
+	three := settings{Options: Options{TimeColumns: []string{"a", "b", "c"}}}
+	expect(t, file("a,b,c,kw|D,6,30,1"), three, short, "!--time-column is given once")
+}
+
+func TestAZoneThatCannotBeReadNeedsTheFlag(t *testing.T) {
+	london := settings{Options: zone(t, "Europe/London")}
+	for _, name := range []string{"Time (EST)", "MTU (CET/CEST)", "datetime_ept", "Time (GMT/BST)", "Time (Europe/London)", "TimePT"} {
+		expectLast(t, name+",kw\n2027-05-14 10:00,1", settings{}, "!--tz")
+		expectLast(t, name+",kw\n2027-05-14 10:00,1", london, "14T09:00 1")
+		expectLast(t, name+",kw\n2027-05-14T10:00:00Z,1", settings{}, "14T10:00 1")
+		expectLast(t, name+",kw\n2027-05-14,1", settings{}, "14T00:00 1")
+	}
+	for text, want := range map[string]string{
+		"date_et_heure,kw|2027-05-14 10:00,1":           "14T10:00 1",
+		"Time (UTC-5 EST),kw|2027-05-14 10:00,1":        "14T15:00 1",
+		"time,timezone,kw|2027-05-14 10:00,-5,1":        "!--tz",
+		"time,tz,kw|2027-05-14 10:00,5.5,1":             "!--tz",
+		"time,utcOffset,kw|2027-05-14 10:00,60,1":       "!--tz",
+		"time,timezone,kw|2027-05-14 10:00,0,1":         "14T10:00 1",
+		"time,timezone,kw|T1,3600,1":                    "14T06:00 1",
+		"date (EST),01:00,02:00|2027-05-14,1.5,2.5":     "!--tz",
+		"date,Hour (CET),kw|2027-05-14,10:00,1":         "!--tz",
+		"time_gmt_05_00,kw|2027-05-14 10:00:00-05:00,1": "14T15:00 1",
+	} {
+		expectLast(t, file(text), settings{}, want)
+	}
+	expectLast(t, "time,timezone,kw\n2027-05-14 10:00,1,1", london, "14T09:00 1")
+}
+
+func TestALengthAfterUTCIsNoOffset(t *testing.T) {
+	for name, want := range map[string]string{
+		"Time UTC 10 min": "10:00", "time_utc_5_minutes": "10:00", "Time UTC - 10 min": "10:00", "Time UTC+1 seconds": "09:00",
+	} {
+		expectLast(t, name+",kw\n2027-05-14 10:00,1", settings{}, "14T"+want+" 1")
+	}
+	expectLast(t, "Time UTC 10 min,kw\n2027-05-14 10:00,1", settings{Options: zone(t, "Europe/Oslo")}, "14T10:00 1")
+}
+
+// numbered returns a table of one day, with the names and cells repeated for the numbers 1 to n.
+func numbered(names, cells string, n int) string {
+	header := "date"
+	for i := range n {
+		header += "," + fmt.Sprintf(names, i+1)
+	}
+	return header + "\n2027-05-14" + strings.Repeat(","+cells, n)
+}
+
+func TestNumberedSensorsAndFlagsAreNoPeriods(t *testing.T) {
+	for _, n := range []int{24, 48, 96} {
+		expectLast(t, numbered("temp%d", "1.5", n), settings{}, "14T00:00 1.5")
+		expectLast(t, numbered("V%d", "1.5", n), settings{}, "14T00:00 1.5")
+	}
+	for _, names := range []string{"H%02[1]d,V%02[1]d", "H%02[1]d,Q%02[1]d", "%[1]d:00,Q%[1]d:00"} {
+		expectLast(t, numbered(names, "1.5,V", 24), settings{}, "15T00:00 1.5")
+	}
+}
+
+func TestColumnsOfANightRunIntoTheNextDay(t *testing.T) {
+	wrapped := func(minute int) string { return asClock("%02d:%02d")(minute % dayMinutes) }
+	ranges := func(minute int) string { return wrapped(minute) + "-" + wrapped(minute+60) }
+	for _, name := range []func(int) string{wrapped, ranges} {
+		if err := readSlots(t, slotColumns(18*60, 30*60, 60, name), Options{}); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestColumnsOfAWholeDayFromTheEveningNeedNoFlag(t *testing.T) {
+	knownbug.Expect(t, "--day-start 18:00", func(t *testing.T) {
+		wrapped := func(minute int) string { return asClock("%02d:%02d")(minute % dayMinutes) }
+		if err := readSlots(t, slotColumns(18*60, 41*60, 60, wrapped), Options{}); err != nil {
+			t.Error(err)
+		}
+	})
+}
