@@ -51,7 +51,7 @@ func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (f
 			t.Fatal(err)
 		}
 	}
-	args := append([]string{"test", "-vet=off", "-run", "^" + test + "$", m.pkg}, flags...)
+	args := append([]string{"test", "-vet=off", "-count=1", "-run", "^" + test + "$", m.pkg}, flags...)
 	cmd := exec.CommandContext(t.Context(), "go", args...)
 	// In the environment, the overlay also reaches a binary that the test builds.
 	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)
