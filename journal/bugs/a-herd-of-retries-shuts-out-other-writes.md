@@ -1,6 +1,6 @@
 # Beside a shard without a quorum, writes to sound shards were refused
 
-**Class:** promise, and a flaky test. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** the test suite, in 3 of 98 runs on a busy machine.
 

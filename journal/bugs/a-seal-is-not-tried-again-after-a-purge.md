@@ -1,6 +1,6 @@
 # A deletion freed a full disk, but the seal that needed the room was not tried again
 
-**Class:** hang, and a flaky test. **State:** fixed.
+**Class:** hang. **State:** fixed.
 
 **Found by** the test suite, on a busy machine.
 

@@ -1,6 +1,6 @@
 # A stopped cluster lost its ports to a new one
 
-**Class:** flaky test, and a failing `up`. **State:** fixed.
+**Class:** flaky test. **State:** fixed.
 
 **Found by** the test suite, in two runs on a busy machine.
 

@@ -36,6 +36,8 @@ type history struct {
 
 func newHistory(ledger *flow.Ledger, allowance *semaphore.Weighted) *history {
 	h := &history{allowance: allowance, memory: ledger.Empty(flow.Elastic)}
+	h.mu.Lock() // clear reads the timer
+	defer h.mu.Unlock()
 	h.expiry = time.AfterFunc(historyTime, h.clear)
 	return h
 }

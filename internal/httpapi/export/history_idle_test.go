@@ -1,0 +1,18 @@
+package export
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/base/flow"
+)
+
+// Nothing touches the history between its making and its timer. The race detector is the judge.
+func TestAHistoryThatIsNeverUsedExpiresSafely(t *testing.T) {
+	t.Parallel()
+	h := newHistory(flow.NewLedger(1<<20), nil)
+	time.Sleep(historyTime + historyTime/4)
+	if h.retire(); !h.isExpired() {
+		t.Error("an empty history has not expired")
+	}
+}
