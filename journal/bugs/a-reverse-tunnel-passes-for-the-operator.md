@@ -4,7 +4,7 @@
 
 **Found by** the model that closed the admin routes to local proxies, from its own design.
 
-**How it shows.** A program that holds no listening or accepted TCP socket may administer such a node. `ssh -R`, run as the node's user, is one, and so is a proxy that listens only on a Unix socket. A node that runs as root sees every user's.
+**How it shows.** A program that holds no listening or accepted socket may administer such a node. `ssh -R`, run as the node's user, is one. A node that runs as root sees every user's.
 
 **Cause.** By its sockets, such a program looks like any script that has a second connection open.
 

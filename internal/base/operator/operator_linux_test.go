@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -76,11 +77,11 @@ func socketFile(t *testing.T, socket any) *os.File {
 }
 
 // connection returns both ends of one, and the listener that has accepted it.
-func connection(t *testing.T) (listener net.Listener, dialed, accepted net.Conn) {
+func connection(t *testing.T, network, address string) (listener net.Listener, dialed, accepted net.Conn) {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen(network, address)
 	if err == nil {
-		dialed, err = net.Dial("tcp", listener.Addr().String())
+		dialed, err = net.Dial(network, listener.Addr().String())
 	}
 	if err == nil {
 		accepted, err = listener.Accept()
@@ -97,11 +98,24 @@ func TestOnlyAProgramThatServesNobodyNeedsNoToken(t *testing.T) {
 	if got := postFromAProgram(t, node.URL, nil); got != allowed {
 		t.Errorf("a plain client gets %s", got)
 	}
-	listener, _, accepted := connection(t)
+	listener, _, accepted := connection(t, "tcp", "127.0.0.1:0")
 	for who, socket := range map[string]any{"a proxy": listener, "the child of a proxy that forks": accepted} {
 		if got := postFromAProgram(t, node.URL, socketFile(t, socket)); !strings.Contains(got, "as a proxy does") {
 			t.Errorf("%s gets %s", who, got)
 		}
+	}
+}
+
+func TestAProxyOnAUnixSocketIsNoOperator(t *testing.T) {
+	node := newNode(t)
+	listener, dialed, accepted := connection(t, "unix", "@sluice test "+rand.Text())
+	for who, socket := range map[string]any{"a proxy": listener, "the child of a proxy that forks": accepted} {
+		if got := postFromAProgram(t, node.URL, socketFile(t, socket)); !strings.Contains(got, "as a proxy does") {
+			t.Errorf("%s gets %s", who, got)
+		}
+	}
+	if got := postFromAProgram(t, node.URL, socketFile(t, dialed)); got != allowed {
+		t.Errorf("a script that logs to a socket, as under systemd, gets %s", got)
 	}
 }
 
@@ -135,7 +149,7 @@ func TestTheTokenProvesTheOperator(t *testing.T) {
 // As with ssh -R, the program's clients come over a connection that it has made itself.
 func TestAReverseTunnelIsNoOperator(t *testing.T) {
 	knownbug.Expect(t, "a tunnel passes for the operator", func(t *testing.T) {
-		_, dialed, _ := connection(t)
+		_, dialed, _ := connection(t, "tcp", "127.0.0.1:0")
 		if postFromAProgram(t, newNode(t).URL, socketFile(t, dialed)) == allowed {
 			t.Error("a tunnel passes for the operator")
 		}

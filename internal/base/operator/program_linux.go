@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,7 +16,7 @@ import (
 // searching is held while a list of all the machine's sockets takes memory.
 var searching sync.Mutex
 
-// checkProgram fails unless the program that has connected from client to server is known to serve nobody over TCP.
+// checkProgram fails unless the program that has connected from client to server is known to serve nobody.
 // A node can look only into the programs of its own user, unless that is root.
 func checkProgram(client, server netip.AddrPort) error {
 	searching.Lock()
@@ -23,6 +24,9 @@ func checkProgram(client, server netip.AddrPort) error {
 	inode, serving, err := findSockets(client, server)
 	if err == nil && inode == 0 { // a list can miss a socket while others close
 		inode, serving, err = findSockets(client, server)
+	}
+	if err == nil {
+		err = addUnixServers(serving)
 	}
 	if err != nil {
 		return fmt.Errorf("listing the machine's sockets: %w", err)
@@ -43,7 +47,7 @@ func checkProgram(client, server netip.AddrPort) error {
 	return errors.New("the program that has sent it is not one of the node's user")
 }
 
-// findSockets returns the inode of the client's socket, or 0, and those of all sockets that listen or were accepted.
+// findSockets returns the inode of the client's socket, or 0, and those of all TCP sockets that listen or were accepted.
 // A proxy that forks for each client keeps only the latter.
 func findSockets(client, server netip.AddrPort) (inode uint32, serving map[uint32]bool, err error) {
 	serving = make(map[uint32]bool)
@@ -60,6 +64,33 @@ func findSockets(client, server netip.AddrPort) (inode uint32, serving map[uint3
 		}
 	})
 	return inode, serving, err
+}
+
+// addUnixServers adds the inodes of the Unix sockets that listen, and of those that they have accepted, which have their path.
+func addUnixServers(serving map[uint32]bool) error {
+	table, err := os.ReadFile("/proc/net/unix")
+	if err != nil {
+		return err
+	}
+	// The columns of proc_net(5). Package procfs fails on the whole table if any program's path has a newline.
+	const flags, inode, path, listens = 3, 6, 7, "00010000"
+	named, listening := make(map[uint32]string), make(map[string]bool)
+	for line := range strings.Lines(string(table)) {
+		row := strings.Fields(line)
+		if len(row) <= path {
+			continue
+		}
+		if number, err := strconv.ParseUint(row[inode], 10, 32); err == nil {
+			name := strings.Join(row[path:], " ")
+			named[uint32(number)], listening[name] = name, listening[name] || row[flags] == listens
+		}
+	}
+	for number, name := range named {
+		if listening[name] {
+			serving[number] = true
+		}
+	}
+	return nil
 }
 
 // socketsOf returns the inodes of a program's sockets, or none if it has ended or is closed to this one.
