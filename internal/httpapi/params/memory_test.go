@@ -3,6 +3,7 @@ package params
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -119,8 +120,19 @@ func TestReadingParametersTakesWhatWasReserved(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		checkCovered(t, c.body, got, f.Bytes())
+		checkCovered(t, c.body, got-poolMisses(strings.Count(c.body, "--b\r\n")), f.Bytes())
 	}
+}
+
+// poolMisses returns what discarding the rest of so many parts allocates. That is one buffer,
+// except under the race detector, which has a sync.Pool drop a quarter of what it is given.
+func poolMisses(parts int) int64 {
+	rest := new(io.LimitedReader)
+	return allocated(func() {
+		for range parts {
+			_, _ = io.Copy(io.Discard, rest)
+		}
+	})
 }
 
 func TestDecodingJSONTakesWhatWasReserved(t *testing.T) {
