@@ -181,8 +181,13 @@ type Reservation struct {
 	overdraft bool
 }
 
-// Bytes returns the reservation's size.
-func (r *Reservation) Bytes() int64 { return r.bytes }
+// Bytes returns the reservation's size. It accepts nil.
+func (r *Reservation) Bytes() int64 {
+	if r == nil {
+		return 0
+	}
+	return r.bytes
+}
 
 // Resize changes the reservation's size. Only growing can fail, with fault.MemoryBudget.
 func (r *Reservation) Resize(bytes int64) error {

@@ -70,12 +70,29 @@ func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservat
 
 // Take is Reserve for a claim that is small and fits, and otherwise Await.
 func (l *Ledger) Take(ctx context.Context, class Class, bytes int64) (*Reservation, error) {
-	if bytes <= l.Limit(class)/50 {
+	if l.isSmall(class, bytes) {
 		if r, err := l.Reserve(class, bytes); err == nil {
 			return r, nil
 		}
 	}
 	return l.Await(ctx, class, bytes)
+}
+
+func (l *Ledger) isSmall(class Class, bytes int64) bool { return bytes <= l.limits[class]/50 }
+
+// TakeMore is Take of Work, for a request that holds some already. It refuses at once, and for good,
+// a claim that could not fit beside that. Such a one would wait for itself, and hold up the queue.
+func (l *Ledger) TakeMore(ctx context.Context, held, bytes int64) (*Reservation, error) {
+	needed := held + bytes
+	if held > 0 && !l.isSmall(Work, bytes) {
+		needed += l.percent(headroom)
+	}
+	if needed > l.limits[Work] {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return nil, l.refusal(Work, needed)
+	}
+	return l.Take(ctx, Work, bytes)
 }
 
 // TryAwait reserves bytes if they are free and nobody waits for their class.

@@ -44,11 +44,26 @@ type Form struct {
 func reserve(ctx context.Context, ledger *flow.Ledger, bytes int64) (*flow.Reservation, error) {
 	ctx, cancel := context.WithTimeout(ctx, formWait)
 	defer cancel()
-	return ledger.Take(ctx, flow.Work, bytes)
+	return ledger.TakeMore(ctx, heldBy(ctx), bytes)
 }
 
+type heldKey struct{}
+
+// Holding returns the context for the steps of a request that come while it holds so many more bytes of flow.Work.
+func Holding(ctx context.Context, bytes int64) context.Context {
+	return context.WithValue(ctx, heldKey{}, heldBy(ctx)+bytes)
+}
+
+func heldBy(ctx context.Context) int64 {
+	bytes, _ := ctx.Value(heldKey{}).(int64)
+	return bytes
+}
+
+// holding returns the context for the steps that come while f holds its memory.
+func (f *Form) holding() context.Context { return Holding(f.ctx, f.Bytes()) }
+
 func (f *Form) reserve(bytes int64) (*flow.Reservation, error) {
-	return reserve(f.ctx, f.ledger, bytes)
+	return reserve(f.holding(), f.ledger, bytes)
 }
 
 // reserveEntries adds to f's memory what so many parameters take beside their text.

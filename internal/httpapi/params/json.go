@@ -42,7 +42,7 @@ func ReadJSON(w http.ResponseWriter, r *http.Request, ledger *flow.Ledger, into 
 	if err != nil {
 		return nil, badRequest("the body, which may have %d bytes: %v", MaxFormBytes, err)
 	}
-	memory, err := ReserveJSON(r.Context(), ledger, body)
+	memory, err := ReserveJSON(Holding(r.Context(), reading.Bytes()), ledger, body)
 	if err != nil {
 		return nil, err
 	}

@@ -89,7 +89,7 @@ func (f *Form) reserveParser(texts []string, check func(lexed) (int64, error)) (
 	if err != nil {
 		return nil, err
 	}
-	patterns, err := measure(f.ctx, f.ledger, l.patterns, cost)
+	patterns, err := measure(f.holding(), f.ledger, l.patterns, cost)
 	if err != nil {
 		return nil, err
 	}

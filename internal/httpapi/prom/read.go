@@ -85,7 +85,8 @@ func (s *server) readRequest(reader *bodyReader, memory *flow.Reservation) (requ
 	for i, q := range request.Queries {
 		selectors[i] = q.Selector
 	}
-	return request, params.CheckSelectors(reader.request.Context(), s.ledger, selectors)
+	ctx := params.Holding(reader.request.Context(), message.memory.Bytes())
+	return request, params.CheckSelectors(ctx, s.ledger, selectors)
 }
 
 // answer adds one query's series to the response.

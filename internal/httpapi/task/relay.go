@@ -89,7 +89,8 @@ func (s *server) serve(heartbeats time.Duration,
 		}
 		defer memory.Release()
 		return export.AnswerJSONEvery(heartbeats, w, r, func() (any, error) {
-			answer, err := ask(r.Context(), form.Get(task.ServerField), []byte(form.Get(task.MessageField)))
+			ctx := params.Holding(r.Context(), form.Bytes()+memory.Bytes())
+			answer, err := ask(ctx, form.Get(task.ServerField), []byte(form.Get(task.MessageField)))
 			return json.RawMessage(answer), err
 		})
 	})

@@ -71,7 +71,7 @@ func inJSON[Message, Answer any](
 		if err := json.Unmarshal(text, &message); err != nil {
 			return nil, fault.New(fault.BadRequest, "the message is not what the endpoint takes: %.200v", err)
 		}
-		answer, err := handle(ctx, root, message)
+		answer, err := handle(params.Holding(ctx, memory.Bytes()), root, message)
 		if err != nil {
 			return nil, err
 		}
