@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,6 +22,27 @@ func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64)
 	if len(selectors) == 0 || start > end {
 		return nil, fault.New(fault.BadRequest, "a deletion needs a selector, and a start that is not after its end")
 	}
+	t, err := s.draftTombstone(selectors, start, end)
+	if err != nil {
+		return nil, err
+	}
+	if t.work > maxTombstoneWork {
+		// Alternatives that have too many states together may have few each.
+		if split, err := s.draftTombstone(t.filter.Split(MaxCommandBytes), start, end); err == nil && split.work < t.work {
+			t = split
+		}
+	}
+	if err := t.checkWork(); err != nil {
+		return nil, err
+	}
+	if err := s.admitDeletion(t); err != nil {
+		return nil, err
+	}
+	return t.Command, nil
+}
+
+// draftTombstone compiles a deletion that is within the limits on size.
+func (s *Store) draftTombstone(selectors []selector.Selector, start, end int64) (*tombstone, error) {
 	cmd := command.Deletion{Selectors: selectors, Start: start, End: end}.Encode()
 	if len(cmd) > MaxCommandBytes {
 		return nil, fault.New(fault.BadRequest, "the selectors of a deletion have %d bytes; the limit is %d",
@@ -41,13 +61,7 @@ func (s *Store) PrepareDeletion(selectors []selector.Selector, start, end int64)
 			"and this storage node's memory allows %d; list plain values, as in a|b|c, or send several deletions", held, limit)
 	}
 	t := &tombstone{Command: cmd, bytes: held + tombstoneOverhead(cmd, selectors)}
-	if err := cmp.Or(t.compile(), t.checkWork()); err != nil {
-		return nil, err
-	}
-	if err := s.admitDeletion(t); err != nil {
-		return nil, err
-	}
-	return cmd, nil
+	return t, t.compile()
 }
 
 func (s *Store) admitDeletion(t *tombstone) error {

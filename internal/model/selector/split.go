@@ -1,0 +1,85 @@
+package selector
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Split returns selectors that pick the same series as f. Where an expression has too many states for a dfa,
+// as .*a.*b.*|.*c.*d.*|... soon has, each of its alternatives gets a selector of its own.
+// That copies the other matchers, and so is done only until the copies take maxBytes.
+func (f Filter) Split(maxBytes int) (selectors []Selector) {
+	const matcherBytes = 256
+	for _, matchers := range f {
+		s, others := make(Selector, len(matchers)), 0
+		for i, m := range matchers {
+			s[i], others = m.Matcher, others+matcherBytes+len(m.Name)+len(m.Value)
+		}
+		at := slices.IndexFunc(matchers, func(m *Compiled) bool { return m.Type == labels.MatchRegexp && m.nfa != nil })
+		if at < 0 {
+			selectors = append(selectors, s)
+			continue
+		}
+		before, choices, after := cutChoices(s[at].Value)
+		copies := len(choices) * (others - len(s[at].Value) + len(before) + len(after))
+		if copies > maxBytes {
+			selectors = append(selectors, s)
+			continue
+		}
+		maxBytes -= copies
+		for _, choice := range choices {
+			s[at].Value = before + choice + after
+			selectors = append(selectors, slices.Clone(s))
+		}
+	}
+	return selectors
+}
+
+// cutChoices cuts a well-formed pattern so that it matches what any before+choice+after does. The choices are its
+// alternatives, or else those of the outer group that has most. If it cannot be cut, the only one is the whole pattern.
+func cutChoices(pattern string) (before string, choices []string, after string) {
+	// Each list has the places around some alternatives: before the first, between them, and after the last.
+	var whole, group, best []int
+	depth := 0
+	for rest := pattern; rest != ""; {
+		at := len(pattern) - len(rest)
+		var token string
+		token, rest = cutToken(rest)
+		switch isFlags := token == "?" && pattern[at] == '('; {
+		case isFlags && at == 0:
+			before = pattern[:len(pattern)-len(rest)]
+		case isFlags, token == `\Q`: // flags reach into later alternatives, and either may stand between a group and its repeat
+			return "", []string{pattern}, ""
+		case token == "(":
+			if depth++; depth == 1 {
+				group = []int{at + groupStartBytes(pattern[at:]) - 1}
+			}
+		case token == ")":
+			isRepeated := rest != "" && strings.ContainsAny(rest[:1], "*+?{")
+			if depth--; depth == 0 && !isRepeated && len(group) >= len(best) {
+				best = append(group, at) //nolint:gocritic // the next group gets a list of its own
+			}
+		case token == "|" && depth == 0:
+			whole = append(whole, at)
+		case token == "|" && depth == 1:
+			group = append(group, at)
+		}
+	}
+	if whole != nil || best == nil {
+		best = slices.Concat([]int{len(before) - 1}, whole, []int{len(pattern)})
+	}
+	for i, end := range best[1:] {
+		choices = append(choices, pattern[best[i]+1:end])
+	}
+	return pattern[:best[0]+1], choices, pattern[best[len(best)-1]:]
+}
+
+// groupStartBytes returns the length of the (, (?i: or (?P<name> that text starts with.
+func groupStartBytes(text string) int {
+	if !strings.HasPrefix(text, "(?") {
+		return 1
+	}
+	return strings.IndexAny(text, ":>") + 1
+}
