@@ -66,7 +66,7 @@ func parseParts(parts *multipart.Reader) (url.Values, error) {
 	var value bytes.Buffer // a new one for each would take far more than a short part
 	for {
 		part, err := parts.NextPart()
-		if err == io.EOF { //nolint:errorlint // a body that is cut short gives an error that wraps io.EOF
+		if err == io.EOF { // a body that is cut short gives an error that wraps io.EOF
 			return values, nil
 		}
 		if err != nil {
