@@ -232,6 +232,9 @@ func (r *run) produce(ctx context.Context) (err error) {
 	if err := r.review(); err != nil {
 		return err
 	}
+	if err := r.checkCutoffs(ctx); err != nil {
+		return err
+	}
 	r.noteLineage(ctx)
 	if err := r.destination.finish(&r.checkpoint); err != nil {
 		return publishingError{err}
