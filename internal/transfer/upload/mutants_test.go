@@ -20,16 +20,17 @@ func TestRestoresCatchMutants(t *testing.T) {
 	)
 	// Paths are below internal.
 	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
-		"a new lineage supersedes the old":  {here, asks, here + "/order.go", "later.lineage > earlier.began()", "false"},
-		"a lineage is not handed on":        {here, asks, here + "/order.go", "max(t.lineage, ", "max("},
-		"a backup without one is believed":  {here, asks, here + "/shortfall.go", "2*lacks > s.covered", "false"},
-		"the logs order nothing":            {here, guesses, here + "/order.go", "b.compareLogs(other), ", ""},
-		"a fork is no loss":                 {here, guesses, here + "/order.go", "later.forks > earlier.forks", "false"},
-		"another value is a correction":     {here, guesses, here + "/sieve.go", "lastBits == firstBits", "lastBits == firstBits && false"},
-		"a restore of nothing succeeds":     {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
-		"any disk speaks for all":           {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},
-		"one replica speaks for its shard":  {status, gathers, status + "/lineage.go", "< 2", "< 1"},
-		"a peer's override is not recorded": {backup, overrides, "httpapi/admin/override.go", "overridden[node.Shard] &&", "false &&"},
+		"a new lineage supersedes the old": {here, asks, here + "/order.go", "later.lineage > earlier.began()", "false"},
+		"a lineage is not handed on":       {here, asks, here + "/order.go", "max(t.lineage, ", "max("},
+		"a backup without one is believed": {here, asks, here + "/shortfall.go", "2*lacks > s.covered", "false"},
+		"the logs order nothing":           {here, guesses, here + "/order.go", "b.compareLogs(other), ", ""},
+		"a fork is no loss":                {here, guesses, here + "/order.go", "later.forks > earlier.forks", "false"},
+		"another value is a correction":    {here, guesses, here + "/sieve.go", "lastBits == firstBits", "lastBits == firstBits && false"},
+		"a restore of nothing succeeds":    {here, "TestARestoreOfNothingIsAnError", here + "/lost.go", "delivered == 0", "false"},
+		"any disk speaks for all":          {status, gathers, status + "/lineage.go", "max(lineage.Began, n.", "max(n."},
+		"one replica speaks for its shard": {status, gathers, status + "/lineage.go", "< 2", "< 1"},
+		"a peer's override is not recorded": {"httpapi/admin", "TestThePeersOfAnOverriddenReplicaBeginALineage",
+			"httpapi/admin/override.go", "overridden[node.Shard] &&", "false &&"},
 		"an override begins no lineage": {backup, overrides,
 			"storage/replica/override.go", "reply.Taken && r.cfg.OnOverride != nil", "false"},
 	} {
