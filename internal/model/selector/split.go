@@ -3,12 +3,10 @@ package selector
 import (
 	"slices"
 	"strings"
-
-	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Split returns selectors that pick the same series as f. Where an expression has too many states for a dfa,
-// as .*a.*b.*|.*c.*d.*|... soon has, each of its alternatives gets a selector of its own.
+// as .*a.*b.*|.*c.*d.*|... soon has, each of its alternatives gets a selector of its own, or a matcher if it is negated.
 // That copies the other matchers, and so is done only until the copies take maxBytes.
 func (f Filter) Split(maxBytes int) (selectors []Selector) {
 	const matcherBytes = 256
@@ -17,7 +15,7 @@ func (f Filter) Split(maxBytes int) (selectors []Selector) {
 		for i, m := range matchers {
 			s[i], others = m.Matcher, others+matcherBytes+len(m.Name)+len(m.Value)
 		}
-		at := slices.IndexFunc(matchers, func(m *Compiled) bool { return m.Type == labels.MatchRegexp && m.nfa != nil })
+		at := slices.IndexFunc(matchers, func(m *Compiled) bool { return m.nfa != nil })
 		if at < 0 {
 			selectors = append(selectors, s)
 			continue
@@ -29,10 +27,22 @@ func (f Filter) Split(maxBytes int) (selectors []Selector) {
 			continue
 		}
 		maxBytes -= copies
-		for _, choice := range choices {
-			s[at].Value = before + choice + after
-			selectors = append(selectors, slices.Clone(s))
+		parts := make([]Matcher, len(choices))
+		for i, choice := range choices {
+			parts[i] = Matcher{s[at].Type, s[at].Name, before + choice + after}
 		}
+		selectors = append(selectors, s.replace(at, parts)...)
+	}
+	return selectors
+}
+
+// replace puts the parts of a matcher in its place. A value must match one of them, or none if they are negated.
+func (s Selector) replace(at int, parts []Matcher) (selectors []Selector) {
+	if s[at].isNegated() {
+		return []Selector{slices.Concat(s[:at], parts, s[at+1:])}
+	}
+	for i := range parts {
+		selectors = append(selectors, slices.Concat(s[:at], parts[i:i+1], s[at+1:]))
 	}
 	return selectors
 }

@@ -21,7 +21,7 @@ func TestASplitFilterPicksTheSameSeries(t *testing.T) {
 		}
 		whole := Filter{{withoutTable(t, Matcher{labels.MatchRegexp + labels.MatchType(random.IntN(2)), "id", pattern})}}
 		selectors := whole.Split(1 << 20)
-		if len(selectors) > 1 {
+		if len(slices.Concat(selectors...)) > 1 {
 			split++
 		}
 		parts, err := Compile(selectors)

@@ -7,6 +7,14 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
+func TestADeletionSparesNamesOfTwoParts(t *testing.T) {
+	t.Parallel()
+	match := must(selector.Parse(`kw{customer!~"` + joinNumbered(".*f%[1]x.*l%[1]d.*", "|", 100) + `"}`))
+	if _, err := newStore(t, Options{Memory: 852 << 20}).PrepareDeletion(match, epoch, epoch); err != nil {
+		t.Error(err)
+	}
+}
+
 // Together these alternatives have too many states for one table.
 func TestADeletionTakesNamesOfTwoParts(t *testing.T) {
 	t.Parallel()
