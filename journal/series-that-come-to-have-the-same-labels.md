@@ -35,7 +35,7 @@ On 300,000 generated series, 8 shards and 4 leaves on one very busy machine, in 
 | `sum by (region) (rate(...))`, over the same sum of `last_over_time`, which asks nothing | 1.09, 1.16 and 1.10 | 1.07, 1.05 and 1.31 |
 | `sum by (feeder)` of a `label_replace` that overwrites `feeder` | 230, 207 and 309 ms | 356, 390 and 296 ms |
 
-The last kind now takes its series to the root, where its groups have 16 passes and not a leaf's 256.
+The last kind now takes its series to the root. If its groups do not fit one table there, [the leaves sort the series by group](bugs/looking-for-duplicates-refused-sound-queries.md).
 
 `sum by (feeder) (avg_over_time({plan="p07"}[1h]))` over the generated series is now refused, as Prometheus refuses it. It was the figure for the full tree: 30 million series into 8 million,
 in 56 s (49 to 61) where the raw export took 45 (41 to 56), and in 53 s (48 to 53) with the groups scattered by `label_replace`. No other query has been measured there since.

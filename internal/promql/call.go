@@ -137,8 +137,9 @@ func (c *compiler) histogram(e *parser.Call, args []*scalar, g grid) vector {
 	buckets := e.Args[len(args)]
 	v, h := c.vector(buckets, g), &histogram{args, buckets.PositionRange()}
 	groups := grouping{Without: true, Labels: []string{model.BucketLabel}}
-	open := func(ev *evaluation, s span) columns { return h.over(ev, v.members(ev, groups, nil, s.ofMembers(g))) }
-	return vector{grid: g, open: open, sorted: true, nameless: v.nameless, origin: v.originOfGroups()}.dropName()
+	result := v.ofGroups(groups)
+	result.open = func(ev *evaluation, s span) columns { return h.over(ev, v.members(ev, groups, nil, s.ofMembers(g))) }
+	return result.dropName()
 }
 
 func (c *compiler) labelReplace(args parser.Expressions) *relabel {

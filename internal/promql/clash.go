@@ -10,6 +10,8 @@ import (
 type clashes struct {
 	memory *holding
 	blocks map[int]*blockClashes // by their first steps
+	// hasAllPoints says that the whole "many" side has been seen.
+	hasAllPoints bool
 }
 
 type blockClashes struct {
@@ -23,7 +25,7 @@ type blockClashes struct {
 const blockClashesBytes = 2 << 10
 
 func newClashes(env *Env) *clashes {
-	return &clashes{env.hold("the steps of a join"), make(map[int]*blockClashes)}
+	return &clashes{memory: env.hold("the steps of a join"), blocks: make(map[int]*blockClashes)}
 }
 
 func (c *clashes) close() { c.memory.release() }
@@ -75,6 +77,12 @@ func (c *clashes) addPoints(many column) error {
 		}
 	}
 	return nil
+}
+
+// addAllPoints takes the whole "many" side.
+func (c *clashes) addAllPoints(many columns) error {
+	c.hasAllPoints = true
+	return many(c.addPoints)
 }
 
 // results finds two matches that give the same labels at one step, in one block of a join's match group.

@@ -203,12 +203,13 @@ func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
 	}
 	c.sends(v, v.stage.Name)
 	v.selectors = []selector.Selector{matchers}
-	v.origin = &origin{selectors: v.selectors, stage: v.stage}
+	o := &origin{selectors: v.selectors, stage: v.stage}
+	v.agreement = o.assume
 	if c.verified != nil {
 		verified := c.verified[len(c.origins)]
-		v.selectors[0], v.origin.differing = verified.selectors[0], verified.differing
+		v.selectors[0], o.differing = verified.selectors[0], verified.differing
 	}
-	c.Selectors, c.origins = append(c.Selectors, matchers), append(c.origins, v.origin)
+	c.Selectors, c.origins = append(c.Selectors, matchers), append(c.origins, o)
 	c.streams++
 	return v
 }
@@ -270,12 +271,15 @@ func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
 }
 
 // beforeFilter keeps an operation that removes points from hiding two series with the same labels.
-// That takes all shards. The points that pass are right either way, so a partial result does without.
+// A partial result must stay a stage, so it looks for them in a reading of its own.
 func (c *compiler) beforeFilter(v vector) vector {
-	if c.allowsPartial {
-		return v
+	if !c.allowsPartial || v.stage == nil {
+		return v.distinct()
 	}
-	return v.distinct()
+	if !v.isDistinct() {
+		c.hidden = append(c.hidden, v.duplicateCheck())
+	}
+	return v
 }
 
 func joined(j *join, left, right vector) vector {
@@ -283,7 +287,7 @@ func joined(j *join, left, right vector) vector {
 	matching := groupingOf(!m.On, m.MatchingLabels)
 	v := vector{grid: left.grid}
 	v.nameless = left.nameless && (right.nameless || m.Card == parser.CardOneToOne) ||
-		j.dropsName() && len(m.Include) == 0
+		j.dropsName() && !overlap(m.Include, metadata)
 	// A result is in order if its labels are those of its match group.
 	switch {
 	case m.Card == parser.CardOneToOne:
@@ -295,22 +299,26 @@ func joined(j *join, left, right vector) vector {
 	if j.isSwapped() {
 		many = right
 	}
-	if j.operator != "or" && len(m.Include) == 0 {
-		v.origin = many.originOfGroups()
+	v.agreement = many.agreementOfGroups().except(m.Include)
+	if v.isUnion = j.operator == "or"; v.isUnion {
+		v.agreement = agreementOfUnion(matching, left, right)
 	}
+	j.endsWithMany = j.isSet() && !v.isUnion && right.stage != nil && len(right.stage.Relabels) == 0
 	if j.dropsName() && !matching.dropsName() {
 		v.erased = metadata // which told match groups apart
 	}
 	if m.Card == parser.CardManyToOne || m.Card == parser.CardOneToMany {
 		erased := m.Include
-		if j.dropsName() && !many.nameless {
+		if j.dropsName() {
 			erased = slices.Concat(erased, metadata)
 		}
-		j.mayCollide = len(erased) > 0 && !many.originOfGroups().assume(erased)
+		j.mayCollide = !many.membersAgreeOn(erased)
 	}
 	v.open = func(ev *evaluation, s span) columns {
-		s = s.ofMembers(v.grid)
-		result := j.over(ev.Env, left.members(ev, matching, nil, s), right.members(ev, matching, nil, s))
+		side := func(v vector) func(span) columns {
+			return func(s span) columns { return v.members(ev, matching, nil, s) }
+		}
+		result := j.over(ev.Env, s.ofMembers(v.grid), side(left), side(right))
 		if v.sorted {
 			return joinNeighbours(result)
 		}
@@ -331,16 +339,17 @@ func (c *compiler) aggregate(e *parser.AggregateExpr, g grid) vector {
 		return v.byValue(label).reduce(groups, "count")
 	case parser.QUANTILE:
 		q := c.quantileArg(e.Param, g)
-		open := func(ev *evaluation, s span) columns {
+		result := v.ofGroups(groups)
+		result.open = func(ev *evaluation, s span) columns {
 			return quantile(ev.Env, q, s.ofMembers(g), func(s span) columns { return v.members(ev, groups, nil, s) })
 		}
-		return vector{grid: g, open: open, sorted: true, nameless: v.nameless || groups.dropsName(), origin: v.originOfGroups()}
+		return result
 	case parser.TOPK, parser.BOTTOMK:
 		r := &rank{K: c.scalar(e.Param, g), Bottom: e.Op == parser.BOTTOMK}
 		c.check(r.K, checkK)
 		v = v.distinct()
 		open := func(ev *evaluation, _ span) columns { return best(ev.Env, r, v.members(ev, groups, r, span{})) }
-		return vector{grid: g, open: open, nameless: v.nameless, origin: v.originOfGroups()}
+		return vector{grid: g, open: open, nameless: v.nameless, agreement: v.agreementOfGroups()}
 	}
 	return v.reduce(groups, reducer(e.Op.String()))
 }

@@ -22,6 +22,8 @@ type join struct {
 	matching *parser.VectorMatching
 	// mayCollide says that two series of the "many" side may give results with the same labels.
 	mayCollide bool
+	// endsWithMany says that the rest of the "one" side can give neither a result nor an error.
+	endsWithMany bool
 }
 
 // isSwapped reports whether the left side is the one that is held. For "or", the left side filters the right.
@@ -31,27 +33,42 @@ func (j *join) isSet() bool { return j.matching.Card == parser.CardManyToMany }
 
 func (j *join) dropsName() bool { return arithmetic[j.operator] != nil || j.verdict == asBool }
 
-// over returns the join of two sides, each sorted by match group as vector.members returns it.
-func (j *join) over(env *Env, left, right columns) columns {
+// over returns the join of two sides, each sorted by match group as vector.members returns it for a span.
+func (j *join) over(env *Env, s span, left, right func(span) columns) columns {
 	many, one := left, right
 	if j.isSwapped() {
 		many, one = right, left
 	}
 	return func(emit func(column) error) error {
-		m := &matcher{join: j, emit: env.counted(emit), clashes: newClashes(env)}
-		m.memory = env.hold("the labels of one match group")
-		defer m.memory.release()
-		defer m.clashes.close()
-		m.results = newResults(env)
-		defer m.results.close()
-		var stop func()
-		m.nextOne, stop = pull(one)
-		defer stop()
-		if err := many(m.match); err != nil {
+		clashes := newClashes(env)
+		defer clashes.close()
+		m := &matcher{join: j, emit: env.counted(emit), clashes: clashes}
+		err := m.run(env, many(s), one(s))
+		if !m.isUnsure {
 			return err
 		}
-		return m.advance([]byte{0xFF}) // the rest of the "one" side may hold an error
+		// The point that makes the duplicate an error may lie outside s, or come after this stream has broken.
+		// So that is settled before any result passes the duplicate.
+		if err := clashes.addAllPoints(many(span{})); err != nil {
+			return err
+		}
+		rest := span{series.Cursor{Key: m.block, Time: series.MinTime - 1}, s.through}
+		return (&matcher{join: j, emit: m.emit, clashes: clashes}).run(env, many(rest), one(rest))
 	}
+}
+
+func (m *matcher) run(env *Env, many, one columns) error {
+	m.memory = env.hold("the labels of one match group")
+	defer m.memory.release()
+	m.results = newResults(env)
+	defer m.results.close()
+	var stop func()
+	m.nextOne, stop = pull(one)
+	defer stop()
+	if err := many(m.match); err != nil || m.endsWithMany {
+		return err
+	}
+	return m.advance([]byte{0xFF}) // the rest of the "one" side may hold an error
 }
 
 // A matcher is the state of one run of a join.
@@ -61,6 +78,8 @@ type matcher struct {
 	memory  *holding
 	clashes *clashes
 	results *results
+	// isUnsure says that the run stopped in block, at a duplicate that may or may not be an error.
+	isUnsure bool
 
 	nextOne func() (column, error)
 	head    column // the next of the "one" side
@@ -157,6 +176,9 @@ func (m *matcher) hold(c column) error {
 			if err := m.clashes.addDuplicate(c.first+i, duplicate); err != nil {
 				return err
 			}
+			if m.isUnsure = !m.clashes.hasAllPoints; m.isUnsure {
+				return errStopped
+			}
 		}
 	}
 	return nil
@@ -175,6 +197,11 @@ func (m *matcher) duplicate(a, b series.Key) error {
 
 // match takes the next column of the "many" side.
 func (m *matcher) match(c column) error {
+	if !m.isSet() {
+		if err := m.clashes.addPoints(c); err != nil {
+			return err
+		}
+	}
 	_, _, member := splitPosition(c.key)
 	if block := c.key[:len(c.key)-len(member)]; !bytes.Equal(block, m.block) {
 		if err := m.advance(block); err != nil {
@@ -184,9 +211,6 @@ func (m *matcher) match(c column) error {
 	c.key = member
 	if m.isSet() {
 		return m.filter(c)
-	}
-	if err := m.clashes.addPoints(c); err != nil {
-		return err
 	}
 	if len(m.keys) > 0 && m.matching.Card == parser.CardOneToOne {
 		for i, v := range c.values {

@@ -13,6 +13,13 @@ import (
 // metadata is the labels that go when an operation drops a series' name, in order.
 var metadata = []string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel}
 
+func isMetadata(name string) bool { return slices.Contains(metadata, name) }
+
+// overlap reports whether two lists have a label in common.
+func overlap(a, b []string) bool {
+	return slices.ContainsFunc(a, func(name string) bool { return slices.Contains(b, name) })
+}
+
 // A grouping keeps some of a series' labels: those listed, or all others.
 type grouping struct {
 	Without bool     `json:",omitempty"`
@@ -37,8 +44,11 @@ func (g grouping) equal(other grouping) bool {
 }
 
 // dropsName reports whether no key that g gives has a metadata label.
-func (g grouping) dropsName() bool {
-	return !slices.ContainsFunc(metadata, func(name string) bool {
+func (g grouping) dropsName() bool { return g.drops(metadata) }
+
+// drops reports whether g keeps none of some labels.
+func (g grouping) drops(names []string) bool {
+	return !slices.ContainsFunc(names, func(name string) bool {
 		return slices.Contains(g.Labels, name) != g.Without
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
 )
 
 // eachGroup walks columns whose keys are positions. It calls add with each member
@@ -32,4 +33,34 @@ func eachGroup(members columns, add func(column) error, end func(group series.Ke
 		return err
 	}
 	return endBlock()
+}
+
+// combineMembers is regroup for the members of l's groups, which come in order and so need no table.
+func combineMembers(env *Env, l *layout, s span, members columns) records {
+	return func(send func(stream.Record) error) error {
+		codec := &codec{grid: l.Grid, span: s}
+		if l.Members {
+			return members(func(c column) error { return codec.writeColumn(c.key, c.first, c.values, send) })
+		}
+		memory := env.hold("one group's sums")
+		defer memory.release()
+		var sums partial
+		add := func(c column) error {
+			if isBlank(c.values) {
+				return nil
+			}
+			sums.steps = len(c.values)
+			if err := sums.add(l.Reducer, c.values); err != nil {
+				return err
+			}
+			return memory.resize(max(memory.bytes, int64(sums.bytes())))
+		}
+		return eachGroup(members, add, func(group series.Key, first int) error {
+			if len(sums.columns) == 0 {
+				return nil
+			}
+			defer sums.reset(0)
+			return codec.writePartial(resultKey(group), first, &sums, send)
+		})
+	}
 }

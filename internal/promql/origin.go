@@ -27,9 +27,9 @@ type origin struct {
 	assumed, differing []string
 }
 
-// assume reports whether the plan may rely on the series agreeing on some labels. Those of no origin may not.
+// assume reports whether the plan may rely on the series agreeing on some labels.
 func (o *origin) assume(names []string) bool {
-	if o == nil || slices.ContainsFunc(names, func(name string) bool { return slices.Contains(o.differing, name) }) {
+	if overlap(names, o.differing) {
 		return false
 	}
 	for _, name := range names {
@@ -38,6 +38,47 @@ func (o *origin) assume(names []string) bool {
 		}
 	}
 	return true
+}
+
+// An agreement reports whether the plan may rely on a vector's series staying distinct without some labels.
+// A nil one allows that for none.
+type agreement func(names []string) bool
+
+func (a agreement) covers(names []string) bool { return a != nil && a(names) }
+
+// except returns a for series in which some labels have been given other values.
+func (a agreement) except(rewritten []string) agreement {
+	return func(names []string) bool { return !overlap(names, rewritten) && a.covers(names) }
+}
+
+// agreementOfUnion returns the agreement of "or". Series from its two sides that differ
+// only in labels which matching drops are in one match group, and so never share a step.
+func agreementOfUnion(matching grouping, left, right vector) agreement {
+	return func(names []string) bool {
+		return matching.drops(names) && left.membersAgreeOn(names) && right.membersAgreeOn(names)
+	}
+}
+
+// membersAgreeOn reports whether the series that v.members gives stay distinct without some labels.
+func (v vector) membersAgreeOn(names []string) bool {
+	if v.nameless {
+		names = slices.DeleteFunc(slices.Clone(names), isMetadata)
+	}
+	if len(names) == 0 {
+		return true
+	}
+	if v.isUnion && len(v.rewritten) == 0 {
+		return v.agreement.covers(names)
+	}
+	return v.agreementOfGroups().covers(names)
+}
+
+// agreementOfGroups returns the agreement of distinct series that keep some or all of v's labels.
+func (v vector) agreementOfGroups() agreement {
+	if v.isUnion { // groups may lack the labels that kept its sides apart
+		return nil
+	}
+	return v.agreement.except(v.rewritten)
 }
 
 // verify empties assumed, and moves to differing the labels on which storage shows the series to differ.
@@ -101,7 +142,7 @@ func (o *origin) findUnlike(ev *evaluation, key series.Key) (found series.Key, _
 	for _, name := range o.unsure() {
 		unlike := selector.Matcher{Type: labels.MatchNotEqual, Name: name, Value: string(key.Get(name))}
 		selectors = append(selectors, append(slices.Clip(o.selectors[0]), unlike))
-		isIrregular = isIrregular && unlike.Value == "" && slices.Contains(metadata, name)
+		isIrregular = isIrregular && unlike.Value == "" && isMetadata(name)
 	}
 	if isIrregular {
 		req.Through = o.stage.lastIrregular()
@@ -155,7 +196,7 @@ func (p *Plan) verifyOrigins(ev *evaluation) error {
 	}
 	if slices.ContainsFunc(p.origins, func(o *origin) bool { return len(o.differing) > 0 }) {
 		cautious := p.recompile()
-		p.result, p.prepare = cautious.result, cautious.prepare
+		p.result, p.prepare, p.hidden = cautious.result, cautious.prepare, cautious.hidden
 	}
 	p.origins = nil
 	return nil

@@ -65,6 +65,8 @@ type Plan struct {
 	// prepare is what must still be done before the result is opened. Each is done once,
 	// so that a stream which is opened again sees the same scalars.
 	prepare []func(*evaluation) error
+	// hidden then looks for the duplicates that the filters of a partial result could hide.
+	hidden []func(*evaluation, span) error
 
 	mu    sync.Mutex
 	notes annotations.Annotations
@@ -265,6 +267,11 @@ func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 			}
 		}
 		l, s := &layout{Grid: p.result.grid, Grouping: allLabels}, spanOf(req)
+		for ; len(p.hidden) > 0; p.hidden = p.hidden[1:] {
+			if err := p.hidden[0](ev, s); err != nil {
+				return err
+			}
+		}
 		if p.rawRange != nil {
 			return rawRange(env, p.rawRange, s, p.result.read(ev, nil, s.wholeSeries()))(send)
 		}

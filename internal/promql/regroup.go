@@ -40,6 +40,28 @@ func regroup(env *Env, l *layout, s span, input scan) records {
 	}
 }
 
+// regroupOnce is regroup for groups that fit one table. As soon as they do not, it gives otherwise in their place.
+func regroupOnce(env *Env, l *layout, s span, input columns, otherwise records) records {
+	return func(send func(stream.Record) error) error {
+		isFull := false
+		err := regroup(env, l, s, func(t *table) columns {
+			return func(add func(column) error) error {
+				return input(func(c column) error {
+					err := add(c)
+					if isFull = err == nil && t.border != nil; isFull {
+						return errStopped
+					}
+					return err
+				})
+			}
+		})(send)
+		if isFull {
+			return otherwise(send)
+		}
+		return err
+	}
+}
+
 // A table holds the cells of one pass, by position.
 type table struct {
 	env    *Env

@@ -30,6 +30,7 @@ type tree struct {
 	shards int
 	// tableBytes limits every table. A tiny one takes a pass for each group.
 	tableBytes int64
+	rootPasses int // or 0 for any number
 	workers    int
 	onWorking  func()
 	// faults, if set, drops streams at random on every tier and opens them again at their
@@ -181,7 +182,11 @@ func (t *tree) query(req stream.Request) (result prometheus.Matrix, plan *promql
 	if plan, err = promql.Compile(req); err != nil {
 		return nil, nil, err
 	}
-	source := t.failing(req, func(rest stream.Request) stream.Source { return plan.Open(t.env(), rest, t.below) })
+	source := t.failing(req, func(rest stream.Request) stream.Source {
+		env := t.env()
+		env.MaxPasses = t.rootPasses
+		return plan.Open(env, rest, t.below)
+	})
 	defer func() {
 		if source.Close(); t.reserved != 0 || t.open != 0 {
 			panic(fmt.Sprintf("%s leaves %d bytes reserved and %d streams open", req.Query, t.reserved, t.open))

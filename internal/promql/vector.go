@@ -20,14 +20,18 @@ type vector struct {
 
 	// erased lists the labels that have been dropped or overwritten since the series were last known to be distinct.
 	erased []string
-	// origin is nil if the series have no one selector's labels. rewritten says that they have been given others.
-	origin    *origin
-	rewritten bool
+	// agreement is about the series as they were then, and rewritten lists the labels that have been set since.
+	agreement agreement
+	rewritten []string
+	// isUnion says that they were the result of "or".
+	isUnion bool
 
 	// open is set if stage is not. A vector that is not sorted is always opened whole.
 	open func(*evaluation, span) columns
 	// pieces, if set, gives the vector as Piece records. It is faster than open, but only for a final result.
 	pieces func(*evaluation, span) records
+	// treeMembers, if set, is members with the sorting done by the tree, which has more memory and passes for it.
+	treeMembers func(*evaluation, grouping, span) columns
 	// sorted says that open gives each series and block once, in order.
 	sorted bool
 	// nameless says that no series has a metadata label.
@@ -42,8 +46,8 @@ func (v vector) then(op operation) vector {
 	case op.Window != nil:
 		v = v.distinct()
 	}
-	inner := v
-	v.pieces = nil
+	steps, open, members := v.grid, v.open, v.treeMembers
+	v.pieces, v.treeMembers = nil, nil
 	if op.Window != nil {
 		v.grid = op.Window.Grid
 	}
@@ -55,8 +59,13 @@ func (v vector) then(op operation) vector {
 		if op.Window != nil {
 			s = s.wholeSeries() // the window needs earlier steps of the cursor's series
 		}
-		result, _ := op.over(ev.Env, inner.grid, inner.open(ev, s))
+		result, _ := op.over(ev.Env, steps, open(ev, s))
 		return result
+	}
+	if members != nil && op.Pointwise != nil {
+		v.treeMembers = func(ev *evaluation, g grouping, s span) columns {
+			return op.Pointwise.over(ev.Env, members(ev, g, s))
+		}
 	}
 	return v
 }
@@ -69,37 +78,49 @@ func (v vector) dropName() vector {
 }
 
 func (v vector) relabel(r *relabel) vector {
-	inner := v
-	v.sorted, v.pieces = false, nil
-	v.nameless = r.dropsName() || v.nameless && !slices.Contains(metadata, r.Target)
+	open := v.open
+	v.sorted, v.pieces, v.treeMembers = false, nil, nil
+	v.nameless = r.dropsName() || v.nameless && !isMetadata(r.Target)
 	if r.dropsName() {
 		v.erased = slices.Concat(v.erased, metadata)
 	} else {
-		v.erased, v.rewritten = append(slices.Clip(v.erased), r.Target), true
+		v.erased, v.rewritten = append(slices.Clip(v.erased), r.Target), append(slices.Clip(v.rewritten), r.Target)
 	}
 	if v.stage != nil {
 		v.stage.Relabels = append(v.stage.Relabels, r)
 		return v
 	}
-	v.open = func(ev *evaluation, _ span) columns { return relabeled(ev.Env, inner.open(ev, span{}), r) }
+	v.open = func(ev *evaluation, _ span) columns { return relabeled(ev.Env, open(ev, span{}), r) }
 	return v
 }
 
 // distinct returns v with no two series that have the same labels.
 // Whatever would count both of them, or could hide one, needs that.
 func (v vector) distinct() vector {
-	if len(v.erased) == 0 || v.origin.assume(v.erased) {
+	if v.isDistinct() {
 		return v
 	}
-	return v.sort()
+	sorted := v.sort()
+	if v.stage != nil {
+		sorted.treeMembers = func(ev *evaluation, g grouping, s span) columns { return v.members(ev, g, nil, s) }
+	}
+	return sorted
 }
 
-// originOfGroups returns the origin of distinct series that keep some or all of v's labels.
-func (v vector) originOfGroups() *origin {
-	if v.rewritten {
-		return nil
+func (v vector) isDistinct() bool { return len(v.erased) == 0 || v.agreement.covers(v.erased) }
+
+// duplicateCheck returns a reading of v, which is a stage, that only fails if two series share their labels
+// and a step. It takes the span of the stage's final result, and passes over shards that are missing.
+func (v vector) duplicateCheck() func(*evaluation, span) error {
+	final, sofar := v.stage, *v.stage
+	v.stage = &sofar
+	return func(ev *evaluation, s span) error {
+		if len(final.Relabels) > len(sofar.Relabels) {
+			s = span{}
+		}
+		all := v.read(ev, &layout{Grid: v.grid, Grouping: allLabels}, s)
+		return fold(ev.Env, v.grid, s, all)(func(stream.Record) error { return nil })
 	}
-	return v.origin
 }
 
 // regrouped returns v's records in a layout. They still have to be folded.
@@ -112,6 +133,13 @@ func (v vector) regrouped(ev *evaluation, l *layout, s span) records {
 		return inOrder(l, s, v.open(ev, groups.wholeSeries()))
 	case v.isInOrder(l):
 		return inOrder(l, s, v.open(ev, s))
+	case v.treeMembers != nil:
+		members := s
+		if !l.Members {
+			members = s.ofMembers(l.Grid)
+		}
+		byTree := combineMembers(ev.Env, l, s, v.treeMembers(ev, l.Grouping, members))
+		return regroupOnce(ev.Env, l, s, v.open(ev, span{}), byTree)
 	}
 	return regroup(ev.Env, l, s, func(*table) columns { return v.open(ev, span{}) })
 }
@@ -151,7 +179,7 @@ func (v vector) reduce(g grouping, r reducer) vector {
 		v = v.distinct()
 	}
 	l := &layout{Grid: v.grid, Grouping: g, Reducer: r}
-	result := vector{grid: v.grid, sorted: true, nameless: v.nameless || g.dropsName(), origin: v.originOfGroups()}
+	result := v.ofGroups(g)
 	result.open = func(ev *evaluation, s span) columns { return finish(ev.Env, l, v.regrouped(ev, l, s)) }
 	if r != unique {
 		result.pieces = func(ev *evaluation, s span) records {
@@ -159,6 +187,11 @@ func (v vector) reduce(g grouping, r reducer) vector {
 		}
 	}
 	return result
+}
+
+// ofGroups returns a vector with a series for each of v's groups, in order. It still needs open.
+func (v vector) ofGroups(g grouping) vector {
+	return vector{grid: v.grid, sorted: true, nameless: v.nameless || g.dropsName(), agreement: v.agreementOfGroups()}
 }
 
 // sort returns v on the root, sorted.
@@ -187,7 +220,8 @@ func (v vector) onRoot() vector {
 // byValue splits each series into one for each of its values, which goes into a label.
 func (v vector) byValue(label string) vector {
 	inner := v.onRoot().distinct()
-	split := vector{grid: v.grid, nameless: v.nameless && !slices.Contains(metadata, label)}
+	split := vector{grid: v.grid, nameless: v.nameless && !isMetadata(label)}
+	split.agreement = inner.agreementOfGroups().except([]string{label})
 	split.open = func(ev *evaluation, _ span) columns {
 		return func(emit func(column) error) error {
 			emit = ev.counted(emit)

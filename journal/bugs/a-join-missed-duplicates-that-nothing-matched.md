@@ -9,6 +9,7 @@
 **Cause.** The join checked only the match groups that both sides have, and stopped reading the "one" side when the other had ended.
 
 **Fix.** It checks every group, and reads that side to its end. So do `and` and `unless`, whose right side may hold an error of its own. A small left side no longer saves reading a large right one.
-A part of an export sees only its own range of both sides, so it can still miss such a pair. Its values are right.
+The exception is a right side of `and` or `unless` that keeps its stored labels, and so has no error to give. Without it, `none and grid_voltage_volts` timed out on a billion generated series.
+A part of an export still missed such a pair, until [a later fix](parts-and-partial-results-missed-duplicates.md).
 
-**Test.** `TestSeriesThatComeToHaveTheSameLabels` and `TestRandomExpressions` in `internal/promql`.
+**Test.** `TestSeriesThatComeToHaveTheSameLabels`, `TestASetOperatorLeavesTheRestOfAPlainSelector` and `TestRandomExpressions` in `internal/promql`.
