@@ -35,8 +35,8 @@ const differingSamples = 12*1021 + 2
 type disks [topology.Replicas]*vfs.MemFS
 
 // unpack returns three disks, each of which holds the whole archive. A replica uses the folder of its name.
-func unpack(t *testing.T, name string) (all disks) {
-	file, err := os.Open("testdata/" + name + ".tar.gz")
+func unpack(t *testing.T) (all disks) {
+	file, err := os.Open("testdata/differing.tar.gz")
 	must(t, err)
 	defer file.Close()
 	unzipped, err := gzip.NewReader(file)
@@ -160,7 +160,7 @@ func contents(t *testing.T, all disks) (held model) {
 
 func TestAPowerCutAtAnySyncLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := unpack(t, "differing")
+		all := unpack(t)
 		cuts := upgrade(t, all, true)
 		t.Log(len(cuts), "syncs")
 		want, samples := contents(t, all), 0
@@ -185,7 +185,7 @@ func TestAPowerCutAtAnySyncLosesNothing(t *testing.T) {
 // The manual lets an operator delete migration.* until a shard has finished.
 func TestDeletingTheConversionsFilesLosesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		all := unpack(t, "differing")
+		all := unpack(t)
 		cuts := upgrade(t, all, true)
 		want, switching := contents(t, all), 0
 		for i, cut := range cuts {
@@ -215,6 +215,33 @@ func TestDeletingTheConversionsFilesLosesNothing(t *testing.T) {
 		}
 		if switching == 0 {
 			t.Fatal("no cut has a retired store that is out of the operator's reach")
+		}
+	})
+}
+
+// An earlier release left a fenced replica out, and its record names no sources. A disk may also be restored later.
+func TestAStagedStoreThatLacksASourceIsMadeAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		whole, all := unpack(t), unpack(t)
+		upgrade(t, whole, false)
+
+		cluster := oneShard()
+		first := cluster.Replicas(0)[0]
+		first.DataDir = "/" + first.Name
+		m, err := Begin(Config{
+			Topology: cluster, Self: first, Network: endpoint{first, new(sync.Map)},
+			Log: slog.New(slog.DiscardHandler), FS: all[0], Memory: 384 << 10,
+		})
+		must(t, err)
+		alone := &plan{reports: reports{m.report.Load()}, sources: []int{0}, view: view{1 << 62, 1 << 62, 1 << 62}}
+		must(t, errors.Join(m.unite(t.Context(), alone), m.close()))
+
+		upgrade(t, all, false)
+		for replica, node := range cluster.Replicas(0) {
+			must(t, all[replica].RemoveAll(path.Join("/", node.Name, keptDir)))
+		}
+		if !contents(t, all).equal(contents(t, whole)) {
+			t.Error("the shard lacks what only the other two disks had")
 		}
 	})
 }

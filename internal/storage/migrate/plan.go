@@ -49,6 +49,8 @@ type staged struct {
 	Fenced int `json:"fenced"`
 	// View is what the old stores knew. If that has risen, the old release has run again, and may have saved more.
 	View view `json:"view"`
+	// Sources lists the replicas whose old stores went into it. An earlier release names none.
+	Sources []int `json:"sources,omitempty"`
 	// Replaces lists the replicas whose old stores hold nothing that it lacks. No other old store is ever deleted.
 	Replaces []int `json:"replaces,omitempty"`
 }
@@ -128,11 +130,17 @@ func (p *plan) replaces() []int {
 // holder returns the first source that has staged a store which is still whole.
 func (p *plan) holder() (replica int, ok bool) {
 	for _, i := range p.sources {
-		if s := p.reports[i].Staged; s != nil && join(s.View, p.view) == s.View {
+		if s := p.reports[i].Staged; s != nil && p.isMetBy(s) {
 			return i, true
 		}
 	}
 	return 0, false
+}
+
+// isMetBy reports whether a store was made from all the sources, as they are now.
+func (p *plan) isMetBy(s *staged) bool {
+	unread := func(source int) bool { return !slices.Contains(s.Sources, source) }
+	return join(s.View, p.view) == s.View && !slices.ContainsFunc(p.sources, unread)
 }
 
 // choose returns a sample's value, given the sources' votes. A saved value is on two

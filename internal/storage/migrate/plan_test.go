@@ -136,7 +136,7 @@ func TestChoose(t *testing.T) {
 
 func TestAStagedStoreIsVoidOnceTheOldReleaseHasRunAgain(t *testing.T) {
 	all := parseReports("crashed crashed crashed")
-	all[0].Staged = &staged{ID: 1, View: all[0].Old.View}
+	all[0].Staged = &staged{ID: 1, Sources: []int{0, 1, 2}, View: all[0].Old.View}
 	for _, whole := range []bool{true, false} {
 		p, err := makePlan(all, oneShard().Replicas(0))
 		must(t, err)

@@ -15,7 +15,7 @@ import (
 // unite stages the union of the sources' old stores.
 func (m *Migration) unite(ctx context.Context, p *plan) error {
 	record := &staged{ID: rand.Uint64() | 1, Cutoff: p.cutoff(), Fenced: noReplica, View: p.view,
-		Replaces: p.replaces()}
+		Sources: p.sources, Replaces: p.replaces()}
 	var sources []stream.Source
 	for _, replica := range p.sources {
 		sources = append(sources, m.readFrom(ctx, replica, record.Cutoff))
