@@ -1,6 +1,6 @@
 # Where two replicas held different values, an export took either
 
-**Class:** wrong answer. **State:** fixed.
+**Class:** wrong answer. **State:** fixed, but for [two cases](an-odd-replica-still-shows-in-two-cases.md).
 
 **Found by** a model that followed leads from the storage code. The journal had admitted it.
 
@@ -12,8 +12,7 @@
 If no pair agrees, and all streams have opened at the same edit, the query fails and names the sample. All 40 exports now give 230.
 
 Asking only whether the shard has had an edit since the query began would be cheaper, but one edit during an export of hours would then let every wrong value pass.
-Never accepting a difference might not end under `import --replace`. So once edits have kept all pairs apart, that query takes either value for the rest of that shard, as before.
-A wrong value therefore still passes if edits arrive during the dispute and no sound pair can be read. A sample that only the odd replica has passes too, since it looks like a write under way.
+Never accepting a difference might not end under `import --replace`. So once edits have kept all pairs apart, that query takes either value [for that piece](one-replacement-excused-all-later-differences.md).
 
 The cost is up to three reopenings for each piece that is replaced between the reads of two replicas. Nothing changes where they agree.
 

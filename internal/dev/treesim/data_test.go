@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -28,6 +29,8 @@ type dataset struct {
 	replicas [][3][]stored // by shard
 	// lagging has, for some shards, the replica that has not applied lastEdit until it is asked to.
 	lagging map[int]int
+	// edits, if set, counts edits that change nothing. One comes before each stream opens.
+	edits *atomic.Uint64
 	// joined is what each replica of any shard says of the three's last recoveries.
 	joined [3][3]uint64
 }
@@ -40,6 +43,8 @@ func (d *dataset) open(shard, replica int, minEdit uint64) (held []stored, edit 
 	held = d.replicas[shard][replica]
 	lagging, edited := d.lagging[shard]
 	switch {
+	case d.edits != nil:
+		return held, max(d.edits.Add(1), minEdit)
 	case !edited:
 		return held, 0
 	case replica != lagging || minEdit == lastEdit:

@@ -2,9 +2,14 @@ package treesim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // As after bad memory, one replica holds other values in sound files.
@@ -26,4 +31,62 @@ func TestAValueThatOnlyOneReplicaHoldsIsNeverExported(t *testing.T) {
 			}
 		})
 	}
+}
+
+// disputed returns a shard whose replicas have these values for the first sample of some series, and the right ones elsewhere.
+func disputed(values map[int][3]float64) setup {
+	s := plain(20, 1, 1)
+	for i, byReplica := range values {
+		for replica, v := range byReplica {
+			held := &s.data.replicas[0][replica][i]
+			held.Values = slices.Clone(held.Values)
+			held.Values[0] = v
+		}
+	}
+	return s
+}
+
+func (r *reading) has(value float64) bool {
+	return slices.ContainsFunc(r.points, func(p point) bool { return p.bits == math.Float64bits(value) })
+}
+
+func TestAReplacementExcusesNoLaterDifference(t *testing.T) {
+	s := disputed(map[int][3]float64{1: {1, 2, 3}, 7: {999, 230, 230}, 8: {230, 999, 230}, 9: {230, 230, 999}})
+	s.data.edits = new(atomic.Uint64)
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		if got, err := c.read(t.Context(), everything(), nil); err != nil || got.has(999) {
+			t.Errorf("the odd value is exported: %t; the error is %v", got.has(999), err)
+		}
+	})
+}
+
+func TestEditsLetNoOddValuePassWhileAReplicaIsDown(t *testing.T) {
+	knownbug.Expect(t, "the odd value is exported", func(t *testing.T) {
+		s := disputed(map[int][3]float64{7: {999, 230, 230}, 8: {230, 999, 230}})
+		s.data.edits = new(atomic.Uint64)
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, s)
+			c.kill(c.topology.Replicas(0)[2].Name)
+			if got, _ := c.read(t.Context(), everything(), nil); got.has(999) { // it may fail
+				t.Error("the odd value is exported")
+			}
+		})
+	})
+}
+
+func TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported(t *testing.T) {
+	knownbug.Expect(t, "a sample that nobody wrote", func(t *testing.T) {
+		s := plain(20, 1, 1)
+		for replica := range 3 { // as if bad memory had changed a time; any pair then has such a sample
+			held := &s.data.replicas[0][replica][7+replica]
+			held.Times = slices.Clone(held.Times)
+			held.Times[held.Len()-1]++
+		}
+		synctest.Test(t, func(t *testing.T) {
+			got, _ := startCluster(t, s).read(t.Context(), everything(), nil) // it may fail
+			if slices.ContainsFunc(got.points, func(p point) bool { return p.Time%2 == 1 }) {
+				t.Error("the export has a sample that nobody wrote")
+			}
+		})
+	})
 }
