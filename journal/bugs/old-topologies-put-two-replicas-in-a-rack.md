@@ -1,6 +1,6 @@
 # Topologies of an earlier release put two replicas in one rack, and nothing said so
 
-**Class:** loss. **State:** fixed as far as a program can: the replicas say so, and the operator moves them.
+**Class:** loss. **State:** open. The replicas warn of it, and the operator has to move them.
 
 **Found by** a model that read the journal for admitted limits and reproduced them with real processes.
 
@@ -15,4 +15,5 @@ logs that at its start, and names the machines of the rack that the shard lacks.
 Nothing can move it by itself, or fail a check: a file from `--no-racks` has the very same layout, and is right. Such a fleet gets the line too, which says when it applies.
 A `rack` field would tell them apart, but the files in question do not have it. The order cannot be read back from a file whose nodes were reordered.
 
-**Test.** `TestFollowingTheAdviceLeavesAReplicaInEachRack` in `internal/model/topology`.
+**Test.** `TestFollowingTheAdviceLeavesAReplicaInEachRack` in `internal/model/topology`. `TestTheCheckFailsForTwoReplicasInOneRack` in `internal/dev/e2e/operations` is marked as expected to fail.
+A model that tested the advice independently tried it on 90 files of that release and 90 of this one, for 3 to 37 machines. It named all 213 such shards, and no other.
