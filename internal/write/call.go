@@ -114,6 +114,9 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 	}
 
 	reply, err := c.send(ctx, to, message)
+	if item, reason, refused := wire.RefusedItem(err); refused {
+		return c.failItem(message, sent, item, reason), nil
+	}
 	switch {
 	case wire.NeedsAttempts(err) && !header.NamesAttempts:
 		c.shard.needsAttempts.Store(true)

@@ -3,6 +3,7 @@ package write
 import (
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/batch"
@@ -185,6 +186,20 @@ func (c *call) conclude(message []byte, sent []sentSpan, reply wire.WriteReply) 
 		s.request = nil
 	}
 	c.spans = slices.DeleteFunc(c.spans, func(s sentSpan) bool { return s.request == nil })
+}
+
+// failItem fails the request of one item, so that the others do not wait with it.
+// It reports whether the next attempt will differ from the last.
+func (c *call) failItem(message []byte, sent []sentSpan, index int, reason string) (changed bool) {
+	items := c.newItemFinder(message, sent)
+	s := items.find(index)
+	if s == nil {
+		return false
+	}
+	err := fault.New(fault.ShardUnavailable, "shard %d: %s", c.shard.number, reason)
+	err.Shards = []int{c.shard.number}
+	s.request.fail(err)
+	return true
 }
 
 // refuseItem passes on the leader's refusal of an item.

@@ -10,7 +10,7 @@ and so did the deletion that the runbook advises. Only an override ended it.
 **Cause.** A write is compared with the saved samples when it is applied. No replica could do that, and every later entry waited behind it.
 
 **Fix.** A leader whose last mend has failed first reads what its damaged segments hold at a write's times. If that fails, the write gets 503 with the cause, and never enters the log. The deletion then works.
-A leader without such damage pays one load of a pointer. Requests that a query server has gathered into the same call get the 503 too, and are sent again.
+A leader without such damage pays one load of a pointer. At first the refusal [failed other senders too](a-refused-repeat-failed-other-senders.md), and [missed some writes](a-write-around-lost-samples-stopped-the-shard.md).
 
 **Still open.** If no replica has met the damage yet, the write is in the log before anybody knows, and the shard waits for an override as before.
 Skipping the entry is sound only once all three have said that they cannot apply it, since one that could may have confirmed it. That needs a new entry which appliers look ahead for, and there was no time to build and simulate it.

@@ -2,7 +2,9 @@ package wire
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -29,6 +31,28 @@ var ErrAttemptsNeeded = fault.New(fault.BadRequest,
 
 // NeedsAttempts reports whether a replica has answered with ErrAttemptsNeeded.
 func NeedsAttempts(err error) bool { return hasMessage(err, ErrAttemptsNeeded) }
+
+// refusedItemFormat begins the message of RefuseItem.
+const refusedItemFormat = "it cannot take item %d: "
+
+// RefuseItem refuses a batch for one item that the shard cannot take for now. A server then sends the other requests
+// without that item's. It is an error and no Outcome, so that an older server knows that nothing was appended.
+func RefuseItem(item int, reason string) error {
+	return fault.New(fault.ShardUnavailable, refusedItemFormat+"%s", item, reason)
+}
+
+// RefusedItem returns what was passed to RefuseItem, if a replica has answered with that.
+func RefusedItem(err error) (item int, reason string, ok bool) {
+	if !fault.Is(err, fault.ShardUnavailable) {
+		return 0, "", false
+	}
+	message := fault.From(err).Message
+	if _, err := fmt.Sscanf(message, refusedItemFormat, &item); err != nil {
+		return 0, "", false
+	}
+	reason, ok = strings.CutPrefix(message, fmt.Sprintf(refusedItemFormat, item))
+	return item, reason, ok && item >= 0
+}
 
 // IsUnreadable reports whether a replica could not read a request, as one of version 3 cannot read Withdraw.
 func IsUnreadable(err error) bool { return hasMessage(err, fault.From(malformed("write"))) }

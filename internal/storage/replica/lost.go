@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
@@ -21,8 +22,9 @@ func (s *session) refuseIncomparable(command []byte) error {
 	if s.mending.failure.Load() == nil {
 		return nil
 	}
-	if err := s.store.Load().CheckComparable(command); errors.Is(err, store.ErrCorrupt) {
-		return refusal(fmt.Errorf("the write repeats samples that are damaged, and that no peer can supply; see `sluice status`: %w", err))
+	if item, err := s.store.Load().CheckComparable(command); errors.Is(err, store.ErrCorrupt) {
+		return wire.RefuseItem(item, fmt.Sprintf(
+			"the write repeats or spans samples that are damaged, and that no peer can supply; see `sluice status`: %v", err))
 	}
 	return nil
 }

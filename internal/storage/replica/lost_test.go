@@ -4,10 +4,13 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -80,4 +83,72 @@ func (s *shard) repeatLostSamples() meterDay {
 		s.t.Fatal("a write was compared with samples that no replica can read")
 	}
 	return day
+}
+
+// Prometheus sends each sample as an item of its own. The store compares those of a series in one read.
+func TestAWriteOnBothSidesOfLostSamplesStopsNoOther(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		const readings = 3 * chunk.MaxSamples
+		day := newMeterDay(daysAgo(10), 1, readings)
+		for i := range day[0].Times {
+			day[0].Times[i] = daysAgo(10) + int64(i)
+		}
+		for i, path := range s.sealDay(day, A, B, C) {
+			s.damage(i, path, len(s.contents(i, path))/2, 1)
+		}
+		s.awaitUnmendable()
+		var ends []write.Series
+		for _, i := range []int{chunk.MaxSamples - 1, readings - 1} {
+			ends = append(ends, point{"meter0000", day[0].Times[i]}.with(day[0].Values[i]))
+			s.save(ends[len(ends)-1])
+		}
+		if _, err := s.writers[0].Write(s.t.Context(), ends); err != nil && !strings.Contains(err.Error(), "repeats") {
+			s.t.Errorf("the write gets %v", err)
+		}
+		s.save(y.with(1))
+	})
+}
+
+// A sender repeats what has got 503, so the shard sees it again and again.
+func TestARepeatOfLostSamplesHoldsUpNoOtherSender(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		_, day := s.loseEverywhere()
+		began := time.Now()
+		var senders sync.WaitGroup
+		for i := range 40 {
+			senders.Go(func() {
+				repeats, sent := i%4 == 1, []write.Series{point{"live", int64(i)}.with(1)}
+				if repeats {
+					sent = day
+				}
+				if _, err := s.writers[0].Write(s.t.Context(), sent); repeats != (err != nil) {
+					s.t.Errorf("sender %d gets %v", i, err)
+				}
+			})
+		}
+		senders.Wait()
+		if took := time.Since(began); took > 2*time.Second {
+			s.t.Errorf("the writes took %v", took)
+		}
+	})
+}
+
+// TestAnOverrideGivesUpOnlyTheSamplesThatNoReplicaHas has the other order, in which the repeat is in the log.
+func TestAnOverrideAfterARefusedRepeatLetsItBeSaved(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		want, day := s.loseEverywhere()
+		if _, err := s.writers[0].Write(s.t.Context(), day[:1]); err == nil {
+			s.t.Fatal("a write was compared with samples that no replica can read")
+		}
+		for i := range s.machines {
+			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+				s.t.Fatalf("%s answers an override with %+v, %v", letter(i), reply, err)
+			}
+		}
+		s.awaitWhole(want, A, B, C)
+		s.save(day[0], y.with(1))
+		day[:1].addTo(want)
+		want[y] = 1
+		s.awaitWhole(want, A, B, C)
+	})
 }
