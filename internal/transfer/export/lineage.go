@@ -53,7 +53,11 @@ func (c *checkpoint) history(after result.Lineage) *files.History {
 	}
 	for i, log := range after.Logs {
 		shard := files.ShardHistory{Log: log}
-		if i < len(c.Before.Logs) && !c.Before.Logs[i].Diverges(log) {
+		switch {
+		case i >= len(c.Before.Logs):
+		case c.Before.Logs[i].Diverges(log):
+			h.Forked = true
+		default:
 			shard.From = c.Before.Logs[i].End()
 			if log.End() == 0 {
 				shard.Log = c.Before.Logs[i]

@@ -26,10 +26,11 @@ type backup struct {
 	oldest int64
 	// mayBeEdited says that an edit may have fallen between its start and its end.
 	mayBeEdited bool
-	// lineage is the latest that its manifest, or that of an earlier backup, names.
+	// lineage is the latest that any manifest shows to have begun before it ended.
 	lineage int64
 	// forks counts the times that its cluster's logs have diverged from those of an earlier backup.
-	forks int
+	// If it lacks some logs, forksAtMost also counts those that the next backup with all of them shows.
+	forks, forksAtMost int
 	// successors are the backups that may decide for some of its samples, the earliest first.
 	successors []*successor
 }

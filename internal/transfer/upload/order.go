@@ -129,18 +129,22 @@ func isOrdered(a, b *backup) bool {
 }
 
 // traceLosses hands each sign of a loss on to the cluster's later backups, as the disks forget them in time.
+// It also hands them back to the backups without logs, which may have followed the loss and could not show it.
 func traceLosses(ordered []*backup) {
 	type trace struct {
 		lineage int64
 		forks   int
 		longest map[int]result.Log // by shard, since the last fork
+		// unlogged are the backups since the last that had all logs.
+		unlogged []*backup
 	}
 	traces := make(map[string]*trace)
 	for _, b := range ordered {
 		t := cmp.Or(traces[b.manifest.Cluster], &trace{longest: make(map[int]result.Log)})
 		traces[b.manifest.Cluster] = t
 		forked := false
-		for i, shard := range cmp.Or(b.manifest.History, &files.History{}).Shards {
+		history := cmp.Or(b.manifest.History, &files.History{})
+		for i, shard := range history.Shards {
 			diverges := shard.Diverges(t.longest[i])
 			if diverges || shard.End() > t.longest[i].End() {
 				t.longest[i] = shard.Log
@@ -151,7 +155,19 @@ func traceLosses(ordered []*backup) {
 			t.forks++
 		}
 		t.lineage = max(t.lineage, b.manifest.Lineage)
-		b.lineage, b.forks = t.lineage, t.forks
+		b.lineage, b.forks, b.forksAtMost = t.lineage, t.forks, t.forks
+		for _, earlier := range t.unlogged {
+			earlier.forksAtMost = t.forks
+			if earlier.manifest.Lineage == 0 && t.lineage/1000 <= earlier.manifest.Finished.Unix() { // which has only seconds
+				earlier.lineage = t.lineage
+			}
+		}
+		if t.unlogged = append(t.unlogged, b); b.hasAllLogs() {
+			t.unlogged = nil
+		}
+		if history.Forked {
+			t.forks++
+		}
 	}
 }
 
@@ -160,7 +176,7 @@ func signOfLoss(earlier, later *backup) string {
 	switch {
 	case later.lineage > earlier.began():
 		return mayHaveLost + "sluice init or an override was run at " + result.FormatTime(later.lineage)
-	case later.forks > earlier.forks:
+	case later.forksAtMost > earlier.forks:
 		return mayHaveLost + "a shard's log has another history, as after sluice init or an override, or on disks that were rolled back"
 	case later.manifest.LineageUnknown:
 		return mayHaveLost + "the later one could not learn whether sluice init or an override was run"

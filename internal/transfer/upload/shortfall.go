@@ -10,7 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
-// A shortfall shows a loss before a backup whose manifest cannot: it lacks most of what an earlier one has
+// A shortfall shows a loss where the manifests cannot: a backup lacks most of what an earlier one has
 // in its range. It goes by the later backup's count and oldest sample, so that no pair need be read side by side.
 type shortfall struct {
 	later *successor
@@ -21,7 +21,7 @@ type shortfall struct {
 func (j *job) findShortfalls(ctx context.Context, earlier *backup) error {
 	var unknown []*shortfall
 	for _, later := range earlier.successors {
-		if later.doubt == "" && later.manifest.Lineage == 0 && (!earlier.hasAllLogs() || !later.hasAllLogs()) {
+		if later.doubt == "" && min(earlier.manifest.Lineage, later.manifest.Lineage) == 0 && (!earlier.hasAllLogs() || !later.hasAllLogs()) {
 			unknown = append(unknown, &shortfall{later: later})
 		}
 	}
