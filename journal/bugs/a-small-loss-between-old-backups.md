@@ -11,3 +11,5 @@
 **Fix.** None exists that keeps ordinary restores working: a deletion gives the very same files, and the last release's manual promises that it is restored with no flag. Their order also rests on the clients' clocks. Backups of this release have neither gap.
 
 **Test.** `TestARestoreAsksAboutASmallLossBetweenBackupsOfEarlierReleases` in `internal/transfer/upload`.
+
+It is enough that one of the two is of an earlier release, as after going back to disks from before an upgrade, unless [a later backup shows the loss](an-old-releases-backup-hid-a-rollback.md).

@@ -3,7 +3,9 @@ package upload
 import (
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/format/result"
 )
 
 func TestALossIsNoDeletionBesideABackupThatCannotShowIt(t *testing.T) {
@@ -61,3 +63,18 @@ func TestALossIsNoDeletionBesideABackupThatCannotShowIt(t *testing.T) {
 }
 
 func beganLater(millis int64) change { return func(m *files.Manifest) { m.BeganMillis += millis } }
+
+// Each restart of a whole shard leaps, and a replica remembers only its first leap and the last three.
+func TestARestoreAsksAboutARollbackWhoseLeapIsForgotten(t *testing.T) {
+	knownbug.Expect(t, "got the error <nil>", func(t *testing.T) {
+		restarted := func(m *files.Manifest) {
+			log := &m.History.Shards[0].Log
+			log.Entries = log.Entries[:1]
+			for index := uint64(8); index <= 11; index++ {
+				log.Entries = append(log.Entries, result.Entry{Index: index, Term: 2000 * index})
+			}
+		}
+		paths := []string{exported(t, 10, "a@1=1 a@2=1 b@1=1", idleAt(5)), exported(t, 20, "a@1=1", all(idleAt(11), restarted))}
+		requireAsks(t, Config{Paths: paths}, "--lost restore")
+	})
+}
