@@ -13,8 +13,9 @@ var mutants = flag.Bool("mutants", false, "run tests on broken copies of the cod
 func TestFaultTestsCatchMutants(t *testing.T) {
 	const here = "dev/e2e/replicas"
 	// The leaf reads the witness's samples, and then keeps only those of the replica that sends data.
-	noUnion := []string{"query/quorum.go", "		return q.reconcile(a, b)\n",
-		"if b != nil && b.Kind() == stream.Piece { q.second().pop(); continue }\nreturn q.reconcile(a, b)\n"}
+	const reconcile = "if record, err := q.reconcile(a, b);"
+	noUnion := []string{"query/quorum.go", reconcile,
+		"if b != nil && b.Kind() == stream.Piece { q.second().pop(); continue }\n" + reconcile}
 	for name, m := range map[string]struct {
 		pkg, test, symptom string
 		// edit is a file, and pairs of its text and what replaces it. Paths are below internal.
