@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"kestrelgrid.example/sluice/internal/base/cgroup"
 	"kestrelgrid.example/sluice/internal/launch/cluster"
 	"kestrelgrid.example/sluice/internal/launch/ports"
@@ -176,9 +178,11 @@ func (c *Cluster) AwaitReady(names ...string) {
 // AwaitIdle waits until the named nodes, or all nodes, have no open stream and no reserved memory.
 func (c *Cluster) AwaitIdle(names ...string) {
 	c.t.Helper()
+	var all errgroup.Group // at once, since tests time this, and asking in turn can take a second on a busy machine
 	for _, n := range c.nodes(names) {
-		Eventually(c.t, func() error { return n.Idle(c.t.Context(), c.HTTP) })
+		all.Go(func() error { return await(func() error { return n.Idle(c.t.Context(), c.HTTP) }) })
 	}
+	c.check(all.Wait())
 }
 
 func (c *Cluster) nodes(names []string) []cluster.Node {

@@ -172,11 +172,19 @@ func (o Outcome) LastLine() string {
 // Eventually waits until check returns nil, and ends the test with its last error if that outlasts Patience.
 func Eventually(t testing.TB, check func() error) {
 	t.Helper()
+	if err := await(check); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// await is Eventually for any goroutine.
+func await(check func() error) error {
 	deadline := time.Now().Add(Patience)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			t.Fatalf("after %v: %v", Patience, err)
+			return fmt.Errorf("after %v: %w", Patience, err)
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
+	return nil
 }
