@@ -8,7 +8,7 @@
 
 **Cause.** By then the old store had been renamed to `migration.old`, which the pattern matches. A kill between the two renames left both stores under that pattern.
 
-**Fix.** The old store is renamed to `retired`. If a start finds it without the record of its successor, it puts it back and converts again; no replica has served from the new store at that point. The error says that it is too late for the old binary.
+**Fix.** The old store is renamed to `format1.retired`, a name that no operator gives a folder by chance. If a start finds it without the record of its successor, it puts it back and converts again; no replica has served from the new store at that point. The error says that it is too late for the old binary.
 Making the log before the switch would close the case of the full disk, but not that of the kill, and would leave a log beside a store that the old binary goes on changing.
 
 **Test.** `TestDeletingTheConversionsFilesLosesNothing` in `internal/storage/migrate` deletes those files at every sync of the switch.

@@ -23,7 +23,7 @@ const (
 	stagedRecord = "migration.record"
 	scratchDir   = "migration.scratch"
 	// retiredDir is named otherwise, since an operator may delete all of those.
-	retiredDir = "retired"
+	retiredDir = "format1.retired"
 
 	// Earlier releases had these in place of retiredDir.
 	earlierRetiredDir = "migration.old"

@@ -53,7 +53,7 @@ func requireWhole(t *testing.T, c *e2e.Cluster, from int64, want e2e.Samples) e2
 	c.Save(more)
 	c.RequireEveryPairHolds(from, want.With(more))
 	for _, name := range replicas {
-		for _, pattern := range []string{"store/*.segment", "store/*.log", "migration*", "retired"} {
+		for _, pattern := range []string{"store/*.segment", "store/*.log", "migration*", "*.retired"} {
 			if left, _ := filepath.Glob(filepath.Join(c.Node(name).DataDir, pattern)); len(left) > 0 {
 				t.Errorf("%v are left", left)
 			}
