@@ -4,6 +4,8 @@ One file for each key decision: the problem, the options with their figures, the
 the decision; [Performance](../docs/performance.md) has the current ones. The entries use the words of the architecture's [glossary](../docs/architecture.md#glossary).
 The first release is commit dc8c9cd, and the second is commit a9136c6.
 
+[Bugs](bugs/README.md) have a file each, with the case, the cause, the fix and its test.
+
 A † marks an entry of which a later one has replaced a part; its first line says which part. Entries that are wholly [replaced](#replaced) come last.
 
 ## The tree
@@ -28,6 +30,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 ## PromQL
 
 - [PromQL as sorted streams](promql-as-sorted-streams.md): the whole language, in bounded memory and resumable.
+- [Series that come to have the same labels](series-that-come-to-have-the-same-labels.md): a plan assumes that its series agree on the labels that it erases, and asks storage first.
 - [Sums that ignore the tree](exact-sums.md): the same bits, whichever node added what.
 - [Steps that follow a calendar](days-of-a-calendar.md): local days of 23 and 25 hours.
 - [Telling a user that the look-back is too short](a-lookback-that-is-too-short.md): meters that report seldom must not silently drop out of a sum.
@@ -52,12 +55,14 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Short scans](short-scans.md): what each of a job's 128 ranges costs a storage node, warm and cold, and the warning that names `--colocate`.
 - [What a scan passes over](what-a-scan-passes-over.md): the cost of waiting deletions, ended series and lists of labels.
 - [Costly regular expressions](costly-regular-expressions.md): ending them with their client, and keeping them from holding up writes.
+- [Matching with a table](matching-with-a-table.md): why patterns compile to a bounded DFA, and not to Prometheus's matcher or to a bitmap of series.
 
 ## Writes and recovery
 
 - [Each shard is an ordered log](an-ordered-log.md): Raft in place of a vote on each sample, with the two side by side.
 - [Followers commit, so reads never wait for an election](followers-commit.md): where this Raft differs from the textbook.
 - [Recovering without trusting a disk](recovering-without-trusting-a-disk.md) †: how a replica rejoins, when its disk may be an old copy.
+- [Noticing two bad disks](noticing-two-bad-disks.md): no vouching while recovering, roots as witnesses, leaps of the term, and adopting a store at an override.
 - [A log for thousands of replicas on one disk](a-log-for-thousands-of-replicas.md) †: cheap syncs, full disks, and no heartbeats.
 - [Leaders that move](leaders-that-move.md): taking the lead from a slow replica, and spreading leaders evenly.
 - [A relay to a dead leader](a-relay-to-a-dead-leader.md): why cutting a machine off stalled writes for nine seconds.
@@ -93,6 +98,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Encoding on all cores, in order and in bounded memory](ordered-workers.md): the client's workers.
 - [Tallying side by side](tallying-side-by-side.md): the client's last steps that ran on one core.
 - [What an export's exit status 0 means](what-exit-0-means.md): `--resume`, checkpoints and publishing a folder.
+- [Taking a replacement back](taking-a-replacement-back.md): what a local export does when it fails while it replaces another.
 - [Comparing before resuming](comparing-before-resuming.md): late readings between two runs, and unfinished files that readers found.
 - [The client reports its job](the-client-reports-its-job.md): alerts for a night that failed, or never ran.
 - [Guards for a job that nobody watches](guards-for-a-job-that-nobody-watches.md): short nights, empty split jobs, and another cluster's backup.
@@ -105,6 +111,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [What a store's answer proves](what-a-stores-answer-proves.md): empty answers, passing refusals, and how real stores differ.
 - [The last backup decides a restore](the-last-backup-decides.md): corrected and deleted samples in overlapping backups.
 - [Lost is not deleted](lost-is-not-deleted.md): a backup after `init` or an override supersedes nothing by what it lacks.
+- [A restore asks where its backups leave doubt](a-restore-asks.md): ordering backups by the logs of their shards.
 - [Borders for parallel exports, and estimates](splitting-an-export.md) †: cutting a result into equal key ranges.
 - [Plans in one pass](plans-in-one-pass.md): one thinned stream in place of hundreds of probes.
 - [A replica in each rack](a-replica-in-each-rack.md): placement when the machines are no multiple of three.
@@ -117,6 +124,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Import sorts before it sends](import-sorts-before-it-sends.md): a bad file saves nothing.
 - [A folder means its contents](a-folder-means-its-contents.md): one way from arguments to files, for import and verify.
 - [What a column is](what-a-column-is.md): how import tells labels from readings.
+- [Checking a guessed label](checking-a-guessed-label.md): it must tell rows apart or never change, judged on all the input.
 - [An XOR encoder of our own for remote read](own-xor-encoder.md): Prometheus's chunks, encoded on the way out.
 
 ## Running nodes
@@ -146,6 +154,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [The night, written to a bucket by 37 machines](the-night-in-a-bucket.md) †: `--in-cluster` at full size.
 - [The roofline of the night](the-roofline-of-the-night.md): each stage beside its floor, and where the rest goes.
 - [A fleet ten times as large](a-fleet-ten-times-as-large.md): what would break first.
+- [What the fixes cost](what-the-fixes-cost.md): exports, small queries and writes, beside commit 3d8839f.
 
 ## Checking
 

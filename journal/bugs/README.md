@@ -1,21 +1,35 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 13 are open, and 215 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 27 are open, and 267 are fixed.
 
 ## Open
 
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no root remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md) (loss)
 - [A wrong retention on two replicas is final at once, if it is wrong by two days or less](a-small-step-of-retention-is-final-at-once.md) (loss)
-- [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md) (wrong answer)
+- [Topologies of an earlier release put two replicas in one rack, and nothing said so](old-topologies-put-two-replicas-in-a-rack.md) (loss)
+- [A day's end written 00:00 is missed if the rows give their own offset](a-days-end-is-missed-beside-an-offset.md) (wrong answer)
+- [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
 - [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md) (wrong answer)
 - [Exports name no gap after an override](exports-name-no-gap-after-an-override.md) (wrong answer)
-- [A nearly full disk refuses the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md) (hang)
+- [`last_over_time` keeps a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md) (wrong answer)
+- [What only an odd replica holds still reaches a query in two cases](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
+- [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md) (hang)
+- [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md) (hang)
+- [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
+- [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md) (promise)
+- [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md) (promise)
+- [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md) (promise)
+- [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md) (promise)
+- [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
+- [Under overload a shard confirms less than it can](overload-lowers-what-a-shard-confirms.md) (promise)
+- [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md) (promise)
 - [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
 
 ## Fixed
@@ -31,8 +45,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
 - [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
+- [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
 - [A restart makes a replica forget its damage, and say that it is ready](a-restart-made-a-replica-forget-its-damage.md)
+- [A restore took the loss on rolled-back or replaced disks for a deletion](rolled-back-disks-passed-for-a-deletion.md)
 - [A root behind a firewall was taken for dead, and its deletion erased a later write](a-refused-connection-passed-for-a-dead-root.md)
 - [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
 - [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
@@ -52,13 +68,16 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
 - [Of two Parquet files joined by `cat`, only the first was imported](import-read-the-first-of-two-parquet-files.md)
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
+- [One shard's retention cutoff cut a backup short for all shards](one-shards-cutoff-cut-a-backup.md)
 - [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
 - [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
 - [`start` in a copied folder ran on the original's disks](start-in-a-copy-uses-the-originals-disks.md)
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
+- [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
 - [The upgrade from format 1 deleted the only copy of writes that an override had given up](the-conversion-drops-an-overridden-disk.md)
+- [The upgrade from format 1 finished a store that an earlier release had made without one disk](the-conversion-finished-a-store-that-lacked-a-disk.md)
 - [The upgrade from format 1 took one replica's cutoff, and deleted the rest](the-conversion-takes-one-replicas-cutoff.md)
 - [The upgrade from format 1 trusted the fence on an old disk](the-conversion-trusts-an-old-fence.md)
 - [Two disks went back in time, and only a root knew what they had lost](a-loss-that-only-a-root-knew-of.md)
@@ -71,7 +90,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 - [24:00 in a Parquet `TIME` column landed a day early](a-typed-2400-landed-a-day-early.md)
 - [A backup that was gzipped no longer counted as one](a-gzipped-backup-lost-its-manifest.md)
+- [A backup that was unpacked, or packed by zstd, no longer counted as one](an-unpacked-backup-lost-its-manifest.md)
 - [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
+- [A client's clock undid a correction and a deletion](a-clients-clock-ordered-backups.md)
 - [A column of meter numbers was dropped without a word](meter-numbers-were-dropped-without-a-word.md)
 - [A complete backup had an expired day for some series only](a-day-expired-in-the-middle-of-a-backup.md)
 - [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
@@ -80,25 +101,36 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A dead run's manifest landed beside two exports' files](a-dead-runs-manifest-landed-late.md)
 - [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
 - [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
+- [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
+- [A label with the values AM and PM joined its series](a-label-of-am-and-pm-joined-its-series.md)
 - [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
+- [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
+- [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
 - [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
 - [A query with `range()` failed when its export was divided](a-survey-changed-a-querys-range.md)
+- [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md)
 - [A resumed export lacked the readings that had come between its runs](a-resumed-export-lacked-late-readings.md)
+- [A resumed join and a partial result missed duplicates](parts-and-partial-results-missed-duplicates.md)
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
 - [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
 - [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
+- [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
 - [An offset of 389 days left the calendar](a-long-offset-left-the-calendar.md)
 - [An old store kept samples that an override had given up](an-old-store-kept-what-an-override-gave-up.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
+- [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
+- [Columns of hours that began at 7 stayed on one date](hours-that-began-at-7-stayed-on-one-date.md)
 - [Columns of periods were timed by their position](periods-were-timed-by-position.md)
 - [Columns of times that were not in rising order put readings a day late](columns-out-of-order-moved-a-day.md)
 - [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
+- [Corrections made a label of a status](corrections-made-a-label-of-a-status.md)
+- [Depths were taken for times of day, and some hours were not](numbered-columns-were-misjudged.md)
 - [Exports inside an imported folder were neither verified nor put in order](a-folders-exports-were-not-verified.md)
 - [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
@@ -106,6 +138,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
 - [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
 - [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
+- [One replacement let a query take either value for the rest of a shard](one-replacement-excused-all-later-differences.md)
 - [One server's dead link failed an export, or left a sound shard out of it](one-workers-trouble-failed-the-job.md)
 - [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
 - [Parts of the time in unknown columns became series or labels](parts-of-the-time-became-series-or-labels.md)
@@ -113,7 +146,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
 - [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
+- [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
+- [`sluice up` kept a link's name for the disks, and then ran on others](up-kept-a-links-name-for-the-disks.md)
+- [The 10 in `Time UTC 10 min` was taken for an offset](a-length-after-utc-was-taken-for-an-offset.md)
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
 - [The estimate for Parquet was about 15% too high](the-estimate-for-parquet-was-too-high.md)
 - [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
@@ -122,13 +158,16 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The planners' SQL gave peaks that were too low on the nightly job's files](the-manuals-recipes-gave-low-peaks.md)
 - [The status counted free space in the wrong unit](free-space-was-counted-in-the-wrong-blocks.md)
 - [The warning that sums are too low for want of look-back was lost](the-warning-about-the-look-back-was-lost.md)
+- [Times under `Time (EST)`, or beside a numeric `timezone`, were read as UTC](a-named-zone-was-read-as-utc.md)
 - [Two histories of a shard used the same terms, and passed for each other](forked-logs-passed-for-each-other.md)
 - [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
 - [Verify passed a folder from which pandas read every row twice](verify-passed-a-folder-with-extra-rows.md)
 - [Verify passed a split job of which one part existed](verify-passed-a-job-with-one-part.md)
 - [Verify skipped the CRC of a file whose size had changed](verify-skipped-the-crc-of-a-file-of-another-size.md)
 - [Verify took last week's part for one of this week's job](verify-joined-parts-of-two-plans.md)
+- [Where two replicas held different values, an export took either](an-export-took-either-of-two-values.md)
 - [Whole-number readings under a name like `transformer` became a label](readings-named-transformer-became-a-label.md)
+- [With a flag for columns, a restore brought deleted samples back](a-flag-for-columns-undid-a-restores-order.md)
 - [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md)
 
 ### Crashes
@@ -139,6 +178,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A selector of commas killed the root](a-malformed-selector-killed-roots.md)
 - [A survey of one series with a long label killed both roots](a-survey-of-one-long-label-killed-roots.md)
 - [A task's message killed the server that it named](a-json-message-killed-query-servers.md)
+- [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
 - [Long text in a plan killed the root](long-text-in-a-plan-killed-the-root.md)
 - [Remote read parsed its patterns with nothing reserved](remote-read-parsed-without-memory.md)
 - [Replacements on very many days grew the manifest until nodes were killed](replaced-days-grew-the-manifest.md)
@@ -152,19 +192,25 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
+- [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
 - [A leader that could not call its peers kept the lead](a-leader-that-could-not-dial-kept-the-lead.md)
 - [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
 - [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
+- [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
+- [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
 - [A query that was in its own way was told to retry, for 30 minutes](a-query-in-its-own-way-is-told-to-retry.md)
 - [A refill that could not fit went on until the disk was full](a-copy-that-could-not-fit-filled-the-disk.md)
 - [A refilled store took room that it had promised to writes](a-refilled-store-had-no-reserve.md)
 - [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
 - [A replica that stopped in good order had a sound one fenced](a-stopping-replica-had-a-sound-one-fenced.md)
 - [A replica with no room at all won every election](a-replica-without-room-won-every-election.md)
+- [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
+- [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
+- [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md)
 - [After a roll call, a witness opened on the same node for ever](a-witness-kept-opening-on-the-same-node.md)
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
@@ -182,6 +228,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 ### Security
 
 - [A part's signature could reach a worker's log](a-signature-reached-a-workers-log.md)
+- [A proxy on a Unix socket passed for the operator](a-proxy-on-a-unix-socket-passed-for-the-operator.md)
 - [A usage error quoted the password in a server's URL](a-usage-error-quoted-a-password.md)
 - [Behind a proxy on its machine, a node without credentials let anyone delete](a-local-proxy-opened-the-admin-routes.md)
 - [`export_to` took a host with a dotted İ for a listed one](export-to-took-another-host-for-a-listed-one.md)
@@ -193,7 +240,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`_SUCCESS` kept an export from being replaced](a-schedulers-marker-blocked-an-export.md)
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
+- [A deletion of ten customers by first and last name was refused](a-deletion-of-ten-names-was-refused.md)
 - [A failed night raised no alert](a-failed-night-raised-no-alert.md)
+- [A failed `sluice up` changed the addresses of running nodes](a-failed-up-moved-running-nodes.md)
+- [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
@@ -217,32 +267,44 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export paused every 5 s beside light writes](an-export-pauses-for-light-writes.md)
 - [An export saved its record up to eight times a second](the-record-was-saved-too-often.md)
 - [An export that was stopped while it published did not say so](a-cancelled-commit-did-not-say-so.md)
+- [An export was refused for another name of the same time zone](another-name-of-a-zone-was-refused.md)
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
+- [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
 - [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
+- [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
+- [`delete` failed in a rolling upgrade if its range began before the retention cutoff](delete-failed-in-a-rolling-upgrade.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
 - [Each range of a partial export waited anew for the same missing shard](each-range-waited-anew-for-a-missing-shard.md)
 - [Every export failed on a store that refuses its own quoted ETag](a-store-refused-its-own-etag.md)
+- [fastparquet's LZ4 was refused](fastparquets-lz4-was-refused.md)
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
 - [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
 - [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
+- [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
+- [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
+- [Numbered sensors, and a flag beside each hour, were taken for periods](numbered-sensors-and-flags-needed-a-flag.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
 - [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)
 - [Parquet footers departed from the format in three fields](parquet-footers-departed-from-the-format.md)
 - [Plotting on the status page needed the token that deletes](plotting-needed-the-admin-token.md)
+- [Remarks of several lines were refused as stray quotes](remarks-of-several-lines-were-refused.md)
 - [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
+- [`settle` failed in a rolling upgrade if the shard had ever had an edit](settle-failed-in-a-rolling-upgrade.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
 - [Sorting an answer outlasted its timeout](sorting-an-answer-outlasted-its-timeout.md)
 - [`start` and `up --host` sometimes exited with 0 for a node that refused its disk](start-exits-0-for-a-refused-disk.md)
 - [`status` and `cancel` missed the queries of a root that was added later](status-and-cancel-missed-an-added-root.md)
 - [The expiry of an operator's own authority was not seen by the alert](an-authority-expires-unseen.md)
+- [The index of a filtered table needed a flag](a-filtered-index-needed-a-flag.md)
 - [The manual in the release archive had 21 dead links](the-release-archive-had-dead-links.md)
 - [The manual promised `--plain-values` for a Spark that cannot read it](plain-values-did-not-serve-spark-3-2.md)
 - [The manual's `export_to` did not fit Amazon's addresses](the-manuals-export-to-did-not-fit-amazon.md)
 - [The placeholder of a single file could replace its own commit's manifest](a-placeholder-followed-its-own-manifest.md)
 - [The rights that the manual named were not enough for an export](the-manuals-rights-were-not-enough.md)
+- [Things that report on change needed a flag](things-that-report-on-change-needed-a-flag.md)
 - [Times with a no-break space were not read](a-no-break-space-hid-a-time.md)
 - [Two stores that speak S3 could not work, and nothing said so](the-manual-promised-any-s3-store.md)
 - [Waiting deletions made an export take up to 62 times as long](waiting-deletions-slowed-exports.md)
@@ -250,8 +312,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Flaky tests
 
+- [A cached result let a mutant pass](a-cached-test-let-a-mutant-pass.md)
 - [A spare that lost its trial was tried again at once, and a test failed now and then](a-lost-trial-is-repeated-at-once.md)
 - [A stopped cluster lost its ports to a new one](a-stopped-cluster-loses-its-ports.md)
+- [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
+- [The test of rented links failed by chance](a-test-of-rented-links-fails-by-chance.md)
 - [The warning that names `--colocate` came only by chance](the-colocate-warning-came-by-chance.md)
+- [Two tests of cancellation mostly timed their own probes](timing-a-cancellation-timed-the-probes.md)
