@@ -13,7 +13,6 @@ package write
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"slices"
@@ -236,21 +235,6 @@ func (c *Coordinator) nameRefusals(r *request) error {
 		}
 	}
 	return nil
-}
-
-// Delete saves a deletion on every shard that could hold its series. If it misses any, the error is
-// a fault.ShardUnavailable that lists them, and they may or may not have saved it.
-func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error {
-	payload, err := json.Marshal(deletion)
-	if err != nil {
-		return err
-	}
-	if len(payload) > batch.MaxBytes {
-		return fault.New(fault.BadRequest, "the selectors take %d bytes between nodes, and the limit is %d; split them",
-			len(payload), batch.MaxBytes)
-	}
-	return c.saveOnEach(ctx, c.cfg.Topology.ShardsFor(deletion.Selectors), wire.Delete, payload,
-		"the deletion may have missed shards %v, so run it again: %v")
 }
 
 // Probe takes an empty write through every shard's log. If any does not save

@@ -157,9 +157,15 @@ func (s *session) prepare(req wire.WriteRequest) (command []byte, unknown []int,
 	defer s.watchStore()()
 	switch req.Kind {
 	case wire.Delete:
-		var deletion wire.Deletion
+		var deletion wire.DeletePayload
 		if err := json.Unmarshal(req.Payload, &deletion); err != nil {
 			return nil, nil, fault.New(fault.BadRequest, "a deletion: %v", err)
+		}
+		if deletion.MixedCase != nil {
+			if !s.uses(version4) {
+				return nil, nil, wire.ErrMixedCase
+			}
+			deletion.Selectors = deletion.MixedCase
 		}
 		command, err = s.store.Load().PrepareDeletion(deletion.Selectors, deletion.Start, deletion.End)
 	case wire.Withdraw:
