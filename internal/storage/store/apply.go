@@ -95,7 +95,7 @@ func (s *Store) touch() {
 }
 
 func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte) (Result, error) {
-	if err := s.makeRoom(ctx); err != nil {
+	if err := s.makeRoom(ctx); err != nil && !s.mayOverdraw(err) {
 		return Result{}, err
 	}
 	w, err := s.newWriter()

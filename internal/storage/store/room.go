@@ -1,6 +1,9 @@
 package store
 
-import "math"
+import (
+	"errors"
+	"math"
+)
 
 // Full reports whether the store should be given no more samples, for want of room on its disk. It turns
 // true while the memtables can still be sealed. So every entry that a replica has taken by then can be
@@ -17,6 +20,16 @@ func (s *Store) Full() bool {
 		}
 	}
 	return true
+}
+
+// mayOverdraw reports whether a command may go into the memtables, although making room for it has failed with err.
+// If another program takes the room that was kept for a seal, the commands under way would otherwise hold up all
+// reads, and the deletion that frees the disk. No more follow, and the merges, whose memory they take, have stopped.
+func (s *Store) mayOverdraw(err error) bool {
+	v := s.view.Load()
+	_, total := s.memtableLimits(v)
+	_, count := v.countFrozen()
+	return errors.Is(err, ErrFull) && count < maxFrozen && v.memtableBytes() <= total+s.budget.command()
 }
 
 // spareRoom returns the disk's free space, less what is kept for sealing the memtables.
