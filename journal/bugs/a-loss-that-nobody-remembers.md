@@ -10,4 +10,6 @@
 
 **Fix.** None exists inside the cluster, since nothing is left to tell the two apart. [What could be seen](a-loss-that-only-a-root-knew-of.md) now is. Roots could keep their memory on disk, but they have none, and a restore of every machine would take that back too.
 
+Writes that were sent to a mid or a leaf are lost in the same way while that server still runs, as a model that tested the replicas' fixes showed with a mid. Asking every query server would find them, but costs a million calls when 800 shards start under 440 servers. That was not built.
+
 **Test.** `TestALossThatNoDiskAndNoRootRemembersIsNoticed` in `internal/storage/replica`, expected to fail.
