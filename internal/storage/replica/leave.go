@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	leaveTimeout = 4 * time.Second
+	leaveTimeout = 10 * time.Second
 	// redirectTime is how long a former leader stays to send writers on. A call that its stop cuts off
 	// has an unknown outcome, and then fails if there has been an edit.
 	redirectTime = 500 * time.Millisecond

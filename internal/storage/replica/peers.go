@@ -282,7 +282,7 @@ func (s *session) answerPeer(ctx context.Context, from int, request []byte) ([]b
 		return nil, err
 	}
 	return ask(ctx, s, func() func() []byte {
-		if e.Leaving && e.Kind == raft.Hello {
+		if e.Leaving && e.Kind == raft.Hello && e.Absent != raft.Third(s.self, from) { // a fence will try the disk
 			s.timeDisk() // the peer will need this disk to recover, so it must not take a hung one for present
 		}
 		s.hear(&e)

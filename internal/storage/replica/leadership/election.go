@@ -130,14 +130,15 @@ func (m *Machine) awaitsVote() bool {
 	return false
 }
 
-// fence makes a leader fence a peer that is away. Before a stop, both other replicas must have found it absent.
+// fence makes a leader fence a peer that is away. Before a stop, both other replicas must have found it absent,
+// unless the third is one that never says so.
 func (m *Machine) fence() {
 	if m.shard.Excluded != raft.None {
 		return
 	}
 	for _, peer := range raft.Peers(m.Self) {
 		p, third := m.peer(peer), m.peer(raft.Third(m.Self, peer))
-		wanted := m.absent() == peer && third.Absent == peer
+		wanted := m.absent() == peer && (third.Absent == peer || third.Older)
 		if !m.isLeaving() && !third.Leaving {
 			wanted = p.Failures >= 2 && m.due(p.FailingSince.Add(fenceAfter))
 		}

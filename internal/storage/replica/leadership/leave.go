@@ -11,8 +11,11 @@ import (
 const (
 	// rollCallTimeout is how long each waits for the answer.
 	rollCallTimeout = time.Second
-	// fencePatience is how long a replica that is leaving waits for the other to agree, or for a lift.
-	fencePatience = 2*rollCallTimeout + rollCallTimeout/2
+	// fencePatience is how long a replica that is leaving waits for the other to agree. It allows for a slow disk
+	// there, since a stop without the fence may need an operator.
+	fencePatience = 7 * time.Second
+	// liftPatience is how long it waits for a lift.
+	liftPatience = 2500 * time.Millisecond
 )
 
 // leaving is the state of a stop in good order.
@@ -28,6 +31,8 @@ type rollCall struct {
 	since  time.Time
 	absent int
 	begun  bool
+	// silent marks the peers whose answers did not come in time. They may only be slow.
+	silent [raft.Size]bool
 }
 
 func noRollCall() rollCall { return rollCall{absent: raft.None} }
@@ -69,7 +74,7 @@ func (m *Machine) callRoll(roll *rollCall, peers ...int) bool {
 		switch p := m.peer(peer); {
 		case !p.Answered.Before(roll.since), p.isAway() && (peer == m.shard.Excluded || !p.Failed.Before(roll.since)):
 		case m.due(roll.since.Add(rollCallTimeout)):
-			m.actions.Miss[peer], p.Failures, p.Reachable = true, 1, false
+			m.actions.Miss[peer], p.Failures, p.Reachable, roll.silent[peer] = true, 1, false, true
 		default:
 			m.actions.Greet[peer], complete = true, false
 		}
@@ -85,9 +90,10 @@ func (m *Machine) fenceAbsent() bool {
 		third := raft.Third(m.Self, peer)
 		p, partner := m.peer(peer), m.peer(third)
 		isPatient := func() bool { return !m.due(roll.since.Add(fencePatience)) }
+		mayBeSlow := roll.silent[third] && p.isAway() && isPatient()
 		switch {
-		case partner.isAway(), partner.Role == raft.Recovering, partner.Leaving, excluded != raft.None && excluded != peer:
-		case !p.isAway() && excluded == peer && !p.Leaving && isPatient():
+		case partner.isAway() && !mayBeSlow, partner.Role == raft.Recovering, partner.Leaving, excluded != raft.None && excluded != peer:
+		case !p.isAway() && excluded == peer && !p.Leaving && !m.due(roll.since.Add(liftPatience)):
 			roll.absent = raft.None
 			return false
 		case p.isAway() && partner.Vouches != peer && (excluded == peer || partner.Absent == peer || isPatient()):
