@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 27 are open, and 267 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 29 are open, and 274 are fixed.
 
 ## Open
 
@@ -8,6 +8,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A loss that no disk and no root remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md) (loss)
 - [A wrong retention on two replicas is final at once, if it is wrong by two days or less](a-small-step-of-retention-is-final-at-once.md) (loss)
+- [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md) (loss)
 - [Topologies of an earlier release put two replicas in one rack, and nothing said so](old-topologies-put-two-replicas-in-a-rack.md) (loss)
 - [A day's end written 00:00 is missed if the rows give their own offset](a-days-end-is-missed-beside-an-offset.md) (wrong answer)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
@@ -18,6 +19,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md) (hang)
 - [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
+- [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
 - [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
@@ -38,12 +40,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 - [A backup after the loss of all disks kept the restore from bringing anything back](a-restore-took-a-loss-for-a-deletion.md)
 - [A backup silently got no lineage, and its restore took a loss for a deletion](a-backup-silently-had-no-lineage.md)
+- [A backup that was resumed across a rollback lost to the next one](a-backup-resumed-across-a-rollback.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
 - [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
 - [A deletion's end in nanoseconds deleted all time](a-deletion-bound-in-nanoseconds.md)
 - [A first table was dropped as a title](a-first-table-was-dropped-as-a-title.md)
 - [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
 - [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
+- [A large loss after an old client's backup passed for a deletion](a-large-loss-after-an-old-clients-backup.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
@@ -66,7 +70,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
+- [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
 - [Of two Parquet files joined by `cat`, only the first was imported](import-read-the-first-of-two-parquet-files.md)
+- [One backup by an earlier release hid a loss that the others showed](an-old-releases-backup-hid-a-rollback.md)
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
 - [One shard's retention cutoff cut a backup short for all shards](one-shards-cutoff-cut-a-backup.md)
 - [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
@@ -208,6 +214,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
+- [A stop gave up its fence too soon, and the replica then waited for an operator](a-stop-gave-up-its-fence-too-soon.md)
+- [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
 - [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md)
@@ -216,6 +224,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
+- [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
