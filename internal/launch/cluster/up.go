@@ -195,7 +195,9 @@ func (f *folder) configure(state *State, t *topology.Topology, opts Options) err
 		state.Credentials = f.file(credentialsDir)
 		err = auth.Issue(state.Credentials, t, false)
 	case opts.Credentials != "":
-		state.Credentials, err = ospath.Abs(opts.Credentials)
+		if state.Credentials, err = ospath.Abs(opts.Credentials); err == nil {
+			_, err = state.HTTPClient() // a wrong folder would otherwise stay for all later starts
+		}
 	}
 	if err != nil {
 		return err
