@@ -217,6 +217,9 @@ func (r *Reader) Zone() *time.Location {
 	return cmp.Or(r.plan.Zone, time.UTC)
 }
 
+// HasClocks reports whether the table writes its times as dates and times of day, and not as Unix times.
+func (r *Reader) HasClocks() bool { return !r.plan.times.isUnix || r.plan.times.clock != nil }
+
 // Notes tells what the rows so far were taken to mean, where a person might have meant otherwise.
 func (r *Reader) Notes() []string {
 	notes := slices.Clone(r.plan.notes)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
 )
 
@@ -31,6 +32,8 @@ type timeColumns struct {
 	zoneName *column
 	// hasTimeOfDay says that main is written with one.
 	hasTimeOfDay bool
+	// isUnix says that main holds Unix times.
+	isUnix bool
 	// packedClock says that 30 means 00:30, as it does beside 2330.
 	packedClock bool
 	// namedOffset is how far ahead of UTC a column's name says that the times are, as in time_utc.
@@ -84,6 +87,7 @@ func (p *plan) findTimes() error {
 		p.findCounters()
 		p.guardRanges(t.main)
 		t.hasTimeOfDay = !t.main.holdsDays() || t.main.holdsMidnights()
+		t.isUnix = t.main.isNumeric() && p.Dialect.TimeUnit != cell.Excel && !slices.ContainsFunc(t.main.sample, cell.IsPackedDate)
 	}
 	if t.holdsDays() {
 		if err := p.findClock(); err != nil {

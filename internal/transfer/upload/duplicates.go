@@ -74,7 +74,7 @@ func (r *resolver) keep(s mapping.Sample) error {
 	case s.Absent:
 		r.skipped.Absent++
 	case r.out.Len() == 0 || s.Time != r.last.Time:
-		if r.Mapping.DayStart == nil {
+		if r.Mapping.DayStart == nil && r.origins[s.Line>>lineBits].hasClocks {
 			r.midnight.add(s)
 		}
 		if r.out.Len() == chunk.MaxSamples {

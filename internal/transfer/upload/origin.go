@@ -17,6 +17,8 @@ type origin struct {
 	isText bool
 	// zone is that of a table's dates. Nil means UTC.
 	zone *time.Location
+	// hasClocks says that its times are written as dates and times of day.
+	hasClocks bool
 }
 
 type origins []origin
