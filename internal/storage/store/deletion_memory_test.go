@@ -6,8 +6,10 @@ import (
 	"math"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -165,6 +167,8 @@ func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
 
 		first := s.view.Load().Segments[0].disk.Path
 		held.hold(func(op errorfs.Op) bool { return readsSegment(op) && op.Path == first })
+		release := sync.OnceFunc(func() { close(held.released) })
+		defer time.AfterFunc(time.Hour, func() { t.Error("a refusal waits for the disk"); release() }).Stop()
 		s = openStore(t, Options{FS: held, Memory: smallStore})
 		synctest.Wait()
 		if n := countCompiled(s); n > fittingLists {
@@ -188,7 +192,7 @@ func TestAManifestWithTooManyDeletionsIsWorkedOffInTurns(t *testing.T) {
 		if s.Applied() != s.Durable() {
 			t.Error("it has applied an entry without knowing what is deleted")
 		}
-		close(held.released)
+		release()
 		check(t, <-done)
 		holds(t, s, m)
 		synctest.Wait()

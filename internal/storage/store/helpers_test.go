@@ -331,6 +331,8 @@ func flush(t testing.TB, s *Store) {
 	t.Helper()
 	check(t, s.Flush(context.Background()))
 	s.jobs.running.Wait()
+	// Taking the scheduler's lock shows the race detector that the jobs of a later tick come after that wait.
+	check(t, s.jobs.await(context.Background(), func() (bool, error) { return true, nil }))
 }
 
 // A meteredDisk counts the pages that are read from the files with a suffix.
