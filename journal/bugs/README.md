@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 29 are open, and 274 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 30 are open, and 277 are fixed.
 
 ## Open
 
@@ -26,6 +26,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md) (promise)
+- [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md) (promise)
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md) (promise)
 - [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md) (promise)
 - [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md) (promise)
@@ -255,6 +256,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
+- [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
 - [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
@@ -288,6 +290,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [fastparquet's LZ4 was refused](fastparquets-lz4-was-refused.md)
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
+- [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
 - [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
 - [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
@@ -329,4 +332,5 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
 - [The test of rented links failed by chance](a-test-of-rented-links-fails-by-chance.md)
 - [The warning that names `--colocate` came only by chance](the-colocate-warning-came-by-chance.md)
+- [Three of CI's own checks failed by chance](three-checks-of-ci-failed-by-chance.md)
 - [Two tests of cancellation mostly timed their own probes](timing-a-cancellation-timed-the-probes.md)
