@@ -267,7 +267,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a round goes on behind a withdrawal": {"TestNothingOfAnAttemptIsLoggedBehindItsWithdrawal", "round.go",
 			" || store.IsWithdrawal(p.command)", ""},
 		"a withdrawal is logged for old replicas": {"TestNothingIsWithdrawnUntilAllReplicasCanReadIt", "write.go",
-			"!s.uses(version4)", "false"},
+			"case wire.Withdraw:\n\t\tif !s.uses(version4)", "case wire.Withdraw:\n\t\tif false"},
 		"a write that a refill passes counts as refused": {"TestAWriteThatARefillPassesOverDoesNotUndoADeletion",
 			"apply.go", "range s.rounds.takeThrough(a.fed) {", "range s.rounds.takeThrough(0) {",
 			"case p.position.Index < e.Index:", "case false:"},
