@@ -41,5 +41,5 @@ With the table, the live sender beside those 19,500 late readings waited 0.9 s a
 
 ## What it costs
 
-About 600 lines that a library had. They are checked against package `regexp` on 20,000 random patterns. Each scan builds its table anew, which cannot be interrupted, so
+About 600 lines that a library had. They are checked against package `regexp` on 20,000 random patterns. Each scan builds its table anew, so
 one filter may spend 64 million steps on that. The speed of ordinary queries was not measured again.

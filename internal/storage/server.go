@@ -69,7 +69,7 @@ func (s *Server) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 		return err
 	}
 	defer account.Close()
-	filter, err := selector.Compile(req.Selectors)
+	filter, err := selector.CompileContext(ctx, req.Selectors)
 	if err != nil {
 		return err
 	}

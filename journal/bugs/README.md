@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 30 are open, and 277 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 30 are open, and 278 are fixed.
 
 ## Open
 
@@ -282,6 +282,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
 - [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
+- [Building a pattern's table outlived the query's cancellation](building-a-table-outlived-its-query.md)
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
 - [`delete` failed in a rolling upgrade if its range began before the retention cutoff](delete-failed-in-a-rolling-upgrade.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
@@ -327,10 +328,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A cached result let a mutant pass](a-cached-test-let-a-mutant-pass.md)
 - [A spare that lost its trial was tried again at once, and a test failed now and then](a-lost-trial-is-repeated-at-once.md)
 - [A stopped cluster lost its ports to a new one](a-stopped-cluster-loses-its-ports.md)
+- [A test of cancellation mostly timed its own probes](timing-a-cancellation-timed-the-probes.md)
 - [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
 - [The test of rented links failed by chance](a-test-of-rented-links-fails-by-chance.md)
 - [The warning that names `--colocate` came only by chance](the-colocate-warning-came-by-chance.md)
 - [Three of CI's own checks failed by chance](three-checks-of-ci-failed-by-chance.md)
-- [Two tests of cancellation mostly timed their own probes](timing-a-cancellation-timed-the-probes.md)

@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -14,7 +15,7 @@ import (
 
 func withoutTable(t *testing.T, m Matcher) *Compiled {
 	t.Helper()
-	c, err := compile(m, new(0))
+	c, err := compile(context.Background(), m, new(0))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +41,7 @@ func TestEveryKindOfMatcherAgreesWithPackageRegexp(t *testing.T) {
 	for range 20_000 {
 		pattern := randomPattern(random)
 		m := Matcher{labels.MatchRegexp, "id", pattern}
-		c, err := compile(m, new(maxTableWork))
+		c, err := compile(context.Background(), m, new(maxTableWork))
 		if _, want := syntax.Parse(pattern, patternFlags); (err != nil) != (want != nil) {
 			t.Fatalf("%s gives %v, not %v", pattern, err, want)
 		} else if err != nil {
@@ -125,6 +126,24 @@ func TestNestedWildcardsEnd(t *testing.T) {
 	for _, c := range []*Compiled{filterOf(t, m.Type, m.Value)[0][0], withoutTable(t, m)} {
 		if zeros := strings.Repeat("0", 48); c.Matches("z"+zeros) || !c.Matches(zeros+"z") {
 			t.Errorf("with %d steps, it gives the wrong answer", c.Steps())
+		}
+	}
+}
+
+func TestACancelledCompilationBuildsNoTableAndStillMatches(t *testing.T) {
+	selectors, err := Parse(`{id=~".*a.*b[0-9]+"}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for ctx, wantsTable := range map[context.Context]bool{t.Context(): true, ended: false} {
+		filter, err := CompileContext(ctx, selectors)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if c := filter[0][0]; (c.dfa != nil) != wantsTable || !c.Matches("xaxb12") || c.Matches("xbxa12") {
+			t.Errorf("with the context's error %v, it has a table: %t, or matches wrongly", ctx.Err(), c.dfa != nil)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package selector
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -25,7 +26,7 @@ func TestClues(t *testing.T) {
 		`a|`:                `[]`,
 		"\uFFFD.*":          `[]`,
 	} {
-		c, err := compile(Matcher{labels.MatchRegexp, "id", pattern}, new(maxTableWork))
+		c, err := compile(context.Background(), Matcher{labels.MatchRegexp, "id", pattern}, new(maxTableWork))
 		if got := fmt.Sprint(c.Clues()); err != nil || got != want {
 			t.Errorf("%s gives %s, %v", pattern, got, err)
 		}
@@ -48,7 +49,7 @@ func TestEachAcceptedValueFitsAClueOfEveryList(t *testing.T) {
 	checked := 0
 	for range 5000 {
 		pattern := join(6, "a", "b", "ab", "é", "\uFFFD", "|", "(", ")", "(a|b.)", "(?i)", "[ab]", "[^a]", ".", ".*", "+", "?", "{2}", "^", "$")
-		c, err := compile(Matcher{labels.MatchType(random.IntN(4)), "id", pattern}, new(maxTableWork))
+		c, err := compile(context.Background(), Matcher{labels.MatchType(random.IntN(4)), "id", pattern}, new(maxTableWork))
 		if err != nil {
 			continue
 		}

@@ -55,7 +55,7 @@ func parserBytes(pattern string) int {
 	return bytes + (operatorBytes+nestingBytes*s.nesting)*(s.operators+s.branches)
 }
 
-// maxTableWork limits the steps that building the dfas of one Filter takes, since that cannot be interrupted.
+// maxTableWork limits the steps that building the dfas of one Filter takes, since a deletion and each scan wait for that.
 const maxTableWork = 64 << 20
 
 // tableWork limits the steps that building pattern's dfa takes.

@@ -2,6 +2,7 @@ package selector
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"regexp/syntax"
 	"slices"
@@ -45,6 +46,7 @@ func (d *dfa) matches(value string) bool {
 // A dfaBuilder does the subset construction.
 type dfaBuilder struct {
 	dfa
+	ctx     context.Context
 	threads *threads
 	kinds   []byte // of the columns
 
@@ -68,10 +70,10 @@ const (
 // atStart stands in a key for the kind of the character before the first.
 const atStart = 0
 
-// newDFA returns nil if it would take more than so many bytes, or steps. It also returns the steps that it took.
-func newDFA(n *nfa, bytes, work int) (_ *dfa, spent int) {
+// newDFA returns nil if it would take more than so many bytes, or steps, or if ctx ends. It also returns the steps that it took.
+func newDFA(ctx context.Context, n *nfa, bytes, work int) (_ *dfa, spent int) {
 	b := dfaBuilder{
-		threads: newThreads(n.Prog), states: make(map[string]state), known: make(map[chunk]int32),
+		ctx: ctx, threads: newThreads(n.Prog), states: make(map[string]state), known: make(map[chunk]int32),
 		keys: make([]string, initial), bytes: bytes, work: work,
 	}
 	if b.alphabet, b.kinds = divideAlphabet(n.Prog, b.spend); b.kinds == nil {
@@ -91,7 +93,7 @@ func newDFA(n *nfa, bytes, work int) (_ *dfa, spent int) {
 
 func (b *dfaBuilder) spend(bytes, steps int) bool {
 	b.bytes, b.work = b.bytes-bytes, b.work-steps
-	return b.bytes >= 0 && b.work >= 0
+	return b.bytes >= 0 && b.work >= 0 && b.ctx.Err() == nil
 }
 
 // addRow adds that of the state with the given key.

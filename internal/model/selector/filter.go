@@ -50,10 +50,15 @@ type Compiled struct {
 // Compile prepares selectors for matching. The result is safe for concurrent use.
 // It applies no limits: Cost and Expand do, and say what to reserve first.
 func Compile(selectors []Selector) (Filter, error) {
+	return CompileContext(context.Background(), selectors)
+}
+
+// CompileContext is Compile, but builds no more tables once ctx has ended. The result then matches the same, more slowly.
+func CompileContext(ctx context.Context, selectors []Selector) (Filter, error) {
 	filter, work := make(Filter, len(selectors)), maxTableWork
 	for i, s := range selectors {
 		for _, m := range s {
-			compiled, err := compile(m, &work)
+			compiled, err := compile(ctx, m, &work)
 			if err != nil {
 				return nil, fault.New(fault.BadRequest, "matcher on %.64q: %v", m.Name, err)
 			}
@@ -64,7 +69,7 @@ func Compile(selectors []Selector) (Filter, error) {
 }
 
 // compile takes what it spends on a dfa off work.
-func compile(m Matcher, work *int) (*Compiled, error) {
+func compile(ctx context.Context, m Matcher, work *int) (*Compiled, error) {
 	c := &Compiled{Matcher: m, ctx: context.Background(), working: func() {}}
 	if m.isRegexp() {
 		if c.list = alternatives(m.Value); c.list != nil {
@@ -72,7 +77,7 @@ func compile(m Matcher, work *int) (*Compiled, error) {
 			if c.list = slices.Compact(c.list); len(c.list) <= maxSet {
 				c.set = c.list
 			}
-		} else if err := c.compilePattern(work); err != nil {
+		} else if err := c.compilePattern(ctx, work); err != nil {
 			return nil, err
 		}
 	}
@@ -80,7 +85,7 @@ func compile(m Matcher, work *int) (*Compiled, error) {
 	return c, nil
 }
 
-func (c *Compiled) compilePattern(work *int) error {
+func (c *Compiled) compilePattern(ctx context.Context, work *int) error {
 	tree, err := parsePattern(c.Value)
 	if err != nil {
 		return err
@@ -94,7 +99,7 @@ func (c *Compiled) compilePattern(work *int) error {
 		return badPattern(c.Value, err)
 	}
 	allowed := min(*work, tableWork(c.Value))
-	table, spent := newDFA(program, parserBytes(c.Value)+spareInstructionBytes*len(program.Inst), allowed)
+	table, spent := newDFA(ctx, program, parserBytes(c.Value)+spareInstructionBytes*len(program.Inst), allowed)
 	if c.dfa, *work = table, *work-spent; table == nil {
 		c.nfa, c.literals = program, literals
 	}

@@ -115,7 +115,7 @@ func FuzzMatchesAgreesWithPrometheus(f *testing.F) {
 			return
 		}
 		for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
-			m, err := compile(Matcher{kind, "id", pattern}, new(maxTableWork))
+			m, err := compile(context.Background(), Matcher{kind, "id", pattern}, new(maxTableWork))
 			if err == nil && m.Matches(value) != labels.MustNewMatcher(kind, "id", pattern).Matches(value) {
 				t.Errorf("%v on %q gives %t", m, value, m.Matches(value))
 			}
