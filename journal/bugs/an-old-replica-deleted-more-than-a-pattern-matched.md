@@ -16,4 +16,6 @@ Rewriting the pattern into one that both get right was weighed, and not built: i
 
 The rule also refuses sound patterns, such as `[Tt]est.*|dev`, until the shard is upgraded. A deletion that an old query server takes is still applied by each release in its own way.
 
+The refusal first advised a selector for each alternative. A model that read the change followed that for `!~`, where the union of those selectors is every series, and deleted 40 in place of 10. It now only says to wait.
+
 **Test.** `TestNoReplicaOfTheLastReleaseDeletesMoreThanAPatternMatches` in `internal/dev/e2e/upgrade`, and `TestPrometheusAgreesUnlessAPatternMixesCase` in `internal/model/selector`.
