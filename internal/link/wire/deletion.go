@@ -16,7 +16,8 @@ type DeletePayload struct {
 // ErrMixedCase refuses a deletion with MixedCase while some replica could apply it wrongly.
 var ErrMixedCase = fault.New(fault.BadRequest,
 	"a pattern has alternatives and ignores case in only a part, as [aA]|b does, so storage nodes of an earlier release "+
-		"could delete other series with it; upgraded shards may have deleted their part, so run it again once all are")
+		"could delete other series with it. Other shards may have deleted their part; "+
+		"wait until all are upgraded, and run it again")
 
 var errNoSelector = fault.New(fault.BadRequest, "a deletion needs a selector, and a start that is not after its end")
 
