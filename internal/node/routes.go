@@ -84,6 +84,9 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w = answer
 	}
 	err := n.guard.Check(r, access)
+	if err == nil && access == auth.Administer && gate.HasHungUp(r) { // it may have made other changes since
+		err = fault.New(fault.Cancelled, "the client has hung up")
+	}
 	if err == nil {
 		err = n.gate.Enter(lane, w, r, n.handler)
 	}

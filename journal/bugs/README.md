@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 30 are open, and 278 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 30 are open, and 279 are fixed.
 
 ## Open
 
@@ -56,6 +56,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A restore took the loss on rolled-back or replaced disks for a deletion](rolled-back-disks-passed-for-a-deletion.md)
 - [A root behind a firewall was taken for dead, and its deletion erased a later write](a-refused-connection-passed-for-a-dead-root.md)
 - [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
+- [A root that thawed could carry out a deletion whose client had already hung up](a-thawed-root-outruns-the-hang-up.md)
 - [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
 - [A stop while a folder was replaced let the next run delete both exports](a-failed-publishing-destroyed-both-exports.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)

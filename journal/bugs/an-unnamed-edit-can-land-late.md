@@ -16,6 +16,6 @@ It must carry out the second, so it carries out the first. Only the client can t
 |---|---|
 | Demand an attempt's name on every edit | It breaks Prometheus's API, and a name protects nothing until the client withdraws it. |
 | Refuse an edit that lay unread in the root's socket for over a second, by the kernel's clock | It would cover a frozen root, but no proxy that holds the bytes, and no root that freezes after reading. Not built yet. |
-| Look for a hang-up before each call | The root does. The relay hides it. |
+| Look for a hang-up before each call | The root [asks the kernel](a-thawed-root-outruns-the-hang-up.md) before it begins. The relay hides it. |
 
 **Test.** `TestAnUnnamedDeletionThatGotNoAnswerHasNoLaterEffect` in `internal/dev/e2e/edits`, which is expected to fail.

@@ -15,6 +15,12 @@ func Age(conn net.Conn) time.Duration {
 	return 0
 }
 
+// HasHungUp reports whether the peer has closed or reset the connection, even if its bytes are still unread.
+func HasHungUp(conn net.Conn) bool {
+	info := tcpInfo(conn)
+	return info != nil && (info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE)
+}
+
 // RoundTrip returns the shortest that the kernel has seen, which no busy process lengthens, or zero.
 func RoundTrip(conn net.Conn) time.Duration {
 	if info := tcpInfo(conn); info != nil {
