@@ -17,6 +17,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/status"
 	"kestrelgrid.example/sluice/internal/link/auth"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 const (
@@ -83,8 +84,12 @@ func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		defer n.refusedWrites.note(r, answer)
 		w = answer
 	}
+	if access == auth.Administer {
+		r = r.WithContext(write.WatchForPauses(r.Context(), gate.TimeUnread(r)))
+	}
 	err := n.guard.Check(r, access)
-	if err == nil && access == auth.Administer && gate.HasHungUp(r) { // it may have made other changes since
+	mayChange := access == auth.Administer || lane == gate.Write
+	if err == nil && mayChange && gate.HasHungUp(r) { // it may have made other changes since
 		err = fault.New(fault.Cancelled, "the client has hung up")
 	}
 	if err == nil {

@@ -101,6 +101,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		return false, err
 	}
 	header := c.nextHeader(to)
+	c.dropStale()
 	size := header.HeaderBytes() + c.measure()
 	memory, err := c.reserve(size)
 	if err != nil {

@@ -137,7 +137,7 @@ func (c *Coordinator) Replace(ctx context.Context, samples []Series) (Result, er
 // ReplaceUnlessEdited is Replace for one series, on the condition that its shard has had no deletion or
 // replacement after lastEdit. Otherwise it fails with fault.Unavailable.
 func (c *Coordinator) ReplaceUnlessEdited(ctx context.Context, samples Series, lastEdit uint64) (Result, error) {
-	r := newRequest(attemptOf(ctx), sliceSource([]Series{samples}))
+	r := requestFrom(ctx, sliceSource([]Series{samples}))
 	r.lastEdit = &lastEdit
 	return c.save(ctx, wire.Replace, r, 0)
 }
@@ -154,7 +154,7 @@ func (c *Coordinator) LastEdit(key series.Key) uint64 {
 // Save is Write or Replace, for as much of source as fits the bytes that the caller has reserved for it.
 // Such a write has already queued once, so it waits for any further memory, where Write fails at once.
 func (c *Coordinator) Save(ctx context.Context, kind wire.Kind, source Source, prepaid int64) (Result, error) {
-	return c.save(ctx, kind, newRequest(attemptOf(ctx), source), prepaid)
+	return c.save(ctx, kind, requestFrom(ctx, source), prepaid)
 }
 
 func (c *Coordinator) save(ctx context.Context, kind wire.Kind, r *request, prepaid int64) (Result, error) {
@@ -250,7 +250,7 @@ func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Ki
 	}
 	requests := make([]*request, len(shards))
 	for i, shard := range shards {
-		r := newRequest(attemptOf(ctx), nil)
+		r := requestFrom(ctx, nil)
 		r.items.Store(&flow.Buffer{Bytes: payload})
 		r.unsaved.Store(1)
 		c.queues[kind][shard].add(span{r, 0, uint32(len(payload))})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
@@ -20,6 +21,8 @@ type request struct {
 	// attempt is the one that the request belongs to, if any. epoch is that of the attempt which it withdraws.
 	attempt withdrawal.Attempt
 	epoch   uint64
+	// watch is set for an edit that belongs to none.
+	watch *timing.Watch
 	// lastEdit, if set, is the last edit of its shard that the request may follow.
 	lastEdit *uint64
 	unsaved  atomic.Int32 // spans
@@ -42,6 +45,15 @@ type request struct {
 
 func newRequest(attempt withdrawal.Attempt, source Source) *request {
 	return &request{attempt: attempt, source: source, arrived: time.Now(), ended: make(chan error, 1)}
+}
+
+// requestFrom returns the request of ctx's client.
+func requestFrom(ctx context.Context, source Source) *request {
+	r := newRequest(attemptOf(ctx), source)
+	if r.attempt == (withdrawal.Attempt{}) {
+		r.watch = watchOf(ctx)
+	}
+	return r
 }
 
 // wait returns the request's outcome. From then on, no call that has yet to choose its route will carry it.

@@ -38,6 +38,7 @@ type shard struct {
 	route route
 	// saved is the last entry that it has confirmed to this server.
 	saved wire.Position
+	edits editHistory
 }
 
 // A route is the way to a shard's leader, and what was last heard from there.
@@ -233,6 +234,9 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
+	if err == nil {
+		c.hear(wire.Kind(request[0]), reply)
+	}
 	if fault.Is(err, fault.ShardUnavailable) && wire.Kind(request[0]) != wire.Locate {
 		c.refusals[replica] = fault.From(err).Message
 	}

@@ -1,6 +1,6 @@
 # A deletion or replacement that names no attempt can land after its client has given up
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** open. It is fixed where the server is the delay, and open where a proxy or the network is.
 
 **Found by** a model that read the project's own journal, and then reproduced it.
 
@@ -9,13 +9,12 @@ Sent straight to the root, the late request did nothing in 100 of 100 tries, sin
 
 **Cause.** The request carries nothing that dates it or names it.
 
-**Fix.** No full fix exists. Take two runs: in one the request was sent before the correction and held up, and in the other it is sent after the correction by a client that means it. The root receives the same bytes at the same moment in both.
+**Fix.** A server now [refuses an edit that it has held up](../refusing-a-stale-edit.md): one that lay unread, lived through a freeze, or waited while the server was cut off from the shard. That ends the case above.
+The hang-up check now covers plain writes too, which could bring back what a later deletion had removed. The manual allows that for a request without an answer, but the check costs only one system call.
+
+What is left is a request that is held up outside a server, and a pause under a second that only plain writes follow. For the first, no fix exists. Take two runs: in one the request was sent before the correction and held up, and in the other it is sent after the correction by a client that means it. The root receives the same bytes at the same moment in both.
 It must carry out the second, so it carries out the first. Only the client can tell them apart, which is what `X-Sluice-Attempt` and [its withdrawal](../withdrawals-in-the-log.md) are for. `sluice delete`, `sluice import` and the Go client do that by themselves.
+Demanding an attempt's name on every edit would break Prometheus's API, and a name protects nothing until the client withdraws it.
 
-| Considered | Verdict |
-|---|---|
-| Demand an attempt's name on every edit | It breaks Prometheus's API, and a name protects nothing until the client withdraws it. |
-| Refuse an edit that lay unread in the root's socket for over a second, by the kernel's clock | It would cover a frozen root, but no proxy that holds the bytes, and no root that freezes after reading. Not built yet. |
-| Look for a hang-up before each call | The root [asks the kernel](a-thawed-root-outruns-the-hang-up.md) before it begins. The relay hides it. |
-
-**Test.** `TestAnUnnamedDeletionThatGotNoAnswerHasNoLaterEffect` in `internal/dev/e2e/edits`, which is expected to fail.
+**Test.** `TestAFrozenServerRefusesAnUnnamedDeletionThatItHeldUp` in `internal/dev/e2e/edits`, and those of `internal/write/stale_test.go`.
+`TestAnUnnamedDeletionThatGotNoAnswerHasNoLaterEffect` in `internal/dev/e2e/edits` has a proxy keep the request, and is expected to fail.

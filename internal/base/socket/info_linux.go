@@ -15,6 +15,14 @@ func Age(conn net.Conn) time.Duration {
 	return 0
 }
 
+// SinceReceived returns how long ago the last bytes have arrived, whether or not they are read.
+func SinceReceived(conn net.Conn) time.Duration {
+	if info := tcpInfo(conn); info != nil {
+		return time.Duration(info.Last_data_recv) * time.Millisecond
+	}
+	return 0
+}
+
 // HasHungUp reports whether the peer has closed or reset the connection, even if its bytes are still unread.
 func HasHungUp(conn net.Conn) bool {
 	info := tcpInfo(conn)

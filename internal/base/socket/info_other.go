@@ -10,6 +10,9 @@ import (
 // Age is zero: only Linux tells how long a socket lay in the backlog.
 func Age(net.Conn) time.Duration { return 0 }
 
+// SinceReceived is known only on Linux.
+func SinceReceived(net.Conn) time.Duration { return 0 }
+
 // HasHungUp is known only on Linux.
 func HasHungUp(net.Conn) bool { return false }
 

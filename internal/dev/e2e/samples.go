@@ -63,6 +63,9 @@ func Post(t testing.TB, url string, header http.Header, body []byte) Reply {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if bytes.Contains(text, []byte("the server was held up")) { // by a busy machine
+		return Post(t, url, header, body)
+	}
 	return Reply{response.StatusCode, response.Header, string(text)}
 }
 

@@ -27,7 +27,8 @@ type conn struct {
 	hasSlot, hasLargeHead bool
 	served, capped        bool
 	headBytes             int
-	endRent               func() // set while the ledger pays for the connection between requests
+	unaccepted            time.Duration // how long the connection lay in the backlog
+	endRent               func()        // set while the ledger pays for the connection between requests
 	// expired marks a client that used up its patience in the backlog. It gets no
 	// grace unless it has sent something, or such a backlog would take long to clear.
 	expired bool
@@ -49,7 +50,7 @@ func newConn(g *Gate, tcp *net.TCPConn) *conn {
 	waited := socket.Age(tcp)
 	return &conn{
 		TCPConn: tcp, gate: g, hasSlot: true, since: time.Now().Add(-waited), backlog: waited,
-		expired: waited > g.siege.patience(),
+		unaccepted: waited, expired: waited > g.siege.patience(),
 	}
 }
 

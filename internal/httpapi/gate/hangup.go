@@ -2,6 +2,7 @@ package gate
 
 import (
 	"net/http"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/socket"
 )
@@ -11,4 +12,17 @@ import (
 func HasHungUp(r *http.Request) bool {
 	c, ok := r.Context().Value(connKey{}).(*conn)
 	return ok && socket.HasHungUp(c.TCPConn)
+}
+
+// TimeUnread returns how long r has waited for this server, by the kernel's clock. It must be called before the body is read.
+func TimeUnread(r *http.Request) time.Duration {
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	if !ok {
+		return 0
+	}
+	unread := socket.SinceReceived(c.TCPConn)
+	if r.TLS != nil && !c.served { // its sender has held it back until the handshake was answered
+		return max(unread, c.unaccepted)
+	}
+	return unread
 }
