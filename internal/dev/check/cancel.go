@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,25 +16,12 @@ import (
 // checkFreeing requires that the cluster is idle after the load, and again soon after a crowd of readers hangs up.
 // The gauges count all work, so nothing else may run meanwhile.
 func (c *checker) checkFreeing(ctx context.Context, r *rand.Rand) {
+	c.lab.AwaitNoRepair(ctx, c.cfg.Patience)
 	if !c.requireIdle(ctx) || !c.generates() { // only generated series make an export endless
 		return
 	}
-	for ctx.Err() == nil {
-		repaired := c.lab.Repaired(ctx)
-		working, busy := c.cancelCrowd(ctx, r)
-		if !c.requireIdle(ctx) {
-			return
-		}
-		// Repair holds memory on storage nodes, without a stream. It ends soon when nothing is written.
-		notRepair := func(w lab.Work) bool { return w.Role != "storage" || w.Streams != 0 }
-		if len(busy) > 0 && !slices.ContainsFunc(busy, notRepair) && c.lab.Repaired(ctx) > repaired {
-			c.tally.Count("cancellations tried again because of repair", 1)
-			continue
-		}
-		if working {
-			c.tally.Require(record.Freed, len(busy) == 0, "%v after a cancellation: %+v", c.cfg.FreeWithin, busy)
-		}
-		return
+	if working, busy := c.cancelCrowd(ctx, r); c.requireIdle(ctx) && working {
+		c.tally.Require(record.Freed, len(busy) == 0, "%v after a cancellation: %+v", c.cfg.FreeWithin, busy)
 	}
 }
 

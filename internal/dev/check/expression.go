@@ -109,5 +109,6 @@ func costlyQueries() []string {
 		"topk by (region) (3, %s)",
 		"%[1]s > on (feeder) group_left avg by (feeder) (%[1]s)",
 		"max_over_time(sum by (region) (%s)[1h:1m])",
+		`sum by (a) (label_replace(%s, "a", "$1", "device", "(.*).."))`,
 	}
 }

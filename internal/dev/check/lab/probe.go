@@ -101,8 +101,18 @@ func (l *Lab) Busy(ctx context.Context, limit time.Duration) []Work {
 	return slices.DeleteFunc(held, func(w Work) bool { return w.Node == "" })
 }
 
-// Repaired returns the bytes that replicas have fetched from each other since they started.
-func (l *Lab) Repaired(ctx context.Context) (bytes float64) {
+// AwaitNoRepair waits until no replica has fetched anything from a peer for two seconds, or until the limit.
+func (l *Lab) AwaitNoRepair(ctx context.Context, limit time.Duration) {
+	for deadline := time.Now().Add(limit); ctx.Err() == nil && time.Now().Before(deadline); {
+		before := l.repaired(ctx)
+		if Sleep(ctx, 2*time.Second); l.repaired(ctx) == before {
+			return
+		}
+	}
+}
+
+// repaired returns the bytes that replicas have fetched from each other since they started.
+func (l *Lab) repaired(ctx context.Context) (bytes float64) {
 	for _, n := range l.having("storage") {
 		text, _ := n.get(ctx, "/metrics")
 		bytes += metric(text, "sluice_replica_fetched_bytes_total")

@@ -37,7 +37,7 @@ func writeValues(t *testing.T, c *e2e.Cluster, name string, count int, value fun
 		}
 		body := encoder.AppendBody(nil)
 		encoder = writeproto.Encoder{}
-		began := time.Now()
+		stopwatch := c.Stopwatch()
 		e2e.Eventually(t, func() error {
 			status, answer, err := send(c.HTTP, http.MethodPost, c.URL+writeproto.Path, "", body)
 			if err == nil && status != http.StatusNoContent {
@@ -45,7 +45,7 @@ func writeValues(t *testing.T, c *e2e.Cluster, name string, count int, value fun
 			}
 			return err
 		})
-		slowest = max(slowest, time.Since(began))
+		slowest = max(slowest, stopwatch())
 	}
 	return slowest
 }
@@ -107,10 +107,10 @@ func TestACostlyRegexpIsFreedWithinASecond(t *testing.T) {
 		races := c.Metric("leaf-0", "sluice_input_races_total")
 		hangUp := startRequest(t, c, q.path, q.match)
 		time.Sleep(1500 * time.Millisecond)
+		stopwatch := c.Stopwatch()
 		hangUp()
-		began := time.Now()
 		c.AwaitIdle()
-		if took := time.Since(began); took > time.Second {
+		if took := stopwatch(); took > time.Second {
 			t.Errorf("%s: the nodes were busy for %v after the client had left", name, took)
 		}
 		// A node on a busy machine may miss a probe, but one that works is not raced again and again.

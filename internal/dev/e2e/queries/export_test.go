@@ -109,13 +109,13 @@ func TestCancellingFreesEveryTierWithinASecond(t *testing.T) {
 			return nil
 		})
 		time.Sleep(500 * time.Millisecond) // so that it is well into its work
+		stopwatch := c.Stopwatch()
 		cancel()
-		began := time.Now()
 		if err := <-ended; err == nil {
 			t.Fatalf("%s ended by itself", query)
 		}
 		c.AwaitIdle()
-		if took := time.Since(began); took > time.Second {
+		if took := stopwatch(); took > time.Second {
 			t.Errorf("%s: the nodes were busy for %v after the client had left", query, took)
 		}
 	}
