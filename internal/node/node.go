@@ -86,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		n.guard.Credentials, serverTLS, peerTLS = credentials, credentials.ServerTLS(), credentials.PeerTLS()
 	} else if err := operator.CreateToken(); err != nil {
-		cfg.Log.Info("there is no operator's token, so only programs that serve nobody may administer this node", "error", err)
+		cfg.Log.Info("there is no operator's token, so only programs that are no proxy may administer this node", "error", err)
 	}
 
 	// The port comes before the disk: it is what stops a second copy of this node.

@@ -9,7 +9,7 @@
 **Cause.** A request from loopback without a forwarding header was taken for the operator's. nginx sends none by default, and rewrites `Host`.
 
 **Fix.** Such a request now needs a proof (`internal/base/operator`). The commands and the Go client send a token from a file that only the node's user can read. Without the token, the node asks the kernel
-which program holds the other end, and refuses one that it cannot see, that listens on a TCP port, or that holds an accepted connection. Overrides, settling, cancelling and profiles pass the same guard.
+which program holds the other end, and refuses one that it cannot see, or that [looks like a relay](a-script-with-a-port-was-taken-for-a-proxy.md). Overrides, settling, cancelling and profiles pass the same guard.
 
 | Considered | Why not |
 |---|---|
@@ -19,4 +19,4 @@ which program holds the other end, and refuses one that it cannot see, that list
 
 Admin requests without the token cost a list of the machine's sockets, and a search of `/proc`. On macOS they are refused. [One kind of relay](a-reverse-tunnel-passes-for-the-operator.md) still passes.
 
-**Test.** `TestOnlyAProgramThatServesNobodyNeedsNoToken` and `TestTheTokenProvesTheOperator` in `internal/base/operator`, and `TestAProxyOnTheSameMachineIsNoOperator` in `internal/link/auth`.
+**Test.** `TestOnlyAProgramThatServesNoOtherMachineNeedsNoToken` and `TestTheTokenProvesTheOperator` in `internal/base/operator`, and `TestAProxyOnTheSameMachineIsNoOperator` in `internal/link/auth`.

@@ -2,7 +2,7 @@
 // Both come from loopback, and a proxy need not say what it is.
 //
 // There are two proofs. One is a token in a file that only the node's user can read, which Sluice's own clients send.
-// The other is for curl and scripts: the kernel's word that the program at the other end serves no clients of its own.
+// The other is for curl and scripts: that nothing shows the program at the other end to be a relay.
 package operator
 
 import (
@@ -17,6 +17,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 )
 
@@ -80,6 +81,9 @@ func Check(r *http.Request) error {
 	server, isTCP := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 	if err != nil || !isTCP {
 		return fmt.Errorf("%.100q is no TCP client", r.RemoteAddr)
+	}
+	if _, port, _ := net.SplitHostPort(r.Host); port != "" && port != strconv.Itoa(server.Port) {
+		return fmt.Errorf("it was sent to port %.10s, so a proxy or a tunnel has passed it on", port)
 	}
 	return checkProgram(client, server.AddrPort())
 }

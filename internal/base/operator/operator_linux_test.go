@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -47,7 +48,12 @@ func post(url string, change func(*http.Request)) string {
 // postFromAProgram gives the program a file too, if that is not nil.
 func postFromAProgram(t *testing.T, url string, file *os.File) string {
 	t.Helper()
-	program := exec.CommandContext(t.Context(), os.Args[0])
+	return postFrom(t, os.Args[0], url, file)
+}
+
+func postFrom(t *testing.T, binary, url string, file *os.File) string {
+	t.Helper()
+	program := exec.CommandContext(t.Context(), binary)
 	program.Env, program.ExtraFiles = append(os.Environ(), urlVariable+"="+url), []*os.File{file}
 	output, err := program.Output()
 	if err != nil {
@@ -93,12 +99,18 @@ func connection(t *testing.T, network, address string) (listener net.Listener, d
 	return listener, dialed, accepted
 }
 
-func TestOnlyAProgramThatServesNobodyNeedsNoToken(t *testing.T) {
+func TestOnlyAProgramThatServesNoOtherMachineNeedsNoToken(t *testing.T) {
 	node := newNode(t)
 	if got := postFromAProgram(t, node.URL, nil); got != allowed {
 		t.Errorf("a plain client gets %s", got)
 	}
-	listener, _, accepted := connection(t, "tcp", "127.0.0.1:0")
+	local, _, fromLocal := connection(t, "tcp", "127.0.0.1:0")
+	for _, socket := range []any{local, fromLocal} {
+		if got := postFromAProgram(t, node.URL, socketFile(t, socket)); got != allowed {
+			t.Errorf("a script with a port on loopback gets %s", got)
+		}
+	}
+	listener, _, accepted := connection(t, "tcp", ":0")
 	for who, socket := range map[string]any{"a proxy": listener, "the child of a proxy that forks": accepted} {
 		if got := postFromAProgram(t, node.URL, socketFile(t, socket)); !strings.Contains(got, "as a proxy does") {
 			t.Errorf("%s gets %s", who, got)
@@ -119,9 +131,31 @@ func TestAProxyOnAUnixSocketIsNoOperator(t *testing.T) {
 	}
 }
 
-// The test's own process serves the node's port, and so passes for a proxy.
+func TestAKnownRelayIsNoOperatorWhereverItListens(t *testing.T) {
+	binary, err := os.Executable()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"nginx", "ssh"} {
+		relay := filepath.Join(t.TempDir(), name)
+		if err := os.Symlink(binary, relay); err != nil {
+			t.Fatal(err)
+		}
+		if got := postFrom(t, relay, newNode(t).URL, nil); got != name+" has passed it on" {
+			t.Errorf("%s gets %s", name, got)
+		}
+	}
+}
+
+func TestARequestThatWasSentToAnotherPortIsNotTheOperators(t *testing.T) {
+	if got := post(newNode(t).URL, func(r *http.Request) { r.Host = "localhost:1" }); !strings.Contains(got, "a tunnel") {
+		t.Errorf("it gets %s", got)
+	}
+}
+
 func TestTheTokenProvesTheOperator(t *testing.T) {
 	node := newNode(t)
+	connection(t, "tcp", ":0") // so the test's own process passes for a proxy
 	if got := post(node.URL, Prove); got == allowed {
 		t.Error("a request passes before there is a token")
 	}
@@ -146,7 +180,7 @@ func TestTheTokenProvesTheOperator(t *testing.T) {
 	}
 }
 
-// As with ssh -R, the program's clients come over a connection that it has made itself.
+// The program has no known name, and its clients come over a connection that it has made itself. They name the node's port.
 func TestAReverseTunnelIsNoOperator(t *testing.T) {
 	knownbug.Expect(t, "a tunnel passes for the operator", func(t *testing.T) {
 		_, dialed, _ := connection(t, "tcp", "127.0.0.1:0")

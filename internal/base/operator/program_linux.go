@@ -16,7 +16,15 @@ import (
 // searching is held while a list of all the machine's sockets takes memory.
 var searching sync.Mutex
 
-// checkProgram fails unless the program that has connected from client to server is known to serve nobody.
+// relays are common proxies and tunnels. By its sockets, one that listens only on loopback looks like a script
+// with a port of its own, and one that listens nowhere like a script with a second connection.
+var relays = []string{
+	"apache2", "caddy", "envoy", "haproxy", "httpd", "lighttpd", "nginx", "squid", "traefik", "varnishd",
+	"chisel", "cloudflared", "dbclient", "dropbear", "frpc", "ngrok", "rinetd", "socat", "ssh", "sshd", "sshd-session",
+	"stunnel", "stunnel4", "tailscaled",
+}
+
+// checkProgram fails unless the program that has connected from client to server is known to serve no other machine.
 // A node can look only into the programs of its own user, unless that is root.
 func checkProgram(client, server netip.AddrPort) error {
 	searching.Lock()
@@ -36,24 +44,29 @@ func checkProgram(client, server netip.AddrPort) error {
 		return err
 	}
 	for _, program := range slices.Backward(programs) { // most likely, it has just been started
-		switch sockets := socketsOf(program); {
-		case !slices.Contains(sockets, inode):
-		case slices.ContainsFunc(sockets, func(inode uint32) bool { return serving[inode] }):
-			return errors.New("the program that has sent it takes connections itself, as a proxy does")
-		default:
-			return nil
+		sockets := socketsOf(program)
+		if !slices.Contains(sockets, inode) {
+			continue
 		}
+		if slices.ContainsFunc(sockets, func(inode uint32) bool { return serving[inode] }) {
+			return errors.New("the program that has sent it listens beyond loopback or on a Unix socket, as a proxy does")
+		}
+		name, err := program.Comm()
+		if slices.Contains(relays, name) {
+			return fmt.Errorf("%s has passed it on", name)
+		}
+		return err
 	}
 	return errors.New("the program that has sent it is not one of the node's user")
 }
 
-// findSockets returns the inode of the client's socket, or 0, and those of all TCP sockets that listen or were accepted.
-// A proxy that forks for each client keeps only the latter.
+// findSockets returns the inode of the client's socket, or 0, and those of all TCP sockets that listen beyond loopback,
+// or were accepted by such a one. A proxy that forks for each client keeps only the latter.
 func findSockets(client, server netip.AddrPort) (inode uint32, serving map[uint32]bool, err error) {
 	serving = make(map[uint32]bool)
 	listening := make(map[netip.AddrPort]bool)
 	err = eachSocket(func(s socket) {
-		if s.listens {
+		if s.listens && !s.local.Addr().IsLoopback() {
 			listening[s.local] = true
 		}
 		if listening[s.local] || listening[netip.AddrPortFrom(netip.Addr{}, s.local.Port())] {

@@ -109,7 +109,7 @@ func (g *Guard) checkOrigin(r *http.Request, access Access) error {
 	}
 	if err := operator.Check(r); err != nil {
 		return refuse("a node without --credentials takes admin requests only from its operator, and %v; "+
-			"run `sluice` or curl on its machine, as its user", err)
+			"run `sluice` or curl on its machine, as its user, or send the header %s", err, operator.Header)
 	}
 	return nil
 }
