@@ -19,4 +19,4 @@ Within one history terms never fall, so a few entries from each backup show whet
 So such a pair is read side by side, and only a real difference stops the restore. All differences are listed at once, since one flag answers them all.
 Pairs that their manifests settle are still read one at a time.
 
-**What is left.** [Backups of earlier releases](bugs/a-small-loss-between-old-backups.md) have no logs. A doubt about one shard counts for all.
+**What is left.** [Backups of earlier releases](bugs/a-small-loss-between-old-backups.md) have no logs, so any difference between them is asked about. A doubt about one shard counts for all.

@@ -1,6 +1,6 @@
 # A small loss between backups of earlier releases passes for a deletion
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** the model that wrote the lineage, which listed it as a limit.
 
@@ -8,8 +8,10 @@
 
 **Cause.** Those manifests hold no sign of a loss. A restore asks only if most samples are missing.
 
-**Fix.** None exists that keeps ordinary restores working: a deletion gives the very same files, and the last release's manual promises that it is restored with no flag. Their order also rests on the clients' clocks. Backups of this release have neither gap.
+**Fix.** A deletion gives the very same files, so the restore no longer chooses. If either backup lacks the logs of the shards that it holds, the two are read side by side, and any difference stops the restore. The rule about most samples is gone. A backup without logs still decides for one with logs, if the next that has them shows no other history.
+
+It was first left open, as the last release's manual promises that a deletion is restored with no flag. But a stop costs one flag, and the guess cost samples. `--lost skip` does what that release did. Backups that do not differ need no flag, and are read up to twice more.
+
+The clients' clocks still order backups of earlier releases, since those hold nothing else. If a clock has put two in the wrong order, a deletion between them looks like samples that were written later.
 
 **Test.** `TestARestoreAsksAboutASmallLossBetweenBackupsOfEarlierReleases` in `internal/transfer/upload`.
-
-It is enough that one of the two is of an earlier release, as after going back to disks from before an upgrade, unless [a later backup shows the loss](an-old-releases-backup-hid-a-rollback.md).

@@ -8,6 +8,6 @@
 
 **Cause.** Signs of a loss were only handed on to later backups. The second backup has no logs, so it counted as from before the loss, and decided for the first.
 
-**Fix.** A backup without logs is in doubt on both sides of a fork that the next backup with logs shows. It also takes a later manifest's lineage, if that began before it finished. The cost: a deletion in that same span is asked about too. Without the third backup, [a small loss still passes](a-small-loss-between-old-backups.md).
+**Fix.** A backup without logs is in doubt on both sides of a fork that the next backup with logs shows. It also takes a later manifest's lineage, if that began before it finished. The cost: a deletion in that same span is asked about too. Without the third backup, [a small loss still passed](a-small-loss-between-old-backups.md).
 
 **Test.** `TestALossIsNoDeletionBesideABackupThatCannotShowIt` in `internal/transfer/upload`.

@@ -12,7 +12,7 @@ type History struct {
 	Began int64 `json:"began_ms"`
 	// Shards has one for each of the cluster's.
 	Shards []ShardHistory `json:"shards"`
-	// Forked says that some shard's log changed its history during the export, which may thus hold samples that were lost.
+	// Forked says that some shard's log may have changed its history during the export, which may thus hold lost samples.
 	Forked bool `json:"forked,omitempty"`
 	// ShardBy is the topology's. Generated says that some series are placed by another rule.
 	ShardBy   string `json:"shard_by,omitempty"`

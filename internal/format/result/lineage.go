@@ -55,6 +55,25 @@ func (l Log) Diverges(other Log) bool {
 	})
 }
 
+// minLeap is the least by which a term leaps. Elections raise it by one.
+const minLeap = 1 << 10
+
+// MayDiverge reports whether l diverges from an earlier log, or has forgotten the leaps that would show it.
+// Each restart of a whole shard leaps, and a replica remembers only a few.
+func (l Log) MayDiverge(earlier Log) bool {
+	if earlier.End() == 0 {
+		return false
+	}
+	end := earlier.Entries[len(earlier.Entries)-1]
+	for i := 1; i < len(l.Entries); i++ {
+		before, after := l.Entries[i-1], l.Entries[i]
+		if before.Index < end.Index && end.Term < after.Term && end.Index < after.Index && after.Term-before.Term >= minLeap {
+			return true
+		}
+	}
+	return l.Diverges(earlier)
+}
+
 // An Entry names one of a log. Its text is INDEX@TERM.
 type Entry struct{ Index, Term uint64 }
 

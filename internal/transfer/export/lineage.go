@@ -55,7 +55,7 @@ func (c *checkpoint) history(after result.Lineage) *files.History {
 		shard := files.ShardHistory{Log: log}
 		switch {
 		case i >= len(c.Before.Logs):
-		case c.Before.Logs[i].Diverges(log):
+		case log.MayDiverge(c.Before.Logs[i]):
 			h.Forked = true
 		default:
 			shard.From = c.Before.Logs[i].End()

@@ -22,8 +22,7 @@ type backup struct {
 	*input
 	manifest *files.Manifest
 	filter   selector.Filter
-	// oldest is the time of its oldest sample, or series.MaxTime.
-	oldest int64
+	span
 	// mayBeEdited says that an edit may have fallen between its start and its end.
 	mayBeEdited bool
 	// lineage is the latest that any manifest shows to have begun before it ended.
@@ -31,18 +30,25 @@ type backup struct {
 	// forks counts the times that its cluster's logs have diverged from those of an earlier backup.
 	// If it lacks some logs, forksAtMost also counts those that the next backup with all of them shows.
 	forks, forksAtMost int
+	// precedesLogs says that it lacks some logs, and that there is such a next backup.
+	precedesLogs bool
 	// successors are the backups that may decide for some of its samples, the earliest first.
 	successors []*successor
 }
 
+// A span has the times of an export's oldest and newest sample. Without one, the oldest is series.MaxTime.
+type span struct{ oldest, newest int64 }
+
 // newBackup returns nil if the export is none. One without a manifest may have been a backup of anything.
-func newBackup(in *input, m *files.Manifest, oldest int64) (*backup, error) {
-	m = cmp.Or(m, &files.Manifest{Query: files.Query{Start: series.MinTime, End: series.MaxTime}})
+func newBackup(in *input, m *files.Manifest, times span) (*backup, error) {
+	m = cmp.Or(m, &files.Manifest{
+		Query: files.Query{Match: []string{"*"}, Start: series.MinTime, End: series.MaxTime}, WholeFrom: new(series.MinTime),
+	})
 	if m.Query.Step != 0 || m.Query.PromQL != "" {
 		return nil, nil
 	}
-	b := &backup{input: in, manifest: m, oldest: oldest, mayBeEdited: m.History != nil && m.History.MayBeEdited()}
-	if !b.isDated() {
+	b := &backup{input: in, manifest: m, span: times, mayBeEdited: m.History != nil && m.History.MayBeEdited()}
+	if in.hasManifest && !b.isDated() {
 		return b, nil
 	}
 	selectors, err := selector.Parse(m.Query.Match...)

@@ -1,9 +1,9 @@
 package upload
 
 import (
+	"slices"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
@@ -11,6 +11,7 @@ import (
 func TestALossIsNoDeletionBesideABackupThatCannotShowIt(t *testing.T) {
 	const before, after = "a@1=1 a@2=1 b@1=1", "a@1=1 a@2=1"
 	rolledBack := logged(900, [2]uint64{4, 4})
+	twoShards := logged(7, [2]uint64{5, 5}, [2]uint64{5, 5})
 	forked := func(m *files.Manifest) { m.History.Forked = true }
 	type backup struct {
 		samples string
@@ -40,14 +41,31 @@ func TestALossIsNoDeletionBesideABackupThatCannotShowIt(t *testing.T) {
 			[]backup{{before, withoutLineage}, {after, withoutLineage}, {after, formattedAt(15)}}, "was run at", before,
 		},
 		"an earlier release's backup shows a deletion before an override": {
-			[]backup{{before, withoutLineage}, {after, withoutLineage}, {after, all(formattedAt(5000), beganLater(6000))}}, "", after,
+			[]backup{{before, withoutLineage}, {after, withoutLineage}, {after, all(formattedAt(5000), beganLater(6000))}},
+			"earlier releases", before,
 		},
 		"most was lost since an earlier release's backup": {
-			[]backup{{before, withoutLineage}, {"a@1=1", all(rolledBack, formattedAt(1))}}, "at least 2 of 3", before,
+			[]backup{{before, withoutLineage}, {"a@1=1", all(rolledBack, formattedAt(1))}}, "lacks 2 of", before,
+		},
+		"replicas of an earlier release reported no log": {
+			[]backup{{before, all(idleAt(5), withoutLog(0))}, {after, idleAt(6)}}, "earlier releases", before,
+		},
+		"only a missing shard reported no log": {
+			[]backup{{before, all(twoShards, withoutLog(1), missing(1))}, {after, twoShards}}, "", after,
+		},
+		"a deletion, and restarts that are all remembered": {
+			[]backup{{before, idleAt(5)}, {after, leaping(7, 9, 2007, 10, 4007, 11, 6007)}}, "", after,
+		},
+		"a deletion, and restarts that the earlier backup shows": {
+			[]backup{{before, leaping(2007, 9, 4007)}, {after, leaping(4007, 10, 6007, 11, 8007, 12, 10007)}}, "", after,
+		},
+		"restarts between each two of three backups": {
+			[]backup{{before, idleAt(5)}, {before, leaping(7, 9, 2007, 10, 4007)}, {after, leaping(4007, 11, 6007, 12, 8007, 13, 10007)}},
+			"", after,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var cfg Config
+			cfg := Config{AllowPartial: true}
 			for i, b := range c.backups {
 				cfg.Paths = append(cfg.Paths, exported(t, 10+10*int64(i), b.samples, b.change))
 			}
@@ -64,17 +82,25 @@ func TestALossIsNoDeletionBesideABackupThatCannotShowIt(t *testing.T) {
 
 func beganLater(millis int64) change { return func(m *files.Manifest) { m.BeganMillis += millis } }
 
+func withoutLog(shard int) change {
+	return func(m *files.Manifest) { m.History.Shards[shard] = files.ShardHistory{} }
+}
+
+// leaping gives a backup a log that began in term 7, and remembers only these leaps: from a term, and then to pairs of index and term.
+func leaping(term uint64, leaps ...uint64) change {
+	return all(idleAt(leaps[len(leaps)-2]), func(m *files.Manifest) {
+		log, from := &m.History.Shards[0].Log, term
+		log.Entries = log.Entries[:1]
+		for leap := range slices.Chunk(leaps, 2) {
+			log.Entries = append(log.Entries, result.Entry{Index: leap[0] - 1, Term: from}, result.Entry{Index: leap[0], Term: leap[1]})
+			from = leap[1]
+		}
+	})
+}
+
 // Each restart of a whole shard leaps, and a replica remembers only its first leap and the last three.
 func TestARestoreAsksAboutARollbackWhoseLeapIsForgotten(t *testing.T) {
-	knownbug.Expect(t, "got the error <nil>", func(t *testing.T) {
-		restarted := func(m *files.Manifest) {
-			log := &m.History.Shards[0].Log
-			log.Entries = log.Entries[:1]
-			for index := uint64(8); index <= 11; index++ {
-				log.Entries = append(log.Entries, result.Entry{Index: index, Term: 2000 * index})
-			}
-		}
-		paths := []string{exported(t, 10, "a@1=1 a@2=1 b@1=1", idleAt(5)), exported(t, 20, "a@1=1", all(idleAt(11), restarted))}
-		requireAsks(t, Config{Paths: paths}, "--lost restore")
-	})
+	restarted := leaping(16000, 9, 18000, 10, 20000, 11, 22000)
+	paths := []string{exported(t, 10, "a@1=1 a@2=1 b@1=1", idleAt(5)), exported(t, 20, "a@1=1", restarted)}
+	requireAsks(t, Config{Paths: paths}, "--lost restore", "restarted too often")
 }

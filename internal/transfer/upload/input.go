@@ -107,11 +107,11 @@ func (j *job) inspect(ctx context.Context, in *input) error {
 }
 
 func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
-	manifest, oldest := in.unread.Manifest, series.MaxTime
+	manifest, times := in.unread.Manifest, span{oldest: series.MaxTime, newest: series.MinTime}
 	in.hasManifest = manifest != nil
 	labels := relabeler{labels: j.Mapping.Labels}
 	visit := labels.before(func(_ series.Key, samples chunk.Samples) error {
-		oldest = min(oldest, samples.Times[0])
+		times = span{min(times.oldest, samples.Times[0]), max(times.newest, samples.Times[samples.Len()-1])}
 		return nil
 	})
 	if in.isPipe {
@@ -130,7 +130,7 @@ func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
 	if j.Unchecked || in.isPipe { // its manifest may no longer describe it, and a restore opens its backups again
 		return nil
 	}
-	if in.backup, err = newBackup(in, manifest, oldest); in.backup != nil {
+	if in.backup, err = newBackup(in, manifest, times); in.backup != nil {
 		j.backups = append(j.backups, in.backup)
 	}
 	return err

@@ -169,6 +169,8 @@ func (j *job) choices(d difference) string {
 		return "of two values, --duplicates first takes that of the file which is named first, and --duplicates last that of the last"
 	case d.finding == revived:
 		return "--lost restore and --lost skip both bring back the deleted samples that a later backup has; delete them again afterwards"
+	case !d.later.hasManifest:
+		return "put each manifest beside its file, or leave out one of the two, or give --lost restore to bring back all that either has"
 	case d.later.cannotDecide:
 		return "leave out one of two backups whose order is unknown, or give --lost restore to bring back all that either has"
 	}

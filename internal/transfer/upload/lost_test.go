@@ -42,20 +42,21 @@ func TestARestoreAsksAboutWhatMayHaveBeenLost(t *testing.T) {
 			[]backup{{"a@3=2", formattedAt(15)}, {"a@3=2", nil}}, "sluice init", "a@1=1 a@2=1 a@3=2 b@1=1 b@2=1", "a@3=2",
 		},
 		"no lineage, and few samples": {
-			[]backup{{"a@1=1", withoutLineage}}, "at least 3 of 4", earlier, "a@1=1",
+			[]backup{{"a@1=1", withoutLineage}}, "lacks 3 of", earlier, "a@1=1",
 		},
 		"no lineage, and only newer samples": {
-			[]backup{{"a@3=2 a@4=2 a@5=2 a@6=2", withoutLineage}}, "at least 4 of 4",
+			[]backup{{"a@3=2 a@4=2 a@5=2 a@6=2", withoutLineage}}, "lacks 4 of",
 			"a@1=1 a@2=1 a@3=2 a@4=2 a@5=2 a@6=2 b@1=1 b@2=1", "a@3=2 a@4=2 a@5=2 a@6=2",
 		},
 		"the lineage could not be learnt": {
 			[]backup{{"a@1=1 a@2=1 b@1=1", func(m *files.Manifest) { m.LineageUnknown, m.History = true, &files.History{Began: m.BeganMillis} }}},
 			"could not learn", earlier, "a@1=1 a@2=1 b@1=1",
 		},
-		"no lineage, and a deletion": {[]backup{{"a@1=1 a@2=1", withoutLineage}}, "", "a@1=1 a@2=1", "a@1=1 a@2=1"},
+		"no lineage, and a deletion":   {[]backup{{"a@1=1 a@2=1", withoutLineage}}, "lacks 2 of", earlier, "a@1=1 a@2=1"},
+		"no lineage, and more samples": {[]backup{{earlier + " b@3=1", withoutLineage}}, "", earlier + " b@3=1", earlier + " b@3=1"},
 		"no lineage, and a small range": {
 			[]backup{{"a@2=1", func(m *files.Manifest) { m.Lineage, m.Query.Match = 0, []string{"a"} }}},
-			"", "a@2=1 b@1=1 b@2=1", "a@2=1 b@1=1 b@2=1",
+			"lacks 1 of", earlier, "a@2=1 b@1=1 b@2=1",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,7 +22,7 @@ func TestRestoresCatchMutants(t *testing.T) {
 	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
 		"a new lineage supersedes the old": {here, asks, here + "/order.go", "later.lineage > earlier.began()", "false"},
 		"a lineage is not handed on":       {here, asks, here + "/order.go", "max(t.lineage, ", "max("},
-		"a backup without one is believed": {here, asks, here + "/shortfall.go", "2*lacks > s.covered", "false"},
+		"a backup without one is believed": {here, asks, here + "/order.go", "return m.Lineage == 0", "return false"},
 		"the logs order nothing":           {here, guesses, here + "/order.go", "b.compareLogs(other), ", ""},
 		"a fork is no loss":                {here, guesses, here + "/order.go", "later.forksAtMost > earlier.forks", "false"},
 		"another value is a correction":    {here, guesses, here + "/sieve.go", "lastBits == firstBits", "lastBits == firstBits && false"},

@@ -58,8 +58,24 @@ func (j *job) orderBackups(ctx context.Context) error {
 			}
 			b.successors = append(b.successors, s)
 		}
-		if err := j.findShortfalls(ctx, b); err != nil {
+		if err := j.addUndated(ctx, b, &clusters); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// addUndated gives a backup as its last successors the exports without a manifest that have some of its series and time.
+func (j *job) addUndated(ctx context.Context, b *backup, clusters *clusterSeries) error {
+	for _, other := range j.backups {
+		if other.hasManifest || !b.overlaps(other) || other.newest < b.oldest {
+			continue
+		}
+		if related, err := clusters.shareSeries(ctx, b.manifest.Cluster, other.manifest.Cluster); err != nil {
+			return err
+		} else if related {
+			const doubt = "it has no manifest, so it may be the later one, and show a deletion"
+			b.successors = append(b.successors, &successor{backup: other, doubt: doubt, isForeign: true, cannotDecide: true})
 		}
 	}
 	return nil
@@ -145,7 +161,7 @@ func traceLosses(ordered []*backup) {
 		forked := false
 		history := cmp.Or(b.manifest.History, &files.History{})
 		for i, shard := range history.Shards {
-			diverges := shard.Diverges(t.longest[i])
+			diverges := shard.MayDiverge(t.longest[i])
 			if diverges || shard.End() > t.longest[i].End() {
 				t.longest[i] = shard.Log
 			}
@@ -157,7 +173,7 @@ func traceLosses(ordered []*backup) {
 		t.lineage = max(t.lineage, b.manifest.Lineage)
 		b.lineage, b.forks, b.forksAtMost = t.lineage, t.forks, t.forks
 		for _, earlier := range t.unlogged {
-			earlier.forksAtMost = t.forks
+			earlier.forksAtMost, earlier.precedesLogs = t.forks, b.hasAllLogs()
 			if earlier.manifest.Lineage == 0 && t.lineage/1000 <= earlier.manifest.Finished.Unix() { // which has only seconds
 				earlier.lineage = t.lineage
 			}
@@ -171,15 +187,38 @@ func traceLosses(ordered []*backup) {
 	}
 }
 
-// signOfLoss says why a cluster may have lost data between two of its backups, if their manifests show it.
+func (b *backup) hasAllLogs() bool {
+	h := b.manifest.History
+	return h != nil && !slices.ContainsFunc(h.Shards, func(s files.ShardHistory) bool { return s.End() == 0 })
+}
+
+// hidesLosses reports whether b's manifest would be the same after a loss, as it is if a client or a replica is of an earlier release.
+func (b *backup) hidesLosses() bool {
+	m := b.manifest
+	if m.History == nil {
+		return m.Lineage == 0
+	}
+	for i, shard := range m.History.Shards {
+		isMissing := slices.ContainsFunc(m.Trailer.Missing, func(gap result.MissingShard) bool { return gap.Shard == i })
+		if shard.End() == 0 && !isMissing && (len(m.Query.Shards) == 0 || slices.Contains(m.Query.Shards, i)) {
+			return true
+		}
+	}
+	return false
+}
+
+// signOfLoss says why a cluster may have lost data between two of its backups, unless their manifests rule it out.
 func signOfLoss(earlier, later *backup) string {
 	switch {
 	case later.lineage > earlier.began():
 		return mayHaveLost + "sluice init or an override was run at " + result.FormatTime(later.lineage)
 	case later.forksAtMost > earlier.forks:
-		return mayHaveLost + "a shard's log has another history, as after sluice init or an override, or on disks that were rolled back"
+		return mayHaveLost + "a shard's log has another history, as after sluice init or an override, " +
+			"or on disks that were rolled back, or else the whole shard has restarted too often to rule that out"
 	case later.manifest.LineageUnknown:
 		return mayHaveLost + "the later one could not learn whether sluice init or an override was run"
+	case earlier.hidesLosses() || later.hidesLosses() && !later.precedesLogs:
+		return "one of the two does not record the shards' logs, as earlier releases did not, so a loss looks like an edit"
 	}
 	return ""
 }

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/chunk"
@@ -197,8 +196,21 @@ func TestAnExportWithoutItsManifestIsComparedWithTheLastBackup(t *testing.T) {
 	}
 	var notes []string
 	cfg := Config{Paths: []string{bare, exported(t, 10, "a@1=1 b@1=1", nil)}, Note: func(note string) { notes = append(notes, note) }}
-	if got, _ := restored(t, cfg); got != "a@1=1 b@1=1" || len(notes) != 1 {
+	requireAsks(t, cfg, "it may be the later one", "--lost restore")
+	restoring := cfg
+	restoring.Lost, notes = Restore, nil
+	if got, _ := restored(t, restoring); got != "a@1=1 b@1=1" || len(notes) != 1 {
 		t.Errorf("got %s, with the notes %q", got, notes)
+	}
+	otherDay := func(m *files.Manifest) {
+		m.Query.Start, m.WholeFrom = midnight+24*hourMillis, new(int64(midnight+24*hourMillis))
+	}
+	for other, want := range map[string]string{
+		exported(t, 10, "a@1=1", nil): "a@1=1", exported(t, 10, "b@1=1", nil): "a@1=1 b@1=1", exported(t, 10, "a@25=1", otherDay): "a@1=1 a@25=1",
+	} {
+		if got, _ := restored(t, Config{Paths: []string{bare, other}, Note: cfg.Note}); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
 	}
 	cfg.Paths = append(cfg.Paths, exported(t, 20, "b@1=1", nil))
 	requireAsks(t, cfg, "no manifest says", "--lost skip")
@@ -216,10 +228,7 @@ func TestARestoreNamesABackupThatRanAcrossAnEdit(t *testing.T) {
 	}
 }
 
-// The same two manifests can come from a deletion, which must be restored without a flag.
 func TestARestoreAsksAboutASmallLossBetweenBackupsOfEarlierReleases(t *testing.T) {
-	knownbug.Expect(t, "got the error <nil>", func(t *testing.T) {
-		paths := []string{exported(t, 10, "a@1=1 a@2=1 a@3=1", withoutLineage), exported(t, 20, "a@1=1 a@2=1", withoutLineage)}
-		requireAsks(t, Config{Paths: paths}, "--lost restore")
-	})
+	paths := []string{exported(t, 10, "a@1=1 a@2=1 a@3=1", withoutLineage), exported(t, 20, "a@1=1 a@2=1", withoutLineage)}
+	requireAsks(t, Config{Paths: paths}, "--lost restore")
 }
