@@ -1,13 +1,11 @@
 package replica
 
 import (
-	"maps"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
-	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -74,24 +72,6 @@ func TestALossThatNoDiskAndNoRootRemembersIsNoticed(t *testing.T) {
 			time.Sleep(time.Minute)
 			if a, b := s.read(A, 0), s.read(B, 0); a != nil && b != nil && len(a.values)+len(b.values) == 0 {
 				s.t.Fatal("two replicas", unnoticed)
-			}
-		})
-	})
-}
-
-func TestASmallStepOfTheCutoffCanBeTakenBack(t *testing.T) {
-	const final = "a mistyped retention has deleted a day for good"
-	knownbug.Expect(t, final, func(t *testing.T) {
-		inShard(t, options{retention: 10 * day}, func(s *shard) {
-			written := s.saveDays(11)
-			s.reset(0, 9*day, A, B)
-			time.Sleep(time.Minute)
-			s.reset(0, 10*day, A, B)
-			time.Sleep(time.Minute)
-			for i := range raft.Size {
-				if !maps.Equal(s.read(i, 0).values, written) {
-					s.t.Fatal(final)
-				}
 			}
 		})
 	})

@@ -99,8 +99,8 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			"	s.mend()\n", ""},
 		"one replica moves the cutoff": {"retention.go",
 			"due[len(due)-2], due[1]", "due[len(due)-1], due[len(due)-1]"},
-		"a large step is final at once": {"retention.go",
-			"cutoff-max(hold.Final, purged) <= largeStep", "true"},
+		"a step is final at once": {"holds.go",
+			"first.For >= holdFor", "true"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[0], m[1:]...)
@@ -236,8 +236,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"s.leadership.Refused(s.now)", ""},
 		"a complaint pads no ping": {"TestALeaderThatLosesLargePacketsIsReplaced", "peers.go",
 			"s.leadership.HeardComplaint(s.now)", ""},
-		"a hold outlasts its step": {"TestAStepThatWasTakenBackIsHeldAnewWhenItComesAgain", "retention.go",
-			" && hold.Cutoff == series.MinTime &&", " &&"},
+		"a hold outlasts a retreat that its replica missed": {"TestAStepIsHeldAnewByAReplicaThatMissedItsRetreat", "../store/apply.go",
+			"s.Retreat = s.Index", ""},
 		"an older release has an empty store": {"TestAnOverrideEndsThoughTheSurvivorsStoreIsAheadOfItsCommit", "envelope.go",
 			"e.Stored = e.Last.Index", ""},
 		"a copy has no era": {"TestARefilledStoreOutlastsACrashAfterAnOverride", "refill.go",
@@ -279,8 +279,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"readAttempts = 3", "readAttempts = 1"},
 		"any commit ends the patience for a full disk": {"TestADiskThatIsFullAndSlowKeepsNoFenceUp",
 			"leadership/election.go", "e.stuckAt > e.retractedAt+1", "e.stuckAt > e.retractedAt"},
-		"a hold counts time that the replica was down": {"TestALargeStepIsFinalAfterADayOfRunningTime", "retention.go",
-			"hold.For >= holdFor", "s.dueCutoff() > hold.Cutoff"},
+		"a hold counts time that the replica was down": {"TestALargeStepIsFinalAfterADayOfRunningTime", "holds.go",
+			"first.For >= holdFor", "h.counted.Add(-3*day).Truncate(day).UnixMilli() > first.Cutoff"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

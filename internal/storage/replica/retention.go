@@ -14,21 +14,14 @@ import (
 // Retention is the one thing that deletes by itself, so it trusts no single clock and no single setting.
 // Each replica tells its peers which cutoff it finds due, and the leader logs the one that two of them reach.
 //
-// All three may share one wrong clock or one typing error. So a large step only hides its samples at first.
-// It is taken back if two replicas no longer find it due, and becomes final after holdFor of running time.
-const (
-	day       = 24 * time.Hour
-	largeStep = int64(2 * day / time.Millisecond)
-	holdFor   = day
-	// holdSaveEvery bounds the running time that a restart forgets.
-	holdSaveEvery = 10 * time.Minute
-)
+// All three may share one wrong clock or one typing error, and a small error looks like the daily step. So every step
+// only hides its samples at first. It is taken back if two replicas no longer find it due, and otherwise becomes final.
+const day = 24 * time.Hour
 
 // retention is the loop's state for moving the cutoff.
 type retention struct {
-	hold    wal.Hold
-	counted time.Time // up to when hold.For has been counted
-	sweep   job
+	holds holds
+	sweep job
 }
 
 // dueCutoff returns the cutoff by this replica's own clock and setting: a midnight in UTC.
@@ -42,14 +35,15 @@ func (s *session) dueCutoff() int64 {
 // expire makes a leader move the cutoff, or make it final. That comes before any further samples.
 func (s *session) expire() {
 	if s.readiness.caughtUp || s.rounds.current { // a store that replays passes through old cutoffs
-		s.countHold()
+		s.countHolds()
 	}
 	if !s.rounds.current || s.decided.Pause {
 		return
 	}
-	source, hold := s.store.Load(), s.retention.hold
+	source := s.store.Load()
 	cutoff, purged := source.Cutoff(), source.Purged()
 	forward, back, known := s.agreedCutoffs()
+	final := s.retention.holds.final(source.Retreat())
 	var command []byte
 	switch {
 	case !known:
@@ -58,12 +52,8 @@ func (s *session) expire() {
 		command = store.CutoffCommand(forward)
 	case max(back, purged) < cutoff:
 		command = store.CutoffCommand(max(back, purged))
-	case forward < cutoff || hold.Final >= cutoff || purged >= cutoff || hold.Cutoff == series.MinTime:
-		return
-	case cutoff-max(hold.Final, purged) <= largeStep:
-		command = store.PurgeCommand(cutoff)
-	case hold.For >= holdFor && hold.Cutoff > purged:
-		command = store.PurgeCommand(hold.Cutoff)
+	case forward == cutoff && final > purged:
+		command = store.PurgeCommand(final)
 	default:
 		return
 	}
@@ -88,30 +78,16 @@ func (s *session) agreedCutoffs() (forward, back int64, known bool) {
 	return due[len(due)-2], due[1], true
 }
 
-// countHold keeps the hold up to date. Every replica does, since any may lead when it ends.
-func (s *session) countHold() {
-	r, source := &s.retention, s.store.Load()
-	cutoff, hold := source.Cutoff(), &r.hold
-	if hold.Final == cutoff && hold.Cutoff == series.MinTime && !r.counted.IsZero() {
+// countHolds keeps the holds up to date. Every replica does, since any may lead when one ends.
+func (s *session) countHolds() {
+	h, source := &s.retention.holds, s.store.Load()
+	if s.now.Sub(h.counted) < holdCountEvery {
 		return
 	}
-	oldest := max(source.Purged(), source.Stats().MinTime)
-	if oldest < hold.Final { // the cutoff was taken back, and has let earlier samples in
-		hold.Final = series.MinTime
-	}
-	switch {
-	case oldest >= cutoff:
-		// A step that hides nothing needs no purge, and so can still be taken back.
-		*hold = wal.Hold{Final: cutoff, Cutoff: series.MinTime}
-	case cutoff < hold.Cutoff || cutoff-hold.Cutoff > largeStep:
-		hold.Cutoff, hold.For = cutoff, 0
-	case !r.counted.IsZero():
-		hold.For += s.now.Sub(r.counted)
-	}
-	r.counted = s.now
-	saved := s.log.Hold()
-	if saved.Final != hold.Final || saved.Cutoff != hold.Cutoff || hold.For-saved.For >= holdSaveEvery {
-		if err := s.log.SetHold(*hold); err != nil {
+	h.count(s.now, source.Cutoff(), source.Retreat(), max(source.Purged(), source.Stats().MinTime))
+	if first, saved := h.first(), s.log.Hold(); first.Cutoff != saved.Cutoff || first.Retreat != saved.Retreat ||
+		(first.For-saved.For).Abs() >= holdSaveEvery {
+		if err := s.log.SetHold(first); err != nil {
 			s.end(err)
 		}
 	}

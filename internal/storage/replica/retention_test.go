@@ -56,7 +56,9 @@ func TestRetentionDeletesADayEachDay(t *testing.T) {
 		s.awaitCutoff(daysAgo(5), series.MinTime)
 		s.saveDays(6)
 		time.Sleep(day)
-		s.awaitCutoff(daysAgo(5), daysAgo(5))
+		s.awaitCutoff(daysAgo(5), series.MinTime)
+		time.Sleep(day + time.Minute)
+		s.awaitCutoff(daysAgo(5), daysAgo(6))
 		result, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"x", daysAgo(5) - 1}.with(1)})
 		if err != nil || result.Expired != 1 || result.Cutoff != daysAgo(5) {
 			s.t.Errorf("an expired sample got %+v, %v", result, err)
@@ -131,7 +133,7 @@ func TestALargeStepIsFinalAfterADayOfRunningTime(t *testing.T) {
 		time.Sleep(10 * time.Hour)
 		s.awaitCutoff(daysAgo(3), series.MinTime)
 		time.Sleep(2 * time.Hour)
-		s.awaitCutoff(daysAgo(3), daysAgo(3))
+		s.awaitCutoff(daysAgo(3), daysAgo(5))
 	})
 }
 
@@ -151,4 +153,63 @@ func TestAStepThatWasTakenBackIsHeldAnewWhenItComesAgain(t *testing.T) {
 		s.reset(0, 0, A)
 		s.expect(written, A, B, C)
 	})
+}
+
+func TestASmallStepOfTheCutoffCanBeTakenBack(t *testing.T) {
+	for name, wrong := range map[string]struct{ clockError, retention time.Duration }{
+		"clock":   {2 * day, 10 * day},
+		"setting": {0, 9 * day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{retention: 10 * day}, func(s *shard) {
+				written := s.saveDays(11)
+				s.reset(wrong.clockError, wrong.retention, A, B)
+				time.Sleep(time.Minute)
+				s.reset(0, 10*day, A, B)
+				s.awaitCutoff(daysAgo(10), series.MinTime)
+				s.expect(written, A, B, C)
+			})
+		})
+	}
+}
+
+// C has counted 23 hours, and is down while the samples come back and are hidden again. Then it leads.
+func TestAStepIsHeldAnewByAReplicaThatMissedItsRetreat(t *testing.T) {
+	simulatesDays(t)
+	inShard(t, options{preferred: new(C)}, func(s *shard) {
+		written := s.saveDays(20)
+		s.reset(0, 3*day, A, B, C)
+		time.Sleep(23 * time.Hour)
+		s.stop(C)
+		for _, retention := range []time.Duration{0, 3 * day} {
+			time.Sleep(time.Minute)
+			s.reset(0, retention, A, B)
+		}
+		time.Sleep(time.Minute)
+		s.start(C)
+		time.Sleep(2 * time.Hour)
+		s.awaitCutoff(daysAgo(3), series.MinTime)
+		s.reset(0, 0, A, B)
+		s.awaitCutoff(series.MinTime, series.MinTime)
+		s.expect(written, A, B, C)
+	})
+}
+
+func TestEachStepIsHeldForItsOwnDay(t *testing.T) {
+	var h holds
+	start := time.Now()
+	for _, c := range []struct {
+		after                 time.Duration
+		cutoff, oldest, final int64
+	}{
+		{0, 10, 0, series.MinTime},
+		{23 * time.Hour, 11, 0, series.MinTime},
+		{24 * time.Hour, 11, 0, 10},
+		{46 * time.Hour, 11, 10, series.MinTime},
+		{47 * time.Hour, 12, 10, 11},
+	} {
+		if h.count(start.Add(c.after), c.cutoff, 0, c.oldest); h.final(0) != c.final {
+			t.Errorf("after %v, the steps up to %d are final, want %d", c.after, h.final(0), c.final)
+		}
+	}
 }

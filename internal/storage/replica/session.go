@@ -82,7 +82,7 @@ func (s *session) begin(opened *store.Store, storeEra uint64, log *wal.Log, cont
 	})
 	s.applier.tasks = make(chan task, maxTasks)
 	s.trimming.purged = opened.Purged()
-	s.retention.hold = log.Hold()
+	s.retention.holds.steps = []wal.Hold{log.Hold()}
 	s.leadership = leadership.New(leadership.Config{Self: s.self, Preferred: *s.cfg.preferred, Random: s.cfg.random})
 	s.checkRoom()
 	for i := range s.contacts {

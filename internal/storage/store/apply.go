@@ -143,7 +143,11 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 
 	case command.Cutoff:
 		t, err := command.Integer(cmd)
-		s.Cutoff = min(max(t, s.Purged), series.MaxTime)
+		t = min(max(t, s.Purged), series.MaxTime)
+		if t < s.Cutoff {
+			s.Retreat = s.Index
+		}
+		s.Cutoff = t
 		return err
 
 	case command.Purge:

@@ -15,6 +15,8 @@ type state struct {
 	Index, LastEdit uint64
 	Cutoff, Purged  int64
 	NextNumber      uint64
+	// Retreat is the index of the last command that took the cutoff back. Earlier releases do not note it.
+	Retreat uint64 `json:",omitzero"`
 
 	// Generation counts the commands that have dropped series. A number is never given twice,
 	// but only a command of the present generation is sure to name no series that is gone.

@@ -178,6 +178,9 @@ func (s *Store) LastEdit() uint64 { return s.lastEdit.Load() }
 // Cutoff returns the time before which samples are hidden and refused, or series.MinTime.
 func (s *Store) Cutoff() int64 { return s.view.Load().state.Cutoff }
 
+// Retreat returns the index of the last command that took the cutoff back, or 0.
+func (s *Store) Retreat() uint64 { return s.view.Load().state.Retreat }
+
 // Purged returns the time before which samples are gone for good, or series.MinTime.
 func (s *Store) Purged() int64 { return s.view.Load().state.Purged }
 

@@ -277,11 +277,10 @@ func TestExpiredDaysLeaveTheDiskBesideASampleFarAhead(t *testing.T) {
 	}
 	const written = 150 * 4 * 10_000 * 7 // random values take over 7 bytes each
 
-	for _, days := range []int{9, 7, 6} { // small steps, which are final at once
-		setRetention(t, c, fmt.Sprint(days, "d"))
-		restart(c, replicas...)
-		awaitCutoff(t, c, daysAgo(days))
-	}
+	setRetention(t, c, "6d")
+	restart(c, replicas...)
+	awaitCutoff(t, c, daysAgo(6))
+	skipHold(t, c, daysAgo(6))
 	for _, name := range replicas {
 		e2e.Eventually(t, func() error {
 			if left := diskBytes(t, c, name) - before; left > written/2 {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -33,8 +32,7 @@ func Create(opts Options, initial raft.State) error {
 	if l.stateFile, err = opts.FS.OpenReadWrite(path+".new", vfs.WriteCategoryUnspecified); err != nil {
 		return errors.Join(disk.WriteError(err), first.file.Close())
 	}
-	none := Hold{Final: series.MinTime, Cutoff: series.MinTime}
-	err = l.saveState(state{Owner: opts.Owner, Raft: initial, Start: first.place(), Hold: none}, initial.Base.Position)
+	err = l.saveState(state{Owner: opts.Owner, Raft: initial, Start: first.place(), Hold: NoHold}, initial.Base.Position)
 	if err = errors.Join(err, l.Close()); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
@@ -51,14 +52,17 @@ type checkpoint struct {
 	Start place
 }
 
-// A Hold is what a replica remembers in order to delay a large step of the retention cutoff.
+// A Hold is what a replica remembers in order to delay a step of the retention cutoff.
 type Hold struct {
-	// Final is the last cutoff that hid no sample.
-	Final int64
 	// For is how long the replica has been running since the step to Cutoff.
 	Cutoff int64
 	For    time.Duration
+	// Retreat is the last entry before that step which took the cutoff back. A later one ends the hold.
+	Retreat uint64 `json:",omitzero"`
 }
+
+// NoHold is saved while no step is held.
+var NoHold = Hold{Cutoff: series.MinTime}
 
 // Hold returns what was last given to SetHold.
 func (l *Log) Hold() Hold { return l.state.Hold }

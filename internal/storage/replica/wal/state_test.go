@@ -26,7 +26,7 @@ func TestTheLargestStateFitsItsSlot(t *testing.T) {
 	base := raft.Base{Position: raft.Position{Term: n, Index: n}, LastFence: raft.FenceEntry{Index: n}}
 	far := place{math.MaxUint32, math.MaxUint32}
 	largest := state{
-		Owner: opts.Owner, Start: far, Hold: Hold{series.MinTime, series.MinTime, 1e17}, StoreEra: 200, Marked: true,
+		Owner: opts.Owner, Start: far, Hold: Hold{series.MinTime, 1e17, n}, StoreEra: 200, Marked: true,
 		Stored: checkpoint{base, far},
 		Raft: raft.State{
 			Term: n, Vote: raft.None, Base: base, Joined: [...]uint64{n, n, n},

@@ -275,7 +275,7 @@ func TestTheStateKeepsItsFormat(t *testing.T) {
 	const want = `{"Owner":"me","Raft":{"Term":1,"Vote":-1,` +
 		`"Base":{"Term":0,"Index":0,"LastFence":{"Index":0,"Replica":0,"Lifts":false}},` +
 		`"Lost":false,"Joined":[0,0,0],"Override":{"Term":0,"Absent":0}},"Start":{"Segment":1,"Offset":0},` +
-		`"Hold":{"Final":-62135596800000,"Cutoff":-62135596800000,"For":0}}`
+		`"Hold":{"Cutoff":-62135596800000,"For":0}}`
 	if string(l.encoded) != want {
 		t.Errorf("the state is\n%s, want\n%s", l.encoded, want)
 	}
