@@ -163,7 +163,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 		"a slow follower gets whole batches": {"TestAFollowerBehindASlowLinkCatchesUpAndHoldsUpNoWrite", "peers.go",
 			"maxHalvings = 6", "maxHalvings = 0"},
 		"a slow leader stays": {"TestTheLeadLeavesASlowReplicaAndReturns", "leadership/handover.go",
-			"m.pace.lost >= maxLost", "false"},
+			"m.pace.lost > m.pace.bearable", "false"},
 		"followers bear with a slow leader": {"TestTheLeadLeavesASlowReplicaAndReturns", "leadership/watch.go",
 			"linkIsSlow || diskIsSlow", "linkIsSlow && diskIsSlow"},
 		"the lead never returns": {"TestTheLeadLeavesASlowReplicaAndReturns", "leadership/handover.go",

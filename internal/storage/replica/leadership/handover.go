@@ -107,7 +107,7 @@ func (m *Machine) findMotive() motive {
 		return forLeaving
 	case m.successor(forUnfitness) != raft.None:
 		return forUnfitness
-	case m.pace.lost >= maxLost:
+	case m.pace.lost > m.pace.bearable:
 		return forSlowness
 	case m.isTimeToReturn():
 		return forBalance

@@ -17,6 +17,9 @@ const (
 	// A slow sync or wait counts for at most this much, of which maxLost moves the lead. The sum drains at 1/lostDrain.
 	maxLostToSync, maxLostToApply, maxLost = 600 * time.Millisecond, 300 * time.Millisecond, time.Second
 	lostDrain                              = 20
+	// Where the follower's own syncs are slow, a hand-over costs several of them, and two or three of the leader's that
+	// are slower still may be chance. So the sum must also outweigh handOverSyncs times the follower's worst.
+	handOverSyncs = 10
 	// A store that makes no progress counts as a slow wait every stuckEvery.
 	stuckEvery = 500 * time.Millisecond
 	// A follower's report is a yardstick for reportLife.
@@ -56,9 +59,10 @@ type pace struct {
 
 	// A leader loses time beyond syncBar and applyBar. They are zero if it has no yardstick.
 	syncBar, applyBar time.Duration
-	lost              time.Duration
-	lostTo            Cause
-	drained, stuck    time.Time
+	// It hands over once lost reaches bearable.
+	lost, bearable time.Duration
+	lostTo         Cause
+	drained, stuck time.Time
 
 	// suspect has been slow since suspected. slow is the same, once that has lasted.
 	suspect, slow Slowness
@@ -132,13 +136,14 @@ func (m *Machine) compare() {
 		return
 	}
 	m.nameSlow()
-	p.lost, p.drained = max(0, min(p.lost, 2*maxLost)-m.now.Sub(p.drained)/lostDrain), m.now
+	p.lost, p.drained = max(0, min(p.lost, p.bearable+maxLost)-m.now.Sub(p.drained)/lostDrain), m.now
 	best := m.successor(forSlowness)
 	if best == raft.None {
 		p.lost = 0
 		return
 	}
 	rival, waited := m.peer(best), p.apply.age(m.now)
+	p.bearable = maxLost + handOverSyncs*rival.Sync.Peak
 	if m.now.Sub(rival.Heard) < reportLife {
 		bar := slowRatio * m.cost(best)
 		p.syncBar = max(bar, slowFloor, 2*rival.Sync.Peak)
