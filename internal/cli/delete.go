@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/base/cancelio"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -116,15 +117,7 @@ func rfc3339(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3
 // confirm asks a question on the terminal. No answer, as from a script, or an interrupt means no.
 func confirm(cmd *cobra.Command, question string) bool {
 	cmd.PrintErr(question, " [y/N] ")
-	answers := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
-		answers <- strings.ToLower(strings.TrimSpace(line))
-	}()
-	select {
-	case answer := <-answers:
-		return answer == "y" || answer == "yes"
-	case <-cmd.Context().Done():
-		return false
-	}
+	line, _ := bufio.NewReader(cancelio.Reader(cmd.Context(), cmd.InOrStdin())).ReadString('\n')
+	answer := strings.ToLower(strings.TrimSpace(line))
+	return answer == "y" || answer == "yes"
 }

@@ -74,7 +74,7 @@ it is partial. The output has its final name only once it is verified.`,
 	flags.StringVar(&job.Name, "name", "",
 		"`name` of a job that runs every day, under which the servers show its last success to Prometheus")
 	flags.BoolVar(&c.quiet, "quiet", false,
-		"print only errors, the servers' warnings, and the trailer of a partial export")
+		"print only errors, warnings of missing data or from the servers, and the trailer of a partial export")
 	flags.IntVar(&job.Parallel, "parallel", 0,
 		"do this many key ranges at once, spread over the servers (default 1; with --in-cluster, by their cores)")
 	flags.BoolVar(&job.Query.AllowPartial, "allow-partial", false,
@@ -95,7 +95,7 @@ it is partial. The output has its final name only once it is verified.`,
 func (c *exportCommand) run(cmd *cobra.Command, args []string) error {
 	stderr := cmd.ErrOrStderr()
 	meter := newMeter(stderr, c.quiet)
-	c.servers.config.Notify, c.job.Notify = meter.relay, meter.notify
+	c.servers.config.Notify, c.job.Notify, c.job.Warn = meter.relay, meter.notify, meter.print
 	if err := c.prepare(cmd, args); err != nil {
 		return exportUsage(cmd, err)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/base/cancelio"
 	"kestrelgrid.example/sluice/internal/transfer/upload"
 )
 
@@ -100,7 +101,7 @@ func (f *importFlags) run(cmd *cobra.Command, paths []string) (err error) {
 		return err
 	}
 	cfg := f.config
-	cfg.Paths, cfg.Stdin = paths, cmd.InOrStdin()
+	cfg.Paths, cfg.Stdin = paths, cancelio.Reader(cmd.Context(), cmd.InOrStdin())
 	cfg.Note = func(note string) { cmd.PrintErrln("sluice:", note) }
 	if f.dryRun {
 		return previewImport(cmd, cfg)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/base/cancelio"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
@@ -74,7 +75,7 @@ func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
 		}
 		return found.Verify(cmd.Context())
 	}
-	r, err := files.NewReader("standard input", cmd.InOrStdin())
+	r, err := files.NewReader("standard input", cancelio.Reader(cmd.Context(), cmd.InOrStdin()))
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,8 @@ type Job struct {
 	Overwrite bool
 	// Notify, if set, is told of warnings, and of what Resume does.
 	Notify func(message string)
+	// Warn, if set, is told in its place of the warnings which say that data may be missing.
+	Warn func(message string)
 	// Progress, if set, is called after each batch. Calls do not overlap.
 	Progress func(Progress)
 
@@ -124,6 +126,9 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 	}
 	if job.Notify == nil {
 		job.Notify = func(string) {}
+	}
+	if job.Warn == nil {
+		job.Warn = job.Notify
 	}
 	trailer, err := newRun(job, format).do(ctx)
 	if errors.Is(err, result.ErrExpiredMidway) && !job.streams() { // the cutoff will now stay for a day
@@ -181,7 +186,7 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 		r.bucket, err = r.openBucket(ctx)
 		r.destination = r.bucket
 	case r.streams():
-		r.destination, err = openOutput(r.Job, r.format)
+		r.destination, err = openOutput(ctx, r.Job, r.format)
 	default:
 		r.destination, err = openStaging(r.Job, r.format, &r.checkpoint)
 	}

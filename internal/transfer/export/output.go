@@ -1,9 +1,12 @@
 package export
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
+
+	"kestrelgrid.example/sluice/internal/base/cancelio"
 )
 
 // An output is a destination that cannot be renamed or resumed, such as a pipe. The first
@@ -17,16 +20,19 @@ type output struct {
 	spools   [MaxParallel]*os.File
 }
 
-func openOutput(job Job, format format) (destination, error) {
+func openOutput(ctx context.Context, job Job, format format) (destination, error) {
 	o := &output{format: format, out: job.Stdout, discards: job.Out == os.DevNull || job.Format == "none"}
 	if job.Format == "none" {
 		o.out = io.Discard
 	} else if !job.toStdout() {
-		device, err := os.OpenFile(job.Out, os.O_WRONLY, 0)
+		device, err := cancelio.Call(ctx, func() (*os.File, error) { return os.OpenFile(job.Out, os.O_WRONLY, 0) }) // a FIFO waits for its reader
 		if err != nil {
 			return nil, err
 		}
 		o.out, o.device = device, device
+	}
+	if file, ok := o.out.(*os.File); ok {
+		o.out = cancelio.Writer(ctx, file)
 	}
 	return o, nil
 }
