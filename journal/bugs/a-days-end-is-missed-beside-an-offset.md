@@ -1,6 +1,6 @@
 # A day's end written 00:00 is missed if the rows give their own offset
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** a model that tested the fixes to import independently.
 
@@ -8,6 +8,6 @@
 
 **Cause.** [The check](a-gap-hid-that-a-day-ran-past-midnight.md) runs on sorted samples, which no longer have their rows' offsets. It looks for the dates of UTC, or of `--tz`.
 
-**Fix.** None. Each sample would have to carry its offset through the sort, and `--day-start` would have to take times that have a zone. That was not tried. With the right `--tz` the check sees the day's end, and `--day-start` then works once the column of offsets is dropped.
+**Fix.** Each sample carries its row's offset through the sort, and the check goes by the dates as they are written. That holds for an offset in a column, a cell or a name, and for `--tz`, so the check needs no zone any more. The offset fits a sample's padding, and takes two bytes in the temporary file where it changes. `--day-start` now also takes times that have an offset or `Z`, since the message offers it for them. It still refuses Unix times.
 
-**Test.** `TestADaysEndIsNoticedBesideAColumnOfOffsets`, expected to fail, in `internal/transfer/upload`.
+**Test.** `TestADaysEndIsNoticedBesideAColumnOfOffsets` and `TestADayRunsPastMidnightWhereverItsOffsetStands` in `internal/transfer/upload`.

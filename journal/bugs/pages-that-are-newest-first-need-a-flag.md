@@ -1,6 +1,6 @@
 # A table of pages, the newest first, needs a flag
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that compared orders of rows with the last release.
 
@@ -8,6 +8,6 @@
 
 **Cause.** A page's end cuts most dates in two, with the later half above, so [the check](a-gap-hid-that-a-day-ran-past-midnight.md) finds more rotated dates than ordered ones.
 
-**Fix.** None; there was no time to try one. `--day-start 00:00`, which the message offers, saves the table as it is written. A date's first row here follows the last of the day before, which it does not in days that run past midnight, so that could tell them apart.
+**Fix.** A date that a page's end cuts has both of its neighbours between its halves: the next date goes on from its last row, and the one before leads up to its first. Such a date now counts as explained, as a shuffled one does. One neighbour is not enough: a table that is sorted by the hour, with the newest date first, has that too, and may well run past midnight. So a table of only two dates still asks.
 
-**Test.** `TestPagesThatAreNewestFirstNeedNoFlag`, expected to fail, in `internal/transfer/upload`.
+**Test.** `TestPagesThatAreNewestFirstNeedNoFlag` and `TestPagesOfAnySizeMayRunAgainstTheirRows` in `internal/transfer/upload`.

@@ -102,7 +102,8 @@ func isoDate(cell string) (Time, bool) {
 		layout, local = time.RFC3339, false
 	}
 	t, err := time.Parse(layout, cell)
-	return Time{Millis: millis(t), Local: local}, err == nil
+	_, offset := t.Zone()
+	return Time{Millis: millis(t), Local: local, Offset: int64(offset) * 1000}, err == nil
 }
 
 // Date returns the local midnight at which a day begins.
@@ -119,7 +120,7 @@ func (t Time) At(clock Time) Time {
 	if clock.Abbreviation == "" {
 		clock.Abbreviation, clock.ofEnd = t.Abbreviation, t.ofEnd
 	}
-	clock.Millis, clock.Local = t.Millis+clock.Millis, t.Local && clock.Local
+	clock.Millis, clock.Offset, clock.Local = t.Millis+clock.Millis, t.Offset+clock.Offset, t.Local && clock.Local
 	return clock
 }
 
@@ -159,7 +160,7 @@ func parseClock(text string) (Time, error) {
 	}
 	t := Time{Millis: millis(time.Date(1970, 1, 1, hour, minute, second, nanos, time.UTC))}
 	if offset, ok := offsetOf(m); ok {
-		t.Millis -= offset
+		t.Millis, t.Offset = t.Millis-offset, offset
 	} else {
 		t.Local, t.Abbreviation = true, strings.ToUpper(m[atZone])
 	}

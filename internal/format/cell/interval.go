@@ -36,5 +36,5 @@ func parseStart(start, end string) (Time, error) {
 		endsAt := until.Millis + offset + 2*DayMillis
 		t.Millis = (endsAt - 1 - (endsAt-1-t.Millis)%halfDay) % DayMillis
 	}
-	return Time{Millis: t.Millis - offset, Local: until.Local, Abbreviation: until.Abbreviation, ofEnd: true}, nil
+	return Time{Millis: t.Millis - offset, Offset: offset, Local: until.Local, Abbreviation: until.Abbreviation, ofEnd: true}, nil
 }

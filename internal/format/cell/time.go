@@ -16,11 +16,16 @@ type Time struct {
 	// Millis is Unix time. For a Local time, it counts as if the clock showed UTC.
 	Millis int64
 	Local  bool
+	// Offset is how far ahead of UTC an instant is written, in milliseconds.
+	Offset int64
 	// Abbreviation, such as CEST, is what a Local time says of its zone.
 	Abbreviation string
 	// ofEnd says that the Abbreviation is that of an interval's end, by when the clocks may have changed.
 	ofEnd bool
 }
+
+// Written returns what the clock showed, counted as if that were UTC.
+func (t Time) Written() int64 { return t.Millis + t.Offset }
 
 // ErrNoTime is wrapped by the error for a cell that does not even look like a time.
 var ErrNoTime = errors.New("is not a known spelling of a time; write it like 2027-01-03T10:30:00Z")

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -64,11 +65,16 @@ func findHeader(head []byte, o Options) (header, error) {
 	return checkTitle(best, h)
 }
 
+var statisticName = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^(max|min|maximum|minimum|peak|highest|lowest|high|low|first|last|start|end|total|average|mean)\b`)
+})
+
 // checkTitle makes sure that the lines above h are no table of their own. A title may have dates and numbers,
-// as a list of meters does, but not many alike, nor with times of day, nor under names that h has too.
+// as a list of meters or of extremes does, but not many alike, nor with times of day, nor under names that h has too.
 func checkTitle(lines []header, h header) (header, error) {
 	var above []string // the last line that was no row
 	rows, lastTime := 0, 0
+	seen := make(map[string]bool)
 	for _, line := range lines[:h.line-1] {
 		h.annotated = h.annotated || isAnnotation(line.names)
 		at := timeInRow(line.names)
@@ -81,7 +87,11 @@ func checkTitle(lines []header, h header) (header, error) {
 		case at != lastTime:
 			rows = 0
 		}
-		rows, lastTime = rows+1, at
+		// A title names each statistic once, where a table of them would repeat it.
+		if name := line.names[0]; at == 0 || seen[name] || !statisticName().MatchString(name) {
+			rows++
+		}
+		seen[line.names[0]], lastTime = true, at
 		isHeaded := len(above) == len(line.names) && !slices.ContainsFunc(above, cell.IsNumber)
 		isOther := func(name string) bool { return !slices.Contains(h.names, name) }
 		hasClock := strings.Contains(strings.Join(line.names, ""), ":")

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestALabelOfAMAndPMKeepsItsSeriesApart(t *testing.T) {
@@ -98,10 +96,50 @@ func TestColumnsOfANightRunIntoTheNextDay(t *testing.T) {
 }
 
 func TestColumnsOfAWholeDayFromTheEveningNeedNoFlag(t *testing.T) {
-	knownbug.Expect(t, "--day-start 18:00", func(t *testing.T) {
-		wrapped := func(minute int) string { return asClock("%02d:%02d")(minute % dayMinutes) }
-		if err := readSlots(t, slotColumns(18*60, 41*60, 60, wrapped), Options{}); err != nil {
-			t.Error(err)
+	wrapped := func(minute int) string { return asClock("%02d:%02d")(minute % dayMinutes) }
+	if err := readSlots(t, slotColumns(18*60, 41*60, 60, wrapped), Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAPivotFromTheEveningThatWasFilledInNeedsTheFlag(t *testing.T) {
+	header, row := "date", "2027-05-14"
+	for hour := 18; hour < 42; hour++ {
+		header, row = header+fmt.Sprintf(",%02d:00", hour%24), row+fmt.Sprint(",", max(24-hour, 0))
+	}
+	expectLast(t, header+"\n"+row, settings{}, "!--day-start 18:00")
+}
+
+func TestCellsOfABatteryAreNoPeriods(t *testing.T) {
+	for _, name := range []string{"cell%d", "Module%d", "panel_%d"} {
+		expectLast(t, numbered(name, "1.5", 96), settings{}, "14T00:00 1.5")
+	}
+}
+
+func TestOnlyWhatIsSpeltLikeAZoneNeedsTheFlag(t *testing.T) {
+	for want, names := range map[string][]string{
+		"!--tz":      {"Time (WAT)", "Time WEST", "Time (WIB)", "time_nst", "Time (IST)", "time_ist", "EST Time", "timeEst", "TIME [ART]"},
+		"14T10:00 1": {"Est. time", "Time (est.)", "est_time", "Zeit (Ist)", "zeit_ist", "Time (GMT)", "READ_DT", "TIME_START", "Time OUT"},
+	} {
+		for _, name := range names {
+			expectLast(t, name+",kw\n2027-05-14 10:00,1", settings{}, want)
 		}
-	})
+	}
+}
+
+func TestANumberedZoneIsComparedWithTheFlag(t *testing.T) {
+	for _, c := range []struct{ zone, fitting, other, want string }{
+		{"America/New_York", "-5 -4 240 -14400 -0400 0", "-8 1 420", "14T14:00 1"},
+		{"Asia/Kolkata", "5.5 5.30 330 -330 530", "5 6", "14T04:30 1"},
+	} {
+		table := func(number string) string { return "time,timezone,kw\n2027-05-14 10:00," + number + ",1" }
+		flags := settings{Options: zone(t, c.zone)}
+		flags.ValueColumns, flags.LabelColumns = []string{"kw"}, []string{}
+		for number := range strings.FieldsSeq(c.fitting) {
+			expectLast(t, table(number), flags, c.want)
+		}
+		for number := range strings.FieldsSeq(c.other) {
+			expectLast(t, table(number), flags, "!--drop-label timezone")
+		}
+	}
 }

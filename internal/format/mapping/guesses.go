@@ -81,7 +81,10 @@ func (p *plan) rivalsOf(label *column, others []*column) []*column {
 // seriesNames are like things, but don't show that numbers are no readings.
 const seriesNames = "tag tagname metric measurement measurand field variable parameter quantity signal point series " +
 	"register obis kpi entity topic item asset host hostname instance job replica inverter turbine zähler zählpunkt " +
-	"room flat apartment charger vehicle machine mac eui"
+	"room flat apartment charger vehicle machine mac eui cell module panel battery rack " +
+	"raum zimmer wohnung gebäude gerät geraet zaehler messstelle messpunkt fühler maschine standort wechselrichter " +
+	"compteur capteur pièce salle bâtiment contador medidor dispositivo habitación contatore sensore stanza " +
+	"kamer ruimte apparaat måler mätare målepunkt mittari licznik"
 
 // loneNames name series only as a whole name: a weather_symbol does not.
 const loneNames = "string symbol ticker city country cpu container service endpoint url"

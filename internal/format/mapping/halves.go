@@ -53,7 +53,7 @@ func (t *timeColumns) mayTakeHalf(c *column) bool {
 		} else if at, err = t.main.timeAt(row, cell.DayFirst); err != nil {
 			at, err = t.main.timeAt(row, cell.MonthFirst)
 		}
-		hour := sinceMidnight(at) / hourMillis
+		hour := sinceMidnight(at.Millis) / hourMillis
 		if err == nil && (!at.Local || hour > 12 || hour == 0 && halfOfDay(half) == "pm") {
 			return false
 		}

@@ -1,14 +1,12 @@
 package mapping
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
 	"slices"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/format/cell"
 	"kestrelgrid.example/sluice/internal/format/table"
@@ -208,14 +206,6 @@ func Place(file string, line int64, isText bool) string {
 
 // IsCSV reports whether the table is text.
 func (r *Reader) IsCSV() bool { return r.plan.schema.Delimiter != 0 }
-
-// Zone returns the zone in which the table writes its times, where its cells give none.
-func (r *Reader) Zone() *time.Location {
-	if offset := r.plan.times.namedOffset; offset != nil {
-		return time.FixedZone("", int(*offset/1000))
-	}
-	return cmp.Or(r.plan.Zone, time.UTC)
-}
 
 // HasClocks reports whether the table writes its times as dates and times of day, and not as Unix times.
 func (r *Reader) HasClocks() bool { return !r.plan.times.isUnix || r.plan.times.clock != nil }

@@ -23,11 +23,16 @@ type Sample struct {
 	Line int64
 	// Series is an index into Samples.Keys.
 	Series int32
+	// Offset is how far ahead of UTC the row writes the time, in minutes.
+	Offset int16
 	// Repeated says that the clocks show the row's time twice, and that Time is the first.
 	Repeated bool
 	// Absent is set only with Repeated, since there an empty cell holds a place in the order of rows.
 	Absent bool
 }
+
+// Written returns the date and the time of day that the row has, counted as if they were UTC.
+func (s Sample) Written() int64 { return s.Time + int64(s.Offset)*minuteMillis }
 
 // Samples are those of some rows, in the table's order.
 type Samples struct {
@@ -142,11 +147,11 @@ func (m *mapper) mapRow(row int) error {
 	s := Sample{Line: m.batch.Lines[row], Series: first}
 	var zoneErr error
 	if m.slots == nil {
-		s.Time, s.Repeated, zoneErr = m.instant(when)
+		zoneErr = m.setTime(&s, when)
 	}
 	for i, c := range m.values {
 		if m.slots != nil {
-			s.Time, s.Repeated, zoneErr = m.slotInstant(when, m.slots[i])
+			zoneErr = m.setSlot(&s, when, m.slots[i])
 		} else {
 			s.Series = first + int32(i)
 		}
@@ -184,12 +189,18 @@ func (m *mapper) instant(t cell.Time) (instant int64, repeated bool, err error) 
 	return instant, repeated, err
 }
 
-func (m *mapper) slotInstant(day cell.Time, s slot) (instant int64, repeated bool, err error) {
-	if s.period == 0 {
-		return m.instant(day.At(s.clock))
+func (m *mapper) setTime(s *Sample, t cell.Time) (err error) {
+	s.Time, s.Repeated, err = m.instant(t)
+	s.Offset = int16((t.Written() - s.Time) / minuteMillis)
+	return err
+}
+
+func (m *mapper) setSlot(s *Sample, day cell.Time, at slot) error {
+	if at.period == 0 {
+		return m.setTime(s, day.At(at.clock))
 	}
-	t, err := m.startOfPeriod(day, s.period)
-	return t.Millis, false, err
+	start, err := m.startOfPeriod(day, at.period)
+	return cmp.Or(err, m.setTime(s, start))
 }
 
 func (m *mapper) value(c *column, row int) (v float64, absent bool, err error) {

@@ -32,11 +32,11 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 		return t, err
 	case columns.clock != nil:
 		t, err = m.addClock(t, row)
-	case m.slots != nil && sinceMidnight(t) != 0:
+	case m.slots != nil && sinceMidnight(t.Millis) != 0:
 		err = fmt.Errorf("%s has a time of day, unlike in the first rows, so the columns %s can't be times of day too; "+
 			"name them with --value-column to make each a series", list(columns.main), list(m.values...))
 	case m.slots == nil && columns.hasTimeOfDay:
-		day := t.Millis - sinceMidnight(t)
+		day := t.Written() - sinceMidnight(t.Written())
 		t.Millis -= day
 		t, err = m.placeInDay(t, row)
 		t.Millis += day
@@ -47,8 +47,8 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 	return m.inRowsZone(t, row)
 }
 
-func sinceMidnight(t cell.Time) int64 {
-	return (t.Millis%cell.DayMillis + cell.DayMillis) % cell.DayMillis
+func sinceMidnight(millis int64) int64 {
+	return (millis%cell.DayMillis + cell.DayMillis) % cell.DayMillis
 }
 
 // placeInDay applies to a time of day the row's AM or PM, and the start of the day.
@@ -65,11 +65,10 @@ func (m *mapper) placeInDay(clock cell.Time, row int) (cell.Time, error) {
 				list(c), m.text(c, row), hour, flags("--drop-label", c))
 		}
 	}
-	if !clock.Local && m.inDay(0) != 0 {
-		return clock, errors.New("the time has a zone of its own, and --day-start is for local times")
-	} else if clock.Local {
-		clock.Millis = m.inDay(clock.Millis)
+	if !clock.Local && m.times.isUnix && m.inDay(0) != 0 {
+		return clock, errors.New("the time is a Unix time, and --day-start is for dates with times of day")
 	}
+	clock.Millis = m.inDay(clock.Written()) - clock.Offset
 	return clock, nil
 }
 
@@ -167,6 +166,7 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
 	day = m.times.inNamedZone(day)
 	midnight, _, err := m.instant(day)
+	offset := day.Written() - midnight
 	day.Millis += cell.DayMillis
 	next, _, nextErr := m.instant(day)
 	start := midnight + int64(n-1)*m.Period.Milliseconds()
@@ -174,5 +174,5 @@ func (m *mapper) startOfPeriod(day cell.Time, n int) (cell.Time, error) {
 		err = fmt.Errorf("the day has no period %d; if the clocks go back on it, "+
 			"name the zone as in --tz Europe/London", n)
 	}
-	return cell.Time{Millis: start}, cmp.Or(err, nextErr)
+	return cell.Time{Millis: start, Offset: offset}, cmp.Or(err, nextErr)
 }

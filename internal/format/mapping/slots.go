@@ -161,11 +161,12 @@ func (p *plan) findMidnight(clocks []int64) (nextDay int, sure bool) {
 	if len(drops) == 1 && clocks[n-1] <= clocks[0] && clocks[0] < cell.DayMillis { // they go once round the clock
 		at := drops[0]
 		areRanges := strings.Contains(p.values[0].name, "-")
-		// A pivot may fill the day from any start. Gas days and trading days begin in the morning, or late in the evening.
-		isUsualStart := clocks[0] <= 9*hourMillis || clocks[0] >= 22*hourMillis
+		// A pivot may fill the day from any start. Gas days and trading days begin in the morning, or in the evening.
+		isEvening := clocks[0] >= 17*hourMillis && !p.hasOnFirstDate(at, areAlike)
+		isUsualStart := clocks[0] <= 9*hourMillis || clocks[0] >= 22*hourMillis || isEvening
 		fillsDay := steps[clocks[0]-clocks[n-1]]
 		isDay := n > 2 && (len(steps) == 1 || areRanges) && (isUsualStart || !fillsDay)
-		return at, (isDay || at == n-1 && clocks[at] == 0) && !p.beginsLate(at)
+		return at, (isDay || at == n-1 && clocks[at] == 0) && !p.hasOnFirstDate(at, p.areAbsent)
 	}
 	// In any other order, 00:00 may be the day's end, unless it stands where its start would.
 	at := slices.Index(clocks, 0)
@@ -174,17 +175,28 @@ func (p *plan) findMidnight(clocks []int64) (nextDay int, sure bool) {
 	return n, at < 0 || len(drops) == 0 || falling && at == n-1 || !falling && (at == 0 || asText) && !p.IntervalEnd
 }
 
-// beginsLate recognises a pivot that has ordered its columns as it met them: they begin
-// with the first reading, and so the first date has none in the columns after midnight.
-func (p *plan) beginsLate(midnight int) bool {
+// hasOnFirstDate recognises a pivot that has ordered its columns as it met them: they begin with the first reading,
+// and so the first date has none in the columns after midnight. It reports whether those cells are of such a sort.
+func (p *plan) hasOnFirstDate(midnight int, noReadings func(cells []string) bool) bool {
 	dates := p.times.all()
-	for row := range p.values[0].cells {
-		isLater := func(c *column) bool { return c.cells[row] != c.cells[0] }
-		hasReading := func(c *column) bool { return !p.isAbsent(c.cells[row]) }
-		isFirstDate := !slices.ContainsFunc(dates, isLater)
-		if isFirstDate && hasReading(p.values[0]) && !slices.ContainsFunc(p.values[midnight:], hasReading) {
+	for row, first := range p.values[0].cells {
+		if p.isAbsent(first) || slices.ContainsFunc(dates, func(c *column) bool { return c.cells[row] != c.cells[0] }) {
+			continue
+		}
+		var cells []string
+		for _, c := range p.values[midnight:] {
+			cells = append(cells, c.cells[row])
+		}
+		if noReadings(cells) {
 			return true
 		}
 	}
 	return false
 }
+
+func (p *plan) areAbsent(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(text string) bool { return !p.isAbsent(text) })
+}
+
+// areAlike recognises empty cells that were filled in, as with zeros.
+func areAlike(cells []string) bool { return len(slices.Compact(cells)) == 1 }

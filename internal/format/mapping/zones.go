@@ -3,6 +3,7 @@ package mapping
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,14 +25,32 @@ var zoneInName = sync.OnceValue(func() *regexp.Regexp {
 const (
 	zoneWords = "est edt ept cst cdt cpt mst mdt pst pdt ppt akst akdt hst eastern central mountain pacific " +
 		"cet cest mez mesz eet eest bst msk jst kst sgt hkt sast brt aest aedt acst acdt awst nzst nzdt " +
+		"nst ndt ast adt wib wita pkt ict npt irst awdt " +
 		"africa america asia australia europe"
 	lastZoneWords = "et ct mt pt ist"
 )
 
+// capitalsInName matches what is spelt like a zone at the end of a name, as in "Time (WAT)".
+// lookalikeInName matches the words for estimated and, in German, actual.
+var capitalsInName, lookalikeInName = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?:\p{Ll}[ _]|[(\[])([A-Z]{2,3}T)[)\]]?$`)
+}), sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`\b[Ee]st\.|^[Ee]st|\bIst\b|(?i:zeit|datum)\PL*[Ii]st`)
+})
+
+// hasZoneWord reports whether the name seems to have a zone other than UTC in it.
+func (c *column) hasZoneWord() bool {
+	if m := capitalsInName().FindStringSubmatch(c.name); m != nil && !isAmong("GMT DST LAST NEXT TEST OUT INT", m[1]) {
+		return true
+	}
+	words := (&column{name: lookalikeInName().ReplaceAllString(c.name, " ")}).spaced()
+	return words.mentions(zoneWords) || isAmong(lastZoneWords, words.lastWord())
+}
+
 // offsetInName returns the offset from UTC, in milliseconds, that a name like HourUTC or "Time (GMT+1)" gives, or nil.
 // A name like "Time (EST)", "Time (GMT/BST)" or time_gmt_05_00 gives a zone, but leaves its offset unclear.
 func (c *column) offsetInName() (_ *int64, unclear bool) {
-	hasWord := c.says(zoneWords) || isAmong(lastZoneWords, c.spaced().lastWord())
+	hasWord := c.hasZoneWord()
 	name := spellings().camelBreak.ReplaceAllString(c.name, "$1 $2")
 	if c.renamed {
 		name = name[:strings.LastIndexByte(name, '.')]
@@ -129,7 +148,7 @@ func (t *timeColumns) inNamedZone(local cell.Time) cell.Time {
 	if t.namedOffset == nil || !local.Local || local.Abbreviation != "" {
 		return local
 	}
-	return cell.Time{Millis: local.Millis - *t.namedOffset}
+	return cell.Time{Millis: local.Millis - *t.namedOffset, Offset: *t.namedOffset}
 }
 
 // inRowsZone gives a local time the zone that another cell of its row has.
@@ -169,6 +188,8 @@ func (m *mapper) checkZoneName(c *column, t cell.Time, row int) error {
 	}
 	advice := "name the zone as in --tz Europe/Oslo"
 	switch {
+	case c.isNumeric() && m.Zone != nil && m.contradictsZone(name, t):
+		advice = flags("--drop-label", c) + " leaves the column out, if it holds no offsets; else name its zone with --tz"
 	case location == nil && (m.Zone != nil || cell.IsAbsent(name) || strings.Trim(name, "+-0.,") == ""):
 		return nil
 	case location != nil && offset(location) == offset(cmp.Or(m.Zone, time.UTC)):
@@ -178,4 +199,22 @@ func (m *mapper) checkZoneName(c *column, t cell.Time, row int) error {
 	}
 	return fmt.Errorf("%s has %.40q, and the time is not read in that zone; %s, or --tz UTC if the times "+
 		"are in UTC all the same; a table with local times of several zones must be split by zone", list(c), name, advice)
+}
+
+// contradictsZone reports whether a number is no offset of Options.Zone in t's year. Programs write hours, minutes,
+// seconds or 0530, with either sign, and some give the offset of winter all year, or 0 if they know none.
+func (m *mapper) contradictsZone(text string, t cell.Time) bool {
+	number, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	if err != nil || number == 0 || math.IsNaN(number) {
+		return false
+	}
+	for _, months := range []int{0, -4, 4} {
+		_, offset := time.UnixMilli(t.Millis).AddDate(0, months, 0).In(m.Zone).Zone()
+		seconds := max(offset, -offset)
+		size, packed := float64(seconds), float64(seconds/3600*100+seconds%3600/60)
+		if slices.Contains([]float64{size / 3600, size / 60, size, 1000 * size, packed, packed / 100}, math.Abs(number)) {
+			return false
+		}
+	}
+	return true
 }

@@ -25,8 +25,8 @@ type midnightWatch struct {
 type dateRows struct {
 	rows        int
 	first, last mapping.Sample
-	// end is the next midnight, and lineBefore is of the series' sample before first.
-	end, lineBefore int64
+	// midnight is when the date begins as it is written, and lineBefore is of the series' sample before first.
+	midnight, lineBefore int64
 	// rising is for rows that are oldest first, and falling for those that are newest first.
 	rising, falling orderBreaks
 }
@@ -53,16 +53,14 @@ const noLine = -1
 // add is shown a series' samples in the order of time.
 func (w *midnightWatch) add(s mapping.Sample) {
 	d := &w.date
-	if d.rows == 0 || s.Time >= d.end || !sameFile(s.Line, d.last.Line) {
+	midnight := s.Written() - clock(s).Milliseconds()
+	if d.rows == 0 || midnight != d.midnight || !sameFile(s.Line, d.last.Line) {
 		lineBefore := int64(noLine)
 		if d.rows > 0 {
 			lineBefore = d.last.Line
 		}
 		w.endDate(s.Line)
-		at := w.local(s)
-		year, month, day := at.Date()
-		end := time.Date(year, month, day+1, 0, 0, 0, 0, at.Location()).UnixMilli()
-		*d = dateRows{rows: 1, first: s, last: s, end: end, lineBefore: lineBefore}
+		*d = dateRows{rows: 1, first: s, last: s, midnight: midnight, lineBefore: lineBefore}
 		return
 	}
 	if s.Line <= d.last.Line {
@@ -92,11 +90,11 @@ func (w *midnightWatch) endDate(lineAfter int64) {
 	switch together := !isAmong(d.lineBefore) && !isAmong(lineAfter); {
 	case d.rising.count == 0 || d.falling.count == 0:
 		counts.ordered++
-	case isRotated && (d.rows > fewestRows || together && w.clock(at.early) == 0):
+	case isRotated && !d.isPaged(lineAfter) && (d.rows > fewestRows || together && clock(at.early) == 0):
 		counts.rotated++
 		counts.together = counts.together || together
 		counts.line = cmp.Or(counts.line, at.early.Line)
-		counts.latest, counts.start = max(counts.latest, w.clock(at.early)), min(counts.start, w.clock(at.late))
+		counts.latest, counts.start = max(counts.latest, clock(at.early)), min(counts.start, clock(at.late))
 	default:
 		counts.shuffled++
 	}
@@ -113,7 +111,17 @@ func (d dateRows) rotation() (at orderBreaks, ok bool) {
 	return at, at.count == 1 && overMidnight <= max(longestGap.Milliseconds(), at.late.Time-at.early.Time)
 }
 
-// check fails for a file with more rotated dates than shuffled or late rows explain.
+// isPaged recognises a date that is cut between two pages, where the pages run against the order of their rows.
+// The next date then goes on from its last row, and the one before leads up to its first, on the other page.
+func (d dateRows) isPaged(lineAfter int64) bool {
+	lines := []int64{d.last.Line, lineAfter, d.lineBefore, d.first.Line}
+	if d.first.Line < d.last.Line {
+		slices.Reverse(lines)
+	}
+	return slices.IsSorted(lines)
+}
+
+// check fails for a file with more rotated dates than shuffled, paged or late rows explain.
 func (w *midnightWatch) check() error {
 	for _, file := range slices.Sorted(maps.Keys(w.files)) {
 		switch c := w.files[file]; {
@@ -130,12 +138,7 @@ func (w *midnightWatch) check() error {
 	return nil
 }
 
-func (w *midnightWatch) local(s mapping.Sample) time.Time {
-	return time.UnixMilli(s.Time).In(cmp.Or(w.origins[s.Line>>lineBits].zone, time.UTC))
-}
-
-// clock returns the local time of day.
-func (w *midnightWatch) clock(s mapping.Sample) time.Duration {
-	hour, minute, second := w.local(s).Clock()
-	return time.Duration((hour*60+minute)*60+second) * time.Second
+// clock returns the time of day as it is written.
+func clock(s mapping.Sample) time.Duration {
+	return time.Duration((s.Written()%cell.DayMillis+cell.DayMillis)%cell.DayMillis) * time.Millisecond
 }

@@ -6,8 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"time"
 )
 
 // datedHours returns rows for some hours of each day, which stand under that day's date even if they pass 23.
@@ -77,12 +76,39 @@ func TestShuffledOrLateRowsDoNotRunPastMidnight(t *testing.T) {
 }
 
 func TestADaysEndIsNoticedBesideAColumnOfOffsets(t *testing.T) {
-	knownbug.Expect(t, "00:00=1", func(t *testing.T) {
-		g := datedHours("date,time,kw,offset", 3, hoursBut(1, 24, 0))
-		for i := range g[1:] {
-			g[1+i] = append(g[1+i], "+01:00")
+	g := datedHours("date,time,kw,offset", 3, hoursBut(1, 24, 0))
+	for i := range g[1:] {
+		g[1+i] = append(g[1+i], "+01:00")
+	}
+	got, _ := delivered(t, piped(g.csv()))
+	require(t, got, "!00:00 follows the last time of its own date")
+}
+
+func TestADayRunsPastMidnightWhereverItsOffsetStands(t *testing.T) {
+	for _, offset := range []string{"+01:00", "+00:00", "-05:00", "+05:30"} {
+		for header, format := range map[string]string{
+			"date,time,offset,kw": "2027-05-%d,%02d:00,%s,%d", "date,time,kw": "2027-05-%d,%02d:00%s,%d",
+			"time,kw": "2027-05-%dT%02d:00:00%s,%d", "when,kw": "%d.05.2027 %02d:00 %s,%d",
+		} {
+			table := func(start int, keepsDate bool) Config {
+				return piped(readings(header, 3, 24, func(day, i int, _ string) string {
+					date := 14 + day
+					if !keepsDate {
+						date += (start + i) / 24
+					}
+					return fmt.Sprintf(format, date, (start+i)%24, offset, 24*day+i)
+				}).csv())
+			}
+			for start, flag := range map[int]time.Duration{1: time.Minute, 6: 6 * time.Hour} {
+				want, _ := delivered(t, table(start, false))
+				require(t, fmt.Sprint(strings.Count(want, "0=")), "72")
+				got, _ := delivered(t, table(start, true))
+				require(t, got, "!add --day-start "+time.Time{}.Add(flag).Format("15:04"))
+				cfg := table(start, true)
+				cfg.Mapping.DayStart = &flag
+				got, _ = delivered(t, cfg)
+				require(t, got, want)
+			}
 		}
-		got, _ := delivered(t, piped(g.csv()))
-		require(t, got, "!00:00 follows the last time of its own date")
-	})
+	}
 }

@@ -81,14 +81,40 @@ func TestADaysEndAboveItsNewestRowRaisesADoubt(t *testing.T) {
 	}
 }
 
+// irregular has the rows of two things that report at irregular moments, or of one whose status changes.
+const irregular = "2027-05-14 06:01,a,1\n2027-05-14 06:05,b,2\n2027-05-14 06:17,a,3\n"
+
+func TestThingsMayHaveNamesInOtherLanguages(t *testing.T) {
+	for _, name := range []string{"Raum", "Gerät", "compteur", "medidor", "måler"} {
+		got, _ := delivered(t, piped("time,"+name+",value\n"+irregular))
+		require(t, fmt.Sprint(strings.Count(got, name)), "2")
+	}
+}
+
+func TestATitleMayListExtremes(t *testing.T) {
+	const table = "\ntime,value\n2027-05-14 06:00,1\n"
+	want, _ := delivered(t, piped(table))
+	title := func(names ...string) string {
+		return "Summary,When,kW\n" + strings.Join(append(names, ""), ",2027-05-14 07:00,2\n")
+	}
+	for _, names := range [][]string{{"Max", "Min"}, {"Peak demand", "Lowest", "First reading", "Last reading"}} {
+		got, _ := delivered(t, piped(title(names...)+table))
+		require(t, got, want)
+	}
+	for _, names := range [][]string{{"north", "south"}, {"max", "min", "max", "min"}} {
+		got, _ := delivered(t, piped(title(names...)+table))
+		require(t, got, "!a second table")
+	}
+}
+
 func TestTablesThatLookLikeFaultyOnesNeedNoFlag(t *testing.T) {
+	devices := "date"
+	for i := range 24 {
+		devices += fmt.Sprint(",power", i+1)
+	}
 	for name, c := range map[string]struct{ text, refusal string }{
-		"things under an unknown name": {
-			"time,Raum,value\n2027-05-14 06:01,a,1\n2027-05-14 06:05,b,2\n2027-05-14 06:17,a,3\n", "would cut the series up",
-		},
-		"a title with extremes": {
-			"Summary,When,kW\nMax,2027-05-14 07:00,2\nMin,2027-05-14 06:00,1\n\ntime,value\n2027-05-14 06:00,1\n", "a second table",
-		},
+		"things under an unknown name": {"time,Stall,value\n" + irregular, "would cut the series up"},
+		"a day's power of 24 devices":  {devices + "\n2027-05-14" + strings.Repeat(",1.5", 24), "the periods of each day"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			knownbug.Expect(t, c.refusal, func(t *testing.T) {

@@ -2,7 +2,6 @@ package upload
 
 import (
 	"fmt"
-	"time"
 
 	"kestrelgrid.example/sluice/internal/format/mapping"
 )
@@ -15,8 +14,6 @@ const lineBits = 40
 type origin struct {
 	name   string
 	isText bool
-	// zone is that of a table's dates. Nil means UTC.
-	zone *time.Location
 	// hasClocks says that its times are written as dates and times of day.
 	hasClocks bool
 }

@@ -88,6 +88,7 @@ func (r *resolver) settleRows(previous *mapping.Sample, rows []*mapping.Sample, 
 	}
 	for _, s := range second {
 		s.Time += r.hour.shift
+		s.Offset -= int16(r.hour.shift / time.Minute.Milliseconds())
 	}
 	return nil
 }

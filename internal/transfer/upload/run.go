@@ -17,7 +17,7 @@ import (
 
 // A sorted run is a sequence of records, each after its length in four bytes. A record
 // is a key after its length, and then samples: the change in the step of time, the
-// step of the line with two flags, and the value. That is about ten bytes a sample.
+// step of the line with three flags, the offset if that has changed, and the value. That is about ten bytes a sample.
 // Only the process that wrote a run can read it, so it has no version.
 const (
 	// A merge holds one record and one buffer for each run.
@@ -25,7 +25,7 @@ const (
 	runBufferBytes  = 8 << 10
 	writeBatchBytes = 1 << 20
 
-	repeatedFlag, absentFlag, flagBits = 1, 2, 2
+	repeatedFlag, absentFlag, offsetFlag, flagBits = 1, 2, 4, 3
 )
 
 var le = binary.LittleEndian
@@ -43,6 +43,7 @@ func (w *runWriter) add(key string, samples []mapping.Sample) {
 		b := binary.AppendUvarint(le.AppendUint32(w.pending, 0), uint64(len(key)))
 		b = append(b, key...)
 		var time, step, line int64
+		var offset int16
 		for _, s := range record {
 			flags := (s.Line - line) << flagBits
 			if s.Repeated {
@@ -52,9 +53,13 @@ func (w *runWriter) add(key string, samples []mapping.Sample) {
 				flags |= absentFlag
 			}
 			b = binary.AppendVarint(b, s.Time-time-step)
-			b = binary.AppendVarint(b, flags)
+			if s.Offset == offset {
+				b = binary.AppendVarint(b, flags)
+			} else {
+				b = le.AppendUint16(binary.AppendVarint(b, flags|offsetFlag), uint16(s.Offset))
+			}
 			b = le.AppendUint64(b, math.Float64bits(s.Value))
-			time, step, line = s.Time, s.Time-time, s.Line
+			time, step, line, offset = s.Time, s.Time-time, s.Line, s.Offset
 		}
 		le.PutUint32(b[start:], uint32(len(b)-start-4))
 		w.pending = b
@@ -102,15 +107,19 @@ func (r *runReader) next() error {
 	keyBytes, n := binary.Uvarint(r.record)
 	r.key, r.decoded = r.record[n:n+int(keyBytes)], r.decoded[:0]
 	var time, step, line int64
+	var offset int16
 	for b := r.record[n+len(r.key):]; len(b) > 0; b = b[8:] {
 		change, n := binary.Varint(b)
 		flags, m := binary.Varint(b[n:])
 		b = b[n+m:]
+		if flags&offsetFlag != 0 {
+			offset, b = int16(le.Uint16(b)), b[2:]
+		}
 		step += change
 		time += step
 		line += flags >> flagBits
 		r.decoded = append(r.decoded, mapping.Sample{
-			Time: time, Line: line, Value: math.Float64frombits(le.Uint64(b)),
+			Time: time, Line: line, Offset: offset, Value: math.Float64frombits(le.Uint64(b)),
 			Repeated: flags&repeatedFlag != 0, Absent: flags&absentFlag != 0,
 		})
 	}

@@ -63,7 +63,7 @@ func (j *job) spoolRows(ctx context.Context, in *input, r *files.Reader) error {
 	if !in.isPipe {
 		rows.Reopen = func() (table.Source, func(), error) { return j.reopenTable(in) }
 	}
-	from := origin{r.Name, rows.IsCSV(), rows.Zone(), rows.HasClocks()}
+	from := origin{r.Name, rows.IsCSV(), rows.HasClocks()}
 	for ctx.Err() == nil {
 		samples, err := rows.Next(ctx)
 		if errors.Is(err, io.EOF) {
