@@ -1,4 +1,5 @@
 # Example alert rules. They assume that every node is scraped in a job named "sluice".
+# If one Prometheus scrapes several clusters, give the targets of each their own value of the label "cluster".
 # Each runbook_url is a path in the release. Put the address of your copy before it.
 groups:
   - name: sluice
@@ -6,8 +7,8 @@ groups:
       - alert: SluiceShardWithoutQuorum
         # A dead node has no series, so the shards are those seen in the last day.
         expr: |
-          group by (shard) (max_over_time(sluice_ready{role="storage"}[1d]))
-            unless sum by (shard) (sluice_ready{role="storage"}) >= 2
+          group by (job, cluster, shard) (max_over_time(sluice_ready{role="storage"}[1d]))
+            unless sum by (job, cluster, shard) (sluice_ready{role="storage"}) >= 2
         for: 1m
         labels: {severity: page}
         annotations:
@@ -52,6 +53,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is much slower than its peers. Its /-/ready says at what."
           runbook_url: docs/runbooks.md#sluicereplicaslow
+
+      - alert: SluiceReplicasShareARack
+        expr: count by (job, cluster) (sluice_replica_shares_rack == 1)
+        labels: {severity: ticket}
+        annotations:
+          summary: Some shards have two replicas in one rack. "sluice status" says which to move, and where.
+          runbook_url: docs/runbooks.md#sluicereplicassharearack
 
       - alert: SluiceDiskFilling
         expr: |
@@ -119,7 +127,7 @@ groups:
       - alert: SluiceExportOverdue
         # A root forgets at a restart, so this looks back a week. A day can have 25 hours.
         expr: |
-          time() - max by (name) (max_over_time(sluice_export_job_last_success_timestamp_seconds{name!=""}[7d])) > 26 * 3600
+          time() - max by (job, cluster, name) (max_over_time(sluice_export_job_last_success_timestamp_seconds{name!=""}[7d])) > 26 * 3600
         labels: {severity: ticket}
         annotations:
           summary: The job {{ $labels.name }} has made no complete export for over 26 hours.

@@ -27,6 +27,30 @@ tests:
               summary: Shard 2 has under two ready replicas. "sluice status" says what it waits for.
               runbook_url: docs/runbooks.md#sluiceshardwithoutquorum
 
+  - name: a sound cluster does not hide another's shard or racks
+    interval: 1m
+    input_series:
+      - {series: 'sluice_ready{cluster="sound", role="storage", shard="0", node="storage-0-a"}', values: 1x10}
+      - {series: 'sluice_ready{cluster="sound", role="storage", shard="0", node="storage-0-b"}', values: 1x10}
+      - {series: 'sluice_ready{cluster="old", role="storage", shard="0", node="storage-0-a"}', values: 1x10}
+      - {series: 'sluice_replica_shares_rack{cluster="sound"}', values: 0x10}
+      - {series: 'sluice_replica_shares_rack{cluster="old"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: SluiceShardWithoutQuorum
+        exp_alerts:
+          - exp_labels: {severity: page, cluster: old, shard: "0"}
+            exp_annotations:
+              summary: Shard 0 has under two ready replicas. "sluice status" says what it waits for.
+              runbook_url: docs/runbooks.md#sluiceshardwithoutquorum
+      - eval_time: 5m
+        alertname: SluiceReplicasShareARack
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: old}
+            exp_annotations:
+              summary: Some shards have two replicas in one rack. "sluice status" says which to move, and where.
+              runbook_url: docs/runbooks.md#sluicereplicassharearack
+
   - name: a burst of refusals is no alert, and a lasting one is
     interval: 1m
     input_series:

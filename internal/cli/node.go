@@ -69,10 +69,7 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 }
 
 func warnOfSharedRack(cfg node.Config) {
-	if cfg.Self.Role != topology.Storage {
-		return
-	}
-	if better := cfg.Topology.BetterHosts(cfg.Self); len(better) > 0 {
+	if better := cfg.Topology.MoveOf(cfg.Self); len(better) > 0 {
 		cfg.Log.Warn("if the machines were listed in turn from three racks, this replica shares its rack with a peer; "+
 			"move it to one of the machines of the rack that its shard lacks", "machines", better)
 	}

@@ -34,6 +34,12 @@ func (n *node) registerMetrics() {
 	identity := prometheus.Labels{"node": n.Self.Name, "role": string(n.Self.Role)}
 	if n.Self.Role == topology.Storage {
 		identity["shard"] = strconv.Itoa(n.Self.Shard)
+		var sharesRack int64
+		if len(n.Topology.MoveOf(n.Self)) > 0 {
+			sharesRack = 1
+		}
+		n.gauge("replica_shares_rack", "1 if this replica should move, since a peer is in its rack.",
+			func() int64 { return sharesRack })
 	}
 	promauto.With(n.metrics).NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "sluice_ready", Help: "1 if /-/ready answers 200, else 0.", ConstLabels: identity},

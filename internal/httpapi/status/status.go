@@ -117,19 +117,21 @@ type Cluster struct {
 	Shards  int       `json:"shards"`
 	ShardBy string    `json:"shard_by,omitempty"`
 	// Skew is set once some shard has reported written series.
-	Skew        *Skew     `json:"skew,omitempty"`
-	Degraded    []Shard   `json:"degraded_shards"`
-	Suspects    []Suspect `json:"suspects"`
-	Queries     []Query   `json:"queries"`
-	MoreQueries int       `json:"more_queries,omitempty"`
-	Nodes       []Node    `json:"nodes"`
+	Skew     *Skew   `json:"skew,omitempty"`
+	Degraded []Shard `json:"degraded_shards"`
+	// Moves lists the replicas that share a rack with a peer.
+	Moves       []topology.Move `json:"moves,omitempty"`
+	Suspects    []Suspect       `json:"suspects"`
+	Queries     []Query         `json:"queries"`
+	MoreQueries int             `json:"more_queries,omitempty"`
+	Nodes       []Node          `json:"nodes"`
 }
 
 // summarise joins the reports, in the topology's order. The added roots come last.
 func summarise(t *topology.Topology, added []*topology.Node, server *topology.Node, reports []Report) *Cluster {
 	c := &Cluster{
 		Cluster: t.Cluster, Server: server.Name, Time: time.Now(), Shards: t.Shards, ShardBy: t.ShardBy,
-		Degraded: []Shard{}, Suspects: []Suspect{}, Queries: []Query{},
+		Degraded: []Shard{}, Moves: t.Moves(), Suspects: []Suspect{}, Queries: []Query{},
 	}
 	byName := make(map[string]Node, len(reports))
 	for _, r := range reports {

@@ -49,6 +49,10 @@ func (c *Cluster) WriteText(w io.Writer, all bool) error {
 	fmt.Fprintf(&text, "Cluster %s, as %s sees it\n%s\n", printable(c.Cluster), printable(c.Server), c.headline())
 	fmt.Fprintf(&text, "%s\n%s\n%s", printable(c.versions()), printable(c.holdings()), c.placement())
 	section("Shards without a quorum", columns("SHARD", "WAITS FOR"), c.shardRows())
+	if len(c.Moves) > 0 {
+		section("Replicas that share a rack with a peer", columns("NODE", "MOVE IT TO ONE OF"), c.moveRows())
+		fmt.Fprintln(&text, `  See SluiceReplicasShareARack in the runbooks. If there are no racks, set "no_racks" in the topology.`)
+	}
 	section("Running queries", columns("ID", "WAITS FOR", "AGE", "SERIES", "SAMPLES", "MERGED", "MEMORY", "SERVER",
 		"CLIENT", "QUERY"), c.queryRows())
 	if c.MoreQueries > 0 {
@@ -129,6 +133,13 @@ func (c *Cluster) shardRows() (rows [][]string) {
 		if !s.Quorum {
 			rows = append(rows, []string{fmt.Sprint(s.Shard), strings.Join(s.WaitsFor, "; ")})
 		}
+	}
+	return rows
+}
+
+func (c *Cluster) moveRows() (rows [][]string) {
+	for _, m := range c.Moves {
+		rows = append(rows, []string{m.Node, strings.Join(m.To, ", ")})
 	}
 	return rows
 }

@@ -12,7 +12,7 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-const racks = topology.Replicas
+const racks = topology.Racks
 
 // A Fleet is a set of machines to spread a cluster over.
 type Fleet struct {
@@ -36,6 +36,7 @@ func (f Fleet) Plan(spec Spec) (*topology.Topology, error) {
 		return nil, err
 	}
 	t := spec.newTopology()
+	t.NoRacks = f.NoRacks
 	dealt, roots := 0, 0
 	placed := make(map[string]int)
 	for _, n := range t.Nodes {

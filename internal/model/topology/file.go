@@ -26,6 +26,7 @@ type file struct {
 	ShardBy    string         `json:"shard_by,omitempty"`
 	Colocate   []string       `json:"colocate,omitempty"`
 	ExportTo   []string       `json:"export_to,omitempty"`
+	NoRacks    bool           `json:"no_racks,omitempty"`
 	HoldRepair bool           `json:"hold_repair,omitempty"` // ignored; files of the first release may have it
 	Nodes      []*Node        `json:"nodes,omitempty"`
 }
@@ -63,7 +64,7 @@ func Parse(text []byte) (*Topology, error) {
 	t := &Topology{
 		Cluster: f.Cluster, Shards: f.Shards, Synthetic: f.Synthetic,
 		Retention: time.Duration(f.Retention), ShardBy: f.ShardBy, Colocate: f.Colocate, ExportTo: f.ExportTo,
-		Nodes: f.Nodes,
+		NoRacks: f.NoRacks, Nodes: f.Nodes,
 	}
 	if err := t.Validate(); err != nil {
 		return nil, err
@@ -92,6 +93,7 @@ func (t *Topology) Format() ([]byte, error) {
 	head, err := json.MarshalIndent(file{
 		Version: FileVersion, Cluster: t.Cluster, Shards: t.Shards, Synthetic: t.Synthetic,
 		Retention: model.Duration(t.Retention), ShardBy: t.ShardBy, Colocate: t.Colocate, ExportTo: t.ExportTo,
+		NoRacks: t.NoRacks,
 	}, "", "  ")
 	if err != nil {
 		return nil, err

@@ -66,7 +66,9 @@ type Topology struct {
 	Colocate []string
 	// ExportTo holds the addresses below which query servers may write exports.
 	ExportTo []string
-	Nodes    []*Node
+	// NoRacks says that the machines fail independently, so that no replica needs a Move.
+	NoRacks bool
+	Nodes   []*Node
 
 	byName   map[string]*Node
 	replicas [][Replicas]*Node

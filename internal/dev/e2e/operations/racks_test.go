@@ -1,7 +1,8 @@
 package operations
 
 import (
-	"errors"
+	"encoding/json"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -10,47 +11,84 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/httpapi/status"
+	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
 // Four loopback addresses stand for machines in three racks, so the first and the last share one.
-func TestTheCheckFailsForTwoReplicasInOneRack(t *testing.T) {
+// The steps are those of the runbook.
+func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 	t.Parallel()
-	const symptom = "one rack holds two replicas, and the check passes"
-	knownbug.Expect(t, symptom, func(t *testing.T) {
-		hosts := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"}
-		if l, err := net.Listen("tcp", hosts[0]+":0"); err != nil {
-			t.Skipf("this system has one loopback address: %v", err)
-		} else {
-			l.Close()
+	hosts := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"}
+	if l, err := net.Listen("tcp", hosts[0]+":0"); err != nil {
+		t.Skipf("this system has one loopback address: %v", err)
+	} else {
+		l.Close()
+	}
+	dir := t.TempDir()
+	file := filepath.Join(dir, "fleet.json")
+	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block
+	plan := []string{"topology", "--shards", "3", "--leaves", "0", "--mids", "0", "--out", file, "--data-dir", dir, "--base-port", port}
+	e2e.Finish(t, exec.Command(e2e.Release(t, "a9136c6"), append(plan, hosts...)...)).Succeeded()
+	fleet, err := topology.Load(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	machines := map[string]*e2e.Cluster{}
+	for _, host := range hosts {
+		machines[host] = e2e.New(t)
+		e2e.Run(t, "init", "--topology", file, "--host", host).Succeeded()
+		machines[host].Up("--topology", file, "--host", host, "--wait", "0s")
+	}
+	machineOf := func(n *topology.Node) *e2e.Cluster { return machines[n.Host()] }
+	root := fleet.Node("root-0")
+	c := machineOf(root)
+	for _, m := range machines {
+		m.AwaitReady()
+	}
+	saved := e2e.Samples{}
+	for i := range 30 {
+		saved[e2e.Point{Name: fmt.Sprint("meter_", i), Time: 1767225600000}] = 1
+	}
+	c.Save(saved)
+
+	const name, advice = "storage-2-b", "share a rack with a peer: 1"
+	if text := c.Sluice("status", "--check").Succeeded().Stdout; !strings.Contains(text, advice) {
+		t.Errorf("the check does not speak of racks:\n%s", text)
+	}
+	var cluster status.Cluster
+	if err := json.Unmarshal([]byte(c.Sluice("status", "--json").Succeeded().Stdout), &cluster); err != nil {
+		t.Fatal(err)
+	}
+	moved := fleet.Node(name)
+	if len(cluster.Moves) != 1 || cluster.Moves[0].Node != name || machineOf(moved).Metric(name, "sluice_replica_shares_rack") != 1 {
+		t.Fatalf("the moves are %v, or the gauge is not set", cluster.Moves)
+	}
+
+	machineOf(moved).Stop(name)
+	_, port, _ = net.SplitHostPort(e2e.FreeAddress(t))
+	moved.Address = net.JoinHostPort(cluster.Moves[0].To[0], port)
+	if err := fleet.Save(file); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.RemoveAll(moved.DataDir); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range []*topology.Node{fleet.Node("storage-2-a"), fleet.Node("storage-2-c"), root} {
+		machineOf(n).Stop(n.Name)
+		machineOf(n).Start(n.Name)
+		machineOf(n).AwaitReady(n.Name)
+	}
+	machineOf(moved).Start(name)
+	machineOf(moved).AwaitReady(name)
+	if text := c.Sluice("status").Succeeded().Stdout; strings.Contains(text, "share a rack") {
+		t.Errorf("after the move:\n%s", text)
+	}
+
+	for _, n := range fleet.Nodes {
+		if n != root && (n.Host() == hosts[0] || n.Host() == hosts[3]) {
+			machineOf(n).Kill(n.Name)
 		}
-		dir := t.TempDir()
-		file, credentials := filepath.Join(dir, "fleet.json"), filepath.Join(dir, "credentials")
-		_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block
-		plan := []string{"topology", "--shards", "3", "--leaves", "0", "--mids", "0", "--out", file, "--data-dir", dir, "--base-port", port}
-		e2e.Finish(t, exec.Command(e2e.Release(t, "a9136c6"), append(plan, hosts...)...)).Succeeded()
-		e2e.Run(t, "certs", "--topology", file, "--out", credentials).Succeeded()
-		var machines []*e2e.Cluster
-		for _, host := range hosts {
-			m := e2e.New(t)
-			e2e.Run(t, "init", "--topology", file, "--host", host).Succeeded()
-			e2e.Run(t, "up", "--dir", m.Dir, "--topology", file, "--host", host, "--credentials", credentials).Succeeded()
-			machines = append(machines, m)
-		}
-		token, err := os.ReadFile(filepath.Join(credentials, "admin.token"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		e2e.Eventually(t, func() error {
-			check := e2e.Command(t, "status", "--check", "--server", machines[0].State().URL)
-			check.Env = append(os.Environ(), "SLUICE_CA_FILE="+filepath.Join(credentials, "ca.pem"), "SLUICE_TOKEN="+string(token))
-			switch outcome := e2e.Finish(t, check); {
-			case outcome.Status == 0:
-				t.Error(symptom)
-			case !strings.Contains(outcome.Stdout+outcome.Stderr, " rack"):
-				return errors.New(outcome.LastLine())
-			}
-			return nil
-		})
-	})
+	}
+	c.RequireHolds(0, saved)
 }

@@ -40,6 +40,7 @@ function renderAttention(cluster) {
     ...cluster.nodes
       .filter((n) => (n.state !== "ready" || n.reason) && !explained(n))
       .map((n) => row(n.name, n.state, n.state === "unreachable", n.reason ?? "")),
+    ...(cluster.moves ?? []).map((m) => row(m.node, "shares a rack with a peer", false, `move it to one of ${m.to.join(", ")}`)),
     ...cluster.suspects.filter((s) => ready.has(s.node)).map((s) => row(s.node, `suspected by ${s.by}`, false, s.reason)),
   ];
   $("#attention").hidden = rows.length === 0;
