@@ -8,13 +8,25 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+
+	"github.com/spf13/pflag"
 )
 
 const (
-	// drainPatience is how long nodes get to end by themselves. Saved writes don't depend on it.
-	drainPatience = 10 * time.Second
-	killPatience  = time.Minute
+	// stopPatience is how long nodes get to end by themselves, beyond any --drain-timeout that they were given.
+	// It covers the default of that, and a storage node's hand-over and flush. Saved writes don't depend on it.
+	stopPatience = 45 * time.Second
+	killPatience = time.Minute
 )
+
+// drainTimeout returns the --drain-timeout that the nodes were given, or 0.
+func (s *State) drainTimeout() time.Duration {
+	flags := pflag.NewFlagSet("node", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	timeout := flags.Duration("drain-timeout", 0, "")
+	_ = flags.Parse(s.NodeFlags) // a node with bad flags has not started
+	return *timeout
+}
 
 // Down stops every node of the cluster in dir, removes its cgroups, and keeps its data.
 func Down(ctx context.Context, dir string) error {
@@ -36,7 +48,7 @@ func (f *folder) stop(ctx context.Context, state *State) error {
 		return err
 	}
 	// A paused process handles SIGTERM only once it continues.
-	files, _ = signalAndWait(ctx, files, drainPatience, syscall.SIGTERM, syscall.SIGCONT)
+	files, _ = signalAndWait(ctx, files, state.drainTimeout()+stopPatience, syscall.SIGTERM, syscall.SIGCONT)
 	ctx = context.WithoutCancel(ctx) // an interrupt only cuts the drain short
 	files, err = signalAndWait(ctx, files, killPatience, syscall.SIGKILL)
 	if len(files) > 0 {
