@@ -23,8 +23,8 @@ takes writes, and shows the cluster's status page at /.`)
 // newNodeCommand returns "storage" or "query", which take the same flags.
 func newNodeCommand(kind, short, long string) *cobra.Command {
 	var (
-		cfg                          node.Config
-		file, name, level, logFormat string
+		cfg                    node.Config
+		name, level, logFormat string
 	)
 	cmd := &cobra.Command{
 		Use:   kind + " --topology FILE --name NAME",
@@ -36,12 +36,12 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if cfg.Topology, err = topology.Load(file); err != nil {
+			if cfg.Topology, err = topology.Load(cfg.TopologyFile); err != nil {
 				return err
 			}
 			cfg.Self = cfg.Topology.Node(name)
 			if cfg.Self == nil {
-				return fmt.Errorf("%s names no node %q", file, name)
+				return fmt.Errorf("%s names no node %q", cfg.TopologyFile, name)
 			}
 			if (cfg.Self.Role == topology.Storage) != (kind == "storage") {
 				return usagef("%s is a %s node, which `sluice %s` does not run", name, cfg.Self.Role, kind)
@@ -52,7 +52,7 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&file, "topology", "", "the cluster's topology `file`")
+	flags.StringVar(&cfg.TopologyFile, "topology", "", "the cluster's topology `file`")
 	flags.StringVar(&name, "name", "", "this node's name in the topology")
 	flags.StringVar(&cfg.Listen, "listen", "", "listen on this `host:port` instead of the topology's address")
 	flags.StringVar(&cfg.Credentials, "credentials", "",

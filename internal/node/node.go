@@ -33,6 +33,8 @@ const closeTimeout = 5 * time.Second
 type Config struct {
 	Topology *topology.Topology
 	Self     *topology.Node
+	// TopologyFile is where Topology came from. It is read again only for the address of a peer that has moved.
+	TopologyFile string
 	// Version names the build.
 	Version string
 	// Listen replaces Self.Address as the address to listen on.

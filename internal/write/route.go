@@ -25,6 +25,9 @@ const (
 	relayAfter = 500 * time.Millisecond
 	// relayFor is how long they do, before the leader is tried again.
 	relayFor = 30 * time.Second
+	// editGrace is how long a former leader gets to say that it has not appended samples, if an edit could otherwise
+	// keep those from being sent again. It outlasts the time that one which stops stays after its hand-over.
+	editGrace = time.Second
 )
 
 // A shard is what a server knows of one, for calls of all kinds.
@@ -87,6 +90,9 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	}
 	watch := time.AfterFunc(overdue, func() {
 		c.search(ctx, to)
+		if c.queue.kind == wire.Samples && c.hasMissedEdit(to.lastEdit) {
+			timing.Sleep(ctx, editGrace)
+		}
 		cancel()
 	})
 	defer watch.Stop()
@@ -116,6 +122,13 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 		c.shard.route.term, c.shard.route.lastEdit = reply.Term, reply.LastEdit
 	}
 	return reply, err
+}
+
+// hasMissedEdit reports whether the shard has had an edit that the attempt in flight does not name.
+func (c *call) hasMissedEdit(named uint64) bool {
+	c.shard.mu.Lock()
+	defer c.shard.mu.Unlock()
+	return c.shard.route.lastEdit > named
 }
 
 // search probes the replicas until it has set a better route than old, or ctx ends.
@@ -244,6 +257,8 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 	case ctx.Err() != nil:
 	case fault.Is(err, fault.MemoryBudget):
 		*a = answer{text: fault.From(err).Message}
+	case fault.Is(err, fault.ShardUnavailable): // it is not silent, so a relay would only bring the same refusal
+		*a = answer{text: fault.From(err).Message, leaderless: true}
 	case err != nil:
 		a.text, a.leaderless = fault.From(err).Message, true
 	case reply.Leader == wire.NoLeader:

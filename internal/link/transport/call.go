@@ -40,8 +40,8 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	l.outbox.put(message{header: h, prefix: method, payload: request})
 	select {
 	case r := <-c:
-		if r.err != nil && l.connected.Err() == nil {
-			return nil, unsentError{r.err}
+		if r.err != nil && l.isUnsent(id) {
+			return nil, Unsent(r.err)
 		}
 		return r.payload, r.err
 	case <-ctx.Done():
@@ -52,12 +52,15 @@ func (n *Network) Call(ctx context.Context, to *topology.Node, method string, re
 	}
 }
 
-// An unsentError is the failure of a call whose link broke before it was connected.
+// An unsentError is the failure of a call whose link broke before it was connected, or whose peer closed first.
 type unsentError struct{ error }
 
 func (e unsentError) Unwrap() error { return e.error }
 
-// IsUnsent reports whether a call that failed with err is sure not to have reached its peer.
+// Unsent marks the error of a call that is sure not to have been served.
+func Unsent(err error) error { return unsentError{err} }
+
+// IsUnsent reports whether a call that failed with err is sure not to have been served.
 func IsUnsent(err error) bool {
 	_, unsent := errors.AsType[unsentError](err)
 	return unsent
@@ -117,6 +120,9 @@ func (l *link) acceptCall(h header, r *reader) error {
 	n := l.network
 	if int(h.a) > h.length {
 		return unexpected(h)
+	}
+	if !l.beginCall(h.id) {
+		return r.skip(h)
 	}
 	memory, err := n.cfg.Ledger.Reserve(flow.Work, int64(h.length+exchangeBytes))
 	if err != nil {

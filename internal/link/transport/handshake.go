@@ -32,7 +32,7 @@ const (
 // A release that makes one still speaks the version before, so that nodes can be upgraded one by one.
 type versionRange struct{ Oldest, Newest uint32 }
 
-// version3 adds kindPacked and kindSparse.
+// version3 adds kindPacked, kindSparse and kindGoodbye.
 const version3 = 3
 
 var supported = versionRange{Oldest: 2, Newest: version3}
@@ -115,7 +115,8 @@ func (l *link) dial(join bool) (net.Conn, error) {
 
 func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, error) {
 	// Links have their own keepalive, which runs only while they are in use.
-	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", to.Address)
+	address := n.Address(to)
+	conn, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -124,11 +125,11 @@ func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, er
 	if n.cfg.TLS != nil {
 		config := n.cfg.TLS.Clone()
 		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(to.Address) // it has just been dialled
+			config.ServerName, _, _ = net.SplitHostPort(address) // it has just been dialled
 		}
 		conn = tls.Client(&socket.Batching{Conn: conn}, config)
 	}
-	if err := upgrade(conn, to.Address); err != nil {
+	if err := upgrade(conn, address); err != nil {
 		_ = raw.Close()
 		return nil, err
 	}
@@ -225,7 +226,7 @@ func (n *Network) admit(h hello) (*link, error) {
 		delete(n.accepted, h.Token)
 		delete(n.roots, h.Token)
 	})
-	l.version = supported.agree(h.Versions)
+	l.version, l.called = supported.agree(h.Versions), h.Calls
 	if h.Calls && len(n.accepted) >= n.keptLinks() {
 		if err := l.rent(); err != nil {
 			return nil, err

@@ -34,6 +34,7 @@ type link struct {
 	token   string
 	version uint32            // as agreed, on the listening side
 	calls   bool              // it was dialled from here, for calls
+	called  bool              // it was dialled from there, for calls
 	memory  *flow.Reservation // nil unless this side rents it
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -58,6 +59,7 @@ type link struct {
 	lastID    uint64
 	keepalive keepalive
 	stripes   stripes
+	begun     callTally
 }
 
 func newLink(n *Network, peer *topology.Node, token string, forget func()) *link {
@@ -145,6 +147,8 @@ func (l *link) dispatch(h header, r *reader) error {
 	case kindRented:
 		l.rentedByPeer()
 		return r.skip(h)
+	case kindGoodbye:
+		return l.hearGoodbye(h, r)
 	case kindOpen:
 		return l.acceptStream(h, r)
 	case kindCall:

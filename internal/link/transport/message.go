@@ -48,8 +48,9 @@ const (
 	kindStatus // a count of work done, milliseconds for which to yield; the node waited for, or nothing
 	kindReply  // 1 if it failed; the reply or the error
 	kindRented
-	kindPacked // sequence number, size of the records; those, as stream.Pack leaves them
-	kindSparse // sequence number, seconds as for Outbound.Sparse; records
+	kindPacked  // sequence number, size of the records; those, as stream.Pack leaves them
+	kindSparse  // sequence number, seconds as for Outbound.Sparse; records
+	kindGoodbye // its id is the highest of any call that was begun
 )
 
 func (k kind) isFrame() bool { return k == kindData || k == kindPacked || k == kindSparse }

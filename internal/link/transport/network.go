@@ -7,6 +7,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -47,6 +48,7 @@ type Network struct {
 	dialled  map[route]*link
 	accepted map[string]*link          // by token
 	roots    map[string]*topology.Node // those that have dialled, by token
+	moved    map[string]string         // addresses that replace the topology's, by name
 	methods  map[string]CallHandler
 	streams  StreamHandler
 	onBreak  func(peer *topology.Node)
@@ -69,6 +71,7 @@ func NewNetwork(cfg Config) *Network {
 		dialled:  make(map[route]*link),
 		accepted: make(map[string]*link),
 		roots:    make(map[string]*topology.Node),
+		moved:    make(map[string]string),
 		methods:  make(map[string]CallHandler),
 	}
 }
@@ -79,6 +82,26 @@ func (n *Network) OnBreak(f func(peer *topology.Node)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.onBreak = f
+}
+
+// Address returns where a peer is dialled.
+func (n *Network) Address(peer *topology.Node) string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return cmp.Or(n.moved[peer.Name], peer.Address)
+}
+
+// Move has a peer dialled at another address from now on, and breaks the links to its old one.
+func (n *Network) Move(peer *topology.Node, address string) {
+	n.mu.Lock()
+	n.moved[peer.Name] = address
+	links := []*link{n.dialled[route{peer.Name, true}], n.dialled[route{peer.Name, false}]}
+	n.mu.Unlock()
+	for _, l := range links {
+		if l != nil {
+			l.fail(errMoved)
+		}
+	}
 }
 
 // linkTo returns the link for a route, which may still be connecting. The user
@@ -120,15 +143,27 @@ func (n *Network) connect(peer *topology.Node, r route) (l *link) {
 	return l
 }
 
-var errClosed = fault.New(fault.Unavailable, "the node is shutting down")
+var (
+	errClosed = fault.New(fault.Unavailable, "the node is shutting down")
+	errMoved  = fault.New(fault.Unavailable, "its address has changed")
+)
 
-// Close breaks every link, and so fails every exchange.
+// Close breaks every link, and so fails every exchange. It first tells its callers which calls it will never serve.
 func (n *Network) Close() {
 	n.mu.Lock()
 	n.closed = true
 	links := slices.AppendSeq(slices.Collect(maps.Values(n.dialled)), maps.Values(n.accepted))
 	n.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), goodbyeTimeout)
+	defer cancel()
+	var closing sync.WaitGroup
 	for _, l := range links {
-		l.fail(errClosed)
+		closing.Go(func() {
+			if l.called && l.version >= version3 {
+				l.sayGoodbye(ctx)
+			}
+			l.fail(errClosed)
+		})
 	}
+	closing.Wait()
 }

@@ -30,9 +30,9 @@ func (s *session) recognise(ctx context.Context, sender raft.Header) error {
 		identify = s.identifyByGreeting
 	}
 	answering, err := identify(ctx, sender.From)
-	if err != nil {
+	if err != nil { // if it has moved, its next request is taken
 		return fault.New(fault.Unavailable, "%s cannot call this node back at %s, its address there: %s",
-			s.cfg.Self.Name, s.nodes[sender.From].Address, fault.From(err).Message)
+			s.cfg.Self.Name, s.cfg.Locate(s.nodes[sender.From]), fault.From(err).Message)
 	}
 	known.Store(answering)
 	if answering != sender.Incarnation {

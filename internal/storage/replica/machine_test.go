@@ -231,6 +231,7 @@ func (s *shard) stop(replica int) {
 		r.Leave()
 		m.resume()
 		r.session.Load().flushForClose()
+		defer s.sayGoodbye(m.node)
 	}
 	s.end(replica, 100)
 }

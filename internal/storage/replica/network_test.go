@@ -26,9 +26,11 @@ type fabric struct {
 
 	mu        sync.Mutex
 	endpoints map[*topology.Node]*endpoint
-	rules     map[*rule]bool
-	calls     map[string]int
-	distances map[*topology.Node]time.Duration
+	// saidGoodbye marks the nodes whose last process has stopped in good order.
+	saidGoodbye map[*topology.Node]bool
+	rules       map[*rule]bool
+	calls       map[string]int
+	distances   map[*topology.Node]time.Duration
 }
 
 type route struct {
@@ -49,7 +51,7 @@ func newFabric(seed uint64) *fabric {
 	return &fabric{
 		seed: seed, maxDelay: time.Millisecond, closed: make(chan struct{}), calls: map[string]int{},
 		endpoints: map[*topology.Node]*endpoint{}, rules: map[*rule]bool{},
-		distances: map[*topology.Node]time.Duration{},
+		distances: map[*topology.Node]time.Duration{}, saidGoodbye: map[*topology.Node]bool{},
 	}
 }
 
@@ -130,6 +132,24 @@ func (f *fabric) plug(node *topology.Node, e *endpoint) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.endpoints[node] = e
+	delete(f.saidGoodbye, node)
+}
+
+// sayGoodbye has callers know, as on a real link, that a process which has stopped serves no more of their calls.
+func (f *fabric) sayGoodbye(node *topology.Node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.saidGoodbye[node] = true
+}
+
+// refusal returns the error of a request that finds no process.
+func (f *fabric) refusal(node *topology.Node) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.saidGoodbye[node] {
+		return transport.Unsent(fault.New(fault.Unavailable, "it has shut down"))
+	}
+	return fault.New(fault.Unavailable, "connection refused")
 }
 
 func (f *fabric) process(node *topology.Node) *endpoint {
@@ -179,8 +199,9 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 				done <- outcome{err: e.breakLink()}
 				return
 			}
-			o := outcome{err: fault.New(fault.Unavailable, "connection refused")}
+			o := outcome{err: e.refusal(to)}
 			if peer := e.process(to); peer.handler(method) != nil {
+				o.err = fault.New(fault.Unavailable, "connection reset")
 				reply, err := peer.handler(method)(context.WithoutCancel(ctx), e.claims, bytes.Clone(request))
 				if e.process(to) == peer {
 					o = outcome{reply, err}

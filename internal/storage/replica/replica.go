@@ -38,6 +38,9 @@ type Config struct {
 	Memory int64
 	// OnOverride, if set, is called when the replica has taken an override, and so may have lost saved writes.
 	OnOverride func() error
+	// Locate, if set, is called when a new process of a peer cannot be called back. It may find that the peer
+	// has moved, and tell the Network. It returns the address at which the peer is called from then on.
+	Locate func(peer *topology.Node) (address string)
 
 	// A simulation sets these. By default they are the real disk, clock and randomness, and limits that suit Memory.
 	fs     vfs.FS
@@ -103,6 +106,9 @@ func Open(cfg Config) (*Replica, error) {
 	cfg.knows = cmp.Or(cfg.knows, newestVersion)
 	if cfg.preferred == nil {
 		cfg.preferred = new(leadership.Preferred(cfg.Topology, cfg.Self.Shard))
+	}
+	if cfg.Locate == nil {
+		cfg.Locate = func(peer *topology.Node) string { return peer.Address }
 	}
 	if cfg.now == nil {
 		cfg.now = time.Now

@@ -36,20 +36,18 @@ func TestASlowLinkBesideAFenceHoldsUpNoWrite(t *testing.T) {
 }
 
 func TestAWriteThatMeetsAStopAfterADeletionIsSaved(t *testing.T) {
-	knownbug.Expect(t, "a deletion or replacement has come since", func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			s.save(x.with(1))
-			s.must(s.writers[1].Delete(s.t.Context(), deletion("other", 0, 0)))
-			leader, _, _ := s.leader()
-			arrive := s.impose(true, func(r route) bool { return r.method == wire.Write && r.to == s.machines[leader].node })
-			outcome := make(chan error)
-			go func() {
-				_, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)})
-				outcome <- err
-			}()
-			s.stop(leader)
-			arrive()
-			s.must(<-outcome)
-		})
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.must(s.writers[1].Delete(s.t.Context(), deletion("other", 0, 0)))
+		leader, _, _ := s.leader()
+		arrive := s.impose(true, func(r route) bool { return r.method == wire.Write && r.to == s.machines[leader].node })
+		outcome := make(chan error)
+		go func() {
+			_, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)})
+			outcome <- err
+		}()
+		s.stop(leader)
+		arrive()
+		s.must(<-outcome)
 	})
 }

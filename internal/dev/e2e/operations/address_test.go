@@ -1,14 +1,9 @@
 package operations
 
 import (
-	"fmt"
-	"io"
-	"net/http"
-	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -29,7 +24,7 @@ func readdressed(t *testing.T) (*e2e.Cluster, e2e.Samples) {
 	return c, saved
 }
 
-func TestAReplicaChangesItsAddressAsTheManualSays(t *testing.T) {
+func TestAReplicaChangesItsAddressWhileItsPeersRestart(t *testing.T) {
 	t.Parallel()
 	c, saved := readdressed(t)
 	c.Stop(moved)
@@ -48,27 +43,17 @@ func TestAReplicaChangesItsAddressAsTheManualSays(t *testing.T) {
 
 func TestAReplicaChangesItsAddressInARollingRestart(t *testing.T) {
 	t.Parallel()
-	const symptom = "cannot call this node back"
-	knownbug.Expect(t, symptom, func(t *testing.T) {
-		c, _ := readdressed(t)
-		c.Stop(moved)
-		c.Start(moved)
-		var reply e2e.Reply
-		e2e.Eventually(t, func() error {
-			response, err := c.HTTP.Get(c.Node(moved).URL + "/-/ready")
-			if err != nil {
-				return err
-			}
-			defer response.Body.Close()
-			text, _ := io.ReadAll(response.Body) // a part of it is tried again
-			reply = e2e.Reply{Status: response.StatusCode, Text: string(text)}
-			if reply.Status != http.StatusOK && !strings.Contains(reply.Text, symptom) {
-				return fmt.Errorf("it says %s", reply.Text)
-			}
-			return nil
-		})
-		if reply.Status != http.StatusOK {
-			t.Error(reply.Text)
+	c, saved := readdressed(t)
+	for i, name := range []string{moved, "storage-0-b", "storage-0-c", "root-0"} {
+		c.Stop(name)
+		during := e2e.Samples{{Name: "kw", Time: int64(2000 + i)}: 2}
+		if name != "root-0" {
+			c.Save(during)
 		}
-	})
+		c.Start(name)
+		c.AwaitReady(name)
+		c.Save(during)
+		saved = saved.With(during)
+	}
+	c.RequireEveryPairHolds(0, saved)
 }

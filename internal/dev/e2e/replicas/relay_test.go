@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -46,6 +47,8 @@ func (b *switchboard) start(t *testing.T, c *e2e.Cluster, name string) {
 			peer.Address = b.listen(t, name, peer.Name, peer.Address)
 		}
 	}
+	// A node takes its peers' new addresses from a file that has its own, so this is spelled in another way.
+	node.Address = strings.Replace(node.Address, "127.0.0.1", "localhost", 1)
 	must(t, view.Save(c.TopologyFile()))
 	c.Start(name)
 	must(t, direct.Save(c.TopologyFile()))
