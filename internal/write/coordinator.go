@@ -74,6 +74,8 @@ type Coordinator struct {
 	callTime atomic.Int64
 	// epoch is the latest that a shard has named in refusing an attempt.
 	epoch atomic.Uint64
+	// inquiries ask the lower tiers what they have confirmed.
+	inquiries inquiries
 
 	// A call serves many requests, so it ends with the Coordinator and not with any of them.
 	ctx     context.Context
@@ -104,6 +106,7 @@ func New(cfg Config) *Coordinator {
 		c.queues[kind] = newQueues(c, kind, c.shards)
 	}
 	wire.HandleJSON(cfg.Network, wire.Witness, c.witness)
+	wire.HandleJSON(cfg.Network, wire.Confirmed, c.confirmed)
 	return c
 }
 

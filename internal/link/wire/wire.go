@@ -20,7 +20,9 @@ const (
 	Lineage  = "shard.lineage"  // nothing → nothing, once the disk has begun a new lineage
 
 	// A replica makes this call to the roots.
-	Witness = "shard.witness" // nothing → the Position of the last write that the server was told is saved there
+	Witness = "shard.witness" // nothing → the Position of the last write that a query server was told is saved there
+	// A root passes that question on to the mids and leaves.
+	Confirmed = "shard.confirmed" // nothing → by shard, the Position of the last write that this server was told is saved
 
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply

@@ -8,8 +8,8 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// askWitnesses tells the node of the last entry that the roots know to be saved. That can only show a loss, which
-// takes two bad disks. So a root that does not answer is done without.
+// askWitnesses tells the node of the last entry that the roots, and the servers below them, know to be saved.
+// That can only show a loss, which takes two bad disks. So a root that does not answer is done without.
 func (s *session) askWitnesses() {
 	ctx, cancel := context.WithTimeout(s.ctx, callTimeout)
 	defer cancel()
