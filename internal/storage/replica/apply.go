@@ -151,6 +151,10 @@ func (s *session) applyBatch(t task) {
 
 // apply applies one entry, however long that takes. It gives up if the session ends, or the store is refilled instead.
 func (s *session) apply(e raft.Entry) (_ store.Result, ok bool) {
+	if s.hasMissedLoss(e) {
+		s.refill(e.Index)
+		return store.Result{}, false
+	}
 	var failingSince time.Time
 	for {
 		target := s.store.Load()

@@ -17,7 +17,6 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
-	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 )
@@ -39,6 +38,8 @@ type mending struct {
 	needsCopy atomic.Bool
 	// acceptLoss lets the next attempt give up what no peer can supply.
 	acceptLoss atomic.Bool
+	// own is the store's Losses as they are with the last in which this replica took part.
+	own atomic.Pointer[store.Losses]
 	// differences holds, for each peer, where the scrub has found that its samples are not this replica's.
 	differences [raft.Size]atomic.Pointer[store.Slice]
 
@@ -107,19 +108,6 @@ func (s *session) unmendable() string {
 	}
 	first, _, _ := strings.Cut((*failure).Error(), "\n")
 	return first
-}
-
-// giveUpDamage is an operator's override of a mend that has failed, and reports whether there is one.
-// It is not taken while a peer is away, since that may have the samples.
-func (s *session) giveUpDamage(through *topology.Node) bool {
-	loss := s.unmendable()
-	if loss == "" || slices.Contains(s.view.Load().sources[:], raft.None) {
-		return false
-	}
-	s.cfg.Log.Warn("an operator gives up samples that no replica can read", "through", through.Name, "damage", loss)
-	s.mending.acceptLoss.Store(true)
-	_ = s.post(s.ctx, func() { s.mending.job.notBefore = time.Time{} }) // fails only if the session has ended
-	return true
 }
 
 // A supplyRequest asks for a page of what a damaged file has lost. The reply is outOfStepReply, or the page's

@@ -236,6 +236,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"s.leadership.Refused(s.now)", ""},
 		"a complaint pads no ping": {"TestALeaderThatLosesLargePacketsIsReplaced", "peers.go",
 			"s.leadership.HeardComplaint(s.now)", ""},
+		"a loss is replayed": {"TestNoReplicaGetsBackWhatAnOverrideOfDamageGaveUp", "apply.go",
+			"if s.hasMissedLoss(e) {", "if false {"},
 		"a hold outlasts a retreat that its replica missed": {"TestAStepIsHeldAnewByAReplicaThatMissedItsRetreat", "../store/apply.go",
 			"s.Retreat = s.Index", ""},
 		"an older release has an empty store": {"TestAnOverrideEndsThoughTheSurvivorsStoreIsAheadOfItsCommit", "envelope.go",

@@ -186,6 +186,7 @@ func (s *session) replaceStore(install func() error) {
 		return
 	}
 	s.store.Store(opened)
+	s.recallLoss()
 	if hadDamage || opened.Stats().DamagedFiles > 0 {
 		s.mending.unrecorded.Store(true)
 	}

@@ -57,6 +57,11 @@ func (s *session) expire() {
 	default:
 		return
 	}
+	s.proposeFirst(command)
+}
+
+// proposeFirst appends a command of the leader's own, if there is room. No round starts until the store has applied it.
+func (s *session) proposeFirst(command []byte) {
 	if s.log.Reserve(wal.RecordBytes(raft.Entry{Data: command})) {
 		s.rounds.gate, s.rounds.current = s.node.Propose(command).Index, false
 	}

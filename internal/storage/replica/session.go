@@ -73,6 +73,7 @@ func newSession(ctx context.Context, r *Replica) *session {
 
 func (s *session) begin(opened *store.Store, storeEra uint64, log *wal.Log, contents wal.Contents) {
 	s.recallDamage(opened)
+	s.recallLoss()
 	s.store.Store(opened)
 	s.log, s.now = log, time.Now()
 	s.node = raft.New(raft.Config{
@@ -141,6 +142,7 @@ func (s *session) step(event func()) {
 	s.lead()
 	s.checkGate()
 	s.expire()
+	s.logLoss()
 	s.sweep()
 	s.mend()
 	s.recordDamage()

@@ -183,6 +183,9 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 	case command.Withdraw:
 		return s.withdraw(cmd)
 
+	case command.Loss:
+		return s.noteLoss(cmd)
+
 	default:
 		return fmt.Errorf("%w: kind %d", command.ErrMalformed, kind)
 	}

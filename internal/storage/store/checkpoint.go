@@ -286,7 +286,7 @@ func (s *Store) replaceCheckpoint(
 	if s.usesVersion3() {
 		c.Version = 3
 	}
-	if !c.State.Withdrawals.IsZero() {
+	if !c.State.Withdrawals.IsZero() || c.State.Losses.Count > 0 {
 		c.Version = 4
 	}
 	if err := s.writeManifest(&manifest{s.id, c}); err != nil {

@@ -28,6 +28,7 @@ type state struct {
 	Marked    numberSet `json:",omitzero"`
 
 	Withdrawals withdrawal.List `json:",omitzero"`
+	Losses      Losses          `json:",omitzero"`
 }
 
 func (s state) clone() state {

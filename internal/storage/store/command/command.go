@@ -41,6 +41,8 @@ const (
 	Swept
 	// Withdraw has the shard refuse some attempts from now on.
 	Withdraw
+	// Loss records that an operator has given up damaged samples, which each store drops by itself.
+	Loss
 )
 
 // KindOf returns a command's kind.
@@ -51,7 +53,7 @@ func KindOf(command []byte) Kind {
 	return Kind(command[0])
 }
 
-// WithInteger returns a Cutoff or Purge for a time, or a Swept for an index.
+// WithInteger returns a Cutoff, Purge or Loss for a time, or a Swept for an index.
 func WithInteger(kind Kind, n int64) []byte { return binary.AppendVarint([]byte{byte(kind)}, n) }
 
 // Integer undoes WithInteger.
