@@ -57,6 +57,21 @@ type comparison struct {
 	busy time.Duration
 }
 
+// withoutKeys widens the slices to all series. A key in a file would stay on the disk after its series was deleted.
+func (c comparison) withoutKeys() comparison {
+	widen := func(s *store.Slice) *store.Slice {
+		if s == nil {
+			return nil
+		}
+		return &store.Slice{Start: s.Start, End: s.End}
+	}
+	c.Slice = widen(c.Slice)
+	for peer, found := range c.Differences {
+		c.Differences[peer] = widen(found)
+	}
+	return c
+}
+
 // compareWithPeers goes over the store again and again. Hundreds of replicas may start
 // together on one machine, so each begins at a moment of its own, and mostly rests.
 func (s *session) compareWithPeers() {
@@ -73,7 +88,7 @@ func (s *session) compareWithPeers() {
 			pause, pass = pause+minRest, comparison{}
 		}
 		if resumed || !finished {
-			s.saveProgress(compareFile, &pass)
+			s.saveProgress(compareFile, pass.withoutKeys())
 		}
 	}
 }
