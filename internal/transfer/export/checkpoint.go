@@ -28,6 +28,8 @@ type checkpoint struct {
 	Lanes   []laneState `json:"lanes"`
 	// Before is what the cluster said before the first sample was read, if it answered.
 	Before result.Lineage `json:"before,omitzero"`
+	// unchecked says that this run has kept an earlier one's series without comparing them with the cluster.
+	unchecked bool
 	// These are the manifest's.
 	WholeFrom      *int64         `json:"whole_from_ms,omitempty"`
 	Lineage        int64          `json:"lineage_ms,omitempty"`

@@ -215,7 +215,6 @@ func (r *run) produce(ctx context.Context) (err error) {
 	switch {
 	case len(r.checkpoint.Lanes) == 0:
 		if err = r.divide(ctx); err == nil {
-			r.checkpoint.Before = r.lineageBefore(ctx)
 			err = r.destination.save(&r.checkpoint)
 		}
 	case r.checkpoint.trailer().Samples > 0:

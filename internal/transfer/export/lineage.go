@@ -54,7 +54,8 @@ func (c *checkpoint) history(after result.Lineage) *files.History {
 	for i, log := range after.Logs {
 		shard := files.ShardHistory{Log: log}
 		switch {
-		case i >= len(c.Before.Logs):
+		case i >= len(c.Before.Logs) || c.Before.Logs[i].End() == 0:
+			h.Forked = h.Forked || c.unchecked // anything may have happened since the earlier run
 		case log.MayDiverge(c.Before.Logs[i]):
 			h.Forked = true
 		default:

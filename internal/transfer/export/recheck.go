@@ -50,6 +50,7 @@ func (r *run) recheck(ctx context.Context) error {
 }
 
 func (r *run) keepUnchecked(ctx context.Context, reason string) error {
+	r.checkpoint.unchecked = true
 	r.Warn(fmt.Sprintf("warning: the series that are kept may lack what was written or deleted after %s, "+
 		"and are not compared with the cluster: %s", r.checkpoint.Began.Format(time.RFC3339), reason))
 	if len(r.checkpoint.unfinished()) > 0 {
