@@ -68,7 +68,9 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 
 	form := url.Values{"match[]": f.match, "start": {rfc3339(start)}, "end": {rfc3339(end)}}
 	found, err := countSamples(cmd, conn, form)
-	if err != nil {
+	// A contested sample ends every read of it, and deleting it is one of the cures.
+	isContested := err != nil && strings.Contains(err.Error(), "`sluice settle`")
+	if err != nil && !isContested {
 		return fmt.Errorf("nothing was deleted, since counting failed: %w", err)
 	}
 	amount := fmt.Sprintf("%s %s of %s series", humanize.Comma(found.Samples),
@@ -78,7 +80,10 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 		fmt.Fprintf(cmd.OutOrStdout(), "and so would any from before the retention cutoff, %s, "+
 			"which cannot be counted until every node is upgraded\n", rfc3339(*cutoff))
 	}
-	if f.dryRun || found.Samples == 0 && found.UncountedBefore == nil && !f.yes {
+	if isContested {
+		fmt.Fprintf(cmd.OutOrStdout(), "and so would any number of others, since counting has stopped here: %v\n", err)
+	}
+	if isNothing := found.Samples == 0 && found.UncountedBefore == nil && !isContested; f.dryRun || isNothing && !f.yes {
 		return nil
 	}
 	if !f.yes && !confirm(cmd, "Delete them for good?") {

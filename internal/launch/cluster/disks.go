@@ -66,7 +66,7 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 	for _, n := range t.Nodes {
 		bring(&n.DataDir)
 	}
-	if err := f.requireOtherDisks(t, earlier); err != nil {
+	if err := errors.Join(f.requireOtherDisks(t, earlier), f.requireNoStrayCopy(t, state, earlier)); err != nil {
 		return err
 	}
 	bring(&state.Credentials)
@@ -78,8 +78,8 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 		bring(&n.Log)
 		bring(&n.DataDir)
 	}
-	if !changed {
-		return nil
+	if err := f.saveInode(); err != nil || !changed {
+		return err
 	}
 	if err := t.Save(f.file(TopologyFile)); err != nil {
 		return err

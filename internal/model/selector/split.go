@@ -21,6 +21,7 @@ func (f Filter) Split(maxBytes int) (selectors []Selector) {
 			continue
 		}
 		before, choices, after := cutChoices(s[at].Value)
+		choices = openGroups(choices)
 		copies := len(choices) * (others - len(s[at].Value) + len(before) + len(after))
 		if copies > maxBytes {
 			selectors = append(selectors, s)
@@ -45,6 +46,24 @@ func (s Selector) replace(at int, parts []Matcher) (selectors []Selector) {
 		selectors = append(selectors, slices.Concat(s[:at], parts[i:i+1], s[at+1:]))
 	}
 	return selectors
+}
+
+// openGroups also cuts the choices that are just a group, as the first of (?i:a|b)|c is.
+func openGroups(choices []string) (opened []string) {
+	if len(choices) == 1 { // it could not be cut
+		return choices
+	}
+	for _, choice := range choices {
+		before, inner, after := cutChoices(choice)
+		if after != ")" || len(before) != groupStartBytes(choice) {
+			opened = append(opened, choice)
+			continue
+		}
+		for _, part := range inner {
+			opened = append(opened, before+part+after)
+		}
+	}
+	return opened
 }
 
 // cutChoices cuts a well-formed pattern so that it matches what any before+choice+after does. The choices are its

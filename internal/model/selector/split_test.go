@@ -51,3 +51,11 @@ func TestSplitCopiesOtherMatchersWithinItsLimit(t *testing.T) {
 		t.Errorf("over the limit, got %v", got)
 	}
 }
+
+func TestSplitOpensAGroupThatIsAnAlternative(t *testing.T) {
+	id := func(pattern string) Matcher { return Matcher{labels.MatchRegexp, "id", pattern} }
+	got := Filter{{withoutTable(t, id("(?i:a.*b|c.*d)|Z"))}}.Split(1 << 20)
+	if !slices.EqualFunc(got, []Selector{{id("(?i:a.*b)")}, {id("(?i:c.*d)")}, {id("Z")}}, slices.Equal) {
+		t.Errorf("it becomes %v", got)
+	}
+}

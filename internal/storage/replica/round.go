@@ -233,6 +233,9 @@ func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 			return refusal, true
 		}
 	}
+	if store.IsWithdrawal(p.command) { // a deletion may have to wait for one, but it frees nothing itself
+		bytes += s.log.DeletionBytes()
+	}
 	err := s.refuseForRoom(bytes, p.frees)
 	if err != nil {
 		s.wakeLoop() // to hand over

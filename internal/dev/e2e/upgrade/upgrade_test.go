@@ -175,6 +175,15 @@ func TestAContestedSampleIsAnErrorUntilItIsSettled(t *testing.T) {
 		requireWhole(t, c, allTime, want.With(e2e.Samples{raced: 230}))
 	}
 	t.Run("before the upgrade", func(t *testing.T) { settle(t, oldCluster(t, "contested"), batch(0)) })
+	t.Run("or deleted", func(t *testing.T) {
+		c := oldCluster(t, "contested")
+		c.Up()
+		shown := c.Sluice("delete", "--match", raced.Name, "--all-time", "--yes").Succeeded().Stdout
+		if !strings.Contains(shown, "any number of others") {
+			t.Errorf("the count passes for whole:\n%s", shown)
+		}
+		requireWhole(t, c, allTime, batch(0))
+	})
 	t.Run("by a disk lost at the upgrade", func(t *testing.T) {
 		c := oldCluster(t, "differing")
 		c.Wipe(replicaB)

@@ -87,10 +87,11 @@ func (l *Log) Room() int { return int(max(0, l.tail().allocated-l.tail().end-l.o
 // Fits reports whether so many bytes of other entries are sure to fit.
 func (l *Log) Fits(bytes int) bool { return l.tail().end+int64(bytes) <= l.tail().allocated }
 
-// LeavesRoomForDeletions reports whether so many bytes fit, and take at most half of what is held back.
-func (l *Log) LeavesRoomForDeletions(bytes int) bool {
-	return int64(bytes)+l.opts.heldBackBytes()/2 <= l.tail().allocated-l.tail().end
-}
+// DeletionBytes is the half of what is held back that is for deletions alone.
+func (l *Log) DeletionBytes() int { return int(l.opts.heldBackBytes() / 2) }
+
+// LeavesRoomForDeletions reports whether so many bytes fit beside DeletionBytes.
+func (l *Log) LeavesRoomForDeletions(bytes int) bool { return l.Fits(bytes + l.DeletionBytes()) }
 
 // Roll begins a new file, so that all entries so far can leave the disk by trimming.
 func (l *Log) Roll() error {

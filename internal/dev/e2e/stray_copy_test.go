@@ -1,0 +1,31 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+func TestACopyIsNotTakenForItsOriginalThatHasMoved(t *testing.T) {
+	t.Parallel()
+	original, copied, moved := e2e.Up(t, tiny()...), e2e.New(t), e2e.New(t)
+	original.Save(e2e.Samples{{Name: "kw", Time: 1000}: 1})
+	original.Down()
+	moveDisks(t, original)
+	original.Up()
+	original.Down()
+	must(t, os.CopyFS(copied.Dir, os.DirFS(original.Dir)))
+	must(t, os.Remove(moved.Dir))
+	must(t, os.Rename(original.Dir, moved.Dir))
+
+	e2e.Run(t, "up", "--dir", copied.Dir).Exited(1, "is a copy of", "both would use", "folder.inode")
+	moved.Up()
+	requireSamples(t, moved, "1")
+	moved.Down()
+
+	must(t, os.Remove(filepath.Join(copied.Dir, "folder.inode"))) // as after a move to another file system
+	copied.Up()
+	requireSamples(t, copied, "1")
+}
