@@ -56,8 +56,8 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 		return nil, fault.New(fault.Internal, "the value of %s at %d is contested: before the upgrade, "+
 			"a replica lost it and the others disagreed; choose one with `sluice settle`", key, samples.Times[i])
 	}
-	if at, differ := firstDifference(data, second); differ {
-		if reopened, err := q.arbitrate(key, at); reopened || err != nil {
+	if found, differ := firstDifference(data, second); differ {
+		if reopened, err := q.arbitrate(key, found); reopened || err != nil {
 			return nil, err
 		}
 	}

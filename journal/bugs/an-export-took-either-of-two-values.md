@@ -1,6 +1,6 @@
 # Where two replicas held different values, an export took either
 
-**Class:** wrong answer. **State:** fixed, but for [two cases](an-odd-replica-still-shows-in-two-cases.md).
+**Class:** wrong answer. **State:** fixed, but for [one case](an-odd-replica-still-shows-in-two-cases.md).
 
 **Found by** a model that followed leads from the storage code. The journal had admitted it.
 

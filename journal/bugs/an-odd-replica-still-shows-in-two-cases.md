@@ -1,17 +1,15 @@
-# What only an odd replica holds still reaches a query in two cases
+# A sample that only an odd replica holds reaches a query
 
 **Class:** wrong answer. **State:** open.
 
-**Found by** the model that fixed [differing replicas](an-export-took-either-of-two-values.md). Another showed both cases in the tree's simulation.
+**Found by** the model that fixed [differing replicas](an-export-took-either-of-two-values.md). Another showed it in the tree's simulation.
 
-**How it showed.** Both take a replica that differs in sound files, as after a bug or bad memory.
+**How it showed.** One replica differs in sound files, as after a bug or bad memory: it has a sample at a time that nobody wrote. The export has that sample, though all three replicas run.
 
-1. It has 999 where the others have 230. One of those is down, and the shard takes edits of other series during the query. The export has 999.
-2. It has a sample at a time that nobody wrote. The export has that sample, though all three replicas run.
+**Cause.** A stream says only at which edit it opened. So the leaf cannot tell that sample from a write that the other replica has not applied yet.
 
-**Cause.** A stream says only at which edit it opened. So the leaf cannot tell the first case from a replacement of that sample, or the second from a write that one replica has not applied yet.
+**Fix.** None. The rule that ended [the case of two values](edits-let-an-odd-value-pass.md) reads both again once they have caught up. Here that would reopen streams for most series of every live query,
+and a replica that is cut off could never confirm, though reads must go on beside it. An exact rule needs each piece to say which entries it reflects, which changes the streams' format. That was not tried.
+The scrub finds such a replica, and raises `SluiceReplicasDiffer`.
 
-**Fix.** None. Failing in the first case would fail sound queries beside `import --replace` whenever a replica is down. Asking the third replica in the second would reopen streams for most series of every live query, and it may lag too.
-An exact rule needs each piece to say which entries it reflects, which changes the streams' format. There was no time to try that. The scrub finds such a replica, and raises `SluiceReplicasDiffer`.
-
-**Test.** `TestEditsLetNoOddValuePassWhileAReplicaIsDown` and `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported` in `internal/dev/treesim`, both marked as expected to fail.
+**Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported` in `internal/dev/treesim`, expected to fail.

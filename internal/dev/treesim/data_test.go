@@ -31,6 +31,8 @@ type dataset struct {
 	lagging map[int]int
 	// edits, if set, counts edits that change nothing. One comes before each stream opens.
 	edits *atomic.Uint64
+	// replaced, if set, is a series whose first value each of those edits does change.
+	replaced *int
 	// joined is what each replica of any shard says of the three's last recoveries.
 	joined [3][3]uint64
 }
@@ -44,7 +46,13 @@ func (d *dataset) open(shard, replica int, minEdit uint64) (held []stored, edit 
 	lagging, edited := d.lagging[shard]
 	switch {
 	case d.edits != nil:
-		return held, max(d.edits.Add(1), minEdit)
+		edit = max(d.edits.Add(1), minEdit)
+		if d.replaced != nil {
+			held = slices.Clone(held)
+			s := &held[*d.replaced]
+			s.Values = append([]float64{-float64(edit)}, s.Values[1:]...)
+		}
+		return held, edit
 	case !edited:
 		return held, 0
 	case replica != lagging || minEdit == lastEdit:

@@ -51,8 +51,8 @@ func (r *reading) has(value float64) bool {
 }
 
 func TestAReplacementExcusesNoLaterDifference(t *testing.T) {
-	s := disputed(map[int][3]float64{1: {1, 2, 3}, 7: {999, 230, 230}, 8: {230, 999, 230}, 9: {230, 230, 999}})
-	s.data.edits = new(atomic.Uint64)
+	s := disputed(map[int][3]float64{7: {999, 230, 230}, 8: {230, 999, 230}, 9: {230, 230, 999}})
+	s.data.edits, s.data.replaced = new(atomic.Uint64), new(1)
 	scenario(t, "", s, func(t *testing.T, c *cluster) {
 		if got, err := c.read(t.Context(), everything(), nil); err != nil || got.has(999) {
 			t.Errorf("the odd value is exported: %t; the error is %v", got.has(999), err)
@@ -61,16 +61,24 @@ func TestAReplacementExcusesNoLaterDifference(t *testing.T) {
 }
 
 func TestEditsLetNoOddValuePassWhileAReplicaIsDown(t *testing.T) {
-	knownbug.Expect(t, "the odd value is exported", func(t *testing.T) {
-		s := disputed(map[int][3]float64{7: {999, 230, 230}, 8: {230, 999, 230}})
-		s.data.edits = new(atomic.Uint64)
-		synctest.Test(t, func(t *testing.T) {
-			c := startCluster(t, s)
-			c.kill(c.topology.Replicas(0)[2].Name)
-			if got, _ := c.read(t.Context(), everything(), nil); got.has(999) { // it may fail
-				t.Error("the odd value is exported")
-			}
-		})
+	s := disputed(map[int][3]float64{7: {999, 230, 230}, 8: {230, 999, 230}})
+	s.data.edits = new(atomic.Uint64)
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		c.kill(c.topology.Replicas(0)[2].Name)
+		if got, err := c.read(t.Context(), everything(), nil); got.has(999) || !strings.Contains(fmt.Sprint(err), "different values") {
+			t.Errorf("the odd value is exported: %t; the error is %v", got.has(999), err)
+		}
+	})
+}
+
+func TestAQueryEndsBesideEndlessReplacementsWhileAReplicaIsDown(t *testing.T) {
+	s := plain(20, 1, 1)
+	s.data.edits, s.data.replaced = new(atomic.Uint64), new(1)
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		c.kill(c.topology.Replicas(0)[2].Name)
+		if _, err := c.read(t.Context(), everything(), nil); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
