@@ -29,13 +29,13 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	}
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
-		OnOverride: record.Begin, Locate: n.locate,
+		OnOverride: record.Override, Locate: n.locate,
 	})
 	if err != nil {
 		return nil, err
 	}
 	wire.HandleJSON(n.network, wire.Lineage, func(*topology.Node, struct{}) (struct{}, error) {
-		return struct{}{}, record.Begin()
+		return struct{}{}, record.Override()
 	})
 	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r)
@@ -46,7 +46,8 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		Report: func() status.Report {
 			self := n.state()
 			self.Disk = s.disk(n.Self.DataDir)
-			self.Disk.Lineage, self.Disk.Log = record.Began(), s.log()
+			self.Disk.Lineage, self.Disk.Log = max(record.Began(), r.LastLoss()), s.log()
+			self.Disk.Log.Overridden = max(record.Overridden(), r.LastLoss())
 			return status.Report{Node: self}
 		},
 	})

@@ -18,7 +18,7 @@ type Lineage struct {
 	Partial bool `json:"partial,omitempty"`
 	// Now is when the server began to ask, by its own clock.
 	Now int64 `json:"now_ms,omitempty"`
-	// Logs has one for each shard. It is zero unless a replica that is ready has reported it.
+	// Logs has one for each shard. But for Overridden, it is zero unless a replica that is ready has reported it.
 	Logs []Log `json:"logs,omitempty"`
 	// ShardBy is the topology's. Generated says that some series are placed by another rule.
 	ShardBy   string `json:"shard_by,omitempty"`
@@ -29,6 +29,8 @@ type Lineage struct {
 type Log struct {
 	// Era rises with each override.
 	Era uint64 `json:"era,omitempty"`
+	// Overridden is the time of the last override, in milliseconds, if a disk that took part is left.
+	Overridden int64 `json:"overridden_ms,omitempty"`
 	// Entries has those on both sides of a random leap of the term, which tell histories apart, and then the last.
 	Entries []Entry `json:"entries,omitempty"`
 	// LastEdit is the index of the last deletion or replacement.

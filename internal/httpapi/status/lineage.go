@@ -34,11 +34,11 @@ func lineageOf(c *Cluster) (lineage result.Lineage) {
 			lineage.Began = max(lineage.Began, n.Disk.Lineage)
 			answers[*n.Shard]++
 			log := &lineage.Logs[*n.Shard]
-			lastEdit := max(log.LastEdit, n.Disk.Log.LastEdit)
+			lastEdit, overridden := max(log.LastEdit, n.Disk.Log.LastEdit), max(log.Overridden, n.Disk.Log.Overridden)
 			if cmp.Or(cmp.Compare(n.Disk.Log.Era, log.Era), cmp.Compare(n.Disk.Log.End(), log.End())) > 0 {
 				*log = n.Disk.Log
 			}
-			log.LastEdit = lastEdit
+			log.LastEdit, log.Overridden = lastEdit, overridden
 		}
 	}
 	lineage.Partial = slices.Min(answers) < 2

@@ -24,12 +24,14 @@ const (
 
 type content struct {
 	Began int64 `json:"began_ms"`
+	// Override says that an override began it, and not `sluice init`.
+	Override bool `json:"override,omitempty"`
 }
 
 // A Record is that of one data folder. It is kept in memory too, so that a disk which hangs delays no reader.
 type Record struct {
-	path  string
-	began atomic.Int64
+	path              string
+	began, overridden atomic.Int64
 }
 
 // In returns the record of a data folder, before Load or Begin.
@@ -47,16 +49,31 @@ func (r *Record) Load() error {
 	if err := envelope.Unmarshal(text, version, &c); err != nil {
 		return fmt.Errorf("%s: %w", r.path, err)
 	}
-	r.began.Store(c.Began)
+	r.set(c)
 	return nil
 }
 
-// Begin starts a new lineage now.
-func (r *Record) Begin() error {
-	now := time.Now().UnixMilli()
-	r.began.Store(now)
-	return envelope.WriteFile(r.path, version, content{now})
+func (r *Record) set(c content) {
+	r.began.Store(c.Began)
+	if c.Override {
+		r.overridden.Store(c.Began)
+	}
 }
+
+// Begin starts the lineage of a new disk now.
+func (r *Record) Begin() error { return r.begin(false) }
+
+// Override starts a new lineage now, since the shard has given up what it may have saved.
+func (r *Record) Override() error { return r.begin(true) }
+
+func (r *Record) begin(override bool) error {
+	c := content{time.Now().UnixMilli(), override}
+	r.set(c)
+	return envelope.WriteFile(r.path, version, c)
+}
+
+// Overridden returns when the shard last had an override, in milliseconds, or 0 if the disk knows of none.
+func (r *Record) Overridden() int64 { return r.overridden.Load() }
 
 // Began returns when the lineage began, in milliseconds, or 0 if the disk does not know.
 func (r *Record) Began() int64 { return r.began.Load() }

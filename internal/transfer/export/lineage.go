@@ -22,14 +22,17 @@ func (r *run) lineageBefore(ctx context.Context) (lineage result.Lineage) {
 	return lineage
 }
 
-// noteLineage records the cluster's lineage, if the export can serve as a backup. The export is whole
+// noteLineage names the overrides, and records the cluster's lineage if the export can serve as a backup. The export is whole
 // without it, so a failure is only recorded. An earlier release knows of none: a restore then goes by the content.
 func (r *run) noteLineage(ctx context.Context) {
 	if !r.isBackup() {
+		lineage, _ := r.Client.LineageOnce(ctx)
+		r.nameOverrides(lineage)
 		return
 	}
 	c := &r.checkpoint
 	lineage, err := r.Client.Lineage(ctx)
+	r.nameOverrides(lineage)
 	if errors.Is(err, fetch.ErrOldServer) {
 		return
 	}

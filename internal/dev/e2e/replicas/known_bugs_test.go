@@ -15,29 +15,6 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
-func TestAnExportNamesWhatAnOverrideGaveUp(t *testing.T) {
-	t.Parallel()
-	const silent = "the export says nothing of the saved write that it lacks"
-	knownbug.Expect(t, silent, func(t *testing.T) {
-		c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
-		c.Save(early)
-		for _, name := range replicas {
-			c.Kill(name)
-			c.Wipe(name)
-		}
-		for _, name := range replicas {
-			c.Start(name)
-		}
-		awaitBlocked(t, c, "all three disks of its shard are empty", replicas...)
-		c.Sluice("override", "--all", "--accept-data-loss").Succeeded()
-		c.AwaitReady()
-		c.Save(late)
-		if export := c.ExportFrom(0); export.Status == 0 && !strings.Contains(export.Stdout+export.Stderr, "override") {
-			t.Fatal(silent)
-		}
-	})
-}
-
 // A shard that counts both can split, and its replicas of that release then set sound disks aside.
 func TestAReplacedMachineIsRefusedInAnUpgradeFromTheSecondRelease(t *testing.T) {
 	t.Parallel()
