@@ -1,6 +1,6 @@
 # Exports named no gap after an override
 
-**Class:** wrong answer. **State:** fixed for `sluice export`; open for a plain HTTP export.
+**Class:** wrong answer. **State:** fixed for `sluice export`; open for plain HTTP and the Go client.
 
 **Found by** a model that listed what the manual and the journal admit.
 

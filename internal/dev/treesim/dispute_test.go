@@ -46,16 +46,16 @@ func disputed(values map[int][3]float64) setup {
 	return s
 }
 
-func (r *reading) has(value float64) bool {
-	return slices.ContainsFunc(r.points, func(p point) bool { return p.bits == math.Float64bits(value) })
+func (r *reading) hasOddValue() bool {
+	return slices.ContainsFunc(r.points, func(p point) bool { return p.bits == math.Float64bits(999) })
 }
 
 func TestAReplacementExcusesNoLaterDifference(t *testing.T) {
 	s := disputed(map[int][3]float64{7: {999, 230, 230}, 8: {230, 999, 230}, 9: {230, 230, 999}})
 	s.data.edits, s.data.replaced = new(atomic.Uint64), new(1)
 	scenario(t, "", s, func(t *testing.T, c *cluster) {
-		if got, err := c.read(t.Context(), everything(), nil); err != nil || got.has(999) {
-			t.Errorf("the odd value is exported: %t; the error is %v", got.has(999), err)
+		if got, err := c.read(t.Context(), everything(), nil); err != nil || got.hasOddValue() {
+			t.Errorf("the odd value is exported: %t; the error is %v", got.hasOddValue(), err)
 		}
 	})
 }
@@ -65,8 +65,8 @@ func TestEditsLetNoOddValuePassWhileAReplicaIsDown(t *testing.T) {
 	s.data.edits = new(atomic.Uint64)
 	scenario(t, "", s, func(t *testing.T, c *cluster) {
 		c.kill(c.topology.Replicas(0)[2].Name)
-		if got, err := c.read(t.Context(), everything(), nil); got.has(999) || !strings.Contains(fmt.Sprint(err), "different values") {
-			t.Errorf("the odd value is exported: %t; the error is %v", got.has(999), err)
+		if got, err := c.read(t.Context(), everything(), nil); got.hasOddValue() || !strings.Contains(fmt.Sprint(err), "different values") {
+			t.Errorf("the odd value is exported: %t; the error is %v", got.hasOddValue(), err)
 		}
 	})
 }
