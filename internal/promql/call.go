@@ -38,6 +38,9 @@ func (c *compiler) call(e *parser.Call, g grid) vector {
 	case "histogram_fraction":
 		return c.histogram(e, []*scalar{c.scalar(e.Args[0], g), c.scalar(e.Args[1], g)}, g)
 	case "last_over_time", "first_over_time":
+		if marksOf(e) != someKeepNames {
+			return c.overRange(e, name, g).dropName()
+		}
 		return c.overRange(e, name, g)
 	case "timestamp":
 		if selector, ok := unwrap(e.Args[0]).(*parser.VectorSelector); ok {

@@ -150,9 +150,7 @@ func TestLookingForDuplicatesTakesNoPassesOnTheRoot(t *testing.T) {
 
 func TestLabelsThatAreSetOnTheRootTakeNoPassesThere(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "would take more than 2 passes", func(t *testing.T) {
-		checkWithFewRootPasses(t, `sum by (id) (label_replace(kw or info, "id", "$1", "feeder", "f(.*)"))`)
-	})
+	checkWithFewRootPasses(t, `sum by (id) (label_replace(kw or info, "id", "$1", "feeder", "f(.*)"))`)
 }
 
 // readPart returns the last result of req, and the error that ends it. It stops after so many records.
@@ -227,13 +225,28 @@ func TestASetOperatorLeavesTheRestOfAPlainSelector(t *testing.T) {
 	}
 }
 
+func checkMarks(t *testing.T, inners ...string) {
+	below := newTree([]stored{level(t, `kw{meter="m"}`, 0, 1, 1), level(t, `volts{meter="n",__unit__="V"}`, 0, 1, 2)}, 1)
+	db := toStorage(t, below.series)
+	for _, inner := range inners {
+		req := stream.Request{Query: "last_over_time((" + inner + ")[2m:1m])", Step: minute}
+		if problem := difference(ask(t.Context(), defaultEngine, db, req), answer(below, req), false); problem != "" {
+			t.Errorf("%s: %s", req.Query, problem)
+		}
+	}
+}
+
+const unitCameBack = `label_replace(abs(kw), "__unit__", "kW", "", "")`
+
 func TestLastOverTimeDropsAUnitThatCameBack(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `got {__unit__="kW"`, func(t *testing.T) {
-		below := newTree([]stored{level(t, `kw{meter="m"}`, 0, 1, 1)}, 1)
-		req := stream.Request{Query: `last_over_time(label_replace(abs(kw), "__unit__", "kW", "", "")[2m:1m])`, Step: minute}
-		if problem := difference(ask(t.Context(), defaultEngine, toStorage(t, below.series), req), answer(below, req), false); problem != "" {
-			t.Error(problem)
-		}
-	})
+	checkMarks(t, unitCameBack, unitCameBack+" > 0", unitCameBack+" or vector(0)", unitCameBack+" and kw",
+		"max by (__unit__) ("+unitCameBack+")", "topk(1, "+unitCameBack+")", unitCameBack+" >= on () group_left kw",
+		`label_replace(`+unitCameBack+`, "__name__", "n", "", "")`, `label_replace(kw + kw, "__unit__", "kW", "", "")`,
+		"kw < bool on () group_left (__name__, __unit__) volts", "kw * on () group_left (__unit__) volts", "volts or abs(kw)")
+}
+
+func TestLastOverTimeDropsAUnitThatCameBackOnOneSideOfOr(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `got {__unit__="kW"`, func(t *testing.T) { checkMarks(t, unitCameBack+" or volts") })
 }

@@ -25,6 +25,8 @@ type compiler struct {
 	zone *calendar.Zone
 	// verified has the origins of the first plan, if this is the second.
 	verified []*origin
+	// parts is set if the answer keeps an order that its own values and labels do not show.
+	parts []rankedPart
 }
 
 func (c *compiler) fail(format string, args ...any) {
@@ -79,7 +81,16 @@ func (c *compiler) relabel(v vector, r *relabel) vector {
 	return v.relabel(r)
 }
 
+// vector compiles an expression whose result is series.
 func (c *compiler) vector(expr parser.Expr, g grid) vector {
+	v := c.operation(expr, g)
+	if i := slices.IndexFunc(c.parts, func(p rankedPart) bool { return p.expr == unwrap(expr) }); i >= 0 {
+		return v.ranked(i, c.parts[i].order)
+	}
+	return v
+}
+
+func (c *compiler) operation(expr parser.Expr, g grid) vector {
 	c.count(expr, g)
 	switch e := unwrap(expr).(type) {
 	case *parser.VectorSelector:
@@ -207,7 +218,7 @@ func (c *compiler) selection(e *parser.VectorSelector, w *window) vector {
 	v.agreement = o.assume
 	if c.verified != nil {
 		verified := c.verified[len(c.origins)]
-		v.selectors[0], o.differing = verified.selectors[0], verified.differing
+		v.selectors[0], o.differing, o.like = verified.selectors[0], verified.differing, verified.like
 	}
 	c.Selectors, c.origins = append(c.Selectors, matchers), append(c.origins, o)
 	c.streams++
@@ -312,13 +323,13 @@ func joined(j *join, left, right vector) vector {
 		if j.dropsName() {
 			erased = slices.Concat(erased, metadata)
 		}
-		j.mayCollide = !many.membersAgreeOn(erased)
+		j.mayCollide = !many.membersAgreeOn(claim{names: erased})
+	}
+	if many.isRanked {
+		return j.keepingPlaces(v, matching, left, right)
 	}
 	v.open = func(ev *evaluation, s span) columns {
-		side := func(v vector) func(span) columns {
-			return func(s span) columns { return v.members(ev, matching, nil, s) }
-		}
-		result := j.over(ev.Env, s.ofMembers(v.grid), side(left), side(right))
+		result := j.over(ev.Env, s.ofMembers(v.grid), left.side(ev, matching), right.side(ev, matching))
 		if v.sorted {
 			return joinNeighbours(result)
 		}

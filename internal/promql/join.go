@@ -24,6 +24,8 @@ type join struct {
 	mayCollide bool
 	// endsWithMany says that the rest of the "one" side can give neither a result nor an error.
 	endsWithMany bool
+	// onResult, if set, is told before each result which series it comes from.
+	onResult func(member series.Key)
 }
 
 // isSwapped reports whether the left side is the one that is held. For "or", the left side filters the right.
@@ -120,7 +122,7 @@ func (m *matcher) advance(block []byte) error {
 			return err
 		}
 		if m.operator == "or" {
-			if err := m.emit(c); err != nil {
+			if err := m.send(c.key, c); err != nil {
 				return err
 			}
 		}
@@ -240,7 +242,14 @@ func (m *matcher) filter(c column) error {
 			c.values[i] = absent
 		}
 	}
-	return m.emit(c)
+	return m.send(c.key, c)
+}
+
+func (m *matcher) send(member series.Key, result column) error {
+	if m.onResult != nil {
+		m.onResult(member)
+	}
+	return m.emit(result)
 }
 
 // combine emits the result for the steps at which one series stands for the "one" side.
@@ -266,7 +275,7 @@ func (m *matcher) combine(c column, owner int) (err error) {
 		left, right = right, left
 	}
 	m.operator.apply(m.result, left, right, m.verdict)
-	return m.emit(column{m.key, c.first, m.result})
+	return m.send(c.key, column{m.key, c.first, m.result})
 }
 
 // label sets m.key to the labels of a result.

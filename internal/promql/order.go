@@ -25,11 +25,12 @@ type Element struct {
 }
 
 // Element returns what o needs of a series. It keeps none of key's memory.
-func (o *Order) Element(key series.Key, value float64) Element {
+// The first of the series' points is its value. If there is a second, it is listed by that.
+func (o *Order) Element(key series.Key, points []float64) Element {
 	if o.byLabels {
 		return Element{key: bytes.Clone(key)}
 	}
-	return Element{group: o.groups.apply(nil, key), value: value}
+	return Element{group: o.groups.apply(nil, key), value: points[len(points)-1]}
 }
 
 // Bytes returns the memory that e refers to.
@@ -61,20 +62,17 @@ func (o *Order) compareLabels(a, b series.Key) int {
 	return bytes.Compare(a, b)
 }
 
-// orderOf returns the order of the ranking that expr is, or that its series come from one by one.
-//
-// Prometheus keeps a ranking's order through such operations. A stream has lost it by then, so the results
-// are ranked again. That gives the same order after a filter, a relabelling, a change of unit and a join for labels.
+// orderOf returns the order of the ranking that expr is, or that it only filters. Such series can be ranked at the end.
 func orderOf(expr parser.Expr) *Order {
 	switch e := unwrap(expr).(type) {
 	case *parser.AggregateExpr:
 		if e.Op == parser.TOPK || e.Op == parser.BOTTOMK {
 			return &Order{groups: groupingOf(e.Without, e.Grouping), descending: e.Op == parser.TOPK}
 		}
-	case *parser.UnaryExpr:
-		return orderOf(e.Expr).reversedIf(e.Op == parser.SUB)
 	case *parser.BinaryExpr:
-		return orderOfBinary(e)
+		if isFilter(e) {
+			return orderOf(leadingSide(e))
+		}
 	case *parser.Call:
 		return orderOfCall(e)
 	}
@@ -91,32 +89,20 @@ func orderOfCall(e *parser.Call) *Order {
 			o.labels = append(o.labels, text(arg))
 		}
 		return o
-	case "scalar", "absent":
-		return nil
 	}
-	if len(e.Args) == 0 {
-		return nil
-	}
-	return orderOf(e.Args[0])
+	return nil
 }
 
-func orderOfBinary(e *parser.BinaryExpr) *Order {
-	ranked, other := e.LHS, e.RHS
-	isOnRight := e.LHS.Type() == parser.ValueTypeScalar ||
-		e.VectorMatching != nil && e.VectorMatching.Card == parser.CardOneToMany
-	if isOnRight {
-		ranked, other = other, ranked
-	}
-	number, isNumber := unwrap(other).(*parser.NumberLiteral)
-	negates := isNumber && number.Val < 0 && (e.Op == parser.MUL || e.Op == parser.DIV)
-	inverts := isOnRight && (e.Op == parser.SUB || e.Op == parser.DIV)
-	return orderOf(ranked).reversedIf(negates != inverts)
+// isFilter reports whether e gives some series of its leading side, with their labels and values.
+func isFilter(e *parser.BinaryExpr) bool {
+	hasScalar := e.LHS.Type() == parser.ValueTypeScalar || e.RHS.Type() == parser.ValueTypeScalar
+	return e.Op == parser.LAND || e.Op == parser.LUNLESS || hasScalar && e.Op.IsComparisonOperator() && !e.ReturnBool
 }
 
-// reversedIf returns the order that keeps o after an operation which may turn large values into small ones.
-func (o *Order) reversedIf(turns bool) *Order {
-	if o != nil && turns && !o.byLabels {
-		o.descending = !o.descending
+// leadingSide returns the side from whose series those of e come, one by one.
+func leadingSide(e *parser.BinaryExpr) parser.Expr {
+	if e.LHS.Type() == parser.ValueTypeScalar || e.VectorMatching != nil && e.VectorMatching.Card == parser.CardOneToMany {
+		return e.RHS
 	}
-	return o
+	return e.LHS
 }

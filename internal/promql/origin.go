@@ -25,60 +25,81 @@ type origin struct {
 	stage     *stage
 	// The plan takes the series to agree on the labels in assumed. They are known not to on those in differing.
 	assumed, differing []string
+	// It also takes them to lack those in lacked. Once verified, like is a series that they agree with.
+	lacked []string
+	like   series.Key
 }
 
-// assume reports whether the plan may rely on the series agreeing on some labels.
-func (o *origin) assume(names []string) bool {
-	if overlap(names, o.differing) {
+// assume reports whether the plan may rely on a claim about the series.
+func (o *origin) assume(c claim) bool {
+	if overlap(c.names, o.differing) || c.areLacked && o.hasAny(c.names) {
 		return false
 	}
-	for _, name := range names {
+	for _, name := range c.names {
 		if !slices.Contains(o.assumed, name) {
 			o.assumed = append(o.assumed, name)
+		}
+		if c.areLacked {
+			o.lacked = append(o.lacked, name)
 		}
 	}
 	return true
 }
 
-// An agreement reports whether the plan may rely on a vector's series staying distinct without some labels.
-// A nil one allows that for none.
-type agreement func(names []string) bool
+func (o *origin) hasAny(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return len(o.like.Get(name)) > 0 })
+}
 
-func (a agreement) covers(names []string) bool { return a != nil && a(names) }
+// isRefuted reports whether storage has shown an assumption to be false.
+func (o *origin) isRefuted() bool { return len(o.differing) > 0 || o.hasAny(o.lacked) }
+
+// A claim says that a vector's series stay distinct without some labels, or even that none of them has those.
+type claim struct {
+	names     []string
+	areLacked bool
+}
+
+// An agreement reports whether the plan may rely on a claim. A nil one allows that for none.
+type agreement func(claim) bool
+
+func (a agreement) covers(c claim) bool { return a != nil && a(c) }
 
 // except returns a for series in which some labels have been given other values.
 func (a agreement) except(rewritten []string) agreement {
-	return func(names []string) bool { return !overlap(names, rewritten) && a.covers(names) }
+	return func(c claim) bool { return !overlap(c.names, rewritten) && a.covers(c) }
 }
 
-// agreementOfUnion returns the agreement of "or". Series from its two sides that differ
-// only in labels which matching drops are in one match group, and so never share a step.
+// agreementOfUnion returns the agreement of "or". Series from its two sides that differ only in labels which matching
+// drops are in one match group, and so never share a step. Any other label may tell the sides apart, unless both lack it.
 func agreementOfUnion(matching grouping, left, right vector) agreement {
-	return func(names []string) bool {
-		return matching.drops(names) && left.membersAgreeOn(names) && right.membersAgreeOn(names)
+	return func(c claim) bool {
+		isDropped := func(name string) bool { return matching.drops([]string{name}) }
+		matched := claim{slices.DeleteFunc(slices.Clone(c.names), isDropped), true}
+		return left.membersAgreeOn(matched) && right.membersAgreeOn(matched) && left.membersAgreeOn(c) && right.membersAgreeOn(c)
 	}
 }
 
-// membersAgreeOn reports whether the series that v.members gives stay distinct without some labels.
-func (v vector) membersAgreeOn(names []string) bool {
+// membersAgreeOn reports whether a claim holds for the series that v.members gives.
+func (v vector) membersAgreeOn(c claim) bool {
 	if v.nameless {
-		names = slices.DeleteFunc(slices.Clone(names), isMetadata)
+		c.names = slices.DeleteFunc(slices.Clone(c.names), isMetadata)
 	}
-	if len(names) == 0 {
+	if len(c.names) == 0 {
 		return true
 	}
 	if v.isUnion && len(v.rewritten) == 0 {
-		return v.agreement.covers(names)
+		return v.agreement.covers(c)
 	}
-	return v.agreementOfGroups().covers(names)
+	return v.agreementOfGroups().covers(c)
 }
 
 // agreementOfGroups returns the agreement of distinct series that keep some or all of v's labels.
 func (v vector) agreementOfGroups() agreement {
+	own := v.agreement.except(v.rewritten)
 	if v.isUnion { // groups may lack the labels that kept its sides apart
-		return nil
+		return func(c claim) bool { return own.covers(claim{c.names, true}) }
 	}
-	return v.agreement.except(v.rewritten)
+	return own
 }
 
 // verify empties assumed, and moves to differing the labels on which storage shows the series to differ.
@@ -110,7 +131,7 @@ func (o *origin) verify(ev *evaluation) error {
 	if !ev.template.AllowPartial { // or a shard that has not answered may have others
 		o.narrowTo(first)
 	}
-	o.assumed = nil
+	o.assumed, o.like = nil, first
 	return nil
 }
 
@@ -194,7 +215,7 @@ func (p *Plan) verifyOrigins(ev *evaluation) error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(p.origins, func(o *origin) bool { return len(o.differing) > 0 }) {
+	if slices.ContainsFunc(p.origins, (*origin).isRefuted) {
 		cautious := p.recompile()
 		p.result, p.prepare, p.hidden = cautious.result, cautious.prepare, cautious.hidden
 	}

@@ -134,8 +134,10 @@ func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 func (c *compiler) query(expr parser.Expr, g grid, isInstant bool) {
 	c.Type = expr.Type()
 	switch {
+	case c.Type == parser.ValueTypeVector && isInstant:
+		c.result, c.Order = c.instantVector(expr, g)
 	case c.Type == parser.ValueTypeVector:
-		c.result, c.Order = c.vector(expr, g), orderOf(expr)
+		c.result = c.vector(expr, g)
 	case c.Type == parser.ValueTypeScalar:
 		c.result = asVector(c.scalar(expr, g))
 	case !isInstant:
@@ -221,6 +223,8 @@ type evaluation struct {
 	tree Opener
 	// template has the fields that all requests to the tree share: the shards, and what to do if one is missing.
 	template stream.Request
+	// place is that of the column which a ranked vector is emitting.
+	place place
 }
 
 func (ev *evaluation) note(note error) { ev.plan.note(note) }

@@ -194,16 +194,16 @@ func answer(t *tree, req stream.Request) *prometheus.Result {
 	case plan.Type == parser.ValueTypeScalar:
 		result.Value = prometheus.Scalar{T: req.Start, V: matrix[0].Floats[0].F}
 	default:
+		if order := plan.Order; order != nil {
+			element := func(s prometheus.Series) promql.Element {
+				key, _ := series.KeyFromMap(s.Metric.Map())
+				return order.Element(key, []float64{s.Floats[len(s.Floats)-1].F})
+			}
+			slices.SortStableFunc(matrix, func(a, b prometheus.Series) int { return order.Compare(element(a), element(b)) })
+		}
 		vector := prometheus.Vector{}
 		for _, s := range matrix {
 			vector = append(vector, prometheus.Sample{Metric: s.Metric, T: s.Floats[0].T, F: s.Floats[0].F})
-		}
-		if order := plan.Order; order != nil {
-			element := func(s prometheus.Sample) promql.Element {
-				key, _ := series.KeyFromMap(s.Metric.Map())
-				return order.Element(key, s.F)
-			}
-			slices.SortStableFunc(vector, func(a, b prometheus.Sample) int { return order.Compare(element(a), element(b)) })
 		}
 		result.Value = vector
 	}

@@ -36,6 +36,8 @@ type vector struct {
 	sorted bool
 	// nameless says that no series has a metadata label.
 	nameless bool
+	// isRanked says that open sets evaluation.place before each column.
+	isRanked bool
 }
 
 // then applies an operation, which keeps the labels.
@@ -100,6 +102,9 @@ func (v vector) distinct() vector {
 	if v.isDistinct() {
 		return v
 	}
+	if v.isRanked {
+		return v.sortKeepingPlaces()
+	}
 	sorted := v.sort()
 	if v.stage != nil {
 		sorted.treeMembers = func(ev *evaluation, g grouping, s span) columns { return v.members(ev, g, nil, s) }
@@ -107,7 +112,9 @@ func (v vector) distinct() vector {
 	return sorted
 }
 
-func (v vector) isDistinct() bool { return len(v.erased) == 0 || v.agreement.covers(v.erased) }
+func (v vector) isDistinct() bool {
+	return len(v.erased) == 0 || v.agreement.covers(claim{names: v.erased})
+}
 
 // duplicateCheck returns a reading of v, which is a stage, that only fails if two series share their labels
 // and a step. It takes the span of the stage's final result, and passes over shards that are missing.
@@ -207,6 +214,11 @@ func (v vector) sort() vector {
 func (v vector) members(ev *evaluation, g grouping, r *rank, s span) columns {
 	l := &layout{Grid: v.grid, Grouping: g, Members: true, Rank: r}
 	return finish(ev.Env, l, v.regrouped(ev, l, s))
+}
+
+// side returns v as one side of a join.
+func (v vector) side(ev *evaluation, matching grouping) func(span) columns {
+	return func(s span) columns { return v.members(ev, matching, nil, s) }
 }
 
 // onRoot returns v with open set.

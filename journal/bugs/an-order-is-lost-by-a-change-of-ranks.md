@@ -1,6 +1,6 @@
 # An order is lost by an operation that changes ranks
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** the model that wrote the engine, which put it in the manual.
 
@@ -8,7 +8,18 @@
 
 **Cause.** Streams are in label order, so the answer is ranked again at the end, by its final values.
 
-**Fix.** None was built. The rank would have to travel with each series through relabels and joins. As a hidden label it changes what matches and which series count as the same.
-A second evaluation without the outer operations doubles the work, and may see other data. Put `sort` outermost.
+The same lost the order of `round(sort(x))`, of `sort(x) * y`, of `sort(a) or sort(b)`, and of `sort_by_label` once its label was overwritten.
 
-**Test.** `TestAnOrderOutlastsAChangeOfRanks` in `internal/promql`, expected to fail.
+**Fix.** Each series gets a place where it leaves the ranking, on the root (`internal/promql/place.go`). Functions and relabels pass series on one by one, so one variable carries it. Joins and the search for duplicates
+sort their input, and keep the places in a table meanwhile. The stream stays in label order, and each series has a second point with its number in the answer. The leaves see nothing new.
+If only filters follow the ranking, the answer is ranked at the end as before.
+
+| Not taken | Why |
+|---|---|
+| A hidden label | It changes what matches, and which series count as the same. |
+| A second evaluation without the outer operations | It doubles the work, and may see other data. |
+| Prometheus's engine on the ranked list | It would hold the other side of a join, which may be millions of series. |
+
+It costs some 200 bytes and the labels for each series of the answer, and for each that enters a join. What follows the ranking now runs on the root.
+
+**Test.** `TestAnOrderOutlastsAChangeOfRanks` in `internal/promql`.

@@ -114,7 +114,7 @@ func (a *answer) add(piece stream.Record) error {
 	case a.shape == parser.ValueTypeMatrix:
 		a.addRun(piece.Key(), points)
 	case a.plan.Order != nil:
-		rank := a.plan.Order.Element(piece.Key(), points.Values[0])
+		rank := a.plan.Order.Element(piece.Key(), points.Values)
 		return a.hold(element{rank, appendElement(nil, piece.Key(), points)})
 	case a.beginSeries():
 		a.text = appendElement(a.text, piece.Key(), points)
