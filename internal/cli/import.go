@@ -62,7 +62,7 @@ result and saves nothing. Large tables, and exports from a pipe, need room in $T
 	flags.IntVar(&config.Requests, "parallel", 16, "`number` of requests under way at once")
 	flags.BoolVar(&config.Unchecked, "unchecked", false,
 		"import an edited export, or JSON lines, without looking for a trailer")
-	flags.BoolVar(&config.AllowPartial, "allow-partial", false, "accept an export with missing shards, and exit with 3")
+	flags.BoolVar(&config.AllowPartial, "allow-partial", false, "accept an export with missing shards or parts, and exit with 3")
 	f.registerTableFlags(cmd)
 	return cmd
 }

@@ -10,6 +10,6 @@
 
 **Fix.** Each range of keys keeps the time of its oldest sample. If one lies before the cutoff that the job ends with, the job starts again, once; to a pipe or in the Go client, it fails. That covers parallel ranges, tasks in the cluster and resumed runs. A backup from which nothing has expired goes on as before. Cutting the day out afterwards would mean rewriting every file.
 
-It costs a backup that runs across midnight its work so far. One that takes over a day now needs a `--start` that will not expire. The parts of a split job are judged each by itself, and each manifest has its `whole_from_ms`.
+It costs a backup that runs across midnight its work so far. One that takes over a day now needs a `--start` that will not expire. The parts of a split job are judged each by itself, and [`verify` compares them](verify-joined-parts-across-a-cutoff.md).
 
 **Test.** `TestNoExportHasAnExpiredDayForSomeSeriesOnly` in `internal/transfer/export`.

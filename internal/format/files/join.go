@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -33,35 +34,68 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 	if err := checkOneJob(parts); err != nil {
 		return whole, err
 	}
-	parts = slices.SortedStableFunc(slices.Values(parts), func(a, b Verified) int {
-		if order := bytes.Compare(a.Manifest.Query.After, b.Manifest.Query.After); order != 0 {
-			return order
-		}
-		return compareEnds(a.Manifest.Query.Through, b.Manifest.Query.Through)
-	})
+	parts = inKeyOrder(parts)
 	for i, part := range parts {
-		if i == 0 && len(part.Manifest.Query.After) > 0 {
-			return whole, fmt.Errorf("gap: no part holds the series up to %v, where %s begins",
-				part.Manifest.Query.After, part.Name)
-		}
-		if i > 0 {
-			switch before := parts[i-1]; {
-			case len(before.Manifest.Query.Through) == 0 ||
-				bytes.Compare(before.Manifest.Query.Through, part.Manifest.Query.After) > 0:
-				return whole, fmt.Errorf("overlap: %s begins before %s ends", part.Name, before.Name)
-			case !bytes.Equal(before.Manifest.Query.Through, part.Manifest.Query.After):
-				return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends, "+
-					"up to %v, where %s begins",
-					before.Manifest.Query.Through, before.Name, part.Manifest.Query.After, part.Name)
-			}
-		}
-		if i == len(parts)-1 && len(part.Manifest.Query.Through) > 0 {
-			return whole, fmt.Errorf("gap: no part holds the series after %v, where %s ends",
-				part.Manifest.Query.Through, part.Name)
+		if i > 0 && part.Manifest.Query.beginsInside(parts[i-1].Manifest.Query.Through) {
+			return result.Trailer{}, fmt.Errorf("overlap: %s begins before %s ends", part.Name, parts[i-1].Name)
 		}
 		whole.Join(part.Trailer.Through(part.Manifest.Query.Through))
 	}
-	return whole, nil
+	return whole, cmp.Or(CheckNoGap(parts), checkUnexpired(parts))
+}
+
+// CheckNoGap fails if some keys lie in none of the parts, which have manifests and may overlap.
+func CheckNoGap(parts []Verified) error {
+	parts = inKeyOrder(parts)
+	furthest := parts[0]
+	if after := furthest.Manifest.Query.After; len(after) > 0 {
+		return fmt.Errorf("gap: no part holds the series up to %v, where %s begins", after, furthest.Name)
+	}
+	for _, part := range parts[1:] {
+		q, end := &part.Manifest.Query, furthest.Manifest.Query.Through
+		if !q.beginsInside(end) && !bytes.Equal(q.After, end) {
+			return fmt.Errorf("gap: no part holds the series after %v, where %s ends, up to %v, where %s begins",
+				end, furthest.Name, q.After, part.Name)
+		}
+		if compareEnds(q.Through, end) > 0 {
+			furthest = part
+		}
+	}
+	if end := furthest.Manifest.Query.Through; len(end) > 0 {
+		return fmt.Errorf("gap: no part holds the series after %v, where %s ends", end, furthest.Name)
+	}
+	return nil
+}
+
+func inKeyOrder(parts []Verified) []Verified {
+	return slices.SortedStableFunc(slices.Values(parts), func(a, b Verified) int {
+		p, q := &a.Manifest.Query, &b.Manifest.Query
+		return cmp.Or(bytes.Compare(p.After, q.After), compareEnds(p.Through, q.Through))
+	})
+}
+
+// beginsInside reports whether q begins before the end of another range of keys.
+func (q *Query) beginsInside(end series.Key) bool {
+	return len(end) == 0 || bytes.Compare(q.After, end) < 0
+}
+
+// checkUnexpired fails if some part has samples of a time that had expired when another was exported.
+func checkUnexpired(parts []Verified) error {
+	oldest := slices.MinFunc(parts, func(a, b Verified) int { return cmp.Compare(a.oldest(), b.oldest()) })
+	for _, part := range parts {
+		if from := part.Manifest.WholeFrom; from != nil && oldest.oldest() < *from {
+			return fmt.Errorf("%s has samples from before %s, which had expired when %s was exported, so only some series have them; "+
+				"export the first of the two again", oldest.Name, result.FormatTime(*from), part.Name)
+		}
+	}
+	return nil
+}
+
+func (v Verified) oldest() int64 {
+	if !v.times.any {
+		return series.MaxTime
+	}
+	return v.times.min
 }
 
 // checkOneJob reports how parts differ in more than their ranges of keys.

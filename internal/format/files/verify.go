@@ -23,6 +23,7 @@ type Verified struct {
 	Manifest *Manifest
 	// Unchecked is empty, or tells the user what the manifest no longer covers.
 	Unchecked string
+	times     timeRange
 }
 
 // VerifyAll verifies the exports that Find finds at paths.
@@ -83,7 +84,7 @@ func (r *Reader) verify(sumUp func(*content) error) (v Verified, err error) {
 	if err := sumUp(&found); err != nil {
 		return v, err
 	}
-	v.Name = r.Name
+	v.Name, v.times = r.Name, found.times
 	if v.Trailer, err = r.trailer(); err != nil {
 		return v, err
 	}

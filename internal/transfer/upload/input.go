@@ -130,6 +130,9 @@ func (j *job) inspectExport(ctx context.Context, in *input) (err error) {
 	if j.Unchecked || in.isPipe { // its manifest may no longer describe it, and a restore opens its backups again
 		return nil
 	}
+	if part := (files.Verified{Name: in.Name, Manifest: manifest}); part.IsPart() {
+		j.parts = append(j.parts, part)
+	}
 	if in.backup, err = newBackup(in, manifest, times); in.backup != nil {
 		j.backups = append(j.backups, in.backup)
 	}

@@ -44,9 +44,9 @@ type Config struct {
 	Requests int
 	// Unchecked imports an export without comparing it with its trailer.
 	Unchecked bool
-	// AllowPartial accepts an export that lacks some shards.
+	// AllowPartial accepts an export that lacks some shards, and a split job that lacks some parts.
 	AllowPartial bool
-	// Note is told what a person should know about how a file is read.
+	// Note, if set, is told what a person should know about how a file is read.
 	Note func(string)
 	// Progress is told of each number of samples saved, from any goroutine.
 	Progress func(samples int64)
@@ -62,6 +62,8 @@ type job struct {
 	roles   *mapping.Roles
 	inputs  []*input
 	backups []*backup
+	// parts are the exports that hold a range of keys. They have only their names and manifests.
+	parts []files.Verified
 	// afterExport, if set, is called when an export that is not in the spool has been delivered.
 	afterExport func() error
 }
@@ -105,6 +107,9 @@ func DryRun(ctx context.Context, cfg Config) (Preview, Report, error) {
 }
 
 func (j *job) check(ctx context.Context) error {
+	if j.Note == nil {
+		j.Note = func(string) {}
+	}
 	j.notes.say, j.roles = j.Note, mapping.NewRoles()
 	defer j.notes.sumUp()
 	if err := j.findInputs(ctx); err != nil {
@@ -114,6 +119,9 @@ func (j *job) check(ctx context.Context) error {
 		if err := j.inspect(ctx, in); err != nil {
 			return err
 		}
+	}
+	if err := j.checkParts(); err != nil {
+		return err
 	}
 	if err := j.checkBackups(ctx); err != nil {
 		return err

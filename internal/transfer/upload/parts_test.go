@@ -1,0 +1,67 @@
+package upload
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/format/files"
+)
+
+// partOf saves a part of a plan, with one sample of the series name. The plan's borders are a and b.
+func partOf(t *testing.T, plan int64, name string) string {
+	return exported(t, plan, name+"@1=1", func(m *files.Manifest) {
+		if plan != 0 {
+			m.Planned = time.UnixMilli(midnight + plan)
+		}
+		if name != "a" {
+			m.Query.After = named(t, string(rune(name[0]-1)))
+		}
+		if name != "c" {
+			m.Query.Through = named(t, name)
+		}
+	})
+}
+
+func TestASplitJobThatLacksAPartIsPartial(t *testing.T) {
+	a, b, c := partOf(t, 1, "a"), partOf(t, 1, "b"), partOf(t, 1, "c")
+	for _, paths := range [][]string{{a, c}, {a, b}, {b, c}, {a, partOf(t, 2, "b"), c}} {
+		cfg := Config{Paths: paths, Note: func(string) {}}
+		requireAsks(t, cfg, "gap: no part holds", "--allow-partial")
+		cfg.AllowPartial = true
+		if _, report := restored(t, cfg); !report.Partial {
+			t.Errorf("%q are not partial", paths)
+		}
+	}
+	for name, c := range map[string]struct {
+		paths []string
+		notes int
+	}{
+		"all parts":    {[]string{c, a, b}, 0},
+		"two plans":    {[]string{a, b, c, partOf(t, 2, "a"), partOf(t, 2, "b"), partOf(t, 2, "c")}, 0},
+		"a part twice": {[]string{a, b, partOf(t, 1, "b"), c}, 0},
+		"a lone part":  {[]string{b}, 1},
+		"no plan":      {[]string{partOf(t, 0, "a"), partOf(t, 0, "c")}, 1},
+	} {
+		var notes []string
+		_, report := restored(t, Config{Paths: c.paths, Note: func(note string) { notes = append(notes, note) }})
+		if report.Partial || len(notes) != c.notes {
+			t.Errorf("%s: partial is %v, and the notes are %q", name, report.Partial, notes)
+		}
+	}
+}
+
+func TestPartsFromBothSidesOfACutoffDoNotJoin(t *testing.T) {
+	for hour, joins := range map[int64]bool{1: true, 2: false} {
+		later := exported(t, 1, "b@2=1", func(m *files.Manifest) {
+			m.Planned, m.Query.After, m.WholeFrom = time.UnixMilli(midnight+1), named(t, "a"), new(midnight+hour*hourMillis)
+		})
+		parts, err := files.VerifyAll(t.Context(), []string{partOf(t, 1, "a"), later})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err = files.Join(parts); (err == nil) != joins || err != nil && !strings.Contains(err.Error(), "had expired") {
+			t.Errorf("with a cutoff at hour %d: %v", hour, err)
+		}
+	}
+}
