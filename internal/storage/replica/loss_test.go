@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,4 +43,52 @@ func TestNoReplicaGetsBackWhatAnOverrideOfDamageGaveUp(t *testing.T) {
 			})
 		})
 	}
+}
+
+// damageUnequalChunks saves one series, which each replica seals in two files with a border of its own.
+// It damages one file of each, and returns all that was saved.
+func (s *shard) damageUnequalChunks(borders [3]int64, damagesFirst [3]bool) values {
+	saved, paths := values{}, [3]string{}
+	seal := func(replica int, damages bool) {
+		before := s.files(replica, "store/*.samples")
+		s.flush(replica)
+		if damages {
+			paths[replica] = slices.DeleteFunc(s.files(replica, "store/*.samples"), func(path string) bool {
+				return slices.Contains(before, path)
+			})[0]
+		}
+	}
+	for i := range int64(40) {
+		p := point{"meter0000", daysAgo(0) + i}
+		saved[p] = math.Sqrt(float64(i + 2))
+		s.save(p.with(saved[p]))
+		s.expect(saved, A, B, C)
+		if replica := slices.Index(borders[:], i+1); replica >= 0 {
+			seal(replica, damagesFirst[replica])
+		}
+	}
+	for replica := range paths {
+		seal(replica, !damagesFirst[replica])
+	}
+	for replica, path := range paths {
+		s.damage(replica, path, 10, 1)
+	}
+	return saved
+}
+
+func TestAnOverrideOfDamageKeepsWhatAnyReplicaCanRead(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		// A has lost 0 to 29, B 10 to 39, and C 0 to 19.
+		want := s.damageUnequalChunks([...]int64{30, 10, 20}, [...]bool{true, false, true})
+		for i := range int64(10) {
+			delete(want, point{"meter0000", daysAgo(0) + 10 + i})
+		}
+		s.awaitUnmendable()
+		for i := range s.machines {
+			if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+				s.t.Fatalf("%s answers an override with %+v, %v", letter(i), reply, err)
+			}
+		}
+		s.awaitWhole(want, A, B, C)
+	})
 }

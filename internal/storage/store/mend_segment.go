@@ -257,7 +257,12 @@ func (a *attempt) fill(in *supply, row table.Row, end int64) error {
 	for {
 		record, err := in.peek()
 		if _, lacking := errors.AsType[*LossError](err); lacking && a.lossy {
-			return a.giveUp(row, err)
+			a.store.opts.Log.Warn("samples are given up for good", "series", formatKey(row.Key, ""), "error", err)
+			if in.skipLoss(row.Key) {
+				continue
+			}
+			a.inGap = nil // the loss may reach into the next series, which asks anew
+			return nil
 		}
 		if record == nil || bytes.Compare(record.Key(), row.Key) > 0 {
 			return err
@@ -273,13 +278,6 @@ func (a *attempt) fill(in *supply, row table.Row, end int64) error {
 			return err
 		}
 	}
-}
-
-// giveUp goes on with the next series. The loss lies in this one or a later one, so the next may be lost too.
-func (a *attempt) giveUp(row table.Row, loss error) error {
-	a.store.opts.Log.Warn("samples are given up for good", "series", formatKey(row.Key, ""), "error", loss)
-	a.inGap = nil
-	return nil
 }
 
 func (a *attempt) addSupplied(row table.Row, record stream.Record, end int64, reach uint64) error {

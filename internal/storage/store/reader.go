@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/reuse"
@@ -232,6 +233,24 @@ func (r *reader) Piece(start, end int64, form piece.Form) (piece.Piece, error) {
 		}
 		start = limit + 1
 	}
+}
+
+// PieceBesideDamage is Piece, one fragment at a time. So it fails only if the very first samples
+// are lost, and not for a later chunk of the same piece. With skipLost, it passes over those too.
+func (r *reader) PieceBesideDamage(start, end int64, form piece.Form, skipLost bool) (piece.Piece, error) {
+	for start <= end {
+		border, err := r.union.Border(start, min(r.enter(start), end))
+		if err != nil {
+			return piece.Piece{}, err
+		}
+		p, err := r.union.Piece(start, border, form)
+		if p.Count > 0 || err != nil && (!skipLost || !errors.Is(err, ErrCorrupt)) {
+			p.Last = false
+			return p, err
+		}
+		start = border + 1
+	}
+	return piece.Piece{}, nil
 }
 
 // Samples is Piece, decoded, for a range within one day.

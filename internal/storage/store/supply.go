@@ -27,6 +27,8 @@ type Want struct {
 	Start, End int64
 	// Held are the first of those pieces that the asker has in other files. A peer of an earlier release ignores it.
 	Held *Held `json:",omitzero"`
+	// SkipLost has the peer pass over the chunks that it cannot read. A peer of an earlier release ignores it.
+	SkipLost bool `json:",omitzero"`
 	// A table wants those with these numbers, each as a Digest whose Sum is its number. They are 0 for a segment.
 	FirstNumber, LastNumber uint64
 
@@ -163,6 +165,9 @@ func (s *Store) visitPieces(
 		r.focus(row.Key, row.Number, span)
 		for from := w.startOf(row.Key, span); from <= span.End; {
 			p, err := w.Held.readPiece(r, row.Key, piece.Range{Start: from, End: span.End}, form)
+			if errors.Is(s.notice(err), ErrCorrupt) {
+				p, err = r.PieceBesideDamage(from, span.End, form, w.SkipLost)
+			}
 			if err != nil || p.Count == 0 {
 				return true, err
 			}
@@ -242,6 +247,27 @@ func (in *supply) fetch() error {
 		lacking.Times = &piece.Range{Start: in.want.Start, End: in.want.End}
 	}
 	return lacking
+}
+
+// skipLoss follows a LossError. It goes on at the first later piece of a series that either peer can read, if there is one.
+func (in *supply) skipLoss(key series.Key) (found bool) {
+	m, want := in.mender, in.want
+	want.Through, want.Held, want.SkipLost = key, nil, true
+	if !bytes.Equal(want.After.Key, key) {
+		want.After = series.Cursor{Key: key, Time: want.Start - 1}
+	}
+	var first stream.Record
+	for _, peer := range in.peers {
+		page, err := peer.Supply(m.ctx, want, 1)
+		if err != nil {
+			continue
+		}
+		if record, _, err := stream.Cut(page.Records); err == nil && (first == nil || record.First().Compare(first.First()) < 0) {
+			first, in.reach, m.reach = record, page.Reach, max(m.reach, page.Reach)
+		}
+	}
+	in.unread = first
+	return first != nil
 }
 
 func rotate(peers []Peer) []Peer { return slices.Concat(peers[1:], peers[:1]) }

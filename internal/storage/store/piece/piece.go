@@ -108,6 +108,22 @@ func (u *Union) pick(start, end int64) (limit int64, err error) {
 	return limit, nil
 }
 
+// Border returns the last time, from start to end, before which no fragment ends and by which no other begins.
+// So one damaged chunk costs either all of that range or nothing of it.
+func (u *Union) Border(start, end int64) (int64, error) {
+	_, err := u.pick(start, end)
+	for _, s := range u.picked {
+		switch {
+		case s.Count == 0:
+		case s.MinTime > start:
+			end = min(end, s.MinTime-1)
+		default:
+			end = min(end, s.MaxTime)
+		}
+	}
+	return end, err
+}
+
 // earliest returns the picked fragment that starts first, or -1, and the start of the second.
 func (u *Union) earliest() (index int, rival int64) {
 	index, rival = -1, math.MaxInt64
