@@ -8,6 +8,6 @@
 
 **Cause.** The signal ends a context, and a read or write of a pipe does not look at one.
 
-**Fix.** Those calls run in a goroutine, which the command leaves behind when its context ends. So does the opening of a FIFO for `--out`. Standard output takes no deadline, and to make it non-blocking would change it for the other programs that share it. It costs a goroutine for each block that is written to standard output. An import from a FIFO that is given by its name still needs the second signal.
+**Fix.** Those calls run in a goroutine, which the command leaves behind when its context ends. So do those at a FIFO that is named as input or as `--out`. Standard output takes no deadline, and to make it non-blocking would change it for the other programs that share it. It costs a goroutine for each block that is written to standard output.
 
-**Test.** `TestAnInterruptEndsAnExportWhoseReaderHasStalled` and `TestAnInterruptEndsTheWaitForStandardInput` in `internal/cli`.
+**Test.** `TestAnInterruptEndsAnExportWhoseReaderHasStalled` and `TestAnInterruptEndsTheWaitForStandardInput` in `internal/cli`. `TestTheWaitAtAFIFOEndsWithItsContext` in `internal/format/files`.

@@ -12,6 +12,6 @@
 
 It was first left open, as the last release's manual promises that a deletion is restored with no flag. But a stop costs one flag, and the guess cost samples. `--lost skip` does what that release did. Backups that do not differ need no flag, and are read up to twice more.
 
-The clients' clocks still order backups of earlier releases, since those hold nothing else. If a clock has put two in the wrong order, a deletion between them looks like samples that were written later.
+[The clients' clocks still order them.](clocks-order-old-backups.md)
 
 **Test.** `TestARestoreAsksAboutASmallLossBetweenBackupsOfEarlierReleases` in `internal/transfer/upload`.

@@ -29,7 +29,7 @@ type buckets map[string]fs.FS
 func (b buckets) locate(ctx context.Context, name string) (Input, error) {
 	if !s3.IsURL(name) {
 		name, err := ospath.Cleanable(name)
-		return Input{name, place{table.Disk{}, name}}, err
+		return Input{name, place{disk{ctx: ctx}, name}}, err
 	}
 	at, err := s3.Parse(name)
 	if err != nil {
@@ -46,8 +46,11 @@ func (b buckets) locate(ctx context.Context, name string) (Input, error) {
 }
 
 func (p place) isLocal() bool {
-	_, ok := p.fsys.(table.Disk)
-	return ok
+	switch p.fsys.(type) {
+	case disk, table.Disk:
+		return true
+	}
+	return false
 }
 
 func (p place) exists() bool {
