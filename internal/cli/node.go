@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -48,7 +51,9 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 			}
 			cfg.Log, cfg.Version = log.With("node", name), moduleVersion()
 			warnOfSharedRack(cfg)
-			return node.Run(cmd.Context(), cfg)
+			ctx, stop := endOnHangUp(cmd.Context())
+			defer stop()
+			return node.Run(ctx, cfg)
 		},
 	}
 	flags := cmd.Flags()
@@ -66,6 +71,14 @@ func newNodeCommand(kind, short, long string) *cobra.Command {
 	_ = cmd.MarkFlagRequired("topology")
 	_ = cmd.MarkFlagRequired("name")
 	return cmd
+}
+
+// endOnHangUp makes SIGHUP, which reloads nothing, stop a node in good order. Under nohup it stays ignored.
+func endOnHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 func warnOfSharedRack(cfg node.Config) {

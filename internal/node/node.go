@@ -135,7 +135,7 @@ func (n *node) serve(ctx context.Context) error {
 
 	// The port stays open while exports finish: writes are still taken, and new
 	// readers are told to go elsewhere.
-	n.Log.Info("draining", "streams", n.role.streams())
+	n.Log.Info("draining", "streams", n.role.streams(), "cause", context.Cause(ctx))
 	n.draining.Store(true)
 	n.role.drain()
 	for deadline := time.Now().Add(n.DrainTimeout); n.role.streams() > 0 && time.Now().Before(deadline); {

@@ -166,7 +166,8 @@ func isConflict(r batch.Refusal) bool { return r.Reason == batch.Conflict }
 // overtaken is the error of a call whose outcome an edit has made unknowable.
 func (c *call) overtaken() error {
 	return fault.New(fault.Unavailable,
-		"shard %d: the write was interrupted, and a deletion or replacement has come since", c.shard.number)
+		"shard %d: a deletion or replacement has come since this server last heard from it, and going on could undo that; "+
+			"the request may or may not be saved, so send it again", c.shard.number)
 }
 
 // nextHeader returns all of the next attempt but its payload.

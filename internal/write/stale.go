@@ -55,11 +55,11 @@ func (c *call) hear(kind wire.Kind, reply wire.WriteReply) {
 		h.silenceEnded = now
 	}
 	h.replyAt = now
-	if reply.LastEdit > h.latest {
+	if reply.LastEdit > h.latest || reply.Outcome == wire.EditSince { // an override can lower it
 		h.latest, h.latestAt = reply.LastEdit, now
 	}
 	if kind.IsEdit() && reply.Outcome == wire.Saved {
-		h.known = max(h.known, reply.LastEdit)
+		h.known = reply.LastEdit
 	}
 }
 
@@ -71,7 +71,7 @@ func (c *call) dropStale() {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
 	h := &c.shard.edits
-	if c.lastEdit > h.known {
+	if c.lastEdit != h.known {
 		h.known, h.othersAt = c.lastEdit, h.latestAt
 	}
 	for i := range c.spans {

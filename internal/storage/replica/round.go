@@ -232,6 +232,10 @@ func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 		if refusal, refused := s.refuseLate(p.request); refused {
 			return refusal, true
 		}
+		// The store has every saved edit by now. So this one was given up by an override, and would shield any late copy.
+		if p.request.LastEdit > s.store.Load().LastEdit() {
+			return result{outcome: wire.EditSince}, true
+		}
 	}
 	if store.IsWithdrawal(p.command) { // a deletion may have to wait for one, but it frees nothing itself
 		bytes += s.log.DeletionBytes()
