@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 func TestNoReplicaGetsBackWhatAnOverrideOfDamageGaveUp(t *testing.T) {
@@ -90,5 +92,17 @@ func TestAnOverrideOfDamageKeepsWhatAnyReplicaCanRead(t *testing.T) {
 			}
 		}
 		s.awaitWhole(want, A, B, C)
+	})
+}
+
+func TestAReplicaSuppliesTheSoundChunkBeforeADamagedOne(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.damageUnequalChunks([...]int64{10, 20, 30}, [3]bool{})
+		want := store.Want{Start: daysAgo(0), End: daysAgo(-1) - 1, AnyEdit: true}
+		page, err := s.live(A).session.Load().store.Load().Supply(s.t.Context(), want, 1<<20)
+		s.must(err)
+		if record, _, err := stream.Cut(page.Records); err != nil || record.Summary().Count != 10 {
+			s.t.Errorf("A has 10 sound samples, and supplies %v, %v", page.Records, err)
+		}
 	})
 }
