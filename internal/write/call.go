@@ -34,6 +34,8 @@ type call struct {
 	queue  *queue
 	linger time.Duration
 	began  time.Time
+	// isFull says that it has left spans in the queue.
+	isFull bool
 
 	// pinned says that lastEdit stays as it is: as an attempt had it that got no reply, or as the request demands.
 	pinned   bool
@@ -50,6 +52,7 @@ type call struct {
 	spans []sentSpan
 	// These belong to the shard's lock.
 	answers [topology.Replicas]answer
+	ledAt   time.Time // when one last named a leader
 	// refusals say why replicas would not append the call, which their answers to probes do not.
 	refusals [topology.Replicas]string
 }
@@ -142,6 +145,7 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 			// Any earlier attempt would have been an edit, so none was saved. After this one, none can be.
 			c.pinned = false
 		}
+		c.noteLoad(reply.Load, len(message))
 		c.conclude(message, sent, reply)
 		return true, nil
 	case wire.KeysNeeded:

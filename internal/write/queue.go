@@ -22,6 +22,7 @@ type queue struct {
 	bytes   int // of waiting
 	running int // workers
 	pacing  bool
+	share   share
 
 	server *Coordinator
 	kind   wire.Kind
@@ -100,6 +101,7 @@ func (q *queue) next() *call {
 		return nil
 	}
 	c := &call{server: q.server, shard: q.shard, queue: q, spans: q.gather(), linger: linger}
+	c.isFull = len(q.waiting) > 0
 	if edit := c.spans[0].request.lastEdit; edit != nil {
 		c.pinned, c.lastEdit = true, *edit
 	}
@@ -143,7 +145,7 @@ func (q *queue) mayShare(a, b span) bool {
 func (q *queue) gather() []sentSpan {
 	taken, size := make([]sentSpan, 0, len(q.waiting)), 0
 	for _, s := range q.waiting {
-		if len(taken) > 0 && (!q.mayShare(taken[0].span, s) || size+s.size() > q.server.callBytes) {
+		if len(taken) > 0 && (!q.mayShare(taken[0].span, s) || size+s.size() > q.callBytes()) {
 			break
 		}
 		taken, size = append(taken, sentSpan{span: s}), size+s.size()

@@ -25,6 +25,9 @@ const (
 	relayAfter = 500 * time.Millisecond
 	// relayFor is how long they do, before the leader is tried again.
 	relayFor = 30 * time.Second
+	// electionTime is how long a shard counts as led after a replica has last named a leader. Followers may take
+	// seconds to give up one whose links flap, and the election that follows must not fail the writes that waited.
+	electionTime = time.Second
 	// editGrace is how long a former leader gets to say that it has not appended samples, if an edit could otherwise
 	// keep those from being sent again. It outlasts the time that one which stops stays after its hand-over.
 	editGrace = time.Second
@@ -218,6 +221,9 @@ func (c *call) isSilent(replica int) bool {
 // isLeaderless reports whether the replicas have shown that the shard has no leader. One that has not
 // been probed yet, as happens in an overload, shows nothing. It needs the shard's lock.
 func (c *call) isLeaderless() bool {
+	if time.Since(c.ledAt) < electionTime {
+		return false
+	}
 	for replica, a := range c.answers {
 		if !a.leaderless && !c.isSilent(replica) {
 			return false
@@ -252,6 +258,9 @@ func (c *call) ask(ctx context.Context, replica int, request []byte) (reply wire
 	}
 	if fault.Is(err, fault.ShardUnavailable) && wire.Kind(request[0]) != wire.Locate {
 		c.refusals[replica] = fault.From(err).Message
+	}
+	if err == nil && reply.Leader != wire.NoLeader {
+		c.ledAt = time.Now()
 	}
 	switch a := &c.answers[replica]; {
 	case ctx.Err() != nil:

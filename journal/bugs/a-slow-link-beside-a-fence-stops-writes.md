@@ -13,6 +13,6 @@ We had no fleet to run it again, so which it was is not known.
 **Cause.** A fenced replica counts in no commit until its lift is committed, and that takes both others. So two sound replicas wait for the slow one.
 
 **Fix.** None exists while fences do. The fence lets the slow replica restart and serve without the fenced one. If the other two could lift it alone, it would go on vouching for a fence that has ended, and saved writes could be lost.
-Smaller rounds under a fence would shorten the wait on a link that is narrow. We did not try that.
+On a link that is narrow, most of the wait was [other traffic](needless-traffic-held-up-a-lift.md), which is now gone. What is left is the time that the rounds under way, and the lift, take through that link.
 
 **Test.** `TestASlowLinkBesideAFenceHoldsUpNoWrite` in `internal/storage/replica`, marked as expected to fail.

@@ -210,6 +210,9 @@ type WriteReply struct {
 	// Position is that of the entry, for Saved. It travels in the place of Unknown, which version 3 then ignores.
 	// A replica of that version leaves it zero.
 	Position Position
+	// Load, which travels with Position, is how long the leader's store would take if each call that it now has were
+	// like this one. It is in whole microseconds.
+	Load time.Duration
 	// Refusals are in the order of their items, for Saved.
 	Refusals []batch.Refusal
 	// Cutoff is the earliest time that the shard keeps, if any refusal is batch.Expired.
@@ -224,7 +227,7 @@ const (
 	unknownBytes     = 4
 	refusalBytes     = 4 + 1 + 2 + 8
 	epochBytes       = 8
-	positionBytes    = 8 + 8
+	positionBytes    = 8 + 8 + 4 // with Load
 )
 
 // Append appends the encoded reply to dst.
@@ -238,6 +241,7 @@ func (r WriteReply) Append(dst []byte) []byte {
 	} else {
 		dst = le.AppendUint32(dst, positionBytes/unknownBytes)
 		dst = le.AppendUint64(le.AppendUint64(dst, r.Position.Term), r.Position.Index)
+		dst = le.AppendUint32(dst, uint32(min(r.Load.Microseconds(), math.MaxUint32)))
 	}
 	if r.Outcome == Withdrawn {
 		return withdrawal.Append(le.AppendUint64(dst, r.Epoch), r.Refused...)
@@ -288,6 +292,7 @@ func (r *WriteReply) readLists(unknown int64, src []byte) (ok bool) {
 	}
 	if r.Outcome == Saved && unknown*unknownBytes == positionBytes && le.Uint64(src) > 0 {
 		r.Position = Position{le.Uint64(src), le.Uint64(src[8:])}
+		r.Load = time.Duration(le.Uint32(src[16:])) * time.Microsecond
 		unknown, src = 0, src[positionBytes:]
 	}
 	for range unknown {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"reflect"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/model/batch"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
@@ -32,7 +33,8 @@ func FuzzWriteReply(f *testing.F) {
 		Outcome: Saved, Leader: NoLeader, Term: 2, LastEdit: 3, Cutoff: -4, Unknown: []int{5, 6},
 		Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired, Count: 1536, Time: -9}},
 	}, {
-		Outcome: Saved, Position: Position{Term: 1 << 33, Index: 8}, Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired}},
+		Outcome: Saved, Position: Position{Term: 1 << 33, Index: 8}, Load: time.Second,
+		Refusals: []batch.Refusal{{Item: 7, Reason: batch.Expired}},
 	}, {
 		Outcome: Withdrawn, Refused: attempts, Epoch: 4,
 	}} {

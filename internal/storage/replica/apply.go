@@ -129,6 +129,7 @@ func (s *session) applyBatch(t task) {
 		if e.Index != s.store.Load().Applied()+1 {
 			continue
 		}
+		began := time.Now()
 		outcome, ok := s.apply(e)
 		for ok && len(t.proposals) > 0 && t.proposals[0].position.Index <= e.Index {
 			switch p := t.proposals[0]; {
@@ -139,7 +140,9 @@ func (s *session) applyBatch(t task) {
 			case outcome.Unsure:
 				p.done <- result{err: errMended}
 			default:
-				p.done <- result{outcome: wire.Saved, Result: outcome, position: e.Position, cutoff: s.store.Load().Cutoff()}
+				p.done <- result{
+					outcome: wire.Saved, Result: outcome, position: e.Position, cutoff: s.store.Load().Cutoff(), took: time.Since(began),
+				}
 			}
 			t.proposals = t.proposals[1:]
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -9,44 +10,63 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
 // Senders that are behind repeat samples, and each repeat costs every replica a comparison.
 func TestAnOverloadedShardConfirmsMostOfWhatItCan(t *testing.T) {
-	knownbug.Expect(t, "under overload it confirms", func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			day := newMeterDay(daysAgo(10), 500, 50)
-			s.sealDay(day, A, B, C)
-			for _, m := range s.machines {
-				m.intercept(func(op errorfs.Op) error {
-					if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".samples") {
-						time.Sleep(100 * time.Millisecond)
-					}
-					return nil
-				})
-			}
-			bearable, overloaded := s.repeatAtRate(day, 300), s.repeatAtRate(day, 1200)
-			if overloaded < bearable*9/10 {
-				s.t.Errorf("a shard can confirm %d writes a minute, and under overload it confirms %d", bearable, overloaded)
-			}
-		})
+	inShard(t, options{}, func(s *shard) {
+		day := s.costlyDay()
+		bearable, overloaded := s.repeatAtRates(day, 150, 150), s.repeatAtRates(day, 600, 600)
+		if bearable != [2]int64{150, 150} || min(overloaded[0], overloaded[1]) < 150*9/10 {
+			s.t.Errorf("a shard confirms %d writes a minute for two servers, and under overload %d", bearable, overloaded)
+		}
 	})
 }
 
-// repeatAtRate sends a day's series again for two minutes, and returns how many writes of the second are confirmed.
-func (s *shard) repeatAtRate(day meterDay, perMinute int) int64 {
+func TestAnOverloadStarvesNoServerThatSendsLittle(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		if confirmed := s.repeatAtRates(s.costlyDay(), 1200, 60); confirmed[0] < 210 || confirmed[1] != 60 {
+			s.t.Errorf("of 1,200 and 60 writes a minute, the shard confirms %d", confirmed)
+		}
+	})
+}
+
+// costlyDay saves a day, and makes each read of it take 100 ms.
+func (s *shard) costlyDay() meterDay {
+	day := newMeterDay(daysAgo(10), 500, 50)
+	s.sealDay(day, A, B, C)
+	for _, m := range s.machines {
+		m.intercept(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".samples") {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		})
+	}
+	return day
+}
+
+// repeatAtRates sends a day's series again through each server, and returns how many of a minute's writes are
+// confirmed within Prometheus's time-out. That is the mean of three minutes, after one to warm up.
+func (s *shard) repeatAtRates(day meterDay, perMinute ...int) (confirmed [2]int64) {
+	const minutes = 3
 	var senders sync.WaitGroup
-	var confirmed atomic.Int64
-	for i := range 2 * perMinute {
+	var counts [2]atomic.Int64
+	for server, rate := range perMinute {
 		senders.Go(func() {
-			if _, err := s.writers[i%2].Write(s.t.Context(), []write.Series{day[i*37%len(day)]}); err == nil && i >= perMinute {
-				confirmed.Add(1)
+			for i := range (1 + minutes) * rate {
+				senders.Go(func() {
+					ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
+					defer cancel()
+					if _, err := s.writers[server].Write(ctx, []write.Series{day[(2*i+server)*37%len(day)]}); err == nil && i >= rate {
+						counts[server].Add(1)
+					}
+				})
+				time.Sleep(time.Minute / time.Duration(rate))
 			}
 		})
-		time.Sleep(time.Minute / time.Duration(perMinute))
 	}
 	senders.Wait()
-	return confirmed.Load()
+	return [2]int64{counts[0].Load() / minutes, counts[1].Load() / minutes}
 }

@@ -19,11 +19,13 @@ const (
 	// A call to a peer gets callTimeout, and the time that its entries take at slowestLink bytes a second.
 	callTimeout = 2 * time.Second
 	slowestLink = 512 << 10
+	longCall    = callTimeout + time.Second
 	// An entry counts as damaged once it could not be read so many times, since a read error may pass.
 	readAttempts = 3
 	// patientFetch is how long one peer gets to send entries, before the other is asked too.
 	patientFetch = 250 * time.Millisecond
-	// A peer whose calls time out gets half as many entries in the next, down to 1/2^maxHalvings of a batch.
+	// After a call that has failed, a peer gets 1/2^maxHalvings of a batch in the next. That doubles after each
+	// quick call, and halves after a slow one.
 	maxHalvings = 6
 	// The pause before repeating a request that had no effect doubles between these.
 	minPause, maxPause = 10 * time.Millisecond, 2 * time.Second
@@ -35,6 +37,8 @@ type contact struct {
 	calling bool
 	latest  request
 	called  time.Time
+	// isLong says that it may take over longCall, and that no ping has checked on the peer meanwhile.
+	isLong bool
 	// The latest request is not repeated before notBefore.
 	notBefore time.Time
 	pause     time.Duration
@@ -119,6 +123,7 @@ func (s *session) callPeers() {
 	for _, peer := range raft.Peers(s.self) {
 		c := &s.contacts[peer]
 		if c.calling {
+			s.checkFollower(peer)
 			continue
 		}
 		m, ok := s.node.Request(peer)
@@ -137,7 +142,9 @@ func (s *session) callPeers() {
 		if m.Kind == raft.Fetch {
 			bytes = s.cfg.limits.batchBytes
 		}
-		s.workers.Go(func() { s.call(peer, encoded, callTimeout+time.Duration(bytes)*time.Second/slowestLink) })
+		timeout := callTimeout + time.Duration(bytes)*time.Second/slowestLink
+		c.isLong = timeout > longCall
+		s.workers.Go(func() { s.call(peer, encoded, timeout) })
 	}
 }
 
@@ -212,9 +219,11 @@ func (s *session) endCall(peer int, reply envelope, err error) {
 	c.calling = false
 	switch took := s.now.Sub(c.called); {
 	case c.latest.kind != raft.Append:
+	case err != nil:
+		c.halvings = maxHalvings
 	case took > callTimeout:
 		c.halvings = min(c.halvings+1, maxHalvings)
-	case took < callTimeout/4 && err == nil:
+	case took < callTimeout/4:
 		c.halvings = max(c.halvings-1, 0)
 	}
 	progress := false

@@ -118,6 +118,29 @@ func (s *session) pingFollower(peer int) {
 	}
 }
 
+// checkFollower pings a follower that has yet to answer a large round. That call may take seconds more to fail,
+// and until a dead follower is fenced, the shard cannot survive a crash of another replica.
+func (s *session) checkFollower(peer int) {
+	c, third := &s.contacts[peer], &s.contacts[raft.Third(s.self, peer)]
+	mayFence := s.node.Leader() == s.self && s.node.Excluded() == raft.None && third.answered.After(c.answered)
+	if !c.isLong || !mayFence || !s.uses(version3) || !s.due(c.called.Add(longCall-callTimeout)) {
+		return
+	}
+	c.isLong = false
+	called := c.called
+	s.workers.Go(func() {
+		began := time.Now()
+		_, err := s.ping(peer, wire.Echo, nil, callTimeout)
+		wasHeldUp := time.Since(began) > callTimeout+callTimeout/10
+		s.tell(func() {
+			if errors.Is(err, context.DeadlineExceeded) && !wasHeldUp && !c.heard.After(called) {
+				s.miss(peer, called, err) // for the round
+				s.miss(peer, began, err)
+			}
+		})
+	})
+}
+
 func (s *session) ping(peer int, method string, request []byte, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -46,9 +47,10 @@ type proposal struct {
 type result struct {
 	outcome wire.Outcome
 	store.Result
-	// position and cutoff are for wire.Saved.
+	// position, cutoff and the time that the store took are for wire.Saved.
 	position raft.Position
 	cutoff   int64
+	took     time.Duration
 	// refused and epoch are for wire.Withdrawn.
 	refused []withdrawal.Attempt
 	epoch   uint64
@@ -68,6 +70,8 @@ var errRefilled = fault.New(fault.Unavailable, "the replica's store was refilled
 // A queue holds the proposals that wait for a round.
 type queue struct {
 	turns turns
+	// calls counts the requests that the replica is saving.
+	calls atomic.Int32
 
 	mu      sync.Mutex
 	waiting []*proposal

@@ -115,6 +115,8 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 		return wire.WriteReply{}, err
 	}
 	defer memory.Release()
+	calls := s.queue.calls.Add(1)
+	defer s.queue.calls.Add(-1)
 	for {
 		if refusal, refused := s.refuseLate(&req); refused {
 			return refusal.reply(), refusal.err
@@ -148,7 +150,9 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 		}
 		result, err := s.propose(ctx, p)
 		if err != nil || !result.Stale {
-			return result.reply(), err
+			reply := result.reply()
+			reply.Load = max(result.took*time.Duration(max(calls, s.queue.calls.Load())), time.Microsecond)
+			return reply, err
 		}
 	}
 }

@@ -132,14 +132,20 @@ func (m *Machine) judgeLink(now time.Time, leader int, roundTrip time.Duration) 
 
 // PadsPing reports whether the next ping of the leader should be large. A small one slips through
 // a link that drops the packets of writes, but is enough to show that a link is fine.
-func (m *Machine) PadsPing(now time.Time) bool { return now.Sub(m.watch.sluggish) < pingLife }
+func (m *Machine) PadsPing(now time.Time) bool {
+	return now.Sub(m.watch.sluggish) < pingLife && !m.needsBoth()
+}
+
+// needsBoth reports whether every commit needs the same two replicas, whichever of them leads. Measuring their links
+// is then of no use, and on a narrow one the pings would hold up the lift.
+func (m *Machine) needsBoth() bool { return m.shard.Excluded != raft.None }
 
 // Doubts reports whether a follower should go on pinging both peers. Writes through a slow link may be overdue only
 // now and then, and the two followers must distrust their leader at the same time.
 func (m *Machine) Doubts() bool {
 	w, leader := &m.watch, m.shard.Leader
 	recent := w.wantsPadded || m.now.Sub(w.lastSlow) < doubtFor && m.now.Sub(w.firstSlow) < maxDoubt
-	return recent && leader != raft.None && !m.leads() && m.peer(raft.Third(m.Self, leader)).Reachable
+	return recent && leader != raft.None && !m.leads() && !m.needsBoth() && m.peer(raft.Third(m.Self, leader)).Reachable
 }
 
 // judgeStall takes the stall that a ping, sent at the given time, has found.

@@ -281,6 +281,9 @@ func (n *Node) observe(m Message) bool {
 
 	p := &n.peers[m.From]
 	p.status, p.reachable = m.Status, true
+	if n.role == Leader && m.Term == n.state.Term && n.log.Holds(m.Commit) {
+		p.next = max(p.next, m.Commit.Index+1) // an append whose reply came too late is not sent again
+	}
 	n.agreeOnVersion(m.Version)
 	if m.Kind != Fetch && m.From != n.leader {
 		p.wanted = m.Commit.Index
