@@ -35,3 +35,21 @@ func TestAPinnedRangeIsComputedOnce(t *testing.T) {
 		}
 	}
 }
+
+// Prometheus's engine looks at another time than its manual says in these two, so it cannot judge them.
+func TestAPinnedTimeKeepsItsOffsetAndIgnoresItsSubquerys(t *testing.T) {
+	key, _ := series.KeyFromMap(map[string]string{"__name__": "kw"})
+	s := stored{key: key}
+	for i := range int64(200) {
+		s.Append(i*minute, float64(i))
+	}
+	for query, want := range map[string]float64{
+		"timestamp(kw @ 6000 offset 1h)":                      2400,
+		"max_over_time((kw @ 6000)[1h:1m] offset (1ms - 1h))": 100,
+	} {
+		result, _, err := newTree([]stored{s}, 1).query(stream.Request{Query: query, Start: 60 * minute, End: 60 * minute, Step: minute})
+		if err != nil || len(result) != 1 || len(result[0].Floats) != 1 || result[0].Floats[0].F != want {
+			t.Errorf("%s gives %v, %v; want %v", query, result, err, want)
+		}
+	}
+}
