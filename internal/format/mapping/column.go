@@ -48,6 +48,8 @@ type column struct {
 	content content
 	// ranges says that the cells end like 08:00-09:00, where the second time is no offset.
 	ranges bool
+	// onPlaceholder says that its times of day follow a date that means nothing.
+	onPlaceholder bool
 	// counts says that its numbers only look like times, as those of a counter of seconds may.
 	counts bool
 	taken  bool // whether it has a role yet

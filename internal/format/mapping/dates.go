@@ -76,7 +76,8 @@ func (p *plan) findDate() (err error) {
 	for name := range strings.FieldsSeq(timeNames) {
 		t.main = p.take(func(c *column) bool {
 			hasTimeOfDay := c.holdsTimes() && (!c.holdsDays() || c.holdsMidnights())
-			return strings.EqualFold(c.name, name) && (hasTimeOfDay || !p.has((*column).holdsTimes))
+			isClock := c.content == clock && p.hasCalendar()
+			return strings.EqualFold(c.name, name) && (hasTimeOfDay || !p.has((*column).holdsTimes) && !isClock)
 		})
 		if t.main != nil {
 			return nil
@@ -112,6 +113,11 @@ func (p *plan) findDate() (err error) {
 	}
 	return fmt.Errorf("none of the columns %s holds dates in a known spelling; name the one with --time-column, "+
 		"or if the file has no header, name its columns with --header", list(p.columns...))
+}
+
+// hasCalendar reports whether three columns give whole dates.
+func (p *plan) hasCalendar() bool {
+	return p.has(named("year yr")) && p.has(named("month mo")) && p.has(named("day dy"))
 }
 
 // datesThing reports whether c is named like install_date, and gives other days than another column does.

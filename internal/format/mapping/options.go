@@ -44,7 +44,7 @@ type Options struct {
 }
 
 var errTimeColumns = errors.New("--time-column is given once for a time, or twice for a date and a time of day, " +
-	"and once more for a column of AM and PM")
+	"and once more for a column of AM and PM, or of milliseconds")
 
 // Validate reports an impossible value, by the name of its flag.
 func (o Options) Validate() error {

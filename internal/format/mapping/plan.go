@@ -55,7 +55,7 @@ func newPlan(schema table.Schema, head []*table.Batch, whole bool, o Options) (*
 		c.partition = i >= len(schema.Names)-schema.Partitions
 		p.columns = append(p.columns, c)
 	}
-	for _, step := range []func() error{p.renameTwins, p.takeNamed, p.findTimes, p.findSlots, p.assignOthers, p.check} {
+	for _, step := range []func() error{p.renameTwins, p.takeNamed, p.findPlaceholders, p.findTimes, p.findSlots, p.assignOthers, p.check} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -46,6 +46,9 @@ func holdsRanges(sample []string) bool {
 
 // timeText returns a cell with its range in a form that can't be taken for an offset.
 func (c *column) timeText(text string) string {
+	if c.onPlaceholder {
+		return withoutPlaceholder(text)
+	}
 	at := strings.LastIndexByte(text, '-')
 	switch {
 	case !c.ranges || at <= 0 || !strings.Contains(text[:at], ":"):

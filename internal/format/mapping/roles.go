@@ -35,7 +35,7 @@ func (p *plan) assignOthers() error {
 	var ordered []*column
 	for _, sure := range []bool{true, false} {
 		for _, c := range others {
-			if sure == (c.isIdentifier() && (c.content == text || c.content == integer)) {
+			if sure == (c.isIdentifier() && (c.content == text || c.content == integer) && !c.mayHoldMilliseconds()) {
 				ordered = append(ordered, c)
 			}
 		}
@@ -108,7 +108,7 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 		return unread
 	case wide && c.isIdentifier() && c.content == integer && rows.cutUpBy(c) && 4*c.distinct() > len(c.cells):
 		return inDoubt // "meter" may be what the meter shows
-	case c.isIdentifier() && c.content != fraction:
+	case c.isIdentifier() && c.content != fraction && !c.mayHoldMilliseconds():
 		return asLabel
 	case c.content == empty:
 		p.guardRole(c, isNoNumber)
@@ -163,7 +163,7 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 	identifies := rows.splitBy(c) && (2*distinct <= len(c.cells) || !wide)
 	countsPeriods := p.times.holdsDays() && least <= 1 && periodOf(greatest-least+1) != 0
 	switch {
-	case identifies && whole && countsPeriods:
+	case identifies && whole && (countsPeriods || c.mayHoldMilliseconds()):
 		return inDoubt
 	case identifies && whole:
 		return asLabel
@@ -206,6 +206,9 @@ func (p *plan) askAbout(doubts []*column) error {
 		if p.times.holdsDays() && p.times.main != nil && len(doubts) == 1 && doubts[0].content == integer {
 			fmt.Fprintf(&message, "\n  as the hour:  %s", flags("--time-column", p.times.main, doubts[0]))
 		}
+	}
+	if t := &p.times; t.main != nil && len(doubts) == 1 && doubts[0].mayHoldMilliseconds() {
+		fmt.Fprintf(&message, "\n  as a part of the time: %s", flags("--time-column", without([]*column{t.main, t.clock, doubts[0]}, (*column)(nil))...))
 	}
 	return errors.New(message.String())
 }

@@ -41,10 +41,26 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 		t, err = m.placeInDay(t, row)
 		t.Millis += day
 	}
+	if err == nil && columns.millisecond != nil {
+		t, err = m.addMilliseconds(t, row)
+	}
 	if t = columns.inNamedZone(t); err != nil || !t.Local {
 		return t, err
 	}
 	return m.inRowsZone(t, row)
+}
+
+// addMilliseconds allows for a column that only repeats those of the time.
+func (m *mapper) addMilliseconds(t cell.Time, row int) (cell.Time, error) {
+	c := m.times.millisecond
+	n, err := m.wholeNumber(c, row, 0, 999)
+	switch own := sinceMidnight(t.Millis) % 1000; {
+	case own == 0:
+		t.Millis += int64(n)
+	case err == nil && own != int64(n):
+		err = fmt.Errorf("the time has other milliseconds than %s; %s leaves the column out", list(c), flags("--drop-label", c))
+	}
+	return t, err
 }
 
 func sinceMidnight(millis int64) int64 {

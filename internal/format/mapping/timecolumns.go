@@ -16,7 +16,10 @@ const (
 
 	hourNames = "hour hr he hh hour_ending hourending hr_end hour_beginning hour_of_day stunde heure hora uur time " +
 		"hourutc hour_utc utc_hour"
-	periodNames = "period settlement_period settlementperiod trading_period tradingperiod " +
+	// Of millisecondNames, only the sure ones cannot be those of a duration.
+	sureMillisecondNames = "millisecond millitm"
+	millisecondNames     = sureMillisecondNames + " milliseconds millis msec ms"
+	periodNames          = "period settlement_period settlementperiod trading_period tradingperiod " +
 		"interval slot position ptu isp"
 )
 
@@ -25,7 +28,7 @@ type timeColumns struct {
 	// Either main or the other three are set.
 	main, year, month, day *column
 	// clock holds a time of day, an hour or the number of a period.
-	clock, minute, second *column
+	clock, minute, second, millisecond *column
 	// half holds AM or PM, and zone an offset or an abbreviation.
 	half, zone *column
 	// zoneName holds names like Europe/Oslo, or numbers. It has another role too, and is only compared with Options.Zone.
@@ -43,7 +46,7 @@ type timeColumns struct {
 }
 
 func (t *timeColumns) all() []*column {
-	all := []*column{t.main, t.year, t.month, t.day, t.clock, t.minute, t.second, t.half, t.zone}
+	all := []*column{t.main, t.year, t.month, t.day, t.clock, t.minute, t.second, t.millisecond, t.half, t.zone}
 	return slices.DeleteFunc(all, func(c *column) bool { return c == nil })
 }
 
@@ -57,6 +60,9 @@ func (p *plan) findTimes() error {
 	given, err := p.takeGiven("--time-column", p.TimeColumns)
 	if at := slices.IndexFunc(given, (*column).holdsHalves); at >= 0 {
 		t.half, given = given[at], without(given, given[at])
+	}
+	if at := slices.IndexFunc(given, (*column).mayHoldMilliseconds); at > 0 {
+		t.millisecond, given = given[at], without(given, given[at])
 	}
 	switch {
 	case err != nil:
@@ -94,8 +100,19 @@ func (p *plan) findTimes() error {
 			return err
 		}
 	}
+	if t.millisecond == nil && !t.holdsDays() {
+		t.millisecond = p.take(func(c *column) bool { return c.mayHoldMilliseconds() && c.named(sureMillisecondNames) })
+	}
 	p.findZone()
 	return cmp.Or(p.checkClock(), p.findHalf())
+}
+
+func (c *column) mayHoldMilliseconds() bool {
+	if c.content != integer || !c.named(millisecondNames) {
+		return false
+	}
+	least, greatest := c.bounds()
+	return least >= 0 && greatest < 1000 && (greatest >= 100 || c.named(sureMillisecondNames))
 }
 
 func (c *column) isStart() bool {
