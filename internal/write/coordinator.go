@@ -13,7 +13,6 @@ package write
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -248,13 +247,17 @@ func (c *Coordinator) nameRefusals(r *request) error {
 // Probe takes an empty write through every shard's log. If any does not save
 // it, the error is a fault.ShardUnavailable that lists them.
 func (c *Coordinator) Probe(ctx context.Context) error {
-	return c.saveOnEach(ctx, c.cfg.Topology.AllShards(), wire.Samples, nil, "shards %v take no writes: %v")
+	missed, cause := c.saveOnEach(ctx, c.cfg.Topology.AllShards(), wire.Samples, nil)
+	if cause == nil || ctx.Err() != nil {
+		return cause
+	}
+	return missing(fault.ShardUnavailable, "shards %v take no writes: %v", missed, cause)
 }
 
-// saveOnEach sends shards the same payload. format makes the error from the shards that failed, and one cause.
-func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Kind, payload []byte, format string) error {
+// saveOnEach sends shards the same payload. It returns those that failed, and the cause of the last.
+func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Kind, payload []byte) (missed []int, cause error) {
 	if err := ctx.Err(); err != nil {
-		return err
+		return shards, err
 	}
 	requests := make([]*request, len(shards))
 	for i, shard := range shards {
@@ -265,18 +268,17 @@ func (c *Coordinator) saveOnEach(ctx context.Context, shards []int, kind wire.Ki
 		requests[i] = r
 	}
 
-	var missed []int
-	var cause error
 	for i, r := range requests {
 		if err := r.wait(ctx); err != nil {
 			missed = append(missed, shards[i])
 			cause = err
 		}
 	}
-	if cause == nil || ctx.Err() != nil || fault.Is(cause, fault.BadRequest) || errors.Is(cause, ErrWithdrawn) {
-		return cause
-	}
-	failure := fault.New(fault.ShardUnavailable, format, missed, cause)
+	return missed, cause
+}
+
+func missing(code fault.Code, format string, missed []int, cause error) error {
+	failure := fault.New(code, format, missed, cause)
 	failure.Shards = missed
 	return failure
 }

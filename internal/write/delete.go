@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -13,7 +14,7 @@ import (
 )
 
 // Delete saves a deletion on every shard that could hold its series. If it misses any, the error is
-// a fault.ShardUnavailable that lists them, and they may or may not have saved it.
+// a fault.ShardUnavailable that lists them, and they may or may not have saved it. A refusal by only some lists them too.
 func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error {
 	mixesCase, err := c.mixesCase(ctx, selector.Patterns(deletion.Selectors))
 	if err != nil {
@@ -31,12 +32,21 @@ func (c *Coordinator) Delete(ctx context.Context, deletion wire.Deletion) error 
 		return fault.New(fault.BadRequest, "the selectors take %d bytes between nodes, and the limit is %d; split them",
 			len(payload), batch.MaxBytes)
 	}
-	err = c.saveOnEach(ctx, c.cfg.Topology.ShardsFor(deletion.Selectors), wire.Delete, payload,
-		"the deletion may have missed shards %v, so run it again: %v")
-	if mixesCase && wire.FindsNoSelector(err) {
-		return wire.ErrMixedCase
+	shards := c.cfg.Topology.ShardsFor(deletion.Selectors)
+	missed, cause := c.saveOnEach(ctx, shards, wire.Delete, payload)
+	if mixesCase && wire.FindsNoSelector(cause) {
+		cause = wire.ErrMixedCase
 	}
-	return err
+	switch {
+	case cause == nil, ctx.Err() != nil, errors.Is(cause, ErrWithdrawn):
+		return cause
+	case !fault.Is(cause, fault.BadRequest):
+		return missing(fault.ShardUnavailable, "the deletion may have missed shards %v, so run it again: %v", missed, cause)
+	case len(missed) < len(shards):
+		return missing(fault.BadRequest, "the deletion has failed on shards %v, and the others have saved it: %v", missed, cause)
+	default:
+		return cause
+	}
 }
 
 func (c *Coordinator) mixesCase(ctx context.Context, patterns []string) (bool, error) {

@@ -9,6 +9,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
 )
@@ -95,7 +96,7 @@ func TestADeletionIsNotRepeatedAfterAnEditThatItsServerCouldNotHear(t *testing.T
 			time.AfterFunc(2*longSilence, func() {
 				f.change(0, func(s *fakeShard) { s.frozen, s.leader, s.term = [topology.Replicas]bool{}, 1, 2 })
 			})
-			err := f.saveOnEach(WatchForPauses(ctx, 0), []int{0}, wire.Delete, []byte("{}"), "%v: %v")
+			err := f.Delete(WatchForPauses(ctx, 0), wire.Deletion{Selectors: []selector.Selector{{}}})
 			if _, isHeld := f.held(keyOf(0), 1); isHeld != isCutOff || fault.Is(err, fault.ShardUnavailable) != isCutOff {
 				t.Errorf("cut off: %t; the sample is held: %t; the error is %v", isCutOff, isHeld, err)
 			}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
@@ -37,6 +38,15 @@ func (l List) IsZero() bool { return l.ended == 0 && len(l.listed) == 0 }
 
 // Epoch returns the earliest that has not ended.
 func (l List) Epoch() uint64 { return l.ended + 1 }
+
+// EpochAt returns an epoch that lies after those of earlier seconds, and that every shard admits.
+func EpochAt(t time.Time) uint64 { return uint64(min(max(t.Unix(), FirstEpoch+1), maxLead)) }
+
+// From returns a list that also refuses all epochs before the given.
+func (l List) From(epoch uint64) List {
+	l.ended = max(l.ended, epoch-1)
+	return l
+}
 
 // Refused returns those of attempts that are withdrawn, or whose epoch has ended.
 func (l List) Refused(attempts []Attempt) (refused []Attempt) {

@@ -42,6 +42,7 @@ type session struct {
 	applier      applier
 	snapshots    snapshots
 	mending      mending
+	firstEpoch   firstEpoch
 
 	// The rest belongs to the loop.
 	node     *raft.Node

@@ -73,7 +73,7 @@ func refusal(err error) error {
 // refuseLate refuses a call that may be the late copy of one which its server or its client has given up.
 // It is exact only while the store has applied rounds.gate.
 func (s *session) refuseLate(req *wire.WriteRequest) (_ result, refused bool) {
-	withdrawals := s.store.Load().Withdrawals()
+	withdrawals := s.withdrawals()
 	if attempts := withdrawals.Refused(req.Attempts); len(attempts) > 0 {
 		return result{outcome: wire.Withdrawn, refused: attempts, epoch: withdrawals.Epoch()}, true
 	}
