@@ -29,7 +29,7 @@ func regroup(env *Env, l *layout, s span, input scan) records {
 			if err := t.fill(input); err != nil {
 				return err
 			}
-			if t.border != nil && pass == env.MaxPasses {
+			if t.border != nil && (pass == env.MaxPasses || t.isHopeless(pass)) {
 				return t.refuse(pass)
 			}
 			if err := t.send(send); err != nil || t.border == nil {
@@ -74,7 +74,8 @@ type table struct {
 
 	cells   map[string]*cell
 	bytes   int64
-	crowded error // why the server had no memory, if that is what filled the table
+	crowded error  // why the server had no memory, if that is what filled the table
+	beyond  census // of the positions that are left for later passes
 	pruner  *pruner
 	scratch []byte
 }
@@ -91,7 +92,7 @@ func entrySize(position int, c *cell) int64 {
 }
 
 func (t *table) fill(input scan) error {
-	t.cells, t.bytes, t.border = make(map[string]*cell), 0, nil
+	t.cells, t.bytes, t.border, t.beyond = make(map[string]*cell), 0, nil, census{}
 	if t.layout.Rank != nil {
 		t.pruner = newPruner(t.env, t.layout.Rank)
 		defer t.pruner.close()
@@ -113,10 +114,22 @@ func (t *table) holds(position []byte) bool {
 		(t.greatest == nil || bytes.Compare(position, t.greatest) <= 0)
 }
 
+func (t *table) isForLater(position []byte) bool {
+	return t.border != nil && bytes.Compare(position, t.border) >= 0 && (t.greatest == nil || bytes.Compare(position, t.greatest) <= 0)
+}
+
+// isHopeless reports whether other queries leave the table so little that its remaining passes would be in vain.
+func (t *table) isHopeless(pass int) bool {
+	return t.crowded != nil && t.env.MaxPasses > 0 && t.beyond.count() > (t.env.MaxPasses-pass)*len(t.cells)
+}
+
 func (t *table) add(c column) error {
 	t.scratch = t.layout.position(t.scratch[:0], c)
 	position := t.scratch
 	if !t.holds(position) {
+		if t.crowded != nil && t.isForLater(position) && !isBlank(c.values) {
+			t.beyond.add(position)
+		}
 		return nil
 	}
 	if t.pruner != nil {

@@ -50,6 +50,7 @@ const (
 type admission struct {
 	selectors flow.Quota
 	briefRuns *semaphore.Weighted
+	tableTurn *semaphore.Weighted // see takeTurn
 	// A start wakes every node. Where one machine runs hundreds of them, many starts at once would keep
 	// writes and small queries from its cores for seconds. With a node to a machine, the slots never run out.
 	bulkStarts, interactiveStarts *semaphore.Weighted
@@ -67,6 +68,7 @@ func newAdmission(cfg Config) admission {
 	return admission{
 		selectors:         cfg.Ledger.NewQuota(cfg.SelectorBytes, "the storage nodes'"),
 		briefRuns:         semaphore.NewWeighted(max(2, cfg.Ledger.Limit(flow.Work)/bytesPerBriefRun)),
+		tableTurn:         semaphore.NewWeighted(1),
 		bulkStarts:        semaphore.NewWeighted(starts),
 		interactiveStarts: semaphore.NewWeighted(3 * starts),
 	}
@@ -79,6 +81,9 @@ func (r *Result) admit() (*delivery, error) {
 	defer leave()
 	if err := r.awaitSelectors(ctx); err != nil {
 		return nil, err
+	}
+	if small, err := r.yield(ctx); small != nil || err != nil {
+		return small, err
 	}
 	need := e.floor(r.req) + clientFloor + r.who.Overhead
 	if floor, ok := e.cfg.Ledger.TryAwait(ctx, flow.Pinned, need); ok {
@@ -119,19 +124,29 @@ func (r *Result) retryBriefly(refused *delivery, refusal error) bool {
 	}
 	r.replacing.Lock()
 	defer r.replacing.Unlock()
-	req := r.req
-	req.Brief, req.Lineage, r.retried = true, []uint64{r.engine.newStreamID()}, true
-	if !r.sample(req) {
-		return false
-	}
-	d := r.runBriefly(req, smallBytes)
-	if d == nil || !errors.Is(d.outcome, io.EOF) {
-		d.close()
+	r.retried = true
+	d := r.runBrieflyBelow()
+	if d == nil {
 		return false
 	}
 	r.delivery.Store(d)
 	refused.close()
 	return true
+}
+
+// runBrieflyBelow runs the query on Work memory in every tier. It returns the delivery if the query is small, and has ended well.
+func (r *Result) runBrieflyBelow() *delivery {
+	req := r.req
+	req.Brief, req.Lineage = true, []uint64{r.engine.newStreamID()}
+	if !r.sample(req) {
+		return nil
+	}
+	d := r.runBriefly(req, smallBytes)
+	if d == nil || !errors.Is(d.outcome, io.EOF) {
+		d.close()
+		return nil
+	}
+	return d
 }
 
 // sample reports whether one shard's part of the result is small. Any shard will do: under shard_by a large

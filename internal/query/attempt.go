@@ -23,6 +23,9 @@ type attempt struct {
 	stream *transport.Inbound
 	window *flow.Window
 	seen   transport.Liveness // at the last tick, or when the wait began
+	// called is when a roll call probed it, and heardWhenCalled what its link had heard by then.
+	called          time.Time
+	heardWhenCalled uint64
 	// standing is its replica's when it opened, or nil while that is the one which the request expects.
 	standing *stream.Standing
 }

@@ -75,6 +75,8 @@ func (r *Result) deliver(req job, memory *flow.Reservation, window int) *deliver
 
 func (d *delivery) run(ctx context.Context, r *Result, req job) (err error) {
 	defer d.runAccount.Close()
+	r.engine.own.Store(d, req.Lineage[0])
+	defer r.engine.own.Delete(d)
 	if d.started, err = r.awaitStart(ctx, req); err != nil {
 		return context.Cause(ctx)
 	}

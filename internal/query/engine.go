@@ -54,8 +54,11 @@ type Engine struct {
 	// standings has each shard's as of this server's last read of it. A wrong one only costs a frame.
 	standings []atomic.Pointer[stream.Standing]
 
-	favoured          atomic.Pointer[run] // see isFavoured
-	waiting           atomic.Int64        // runs that wait for an input
+	refusedBelow precedence
+	// own maps each delivery that runs to the first id in its streams' lineage.
+	own sync.Map
+
+	waiting           atomic.Int64 // runs that wait for an input
 	fetches, refusals atomic.Int64
 
 	mu       sync.Mutex
@@ -149,12 +152,22 @@ func (e *Engine) register(r *Result) error {
 }
 
 // Drain refuses new streams, and ends those served to parents, who reopen them
-// elsewhere. Clients' queries go on.
+// elsewhere. Clients' queries go on, with those of their subtrees that have come back to this server.
 func (e *Engine) Drain() {
 	e.mu.Lock()
 	e.draining = true
 	e.mu.Unlock()
-	e.subtrees.Drain()
+	e.subtrees.DrainOnly(func(lineage []uint64) bool { return len(lineage) == 0 || !e.owns(lineage[0]) })
+}
+
+// owns reports whether a query, named by the first id in its lineage, runs for a client of this server.
+func (e *Engine) owns(query uint64) bool {
+	for _, id := range e.own.Range {
+		if id == query {
+			return true
+		}
+	}
+	return false
 }
 
 // Close drains, and ends clients' queries too, with an error that says to resume.

@@ -55,14 +55,14 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *
 	if held := r.req.taskBytes; held > 0 { // no wait would free that, nor the room that tables leave
 		limit = min(limit, max(ledger.Limit(flow.Pinned)-held-r.floor(r.req)-clientFloor, 0)*2/3)
 	}
+	r.crowdedOut = fault.New(fault.MemoryBudget, "other queries hold the memory for the query's groups; "+
+		"retry later, or raise the server's memory")
 	reserve := func(bytes int64, optional bool) error {
 		bytes = max(0, bytes-operatorFloor)
 		// A table can do with less, so tables leave room to admit other queries.
-		if more := bytes - memory.Bytes(); optional && more > 0 && ledger.Free(flow.Pinned)-more < limit/2 && !r.isFavoured() {
-			err := fault.New(fault.MemoryBudget, "other queries hold the memory for the query's groups; "+
-				"retry later, or raise the server's memory")
-			err.NeededBytes, err.LimitBytes = bytes, limit
-			return err
+		if more := bytes - memory.Bytes(); optional && more > 0 && ledger.Free(flow.Pinned)-more < limit/2 && !r.takeTurn() {
+			r.crowdedOut.NeededBytes, r.crowdedOut.LimitBytes = bytes, limit
+			return r.crowdedOut
 		}
 		return memory.Resize(bytes)
 	}
@@ -72,17 +72,11 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *
 	}
 }
 
-// isFavoured reports whether the run's tables may take the room that all others must leave. The first client's query
-// that needs it has it to its end. Otherwise several could each take all their passes, fail, and begin again, for ever.
-func (r *run) isFavoured() bool {
-	return r.req.plan != nil && (r.favoured.CompareAndSwap(nil, r) || r.favoured.Load() == r)
-}
-
 // evaluate runs a plan on the root, or with none the stage in the run's request.
 func (r *run) evaluate(plan *promql.Plan) error {
 	memory := r.cfg.Ledger.Empty(flow.Pinned)
 	defer memory.Release()
-	defer r.favoured.CompareAndSwap(r, nil)
+	defer r.endTurn()
 	tables, maxPasses, workers := streamsOf(plan)+1, maxRootPasses, workersOn(runtime.GOMAXPROCS(0))
 	if r.req.Tier == 1 {
 		tables, maxPasses, workers = max(len(r.req.Shards), 1), maxShardPasses, r.spareCores
@@ -90,7 +84,8 @@ func (r *run) evaluate(plan *promql.Plan) error {
 	r.env = r.newEnv(memory, tables, maxPasses, workers)
 	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
 		if plan != nil {
-			return plan.Open(r.env, req, r.mergeSelected), nil
+			open := func() stream.Source { return plan.Open(r.env, req, r.mergeSelected) }
+			return &inTurn{Source: open(), run: r, open: open}, nil
 		}
 		return promql.Fold(r.env, req, r.merge(req)), nil
 	})

@@ -156,8 +156,10 @@ func (in *input) move(now time.Time) {
 	if in.frame != nil {
 		held = cap(in.frame.Bytes)
 	}
+	silent := in.primary.silentSince()
 	in.primary.drop()
 	in.primary = in.openIn(window, window.Restart(held), in.hedge.Primary())
+	in.primary.called, in.primary.heardWhenCalled = silent, in.primary.seen.Heard
 }
 
 // afterFrame returns the request for what follows the frame at hand.

@@ -16,7 +16,7 @@ import (
 // A server that hears nothing from a shard cannot tell whose fault that is. Its parent would believe it, and the
 // client would be told that a sound shard is missing. So it first asks the servers that could stand in for it.
 const (
-	reachMethod = "query.reach" // a shard; the number of its replicas that answer
+	reachMethod = "query.reach" // a shard and a query; the number of its replicas that answer
 	// pingWait is how long a replica may take to answer, and opinionWait a server that counts them.
 	pingWait, opinionWait = 300 * time.Millisecond, 700 * time.Millisecond
 	quorumSize            = 2
@@ -58,36 +58,37 @@ func (r *run) doubt(shard int, missing error) error {
 }
 
 // standIns returns the other servers that may be asked for a shard: its leaves, those above them, and the run's parent.
-// A query that has come to one root cannot move to another.
+// Only the query's own root can be asked, and a server below a mid does not know which that is. So all roots are among them.
 func (r *run) standIns(shard int) []*topology.Node {
 	t, servers := r.cfg.Topology, r.route(1, shard).Nodes
-	for tier := 2; tier <= t.Height(); tier++ {
+	for tier := 2; tier < t.Height(); tier++ {
 		servers = append(servers, t.Tier(tier)[t.Owner(tier, shard)])
+	}
+	if t.Height() > 1 && r.req.Parent != nil {
+		servers = append(servers, t.Tier(t.Height())...)
 	}
 	if parent := r.req.Parent; parent != nil && t.Node(parent.Name) != nil && !slices.Contains(servers, parent) {
 		servers = append(servers, parent)
 	}
-	root := r.cfg.Self
-	if root.Role != topology.Root {
-		root = r.req.Parent
-	}
-	return slices.DeleteFunc(servers, func(server *topology.Node) bool {
-		isOtherRoot := root != nil && root.Role == topology.Root && server.Role == topology.Root && server != root
-		return server == r.cfg.Self || isOtherRoot
-	})
+	return slices.DeleteFunc(servers, func(server *topology.Node) bool { return server == r.cfg.Self })
 }
 
 // ask takes a refusal for an answer, with no replicas: the server may be busy, or of an older release.
-func (e *Engine) ask(ctx context.Context, server *topology.Node, shard int) opinion {
-	reply, err := e.cfg.Network.Call(ctx, server, reachMethod, binary.AppendUvarint(nil, uint64(shard)))
+func (r *run) ask(ctx context.Context, server *topology.Node, shard int) opinion {
+	request := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(shard)), r.req.Lineage[0])
+	reply, err := r.cfg.Network.Call(ctx, server, reachMethod, request)
 	replicas, _ := binary.Uvarint(reply)
 	return opinion{server, err == nil || ctx.Err() == nil && !transport.IsUnsent(err), int(replicas)}
 }
 
 func (e *Engine) answerReach(ctx context.Context, _ *topology.Node, request []byte) ([]byte, error) {
-	shard, _ := binary.Uvarint(request)
+	shard, n := binary.Uvarint(request)
+	query, _ := binary.Uvarint(request[max(n, 0):])
 	if err := e.checkShards([]int{int(shard)}); err != nil {
 		return nil, err
+	}
+	if e.cfg.Self.Role == topology.Root && !e.owns(query) { // a query cannot move to another root
+		return binary.AppendUvarint(nil, 0), nil
 	}
 	return binary.AppendUvarint(nil, uint64(e.countReplicas(ctx, int(shard)))), nil
 }

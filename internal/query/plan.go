@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/merge"
@@ -32,6 +33,9 @@ type run struct {
 	// racedReplica says that a replica may have two of the run's streams, for a moment. If it then
 	// lacks memory, that is no reason to refuse the query, even before its first record.
 	racedReplica bool
+	// crowdedOut is the refusal that its tables get while another query has the turn.
+	crowdedOut *fault.Error
+	hasTurn    bool
 }
 
 // run serves req to out.

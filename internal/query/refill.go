@@ -46,6 +46,9 @@ func (in *input) wait() error {
 	r, m, last := in.run, in.hedge, time.Now()
 	err := m.Dry(last)
 	if err == nil && in.primary != nil {
+		if since := in.primary.silentSince(); r.missedShard && !since.IsZero() { // shards that froze together are waited for together
+			m.Backdate(nil, since)
+		}
 		err = in.poll(in.primary) // it may have ended, or need a larger window
 	}
 	for err == nil && m.State() != hedge.Flowing {

@@ -44,6 +44,7 @@ type Result struct {
 	delivery      atomic.Pointer[delivery] // nil while queued
 	replacing     sync.Mutex               // held while Next may replace the delivery
 	retried       bool
+	settled       sync.Once
 }
 
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
@@ -100,6 +101,7 @@ func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
 			continue
 		}
 		if frame != nil || err != nil {
+			r.settled.Do(func() { r.settlePlace(err) })
 			return frame, err
 		}
 		select {

@@ -27,6 +27,9 @@ func (r *run) callRoll(now time.Time) {
 	r.rollCall = rollCall{began: now, missing: make(map[*attempt]uint64, len(r.attempts))}
 	for a := range r.attempts {
 		r.rollCall.missing[a] = a.stream.Liveness().Heard
+		if a.silentSince().IsZero() {
+			a.called, a.heardWhenCalled = now, r.rollCall.missing[a]
+		}
 		a.stream.Probe()
 	}
 }
@@ -59,6 +62,14 @@ func (r *run) tickRollCall(now time.Time) {
 			a.input.move(now)
 		}
 	}
+}
+
+// silentSince returns the first of the roll calls that a has left unanswered, or the zero time.
+func (a *attempt) silentSince() time.Time {
+	if a.stream.Liveness().Heard != a.heardWhenCalled {
+		return time.Time{}
+	}
+	return a.called
 }
 
 // moveBroken moves every input whose link has broken, since one has.

@@ -1,6 +1,6 @@
 # A server that is full of slow readers refuses newcomers in no order
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** open, across roots and for a root without connections.
 
 **Found by** the model that built [the queues](../overload-in-order-of-arrival.md).
 
@@ -9,7 +9,10 @@ The same happens on a root that has no connection left to wait on. At 10,000 cli
 
 **Cause.** Only the root queues a query, and only for its own memory. A lower tier never queues, so that no tier waits while another holds memory for it. A request without a connection has no ticket.
 
-**Fix.** None, for want of time. [Small queries now pass](slow-readers-on-the-leaves-shut-out-small-queries.md) full leaves and mids. For the rest, the root would have to hold later large queries back while an earlier one is away,
-but only those that need the same leaves, and other roots would not know of it. Or tickets would have to travel down the tree.
+**Fix.** [Small queries pass](slow-readers-on-the-leaves-shut-out-small-queries.md) full leaves and mids. For large ones the root now keeps the queue (`internal/query/precedence.go`): a query that a leaf or mid refuses keeps its ticket,
+and later ones that need that server wait until it has come back and begun, or has stayed away for 3 s. They wait for 2 s, and are then refused with a place of their own.
+So a client that does not retry costs others up to 3 s, and one that does holds up later large queries for as long as it does not fit, as in the root's own queue.
 
-**Test.** `TestAClientThatALeafRefusedKeepsItsPlace` in `internal/dev/treesim`, which is expected to fail.
+Left, for want of time: other roots do not know of the place, for which tickets would have to travel down the tree. And a request without a connection has no ticket.
+
+**Test.** `TestAClientThatALeafRefusedKeepsItsPlace` in `internal/dev/treesim`. `TestAClientThatALeafRefusedKeepsItsPlaceBeforeThoseOfOtherRoots` is expected to fail.

@@ -14,7 +14,8 @@ Commit 3d8839f names the shard after 2 s. In the simulation the query still ran 
 **Fix.** A root, and a server whose parent is one, asks no other root. Once the patience is over, a subtree whose primary fails goes only to servers that have not failed in this wait, so it ends whatever makes them fail.
 With just those two, a tree with mids ended with `unavailable`: the root's own verdict had come as a spare's, and a later turn had overwritten it with "no answer". It is kept now, and preferred.
 
-A leaf below a mid does not know its query's root, and still asks the shard's own. Not asking would name a sound shard whenever only the roots reach it, which a firewall's rule makes likelier than this case.
-So with mids the answer is late: in the simulation, with 4 leaves, 2 mids and a wait of 15 s, after 61 s with `allow_partial` and 136 s without. Without mids it takes 15.3 s.
+That left trees with mids, where a leaf does not know its query's root. In the simulation, with 4 leaves, 2 mids and a wait of 15 s, the answer came after 61 s with `allow_partial` and 136 s without.
+Asking no root would name a sound shard whenever only the roots reach it. So the question now names its query and goes to every root, and a root that does not run that query says that it reaches nothing.
+That replaces the rule about other roots, and the answer comes within 5 s of the wait in any tree.
 
 **Test.** `TestAShardThatOnlyAnotherRootReachesIsMissing` in `internal/dev/treesim`, and the script `unavailable` in `internal/query/hedge/testdata`.

@@ -1,6 +1,6 @@
 # The ranges of one export starved each other, without end
 
-**Class:** hang. **State:** open. The export now ends, but takes far longer than it should.
+**Class:** hang. **State:** fixed.
 
 **Found by** a model that tested PromQL independently.
 
@@ -14,7 +14,9 @@
 **Fix.** A stream that is opened more than a second into a query waits for memory, as those of a running query do. That alone changed nothing: all ranges then failed in the second way, after 130 to 240 s.
 So one query at a time may now let its tables grow into the room that the others must leave, and some range always gets through. The same export ended after 199 s on a very busy machine, with the right trailer.
 
-What is left: that is 39 times as long as one range, where 8 would do. The other ranges go on taking passes that cannot succeed, and use the cores and the leaves' memory for it.
-They could wait for their turn instead. We did not try that, since a slow reader could then hold up for hours a query that would have ended in a few passes.
+That was 39 times as long as one range, since the other ranges went on taking passes that could not succeed. So a table that others crowd now estimates how many groups lie beyond it (`internal/promql/census.go`), and gives up as soon as its passes cannot cover them.
+The query then closes its streams, waits for its turn in order of arrival, and begins again (`internal/query/turn.go`). The whole case, with its writes and both exports, now takes 13 to 29 s on a busy machine.
 
-**Test.** `TestOneOfManyQueriesGetsItsTables` and `TestARefusalDoesNotUndoALongQuerysWork` in `internal/dev/treesim`. `TestAQueryWithoutRoomForItsTablesDoesNotRunInVain` is expected to fail.
+Waiting at once, without a first pass, would let a slow reader hold up a query that would have ended in a few passes. The wait is a minute at most, and then the query gets 429. One that has begun to answer is refused without a wait, and resumes.
+
+**Test.** `TestOneOfManyQueriesGetsItsTables`, `TestARefusalDoesNotUndoALongQuerysWork`, `TestAQueryWithoutRoomForItsTablesDoesNotRunInVain` and `TestAQueryWaitsForItsTurnAtTheTables` in `internal/dev/treesim`.

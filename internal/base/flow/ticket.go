@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -36,6 +37,9 @@ type Ticket struct {
 	kept        bool
 	refusedAt   time.Time
 }
+
+// Compare orders two tickets by arrival. A retry has the arrival of the request that was refused.
+func (t *Ticket) Compare(other *Ticket) int { return cmp.Compare(t.arrival, other.arrival) }
 
 // places numbers the arrivals, and holds the tickets of refused requests, oldest first.
 type places struct {

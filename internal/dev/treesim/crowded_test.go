@@ -72,34 +72,38 @@ func TestAQueryThatIsInItsOwnWayIsNotToldToRetry(t *testing.T) {
 	})
 }
 
-func TestAClientThatALeafRefusedKeepsItsPlace(t *testing.T) {
-	knownbug.Expect(t, "a later client has taken the memory", func(t *testing.T) {
-		s := plain(2000, 1, 1, 1)
-		s.ledgers = map[string]int64{"leaf-0": 600 << 10} // room for one
-		inBubble(t, s, func(c *cluster) {
-			root := c.process("root-0")
-			begin := func(host string) (*query.Result, error) {
-				ctx := root.ledger.Arrive(c.t.Context(), host)
-				root.ledger.Identify(ctx, "everything")
-				result, err := root.engine.Open(ctx, everything(), query.Client{})
-				if err != nil {
-					return nil, err
-				}
-				c.t.Cleanup(result.Close)
-				_, err = result.Next(ctx)
-				return result, err
+func TestAClientThatALeafRefusedKeepsItsPlace(t *testing.T) { requireLeafServesInOrder(t, "root-0") }
+
+func TestAClientThatALeafRefusedKeepsItsPlaceBeforeThoseOfOtherRoots(t *testing.T) {
+	knownbug.Expect(t, "a later client has taken the memory", func(t *testing.T) { requireLeafServesInOrder(t, "root-1") })
+}
+
+func requireLeafServesInOrder(t *testing.T, laterRoot string) {
+	s := plain(2000, 1, 1, 2)
+	s.ledgers = map[string]int64{"leaf-0": 600 << 10} // room for one
+	inBubble(t, s, func(c *cluster) {
+		begin := func(host, rootName string) (*query.Result, error) {
+			root := c.process(rootName)
+			ctx := root.ledger.Arrive(c.t.Context(), host)
+			root.ledger.Identify(ctx, "everything")
+			result, err := root.engine.Open(ctx, everything(), query.Client{})
+			if err != nil {
+				return nil, err
 			}
-			holder, err := begin("holder")
-			if _, refusal := begin("earlier"); err != nil || !fault.Is(refusal, fault.MemoryBudget) {
-				c.t.Fatalf("the leaf has not room for exactly one: %v, %v", err, refusal)
-			}
-			holder.Close()
-			time.Sleep(100 * time.Millisecond)
-			_, _ = begin("later")
-			if _, err := begin("earlier"); err != nil {
-				c.t.Errorf("a later client has taken the memory: %v", err)
-			}
-		})
+			c.t.Cleanup(result.Close)
+			_, err = result.Next(ctx)
+			return result, err
+		}
+		holder, err := begin("holder", "root-0")
+		if _, refusal := begin("earlier", "root-0"); err != nil || !fault.Is(refusal, fault.MemoryBudget) {
+			c.t.Fatalf("the leaf has not room for exactly one: %v, %v", err, refusal)
+		}
+		holder.Close()
+		time.Sleep(100 * time.Millisecond)
+		_, _ = begin("later", laterRoot)
+		if _, err := begin("earlier", "root-0"); err != nil {
+			c.t.Errorf("a later client has taken the memory: %v", err)
+		}
 	})
 }
 
@@ -139,29 +143,27 @@ func TestARefusalDoesNotUndoALongQuerysWork(t *testing.T) {
 }
 
 func TestAQueryWithoutRoomForItsTablesDoesNotRunInVain(t *testing.T) {
-	knownbug.Expect(t, "in vain", func(t *testing.T) {
-		s, req, crowd := crowdedRoot()
-		inBubble(t, s, func(c *cluster) {
-			samples := func() (n int64) {
-				for _, replica := range c.topology.Replicas(0) {
-					n += c.process(replica.Name).storage.Samples()
-				}
-				return n
+	s, req, crowd := crowdedRoot()
+	inBubble(t, s, func(c *cluster) {
+		samples := func() (n int64) {
+			for _, replica := range c.topology.Replicas(0) {
+				n += c.process(replica.Name).storage.Samples()
 			}
-			c.mustRead(req, nil)
-			needed := samples()
-			crowd(c)
-			first, err := c.process("root-0").engine.Open(c.t.Context(), req, query.Client{})
-			if err != nil {
-				c.t.Fatal(err)
-			}
-			defer first.Close()
-			time.Sleep(2 * time.Second)
-			before := samples()
-			if _, err := c.read(c.t.Context(), req, nil); err != nil && samples()-before > 2*needed {
-				c.t.Errorf("it has read its input %d times in vain: %v", (samples()-before)/needed, err)
-			}
-		})
+			return n
+		}
+		c.mustRead(req, nil)
+		needed := samples()
+		crowd(c)
+		first, err := c.process("root-0").engine.Open(c.t.Context(), req, query.Client{})
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		defer first.Close()
+		time.Sleep(2 * time.Second)
+		before := samples()
+		if _, err := c.read(c.t.Context(), req, nil); err != nil && samples()-before > 2*needed {
+			c.t.Errorf("it has read its input %d times in vain: %v", (samples()-before)/needed, err)
+		}
 	})
 }
 

@@ -103,7 +103,7 @@ var mutations = map[string]mutation{
 		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "told to retry"},
 	"another query's memory counts as its own": {"query/guests.go", "len(e.guests) == 1 &&", "",
 		here, "TestAQueryThatIsInItsOwnWayIsNotToldToRetry", "as its own"},
-	"no query gets its tables": {"query/evaluate.go", "r.req.plan != nil && (r.favoured", "false && (r.favoured",
+	"no query gets its tables": {"query/evaluate.go", " && !r.takeTurn()", "",
 		here, "TestOneOfManyQueriesGetsItsTables", "other queries hold"},
 	"a long query counts as new": {"query/refill.go", " || in.late", "",
 		here, "TestARefusalDoesNotUndoALongQuerysWork", "bytes of memory"},

@@ -30,7 +30,9 @@ func TestAShardThatOnlyAnotherRootReachesIsMissing(t *testing.T) {
 					ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 					defer cancel()
 					err := c.readFrom(ctx, c.topology.Node("root-1"), req, got, func() {})
-					t.Log("it took", time.Since(began))
+					if took := time.Since(began); took > wait+5*time.Second {
+						t.Errorf("it took %v", took)
+					}
 					if _, named := got.gaps[0]; partial && (err != nil || !named) {
 						t.Errorf("got %v, with the gaps %v", err, got.gaps)
 					}

@@ -20,9 +20,10 @@ type Handler func(ctx context.Context, req OpenRequest, out Outlet) error
 type Server struct {
 	handler Handler
 
-	mu       sync.Mutex
-	draining bool
-	streams  map[*served]struct{}
+	mu sync.Mutex
+	// ends is set while the server drains.
+	ends    func(lineage []uint64) bool
+	streams map[*served]struct{}
 }
 
 type served struct {
@@ -53,7 +54,7 @@ func (s *Server) serve(ctx context.Context, out *transport.Outbound, request []b
 	defer cancel(nil)
 	entry := &served{req.Lineage, cancel}
 	s.mu.Lock()
-	if s.draining {
+	if s.ends != nil && s.ends(req.Lineage) {
 		s.mu.Unlock()
 		return ErrDraining
 	}
@@ -75,12 +76,17 @@ func (s *Server) Streams() int {
 }
 
 // Drain ends every stream and refuses new ones. Parents reopen them elsewhere.
-func (s *Server) Drain() {
+func (s *Server) Drain() { s.DrainOnly(func([]uint64) bool { return true }) }
+
+// DrainOnly is Drain for the streams whose lineage ends picks.
+func (s *Server) DrainOnly(ends func(lineage []uint64) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.draining = true
+	s.ends = ends
 	for entry := range s.streams {
-		entry.cancel(ErrDraining)
+		if ends(entry.lineage) {
+			entry.cancel(ErrDraining)
+		}
 	}
 }
 

@@ -217,7 +217,7 @@ func (m *Machine) Failed(now time.Time, node *topology.Node, err *fault.Error, r
 	return nil
 }
 
-// Backdate counts the wait from an earlier time, when the input had in fact already failed on node.
+// Backdate counts the wait from an earlier time, when the input had in fact already failed on node, or without one gone silent.
 // It comes before Failed. The node may have come back since, so it keeps its turn.
 func (m *Machine) Backdate(node *topology.Node, began time.Time) {
 	if began.Before(m.wait.began) {
