@@ -79,6 +79,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Edits and distant writers](edits-and-distant-writers.md): sustained edits must not starve a server that is further away.
 - [Withdrawing a request that got no answer](withdrawing-an-unanswered-request.md): a command that has succeeded must have no later effect.
 - [Withdrawals in the shards' logs](withdrawals-in-the-log.md): the leader decides whether an attempt still counts, and epochs bound its list.
+- [Refusing a stale edit](refusing-a-stale-edit.md): a server that was itself the delay does not carry out an unnamed deletion.
 - [Gathering writes](gathering-writes.md) †: one call to each shard for many requests.
 - [The real night](the-real-night.md) †: a day written at Kestrel's rate, and exported under writes.
 - [IDs in place of keys](ids-in-place-of-keys.md) †: writes name a series by a hash.
@@ -164,6 +165,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [What the benchmark trusts](what-the-benchmark-trusts.md) †: checking every answer that is timed.
 - [Test a recipe against an answer that it did not give](recipes-with-known-answers.md): four recipes of the manual that were wrong, and passed their tests.
 - [What the code assumed, and which of it was wrong](what-we-assumed.md): the code, read against the libraries that it relies on.
+- [Promises whose words changed](promises-whose-words-changed.md): each change, and why it does not stand in for a fix.
 
 ## Replaced
 

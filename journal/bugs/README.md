@@ -1,37 +1,27 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 30 are open, and 279 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 20 are open in whole or in part, and 327 are fixed.
 
 ## Open
 
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
-- [A loss that no disk and no root remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
-- [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md) (loss)
-- [A wrong retention on two replicas is final at once, if it is wrong by two days or less](a-small-step-of-retention-is-final-at-once.md) (loss)
-- [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md) (loss)
-- [Topologies of an earlier release put two replicas in one rack, and nothing said so](old-topologies-put-two-replicas-in-a-rack.md) (loss)
-- [A day's end written 00:00 is missed if the rows give their own offset](a-days-end-is-missed-beside-an-offset.md) (wrong answer)
+- [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md) (loss)
+- [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md) (wrong answer)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
-- [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md) (wrong answer)
-- [Exports name no gap after an override](exports-name-no-gap-after-an-override.md) (wrong answer)
+- [A sample that only an odd replica holds reaches a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
+- [Exports named no gap after an override](exports-name-no-gap-after-an-override.md) (wrong answer)
 - [`last_over_time` keeps a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md) (wrong answer)
-- [What only an odd replica holds still reaches a query in two cases](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md) (hang)
 - [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
+- [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md) (hang)
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
-- [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
-- [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md) (promise)
-- [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md) (promise)
-- [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md) (promise)
-- [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md) (promise)
-- [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md) (promise)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
-- [Under overload a shard confirms less than it can](overload-lowers-what-a-shard-confirms.md) (promise)
 - [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md) (promise)
 - [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
 
@@ -40,8 +30,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 ### Lost data
 
 - [A backup after the loss of all disks kept the restore from bringing anything back](a-restore-took-a-loss-for-a-deletion.md)
+- [A backup in a bucket never noted the logs at its start](backups-in-buckets-noted-no-start.md)
 - [A backup silently got no lineage, and its restore took a loss for a deletion](a-backup-silently-had-no-lineage.md)
 - [A backup that was resumed across a rollback lost to the next one](a-backup-resumed-across-a-rollback.md)
+- [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
 - [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
 - [A deletion's end in nanoseconds deleted all time](a-deletion-bound-in-nanoseconds.md)
@@ -52,19 +44,25 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
+- [A replica that caught up by the log undid an override of damage](a-refill-undid-an-override-of-damage.md)
+- [A replica that missed the taking back of a step kept its old hold](a-replica-missed-that-a-step-was-taken-back.md)
 - [A restart makes a replica forget its damage, and say that it is ready](a-restart-made-a-replica-forget-its-damage.md)
 - [A restore took the loss on rolled-back or replaced disks for a deletion](rolled-back-disks-passed-for-a-deletion.md)
 - [A root behind a firewall was taken for dead, and its deletion erased a later write](a-refused-connection-passed-for-a-dead-root.md)
 - [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
 - [A root that thawed could carry out a deletion whose client had already hung up](a-thawed-root-outruns-the-hang-up.md)
+- [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md)
 - [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
 - [A stop while a folder was replaced let the next run delete both exports](a-failed-publishing-destroyed-both-exports.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
+- [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
+- [After an override, the late copy of a deletion erased later writes](a-late-deletion-passed-after-an-override.md)
 - [An empty answer passed for success, and an export exited with 0 without a file](an-empty-200-passed-for-success.md)
 - [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
 - [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
+- [An override of damage dropped samples that a peer could read](an-override-dropped-what-a-peer-could-read.md)
 - [An override set the last store aside](an-override-set-the-last-store-aside.md)
 - [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
 - [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
@@ -77,6 +75,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One backup by an earlier release hid a loss that the others showed](an-old-releases-backup-hid-a-rollback.md)
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
 - [One shard's retention cutoff cut a backup short for all shards](one-shards-cutoff-cut-a-backup.md)
+- [Replaced disks forgot an override of damage, and a restore took it for a deletion](replaced-disks-forgot-an-override-of-damage.md)
+- [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md)
 - [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
 - [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
@@ -88,6 +88,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The upgrade from format 1 finished a store that an earlier release had made without one disk](the-conversion-finished-a-store-that-lacked-a-disk.md)
 - [The upgrade from format 1 took one replica's cutoff, and deleted the rest](the-conversion-takes-one-replicas-cutoff.md)
 - [The upgrade from format 1 trusted the fence on an old disk](the-conversion-trusts-an-old-fence.md)
+- [Topologies of an earlier release put two replicas in one rack, and nothing said so](old-topologies-put-two-replicas-in-a-rack.md)
+- [Two disks went back in time, and only a mid or a leaf knew what they had lost](a-loss-that-only-a-leaf-knew-of.md)
 - [Two disks went back in time, and only a root knew what they had lost](a-loss-that-only-a-root-knew-of.md)
 - [Two local exports could hold the staging lock at once](two-exports-held-one-lock.md)
 - [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
@@ -96,23 +98,32 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Wrong answers
 
+- [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
+- [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
+- [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
+- [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
 - [24:00 in a Parquet `TIME` column landed a day early](a-typed-2400-landed-a-day-early.md)
 - [A backup that was gzipped no longer counted as one](a-gzipped-backup-lost-its-manifest.md)
 - [A backup that was unpacked, or packed by zstd, no longer counted as one](an-unpacked-backup-lost-its-manifest.md)
 - [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
 - [A client's clock undid a correction and a deletion](a-clients-clock-ordered-backups.md)
 - [A column of meter numbers was dropped without a word](meter-numbers-were-dropped-without-a-word.md)
+- [A column of milliseconds became a label](milliseconds-became-a-label.md)
+- [A column of numbered zones was not compared with `--tz`](a-numbered-zone-was-not-compared.md)
 - [A complete backup had an expired day for some series only](a-day-expired-in-the-middle-of-a-backup.md)
 - [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
 - [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
 - [A day's end that was written 00:00 landed a day early](a-days-end-written-0000-landed-a-day-early.md)
+- [A day's end written 00:00 is missed if the rows give their own offset](a-days-end-is-missed-beside-an-offset.md)
 - [A dead run's manifest landed beside two exports' files](a-dead-runs-manifest-landed-late.md)
+- [A deletion that one shard refused hid that the others had carried it out](a-refused-deletion-hid-that-others-had-saved-it.md)
 - [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
 - [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
 - [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
 - [A label with the values AM and PM joined its series](a-label-of-am-and-pm-joined-its-series.md)
 - [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
+- [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
 - [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
@@ -124,12 +135,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
 - [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
-- [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
+- [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
 - [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
 - [An offset of 389 days left the calendar](a-long-offset-left-the-calendar.md)
 - [An old store kept samples that an override had given up](an-old-store-kept-what-an-override-gave-up.md)
+- [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
@@ -139,20 +151,19 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
 - [Corrections made a label of a status](corrections-made-a-label-of-a-status.md)
 - [Depths were taken for times of day, and some hours were not](numbered-columns-were-misjudged.md)
+- [Edits of other series let an odd replica's value pass](edits-let-an-odd-value-pass.md)
 - [Exports inside an imported folder were neither verified nor put in order](a-folders-exports-were-not-verified.md)
 - [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
+- [Import restored a split job that lacked a part, without a word](import-took-a-job-that-lacked-a-part.md)
 - [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
-- [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
 - [One replacement let a query take either value for the rest of a shard](one-replacement-excused-all-later-differences.md)
 - [One server's dead link failed an export, or left a sound shard out of it](one-workers-trouble-failed-the-job.md)
-- [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
 - [Parts of the time in unknown columns became series or labels](parts-of-the-time-became-series-or-labels.md)
 - [Prometheus counted a long series twice in a remote read](prometheus-took-a-frame-for-a-series.md)
 - [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
-- [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
@@ -166,9 +177,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The planners' SQL gave peaks that were too low on the nightly job's files](the-manuals-recipes-gave-low-peaks.md)
 - [The status counted free space in the wrong unit](free-space-was-counted-in-the-wrong-blocks.md)
 - [The warning that sums are too low for want of look-back was lost](the-warning-about-the-look-back-was-lost.md)
+- [Times under a zone that import did not list were read as UTC](unlisted-zones-were-read-as-utc.md)
 - [Times under `Time (EST)`, or beside a numeric `timezone`, were read as UTC](a-named-zone-was-read-as-utc.md)
 - [Two histories of a shard used the same terms, and passed for each other](forked-logs-passed-for-each-other.md)
 - [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
+- [Verify joined parts from both sides of a move of the cutoff](verify-joined-parts-across-a-cutoff.md)
 - [Verify passed a folder from which pandas read every row twice](verify-passed-a-folder-with-extra-rows.md)
 - [Verify passed a split job of which one part existed](verify-passed-a-job-with-one-part.md)
 - [Verify skipped the CRC of a file whose size had changed](verify-skipped-the-crc-of-a-file-of-another-size.md)
@@ -192,6 +205,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Replacements on very many days grew the manifest until nodes were killed](replaced-days-grew-the-manifest.md)
 - [Requests for a frozen or slow node outlived their query, and the OS killed servers](requests-for-a-frozen-node-outlive-their-query.md)
 - [Requests with many parameters killed the root](many-parameters-killed-roots.md)
+- [SIGHUP ended a node without a line in its log](a-hang-up-ended-a-node-without-a-word.md)
 - [Sorting a long range took unreserved memory, and could not be cancelled](sorting-a-long-range-killed-servers.md)
 
 ### Hangs and stalls
@@ -220,19 +234,24 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
 - [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
-- [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md)
 - [After a roll call, a witness opened on the same node for ever](a-witness-kept-opening-on-the-same-node.md)
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
+- [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
+- [Needless traffic on a narrow link held up the lift of a fence](needless-traffic-held-up-a-lift.md)
+- [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
+- [The first SIGTERM did not end a wait at a stalled pipe](a-signal-did-not-end-a-wait-at-a-pipe.md)
 - [The log that was kept for an absent replica filled its peers' disks](the-log-for-an-absent-replica-filled-the-disks.md)
+- [The ranges of one export starved each other, without end](ranges-of-one-export-starve-each-other.md)
 - [With a slow store, `--in-cluster` never finished](a-worker-had-half-the-clients-patience.md)
 - [With one replica on a hung disk, reads waited a minute and failed](a-hung-disk-stops-reads.md)
+- [Withdrawals used up the room that full disks keep for deletions](withdrawals-used-up-a-full-disks-reserve.md)
 - [Without hard links, a large segment was never split or purged](without-hard-links-a-segment-was-never-split.md)
 - [Writes of the same samples filled the disk with log](repeated-writes-filled-the-disk.md)
 
@@ -248,13 +267,20 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Other broken promises
 
+- [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
+- [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
+- [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)
+- [`--quiet` hid that a resumed export was not compared](quiet-hid-that-a-resume-was-not-compared.md)
 - [`_SUCCESS` kept an export from being replaced](a-schedulers-marker-blocked-an-export.md)
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
+- [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
 - [A deletion of ten customers by first and last name was refused](a-deletion-of-ten-names-was-refused.md)
+- [A deletion was refused if its list of names stood in a group beside another alternative](a-list-in-a-group-could-not-be-deleted.md)
 - [A failed night raised no alert](a-failed-night-raised-no-alert.md)
 - [A failed `sluice up` changed the addresses of running nodes](a-failed-up-moved-running-nodes.md)
 - [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
+- [A large round delayed the fence on a dead follower](a-large-round-delayed-a-fence.md)
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
@@ -269,11 +295,16 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica that was cut off and fenced said that it was ready](a-cut-off-replica-said-ready.md)
 - [A replica's start could pause writes for 290 ms](a-start-paused-writes.md)
 - [A root that computed without output could not be cancelled](a-root-without-output-could-not-be-cancelled.md)
+- [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
+- [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
 - [A store that took long to complete an upload failed the export](a-slow-completion-was-taken-for-dead.md)
+- [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
+- [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
 - [A wrong secret, a missing right and a wrong clock all said "Forbidden"](a-stores-first-refusal-named-no-cause.md)
 - [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
+- [An election that began late failed the writes that had waited for it](a-late-election-failed-writes.md)
 - [An expired token or a throttled KMS ended an export](an-expired-token-ended-an-export.md)
 - [An export of several dates in another time zone replaced the earlier one](another-time-zone-replaced-an-export.md)
 - [An export paused every 5 s beside light writes](an-export-pauses-for-light-writes.md)
@@ -284,6 +315,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
 - [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
 - [Building a pattern's table outlived the query's cancellation](building-a-table-outlived-its-query.md)
+- [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md)
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
 - [`delete` failed in a rolling upgrade if its range began before the retention cutoff](delete-failed-in-a-rolling-upgrade.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
@@ -293,21 +325,23 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
 - [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
-- [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
-- [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
+- [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
 - [Numbered sensors, and a flag beside each hour, were taken for periods](numbered-sensors-and-flags-needed-a-flag.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
-- [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)
+- [Ordinary names and titles stopped sound tables](names-and-titles-stopped-sound-tables.md)
 - [Parquet footers departed from the format in three fields](parquet-footers-departed-from-the-format.md)
 - [Plotting on the status page needed the token that deletes](plotting-needed-the-admin-token.md)
 - [Remarks of several lines were refused as stray quotes](remarks-of-several-lines-were-refused.md)
 - [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
 - [`settle` failed in a rolling upgrade if the shard had ever had an edit](settle-failed-in-a-rolling-upgrade.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
+- [`sluice delete` could not delete a series with a contested sample](a-contested-sample-could-not-be-deleted.md)
+- [`sluice down` killed nodes in their drain](down-killed-nodes-in-their-drain.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
+- [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md)
 - [Sorting an answer outlasted its timeout](sorting-an-answer-outlasted-its-timeout.md)
 - [`start` and `up --host` sometimes exited with 0 for a node that refused its disk](start-exits-0-for-a-refused-disk.md)
 - [`status` and `cancel` missed the queries of a root that was added later](status-and-cancel-missed-an-added-root.md)
@@ -316,11 +350,14 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The manual in the release archive had 21 dead links](the-release-archive-had-dead-links.md)
 - [The manual promised `--plain-values` for a Spark that cannot read it](plain-values-did-not-serve-spark-3-2.md)
 - [The manual's `export_to` did not fit Amazon's addresses](the-manuals-export-to-did-not-fit-amazon.md)
+- [The only mid gave its own clients no drain](the-only-mid-gave-its-clients-no-drain.md)
+- [The onset of an overload moved a leader](the-onset-of-an-overload-moved-a-leader.md)
 - [The placeholder of a single file could replace its own commit's manifest](a-placeholder-followed-its-own-manifest.md)
 - [The rights that the manual named were not enough for an export](the-manuals-rights-were-not-enough.md)
 - [Things that report on change needed a flag](things-that-report-on-change-needed-a-flag.md)
 - [Times with a no-break space were not read](a-no-break-space-hid-a-time.md)
 - [Two stores that speak S3 could not work, and nothing said so](the-manual-promised-any-s3-store.md)
+- [Under overload a shard confirms less than it can](overload-lowers-what-a-shard-confirms.md)
 - [Waiting deletions made an export take up to 62 times as long](waiting-deletions-slowed-exports.md)
 - [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
 
@@ -331,6 +368,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A stopped cluster lost its ports to a new one](a-stopped-cluster-loses-its-ports.md)
 - [A test of cancellation mostly timed its own probes](timing-a-cancellation-timed-the-probes.md)
 - [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
+- [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
 - [The test of rented links failed by chance](a-test-of-rented-links-fails-by-chance.md)
