@@ -28,7 +28,7 @@ type Query struct {
 	// that function of the samples up to the next point.
 	Step time.Duration
 	Agg  string
-	// Zone, such as Europe/Oslo, makes a Step of whole days follow that zone's calendar.
+	// Zone, such as Europe/Oslo, makes a Step of whole days follow that zone's calendar, as this machine's tzdata has it.
 	Zone string
 	// Lookback is how far a step looks back for a series' newest sample. The default is 5 minutes.
 	Lookback time.Duration
@@ -129,7 +129,7 @@ func (q Query) request() (fetch.Query, error) {
 		Match: q.Match, PromQL: q.PromQL, Start: millis(q.Start, series.MinTime), End: millis(q.End, series.MaxTime),
 		Step: q.Step.Milliseconds(), Agg: q.Agg, AllowPartial: q.AllowPartial, Shards: q.Shards,
 		Zone: q.Zone, Lookback: q.Lookback.Milliseconds(),
-	}
+	}.WithZoneRules()
 	if q.Step%time.Millisecond != 0 || q.Lookback%time.Millisecond != 0 {
 		return request, fmt.Errorf("the step %v or the look-back %v is not a whole number of milliseconds", q.Step, q.Lookback)
 	}

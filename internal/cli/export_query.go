@@ -49,7 +49,8 @@ func (f *queryFlags) resolve(given func(flag string) bool, now time.Time) (fetch
 		return fetch.Query{}, err
 	}
 	f.Match, f.PromQL, f.Start, f.End = f.match, req.Query, req.Start, req.End
-	f.Step, f.Agg, f.Zone, f.Lookback = req.Step, string(req.Agg), req.Zone, req.Lookback
+	f.Step, f.Agg, f.Lookback = req.Step, string(req.Agg), req.Lookback
+	f.Zone, f.ZoneRules = req.Zone, req.ZoneRules
 	err = f.readKeyRange(given("after-time"))
 	return f.Query, err
 }

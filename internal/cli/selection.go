@@ -68,14 +68,14 @@ func (f *selectionFlags) followCalendar(req *stream.Request, hasDays bool) error
 	if !isDaily && !hasDays {
 		return nil
 	}
-	days, err := calendar.NewTicks(req.Start, calendar.Day, f.times.zone)
+	zone, err := calendar.Load(f.times.zone, "")
 	if err != nil {
 		return usagef("--tz: %v; names look like Europe/Oslo", err)
 	}
-	if days.Zone != nil {
-		req.Zone = f.times.zone
+	if zone != nil {
+		req.Zone, req.ZoneRules = f.times.zone, zone.Rules()
 		if isDaily && f.times.allTime { // which begins at a midnight in UTC
-			req.Start = days.Zone.Reaches(req.Start + calendar.Day)
+			req.Start = zone.Reaches(req.Start + calendar.Day)
 		}
 	}
 	return nil

@@ -38,6 +38,10 @@ func (f *rangeFlags) resolve(now time.Time) (start, end int64, err error) {
 	if err != nil {
 		return 0, 0, usagef("--tz: %v; names look like Europe/Oslo", err)
 	}
+	zone, err := calendar.In(location)
+	if err != nil {
+		return 0, 0, usagef("--tz: %v", err)
+	}
 	now = now.In(location)
 	bounded := f.start != "" || f.end != ""
 	switch {
@@ -46,15 +50,15 @@ func (f *rangeFlags) resolve(now time.Time) (start, end int64, err error) {
 	case f.allTime:
 		return series.MinTime, series.MaxTime, nil
 	case f.day != "":
-		return f.resolveDay(now)
+		return f.resolveDay(now, zone)
 	case f.start == "" || f.end == "":
 		return 0, 0, usagef("a range is needed: --day, or --start and --end, or --all-time")
 	}
-	start, _, err = parseTime(f.start, now)
+	start, _, err = parseTime(f.start, now, zone)
 	if err != nil {
 		return 0, 0, usagef("--start: %v", err)
 	}
-	_, end, err = parseTime(f.end, now)
+	_, end, err = parseTime(f.end, now, zone)
 	if err != nil {
 		return 0, 0, usagef("--end: %v", err)
 	}
@@ -64,12 +68,12 @@ func (f *rangeFlags) resolve(now time.Time) (start, end int64, err error) {
 	return start, end, nil
 }
 
-func (f *rangeFlags) resolveDay(now time.Time) (start, end int64, err error) {
+func (f *rangeFlags) resolveDay(now time.Time, zone *calendar.Zone) (start, end int64, err error) {
 	date, ok := parseDate(f.day, now)
 	if !ok {
 		return 0, 0, usagef("--day: %q is not yesterday, today or a date such as 2027-01-03", f.day)
 	}
-	start, end = dayRange(date, now.Location())
+	start, end = dayRange(date, zone)
 	if end < start {
 		return 0, 0, usagef("--day: %s skipped %s", f.zone, f.day)
 	}
@@ -85,10 +89,10 @@ func (f *rangeFlags) date(start int64) string {
 	return time.UnixMilli(start).In(location).Format(time.DateOnly)
 }
 
-// parseTime returns the first and the last millisecond of what text names: a day in now's zone, or an instant.
-func parseTime(text string, now time.Time) (first, last int64, err error) {
+// parseTime returns the first and the last millisecond of what text names: a day in zone, which is now's, or an instant.
+func parseTime(text string, now time.Time, zone *calendar.Zone) (first, last int64, err error) {
 	if date, ok := parseDate(text, now); ok {
-		first, last = dayRange(date, now.Location())
+		first, last = dayRange(date, zone)
 		return first, last, nil
 	}
 	if text == "now" {
@@ -119,8 +123,7 @@ func parseDate(text string, now time.Time) (date time.Time, ok bool) {
 	return date, err == nil
 }
 
-func dayRange(date time.Time, location *time.Location) (first, last int64) {
-	zone := calendar.In(location)
+func dayRange(date time.Time, zone *calendar.Zone) (first, last int64) {
 	return zone.Reaches(date.UnixMilli()), zone.Reaches(date.UnixMilli()+calendar.Day) - 1
 }
 

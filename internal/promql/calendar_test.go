@@ -27,7 +27,7 @@ func quarterHours(t, days int64) []stored {
 
 func TestDaysFollowTheCalendarAtAnyStep(t *testing.T) {
 	t.Parallel()
-	zone, _ := calendar.Load(oslo)
+	zone, _ := calendar.Load(oslo, "")
 	for _, day := range []time.Time{time.Date(2025, 10, 26, 1, 0, 0, 0, time.UTC), time.Date(2025, 3, 30, 1, 0, 0, 0, time.UTC)} {
 		change := day.UnixMilli()
 		sound := newTree(quarterHours(change, 5), 1)
@@ -66,7 +66,7 @@ func TestDaysFollowTheCalendarAtAnyStep(t *testing.T) {
 // Some of these offsets come out of the parser a millisecond short.
 func TestLongOffsetsOfWholeDaysFollowTheCalendar(t *testing.T) {
 	t.Parallel()
-	zone, _ := calendar.Load(oslo)
+	zone, _ := calendar.Load(oslo, "")
 	start := time.Date(2024, 10, 10, 22, 0, 0, 0, time.UTC).UnixMilli()
 	for days := int64(380); days < 400; days++ {
 		end := zone.AddDays(start, days)

@@ -40,6 +40,8 @@ type Plan struct {
 	Order *Order
 	// Selectors lists what the query reads.
 	Selectors []selector.Selector
+	// Zone is the request's, or nil for UTC.
+	Zone *calendar.Zone
 
 	result vector
 	// rawRange is set if the query is a range selector, whose samples are the result.
@@ -82,15 +84,15 @@ func Compile(req stream.Request) (*Plan, error) {
 	}
 	plan.lookback, plan.checksLookback = cmp.Or(req.Lookback, DefaultLookback), req.CheckLookback
 	plan.allowsPartial = req.AllowPartial
-	ticks, err := calendar.NewTicks(req.Start, req.Step, req.Zone)
-	if err != nil {
+	var err error
+	if plan.Zone, err = calendar.Load(req.Zone, req.ZoneRules); err != nil {
 		return nil, fault.New(fault.BadRequest, "tz: %.100v; names look like Europe/Oslo", err)
 	}
 	compile := plan.compileQuery
 	if req.Query == "" {
 		compile = plan.compileStep
 	}
-	if err := compile(req, ticks); err != nil {
+	if err := compile(req, calendar.NewTicks(req.Start, req.Step, plan.Zone)); err != nil {
 		return nil, err
 	}
 	plan.combines = plan.result.stage == nil || plan.scalarSteps > 0
@@ -104,10 +106,9 @@ var errPartial = fault.New(fault.BadRequest, "allow_partial cannot be used with 
 	"a result that lacks a shard would look whole")
 
 func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
-	days, _ := calendar.NewTicks(0, calendar.Day, q.Zone) // making ticks has checked the zone
 	expr, err := selector.ParseExpr(Parser, q.Query)
 	if err == nil {
-		if days.Zone != nil {
+		if p.Zone != nil {
 			padOffsets(expr)
 		}
 		start, end := time.UnixMilli(q.Start), time.UnixMilli(q.End)
@@ -121,12 +122,12 @@ func (p *Plan) compileQuery(q stream.Request, ticks calendar.Ticks) error {
 	}
 	g, isInstant := newGrid(ticks, q.End), q.Step == 0
 	p.recompile = func() *Plan {
-		second := &Plan{lookback: p.lookback, allowsPartial: p.allowsPartial}
-		c := &compiler{Plan: second, zone: days.Zone, verified: p.origins}
+		second := &Plan{Zone: p.Zone, lookback: p.lookback, allowsPartial: p.allowsPartial}
+		c := &compiler{Plan: second, zone: p.Zone, verified: p.origins}
 		c.query(expr, g, isInstant) // which has compiled before
 		return second
 	}
-	c := &compiler{Plan: p, zone: days.Zone}
+	c := &compiler{Plan: p, zone: p.Zone}
 	c.query(expr, g, isInstant)
 	return c.err
 }
@@ -184,7 +185,7 @@ func (p *Plan) CombinesSeries() bool { return p.combines }
 
 // UsesZone reports whether a range or an offset in req's Query would follow a zone's calendar. Its errors are Compile's.
 func UsesZone(req stream.Request) (bool, error) {
-	req.Zone = "Europe/Oslo" // any zone but UTC gives the same answer
+	req.Zone, req.ZoneRules = "Europe/Oslo", "" // any zone but UTC gives the same answer
 	plan, err := Compile(req)
 	return err == nil && plan.usesZone, err
 }
@@ -195,11 +196,16 @@ func (p *Plan) Streams() int { return p.streams }
 // Bytes returns the plan's fixed share of memory on the root, beyond one FoldBytes.
 func (p *Plan) Bytes() int {
 	const copies = 3 // of a stage, while it is encoded
-	return p.operatorBytes + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps + copies*p.textBytes
+	return p.operatorBytes + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps + copies*(p.textBytes+p.zoneBytes()) + p.Zone.Bytes()
 }
 
 // StageBytes bounds the size of all the plan's stages, as they are sent to one child.
-func (p *Plan) StageBytes() int { return 512*p.operators + 21*p.scalarSteps + p.textBytes }
+func (p *Plan) StageBytes() int {
+	return 512*p.operators + 21*p.scalarSteps + p.textBytes + p.zoneBytes()
+}
+
+// zoneBytes is what the zone's rules take in all the stages.
+func (p *Plan) zoneBytes() int { return p.streams * len(p.Zone.Rules()) }
 
 func (p *Plan) note(note error) {
 	p.mu.Lock()

@@ -10,6 +10,7 @@ import (
 	prometheus "github.com/prometheus/prometheus/promql"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -23,7 +24,8 @@ const (
 	FoldBytes = 256 << 10
 )
 
-// A stage is what the tree computes from the series of one selector. It travels as JSON in Request.Stage.
+// A stage is what the tree computes from the series of one selector. It travels in Request.Stage as JSON,
+// followed by the rules of its zone if it has one. Earlier releases read only the JSON, which has the zone's name.
 type stage struct {
 	// Operations turn a series' samples into its values. The first is a window.
 	Operations []operation
@@ -32,6 +34,9 @@ type stage struct {
 	// Name is the name that all the series have, if the selector says so.
 	Name   string `json:",omitempty"`
 	Layout layout
+
+	// zone is set by decodeStage.
+	zone *calendar.Zone
 }
 
 // An operation has one of its fields set.
@@ -53,10 +58,27 @@ func jsonBytes(texts ...string) (n int) {
 	return n
 }
 
-func decodeStage(encoded []byte) (*stage, error) {
-	s := new(stage)
+func (s *stage) encode() ([]byte, error) {
+	encoded, err := json.Marshal(s)
+	if zones := s.zones(); len(zones) > 0 {
+		encoded = append(append(encoded, '\n'), (*zones[0]).Rules()...)
+	}
+	return encoded, err
+}
+
+func decodeStage(encoded []byte) (s *stage, err error) {
+	s = new(stage)
+	encoded, rules, _ := bytes.Cut(encoded, []byte("\n"))
 	if err := decodeStrictly(encoded, s); err != nil {
 		return nil, err
+	}
+	for _, zone := range s.zones() {
+		if s.zone == nil {
+			if s.zone, err = calendar.Load((*zone).Name(), string(rules)); err != nil {
+				return nil, fault.New(fault.Unavailable, "this node cannot read the query's plan: %v", err)
+			}
+		}
+		*zone = s.zone
 	}
 	for _, op := range s.Operations {
 		if !op.isKnown() {
@@ -64,6 +86,33 @@ func decodeStage(encoded []byte) (*stage, error) {
 		}
 	}
 	return s, nil
+}
+
+// zones returns the fields in s that have a zone, which is the query's in all.
+func (s *stage) zones() (fields []**calendar.Zone) {
+	var inScalars func(...*scalar)
+	inScalars = func(scalars ...*scalar) {
+		for _, s := range scalars {
+			if s != nil {
+				fields = append(fields, &s.Grid.Zone)
+				inScalars(s.Left, s.Right)
+			}
+		}
+	}
+	for _, op := range s.Operations {
+		if w := op.Window; w != nil {
+			fields = append(fields, &w.Grid.Zone, &w.Zone)
+			inScalars(w.Args...)
+		} else {
+			fields = append(fields, &op.Pointwise.Grid.Zone)
+			inScalars(op.Pointwise.Args...)
+		}
+	}
+	fields = append(fields, &s.Layout.Grid.Zone)
+	if r := s.Layout.Rank; r != nil {
+		inScalars(r.K)
+	}
+	return slices.DeleteFunc(fields, func(zone **calendar.Zone) bool { return *zone == nil })
 }
 
 // isKnown reports whether this release has op's function.
@@ -144,7 +193,7 @@ const freeOperationBytes = 64 << 10
 
 // extraBytes returns what the operations hold beyond ShardBytes.
 func (s *stage) extraBytes() int64 {
-	bytes := -windowBytes - freeOperationBytes
+	bytes := s.zone.Bytes() - windowBytes - freeOperationBytes
 	for _, op := range s.Operations {
 		bytes += op.bytes()
 	}

@@ -1,7 +1,6 @@
 package promql
 
 import (
-	"encoding/json"
 	"slices"
 	"strconv"
 
@@ -172,7 +171,7 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 		if l != nil {
 			stage := *v.stage
 			stage.Layout = *l
-			if req.Stage, err = json.Marshal(stage); err != nil {
+			if req.Stage, err = stage.encode(); err != nil {
 				return err
 			}
 		}

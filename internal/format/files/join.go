@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -121,7 +122,33 @@ func checkOneJob(parts []Verified) error {
 				table.Name, part.Name, table.Manifest.LabelColumns, m.LabelColumns)
 		}
 	}
-	return checkOnePlan(parts)
+	return cmp.Or(checkOneCalendar(parts), checkOnePlan(parts))
+}
+
+// checkOneCalendar finds parts of one query whose clients had other rules for its zone.
+func checkOneCalendar(parts []Verified) error {
+	var first Verified
+	var firstZone *calendar.Zone
+	for _, part := range parts {
+		q := part.Manifest.Query
+		if q.ZoneRules == "" {
+			continue
+		}
+		zone, err := calendar.Load(q.Zone, q.ZoneRules)
+		if q.PromQL != "" { // its offsets can reach any time
+			q.Start, q.End = series.MinTime, series.MaxTime
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("%s: %w", part.Name, err)
+		case firstZone == nil:
+			first, firstZone = part, zone
+		case q.ZoneRules != first.Manifest.Query.ZoneRules && !zone.Agrees(firstZone, q.Start, min(q.End, series.MaxTime)):
+			return fmt.Errorf("%s and %s follow different rules of %s, from different releases of tzdata; "+
+				"export them on one machine, or with --plan", first.Name, part.Name, q.Zone)
+		}
+	}
+	return nil
 }
 
 // checkOnePlan finds a part that an earlier job has left, which may have had the same query and the same borders.

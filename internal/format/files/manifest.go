@@ -71,6 +71,8 @@ type Query struct {
 	Through series.Key `json:"through,omitempty"`
 	// AfterTime is set if the export begins inside the series After, after this time.
 	AfterTime *int64 `json:"after_time,omitempty"`
+	// ZoneRules are those that Zone was given, as calendar.Zone writes them. Earlier releases wrote none.
+	ZoneRules string `json:"tz_rules,omitempty"`
 }
 
 // ManifestPath returns where the manifest of the export at path lies: inside a

@@ -46,6 +46,8 @@ const (
 	ClusterHeader = "Sluice-Cluster"
 	// StepsHeader, on a response, says that the server follows tz and lookback_delta. Earlier releases ignore them.
 	StepsHeader = "Sluice-Steps"
+	// ZoneHeader, on a response, has the digest of the rules that its zone follows.
+	ZoneHeader = "Sluice-Tz-Digest"
 )
 
 // Kind says what a frame holds.

@@ -128,7 +128,9 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	if err := e.Cancelled.Check(form.Get("continues")); err != nil {
 		return nil, err
 	}
-	who.Plan = e.plan
+	if who.Plan = e.plan; e.plan != nil && e.plan.Zone != nil {
+		e.response.Header().Set(native.ZoneHeader, e.plan.Zone.Digest())
+	}
 	e.waiting = newHeartbeat(e.response, r, heartbeatFrame)
 	e.waiting.during(func() { e.source, err = e.open(e.ctx, e.req, who) })
 	return send, e.explain(err)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -43,15 +44,21 @@ func (f *Form) ExportPlan(cluster *topology.Topology) (req stream.Request, plan 
 	if req.Shards, err = f.shardsToRead(cluster); err != nil {
 		return req, nil, err
 	}
-	req.Query, req.Zone, req.CheckLookback = f.Get("query"), f.Get("tz"), true
+	req.Query, req.Zone, req.ZoneRules, req.CheckLookback = f.Get("query"), f.Get("tz"), f.Get("tz_rules"), true
 	if req.Selectors, err = f.Selectors(); err != nil {
 		return req, nil, err
 	}
 	if err := CheckExport(req); err != nil || req.Step == 0 {
 		return req, nil, err
 	}
-	plan, err = f.Plan(&req)
-	return req, plan, err
+	if plan, err = f.Plan(&req); err != nil {
+		return req, nil, err
+	}
+	if digest := f.Get("tz_digest"); digest != "" && digest != plan.Zone.Digest() {
+		return req, nil, fault.New(fault.Unavailable,
+			"the export began with other rules for the zone %q than this server's tzdata has; ask another server, or start again", req.Zone)
+	}
+	return req, plan, nil
 }
 
 // ReadLookback reads lookback_delta into req.

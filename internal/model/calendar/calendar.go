@@ -3,56 +3,114 @@ package calendar
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"sort"
 	"time"
 	_ "time/tzdata" // zones must be known on machines without a database of them
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Day is the length of most days.
 const Day = 24 * 60 * 60 * 1000
 
-// A Zone is a time zone. As text it is its name.
-type Zone struct{ location *time.Location }
+// maxName is above the length of any zone's name.
+const maxName = 64
 
-// Load returns the zone with a name such as Europe/Oslo.
-func Load(name string) (*Zone, error) {
-	z := new(Zone)
-	return z, z.UnmarshalText([]byte(name))
+// A Zone is a time zone with its rules. A name means other rules in other releases of
+// tzdata, so it is looked up once for a result, and its Rules go wherever it goes.
+type Zone struct {
+	name string
+	rules
+}
+
+// Load returns the zone with a name such as Europe/Oslo. It has the given Rules, or without any those
+// of this machine. It is nil for UTC, whose days are all alike, and which an empty name stands for.
+func Load(name, rules string) (*Zone, error) {
+	switch isUTC := name == "" || name == "UTC"; {
+	case isUTC && rules == "":
+		return nil, nil
+	case isUTC:
+		return nil, errors.New("the zone UTC takes no rules")
+	case name == "Local":
+		return nil, errors.New("the zone Local differs from machine to machine")
+	case len(name) > maxName:
+		return nil, fmt.Errorf("a zone's name has at most %d bytes", maxName)
+	case rules != "":
+		parsed, err := parseRules(rules)
+		if err != nil {
+			return nil, err
+		}
+		return &Zone{name, parsed}, nil
+	}
+	location, err := time.LoadLocation(name)
+	if err != nil {
+		return nil, err
+	}
+	return In(location)
 }
 
 // In returns the zone of a location.
-func In(location *time.Location) *Zone { return &Zone{location} }
-
-// MarshalText returns z's name.
-func (z *Zone) MarshalText() ([]byte, error) { return []byte(z.location.String()), nil }
-
-// UnmarshalText sets z to the zone of that name.
-func (z *Zone) UnmarshalText(name []byte) (err error) {
-	if string(name) == "Local" {
-		return errors.New("the zone Local differs from machine to machine")
+func In(location *time.Location) (*Zone, error) {
+	rules, err := rulesOf(location)
+	if err != nil {
+		return nil, err
 	}
-	z.location, err = time.LoadLocation(string(name))
-	return err
+	return &Zone{location.String(), rules}, nil
 }
 
-// offset returns how far the zone's clocks are ahead of UTC at t.
-func (z *Zone) offset(t int64) int64 {
-	_, seconds := time.UnixMilli(t).In(z.location).Zone()
-	return int64(seconds) * 1000
+// Name returns z's name.
+func (z *Zone) Name() string { return z.name }
+
+// Rules returns all the changes of z's clocks as a text of up to about 4 KB. It is empty for nil.
+func (z *Zone) Rules() string {
+	if z == nil {
+		return ""
+	}
+	return z.text()
+}
+
+// Digest returns a short text that differs if the Rules do.
+func (z *Zone) Digest() string { return fmt.Sprintf("%016x", xxhash.Sum64String(z.Rules())) }
+
+// Bytes returns the memory that z holds.
+func (z *Zone) Bytes() int {
+	if z == nil {
+		return 0
+	}
+	return 16 * cap(z.listed)
+}
+
+// MarshalText returns z's name alone, since many values may share a zone.
+func (z *Zone) MarshalText() ([]byte, error) { return []byte(z.name), nil }
+
+// UnmarshalText gives z a name and no rules. The caller must put what Load returns in its place.
+func (z *Zone) UnmarshalText(name []byte) error {
+	*z = Zone{name: string(name)}
+	return nil
 }
 
 // Changes returns the last change of the clocks up to t, and the next. Without one it gives the extreme time.
 func (z *Zone) Changes(t int64) (last, next int64) {
-	last, next = math.MinInt64, math.MaxInt64
-	start, end := time.UnixMilli(t).In(z.location).ZoneBounds()
-	if !start.IsZero() {
-		last = start.UnixMilli()
+	i := z.inForce(t)
+	if i == 0 {
+		return math.MinInt64, z.change(1).at
 	}
-	if !end.IsZero() {
-		next = end.UnixMilli()
+	return z.change(i).at, z.change(i + 1).at
+}
+
+// Agrees reports whether the clocks of two zones show the same from start to end.
+func (z *Zone) Agrees(other *Zone, start, end int64) bool {
+	for t := start; t <= end; {
+		if z.offset(t) != other.offset(t) {
+			return false
+		}
+		_, next := z.Changes(t)
+		_, otherNext := other.Changes(t)
+		t = min(next, otherNext)
 	}
-	return last, next
+	return true
 }
 
 // Reaches returns when the zone's clocks first show a reading, or jump past it. The reading is given as if
@@ -94,15 +152,12 @@ type Ticks struct {
 	Zone *Zone `json:",omitempty"`
 }
 
-// NewTicks returns ticks that follow the calendar of the named zone if step is whole days.
-// An empty name is UTC, whose days are all alike.
-func NewTicks(start, step int64, zone string) (Ticks, error) {
-	ticks := Ticks{Start: start, Step: step}
-	z, err := Load(zone)
-	if err == nil && z.location != time.UTC && step > 0 && step%Day == 0 {
-		ticks.Zone = z
+// NewTicks returns ticks that follow the calendar of zone, which may be nil, if step is whole days.
+func NewTicks(start, step int64, zone *Zone) Ticks {
+	if step <= 0 || step%Day != 0 {
+		zone = nil
 	}
-	return ticks, err
+	return Ticks{start, step, zone}
 }
 
 // Time returns the time of tick i.

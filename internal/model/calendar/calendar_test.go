@@ -32,7 +32,7 @@ func TestTicksOfADayAreTheStartsOfDays(t *testing.T) {
 			t.Fatalf("%s has %d days that are not 24 hours long", name, odd)
 		}
 		for first := range 366 {
-			ticks, _ := calendar.NewTicks(starts[first], calendar.Day, name)
+			ticks := calendar.NewTicks(starts[first], calendar.Day, load(t, name))
 			for i, want := range starts[first:] {
 				if got := ticks.Time(i); got != want || ticks.Through(want) != i+1 || ticks.Through(want-1) != i {
 					t.Fatalf("%s: %d days after %d is %d, want %d", name, i, starts[first], got, want)
@@ -59,7 +59,7 @@ func TestTicksKeepTheirTimeOfDayAndTheirOrder(t *testing.T) {
 			}
 			return at.UnixMilli()
 		}
-		ticks, _ := calendar.NewTicks(millis(c.start), calendar.Day, c.zone)
+		ticks := calendar.NewTicks(millis(c.start), calendar.Day, load(t, c.zone))
 		for i, want := range c.want {
 			if got := ticks.Time(i + 1); got != millis(want) {
 				t.Errorf("%d days after %s is %v, want %s", i+1, c.start, time.UnixMilli(got).UTC(), want)

@@ -87,6 +87,8 @@ type Request struct {
 	Agg  Agg   `cbor:"-"`
 	// Zone names the time zone whose calendar a Step of whole days follows, and a Query's ranges and offsets of whole days.
 	Zone string `cbor:"-"`
+	// ZoneRules, if set, are that zone's, as calendar.Zone gives them. Otherwise the root looks them up.
+	ZoneRules string `cbor:"-"`
 	// Query is a PromQL expression, in place of Selectors. Without a Step it is an instant query at Start.
 	Query string `cbor:"-"`
 	// Lookback, in milliseconds, is how long a sample stands for its series, if not the usual five minutes.

@@ -77,7 +77,7 @@ func (j Job) newCheckpoint() checkpoint {
 func describe(q fetch.Query) files.Query {
 	return files.Query{
 		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
-		Zone: q.Zone, Lookback: q.Lookback,
+		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
 		Shards: q.Shards, After: q.After.Key, AfterTime: q.After.AfterTime(), Through: q.Through,
 	}
 }
@@ -89,7 +89,7 @@ func (s spec) String() string {
 }
 
 func (s spec) withoutTimes() spec {
-	s.Query.Start, s.Query.End = 0, 0
+	s.Query.Start, s.Query.End, s.Query.ZoneRules = 0, 0, ""
 	return s
 }
 

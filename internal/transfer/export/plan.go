@@ -82,8 +82,8 @@ func (p Plan) Part(i int) (fetch.Query, error) {
 	q := p.Query
 	query := fetch.Query{
 		Match: q.Match, PromQL: q.PromQL, Start: q.Start, End: q.End, Step: q.Step, Agg: q.Agg,
-		Zone: q.Zone, Lookback: q.Lookback,
+		Zone: q.Zone, ZoneRules: q.ZoneRules, Lookback: q.Lookback,
 		Shards: q.Shards, After: series.After(q.After, nil), Through: q.Through, Cluster: p.Cluster,
 	}
-	return keyRange(query, p.Borders, i), nil
+	return keyRange(query.WithZoneRules(), p.Borders, i), nil
 }

@@ -56,6 +56,8 @@ func (j Job) obstacle(saved *checkpoint, left time.Time, where string) (reason s
 		return "", fault.New(fault.BadRequest,
 			"%s belongs to another query: %.1000v; repeat that one, or leave out --resume to start again",
 			where, saved.Spec)
+	case saved.Spec.Query.ZoneRules != wanted.Query.ZoneRules:
+		return where + " may follow other rules of the time zone than this machine's tzdata has", nil
 	case saved.Spec.String() != wanted.String():
 		return where + " is an unfinished export of another range of time", nil
 	case !saved.Planned.Equal(j.Planned):

@@ -31,3 +31,17 @@ func TestResumeDropsThePartOfAnEarlierPlan(t *testing.T) {
 		t.Errorf("the notices are %q", notices)
 	}
 }
+
+func TestResumeDropsWorkThatFollowedOtherRulesOfTheZone(t *testing.T) {
+	data := apitest.Generate(120, 5000)
+	job := interrupt(t, apitest.Options{Data: data}, "out.native", 1)
+	saved := savedBy(t, job)
+	saved.Spec.Query.ZoneRules = "AAAA"
+	if err := saved.store(filepath.Join(job.Out+files.UnfinishedSuffix, checkpointName)); err != nil {
+		t.Fatal(err)
+	}
+	now := corrected(data, 0, 0)
+	if notices := requireResumed(t, job, apitest.Options{Data: now}, now); !strings.Contains(notices, "tzdata") {
+		t.Errorf("the notices are %q", notices)
+	}
+}

@@ -31,6 +31,7 @@ func (q Query) StartFrom(cutoff int64) int64 {
 		return q.Start
 	}
 	// A zone that is unknown here counts as UTC, and the server then refuses or follows it.
-	ticks, _ := calendar.NewTicks(q.Start, max(q.Step, 1), q.Zone)
+	zone, _ := calendar.Load(q.Zone, q.ZoneRules)
+	ticks := calendar.NewTicks(q.Start, max(q.Step, 1), zone)
 	return ticks.Time(ticks.Through(cutoff - 1))
 }

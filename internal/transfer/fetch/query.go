@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -17,6 +18,7 @@ type Query struct {
 	Step         int64
 	Agg          string
 	Zone         string
+	ZoneRules    string
 	Lookback     int64
 	AllowPartial bool
 	Shards       []int
@@ -27,6 +29,17 @@ type Query struct {
 	ShardWait *time.Duration
 	// Cluster, if set, is the id of the only cluster that may answer.
 	Cluster string
+	// zoneDigest keeps a stream without ZoneRules to those of the server on which it began.
+	zoneDigest string
+}
+
+// WithZoneRules returns q with this machine's rules for its zone, unless it has some, so that
+// every server follows one calendar. A zone that is unknown here is left to the servers.
+func (q Query) WithZoneRules() Query {
+	if zone, err := calendar.Load(q.Zone, q.ZoneRules); err == nil {
+		q.ZoneRules = zone.Rules()
+	}
+	return q
 }
 
 func (q Query) values() url.Values {
@@ -40,6 +53,8 @@ func (q Query) values() url.Values {
 	set("step", q.Step != 0, seconds(q.Step))
 	set("agg", q.Agg != "", q.Agg)
 	set("tz", q.Zone != "", q.Zone)
+	set("tz_rules", q.ZoneRules != "", q.ZoneRules)
+	set("tz_digest", q.zoneDigest != "", q.zoneDigest)
 	set("lookback_delta", q.Lookback != 0, seconds(q.Lookback))
 	set("allow_partial", q.AllowPartial, "true")
 	set("shards", len(q.Shards) > 0, list(q.Shards))

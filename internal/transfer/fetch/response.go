@@ -26,6 +26,7 @@ type response struct {
 	client            *Client
 	server            string
 	cluster, stripeID string
+	zoneDigest        string
 	roundTrip         time.Duration // zero if it is not known
 	resends           bool          // the server can send a frame again
 	ctx               context.Context
@@ -90,6 +91,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 		return nil, errOlderServer
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
+	r.zoneDigest = answer.Header.Get(native.ZoneHeader)
 	r.resends = answer.Header.Get(native.ResendHeader) != ""
 	r.pacer.meter.Began = time.Now()
 	r.addConnection(func() {

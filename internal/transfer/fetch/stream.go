@@ -171,7 +171,7 @@ func (s *Stream) reopen(ctx context.Context) (err error) {
 		values.Set("skip_shards", list(s.skipped))
 	}
 	if s.response, err = openResponse(ctx, s.attempts, values); err == nil {
-		s.query.Cluster = s.response.cluster
+		s.query.Cluster, s.query.zoneDigest = s.response.cluster, cmp.Or(s.query.zoneDigest, s.response.zoneDigest)
 	}
 	return err
 }
