@@ -1,6 +1,7 @@
 package export
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/transfer/encode"
 )
 
@@ -64,7 +66,7 @@ func (r *run) checkReplaces(replaced earlier) error {
 	case replaced.holdsData && zonesDiffer(was.DateZone, r.DateZone, was.Query, r.checkpoint.Spec.Query):
 		other = fmt.Sprintf("days in another time zone, %.64s", was.DateZone)
 	case replaced.holdsData:
-		other = otherQuery(was.Query, r.checkpoint.Spec.Query)
+		other = cmp.Or(otherQuery(was.Query, r.checkpoint.Spec.Query), r.otherPart(was))
 	}
 	if other == "" {
 		return nil
@@ -95,6 +97,21 @@ func otherQuery(was, now files.Query) string {
 		return "other shards"
 	case was.Zone != now.Zone || isDay(was) && isDay(now) && was.Start != now.Start && was.Start < now.End && now.Start < was.End:
 		return "days in another time zone"
+	}
+	return ""
+}
+
+// otherPart says that was has series which this run leaves to other parts of its job.
+// Only from one run of a split job to the next may the borders move, and that has another plan or another range of time.
+func (r *run) otherPart(was *files.Manifest) string {
+	old, now := was.Query, r.checkpoint.Spec.Query
+	reachesEnd := len(now.Through) == 0 || len(old.Through) > 0 && bytes.Compare(old.Through, now.Through) <= 0
+	switch {
+	case reachesEnd && series.After(old.After, old.AfterTime).Covers(series.After(now.After, now.AfterTime)):
+	case len(old.After) == 0 && len(old.Through) == 0:
+		return "all the series, of which this is only a part"
+	case was.Planned.Equal(r.Planned) && old.Start == now.Start && old.End == now.End:
+		return "another part of this job"
 	}
 	return ""
 }

@@ -1,11 +1,16 @@
 package export
 
 import (
+	"errors"
+	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
 func TestAnotherQueryNeedsOverwrite(t *testing.T) {
@@ -47,4 +52,49 @@ func TestWhatMakesAnotherQuery(t *testing.T) {
 			t.Errorf("%s: got %q, want %q", name, otherQuery(was, now), c.want)
 		}
 	}
+}
+
+func TestAPartDoesNotReplaceOtherSeriesOfItsJob(t *testing.T) {
+	data := apitest.Generate(30, 10)
+	server := apitest.Serve(t, apitest.Options{Data: data})
+	eachOutput(t, func(t *testing.T, name string) {
+		job := newJob(t, server, name)
+		whole := job.Query
+		plan, err := NewPlan(t.Context(), job.Client, whole, 3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		part := func(i int) fetch.Query {
+			query, err := plan.Part(i)
+			if err != nil {
+				t.Fatal(err)
+			}
+			return query
+		}
+		moved, inside := part(1), part(0)
+		moved.Through, inside.After = nil, series.Cursor{Key: plan.Borders[0], Time: math.MinInt32}
+		later := plan.Made.Add(time.Hour)
+		for i, step := range []struct {
+			query   fetch.Query
+			planned time.Time
+			refused bool
+		}{
+			{part(0), plan.Made, false}, {part(0), plan.Made, false}, {part(1), plan.Made, true}, {part(2), plan.Made, true},
+			{moved, later, false}, // the next run's borders differ
+			{whole, time.Time{}, false}, {part(1), later, true}, {part(0), time.Time{}, true}, {inside, time.Time{}, true},
+		} {
+			job.Query, job.Planned = step.query, step.planned
+			if _, err := Run(t.Context(), job); errors.Is(err, errRejected) != step.refused || !step.refused && err != nil {
+				t.Errorf("step %d gives %v", i, err)
+			}
+		}
+		job.Query, job.Overwrite = part(0), true
+		if _, err := Run(t.Context(), job); err != nil {
+			t.Fatal(err)
+		}
+		job.Query, job.Overwrite = part(1), false
+		if _, err := Run(t.Context(), job); !errors.Is(err, errRejected) {
+			t.Errorf("the next range without a plan gives %v", err)
+		}
+	})
 }
