@@ -30,9 +30,10 @@ type machine struct {
 	disk    *vfs.MemFS
 	replica *Replica // nil while it is down
 	starts  uint64
-	// retention, clockError and knows take effect at the next start.
+	// retention, clockError, knows and onOverride take effect at the next start.
 	retention, clockError time.Duration
 	knows                 uint64
+	onOverride            func() error
 	// faults are those of the disk since the last start.
 	faults *diskFaults
 	// These outlast a restart. size is that of the disk, or 0 for no limit, and space counts what is taken of it.
@@ -121,6 +122,8 @@ func (s *shard) boot(m *machine) error {
 		fs:     errorfs.Wrap(m.space, errorfs.InjectorFunc(s.inject(m))),
 		now:    func() time.Time { return time.Now().Add(clockError) },
 		random: func() uint64 { return series.Mix(draws.Add(1)) },
+
+		OnOverride: m.onOverride,
 	})
 	if err != nil {
 		s.plug(m.node, nil)

@@ -33,24 +33,15 @@ func (r *Replica) answerRollCall(*topology.Node, struct{}) (reply wire.RollCallR
 	return reply, nil
 }
 
-// answerOverride is override, and tells Config.OnOverride of one that was taken.
-func (r *Replica) answerOverride(from *topology.Node, req wire.OverrideRequest) (wire.OverrideReply, error) {
-	reply, err := r.override(from, req)
-	if reply.Taken && r.cfg.OnOverride != nil {
-		if err := r.cfg.OnOverride(); err != nil {
-			r.cfg.Log.Error("the override is not recorded for backups", "error", err)
-		}
-	}
-	return reply, err
-}
-
 // override lets a blocked replica go on with the peers that answer. One that is not blocked
 // gives up the samples that all three have lost, and otherwise ignores it.
 func (r *Replica) override(from *topology.Node, req wire.OverrideRequest) (wire.OverrideReply, error) {
 	s := r.session.Load()
 	v, reply := s.view.Load(), wire.OverrideReply{Waiting: s.waiting()}
 	if !v.blocked {
-		reply.Taken = s.giveUpDamage(from)
+		if reply.Taken = s.giveUpDamage(from); reply.Taken {
+			s.recordOverride()
+		}
 		return reply, nil
 	}
 	absent, away := raft.None, 0
@@ -98,8 +89,20 @@ func (s *session) callOnceMore(peer int) error {
 // takeOverride gives up a peer, or none, and reports whether the replica was blocked and no longer is.
 func (s *session) takeOverride(absent int) bool {
 	taken := s.view.Load().blocked && s.node.Override(absent)
-	s.readiness.overridden = s.readiness.overridden || taken
+	if taken {
+		s.readiness.overridden = true
+		s.recordOverride() // before this step is saved or sent, so that no crash leaves an override without its time
+	}
 	return taken
+}
+
+func (s *session) recordOverride() {
+	if s.cfg.OnOverride == nil {
+		return
+	}
+	if err := s.cfg.OnOverride(); err != nil {
+		s.cfg.Log.Error("the override is not recorded for backups", "error", err)
+	}
 }
 
 // repeatOverride carries an override over to the blank disk that has taken the place of one which it gave up.

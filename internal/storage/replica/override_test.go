@@ -334,3 +334,29 @@ func TestAnOverrideEndsThoughTheSurvivorsStoreIsAheadOfItsCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOverrideIsRecordedBeforeItHasAnyEffect(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		ahead, blank, _ := s.loseWrites()
+		s.wipe(ahead)
+		recorded := false
+		s.machines[blank].onOverride = func() error {
+			time.Sleep(time.Second) // a slow disk
+			for i := range s.machines {
+				if raft.Era(s.live(i).session.Load().view.Load().Term) > 0 {
+					t.Errorf("%s has begun the new era, which a crash would now leave without its time", letter(i))
+				}
+			}
+			recorded = true
+			return nil
+		}
+		s.start(A, B, C)
+		time.Sleep(2 * maxPause)
+		s.await("blocked", func() bool { return s.status(blank).Blocked })
+		reply, err := s.live(blank).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
+		if err != nil || !reply.Taken || !recorded {
+			t.Fatalf("got %+v, %v; recorded is %v", reply, err, recorded)
+		}
+		s.awaitReady(A, B, C)
+	})
+}

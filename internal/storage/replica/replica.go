@@ -136,7 +136,7 @@ func Open(cfg Config) (*Replica, error) {
 	cfg.Network.Handle(wire.Write, r.write)
 	wire.HandleJSON(cfg.Network, wire.Peek, r.peek)
 	wire.HandleJSON(cfg.Network, wire.RollCall, r.answerRollCall)
-	wire.HandleJSON(cfg.Network, wire.Override, r.answerOverride)
+	wire.HandleJSON(cfg.Network, wire.Override, r.override)
 	go func() { r.done <- r.run(ctx) }()
 	return r, nil
 }

@@ -32,7 +32,7 @@ func TestRestoresCatchMutants(t *testing.T) {
 		"a peer's override is not recorded": {"httpapi/admin", "TestThePeersOfAnOverriddenReplicaBeginALineage",
 			"httpapi/admin/override.go", "overridden[node.Shard] &&", "false &&"},
 		"an override begins no lineage": {backup, overrides,
-			"storage/replica/override.go", "reply.Taken && r.cfg.OnOverride != nil", "false"},
+			"storage/replica/override.go", "s.cfg.OnOverride == nil", "true"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, "../../"+m.file, m.old, m.broken).In("../../" + m.pkg)
