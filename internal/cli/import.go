@@ -70,7 +70,7 @@ result and saves nothing. Large tables, and exports from a pipe, need room in $T
 func (f *importFlags) registerTableFlags(cmd *cobra.Command) {
 	flags, mapping, csv := cmd.Flags(), &f.config.Mapping, &f.config.CSV
 	flags.StringArrayVar(&mapping.TimeColumns, "time-column", nil,
-		"`name` of the column of times; give it twice for a date and a time of day or an hour, and again for AM and PM")
+		"`name` of the column of times; give it twice for a date and a time of day or an hour, and again for AM and PM, or offsets")
 	flags.StringArrayVar(&mapping.ValueColumns, "value-column", nil, "`name` of a column of readings; may repeat")
 	flags.StringArrayVar(&mapping.LabelColumns, "label-column", nil,
 		"`name` of a column of labels, and no others are; may repeat")

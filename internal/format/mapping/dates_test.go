@@ -158,3 +158,31 @@ func TestOtherColumnsThatSayWhenAreUsedOrAskedAbout(t *testing.T) {
 	}
 	expectLast(t, crowded("date,time,x,kw", "D,1:00,AM,1", "D,1:00,PM,1"), settings{}, "!--time-column x")
 }
+
+func TestOffsetsUnderAnUnknownNameAreAskedAbout(t *testing.T) {
+	const late, ask = "time,forsinkelse,kw|2027-05-14 06:00,+02:00,1", "!--time-column forsinkelse"
+	for _, c := range []struct {
+		text string
+		Options
+		want string
+	}{
+		{late, Options{}, ask},
+		{late, Options{TimeColumns: []string{"time"}}, ask},
+		{late, zone(t, "Europe/London"), ask},
+		{late, zone(t, "Europe/Oslo"), "14T04:00 1"},
+		{late, Options{TimeColumns: []string{"time", "forsinkelse"}}, "14T04:00 1"},
+		{late, Options{Labels: map[string]string{"forsinkelse": ""}}, "14T06:00 1"},
+		{"date,time,x,kw|D,06:00,+02:00,1", Options{}, "!--time-column x"},
+		{"date,time,x,kw|D,06:00,+02:00,1", Options{TimeColumns: []string{"date", "time", "x"}}, "14T04:00 1"},
+		{"time,x,kw|2027-05-14 06:00,+02:00,1", Options{TimeColumns: []string{"x"}}, "14T04:00 1"},
+		{"time,x,kw|2027-05-14 06:00,+00:00,1", Options{}, "14T06:00 1"},
+		{"time,x,kw|2027-05-14 06:00Z,+02:00,1", Options{}, "14T06:00 1"},
+		{"time,x,kw|2027-05-14 06:00,UTC+02:00,1", Options{}, "14T04:00 1"},
+		{"time,tidssone,kw|2027-05-14 06:00,+02:00,1", Options{}, "14T04:00 1"},
+		{"time,TZOffset,kw|2027-05-14 06:00,+02:00,1", Options{}, "14T04:00 1"},
+		{"time,horizon,kw|2027-05-14 06:00,+02:00,1", Options{}, "!--drop-label horizon"},
+	} {
+		expectLast(t, file(c.text), settings{Options: c.Options}, c.want)
+	}
+	expectLast(t, crowded("time,forsinkelse,kw", "2027-05-14 06:00,+00:00,1", "2027-05-14 07:00,+01:00,1"), settings{}, ask)
+}

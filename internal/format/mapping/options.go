@@ -24,7 +24,7 @@ const (
 
 // Options are what the user says about a table. All may be empty.
 type Options struct {
-	// TimeColumns are a time, or a date and a time of day, and perhaps a column of AM and PM.
+	// TimeColumns are a time, or a date and a time of day, and perhaps columns of AM and PM, milliseconds and offsets.
 	TimeColumns, ValueColumns, LabelColumns []string
 	// Labels are set on every series. An empty value drops the label, and the column of that name.
 	Labels  map[string]string
@@ -44,12 +44,12 @@ type Options struct {
 }
 
 var errTimeColumns = errors.New("--time-column is given once for a time, or twice for a date and a time of day, " +
-	"and once more for a column of AM and PM, or of milliseconds")
+	"and once more for a column of AM and PM, of milliseconds, or of offsets from UTC")
 
 // Validate reports an impossible value, by the name of its flag.
 func (o Options) Validate() error {
 	switch {
-	case len(o.TimeColumns) > 3:
+	case len(o.TimeColumns) > 5:
 		return errTimeColumns
 	case o.Period < 0 || o.Period > 24*time.Hour || o.Period%time.Second != 0:
 		return errors.New("--period must be whole seconds, and a day at most")

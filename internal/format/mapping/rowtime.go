@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -140,7 +141,7 @@ func (m *mapper) wholeNumber(c *column, row, least, greatest int) (int, error) {
 
 func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	columns := &m.times
-	if day.Millis%cell.DayMillis != 0 && (day.Local || len(m.TimeColumns) < 2) {
+	if day.Millis%cell.DayMillis != 0 && (day.Local || !slices.Contains(m.TimeColumns, columns.clock.name)) {
 		return day, fmt.Errorf("both %s and %s have a time of day; %s leaves the second out",
 			list(columns.main), list(columns.clock), flags("--drop-label", columns.clock))
 	}

@@ -31,6 +31,8 @@ type timeColumns struct {
 	clock, minute, second, millisecond *column
 	// half holds AM or PM, and zone an offset or an abbreviation.
 	half, zone *column
+	// zoneInDoubt says that only its cells make zone one. They may as well be delays.
+	zoneInDoubt bool
 	// zoneName holds names like Europe/Oslo, or numbers. It has another role too, and is only compared with Options.Zone.
 	zoneName *column
 	// hasTimeOfDay says that main is written with one.
@@ -60,6 +62,9 @@ func (p *plan) findTimes() error {
 	given, err := p.takeGiven("--time-column", p.TimeColumns)
 	if at := slices.IndexFunc(given, (*column).holdsHalves); at >= 0 {
 		t.half, given = given[at], without(given, given[at])
+	}
+	if at := slices.IndexFunc(given, func(c *column) bool { return c.content == offset }); at >= 0 {
+		t.zone, given = given[at], without(given, given[at])
 	}
 	if at := slices.IndexFunc(given, (*column).mayHoldMilliseconds); at > 0 {
 		t.millisecond, given = given[at], without(given, given[at])

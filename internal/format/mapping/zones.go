@@ -118,12 +118,10 @@ func (p *plan) findZone() {
 		return c.content == offset && c.all(isZone) && !isLength || abbreviates ||
 			c.named("utc_offset tz_offset gmt_offset") && c.content != empty
 	})
-	saysZone := func(c *column) bool { return c.says("tz zone timezone zeitzone offset utc gmt") }
-	if slices.ContainsFunc(zones, saysZone) {
-		zones = slices.DeleteFunc(zones, func(c *column) bool { return !saysZone(c) })
-	}
-	if len(zones) > 0 {
-		t.zone, zones[0].taken = zones[0], true
+	if t.zone == nil && len(zones) > 0 {
+		at := slices.IndexFunc(zones, (*column).saysZone)
+		t.zone, t.zoneInDoubt = zones[max(at, 0)], at < 0
+		t.zone.taken = true
 	}
 	namesZones := func(c *column) bool {
 		return c.content == text && (c.named(zoneNames) || zoneNamed(c.sample[0]) != nil) ||
@@ -132,6 +130,13 @@ func (p *plan) findZone() {
 	if names := p.free(namesZones); len(names) > 0 {
 		t.zoneName = names[0]
 	}
+}
+
+// saysZone reports whether a column of offsets says that they are a zone's, by its name or as in UTC+02:00.
+func (c *column) saysZone() bool {
+	const words = "tz zone zones timezone offset utc gmt tzoffset utcoffset gmtoffset zoneoffset timezoneoffset tzinfo " +
+		"zeitzone tijdzone tidssone tidszone tidszon aikavyöhyke zona fuseau fuso huso strefa"
+	return c.says(words) || c.all(func(text string) bool { return strings.HasPrefix(text, "UTC") || strings.HasPrefix(text, "GMT") })
 }
 
 // zoneNamed returns nil unless text is a name like Europe/Oslo.
@@ -159,7 +164,11 @@ func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
 			return t, fmt.Errorf("%s has %.40q, which is no offset like +02:00; %s leaves the column out",
 				list(c), m.text(c, row), flags("--drop-label", c))
 		}
-		return t.At(zone), nil
+		if t = t.At(zone); m.times.zoneInDoubt && m.offsetAt(t) != zone.Offset {
+			return t, fmt.Errorf("%s has %.40q, which may be the time's offset from UTC, or a delay; adding %s reads it as the offset, "+
+				"and %s leaves the column out", list(c), m.text(c, row), flags("--time-column", c), flags("--drop-label", c))
+		}
+		return t, nil
 	}
 	isDate := m.times.clock == nil && m.slots == nil && !m.times.hasTimeOfDay
 	switch c := m.times.namesZone; {
@@ -172,6 +181,12 @@ func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
 		return t, nil
 	}
 	return t, m.checkZoneName(m.times.zoneName, t, row)
+}
+
+// offsetAt returns how many milliseconds Options.Zone is ahead of UTC at an instant.
+func (m *mapper) offsetAt(t cell.Time) int64 {
+	_, seconds := time.UnixMilli(t.Millis).In(cmp.Or(m.Zone, time.UTC)).Zone()
+	return int64(seconds) * 1000
 }
 
 // checkZoneName fails if a row names a zone whose clocks may differ, near t, from those that t is read by.
