@@ -1,6 +1,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"math"
@@ -8,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode/utf8"
-
-	"github.com/prometheus/common/model"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
@@ -113,15 +112,35 @@ func (s *server) listRequest(form *params.Form, content stream.Content, label st
 	if end < start {
 		return req, fault.New(fault.BadRequest, "end lies before start")
 	}
-	if strings.HasPrefix(label, "U__") { // Prometheus's way to put any name into a path
-		label = model.UnescapeName(label, model.ValueEncodingEscaping)
-	}
+	label = unescapeName(label)
 	if !utf8.ValidString(label) || len(label) > series.MaxLabelBytes {
 		return req, fault.New(fault.BadRequest, "invalid label name %.64q", label)
 	}
 	req = s.request(selectors, start, end)
 	req.Content, req.Label = content, label
 	return req, nil
+}
+
+// unescapeName undoes Prometheus's way to put any name into a path, and leaves any other name as it is.
+// Prometheus's own function does not read the six digits that it writes from U+100000 on.
+func unescapeName(name string) string {
+	rest, isEscaped := strings.CutPrefix(name, "U__")
+	if !isEscaped || strings.Count(rest, "_")%2 != 0 {
+		return name
+	}
+	var plain strings.Builder
+	for {
+		text, escape, found := strings.Cut(rest, "_")
+		if plain.WriteString(text); !found {
+			return plain.String()
+		}
+		escape, rest, _ = strings.Cut(escape, "_")
+		code, err := strconv.ParseUint(cmp.Or(escape, "5f"), 16, 31) // __ is an underscore
+		if err != nil || !utf8.ValidRune(rune(code)) {
+			return name
+		}
+		plain.WriteRune(rune(code))
+	}
 }
 
 // listTime reads a bound. For "no bound", Prometheus's clients send its least or greatest time, in either spelling.

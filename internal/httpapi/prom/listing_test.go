@@ -65,7 +65,7 @@ func TestListRefusals(t *testing.T) {
 
 func TestAnyLabelNameSurvivesThePath(t *testing.T) {
 	f := newFixture(t)
-	for _, name := range []string{"a", "__name__", "a/b", "..", "å.ø 😀", "U__a_2e_b", "U__.", "9?#%", ""} {
+	for _, name := range []string{"a", "__name__", "a/b", "..", "å.ø 😀", "U__a_2e_b", "U__.", "9?#%", "", "a_\U0010ffff_", "\U00100000", "_2e_."} {
 		for _, err := range f.client().LabelValues(t.Context(), name, client.Search{}) {
 			t.Fatal(err)
 		}

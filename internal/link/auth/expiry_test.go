@@ -40,3 +40,13 @@ func TestAnExpiredAuthorityIssuesNothing(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestIssueReplacesCertificatesOfAnotherAuthority(t *testing.T) {
+	dir, cluster := t.TempDir(), newTopology()
+	if err := errors.Join(Issue(dir, cluster, false, "metrics.example", "old.example"), os.Remove(filepath.Join(dir, CAFile))); err != nil {
+		t.Fatal(err)
+	}
+	if err := issue(t, dir, cluster).Certificate().VerifyHostname("old.example"); err != nil {
+		t.Error(err)
+	}
+}

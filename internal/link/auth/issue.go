@@ -32,7 +32,8 @@ const (
 // authority, a token for each role and a certificate for each node. With renew
 // it replaces the nodes' certificates. Query servers' certificates are also valid
 // for the aliases, such as the name of a load balancer. A certificate that lacks
-// its node's host or an alias is replaced too, and every replacement keeps the old names.
+// its node's host or an alias, has expired or is of another authority is replaced too,
+// and every replacement keeps the old names.
 func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) error {
 	if err := os.MkdirAll(filepath.Dir(filepath.Join(dir, NodeFile(""))), 0o700); err != nil {
 		return err
@@ -50,6 +51,10 @@ func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) erro
 	if time.Now().After(authority.Leaf.NotAfter) {
 		return fmt.Errorf("the authority in %s has expired; renew it, or delete it to get a new one", caFile)
 	}
+	trusted, err := loadAuthority(caFile)
+	if err != nil {
+		return err
+	}
 	if absent(filepath.Join(dir, GrantsFile)) {
 		if err := issueTokens(dir); err != nil {
 			return err
@@ -65,7 +70,8 @@ func Issue(dir string, t *topology.Topology, renew bool, aliases ...string) erro
 			isMissing := func(host string) bool {
 				return old.Leaf.VerifyHostname(host) != nil && !slices.Contains(old.Leaf.DNSNames, host)
 			}
-			if !renew && !slices.ContainsFunc(hosts, isMissing) {
+			_, invalid := old.Leaf.Verify(x509.VerifyOptions{Roots: trusted})
+			if !renew && invalid == nil && !slices.ContainsFunc(hosts, isMissing) {
 				continue
 			}
 			hosts = append(hosts, namesOf(old.Leaf)...)
