@@ -38,10 +38,7 @@ func (c *compiler) call(e *parser.Call, g grid) vector {
 	case "histogram_fraction":
 		return c.histogram(e, []*scalar{c.scalar(e.Args[0], g), c.scalar(e.Args[1], g)}, g)
 	case "last_over_time", "first_over_time":
-		if marksOf(e) != someKeepNames {
-			return c.overRange(e, name, g).dropName()
-		}
-		return c.overRange(e, name, g)
+		return c.endOfRange(e, g)
 	case "timestamp":
 		if selector, ok := unwrap(e.Args[0]).(*parser.VectorSelector); ok {
 			return c.instant(selector, g, selectTime).dropName()
@@ -83,7 +80,7 @@ func (c *compiler) overRange(e *parser.Call, function string, g grid) vector {
 		}
 	}
 	if subquery, ok := ranged.(*parser.SubqueryExpr); ok {
-		return c.subquery(subquery, w).then(operation{Window: w})
+		return c.subquery(subquery, w, c.vector).then(operation{Window: w})
 	}
 	matrix := ranged.(*parser.MatrixSelector)
 	v := c.rangeSelection(matrix, w)

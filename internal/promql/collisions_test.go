@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -248,5 +247,11 @@ func TestLastOverTimeDropsAUnitThatCameBack(t *testing.T) {
 
 func TestLastOverTimeDropsAUnitThatCameBackOnOneSideOfOr(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `got {__unit__="kW"`, func(t *testing.T) { checkMarks(t, unitCameBack+" or volts") })
+	mixed := "(" + unitCameBack + " or volts)"
+	checkMarks(t, mixed, "volts or "+unitCameBack, mixed+" > 0", "max by (__unit__) "+mixed, "topk(2, "+mixed+")",
+		`label_replace(`+mixed+`, "__name__", "n", "meter", "m")`, `label_replace(`+mixed+`, "__name__", "n", "meter", "n")`,
+		"+"+mixed, `label_replace(last_over_time(`+mixed+`[1m:1m]), "__type__", "gauge", "", "")`,
+		`count_values("__unit__", `+mixed+`) or `+unitCameBack,
+		`label_replace(abs(kw) or (volts + volts), "__unit__", "kW", "", "")`,
+		`label_replace(absent_over_time(none[1m]), "__unit__", "kW", "", "")`)
 }

@@ -237,7 +237,7 @@ func (c *compiler) at(t *int64) *int64 {
 const defaultSubqueryStep = 60_000
 
 // subquery compiles the inner expression, and sets the range of w, the window over it.
-func (c *compiler) subquery(e *parser.SubqueryExpr, w *window) vector {
+func (c *compiler) subquery(e *parser.SubqueryExpr, w *window, compile func(parser.Expr, grid) vector) vector {
 	w.Range = e.Range.Milliseconds()
 	c.place(w, e.OriginalOffset, e.Timestamp)
 	step := cmp.Or(e.Step.Milliseconds(), defaultSubqueryStep)
@@ -254,20 +254,14 @@ func (c *compiler) subquery(e *parser.SubqueryExpr, w *window) vector {
 	c.operatorBytes += windowBytes
 	defer func(zone *calendar.Zone) { c.zone = zone }(c.zone)
 	c.zone = nil
-	return c.vector(e.Expr, g)
+	return compile(e.Expr, g)
 }
 
 func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
-	op, verdict := operator(e.Op.String()), keepLeft
-	if e.ReturnBool {
-		verdict = asBool
-	}
 	if e.LHS.Type() == parser.ValueTypeVector && e.RHS.Type() == parser.ValueTypeVector {
-		left, right := c.vector(e.LHS, g), c.vector(e.RHS, g)
-		c.sends(left, e.VectorMatching.MatchingLabels...)
-		c.sends(right, e.VectorMatching.MatchingLabels...)
-		return joined(&join{operator: op, verdict: verdict, matching: e.VectorMatching}, left, right)
+		return c.join(e, c.vector(e.LHS, g), c.vector(e.RHS, g))
 	}
+	op, verdict := operatorOf(e)
 	p := &pointwise{Grid: g, Operator: op, Verdict: verdict, ScalarFirst: e.LHS.Type() == parser.ValueTypeScalar}
 	series, number := e.LHS, e.RHS
 	if p.ScalarFirst {
@@ -279,6 +273,21 @@ func (c *compiler) binary(e *parser.BinaryExpr, g grid) vector {
 		return c.beforeFilter(v).then(operation{Pointwise: p})
 	}
 	return v.then(operation{Pointwise: p}).dropName()
+}
+
+func operatorOf(e *parser.BinaryExpr) (operator, verdict) {
+	if e.ReturnBool {
+		return operator(e.Op.String()), asBool
+	}
+	return operator(e.Op.String()), keepLeft
+}
+
+// join applies e's operator to two vectors.
+func (c *compiler) join(e *parser.BinaryExpr, left, right vector) vector {
+	c.sends(left, e.VectorMatching.MatchingLabels...)
+	c.sends(right, e.VectorMatching.MatchingLabels...)
+	op, verdict := operatorOf(e)
+	return joined(&join{operator: op, verdict: verdict, matching: e.VectorMatching}, left, right)
 }
 
 // beforeFilter keeps an operation that removes points from hiding two series with the same labels.

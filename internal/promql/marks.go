@@ -10,14 +10,20 @@ import (
 // Prometheus marks each series whose name it drops. The mark stays if the series gets a type or a unit again,
 // and last_over_time and first_over_time, which otherwise keep such labels, then drop them a second time.
 
-// marks says which series of an expression have that mark.
-type marks int
+// marks says what series an expression may have with that mark, and without it.
+type marks struct{ marked, unmarked presence }
+
+// A presence says whether there may be series of some kind, and whether they may have metadata labels.
+type presence int
 
 const (
-	someKeepNames marks = iota // some series without it may have metadata labels
-	othersAreBare              // those without it have none
-	allAreMarked
+	noSeries presence = iota
+	withoutMetadata
+	withMetadata
 )
+
+// as returns m with p for each kind of series that it has.
+func (m marks) as(p presence) marks { return marks{min(m.marked, 1) * p, min(m.unmarked, 1) * p} }
 
 func marksOf(expr parser.Expr) marks {
 	switch e := unwrap(expr).(type) {
@@ -25,7 +31,7 @@ func marksOf(expr parser.Expr) marks {
 		return marksOf(e.Expr)
 	case *parser.UnaryExpr:
 		if e.Op == parser.SUB {
-			return allAreMarked
+			return marks{marked: withoutMetadata}
 		}
 		return marksOf(e.Expr)
 	case *parser.AggregateExpr:
@@ -35,7 +41,7 @@ func marksOf(expr parser.Expr) marks {
 	case *parser.Call:
 		return marksOfCall(e)
 	}
-	return someKeepNames
+	return marks{unmarked: withMetadata}
 }
 
 func marksOfAggregate(e *parser.AggregateExpr) marks {
@@ -44,44 +50,67 @@ func marksOfAggregate(e *parser.AggregateExpr) marks {
 	case parser.TOPK, parser.BOTTOMK:
 		return inner
 	case parser.COUNT_VALUES: // which forgets the mark
-		if inner = someKeepNames; isMetadata(text(e.Param)) {
+		if inner = (marks{unmarked: withMetadata}); isMetadata(text(e.Param)) {
 			return inner
 		}
 	}
 	if groupingOf(e.Without, e.Grouping).dropsName() {
-		return max(inner, othersAreBare)
+		return inner.as(withoutMetadata)
 	}
-	return inner
+	return inner // the members of a group all have its labels
 }
 
 func marksOfBinary(e *parser.BinaryExpr) marks {
-	switch m := e.VectorMatching; {
+	result := withoutMetadata
+	if m := e.VectorMatching; m != nil && (overlap(m.Include, metadata) || e.Op.IsComparisonOperator() && !e.ReturnBool) {
+		result = withMetadata
+	}
+	switch {
 	case e.Op == parser.LOR:
-		return min(marksOf(e.LHS), marksOf(e.RHS))
-	case e.ReturnBool:
-		return allAreMarked
+		left, right := marksOf(e.LHS), marksOf(e.RHS)
+		return marks{max(left.marked, right.marked), max(left.unmarked, right.unmarked)}
 	case isFilter(e):
 		return marksOf(leadingSide(e))
-	case m == nil:
-		return allAreMarked
-	case !e.Op.IsComparisonOperator() && !overlap(m.Include, metadata):
-		return othersAreBare
+	case e.ReturnBool || e.VectorMatching == nil:
+		return marks{marked: result}
 	}
-	return someKeepNames
+	return marks{unmarked: result}
 }
 
 func marksOfCall(e *parser.Call) marks {
 	switch name := e.Func.Name; {
-	case name == "vector", name == "absent", name == "absent_over_time", len(e.Args) == 0:
-		return othersAreBare
+	case name == "vector", name == "absent", len(e.Args) == 0:
+		return marks{unmarked: withoutMetadata}
 	case name == "label_replace", name == "label_join":
-		inner, target := marksOf(e.Args[0]), text(e.Args[1])
-		if target == model.MetricNameLabel || isMetadata(target) && inner != allAreMarked {
-			return someKeepNames
-		}
+		return marksOfRelabel(e)
+	case name == "last_over_time", name == "first_over_time":
+		inner := marksOf(e.Args[0])
+		inner.marked = min(inner.marked, withoutMetadata)
 		return inner
-	case slices.Contains([]string{"sort", "sort_desc", "sort_by_label", "sort_by_label_desc", "last_over_time", "first_over_time"}, name):
+	case slices.Contains([]string{"sort", "sort_desc", "sort_by_label", "sort_by_label_desc"}, name):
 		return marksOf(e.Args[0])
 	}
-	return allAreMarked
+	return marks{marked: withoutMetadata}
+}
+
+func marksOfRelabel(e *parser.Call) marks {
+	switch inner, target := marksOf(e.Args[0]), text(e.Args[1]); {
+	case target == model.MetricNameLabel && changesEverySeries(e): // which clears the mark
+		return marks{unmarked: withMetadata}
+	case target == model.MetricNameLabel:
+		return marks{inner.marked, withMetadata}
+	case isMetadata(target):
+		return inner.as(withMetadata)
+	default:
+		return inner
+	}
+}
+
+// changesEverySeries knows label_join, and the usual ways to write a label_replace that always matches.
+func changesEverySeries(e *parser.Call) bool {
+	if e.Func.Name == "label_join" {
+		return true
+	}
+	source, pattern := text(e.Args[3]), text(e.Args[4])
+	return source == "" && pattern == "" || pattern == ".*" || pattern == "(.*)"
 }

@@ -16,7 +16,7 @@ import (
 func (c *compiler) matrix(expr parser.Expr, g grid) {
 	w := &window{Grid: g}
 	if subquery, ok := expr.(*parser.SubqueryExpr); ok {
-		c.result = c.subquery(subquery, w)
+		c.result = c.subquery(subquery, w, c.vector)
 		return
 	}
 	c.result, c.rawRange = c.rangeSelection(expr.(*parser.MatrixSelector), w), w
