@@ -10,4 +10,4 @@
 
 **Fix.** The function that makes the lanes notes the logs. A start can also be unknown because no server answered within a second, or an earlier release made the first run. If such a backup is resumed without being compared, its manifest now says that it may have forked.
 
-**Test.** `TestABackupInABucketNotesTheLogsAtItsStart` in `internal/dev/e2e/bucket`. `TestAResumedBackupThatKnowsNoStartMayHaveForked` in `internal/transfer/export`.
+**Test.** `TestABackupInABucketNotesTheLogsAtItsStart` in `internal/dev/e2e/bucket`. `TestABackupThatKnowsNoStartMayHaveForked` in `internal/transfer/export`.

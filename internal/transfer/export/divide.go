@@ -27,7 +27,9 @@ func (r *run) divide(ctx context.Context) (err error) {
 		return err
 	}
 	r.checkpoint.Cluster = cmp.Or(survey.Cluster, r.checkpoint.Cluster)
-	r.checkpoint.Before = r.lineageBefore(ctx)
+	if r.checkpoint.Before, err = r.lineageBefore(ctx); err != nil {
+		return err
+	}
 	for i := range len(survey.Borders) + 1 {
 		part := keyRange(r.Query, survey.Borders, i)
 		lane := laneState{State: result.State{Position: part.After.Clone()}, Through: part.Through}

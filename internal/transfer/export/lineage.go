@@ -14,32 +14,30 @@ import (
 
 func (j Job) isBackup() bool { return !j.streams() && j.Query.Step == 0 && j.Query.PromQL == "" }
 
-// lineageBefore returns zero if no answer comes soon. The clocks of the servers then order the backup.
-func (r *run) lineageBefore(ctx context.Context) (lineage result.Lineage) {
-	if r.isBackup() {
-		lineage, _ = r.Client.LineageOnce(ctx)
+// lineageBefore returns zero if the cluster cannot tell. The manifest then does not rule out a loss during the backup.
+func (r *run) lineageBefore(ctx context.Context) (result.Lineage, error) {
+	if !r.isBackup() {
+		return result.Lineage{}, nil
 	}
-	return lineage
+	return r.Client.LineageAtStart(ctx)
 }
 
 // noteLineage names the overrides, and records the cluster's lineage if the export can serve as a backup. The export is whole
 // without it, so a failure is only recorded. An earlier release knows of none: a restore then goes by the content.
 func (r *run) noteLineage(ctx context.Context) {
-	if !r.isBackup() {
-		lineage, _ := r.Client.LineageOnce(ctx)
-		r.nameOverrides(lineage)
-		return
-	}
-	c := &r.checkpoint
 	lineage, err := r.Client.Lineage(ctx)
-	r.nameOverrides(lineage)
 	if errors.Is(err, fetch.ErrOldServer) {
 		return
 	}
-	c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
-	c.History = c.history(lineage)
+	r.nameOverrides(lineage)
+	consequence := "an override would go unnamed"
+	if c := &r.checkpoint; r.isBackup() {
+		c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
+		c.History = c.history(lineage)
+		consequence = "a restore will ask about samples that this export lacks"
+	}
 	if err != nil {
-		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so a restore will ask about samples that this export lacks: %v", err))
+		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so %s: %v", consequence, err))
 	}
 }
 
@@ -58,7 +56,7 @@ func (c *checkpoint) history(after result.Lineage) *files.History {
 		shard := files.ShardHistory{Log: log}
 		switch {
 		case i >= len(c.Before.Logs) || c.Before.Logs[i].End() == 0:
-			h.Forked = h.Forked || c.unchecked // anything may have happened since the earlier run
+			h.Forked = h.Forked || c.unchecked || log.End() > 0 // anything may have happened since the first sample was read
 		case log.MayDiverge(c.Before.Logs[i]):
 			h.Forked = true
 		default:

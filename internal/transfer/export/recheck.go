@@ -25,7 +25,10 @@ func (r *run) recheck(ctx context.Context) error {
 	if r.Query.End >= c.Began.UnixMilli() { // it changes all the time, so such a job would never resume
 		return r.keepUnchecked(ctx, "its range had not ended")
 	}
-	before := r.lineageBefore(ctx)
+	before, err := r.lineageBefore(ctx)
+	if err != nil {
+		return err
+	}
 	changed, err := r.changedLanes(ctx)
 	switch {
 	case errors.Is(err, fetch.ErrOldServer), r.Query.AllowPartial && fault.Is(err, fault.ShardUnavailable):

@@ -2,17 +2,16 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
-// lineagePatience bounds the wait at a server that is too busy, since a finished export waits for the answer.
+// lineagePatience bounds the wait at a server that is too busy, since an export waits for the answer.
 const lineagePatience = time.Minute
-
-// lineageGlance bounds what a frozen server adds to the start of an export.
-const lineageGlance = time.Second
 
 // Lineage asks since when the cluster has kept all that it saved.
 func (c *Client) Lineage(ctx context.Context) (lineage result.Lineage, _ error) {
@@ -22,15 +21,27 @@ func (c *Client) Lineage(ctx context.Context) (lineage result.Lineage, _ error) 
 	return lineage, orOldServer(err)
 }
 
-// LineageOnce asks only one server, and briefly, for an export that is about to begin.
-func (c *Client) LineageOnce(ctx context.Context) (lineage result.Lineage, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, lineageGlance)
+// LineageAtStart is Lineage for an export that is about to begin. It returns zero if a server is there but cannot tell.
+// It fails only if none is, since the export would then wait as long again.
+func (c *Client) LineageAtStart(ctx context.Context) (result.Lineage, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.RetryFor+lineagePatience)
 	defer cancel()
-	attempts := c.newAttempts(0)
-	if err := c.post(ctx, attempts.server(), attempts.silenceLimit(), lineageRequest(), &lineage); err != nil {
-		return result.Lineage{}, orOldServer(err)
+	for attempts := c.newAttempts(0); ; {
+		var lineage result.Lineage
+		err := c.post(ctx, attempts.server(), attempts.silenceLimit(), lineageRequest(), &lineage)
+		if err == nil {
+			attempts.succeeded()
+			return lineage, nil
+		}
+		if _, isBroken := errors.AsType[brokenAnswerError](err); isBroken && attempts.breaks >= min(len(c.config.Servers), maxBreaks) {
+			return result.Lineage{}, nil
+		}
+		if err = attempts.failed(ctx, err); fault.Is(err, fault.Unavailable) {
+			return result.Lineage{}, err
+		} else if err != nil {
+			return result.Lineage{}, nil
+		}
 	}
-	return lineage, nil
 }
 
 func lineageRequest() Request {
