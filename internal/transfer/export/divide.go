@@ -10,7 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
 
-// divide cuts the query into lanes, and notes where the logs stand before they begin.
+// divide cuts the query into lanes.
 // For a bucket it always asks a server, which shows that the job can run.
 func (r *run) divide(ctx context.Context) (err error) {
 	var survey result.Survey
@@ -27,9 +27,6 @@ func (r *run) divide(ctx context.Context) (err error) {
 		return err
 	}
 	r.checkpoint.Cluster = cmp.Or(survey.Cluster, r.checkpoint.Cluster)
-	if r.checkpoint.Before, err = r.lineageBefore(ctx); err != nil {
-		return err
-	}
 	for i := range len(survey.Borders) + 1 {
 		part := keyRange(r.Query, survey.Borders, i)
 		lane := laneState{State: result.State{Position: part.After.Clone()}, Through: part.Through}

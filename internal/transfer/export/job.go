@@ -224,6 +224,11 @@ func (r *run) produce(ctx context.Context) (err error) {
 		return err
 	}
 	saved := r.checkpoint.trailer()
+	if saved.Samples == 0 && r.checkpoint.Before.Now == 0 {
+		if r.checkpoint.Before, err = r.lineageBefore(ctx); err != nil {
+			return err
+		}
+	}
 	r.progress = Progress{Series: saved.Series, Samples: saved.Samples}
 	if r.InCluster {
 		err = r.drive(ctx)

@@ -21,11 +21,12 @@ func (c *Client) Lineage(ctx context.Context) (lineage result.Lineage, _ error) 
 	return lineage, orOldServer(err)
 }
 
-// LineageAtStart is Lineage for an export that is about to begin. It returns zero if a server is there but cannot tell.
-// It fails only if none is, since the export would then wait as long again.
+// LineageAtStart is Lineage for an export that is about to begin. It returns zero if the servers answer, but cannot tell.
+// It fails only if none answers, since the export would then wait as long again.
 func (c *Client) LineageAtStart(ctx context.Context) (result.Lineage, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.RetryFor+lineagePatience)
 	defer cancel()
+	useless := 0
 	for attempts := c.newAttempts(0); ; {
 		var lineage result.Lineage
 		err := c.post(ctx, attempts.server(), attempts.silenceLimit(), lineageRequest(), &lineage)
@@ -33,10 +34,14 @@ func (c *Client) LineageAtStart(ctx context.Context) (result.Lineage, error) {
 			attempts.succeeded()
 			return lineage, nil
 		}
-		if _, isBroken := errors.AsType[brokenAnswerError](err); isBroken && attempts.breaks >= min(len(c.config.Servers), maxBreaks) {
+		_, isRefusal := errors.AsType[*StatusError](err)
+		if _, isBroken := errors.AsType[brokenAnswerError](err); isBroken || isRefusal {
+			useless++
+		}
+		if useless > len(c.config.Servers) {
 			return result.Lineage{}, nil
 		}
-		if err = attempts.failed(ctx, err); fault.Is(err, fault.Unavailable) {
+		if err = attempts.failed(ctx, err); useless == 0 && fault.Is(err, fault.Unavailable) {
 			return result.Lineage{}, err
 		} else if err != nil {
 			return result.Lineage{}, nil
