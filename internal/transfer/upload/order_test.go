@@ -84,6 +84,12 @@ func TestARestoreNeverGuesses(t *testing.T) {
 		"two begin in one second, and name no more": {
 			[]backup{{before, wholeSeconds}, {after, wholeSeconds}}, "which of the two", after + " " + before, "asks",
 		},
+		"two in no order, and a deletion in doubt": {
+			[]backup{{before, wholeSeconds}, {before, wholeSeconds}, {after, formattedAt(25)}}, "lacks 1 of", before + " b@1=1", after,
+		},
+		"two in no order, and a correction in doubt": {
+			[]backup{{"a@1=1", wholeSeconds}, {"a@1=1", wholeSeconds}, {"a@1=9", formattedAt(25)}}, "another value", "asks", "a@1=9",
+		},
 		"only a client's clock dates one": {
 			[]backup{{after, func(m *files.Manifest) { m.LineageUnknown = true }}, {before, nil}}, "which of the two", after + " " + before, "asks",
 		},

@@ -140,6 +140,8 @@ const (
 // A sieve takes the samples that later backups have superseded out of one backup.
 type sieve struct {
 	later []*laterBackup
+	// deciders are those of later that may supersede the backup.
+	deciders []*laterBackup
 	// trustsLater lets a later backup decide even where it is in doubt.
 	trustsLater bool
 	// ageUnknown says that the backup has no manifest, and may as well be the latest.
@@ -160,6 +162,7 @@ func (j *job) newSieve(earlier *backup) *sieve {
 		_, all := later.sharesShards(earlier)
 		s.later = append(s.later, &laterBackup{successor: later, asksAllShards: all})
 	}
+	s.deciders = slices.DeleteFunc(slices.Clone(s.later), func(later *laterBackup) bool { return later.cannotDecide })
 	return s
 }
 
@@ -205,17 +208,26 @@ func (s *sieve) each(key series.Key, samples chunk.Samples, visit func(t int64, 
 
 // judge returns what the later backups say of the present series' sample at t, and which of them does.
 func (s *sieve) judge(t int64, value float64) (finding, *laterBackup) {
-	for _, later := range s.later {
-		if later.mayCover(t) && !later.cannotDecide && (s.trustsLater || later.doubtAt(t) == "") {
+	for _, later := range s.deciders {
+		if later.mayCover(t) && (s.trustsLater || later.doubtAt(t) == "") {
 			return covered, later
 		}
 	}
+	if found, later := s.compareWith(s.later, t, value); found != superseded || !later.cannotDecide {
+		return found, later
+	}
+	// That one may as well be the earlier, so its copy shows nothing about what the others lack or have changed.
+	return s.compareWith(s.deciders, t, value)
+}
+
+// compareWith is judge by the content of some later backups.
+func (s *sieve) compareWith(some []*laterBackup, t int64, value float64) (finding, *laterBackup) {
 	sample, bits := series.Cursor{Key: s.key, Time: t}, math.Float64bits(value)
-	among := s.later
+	among := some
 	if s.ageUnknown { // only what is restored in the end can stand in for it
-		for i, later := range s.later {
+		for i, later := range some {
 			if later.mayCover(t) {
-				among = s.later[i:]
+				among = some[i:]
 			}
 		}
 	}
@@ -228,12 +240,9 @@ func (s *sieve) judge(t int64, value float64) (finding, *laterBackup) {
 	}
 	if firstBits != bits && first.doubt != "" && (first.cannotDecide || !s.trustsLater) {
 		// A value that has changed again since then was corrected or restored.
-		if _, lastBits := holder(slices.Backward(s.later), sample); lastBits == firstBits {
+		if _, lastBits := holder(slices.Backward(some), sample); lastBits == firstBits {
 			return differing, first
 		}
-	}
-	if first.cannotDecide {
-		return untouched, nil
 	}
 	return superseded, first
 }
