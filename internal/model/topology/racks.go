@@ -1,6 +1,9 @@
 package topology
 
-import "slices"
+import (
+	"net"
+	"slices"
+)
 
 // Racks is the number of racks from which `sluice topology` takes a fleet's machines in turn.
 const Racks = Replicas
@@ -42,16 +45,29 @@ func (t *Topology) Moves() (moves []Move) {
 	return moves
 }
 
-// dealtHosts numbers the machines in the order of their first nodes, but for those that run only roots.
+// dealtHosts numbers the machines in the order of their first nodes. It leaves out the roots that were not dealt in turn:
+// those that were added later, or have machines of their own. The first node of each machine was given the same port.
 func (t *Topology) dealtHosts() (places map[string]int, racks [Racks][]string) {
-	pending := make(map[string]bool)
+	first := t.Nodes[0]
+	runsOthers, startsWithOther, hasLapped := make(map[string]bool), make(map[string]bool), false
 	for _, n := range t.Nodes {
-		pending[n.Host()] = pending[n.Host()] || n.Role != Root
+		if host := n.Host(); n.Role != Root {
+			hasLapped = hasLapped || startsWithOther[host]
+			runsOthers[host], startsWithOther[host] = true, startsWithOther[host] || n.port() == first.port()
+		}
+	}
+	wasDealt := func(root *Node) bool {
+		if runsOthers[root.Host()] {
+			return !startsWithOther[root.Host()]
+		}
+		// The turn may have ended before it came back to this machine.
+		return runsOthers[first.Host()] && !hasLapped && root.port() == first.port()
 	}
 	places = make(map[string]int)
 	for _, n := range t.Nodes {
-		if host, place := n.Host(), len(places); pending[host] {
-			places[host], pending[host] = place, false
+		host, place := n.Host(), len(places)
+		if _, isKnown := places[host]; !isKnown && (n.Role != Root || wasDealt(n)) {
+			places[host] = place
 			racks[place%Racks] = append(racks[place%Racks], host)
 		}
 	}
@@ -66,4 +82,9 @@ func (t *Topology) MoveOf(n *Node) []string {
 		}
 	}
 	return nil
+}
+
+func (n *Node) port() string {
+	_, port, _ := net.SplitHostPort(n.Address)
+	return port
 }
