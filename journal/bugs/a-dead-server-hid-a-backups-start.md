@@ -2,9 +2,9 @@
 
 **Class:** loss. **State:** fixed.
 
-**Found by** a model that followed up leads from reading the code.
+**Found by** a model that followed up leads from reading the code, and by one that tested the operator's tools independently.
 
-**How it showed.** With a dead server named first, the manifest had no start for the shards' logs, and yet said that they had not forked. A rollback during that backup would then pass for a deletion. An export to a pipe, or of steps, also dropped its warning about an override if one request failed.
+**How it showed.** With a dead server named first, the manifest had no start for the shards' logs, and yet said that they had not forked. A rollback during that backup would then pass for a deletion. An export to a pipe, or of steps, also dropped its warning about an override if its root was being restarted, or two replicas of another shard were silent.
 
 **Cause.** Both asked one server, for one second, and dropped any error.
 

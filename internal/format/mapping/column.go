@@ -48,8 +48,8 @@ type column struct {
 	content content
 	// ranges says that the cells end like 08:00-09:00, where the second time is no offset.
 	ranges bool
-	// onPlaceholder says that its times of day follow a date that means nothing.
-	onPlaceholder bool
+	// placeholder is set if its times of day follow a date that means nothing. It is what cutPlaceholder makes of that.
+	placeholder int
 	// counts says that its numbers only look like times, as those of a counter of seconds may.
 	counts bool
 	taken  bool // whether it has a role yet
@@ -121,12 +121,14 @@ func (c *column) classify(kind table.Kind) content {
 	return text
 }
 
-type patterns struct{ offset, quantity, dayTime, timeRange, camelID, camelBreak *regexp.Regexp }
+type patterns struct{ offset, quantity, dayTime, midnight, timeRange, camelID, camelBreak *regexp.Regexp }
 
 var spellings = sync.OnceValue(func() (s patterns) {
 	s.offset = regexp.MustCompile(`^(UTC|GMT)?[-+]\d\d:\d\d$`)
 	s.quantity = regexp.MustCompile(`^-?\p{Sc} ?-?[\d.,]+$|^-?\d+([.,]\d+ ?| )[\pL\p{Sc}°/²³]{1,5}$|^-?[\d.,]+ ?%$`)
 	s.dayTime = regexp.MustCompile(`(?i)[T _](\d\d?:\d\d|\d\d?\.\d\d\b[^.]*$|\d{2}$|\d{6}Z?$)`)
+	s.midnight = regexp.MustCompile(`(?i)[T _](?:0?0:00(?::00(?:[.,]0+)?)?(?: ?AM)?|12:00(?::00(?:[.,]0+)?)? ?A\.?M\.?)` +
+		` ?(?:Z|UTC|GMT|[-+]00(?::?00)?|([-+]\d\d(?::?\d\d)?))?$`)
 	s.timeRange = regexp.MustCompile(`(?:^| )(\d\d?:\d\d(?::\d\d)?)-(\d\d?:\d\d(?::\d\d)?)(?: ?\(?[A-Za-z]{1,5}\)?)?$`)
 	s.camelID = regexp.MustCompile(`[a-z]I[dD]$`)
 	s.camelBreak = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
@@ -157,12 +159,10 @@ func contentOf(cellText string) content {
 	return text
 }
 
-// isMidnight recognises a date that a program wrote as a time.
+// isMidnight recognises a date that a program wrote as a time, without a zone or in UTC.
 func isMidnight(text string) bool {
-	text = strings.TrimSuffix(strings.TrimSuffix(text, "Z"), ".000")
-	return slices.ContainsFunc([]string{"00:00:00", " 00:00", " 0:00"}, func(end string) bool {
-		return strings.HasSuffix(text, end)
-	})
+	match := spellings().midnight.FindStringSubmatch(text)
+	return match != nil && match[1] == ""
 }
 
 // isAmong reports whether word is one of some words, which spaces part.

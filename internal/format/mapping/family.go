@@ -78,7 +78,7 @@ func (f *family) holdsTimesOfDay(toldPeriod bool) bool {
 	const fewestHours = 23
 	stem, n := &column{name: f.stem, word: f.stem}, len(f.columns)
 	switch {
-	case n < 2 || stem.mentions(things) || stem.mentions(seriesNames) || stem.named(loneNames):
+	case n < 2 || stem.mentions(things) || stem.mentions(seriesNames+" "+partNames) || stem.named(loneNames):
 		return false
 	case !slices.ContainsFunc(f.columns, func(c *column) bool { return c.content != text }): // a flag for each reading
 		return false

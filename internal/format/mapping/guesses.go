@@ -81,10 +81,20 @@ func (p *plan) rivalsOf(label *column, others []*column) []*column {
 // seriesNames are like things, but don't show that numbers are no readings.
 const seriesNames = "tag tagname metric measurement measurand field variable parameter quantity signal point series " +
 	"register obis kpi entity topic item asset host hostname instance job replica inverter turbine zähler zählpunkt " +
-	"room flat apartment charger vehicle machine mac eui cell module panel battery rack " +
+	"room flat apartment charger vehicle machine mac eui " +
 	"raum zimmer wohnung gebäude gerät geraet zaehler messstelle messpunkt fühler maschine standort wechselrichter " +
 	"compteur capteur pièce salle bâtiment contador medidor dispositivo habitación contatore sensore stanza " +
 	"kamer ruimte apparaat måler mätare målepunkt mittari licznik"
+
+// partNames name things in a header like cell1, but as often say how a thing is, or where.
+const partNames = "cell module panel battery rack"
+
+// holdsStates reports whether the cells say how something is, and so name nothing.
+func (c *column) holdsStates() bool {
+	const states = "true false yes no on off ok good fair poor bad weak strong low medium normal high full empty " +
+		"open closed up down online offline active inactive idle running stopped connected disconnected charging fault"
+	return c.content != empty && c.all(func(text string) bool { return isAmong(states, strings.ToLower(text)) })
+}
 
 // loneNames name series only as a whole name: a weather_symbol does not.
 const loneNames = "string symbol ticker city country cpu container service endpoint url"
@@ -102,7 +112,7 @@ func (p *plan) isSureLabel(c *column, wide bool) bool {
 	switch {
 	case c.partition || slices.ContainsFunc(p.labels, called(metricName)): // such a table spells out its series
 		return true
-	case words.mentions(ofRows) || isAmong("source type", last):
+	case words.mentions(ofRows) || isAmong("source type", last) || c.holdsStates():
 		return false
 	case distinct == 1 && p.whole && c.content != empty && c.all(hasDigit): // a file for each meter
 		return true
@@ -115,7 +125,7 @@ func (p *plan) isSureLabel(c *column, wide bool) bool {
 	case isAmong(things, last) || isAmong(seriesNames, last) || c.named(loneNames) || c.namesThingsID():
 		return true
 	}
-	if words.mentions(things) || words.mentions(seriesNames) {
+	if words.mentions(things) || words.mentions(seriesNames) || words.mentions(partNames) {
 		return c.isIdentifier() || words.isIdentifier()
 	}
 	// A bare id may be one of rows.

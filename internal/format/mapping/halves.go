@@ -27,7 +27,7 @@ func (p *plan) findHalf() error {
 		if c.unnamed || c.named("ampm am_pm pm_am meridiem meridian") {
 			t.half, c.taken = c, true
 			return nil
-		} else if c.named("shift "+things+" "+seriesNames+" "+loneNames) || !t.mayTakeHalf(c) {
+		} else if c.named("shift "+things+" "+seriesNames+" "+partNames+" "+loneNames) || !t.mayTakeHalf(c) {
 			continue
 		}
 		advice := fmt.Sprintf("so it may be part of the time; if it is, add %s; if not, "+

@@ -46,8 +46,8 @@ func holdsRanges(sample []string) bool {
 
 // timeText returns a cell with its range in a form that can't be taken for an offset.
 func (c *column) timeText(text string) string {
-	if c.onPlaceholder {
-		return withoutPlaceholder(text)
+	if c.placeholder != 0 {
+		return c.withoutPlaceholder(text)
 	}
 	at := strings.LastIndexByte(text, '-')
 	switch {

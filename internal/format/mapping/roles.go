@@ -121,9 +121,9 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 
 // roleOfPartition takes a folder's name for a label, unless it says when: a series goes on from day to day.
 func (p *plan) roleOfPartition(c *column) role {
-	const partNames = calendarNames + " day hour minute second yyyy yy mm dd hh yr mo hr ym ymd yyyymm yyyymmdd"
+	const timeParts = calendarNames + " day hour minute second yyyy yy mm dd hh yr mo hr ym ymd yyyymm yyyymmdd"
 	switch isNumber := c.content == integer; {
-	case p.LabelColumns != nil, c.content == clock, c.holdsTimes(), c.named(partNames):
+	case p.LabelColumns != nil, c.content == clock, c.holdsTimes(), c.named(timeParts):
 		return unread
 	case isNumber && (cell.NamesTime(c.name) || c.named(periodNames)):
 		return unread

@@ -87,6 +87,9 @@ func (p *plan) findTimes() error {
 		if err := p.findDate(); err != nil {
 			return err
 		}
+		if err := p.checkPlaceholder(); err != nil {
+			return err
+		}
 	}
 	if t.main != nil && t.main.content == clock && t.clock == nil { // the user named only the time of day
 		t.clock = t.main

@@ -140,3 +140,17 @@ func TestDaysAndHoursMayEachBeInEitherOrder(t *testing.T) {
 		require(t, got, want)
 	}
 }
+
+func TestAStateIsNoThingWhateverItsName(t *testing.T) {
+	for name, cells := range map[string][2]string{
+		"battery": {"charging", "discharging"}, "low_battery": {"false", "true"}, "panel": {"A", "B"}, "cell": {"2A41", "2A42"},
+		"signal": {"Good", "weak"}, "has_sensor": {"true", "false"}, "charger": {"on", "off"},
+	} {
+		table := "time,device_id," + name + ",kw\n"
+		for i := range 8 {
+			table += fmt.Sprintf("2027-05-14 1%d:00,u1,%s,7%d.5\n", i, cells[i/2%2], i)
+		}
+		got, _ := delivered(t, piped(table))
+		require(t, got, "!--label-column")
+	}
+}

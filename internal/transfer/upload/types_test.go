@@ -3,7 +3,10 @@ package upload
 import (
 	"bytes"
 	"cmp"
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	arrowgo "github.com/apache/arrow-go/v18/arrow"
 	parquetgo "github.com/parquet-go/parquet-go"
@@ -73,5 +76,40 @@ func TestParquetsTypesAreRead(t *testing.T) {
 	cfg.Note = func(string) {}
 	if preview, _, err := DryRun(t.Context(), cfg); err != nil || preview.MinTime != (may14+1)*dayMillis {
 		t.Errorf("24:00 gives %+v, %v", preview, err)
+	}
+}
+
+func TestTheDaysOfTypedInstantsAreThoseOfTheZone(t *testing.T) {
+	oslo, err := time.LoadLocation("Europe/Oslo")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fields := []arrowgo.Field{
+		{Name: "time", Type: &arrowgo.TimestampType{Unit: arrowgo.Millisecond, TimeZone: oslo.String()}},
+		{Name: "kw", Type: arrowgo.PrimitiveTypes.Float64},
+	}
+	table := func(start int, keepsDate bool) Config {
+		var rows []string
+		for i := range 72 {
+			hour := start + i%24
+			if keepsDate {
+				hour %= 24
+			}
+			rows = append(rows, fmt.Sprintf(`{"time": %d, "kw": %d}`, time.Date(2027, 1, 11+i/24, hour, 0, 0, 0, oslo).UnixMilli(), i))
+		}
+		cfg := piped(arrowTable(t, false, fields, "["+strings.Join(rows, ",")+"]"))
+		cfg.Mapping.Zone = oslo
+		return cfg
+	}
+	for start, flag := range map[int]time.Duration{1: time.Minute, 6: 6 * time.Hour} {
+		want, _ := delivered(t, table(start, false))
+		got, _ := delivered(t, table(start, true))
+		require(t, got, "!add --day-start "+time.Time{}.Add(flag).Format("15:04"))
+		for zone, want := range map[*time.Location]string{oslo: want, nil: "!needs --tz"} {
+			cfg := table(start, true)
+			cfg.Mapping.DayStart, cfg.Mapping.Zone = &flag, zone
+			got, _ = delivered(t, cfg)
+			require(t, got, want)
+		}
 	}
 }
