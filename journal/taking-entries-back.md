@@ -12,6 +12,7 @@ Say one replica went away and was fenced, a second one filled up, and the first 
 
 Here [followers commit](followers-commit.md), so a leader cannot know by itself that an entry is uncommitted. It therefore has itself elected again, by every peer that could have committed the entry. Each vote says where the voter's log ends, and after the vote no earlier term can add to that log.
 A fenced peer is not asked, unless the other peer holds the entry that lifts its fence. The rule has three conditions, and in the random walks a mutant without any one of them loses a committed entry.
+A fence that [only its own replica holds](bugs/a-fence-that-only-its-replica-held-stopped-writes.md) is taken back too.
 
 Two more things were wrong on full disks. A large round that did not fit marked the disk as full, but a small one that fitted cleared that flag. So `sluice_replica_disk_full` was 0 on all three while writes failed. The flag now stays until the large one would fit.
 And a full follower spent the space that is held back on samples that the other two could commit without it. It now takes samples only if the shard needs its copy, and leaves half of that space.

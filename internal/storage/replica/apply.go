@@ -41,7 +41,8 @@ type applier struct {
 	// failure is why the store cannot go on, if it cannot.
 	failure atomic.Pointer[error]
 	// fed is the last index that was handed over. It belongs to the loop.
-	fed uint64
+	fed      uint64
+	borrower borrower
 	// refiller belongs to the applier's goroutine.
 	refiller refiller
 }

@@ -93,7 +93,7 @@ func (e *envelope) extension(outer *codec) {
 	c.flags(&e.Stuck)
 	if e.Knows >= version4 {
 		c.numbers(&e.Stored, &e.Ahead)
-		c.flags(&e.Forced)
+		c.flags(&e.Forced, &e.Damaged)
 		for i := range e.Leaps {
 			c.numbers(&e.Leaps[i].Index, &e.Leaps[i].From, &e.Leaps[i].To)
 		}

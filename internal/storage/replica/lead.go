@@ -15,7 +15,7 @@ const stuckAfter = 2 * time.Second
 func (s *session) lead() {
 	shard := leadership.Shard{
 		Status: s.node.Status(), Leader: s.node.Leader(), Excluded: s.node.Excluded(), Fitness: s.fitness(),
-		Proposing: len(s.rounds.waiting) > 0, Applying: s.applier.pending.Load() > 0,
+		Proposing: len(s.rounds.waiting) > 0, Applying: s.applier.pending.Load() > 0, Unmended: s.mending.lacksRoom(),
 	}
 	for _, peer := range raft.Peers(s.self) {
 		c := &s.contacts[peer]

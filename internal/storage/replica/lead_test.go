@@ -249,3 +249,20 @@ func TestALeaderCampaignsAtOnceWhenAStartEndsItsTerm(t *testing.T) {
 		}
 	})
 }
+
+// A short log is trimmed after many rounds, and the followers' replies wait for that sync. A probe stands in for it.
+func TestALeaderDoesNotBlameItsFollowersForItsOwnSyncs(t *testing.T) {
+	const sync = 300 * time.Millisecond
+	inShard(t, options{preferred: new(B)}, func(s *shard) {
+		s.await("led by B", func() bool { return s.leading() == B })
+		s.save(x.with(1))
+		s.machines[B].faults.slowSync.Store(int64(sync))
+		leader := s.live(B).session.Load()
+		for i := int64(0); s.leading() == B; i++ {
+			time.AfterFunc(sync/2, func() { leader.tell(leader.probeDisk) })
+			if s.save(point{"y", i}.with(1)); i == 10 {
+				s.t.Fatal("B still leads")
+			}
+		}
+	})
+}

@@ -20,7 +20,7 @@ func TestTheLastGoodCopyMendsTheOthersThoughItHasMissedADeletion(t *testing.T) {
 		day.addTo(want)
 		s.sealDay(day, A, B, C)
 		time.Sleep(time.Hour)
-		s.leaveBehind(C, want)
+		s.leaveCBehind(want)
 		deleted := point{"meter0000", day[0].Times[2]}
 		s.must(s.writers[0].Delete(s.t.Context(), deletion(deleted.series, deleted.time, deleted.time)))
 		delete(want, deleted)
@@ -150,5 +150,23 @@ func TestAnOverrideAfterARefusedRepeatLetsItBeSaved(t *testing.T) {
 		day[:1].addTo(want)
 		want[y] = 1
 		s.awaitWhole(want, A, B, C)
+	})
+}
+
+// A quota refuses writes, though the disk tells of room. So only the mend shows that it is full.
+func TestALeaderWithNoRoomToMendLeavesRepeatsToAFollower(t *testing.T) {
+	inShard(t, options{preferred: new(A)}, func(s *shard) {
+		day := newMeterDay(daysAgo(10), 20, 50)
+		paths := s.sealDay(day, A, B, C)
+		s.await("led by A", func() bool { return s.leading() == A })
+		s.damage(A, paths[A], 10, 1)
+		s.machines[A].fill(true)
+		s.await("left damaged", func() bool { return s.status(A).Unmendable != "" })
+		time.Sleep(time.Second)
+		term := s.status(B).Term
+		if time.Sleep(10 * time.Minute); s.leading() == A || s.status(B).Term != term {
+			s.t.Errorf("%s leads, and the term has gone from %d to %d", letter(s.leading()), term, s.status(B).Term)
+		}
+		s.save(day...)
 	})
 }

@@ -48,6 +48,13 @@ type mending struct {
 
 	hurry          chan struct{} // ends the scrub's rest
 	job, recording job
+	borrower       borrower
+}
+
+// lacksRoom reports whether the last attempt has failed for that.
+func (m *mending) lacksRoom() bool {
+	failure := m.failure.Load()
+	return failure != nil && errors.Is(*failure, store.ErrFull)
 }
 
 // onDamage is called by the store.
@@ -68,7 +75,7 @@ func (s *session) mend() {
 		m.wanted.Store(false)
 		began := time.Now()
 		before := s.store.Load().Stats().DamagedFiles
-		err := s.mendAll()
+		err := s.borrow(&m.borrower, s.mendAll)
 		if s.store.Load().Stats().DamagedFiles < before {
 			m.unrecorded.Store(true)
 		}
@@ -86,9 +93,9 @@ func (s *session) mend() {
 	})
 }
 
-func (s *session) mendAll() error {
+func (s *session) mendAll(ctx context.Context) error {
 	damaged := s.store.Load()
-	memory, err := s.cfg.Ledger.Await(s.ctx, flow.Background, damaged.MendBytes()+2*int64(s.cfg.limits.batchBytes))
+	memory, err := s.cfg.Ledger.Await(ctx, flow.Background, damaged.MendBytes()+2*int64(s.cfg.limits.batchBytes))
 	if err != nil {
 		return err
 	}
@@ -97,7 +104,7 @@ func (s *session) mendAll() error {
 	for _, peer := range raft.Peers(s.self) {
 		opts.Peers = append(opts.Peers, peerStore{s, peer})
 	}
-	return damaged.Mend(s.ctx, opts)
+	return damaged.Mend(ctx, opts)
 }
 
 // unmendable says why the store has damage that the last attempt could not mend, if it has.

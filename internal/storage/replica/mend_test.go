@@ -65,16 +65,13 @@ func (s *shard) awaitWhole(want values, replicas ...int) {
 	s.expect(want, replicas...)
 }
 
-// leaveBehind stops a replica, and writes until the others' logs no longer have what it lacks.
-func (s *shard) leaveBehind(away int, all values) {
+// leaveCBehind stops C, and writes until the others' logs no longer have what it lacks.
+func (s *shard) leaveCBehind(all values) {
 	s.t.Helper()
-	applied := s.status(away).Applied
-	s.stop(away)
+	applied := s.status(C).Applied
+	s.stop(C)
 	maps.Copy(all, s.fill("meter0019", 30))
-	for i := range s.machines {
-		if i == away {
-			continue
-		}
+	for _, i := range []int{A, B} {
 		s.flush(i)
 		if base := ownLoop(s, i, func(r *session) uint64 { return r.node.Base() }); base <= applied {
 			s.t.Fatalf("the log of %s still begins at %d", letter(i), base)
@@ -181,7 +178,7 @@ func TestTheLastGoodCopyOnAReplicaThatIsFarBehindMendsTheOthers(t *testing.T) {
 				day.addTo(want)
 				s.sealDay(day, A, B, C)
 				time.Sleep(time.Hour) // the day becomes one segment
-				s.leaveBehind(C, want)
+				s.leaveCBehind(want)
 				s.must(s.writers[0].Delete(s.t.Context(), deletion("meter0019", 0, 0)))
 				delete(want, point{"meter0019", 0})
 				time.Sleep(time.Minute)

@@ -14,6 +14,9 @@ import (
 // errOverridden ends a session whose disk is then set aside.
 var errOverridden = errors.New("after an override, the shard has gone on without what this disk holds")
 
+// errSuperseded ends a session, and with it a refill that must not be completed.
+var errSuperseded = errors.New("after an override, the shard has gone on without the store that this replica copies")
+
 // lastCallTimeout is how long an override waits for a peer that it is about to give up.
 const lastCallTimeout = 1500 * time.Millisecond
 
@@ -88,7 +91,11 @@ func (s *session) callOnceMore(peer int) error {
 
 // takeOverride gives up a peer, or none, and reports whether the replica was blocked and no longer is.
 func (s *session) takeOverride(absent int) bool {
-	taken := s.view.Load().blocked && s.node.Override(absent)
+	if !s.view.Load().blocked {
+		return false
+	}
+	s.stopBorrowing()
+	taken := s.node.Override(absent)
 	if taken {
 		s.readiness.overridden = true
 		s.recordOverride() // before this step is saved or sent, so that no crash leaves an override without its time
@@ -121,6 +128,8 @@ func (s *session) checkConflict() {
 	case raft.NoConflict:
 	case raft.Contradicted:
 		s.end(errContradicted)
+	case raft.Superseded:
+		s.end(errSuperseded)
 	case raft.Overridden:
 		if status := s.node.Status(); s.readiness.overridden && status.Role == raft.Recovering {
 			s.pendingOverride = &status.Override

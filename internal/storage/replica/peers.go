@@ -163,7 +163,7 @@ func (s *session) encode(e envelope, isReply bool) []byte {
 		Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.lacksRoom(), room: s.log.Room(),
 		spare: len(e.Entries) > 0 && s.isSpare(e.to, &e),
 	}
-	e.Fitness = s.fitness()
+	e.Fitness, e.Damaged = s.fitness(), s.mending.wanted.Load() || s.mending.job.running
 	return e.encode()
 }
 
@@ -259,8 +259,11 @@ func (s *session) miss(peer int, began time.Time, err error) {
 	s.node.Unreachable(peer)
 }
 
-// hear takes in a peer's notes, and leaves in its message only entries for which the disk has room.
+// hear comes before the node gets a peer's message. It takes in the notes, and leaves only entries for which the disk has room.
 func (s *session) hear(e *envelope) {
+	if raft.Era(e.Term) > raft.Era(s.view.Load().Term) {
+		s.stopBorrowing()
+	}
 	c := &s.contacts[e.From]
 	before, reachable := s.node.Peer(e.From)
 	if !reachable || before.Incarnation != e.Incarnation || before.Role != e.Role || before.Lost != e.Lost ||

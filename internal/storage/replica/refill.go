@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,7 +42,7 @@ func (s *session) refill(needed uint64) {
 	}
 	var failures error
 	for _, peer := range r.copy.order(slices.DeleteFunc(sources[:], func(peer int) bool { return peer == raft.None })) {
-		err := s.refillFrom(peer, needed)
+		err := s.borrow(&s.applier.borrower, func(ctx context.Context) error { return s.refillFrom(ctx, peer, needed) })
 		s.refilling.Store(nil)
 		if err == nil {
 			s.applier.failure.Store(nil)
@@ -76,11 +77,11 @@ func (s *session) dropNeedlessCopy() {
 	}
 }
 
-func (s *session) refillFrom(peer int, needed uint64) error {
+func (s *session) refillFrom(ctx context.Context, peer int, needed uint64) error {
 	if err := (peerStore{s, peer}).check(); err != nil {
 		return err
 	}
-	memory, err := s.cfg.Ledger.Await(s.ctx, flow.Background, int64(s.cfg.limits.batchBytes))
+	memory, err := s.cfg.Ledger.Await(ctx, flow.Background, int64(s.cfg.limits.batchBytes))
 	if err != nil {
 		return err
 	}
@@ -89,11 +90,11 @@ func (s *session) refillFrom(peer int, needed uint64) error {
 	resumes := r.copy != nil && r.copy.source == peer
 	if resumes { // before there is a snapshot, which the peer would drop meanwhile
 		s.refilling.Store(&refillProgress{peer: peer, done: r.copy.bytes})
-		if err := r.copy.Resume(s.ctx); err != nil {
+		if err := r.copy.Resume(ctx); err != nil {
 			return err
 		}
 	}
-	from := &download{session: s, peer: peer, request: snapshotRequest{
+	from := &download{ctx: ctx, session: s, peer: peer, request: snapshotRequest{
 		ID: s.cfg.random(), Needed: needed, Bytes: s.cfg.limits.batchBytes,
 		Sound: s.store.Load().Stats().Series > 0, Suspect: r.damaged[peer].Size > 0, Damaged: r.damaged[peer],
 	}}

@@ -32,6 +32,7 @@ type snapshotRequest struct {
 
 // A download reads a peer's snapshot.
 type download struct {
+	ctx     context.Context
 	session *session
 	peer    int
 	request snapshotRequest // whose Offset is that of unread
@@ -79,7 +80,7 @@ func (d *download) fetch() error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, snapshotTimeout)
+	ctx, cancel := context.WithTimeout(d.ctx, snapshotTimeout)
 	defer cancel()
 	reply, err := s.cfg.Network.Call(ctx, s.nodes[d.peer], wire.Snapshot, request)
 	for fault.Is(err, fault.MemoryBudget) && timing.Sleep(ctx, refillPause) {

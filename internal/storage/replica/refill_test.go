@@ -170,7 +170,7 @@ func TestAFullDiskGivesUpItsStoreOnlyForAWholeOne(t *testing.T) {
 		time.Sleep(time.Hour)                 // the day becomes one segment
 		maps.Copy(want, s.fill("filler", 30)) // so that no log holds the day
 		s.flush(A, B, C)
-		s.leaveBehind(C, want)
+		s.leaveCBehind(want)
 		s.machines[C].leaveFree(300 << 10)
 
 		// Neither peer knows of its damage, which lies beyond what C has room for.

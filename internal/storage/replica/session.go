@@ -126,10 +126,10 @@ func (s *session) step(event func()) {
 	began := time.Now()
 	s.busySince.Store(&began)
 	defer s.busySince.Store(nil)
+	defer func() { s.leadership.WasBusy(time.Since(s.now)) }()
 	s.now, s.wakeAt = began, began.Add(greetEvery)
 
-	s.node.Stored(s.store.Load().Durable())
-	s.node.Mended(s.store.Load().Mended())
+	s.noteStore()
 	s.node.SetRoom(s.hasRoomToLead())
 	if event != nil {
 		event()

@@ -204,9 +204,11 @@ func (s *shard) describe() string {
 
 func (s *shard) awaitReady(replicas ...int) time.Duration {
 	s.t.Helper()
-	return s.await("ready", func() bool {
-		return !slices.ContainsFunc(replicas, func(i int) bool { return !s.status(i).Ready || !s.status(i).Voting })
-	})
+	return s.await("ready", func() bool { return s.areReady(replicas) })
+}
+
+func (s *shard) areReady(replicas []int) bool {
+	return !slices.ContainsFunc(replicas, func(i int) bool { return !s.status(i).Ready || !s.status(i).Voting })
 }
 
 // awaitFence waits until both other replicas vouch for a fence on one.

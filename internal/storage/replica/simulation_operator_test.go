@@ -2,10 +2,12 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+	"kestrelgrid.example/sluice/internal/storage/store"
 )
 
 // These are the simulation's moves of an operator.
@@ -36,6 +38,32 @@ func (s *schedule) changeRelease() {
 		s.recover() // as the manual says, so that both peers know of it before the next upgrade
 	}
 	s.start(i)
+}
+
+// awaitReady also completes an upgrade, if the shard waits for that.
+func (s *schedule) awaitReady(replicas ...int) {
+	s.t.Helper()
+	s.await("ready", func() bool {
+		if s.isStuckInVersion2() {
+			s.note("upgrade to mend")
+			for i, m := range s.machines {
+				s.stop(i)
+				m.knows, s.upgraded[i] = 0, true
+				s.start(i)
+			}
+		}
+		return s.areReady(replicas)
+	})
+}
+
+// isStuckInVersion2 reports a weakness that a shard keeps until it is upgraded: a replica that has missed an edit
+// supplies no mend. If both peers have lost the same samples, and their logs lack that edit, it cannot catch up either.
+func (s *schedule) isStuckInVersion2() bool {
+	lacksSupply := func(i int) bool { return strings.Contains(s.status(i).Unmendable, store.ErrOutOfStep.Error()) }
+	return s.isMixed() && slices.ContainsFunc([]int{A, B, C}, func(behind int) bool {
+		peers, r := raft.Peers(behind), s.live(behind)
+		return r != nil && r.session.Load().view.Load().needed > 0 && lacksSupply(peers[0]) && lacksSupply(peers[1])
+	})
 }
 
 // bootOldMachine moves a replica to a new machine, and lets the old one boot all the same.
@@ -122,7 +150,7 @@ func (s *schedule) overrideUntilReady(replicas []int) {
 				time.Sleep(noticeTime)
 			}
 		}
-		return !slices.ContainsFunc(replicas, func(i int) bool { return !s.status(i).Ready || !s.status(i).Voting })
+		return s.areReady(replicas)
 	})
 	s.insist()
 }

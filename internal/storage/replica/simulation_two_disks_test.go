@@ -168,17 +168,20 @@ func (s *schedule) overrideAfterARefill() {
 }
 
 // refillAheadOfLog starts a replica, and holds up its log once it has asked for a snapshot.
-// It reports whether its store has then got ahead, and otherwise waits until the replica is ready.
+// It reports whether its store has then got ahead, and as far as its peers'. Otherwise it waits until the replica is ready.
 func (s *schedule) refillAheadOfLog(replica int) (isAhead bool) {
 	node, snapshots := s.machines[replica].node, s.count(wire.Snapshot)
-	s.disturb(replica, true, func(r route) bool { // with the fabric's lock
+	peers := raft.Peers(replica)
+	flushed := min(s.storeOf(peers[0]).Durable(), s.storeOf(peers[1]).Durable()) // an earlier refill may have left it ahead
+	s.disturb(replica, true, func(r route) bool {                                // with the fabric's lock
 		return s.calls[wire.Snapshot] > snapshots && r.to == node && (r.method == wire.Raft || r.method == "reply to "+wire.Raft)
 	})
 	s.start(replica)
 	for deadline := time.Now().Add(time.Minute); !isAhead && !s.status(replica).Ready && time.Now().Before(deadline); {
 		time.Sleep(100 * time.Millisecond)
 		session := s.live(replica).session.Load()
-		isAhead = session.store.Load().Durable() > session.view.Load().Last.Index && session.refilling.Load() == nil
+		durable := session.store.Load().Durable()
+		isAhead = durable >= flushed && durable > session.view.Load().Last.Index && session.refilling.Load() == nil
 	}
 	return isAhead
 }

@@ -30,14 +30,15 @@ const (
 	noMotive motive = iota
 	forBalance
 	forSlowness
+	forDamage
 	forUnfitness
 	forLeaving
 )
 
 func (m motive) String() string {
 	return [...]string{
-		"", "to spread the leaders evenly", "since it is much slower than a follower", "since it cannot take samples",
-		"since it is stopping",
+		"", "to spread the leaders evenly", "since it is much slower than a follower", "since it has no room to mend its store",
+		"since it cannot take samples", "since it is stopping",
 	}[m]
 }
 
@@ -107,6 +108,8 @@ func (m *Machine) findMotive() motive {
 		return forLeaving
 	case m.successor(forUnfitness) != raft.None:
 		return forUnfitness
+	case m.shard.Unmended && m.successor(forDamage) != raft.None:
+		return forDamage
 	case m.pace.lost > m.pace.bearable:
 		return forSlowness
 	case m.isTimeToReturn():
@@ -140,8 +143,10 @@ func (m *Machine) maySucceed(peer int, motive motive) bool {
 		return true
 	case motive == forUnfitness:
 		return p.exceeds(m.shard.Fitness)
+	case p.Unfit || p.Stuck || p.Damaged && motive != forSlowness:
+		return false
 	default:
-		return !p.Unfit && !p.Stuck && !p.Benched && (motive != forBalance || peer == m.Preferred)
+		return motive == forDamage || !p.Benched && (motive != forBalance || peer == m.Preferred)
 	}
 }
 

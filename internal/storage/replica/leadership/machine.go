@@ -27,7 +27,9 @@ type Shard struct {
 	Fitness
 	// Proposing says that writers wait for entries to be committed, and Applying that the store is at work.
 	Proposing, Applying bool
-	Peers               [raft.Size]Peer
+	// Unmended says that the store has damage, and the disk no room to mend that.
+	Unmended bool
+	Peers    [raft.Size]Peer
 }
 
 // A Peer is what is known of another replica.
@@ -74,6 +76,8 @@ type Report struct {
 	Absent  int
 	// Benched says that it has lately lost the lead, and wants it back only in an emergency.
 	Benched bool
+	// Damaged says that its store has damage, so that as a leader it could not compare some writes with what is saved.
+	Damaged bool
 	// Sync is how long its log takes to sync, and Apply how long a committed entry waits for its store.
 	Sync, Apply Delay
 	// Slow is a leader's finding about its shard.
@@ -142,7 +146,7 @@ func (m *Machine) Tick(now time.Time, shard Shard) Actions {
 	return m.actions
 }
 
-// Report returns what to tell the peers. The caller fills in Fitness.
+// Report returns what to tell the peers. The caller fills in Fitness and Damaged.
 func (m *Machine) Report(now time.Time) Report {
 	report := Report{
 		Leaving: m.isLeaving(), Absent: m.absent(), Benched: now.Before(m.handOver.benchedUntil),

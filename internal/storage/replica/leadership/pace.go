@@ -84,6 +84,16 @@ func (m *Machine) Synced(now time.Time, took time.Duration) {
 	p.lose(SlowDisk, took, p.syncBar, maxLostToSync)
 }
 
+// WasBusy reports other time that the replica has spent on its disk. Its followers' replies have waited for that.
+// If it counted against them, a slow leader would find them as slow as itself.
+func (m *Machine) WasBusy(took time.Duration) {
+	for i := range m.pace.copies {
+		if l := &m.pace.copies[i]; !l.since.IsZero() {
+			l.since = l.since.Add(took)
+		}
+	}
+}
+
 // Advanced reports the replica's progress, whenever that may have changed.
 func (m *Machine) Advanced(now time.Time, at Progress) {
 	p := &m.pace

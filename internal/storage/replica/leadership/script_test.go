@@ -18,7 +18,7 @@ import (
 //	new [B]                     a new Machine, which prefers B
 //	leader B                    an election's outcome; "-" is none
 //	set B sync=80ms unfit=true  a replica's sync, apply and link times, or whether it is unfit, stuck, ahead, benched,
-//	                            away, leaving or older, or whom it finds absent
+//	                            damaged, unmended, away, leaving or older, or whom it finds absent
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
@@ -123,6 +123,10 @@ func (s *script) set(replica int, name, value string) {
 		p.Unfit = on
 	case "stuck":
 		p.Stuck = on
+	case "damaged":
+		p.Damaged = on
+	case "unmended":
+		s.shard.Unmended = on
 	case "ahead":
 		p.Last.Index++
 	case "benched":

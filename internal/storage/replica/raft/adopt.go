@@ -6,6 +6,9 @@ package raft
 //
 // Nobody knows the term of the store's last entry. It gets the last term before the override's, which no leader reaches.
 
+// tellsAhead is the first version whose messages tell of a store that is ahead, so that peers wait for its adoption.
+const tellsAhead = 4
+
 // IsAdopted reports whether p is the end of an adopted store.
 func (p Position) IsAdopted() bool { return p.Term%overrideStep == overrideStep-1 }
 
@@ -34,14 +37,16 @@ type extent struct {
 	best Position
 	// forced says that one of them recovers by an override.
 	forced bool
+	// knows is the version that all of them know.
+	knows uint64
 }
 
 func (n *Node) extentWith(peers []Status) extent {
-	var e extent
+	e := extent{knows: n.knows}
 	for _, s := range append(peers, n.Status()) {
 		e.ahead, e.last = max(e.ahead, s.Ahead), max(e.last, s.Last.Index)
 		e.commit = max(e.commit, s.Commit.Index, s.Stored) // a power cut may have cost a log its last commits
-		e.forced = e.forced || s.Forced
+		e.forced, e.knows = e.forced || s.Forced, min(e.knows, s.Knows)
 		if e.best.Less(s.Last) {
 			e.best = s.Last
 		}
@@ -72,6 +77,8 @@ func (n *Node) adoptStore() {
 	case index <= all.commit, index < all.ahead: // a peer has all that this store has
 	case index <= all.last:
 		n.conflict = Overridden // that log is as long, but may end in other entries, which were never saved
+	case all.knows < tellsAhead:
+		n.conflict = Overridden // one could copy this store while another, which has not waited for it, is elected
 	default:
 		n.adopt(Position{n.state.Override.Term - 1, index})
 	}
@@ -79,7 +86,8 @@ func (n *Node) adoptStore() {
 
 func (n *Node) adopt(end Position) {
 	n.recovery.force(n.state.Override.Absent)
-	n.inherited = end.Index
+	n.inherited = 0 // the entries below are the store's own, so checkStore must pass them
+	defer func() { n.inherited = end.Index }()
 	if n.stored == end.Index {
 		n.reset(Base{Position: end})
 		return

@@ -47,3 +47,33 @@ func TestACopyOfAStoreIsKeptThoughItsSourceHasForgottenThoseCommits(t *testing.T
 		t.Errorf("it has the conflict %d, in term %d", n.Conflict(), n.state.Term)
 	}
 }
+
+// A peer has adopted its store at index 6, and the replica has set out to copy that. The third was elected without it.
+func TestAReplicaEndsTheCopyOfAnAdoptedStoreThatALeaderHasSuperseded(t *testing.T) {
+	const term = overrideStep + 1
+	adopted, state := Position{overrideStep - 1, 6}, State{Term: term, Vote: None, Override: Override{overrideStep, None}}
+	n := New(Config{Incarnation: 1, State: state})
+	n.role = Follower
+	status := Status{Role: Follower, Term: term, Last: adopted, Commit: adopted, Vouches: None, Override: state.Override}
+	n.Step(Message{Header: Header{Kind: Fetch, From: 1, Status: status, OK: true, Trimmed: true, Base: Base{Position: adopted}}})
+	status.Role, status.Last, status.Commit = Leader, Position{term, 1}, Position{}
+	n.Answer(Message{Header{Kind: Append, From: 2, Status: status}, []Entry{{Position: status.Last}}})
+	if n.Needed() != adopted.Index || n.Conflict() != Superseded {
+		t.Errorf("its store must reach %d, and its conflict is %d", n.Needed(), n.Conflict())
+	}
+}
+
+// An earlier override has begun an era, and ended before any entry.
+func TestAMendedStoreIsAdoptedAtASecondOverride(t *testing.T) {
+	state := State{Term: overrideStep + 1, Vote: None, Override: Override{overrideStep, None}}
+	log := NewLog(Base{})
+	log.Add(Entry{Position: Position{2, 1}})
+	n := New(Config{Incarnation: 1, Knows: tellsAhead, State: state, Log: log, Commit: 1, Stored: 1, Mended: 3})
+	blank := Status{Incarnation: 2, Knows: tellsAhead, Lost: true, Term: state.Term, Vouches: None, Override: state.Override}
+	n.Step(Message{Header: Header{Kind: Hello, From: 1, Status: blank}})
+	n.Override(2)
+	blank.Override, blank.Term = n.state.Override, n.state.Term
+	if n.Step(Message{Header: Header{Kind: Hello, From: 1, Status: blank}}); n.Conflict() != NoConflict || n.Adopting() != 3 {
+		t.Errorf("it has the conflict %d, and its log ends at %v", n.Conflict(), n.log.last)
+	}
+}

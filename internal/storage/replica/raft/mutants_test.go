@@ -53,7 +53,9 @@ func TestWalksCatchMutants(t *testing.T) {
 		"one vote is enough to retract": {"retract.go",
 			"r.voters > 0 {", "false {"},
 		"a retraction drops what a voter holds": {"retract.go",
-			"r.held = max(r.held, m.Last.Index)", ""},
+			"r.held = max(r.held, n.mayHaveCommitted(m.From, m.Last))", ""},
+		"a retraction drops a fence that the third replica holds": {"retract.go",
+			" && f.Replica == peer {", " {"},
 		"a retraction ignores a lift": {"retract.go",
 			"r.fence.Index > 0 && n.log.lastFence(end) != r.fence", "false"},
 		"a replica vouches for its own fence": {"fence.go",
@@ -72,10 +74,12 @@ func TestWalksCatchMutants(t *testing.T) {
 // TestGuardsCatchMutants does the same for the rules that have a test of their own.
 func TestGuardsCatchMutants(t *testing.T) {
 	for test, m := range map[string][]string{
-		"TestACandidateTakesNoFetchedEntries":                            {"replication.go", "if n.role == Candidate || n.role == Leader ||", "if"},
-		"TestACopyOfAStoreIsKeptThoughItsSourceHasForgottenThoseCommits": {"adopt.go", ", s.Stored)", ")"},
-		"TestAFetchFromAWorseLogReplacesNothing":                         {"replication.go", " || !n.log.last.Less(m.Last) {", " {"},
-		"TestAnOlderReleaseThatVouchesWhileItRecoversIsNotBelieved":      {"recovery.go", " && reply.Role != Recovering", ""},
+		"TestACandidateTakesNoFetchedEntries":                             {"replication.go", "if n.role == Candidate || n.role == Leader ||", "if"},
+		"TestACopyOfAStoreIsKeptThoughItsSourceHasForgottenThoseCommits":  {"adopt.go", ", s.Stored)", ")"},
+		"TestAMendedStoreIsAdoptedAtASecondOverride":                      {"adopt.go", "n.inherited = 0 //", "//"},
+		"TestAReplicaEndsTheCopyOfAnAdoptedStoreThatALeaderHasSuperseded": {"override.go", "n.conflict = Superseded //", "//"},
+		"TestAFetchFromAWorseLogReplacesNothing":                          {"replication.go", " || !n.log.last.Less(m.Last) {", " {"},
+		"TestAnOlderReleaseThatVouchesWhileItRecoversIsNotBelieved":       {"recovery.go", " && reply.Role != Recovering", ""},
 	} {
 		t.Run(test, func(t *testing.T) {
 			planted := mutant.New(t, m[0], m[1:]...)
@@ -124,6 +128,12 @@ func TestScriptsCatchMutants(t *testing.T) {
 			"case all.forced:\n		return heard,"},
 		"a store is adopted beside a log that is as long": {"testdata/store_beside_tail", "adopt.go",
 			"case index <= all.last:", "case false:"},
+		"a store is adopted beside an older release": {"testdata/store_beside_older", "adopt.go",
+			"case all.knows < tellsAhead:", "case false:"},
+		"a retraction drops what a peer holds before its fence": {"testdata/retract_fence", "retract.go",
+			"min(last.Index, f.Index-1)", "0"},
+		"a fence stays that only its replica holds": {"testdata/retract_fence", "retract.go",
+			"min(last.Index, f.Index-1)", "last.Index"},
 		"a store from before an override is adopted": {"testdata/store_before_override", "adopt.go",
 			" || Era(best.Term) > max(n.storeEra, Era(n.log.At(n.commit).Term))", ""},
 		"the start of a replica that was once given up ends no term": {"testdata/former_absentee", "override.go",

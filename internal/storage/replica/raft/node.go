@@ -69,6 +69,8 @@ type Node struct {
 	stored uint64
 	// needed is the index that the store must reach before the log can go on.
 	needed uint64
+	// copied is the base of the peer's log that made it so.
+	copied Position
 	// mended is the last entry of which a mend has brought the store anything.
 	// inherited is how far either had taken the store at the start, or when the current era began.
 	mended    uint64
@@ -293,7 +295,7 @@ func (n *Node) observe(m Message) bool {
 
 func (n *Node) enterTerm(term uint64) {
 	if Era(term) > Era(n.state.Term) {
-		n.inherited, n.needed = max(n.stored, n.mended), 0
+		n.inherited, n.needed, n.copied = max(n.stored, n.mended), 0, Position{}
 	}
 	n.state.Term, n.state.Vote = term, None
 	n.follow(None)

@@ -30,6 +30,9 @@ const (
 	Overridden
 	// Contradicted means that no override explains the difference. Each side may lack what the other has saved.
 	Contradicted
+	// Superseded means that the shard goes on without an adopted store, which the replica has set out to copy.
+	// It must end that refill, and start again from its disk. If the copy is in place by then, it is Overridden.
+	Superseded
 )
 
 // Conflict returns the first that the Node has met.
@@ -101,8 +104,11 @@ func (n *Node) contradict(last Position) {
 // checkStore is called before the log goes on to p. If that lies in a later era, the store must not have got so far
 // before the override: it would skip the entries that take the place of those that it has applied.
 func (n *Node) checkStore(p Position) {
-	if Era(p.Term) > Era(n.log.last.Term) && p.Index <= n.inherited {
+	switch {
+	case Era(p.Term) > Era(n.log.last.Term) && p.Index <= n.inherited:
 		n.conflict = Overridden
+	case n.copied.IsAdopted() && p.Term > n.copied.Term && p.Index <= n.copied.Index:
+		n.conflict = Superseded // that store has returned too late, when its peers had all but recovered
 	}
 }
 

@@ -84,7 +84,7 @@ func (n *Node) accept(m Message) (_ Position, ok bool) {
 	case !m.Trimmed:
 		return Position{}, false
 	case n.stored < m.Base.Index:
-		n.needed = m.Base.Index
+		n.needed, n.copied = m.Base.Index, m.Base.Position
 		return Position{}, false
 	default:
 		n.checkStore(m.Base.Position)

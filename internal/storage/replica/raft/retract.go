@@ -6,6 +6,9 @@ package raft
 // So it has itself elected again, by every peer that could have helped to commit them. Those peers have then left
 // the old terms, and their replies show what they hold. An entry that none of them holds was never committed, and no
 // earlier leader can commit it now. The new term's first entry takes its place.
+//
+// A peer commits neither its own fence nor what follows that. So the fence goes too if only that peer holds it,
+// and the peer then counts again for the entries before it, for which the third replica has no room.
 
 // A retraction is the state of such an election.
 type retraction struct {
@@ -32,7 +35,7 @@ func (n *Node) Retract() bool {
 		if peer == fenced {
 			continue
 		}
-		if !p.reachable || p.status.Role == Recovering || p.status.Last.Index >= n.log.last.Index {
+		if !p.reachable || p.status.Role == Recovering || n.mayHaveCommitted(peer, p.status.Last) >= n.log.last.Index {
 			return false
 		}
 		r.voters++
@@ -45,10 +48,18 @@ func (n *Node) Retract() bool {
 	return true
 }
 
+// mayHaveCommitted returns the last of this log's entries that a peer, whose log ends at last, can have committed.
+func (n *Node) mayHaveCommitted(peer int, last Position) uint64 {
+	if f := n.log.lastFence(n.log.last.Index); f.Index > 0 && !f.Lifts && f.Replica == peer {
+		return min(last.Index, f.Index-1)
+	}
+	return last.Index
+}
+
 // countRetraction takes a vote, and leads once it has all.
 func (n *Node) countRetraction(m Message) {
 	r := &n.retraction
-	r.held = max(r.held, m.Last.Index)
+	r.held = max(r.held, n.mayHaveCommitted(m.From, m.Last))
 	if r.voters--; r.voters > 0 {
 		return
 	}

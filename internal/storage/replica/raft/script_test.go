@@ -14,7 +14,8 @@ import (
 //
 //	crash A, wipe A, start A   a power cut, a blank disk, a start
 //	wipe-log A                 a blank log beside the store
-//	upgrade A                  start again, with a release that knows version 3
+//	release 2                  begin anew, with a release that knows only that version
+//	upgrade A 3                start again, with one that knows this
 //	backup A, restore A        copy the disk, and stop A and put the copy back
 //	backup A 2, restore A 2    the same, with another copy
 //	forget                     from now on, no writer remembers what was saved
@@ -34,8 +35,8 @@ import (
 // Every step checks the promises in shard.check. Run with -rewrite to see what a new script gives.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &script{shard: newShard(), backups: map[string]disk{}}
-		s.run("start A\nstart B\nstart C\nsettle\ncampaign A\nsettle")
+		s := new(script)
+		s.begin(0)
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			defer func() {
 				if failure := recover(); failure != nil {
@@ -53,6 +54,14 @@ type script struct {
 	cuts    [Size][Size]bool
 	backups map[string]disk
 	held    []*call
+}
+
+func (s *script) begin(knows uint64) {
+	*s = script{shard: newShard(), backups: map[string]disk{}}
+	for i := range s.replicas {
+		s.replicas[i].knows = knows
+	}
+	s.run("start A\nstart B\nstart C\nsettle\ncampaign A\nsettle")
 }
 
 func (s *script) run(steps string) {
@@ -77,9 +86,11 @@ func (s *script) step(verb string, args []string) {
 		stored := s.replicas[a].disk.stored
 		s.wipe(a)
 		s.replicas[a].disk.stored = stored
+	case "release":
+		s.begin(uint64(args[0][0] - '0'))
 	case "upgrade":
 		s.crash(a, true)
-		s.replicas[a].knows = 3
+		s.replicas[a].knows = uint64(args[1][0] - '0')
 		s.start(a)
 	case "backup":
 		s.backups[args[0]+args[1]] = s.replicas[a].disk.clone()
@@ -175,7 +186,7 @@ func (s *script) describe() string {
 			{"lost", status.Lost},
 			{fmt.Sprint("adopted a store at ", r.disk.state.Base.Index), r.disk.state.Base.IsAdopted()},
 			{"discarded a disk", r.discards > 0},
-			{fmt.Sprint("version ", status.Version), status.Version > 2},
+			{fmt.Sprint("version ", status.Version), status.Version == 3},
 			{"unreadable", !r.node.Readable() && status.Role != Recovering},
 			{"excludes " + name(r.node.Excluded()), r.node.Excluded() != None},
 			{"vouches", status.Vouches != None},

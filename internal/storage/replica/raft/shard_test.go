@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -26,7 +27,7 @@ type shard struct {
 type replica struct {
 	node *Node // nil while it is down
 	disk disk
-	// knows is its release's version. discards counts the disks that overrides have cost it.
+	// knows is its release's version, or 0 for the newest. discards counts the disks that overrides have cost it.
 	knows    uint64
 	discards int
 	// full makes it refuse a leader's commands, and unreadable makes it send no entries.
@@ -89,7 +90,7 @@ func (s *shard) start(i int) {
 	s.incarnations++
 	r.node = New(Config{
 		Self: i, Incarnation: s.incarnations, State: r.disk.state, Log: log, Commit: r.disk.hint.Index,
-		Stored: r.disk.stored, Knows: max(r.knows, 2),
+		Stored: r.disk.stored, Knows: cmp.Or(r.knows, tellsAhead),
 	})
 	var saved Position
 	if !s.forgetful {
