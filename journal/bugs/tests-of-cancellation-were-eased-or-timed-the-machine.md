@@ -10,11 +10,10 @@ sleeps on its memory. And the outside check repeated a probe whenever only stora
 
 **Cause.** The clock measures the machine as well as the program, and processor time leaves out waiting. The gauge of reserved memory counts repair too.
 
-**Fix.** The tests share a stopwatch that scales the clock's time by the share of the processor time that the nodes asked for and got, as Linux counts it for each thread.
-With free cores it is the clock. I considered subtracting the threads' waits instead: their sum can exceed the clock's time, so that the check could never fail, and their maximum misses that a cancellation passes three processes in turn.
-The outside check now waits until no replica is catching up, probes once, and has a relabelling among its queries.
+**Fix.** The tests wait for a second, and then ask each node once whether it is idle. That second is the clock's, plus the longest that any one thread of the nodes has waited for a core, as Linux counts it.
+The third test also keeps its limit on processor time. The outside check waits until no replica is catching up, probes once, and has a relabelling among its queries.
 
-A build that gives memory back 2 s late fails with readings of 1.3 to 1.8 s, on a machine that was half busy. The sound build passes on two cores beside eight busy loops.
-On a very busy machine a short sleep is scaled down too, and can go unseen there.
+Our first stopwatch scaled the clock by the share of the processor time that the nodes asked for and got. A model that reviewed it showed that this eased the tests: at a load of 200 on 32 cores, a sleep of 3 s read as 0.4 to 1.0 s.
+Sleep was scaled too, and the test's own polling made the waits. At the same load the present one reads 2.8 to 3.0 s, and the tests pass. The sum of the threads' waits will not do either, since it can exceed the clock's time.
 
 **Test.** `TestCancellingFreesEveryTierWithinASecond` and `TestCostlyRelabelsKeepToTheBudgetAndCanBeCancelled` in `internal/dev/e2e/queries`, and `TestACostlyRegexpIsFreedWithinASecond` in `internal/dev/e2e/operations`.

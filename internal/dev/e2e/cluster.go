@@ -178,7 +178,7 @@ func (c *Cluster) AwaitReady(names ...string) {
 // AwaitIdle waits until the named nodes, or all nodes, have no open stream and no reserved memory.
 func (c *Cluster) AwaitIdle(names ...string) {
 	c.t.Helper()
-	var all errgroup.Group // at once, since tests time this, and asking in turn can take a second on a busy machine
+	var all errgroup.Group
 	for _, n := range c.nodes(names) {
 		all.Go(func() error { return await(func() error { return n.Idle(c.t.Context(), c.HTTP) }) })
 	}

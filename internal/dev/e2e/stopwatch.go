@@ -1,50 +1,50 @@
 package e2e
 
 import (
-	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 )
 
-// Stopwatch starts timing, and returns a function that tells how long it would have taken on an idle machine.
-// That is the clock's time, scaled by how much of the processor time that the nodes and the test asked for they got.
-// So a limit on it is as strict as one on the clock where cores are free, and other programs' load does not break it.
+// Stopwatch starts timing, and returns a function that reads the time. That is the clock's, less the longest
+// that any one thread of the nodes has waited for a core meanwhile. So a node's sleep counts in full.
 func (c *Cluster) Stopwatch() (read func() time.Duration) {
 	c.t.Helper()
-	pids := []int{os.Getpid()}
-	for _, n := range c.State().Nodes {
-		pids = append(pids, n.PID)
-	}
-	return stopwatch(pids)
-}
-
-func stopwatch(pids []int) (read func() time.Duration) {
-	began, before := time.Now(), threadTimes(pids)
-	return func() time.Duration {
-		took := time.Since(began)
-		var ran, waited float64
-		for thread, now := range threadTimes(pids) {
-			ran += float64(now.RunningNanoseconds - before[thread].RunningNanoseconds)
-			waited += float64(now.WaitingNanoseconds - before[thread].WaitingNanoseconds)
-		}
-		if waited == 0 {
-			return took
-		}
-		return time.Duration(float64(took) * ran / (ran + waited))
-	}
-}
-
-// threadTimes returns how long each thread has run, and waited for a core. Only Linux tells.
-func threadTimes(pids []int) map[int]procfs.ProcSchedstat {
-	times := map[int]procfs.ProcSchedstat{}
-	for _, pid := range pids {
-		threads, _ := procfs.AllThreads(pid) // none, if the process has ended
-		for _, thread := range threads {
-			if stat, err := thread.Schedstat(); err == nil {
-				times[thread.PID] = stat
+	nodes := c.State().Nodes
+	waits := func() map[int]time.Duration {
+		all := map[int]time.Duration{}
+		for _, n := range nodes {
+			threads, _ := procfs.AllThreads(n.PID) // none if the process has ended, or this is not Linux
+			for _, thread := range threads {
+				if stat, err := thread.Schedstat(); err == nil {
+					all[thread.PID] = time.Duration(stat.WaitingNanoseconds)
+				}
 			}
 		}
+		return all
 	}
-	return times
+	before, began := waits(), time.Now()
+	return func() time.Duration {
+		took, lost := time.Since(began), time.Duration(0)
+		for thread, waited := range waits() {
+			lost = max(lost, waited-before[thread])
+		}
+		return took - lost
+	}
+}
+
+// IdleWithin waits for so long by a Stopwatch, and then fails if a node holds a stream or memory.
+// It asks only once, since answering would make the nodes wait for cores.
+func (c *Cluster) IdleWithin(limit time.Duration) error {
+	c.t.Helper()
+	read := c.Stopwatch()
+	for left := limit; left > time.Millisecond; left = limit - read() {
+		time.Sleep(left)
+	}
+	var all errgroup.Group
+	for _, n := range c.State().Nodes {
+		all.Go(func() error { return n.Idle(c.t.Context(), c.HTTP) })
+	}
+	return all.Wait()
 }

@@ -107,11 +107,9 @@ func TestACostlyRegexpIsFreedWithinASecond(t *testing.T) {
 		races := c.Metric("leaf-0", "sluice_input_races_total")
 		hangUp := startRequest(t, c, q.path, q.match)
 		time.Sleep(1500 * time.Millisecond)
-		stopwatch := c.Stopwatch()
 		hangUp()
-		c.AwaitIdle()
-		if took := stopwatch(); took > time.Second {
-			t.Errorf("%s: the nodes were busy for %v after the client had left", name, took)
+		if err := c.IdleWithin(time.Second); err != nil {
+			t.Fatalf("%s: a second after the client has left, %v", name, err)
 		}
 		// A node on a busy machine may miss a probe, but one that works is not raced again and again.
 		races = c.Metric("leaf-0", "sluice_input_races_total") - races

@@ -109,14 +109,12 @@ func TestCancellingFreesEveryTierWithinASecond(t *testing.T) {
 			return nil
 		})
 		time.Sleep(500 * time.Millisecond) // so that it is well into its work
-		stopwatch := c.Stopwatch()
 		cancel()
 		if err := <-ended; err == nil {
 			t.Fatalf("%s ended by itself", query)
 		}
-		c.AwaitIdle()
-		if took := stopwatch(); took > time.Second {
-			t.Errorf("%s: the nodes were busy for %v after the client had left", query, took)
+		if err := c.IdleWithin(time.Second); err != nil {
+			t.Fatalf("%s: a second after the client has left, %v", query, err)
 		}
 	}
 }

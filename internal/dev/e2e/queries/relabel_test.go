@@ -48,11 +48,20 @@ func TestCostlyRelabelsKeepToTheBudgetAndCanBeCancelled(t *testing.T) {
 				clients.Go(func() { askUntil(ctx, c.URL, query) })
 			}
 			clients.Wait()
-			stopwatch := c.Stopwatch()
+			// Processor time, unlike the clock's, does not depend on what else the machine runs.
+			const cpu = "process_cpu_seconds_total"
+			before := map[string]float64{}
+			for _, node := range c.State().Nodes {
+				before[node.Name] = c.Metric(node.Name, cpu)
+			}
+			if err := c.IdleWithin(time.Second); err != nil {
+				t.Errorf("a second after the clients have left, %v", err)
+			}
 			c.RequireAlive()
-			c.AwaitIdle()
-			if took := stopwatch(); took > time.Second {
-				t.Errorf("the nodes were busy for %v after the clients had left", took)
+			for name, seconds := range before {
+				if spent := c.Metric(name, cpu) - seconds; spent > 1 {
+					t.Errorf("%s worked for %.2f s after the clients had left", name, spent)
+				}
 			}
 		})
 	}
