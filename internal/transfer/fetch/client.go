@@ -45,10 +45,11 @@ type Config struct {
 type Client struct {
 	config    Config
 	transport *http.Transport
-	preferred atomic.Int64  // the server that answered last
-	answered  atomic.Bool   // some server has
-	cutoff    atomic.Int64  // the retention cutoff that the user was last told of
-	epoch     atomic.Uint64 // that a server has last asked attempts to name
+	now       func() time.Time // by which a response is found to be fast
+	preferred atomic.Int64     // the server that answered last
+	answered  atomic.Bool      // some server has
+	cutoff    atomic.Int64     // the retention cutoff that the user was last told of
+	epoch     atomic.Uint64    // that a server has last asked attempts to name
 }
 
 // New checks config and returns a Client. It connects to nothing yet.
@@ -86,7 +87,7 @@ func New(config Config) (*Client, error) {
 	}
 	// A bare Transport uses no proxy and follows no redirect. With a TLS
 	// configuration it also stays on HTTP/1.1, where each stripe is a connection.
-	return &Client{config: config, transport: &http.Transport{
+	return &Client{config: config, now: time.Now, transport: &http.Transport{
 		DialContext:         dialer(strings.HasPrefix(servers[0], "https:")),
 		TLSClientConfig:     secure,
 		TLSHandshakeTimeout: 10 * time.Second,

@@ -93,7 +93,7 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
 	r.zoneDigest = answer.Header.Get(native.ZoneHeader)
 	r.resends = answer.Header.Get(native.ResendHeader) != ""
-	r.pacer.meter.Began = time.Now()
+	r.pacer.meter.Began = r.client.now()
 	r.addConnection(func() {
 		defer answer.Body.Close()
 		r.read(answer.Body)

@@ -39,6 +39,7 @@ func drain(t *testing.T, config Config, query Query) (trailer result.Trailer, no
 		t.Fatal(err)
 	}
 	defer client.Close()
+	client.now = func() time.Time { return time.Time{} } // so a large result gets stripes on a busy machine too
 	stream := client.Open(query, nil, 0)
 	defer stream.Close()
 	var state result.State

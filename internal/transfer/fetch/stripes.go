@@ -14,7 +14,7 @@ const stripePath = "/api/v1/export/stripe"
 
 // pace adds the stripes, once the pacer finds that one connection is too few. The caller holds r.mu.
 func (r *response) pace(bytes int, waited time.Duration) {
-	if r.isStriped || !r.pacer.isStarved(time.Now(), bytes, waited) {
+	if r.isStriped || !r.pacer.isStarved(r.client.now(), bytes, waited) {
 		return
 	}
 	r.isStriped = true
