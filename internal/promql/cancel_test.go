@@ -164,3 +164,15 @@ func TestNoRangeFunctionAllocatesAtEachStep(t *testing.T) {
 		}
 	}
 }
+
+// One such comparison can take milliseconds, with long values or many labels.
+func TestASortByLabelsBelowAFunctionReportsEachComparison(t *testing.T) {
+	t.Parallel()
+	const series = 300
+	all := meters(series, 1, func(int) float64 { return 1 })
+	reports := 0
+	_, _ = runOnRoot(t, newTree(all, 1), stream.Request{Query: `abs(sort_by_label(m, "id"))`}, func(int) error { reports++; return nil })
+	if reports < series {
+		t.Errorf("the sort of %d series makes %d reports", series, reports)
+	}
+}

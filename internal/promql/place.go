@@ -3,6 +3,7 @@ package promql
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -178,7 +179,7 @@ func (v vector) numbered(parts []rankedPart) vector {
 				return memory.resize(memory.bytes + int64(placeBytes+len(c.key)+ev.place.Bytes()))
 			})
 			if err == nil {
-				err = sortWorking(ev.Env, all, byPlace)
+				err = sortWorking(ev.Env, all, comparisonWork(parts), byPlace)
 			}
 			if err != nil {
 				return err
@@ -186,7 +187,7 @@ func (v vector) numbered(parts []rankedPart) vector {
 			for i, e := range all {
 				e.points[1] = float64(i)
 			}
-			if err := sortWorking(ev.Env, all, byKey); err != nil {
+			if err := sortWorking(ev.Env, all, 1, byKey); err != nil {
 				return err
 			}
 			for _, e := range all {
@@ -198,6 +199,14 @@ func (v vector) numbered(parts []rankedPart) vector {
 		})
 	}
 	return vector{grid: newGrid(v.grid.Ticks, v.grid.Start+1), open: open, sorted: true}
+}
+
+// comparisonWork is what comparing two places may cost. The natural order of long labels takes milliseconds.
+func comparisonWork(parts []rankedPart) int {
+	if slices.ContainsFunc(parts, func(p rankedPart) bool { return len(p.order.labels) > 0 }) {
+		return workPerReport
+	}
+	return 1
 }
 
 // instantVector compiles an instant query whose result is series, and returns the order in which to list them.

@@ -108,7 +108,7 @@ func quantileOf(env *Env, q float64, values []float64) (float64, error) {
 	case q > 1:
 		return math.Inf(+1), nil
 	}
-	err := sortWorking(env, values, cmp.Compare)
+	err := sortWorking(env, values, 1, cmp.Compare)
 	rank, weight := math.Modf(q * float64(len(values)-1))
 	if weight == 0 {
 		return values[int(rank)], err

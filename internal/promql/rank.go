@@ -112,7 +112,7 @@ func (r *ranking) winners(env *Env, first int, emit func(column) error) error {
 		}
 	}
 	byKey := func(a, b place) int { return bytes.Compare(a.member.key, b.member.key) }
-	if err := sortWorking(env, places, byKey); err != nil {
+	if err := sortWorking(env, places, 1, byKey); err != nil {
 		return err
 	}
 	var values []float64

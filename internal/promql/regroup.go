@@ -202,7 +202,7 @@ func (t *table) lowerBorder() {
 
 func (t *table) send(send func(stream.Record) error) error {
 	positions := slices.AppendSeq(make([]string, 0, len(t.cells)), maps.Keys(t.cells))
-	if err := sortWorking(t.env, positions, strings.Compare); err != nil {
+	if err := sortWorking(t.env, positions, 1, strings.Compare); err != nil {
 		return err
 	}
 	for _, position := range positions {

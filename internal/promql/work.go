@@ -31,13 +31,13 @@ func (e *Env) counted(emit func(column) error) func(column) error {
 	}
 }
 
-// sortWorking is slices.SortFunc with each comparison counted as work.
-func sortWorking[T any](env *Env, items []T, compare func(a, b T) int) (err error) {
+// sortWorking is slices.SortFunc with each comparison counted as so much work.
+func sortWorking[T any](env *Env, items []T, work int, compare func(a, b T) int) (err error) {
 	slices.SortFunc(items, func(a, b T) int {
 		if err != nil {
 			return 0 // which ends the sort in one pass
 		}
-		err = env.worked(1)
+		err = env.worked(work)
 		return compare(a, b)
 	})
 	return err
