@@ -39,6 +39,8 @@ type Error struct {
 	EarliestStart *int64 `json:"earliest_start,omitempty"`
 	// Store says that the error is about object storage, which has refused a task, or has outlasted its patience.
 	Store bool `json:"store,omitempty"`
+	// Damaged says that a replica cannot read what its peer has asked it for.
+	Damaged bool `json:"damaged,omitempty"`
 	// Node is where the failure began, if that was not the node that reports it.
 	Node string `json:"node,omitempty"`
 }

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -13,16 +15,16 @@ import (
 
 // When an operator gives up damaged samples, each store drops them by itself: no command can name what nobody can read.
 // A store that later caught up by the log would still have them, and refuse the writes that have taken their place.
-// So the leader logs the loss, and a replica that meets that entry as it catches up copies a peer's store instead,
-// unless its own took part. A file in the store's folder says so.
+// So the leader logs the loss, and a replica that meets that entry copies a peer's store instead, unless its own
+// took part, as a file in the store's folder says, or was one of those that could not read the samples.
 
 const lossFile = "LOSS"
 
 // giveUpDamage is an operator's override of a mend that has failed, and reports whether there is one.
-// It is not taken while a peer is away, since that may have the samples.
+// It is not taken while a peer is away or behind, since that may have the samples, or get them from the log.
 func (s *session) giveUpDamage(through *topology.Node) bool {
-	loss := s.unmendable()
-	if loss == "" || slices.Contains(s.view.Load().sources[:], raft.None) {
+	failure, loss := s.mending.failure.Load(), s.unmendable()
+	if failure == nil || loss == "" || !errors.Is(*failure, store.ErrLostEverywhere) || slices.Contains(s.view.Load().sources[:], raft.None) {
 		return false
 	}
 	s.cfg.Log.Warn("an operator gives up samples that no replica can read", "through", through.Name, "damage", loss)
@@ -36,6 +38,19 @@ func (s *session) giveUpDamage(through *topology.Node) bool {
 	_ = s.post(s.ctx, func() { s.mending.job.notBefore = time.Time{} }) // fails only if the session has ended
 	return true
 }
+
+// witnessDamage returns the answer to a peer that wants samples which this store cannot read either.
+func (s *session) witnessDamage(cause error) error {
+	s.mending.witnessed.Store(true)
+	answer := fault.New(fault.Unavailable, "%v", cause)
+	answer.Damaged = true
+	return answer
+}
+
+// peerDamage is such an answer, as the asking store sees it.
+type peerDamage struct{ error }
+
+func (peerDamage) Is(target error) bool { return target == store.ErrCorrupt }
 
 // recallLoss reads the mark of a store that has just been opened.
 func (s *session) recallLoss() {
@@ -55,9 +70,9 @@ func (s *session) logLoss() {
 }
 
 // hasMissedLoss reports whether the store's next entry is a loss, and the store may still hold what was given up.
-// That of a replica which has kept up does not, or it would have supplied its peers.
+// Nothing is given up until each peer has said that it cannot read it, so a witness that has run since does not.
 func (s *session) hasMissedLoss(e raft.Entry) bool {
-	return store.IsLoss(e.Data) && !s.isAheadByALoss() && !s.view.Load().caughtUp
+	return store.IsLoss(e.Data) && !s.isAheadByALoss() && !s.mending.witnessed.Load()
 }
 
 // LastLoss returns when the shard last gave up damaged samples, in milliseconds, or 0.

@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -103,6 +104,58 @@ func TestAReplicaSuppliesTheSoundChunkBeforeADamagedOne(t *testing.T) {
 		s.must(err)
 		if record, _, err := stream.Cut(page.Records); err != nil || record.Summary().Count != 10 {
 			s.t.Errorf("A has 10 sound samples, and supplies %v, %v", page.Records, err)
+		}
+	})
+}
+
+// C runs, so the runbook's condition for an override holds. But it has not said that it lacks the samples.
+func TestAnOverrideOfDamageGivesUpNothingThatAPeerMayYetSupply(t *testing.T) {
+	for name, hinder := range map[string]func(s *shard) (end func()){
+		"its disk is full": func(s *shard) func() {
+			s.machines[C].fill(true)
+			s.repeatWrites(1 << 20)
+			return func() { s.machines[C].fill(false) }
+		},
+		"its answers are lost": func(s *shard) func() {
+			return s.impose(false, func(r route) bool { return r.to == s.machines[C].node && r.method == wire.Supply })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				end := hinder(s)
+				time.Sleep(time.Second)
+				s.flush(A, B)
+				want, day := s.read(A, 0).values, newMeterDay(daysAgo(10), 20, 50)
+				day.addTo(want)
+				paths := s.sealDay(day, A, B)
+				s.damage(A, paths[A], 10, 1)
+				s.damage(B, paths[B], 10, 1)
+				for _, i := range []int{A, B} {
+					s.await("said that it cannot be mended", func() bool { return strings.Contains(s.status(i).Waiting, "cannot mend") })
+				}
+				for i := range s.machines {
+					if reply, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || reply.Taken {
+						s.t.Errorf("%s answers an override with %+v, %v", letter(i), reply, err)
+					}
+				}
+				time.Sleep(2 * time.Minute)
+				end()
+				s.awaitWhole(want, A, B, C)
+			})
+		})
+	}
+}
+
+func TestAnOverrideOfDamageGivesUpNothingForAPeerThatHasJustGone(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.loseEverywhere()
+		s.impose(false, func(r route) bool { return r.to == s.machines[C].node && r.method == wire.Supply })
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
+		}
+		time.Sleep(2 * time.Minute)
+		if s.status(A).DamagedFiles == 0 {
+			s.t.Error("A has given up samples without an answer from C")
 		}
 	})
 }

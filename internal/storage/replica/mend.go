@@ -38,6 +38,8 @@ type mending struct {
 	needsCopy atomic.Bool
 	// acceptLoss lets the next attempt give up what no peer can supply.
 	acceptLoss atomic.Bool
+	// witnessed says that the replica has told a peer that it cannot read some samples.
+	witnessed atomic.Bool
 	// own is the store's Losses as they are with the last in which this replica took part.
 	own atomic.Pointer[store.Losses]
 	// differences holds, for each peer, where the scrub has found that its samples are not this replica's.
@@ -156,6 +158,9 @@ func (p peerStore) supply(ctx context.Context, w store.Want, bytes int) (store.P
 	req := supplyRequest{AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes}
 	req.Damage.Want = w
 	reply, err := p.call(ctx, wire.Supply, req)
+	if err != nil && fault.From(err).Damaged {
+		return store.Page{}, peerDamage{err}
+	}
 	if err != nil {
 		return store.Page{}, err
 	}
@@ -220,6 +225,8 @@ func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]by
 	switch {
 	case errors.Is(err, store.ErrOutOfStep):
 		return []byte(outOfStepReply), nil
+	case errors.Is(err, store.ErrCorrupt):
+		return nil, s.witnessDamage(err)
 	case err != nil:
 		return nil, fault.New(fault.Unavailable, "%v", err)
 	case want.AnyEdit:

@@ -13,7 +13,7 @@ type MendOptions struct {
 	Peers []Peer
 	// PageBytes is how much it asks for at once.
 	PageBytes int
-	// AcceptLoss gives up the samples that no peer can supply.
+	// AcceptLoss gives up the samples that are lost everywhere.
 	AcceptLoss bool
 }
 

@@ -42,7 +42,7 @@ type attempt struct {
 	others *others
 	// missed, if set, are deletions to take out of what a peer supplies, unless that peer has applied them.
 	missed *tombstoneFinder
-	// lossy leaves out what no peer can supply.
+	// lossy leaves out what is lost everywhere.
 	lossy bool
 
 	through series.Cursor // the end of a front
@@ -256,13 +256,14 @@ func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range
 func (a *attempt) fill(in *supply, row table.Row, end int64) error {
 	for {
 		record, err := in.peek()
-		if _, lacking := errors.AsType[*LossError](err); lacking && a.lossy {
+		if a.lossy && errors.Is(err, ErrLostEverywhere) {
 			a.store.opts.Log.Warn("samples are given up for good", "series", formatKey(row.Key, ""), "error", err)
-			if in.skipLoss(row.Key) {
+			found, err := in.skipLoss(row.Key)
+			if found {
 				continue
 			}
 			a.inGap = nil // the loss may reach into the next series, which asks anew
-			return nil
+			return err
 		}
 		if record == nil || bytes.Compare(record.Key(), row.Key) > 0 {
 			return err

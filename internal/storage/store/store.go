@@ -45,6 +45,8 @@ var (
 	ErrClosed      = errors.New("the store is closed")
 	// ErrBusy refuses a deletion for now, while too many earlier ones wait to be sealed or purged.
 	ErrBusy = errors.New("too many deletions wait to be purged")
+	// ErrLostEverywhere means that a mend needs samples which each peer has said that it cannot read either.
+	ErrLostEverywhere = errors.New("no replica can read the samples")
 	// ErrOutOfStep means that the store has yet to apply entries which a request needs, or has applied other edits.
 	ErrOutOfStep = errors.New("it is at another place in the log")
 )

@@ -56,7 +56,7 @@ type Page struct {
 	Reach uint64
 }
 
-// A Peer is the store of another replica.
+// A Peer is the store of another replica. Its error is an ErrCorrupt only if it has said that it cannot read the samples.
 type Peer interface {
 	Supply(ctx context.Context, w Want, bytes int) (Page, error)
 }
@@ -250,7 +250,7 @@ func (in *supply) fetch() error {
 }
 
 // skipLoss follows a LossError. It goes on at the first later piece of a series that either peer can read, if there is one.
-func (in *supply) skipLoss(key series.Key) (found bool) {
+func (in *supply) skipLoss(key series.Key) (found bool, _ error) {
 	m, want := in.mender, in.want
 	want.Through, want.Held, want.SkipLost = key, nil, true
 	if !bytes.Equal(want.After.Key, key) {
@@ -259,15 +259,18 @@ func (in *supply) skipLoss(key series.Key) (found bool) {
 	var first stream.Record
 	for _, peer := range in.peers {
 		page, err := peer.Supply(m.ctx, want, 1)
-		if err != nil {
+		if errors.Is(err, ErrCorrupt) {
 			continue
+		}
+		if err != nil {
+			return false, err
 		}
 		if record, _, err := stream.Cut(page.Records); err == nil && (first == nil || record.First().Compare(first.First()) < 0) {
 			first, in.reach, m.reach = record, page.Reach, max(m.reach, page.Reach)
 		}
 	}
 	in.unread = first
-	return first != nil
+	return first != nil, nil
 }
 
 func rotate(peers []Peer) []Peer { return slices.Concat(peers[1:], peers[:1]) }
@@ -297,6 +300,12 @@ func (e *LossError) Error() string {
 	}
 	slices.Sort(answers)
 	return fmt.Sprintf("no peer can supply %s %s (%s)", what, which, strings.Join(answers, "; "))
+}
+
+// Is makes e an ErrLostEverywhere, unless some peer was away or behind, and so may yet supply the samples.
+func (e *LossError) Is(target error) bool {
+	mayHave := func(answer error) bool { return !errors.Is(answer, ErrCorrupt) }
+	return target == ErrLostEverywhere && !slices.ContainsFunc(e.Answers, mayHave)
 }
 
 // OutOfStep reports whether some peer has refused only because of its place in the log.
