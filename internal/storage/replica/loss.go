@@ -16,7 +16,7 @@ import (
 // When an operator gives up damaged samples, each store drops them by itself: no command can name what nobody can read.
 // A store that later caught up by the log would still have them, and refuse the writes that have taken their place.
 // So the leader logs the loss, and a replica that meets that entry copies a peer's store instead, unless its own
-// took part, as a file in the store's folder says, or was one of those that could not read the samples.
+// took part. All three stores are marked with that before a sample is dropped, so that any may lead, or be lost.
 
 const lossFile = "LOSS"
 
@@ -28,15 +28,26 @@ func (s *session) giveUpDamage(through *topology.Node) bool {
 		return false
 	}
 	s.cfg.Log.Warn("an operator gives up samples that no replica can read", "through", through.Name, "damage", loss)
-	own := store.Losses{Count: s.store.Load().Losses().Count + 1, Last: s.cfg.now().UnixMilli()}
-	text, _ := json.Marshal(own) // it is plain data
-	if err := disk.Replace(s.cfg.fs, s.path(storeDir), lossFile, disk.Seal(text)); err != nil {
-		s.cfg.Log.Warn("the store is not marked with that, so a restart may cost a refill", "error", err)
-	}
-	s.mending.own.Store(&own)
+	s.mending.allowed.Store(&store.Losses{Count: s.store.Load().Losses().Count + 1, Last: s.cfg.now().UnixMilli()})
 	s.mending.acceptLoss.Store(true)
 	_ = s.post(s.ctx, func() { s.mending.job.notBefore = time.Time{} }) // fails only if the session has ended
 	return true
+}
+
+// markLoss notes in the store's folder that it takes part in a loss, unless it says so already.
+func (s *session) markLoss(loss store.Losses) error {
+	s.mending.marking.Lock()
+	defer s.mending.marking.Unlock()
+	if loss.Count <= s.mending.own.Load().Count {
+		return nil
+	}
+	text, _ := json.Marshal(loss) // it is plain data
+	if err := disk.Replace(s.cfg.fs, s.path(storeDir), lossFile, disk.Seal(text)); err != nil {
+		return err
+	}
+	s.mending.own.Store(&loss)
+	s.wakeLoop()
+	return nil
 }
 
 // witnessDamage returns the answer to a peer that wants samples which this store cannot read either.
@@ -70,7 +81,7 @@ func (s *session) logLoss() {
 }
 
 // hasMissedLoss reports whether the store's next entry is a loss, and the store may still hold what was given up.
-// Nothing is given up until each peer has said that it cannot read it, so a witness that has run since does not.
+// One that has said that it cannot read some samples does not, and may meet the entry just before it is marked.
 func (s *session) hasMissedLoss(e raft.Entry) bool {
 	return store.IsLoss(e.Data) && !s.isAheadByALoss() && !s.mending.witnessed.Load()
 }

@@ -159,3 +159,29 @@ func TestAnOverrideOfDamageGivesUpNothingForAPeerThatHasJustGone(t *testing.T) {
 		}
 	})
 }
+
+// The others drop the samples as they mend from it.
+func TestALossOutlastsTheOnlyReplicaThatTookTheOverride(t *testing.T) {
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				want, day := s.loseEverywhere()
+				taker, follower, _ := s.leader()
+				if role == "follower" {
+					taker = follower
+				}
+				if reply, err := s.live(taker).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+					s.t.Fatalf("%s answers an override with %+v, %v", letter(taker), reply, err)
+				}
+				s.awaitWhole(want, A, B, C)
+				estimate := point{"meter0000", day[0].Times[3]}
+				s.save(estimate.with(-1))
+				want[estimate] = -1
+				s.crash(A, B, C)
+				s.wipe(taker)
+				s.start(A, B, C)
+				s.awaitWhole(want, A, B, C)
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,10 +39,12 @@ type mending struct {
 	needsCopy atomic.Bool
 	// acceptLoss lets the next attempt give up what no peer can supply.
 	acceptLoss atomic.Bool
+	allowed    atomic.Pointer[store.Losses] // the store's Losses as they would then be
 	// witnessed says that the replica has told a peer that it cannot read some samples.
 	witnessed atomic.Bool
 	// own is the store's Losses as they are with the last in which this replica took part.
-	own atomic.Pointer[store.Losses]
+	own     atomic.Pointer[store.Losses]
+	marking sync.Mutex
 	// differences holds, for each peer, where the scrub has found that its samples are not this replica's.
 	differences [raft.Size]atomic.Pointer[store.Slice]
 
@@ -131,6 +134,8 @@ type supplyRequest struct {
 	AfterKey  []byte
 	AfterTime int64
 	Bytes     int
+	// Loss, if set, says that the asker is about to drop what neither peer could read.
+	Loss store.Losses `json:",omitzero"`
 }
 
 // outOfStepReply stands for store.ErrOutOfStep. No record is that short.
@@ -157,6 +162,12 @@ func (p peerStore) Supply(ctx context.Context, w store.Want, bytes int) (store.P
 func (p peerStore) supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
 	req := supplyRequest{AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes}
 	req.Damage.Want = w
+	if w.SkipLost {
+		req.Loss = *p.session.mending.allowed.Load()
+		if err := p.session.markLoss(req.Loss); err != nil {
+			return store.Page{}, err
+		}
+	}
 	reply, err := p.call(ctx, wire.Supply, req)
 	if err != nil && fault.From(err).Damaged {
 		return store.Page{}, peerDamage{err}
@@ -208,6 +219,9 @@ func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]by
 	var req supplyRequest
 	if err := json.Unmarshal(encoded, &req); err != nil || req.Bytes <= 0 {
 		return nil, fault.New(fault.BadRequest, "malformed request for a damaged range")
+	}
+	if err := s.markLoss(req.Loss); err != nil {
+		return nil, fault.New(fault.Unavailable, "%v", err)
 	}
 	want, bytes := req.Damage.Want, min(req.Bytes, s.cfg.limits.batchBytes)
 	want.After = series.Cursor{Key: req.AfterKey, Time: req.AfterTime}
