@@ -89,3 +89,27 @@ func TestAWriteThatItsLeaderRefusesTakesNoRelay(t *testing.T) {
 		}
 	})
 }
+
+// Such calls are never quick, however little they carry.
+func TestAReplicaWithSlowSyncsGetsWholeBatchesAgain(t *testing.T) {
+	for _, sync := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
+		inShard(t, options{}, func(s *shard) {
+			leader, _, slow := s.leader()
+			halvings := func() int { return ownLoop(s, leader, func(r *session) int { return r.contacts[slow].halvings }) }
+			s.machines[slow].faults.slowSync.Store(int64(sync))
+			heal := s.impose(false, func(r route) bool { return r.to == s.machines[slow].node && r.method == wire.Raft })
+			for i := 0; halvings() < maxHalvings; i++ {
+				s.fill(fmt.Sprint("x", i), 1)
+				time.Sleep(100 * time.Millisecond)
+			}
+			heal()
+			for i := 0; halvings() > 0; i++ {
+				if i == 600 {
+					s.t.Fatalf("with syncs of %v, it still gets 1/2^%d of a batch", sync, halvings())
+				}
+				s.fill(fmt.Sprint("y", i), 1)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+	}
+}

@@ -27,6 +27,8 @@ const (
 	// After a call that has failed, a peer gets 1/2^maxHalvings of a batch in the next. That doubles after each
 	// quick call, and halves after a slow one.
 	maxHalvings = 6
+	// It also doubles after so many that were neither, since those may wait for a sync whatever their size.
+	middlingCalls = 3
 	// The pause before repeating a request that had no effect doubles between these.
 	minPause, maxPause = 10 * time.Millisecond, 2 * time.Second
 )
@@ -56,6 +58,7 @@ type contact struct {
 	greeted    time.Time
 	// halvings keep the calls to a slow peer small enough to arrive.
 	halvings int
+	middling int // the calls of that size that were neither quick nor slow
 }
 
 // A request identifies a Raft request, so that a repeat of it can be told from a new one.
@@ -220,11 +223,13 @@ func (s *session) endCall(peer int, reply envelope, err error) {
 	switch took := s.now.Sub(c.called); {
 	case c.latest.kind != raft.Append:
 	case err != nil:
-		c.halvings = maxHalvings
+		c.halvings, c.middling = maxHalvings, 0
 	case took > callTimeout:
-		c.halvings = min(c.halvings+1, maxHalvings)
-	case took < callTimeout/4:
-		c.halvings = max(c.halvings-1, 0)
+		c.halvings, c.middling = min(c.halvings+1, maxHalvings), 0
+	case took < callTimeout/4 || c.middling+1 == middlingCalls:
+		c.halvings, c.middling = max(c.halvings-1, 0), 0
+	default:
+		c.middling++
 	}
 	progress := false
 	switch {
