@@ -117,7 +117,11 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		return true, nil
 	}
 
+	sentAt := time.Now()
 	reply, err := c.send(ctx, to, message)
+	if took := time.Since(sentAt); reply.Outcome != wire.Saved && took > callTimeout {
+		c.noteLoad(took, len(message)) // it may have been too large, and no reply will say so
+	}
 	if item, reason, refused := wire.RefusedItem(err); refused {
 		return c.failItem(message, sent, item, reason), nil
 	}

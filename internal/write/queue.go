@@ -38,6 +38,7 @@ func newQueues(server *Coordinator, kind wire.Kind, shards []shard) []queue {
 	queues := make([]queue, len(shards))
 	for i := range queues {
 		queues[i] = queue{server: server, kind: kind, shard: &shards[i], filled: make(chan struct{}, 1)}
+		queues[i].share.bytes = firstShare
 	}
 	return queues
 }
@@ -93,7 +94,7 @@ func (q *queue) next() *call {
 	q.server.intake.Lock()
 	defer q.server.intake.Unlock()
 	var linger time.Duration
-	if q.bytes < q.server.fullBytes && len(q.waiting) > 0 && q.running == 1 {
+	if q.bytes < min(q.server.fullBytes, q.callBytes()) && len(q.waiting) > 0 && q.running == 1 {
 		linger = q.pace()
 	}
 	if len(q.waiting) == 0 || q.bytes < q.server.fullBytes && q.running > 1 {

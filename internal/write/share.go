@@ -14,39 +14,38 @@ const (
 	turnTime = 2 * time.Second
 	// maxBacklog is how much work may wait in a queue, if requests have been waiting there for patience.
 	maxBacklog = 10 * time.Second
+	// firstShare is small, since senders repeat most when a server has just come back.
+	firstShare = 16 << 10
 )
 
-// A share is what a queue has learnt from its last call that was saved. It belongs to the server's intake lock.
+// A share is what a queue has learnt from its calls. It belongs to the server's intake lock.
 type share struct {
-	// bytes is how much a call may hold, or 0 if that is not known.
+	// bytes is how much a call may hold.
 	bytes int
-	// isUsedUp says that the call left spans behind for that limit, and still took most of its turn.
+	// isUsedUp says that the last call left spans behind for that limit, and still took most of its turn.
 	isUsedUp bool
 }
 
 // callBytes returns how much the next call may hold. It needs the intake lock.
-func (q *queue) callBytes() int {
-	if q.share.bytes == 0 {
-		return q.server.callBytes
-	}
-	return q.share.bytes
-}
+func (q *queue) callBytes() int { return min(q.share.bytes, q.server.callBytes) }
 
-// noteLoad takes the wire.WriteReply.Load of an attempt with so many bytes.
+// noteLoad takes the wire.WriteReply.Load of an attempt with so many bytes. The share shrinks at once to what
+// fits. But a cheap call says little about the spans behind it, so the share grows only by what it has carried.
 func (c *call) noteLoad(load time.Duration, messageBytes int) {
 	bytes := 0
 	for i := range c.spans {
 		bytes += c.spans[i].size()
 	}
-	if bytes == 0 || load == 0 { // a probe, or a leader of version 3
+	if bytes = min(bytes, messageBytes); bytes == 0 { // a probe
 		return
 	}
-	fitting := int64(min(bytes, messageBytes)) * int64(turnTime) / int64(load)
 	c.server.intake.Lock()
 	defer c.server.intake.Unlock()
-	c.queue.share = share{
-		bytes: int(min(max(fitting, 1), int64(c.server.callBytes))), isUsedUp: c.isFull && load > turnTime/2,
+	fitting := int64(c.server.callBytes)
+	if old := c.queue.callBytes(); load > 0 { // a leader of version 3 gives none
+		fitting = min(fitting, int64(bytes)*int64(turnTime)/int64(load), int64(old+min(bytes, old)))
 	}
+	c.queue.share = share{bytes: int(max(fitting, 1)), isUsedUp: c.isFull && load > turnTime/2}
 }
 
 // checkBacklog returns an error if a new request would wait too long. It needs the intake lock.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/base/timing"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -30,6 +32,30 @@ func TestAnOverloadStarvesNoServerThatSendsLittle(t *testing.T) {
 			s.t.Errorf("of 1,200 and 60 writes a minute, the shard confirms %d", confirmed)
 		}
 	})
+}
+
+// A call of new samples costs a store next to nothing, and says little about the repeats that wait behind it.
+func TestCheapWritesBetweenCostlyOnesDoNotDefeatTheShares(t *testing.T) {
+	for _, meters := range []int{1, 300, 1000, 3000} {
+		t.Run(fmt.Sprint(meters, " meters"), func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				day := s.costlyDay()
+				ctx, stop := context.WithCancel(s.t.Context())
+				var live sync.WaitGroup
+				live.Go(func() {
+					for timing.Sleep(ctx, time.Second) {
+						_, _ = s.writers[0].Write(ctx, newMeterDay(time.Now().UnixMilli(), meters, 1))
+					}
+				})
+				confirmed := s.repeatAtRates(day, 1200, 60)
+				stop()
+				live.Wait()
+				if confirmed[0] < 200 || confirmed[1] != 60 {
+					s.t.Errorf("of 1,200 and 60 writes a minute, the shard confirms %d", confirmed)
+				}
+			})
+		})
+	}
 }
 
 // costlyDay saves a day, and makes each read of it take 100 ms.
