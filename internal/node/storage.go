@@ -29,7 +29,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	}
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
-		OnOverride: record.Override, Locate: n.locate,
+		OnOverride: record.Override, OnUpgrade: record.Begin, Locate: n.locate,
 	})
 	if err != nil {
 		return nil, err

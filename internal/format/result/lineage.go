@@ -11,7 +11,7 @@ const LineagePath = "/api/v1/lineage"
 
 // A Lineage says since when a cluster has kept all that it saved, and how far it has come.
 type Lineage struct {
-	// Began is the time of the latest `sluice init` or override that a storage node
+	// Began is the time of the latest `sluice init`, override or upgrade that a storage node
 	// reports, in milliseconds. It is 0 if none knows of one.
 	Began int64 `json:"began_ms"`
 	// Partial says that fewer than two replicas of some shard have answered, so there may be a later one.

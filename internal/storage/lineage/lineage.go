@@ -1,6 +1,7 @@
 // Package lineage records when a disk last went on without all that its cluster may have saved before:
-// at `sluice init`, and at an override. A backup carries the latest such time of all disks, so that a
-// restore can tell samples that were lost from samples that were deleted.
+// at `sluice init`, at an override, and at an upgrade, before which it may have been put back to a copy.
+// A backup carries the latest such time of all disks, so that a restore
+// can tell samples that were lost from samples that were deleted.
 //
 // It is a time and not an id, because each machine is formatted on its own, and they agree on nothing yet.
 package lineage
@@ -24,8 +25,8 @@ const (
 
 type content struct {
 	Began int64 `json:"began_ms"`
-	// Override says that an override began it, and not `sluice init`.
-	Override bool `json:"override,omitempty"`
+	// Overridden is the time of the last override, if there was one.
+	Overridden int64 `json:"overridden_ms,omitempty"`
 }
 
 // A Record is that of one data folder. It is kept in memory too, so that a disk which hangs delays no reader.
@@ -55,19 +56,20 @@ func (r *Record) Load() error {
 
 func (r *Record) set(c content) {
 	r.began.Store(c.Began)
-	if c.Override {
-		r.overridden.Store(c.Began)
-	}
+	r.overridden.Store(c.Overridden)
 }
 
-// Begin starts the lineage of a new disk now.
+// Begin starts a new lineage now, for a disk that is new or of an earlier release.
 func (r *Record) Begin() error { return r.begin(false) }
 
 // Override starts a new lineage now, since the shard has given up what it may have saved.
 func (r *Record) Override() error { return r.begin(true) }
 
 func (r *Record) begin(override bool) error {
-	c := content{time.Now().UnixMilli(), override}
+	c := content{time.Now().UnixMilli(), r.Overridden()}
+	if override {
+		c.Overridden = c.Began
+	}
 	r.set(c)
 	return envelope.WriteFile(r.path, version, c)
 }

@@ -38,6 +38,9 @@ type Config struct {
 	Memory int64
 	// OnOverride, if set, is called when the replica has taken an override, and so may have lost saved writes.
 	OnOverride func() error
+	// OnUpgrade, if set, is called when the replica opens a log of an earlier version. That may be an old copy,
+	// and no leap of the term would show it, since those releases make none.
+	OnUpgrade func() error
 	// Locate, if set, is called when a new process of a peer cannot be called back. It may find that the peer
 	// has moved, and tell the Network. It returns the address at which the peer is called from then on.
 	Locate func(peer *topology.Node) (address string)
@@ -124,6 +127,11 @@ func Open(cfg Config) (*Replica, error) {
 	if err := r.mount(ctx); err != nil {
 		stop()
 		return nil, fmt.Errorf("%s: %w", cfg.Self.DataDir, err)
+	}
+	if cfg.OnUpgrade != nil && !r.uses(version4) && r.session.Load().view.Load().Last.Index > 0 {
+		if err := cfg.OnUpgrade(); err != nil {
+			cfg.Log.Error("the upgrade is not recorded for backups", "error", err)
+		}
 	}
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	r.handlePeer(wire.Raft, (*session).answerPeer)
