@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,24 +85,32 @@ func verifyPaths(cmd *cobra.Command, paths []string) ([]files.Verified, error) {
 	return []files.Verified{verified}, err
 }
 
-// trailersOf returns a trailer for each export, or one for all parts of a job.
-func trailersOf(verified []files.Verified, minimum files.Minimum) ([]result.Trailer, error) {
+// trailersOf returns a trailer for each whole export, and one for all parts of each split job.
+func trailersOf(verified []files.Verified, minimum files.Minimum) (trailers []result.Trailer, _ error) {
+	var asOneJob error
 	if len(verified) > 1 && slices.ContainsFunc(verified, files.Verified.IsPart) {
 		whole, err := joinParts(verified, minimum)
-		return []result.Trailer{whole}, err
-	}
-	var trailers []result.Trailer
-	for _, v := range verified {
-		err := minimum.Check(v.Trailer.Totals)
-		if v.IsPlanned() && !v.IsPart() { // its plan has one part
-			_, err = joinParts([]files.Verified{v}, minimum)
+		if asOneJob = err; err == nil {
+			return []result.Trailer{whole}, nil
 		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", v.Name, err)
-		}
-		trailers = append(trailers, v.Trailer)
 	}
-	return trailers, nil
+	var first error
+	for _, job := range files.Jobs(verified) {
+		v := job[0]
+		trailer, err := v.Trailer, minimum.Check(v.Trailer.Totals)
+		if v.IsPart() && len(verified) > 1 || v.IsPlanned() && !v.IsPart() || len(job) > 1 { // a plan may have one part
+			trailer, err = joinParts(job, minimum)
+		}
+		if err == nil {
+			trailers = append(trailers, trailer)
+		} else if first == nil {
+			first = fmt.Errorf("%s: %w", v.Name, err)
+		}
+	}
+	if len(trailers) == 0 { // then they were likelier meant as one job
+		first = cmp.Or(asOneJob, first)
+	}
+	return trailers, first
 }
 
 // joinParts also applies the guards that no single part could, since any one may rightly be empty.
