@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestALabelOfAMAndPMKeepsItsSeriesApart(t *testing.T) {
@@ -142,4 +143,53 @@ func TestANumberedZoneIsComparedWithTheFlag(t *testing.T) {
 			expectLast(t, table(number), flags, "!--drop-label timezone")
 		}
 	}
+}
+
+func TestAPivotIsRecognisedInAnyOrderOfItsRows(t *testing.T) {
+	for _, date := range []string{"2027-05-%d", "%d/05/2027", "5/%d/2027", "2027,5,%d"} {
+		for _, start := range []int{6, 18, 22} {
+			header, rows := "date", make([]string, 3)
+			if strings.Contains(date, ",") {
+				header = "year,month,day"
+			}
+			for day := range rows {
+				rows[day] = fmt.Sprintf(date, 14+day)
+			}
+			for hour := start; hour < start+24; hour++ {
+				header += fmt.Sprintf(",%02d:00", hour%24)
+				for day := range rows {
+					if rows[day] += ","; day > 0 || hour < 24 {
+						rows[day] += fmt.Sprint(hour)
+					}
+				}
+			}
+			for _, order := range [][3]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}} {
+				table := strings.Join([]string{header, rows[order[0]], rows[order[1]], rows[order[2]]}, "\n")
+				expectLast(t, table, settings{}, "!--day-start 00:00 if none does")
+			}
+		}
+	}
+}
+
+func TestPeriodsAreComparedWithTheZonesOfTheirRows(t *testing.T) {
+	table := func(header, zone string) string { return file(header + ",kw|D,2," + zone + "2|D,1," + zone + "1") }
+	in := func(name string) settings {
+		s := settings{Options: zone(t, name)}
+		s.Period = time.Hour
+		return s
+	}
+	noZone := settings{Options: Options{Period: time.Hour}}
+	for text, refusal := range map[string]string{
+		table("date,period,utc_offset", "+02:00,"):    "!--tz Europe/Oslo",
+		table("date,period,tz", "CEST,"):              "!CEST",
+		table("date,period,timezone", "Europe/Oslo,"): "!add --tz Europe/Oslo",
+	} {
+		expectLast(t, text, noZone, refusal)
+		expectLast(t, text, in("Europe/London"), refusal)
+		expectLast(t, text, in("Europe/Oslo"), "13T22:00 1")
+	}
+	expectLast(t, table("Date (CET),period", ""), noZone, "!--tz")
+	expectLast(t, table("date,period,utc_offset", "+00:00,"), noZone, "14T00:00 1")
+	const autumn = "date,period,offset,kw\n2027-10-31,1,+01:00,1\n2027-10-31,25,+00:00,1"
+	expectLast(t, autumn, in("Europe/London"), "2027-10-31T23:00 1")
 }

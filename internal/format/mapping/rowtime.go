@@ -84,8 +84,13 @@ func (m *mapper) placeInDay(clock cell.Time, row int) (cell.Time, error) {
 				list(c), m.text(c, row), hour, flags("--drop-label", c))
 		}
 	}
-	if !clock.Local && m.times.isUnix && m.inDay(0) != 0 {
+	switch {
+	case clock.Local || m.inDay(0) == 0:
+	case m.times.isUnix:
 		return clock, errors.New("the time is a Unix time, and --day-start is for dates with times of day")
+	case m.times.clock == nil && strings.HasSuffix(m.lastTimeText, "Z"):
+		// Programs write such times with their true dates, so the flag is likely meant for another file.
+		return clock, errors.New("the time ends in Z, and --day-start is for local times")
 	}
 	clock.Millis = m.inDay(clock.Written()) - clock.Offset
 	return clock, nil
@@ -163,7 +168,11 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 		if err != nil {
 			return day, err
 		}
-		return m.startOfPeriod(day, n)
+		start, err := m.startOfPeriod(day, n)
+		if err == nil && m.times.inNamedZone(day).Local {
+			err = m.checkPeriodsZone(start, row)
+		}
+		return start, err
 	}
 	text := columns.clock.timeText(m.text(columns.clock, row))
 	switch {

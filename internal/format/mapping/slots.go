@@ -2,7 +2,9 @@ package mapping
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -162,7 +164,8 @@ func (p *plan) findMidnight(clocks []int64) (nextDay int, sure bool) {
 		at := drops[0]
 		areRanges := strings.Contains(p.values[0].name, "-")
 		// A pivot may fill the day from any start. Gas days and trading days begin in the morning, or in the evening.
-		isEvening := clocks[0] >= 17*hourMillis && !p.hasOnFirstDate(at, areAlike)
+		seesFirstDate := p.whole || slices.Contains(p.earliestRows(), 0)
+		isEvening := clocks[0] >= 17*hourMillis && seesFirstDate && !p.hasOnFirstDate(at, areAlike)
 		isUsualStart := clocks[0] <= 9*hourMillis || clocks[0] >= 22*hourMillis || isEvening
 		fillsDay := steps[clocks[0]-clocks[n-1]]
 		isDay := n > 2 && (len(steps) == 1 || areRanges) && (isUsualStart || !fillsDay)
@@ -176,11 +179,10 @@ func (p *plan) findMidnight(clocks []int64) (nextDay int, sure bool) {
 }
 
 // hasOnFirstDate recognises a pivot that has ordered its columns as it met them: they begin with the first reading,
-// and so the first date has none in the columns after midnight. It reports whether those cells are of such a sort.
+// and so the earliest date has none in the columns after midnight. It reports whether those cells are of such a sort.
 func (p *plan) hasOnFirstDate(midnight int, noReadings func(cells []string) bool) bool {
-	dates := p.times.all()
-	for row, first := range p.values[0].cells {
-		if p.isAbsent(first) || slices.ContainsFunc(dates, func(c *column) bool { return c.cells[row] != c.cells[0] }) {
+	for _, row := range p.earliestRows() {
+		if p.isAbsent(p.values[0].cells[row]) {
 			continue
 		}
 		var cells []string
@@ -192,6 +194,51 @@ func (p *plan) hasOnFirstDate(midnight int, noReadings func(cells []string) bool
 		}
 	}
 	return false
+}
+
+// earliestRows returns those of the first rows that have the earliest date, in an order of day and month that reads the most.
+func (p *plan) earliestRows() (rows []int) {
+	mostDated := 0
+	for _, order := range []string{cell.DayFirst, cell.MonthFirst} {
+		var found []int
+		dated, earliest := 0, int64(math.MaxInt64)
+		for row := range p.values[0].cells {
+			day, ok := p.times.dayOf(row, order)
+			if !ok {
+				continue
+			}
+			if dated++; day < earliest {
+				found, earliest = nil, day
+			}
+			if day == earliest {
+				found = append(found, row)
+			}
+		}
+		if dated > mostDated {
+			rows, mostDated = found, dated
+		} else if dated == mostDated {
+			rows = append(rows, found...)
+		}
+	}
+	return rows
+}
+
+// dayOf returns a number that orders the dates of the first rows.
+func (t *timeColumns) dayOf(row int, order string) (day int64, ok bool) {
+	if t.main != nil {
+		return t.main.day(row, order)
+	}
+	for _, c := range []*column{t.year, t.month, t.day} {
+		if c == nil {
+			continue
+		}
+		n, err := strconv.ParseFloat(c.cells[row], 64)
+		if err != nil {
+			return 0, false
+		}
+		day = 100*day + int64(n)
+	}
+	return day, true
 }
 
 func (p *plan) areAbsent(cells []string) bool {

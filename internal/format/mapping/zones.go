@@ -183,6 +183,23 @@ func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
 	return t, m.checkZoneName(m.times.zoneName, t, row)
 }
 
+// checkPeriodsZone fails unless the zone that a row gives agrees with Options.Zone. A row's own offset
+// cannot place its period, which counts from midnight, and the clocks may have changed since.
+func (m *mapper) checkPeriodsZone(start cell.Time, row int) error {
+	c := m.times.zone
+	zoned, err := m.inRowsZone(cell.Time{Millis: start.Millis + m.offsetAt(start), Local: true}, row)
+	if err != nil || c == nil {
+		return err
+	}
+	if zoned.Abbreviation != "" {
+		_, _, err = m.zone.Instant(zoned)
+	} else if zoned.Offset != m.offsetAt(start) && zoned.Offset != start.Offset {
+		err = fmt.Errorf("%s has %.40q, and the periods are not counted in that zone; name it as in --tz Europe/Oslo, "+
+			"or --tz Etc/GMT-1 for UTC+1 all year", list(c), m.text(c, row))
+	}
+	return err
+}
+
 // offsetAt returns how many milliseconds Options.Zone is ahead of UTC at an instant.
 func (m *mapper) offsetAt(t cell.Time) int64 {
 	_, seconds := time.UnixMilli(t.Millis).In(cmp.Or(m.Zone, time.UTC)).Zone()
