@@ -18,7 +18,6 @@ import (
 // Four loopback addresses stand for machines in three racks, so the first and the last share one.
 // The steps are those of the runbook.
 func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
-	t.Parallel()
 	hosts := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"}
 	if l, err := net.Listen("tcp", hosts[0]+":0"); err != nil {
 		t.Skipf("this system has one loopback address: %v", err)
@@ -26,10 +25,17 @@ func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 		l.Close()
 	}
 	dir := t.TempDir()
-	file := filepath.Join(dir, "fleet.json")
+	file, credentials := filepath.Join(dir, "fleet.json"), filepath.Join(dir, "credentials")
 	_, port, _ := net.SplitHostPort(e2e.FreeAddress(t)) // and the rest of its block
 	plan := []string{"topology", "--shards", "3", "--leaves", "0", "--mids", "0", "--out", file, "--data-dir", dir, "--base-port", port}
 	e2e.Finish(t, exec.Command(e2e.Release(t, "a9136c6"), append(plan, hosts...)...)).Succeeded()
+	e2e.Run(t, "certs", "--topology", file, "--out", credentials).Succeeded()
+	token, err := os.ReadFile(filepath.Join(credentials, "admin.token"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("SLUICE_TOKEN", string(token))
+	t.Setenv("SLUICE_CA_FILE", filepath.Join(credentials, "ca.pem"))
 	fleet, err := topology.Load(file)
 	if err != nil {
 		t.Fatal(err)
@@ -38,7 +44,7 @@ func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 	for _, host := range hosts {
 		machines[host] = e2e.New(t)
 		e2e.Run(t, "init", "--topology", file, "--host", host).Succeeded()
-		machines[host].Up("--topology", file, "--host", host, "--wait", "0s")
+		machines[host].Up("--topology", file, "--host", host, "--credentials", credentials, "--wait", "0s")
 	}
 	machineOf := func(n *topology.Node) *e2e.Cluster { return machines[n.Host()] }
 	root := fleet.Node("root-0")
@@ -46,11 +52,14 @@ func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 	for _, m := range machines {
 		m.AwaitReady()
 	}
-	saved := e2e.Samples{}
+	saved, table := e2e.Samples{}, "__name__,timestamp,value\n"
 	for i := range 30 {
 		saved[e2e.Point{Name: fmt.Sprint("meter_", i), Time: 1767225600000}] = 1
+		table += fmt.Sprintf("meter_%d,1767225600000,1\n", i)
 	}
-	c.Save(saved)
+	load := e2e.Command(t, "import", "--server", c.URL, "-")
+	load.Stdin = strings.NewReader(table)
+	e2e.Finish(t, load).Succeeded()
 
 	const name, advice = "storage-2-b", "share a rack with a peer: 1"
 	if text := c.Sluice("status", "--check").Succeeded().Stdout; !strings.Contains(text, advice) {
@@ -71,6 +80,7 @@ func TestAReplicaThatSharesARackIsNamedAndCanBeMoved(t *testing.T) {
 	if err := fleet.Save(file); err != nil {
 		t.Fatal(err)
 	}
+	e2e.Run(t, "certs", "--topology", file, "--out", credentials).Succeeded()
 	if err := os.RemoveAll(moved.DataDir); err != nil {
 		t.Fatal(err)
 	}
