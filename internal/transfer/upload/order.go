@@ -211,7 +211,7 @@ func (b *backup) hidesLosses() bool {
 func signOfLoss(earlier, later *backup) string {
 	switch {
 	case later.lineage > earlier.began():
-		return mayHaveLost + "sluice init, an override or an upgrade was run at " + result.FormatTime(later.lineage)
+		return mayHaveLost + "sluice init or an override, or else an upgrade, was run at " + result.FormatTime(later.lineage)
 	case later.forksAtMost > earlier.forks:
 		return mayHaveLost + "a shard's log has another history, as after sluice init or an override, " +
 			"or on disks that were rolled back, or else the whole shard has restarted too often to rule that out"
