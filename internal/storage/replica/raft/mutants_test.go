@@ -113,6 +113,8 @@ func TestScriptsCatchMutants(t *testing.T) {
 			" && n.peers[third].answered", ""},
 		"writers are not believed": {"broken promise", "recovery.go",
 			" && all.best.Less(r.saved):", " && false:"},
+		"a follower fetches from an old disk": {"testdata/fork_beside_a_laggard", "node.go",
+			" && !n.hasBadDisk(m.From, m.Status)", ""},
 		"terms do not leap": {"testdata/fork", "recovery.go",
 			"next = n.leapFrom(n.state.Term)", ""},
 		"leaps are not remembered": {"testdata/fork", "node.go",

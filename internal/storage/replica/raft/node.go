@@ -287,7 +287,8 @@ func (n *Node) observe(m Message) bool {
 		p.next = max(p.next, m.Commit.Index+1) // an append whose reply came too late is not sent again
 	}
 	n.agreeOnVersion(m.Version)
-	if m.Kind != Fetch && m.From != n.leader {
+	// An old disk may be of another history, which only the third replica would contradict.
+	if m.Kind != Fetch && m.From != n.leader && !n.hasBadDisk(m.From, m.Status) {
 		p.wanted = m.Commit.Index
 	}
 	return true

@@ -82,6 +82,11 @@ func (n *Node) learnJoined(joined [Size]uint64) {
 	}
 }
 
+// hasBadDisk reports whether a peer says that its disk is lost, or has one from before its last recovery.
+func (n *Node) hasBadDisk(peer int, s Status) bool {
+	return s.Lost || s.Joined[peer] < n.state.Joined[peer]
+}
+
 // Witnessed gives the last entry of which writers were told before this start, as far as they remember.
 // Beside a peer that recovers too, a Node waits for that, since the two may have lost the same entries.
 func (n *Node) Witnessed(saved Position) {
@@ -124,7 +129,7 @@ func (n *Node) chooseSources() ([]Status, Obstacle) {
 		}
 		reply := r.replies[peer]
 		heard = append(heard, reply)
-		if reply.Lost || reply.Joined[peer] < n.state.Joined[peer] {
+		if n.hasBadDisk(peer, reply) {
 			continue
 		}
 		sound++
