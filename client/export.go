@@ -80,6 +80,9 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 	if err != nil {
 		return Trailer{}, err
 	}
+	if request.Cutoff, err = c.conn.Cutoff(ctx, request); err != nil {
+		return Trailer{}, publicError(err)
+	}
 	stream := c.conn.Open(request, nil, 0)
 	defer stream.Close()
 	var (
@@ -93,13 +96,14 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 		// A batch of this size is one run.
 		records, err = batcher.Next(ctx, records, result.Size{Samples: 1, Bytes: 1})
 		if errors.Is(err, io.EOF) {
-			if err := state.CheckWholeFrom(stream.Origin().WholeFrom); err != nil {
+			from := stream.Origin().WholeFrom
+			if err := cmp.Or(state.CheckWholeFrom(from), c.conn.CheckSkipped(ctx, request, from)); err != nil {
 				return Trailer{}, publicError(err)
 			}
 			return newTrailer(state.Trailer(), stream.Origin().Warnings), nil
 		}
 		run = run.emptied()
-		if err := cmp.Or(err, state.Add(records), decoder.Each(records, run.add)); err != nil {
+		if err := cmp.Or(request.OrOvertaken(err), state.Add(records), decoder.Each(records, run.add)); err != nil {
 			return Trailer{}, publicError(err)
 		}
 		if len(run.Timestamps) == 0 {

@@ -169,7 +169,7 @@ func (o *origin) findUnlike(ev *evaluation, key series.Key) (found series.Key, _
 		req.Through = o.stage.lastIrregular()
 	}
 	for req.Selectors = range slices.Chunk(selectors, selectorsAtOnce(selectors)) {
-		err := ev.readRetained(req, func(record stream.Record) error {
+		err := ev.readStored(req, func(record stream.Record) error {
 			if record.Kind() != stream.Piece {
 				return nil
 			}

@@ -3,7 +3,6 @@ package promql
 import (
 	"cmp"
 	"maps"
-	"math"
 	"sync"
 	"time"
 
@@ -46,10 +45,8 @@ type Plan struct {
 	result vector
 	// rawRange is set if the query is a range selector, whose samples are the result.
 	rawRange *window
-	// earliest and latest limit the samples that are read.
-	earliest, latest int64
-	// mustCover is the time from which samples that retention has deleted are an error.
-	mustCover int64
+	// latest limits the samples that are read.
+	latest int64
 
 	lookback       int64
 	checksLookback bool
@@ -78,10 +75,7 @@ type Plan struct {
 
 // Compile plans a request with a Query or a Step. Its errors are fault.BadRequest.
 func Compile(req stream.Request) (*Plan, error) {
-	plan := &Plan{earliest: series.MinTime, latest: series.MaxTime, mustCover: req.Start}
-	if req.SkipExpired {
-		plan.mustCover = math.MaxInt64
-	}
+	plan := &Plan{latest: series.MaxTime}
 	plan.lookback, plan.checksLookback = cmp.Or(req.Lookback, DefaultLookback), req.CheckLookback
 	plan.allowsPartial = req.AllowPartial
 	var err error
@@ -235,32 +229,11 @@ type evaluation struct {
 
 func (ev *evaluation) note(note error) { ev.plan.note(note) }
 
-// readRetained reads req, but not the time that retention has deleted, if the plan can do without.
-func (ev *evaluation) readRetained(req stream.Request, emit func(stream.Record) error) error {
-	for p := ev.plan; ; {
-		req.Start, req.End = max(req.Start, p.earliest), min(req.End, p.latest)
-		if req.Start > req.End {
-			return nil
-		}
-		begun := false
-		err := ev.read(ev.tree, req)(func(record stream.Record) error {
-			begun = true
-			return emit(record)
-		})
-		start, ok := req.PastCutoff(err)
-		if !ok || begun || start > p.mustCover {
-			return err
-		}
-		p.earliest = start
-	}
-}
-
 // Open returns the result as Piece records, from req.After to req.Through and for req.Shards.
 // For a request with a Stage, tree must return the merge of the streams that answer it.
 func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
-	template := stream.Request{Shards: req.Shards, AllowPartial: req.AllowPartial, ShardWait: req.ShardWait}
 	return records(func(send func(stream.Record) error) error {
-		ev := &evaluation{Env: env, plan: p, tree: tree, template: template}
+		ev := &evaluation{Env: env, plan: p, tree: tree, template: templateOf(req)}
 		switch err := p.verifyOrigins(ev); {
 		case err != nil:
 			return err

@@ -161,12 +161,9 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 		w := v.stage.Operations[0].Window
 		req := ev.template
 		req.Selectors, req.After, req.Through = v.selectors, s.after, s.through
-		req.Start, req.End = w.needs()
+		req.Start, req.End = ev.plan.timesOf(w)
 		if w.Grid.Steps == 0 {
 			return nil
-		}
-		if ev.plan.checksLookback && w.selectsNewest() {
-			req.Start = w.watchedAfter() + 1
 		}
 		if l != nil {
 			stage := *v.stage
@@ -175,7 +172,7 @@ func (v vector) read(ev *evaluation, l *layout, s span) records {
 				return err
 			}
 		}
-		return ev.readRetained(req, emit)
+		return ev.readStored(req, emit)
 	}
 }
 

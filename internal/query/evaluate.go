@@ -84,17 +84,13 @@ func (r *run) evaluate(plan *promql.Plan) error {
 	r.env = r.newEnv(memory, tables, maxPasses, workers)
 	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
 		if plan != nil {
-			open := func() stream.Source { return plan.Open(r.env, req, r.mergeSelected) }
-			return &inTurn{Source: open(), run: r, open: open}, nil
+			return openRetained(req, func(req stream.Request) stream.Source {
+				open := func() stream.Source { return plan.Open(r.env, req, r.readRetained) }
+				return &inTurn{Source: open(), run: r, open: open}
+			}), nil
 		}
 		return promql.Fold(r.env, req, r.merge(req)), nil
 	})
-}
-
-// mergeSelected is merge for one of a plan's selectors, which may need fewer shards than they all do.
-func (r *run) mergeSelected(req stream.Request) stream.Source {
-	req.Shards = r.shardsOf(req)
-	return r.merge(req)
 }
 
 // streamsOf returns the most merges that a run has open at once.

@@ -37,6 +37,8 @@ const (
 type job struct {
 	feed.OpenRequest
 	plan *promql.Plan // set on the server that runs a client's PromQL
+	// retention is the plan's, and like it outlasts a run.
+	retention *retention
 	// readAhead, if not zero, is the window that each input has from the start. A window that follows its
 	// input's rate would stay tiny in a merge of hundreds, and each small frame would wake a cold process.
 	readAhead int

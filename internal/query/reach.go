@@ -6,6 +6,7 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
@@ -19,9 +20,8 @@ const (
 	bytesPerChild = 1 << 20
 )
 
-// shardsOf returns those of req's shards that can hold a series which its selectors pick.
-func (e *Engine) shardsOf(req stream.Request) []int {
-	t := e.cfg.Topology
+// ShardsOf returns those of req's shards that can hold a series which its selectors pick.
+func ShardsOf(t *topology.Topology, req stream.Request) []int {
 	if req.Shards != nil && t.ShardBy == "" {
 		return req.Shards
 	}
@@ -38,6 +38,7 @@ func (e *Engine) shardsOf(req stream.Request) []int {
 // jobFor returns what this server does for a client's query.
 func (e *Engine) jobFor(req stream.Request, who Client) job {
 	j := job{OpenRequest: feed.OpenRequest{Request: req, Lineage: []uint64{e.newStreamID()}}, plan: who.Plan}
+	j.retention = newRetention(req)
 	if j.Tier = e.tierFor(req, who.Plan); !who.Task {
 		return j
 	}

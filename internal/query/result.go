@@ -62,7 +62,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	if who.Plan != nil {
 		req.Selectors = who.Plan.Selectors
 	}
-	req.Shards = e.shardsOf(req)
+	req.Shards = ShardsOf(e.cfg.Topology, req)
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
 	r.req = e.jobFor(req, who)
 	r.isInteractive = sync.OnceValue(func() bool { return r.sample(r.req) })

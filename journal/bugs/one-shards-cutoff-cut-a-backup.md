@@ -8,8 +8,7 @@
 
 **Cause.** An export from the beginning moves its start to any cutoff that a shard names.
 
-**Fix.** Before it is published, such an export surveys the time up to a day before its start. Each shard lists its series from its own cutoff, so any series there is one that the export lacks, and it fails.
-A day's difference is normal around midnight. Holding those samples would give some series days that others lack, which [was a bug too](a-day-expired-in-the-middle-of-a-backup.md).
-It costs one survey, of nothing, for each export that has followed a cutoff. The check is left out for PromQL, and where the cluster generates series, since those never expire. The Go client's streams only report the cutoff.
+**Fix.** Before it is published, such an export has the server make [the check that queries get](one-shards-cutoff-cut-queries.md). A day's difference is normal around midnight. Holding those samples would give some series days that others lack, which [was a bug too](a-day-expired-in-the-middle-of-a-backup.md).
+The first fix was a survey by the client. It left out PromQL, the Go client, and clusters that generate series.
 
 **Test.** `TestABackupLacksNothingThatAShardStillKeeps` in `internal/dev/e2e/retention`.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
@@ -34,6 +35,8 @@ type Options struct {
 	Cluster string
 	// Gaps makes each of its shards go missing after a position.
 	Gaps map[int]series.Cursor
+	// Cutoff, if set, returns the retention cutoff that all shards have when a query begins.
+	Cutoff func() int64
 	// OnFrame is called before each frame, with its number in the response. Its error fails the query.
 	OnFrame func(ctx context.Context, n int) error
 	// Tamper may change each frame before the handler sees it.
@@ -107,6 +110,13 @@ type source struct {
 
 // Open is the Server's backend.Opener.
 func (s *Server) Open(ctx context.Context, req stream.Request, who query.Client) (backend.Source, error) {
+	if s.options.Cutoff != nil {
+		cutoff := s.options.Cutoff()
+		if req.Start < cutoff && req.Content != stream.Keys {
+			return nil, fault.Expired(cutoff)
+		}
+		req.Start = max(req.Start, cutoff)
+	}
 	floor, err := s.Ledger.Reserve(flow.Pinned, who.Overhead)
 	if err != nil {
 		return nil, err

@@ -187,6 +187,12 @@ func TestAJobFromTheBeginningFollowsTheRetentionCutoff(t *testing.T) {
 		refused = true
 		return fault.Expired(cutoff)
 	}
+	options.Cutoff = func() int64 {
+		if refused {
+			return cutoff
+		}
+		return series.MinTime
+	}
 	simulate(t, 1, options, func(w *world) {
 		w.data = nil
 		for _, s := range small.Data {

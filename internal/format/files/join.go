@@ -42,7 +42,7 @@ func Join(parts []Verified) (whole result.Trailer, err error) {
 		}
 		whole.Join(part.Trailer.Through(part.Manifest.Query.Through))
 	}
-	return whole, cmp.Or(CheckNoGap(parts), checkUnexpired(parts))
+	return whole, cmp.Or(CheckNoGap(parts), checkUnexpired(parts), checkOneCutoff(parts))
 }
 
 // CheckNoGap fails if some keys lie in none of the parts, which have manifests and may overlap.
@@ -88,6 +88,18 @@ func checkUnexpired(parts []Verified) error {
 			return fmt.Errorf("%s has samples from before %s, which had expired when %s was exported, so only some series have them; "+
 				"export the first of the two again", oldest.Name, result.FormatTime(*from), part.Name)
 		}
+	}
+	return nil
+}
+
+// checkOneCutoff fails if the steps of one part have looked back at time that had expired for another's.
+// A step with an Agg does not look back.
+func checkOneCutoff(parts []Verified) error {
+	parts = slices.DeleteFunc(slices.Clone(parts), func(v Verified) bool { return v.Manifest.Cutoff == nil || v.Manifest.Query.Agg != "" })
+	slices.SortStableFunc(parts, func(a, b Verified) int { return cmp.Compare(*a.Manifest.Cutoff, *b.Manifest.Cutoff) })
+	if n := len(parts); n > 0 && *parts[0].Manifest.Cutoff < *parts[n-1].Manifest.Cutoff {
+		return fmt.Errorf("%s counts samples from before %s, which had expired when %s was exported, so only some series count them; "+
+			"export the first of the two again", parts[0].Name, result.FormatTime(*parts[n-1].Manifest.Cutoff), parts[n-1].Name)
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type Manifest struct {
 	// WholeFrom is the query's start, or the retention cutoff if the export skipped expired time.
 	// The releases before wrote neither of the two.
 	WholeFrom *int64 `json:"whole_from_ms,omitempty"`
+	// Cutoff is the retention cutoff that all steps were computed from, or series.MinTime if they needed no expired time.
+	Cutoff *int64 `json:"cutoff_ms,omitempty"`
 	// Lineage is when the cluster last had `sluice init` or an override, and so may have lost data. 0 means that it names none.
 	Lineage int64 `json:"lineage_ms,omitempty"`
 	// LineageUnknown says that the cluster could not tell, so it may have lost data at any time before.

@@ -31,6 +31,11 @@ func (s *State) CheckWholeFrom(start int64) error {
 	if s.Oldest == nil || *s.Oldest >= start {
 		return nil
 	}
+	return ExpiredMidway(start)
+}
+
+// ExpiredMidway returns an ErrExpiredMidway for the samples before start.
+func ExpiredMidway(start int64) error {
 	return fmt.Errorf("%w, so %w",
 		fault.New(fault.BadRequest, "samples before %s have expired during the export", FormatTime(start)), ErrExpiredMidway)
 }

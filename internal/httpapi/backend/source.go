@@ -2,6 +2,7 @@
 package backend
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"iter"
@@ -9,7 +10,9 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -63,8 +66,49 @@ func Records(ctx context.Context, source Source) iter.Seq2[stream.Record, error]
 	}
 }
 
-// Unexpired opens the part of req that retention has not deleted, and returns where that starts.
-func (open Opener) Unexpired(ctx context.Context, req stream.Request, who query.Client) (Source, int64, error) {
+// Retained opens the part of req that retention has not deleted. It fails if the shards do not agree on what that is.
+func (open Opener) Retained(ctx context.Context, t *topology.Topology, req stream.Request, who query.Client) (Source, error) {
+	source, _, err := open.fromCutoff(ctx, req, who, func(cutoff int64) error { return open.CheckCutoff(ctx, t, req, cutoff, who) })
+	return source, err
+}
+
+// CheckCutoff is query.CheckCutoff.
+func (open Opener) CheckCutoff(ctx context.Context, t *topology.Topology, req stream.Request, cutoff int64, who query.Client) error {
+	return query.CheckCutoff(t, req, cutoff, func(req stream.Request) (series.Key, error) {
+		source, err := open(ctx, req, who)
+		if err != nil {
+			return nil, err
+		}
+		defer source.Close()
+		var first series.Key
+		for record, err := range Records(ctx, source) {
+			if err != nil {
+				return nil, err
+			}
+			if record.Kind() == stream.Name {
+				first = bytes.Clone(record.Key())
+				break
+			}
+		}
+		return first, nil
+	})
+}
+
+// LatestCutoff returns the latest retention cutoff of the shards that req names, or its Start if that is later.
+func (open Opener) LatestCutoff(ctx context.Context, req stream.Request, who query.Client) (int64, error) {
+	probe := query.CutoffProbe(req.Shards, req.Start)
+	probe.AllowPartial, probe.ShardWait = req.AllowPartial, req.ShardWait
+	source, start, err := open.fromCutoff(ctx, probe, who, anyCutoff)
+	if err == nil {
+		source.Close()
+	}
+	return start, err
+}
+
+func anyCutoff(int64) error { return nil }
+
+// fromCutoff opens req from the latest cutoff that a shard names, if check allows it, and returns where that starts.
+func (open Opener) fromCutoff(ctx context.Context, req stream.Request, who query.Client, check func(int64) error) (Source, int64, error) {
 	for {
 		source, err := open.peek(ctx, req, who)
 		if err == nil {
@@ -72,6 +116,9 @@ func (open Opener) Unexpired(ctx context.Context, req stream.Request, who query.
 		}
 		start, ok := req.PastCutoff(err)
 		if !ok {
+			return nil, 0, err
+		}
+		if err := check(start); err != nil {
 			return nil, 0, err
 		}
 		req.Start = start
@@ -82,14 +129,14 @@ func (open Opener) Unexpired(ctx context.Context, req stream.Request, who query.
 }
 
 // Stored opens all that the shards still have of req, whatever retention hides. Nodes of an earlier release cannot
-// serve that. If it needs those, it is Unexpired, so it too returns where the result starts.
+// serve that. If it needs those, it begins at the latest cutoff, so it returns where the result starts.
 func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Client) (Source, int64, error) {
 	source, err := open.peek(ctx, req, who)
 	if _, isHidden := req.PastCutoff(err); isHidden {
 		all := req
 		all.Hidden = true
 		if source, err = open.peek(ctx, all, who); feed.IsTooNew(err) {
-			return open.Unexpired(ctx, req, who)
+			return open.fromCutoff(ctx, req, who, anyCutoff)
 		}
 	}
 	return source, req.Start, err

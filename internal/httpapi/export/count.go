@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
@@ -77,11 +75,7 @@ func (s *server) openCount(w http.ResponseWriter, r *http.Request, count *Count)
 	if err != nil {
 		return nil, err
 	}
-	req := stream.Request{Start: parsed.Start, End: parsed.End, ShardWait: parsed.ShardWait}
-	written := selector.Matcher{Type: labels.MatchNotEqual, Name: series.GeneratedLabel, Value: series.GeneratedValue}
-	for _, matchers := range parsed.Selectors {
-		req.Selectors = append(req.Selectors, append(matchers, written))
-	}
+	req := stream.Request{Selectors: selector.Written(parsed.Selectors), Start: parsed.Start, End: parsed.End, ShardWait: parsed.ShardWait}
 	who := query.Client{Address: r.RemoteAddr, Purpose: "count", Overhead: form.Bytes()}
 	source, start, err := s.open.Stored(r.Context(), req, who)
 	if err == nil && start > req.Start {

@@ -1,11 +1,13 @@
 package export
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
-	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/query"
@@ -25,19 +27,11 @@ func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
 	if err := params.RefuseOthers(r.URL.Query()); err != nil {
 		return err
 	}
-	probe, err := selector.Parse("sluice_retention_probe")
+	all := stream.Request{Start: series.MinTime, ShardWait: stream.DefaultShardWait}
+	start, err := s.open.LatestCutoff(r.Context(), all, query.Client{Address: r.RemoteAddr, Purpose: "retention"})
 	if err != nil {
 		return err
 	}
-	req := stream.Request{
-		Selectors: probe, Start: series.MinTime, End: series.MaxTime,
-		ShardWait: stream.DefaultShardWait,
-	}
-	source, start, err := s.open.Unexpired(r.Context(), req, query.Client{Address: r.RemoteAddr, Purpose: "retention"})
-	if err != nil {
-		return err
-	}
-	source.Close()
 	var retention Retention
 	if start > series.MinTime {
 		retention.EarliestStart = &start
@@ -45,4 +39,60 @@ func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(retention) // fails only if the client is gone
 	return nil
+}
+
+// serveCutoff answers with the cutoff from which an export is to be read, unless the shards disagree on it.
+// With skipped_before, it checks the cutoff that an export has followed instead.
+func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request) error {
+	form, err := params.Read(w, r, s.Ledger)
+	if err != nil {
+		return err
+	}
+	defer form.Release()
+	req, plan, err := form.ExportPlan(s.Topology)
+	if err != nil {
+		return err
+	}
+	followed, err := form.Time("skipped_before", series.MinTime)
+	if err != nil {
+		return err
+	}
+	reads := []stream.Request{req}
+	if plan != nil {
+		reads = plan.Reads(req)
+	}
+	ctx, who := r.Context(), query.Client{Address: r.RemoteAddr, Purpose: "retention"}
+	return AnswerJSON(w, r, func() (_ any, err error) {
+		cutoff := followed
+		if cutoff == series.MinTime {
+			if cutoff, err = s.cutoffOf(ctx, reads, who); err != nil {
+				return nil, err
+			}
+		}
+		if 0 < req.Start && req.Start < cutoff { // an earlier start means "from the beginning"
+			return nil, fault.Expired(cutoff)
+		}
+		for _, read := range reads {
+			if err := s.open.CheckCutoff(ctx, s.Topology, read, cutoff, who); err != nil {
+				return nil, err
+			}
+		}
+		return result.Cutoff{Millis: cutoff}, nil
+	})
+}
+
+// cutoffOf returns the latest cutoff that any of the reads would be refused for, or series.MinTime.
+func (s *server) cutoffOf(ctx context.Context, reads []stream.Request, who query.Client) (int64, error) {
+	cutoff := series.MinTime
+	for _, read := range reads {
+		read.Start, read.Shards = max(read.Start, cutoff), query.ShardsOf(s.Topology, read)
+		start, err := s.open.LatestCutoff(ctx, read, who)
+		if err != nil {
+			return 0, err
+		}
+		if start > read.Start {
+			cutoff = start
+		}
+	}
+	return cutoff, nil
 }

@@ -60,6 +60,7 @@ func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
 		mux.HandleFunc(method+" /api/v1/export/survey", respond.OrError(s.serveSurvey))
 		mux.HandleFunc(method+" /api/v1/export/trailer", respond.OrError(s.serveTrailer))
+		mux.HandleFunc(method+" "+result.CutoffPath, respond.OrError(s.serveCutoff))
 		mux.HandleFunc(method+" "+CountPath, respond.OrError(s.serveCount))
 	}
 	mux.HandleFunc("POST /api/v1/export/stripe", respond.OrError(s.serveStripe))

@@ -35,7 +35,7 @@ func (f *Form) ExportPlan(cluster *topology.Topology) (req stream.Request, plan 
 			badRequest("the export began on cluster %.64q, but this server belongs to %q", id, cluster.Cluster)
 	}
 	for _, read := range []func(*stream.Request) error{
-		f.ReadRange, f.readStep, f.ReadLookback, f.readKeyRange, f.readThin, f.readMissingShards,
+		f.ReadRange, f.readStep, f.readCutoff, f.ReadLookback, f.readKeyRange, f.readThin, f.readMissingShards,
 	} {
 		if err := read(&req); err != nil {
 			return req, nil, err
@@ -95,6 +95,22 @@ func (f *Form) readStep(req *stream.Request) error {
 	allTime := req.End == series.MaxTime && step >= time.Second
 	if steps := (req.End-req.Start)/req.Step + 1; steps > MaxSteps && !allTime {
 		return badRequest("the range has %d steps; the limit is %d", steps, MaxSteps)
+	}
+	return nil
+}
+
+func (f *Form) readCutoff(req *stream.Request) error {
+	if f.Get("cutoff") == "" {
+		return nil
+	}
+	cutoff, err := f.Time("cutoff", 0)
+	switch req.Cutoff = &cutoff; {
+	case err != nil:
+		return err
+	case req.Step == 0:
+		return badRequest("cutoff needs a step")
+	case req.Start < cutoff:
+		return badRequest("start lies before cutoff")
 	}
 	return nil
 }

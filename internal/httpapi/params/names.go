@@ -11,7 +11,7 @@ var (
 	exportNames = []string{
 		"match[]", "query", "start", "end", "step", "agg", "lookback_delta", "tz", "format", "native_version",
 		"allow_partial", "shard_wait", "shards", "skip_shards", "after", "after_time", "through", "continues", "cluster",
-		"thin", "tz_rules", "tz_digest",
+		"thin", "tz_rules", "tz_digest", "cutoff",
 	}
 	// knownNames mean something to some endpoint, or as a flag of the command line.
 	knownNames = append([]string{"time", "timeout", "limit", "match", "lookback", "day", "dry_run"}, exportNames...)

@@ -46,6 +46,7 @@ type server struct {
 	open     backend.Opener
 	save     coordinatorFunc
 	delete   func(context.Context, wire.Deletion) error
+	topology *topology.Topology
 	ledger   *flow.Ledger
 	bodies   flow.Quota // caps the memory of bodies that are still arriving
 	log      *slog.Logger
@@ -57,7 +58,7 @@ type server struct {
 
 func newServer(cfg Config, open backend.Opener, save coordinatorFunc) *server {
 	return &server{
-		open: open, save: save, ledger: cfg.Ledger, writeLimits: writeLimitsFor(cfg.Ledger), log: cfg.Log,
+		open: open, save: save, topology: cfg.Topology, ledger: cfg.Ledger, writeLimits: writeLimitsFor(cfg.Ledger), log: cfg.Log,
 		bodies:   cfg.Ledger.NewQuota(cfg.Ledger.Limit(flow.Work)/5, "the server's"),
 		queryLog: newQueryLog(cfg.Log, cfg.Metrics),
 		requests: promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{

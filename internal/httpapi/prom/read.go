@@ -99,7 +99,7 @@ func (s *server) answer(
 	}
 	// Prometheus's clients ask for all time as a matter of course, and have no use for an error about retention.
 	who := query.Client{Address: address, Purpose: "remote read", Overhead: jobBytes}
-	result, _, err := s.open.Unexpired(ctx, req, who)
+	result, err := s.open.Retained(ctx, s.topology, req, who)
 	if err != nil {
 		return err
 	}

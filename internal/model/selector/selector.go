@@ -1,7 +1,13 @@
 // Package selector parses PromQL series selectors and matches keys against them.
 package selector
 
-import "github.com/prometheus/prometheus/model/labels"
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"kestrelgrid.example/sluice/internal/model/series"
+)
 
 // A Matcher is one condition on a label, in the uncompiled form that travels down the tree.
 type Matcher struct {
@@ -22,3 +28,12 @@ type Selector []Matcher
 
 // Everything selects every series, also those without a name, which PromQL cannot say.
 const Everything = "*"
+
+// Written returns selectors that pick the same series, but for generated ones.
+func Written(selectors []Selector) (written []Selector) {
+	notGenerated := Matcher{Type: labels.MatchNotEqual, Name: series.GeneratedLabel, Value: series.GeneratedValue}
+	for _, matchers := range selectors {
+		written = append(written, append(slices.Clip(matchers), notGenerated))
+	}
+	return written
+}

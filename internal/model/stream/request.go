@@ -57,6 +57,9 @@ type Request struct {
 	// Hidden asks for all that storage still has, in place of an error for a Start before the
 	// retention cutoff. That includes the samples that a cutoff hides until it is final.
 	Hidden bool `cbor:"14,keyasint,omitzero"`
+	// Grace allows a Start up to a day before the cutoff, while storage still has those samples.
+	// It is for a result that began before the cutoff moved.
+	Grace bool `cbor:"22,keyasint,omitzero"`
 
 	// Groups allows storage to leave out the series that one pass of a query does not need. Only a leaf
 	// sets it. A storage node turns it into Wanted, by promql.GroupFilter.
@@ -99,6 +102,8 @@ type Request struct {
 	LastStepOnly bool `cbor:"-"`
 	// SkipExpired takes what retention has deleted as empty. Otherwise a Start in that time is an error.
 	SkipExpired bool `cbor:"-"`
+	// Cutoff, if set, is the one retention cutoff that the steps are computed from, for a result that takes several requests.
+	Cutoff *int64 `cbor:"-"`
 }
 
 // Keeps reports whether a thinned stream holds the series. The choice is

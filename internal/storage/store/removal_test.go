@@ -106,6 +106,32 @@ func TestACutoffEndsAScanThatItOvertakes(t *testing.T) {
 	}
 }
 
+func TestGraceLastsADayAndEndsWithAPurge(t *testing.T) {
+	s := newStore(t, Options{})
+	saveMinute(t, s, model{}, 0, 1, epoch+day)
+	read := func(start int64) error {
+		scan, err := s.Scan(stream.Request{Start: start, End: epoch + 2*day - 1, Grace: true}, everything)
+		if err != nil {
+			return err
+		}
+		defer scan.Close()
+		_, err = scan.Next()
+		return err
+	}
+	must(apply(s, CutoffCommand(epoch+2*day)))
+	if err := read(epoch + day); err != nil {
+		t.Errorf("the last hidden day gives %v", err)
+	}
+	refusal := fault.Expired(epoch + 2*day).Error()
+	if err := read(epoch + day - 1); err == nil || err.Error() != refusal {
+		t.Errorf("an earlier day gives %v", err)
+	}
+	must(apply(s, PurgeCommand(epoch+2*day)))
+	if err := read(epoch + day); err == nil || err.Error() != refusal {
+		t.Errorf("a purged day gives %v", err)
+	}
+}
+
 func TestASweepSparesASeriesThatIsWrittenMeanwhile(t *testing.T) {
 	for _, before := range []command.Kind{command.Mark, command.Drop, command.Swept} {
 		s, m := newStore(t, Options{}), model{}

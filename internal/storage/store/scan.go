@@ -29,7 +29,7 @@ const (
 // Scan streams the series that filter picks. It shows every entry applied before the call, and may show later ones.
 //
 // If req wants samples or their digests and starts before the Cutoff, the scan fails with
-// fault.Expired unless it asks for Hidden ones, even if the Cutoff passes its start midway.
+// fault.Expired unless it asks for Hidden ones, even if the Cutoff passes its start midway. Grace allows a day more.
 // Lists of series and labels only leave the hidden time out.
 func (s *Store) Scan(req stream.Request, filter selector.Filter) (stream.Source, error) {
 	req.After, req.Through = req.After.Clone(), bytes.Clone(req.Through)
@@ -109,8 +109,11 @@ func (s *scan) open() (err error) {
 	switch {
 	case s.req.Hidden:
 		earliest = s.view.state.Purged
-	case s.req.Content != stream.Keys && max(s.req.Start, series.MinTime) < earliest:
-		return fault.Expired(earliest)
+	case s.req.Grace:
+		earliest = max(s.view.state.Purged, earliest-chunk.Window)
+	}
+	if !s.req.Hidden && s.req.Content != stream.Keys && max(s.req.Start, series.MinTime) < earliest {
+		return fault.Expired(s.view.state.Cutoff)
 	}
 	s.span = piece.Range{Start: max(s.req.Start, earliest), End: min(s.req.End, series.MaxTime)}
 	s.reader = newHalfReader(s.view, s.half, s.span, readAheadBytes)
@@ -196,7 +199,7 @@ func (s *scan) advance() error {
 			s.from, s.focused = s.span.Start, false
 		}
 		row := s.walk.row
-		if row.Key == nil {
+		if row.Key == nil || s.list == nil && s.span.Start > s.span.End {
 			return io.EOF
 		}
 		s.finished = true

@@ -32,6 +32,7 @@ type checkpoint struct {
 	unchecked bool
 	// These are the manifest's.
 	WholeFrom      *int64         `json:"whole_from_ms,omitempty"`
+	Cutoff         *int64         `json:"cutoff_ms,omitempty"`
 	Lineage        int64          `json:"lineage_ms,omitempty"`
 	LineageUnknown bool           `json:"-"`
 	History        *files.History `json:"-"`
@@ -162,7 +163,7 @@ func (c *checkpoint) manifest(content []table.File) files.Manifest {
 		LabelColumns: c.Spec.LabelColumns, PlainValues: c.Spec.PlainValues, Trailer: c.trailer(), Files: content,
 		BeganMillis: max(c.Began.UnixMilli(), 0), WholeFrom: c.WholeFrom, Lineage: c.Lineage,
 		LineageUnknown: c.LineageUnknown, History: c.History, Warnings: c.Warnings, DateZone: c.DateZone,
-		Planned: c.Planned, JobMinimum: c.JobMinimum,
+		Planned: c.Planned, JobMinimum: c.JobMinimum, Cutoff: c.Cutoff,
 	}
 }
 

@@ -1,41 +1,47 @@
 package export
 
 import (
+	"cmp"
 	"context"
-	"time"
+	"errors"
+	"fmt"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 )
 
-// cutoffLag is how far the cutoffs of two shards differ around midnight.
-const cutoffLag = 24 * time.Hour
+var errCutoffWentBack = errors.New("samples that had expired when the export began are back")
 
-// checkCutoffs fails if the export has followed one shard's retention cutoff, and so lacks samples that another
-// shard still keeps. A survey shows those, as each shard lists its series from its own cutoff.
-func (r *run) checkCutoffs(ctx context.Context) error {
-	from := r.checkpoint.WholeFrom
-	if from == nil || r.Query.PromQL != "" {
-		return nil
-	}
-	skipped := r.query()
-	// With a step, the export begins at the first one after the cutoff.
-	skipped.End = *from - cutoffLag.Milliseconds() - r.Query.Step - 1
-	skipped.Step, skipped.Agg, skipped.Zone, skipped.Lookback = 0, "", "", 0
-	if skipped.End < skipped.Start {
-		return nil
-	}
-	kept, err := r.Client.Survey(ctx, skipped, 1)
-	switch {
-	case err != nil && fault.From(err).EarliestStart == nil:
+// pinCutoff has all lanes, and all later runs of the job, read from one retention cutoff.
+func (r *run) pinCutoff(ctx context.Context) error {
+	now, err := r.Client.Cutoff(ctx, r.query())
+	if err != nil {
 		return err
-	case kept.Series == 0:
+	}
+	if first := r.checkpoint.Cutoff; first != nil && now != nil && *now < *first {
+		return fmt.Errorf("%w; %w", errCutoffWentBack, errRejected)
+	}
+	r.checkpoint.Cutoff = cmp.Or(r.checkpoint.Cutoff, now)
+	r.Query.Cutoff = r.checkpoint.Cutoff
+	return nil
+}
+
+// checkSkipped fails if the export has followed one shard's cutoff, and so lacks samples that another still keeps.
+func (r *run) checkSkipped(ctx context.Context) error {
+	if r.checkpoint.WholeFrom == nil {
 		return nil
 	}
-	if lineage, err := r.Client.Lineage(ctx); err == nil && lineage.Generated { // such series never expire
-		return nil
+	err := r.Client.CheckSkipped(ctx, r.query(), *r.checkpoint.WholeFrom)
+	if fault.Is(err, fault.BadRequest) {
+		return fmt.Errorf("%w; %w", err, errRejected)
 	}
-	return reject("one shard's retention cutoff is %s, but others keep samples from days before it, which this export would lack; "+
-		"give all storage nodes the same retention (sluice status shows their cutoffs), or choose a --start",
-		result.FormatTime(*from))
+	return err
+}
+
+// orOvertaken rejects what a run has fetched, if err says that its cutoff can no longer be read from.
+func (r *run) orOvertaken(err error) error {
+	if overtaken := r.Query.OrOvertaken(err); errors.Is(overtaken, result.ErrExpiredMidway) && !errors.Is(err, errRejected) {
+		return fmt.Errorf("%w; %w", overtaken, errRejected)
+	}
+	return err
 }

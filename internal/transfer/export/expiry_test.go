@@ -14,8 +14,6 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/apitest"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/httpapi/params"
-	"kestrelgrid.example/sluice/internal/httpapi/respond"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -30,15 +28,11 @@ func expiring(t *testing.T, data apitest.Data, cutoff int64) *apitest.Server {
 			}
 			return nil
 		},
-		Wrap: func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				if start, err := params.ParseTime(r.FormValue("start")); err == nil && start < cutoff && expired.Load() {
-					respond.Error(w, fault.Expired(cutoff))
-					return
-				}
-				r.URL.RawQuery = r.PostForm.Encode() // since the body has now been read
-				next.ServeHTTP(w, r)
-			})
+		Cutoff: func() int64 {
+			if expired.Load() {
+				return cutoff
+			}
+			return series.MinTime
 		},
 	})
 }

@@ -131,8 +131,9 @@ func Run(ctx context.Context, job Job) (result.Trailer, error) {
 		job.Warn = job.Notify
 	}
 	trailer, err := newRun(job, format).do(ctx)
-	if errors.Is(err, result.ErrExpiredMidway) && !job.streams() { // the cutoff will now stay for a day
-		job.Notify("samples that the export has read have expired; starting again")
+	hasMoved := errors.Is(err, result.ErrExpiredMidway) || errors.Is(err, errCutoffWentBack)
+	if hasMoved && !job.streams() { // the cutoff will now stay for a day
+		job.Notify("the retention cutoff has moved across samples of the export; starting again")
 		job.Resume = false
 		trailer, err = newRun(job, format).do(ctx)
 	}
@@ -193,7 +194,7 @@ func (r *run) do(ctx context.Context) (trailer result.Trailer, err error) {
 	if err != nil {
 		return trailer, err
 	}
-	err = r.produce(ctx)
+	err = r.orOvertaken(r.produce(ctx))
 	closing := r.destination.close(r.resumable(err))
 	if errors.Is(closing, bucket.ErrTakenOver) { // which is then why the run has failed
 		return trailer, closing
@@ -212,12 +213,15 @@ func (r *run) produce(ctx context.Context) (err error) {
 	if err := r.checkReplaces(r.earlier); err != nil {
 		return err
 	}
-	switch {
-	case len(r.checkpoint.Lanes) == 0:
+	if len(r.checkpoint.Lanes) == 0 {
 		if err = r.divide(ctx); err == nil {
 			err = r.destination.save(&r.checkpoint)
 		}
-	case r.checkpoint.trailer().Samples > 0:
+	}
+	if err == nil {
+		err = r.pinCutoff(ctx)
+	}
+	if err == nil && r.checkpoint.trailer().Samples > 0 {
 		err = r.recheck(ctx)
 	}
 	if err != nil {
@@ -241,7 +245,7 @@ func (r *run) produce(ctx context.Context) (err error) {
 	if err := r.review(); err != nil {
 		return err
 	}
-	if err := r.checkCutoffs(ctx); err != nil {
+	if err := r.checkSkipped(ctx); err != nil {
 		return err
 	}
 	r.noteLineage(ctx)

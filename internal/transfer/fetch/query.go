@@ -29,6 +29,8 @@ type Query struct {
 	ShardWait *time.Duration
 	// Cluster, if set, is the id of the only cluster that may answer.
 	Cluster string
+	// Cutoff, if set, is what Client.Cutoff has given. A Start that means "from the beginning" moves up to it.
+	Cutoff *int64
 	// zoneDigest keeps a stream without ZoneRules to those of the server on which it began.
 	zoneDigest string
 }
@@ -43,7 +45,7 @@ func (q Query) WithZoneRules() Query {
 }
 
 func (q Query) values() url.Values {
-	v := url.Values{"match[]": q.Match, "start": {seconds(q.Start)}, "end": {seconds(q.End)}}
+	v := url.Values{"match[]": q.Match, "start": {seconds(q.StartFrom(series.MinTime))}, "end": {seconds(q.End)}}
 	set := func(name string, wanted bool, value string) {
 		if wanted {
 			v.Set(name, value)
@@ -63,6 +65,9 @@ func (q Query) values() url.Values {
 	set("through", len(q.Through) > 0, string(q.Through.AppendJSON(nil)))
 	set("thin", q.Thin > 1, strconv.Itoa(q.Thin))
 	set("cluster", q.Cluster != "", q.Cluster)
+	if q.Cutoff != nil {
+		v.Set("cutoff", seconds(*q.Cutoff))
+	}
 	if q.ShardWait != nil {
 		v.Set("shard_wait", seconds(q.ShardWait.Milliseconds()))
 	}

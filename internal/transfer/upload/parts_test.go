@@ -65,3 +65,17 @@ func TestPartsFromBothSidesOfACutoffDoNotJoin(t *testing.T) {
 		}
 	}
 }
+
+func TestPartsWhoseStepsLookedBackToTwoCutoffsDoNotJoin(t *testing.T) {
+	for second, joins := range map[int64]bool{midnight - 24*hourMillis: true, midnight: false} {
+		later := exported(t, 1, "b@2=1", func(m *files.Manifest) { m.Planned, m.Query.After = time.UnixMilli(midnight+1), named(t, "a") })
+		parts, err := files.VerifyAll(t.Context(), []string{partOf(t, 1, "a"), later})
+		if err != nil {
+			t.Fatal(err)
+		}
+		parts[0].Manifest.Cutoff, parts[1].Manifest.Cutoff = new(int64(midnight-24*hourMillis)), &second
+		if _, err = files.Join(parts); (err == nil) != joins || err != nil && !strings.Contains(err.Error(), "had expired") {
+			t.Errorf("with a second cutoff at %d: %v", second, err)
+		}
+	}
+}

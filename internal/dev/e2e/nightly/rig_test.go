@@ -77,7 +77,11 @@ func stallAfter(t *testing.T, c *e2e.Cluster, limit int64) (string, <-chan struc
 	var first sync.Once
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler := http.Handler(http.HandlerFunc(unavailable))
-		if r.URL.Path != result.LineagePath { // an export asks that first
+		switch r.URL.Path { // an export asks these first
+		case result.LineagePath:
+		case result.CutoffPath:
+			handler = httputil.NewSingleHostReverseProxy(target)
+		default:
 			first.Do(func() { handler = proxy })
 		}
 		handler.ServeHTTP(w, r)

@@ -76,8 +76,8 @@ func TestAQueryServerDecidesNothing(t *testing.T) {
 	} {
 		spoil()
 		saved = requireUnharmed(c, saved, fault)
-		if got := remoteRead(t, c); got != len(saved) {
-			t.Errorf("with a wrong %s, remote read gives %d samples, want %d", fault, got, len(saved))
+		if got, err := remoteRead(t, c, ".+"); err != nil || got != len(saved) {
+			t.Errorf("with a wrong %s, remote read gives %d samples, want %d; %v", fault, got, len(saved), err)
 		}
 		listing := e2e.Post(t, fmt.Sprintf("%s/api/v1/series?match[]=meter0&end=%d", c.URL, daysAgo(10)/1000), nil, nil)
 		if !strings.Contains(listing.Text, "meter0") {
@@ -87,15 +87,15 @@ func TestAQueryServerDecidesNothing(t *testing.T) {
 }
 
 // remoteRead counts the samples of all time, as a Prometheus asks for them.
-func remoteRead(t *testing.T, c *e2e.Cluster) (samples int) {
+func remoteRead(t *testing.T, c *e2e.Cluster, names string) (samples int, _ error) {
 	t.Helper()
-	all := &prompb.LabelMatcher{Type: prompb.LabelMatcher_RE, Name: "__name__", Value: ".+"}
+	all := &prompb.LabelMatcher{Type: prompb.LabelMatcher_RE, Name: "__name__", Value: names}
 	query := &prompb.Query{EndTimestampMs: 1 << 60, Matchers: []*prompb.LabelMatcher{all}}
 	request, err := (&prompb.ReadRequest{Queries: []*prompb.Query{query}}).Marshal()
 	must(t, err)
 	reply := e2e.Post(t, c.URL+"/api/v1/read", nil, snappy.Encode(nil, request))
 	if reply.Status != http.StatusOK {
-		t.Fatalf("remote read: %d %s", reply.Status, reply.Text)
+		return 0, fmt.Errorf("remote read: %d %s", reply.Status, reply.Text)
 	}
 	message, err := snappy.Decode(nil, []byte(reply.Text))
 	must(t, err)
@@ -104,7 +104,7 @@ func remoteRead(t *testing.T, c *e2e.Cluster) (samples int) {
 	for _, s := range response.Results[0].Timeseries {
 		samples += len(s.Samples)
 	}
-	return samples
+	return samples, nil
 }
 
 func TestTwoReplicasMoveTheCutoffAndAllLogIt(t *testing.T) {
@@ -228,7 +228,7 @@ func TestClientsLearnWhatHasExpired(t *testing.T) {
 		}
 	}
 	c.RequireHolds(cutoff, kept)
-	if got := remoteRead(t, c); got != len(kept) {
+	if got, err := remoteRead(t, c, ".+"); err != nil || got != len(kept) {
 		t.Errorf("remote read gives %d samples, want %d", got, len(kept))
 	}
 

@@ -1,0 +1,351 @@
+package retention_test
+
+import (
+	"bytes"
+	"crypto/sha512"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/client"
+	"kestrelgrid.example/sluice/internal/dev/e2e"
+)
+
+var secondShard = []string{"storage-1-a", "storage-1-b", "storage-1-c"}
+
+// daily returns some meters with a 1 at each of the past noons.
+func daily(meters, days int) e2e.Samples {
+	samples := e2e.Samples{}
+	for i := range meters {
+		for n := range days {
+			samples[e2e.Point{Name: fmt.Sprint("meter", i), Time: daysAgo(n+1) + day.Milliseconds()/2}] = 1
+		}
+	}
+	return samples
+}
+
+// retain gives one shard's replicas a retention, and waits for its cutoff.
+func retain(t *testing.T, c *e2e.Cluster, shard, days int) {
+	t.Helper()
+	setRetention(t, c, fmt.Sprint(days, "d"))
+	restart(c, [][]string{replicas, secondShard}[shard]...)
+	e2e.Eventually(t, func() error {
+		reply := e2e.Post(t, fmt.Sprintf("%s/api/v1/export?match[]=none&start=0&end=9999-01-01T00:00:00Z&shards=%d", c.URL, shard), nil, nil)
+		if !strings.Contains(reply.Text, "the earliest start is "+date(daysAgo(days))) {
+			return errors.New(reply.Text)
+		}
+		return nil
+	})
+}
+
+func seconds(ms int64) string { return fmt.Sprint(ms / 1000) }
+
+func connect(t *testing.T, server string) *client.Client {
+	t.Helper()
+	c, err := client.New(client.Config{Servers: []string{server}, RetryFor: time.Hour})
+	must(t, err)
+	t.Cleanup(c.Close)
+	return c
+}
+
+// goExport returns the sum of each series that the Go client exports.
+func goExport(t *testing.T, server string, query client.Query) (map[string]float64, error) {
+	sums := map[string]float64{}
+	_, err := connect(t, server).Export(t.Context(), query, func(s client.Series) error {
+		for _, v := range s.Values {
+			sums[s.Labels["__name__"]] += v
+		}
+		return nil
+	})
+	return sums, err
+}
+
+func TestNoAnswerLacksWhatAShardStillKeeps(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0", "--synthetic-series", "10")
+	c.Save(daily(10, 10))
+	const meters = `{__name__=~"meter.+"}`
+	today := seconds(daysAgo(0))
+	post := func(path, query string) string {
+		return e2e.Post(t, c.URL+path+"&query="+url.QueryEscape(query), nil, nil).Text
+	}
+	export := func(args ...string) string {
+		out := c.Sluice("export", args...)
+		return out.Stdout + out.Stderr
+	}
+	viaGo := func(query client.Query) string {
+		sums, err := goExport(t, c.URL, query)
+		return fmt.Sprint(sums, err)
+	}
+	var sums []string
+	for i := range 10 {
+		sums = append(sums, fmt.Sprintf("sum(sum_over_time(meter%d[30d]))", i))
+	}
+	all, noon := strings.Join(sums, " + "), daysAgo(3)+day.Milliseconds()/2
+	firstPoint := fmt.Sprintf(`count(last_over_time(%s[1h] @ %s))`, meters, seconds(noon-day.Milliseconds()))
+	answers := []struct {
+		ask  func() string
+		want string // once the shards are only a day apart
+	}{
+		{func() string { return post("/api/v1/query?time="+today, all) }, `"30"`},
+		{func() string { return post("/api/v1/query?time="+today, firstPoint+" or vector(-1)") }, `"-1"`},
+		{func() string { return post("/api/v1/query_range?step=60&start="+today+"&end="+today, all) }, `"30"`},
+		{func() string { return post("/api/v1/export?step=60&start="+today+"&end="+today, all) }, `[30]`},
+		{func() string { return export("--query", all, "--step", "1d", "--day", "yesterday") }, `[20]`},
+		{func() string { return export("--query", meters, "--step", "12h", "--all-time") }, `"samples":30,`},
+		{func() string { return export("--match", meters, "--step", "1d", "--agg", "sum", "--all-time") }, `"samples":30,`},
+		{func() string { return export("--match", meters, "--all-time") }, `"samples":30,`},
+		{func() string {
+			return export("--match", meters, "--step", "1d", "--lookback", "13h", "--day", date(daysAgo(3)))
+		}, `"samples":0,`},
+		{func() string { return viaGo(client.Query{Match: []string{meters}}) }, "meter8:3 meter9:3] <nil>"},
+		{func() string {
+			return viaGo(client.Query{PromQL: all, Step: time.Hour, Start: time.UnixMilli(daysAgo(0)), End: time.UnixMilli(daysAgo(0))})
+		}, ":30] <nil>"},
+		{func() string { return fmt.Sprint(remoteRead(t, c, "meter.+")) }, "30 <nil>"},
+	}
+
+	retain(t, c, 0, 3)
+	for i, answer := range answers {
+		if got := answer.ask(); !strings.Contains(got, "others keep samples") || strings.Contains(got, `"complete"`) {
+			t.Errorf("answer %d, with a cutoff on one shard: %.600s", i, got)
+		}
+	}
+	for query, want := range map[string]string{
+		strings.ReplaceAll(all, "30d", "2d"):                  `"20"`,
+		`count(last_over_time({source="synthetic"}[5d])) > 0`: `"success"`, // those never expire
+	} {
+		if got := post("/api/v1/query?time="+today, query); !strings.Contains(got, want) {
+			t.Errorf("%s gives %s", query, got)
+		}
+	}
+
+	retain(t, c, 1, 4) // as around midnight
+	for i, answer := range answers {
+		if got := answer.ask(); !strings.Contains(got, answer.want) {
+			t.Errorf("answer %d, with cutoffs a day apart: %.600s, want %s", i, got, answer.want)
+		}
+	}
+}
+
+// Each selector reads one shard, so a query meets the later cutoff after it has read from the earlier, as at midnight.
+func TestAllSelectorsOfAQueryCountTheSameDays(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0", "--shard-by", "meter")
+	saveMeters(t, c, 8, 10)
+	retain(t, c, 0, 3)
+	retain(t, c, 1, 4)
+	var sums []string
+	for i := range 8 {
+		sums = append(sums, fmt.Sprintf(`sum(sum_over_time(m{meter=%q}[30d]))`, meterName(i)))
+	}
+	found := map[string]bool{}
+	for i := range sums {
+		query := url.QueryEscape(strings.Join(slices.Concat(sums[i:], sums[:i]), " + "))
+		reply := e2e.Post(t, c.URL+"/api/v1/query?query="+query, nil, nil).Text
+		sum := regexp.MustCompile(`"(24|32)"`).FindString(reply)
+		if found[sum] = true; sum == "" {
+			t.Errorf("8 series have neither 3 nor 4 days each: %s", reply)
+		}
+	}
+	if len(found) < 2 {
+		t.Errorf("the sums are %v, so the queries did not begin with either shard", found)
+	}
+}
+
+// A halfway is a proxy that lets an export have its first series, and no others until it is opened.
+type halfway struct {
+	*httptest.Server
+	reached chan struct{}
+	reach   func()
+	opened  atomic.Bool
+}
+
+// newHalfway turns the requests for later series away with a status.
+func newHalfway(t *testing.T, c *e2e.Cluster, status int) *halfway {
+	h := &halfway{reached: make(chan struct{})}
+	h.reach = sync.OnceFunc(func() { close(h.reached) })
+	var begun atomic.Bool
+	h.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		form, _ := url.ParseQuery(string(body))
+		isHeld := r.URL.Path == "/api/v1/export" && !h.opened.Load()
+		if isHeld && form.Has("after") {
+			if begun.Load() {
+				h.reach()
+			}
+			w.WriteHeader(status)
+			return
+		}
+		request, _ := http.NewRequestWithContext(r.Context(), r.Method, c.URL+r.RequestURI, strings.NewReader(string(body)))
+		request.Header = r.Header
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer response.Body.Close()
+		answer, _ := io.ReadAll(response.Body)
+		if isHeld && response.StatusCode == http.StatusOK {
+			answer = answer[:len(answer)*3/4]
+			begun.Store(true)
+		}
+		maps.Copy(w.Header(), response.Header)
+		w.Header().Del("Content-Length")
+		w.WriteHeader(response.StatusCode)
+		_, _ = w.Write(answer)
+	}))
+	t.Cleanup(h.Close)
+	return h
+}
+
+// An outcome counts an export's series by their first value.
+type outcome struct {
+	series map[float64]int
+	err    error
+}
+
+func outcomeOf(out e2e.Outcome, file string) outcome {
+	if out.Status != 0 {
+		return outcome{err: errors.New(out.Stderr)}
+	}
+	o, text := outcome{series: map[float64]int{}}, []byte(out.Stdout)
+	if file != "" {
+		text, o.err = os.ReadFile(file)
+	}
+	for line := range bytes.Lines(text) {
+		var s struct{ Values []float64 }
+		if o.err = errors.Join(o.err, json.Unmarshal(line, &s)); len(s.Values) > 0 {
+			o.series[s.Values[0]]++
+		}
+	}
+	return o
+}
+
+// The cutoff moves when each export has its first series.
+func TestAllSeriesOfAQueryCountTheSameDays(t *testing.T) {
+	const meters, query = 3000, `sum_over_time(m[30d])`
+	for name, test := range map[string]struct {
+		retention int
+		// counted is how many days a series counts. Zero means that the export fails.
+		countedInFiles, countedInStreams float64
+	}{
+		"at midnight":      {4, 5, 5},
+		"by a longer step": {2, 2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, dir := up(t, "--retention", "5d"), t.TempDir()
+			awaitCutoff(t, c, daysAgo(5))
+			saveMeters(t, c, meters, 5)
+			flags := []string{"--query", query, "--step", "1h", "--day", "yesterday", "--format", "ndjson"}
+			export := func(server, file string, more ...string) outcome {
+				args := slices.Concat([]string{"export", "--server", server, "--retry-for", "1h"}, flags, more)
+				if file != "" {
+					file = filepath.Join(dir, file)
+					args = append(args, "--out", file)
+				}
+				return outcomeOf(e2e.Run(t, args...), file)
+			}
+			expect := func(what string, got outcome, counted float64) {
+				if counted == 0 && !strings.Contains(fmt.Sprint(got.err), "expired during the export") ||
+					counted > 0 && (got.err != nil || !maps.Equal(got.series, map[float64]int{counted: meters})) {
+					t.Errorf("%s: the series by their days are %v, want %v; %v", what, got.series, counted, got.err)
+				}
+			}
+			var exports sync.WaitGroup
+			var proxies []*halfway
+			begin := func(export func(server string)) {
+				proxy := newHalfway(t, c, http.StatusServiceUnavailable)
+				proxies = append(proxies, proxy)
+				exports.Go(func() {
+					defer proxy.reach()
+					export(proxy.URL)
+				})
+				<-proxy.reached
+			}
+			begin(func(server string) { expect("a pipe", export(server, ""), test.countedInStreams) })
+			begin(func(server string) { expect("a file", export(server, "one"), test.countedInFiles) })
+			begin(func(server string) { expect("ranges", export(server, "three", "--parallel", "3"), test.countedInFiles) })
+			begin(func(server string) {
+				today := time.UnixMilli(daysAgo(0))
+				got := outcome{series: map[float64]int{}}
+				_, got.err = connect(t, server).Export(t.Context(), client.Query{PromQL: query, Step: time.Hour, Start: today, End: today},
+					func(s client.Series) error { got.series[s.Values[0]]++; return nil })
+				expect("the Go client", got, test.countedInStreams)
+			})
+			interrupt := func(file string) {
+				if export(newHalfway(t, c, http.StatusForbidden).URL, file).err == nil {
+					t.Error("the export was not interrupted")
+				}
+			}
+			interrupt("resumed")
+
+			retain(t, c, 0, test.retention)
+			for _, proxy := range proxies {
+				proxy.opened.Store(true)
+			}
+			exports.Wait()
+			expect("a resumed export", export(c.URL, "resumed", "--resume"), test.countedInFiles)
+			expect("a new export", export(c.URL, ""), float64(test.retention))
+
+			interrupt("raised")
+			retain(t, c, 0, 5)
+			expect("an export that resumes with the retention raised", export(c.URL, "raised", "--resume"), 5)
+		})
+	}
+}
+
+// The reader stalls, so that the scans are under way when the cutoff moves.
+func TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan(t *testing.T) {
+	const meters = 20_000
+	c := up(t, "--retention", "5d")
+	awaitCutoff(t, c, daysAgo(5))
+	saveMeters(t, c, meters, 5)
+	var answers []io.Reader
+	for _, path := range []string{"export", "query_range"} {
+		response, err := http.PostForm(c.URL+"/api/v1/"+path, url.Values{
+			"query": {"sum_over_time(m[30d])"}, "start": {seconds(daysAgo(1))}, "end": {seconds(daysAgo(0))}, "step": {"10m"},
+		})
+		must(t, err)
+		defer response.Body.Close()
+		answers = append(answers, response.Body)
+	}
+	retain(t, c, 0, 4)
+	for _, answer := range answers {
+		text, err := io.ReadAll(answer)
+		whole := bytes.Count(text, []byte(`"values":[5,`)) + bytes.Count(text, []byte(`,"5"]]`))
+		if err != nil || whole != meters {
+			t.Errorf("%d series count all 5 days, and the answer ends with %s; %v", whole, text[max(len(text)-300, 0):], err)
+		}
+	}
+}
+
+// saveMeters saves series of one name, with a 1 at each of the past midnights.
+func saveMeters(t *testing.T, c *e2e.Cluster, meters, days int) {
+	t.Helper()
+	all := make([]client.Series, meters)
+	for i := range all {
+		s := &all[i]
+		s.Labels = map[string]string{"__name__": "m", "meter": meterName(i)}
+		for n := days; n > 0; n-- {
+			s.Timestamps, s.Values = append(s.Timestamps, daysAgo(n)), append(s.Values, 1)
+		}
+	}
+	must(t, connect(t, c.URL).Write(t.Context(), all...))
+}
+
+// meterName is long, to fill frames.
+func meterName(i int) string { return fmt.Sprintf("%x", sha512.Sum512(fmt.Append(nil, i))) }

@@ -1,0 +1,46 @@
+package promql
+
+import (
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// Reads returns a request for the samples behind each of the plan's selectors, when it answers req. It comes before Open.
+func (p *Plan) Reads(req stream.Request) (reads []stream.Request) {
+	selections := p.origins
+	if req.Query == "" {
+		selections = []*origin{{selectors: p.result.selectors, stage: p.result.stage}}
+	}
+	for _, o := range selections {
+		if w := o.stage.Operations[0].Window; w.Grid.Steps > 0 {
+			read := templateOf(req)
+			read.Selectors = o.selectors
+			read.Start, read.End = p.timesOf(w)
+			reads = append(reads, read)
+		}
+	}
+	return reads
+}
+
+// templateOf returns the fields of a client's request that all of its plan's reads share.
+func templateOf(req stream.Request) stream.Request {
+	return stream.Request{Shards: req.Shards, AllowPartial: req.AllowPartial, ShardWait: req.ShardWait}
+}
+
+// timesOf returns the range of the samples that are read for a selector's window.
+func (p *Plan) timesOf(w *window) (first, last int64) {
+	first, last = w.needs()
+	if p.checksLookback && w.selectsNewest() {
+		first = w.watchedAfter() + 1
+	}
+	return first, last
+}
+
+// readStored asks the tree for req, cut to the times that the plan may read.
+func (ev *evaluation) readStored(req stream.Request, emit func(stream.Record) error) error {
+	req.Start, req.End = max(req.Start, series.MinTime), min(req.End, ev.plan.latest)
+	if req.Start > req.End {
+		return nil
+	}
+	return ev.read(ev.tree, req)(emit)
+}

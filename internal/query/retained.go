@@ -1,0 +1,173 @@
+package query
+
+import (
+	"bytes"
+	"errors"
+	"io"
+
+	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// A retention keeps all reads of a plan to one cutoff, although each shard has its own, and moves it every midnight.
+// Otherwise some series of a result would count a day that others do not.
+type retention struct {
+	// cutoff is the time before which nothing is read. It only rises as far as readFrom, where reads have already begun.
+	cutoff, readFrom int64
+	// mustCover is the time from which expired samples are an error.
+	mustCover int64
+	// isGiven says that the client has chosen the cutoff, and has had it checked.
+	isGiven bool
+	// overtaken is the refusal of a shard whose cutoff has passed this one. From then on, reads ask for Grace.
+	overtaken error
+}
+
+func newRetention(req stream.Request) *retention {
+	r := &retention{cutoff: series.MinTime, readFrom: series.MaxTime, mustCover: series.MaxTime}
+	switch {
+	case req.Cutoff != nil:
+		r.cutoff, r.readFrom, r.isGiven = *req.Cutoff, series.MinTime, true
+	case !req.SkipExpired:
+		r.mustCover = req.Start
+	}
+	return r
+}
+
+// follow reports whether a read that a shard has refused for its cutoff should be tried again.
+func (r *retention) follow(cutoff int64, refusal error, hadGrace bool) bool {
+	switch {
+	case cutoff > r.mustCover:
+		return false
+	case cutoff <= r.readFrom:
+		r.cutoff = cutoff
+		return true
+	case hadGrace:
+		return false
+	case cutoff-calendar.Day <= r.readFrom:
+		r.cutoff = max(r.cutoff, cutoff-calendar.Day)
+	}
+	r.overtaken = refusal
+	return true
+}
+
+// errOvertaken ends a read that the cutoff has passed midway. It cannot go on from its last record,
+// since other shards may have more of that group. But the plan's result can.
+var errOvertaken = errors.New("the retention cutoff has moved")
+
+// A retainedResult is a plan's result, which is opened again after errOvertaken.
+type retainedResult struct {
+	stream.Source
+	rest stream.Request
+	open func(stream.Request) stream.Source
+}
+
+func openRetained(req stream.Request, open func(stream.Request) stream.Source) stream.Source {
+	s := &retainedResult{Source: open(req), rest: req, open: open}
+	s.rest.After = req.After.Clone()
+	return s
+}
+
+func (s *retainedResult) Next() (stream.Record, error) {
+	record, err := s.Source.Next()
+	switch {
+	case errors.Is(err, errOvertaken):
+		s.Close()
+		rest := s.rest
+		rest.After = rest.After.Clone()
+		s.Source = s.open(rest)
+		return s.Next()
+	case err != nil:
+	case record.Kind() == stream.Gap:
+		s.rest.DropShard(record.Shard())
+	case record.Kind() == stream.Piece:
+		s.rest.After.Set(record.Position())
+	}
+	return record, err
+}
+
+// A retainedRead is one of a plan's reads, less the time before the plan's cutoff.
+type retainedRead struct {
+	run    *run
+	req    stream.Request
+	sent   stream.Request // what source answers
+	source stream.Source
+	begun  bool
+}
+
+// readRetained is merge for one of a plan's selectors, which may need fewer shards than they all do.
+func (r *run) readRetained(req stream.Request) stream.Source {
+	req.Shards = ShardsOf(r.cfg.Topology, req)
+	return &retainedRead{run: r, req: req}
+}
+
+func (s *retainedRead) Next() (stream.Record, error) {
+	for kept := s.run.req.retention; ; s.Close() {
+		if s.source == nil {
+			if err := s.open(); err != nil {
+				return nil, err
+			}
+		}
+		record, err := s.source.Next()
+		if errors.Is(err, io.EOF) || err == nil && record.Kind() != stream.Progress {
+			s.begun, kept.readFrom = true, min(kept.readFrom, s.sent.Start)
+		}
+		cutoff, isRefused := s.sent.PastCutoff(err)
+		switch {
+		case s.sent.Grace && feed.IsTooNew(err):
+			return nil, kept.overtaken
+		case !isRefused:
+			return record, err
+		case !kept.follow(cutoff, err, s.sent.Grace):
+			return nil, err
+		case s.begun:
+			return nil, errOvertaken
+		}
+	}
+}
+
+func (s *retainedRead) open() error {
+	r, kept := s.run, s.run.req.retention
+	s.sent = s.req
+	s.sent.Start, s.sent.Grace = max(s.req.Start, kept.cutoff), kept.overtaken != nil
+	if !kept.isGiven {
+		selected := s.req
+		selected.After, selected.Through = series.Cursor{}, nil // those are the result's series, and not the stored ones
+		if err := CheckCutoff(r.cfg.Topology, selected, kept.cutoff, r.firstSeries); err != nil {
+			return err
+		}
+	}
+	if s.sent.Start > s.sent.End {
+		return io.EOF
+	}
+	s.source = r.merge(s.sent)
+	return nil
+}
+
+func (s *retainedRead) Close() {
+	if s.source != nil {
+		s.source.Close()
+		s.source = nil
+	}
+}
+
+// firstSeries returns the first series that answers req, or nil.
+func (r *run) firstSeries(req stream.Request) (series.Key, error) {
+	source := r.merge(req)
+	defer source.Close()
+	for {
+		record, err := source.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil, nil
+		case err != nil:
+			return nil, err
+		case record.Kind() == stream.Name:
+			return bytes.Clone(record.Key()), nil
+		}
+		if err := r.pump.Working(); err != nil {
+			return nil, err
+		}
+	}
+}
