@@ -36,6 +36,8 @@ type run struct {
 	// crowdedOut is the refusal that its tables get while another query has the turn.
 	crowdedOut *fault.Error
 	hasTurn    bool
+	// waitedForThirds is how long third replicas have held up its quorums.
+	waitedForThirds time.Duration
 }
 
 // run serves req to out.

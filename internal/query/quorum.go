@@ -37,8 +37,10 @@ const (
 //	witness:  up 1-9               watts 1-9
 //
 // Here up agrees, and passes undecoded. Next, volts comes before watts, so the witness has
-// no volts, and it passes as it is. For watts the digests differ. The quorum fetches that one
+// no volts, and it needs no fetch. For watts the digests differ. The quorum fetches that one
 // series from the witness's replica, unites the samples, and yields watts 1-4 and watts 5-9.
+//
+// What only one of the two has, such as volts, must also pass the shard's third replica.
 //
 // Inputs may change node at any time, so each step checks that the two records come from different nodes.
 //
@@ -60,6 +62,7 @@ type quorum struct {
 	fetch         *input // if set, it stands in for the witness to the end of one series
 	editsKnown    bool   // req.MinEdit covers all edits from before the query
 	dispute       dispute
+	third         third
 	mismatch      int
 	bothSendData  bool
 	united        *flow.Buffer // holds the last record, if the quorum made it itself
@@ -103,6 +106,7 @@ func (q *quorum) openInputs() {
 	req.After = q.cursor
 	q.data.Close()
 	q.fetch.Close()
+	q.third.close()
 	q.data, q.fetch = q.run.openInput(req, q.route, dataRole), nil
 	q.openWitness()
 }
@@ -149,19 +153,21 @@ func (q *quorum) Next() (stream.Record, error) {
 		switch {
 		case a == nil && b == nil:
 			return nil, io.EOF
-		case a != nil && b != nil && a.Agrees(b) && q.isWhole(a):
-			if b.Kind() == stream.Name { // a may be a Progress record with the same key
-				a = b
-			}
+		case a != nil && b != nil && a.Agrees(b) && q.isWhole(a) && (a.Kind() == stream.Name) == (b.Kind() == stream.Name):
 			q.data.pop()
 			q.second().pop()
 			q.cursor.Set(a.Position())
 			q.mismatch = max(0, q.mismatch-1)
+			q.third.noteAgreement()
 			return a, nil
 		case precedes(a, b):
 			b = nil
 		case precedes(b, a):
 			a = nil
+		case a.Kind() == stream.Progress: // beside a Name with the same key
+			a = nil
+		case b.Kind() == stream.Progress:
+			b = nil
 		}
 		if b != nil && b.Kind() == stream.Digest {
 			q.openFetch(b.Key())
@@ -267,22 +273,28 @@ func precedes(a, b stream.Record) bool {
 }
 
 // reconcile returns the next record where the replicas differ. A nil record means
-// that its replica has nothing in the range of the other. It returns nil if it has reopened the inputs instead.
+// that its replica has nothing in the range of the other. It returns nil if it has reopened the inputs, or left all out.
 func (q *quorum) reconcile(a, b stream.Record) (stream.Record, error) {
-	record := a
+	record, lacker := a, 1
 	if a == nil {
-		record = b
+		record, lacker = b, 0
 	}
 	if q.fetch == nil && q.bothSendData && record.Kind() == stream.Piece && b != nil {
 		q.mismatch = min(q.mismatch+fetchCost, maxMismatch)
 	}
-	if a != nil && b != nil || !q.isWhole(record) {
-		var err error
-		if record, err = q.unite(a, b); record == nil {
-			return nil, err
+	isDoubted := record.Kind() != stream.Progress && q.asksThird(record.Key())
+	if a != nil && b != nil || !q.isWhole(record) || isDoubted && record.Kind() == stream.Piece {
+		return q.unite(a, b)
+	}
+	end := record.Position()
+	if isDoubted {
+		if out, reopened := q.outvote(end.Key, []doubt{{end.Time, lacker}}, nil); reopened {
+			return nil, nil
+		} else if len(out) > 0 {
+			record = nil
 		}
 	}
-	q.cursor.Set(record.Position())
+	q.cursor.Set(end)
 	return record, nil
 }
 
@@ -300,4 +312,5 @@ func (q *quorum) Close() {
 	q.data.Close()
 	q.witness.Close()
 	q.fetch.Close()
+	q.third.close()
 }

@@ -32,10 +32,13 @@ func (in *input) refill() error {
 	r.waiting.Add(-1)
 	r.out.WaitsFor("")
 	in.pings = nil
-	if err != nil {
-		r.missedShard = true
-		in.hangUp()
+	if err == nil {
+		return nil
 	}
+	if in.hangUp(); !in.deadline.IsZero() {
+		return err
+	}
+	r.missedShard = true
 	if route := in.hedge.Route; route.Tier == 0 && fault.Is(err, fault.ShardUnavailable) {
 		return r.doubt(route.Shard, err)
 	}
@@ -158,6 +161,9 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 
 func (in *input) tick() error {
 	r, m := in.run, in.hedge
+	if !in.deadline.IsZero() && time.Now().After(in.deadline) {
+		return errThirdIsSlow
+	}
 	r.pump.Flush()
 	signs := in.primary.probe()
 	if signs.Worked {

@@ -14,7 +14,7 @@ import (
 )
 
 // unionBytes is the size of a union in use.
-const unionBytes = 288 << 10
+const unionBytes = 320 << 10
 
 // A union is the scratch space in which a leaf unites replicas that differ.
 type union struct {
@@ -22,12 +22,13 @@ type union struct {
 	samples  chunk.Samples
 	encoder  chunk.Encoder
 	encoded  []byte
+	doubts   []doubt
 }
 
 var unions = sync.Pool{New: func() any { return new(union) }}
 
 // unite returns one piece with the samples of a and b that follow the cursor, as
-// far as both reach. Either may be nil. It returns nil if it has reopened the inputs instead.
+// far as both reach, and moves the cursor there. Either may be nil. It returns nil if it has reopened the inputs, or left all out.
 func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	u, _ := unions.Get().(*union)
 	defer unions.Put(u)
@@ -61,6 +62,17 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 			return nil, err
 		}
 	}
+	end := series.Cursor{Key: key, Time: samples.Times[samples.Len()-1]}
+	if u.findDoubts(samples.Times, data.Times, second.Times); len(u.doubts) > 0 && q.asksThird(key) {
+		out, reopened := q.outvote(key, u.doubts, &u.decoders[0])
+		if reopened {
+			return nil, nil
+		}
+		samples = without(samples, out)
+	}
+	if q.cursor.Set(end); samples.Len() == 0 {
+		return nil, nil
+	}
 
 	u.encoded = u.encoder.Append(u.encoded[:0], samples)
 	size := flow.BufferSize(stream.HeaderBytes + len(key) + len(u.encoded))
@@ -69,4 +81,32 @@ func (q *quorum) unite(a, b stream.Record) (stream.Record, error) {
 	}
 	q.united = flow.NewBuffer(size)
 	return stream.AppendPiece(q.united.Bytes, key, samples.Summarize(), u.encoded), nil
+}
+
+// findDoubts lists the times of a union that the data input or the second one lacks.
+func (u *union) findDoubts(all []int64, sides ...[]int64) {
+	u.doubts = u.doubts[:0]
+	for _, t := range all {
+		for side, times := range sides {
+			if len(times) > 0 && times[0] == t {
+				sides[side] = times[1:]
+			} else {
+				u.doubts = append(u.doubts, doubt{t, side})
+			}
+		}
+	}
+}
+
+// without removes the samples of some doubts from s, in place.
+func without(s chunk.Samples, out []doubt) chunk.Samples {
+	kept := 0
+	for i, t := range s.Times {
+		if len(out) > 0 && out[0].at == t {
+			out = out[1:]
+		} else {
+			s.Times[kept], s.Values[kept] = t, s.Values[i]
+			kept++
+		}
+	}
+	return s.Slice(0, kept)
 }

@@ -152,7 +152,10 @@ func (c *cluster) start(name string) {
 				c.fabric.awaitDisk(name)
 				held, edit := c.data.open(node.Shard, node.Replica, req.MinEdit)
 				s := newScan(held, req, filter, cut)
-				standing := stream.Standing{Edit: edit, Joined: c.data.joined[node.Replica]}
+				standing := stream.Standing{Edit: edit, Joined: c.data.joined[node.Replica], Applied: edit + 1}
+				if c.data.applied != nil {
+					standing.Applied = c.data.applied(node.Replica)
+				}
 				if standing.Token() != req.KnownEdit {
 					s.edit = stream.AppendStanding(nil, standing)
 					c.editRecords.Add(1)

@@ -35,6 +35,8 @@ type dataset struct {
 	replaced *int
 	// joined is what each replica of any shard says of the three's last recoveries.
 	joined [3][3]uint64
+	// applied, if set, says how far a replica has come in its log. Otherwise all three are level.
+	applied func(replica int) uint64
 }
 
 // lastEdit is the edit that has made the saved samples what they are.

@@ -7,9 +7,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // As after bad memory, one replica holds other values in sound files.
@@ -79,22 +76,5 @@ func TestAQueryEndsBesideEndlessReplacementsWhileAReplicaIsDown(t *testing.T) {
 		if _, err := c.read(t.Context(), everything(), nil); err != nil {
 			t.Error(err)
 		}
-	})
-}
-
-func TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported(t *testing.T) {
-	knownbug.Expect(t, "a sample that nobody wrote", func(t *testing.T) {
-		s := plain(20, 1, 1)
-		for replica := range 3 { // as if bad memory had changed a time; any pair then has such a sample
-			held := &s.data.replicas[0][replica][7+replica]
-			held.Times = slices.Clone(held.Times)
-			held.Times[held.Len()-1]++
-		}
-		synctest.Test(t, func(t *testing.T) {
-			got, _ := startCluster(t, s).read(t.Context(), everything(), nil) // it may fail
-			if slices.ContainsFunc(got.points, func(p point) bool { return p.Time%2 == 1 }) {
-				t.Error("the export has a sample that nobody wrote")
-			}
-		})
 	})
 }

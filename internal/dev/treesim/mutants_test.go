@@ -20,6 +20,7 @@ const (
 	stuck   = "query/hedge/stuck.go"
 	choose  = "query/hedge/choose.go"
 	opinion = "query/opinion.go"
+	third   = "query/third.go"
 )
 
 // slip moves a cursor by some milliseconds. One at the end of its series stays, or the fault would be a gross one.
@@ -51,6 +52,17 @@ var mutations = map[string]mutation{
 		"return behind.Edit >= q.req.MinEdit", "return true", here, "TestSchedules", "wrong answer"},
 	"a replaced process is believed": {"query/quorum.go", "if replaced == nil && q.haveEdits", "if q.haveEdits",
 		here, "TestAReplacedProcessIsNotBelieved", "points, want"},
+	"the third replica is not asked": {third, "(isLabel || !key.Generated()) &&", "isLabel &&",
+		here, "TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported", "want"},
+	"what the third replica has is left out": {third, "return found\n", "return found && false\n", here, "TestSchedules", "wrong answer"},
+	"a third replica that is behind decides": {third, "applied[2] >= t.saved &&", "",
+		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
+	"a second replica that is behind decides": {third, "applied[d.lacker] < t.saved", "false",
+		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
+	"an older release decides": {third, "applied == nil || slices.Contains(applied, 0)", "applied == nil",
+		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
+	"a replica gets no time to catch up": {third, "maxCatchUps   = 7", "maxCatchUps = 0",
+		here, "TestAnOddSampleIsLeftOutBesideWritesAndALateFollower", "want"},
 	"a parked source's record is kept": {"link/feed/pump.go", "record = append(held.Bytes, record...)", "",
 		"storage", "TestAParkedScanGoesOnWhereItStopped", "got series"},
 	"a cell is cut by column, not by time": {"promql/codec.go", "seen[column.quantity] = true",

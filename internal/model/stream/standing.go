@@ -13,9 +13,11 @@ type Standing struct {
 	// Joined holds the term in which each of its shard's replicas last recovered, as far as it knows.
 	// An older release leaves it zero.
 	Joined [topology.Replicas]uint64
+	// Applied is the index of the last entry that the stream is sure to show. An older release leaves it zero.
+	Applied uint64
 }
 
-// Token stands for s in Request.KnownEdit. An older release takes it for the index of an edit.
+// Token stands for s, but for Applied, in Request.KnownEdit. An older release takes it for the index of an edit.
 func (s Standing) Token() uint64 {
 	token := s.Edit
 	for _, term := range s.Joined {
@@ -37,7 +39,7 @@ func AppendStanding(dst []byte, s Standing) Record {
 	for _, term := range s.Joined {
 		body = le.AppendUint64(body, term)
 	}
-	return appendRecord(dst, Edit, nil, chunk.Summary{Sum: s.Edit}, body)
+	return appendRecord(dst, Edit, nil, chunk.Summary{Sum: s.Edit}, le.AppendUint64(body, s.Applied))
 }
 
 // Standing returns what an Edit record says.
@@ -46,6 +48,9 @@ func (r Record) Standing() *Standing {
 	if body := r[r.keyEnd():]; len(body) >= 8*len(s.Joined) {
 		for i := range s.Joined {
 			s.Joined[i] = le.Uint64(body[8*i:])
+		}
+		if rest := body[8*len(s.Joined):]; len(rest) >= 8 {
+			s.Applied = le.Uint64(rest)
 		}
 	}
 	return s

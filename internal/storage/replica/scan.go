@@ -39,7 +39,7 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 	if err != nil {
 		return nil, err
 	}
-	lastEdit := source.LastEdit() // before the scan opens, so that the scan shows it
+	applied, lastEdit := source.Applied(), source.LastEdit() // before the scan opens, so that the scan shows them
 	if lastEdit < req.MinEdit {
 		return nil, fault.New(fault.Unavailable, "the replica's log has no edit at entry %d", req.MinEdit)
 	}
@@ -48,7 +48,7 @@ func (r *Replica) Scan(ctx context.Context, req stream.Request, filter selector.
 		return nil, unavailable(err)
 	}
 	result := &scan{Source: opened}
-	if standing := (stream.Standing{Edit: lastEdit, Joined: v.Joined}); standing.Token() != req.KnownEdit {
+	if standing := (stream.Standing{Edit: lastEdit, Joined: v.Joined, Applied: applied}); standing.Token() != req.KnownEdit {
 		result.edit = stream.AppendStanding(nil, standing)
 	}
 	return result, nil

@@ -1,0 +1,145 @@
+package treesim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// shift changes the time of a series' last sample on one replica, as bad memory might.
+func (d *dataset) shift(replica, series int) {
+	held := &d.replicas[0][replica][series]
+	held.Times = slices.Clone(held.Times)
+	held.Times[held.Len()-1]++
+}
+
+func TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported(t *testing.T) {
+	s := plain(20, 1, 1)
+	for replica := range 3 { // any pair then has such a sample, and such a series
+		s.data.shift(replica, 7+replica)
+		s.data.replicas[0][replica] = append(s.data.replicas[0][replica], stored{keyOf(100+replica, ""), 0, s.data.saved[0].Samples})
+	}
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		listing := everything()
+		listing.Content = stream.Keys
+		for range 20 { // for every choice of replicas
+			c.mustRead(everything(), nil)
+			c.mustRead(listing, nil)
+		}
+	})
+}
+
+// These have the schedules' trees, data and queries, and no faults but samples that nobody wrote.
+func TestRandomOddSamplesAreLeftOut(t *testing.T) {
+	for seed := range uint64(*schedules / 3) {
+		r := rand.New(rand.NewPCG(seed, 4))
+		s := randomSetup(r, seed)
+		req, share := randomRequest(r, s.data), 1+r.IntN(30)
+		for shard := range s.data.replicas {
+			for i := range s.data.replicas[shard][0] {
+				if held := &s.data.replicas[shard][r.IntN(3)][i]; r.IntN(share) == 0 {
+					held.Times, held.Values = append([]int64{-1}, held.Times...), append([]float64{999}, held.Values...)
+				}
+			}
+		}
+		scenario(t, fmt.Sprint("seed=", seed), s, func(_ *testing.T, c *cluster) { c.mustRead(req, nil) })
+	}
+}
+
+func TestAnOddSampleIsLeftOutBesideWritesAndALateFollower(t *testing.T) {
+	for late := range 3 {
+		s := plain(20, 1, 1)
+		s.data.shift(0, 7)
+		s.data.applied = func(replica int) uint64 { // an entry every millisecond
+			if replica == late {
+				return uint64(time.Now().UnixMilli() - 100)
+			}
+			return uint64(time.Now().UnixMilli())
+		}
+		scenario(t, fmt.Sprint(late), s, func(_ *testing.T, c *cluster) {
+			for range 20 {
+				c.mustRead(everything(), nil)
+			}
+		})
+	}
+}
+
+// One replica has lost the sample, and another has not applied it, or does not say. So only a read of these two may lack it.
+func TestAReplicaThatIsBehindOutvotesNoSample(t *testing.T) {
+	for name, applied := range map[string][3]uint64{"cut off": {9, 9, 8}, "an older release": {0, 0, 0}} {
+		s := plain(20, 1, 1)
+		for _, lacker := range []int{1, 2} {
+			held := &s.data.replicas[0][lacker][7]
+			held.Samples = held.Slice(1, held.Len())
+		}
+		s.data.applied = func(replica int) uint64 { return applied[replica] }
+		scenario(t, name, s, func(t *testing.T, c *cluster) {
+			const reads = 200
+			whole := 0
+			for range reads {
+				got, err := c.read(t.Context(), everything(), nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got.check(c.data.expect(everything()), true) == nil {
+					whole++
+				}
+			}
+			if whole <= reads/2 {
+				t.Errorf("%d of %d reads have the saved sample, though two in three read its replica", whole, reads)
+			}
+		})
+	}
+}
+
+func TestReplicasThatDifferAreReadWithoutTheThird(t *testing.T) {
+	for name, afflict := range map[string]mishap{"killed": kill, "cut off": cutOff, "slow": slowBy(1000), "hung": hangDisk} {
+		s := plain(0, 8, 1)
+		r := rand.New(rand.NewPCG(1, 1))
+		for i := range 400 {
+			s.data.add(stored{keyOf(i, ""), i % 8, noise(r, 16)}, func(sample int) int { return sample % 3 })
+		}
+		scenario(t, name, s, func(t *testing.T, c *cluster) {
+			for shard := range 8 {
+				defer afflict(c, c.topology.Replicas(shard)[2].Name)()
+			}
+			began := time.Now()
+			if c.mustRead(everything(), nil); time.Since(began) > 10*time.Second {
+				t.Errorf("the query took %v", time.Since(began))
+			}
+			t.Log(time.Since(began))
+		})
+	}
+}
+
+func TestAnOddSampleIsLeftOutWhileAReplicaIsDown(t *testing.T) {
+	knownbug.Expect(t, "a sample that nobody wrote", func(t *testing.T) {
+		s := plain(20, 1, 1)
+		s.data.shift(0, 7)
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, s)
+			c.kill(c.topology.Replicas(0)[2].Name)
+			got, _ := c.read(t.Context(), everything(), nil) // it may fail
+			if slices.ContainsFunc(got.points, func(p point) bool { return p.Time%2 == 1 }) {
+				t.Error("the export has a sample that nobody wrote")
+			}
+		})
+	})
+}
+
+// A third replica that is as fast as the others must not use up the patience for it.
+func TestOddSamplesAreLeftOutAllThroughALongReadOfReplicasThatDiffer(t *testing.T) {
+	s, r := plain(0, 1, 1), rand.New(rand.NewPCG(1, 1))
+	s.rate = 10e6
+	for i := range 3000 {
+		s.data.add(heavySeries(r, i, 1, 8<<10), nil)
+		s.data.shift(i%3, i)
+	}
+	scenario(t, "", s, func(_ *testing.T, c *cluster) { c.mustRead(everything(), nil) })
+}
