@@ -1,15 +1,21 @@
-# A sample that only an odd replica holds reaches a query
+# A sample that only an odd replica holds reached a query
 
-**Class:** wrong answer. **State:** open.
+**Class:** wrong answer. **State:** fixed while all three replicas keep up; open while one is away.
 
 **Found by** the model that fixed [differing replicas](an-export-took-either-of-two-values.md). Another showed it in the tree's simulation.
 
-**How it showed.** One replica differs in sound files, as after a bug or bad memory: it has a sample at a time that nobody wrote. The export has that sample, though all three replicas run.
+**How it showed.** One replica differs in sound files, as after a bug or bad memory: it has a sample at a time that nobody wrote. The export had that sample, though all three replicas ran.
 
-**Cause.** A stream says only at which edit it opened. So the leaf cannot tell that sample from a write that the other replica has not applied yet.
+**Cause.** A leaf took every sample that only one of its two replicas had for a write that the other had not applied yet.
 
-**Fix.** None. The rule that ended [the case of two values](edits-let-an-odd-value-pass.md) reads both again once they have caught up. Here that would reopen streams for most series of every live query,
-and a replica that is cut off could never confirm, though reads must go on beside it. An exact rule needs each piece to say which entries it reflects, which changes the streams' format. That was not tried.
-The scrub finds such a replica, and raises `SluiceReplicasDiffer`.
+**Fix.** It asks the third replica, and leaves the sample out if that lacks it too, and both have applied all that was saved before the query. Series and labels in listings go the same way.
+[The decision](../asking-the-third-replica.md) has the other rules that were considered, and the cost.
 
-**Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported` in `internal/dev/treesim`, expected to fail.
+**What failed on the way.** The third replica was first never made to fetch an edit, since it adds nothing. One that had missed an edit then stayed behind, and could not decide: 11 of 100 random cases showed the sample.
+A guess that a third replica which trails the others would use up the leaf's patience in a long read came true in none of eight settings, so its remedy was taken out again.
+
+**Still open.** While a replica is down, silent, far behind or of an older release, the sample shows. To the two others, a sample too many on one looks exactly like a saved sample that the other has lost.
+Leaving it out could drop a saved sample. Failing would stop reads that are right today, and would first need proof that the sample is no new write. The scrub finds such a replica, and raises `SluiceReplicasDiffer`.
+
+**Test.** `TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported` and the others in `internal/dev/treesim/third_test.go`, and `TestASampleThatOneReplicaHoldsIsOutvotedBesideWrites` in `internal/dev/e2e/replicas`.
+`TestAnOddSampleIsLeftOutWhileAReplicaIsDown`, in the first file, is expected to fail.
