@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -52,6 +53,10 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		},
 	})
 	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
+	replicas := n.Topology.Replicas(n.Self.Shard)
+	peers := slices.DeleteFunc(replicas[:], func(peer *topology.Node) bool { return peer == n.Self })
+	overrides := lineage.NewOverrides(record, n.network, peers, n.Log)
+	cfg.Shard, cfg.Overridden = n.Self.Shard, func(ctx context.Context) int64 { return max(overrides.Last(ctx, r.Era()), r.LastLoss()) }
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}

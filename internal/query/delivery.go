@@ -10,6 +10,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
 )
 
@@ -25,11 +26,12 @@ const (
 
 // A delivery is the root's run, and the feed.Outlet that holds its frames for the client.
 type delivery struct {
-	cancel   context.CancelFunc
-	finished chan struct{}
-	ready    chan struct{}
-	credit   *flow.Credit
-	plan     *promql.Plan // nil if the request asks for what is stored
+	cancel    context.CancelFunc
+	finished  chan struct{}
+	ready     chan struct{}
+	credit    *flow.Credit
+	plan      *promql.Plan        // nil if the request asks for what is stored
+	overrides *stream.OverrideSet // the client's, if it has one
 
 	runAccount *flow.Account // belongs to the run's goroutine
 	started    func()        // frees the start slot
@@ -48,6 +50,7 @@ type delivery struct {
 // deliver starts a run of req. Its memory covers the run's floor, the window and the handler's overhead.
 func (r *Result) deliver(req job, memory *flow.Reservation, window int) *delivery {
 	d := &delivery{finished: make(chan struct{}), ready: make(chan struct{}, 1), plan: req.plan, waitsFor: WaitsForTurn}
+	d.overrides = r.who.Overrides
 	d.account = flow.NewAccount(memory.Split(int64(window) + r.who.Overhead))
 	d.runAccount = flow.NewAccount(memory)
 	// The account was made to cover both of these.
@@ -155,6 +158,8 @@ func (d *delivery) Credit() *flow.Credit { return d.credit }
 func (d *delivery) Worked() {}
 
 func (d *delivery) Sparse(interval time.Duration) { d.plan.NoteSparse(interval) }
+
+func (d *delivery) Overridden(more stream.Overrides) { d.overrides.Add(more) }
 
 func (d *delivery) Send(frame *flow.Buffer, _ time.Duration) {
 	d.sent++

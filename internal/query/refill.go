@@ -144,11 +144,12 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 		in.streamID, in.standing = a.id, a.standing
 	}
 	in.node, in.frame, in.ended = a.node, frame.Buffer, frame.Buffer == nil
-	if in.ended {
-		frame.Sparse = a.stream.Sparse()
+	notes := a.stream.TakeNotes()
+	if notes.Sparse > 0 {
+		in.run.out.Sparse(notes.Sparse)
 	}
-	if frame.Sparse > 0 {
-		in.run.out.Sparse(frame.Sparse)
+	if len(notes.Overrides.Shards) > 0 {
+		in.run.out.Overridden(notes.Overrides)
 	}
 	if in.ended {
 		in.hangUp()

@@ -25,6 +25,8 @@ type Client struct {
 	Overhead int64
 	// Plan is set if the caller has compiled the request itself, to read the plan's notes later.
 	Plan *promql.Plan
+	// Overrides, if set, gathers those that concern the result, each before the first frame that it concerns.
+	Overrides *stream.OverrideSet
 	// Task says that the query is a part of a large job, such as a range of an in-cluster export.
 	// The server then skips
 	// the tiers that it has the memory to do without, and reads far ahead.

@@ -74,6 +74,7 @@ func (s *scan) Next() (stream.Record, error) {
 			return nil, err
 		}
 		s.source, s.written = source, source
+		s.noteOverride()
 		if cfg.Generator != nil {
 			s.source = merge.New(source, cfg.Generator.Scan(s.req, s.filter))
 		}
@@ -101,6 +102,15 @@ func (s *scan) Next() (stream.Record, error) {
 		if s.skipped%4096 == 0 {
 			s.progress = stream.AppendProgress(s.progress[:0], record.Key())
 			return s.progress, nil
+		}
+	}
+}
+
+// noteOverride tells the leaf of an override after the scan's start, since what that gave up may have been in the range.
+func (s *scan) noteOverride() {
+	if cfg := &s.server.cfg; cfg.Overridden != nil {
+		if last := cfg.Overridden(s.ctx); last > max(0, s.req.Start) {
+			s.out.Overridden(stream.Overrides{Shards: []int{cfg.Shard}, Last: last})
 		}
 	}
 }

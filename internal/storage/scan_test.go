@@ -76,11 +76,12 @@ type reader struct {
 
 const frameBytes = 2 * feed.PumpFloor // more than a slow reader's, whose scan would be parked anyway
 
-func (r *reader) Credit() *flow.Credit { return r.credit }
-func (*reader) Worked()                {}
-func (*reader) Need(int)               {}
-func (*reader) WaitsFor(string)        {}
-func (*reader) Sparse(time.Duration)   {}
+func (r *reader) Credit() *flow.Credit      { return r.credit }
+func (*reader) Worked()                     {}
+func (*reader) Need(int)                    {}
+func (*reader) WaitsFor(string)             {}
+func (*reader) Sparse(time.Duration)        {}
+func (*reader) Overridden(stream.Overrides) {}
 
 func (r *reader) Send(frame *flow.Buffer, _ time.Duration) {
 	for rest := frame.Bytes; len(rest) > 0; {

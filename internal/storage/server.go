@@ -34,6 +34,9 @@ type Config struct {
 	Scan func(context.Context, stream.Request, selector.Filter) (stream.Source, error)
 	// ScanBytes is the most that one open Scan holds.
 	ScanBytes int64
+	// Overridden, if set, returns when an operator last accepted a loss on Shard, as stream.Overrides has it, or 0.
+	Overridden func(context.Context) int64
+	Shard      int
 	// Generator is nil in a cluster without generated series.
 	Generator *synthetic.Generator
 	Log       *slog.Logger

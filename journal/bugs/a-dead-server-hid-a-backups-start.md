@@ -8,7 +8,7 @@
 
 **Cause.** Both asked one server, for one second, and dropped any error.
 
-**Fix.** Both questions go to the next server and wait, like any other request. A backup that still knows no start for a shard says that it may have forked, so a restore asks about what later backups lack. Any export says so if it could not learn of overrides.
-The cost: beside a shard with two silent replicas, an export waits for their timeout, where it gave up after a second. A first try failed the export whenever the question did, which a proxy that refuses only that path could cause; now only the lack of any server does.
+**Fix.** Both questions go to the next server and wait, like any other request. A backup that still knows no start for a shard says that it may have forked, so a restore asks about what later backups lack. Overrides now [come with the streams](exports-name-no-gap-after-an-override.md).
+The cost: beside a shard with two silent replicas, a backup waits for their timeout, where it gave up after a second. A first try failed the export whenever the question did, which a proxy that refuses only that path could cause; now only the lack of any server does.
 
-**Test.** `TestABackupLearnsItsStartBesideADeadServer`, `TestABackupThatKnowsNoStartMayHaveForked` and `TestAnExportToAPipeAsksAgainForOverrides` in `internal/transfer/export`.
+**Test.** `TestABackupLearnsItsStartBesideADeadServer` and `TestABackupThatKnowsNoStartMayHaveForked` in `internal/transfer/export`.

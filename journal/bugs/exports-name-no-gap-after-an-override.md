@@ -1,23 +1,26 @@
 # Exports named no gap after an override
 
-**Class:** wrong answer. **State:** fixed for `sluice export`; open for plain HTTP and the Go client.
+**Class:** wrong answer. **State:** fixed.
 
 **Found by** a model that listed what the manual and the journal admit.
 
-**How it showed.** After an override that gave up a saved write, an export says `complete`, and does not mention the override.
+**How it showed.** After an override that gave up a saved write, an export said `complete`, and did not mention the override.
 
 **Cause.** No disk that is left knows which series or times were lost, or whether any were. A write may be for any time.
 
-**Fix.** The override does know its shard and its time, and each disk that takes part now records both. `sluice export` asks for them once it has read all, and
-names them on standard error and in its manifest, if it reads those shards and a time before that. A query's ranges and offsets count. The same holds for an override that gives up damaged samples.
+**Fix.** The override does know its shard and its time, and each disk that takes part records both. A replica whose scan starts before that time says so in a *note*, a message that takes a place among its stream's frames.
+Each tier joins its children's notes and passes them up. They end as a warning in the trailer, the Go client, the manifest and PromQL's answer. A query's ranges and offsets count, since they move the scan's start. The same holds for an override that gives up damaged samples.
 
-The export still succeeds. An override is the operator's consent to the loss, nothing ever ends its doubt, and a backup of all time would otherwise fail or be `partial` for ever, even after all was sent again.
+A query hears only two replicas of a shard. So a disk that was away or has been replaced asks its peers for the time, when a scan first meets a new era, and keeps it.
+
+The export still says `complete`. An override is the operator's consent to the loss, nothing ever ends its doubt, and a backup of all time would otherwise fail or be `partial` for ever, even after all was sent again.
 The nightly job warns for the day of the override, and no longer.
 
-**What it cannot do.** It names no series, and a lost sample whose time lies after the override goes unnamed. If no disk has the time, as after an earlier release's override or three replaced disks, every export of that shard warns.
+**What was tried.** At first only `sluice export` asked `/api/v1/lineage`, once it had read all. That left out every other client, and is gone now.
+A new kind of record would have had to pass every merge and PromQL operator, and older nodes refuse a request that asks for one. A note only needs a link of version 3, and also took over the report of sparse series.
 
-**Still open.** The HTTP export's trailer does not have it, so such clients must ask `/api/v1/lineage` themselves. A root would have to ask all storage nodes for each of an export's thousands of requests,
-or the streams of all tiers would have to carry it. There was no time for the latter.
+**What it cannot do.** It names no series, and a lost sample whose time lies after the override goes unnamed. If no disk has the time, as after an earlier release's override, every query of that shard warns.
+An export of steps reads at least the hour before its last step, and warns for that too. Nodes of an earlier release pass no note on; the manual upgrades the query servers first. Remote read has no place for a warning, and lists of series and labels give none.
 
-**Test.** `TestAnExportNamesWhatAnOverrideGaveUp` in `internal/dev/e2e/replicas`, and `TestAnOverrideIsNamedOnlyByExportsThatReadItsPast` in `internal/transfer/export`.
-`TestAnHTTPExportNamesAnOverride`, beside the first, is expected to fail.
+**Test.** `TestAnHTTPExportNamesAnOverride` and `TestAnExportNamesWhatAnOverrideGaveUp` in `internal/dev/e2e/replicas`. Half of the tree's simulated schedules have an override.
+`TestADiskLearnsTheTimeOfAnOverrideFromItsPeers` in `internal/storage/lineage`, and `TestWarningsOfOverridesAreJoined` in `internal/format/result`.

@@ -63,6 +63,8 @@ var mutations = map[string]mutation{
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
 	"a replica gets no time to catch up": {third, "maxCatchUps   = 7", "maxCatchUps = 0",
 		here, "TestAnOddSampleIsLeftOutBesideWritesAndALateFollower", "want"},
+	"the end of a stream has no notes": {"link/transport/outbound.go", "if err == nil {\n\t\tout.sendNotes()", "if false {\n\t\tout.sendNotes()",
+		here, "TestSchedules", "names overrides"},
 	"a parked source's record is kept": {"link/feed/pump.go", "record = append(held.Bytes, record...)", "",
 		"storage", "TestAParkedScanGoesOnWhereItStopped", "got series"},
 	"a cell is cut by column, not by time": {"promql/codec.go", "seen[column.quantity] = true",

@@ -29,9 +29,10 @@ type point struct {
 
 // A reading is what a client got.
 type reading struct {
-	points []point
-	gaps   map[int]series.Cursor
-	cursor series.Cursor
+	points    []point
+	gaps      map[int]series.Cursor
+	cursor    series.Cursor
+	overrides stream.OverrideSet
 	// longestPause is between frames, after the first.
 	longestPause time.Duration
 	paused       time.Duration // in all pauses of over 30 ms
@@ -103,7 +104,7 @@ func (c *cluster) readFrom(ctx context.Context, root *topology.Node, req stream.
 	if p == nil {
 		return fault.New(fault.Unavailable, "connection refused")
 	}
-	result, err := p.engine.Open(ctx, req, query.Client{Task: c.task})
+	result, err := p.engine.Open(ctx, req, query.Client{Task: c.task, Overrides: &r.overrides})
 	if err != nil {
 		return err
 	}

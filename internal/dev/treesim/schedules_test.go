@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -65,6 +66,10 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []m
 	s := randomSetup(r, seed).withRandomMachines()
 	req := newRequest(r, s.data)
 	s.ledger = max(s.ledger, leastLedger)
+	overridden := int(seed/2) % s.shape.Shards
+	if seed%2 == 0 {
+		s.data.overridden = map[int]int64{overridden: series.MaxTime}
+	}
 	c := startCluster(t, s)
 	harsh := r.IntN(3) == 0
 	if harsh {
@@ -95,6 +100,10 @@ func runSchedule(t *testing.T, seed uint64, newRequest requestMaker, mishaps []m
 	refused := fault.Is(err, fault.MemoryBudget) && req.Query != "" && s.heavy > 0 && s.ledger < roomForLargeKeys
 	if err != nil && !refused && (!harsh || !fault.Is(err, fault.ShardUnavailable)) {
 		t.Errorf("the query failed: %v", err)
+	}
+	if named := got.overrides.All().Shards; seed%2 == 1 && named != nil ||
+		seed%2 == 0 && err == nil && len(got.gaps) == 0 && !slices.Equal(named, []int{overridden}) {
+		t.Errorf("the result names overrides of shards %v, and the shards have %v", named, s.data.overridden)
 	}
 	if len(got.gaps) > 0 && !req.AllowPartial {
 		t.Errorf("gaps %v that nobody allowed", got.gaps)

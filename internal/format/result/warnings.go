@@ -7,11 +7,18 @@ import (
 )
 
 // WithWarnings returns known with more in it, and does not change known. Warnings that agree up to their
-// first figure are about the same thing, and the later one stands for both.
+// first figure are about the same thing, and the later one stands for both. Those of overrides are joined.
 func WithWarnings(known []string, more ...string) []string {
 	for _, warning := range more {
 		if slices.Contains(known, warning) {
 			continue
+		}
+		if overrides, ok := parseOverrides(warning); ok {
+			for _, old := range known {
+				if earlier, ok := parseOverrides(old); ok {
+					warning = overrideWarning(overrides.With(earlier))
+				}
+			}
 		}
 		known = slices.DeleteFunc(slices.Clone(known), func(old string) bool { return subject(old) == subject(warning) })
 		known = append(known, warning)

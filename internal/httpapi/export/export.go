@@ -40,9 +40,10 @@ type export struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	source backend.Source // nil if the request was refused
-	state  result.State
-	sent   atomic.Int64
+	source    backend.Source // nil if the request was refused
+	state     result.State
+	overrides stream.OverrideSet
+	sent      atomic.Int64
 
 	format, match string
 	req           stream.Request
@@ -102,7 +103,7 @@ func (e *export) admit(r *http.Request) (send func() error, err error) {
 	}
 
 	// The state keeps two keys, and the request its parameters.
-	who := query.Client{Address: r.RemoteAddr, Overhead: form.Bytes() + 2*typicalKeyBytes}
+	who := query.Client{Address: r.RemoteAddr, Overhead: form.Bytes() + 2*typicalKeyBytes, Overrides: &e.overrides}
 	var heartbeatFrame func()
 	switch format := cmp.Or(form.Get("format"), "ndjson"); format {
 	case "ndjson":
@@ -185,11 +186,16 @@ func (e *export) samples() int64 { return e.state.Tally.Closed.Samples + e.state
 func (e *export) ending(err error) ([]byte, error) {
 	if backend.IsWhole(err) {
 		trailer := e.state.Trailer()
-		trailer.Warnings = e.plan.ExportWarnings()
+		trailer.Warnings = e.warnings()
 		return trailer.Line(), nil
 	}
 	err = e.explain(err)
 	return result.ErrorLine(err), err
+}
+
+// warnings returns those that are known so far.
+func (e *export) warnings() []string {
+	return result.WithOverrides(e.plan.ExportWarnings(), e.overrides.All())
 }
 
 // explain replaces the symptom of a cancellation by its cause.

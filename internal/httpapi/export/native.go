@@ -187,7 +187,7 @@ func (n *nativeExport) newWarnings() (frames []byte) {
 	if !n.warns {
 		return nil
 	}
-	warnings := n.plan.ExportWarnings()
+	warnings := n.warnings()
 	for _, warning := range warnings {
 		if !slices.Contains(n.warned, warning) {
 			frames = native.AppendFrame(frames, native.Warning, 0, []byte(warning))

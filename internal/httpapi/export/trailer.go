@@ -35,6 +35,7 @@ func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request) error {
 	}
 	who := query.Client{
 		Address: r.RemoteAddr, Purpose: "trailer", Plan: plan, Overhead: 4*typicalKeyBytes + decoderBytes,
+		Overrides: new(stream.OverrideSet),
 	}
 	s.setHeaders(w, "application/json")
 	return AnswerJSON(w, r, func() (any, error) {
@@ -43,7 +44,9 @@ func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request) error {
 			return nil, err
 		}
 		defer source.Close()
-		return trailerThrough(r.Context(), source, last)
+		trailer, err := trailerThrough(r.Context(), source, last)
+		trailer.Warnings = result.WithOverrides(plan.ExportWarnings(), who.Overrides.All())
+		return trailer, err
 	})
 }
 

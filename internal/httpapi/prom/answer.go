@@ -37,9 +37,10 @@ type answer struct {
 	limit    int // of series; 0 means none
 	held     int // bytes
 
-	req   stream.Request
-	plan  *promql.Plan // nil until the query has compiled
-	shape parser.ValueType
+	req       stream.Request
+	plan      *promql.Plan // nil until the query has compiled
+	shape     parser.ValueType
+	overrides stream.OverrideSet
 
 	decoder   chunk.Decoder
 	buffer    *flow.Buffer // holds text, unless that has outgrown it

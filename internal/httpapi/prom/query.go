@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -32,7 +33,7 @@ func (s *server) query(endpoint string, isRange bool) http.HandlerFunc {
 			status, ending.ErrorType = http.StatusUnprocessableEntity, "execution"
 		case err == nil:
 			warnings, infos := answer.plan.Notes().AsStrings(answer.req.Query, 0, 0)
-			ending.Warnings, ending.Infos = append(ending.Warnings, warnings...), infos
+			ending.Warnings, ending.Infos = result.WithOverrides(append(ending.Warnings, warnings...), answer.overrides.All()), infos
 		}
 		s.conclude(w, r, endpoint, status, err)
 		s.queryLog.note(endpoint, r, answer, time.Since(began), err)
@@ -64,14 +65,15 @@ func (s *server) evaluate(w http.ResponseWriter, r *http.Request, answer *answer
 	}
 	answer.begin(req, plan)
 	who := query.Client{Address: r.RemoteAddr, Purpose: "query", Overhead: answer.bytes() + form.Bytes(), Plan: plan}
-	result, err := s.open(ctx, req, who)
+	who.Overrides = &answer.overrides
+	source, err := s.open(ctx, req, who)
 	if err != nil {
 		return err
 	}
-	defer result.Close()
-	defer answer.out.Interrupt(result.Context())()
+	defer source.Close()
+	defer answer.out.Interrupt(source.Context())()
 	form.Release()
-	if err = answer.copy(ctx, result); err != nil && ctx.Err() != nil {
+	if err = answer.copy(ctx, source); err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
 	return err

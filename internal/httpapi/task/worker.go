@@ -15,9 +15,11 @@ import (
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/base/s3"
+	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/format/task"
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/transfer/worker"
@@ -127,13 +129,13 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 	}
 	who := query.Client{
 		Address: "through " + root.Name, Purpose: fmt.Sprintf("in-cluster export, %.64s", t.Name),
-		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true,
+		Job: fmt.Sprintf("%.64s", t.Job), Plan: plan, Task: true, Overrides: new(stream.OverrideSet),
 	}
 	outcome, err := s.worker.Run(ctx, t, func(ctx context.Context, taskBytes int64) (worker.Source, error) {
 		who.Overhead = taskBytes + form.Bytes()
 		defer form.Release()
 		return s.Open(ctx, req, who)
 	})
-	outcome.Warnings = plan.ExportWarnings()
+	outcome.Warnings = result.WithOverrides(plan.ExportWarnings(), who.Overrides.All())
 	return outcome, err
 }

@@ -27,6 +27,8 @@ type Outlet interface {
 	Worked()
 	// Sparse says that a series with this interval misses steps for want of look-back. Any goroutine may call it.
 	Sparse(interval time.Duration)
+	// Overridden names shards on which the stream may lack what was saved.
+	Overridden(stream.Overrides)
 }
 
 // An Opener opens the source of a request. A pump calls it again, for the rest

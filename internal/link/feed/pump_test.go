@@ -19,11 +19,12 @@ type counter struct {
 	frames int
 }
 
-func (c *counter) Credit() *flow.Credit { return c.credit }
-func (*counter) Worked()                {}
-func (*counter) Need(int)               {}
-func (*counter) WaitsFor(string)        {}
-func (*counter) Sparse(time.Duration)   {}
+func (c *counter) Credit() *flow.Credit      { return c.credit }
+func (*counter) Worked()                     {}
+func (*counter) Need(int)                    {}
+func (*counter) WaitsFor(string)             {}
+func (*counter) Sparse(time.Duration)        {}
+func (*counter) Overridden(stream.Overrides) {}
 
 func (c *counter) Send(frame *flow.Buffer, _ time.Duration) {
 	c.frames++

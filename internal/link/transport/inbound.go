@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
 	"slices"
@@ -20,9 +21,8 @@ type Frame struct {
 	*flow.Buffer
 	// Starved is how long the sender waited for its own inputs since the frame before.
 	Starved time.Duration
-	// Sparse is what the sender has given to Outbound.Sparse since the frame before, if anything. It displaces Starved.
-	Sparse time.Duration
-	number uint32
+	number  uint32
+	notes   *Notes // in place of Buffer, in a frame that Poll does not return
 }
 
 // An Inbound is the receiving end of a stream. None of its methods waits.
@@ -43,7 +43,7 @@ type Inbound struct {
 	last    uint32 // the number of frames in all, once outcome is set
 	outcome error  // io.EOF, or what went wrong
 	endedAt time.Time
-	sparse  time.Duration
+	notes   Notes // until they are taken
 	closed  bool
 	linkErr error
 
@@ -75,10 +75,14 @@ func (in *Inbound) Ready() <-chan struct{} { return in.ready }
 func (in *Inbound) Poll() (frame Frame, ok bool, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if len(in.frames) > 0 && in.frames[0].number == in.next {
+	for len(in.frames) > 0 && in.frames[0].number == in.next {
 		frame = in.frames[0]
 		in.frames = slices.Delete(in.frames, 0, 1)
 		in.next++
+		if frame.notes != nil {
+			in.notes = *frame.notes
+			continue
+		}
 		in.waitsFor = ""
 		return frame, true, nil
 	}
@@ -98,13 +102,6 @@ func (in *Inbound) Need() (bytes int) {
 	return bytes
 }
 
-// Sparse returns what the sender gave to Outbound.Sparse, once the stream has ended.
-func (in *Inbound) Sparse() time.Duration {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.sparse
-}
-
 // LinkBytes counts the bytes that have come over the stream's link, for any stream.
 func (in *Inbound) LinkBytes() uint64 { return in.link.received.Load() }
 
@@ -115,7 +112,9 @@ func (in *Inbound) Close() <-chan struct{} {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, f := range in.frames {
-		f.Release()
+		if f.notes == nil {
+			f.Release()
+		}
 	}
 	in.request, in.frames, in.closed = nil, nil, true
 	if !in.opened || in.link.withdraw(in.id) { // the sender has never heard of it
@@ -158,7 +157,8 @@ func (in *Inbound) receive(h header, r *reader) error {
 		if in.outcome != nil { // another connection has broken the link, and may have taken frames with it
 			return nil
 		}
-		in.last, in.sparse = h.a, time.Duration(h.b)*time.Second
+		in.last = h.a
+		in.notes.Sparse = max(in.notes.Sparse, time.Duration(h.b)*time.Second)
 		if len(payload) == 0 {
 			in.end(io.EOF)
 		} else {
@@ -166,6 +166,14 @@ func (in *Inbound) receive(h header, r *reader) error {
 		}
 		if in.closed {
 			in.link.remove(in.id)
+		}
+	case kindNotes:
+		notes := new(Notes)
+		if err := json.Unmarshal(payload, notes); err != nil {
+			return unexpected(h)
+		}
+		if !in.closed {
+			in.insert(Frame{number: h.a, notes: notes})
 		}
 	case kindNeed:
 		if h.b > flow.MaxBuffer {
@@ -202,9 +210,6 @@ func (in *Inbound) receiveFrame(h header, r *reader) error {
 		return r.skip(h)
 	}
 	frame := Frame{Buffer: flow.NewBuffer(size), Starved: starved, number: h.a}
-	if h.kind == kindSparse {
-		frame.Starved, frame.Sparse = 0, time.Duration(h.b)*time.Second
-	}
 	frame.Bytes = frame.Bytes[:size]
 	payload := frame.Bytes[size-h.length:]
 	err := r.fill(h, payload)
@@ -221,13 +226,17 @@ func (in *Inbound) receiveFrame(h header, r *reader) error {
 		frame.Release()
 		return err
 	}
+	in.insert(frame)
+	return nil
+}
+
+func (in *Inbound) insert(frame Frame) {
 	at := len(in.frames)
 	for at > 0 && in.frames[at-1].number > frame.number {
 		at--
 	}
 	in.frames = slices.Insert(in.frames, at, frame)
 	flow.Signal(in.ready)
-	return nil
 }
 
 func (in *Inbound) broken(err error) {

@@ -49,11 +49,11 @@ const (
 	kindReply  // 1 if it failed; the reply or the error
 	kindRented
 	kindPacked  // sequence number, size of the records; those, as stream.Pack leaves them
-	kindSparse  // sequence number, seconds as for Outbound.Sparse; records
+	kindNotes   // sequence number; Notes
 	kindGoodbye // its id is the highest of any call that was begun
 )
 
-func (k kind) isFrame() bool { return k == kindData || k == kindPacked || k == kindSparse }
+func (k kind) isFrame() bool { return k == kindData || k == kindPacked }
 
 // isPaidBySender is true of the payloads that an exchange's owner has reserved memory for.
 func (k kind) isPaidBySender() bool { return k.isFrame() || k == kindOpen || k == kindCall }
@@ -145,7 +145,7 @@ func (r *reader) header() (header, error) {
 	}
 	limit := maxControlBytes
 	switch h.kind {
-	case kindData, kindPacked, kindSparse:
+	case kindData, kindPacked:
 		limit = flow.MaxBuffer
 	case kindOpen, kindCall, kindReply:
 		limit = MaxCallBytes + maxControlBytes

@@ -25,16 +25,17 @@ func (n *Network) HandleStreams(h StreamHandler) {
 
 // An Outbound is the sending end of a stream. Only its handler uses it.
 type Outbound struct {
-	link       *link
-	id         uint64
-	credit     *flow.Credit
-	cancel     context.CancelCauseFunc
-	frames     uint32
-	packs      bool
-	waitsFor   atomic.Value // a string
-	work       atomic.Uint32
-	sparse     atomic.Uint32 // seconds
-	sentSparse uint32
+	link      *link
+	id        uint64
+	credit    *flow.Credit
+	cancel    context.CancelCauseFunc
+	frames    uint32
+	packs     bool
+	waitsFor  atomic.Value // a string
+	work      atomic.Uint32
+	sparse    atomic.Uint32 // seconds
+	overrides stream.OverrideSet
+	sentNotes Notes
 }
 
 // Receiver returns the node that has asked for the stream.
@@ -45,10 +46,9 @@ func (out *Outbound) Credit() *flow.Credit { return out.credit }
 
 // Send queues a frame on which credit has been spent, and releases it once it is written.
 func (out *Outbound) Send(frame *flow.Buffer, starved time.Duration) {
+	out.sendNotes()
 	h := header{kind: kindData, id: out.id, a: out.frames, b: uint32(min(starved.Microseconds(), math.MaxUint32))}
-	if seconds := out.sparse.Load(); seconds > out.sentSparse && out.link.version >= version3 {
-		h.kind, h.b, out.sentSparse = kindSparse, seconds, seconds
-	} else if size := len(frame.Bytes); out.packs {
+	if size := len(frame.Bytes); out.packs {
 		if frame.Bytes = stream.Pack(frame.Bytes); len(frame.Bytes) < size {
 			h.kind, h.b = kindPacked, uint32(size) // a storage node has no input to be starved by
 		}
@@ -65,16 +65,6 @@ func (out *Outbound) WaitsFor(node string) { out.waitsFor.Store(node) }
 
 // Worked makes the next answer to a probe show that the stream is being worked on.
 func (out *Outbound) Worked() { out.work.Add(1) }
-
-// Sparse reports the interval of a series that a query's look-back is too short for. The end message has it,
-// and so has the next frame, since the receiver may drop the stream and never see that series again.
-// The longest wins. Any goroutine may call it.
-func (out *Outbound) Sparse(interval time.Duration) {
-	seconds := uint32(min(math.Ceil(interval.Seconds()), math.MaxUint32))
-	for old := out.sparse.Load(); seconds > old && !out.sparse.CompareAndSwap(old, seconds); {
-		old = out.sparse.Load()
-	}
-}
 
 func (out *Outbound) receive(h header, r *reader) error {
 	if _, err := r.payload(h); err != nil {
@@ -172,6 +162,9 @@ func growStack(never *byte) {
 
 // end sends the end message. It counts the frames, so a lost one cannot go unnoticed.
 func (out *Outbound) end(err error) {
+	if err == nil {
+		out.sendNotes()
+	}
 	payload := encodeError(err, out.link.network.cfg.Self.Name)
 	h := header{kind: kindEnd, id: out.id, a: out.frames, b: out.sparse.Load()}
 	out.link.outbox.put(message{header: h, payload: payload})

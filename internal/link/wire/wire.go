@@ -24,6 +24,9 @@ const (
 	// A root passes that question on to the mids and leaves.
 	Confirmed = "shard.confirmed" // nothing → by shard, the Position of the last write that this server was told is saved
 
+	// A replica makes this call to its peers.
+	LastOverride = "shard.lastoverride" // nothing → its time in milliseconds, or 0 if the disk knows of none
+
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply
 	Ping     = "shard.ping"     // padding → the same, from a leader, which puts in how long its disk has stalled

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,7 @@ type content struct {
 type Record struct {
 	path              string
 	began, overridden atomic.Int64
+	changing          sync.Mutex
 }
 
 // In returns the record of a data folder, before Load or Begin.
@@ -66,10 +68,26 @@ func (r *Record) Begin() error { return r.begin(false) }
 func (r *Record) Override() error { return r.begin(true) }
 
 func (r *Record) begin(override bool) error {
+	r.changing.Lock()
+	defer r.changing.Unlock()
 	c := content{time.Now().UnixMilli(), r.Overridden()}
 	if override {
 		c.Overridden = c.Began
 	}
+	return r.save(c)
+}
+
+// learn takes the time of an override from a peer, if that is news.
+func (r *Record) learn(overridden int64) error {
+	r.changing.Lock()
+	defer r.changing.Unlock()
+	if overridden <= r.Overridden() {
+		return nil
+	}
+	return r.save(content{max(r.Began(), overridden), overridden})
+}
+
+func (r *Record) save(c content) error {
 	r.set(c)
 	return envelope.WriteFile(r.path, version, c)
 }

@@ -19,6 +19,9 @@ const eraPrefix = "ERA-"
 
 func eraFile(era uint64) string { return fmt.Sprint(eraPrefix, era) }
 
+// Era returns that of the replica's last commit. It is 0 if its log has never had an override.
+func (r *Replica) Era() uint64 { return raft.Era(r.session.Load().view.Load().Commit.Term) }
+
 // storeEra returns the latest era whose file the store has, or 0.
 func (r *Replica) storeEra() (latest uint64, _ error) {
 	names, err := r.cfg.fs.List(r.path(storeDir))

@@ -22,22 +22,21 @@ func (r *run) lineageBefore(ctx context.Context) (result.Lineage, error) {
 	return r.Client.LineageAtStart(ctx)
 }
 
-// noteLineage names the overrides, and records the cluster's lineage if the export can serve as a backup. The export is whole
+// noteLineage records the cluster's lineage if the export can serve as a backup. The export is whole
 // without it, so a failure is only recorded. An earlier release knows of none: a restore then goes by the content.
 func (r *run) noteLineage(ctx context.Context) {
+	if !r.isBackup() {
+		return
+	}
 	lineage, err := r.Client.Lineage(ctx)
 	if errors.Is(err, fetch.ErrOldServer) {
 		return
 	}
-	r.nameOverrides(lineage)
-	consequence := "an override would go unnamed"
-	if c := &r.checkpoint; r.isBackup() {
-		c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
-		c.History = c.history(lineage)
-		consequence = "a restore will ask about samples that this export lacks"
-	}
+	c := &r.checkpoint
+	c.Lineage, c.LineageUnknown = max(c.Lineage, lineage.Began), err != nil || lineage.Partial
+	c.History = c.history(lineage)
 	if err != nil {
-		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so %s: %v", consequence, err))
+		r.Notify(fmt.Sprintf("warning: the cluster's lineage is unknown, so a restore will ask about samples that this export lacks: %v", err))
 	}
 }
 

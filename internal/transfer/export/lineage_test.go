@@ -2,10 +2,8 @@ package export
 
 import (
 	"encoding/json"
-	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -66,21 +64,5 @@ func TestABackupLearnsItsStartBesideADeadServer(t *testing.T) {
 	requireRun(t, job, data)
 	if m, err := files.LoadFileManifest(job.Out); err != nil || m.History.Forked || m.History.Shards[0].From != 5 {
 		t.Errorf("got %+v, %v", m, err)
-	}
-}
-
-func TestAnExportToAPipeAsksAgainForOverrides(t *testing.T) {
-	var told strings.Builder
-	server := serveOverridden(t, apitest.Generate(5, 10))
-	job := newJob(t, server, "out.native")
-	var err error
-	job.Client, err = fetch.New(fetch.Config{Servers: []string{server.URL}, Notify: func(text string) { told.WriteString(text) }})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer job.Client.Close()
-	job.Out, job.Stdout = "-", io.Discard
-	if _, err := Run(t.Context(), job); err != nil || !strings.Contains(told.String(), "an override has accepted a loss") {
-		t.Errorf("got %v, and was told %q", err, &told)
 	}
 }

@@ -1,17 +1,16 @@
 package replicas_test
 
 import (
-	"io"
 	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // giveUpAll loses all disks, overrides, and saves the late samples.
@@ -60,21 +59,52 @@ func TestAnExportNamesWhatAnOverrideGaveUp(t *testing.T) {
 
 func TestAnHTTPExportNamesAnOverride(t *testing.T) {
 	t.Parallel()
-	const silent = "the response says nothing of the saved write that it lacks"
-	knownbug.Expect(t, silent, func(t *testing.T) {
-		c := e2e.Up(t, "--shards", "1", "--leaves", "0", "--mids", "0")
-		c.Save(early)
-		giveUpAll(t, c)
-		query := url.Values{"match[]": {`{__name__=~".+"}`}, "start": {"0"}, "end": {"9999999999"}, "format": {"ndjson"}}
-		response, err := c.HTTP.Get(c.URL + "/api/v1/export?" + query.Encode())
-		must(t, err)
-		defer response.Body.Close()
-		body, err := io.ReadAll(response.Body)
-		must(t, err)
-		if strings.Contains(string(body), "complete") && !strings.Contains(string(body), "override") {
-			t.Fatal(silent)
+	const named = "an override has accepted a loss on shards [0]"
+	c := upOneShard(t)
+	c.Save(early)
+	giveUpAll(t, c)
+	after := strconv.FormatInt(time.Now().Add(2*time.Hour).Unix(), 10)
+	requireNamed := func() {
+		t.Helper()
+		for path, want := range map[string]bool{
+			"export?match[]=m&start=0&end=9999999999":                                     true,
+			"export?match[]=lost&start=0&end=9999999999":                                  true,
+			"export/trailer?match[]=m&start=0&end=9999999999":                             true,
+			"export?match[]=m&end=9999999999&start=" + after:                              false,
+			"export?match[]=m&step=1h&end=" + after + "&start=" + after:                   false,
+			"export?match[]=m&step=1h&lookback_delta=3h&end=" + after + "&start=" + after: true,
+			"query_range?query=sum(m)&start=0&end=60&step=60":                             true,
+			"query?query=rate(m[1m])&time=" + after:                                       false,
+			"query?query=rate(m[1m]+offset+1d)&time=" + after:                             true,
+		} {
+			reply := e2e.Post(t, c.URL+"/api/v1/"+path, nil, nil)
+			if reply.Status != http.StatusOK || strings.Contains(reply.Text, named) != want || strings.Contains(reply.Text, "partial") {
+				t.Errorf("%s: %d %s", path, reply.Status, reply.Text)
+			}
 		}
+	}
+	requireNamed()
+
+	program, err := client.New(client.Config{Servers: []string{c.URL}})
+	must(t, err)
+	defer program.Close()
+	trailer, err := program.Export(t.Context(), client.Query{Match: []string{"m"}}, func(client.Series) error { return nil })
+	if err != nil || len(trailer.Warnings) != 1 || !strings.Contains(trailer.Warnings[0], named) {
+		t.Errorf("the Go client gets %+v, %v", trailer, err)
+	}
+
+	// A new disk learns the time from its peers, so that queries of later times stay without a warning.
+	c.Kill(replicaA)
+	c.Wipe(replicaA)
+	c.Start(replicaA)
+	c.AwaitReady()
+	e2e.Eventually(t, func() error {
+		c.ExportFrom(0).Succeeded()
+		_, err := os.Stat(filepath.Join(c.Node(replicaA).DataDir, "lineage.json"))
+		return err
 	})
+	c.Kill(replicaB)
+	requireNamed()
 }
 
 func TestALossIsNoticedWhicheverServerConfirmedTheWrite(t *testing.T) {

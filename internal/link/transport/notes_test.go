@@ -26,10 +26,13 @@ func TestASparseSeriesIsReportedWithTheNextFrame(t *testing.T) {
 	in := root.Open(storage.cfg.Self, nil, flow.Grant{Bytes: 3 * 1024, Frame: 1024})
 	defer in.Close()
 	for want := []time.Duration{0, 15 * time.Minute, 0}; len(want) > 0; {
-		switch frame, ok, err := in.Poll(); {
-		case err != nil || ok && frame.Sparse != want[0]:
-			t.Fatalf("got %v, %v; want %v", frame.Sparse, err, want)
+		switch _, ok, err := in.Poll(); {
+		case err != nil:
+			t.Fatal(err)
 		case ok:
+			if got := in.TakeNotes().Sparse; got != want[0] {
+				t.Fatalf("got %v; want %v", got, want)
+			}
 			want = want[1:]
 		default:
 			<-in.Ready()

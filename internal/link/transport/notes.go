@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"encoding/json"
+	"math"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/stream"
+)
+
+// Notes are what a stream says beside its records. They take a place among its frames, and so arrive before every
+// record that was made after them: the receiver may drop the stream, and never ask for those records again.
+// Each has all that those before it had.
+type Notes struct {
+	// Sparse is the longest interval that was given to Outbound.Sparse, rounded up to seconds.
+	Sparse    time.Duration    `json:"sparse_ns,omitempty"`
+	Overrides stream.Overrides `json:"overrides,omitzero"`
+}
+
+// Sparse reports the interval of a series that a query's look-back is too short for. Any goroutine may call it.
+func (out *Outbound) Sparse(interval time.Duration) {
+	seconds := uint32(min(math.Ceil(interval.Seconds()), math.MaxUint32))
+	for old := out.sparse.Load(); seconds > old && !out.sparse.CompareAndSwap(old, seconds); {
+		old = out.sparse.Load()
+	}
+}
+
+// Overridden reports shards on which the stream may lack what was saved.
+func (out *Outbound) Overridden(more stream.Overrides) { out.overrides.Add(more) }
+
+// sendNotes sends them if they have grown. Version 2 has only Sparse, in the end message.
+func (out *Outbound) sendNotes() {
+	notes, sent := Notes{time.Duration(out.sparse.Load()) * time.Second, out.overrides.All()}, out.sentNotes
+	if out.link.version < version3 || notes.Sparse == sent.Sparse &&
+		notes.Overrides.Last == sent.Overrides.Last && len(notes.Overrides.Shards) == len(sent.Overrides.Shards) {
+		return
+	}
+	payload, _ := json.Marshal(notes) // numbers always marshal
+	out.link.outbox.put(message{header: header{kind: kindNotes, id: out.id, a: out.frames}, payload: payload})
+	out.frames++
+	out.sentNotes = notes
+}
+
+// TakeNotes returns, once, those that came before what Poll has last returned.
+func (in *Inbound) TakeNotes() (notes Notes) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	notes, in.notes = in.notes, Notes{}
+	return notes
+}
