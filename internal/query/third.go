@@ -144,6 +144,7 @@ func (q *quorum) openThird() *input {
 	if req.After = q.cursor; t.saved == 0 {
 		req.MinEdit = 0 // it adds nothing, so it need not fetch an edit only to confirm a sample
 	}
+	q.run.racedReplica = true // a spare may go to that replica too, and all three may be opened again
 	t.in = q.run.openInput(req, route, thirdRole)
 	return t.in
 }
@@ -158,10 +159,15 @@ func (q *quorum) applied() []uint64 {
 	return []uint64{a.Applied, b.Applied, c.Applied}
 }
 
+// mayVote reports whether the replicas' indexes count. An older release has none, and a replaced process is no replica any more.
+func (q *quorum) mayVote(applied []uint64) bool {
+	return !slices.Contains(applied, 0) && q.replaced(q.third.in, q.data) == nil && q.replaced(q.third.in, q.second()) == nil
+}
+
 // areCurrent reports whether the replicas that lack these samples had every saved write when their streams opened.
 func (q *quorum) areCurrent(lone []doubt) bool {
 	t, applied := &q.third, q.applied()
-	if applied == nil || slices.Contains(applied, 0) {
+	if applied == nil || !q.mayVote(applied) {
 		return false
 	}
 	if t.saved == 0 {
@@ -170,14 +176,14 @@ func (q *quorum) areCurrent(lone []doubt) bool {
 	return applied[2] >= t.saved && !slices.ContainsFunc(lone, func(d doubt) bool { return applied[d.lacker] < t.saved })
 }
 
-// awaitCatchUp gives the replicas a moment, and reports whether to ask them again. An older release never says how far it is.
+// awaitCatchUp gives the replicas a moment, and reports whether to ask them again.
 func (q *quorum) awaitCatchUp() bool {
 	t, applied := &q.third, q.applied()
 	pause := catchUpPause << t.catchUps
 	switch {
 	case applied == nil && q.req.KnownEdit == q.expected.Token():
 		return true
-	case slices.Contains(applied, 0) || t.catchUps == maxCatchUps || pause > q.run.patienceForThird():
+	case applied != nil && !q.mayVote(applied) || t.catchUps == maxCatchUps || pause > q.run.patienceForThird():
 		return false
 	}
 	t.catchUps++

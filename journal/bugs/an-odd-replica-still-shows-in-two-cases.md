@@ -12,6 +12,7 @@
 [The decision](../asking-the-third-replica.md) has the other rules that were considered, and the cost.
 
 **What failed on the way.** The third replica was first never made to fetch an edit, since it adds nothing. One that had missed an edit then stayed behind, and could not decide: 11 of 100 random cases showed the sample.
+At first a replaced process had a vote too, and its index was believed; `TestAReplacedProcessIsNotBelieved` then lost saved samples.
 A guess that a third replica which trails the others would use up the leaf's patience in a long read came true in none of eight settings, so its remedy was taken out again.
 
 **Still open.** While a replica is down, silent, far behind or of an older release, the sample shows. To the two others, a sample too many on one looks exactly like a saved sample that the other has lost.

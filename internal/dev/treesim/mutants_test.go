@@ -59,7 +59,7 @@ var mutations = map[string]mutation{
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
 	"a second replica that is behind decides": {third, "applied[d.lacker] < t.saved", "false",
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
-	"an older release decides": {third, "applied == nil || slices.Contains(applied, 0)", "applied == nil",
+	"an older release decides": {third, "!slices.Contains(applied, 0) &&", "",
 		here, "TestAReplicaThatIsBehindOutvotesNoSample", "the saved sample"},
 	"a replica gets no time to catch up": {third, "maxCatchUps   = 7", "maxCatchUps = 0",
 		here, "TestAnOddSampleIsLeftOutBesideWritesAndALateFollower", "want"},

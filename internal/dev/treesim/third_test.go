@@ -25,7 +25,7 @@ func TestASampleThatOnlyAnOddReplicaHoldsIsNeverExported(t *testing.T) {
 		s.data.shift(replica, 7+replica)
 		s.data.replicas[0][replica] = append(s.data.replicas[0][replica], stored{keyOf(100+replica, ""), 0, s.data.saved[0].Samples})
 	}
-	scenario(t, "", s, func(t *testing.T, c *cluster) {
+	scenario(t, "", s, func(_ *testing.T, c *cluster) {
 		listing := everything()
 		listing.Content = stream.Keys
 		for range 20 { // for every choice of replicas
@@ -113,7 +113,7 @@ func TestReplicasThatDifferAreReadWithoutTheThird(t *testing.T) {
 			if c.mustRead(everything(), nil); time.Since(began) > 10*time.Second {
 				t.Errorf("the query took %v", time.Since(began))
 			}
-			t.Log(time.Since(began))
+			t.Log(name, time.Since(began))
 		})
 	}
 }
