@@ -47,6 +47,7 @@ type Result struct {
 	replacing     sync.Mutex               // held while Next may replace the delivery
 	retried       bool
 	settled       sync.Once
+	gaps          *gapMemory
 }
 
 // Open admits and starts a query. It fails with fault.MemoryBudget if the query does not
@@ -66,7 +67,7 @@ func (e *Engine) Open(ctx context.Context, req stream.Request, who Client) (*Res
 	}
 	req.Shards = ShardsOf(e.cfg.Topology, req)
 	r := &Result{engine: e, id: strings.ToLower(rand.Text()[:10]), who: who, started: time.Now()}
-	r.req = e.jobFor(req, who)
+	r.req, r.gaps = e.jobFor(req, who), newGapMemory(e.cfg.Ledger, req)
 	r.isInteractive = sync.OnceValue(func() bool { return r.sample(r.req) })
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if err := e.register(r); err != nil {
@@ -102,6 +103,13 @@ func (r *Result) Next(ctx context.Context) (*flow.Buffer, error) {
 		if err != nil && r.retryBriefly(d, err) {
 			continue
 		}
+		if frame != nil && r.req.AllowPartial {
+			if err := r.gaps.add(frame.Bytes); err != nil {
+				d.done(frame)
+				r.cancel(err) // or a later call would go on without the frame
+				return nil, err
+			}
+		}
 		if frame != nil || err != nil {
 			r.settled.Do(func() { r.settlePlace(err) })
 			return frame, err
@@ -124,6 +132,7 @@ func (r *Result) Close() {
 	r.replacing.Lock()
 	r.delivery.Load().close()
 	r.replacing.Unlock()
+	r.gaps.close()
 	r.engine.mu.Lock()
 	defer r.engine.mu.Unlock()
 	delete(r.engine.results, r.id)
