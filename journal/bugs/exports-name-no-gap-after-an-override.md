@@ -22,5 +22,5 @@ A new kind of record would have had to pass every merge and PromQL operator, and
 **What it cannot do.** It names no series, and a lost sample whose time lies after the override goes unnamed. If no disk has the time, as after an earlier release's override, every query of that shard warns.
 An export of steps reads at least the hour before its last step, and warns for that too. Nodes of an earlier release pass no note on; the manual upgrades the query servers first. Remote read has no place for a warning, and lists of series and labels give none.
 
-**Test.** `TestAnHTTPExportNamesAnOverride` and `TestAnExportNamesWhatAnOverrideGaveUp` in `internal/dev/e2e/replicas`. Half of the tree's simulated schedules have an override.
+**Test.** `TestAnHTTPExportNamesAnOverride` and `TestAnExportNamesWhatAnOverrideGaveUp` in `internal/dev/e2e/replicas`, and `TestEveryKindOfExportNamesAnOverride` in `internal/dev/e2e/bucket`. Half of the tree's simulated schedules have an override.
 `TestADiskLearnsTheTimeOfAnOverrideFromItsPeers` in `internal/storage/lineage`, and `TestWarningsOfOverridesAreJoined` in `internal/format/result`.
