@@ -28,6 +28,8 @@ type origin struct {
 	// It also takes them to lack those in lacked. Once verified, like is a series that they agree with.
 	lacked []string
 	like   series.Key
+	// isVerified outlasts a failure at a later origin, after which the plan may be opened again.
+	isVerified bool
 }
 
 // assume reports whether the plan may rely on a claim about the series.
@@ -104,6 +106,9 @@ func (v vector) agreementOfGroups() agreement {
 
 // verify empties assumed, and moves to differing the labels on which storage shows the series to differ.
 func (o *origin) verify(ev *evaluation) error {
+	if o.isVerified {
+		return nil
+	}
 	// Most likely no series has any of the labels, but for the selector's name. Then one question settles it.
 	var usual series.Key
 	if o.stage.Name != "" {
@@ -131,7 +136,7 @@ func (o *origin) verify(ev *evaluation) error {
 	if !ev.template.AllowPartial { // or a shard that has not answered may have others
 		o.narrowTo(first)
 	}
-	o.assumed, o.like = nil, first
+	o.assumed, o.like, o.isVerified = nil, first, true
 	return nil
 }
 

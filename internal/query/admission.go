@@ -134,7 +134,8 @@ func (r *Result) retryBriefly(refused *delivery, refusal error) bool {
 	return true
 }
 
-// runBrieflyBelow runs the query on Work memory in every tier. It returns the delivery if the query is small, and has ended well.
+// runBrieflyBelow runs the query on Work memory in every tier. It returns the delivery if the query is small, and has
+// ended well or has proved to be wrong in itself.
 func (r *Result) runBrieflyBelow() *delivery {
 	req := r.req
 	req.Brief, req.Lineage = true, []uint64{r.engine.newStreamID()}
@@ -142,7 +143,7 @@ func (r *Result) runBrieflyBelow() *delivery {
 		return nil
 	}
 	d := r.runBriefly(req, smallBytes)
-	if d == nil || !errors.Is(d.outcome, io.EOF) {
+	if d == nil || !errors.Is(d.outcome, io.EOF) && !fault.Is(d.outcome, fault.BadRequest) {
 		d.close()
 		return nil
 	}
