@@ -65,7 +65,7 @@ type Engine struct {
 	random   *rand.Rand
 	draining bool
 	results  map[string]*Result
-	guests   map[guest][]context.Context // of the streams served for each
+	guests   map[guest][]*subtree
 }
 
 // NewEngine starts serving subtrees on cfg.Network.
@@ -78,7 +78,7 @@ func NewEngine(cfg Config) *Engine {
 		cfg.Log.Warn("routing around a node", "suspect", s.Node, "reason", s.Reason)
 		e.watch.start()
 	})
-	e.guests = make(map[guest][]context.Context)
+	e.guests = make(map[guest][]*subtree)
 	e.watch = &watch{health: e.health, network: cfg.Network}
 	e.standings = make([]atomic.Pointer[stream.Standing], cfg.Topology.Shards)
 	e.random = rand.New(rand.NewPCG(cmp.Or(cfg.Seed, rand.Uint64()), 0))
@@ -102,7 +102,6 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	if req.Brief {
 		class = flow.Work
 	}
-	defer e.host(ctx, req)()
 	floor, err := e.cfg.Ledger.Reserve(class, e.floor(j))
 	if err != nil {
 		e.refusals.Add(1)
@@ -110,6 +109,7 @@ func (e *Engine) serve(ctx context.Context, req feed.OpenRequest, out feed.Outle
 	}
 	account := flow.NewAccount(floor)
 	defer account.Close()
+	defer e.host(req, &subtree{ctx, account})()
 	return e.run(ctx, j, out, account, 0)
 }
 

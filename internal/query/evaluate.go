@@ -74,7 +74,7 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *
 
 // evaluate runs a plan on the root, or with none the stage in the run's request.
 func (r *run) evaluate(plan *promql.Plan) error {
-	memory := r.cfg.Ledger.Empty(flow.Pinned)
+	memory := r.account.Tables()
 	defer memory.Release()
 	defer r.endTurn()
 	tables, maxPasses, workers := streamsOf(plan)+1, maxRootPasses, workersOn(runtime.GOMAXPROCS(0))

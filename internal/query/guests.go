@@ -20,35 +20,50 @@ func (e *Engine) guestOf(req feed.OpenRequest) guest {
 	return guest{req.Lineage[0], len(req.Shards) == 0 || e.route(req.Tier, req.Shards[0]).Nodes[0] != e.cfg.Self}
 }
 
-// host notes a subtree's context, and returns the function that forgets it.
-func (e *Engine) host(ctx context.Context, req feed.OpenRequest) (leave func()) {
+// A subtree is one of a guest's streams, once it is admitted.
+type subtree struct {
+	ctx     context.Context
+	account *flow.Account
+}
+
+// host notes a subtree, and returns the function that forgets it.
+func (e *Engine) host(req feed.OpenRequest, s *subtree) (leave func()) {
 	g := e.guestOf(req)
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.guests[g] = append(e.guests[g], ctx)
+	e.guests[g] = append(e.guests[g], s)
 	return func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		e.guests[g] = slices.DeleteFunc(e.guests[g], func(other context.Context) bool { return other == ctx })
+		e.guests[g] = slices.DeleteFunc(e.guests[g], func(other *subtree) bool { return other == s })
 		if len(e.guests[g]) == 0 {
 			delete(e.guests, g)
 		}
 	}
 }
 
-// explain returns the refusal of a subtree. If only its own query is in the way, no retry can help, and the client must know that.
+// explain returns the refusal of a subtree, with what its query needs for all those that it has here.
+// If that is nearly all Pinned memory, the query is in its own way, and the client must know that no retry will help.
+// The last eighth is no query's to count on, since a server in use is never quite free.
 func (e *Engine) explain(refusal error, req feed.OpenRequest) error {
-	g, ledger := e.guestOf(req), e.cfg.Ledger
+	g, limit := e.guestOf(req), e.cfg.Ledger.Limit(flow.Pinned)*7/8
+	streams, needed := 1, fault.From(refusal).NeededBytes
 	e.mu.Lock()
-	streams, isAlone := len(e.guests[g]), len(e.guests) == 1 && len(e.results) == 0
-	someEnd := slices.ContainsFunc(e.guests[g], func(ctx context.Context) bool { return ctx.Err() != nil })
-	needed, limit := ledger.Held(flow.Pinned)+fault.From(refusal).NeededBytes, ledger.Limit(flow.Pinned)
+	for _, s := range e.guests[g] {
+		if s.ctx.Err() == nil {
+			streams, needed = streams+1, needed+s.account.Pinned()
+		}
+	}
 	e.mu.Unlock()
-	if !isAlone || someEnd || g.standsIn || streams == 1 || needed <= limit {
+	if g.standsIn || req.Brief || streams == 1 {
 		return refusal
 	}
+	remedy := "other queries hold the rest; retry later"
+	if needed > limit {
+		remedy = "ask for fewer at once"
+	}
 	err := fault.New(fault.MemoryBudget, "%d of the query's selectors need %d bytes of memory together, and the limit is %d; "+
-		"ask for fewer at once, or raise the server's memory", streams, needed, limit)
+		"%s, or raise the server's memory", streams, needed, limit, remedy)
 	err.NeededBytes, err.LimitBytes = needed, limit
 	return err
 }

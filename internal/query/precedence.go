@@ -103,6 +103,10 @@ func (r *Result) shardsBelowRefusal(err error) []int {
 	if !fault.Is(err, fault.MemoryBudget) || fault.From(err).NeverFits() {
 		return nil
 	}
+	// A query that has taken more than its half, and needs still more, may never fit. Nobody waits for it.
+	if e := fault.From(err); streamsOf(r.req.plan) > 1 && e.NeededBytes > e.LimitBytes/2 {
+		return nil
+	}
 	t := r.engine.cfg.Topology
 	node := t.Node(fault.From(err).Node)
 	if node == nil || node.Role == topology.Storage || node.Role == topology.Root {

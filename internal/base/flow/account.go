@@ -5,14 +5,18 @@ type Account struct {
 	floor     *Reservation // what the stream was admitted with
 	overdraft *Reservation // what an unusually large record requires beyond that
 	elastic   *Reservation // what it has borrowed to go faster
+	tables    *Reservation // what its operators hold
 	required  int64
 }
 
 // NewAccount opens an account that owns floor.
 func NewAccount(floor *Reservation) *Account {
 	overdraft := &Reservation{ledger: floor.ledger, class: Pinned, overdraft: true}
-	return &Account{floor: floor, overdraft: overdraft, elastic: floor.ledger.Empty(Elastic)}
+	return &Account{floor: floor, overdraft: overdraft, elastic: floor.ledger.Empty(Elastic), tables: floor.ledger.Empty(Pinned)}
 }
+
+// Tables returns the Pinned memory of the stream's operators, which resize it themselves.
+func (a *Account) Tables() *Reservation { return a.tables }
 
 // Require takes memory without which the stream cannot advance. It can fail only beyond the floor.
 func (a *Account) Require(bytes int) error {
@@ -51,11 +55,22 @@ func (a *Account) FairShare() int { return int(2 * a.elastic.ledger.Free(Elastic
 // Borrowed returns the account's Elastic bytes.
 func (a *Account) Borrowed() int64 { return a.elastic.bytes }
 
-// Bytes returns all that the account holds. Any goroutine may call it.
+// Bytes returns all that the account holds but its tables. Any goroutine may call it.
 func (a *Account) Bytes() int64 {
 	a.floor.ledger.mu.Lock()
 	defer a.floor.ledger.mu.Unlock()
 	return a.floor.bytes + a.overdraft.bytes + a.elastic.bytes
+}
+
+// Pinned returns the account's Pinned bytes. Any goroutine may call it.
+func (a *Account) Pinned() int64 {
+	a.floor.ledger.mu.Lock()
+	defer a.floor.ledger.mu.Unlock()
+	bytes := a.overdraft.bytes + a.tables.bytes
+	if a.floor.class == Pinned {
+		bytes += a.floor.bytes
+	}
+	return bytes
 }
 
 // Close releases everything.
@@ -63,4 +78,5 @@ func (a *Account) Close() {
 	a.floor.Release()
 	a.overdraft.Release()
 	a.elastic.Release()
+	a.tables.Release()
 }

@@ -83,13 +83,6 @@ func (l *Ledger) Reserved() int64 {
 	return l.capacity - l.unused()
 }
 
-// Held returns the bytes that class has reserved now.
-func (l *Ledger) Held(class Class) int64 {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.used[class]
-}
-
 // Unpinned returns the bytes that waiting can free.
 func (l *Ledger) Unpinned() int64 {
 	l.mu.Lock()

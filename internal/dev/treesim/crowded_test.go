@@ -1,6 +1,8 @@
 package treesim
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -37,6 +39,10 @@ func TestASmallQueryPassesFullServersBelowTheRoot(t *testing.T) {
 			small.Through = keyOf(9, "")
 			c.mustRead(small, nil)
 			c.mustRead(promQL(`sum(m{n="000007"})`), nil)
+			wrong := promQL(`topk(scalar(m{n="none"}), m{n="000007"})`) // which is NaN
+			if _, err := c.read(t.Context(), wrong, nil); !fault.Is(err, fault.BadRequest) {
+				t.Errorf("a small query that no retry can help ended with %v", err)
+			}
 			if got, err := c.read(t.Context(), everything(), nil); !fault.Is(err, fault.MemoryBudget) || len(got.points) > 0 {
 				t.Errorf("a large query got %d points, and ended with %v", len(got.points), err)
 			}
@@ -44,30 +50,68 @@ func TestASmallQueryPassesFullServersBelowTheRoot(t *testing.T) {
 	}
 }
 
+// smallLeaf has a leaf with room for the streams of about six selectors.
+func smallLeaf() setup {
+	s := plain(2000, 1, 1, 1)
+	s.ledgers = map[string]int64{"leaf-0": 6 << 20}
+	return s
+}
+
+func sumOf(selectors int) stream.Request { return promQL("m" + strings.Repeat(" + m", selectors-1)) }
+
 func TestAQueryThatIsInItsOwnWayIsNotToldToRetry(t *testing.T) {
-	s := plain(2000, 2, 2, 1)
-	s.ledgers = map[string]int64{"leaf-0": 4 << 20, "leaf-1": 4 << 20}
-	req := promQL("m" + strings.Repeat(" + m", 11))
-	neverFits := func(c *cluster) bool {
+	neverFits := func(c *cluster, req stream.Request) bool {
 		_, err := c.read(c.t.Context(), req, nil)
 		if !fault.Is(err, fault.MemoryBudget) {
 			c.t.Fatalf("got %v", err)
 		}
-		return fault.From(err).NeededBytes > fault.From(err).LimitBytes
+		return fault.From(err).NeverFits()
 	}
-	scenario(t, "alone", s, func(t *testing.T, c *cluster) {
-		if !neverFits(c) {
-			t.Error("it is told to retry")
+	open := func(c *cluster) {
+		other, err := c.process("root-0").engine.Open(c.t.Context(), everything(), query.Client{})
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.t.Cleanup(other.Close)
+		time.Sleep(time.Second)
+	}
+	for others := range 2 {
+		scenario(t, fmt.Sprint("beside ", others), smallLeaf(), func(t *testing.T, c *cluster) {
+			for range others {
+				open(c)
+			}
+			if !neverFits(c, sumOf(12)) {
+				t.Error("it is told to retry")
+			}
+		})
+	}
+	scenario(t, "in the way of others", smallLeaf(), func(t *testing.T, c *cluster) {
+		c.mustRead(sumOf(4), nil)
+		ledger := c.process("leaf-0").ledger
+		for time.Sleep(time.Second); ledger.Free(flow.Pinned) > ledger.Limit(flow.Pinned)/2; {
+			open(c)
+		}
+		if neverFits(c, sumOf(4)) {
+			t.Error("the other queries' memory is counted as its own")
 		}
 	})
-	scenario(t, "beside another", s, func(t *testing.T, c *cluster) {
-		other, err := c.process("root-0").engine.Open(t.Context(), everything(), query.Client{})
-		if err != nil {
-			t.Fatal(err)
+}
+
+func TestNobodyWaitsForAQueryThatOutgrowsItsHalfOfALeaf(t *testing.T) {
+	inBubble(t, smallLeaf(), func(c *cluster) {
+		c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Pinned)*2/3)
+		as := func(host string) context.Context {
+			ledger := c.process("root-0").ledger
+			ctx := ledger.Arrive(c.t.Context(), host)
+			ledger.Identify(ctx, host)
+			return ctx
 		}
-		defer other.Close()
-		if time.Sleep(time.Second); neverFits(c) {
-			t.Error("the other query's memory is counted as its own")
+		if _, err := c.read(as("earlier"), sumOf(12), nil); !fault.Is(err, fault.MemoryBudget) {
+			c.t.Fatalf("got %v", err)
+		}
+		time.Sleep(100 * time.Millisecond)
+		if _, err := c.read(as("later"), everything(), nil); err != nil {
+			c.t.Errorf("a query that fits has waited in vain: %v", err)
 		}
 	})
 }
