@@ -41,7 +41,7 @@ func (o *origin) assume(c claim) bool {
 		if !slices.Contains(o.assumed, name) {
 			o.assumed = append(o.assumed, name)
 		}
-		if c.areLacked {
+		if c.areLacked && !slices.Contains(o.lacked, name) {
 			o.lacked = append(o.lacked, name)
 		}
 	}
@@ -74,10 +74,14 @@ func (a agreement) except(rewritten []string) agreement {
 // agreementOfUnion returns the agreement of "or". Series from its two sides that differ only in labels which matching
 // drops are in one match group, and so never share a step. Any other label may tell the sides apart, unless both lack it.
 func agreementOfUnion(matching grouping, left, right vector) agreement {
+	bothAgreeOn := func(c claim) bool { return left.membersAgreeOn(c) && right.membersAgreeOn(c) }
 	return func(c claim) bool {
+		if c.areLacked { // which covers the matched labels; asking twice would double the work at each "or" of a chain
+			return bothAgreeOn(c)
+		}
 		isDropped := func(name string) bool { return matching.drops([]string{name}) }
 		matched := claim{slices.DeleteFunc(slices.Clone(c.names), isDropped), true}
-		return left.membersAgreeOn(matched) && right.membersAgreeOn(matched) && left.membersAgreeOn(c) && right.membersAgreeOn(c)
+		return bothAgreeOn(matched) && bothAgreeOn(c)
 	}
 }
 

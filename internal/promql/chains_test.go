@@ -1,0 +1,42 @@
+package promql_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
+)
+
+// Nothing can cancel a compilation, and its memory is reserved by the query's length.
+// The test is not parallel, since it counts allocations.
+func TestAChainOfOperatorsCompilesInTimeThatGrowsNoFasterThanItsSquare(t *testing.T) {
+	links := []string{
+		"%s or m", "m or (%s)", "%s or on (a) m", "%s or ignoring (k) m", "%s and m", "%s unless m", "(%s) + m",
+		"(%s) * on (a) group_left (k) m", "sum without (z) (%s or m)", "abs(%s or m)", "sort(%s) or m",
+		`label_replace(%s or m, "k", "v", "", "")`, "last_over_time((%s or abs(m))[2m:1m])",
+	}
+	tops := []string{
+		"%s", "sum(abs(%s))", `sum(label_replace(%s, "k", "v", "", ""))`, `sum(label_join(%s, "k", "", "a"))`,
+		"sum((%s) * on (a) group_left (k, l) m)", "last_over_time((%s)[2m:1m])",
+	}
+	for _, link := range links {
+		for _, top := range tops {
+			allocations := func(length int) float64 {
+				chain := "m"
+				for range length {
+					chain = fmt.Sprintf(link, chain)
+				}
+				return testing.AllocsPerRun(1, func() {
+					if _, err := promql.Compile(stream.Request{Query: fmt.Sprintf(top, chain)}); err != nil {
+						t.Fatal(err)
+					}
+				})
+			}
+			if short, long := allocations(8), allocations(16); long > 4*short {
+				t.Errorf("%s: 8 links take %.0f allocations, and 16 take %.0f", strings.Replace(top, "%s", link, 1), short, long)
+			}
+		}
+	}
+}

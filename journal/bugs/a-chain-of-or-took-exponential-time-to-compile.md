@@ -1,0 +1,13 @@
+# A label set above a chain of `or` killed the root
+
+**Class:** crash. **State:** fixed.
+
+**Found by** a model that tested the query tree independently.
+
+**How it showed.** `sum(label_replace(a or b or …, "group", "north", "", ""))` took 16 s and 1 GiB with 24 terms. With 26, which is 552 bytes, the OS killed a root of 2 GiB. No timeout stopped it, since it happened in the compiler.
+
+**Cause.** [An earlier fix](labels-set-on-the-root-take-its-passes.md) made `or` ask each side two questions about its labels. The left side of a chain is an `or` itself, so the work doubled with each term, and so did a list that kept every answer.
+
+**Fix.** The claim that the series lack some labels implies the other question, which is then not asked. Only one question on the way down is of the other kind, so the work is quadratic at worst. The list keeps each name once.
+
+**Test.** `TestAChainOfOperatorsCompilesInTimeThatGrowsNoFasterThanItsSquare` in `internal/promql`, for 13 kinds of link below 6 kinds of top. 19 of them failed.
