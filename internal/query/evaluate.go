@@ -18,6 +18,8 @@ const (
 	// operatorFloor is the memory for tables that a run is admitted with, so
 	// that a small query cannot be refused halfway.
 	operatorFloor = 128 << 10
+	// briefOperatorBytes is the Work memory that a brief run's operators may take when Pinned memory is short.
+	briefOperatorBytes = bytesPerBriefRun / 2
 )
 
 // compile returns the plan of a client's request, or nil if it asks for what is stored.
@@ -48,8 +50,9 @@ func workersOn(cores int) int {
 }
 
 // newEnv returns the surroundings of a run's PromQL operators. Together they may hold
-// half of the Pinned memory, and most of that is divided among their tables.
-func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
+// half of the Pinned memory, and most of that is divided among their tables. A run on Work memory,
+// as small queries are on a full server, puts in brief what it needs and memory cannot get.
+func (r *run) newEnv(memory, brief *flow.Reservation, tables, maxPasses, workers int) *promql.Env {
 	ledger := r.cfg.Ledger
 	limit := ledger.Limit(flow.Pinned) / 2
 	if held := r.req.taskBytes; held > 0 { // no wait would free that, nor the room that tables leave
@@ -60,11 +63,17 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *
 	reserve := func(bytes int64, optional bool) error {
 		bytes = max(0, bytes-operatorFloor)
 		// A table can do with less, so tables leave room to admit other queries.
-		if more := bytes - memory.Bytes(); optional && more > 0 && ledger.Free(flow.Pinned)-more < limit/2 && !r.takeTurn() {
+		if more := bytes - memory.Bytes() - brief.Bytes(); optional && more > 0 && ledger.Free(flow.Pinned)-more < limit/2 && !r.takeTurn() {
 			r.crowdedOut.NeededBytes, r.crowdedOut.LimitBytes = bytes, limit
 			return r.crowdedOut
 		}
-		return memory.Resize(bytes)
+		err := memory.Resize(bytes)
+		lacking := bytes - memory.Bytes()
+		mayBorrow := r.account.Class() == flow.Work && !optional && lacking <= briefOperatorBytes
+		if (lacking <= brief.Bytes() || mayBorrow) && brief.Resize(lacking) == nil {
+			return nil
+		}
+		return err
 	}
 	return &promql.Env{
 		Reserve: reserve, MaxBytes: limit, TableBytes: limit * 3 / 4 / int64(tables), MaxPasses: maxPasses,
@@ -74,14 +83,15 @@ func (r *run) newEnv(memory *flow.Reservation, tables, maxPasses, workers int) *
 
 // evaluate runs a plan on the root, or with none the stage in the run's request.
 func (r *run) evaluate(plan *promql.Plan) error {
-	memory := r.account.Tables()
+	memory, brief := r.account.Tables(), r.cfg.Ledger.Empty(flow.Work)
 	defer memory.Release()
+	defer brief.Release()
 	defer r.endTurn()
 	tables, maxPasses, workers := streamsOf(plan)+1, maxRootPasses, workersOn(runtime.GOMAXPROCS(0))
 	if r.req.Tier == 1 {
 		tables, maxPasses, workers = max(len(r.req.Shards), 1), maxShardPasses, r.spareCores
 	}
-	r.env = r.newEnv(memory, tables, maxPasses, workers)
+	r.env = r.newEnv(memory, brief, tables, maxPasses, workers)
 	return r.pump.Run(r.req.Request, func(req stream.Request) (stream.Source, error) {
 		if plan != nil {
 			return openRetained(req, func(req stream.Request) stream.Source {

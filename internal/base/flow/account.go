@@ -18,6 +18,9 @@ func NewAccount(floor *Reservation) *Account {
 // Tables returns the Pinned memory of the stream's operators, which resize it themselves.
 func (a *Account) Tables() *Reservation { return a.tables }
 
+// Class returns that of the floor.
+func (a *Account) Class() Class { return a.floor.class }
+
 // Require takes memory without which the stream cannot advance. It can fail only beyond the floor.
 func (a *Account) Require(bytes int) error {
 	if err := a.overdraft.Resize(max(0, a.required+int64(bytes)-a.floor.bytes)); err != nil {

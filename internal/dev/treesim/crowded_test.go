@@ -215,3 +215,21 @@ func TestAQueryWithoutRoomForItsTablesDoesNotRunInVain(t *testing.T) {
 func inBubble(t *testing.T, s setup, run func(c *cluster)) {
 	synctest.Test(t, func(t *testing.T) { run(startCluster(t, s)) })
 }
+
+func TestASmallQuerysOperatorsFindMemoryOnFullServers(t *testing.T) {
+	for name, tiers := range map[string][]int{"leaves": {1}, "root": {3}, "all": {1, 2, 3}} {
+		scenario(t, name, plain(2000, 12, 2, 2, 1), func(_ *testing.T, c *cluster) {
+			for _, tier := range tiers {
+				c.fillTier(tier, 0)
+			}
+			for _, query := range []string{
+				`max_over_time(rate(m{n="000007"}[5m])[1h:1m])`,
+				`max_over_time(sum(m{n="000007"})[1h:1s])`,
+				`label_replace(m{n="000007"}, "a", "$1", "n", "(.{1,200})")`,
+				`count(count by (n) (m{n=~"000[01].."}))`,
+			} {
+				c.mustRead(promQL(query), nil)
+			}
+		})
+	}
+}
