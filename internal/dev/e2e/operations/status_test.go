@@ -52,8 +52,11 @@ func TestStatusAndCancel(t *testing.T) {
 	c.Pause("storage-0-b")
 	c.Pause("mid-0")
 	go func() { _, _, _ = send(c.HTTP, http.MethodGet, c.URL+exportURL+"&shard_wait=5m", "", nil) }()
+	// The third replica counts as ready only until it finds that it is alone, which may be before the export shows.
+	waits := regexp.MustCompile(`^storage-0-a is unreachable.*\nstorage-0-b is unreachable.*\nstorage-0-c is .*reaches neither peer.*$`)
 	await("shard 0 without a quorum, and an export that waits for it", func(s status.Cluster) bool {
-		return len(s.Degraded) == 1 && s.Degraded[0].Shard == 0 && !s.Degraded[0].Quorum && len(s.Degraded[0].WaitsFor) == 2 &&
+		return len(s.Degraded) == 1 && s.Degraded[0].Shard == 0 && !s.Degraded[0].Quorum &&
+			waits.MatchString(strings.Join(s.Degraded[0].WaitsFor, "\n")) &&
 			len(s.Queries) == 1 && regexp.MustCompile(`storage-0-|shard 0`).MatchString(s.Queries[0].WaitsFor)
 	})
 	text := c.Sluice("status").Succeeded().Stdout
