@@ -53,6 +53,8 @@ type link struct {
 	received  atomic.Uint64 // bytes received
 	roundTrip atomic.Int64  // the shortest seen
 	near      atomic.Bool   // its path is short
+	// receipt is when the last one came.
+	receipt atomic.Pointer[time.Time]
 
 	mu        sync.Mutex
 	exchanges map[uint64]exchange
@@ -116,7 +118,9 @@ func (l *link) serve(plain net.Conn, first bool) {
 			l.fail(err)
 			return
 		}
-		l.heard.Add(1)
+		if h.kind != kindReceipt {
+			l.heard.Add(1)
+		}
 	}
 }
 
@@ -126,6 +130,8 @@ type countingReader struct {
 	conn  net.Conn
 	link  *link
 	bytes int
+	// receipted is when it last sent a receipt.
+	receipted time.Time
 }
 
 func (c *countingReader) Read(b []byte) (int, error) {
@@ -135,6 +141,7 @@ func (c *countingReader) Read(b []byte) (int, error) {
 	if c.bytes >= smallPayload {
 		c.bytes = 0
 		c.link.heard.Add(1)
+		c.sendReceipt()
 	}
 	return n, err
 }
@@ -149,6 +156,8 @@ func (l *link) dispatch(h header, r *reader) error {
 		return r.skip(h)
 	case kindGoodbye:
 		return l.hearGoodbye(h, r)
+	case kindReceipt:
+		return l.hearReceipt(h, r)
 	case kindOpen:
 		return l.acceptStream(h, r)
 	case kindCall:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,6 +32,8 @@ type fabric struct {
 	rules       map[*rule]bool
 	calls       map[string]int
 	distances   map[*topology.Node]time.Duration
+	// readingUntil says for how long a node sends receipts.
+	readingUntil map[*topology.Node]time.Time
 }
 
 type route struct {
@@ -52,6 +55,7 @@ func newFabric(seed uint64) *fabric {
 		seed: seed, maxDelay: time.Millisecond, closed: make(chan struct{}), calls: map[string]int{},
 		endpoints: map[*topology.Node]*endpoint{}, rules: map[*rule]bool{},
 		distances: map[*topology.Node]time.Duration{}, saidGoodbye: map[*topology.Node]bool{},
+		readingUntil: map[*topology.Node]time.Time{},
 	}
 }
 
@@ -219,6 +223,19 @@ func (e *endpoint) Call(ctx context.Context, to *topology.Node, method string, r
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+func (f *fabric) LastReceipt(from *topology.Node) time.Time {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.MinFunc([]time.Time{time.Now(), f.readingUntil[from]}, time.Time.Compare)
+}
+
+// sendReceipts has a node send them from now on, for so long.
+func (f *fabric) sendReceipts(node *topology.Node, d time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.readingUntil[node] = time.Now().Add(d)
 }
 
 // breakLink waits as long as a real link does for a peer that has gone silent.

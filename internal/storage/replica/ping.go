@@ -120,10 +120,11 @@ func (s *session) pingFollower(peer int) {
 
 // checkFollower pings a follower that has yet to answer a large round. That call may take seconds more to fail,
 // and until a dead follower is fenced, the shard cannot survive a crash of another replica.
+// On a slow link the ping waits behind the round, so receipts count as an answer. Earlier releases send none.
 func (s *session) checkFollower(peer int) {
 	c, third := &s.contacts[peer], &s.contacts[raft.Third(s.self, peer)]
 	mayFence := s.node.Leader() == s.self && s.node.Excluded() == raft.None && third.answered.After(c.answered)
-	if !c.isLong || !mayFence || !s.uses(version3) || !s.due(c.called.Add(longCall-callTimeout)) {
+	if !c.isLong || !mayFence || !s.uses(version4) || !s.due(c.called.Add(longCall-callTimeout)) {
 		return
 	}
 	c.isLong = false
@@ -132,8 +133,13 @@ func (s *session) checkFollower(peer int) {
 		began := time.Now()
 		_, err := s.ping(peer, wire.Echo, nil, callTimeout)
 		wasHeldUp := time.Since(began) > callTimeout+callTimeout/10
+		isReading := s.cfg.Network.LastReceipt(s.nodes[peer]).After(began)
 		s.tell(func() {
-			if errors.Is(err, context.DeadlineExceeded) && !wasHeldUp && !c.heard.After(called) {
+			switch {
+			case !errors.Is(err, context.DeadlineExceeded), c.heard.After(called):
+			case wasHeldUp, isReading: // the next ping decides
+				c.isLong = c.isLong || c.called.Equal(called)
+			default:
 				s.miss(peer, called, err) // for the round
 				s.miss(peer, began, err)
 			}

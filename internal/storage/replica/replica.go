@@ -27,11 +27,17 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
+// A Network carries calls, and says when a node was last known to be reading them.
+type Network interface {
+	wire.Network
+	LastReceipt(from *topology.Node) time.Time
+}
+
 // Config is what a Replica needs.
 type Config struct {
 	Topology *topology.Topology
 	Self     *topology.Node
-	Network  wire.Network
+	Network  Network
 	Ledger   *flow.Ledger
 	Log      *slog.Logger
 	// Memory is for the store and the log. It is not on the ledger.

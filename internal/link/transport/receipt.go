@@ -1,0 +1,40 @@
+package transport
+
+import (
+	"time"
+
+	"kestrelgrid.example/sluice/internal/model/topology"
+)
+
+// A ping waits behind the calls that went before it, and on a slow link that may take seconds. So a node that reads
+// calls says so unasked, with a receipt for smallPayload bytes or more, at most one in receiptEvery.
+// Receipts keep no link alive: breaking it is the only way to drop a long call that its caller has given up.
+const receiptEvery = 250 * time.Millisecond
+
+// LastReceipt returns when a node was last known to be reading this node's calls, or zero.
+// A node of version 2 sends no receipts.
+func (n *Network) LastReceipt(from *topology.Node) time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if l := n.dialled[route{from.Name, true}]; l != nil {
+		if at := l.receipt.Load(); at != nil {
+			return *at
+		}
+	}
+	return time.Time{}
+}
+
+func (c *countingReader) sendReceipt() {
+	if l := c.link; l.called && l.version >= version3 && time.Since(c.receipted) >= receiptEvery {
+		c.receipted = time.Now()
+		l.send(kindReceipt, 0, 0, 0)
+	}
+}
+
+func (l *link) hearReceipt(h header, r *reader) error {
+	now := time.Now()
+	l.receipt.Store(&now)
+	return r.skip(h)
+}
+
+const kindReceipt = kindGoodbye + 1
