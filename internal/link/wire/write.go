@@ -87,9 +87,9 @@ type Deletion struct {
 // A WriteRequest asks a shard's leader to append one entry to the log.
 type WriteRequest struct {
 	Kind Kind
-	// LastEdit is the index of the latest saved edit that the sender knows of. A leader whose
-	// log holds a later edit appends nothing. So an attempt that was delayed, or is repeated
-	// inside the cluster, cannot undo an edit that followed its first copy.
+	// LastEdit is the latest saved edit that the sender knows of, as a reply has named it. A leader whose log
+	// holds a later edit, or is from after a later override, appends nothing. So an attempt that was delayed,
+	// or is repeated inside the cluster, cannot undo an edit that followed its first copy.
 	// Samples cannot undo a replacement, so for them only a later deletion need count.
 	LastEdit uint64
 	// Relay asks a follower to pass the request on to its leader, which the sender cannot
@@ -200,8 +200,8 @@ type WriteReply struct {
 	// Leader is the number of the replica that leads in Term, as far as this one knows, or NoLeader.
 	Leader int
 	Term   uint64
-	// LastEdit is the index of the latest edit that this replica knows to be saved. It is never
-	// that of an unsaved one, since another leader could put a later edit at a lower index.
+	// LastEdit names the latest edit that this replica knows to be saved: by its index, and in the high bits
+	// by the last override. It is never an unsaved one, since another leader could put a later edit at a lower index.
 	// While an edit is in its log but not yet saved, a leader makes requests wait, or answers Busy.
 	LastEdit uint64
 

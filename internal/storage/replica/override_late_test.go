@@ -73,3 +73,85 @@ func TestAWithdrawalWithoutAnEpochOutlastsAnOverride(t *testing.T) {
 		})
 	})
 }
+
+// lastEditOf returns what a replica tells query servers.
+func (s *shard) lastEditOf(replica int) uint64 {
+	return s.send(replica, wire.WriteRequest{Kind: wire.Locate}).LastEdit
+}
+
+func (s *shard) send(replica int, req wire.WriteRequest) wire.WriteReply {
+	encoded, err := s.live(replica).write(s.t.Context(), s.topology.Tier(1)[0], req.Append(nil))
+	s.must(err)
+	reply, err := wire.ParseWriteReply(encoded)
+	s.must(err)
+	return reply
+}
+
+// replaceUntil replaces x until the last edit has at least the given index, and returns the leader.
+func (s *shard) replaceUntil(index uint64) (leader int) {
+	for {
+		_, err := s.writers[1].Replace(s.t.Context(), []write.Series{x.with(2)})
+		s.must(err)
+		if leader, _, _ = s.leader(); s.storeOf(leader).LastEdit() >= index {
+			return leader
+		}
+	}
+}
+
+// requireRefused sends the late copies of calls that name an edit, once the log's last one has the same index.
+func (s *shard) requireRefused(name, index uint64) {
+	leader := s.replaceUntil(index)
+	if got := s.storeOf(leader).LastEdit(); got != index {
+		s.t.Fatalf("the last edit is at %d, and not at %d", got, index)
+	}
+	payload, err := json.Marshal(deletion("x", 0, 5000))
+	s.must(err)
+	for _, late := range []wire.WriteRequest{{Kind: wire.Samples}, {Kind: wire.Replace}, {Kind: wire.Delete, Payload: payload}} {
+		late.LastEdit, late.NamesAttempts = name, true
+		if reply := s.send(leader, late); reply.Outcome != wire.EditSince {
+			s.t.Errorf("the late call of kind %d has the outcome %d", late.Kind, reply.Outcome)
+		}
+	}
+	s.expect(values{x: 2}, leader)
+}
+
+func TestACallFromBeforeAnOverrideIsRefusedAtItsOwnIndex(t *testing.T) {
+	const index = 40
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		ahead, blank, behind := s.leader()
+		s.expect(values{x: 1}, behind)
+		s.crash(behind)
+		s.awaitFence(behind)
+		name := s.lastEditOf(s.replaceUntil(index))
+		s.crash(ahead, blank)
+		s.wipe(ahead, blank)
+		s.start(A, B, C)
+		s.override(blank)
+		s.awaitReady(A, B, C)
+		s.requireRefused(name, index)
+	})
+}
+
+// The second override goes on from a disk that has never heard of the first, and so begins the same era.
+func TestACallFromAnOverrideThatWasGivenUpIsRefused(t *testing.T) {
+	const index = 40
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.expect(values{x: 1}, A, B, C)
+		s.crash(A, B, C)
+		s.wipe(B)
+		s.start(A, B)
+		s.override(A)
+		s.override(B)
+		s.awaitReady(A, B)
+		name := s.lastEditOf(s.replaceUntil(index))
+		s.crash(A, B)
+		s.wipe(B)
+		s.start(B, C)
+		s.override(C)
+		s.override(B)
+		s.awaitReady(B, C)
+		s.requireRefused(name, index)
+	})
+}

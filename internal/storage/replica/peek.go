@@ -25,12 +25,13 @@ func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, 
 	one := stream.Request{Start: req.Time, End: req.Time, After: after, Through: req.Key}
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
+	v := r.session.Load().view.Load()
 	source, err := r.Scan(ctx, one, selector.Filter{{}})
 	if err != nil {
 		return wire.PeekReply{}, err
 	}
 	defer source.Close()
-	reply := wire.PeekReply{LastEdit: new(uint64)}
+	reply := wire.PeekReply{LastEdit: new(v.editName(0))}
 	for {
 		switch record, err := source.Next(); {
 		case errors.Is(err, io.EOF):
@@ -38,7 +39,7 @@ func (r *Replica) peek(_ *topology.Node, req wire.PeekRequest) (wire.PeekReply, 
 		case err != nil:
 			return wire.PeekReply{}, err
 		case record.Kind() == stream.Edit:
-			*reply.LastEdit = record.EditIndex()
+			*reply.LastEdit = v.editName(record.EditIndex())
 		case record.Kind() == stream.Piece:
 			samples, err := new(chunk.Decoder).Decode(record.Chunk())
 			if err != nil {

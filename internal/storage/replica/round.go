@@ -237,7 +237,7 @@ func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 			return refusal, true
 		}
 		// The store has every saved edit by now. So this one was given up by an override, and would shield any late copy.
-		if p.request.LastEdit > s.store.Load().LastEdit() {
+		if p.request.LastEdit > s.lastEdit() {
 			return result{outcome: wire.EditSince}, true
 		}
 	}

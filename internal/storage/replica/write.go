@@ -46,7 +46,7 @@ func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte
 		s.checkLeader()
 	}
 	v := s.view.Load()
-	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, s.store.Load().LastEdit()
+	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, s.lastEdit()
 	return reply.Append(nil), nil
 }
 
@@ -83,15 +83,18 @@ func (s *session) refuseLate(req *wire.WriteRequest) (_ result, refused bool) {
 	return result{outcome: wire.EditSince}, s.couldUndo(req.Kind, req.LastEdit)
 }
 
+// lastEdit returns the name of the last edit that the store has applied.
+func (s *session) lastEdit() uint64 { return s.view.Load().editName(s.store.Load().LastEdit()) }
+
 // couldUndo reports whether a late copy of a call could undo an edit after the last that it knows of.
 func (s *session) couldUndo(kind wire.Kind, knownEdit uint64) bool {
 	switch kind {
 	case wire.Withdraw:
 		return false
 	case wire.Samples: // they never change a saved value, and so undo no replacement
-		return s.store.Load().LastDeletion() > knownEdit
+		return s.view.Load().editName(s.store.Load().LastDeletion()) > knownEdit
 	default:
-		return s.store.Load().LastEdit() > knownEdit
+		return s.lastEdit() > knownEdit
 	}
 }
 
