@@ -11,5 +11,6 @@ By the time-outs, the largest call takes 6 s to fail, and the next one 2 s. Unti
 
 **Fix.** If such a call has been under way for a second, and the third replica has answered a later one, the leader pings the follower. If it hears nothing in 2 s, it fences it.
 The ping is answered apart from the follower's disk, so an overloaded one is left alone. We kept the long time-out, which an overload needs. So a follower whose disk hangs in a large round is still fenced only after up to 8 s.
+At first this [fenced a live follower on a slow link](a-follower-on-a-slow-link-was-fenced-at-every-large-round.md).
 
 **Test.** `TestALargeRoundDelaysNoFenceAndCausesNone` in `internal/storage/replica`.

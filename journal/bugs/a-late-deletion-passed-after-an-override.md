@@ -10,6 +10,6 @@
 **Cause.** A call names the last edit that its server knows, and a leader refused it only if the log had a later one. An override gives indexes out again, so the root's number lay in the future, and shielded every copy of its next call. Writes and replacements had the same hole.
 
 **Fix.** A leader also refuses a call that names an edit beyond its last. It does so as it appends, since only then has its store applied every saved edit. The refusal brings the right number, for servers of the last release too.
-A copy could still pass if it is held up until the new log's last edit has the very index that it names; for a write, any replacement from there on will do. Naming the edit's term would close that, and was not built, since it changes every call and the store's state.
+That left a copy which [names an index that the new log reaches too](a-late-call-met-its-index-after-an-override.md).
 
 **Test.** `TestACallThatNamesAnEditBeyondTheLogIsRefused` in `internal/storage/replica`.

@@ -32,7 +32,7 @@ const (
 // A release that makes one still speaks the version before, so that nodes can be upgraded one by one.
 type versionRange struct{ Oldest, Newest uint32 }
 
-// version3 adds kindPacked, kindNotes and kindGoodbye.
+// version3 adds kindPacked, kindNotes, kindGoodbye and kindReceipt.
 const version3 = 3
 
 var supported = versionRange{Oldest: 2, Newest: version3}

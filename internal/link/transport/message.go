@@ -51,6 +51,7 @@ const (
 	kindPacked  // sequence number, size of the records; those, as stream.Pack leaves them
 	kindNotes   // sequence number; Notes
 	kindGoodbye // its id is the highest of any call that was begun
+	kindReceipt
 )
 
 func (k kind) isFrame() bool { return k == kindData || k == kindPacked }

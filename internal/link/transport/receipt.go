@@ -36,5 +36,3 @@ func (l *link) hearReceipt(h header, r *reader) error {
 	l.receipt.Store(&now)
 	return r.skip(h)
 }
-
-const kindReceipt = kindGoodbye + 1

@@ -8,6 +8,7 @@ import (
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/withdrawal"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -106,7 +107,7 @@ func (s *shard) requireRefused(name, index uint64) {
 	}
 	payload, err := json.Marshal(deletion("x", 0, 5000))
 	s.must(err)
-	for _, late := range []wire.WriteRequest{{Kind: wire.Samples}, {Kind: wire.Replace}, {Kind: wire.Delete, Payload: payload}} {
+	for _, late := range []wire.WriteRequest{{Kind: wire.Samples}, {Kind: wire.Delete, Payload: payload}, {Kind: wire.Replace}} {
 		late.LastEdit, late.NamesAttempts = name, true
 		if reply := s.send(leader, late); reply.Outcome != wire.EditSince {
 			s.t.Errorf("the late call of kind %d has the outcome %d", late.Kind, reply.Outcome)
@@ -146,12 +147,17 @@ func TestACallFromAnOverrideThatWasGivenUpIsRefused(t *testing.T) {
 		s.override(B)
 		s.awaitReady(A, B)
 		name := s.lastEditOf(s.replaceUntil(index))
+		era := raft.Era(s.status(B).Term)
 		s.crash(A, B)
+		s.impose(false, func(r route) bool { return r.method == wire.Witness }) // a root would tell of the era
 		s.wipe(B)
 		s.start(B, C)
 		s.override(C)
 		s.override(B)
 		s.awaitReady(B, C)
+		if again := raft.Era(s.status(B).Term); again != era {
+			s.t.Fatalf("the eras are %d and %d", era, again)
+		}
 		s.requireRefused(name, index)
 	})
 }
