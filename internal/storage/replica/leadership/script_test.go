@@ -22,6 +22,7 @@ import (
 //	write 10s                   a round every 100 ms, as far as they fit; it ends early if A hands over
 //	wait 10s                    only time passes; it ends early if A hands over or campaigns
 //	stick                       A's store applies nothing from now on
+//	catch up 2s                 A's store takes so long over entries that it had missed
 //	append                      A appends an entry that nobody takes
 //	ping 3 [stall=800ms]        so many pings of both peers, 100 ms apart, while the leader's stall goes on
 //	leave
@@ -90,6 +91,10 @@ func (s *script) step(verb string, args []string) {
 		return
 	case "stick":
 		s.stuck = true
+	case "catch":
+		s.shard.Commit.Index++
+		s.tick()
+		s.now, s.applied = s.now.Add(duration(args[1])), s.shard.Commit.Index
 	case "append":
 		s.shard.Last.Index++
 	case "ping":

@@ -92,7 +92,10 @@ func (m *Machine) WasLate(now time.Time, by time.Duration) { m.watch.lateness.ob
 // answers far later than an idle follower does, and so would its successor. It then waits for its disk and store too.
 func (m *Machine) crowding(now time.Time, leader int) (most time.Duration) {
 	own, theirs := &m.pace, m.peer(leader)
-	for _, d := range [...]Delay{m.watch.lateness.at(now), own.sync.at(now), own.apply.at(now), theirs.Sync, theirs.Apply} {
+	// Both stores apply the same entries, so a wait far beyond the leader's is for entries that this replica had missed.
+	apply := own.apply.at(now)
+	apply = Delay{min(apply.Mean, slowRatio*theirs.Apply.Mean), min(apply.Peak, slowRatio*theirs.Apply.Peak)}
+	for _, d := range [...]Delay{m.watch.lateness.at(now), own.sync.at(now), apply, theirs.Sync, theirs.Apply} {
 		most = max(most, slowRatio*d.Mean, d.Peak)
 	}
 	return most
