@@ -88,7 +88,7 @@ type Deletion struct {
 type WriteRequest struct {
 	Kind Kind
 	// LastEdit is the latest saved edit that the sender knows of, as a reply has named it. A leader whose log
-	// holds a later edit, or is from after a later override, appends nothing. So an attempt that was delayed,
+	// holds a later edit appends nothing, nor any edit after an override. So an attempt that was delayed,
 	// or is repeated inside the cluster, cannot undo an edit that followed its first copy.
 	// Samples cannot undo a replacement, so for them only a later deletion need count.
 	LastEdit uint64

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -16,15 +17,38 @@ const (
 )
 
 // editName returns the number by which query servers know an edit of the committed log.
-// A leader of an earlier release would take it for an index, so it is only that until the shard is upgraded.
 func (v *view) editName(index uint64) uint64 {
-	era := raft.Era(v.Commit.Term)
+	return v.eraName(raft.Era(v.Commit.Term))<<editIndexBits | index
+}
+
+// eraName is 0 until the shard is upgraded, since a leader of an earlier release would take it for part of an index.
+func (v *view) eraName(era uint64) uint64 {
 	if era == 0 || v.Version < version4 {
-		return index
+		return 0
 	}
-	var hash uint64
-	if i := slices.IndexFunc(v.leaps[:], func(l raft.Leap) bool { return raft.Era(l.From) < era && raft.Era(l.To) == era }); i >= 0 {
-		hash = series.Mix(v.leaps[i].To) % (1 << leapHashBits)
+	return era<<leapHashBits | series.Mix(v.leapInto(era).To)%(1<<leapHashBits)
+}
+
+// leapInto returns the leap that began an era, or zero if that is forgotten.
+func (v *view) leapInto(era uint64) raft.Leap {
+	i := slices.IndexFunc(v.leaps[:], func(l raft.Leap) bool { return raft.Era(l.From) < era && raft.Era(l.To) == era })
+	if i < 0 {
+		return raft.Leap{}
 	}
-	return (era<<leapHashBits|hash)<<editIndexBits | index
+	return v.leaps[i]
+}
+
+// knownEdits returns the index through which a call's sender has known of this log's edits, and whether the call is
+// from this era.
+func (v *view) knownEdits(req *wire.WriteRequest) (through uint64, isOfThisEra bool) {
+	named, index := req.LastEdit>>editIndexBits, req.LastEdit%(1<<editIndexBits)
+	era := raft.Era(v.Commit.Term)
+	switch leap := v.leapInto(era); {
+	case named == v.eraName(era):
+		return index, true
+	case leap.Index > 0 && named == v.eraName(raft.Era(leap.From)):
+		return min(index, leap.Index-1), false
+	default:
+		return 0, false
+	}
 }

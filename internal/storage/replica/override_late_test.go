@@ -101,6 +101,7 @@ func (s *shard) replaceUntil(index uint64) (leader int) {
 
 // requireRefused sends the late copies of calls that name an edit, once the log's last one has the same index.
 func (s *shard) requireRefused(name, index uint64) {
+	s.must(s.writers[1].Delete(s.t.Context(), deletion("y", 0, 5000)))
 	leader := s.replaceUntil(index)
 	if got := s.storeOf(leader).LastEdit(); got != index {
 		s.t.Fatalf("the last edit is at %d, and not at %d", got, index)
@@ -131,6 +132,37 @@ func TestACallFromBeforeAnOverrideIsRefusedAtItsOwnIndex(t *testing.T) {
 		s.override(blank)
 		s.awaitReady(A, B, C)
 		s.requireRefused(name, index)
+	})
+}
+
+// The override gives up a deletion, so the log is as it was when that left. A write needs no such care.
+func TestOnlyAWriteMayFollowAnOverrideWithNoEditSince(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("y", 0, 5000)))
+		s.save(x.with(1))
+		ahead, blank, behind := s.leader()
+		s.expect(values{x: 1}, behind)
+		name := s.lastEditOf(ahead)
+		s.crash(behind)
+		s.awaitFence(behind)
+		s.must(s.writers[0].Delete(s.t.Context(), deletion("x", 0, 5000)))
+		s.crash(ahead, blank)
+		s.wipe(ahead, blank)
+		s.start(A, B, C)
+		s.override(blank)
+		s.awaitReady(A, B, C)
+
+		payload, err := json.Marshal(deletion("x", 0, 5000))
+		s.must(err)
+		leader, _, _ := s.leader()
+		late := wire.WriteRequest{Kind: wire.Delete, LastEdit: name, NamesAttempts: true, Payload: payload}
+		if reply := s.send(leader, late); reply.Outcome != wire.EditSince {
+			s.t.Errorf("the late deletion has the outcome %d", reply.Outcome)
+		}
+		late.Kind, late.Payload = wire.Samples, nil
+		if reply := s.send(leader, late); reply.Outcome != wire.Saved {
+			s.t.Errorf("the late write has the outcome %d", reply.Outcome)
+		}
 	})
 }
 

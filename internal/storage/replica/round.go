@@ -236,8 +236,8 @@ func (s *session) refuse(p *proposal, bytes int) (_ result, refused bool) {
 		if refusal, refused := s.refuseLate(p.request); refused {
 			return refusal, true
 		}
-		// The store has every saved edit by now. So this one was given up by an override, and would shield any late copy.
-		if p.request.LastEdit > s.lastEdit() {
+		// The store has every saved edit by now. So this one was lost, and would shield any late copy.
+		if known, isOfThisEra := s.view.Load().knownEdits(p.request); isOfThisEra && known > s.store.Load().LastEdit() {
 			return result{outcome: wire.EditSince}, true
 		}
 	}

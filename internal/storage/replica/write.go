@@ -46,7 +46,7 @@ func (r *Replica) write(ctx context.Context, from *topology.Node, encoded []byte
 		s.checkLeader()
 	}
 	v := s.view.Load()
-	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, s.lastEdit()
+	reply.Leader, reply.Term, reply.LastEdit = v.leader, v.Term, v.editName(s.store.Load().LastEdit())
 	return reply.Append(nil), nil
 }
 
@@ -80,21 +80,18 @@ func (s *session) refuseLate(req *wire.WriteRequest) (_ result, refused bool) {
 	if !req.NamesAttempts && !withdrawals.IsZero() {
 		return result{err: wire.ErrAttemptsNeeded}, true
 	}
-	return result{outcome: wire.EditSince}, s.couldUndo(req.Kind, req.LastEdit)
+	return result{outcome: wire.EditSince}, s.couldUndo(req)
 }
 
-// lastEdit returns the name of the last edit that the store has applied.
-func (s *session) lastEdit() uint64 { return s.view.Load().editName(s.store.Load().LastEdit()) }
-
 // couldUndo reports whether a late copy of a call could undo an edit after the last that it knows of.
-func (s *session) couldUndo(kind wire.Kind, knownEdit uint64) bool {
-	switch kind {
+func (s *session) couldUndo(req *wire.WriteRequest) bool {
+	switch knownEdit, isOfThisEra := s.view.Load().knownEdits(req); req.Kind {
 	case wire.Withdraw:
 		return false
 	case wire.Samples: // they never change a saved value, and so undo no replacement
-		return s.view.Load().editName(s.store.Load().LastDeletion()) > knownEdit
-	default:
-		return s.lastEdit() > knownEdit
+		return s.store.Load().LastDeletion() > knownEdit
+	default: // an override may have given up the first copy, which would keep this one from undoing later writes
+		return s.store.Load().LastEdit() > knownEdit || !isOfThisEra
 	}
 }
 
