@@ -11,7 +11,7 @@ The held deletion is then saved, and erases them. A held write passes at any ind
 
 **Fix.** The number that a replica tells query servers has the index in its low 44 bits, then 12 bits of a hash of the term that began the era, and then the era. A leader refuses every edit from another era. That also stops the late copy of a deletion whose first copy the override gave up.
 It takes a write from the era before only if the last deletion lies before both the named edit and the override. Refusing those too was tried: the first write through a server with a stale route then got 503.
-No message and no stored state changes. Servers only repeat the number, so those of the last release are covered too. Before any override it is the index, as before.
+No message and no stored state changes. Servers only repeat the number, so those of the last release need not know. Before any override it is the index, as before.
 
 The hash is for two overrides that begin the same era, because the second goes on from a disk that never heard of the first, and no root tells it. It fails to tell those apart once in 4,096 times, and the indexes must then meet as well.
 A hash of the latest leap of the term would have been simpler, but the term also leaps when two replicas restart together, and unanswered replacements would then get 503.
