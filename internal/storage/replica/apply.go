@@ -67,15 +67,13 @@ func (s *session) feedApplier() {
 			a.tasks <- task{needed: a.fed}
 			return
 		}
-		if needed > a.fed {
-			if idle {
+		// What the log has comes first. Reads wait for that, and a refill may wait for room.
+		commit := s.node.Status().Commit.Index
+		if a.fed >= commit || a.fed < s.node.Base() || s.trimming.damaged == a.fed+1 {
+			if needed > a.fed && idle {
 				a.pending.Add(1)
 				a.tasks <- task{needed: needed}
 			}
-			return
-		}
-		commit := s.node.Status().Commit.Index
-		if a.fed >= commit || a.fed < s.node.Base() {
 			return
 		}
 		entries := s.read(a.fed+1, commit)

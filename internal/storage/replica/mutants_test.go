@@ -286,6 +286,8 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"leadership/handover.go", " || p.Damaged && motive != forSlowness", ""},
 		"a leader's syncs count against its followers": {"TestALeaderDoesNotBlameItsFollowersForItsOwnSyncs", "session.go",
 			"s.leadership.WasBusy(time.Since(s.now))", ""},
+		"a refill comes before the log's own entries": {"TestAReplicaThatWaitsForARefillAnswersReads", "apply.go",
+			"if a.fed >= commit ||", "if needed > a.fed || a.fed >= commit ||"},
 		"a full disk leaves one copy": {"TestAFullDiskKeepsItsStoreWhileOnlyOnePeerHasAsMuch", "refill.go",
 			"s.view.Load().bothCommit < s.store.Load().Applied()", "false"},
 		"one read error in the log is damage": {"TestAPassingReadErrorInARunningLogIsNoDamage", "peers.go",

@@ -243,3 +243,27 @@ func TestAFullDiskKeepsItsStoreWhileOnlyOnePeerHasAsMuch(t *testing.T) {
 		s.awaitWhole(want, A, B, C)
 	})
 }
+
+// Beside a peer that has everything, its old store is as good as any for a read.
+func TestAReplicaThatWaitsForARefillAnswersReads(t *testing.T) {
+	inShard(t, options{limits: tinyLimits, preferred: new(A)}, func(s *shard) {
+		s.await("led by A", func() bool { return s.leading() == A })
+		s.save(x.with(1))
+		s.expect(values{x: 1}, C)
+		s.flush(A, B, C)
+		s.machines[C].stickStore()
+		for range 2 * maxTasks {
+			s.save(x.with(1)) // which the store compares with its file
+			time.Sleep(100 * time.Millisecond)
+		}
+		node := s.machines[C].node
+		heal := s.impose(false, func(r route) bool { return r.to == node })
+		s.impose(false, func(r route) bool { return r.method == wire.Snapshot })
+		s.fill("missed", 30)
+		s.flush(A, B)
+		heal()
+		s.await("in need of a refill", func() bool { return s.live(C).session.Load().view.Load().needed > 0 })
+		s.machines[C].resume()
+		s.expect(values{x: 1}, C)
+	})
+}
