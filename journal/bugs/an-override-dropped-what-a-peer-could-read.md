@@ -9,9 +9,7 @@ At the override each replica dropped its whole chunk of about 1,600, and all thr
 
 **Cause.** A mend gave up the rest of its lost chunk at the first sample that neither peer could supply. And a peer supplied whole pieces, so one damaged chunk also cost the sound ones before it in that piece.
 
-**Fix.** A peer that meets damage reads that piece again, a fragment at a time. After a loss the mend asks both peers for the first later samples that they can read, and goes on from the earlier.
-All three then hold the same, in whichever order they mend.
-
-A peer cannot tell where a damaged page ends, nor a damaged chunk of which a deletion hides a part. It then still supplies nothing more of that series for that file.
+**Fix.** A peer that meets damage reads that piece again, a fragment at a time. After a loss the mend asked both peers for the first later samples that they could read, and went on from the earlier.
+That was [not enough beside a damaged page](replicas-differed-after-an-override-of-damage.md), and it now unites what all three can read.
 
 **Test.** `TestAnOverrideOfDamageKeepsWhatAnyReplicaCanRead` in `internal/storage/replica`.

@@ -73,6 +73,11 @@ func (s *session) isAheadByALoss() bool {
 	return s.mending.own.Load().Count > s.store.Load().Losses().Count
 }
 
+// countLosses returns how many the store has passed, or takes part in.
+func (s *session) countLosses() uint64 {
+	return max(s.mending.own.Load().Count, s.store.Load().Losses().Count)
+}
+
 // logLoss makes a leader log the loss in which it took part.
 func (s *session) logLoss() {
 	if s.rounds.current && !s.decided.Pause && s.uses(version4) && s.isAheadByALoss() {

@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store"
+	"kestrelgrid.example/sluice/internal/write"
 )
 
 func TestNoReplicaGetsBackWhatAnOverrideOfDamageGaveUp(t *testing.T) {
@@ -184,4 +185,60 @@ func TestALossOutlastsTheOnlyReplicaThatTookTheOverride(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only one replica takes the override. The others must not go by their own old values where it supplies none.
+func TestAnOverrideOfDamageBringsBackNoReplacedValue(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		want, day := s.loseEverywhere() // so no purge of the day can end
+		corrected := point{"meter0001", day[1].Times[3]}
+		_, err := s.writers[0].Replace(s.t.Context(), []write.Series{corrected.with(-1)})
+		s.must(err)
+		time.Sleep(time.Second)
+		s.flush(A, B, C)
+		for i := range s.machines {
+			files := s.files(i, "store/*.samples")
+			s.damage(i, files[len(files)-1], 0, 1)
+		}
+		s.await("found", func() bool { return s.status(A).DamagedFiles == 2 })
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
+		}
+		delete(want, corrected)
+		s.awaitWhole(want, A, B, C)
+	})
+}
+
+func TestADiskFromBeforeALossMendsNoPeerWithWhatWasGivenUp(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		want, day := values{}, newMeterDay(daysAgo(10), 20, 50)
+		day[1:].addTo(want)
+		s.save(day[1:2]...) // so that the lost series' number lies between others
+		paths := s.sealDay(day, A, B, C)
+		s.stop(C)
+		old := s.backup(C)
+		s.start(C)
+		s.awaitReady(A, B, C)
+		for i, path := range paths {
+			s.damage(i, path, 10, 1)
+		}
+		s.awaitUnmendable()
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
+		}
+		s.awaitWhole(want, A, B, C)
+
+		// A loses the whole day, and can ask only C, which has yet to be refilled.
+		end := s.impose(false, func(r route) bool {
+			return r.method == wire.Snapshot || r.method == wire.Supply && r.to == s.machines[B].node
+		})
+		s.stop(C)
+		s.restore(C, old)
+		s.start(C)
+		path := s.files(A, "store/*.samples")[0]
+		s.damage(A, path, len(s.contents(A, path))-1, 1)
+		time.Sleep(4 * minRest)
+		end()
+		s.awaitWhole(want, A, B, C)
+	})
 }

@@ -40,6 +40,8 @@ type mending struct {
 	// acceptLoss lets the next attempt give up what no peer can supply.
 	acceptLoss atomic.Bool
 	allowed    atomic.Pointer[store.Losses] // the store's Losses as they would then be
+	// passed counts the losses from before this attempt. It may log one itself, before both peers are marked.
+	passed atomic.Uint64
 	// witnessed says that the replica has told a peer that it cannot read some samples.
 	witnessed atomic.Bool
 	// own is the store's Losses as they are with the last in which this replica took part.
@@ -106,6 +108,8 @@ func (s *session) mendAll(ctx context.Context) error {
 	}
 	defer memory.Release()
 	opts := store.MendOptions{PageBytes: s.cfg.limits.batchBytes, AcceptLoss: s.mending.acceptLoss.Swap(false)}
+	s.mending.passed.Store(damaged.Losses().Count)
+	opts.HasLost = func() bool { return s.countLosses() > 0 }
 	for _, peer := range raft.Peers(s.self) {
 		opts.Peers = append(opts.Peers, peerStore{s, peer})
 	}
@@ -136,6 +140,9 @@ type supplyRequest struct {
 	Bytes     int
 	// Loss, if set, says that the asker is about to drop what neither peer could read.
 	Loss store.Losses `json:",omitzero"`
+	// Losses counts those that the asker's store had passed when its mend began.
+	// A store that has missed one still holds what was given up.
+	Losses uint64 `json:",omitzero"`
 }
 
 // outOfStepReply stands for store.ErrOutOfStep. No record is that short.
@@ -162,6 +169,9 @@ func (p peerStore) Supply(ctx context.Context, w store.Want, bytes int) (store.P
 func (p peerStore) supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
 	req := supplyRequest{AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes}
 	req.Damage.Want = w
+	if w.Durable > 0 { // otherwise the mend takes only an exact copy
+		req.Losses = p.session.mending.passed.Load()
+	}
 	if w.SkipLost {
 		req.Loss = *p.session.mending.allowed.Load()
 		if err := p.session.markLoss(req.Loss); err != nil {
@@ -219,6 +229,9 @@ func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]by
 	var req supplyRequest
 	if err := json.Unmarshal(encoded, &req); err != nil || req.Bytes <= 0 {
 		return nil, fault.New(fault.BadRequest, "malformed request for a damaged range")
+	}
+	if s.countLosses() < req.Losses {
+		return []byte(outOfStepReply), nil
 	}
 	if err := s.markLoss(req.Loss); err != nil {
 		return nil, fault.New(fault.Unavailable, "%v", err)

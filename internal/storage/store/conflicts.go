@@ -74,9 +74,9 @@ func (w *writer) openSaved() {
 	}
 	switch {
 	case w.saved == nil:
-		w.saved = newViewReader(w.view, wholeDays(span), 0)
+		w.saved = newViewReader(w.view, wholeDays(span))
 	case w.saved.span.Hull(span) != w.saved.span:
-		w.saved = newViewReader(w.view, allTimes, 0)
+		w.saved = newViewReader(w.view, allTimes)
 	}
 }
 

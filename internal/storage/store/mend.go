@@ -15,6 +15,8 @@ type MendOptions struct {
 	PageBytes int
 	// AcceptLoss gives up the samples that are lost everywhere.
 	AcceptLoss bool
+	// HasLost reports whether any store of the shard may ever have done so. The default is that none has.
+	HasLost func() bool
 }
 
 // Mended returns the last entry whose effects a mend may have brought from a peer that was ahead. Until the
@@ -25,14 +27,14 @@ func (s *Store) Mended() uint64 { return s.view.Load().Mended }
 // A file that cannot be mended stays as it is, and holds up no other. The error is ErrOutOfStep if
 // the peers have dropped series that a table has lost: then only a copy of a whole store helps.
 func (s *Store) Mend(ctx context.Context, opts MendOptions) (err error) {
-	m := &mender{store: s, ctx: ctx, peers: opts.Peers, pageBytes: opts.PageBytes, acceptLoss: opts.AcceptLoss}
+	m := &mender{store: s, ctx: ctx, peers: opts.Peers, pageBytes: opts.PageBytes, acceptLoss: opts.AcceptLoss, hasLost: opts.HasLost}
 	failed := make(map[int64]bool)
 	for {
 		f, found := s.view.Load().nextToMend(failed)
 		if !found {
 			return err
 		}
-		if failure := s.notice(m.mend(f.Number)); failure != nil {
+		if failure := s.notice(m.mend(f.Number)); failure != nil && !errors.Is(failure, errMendAgain) {
 			failed[f.Number] = true
 			err = errors.Join(err, fmt.Errorf("%s: %w", s.filePath(f.Number, f.suffix), failure))
 		}
@@ -63,6 +65,7 @@ type mender struct {
 	peers      []Peer
 	pageBytes  int
 	acceptLoss bool
+	hasLost    func() bool
 
 	contents *contents
 	removals removals // those of contents

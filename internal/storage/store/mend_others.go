@@ -25,6 +25,12 @@ type others struct {
 	reader *reader
 	// anyValue also leaves out a sample if the others have another value for its time.
 	anyValue bool
+	// unanimous keeps a sample if any of them has another value, even a hidden one. The sample
+	// that hides that may be a copy which a mend has made, and no purge goes by those.
+	unanimous bool
+
+	single   piece.Union // of one layer
+	needless []bool
 	kept     chunk.Samples
 }
 
@@ -35,7 +41,7 @@ func (m *segmentMend) shownByOthers() *others {
 		return nil
 	}
 	tombstones := m.removals.tombstones.pick(func(t *tombstone) bool { return t.times.Overlaps(m.file.Times) })
-	return &others{mender: m.mender, reader: newReader(m.neighbours(m.contents), tombstones, 0)}
+	return &others{mender: m.mender, reader: newReader(m.neighbours(m.contents), tombstones, 0), unanimous: m.file.Overrides > 0}
 }
 
 // storedByOthers is all that v has beside the segment, deleted or not, and so what the segment is unlikely to have held.
@@ -56,26 +62,38 @@ func (o *others) leaveOut(row table.Row, samples chunk.Samples) (chunk.Samples, 
 	span := piece.Range{Start: samples.Times[0], End: samples.Times[samples.Len()-1]}
 	o.reader.rewind()
 	o.reader.focus(row.Key, row.Number, span)
+	o.needless = append(o.needless[:0], make([]bool, samples.Len())...)
+	err := visitShared(o.reader.Samples, samples, func(i int, same bool) { o.needless[i] = same || o.anyValue })
+	for layers := o.reader.layers; o.unanimous && err == nil && len(layers) > 0; layers = layers[1:] {
+		o.single.Focus(layers[:1])
+		err = visitShared(o.single.Samples, samples, func(i int, same bool) { o.needless[i] = o.needless[i] && same })
+	}
+	if errors.Is(o.store.notice(err), ErrCorrupt) {
+		return samples, nil
+	}
 	o.kept.Reset()
-	for samples.Len() > 0 {
-		held, err := o.reader.Samples(samples.Times[0], span.End)
-		if errors.Is(o.store.notice(err), ErrCorrupt) {
-			held = chunk.Samples{}
-		} else if err != nil {
-			return chunk.Samples{}, err
-		}
-		known := span.End // held has all up to this time
-		if held.Len() == chunk.MaxSamples {
-			known = held.Times[held.Len()-1]
-		}
-		for ; samples.Len() > 0 && samples.Times[0] <= known; samples = samples.Slice(1, samples.Len()) {
-			i, found := slices.BinarySearch(held.Times, samples.Times[0])
-			if !found || !o.anyValue && math.Float64bits(held.Values[i]) != math.Float64bits(samples.Values[0]) {
-				o.kept.Append(samples.Times[0], samples.Values[0])
-			}
+	for i, needless := range o.needless {
+		if !needless {
+			o.kept.Append(samples.Times[i], samples.Values[i])
 		}
 	}
-	return o.kept, nil
+	return o.kept, err
+}
+
+// visitShared calls visit for each of a day's samples whose time read has too, and says whether the values are the same.
+func visitShared(read func(start, end int64) (chunk.Samples, error), samples chunk.Samples, visit func(i int, same bool)) error {
+	for from, end := samples.Times[0], samples.Times[samples.Len()-1]; ; {
+		held, err := read(from, end)
+		for j, t := range held.Times {
+			if i, found := slices.BinarySearch(samples.Times, t); found {
+				visit(i, math.Float64bits(held.Values[j]) == math.Float64bits(samples.Values[i]))
+			}
+			from = t + 1
+		}
+		if err != nil || held.Len() < chunk.MaxSamples || from > end {
+			return err
+		}
+	}
 }
 
 var errListed = errors.New("the list is full")
@@ -92,6 +110,7 @@ func (o *others) list(w *Want, limit int) (*Held, error) {
 	err := o.store.rowsBetween(tables, w.After.Key, w.Through)(func(row table.Row) error {
 		r.focus(row.Key, row.Number, span)
 		for from := w.startOf(row.Key, span); from <= span.End; {
+			recodes := r.union.Recodes
 			p, err := r.Piece(from, span.End, piece.Summarized)
 			if errors.Is(o.store.notice(err), ErrCorrupt) {
 				break // nothing tells where the damage ends, and span may be decades
@@ -99,11 +118,13 @@ func (o *others) list(w *Want, limit int) (*Held, error) {
 			if err != nil || p.Count == 0 {
 				return cmp.Or(err, o.stopped())
 			}
+			if from = p.MaxTime + 1; o.unanimous && r.union.Recodes > recodes {
+				continue // its layers may overlap
+			}
 			if held.Hashes = append(held.Hashes, hashOf(row.Key, p.Summary)); len(held.Hashes) == limit {
 				held.LastKey, held.LastTime = bytes.Clone(row.Key), p.MaxTime
 				return errListed
 			}
-			from = p.MaxTime + 1
 		}
 		return o.stopped()
 	})

@@ -144,6 +144,38 @@ func TestAMendKeepsReplacementsOfWhatOtherSegmentsHold(t *testing.T) {
 	holds(t, s, m)
 }
 
+// The mend of the late readings fetches the replacements too. But only their own segment has the old values purged.
+func TestAMendKeepsAReplacementThatAnotherMendHasCopied(t *testing.T) {
+	t.Parallel()
+	s, peer := newStore(t, Options{}), newStore(t, Options{})
+	m := daysInOrder(t, 40, s, peer)
+	holdJobs(s, true)
+	late, replacing := lateReadings(t, m, minute, false, s, peer), lateReadings(t, m, 0, true, s, peer)
+	flipBit(t, s.fs, late.disk.Path, inItsPage)
+	flipBit(t, s.fs, replacing.disk.Path, inItsPage)
+	scrubAll(t, s)
+	check(t, mend(s, peer))
+
+	saveMinute(t, s, m, 0, 1, epoch+day+2*minute)
+	flush(t, s)
+	v := must(s.acquire())
+	defer v.release()
+	oneDay := where(v.Segments, func(f *segmentFile) bool { return f.Times.Start >= epoch+day && f.Times.End < epoch+2*day })
+	l := newLayout(&v.contents, conditions{removals: v.removals(false), colocation: v.colocation})
+	check(t, s.run(l, job{kind: merge, segments: oneDay}))
+	holds(t, s, m)
+}
+
+// holdJobs keeps a store from starting jobs, or ends that. It still seals.
+func holdJobs(s *Store, held bool) {
+	const many = 1000
+	s.jobs.update(func() {
+		if s.jobs.jobs %= many; held {
+			s.jobs.jobs += many
+		}
+	})
+}
+
 func TestAMendKeepsWhatWasWrittenAgainAfterADeletion(t *testing.T) {
 	t.Parallel()
 	for _, place := range []float64{0, inItsPage} {

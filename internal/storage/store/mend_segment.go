@@ -30,6 +30,8 @@ type segmentMend struct {
 	*mender
 	file *segmentFile
 	segment.Part
+	// overriders are the later segments whose replacements a purge takes out of the file.
+	overriders []*segmentFile
 }
 
 // An attempt is one try at writing the new segment.
@@ -52,6 +54,7 @@ type attempt struct {
 	ahead   []segment.Gap // those that it has not passed
 	inGap   *supply       // for the first of them
 	codec   piece.Codec
+	later   replacements
 
 	tombstones *tombstoneFinder // the durable ones that hide some of the segment, if the attempt is trusting
 	matched    []*tombstone     // the current series
@@ -59,7 +62,7 @@ type attempt struct {
 
 // mendPart writes a part of f anew.
 func (m *mender) mendPart(f *segmentFile, part segment.Part) error {
-	s, mend := m.store, &segmentMend{m, f, part}
+	s, mend := m.store, &segmentMend{mender: m, file: f, Part: part}
 
 	// A write that finds its sample in the segment adds it nowhere else. So the entries that
 	// went into the segment include those that an earlier mend has brought, once they are applied.
@@ -69,10 +72,7 @@ func (m *mender) mendPart(f *segmentFile, part segment.Part) error {
 		}
 		defer s.applying.Unlock()
 	}
-	trusted := Want{AnyEdit: true, LastEdit: s.LastEdit()}
-	trusted.Durable = max(f.Since, f.Deleted, f.Replaced, min(s.Mended(), s.Applied()))
-
-	err := mend.try(&attempt{terms: trusted, trusting: true, others: mend.shownByOthers()})
+	err := mend.trust(false)
 	loss, lacking := errors.AsType[*LossError](err)
 	switch {
 	case !lacking:
@@ -80,10 +80,25 @@ func (m *mender) mendPart(f *segmentFile, part segment.Part) error {
 	case loss.OutOfStep() && mend.match() == nil:
 		return nil
 	case m.acceptLoss:
-		return mend.try(&attempt{terms: trusted, trusting: true, lossy: true, others: mend.shownByOthers()})
+		return mend.trust(true)
 	default:
 		return loss
 	}
+}
+
+// trust takes what the peers have. If a purge has to come first, it does only that.
+func (m *segmentMend) trust(lossy bool) error {
+	if older := m.unpurged(); older != nil {
+		return cmp.Or(m.purge(older, lossy), errMendAgain)
+	}
+	return m.try(m.trustingAttempt(lossy))
+}
+
+func (m *segmentMend) trustingAttempt(lossy bool) *attempt {
+	s, f := m.store, m.file
+	trusted := Want{AnyEdit: true, LastEdit: s.LastEdit()}
+	trusted.Durable = max(f.Since, f.Deleted, m.replaced(), min(s.Mended(), s.Applied()))
+	return &attempt{terms: trusted, trusting: true, lossy: lossy, others: m.shownByOthers()}
 }
 
 // match tries for an exact copy of the old segment, beginning with each peer in turn.
@@ -129,6 +144,7 @@ func (m *segmentMend) matchWithout(missed *tombstoneFinder, terms Want, v *view)
 func (m *segmentMend) try(a *attempt) error {
 	s, f := m.store, m.file
 	a.segmentMend, a.cursor, a.ahead, m.reach = m, f.open().Cursor(0), m.Gaps, 0
+	a.later = openReplacements(m.overriders)
 	if a.trusting {
 		a.tombstones = m.removals.tombstones.pick(func(t *tombstone) bool { return t.Index <= m.removals.index && t.hides(f) })
 	}
@@ -150,6 +166,9 @@ func (m *segmentMend) try(a *attempt) error {
 		if err == nil && !a.trusting && !complete {
 			return errIncomplete
 		}
+		if err == nil && a.trusting && m.unpurged() != nil {
+			return errMendAgain // a peer may have given up samples meanwhile
+		}
 		return err
 	})
 	if err != nil {
@@ -159,7 +178,7 @@ func (m *segmentMend) try(a *attempt) error {
 	added := slices.Concat(outputs, rest)
 	return s.commit(filesOf(added), nil, func(c *contents) {
 		for _, out := range outputs {
-			out.Deleted, out.Replaced, out.Since, out.Overrides = f.Deleted, f.Replaced, f.Since, f.Overrides
+			out.Deleted, out.Replaced, out.Since, out.Overrides = f.Deleted, m.replaced(), f.Since, f.Overrides
 		}
 		for _, linked := range rest {
 			linked.follow(f)
@@ -176,6 +195,7 @@ func (a *attempt) copySeries(row table.Row) error {
 		return nil
 	}
 	a.cursor.Focus(row.Key, row.Number)
+	a.later.focus(row)
 	a.matched = a.tombstones.appendMatches(a.matched[:0], row.Key)
 	end := a.file.Times.End
 	if bytes.Equal(row.Key, a.through.Key) {
@@ -230,7 +250,7 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 		return times.End, nil
 	}
 	a.codec.Buffer, err = a.cursor.AppendEncoded(a.codec.Buffer[:0], &a.codec)
-	if errors.Is(err, ErrCorrupt) {
+	if errors.Is(err, ErrCorrupt) || a.later.mayTouch(times) {
 		return times.End, a.fill(a.ask(series.Cursor{Key: row.Key, Time: times.Start - 1}, row.Key, times), row, times.End)
 	}
 	if err != nil {
@@ -249,21 +269,21 @@ func (a *attempt) isRemoved(times piece.Range) bool {
 func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range) *supply {
 	want := a.terms
 	want.After, want.Through, want.Start, want.End = after.Clone(), through, times.Start, times.End
-	return a.supply(want)
+	in := a.supply(want)
+	if a.overriders != nil {
+		in.peers, in.pinned = append([]Peer{a.store}, in.peers...), true
+	}
+	return in
 }
 
 // fill passes over the series before row, and adds the samples of that one up to end.
 func (a *attempt) fill(in *supply, row table.Row, end int64) error {
 	for {
 		record, err := in.peek()
-		if a.lossy && errors.Is(err, ErrLostEverywhere) {
-			a.store.opts.Log.Warn("samples are given up for good", "series", formatKey(row.Key, ""), "error", err)
-			found, err := in.skipLoss(row.Key)
-			if found {
-				continue
-			}
-			a.inGap = nil // the loss may reach into the next series, which asks anew
-			return err
+		if a.lossy && !in.salvaging && errors.Is(err, ErrLostEverywhere) {
+			a.store.opts.Log.Warn("samples are given up for good", "error", err)
+			in.giveUp()
+			continue
 		}
 		if record == nil || bytes.Compare(record.Key(), row.Key) > 0 {
 			return err

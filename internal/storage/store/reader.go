@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/reuse"
@@ -38,6 +37,7 @@ type reader struct {
 	numbers numberRange // of all that it reads
 	// skipsDeleted gives no layer, rather than an empty Mask, to a segment that has nothing left of a series.
 	skipsDeleted bool
+	salvager     *salvager // nil unless it passes over damage
 
 	series  focusedSeries
 	matched []*tombstone
@@ -92,8 +92,8 @@ func newReader(segments []*segmentFile, tombstones *tombstoneFinder, readAhead i
 }
 
 // newViewReader returns a reader of all that v holds in span.
-func newViewReader(v *view, span piece.Range, readAhead int64) *reader {
-	return newHalfReader(v, half{}, span, readAhead)
+func newViewReader(v *view, span piece.Range) *reader {
+	return newHalfReader(v, half{}, span, 0)
 }
 
 // newHalfReader is newViewReader for the series of one half.
@@ -200,7 +200,11 @@ func (r *reader) enter(t int64) (end int64) {
 			f.focus(s.key, s.number)
 			f.turn = s.turn
 		}
-		r.add(f.cursor, f.Deleted, f.replacements)
+		var layer piece.Layer = f.cursor
+		if r.salvager != nil {
+			layer = r.salvager.layer(f)
+		}
+		r.add(layer, f.Deleted, f.replacements)
 	}
 	for _, m := range r.memtables {
 		for _, layer := range m.layers {
@@ -236,15 +240,15 @@ func (r *reader) Piece(start, end int64, form piece.Form) (piece.Piece, error) {
 }
 
 // PieceBesideDamage is Piece, one fragment at a time. So it fails only if the very first samples
-// are lost, and not for a later chunk of the same piece. With skipLost, it passes over those too.
-func (r *reader) PieceBesideDamage(start, end int64, form piece.Form, skipLost bool) (piece.Piece, error) {
+// are lost, and not for a later chunk of the same piece.
+func (r *reader) PieceBesideDamage(start, end int64, form piece.Form) (piece.Piece, error) {
 	for start <= end {
 		border, err := r.union.Border(start, min(r.enter(start), end))
 		if err != nil {
 			return piece.Piece{}, err
 		}
 		p, err := r.union.Piece(start, border, form)
-		if p.Count > 0 || err != nil && (!skipLost || !errors.Is(err, ErrCorrupt)) {
+		if p.Count > 0 || err != nil {
 			p.Last = false
 			return p, err
 		}

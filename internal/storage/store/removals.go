@@ -5,6 +5,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2/roaring64"
 
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
 
@@ -76,6 +78,19 @@ func (o overrides) meet(times piece.Range) bool {
 	return o.Overrides > 0 && (days.Bitmap == nil || days.has(first) || days.meets(numberRange{first + 1, last}))
 }
 
+// appendDays appends the parts of times that lie in days with a replacement.
+func (o overrides) appendDays(dst []piece.Range, times piece.Range) []piece.Range {
+	if o.ReplacedDays.Bitmap == nil {
+		return append(dst, times)
+	}
+	days := o.ReplacedDays.Iterator()
+	for days.AdvanceIfNeeded(dayNumber(times.Start)); days.HasNext() && days.PeekNext() <= dayNumber(times.End); {
+		start := series.MinTime + int64(days.Next())*chunk.Window
+		dst = append(dst, piece.Range{Start: max(start, times.Start), End: min(start+chunk.Window-1, times.End)})
+	}
+	return dst
+}
+
 // within returns what a segment with the given times has to record of o.
 func (o overrides) within(times piece.Range) overrides {
 	switch {
@@ -109,6 +124,17 @@ func (c *contents) overriders(f *segmentFile) (later []*segmentFile) {
 		}
 	}
 	return later
+}
+
+// overriddenBy returns the segments that f may override, and those that these may, the newest first.
+func (c *contents) overriddenBy(f *segmentFile) []*segmentFile {
+	found := []*segmentFile{f}
+	for _, older := range slices.Backward(c.Segments[:slices.Index(c.Segments, f)]) {
+		if slices.ContainsFunc(found, older.mayBeOverriddenBy) {
+			found = append(found, older)
+		}
+	}
+	return found[1:]
 }
 
 // overridesLeft returns the replacements of inputs that other segments have yet to be purged for.

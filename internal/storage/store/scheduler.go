@@ -244,10 +244,8 @@ func (q *scheduler) claim(ctx context.Context, number int64) (c *claim, _ error)
 			}
 		}
 		if i := slices.IndexFunc(v.Segments, func(f *segmentFile) bool { return f.Number == number }); i >= 0 {
-			for _, older := range v.Segments[:i] {
-				if older.mayBeOverriddenBy(v.Segments[i]) {
-					handles = append(handles, older.handle)
-				}
+			for _, older := range v.overriddenBy(v.Segments[i]) {
+				handles = append(handles, older.handle)
 			}
 		}
 		if len(handles) == 0 || slices.ContainsFunc(handles, func(h *handle) bool { return h.busy }) {

@@ -27,7 +27,7 @@ type Want struct {
 	Start, End int64
 	// Held are the first of those pieces that the asker has in other files. A peer of an earlier release ignores it.
 	Held *Held `json:",omitzero"`
-	// SkipLost has the peer pass over the chunks that it cannot read. A peer of an earlier release ignores it.
+	// SkipLost asks for the samples that the peer knows to be current, whatever it has lost. A peer of an earlier release ignores it.
 	SkipLost bool `json:",omitzero"`
 	// A table wants those with these numbers, each as a Digest whose Sum is its number. They are 0 for a segment.
 	FirstNumber, LastNumber uint64
@@ -39,6 +39,11 @@ type Want struct {
 }
 
 func (w *Want) inTable() bool { return w.LastNumber != 0 }
+
+// span returns the wanted times. It reaches past the cutoff, back to what has been purged.
+func (w *Want) span(v *view) piece.Range {
+	return piece.Range{Start: max(w.Start, v.state.Purged), End: min(w.End, series.MaxTime)}
+}
 
 // startOf returns the first time in span that is wanted of a series.
 func (w *Want) startOf(key series.Key, span piece.Range) int64 {
@@ -74,13 +79,16 @@ func (s *Store) Supply(ctx context.Context, w Want, bytes int) (Page, error) {
 		return Page{}, ErrOutOfStep
 	}
 	var records stream.Record
-	if w.inTable() {
+	switch {
+	case w.inTable():
 		err = s.visitRows(ctx, v, &w, numberRange{w.FirstNumber, w.LastNumber}, func(row table.Row) (bool, error) {
 			number := chunk.Summary{MinTime: series.EndOfSeries, MaxTime: series.EndOfSeries, Sum: row.Number}
 			records = stream.AppendDigest(records, row.Key, number)
 			return len(records) < bytes, nil
 		})
-	} else {
+	case w.SkipLost:
+		records, err = s.salvagePieces(ctx, v, &w, bytes)
+	default:
 		records, err = s.supplyPieces(ctx, v, &w, bytes)
 	}
 	switch {
@@ -152,21 +160,21 @@ func (s *Store) visitRows(
 }
 
 // visitPieces calls visit for the pieces in w's range, until that returns false.
-// It sees past the cutoff, back to what has been purged. A piece that is held comes without its chunk.
+// A piece that is held comes without its chunk.
 func (s *Store) visitPieces(
 	ctx context.Context, v *view, w *Want, form piece.Form, visit func(series.Key, piece.Piece) (more bool),
 ) error {
 	if v.backlog > 0 {
 		return ErrOutOfStep
 	}
-	span := piece.Range{Start: max(w.Start, v.state.Purged), End: min(w.End, series.MaxTime)}
-	r := newViewReader(v, span, 0)
+	span := w.span(v)
+	r := newViewReader(v, span)
 	return s.visitRows(ctx, v, w, r.numbers, func(row table.Row) (bool, error) {
 		r.focus(row.Key, row.Number, span)
 		for from := w.startOf(row.Key, span); from <= span.End; {
 			p, err := w.Held.readPiece(r, row.Key, piece.Range{Start: from, End: span.End}, form)
 			if errors.Is(s.notice(err), ErrCorrupt) {
-				p, err = r.PieceBesideDamage(from, span.End, form, w.SkipLost)
+				p, err = r.PieceBesideDamage(from, span.End, form)
 			}
 			if err != nil || p.Count == 0 {
 				return true, err
@@ -184,9 +192,12 @@ func (s *Store) visitPieces(
 type supply struct {
 	mender *mender
 	peers  []Peer // one that fails goes to the end
+	pinned bool   // they are not the mender's
 	want   Want
 	others *others // if set, the peers are told what they need not send
 	listed bool    // want.Held has been set
+	// salvaging says that giveUp has been called.
+	salvaging bool
 
 	record stream.Record // peeked, and not yet popped
 	unread []byte
@@ -239,7 +250,7 @@ func (in *supply) fetch() error {
 			return err
 		}
 		lacking.Answers = append(lacking.Answers, err)
-		if in.peers = rotate(in.peers); in.want.Durable > 0 {
+		if in.peers = rotate(in.peers); in.want.Durable > 0 && !in.pinned {
 			m.peers = in.peers // any peer that has come so far will do, so a hung one need not hold up each chunk
 		}
 	}
@@ -249,28 +260,11 @@ func (in *supply) fetch() error {
 	return lacking
 }
 
-// skipLoss follows a LossError. It goes on at the first later piece of a series that either peer can read, if there is one.
-func (in *supply) skipLoss(key series.Key) (found bool, _ error) {
-	m, want := in.mender, in.want
-	want.Through, want.Held, want.SkipLost = key, nil, true
-	if !bytes.Equal(want.After.Key, key) {
-		want.After = series.Cursor{Key: key, Time: want.Start - 1}
-	}
-	var first stream.Record
-	for _, peer := range in.peers {
-		page, err := peer.Supply(m.ctx, want, 1)
-		if errors.Is(err, ErrCorrupt) {
-			continue
-		}
-		if err != nil {
-			return false, err
-		}
-		if record, _, err := stream.Cut(page.Records); err == nil && (first == nil || record.First().Compare(first.First()) < 0) {
-			first, in.reach, m.reach = record, page.Reach, max(m.reach, page.Reach)
-		}
-	}
-	in.unread = first
-	return first != nil, nil
+// giveUp follows a LossError. The rest of the range has only the samples that some store knows to be current.
+func (in *supply) giveUp() {
+	m := in.mender
+	in.peers, in.others = []Peer{append(salvage{m.store}, m.peers...)}, nil
+	in.pinned, in.salvaging = true, true
 }
 
 func rotate(peers []Peer) []Peer { return slices.Concat(peers[1:], peers[:1]) }

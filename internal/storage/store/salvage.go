@@ -1,0 +1,206 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
+	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/segment"
+	"kestrelgrid.example/sluice/internal/storage/store/table"
+)
+
+// Where no store can read all of a range, a salvage keeps each sample that any of the three knows to be current:
+// it can read the sample, and has lost nothing there of a segment that may have replaced it.
+//
+// A store keeps and supplies no other samples, and no mend drops one of these. So each
+// mend finds the same, and the stores end alike in whichever order they mend their files.
+
+// salvageRows bounds the series in a page of a salvage, which may find nothing in millions.
+const salvageRows = 4096
+
+// salvagePieces is supplyPieces for the samples that the store knows to be current. A Digest may say how far it has come.
+func (s *Store) salvagePieces(ctx context.Context, v *view, w *Want, bytes int) (records stream.Record, _ error) {
+	if v.backlog > 0 {
+		return nil, ErrOutOfStep
+	}
+	span := w.span(v)
+	r, rows := newViewReader(v, span), 0
+	r.salvager = newSalvager(s, r)
+	err := s.visitRows(ctx, v, w, r.numbers, func(row table.Row) (bool, error) {
+		from := w.startOf(row.Key, span)
+		if err := r.salvager.findLosses(row, piece.Range{Start: from, End: span.End}); err != nil {
+			return false, err
+		}
+		r.focus(row.Key, row.Number, span)
+		for from <= span.End {
+			p, err := r.Piece(from, span.End, piece.Joined)
+			if err != nil {
+				return false, err
+			}
+			if p.Count == 0 {
+				break
+			}
+			if records = stream.AppendPiece(records, row.Key, p.Summary, p.Encoded); len(records) >= bytes {
+				return false, nil
+			}
+			from = p.MaxTime + 1
+		}
+		if rows++; rows == salvageRows {
+			records = appendPassed(records, series.Cursor{Key: row.Key, Time: series.EndOfSeries})
+		}
+		return rows < salvageRows, nil
+	})
+	return records, err
+}
+
+func appendPassed(records []byte, position series.Cursor) []byte {
+	return stream.AppendDigest(records, position.Key, chunk.Summary{MinTime: position.Time, MaxTime: position.Time})
+}
+
+// A salvager has a reader pass over what is lost, and over what a lost sample may have replaced.
+type salvager struct {
+	store      *Store
+	reader     *reader
+	overriders []*overrider // in the order of the segments
+	codec      piece.Codec
+	scratch    piece.MaskScratch
+}
+
+// An overrider is a segment that may replace samples of the reader's others.
+type overrider struct {
+	*segmentReader
+	older  []*segmentFile
+	cursor segment.Readable
+	lost   []piece.Range // of the current series
+}
+
+func newSalvager(s *Store, r *reader) *salvager {
+	in := &salvager{store: s, reader: r}
+	for i, f := range r.segments {
+		o := &overrider{segmentReader: f}
+		for _, older := range r.segments[:i] {
+			if older.mayBeOverriddenBy(f.segmentFile) {
+				o.older = append(o.older, older.segmentFile)
+			}
+		}
+		if o.older == nil {
+			continue
+		}
+		o.cursor = segment.Readable{Cursor: r.cursors.Cursor(f.open(), 0), Codec: &in.codec, OnLoss: func(times piece.Range, cause error) {
+			o.lost = f.appendDays(o.lost, times)
+			_ = s.notice(cause)
+		}}
+		in.overriders = append(in.overriders, o)
+	}
+	return in
+}
+
+// findLosses reads what the overriders have of a series in span. It comes before the reader's focus.
+func (in *salvager) findLosses(row table.Row, span piece.Range) error {
+	for _, o := range in.overriders {
+		if o.lost = o.lost[:0]; !o.mayHold(row.Number, in.reader.halfOf(row.Key)) {
+			continue
+		}
+		o.cursor.Focus(row.Key, row.Number)
+		for t := span.Start; t <= span.End; {
+			fragment, err := o.cursor.At(t)
+			if err != nil {
+				return err
+			}
+			if fragment.Count == 0 {
+				break
+			}
+			t = fragment.MaxTime + 1
+		}
+	}
+	return nil
+}
+
+// layer returns what f is known to have of the current series.
+func (in *salvager) layer(f *segmentReader) piece.Layer {
+	readable := &segment.Readable{Cursor: f.cursor, Codec: &in.codec, OnLoss: func(_ piece.Range, cause error) { _ = in.store.notice(cause) }}
+	var doubted []piece.Range
+	for _, o := range in.overriders {
+		if slices.Contains(o.older, f.segmentFile) {
+			doubted = append(doubted, o.lost...)
+		}
+	}
+	if doubted == nil {
+		return readable
+	}
+	return &piece.Mask{Layer: readable, Deleted: doubted, Scratch: &in.scratch}
+}
+
+// A salvage is a Peer that unites what some stores know to be current. It fails unless all of them answer.
+type salvage []Peer
+
+// Supply implements Peer. The page ends where the first of the stores' pages does.
+func (stores salvage) Supply(ctx context.Context, w Want, size int) (united Page, _ error) {
+	w.Held, w.SkipLost = nil, true
+	var pages [][]byte
+	for _, peer := range stores {
+		page, err := peer.Supply(ctx, w, size/(2*len(stores))+1)
+		if err != nil {
+			return Page{}, err
+		}
+		if united.Reach = max(united.Reach, page.Reach); len(page.Records) > 0 {
+			pages = append(pages, page.Records)
+		}
+	}
+	var err error
+	united.Records, err = unitePages(pages, w.After)
+	return united, err
+}
+
+// unitePages returns the samples of all pages after a position, as far as each of them reaches.
+func unitePages(pages [][]byte, after series.Cursor) (records []byte, _ error) {
+	var (
+		codec         piece.Codec
+		united, spare chunk.Samples
+		heads         = make([]stream.Record, len(pages))
+	)
+	for ended := len(pages) == 0; !ended; {
+		var through series.Cursor // where the first of the heads ends
+		for i, page := range pages {
+			var err error
+			if heads[i], _, err = stream.Cut(page); err != nil {
+				return nil, err
+			}
+			if i == 0 || through.Covers(heads[i].Position()) {
+				through = heads[i].Position()
+			}
+		}
+		start := series.MinTime
+		if bytes.Equal(after.Key, through.Key) {
+			start = after.Time + 1
+		}
+		united.Reset()
+		for i, head := range heads {
+			if head.Kind() != stream.Digest && through.Covers(head.First()) {
+				samples, err := head.Samples(&codec.Decoder)
+				if err != nil {
+					return nil, err
+				}
+				piece.Overlay(&united, &spare, samples.Between(start, through.Time))
+			}
+			if through.Covers(head.Position()) {
+				pages[i] = pages[i][len(head):]
+				ended = ended || len(pages[i]) == 0
+			}
+		}
+		for rest := united; rest.Len() > 0; {
+			var run chunk.Samples
+			run, rest = rest.Cut()
+			codec.Buffer = codec.Append(codec.Buffer[:0], run)
+			records = stream.AppendPiece(records, through.Key, run.Summarize(), codec.Buffer)
+		}
+		if after = through; through.Time == series.EndOfSeries {
+			records = appendPassed(records, through)
+		}
+	}
+	return records, nil
+}
