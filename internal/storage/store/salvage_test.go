@@ -333,6 +333,10 @@ func TestASalvageGoesOnAfterALostLeafOfTheDirectory(t *testing.T) {
 		save(t, s, numbered(0), samples)
 	}
 	flush(t, s)
+	sealed := must(s.acquire())
+	defer sealed.release()
+	l := newLayout(&sealed.contents, conditions{removals: sealed.removals(false), colocation: sealed.colocation})
+	check(t, s.run(l, job{kind: merge, segments: sealed.Segments}))
 	f := s.view.Load().Segments[0]
 	var directory tree.Cursor
 	directory.Reset(f.disk, f.Directory, 0)
