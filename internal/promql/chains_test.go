@@ -1,9 +1,12 @@
 package promql_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -38,5 +41,23 @@ func TestAChainOfOperatorsCompilesInTimeThatGrowsNoFasterThanItsSquare(t *testin
 				t.Errorf("%s: 8 links take %.0f allocations, and 16 take %.0f", strings.Replace(top, "%s", link, 1), short, long)
 			}
 		}
+	}
+}
+
+// It took over 14 s. Processor time, unlike the clock's, does not depend on what else the machine runs.
+func TestManyLabelsAboveAChainCompileQuickly(t *testing.T) {
+	labels := make([]string, 1800)
+	for i := range labels {
+		labels[i] = fmt.Sprint("l", i)
+	}
+	query := fmt.Sprintf("sum((%s m) * on (a) group_left (%s) m)", strings.Repeat("m or ", 130), strings.Join(labels, ","))
+	var before, after syscall.Rusage
+	began := syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+	_, err := promql.Compile(stream.Request{Query: query})
+	if err := errors.Join(began, err, syscall.Getrusage(syscall.RUSAGE_SELF, &after)); err != nil {
+		t.Fatal(err)
+	}
+	if took := time.Duration(after.Utime.Nano() - before.Utime.Nano()); took > 3*time.Second {
+		t.Errorf("it takes %v", took)
 	}
 }

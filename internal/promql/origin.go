@@ -34,18 +34,21 @@ type origin struct {
 
 // assume reports whether the plan may rely on a claim about the series.
 func (o *origin) assume(c claim) bool {
-	if overlap(c.names, o.differing) || c.areLacked && o.hasAny(c.names) {
+	if c.names(o.differing) || o.hasAny(c.lacked) {
 		return false
 	}
-	for _, name := range c.names {
-		if !slices.Contains(o.assumed, name) {
-			o.assumed = append(o.assumed, name)
-		}
-		if c.areLacked && !slices.Contains(o.lacked, name) {
-			o.lacked = append(o.lacked, name)
+	o.assumed, o.lacked = withNames(withNames(o.assumed, c.alike), c.lacked), withNames(o.lacked, c.lacked)
+	return true
+}
+
+// withNames adds names to a sorted list, but for those that it has.
+func withNames(sorted, names []string) []string {
+	for _, name := range names {
+		if i, found := slices.BinarySearch(sorted, name); !found {
+			sorted = slices.Insert(sorted, i, name)
 		}
 	}
-	return true
+	return sorted
 }
 
 func (o *origin) hasAny(names []string) bool {
@@ -55,10 +58,12 @@ func (o *origin) hasAny(names []string) bool {
 // isRefuted reports whether storage has shown an assumption to be false.
 func (o *origin) isRefuted() bool { return len(o.differing) > 0 || o.hasAny(o.lacked) }
 
-// A claim says that a vector's series stay distinct without some labels, or even that none of them has those.
-type claim struct {
-	names     []string
-	areLacked bool
+// A claim says that a vector's series stay distinct without the labels in alike, and that none of them has those in lacked.
+type claim struct{ alike, lacked []string }
+
+// names reports whether c is about any of some labels.
+func (c claim) names(labels []string) bool {
+	return overlap(c.alike, labels) || overlap(c.lacked, labels)
 }
 
 // An agreement reports whether the plan may rely on a claim. A nil one allows that for none.
@@ -68,29 +73,31 @@ func (a agreement) covers(c claim) bool { return a != nil && a(c) }
 
 // except returns a for series in which some labels have been given other values.
 func (a agreement) except(rewritten []string) agreement {
-	return func(c claim) bool { return !overlap(c.names, rewritten) && a.covers(c) }
+	return func(c claim) bool { return !c.names(rewritten) && a.covers(c) }
 }
 
 // agreementOfUnion returns the agreement of "or". Series from its two sides that differ only in labels which matching
 // drops are in one match group, and so never share a step. Any other label may tell the sides apart, unless both lack it.
 func agreementOfUnion(matching grouping, left, right vector) agreement {
-	bothAgreeOn := func(c claim) bool { return left.membersAgreeOn(c) && right.membersAgreeOn(c) }
 	return func(c claim) bool {
-		if c.areLacked { // which covers the matched labels; asking twice would double the work at each "or" of a chain
-			return bothAgreeOn(c)
+		ofSides := claim{lacked: slices.Clip(c.lacked)}
+		for _, name := range c.alike {
+			if matching.drops([]string{name}) {
+				ofSides.alike = append(ofSides.alike, name)
+			} else {
+				ofSides.lacked = append(ofSides.lacked, name)
+			}
 		}
-		isDropped := func(name string) bool { return matching.drops([]string{name}) }
-		matched := claim{slices.DeleteFunc(slices.Clone(c.names), isDropped), true}
-		return bothAgreeOn(matched) && bothAgreeOn(c)
+		return left.membersAgreeOn(ofSides) && right.membersAgreeOn(ofSides)
 	}
 }
 
 // membersAgreeOn reports whether a claim holds for the series that v.members gives.
 func (v vector) membersAgreeOn(c claim) bool {
 	if v.nameless {
-		c.names = slices.DeleteFunc(slices.Clone(c.names), isMetadata)
+		c = claim{slices.DeleteFunc(slices.Clone(c.alike), isMetadata), slices.DeleteFunc(slices.Clone(c.lacked), isMetadata)}
 	}
-	if len(c.names) == 0 {
+	if len(c.alike)+len(c.lacked) == 0 {
 		return true
 	}
 	if v.isUnion && len(v.rewritten) == 0 {
@@ -103,7 +110,7 @@ func (v vector) membersAgreeOn(c claim) bool {
 func (v vector) agreementOfGroups() agreement {
 	own := v.agreement.except(v.rewritten)
 	if v.isUnion { // groups may lack the labels that kept its sides apart
-		return func(c claim) bool { return own.covers(claim{c.names, true}) }
+		return func(c claim) bool { return own.covers(claim{lacked: slices.Concat(c.alike, c.lacked)}) }
 	}
 	return own
 }
@@ -147,9 +154,10 @@ func (o *origin) verify(ev *evaluation) error {
 // narrowTo selects only the series that agree with key on the assumed labels. That leaves out
 // none but those which are saved during the query, and which it therefore need not show.
 func (o *origin) narrowTo(key series.Key) {
+	o.selectors[0] = slices.Clip(o.selectors[0])
 	for _, name := range o.unsure() {
 		like := selector.Matcher{Type: labels.MatchEqual, Name: name, Value: string(key.Get(name))}
-		o.selectors[0] = append(slices.Clip(o.selectors[0]), like)
+		o.selectors[0] = append(o.selectors[0], like)
 	}
 }
 

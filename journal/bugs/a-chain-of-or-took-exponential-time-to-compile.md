@@ -8,6 +8,8 @@
 
 **Cause.** [An earlier fix](labels-set-on-the-root-take-its-passes.md) made `or` ask each side two questions about its labels. The left side of a chain is an `or` itself, so the work doubled with each term, and so did a list that kept every answer.
 
-**Fix.** The claim that the series lack some labels implies the other question, which is then not asked. Only one question on the way down is of the other kind, so the work is quadratic at worst. The list keeps each name once.
+**Fix.** One question now carries both lists of labels, so each side is asked once. The lists of names are sorted, and keep each name once.
 
-**Test.** `TestAChainOfOperatorsCompilesInTimeThatGrowsNoFasterThanItsSquare` in `internal/promql`, for 13 kinds of link below 6 kinds of top. 19 of them failed.
+Our first fix only left out a question that the other implied, which made the chain quadratic. A second tester multiplied that by a search that was quadratic in the labels: 130 terms below `group_left` of 1,800 labels took over 14 s. That now takes 0.23 s, the worst of seven such shapes.
+
+**Test.** `TestAChainOfOperatorsCompilesInTimeThatGrowsNoFasterThanItsSquare` in `internal/promql`, for 13 kinds of link below 6 kinds of top. 19 of them failed. `TestManyLabelsAboveAChainCompileQuickly` has the second case.
