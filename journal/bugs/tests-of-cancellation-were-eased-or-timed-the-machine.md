@@ -16,4 +16,6 @@ The third test also keeps its limit on processor time. The outside check waits u
 Our first stopwatch scaled the clock by the share of the processor time that the nodes asked for and got. A model that reviewed it showed that this eased the tests: at a load of 200 on 32 cores, a sleep of 3 s read as 0.4 to 1.0 s.
 Sleep was scaled too, and the test's own polling made the waits. At the same load the present one reads 2.8 to 3.0 s, and the tests pass. The sum of the threads' waits will not do either, since it can exceed the clock's time.
 
+A second reviewer found what is still looser than the clock: a wait for a core is excused even if the node has caused it, and the last question is not timed. Either limit would fail on a busy machine.
+
 **Test.** `TestCancellingFreesEveryTierWithinASecond` and `TestCostlyRelabelsKeepToTheBudgetAndCanBeCancelled` in `internal/dev/e2e/queries`, and `TestACostlyRegexpIsFreedWithinASecond` in `internal/dev/e2e/operations`.

@@ -115,7 +115,7 @@ func (r *response) addConnection(read func()) {
 
 // next returns the next Records or End frame.
 func (r *response) next() (arrival, error) {
-	began := time.Now()
+	began := r.client.now()
 	r.watchdog.signs.Add(1)
 	r.watchdog.busy.Store(false)
 	defer r.watchdog.busy.Store(true)
@@ -137,7 +137,7 @@ func (r *response) next() (arrival, error) {
 	*slot, r.sequence = arrival{}, r.sequence+1
 	r.passed.Broadcast()
 	if frame.Kind == native.Records {
-		r.pace(len(frame.Records.Bytes), time.Since(began))
+		r.pace(len(frame.Records.Bytes), began)
 	}
 	return frame, nil
 }

@@ -39,7 +39,9 @@ func drain(t *testing.T, config Config, query Query) (trailer result.Trailer, no
 		t.Fatal(err)
 	}
 	defer client.Close()
-	client.now = func() time.Time { return time.Time{} } // so a large result gets stripes on a busy machine too
+	// By this clock the client waits half of its time, so a large result gets stripes on a busy machine too.
+	var ticks atomic.Int64
+	client.now = func() time.Time { return time.UnixMicro(ticks.Add(1)) }
 	stream := client.Open(query, nil, 0)
 	defer stream.Close()
 	var state result.State

@@ -13,8 +13,8 @@ import (
 const stripePath = "/api/v1/export/stripe"
 
 // pace adds the stripes, once the pacer finds that one connection is too few. The caller holds r.mu.
-func (r *response) pace(bytes int, waited time.Duration) {
-	if r.isStriped || !r.pacer.isStarved(r.client.now(), bytes, waited) {
+func (r *response) pace(bytes int, waitBegan time.Time) {
+	if now := r.client.now(); r.isStriped || !r.pacer.isStarved(now, bytes, now.Sub(waitBegan)) {
 		return
 	}
 	r.isStriped = true

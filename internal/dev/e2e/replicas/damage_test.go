@@ -21,7 +21,16 @@ func TestAnExportOfWhatNoReplicaCanReadFailsAlsoAfterAnEdit(t *testing.T) {
 	for _, name := range replicas {
 		flipBit(t, c, name, 0) // in the chunk of amps
 	}
-	c.Up()
+	c.Up("--wait", "0") // a replica is ready only until it finds the damage
+	for _, name := range replicas {
+		e2e.Eventually(t, func() error {
+			if err := c.Node(name).Ready(t.Context(), c.HTTP); err != nil && !strings.Contains(err.Error(), "cannot mend") {
+				return err
+			}
+			return nil
+		})
+	}
+	c.AwaitReady("root-0", "mid-0", "leaf-0")
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
