@@ -76,10 +76,12 @@ func (s *session) startPing(peer int, ping func(peer int)) {
 
 func (s *session) pingLeader(leader int) {
 	request := pingPadding[:binary.MaxVarintLen64]
+	var slowAfter time.Duration
 	timeout, err := ask(s.ctx, s, func() func() time.Duration {
 		if s.leadership.PadsPing(s.now) {
 			request = pingPadding[:]
 		}
+		slowAfter = s.leadership.SlowAfter(s.now, leader)
 		return func() time.Duration { return s.leadership.PingTimeout(s.now, leader) }
 	})
 	if err != nil {
@@ -87,7 +89,17 @@ func (s *session) pingLeader(leader int) {
 	}
 	began := time.Now()
 	s.pinger.last.Store(&began)
+	var isOver atomic.Bool
+	watch := time.AfterFunc(slowAfter, func() {
+		s.tell(func() {
+			if !isOver.Load() {
+				s.leadership.Outstanding(s.now, leader, slowAfter)
+			}
+		})
+	})
 	reply, err := s.ping(leader, wire.Ping, request, timeout)
+	isOver.Store(true)
+	watch.Stop()
 	took := time.Since(began)
 	stall, _ := binary.Uvarint(reply) // 0 from version 2
 	s.tell(func() {

@@ -75,3 +75,15 @@ func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// Its slow answer to a small ping earns it a long time for the padded one, which is stuck behind the writes.
+func TestASlowLeaderIsReplacedBeforeItsPingEnds(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		leader, _, _ := s.leader()
+		node := s.machines[leader].node
+		s.setDistance(node, 120*time.Millisecond)
+		s.impose(true, func(r route) bool { return (r.from == node || r.to == node) && r.bytes > 1000 })
+		s.requireSavedWithin(1500*time.Millisecond, manySeries("batch")[:100]...)
+	})
+}

@@ -85,6 +85,24 @@ func (m *Machine) judge(now time.Time, peer int, roundTrip, stall time.Duration)
 	}
 }
 
+// SlowAfter returns when to call Outstanding for a ping that has just left. A ping of so long is very slow.
+func (m *Machine) SlowAfter(now time.Time, leader int) time.Duration {
+	return minPingTimeout + m.crowding(now, leader)
+}
+
+// Outstanding reports a ping that the leader has yet to answer. If it will be distrusted for that ping, it is so now:
+// its earlier slow answers have earned it a time-out of seconds.
+func (m *Machine) Outstanding(now time.Time, leader int, age time.Duration) {
+	w := &m.watch
+	if leader != m.shard.Leader || m.leads() || w.slowPings == 0 || now.Sub(w.judged) > pingLife {
+		return
+	}
+	third := &w.roundTrips[raft.Third(m.Self, leader)]
+	if now.Sub(third.observed) < pingLife && age > m.crowding(now, leader) && isFarBeyond(age, third.at(now)) {
+		w.distrustedUntil, w.cause = now.Add(distrustFor), SlowLink
+	}
+}
+
 // WasLate reports by how much one of this process's timers was late.
 func (m *Machine) WasLate(now time.Time, by time.Duration) { m.watch.lateness.observe(now, by) }
 
