@@ -52,7 +52,11 @@ type watch struct {
 // Pinged reports a peer's answer to a ping. A leader's answer says for how long it has been stalled in one step.
 func (m *Machine) Pinged(now time.Time, peer int, roundTrip, stall time.Duration) {
 	m.judge(now, peer, roundTrip, stall)
-	m.watch.roundTrips[peer].observe(now, roundTrip)
+	trips := &m.watch.roundTrips[peer]
+	if peer != m.shard.Leader && now.Sub(trips.observed) >= pingLife {
+		*trips = gauge{} // a yardstick from when this replica's own link was slow would excuse any leader
+	}
+	trips.observe(now, roundTrip)
 	if peer == m.shard.Leader {
 		m.Served()
 	}
