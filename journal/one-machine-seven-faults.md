@@ -15,3 +15,34 @@ A fault lasts 12 s, and hits the leader's machine and a follower's in turn. The 
 | A hung disk | `strace` holds the replica's syncs, or its reads and writes too. |
 | An orderly stop | SIGTERM to all three processes at once, or `sluice down`. |
 | A freeze | SIGSTOP to all three. |
+
+## Worst waits, in seconds
+
+No write and no read failed in these three runs, of about 39,000, 32,000 and 17,000 requests. The load is the host's average over a minute.
+
+| Fault | Before the fixes, load 27 to 122: write, fault on the leader / a follower | read | After, load 164 to 230: write | read | Six shards, without the third fix, load 302 to 392: write | read |
+|---|---|---|---|---|---|---|
+| A cut in one direction | 1.7 / 0.4 | 0.3 | 1.2 / 0.4 | 0.5 | 0.8 | 0.5 |
+| A cut by who dials | 2.2 / 0.4 | 1.0 | 2.4 / 0.4 | 1.2 | 0.7 | 2.1 |
+| Lost large packets | 2.3 / 0.2 | 1.2 | 2.5 / 0.5 | 1.1 | 2.4 | 1.3 |
+| A slow link | **3.5** / 0.3 | 0.8 | 1.5 / 0.4 | 2.3 | 2.3 | 0.9 |
+| A hung disk | 2.2 / 0.3 | 0.6 | 2.3 / 0.9 | 0.8 | 2.3 | 0.8 |
+| An orderly stop | 0.2 / 0.3 | 0.5 | 0.4 / 0.5 | 0.7 | 0.4 | 0.5 |
+| A freeze | 2.3 / 0.3 | 0.3 | 2.4 / 0.8 | 2.2 | 1.8 | 0.7 |
+
+## The slow link
+
+Only that passed 3 s, on a leader, and seconds after a follower's own link had been slow. So we repeated it at 1 Mbit/s, 500 and 256 kbit/s, while making [three fixes](bugs/a-follower-that-had-caught-up-excused-a-slow-leader.md).
+The load varied too much to say what each gains here; their tests show that.
+
+| Fixes | Load | Trials on a leader | Over 3 s | Worst write |
+|---|---|---|---|---|
+| None, with each ping logged | 60 to 77 | 12 | 3 | 5.5 s; four writes of one trial got 503 |
+| The first | 36 to 266 | 15 | 7, six of them at a load of over 200 | 7.1 s |
+| The first, with each ping logged | 289 to 324 | 15 | 11 | 5.9 s |
+| The first two | 227 to 261 | 15 | 2 | 12.2 s; two writes got 503 |
+| All three | 118 to 153 | 15 | 1 | 5.6 s |
+
+**What is left.** A link that was slow stays so for some seconds after it is mended: `ss` showed Linux's BBR still pacing connections between the followers at the old rate, once all nodes were ready.
+If the leader's link gets slow just then, that follower finds both peers equally slow, and deposes nobody. In the trial of 5.6 s, the leader had named that follower as slow 2 s before the fault, so we think that this was the cause.
+A busy host adds to any wait by design, since syncs of 100 ms make followers more patient.
