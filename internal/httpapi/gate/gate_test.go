@@ -120,11 +120,17 @@ func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 	var clients sync.WaitGroup
 	for range crowd {
 		clients.Go(func() {
-			switch f.post(t, "/read", make([]byte, 300<<10)) {
+			status := http.StatusServiceUnavailable
+			for status == http.StatusServiceUnavailable { // for a client that a busy machine kept from sending its request
+				status = f.post(t, "/read", make([]byte, 300<<10))
+			}
+			switch status {
 			case http.StatusOK:
 				served.Add(1)
 			case http.StatusTooManyRequests:
 				refused.Add(1)
+			default:
+				t.Errorf("a reader got %d", status)
 			}
 		})
 	}

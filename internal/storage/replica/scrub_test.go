@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,6 +77,20 @@ func TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay(t *testing.T) {
 				}
 			}
 		}
+		// Replacements that overlap put an edit between any two tallies, and leave the counts alike.
+		var editors sync.WaitGroup
+		for editor := range int64(4) {
+			editors.Go(func() {
+				for i, began := 0, time.Now(); time.Since(began) < 5*time.Minute; i++ {
+					_, _ = s.writers[0].Replace(s.t.Context(), []write.Series{point{"x", editor}.with(float64(i))})
+					if waiting := s.status(i % len(s.machines)).Waiting; strings.Contains(waiting, "differ") {
+						s.t.Errorf("under replacements, a replica says %q", waiting)
+						return
+					}
+				}
+			})
+		}
+		editors.Wait()
 		if n := s.count(tallyCall); n < 30 {
 			s.t.Errorf("the replicas have compared only %d times", n)
 		}

@@ -1,0 +1,13 @@
+# A mutant of the scrub was caught only by chance
+
+**Class:** flaky test. **State:** fixed.
+
+**Found by** a run of CI.
+
+**How it showed.** The mutant that compares replicas across an edit passed its test, in 7 of 8 further runs too.
+
+**Cause.** It shows only if two edits fall between three tallies. The test had one sender, which waited for each answer.
+
+**Fix.** The test goes on with four senders that replace at once. The mutant then failed 16 of 16 runs, and the sound code passed 12 of 12.
+
+**Test.** `TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay` in `internal/storage/replica`.
