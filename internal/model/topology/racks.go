@@ -3,6 +3,7 @@ package topology
 import (
 	"net"
 	"slices"
+	"strconv"
 )
 
 // Racks is the number of racks from which `sluice topology` takes a fleet's machines in turn.
@@ -56,12 +57,17 @@ func (t *Topology) dealtHosts() (places map[string]int, racks [Racks][]string) {
 			runsOthers[host], startsWithOther[host] = true, startsWithOther[host] || n.port() == first.port()
 		}
 	}
+	firstRoots := t.Nodes[:max(0, slices.IndexFunc(t.Nodes, func(n *Node) bool { return n.Role != Root }))]
+	rootsShare := slices.ContainsFunc(firstRoots, func(n *Node) bool { return runsOthers[n.Host()] && !startsWithOther[n.Host()] })
 	wasDealt := func(root *Node) bool {
+		if !slices.Contains(firstRoots, root) {
+			return false
+		}
 		if runsOthers[root.Host()] {
 			return !startsWithOther[root.Host()]
 		}
-		// The turn may have ended before it came back to this machine.
-		return runsOthers[first.Host()] && !hasLapped && root.port() == first.port()
+		// The turn may have ended before it came back to this machine, or the replica that it brought may have moved.
+		return root.port() == first.port() && (rootsShare && !hasLapped || t.hasLostSecondTurn(root))
 	}
 	places = make(map[string]int)
 	for _, n := range t.Nodes {
@@ -72,6 +78,25 @@ func (t *Topology) dealtHosts() (places map[string]int, racks [Racks][]string) {
 		}
 	}
 	return places, racks
+}
+
+// hasLostSecondTurn reports whether the node that comes a full turn after a root is a replica that has moved.
+// A machine's ports were given out in order, so that of a moved replica is out of order.
+func (t *Topology) hasLostSecondTurn(root *Node) bool {
+	first := t.Nodes[0]
+	base, _ := strconv.Atoi(first.port())
+	turn := slices.IndexFunc(t.Nodes, func(n *Node) bool { return n.Host() == first.Host() && n.port() == strconv.Itoa(base+1) })
+	at := slices.Index(t.Nodes, root) + turn
+	if turn < 0 || at >= len(t.Nodes) || t.Nodes[at].Role != Storage {
+		return false
+	}
+	due := base
+	for _, n := range t.Nodes[:at] {
+		if n.Host() == t.Nodes[at].Host() {
+			due++
+		}
+	}
+	return t.Nodes[at].port() != strconv.Itoa(due)
 }
 
 // MoveOf returns the machines to which a node should move, if any.
