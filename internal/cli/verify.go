@@ -95,11 +95,14 @@ func trailersOf(verified []files.Verified, minimum files.Minimum) (trailers []re
 		}
 	}
 	var first error
+	someJoin := false
 	for _, job := range files.Jobs(verified) {
 		v := job[0]
 		trailer, err := v.Trailer, minimum.Check(v.Trailer.Totals)
 		if v.IsPart() && len(verified) > 1 || v.IsPlanned() && !v.IsPart() || len(job) > 1 { // a plan may have one part
 			trailer, err = joinParts(job, minimum)
+			_, joinErr := files.Join(job)
+			someJoin = someJoin || joinErr == nil
 		}
 		if err == nil {
 			trailers = append(trailers, trailer)
@@ -107,7 +110,7 @@ func trailersOf(verified []files.Verified, minimum files.Minimum) (trailers []re
 			first = fmt.Errorf("%s: %w", v.Name, err)
 		}
 	}
-	if len(trailers) == 0 { // then they were likelier meant as one job
+	if len(trailers) == 0 && !someJoin { // then they were likelier meant as one job
 		first = cmp.Or(asOneJob, first)
 	}
 	return trailers, first

@@ -22,6 +22,7 @@ func TestVerifyTakesAFolderOfSeveralJobs(t *testing.T) {
 	}
 	split(folder, "first", ".native")
 	split(folder, "second", ".native")
+	e2e.Run(t, "verify", "--min-series", "1000000", folder).Exited(1, "--min-series")
 	whole := c.Sluice("export", generated("--out", filepath.Join(folder, "whole.native"))...).Succeeded().LastLine()
 	if got := e2e.Run(t, "verify", folder).Succeeded().Stdout; got != strings.Repeat(whole+"\n", 3) {
 		t.Errorf("got %s, want three of %s", got, whole)
