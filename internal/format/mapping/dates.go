@@ -38,7 +38,7 @@ func (c *column) holdsDays() bool {
 // holdsMidnights reports whether the cells are written with a time of day, and that is always midnight. They may
 // be dates, or the first rows of a large table that is ordered by time.
 func (c *column) holdsMidnights() bool {
-	return c.content == date && slices.ContainsFunc(c.sample, isMidnight)
+	return c.content == date && slices.ContainsFunc(c.sample, spellings().midnight.MatchString)
 }
 
 // mayCount reports whether numbers that look like times may be readings, as those of lifetime_wh or run_time are.
@@ -90,7 +90,7 @@ func (p *plan) findDate() (err error) {
 	if !p.has(candidate) {
 		candidate = (*column).holdsTimes
 	}
-	timed := p.free(func(c *column) bool { return candidate(c) && !c.holdsDays() })
+	timed := p.free(func(c *column) bool { return candidate(c) && (!c.holdsDays() || c.holdsStampedMidnights()) })
 	for _, wanted := range []func(*column) bool{
 		func(c *column) bool {
 			return slices.Contains(timed, c) || candidate(c) && slices.ContainsFunc(timed, c.leads)

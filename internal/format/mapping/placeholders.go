@@ -59,11 +59,13 @@ func placeholderOf(c *column) int {
 func (c *column) namesClock() bool {
 	const (
 		clocks = hourNames + " timestamp clock tod timeofday starttime endtime zeit uhrzeit uhr startzeit tid klokke " +
-			"klokkeslett klokkeslag klockslag tijd tijdstip ora orario horario horário aika kellonaika czas godzina"
-		others = " of day start begin end from to von bis reading read sample measurement log record event interval period local utc gmt"
+			"klokkeslett klokkeslag klockslag tijd tijdstip ora orario horario horário aika kellonaika czas godzina kl " +
+			"ablesezeit messzeit readtime readingtime logtime"
+		others = " of day start begin end from to von bis reading read sample measurement log record event interval period " +
+			"ending beginning meter obs observation mm ss local utc gmt " + zoneWords + " " + lastZoneWords
 	)
 	words := c.spaced()
-	return words.mentions(clocks) && !slices.ContainsFunc(strings.Split(words.word, "_"),
+	return c.named(hourNames+" t start begin end from to von bis van fra") || words.mentions(clocks) && !slices.ContainsFunc(strings.Split(words.word, "_"),
 		func(word string) bool { return !isAmong(clocks+others, word) })
 }
 
@@ -79,8 +81,7 @@ func (p *plan) findPlaceholders() error {
 		return nil
 	}
 	clocks := p.free(func(c *column) bool {
-		isGiven := slices.ContainsFunc(p.TimeColumns, func(name string) bool { return called(name)(c) })
-		return (c.content == clock || placeholderOf(c) != 0) && (c.namesClock() || isGiven)
+		return (c.content == clock || placeholderOf(c) != 0) && (c.namesClock() || p.givesTime(c))
 	})
 	dates := p.free(func(c *column) bool {
 		return c.holdsRowDates() && (c.holdsDays() || c.all(spellings().midnight.MatchString))
@@ -108,7 +109,7 @@ func (p *plan) checkPlaceholder() error {
 	case len(dates) > 0:
 		return fmt.Errorf("the column %s lies on a day that programs write for no date, and %s has dates; give %s "+
 			"if it is their time of day, or else %s", list(main), list(dates[0]),
-			flags("--time-column", dates[0], main), flags("--time-column", dates[0]))
+			flags("--time-column", dates[0], main), flags("--drop-label", main))
 	case p.hasCalendar():
 		return fmt.Errorf("the column %s lies on a day that programs write for no date, and others have dates; "+
 			"rename it to time if it is their time of day, or else give %s", list(main), flags("--drop-label", main))

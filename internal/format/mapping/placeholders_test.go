@@ -63,8 +63,9 @@ func TestOnlyItsNameMakesATimeOnAPlaceholderTheTimeOfDay(t *testing.T) {
 		expectLast(t, table, settings{}, "!--time-column date --time-column "+name)
 		expectLast(t, table, settings{Options: Options{TimeColumns: []string{"date", name}}}, "14T06:15 1")
 		table = file("date,hour," + name + ",kw|D,5,1970-01-01 01:00:00,1")
-		expectLast(t, table, settings{}, "!--time-column date")
-		expectLast(t, table, settings{Options: Options{TimeColumns: []string{"date"}}}, "14T05:00 1")
+		expectLast(t, table, settings{}, "!--time-column date --time-column hour")
+		expectLast(t, table, given("date", "hour"), "14T05:00 1")
+		expectLast(t, table, dropping(name), "14T05:00 1")
 	}
 	for _, name := range []string{"Uhrzeit", "start_time", "ReadingTime", "Time of day", "Time (UTC)"} {
 		expectLast(t, file("date,"+name+",kw|D,1899-12-30 06:15:00,1"), settings{}, "14T06:15 1")

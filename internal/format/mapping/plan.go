@@ -23,6 +23,8 @@ type plan struct {
 	values []*column
 	// slots is set if the columns of values are the hours of one series, and has an entry for each.
 	slots []slot
+	// nextDay is the first of the slots that were guessed to lie on the next day, or 0.
+	nextDay int
 	// namesHours says that the slots' names are just the numbers of hours.
 	namesHours bool
 	// allLabels holds JSON, and stale the flag, as in an export. Either may be nil.

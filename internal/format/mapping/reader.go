@@ -35,6 +35,7 @@ type Reader struct {
 	counts Counts
 	// firstUntimed says where the first row without a time is, and why.
 	firstUntimed error
+	firstDate    firstDate
 }
 
 // A job maps one block.
@@ -143,13 +144,17 @@ func (r *Reader) Next(ctx context.Context) (*Samples, error) {
 		r.firstUntimed = r.locate(j.batch, r.counts.Rows, j.samples.firstUntimed)
 	}
 	r.counts.Add(j.samples.Counts)
+	r.firstDate.add(j.samples.firstDate)
 	return j.samples, nil
 }
 
-// end returns the source's last error, unless that is io.EOF and every row was skipped.
+// end returns the source's last error, unless that is io.EOF and the table as a whole is at fault.
 func (r *Reader) end(err error) error {
 	if errors.Is(err, io.EOF) && r.counts.Untimed > 0 && r.counts.Untimed == r.counts.Rows {
 		return fmt.Errorf("no row has a time: %w", r.firstUntimed)
+	}
+	if errors.Is(err, io.EOF) && r.firstDate.lacksNight {
+		return r.plan.askForDayStart(r.plan.slots[0].clock.Millis)
 	}
 	return err
 }

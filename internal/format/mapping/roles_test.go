@@ -77,7 +77,7 @@ func TestRoles(t *testing.T) {
 		{"local,time_utc,kw|2027-05-14 08:00,2027-05-14 06:00,1", zone(t, "Europe/Oslo"), "kw" + first + "1"},
 		{"time,kw,pf|T1,1,2|T2", Options{}, "kw" + first + "1|pf" + first + "2"},
 		{"date,06:00-15:00,15:00-03:00,03:00-06:00|D,1,2,3", Options{}, "value" + first + "1|value 14T15:00 2|value 15T03:00 3"},
-		{"From date,From time,To date,To time,kw|D,05:00,D,06:00,1", Options{TimeColumns: []string{"To date"}}, "kw" + first + "1"},
+		{"From date,From time,To date,To time,kw|D,05:00,D,06:00,1", Options{TimeColumns: []string{"To date", "To time"}}, "kw" + first + "1"},
 		{"from,to,kw|T1,T2,1", Options{}, "kw" + first + "1"},
 		{"issued,valid,kw|T1,T2,1", Options{}, "!--time-column issued"},
 		{"meter,date,12:00,0:00|a,D,1,2", Options{}, "meter=a 14T12:00 1|meter=a 15T00:00 2"},

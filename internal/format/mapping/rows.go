@@ -42,6 +42,7 @@ type Samples struct {
 	Counts
 	// firstUntimed says why the first of the Untimed rows has no time.
 	firstUntimed error
+	firstDate    firstDate
 }
 
 // Counts say what was met in some rows.
@@ -148,6 +149,8 @@ func (m *mapper) mapRow(row int) error {
 	var zoneErr error
 	if m.slots == nil {
 		zoneErr = m.setTime(&s, when)
+	} else if doubt == nil {
+		m.noteFirstDate(when, row)
 	}
 	for i, c := range m.values {
 		if m.slots != nil {

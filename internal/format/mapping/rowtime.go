@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -36,9 +35,11 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 	case m.slots != nil && sinceMidnight(t.Millis) != 0:
 		err = fmt.Errorf("%s has a time of day, unlike in the first rows, so the columns %s can't be times of day too; "+
 			"name them with --value-column to make each a series", list(columns.main), list(m.values...))
-	case m.slots == nil && columns.hasTimeOfDay && m.batch.Columns[columns.main.index].Kind == table.Instant:
+	case m.slots != nil:
+		t, err = m.startOfDay(t)
+	case columns.hasTimeOfDay && m.batch.Columns[columns.main.index].Kind == table.Instant:
 		t, err = m.placeInstant(t)
-	case m.slots == nil && columns.hasTimeOfDay:
+	case columns.hasTimeOfDay:
 		day := t.Written() - sinceMidnight(t.Written())
 		t.Millis -= day
 		t, err = m.placeInDay(t, row)
@@ -160,8 +161,12 @@ func (m *mapper) wholeNumber(c *column, row, least, greatest int) (int, error) {
 
 func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	columns := &m.times
+	if columns.isGiven && !day.Local && m.Zone != nil && sinceMidnight(day.Millis+m.offsetAt(day)) == 0 {
+		day.Offset = m.offsetAt(day) // it is midnight by Options.Zone, however it is written
+	}
 	if m.Period != 0 {
-		if err := m.checkDay(day); err != nil {
+		day, err := m.startOfDay(day)
+		if err != nil {
 			return day, err
 		}
 		n, err := m.wholeNumber(columns.clock, row, 1, int(25*time.Hour/m.Period))
@@ -195,29 +200,12 @@ func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	minute, minuteErr := m.wholeNumber(columns.minute, row, 0, 59)
 	second, secondErr := m.wholeNumber(columns.second, row, 0, 59)
 	clock := m.lastClock
-	if !clock.Local && !day.Local && day.Written()%cell.DayMillis == 0 { // the clock's own offset counts
-		day = cell.Time{Millis: day.Written(), Local: true}
-	}
-	if err := m.checkDay(day); err != nil {
-		return day, err
-	}
 	clock.Millis += int64(minute*minuteMillis + second*1000)
 	clock, err := m.placeInDay(clock, row)
-	return day.At(clock), cmp.Or(minuteErr, secondErr, err)
-}
-
-// checkDay fails unless a clock can be added to day. An offset of its midnight need not hold all day, so that takes a flag.
-func (m *mapper) checkDay(day cell.Time) error {
-	main, clock := m.times.main, m.times.clock
-	switch {
-	case day.Millis%cell.DayMillis == 0 || !day.Local && slices.Contains(m.TimeColumns, clock.name):
-		return nil
-	case day.Written()%cell.DayMillis == 0:
-		return fmt.Errorf("%s has midnight with an offset; %s counts %s from then, even if the clocks change that day",
-			list(main), flags("--time-column", main, clock), list(clock))
+	if err := cmp.Or(minuteErr, secondErr, err); err != nil {
+		return day, err
 	}
-	return fmt.Errorf("both %s and %s have a time of day; %s leaves the second out",
-		list(main), list(clock), flags("--drop-label", clock))
+	return m.joinClock(day, clock)
 }
 
 // startOfPeriod counts the time that has passed since midnight, so a day on which

@@ -127,16 +127,13 @@ func (p *plan) placeClocks(clocks []cell.Time) error {
 	if p.DayStart == nil {
 		nextDay, sure = p.findMidnight(millis)
 	}
-	if !sure {
-		start := millis[0]
-		if nextDay == len(clocks) {
-			start = slices.Sorted(slices.Values(millis))[1]
-		}
-		return fmt.Errorf("the columns %s are not in the order of time, so some may belong to the next day; "+
-			"add --day-start 00:00 if none does, or say when a row's day begins, as in --day-start %s",
-			list(p.values...), time.UnixMilli(start).UTC().Format("15:04"))
+	if !sure && nextDay == len(clocks) {
+		return p.askForDayStart(slices.Sorted(slices.Values(millis))[1])
+	} else if !sure {
+		return p.askForDayStart(millis[0])
 	}
 	if nextDay < len(clocks) {
+		p.nextDay = nextDay
 		p.notes = append(p.notes, fmt.Sprintf("a row runs past midnight, so the columns %s are on the next day; "+
 			"--day-start 00:00 keeps them on the row's date", list(p.values[nextDay:]...)))
 	}
@@ -147,6 +144,36 @@ func (p *plan) placeClocks(clocks []cell.Time) error {
 		p.slots = append(p.slots, slot{clock: clock})
 	}
 	return nil
+}
+
+func (p *plan) askForDayStart(likely int64) error {
+	return fmt.Errorf("the columns %s are not in the order of time, so some may belong to the next day; "+
+		"add --day-start 00:00 if none does, or say when a row's day begins, as in --day-start %s",
+		list(p.values...), time.UnixMilli(likely).UTC().Format("15:04"))
+}
+
+// A firstDate is the earliest date of some rows. It does for all of a table what hasOnFirstDate does for its first rows.
+type firstDate struct {
+	day   int64
+	isSet bool
+	// lacksNight says that one of its rows has the first reading, and none after midnight.
+	lacksNight bool
+}
+
+func (d *firstDate) add(other firstDate) {
+	if !d.isSet || other.isSet && other.day < d.day {
+		*d = other
+	} else if other.isSet && other.day == d.day {
+		d.lacksNight = d.lacksNight || other.lacksNight
+	}
+}
+
+func (m *mapper) noteFirstDate(day cell.Time, row int) {
+	if first := m.out.firstDate; m.nextDay == 0 || first.isSet && day.Millis > first.day {
+		return
+	}
+	hasReading := func(c *column) bool { return !m.isAbsent(m.text(c, row)) }
+	m.out.firstDate.add(firstDate{day.Millis, true, hasReading(m.values[0]) && !slices.ContainsFunc(m.values[m.nextDay:], hasReading)})
 }
 
 // findMidnight returns the first of the columns that belong to the next day, or their number if none does.

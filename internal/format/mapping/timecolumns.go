@@ -29,6 +29,11 @@ type timeColumns struct {
 	main, year, month, day *column
 	// clock holds a time of day, an hour or the number of a period.
 	clock, minute, second, millisecond *column
+	// isGiven says that the user has named main, and clock if there is one.
+	isGiven bool
+	// clockInDoubt says that clock may be something else, such as a duration.
+	// zonedIsWhole says so only for the rows in which main has a zone.
+	clockInDoubt, zonedIsWhole bool
 	// half holds AM or PM, and zone an offset or an abbreviation.
 	half, zone *column
 	// zoneInDoubt says that only its cells make zone one. They may as well be delays.
@@ -95,6 +100,9 @@ func (p *plan) findTimes() error {
 		t.clock = t.main
 		if t.main, err = p.takeOne((*column).holdsTimes); t.main == nil {
 			return cmp.Or(err, fmt.Errorf("the column %s has times of day, and none has dates", list(t.clock)))
+		} else if t.clock.placeholder != 0 {
+			return fmt.Errorf("the column %s lies on a day that programs write for no date; add %s if that has its dates, or else %s",
+				list(t.clock), flags("--time-column", t.main), flags("--drop-label", t.main))
 		}
 	}
 	if t.main != nil {
@@ -111,8 +119,9 @@ func (p *plan) findTimes() error {
 	if t.millisecond == nil && !t.holdsDays() {
 		t.millisecond = p.take(func(c *column) bool { return c.mayHoldMilliseconds() && c.named(sureMillisecondNames) })
 	}
+	t.isGiven = t.main != nil && p.givesTime(t.main) && (t.clock == nil || p.givesTime(t.clock))
 	p.findZone()
-	return cmp.Or(p.checkClock(), p.findHalf())
+	return cmp.Or(p.checkUnusedClock(), p.checkClock(), p.findHalf())
 }
 
 func (c *column) mayHoldMilliseconds() bool {
@@ -125,25 +134,6 @@ func (c *column) mayHoldMilliseconds() bool {
 
 func (c *column) isStart() bool {
 	return strings.Contains(c.word, "start") || c.mentions("from begin beginning von van fra")
-}
-
-func (p *plan) findClock() (err error) {
-	t := &p.times
-	// If the folders give a day that is not the table's, their hour is not the table's either.
-	otherDay := p.has(func(c *column) bool { return c.partition && (c.holdsTimes() || c.named("day dd")) })
-	fits := func(c *column) bool { return !c.partition || !otherDay }
-	t.clock, err = p.takeOne(func(c *column) bool { return c.content == clock && fits(c) })
-	if err != nil {
-		return err
-	} else if t.clock != nil {
-		p.guardRanges(t.clock)
-		return nil
-	}
-	t.clock = p.take(func(c *column) bool {
-		countsPeriods := c.named(periodNames) && c.content == integer && c.distinct() > 1
-		return fits(c) && (c.content != empty && c.named(hourNames) || countsPeriods)
-	})
-	return nil
 }
 
 // takeOne takes the column that gives the time, among several like it: the one in UTC, and the start.

@@ -187,17 +187,35 @@ func (m *mapper) inRowsZone(t cell.Time, row int) (cell.Time, error) {
 // cannot place its period, which counts from midnight, and the clocks may have changed since.
 func (m *mapper) checkPeriodsZone(start cell.Time, row int) error {
 	c := m.times.zone
-	zoned, err := m.inRowsZone(cell.Time{Millis: start.Millis + m.offsetAt(start), Local: true}, row)
+	local := cell.Time{Millis: start.Millis + m.offsetAt(start), Local: true}
+	if c != nil && m.Zone != nil {
+		if _, ok := parseZone(m.text(c, row)); !ok {
+			return m.checkZoneName(c, local, row)
+		}
+	}
+	zoned, err := m.inRowsZone(local, row)
 	if err != nil || c == nil {
 		return err
 	}
 	if zoned.Abbreviation != "" {
-		_, _, err = m.zone.Instant(zoned)
+		return m.checkAbbreviation(zoned, c)
 	} else if zoned.Offset != m.offsetAt(start) && zoned.Offset != start.Offset {
 		err = fmt.Errorf("%s has %.40q, and the periods are not counted in that zone; name it as in --tz Europe/Oslo, "+
 			"or --tz Etc/GMT-1 for UTC+1 all year", list(c), m.text(c, row))
 	}
 	return err
+}
+
+// checkAbbreviation fails unless Options.Zone has t's abbreviation in some season. Markets write CET all year.
+func (m *mapper) checkAbbreviation(t cell.Time, c *column) (err error) {
+	for _, days := range []int64{-120, 120, 0} {
+		other := t
+		other.Millis += days * cell.DayMillis
+		if _, _, err = m.zone.Instant(other); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w; %s leaves the zone's column out", err, flags("--drop-label", c))
 }
 
 // offsetAt returns how many milliseconds Options.Zone is ahead of UTC at an instant.

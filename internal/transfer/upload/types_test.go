@@ -73,7 +73,7 @@ func TestParquetsTypesAreRead(t *testing.T) {
 	requireOfFolder(t, write(t, map[string]string{"a": halves, "b": nulls}), `{__name__="kw"} 00:00=1 {__name__="x"} 00:00=1.5`)
 
 	cfg := inFile(t, table(parquetgo.Time(parquetgo.Millisecond), parquetgo.Int32Value(dayMillis)))
-	cfg.Note = func(string) {}
+	cfg.Note, cfg.Mapping.TimeColumns = func(string) {}, []string{"date", "x"}
 	if preview, _, err := DryRun(t.Context(), cfg); err != nil || preview.MinTime != (may14+1)*dayMillis {
 		t.Errorf("24:00 gives %+v, %v", preview, err)
 	}
