@@ -18,6 +18,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [A slow scan sends its frames on time](a-replica-at-half-speed.md): why a replica at half its speed went unnoticed, and cost an export 47%.
 - [A witness, or two data streams](witness-or-two-streams.md): how the second replica confirms the first.
 - [Reading two replicas across an edit](reading-across-an-edit.md): a replica that missed a deletion must not bring the samples back.
+- [Asking the third replica](asking-the-third-replica.md): a sample that only one of two holds.
 - [Windows that follow the reader](windows-that-follow-the-reader.md) †: large buffers for fast clients, and small ones for slow clients.
 - [Slow readers in crowds](slow-readers-in-crowds.md): 1,000 clients on one root.
 - [Pacing the starts of queries](pacing-starts.md) †: keeping writes fast while 200 exports begin.
@@ -33,6 +34,8 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Series that come to have the same labels](series-that-come-to-have-the-same-labels.md): a plan assumes that its series agree on the labels that it erases, and asks storage first.
 - [Sums that ignore the tree](exact-sums.md): the same bits, whichever node added what.
 - [Steps that follow a calendar](days-of-a-calendar.md): local days of 23 and 25 hours.
+- [A zone travels with its rules](a-zone-travels-with-its-rules.md): machines with different releases of tzdata.
+- [One cutoff for a result](one-cutoff-for-a-result.md): retention that differs between shards, or moves during a query.
 - [Telling a user that the look-back is too short](a-lookback-that-is-too-short.md): meters that report seldom must not silently drop out of a sum.
 - [No request is half understood](parameters-that-would-be-ignored.md): refusing bodies and parameters that would be ignored, and renamed metrics that would count twice.
 
@@ -162,6 +165,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Simulating the tree](simulating-the-tree.md): seeded schedules of faults.
 - [The simulation asks for progress while a fault lasts](progress-while-a-fault-lasts.md): what the replicas' simulation could not see, and what it found once it could.
 - [Judging responses as they stream, through relays](outside-check.md): how `sluice-check` works.
+- [One machine, seven faults](one-machine-seven-faults.md): the longest waits of writes and reads beside each.
 - [What the benchmark trusts](what-the-benchmark-trusts.md) †: checking every answer that is timed.
 - [Test a recipe against an answer that it did not give](recipes-with-known-answers.md): four recipes of the manual that were wrong, and passed their tests.
 - [What the code assumed, and which of it was wrong](what-we-assumed.md): the code, read against the libraries that it relies on.

@@ -21,4 +21,20 @@ Only one row differs by more than the spread. That export begins just after the 
 
 An earlier series of three turns took the median of only five exports by patterns, and gave 0.15 to 0.16 s against 0.10 to 0.11. That looked like a slower matcher. It was the same slow start: with nine exports the medians agree.
 
+## The later fixes
+
+Shares for the calls of writes, the [third replica's vote](asking-the-third-replica.md), and the cutoffs, zones and overrides that now travel in streams were timed together in the same way, against commit 6396ab5, which is the right column above.
+
+| `sluice-bench` | 6396ab5 | 6c88dfb |
+|---|---|---|
+| `export` of 2 million generated series, 12 shards, median of 3, s | 3.35, 3.21, 3.21, 3.13 | 3.23, 3.25, 3.12, 3.09 |
+| `export` of 100,000 stored series, 2 shards, median of 5, s | 0.21, 0.20, 0.20, 0.18 | 0.19, 0.19, 0.19, 0.18 |
+| The first of those five, s | 1.08, 1.07, 1.06, 1.05 | 1.07, 1.06, 1.05, 1.06 |
+| `small`, median, ms | 2.7, 2.7, 2.6, 2.7 | 2.8, 2.4, 2.4, 2.5 |
+| `small`, 99th percentile, ms | 5.9, 5.9, 6.8, 5.8 | 5.8, 5.4, 5.1, 5.5 |
+| `write`, 40 live minutes, 2 shards, million samples a second | 2.33, 2.65, 2.70, 2.72 | 2.53, 2.79, 2.87, 2.78 |
+| The same with `--export` | 2.19, 2.23, 2.12, 2.24 | 2.14, 2.14, 2.29, 2.14 |
+
+No row is worse by more than the spread. None of them exports samples while they are being written, where the vote does cost.
+
 Nothing was run on a fleet again, nor was the comparison of six PromQL queries. What the fixes cost in availability is in the [changelog](../CHANGELOG.md#what-the-fixes-cost).
