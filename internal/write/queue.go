@@ -23,6 +23,8 @@ type queue struct {
 	running int // workers
 	pacing  bool
 	share   share
+	// overloadedAt is when it last refused a request while its share was used up.
+	overloadedAt time.Time
 
 	server *Coordinator
 	kind   wire.Kind

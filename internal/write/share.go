@@ -1,6 +1,7 @@
 package write
 
 import (
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -14,6 +15,9 @@ const (
 	turnTime = 2 * time.Second
 	// maxBacklog is how much work may wait in a queue, if requests have been waiting there for patience.
 	maxBacklog = 10 * time.Second
+	// maxOnsetBacklog is how much may stay of what came before that, once requests have been waiting for callTimeout.
+	// The last of it is then saved within Prometheus's time-out of 30 s.
+	maxOnsetBacklog = 14 * time.Second
 	// firstShare is small, since senders repeat most when a server has just come back.
 	firstShare = 16 << 10
 )
@@ -46,14 +50,48 @@ func (c *call) noteLoad(load time.Duration, messageBytes int) {
 		fitting = min(fitting, int64(bytes)*int64(turnTime)/int64(load), int64(old+min(bytes, old)))
 	}
 	c.queue.share = share{bytes: int(max(fitting, 1)), isUsedUp: c.isFull && load > turnTime/2}
+	c.queue.trimBacklog()
 }
 
 // checkBacklog returns an error if a new request would wait too long. It needs the intake lock.
 func (q *queue) checkBacklog() error {
-	if !q.share.isUsedUp || len(q.waiting) == 0 || time.Since(q.waiting[0].request.arrived) < patience ||
-		q.bytes <= q.running*q.share.bytes*int(maxBacklog/turnTime) {
+	// A queue that has only just worked off its backlog needs no patience to know that it is overloaded again.
+	isKnown := q.isBehind(patience) || time.Since(q.overloadedAt) < maxBacklog
+	if !isKnown || q.bytes <= q.bytesIn(maxBacklog) {
 		return nil
 	}
+	if q.share.isUsedUp {
+		q.overloadedAt = time.Now()
+	}
+	return q.overloaded()
+}
+
+// trimBacklog fails the newest requests, if their senders would give up before their turn. A queue admits
+// all that comes before it knows of an overload, and that can be minutes of work. It needs the intake lock.
+func (q *queue) trimBacklog() {
+	if !q.isBehind(callTimeout) {
+		return
+	}
+	kept, bytes := 0, 0
+	for ; kept < len(q.waiting) && bytes <= q.bytesIn(maxOnsetBacklog); kept++ {
+		bytes += q.waiting[kept].size()
+	}
+	err := q.overloaded()
+	for _, s := range q.waiting[kept:] {
+		s.request.fail(err)
+	}
+	q.waiting, q.bytes = slices.Delete(q.waiting, kept, len(q.waiting)), bytes
+}
+
+// isBehind reports whether the share has kept a request waiting for so long.
+func (q *queue) isBehind(wait time.Duration) bool {
+	return q.share.isUsedUp && len(q.waiting) > 0 && time.Since(q.waiting[0].request.arrived) >= wait
+}
+
+// bytesIn returns how much the queue's calls carry in a time, while they use up their share.
+func (q *queue) bytesIn(d time.Duration) int { return q.running * q.share.bytes * int(d/turnTime) }
+
+func (q *queue) overloaded() error {
 	err := fault.New(fault.ShardUnavailable, "shard %d is overloaded: writes arrive faster than it can apply them", q.shard.number)
 	err.Shards = []int{q.shard.number}
 	return err

@@ -96,3 +96,37 @@ func (s *shard) repeatAtRates(day meterDay, perMinute ...int) (confirmed [2]int6
 	senders.Wait()
 	return [2]int64{counts[0].Load() / minutes, counts[1].Load() / minutes}
 }
+
+// A queue admits all that comes before it knows of an overload, which can be a minute's work.
+func TestTheOnsetOfAnOverloadLeavesNoSenderWithoutAnAnswer(t *testing.T) {
+	for _, perSecond := range []int{100, 300} { // of which the shard can take 5
+		t.Run(fmt.Sprint(perSecond, " a second"), func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				day := s.costlyDay()
+				var senders sync.WaitGroup
+				var confirmed, unanswered, refusedLate atomic.Int64
+				for i := range 40 * perSecond {
+					senders.Go(func() {
+						ctx, cancel := context.WithTimeout(s.t.Context(), 30*time.Second)
+						defer cancel()
+						began := time.Now()
+						switch _, err := s.writers[0].Write(ctx, []write.Series{day[i*37%len(day)]}); {
+						case err == nil:
+							confirmed.Add(1)
+						case ctx.Err() != nil:
+							unanswered.Add(1)
+						case i >= 15*perSecond && time.Since(began) > time.Second:
+							refusedLate.Add(1)
+						}
+					})
+					time.Sleep(time.Second / time.Duration(perSecond))
+				}
+				senders.Wait()
+				if confirmed.Load() < 200 || unanswered.Load() > 0 || refusedLate.Load() > 40 {
+					s.t.Errorf("%d writes are confirmed, %d have no answer after 30 s, and %d wait to be refused long after the onset",
+						confirmed.Load(), unanswered.Load(), refusedLate.Load())
+				}
+			})
+		})
+	}
+}
