@@ -3,6 +3,9 @@ package export_test
 import (
 	"bytes"
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/apitest"
@@ -35,5 +38,39 @@ func TestALineNamesAGapBeforeItIsPassed(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// A watchedWriter calls onWrite before each write of a response.
+type watchedWriter struct {
+	http.ResponseWriter
+	onWrite func()
+}
+
+func (w watchedWriter) Write(p []byte) (int, error) {
+	w.onWrite()
+	return w.ResponseWriter.Write(p)
+}
+
+// The query has reserved the memory for its gaps.
+func TestATrailersQueryIsOpenUntilItsGapsAreSent(t *testing.T) {
+	var server *apitest.Server
+	server = apitest.Serve(t, apitest.Options{
+		Data: apitest.Generate(30, 2), Gaps: map[int]series.Cursor{1: {}},
+		Wrap: func(h http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				h.ServeHTTP(watchedWriter{w, func() {
+					if server.Held() == 0 {
+						t.Error("the trailer is sent without a reservation")
+					}
+				}}, r)
+			})
+		},
+	})
+	w := httptest.NewRecorder()
+	server.Config.Handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet,
+		"/api/v1/export/trailer?match[]=m&start=0&end=9999999999&allow_partial=true", nil))
+	if !strings.Contains(w.Body.String(), "missing_shards") {
+		t.Errorf("the answer is %d %s", w.Code, w.Body)
 	}
 }

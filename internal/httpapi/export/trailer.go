@@ -38,12 +38,16 @@ func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request) error {
 		Overrides: new(stream.OverrideSet),
 	}
 	s.setHeaders(w, "application/json")
-	return AnswerJSON(w, r, func() (any, error) {
-		source, err := s.open(r.Context(), req, who)
-		if err != nil {
+	var source backend.Source // which holds the memory for the trailer's gaps, until they are sent
+	defer func() {
+		if source != nil {
+			source.Close()
+		}
+	}()
+	return AnswerJSON(w, r, func() (_ any, err error) {
+		if source, err = s.open(r.Context(), req, who); err != nil {
 			return nil, err
 		}
-		defer source.Close()
 		trailer, err := trailerThrough(r.Context(), source, last)
 		trailer.Warnings = result.WithOverrides(plan.ExportWarnings(), who.Overrides.All())
 		return trailer, err

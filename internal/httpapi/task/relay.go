@@ -88,9 +88,13 @@ func (s *server) serve(heartbeats time.Duration,
 			return err
 		}
 		defer memory.Release()
+		var excess *flow.Reservation
+		defer func() { excess.Release() }()
 		return export.AnswerJSONEvery(heartbeats, w, r, func() (any, error) {
 			ctx := params.Holding(r.Context(), form.Bytes()+memory.Bytes())
 			answer, err := ask(ctx, form.Get(task.ServerField), []byte(form.Get(task.MessageField)))
+			// An outcome with gaps can be much larger than that, and the encoder copies it.
+			excess = s.Ledger.Charge(flow.Background, max(0, 2*int64(len(answer))-answerBytes))
 			return json.RawMessage(answer), err
 		})
 	})

@@ -43,3 +43,26 @@ func TestATaskMayBeLargerThanAnExportsParameters(t *testing.T) {
 		t.Errorf("got %d %s", w.Code, w.Body)
 	}
 }
+
+// A ledgerWatcher notes what a ledger has reserved while a response is written.
+type ledgerWatcher struct {
+	http.ResponseWriter
+	ledger   *flow.Ledger
+	reserved int64
+}
+
+func (w *ledgerWatcher) Write(p []byte) (int, error) {
+	w.reserved = w.ledger.Reserved()
+	return w.ResponseWriter.Write(p)
+}
+
+// An outcome names each gap with a key, so it can be far larger than its task.
+func TestALargeAnswerIsReservedUntilItIsPassedOn(t *testing.T) {
+	s := newServer(Config{Topology: new(topology.Topology), Ledger: flow.NewLedger(flow.Capacity(64 << 20)), Metrics: prometheus.NewRegistry()})
+	answer := []byte(`"` + strings.Repeat("a", 1<<20) + `"`)
+	w := &ledgerWatcher{ResponseWriter: httptest.NewRecorder(), ledger: s.Ledger}
+	s.serve(time.Minute, func(context.Context, string, []byte) ([]byte, error) { return answer, nil })(w, httptest.NewRequest(http.MethodPost, "/", nil))
+	if w.reserved < int64(len(answer)) || s.Ledger.Reserved() != 0 {
+		t.Errorf("%d bytes are reserved for an answer of %d, and %d after it", w.reserved, len(answer), s.Ledger.Reserved())
+	}
+}

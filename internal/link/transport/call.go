@@ -162,6 +162,10 @@ func (l *link) reply(id uint64, answer []byte, err error, memory *flow.Reservati
 	if err == nil && len(answer) > MaxCallBytes {
 		err = tooLarge("a reply", answer)
 	}
+	if size := int64(len(answer)); err == nil && size > memory.Bytes() { // the handler has given back what it reserved
+		memory.Release()
+		memory = l.network.cfg.Ledger.Charge(flow.Background, size)
+	}
 	m := message{header: header{kind: kindReply, id: id}, payload: answer, memory: memory}
 	if err != nil {
 		m.a, m.payload = 1, encodeError(err, l.network.cfg.Self.Name)

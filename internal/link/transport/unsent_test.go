@@ -163,3 +163,23 @@ func TestTheFramesOfAFailedStreamAreDropped(t *testing.T) {
 		}
 	})
 }
+
+// Its handler has ended, and has given back what it had reserved.
+func TestALargeReplyIsReservedUntilItIsWritten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = 1 << 20
+		parent, child, _, up := valvedPair(t, true)
+		child.Handle("large", func(context.Context, *topology.Node, []byte) ([]byte, error) { return make([]byte, size), nil })
+		open := up.shut()
+		time.AfterFunc(time.Second, func() {
+			if reserved := child.cfg.Ledger.Reserved(); reserved < size {
+				t.Errorf("%d bytes are reserved for a reply of %d", reserved, size)
+			}
+			open()
+		})
+		_, err := parent.Call(t.Context(), child.cfg.Self, "large", nil)
+		if synctest.Wait(); err != nil || child.cfg.Ledger.Reserved() != 0 {
+			t.Errorf("the call ended with %v, and %d bytes are reserved", err, child.cfg.Ledger.Reserved())
+		}
+	})
+}
