@@ -211,6 +211,8 @@ func (l *layout) purges(yield func(job) bool) {
 		case !f.available() || f.Times.End < l.removals.purged || beingSplit:
 		case f.affected || f.Times.Start < l.removals.purged:
 			affected = append(affected, f)
+		case f.Moved.Pages > 0 && l.removals.hide(f): // it has keys of its front, whose samples no inspection would find
+			affected = append(affected, f)
 		case l.removals.hide(f) || slices.ContainsFunc(overriding, f.mayBeOverriddenBy):
 			unchecked = append(unchecked, f)
 		}

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
+	"fmt"
 	"io"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -122,4 +125,38 @@ func TestASegmentOfMonthsIsDividedWithinTheFreeSpace(t *testing.T) {
 
 func hasMoved(segments []*segmentFile) bool {
 	return len(where(segments, func(f *segmentFile) bool { return f.Moved.Pages > 0 })) > 0
+}
+
+// What is left of a segment keeps keys of its front: one in the manifest, and others in its directory.
+func TestADeletedKeyLeavesWhatIsLeftOfASegment(t *testing.T) {
+	withGiant(t, vfs.Default, func(t *testing.T, g *giant) {
+		g.upgrade(g.held)
+		leaveAlone()
+		rest := where(g.view.Load().Segments, func(f *segmentFile) bool { return f.Moved.Pages > 0 })
+		if len(rest) != 1 {
+			t.Fatalf("%d segments have lost a front", len(rest))
+		}
+		isNamed := func(key series.Key) bool {
+			return slices.ContainsFunc(g.view.Load().Segments, func(f *segmentFile) bool {
+				return bytes.Contains(must(os.ReadFile(f.disk.Path)), key.Get("id"))
+			})
+		}
+		text, deleted := must(os.ReadFile(rest[0].disk.Path)), 0
+		for i := range 200 {
+			key := numbered(i)
+			if deleted == 2 || bytes.Compare(key, rest[0].Moved.End().Key) >= 0 || !bytes.Contains(text, key.Get("id")) {
+				continue
+			}
+			deleted++
+			match := fmt.Sprintf("{id=%q}", key.Get("id"))
+			must(apply(g.Store, deletion(g.Store, match, series.MinTime, series.MaxTime)))
+			g.model.remove(filterFor(match), series.MinTime, series.MaxTime)
+			if leaveAlone(); isNamed(key) {
+				t.Errorf("%v is still on the disk", key)
+			}
+		}
+		if holds(t, g.Store, g.model); deleted == 0 {
+			t.Error("the rest names no series of its front")
+		}
+	})
 }
