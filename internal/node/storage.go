@@ -28,9 +28,12 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	if err := record.Load(); err != nil { // the peers have theirs
 		n.Log.Warn("the record of the lineage cannot be read", "error", err)
 	}
+	replicas := n.Topology.Replicas(n.Self.Shard)
+	peers := slices.DeleteFunc(replicas[:], func(peer *topology.Node) bool { return peer == n.Self })
+	overrides := lineage.NewOverrides(record, n.network, peers, n.Log)
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
-		OnOverride: record.Override, OnUpgrade: record.Begin, Locate: n.locate,
+		OnOverride: overrides.Take, OnUpgrade: record.Begin, Locate: n.locate,
 	})
 	if err != nil {
 		return nil, err
@@ -53,9 +56,6 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		},
 	})
 	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
-	replicas := n.Topology.Replicas(n.Self.Shard)
-	peers := slices.DeleteFunc(replicas[:], func(peer *topology.Node) bool { return peer == n.Self })
-	overrides := lineage.NewOverrides(record, n.network, peers, n.Log)
 	cfg.Shard, cfg.Overridden = n.Self.Shard, func(ctx context.Context) int64 { return max(overrides.Last(ctx, r.Era()), r.LastLoss()) }
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)

@@ -25,7 +25,7 @@ const (
 	Confirmed = "shard.confirmed" // nothing → by shard, the Position of the last write that this server was told is saved
 
 	// A replica makes this call to its peers.
-	LastOverride = "shard.lastoverride" // nothing → its time in milliseconds, or 0 if the disk knows of none
+	LastOverride = "shard.lastoverride" // its time on the caller's disk → on this one; in milliseconds, or 0 for none
 
 	// Only a shard's replicas make these calls, so package replica has their encodings.
 	Raft     = "shard.raft"     // a request of package raft → its reply

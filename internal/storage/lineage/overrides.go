@@ -41,8 +41,21 @@ type round struct {
 
 // NewOverrides starts answering the peers.
 func NewOverrides(record *Record, network wire.Network, peers []*topology.Node, log *slog.Logger) *Overrides {
-	wire.HandleJSON(network, wire.LastOverride, func(*topology.Node, struct{}) (int64, error) { return record.Overridden(), nil })
-	return &Overrides{record: record, network: network, peers: peers, log: log}
+	o := &Overrides{record: record, network: network, peers: peers, log: log}
+	wire.HandleJSON(network, wire.LastOverride, func(_ *topology.Node, theirs int64) (int64, error) {
+		o.learn(theirs)
+		return record.Overridden(), nil
+	})
+	return o
+}
+
+// Take records an override that this replica has taken. It also tells the peers, since the root may not live to.
+func (o *Overrides) Take() error {
+	err := o.record.Override()
+	for _, peer := range o.peers {
+		go o.exchange(peer)
+	}
+	return err
 }
 
 // Last returns the time of the last override of a log in that era, in milliseconds: 0 for none, or stream.Undated.
@@ -77,22 +90,30 @@ func (o *Overrides) ask(era uint64) *round {
 	}
 	var calls sync.WaitGroup
 	for _, peer := range o.peers {
-		calls.Go(func() { o.learnFrom(peer, r) })
+		calls.Go(func() {
+			if o.exchange(peer) {
+				r.unanswered.Add(-1)
+			}
+		})
 	}
 	go func() { calls.Wait(); endWait() }()
 	o.round = r
 	return r
 }
 
-func (o *Overrides) learnFrom(peer *topology.Node, r *round) {
+// exchange leaves this disk and a peer's with the later of their times, and reports whether the peer has answered.
+func (o *Overrides) exchange(peer *topology.Node) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), askAgain)
 	defer cancel()
-	last, err := wire.CallJSON[int64](ctx, o.network, peer, wire.LastOverride, struct{}{})
-	if err != nil {
-		return
+	last, err := wire.CallJSON[int64](ctx, o.network, peer, wire.LastOverride, o.record.Overridden())
+	if err == nil {
+		o.learn(last)
 	}
+	return err == nil
+}
+
+func (o *Overrides) learn(last int64) {
 	if err := o.record.learn(last); err != nil {
 		o.log.Warn("the time of the last override is not saved", "error", err)
 	}
-	r.unanswered.Add(-1)
 }

@@ -1,6 +1,7 @@
 package replicas_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/storage/lineage"
 )
 
 // giveUpAll loses all disks, overrides, and saves the late samples.
@@ -127,4 +129,33 @@ func TestALossIsNoticedWhicheverServerConfirmedTheWrite(t *testing.T) {
 			awaitBlocked(t, c, "no log has all that the shard has saved", replicas...)
 		})
 	}
+}
+
+// The root tells the other replicas only once all have answered, for which a frozen one takes seconds.
+func TestAnOverridesTimeReachesASecondDiskWithoutItsRoot(t *testing.T) {
+	t.Parallel()
+	c := upOneShard(t)
+	c.Save(early)
+	c.Pause(replicaC)
+	c.Kill(replicaA)
+	c.Wipe(replicaA)
+	c.Start(replicaA)
+	awaitTime := func(name string) {
+		t.Helper()
+		e2e.Eventually(t, func() error {
+			record := lineage.In(c.Node(name).DataDir)
+			if must(t, record.Load()); record.Overridden() == 0 {
+				return fmt.Errorf("%s has no time of an override", name)
+			}
+			return nil
+		})
+	}
+	awaitBlocked(t, c, replicaC, replicaA)
+	override := e2e.Command(t, "override", "--server", c.URL, "--all", "--accept-data-loss")
+	must(t, override.Start())
+	awaitTime(replicaA)
+	c.Kill("root-0")
+	_ = override.Process.Kill()
+	_ = override.Wait()
+	awaitTime(replicaB)
 }
