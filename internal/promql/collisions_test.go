@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
@@ -254,4 +255,26 @@ func TestLastOverTimeDropsAUnitThatCameBackOnOneSideOfOr(t *testing.T) {
 		`count_values("__unit__", `+mixed+`) or `+unitCameBack,
 		`label_replace(abs(kw) or (volts + volts), "__unit__", "kW", "", "")`,
 		`label_replace(absent_over_time(none[1m]), "__unit__", "kW", "", "")`)
+}
+
+// The marks of a subquery are read apart from its values, so a write can come between the two.
+func TestASeriesThatIsNewToOneReadingOfASubqueryKeepsNoUnit(t *testing.T) {
+	t.Parallel()
+	old := []stored{level(t, `kw{meter="m"}`, 0, 1, 1), level(t, `volts{meter="n",__unit__="V"}`, 0, 1, 2)}
+	mixed := "(" + unitCameBack + " or volts)"
+	for _, inner := range []string{mixed, mixed + " > 0", "max by (meter, __unit__) " + mixed} {
+		for opens, written := 0, true; written; opens++ {
+			below := newTree(slices.Clone(old), 1)
+			left := opens
+			written, below.onOpen = false, func() {
+				if left--; left == -1 {
+					written, below.series = true, newTree(append(slices.Clone(old), level(t, `kw{meter="new"}`, 0, 1, 1)), 1).series
+				}
+			}
+			result, _, err := below.query(stream.Request{Query: "last_over_time((" + inner + ")[2m:1m])", Step: minute})
+			if err != nil && (!written || !fault.Is(err, fault.Unavailable)) || strings.Contains(result.String(), "kW") {
+				t.Errorf("%s, with a write after %d readings: %v, %v", inner, opens, result, err)
+			}
+		}
+	}
 }

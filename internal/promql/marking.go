@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
 
@@ -143,6 +144,9 @@ func (v vector) dropNamesOf(other vector) vector {
 	return vector{grid: dropped.grid, open: dropped.open, erased: metadata}
 }
 
+// errReadingsDiffer is for a series whose mark is unknown. A second try reads it both times, or neither.
+var errReadingsDiffer = fault.New(fault.Unavailable, "a write or deletion came between the two readings of a subquery; try again")
+
 // beside returns other, sorted, and changed by a function that is told the last mark of each series in v.
 func (v vector) beside(other vector, change func(c column, mark float64) column) vector {
 	marks := v.sort()
@@ -154,7 +158,7 @@ func (v vector) beside(other vector, change func(c column, mark float64) column)
 		var mark float64
 		return in(func(c column) error {
 			if !bytes.Equal(c.key, key) {
-				key, mark = append(key[:0], c.key...), 0
+				key, mark = append(key[:0], c.key...), absent
 			}
 			for ; end == nil && bytes.Compare(head.key, key) <= 0; head, end = next() {
 				if points := slices.DeleteFunc(head.values, isAbsent); len(points) > 0 && bytes.Equal(head.key, key) {
@@ -163,6 +167,9 @@ func (v vector) beside(other vector, change func(c column, mark float64) column)
 			}
 			if end != nil && !errors.Is(end, io.EOF) {
 				return end
+			}
+			if isAbsent(mark) && slices.ContainsFunc(c.values, func(v float64) bool { return !isAbsent(v) }) {
+				return errReadingsDiffer
 			}
 			return emit(change(c, mark))
 		})

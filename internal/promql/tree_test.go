@@ -33,6 +33,7 @@ type tree struct {
 	rootPasses int // or 0 for any number
 	workers    int
 	onWorking  func()
+	onOpen     func() // of a raw stream
 	// faults, if set, drops streams at random on every tier and opens them again at their
 	// cursors. It also cuts the stored series into pieces of a few samples.
 	faults *rand.Rand
@@ -72,6 +73,9 @@ func (t *tree) env() *promql.Env {
 }
 
 func (t *tree) raw(req stream.Request) stream.Source {
+	if t.onOpen != nil {
+		t.onOpen()
+	}
 	filter, err := selector.Compile(req.Selectors)
 	if err != nil {
 		panic(err)

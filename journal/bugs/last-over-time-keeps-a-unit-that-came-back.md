@@ -13,7 +13,7 @@ It was the same for a name or unit that a comparison with `bool` copies by `grou
 
 A first fix stopped there, and left an `or` whose sides differ, and a `label_replace` of `__name__` that matches only some series. It also missed that `absent_over_time` marks its result.
 For those the plan now evaluates the subquery a second time, with each series' mark as its value (`marking.go`), and reads the two side by side. As in Prometheus, a series of `or` has the mark of its first point, and a group that of its last step.
-Only such queries pay: they read their selectors two or more times, which counts towards the limit of 400 operators, and cannot use `allow_partial`. A series that is first written between the two readings may keep its labels.
+Only such queries pay: they read their selectors two or more times, which counts towards the limit of 400 operators, and cannot use `allow_partial`. A series that is first written between the two readings [fails the query](a-series-written-between-two-readings-kept-its-unit.md).
 
 | Not done | Why |
 |---|---|
