@@ -97,7 +97,7 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 		records, err = batcher.Next(ctx, records, result.Size{Samples: 1, Bytes: 1})
 		if errors.Is(err, io.EOF) {
 			from := stream.Origin().WholeFrom
-			if err := cmp.Or(state.CheckWholeFrom(from), c.conn.CheckSkipped(ctx, request, from)); err != nil {
+			if err := cmp.Or(state.CheckWholeFrom(from), c.conn.CheckSkipped(ctx, request, from, state.Missing)); err != nil {
 				return Trailer{}, publicError(err)
 			}
 			return newTrailer(state.Trailer(), stream.Origin().Warnings), nil

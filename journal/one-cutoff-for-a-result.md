@@ -13,8 +13,9 @@ Each shard has its own cutoff, and moves it at midnight, by its replicas' clocks
 
 - A shard that is at most a day behind is cut to it. One that is further behind fails the result, if it has selected samples in the skipped time (`internal/query/cutoffs.go`).
 - A shard that moves ahead still has the day, since [every step only hides at first](bugs/a-small-step-of-retention-is-final-at-once.md). Reads ask for it with `Grace` (`internal/query/retained.go`). They set that only after a refusal, so nodes of the last release meet the field only where the result would otherwise be wrong.
+- With `--shard-by`, selectors read different shards, so the root [probes them all first](bugs/the-order-of-selectors-chose-the-cutoff.md).
 - A result of several requests gets its cutoff first, from `/api/v1/export/cutoff`. So the check runs once, and not in each of a thousand tasks.
 
-Raw exports of all time still follow the cutoff, and start again if they have read a day that then expired. Their samples show that exactly, with nodes of any release.
+Raw exports of all time still follow the cutoff, and start again if they have read a day that then expired. Their samples show that exactly, with nodes of any release. Remote read fails in that case.
 
 **Checked** on real processes, with 2 shards under 3 leaves and a mid, and 3,000 series of three days of minutes. The retention went from 4 days to 3 during an `--in-cluster` export of a query over 9 days. Its checksum was that of an export before the change. With storage nodes of the last release, it started again, and its manifest had the new cutoff.

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -19,8 +20,31 @@ func CutoffProbe(shards []int, start int64) stream.Request {
 	probe := selector.Selector{{Type: labels.MatchEqual, Name: "__name__", Value: "sluice_retention_probe"}}
 	return stream.Request{
 		Selectors: []selector.Selector{probe}, Shards: shards, Start: start, End: series.MaxTime,
-		ShardWait: stream.DefaultShardWait,
+		EveryShard: true, ShardWait: stream.DefaultShardWait,
 	}
+}
+
+// CutoffProbes returns the probes that meet the same cutoffs as reads would. Each shard is in one at most.
+func CutoffProbes(t *topology.Topology, reads []stream.Request) (probes []stream.Request) {
+	asked := make([]bool, t.Shards)
+	byStart := func(a, b stream.Request) int { return cmp.Compare(a.Start, b.Start) }
+	for _, read := range slices.SortedFunc(slices.Values(reads), byStart) {
+		for _, shard := range ShardsOf(t, read) {
+			if asked[shard] {
+				continue
+			}
+			if len(probes) == 0 || probes[len(probes)-1].Start < read.Start {
+				probes = append(probes, CutoffProbe(nil, read.Start))
+			}
+			probe := &probes[len(probes)-1]
+			probe.AllowPartial, probe.ShardWait = read.AllowPartial, read.ShardWait
+			probe.Shards, asked[shard] = append(probe.Shards, shard), true
+		}
+	}
+	for _, probe := range probes {
+		slices.Sort(probe.Shards)
+	}
+	return probes
 }
 
 // CheckCutoff fails if reading req from one shard's retention cutoff leaves out samples that another shard keeps.

@@ -22,8 +22,11 @@ const (
 
 // ShardsOf returns those of req's shards that can hold a series which its selectors pick.
 func ShardsOf(t *topology.Topology, req stream.Request) []int {
-	if req.Shards != nil && t.ShardBy == "" {
+	if req.Shards != nil && (t.ShardBy == "" || req.EveryShard) {
 		return req.Shards
+	}
+	if req.EveryShard {
+		return t.AllShards()
 	}
 	shards := t.ShardsFor(req.Selectors)
 	if req.Shards == nil {
@@ -38,7 +41,7 @@ func ShardsOf(t *topology.Topology, req stream.Request) []int {
 // jobFor returns what this server does for a client's query.
 func (e *Engine) jobFor(req stream.Request, who Client) job {
 	j := job{OpenRequest: feed.OpenRequest{Request: req, Lineage: []uint64{e.newStreamID()}}, plan: who.Plan}
-	j.retention = newRetention(req)
+	j.retention = newRetention(e.cfg.Topology, req, who.Plan)
 	if j.Tier = e.tierFor(req, who.Plan); !who.Task {
 		return j
 	}

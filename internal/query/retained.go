@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/promql"
 )
 
 // A retention keeps all reads of a plan to one cutoff, although each shard has its own, and moves it every midnight.
@@ -16,34 +19,58 @@ import (
 type retention struct {
 	// cutoff is the time before which nothing is read. It only rises as far as readFrom, where reads have already begun.
 	cutoff, readFrom int64
-	// mustCover is the time from which expired samples are an error.
+	// mustCover is the latest that the cutoff may be.
 	mustCover int64
 	// isGiven says that the client has chosen the cutoff, and has had it checked.
 	isGiven bool
 	// overtaken is the refusal of a shard whose cutoff has passed this one. From then on, reads ask for Grace.
 	overtaken error
+	// probes are to be sent before the first read, if that may not meet the cutoffs that the others will.
+	probes []stream.Request
 }
 
-func newRetention(req stream.Request) *retention {
+func newRetention(t *topology.Topology, req stream.Request, plan *promql.Plan) *retention {
 	r := &retention{cutoff: series.MinTime, readFrom: series.MaxTime, mustCover: series.MaxTime}
 	switch {
 	case req.Cutoff != nil:
 		r.cutoff, r.readFrom, r.isGiven = *req.Cutoff, series.MinTime, true
+	case req.LastStepOnly:
+		r.mustCover = req.End
 	case !req.SkipExpired:
 		r.mustCover = req.Start
 	}
+	if plan != nil && t.ShardBy != "" && !r.isGiven {
+		reads := plan.Reads(req)
+		lacksShards := func(read stream.Request) bool { return len(ShardsOf(t, read)) < len(req.Shards) }
+		if slices.ContainsFunc(reads, lacksShards) {
+			r.probes = CutoffProbes(t, reads)
+		}
+	}
 	return r
+}
+
+// probe raises the cutoff to the latest that the probes meet, so that it does not depend on the order of the reads.
+func (r *retention) probe(first func(stream.Request) (series.Key, error)) error {
+	for len(r.probes) > 0 {
+		probe := r.probes[0]
+		probe.Start = max(probe.Start, r.cutoff)
+		_, err := first(probe)
+		if err == nil {
+			r.probes = r.probes[1:]
+		} else if cutoff, isRefused := probe.PastCutoff(err); !isRefused || !r.follow(cutoff, err, false) {
+			return err
+		}
+	}
+	return nil
 }
 
 // follow reports whether a read that a shard has refused for its cutoff should be tried again.
 func (r *retention) follow(cutoff int64, refusal error, hadGrace bool) bool {
 	switch {
-	case cutoff > r.mustCover:
-		return false
-	case cutoff <= r.readFrom:
+	case cutoff <= min(r.readFrom, r.mustCover):
 		r.cutoff = cutoff
 		return true
-	case hadGrace:
+	case cutoff <= r.readFrom, cutoff-calendar.Day > r.mustCover, hadGrace:
 		return false
 	case cutoff-calendar.Day <= r.readFrom:
 		r.cutoff = max(r.cutoff, cutoff-calendar.Day)
@@ -94,6 +121,8 @@ type retainedRead struct {
 	sent   stream.Request // what source answers
 	source stream.Source
 	begun  bool
+	// absent are the shards that a partial result has waited for in vain before this read, and whose Gap is yet to come.
+	absent []int
 }
 
 // readRetained is merge for one of a plan's selectors, which may need fewer shards than they all do.
@@ -108,6 +137,11 @@ func (s *retainedRead) Next() (stream.Record, error) {
 			if err := s.open(); err != nil {
 				return nil, err
 			}
+		}
+		if len(s.absent) > 0 {
+			gap := stream.AppendGap(nil, s.absent[0], s.req.After)
+			s.absent = s.absent[1:]
+			return gap, nil
 		}
 		record, err := s.source.Next()
 		if errors.Is(err, io.EOF) || err == nil && record.Kind() != stream.Progress {
@@ -129,17 +163,23 @@ func (s *retainedRead) Next() (stream.Record, error) {
 
 func (s *retainedRead) open() error {
 	r, kept := s.run, s.run.req.retention
-	s.sent = s.req
-	s.sent.Start, s.sent.Grace = max(s.req.Start, kept.cutoff), kept.overtaken != nil
+	if err := kept.probe(s.firstSeries); err != nil {
+		return err
+	}
 	if !kept.isGiven {
 		selected := s.req
 		selected.After, selected.Through = series.Cursor{}, nil // those are the result's series, and not the stored ones
-		if err := CheckCutoff(r.cfg.Topology, selected, kept.cutoff, r.firstSeries); err != nil {
+		if err := CheckCutoff(r.cfg.Topology, selected, kept.cutoff, s.firstSeries); err != nil {
 			return err
 		}
 	}
+	s.sent = s.req
+	s.sent.Start, s.sent.Grace = max(s.req.Start, kept.cutoff), kept.overtaken != nil
 	if s.sent.Start > s.sent.End {
-		return io.EOF
+		if len(s.absent) == 0 {
+			return io.EOF
+		}
+		s.sent.Shards = []int{}
 	}
 	s.source = r.merge(s.sent)
 	return nil
@@ -152,8 +192,11 @@ func (s *retainedRead) Close() {
 	}
 }
 
-// firstSeries returns the first series that answers req, or nil.
-func (r *run) firstSeries(req stream.Request) (series.Key, error) {
+// firstSeries returns the first series that answers req, or nil. A shard that does not answer is left out of the read,
+// which so neither waits for it again, nor takes its series unchecked.
+func (s *retainedRead) firstSeries(req stream.Request) (series.Key, error) {
+	r := s.run
+	req.Shards = slices.DeleteFunc(slices.Clone(req.Shards), func(shard int) bool { return slices.Contains(s.absent, shard) })
 	source := r.merge(req)
 	defer source.Close()
 	for {
@@ -165,6 +208,9 @@ func (r *run) firstSeries(req stream.Request) (series.Key, error) {
 			return nil, err
 		case record.Kind() == stream.Name:
 			return bytes.Clone(record.Key()), nil
+		case record.Kind() == stream.Gap:
+			s.absent = append(s.absent, record.Shard())
+			s.req.DropShard(record.Shard())
 		}
 		if err := r.pump.Working(); err != nil {
 			return nil, err

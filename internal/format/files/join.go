@@ -95,13 +95,29 @@ func checkUnexpired(parts []Verified) error {
 // checkOneCutoff fails if the steps of one part have looked back at time that had expired for another's.
 // A step with an Agg does not look back.
 func checkOneCutoff(parts []Verified) error {
-	parts = slices.DeleteFunc(slices.Clone(parts), func(v Verified) bool { return v.Manifest.Cutoff == nil || v.Manifest.Query.Agg != "" })
-	slices.SortStableFunc(parts, func(a, b Verified) int { return cmp.Compare(*a.Manifest.Cutoff, *b.Manifest.Cutoff) })
-	if n := len(parts); n > 0 && *parts[0].Manifest.Cutoff < *parts[n-1].Manifest.Cutoff {
-		return fmt.Errorf("%s counts samples from before %s, which had expired when %s was exported, so only some series count them; "+
-			"export the first of the two again", parts[0].Name, result.FormatTime(*parts[n-1].Manifest.Cutoff), parts[n-1].Name)
+	latest := slices.MaxFunc(parts, func(a, b Verified) int { return cmp.Compare(a.cutoff(), b.cutoff()) })
+	if latest.cutoff() == series.MinTime || latest.Manifest.Query.Agg != "" {
+		return nil
+	}
+	for _, part := range parts {
+		switch {
+		case part.Manifest.Cutoff == nil:
+			return fmt.Errorf("%s may count samples from before %s, which had expired when %s was exported; an earlier release "+
+				"did not record that, so export the first of the two again, with an upgraded client and server",
+				part.Name, result.FormatTime(latest.cutoff()), latest.Name)
+		case part.cutoff() < latest.cutoff():
+			return fmt.Errorf("%s counts samples from before %s, which had expired when %s was exported, so only some series count them; "+
+				"export the first of the two again", part.Name, result.FormatTime(latest.cutoff()), latest.Name)
+		}
 	}
 	return nil
+}
+
+func (v Verified) cutoff() int64 {
+	if v.Manifest.Cutoff == nil {
+		return series.MinTime
+	}
+	return *v.Manifest.Cutoff
 }
 
 func (v Verified) oldest() int64 {

@@ -94,10 +94,8 @@ func (open Opener) CheckCutoff(ctx context.Context, t *topology.Topology, req st
 	})
 }
 
-// LatestCutoff returns the latest retention cutoff of the shards that req names, or its Start if that is later.
-func (open Opener) LatestCutoff(ctx context.Context, req stream.Request, who query.Client) (int64, error) {
-	probe := query.CutoffProbe(req.Shards, req.Start)
-	probe.AllowPartial, probe.ShardWait = req.AllowPartial, req.ShardWait
+// LatestCutoff returns the latest retention cutoff that a query.CutoffProbe meets, or its Start if that is later.
+func (open Opener) LatestCutoff(ctx context.Context, probe stream.Request, who query.Client) (int64, error) {
 	source, start, err := open.fromCutoff(ctx, probe, who, anyCutoff)
 	if err == nil {
 		source.Close()

@@ -27,7 +27,7 @@ func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
 	if err := params.RefuseOthers(r.URL.Query()); err != nil {
 		return err
 	}
-	all := stream.Request{Start: series.MinTime, ShardWait: stream.DefaultShardWait}
+	all := query.CutoffProbe(nil, series.MinTime)
 	start, err := s.open.LatestCutoff(r.Context(), all, query.Client{Address: r.RemoteAddr, Purpose: "retention"})
 	if err != nil {
 		return err
@@ -84,13 +84,13 @@ func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request) error {
 // cutoffOf returns the latest cutoff that any of the reads would be refused for, or series.MinTime.
 func (s *server) cutoffOf(ctx context.Context, reads []stream.Request, who query.Client) (int64, error) {
 	cutoff := series.MinTime
-	for _, read := range reads {
-		read.Start, read.Shards = max(read.Start, cutoff), query.ShardsOf(s.Topology, read)
-		start, err := s.open.LatestCutoff(ctx, read, who)
+	for _, probe := range query.CutoffProbes(s.Topology, reads) {
+		probe.Start = max(probe.Start, cutoff)
+		start, err := s.open.LatestCutoff(ctx, probe, who)
 		if err != nil {
 			return 0, err
 		}
-		if start > read.Start {
+		if start > probe.Start {
 			cutoff = start
 		}
 	}

@@ -102,6 +102,8 @@ type Request struct {
 	LastStepOnly bool `cbor:"-"`
 	// SkipExpired takes what retention has deleted as empty. Otherwise a Start in that time is an error.
 	SkipExpired bool `cbor:"-"`
+	// EveryShard reads all of Shards, and not only those on which the Selectors can find a series.
+	EveryShard bool `cbor:"-"`
 	// Cutoff, if set, is the one retention cutoff that the steps are computed from, for a result that takes several requests.
 	Cutoff *int64 `cbor:"-"`
 }

@@ -8,6 +8,7 @@ import (
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 var errCutoffWentBack = errors.New("samples that had expired when the export began are back")
@@ -21,6 +22,10 @@ func (r *run) pinCutoff(ctx context.Context) error {
 	if first := r.checkpoint.Cutoff; first != nil && now != nil && *now < *first {
 		return fmt.Errorf("%w; %w", errCutoffWentBack, errRejected)
 	}
+	looksIntoExpired := now != nil && *now > series.MinTime && r.Query.Agg == ""
+	if looksIntoExpired && r.checkpoint.Cutoff == nil && r.checkpoint.trailer().Samples > 0 { // an earlier release began the job
+		return fmt.Errorf("%w; %w", result.ExpiredMidway(*now), errRejected)
+	}
 	r.checkpoint.Cutoff = cmp.Or(r.checkpoint.Cutoff, now)
 	r.Query.Cutoff = r.checkpoint.Cutoff
 	return nil
@@ -31,7 +36,7 @@ func (r *run) checkSkipped(ctx context.Context) error {
 	if r.checkpoint.WholeFrom == nil {
 		return nil
 	}
-	err := r.Client.CheckSkipped(ctx, r.query(), *r.checkpoint.WholeFrom)
+	err := r.Client.CheckSkipped(ctx, r.query(), *r.checkpoint.WholeFrom, r.checkpoint.trailer().Missing)
 	if fault.Is(err, fault.BadRequest) {
 		return fmt.Errorf("%w; %w", err, errRejected)
 	}

@@ -1,14 +1,22 @@
 package fetch
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/model/calendar"
+	"kestrelgrid.example/sluice/internal/model/selector"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
+
+// briefShardWait leaves the long wait for a shard to a partial export itself. If the shard does come, CheckSkipped asks it.
+const briefShardWait = time.Second
 
 // Cutoff returns the retention cutoff that all of query's steps are to be computed from. The times of points do not
 // show which samples lie behind them, so a query with steps keeps to one cutoff, where one of raw samples follows it.
@@ -16,6 +24,9 @@ import (
 func (c *Client) Cutoff(ctx context.Context, query Query) (*int64, error) {
 	if query.Step == 0 {
 		return nil, nil
+	}
+	if query.AllowPartial && (query.ShardWait == nil || *query.ShardWait > briefShardWait) {
+		query.ShardWait = new(briefShardWait)
 	}
 	var cutoff result.Cutoff
 	switch err := orOldServer(c.ask(ctx, 0, Form(result.CutoffPath, query.values()), &cutoff)); {
@@ -31,17 +42,80 @@ func (c *Client) Cutoff(ctx context.Context, query Query) (*int64, error) {
 	return &cutoff.Millis, nil
 }
 
-// CheckSkipped fails if raw samples were read from a cutoff after query's start, and some shard keeps earlier ones.
-func (c *Client) CheckSkipped(ctx context.Context, query Query, wholeFrom int64) error {
-	if query.Step != 0 || wholeFrom <= query.Start {
+// CheckSkipped fails if query's result was read from a retention cutoff, and lacks earlier samples that one of its shards
+// keeps. wholeFrom is its Origin's, and missing its trailer's.
+func (c *Client) CheckSkipped(ctx context.Context, query Query, wholeFrom int64, missing []result.MissingShard) error {
+	cutoff := wholeFrom - query.Step // the first step may lie that far after it
+	switch {
+	case query.Cutoff == nil && cutoff > query.Start:
+	case query.Cutoff != nil && *query.Cutoff > series.MinTime && query.AllowPartial: // or else Cutoff has asked all shards
+		cutoff, query.Cutoff = *query.Cutoff, nil // which would move the start past the time to be checked
+	default:
 		return nil
 	}
+	var absent []int
+	for _, gap := range missing {
+		if query.After.Covers(gap.After) && (len(gap.Through) == 0 || bytes.Equal(gap.Through, query.Through)) {
+			absent = append(absent, gap.Shard)
+		}
+	}
 	values := query.values()
-	values.Set("skipped_before", seconds(wholeFrom))
-	if err := orOldServer(c.ask(ctx, 0, Form(result.CutoffPath, values), new(result.Cutoff))); !errors.Is(err, ErrOldServer) {
+	values.Set("skipped_before", seconds(cutoff))
+	if len(absent) > 0 {
+		values.Set("skip_shards", list(absent))
+	}
+	err := orOldServer(c.ask(ctx, 0, Form(result.CutoffPath, values), new(result.Cutoff)))
+	if errors.Is(err, ErrOldServer) {
+		return c.surveySkipped(ctx, query, cutoff)
+	}
+	return err
+}
+
+// surveySkipped is CheckSkipped for a server of an older release. Each shard lists its series from its own cutoff,
+// which around midnight may be a day behind.
+func (c *Client) surveySkipped(ctx context.Context, query Query, cutoff int64) error {
+	skipped := Query{
+		Start: query.Start, End: min(query.End, cutoff-calendar.Day-1), After: query.After, Through: query.Through,
+		Shards: query.Shards, AllowPartial: query.AllowPartial, ShardWait: query.ShardWait, Cluster: query.Cluster,
+	}
+	if query.PromQL != "" || skipped.End < skipped.Start {
+		return nil
+	}
+	has := func(match ...string) (bool, error) {
+		skipped.Match = match
+		survey, err := c.Survey(ctx, skipped, 1)
+		return survey.Series > 0, err
+	}
+	if isKept, err := has(query.Match...); !isKept {
 		return err
 	}
-	return nil
+	hasGenerated, err := has(fmt.Sprintf("{%s=%q}", series.GeneratedLabel, series.GeneratedValue))
+	if err != nil {
+		return err
+	}
+	if hasGenerated { // those never expire
+		written, err := writtenOf(query.Match)
+		if err != nil {
+			return err
+		}
+		if isKept, err := has(written...); !isKept {
+			return err
+		}
+	}
+	return fault.New(fault.BadRequest, "one shard's retention cutoff is %s or later, but others keep samples from days before it, "+
+		"which the result would lack; give all storage nodes the same retention, or ask for a later range", result.FormatTime(cutoff))
+}
+
+// writtenOf is selector.Written for text, which cannot pick those of all series that have no name.
+func writtenOf(match []string) (texts []string, _ error) {
+	if slices.Contains(match, selector.Everything) {
+		match = []string{`{__name__!=""}`}
+	}
+	selectors, err := selector.Parse(match...)
+	for _, written := range selector.Written(selectors) {
+		texts = append(texts, written.Text())
+	}
+	return texts, err
 }
 
 // OrOvertaken returns err, or a result.ErrExpiredMidway if it says that q's Cutoff can no longer be read from.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/format/files"
+	"kestrelgrid.example/sluice/internal/model/series"
 )
 
 // partOf saves a part of a plan, with one sample of the series name. The plan's borders are a and b.
@@ -76,6 +77,14 @@ func TestPartsWhoseStepsLookedBackToTwoCutoffsDoNotJoin(t *testing.T) {
 		parts[0].Manifest.Cutoff, parts[1].Manifest.Cutoff = new(int64(midnight-24*hourMillis)), &second
 		if _, err = files.Join(parts); (err == nil) != joins || err != nil && !strings.Contains(err.Error(), "had expired") {
 			t.Errorf("with a second cutoff at %d: %v", second, err)
+		}
+		parts[0].Manifest.Cutoff = nil // as an earlier release leaves it
+		if _, err = files.Join(parts); err == nil || !strings.Contains(err.Error(), "earlier release") {
+			t.Errorf("with no cutoff beside one at %d: %v", second, err)
+		}
+		second = series.MinTime
+		if _, err = files.Join(parts); err != nil {
+			t.Errorf("with no cutoff beside steps that read no expired time: %v", err)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/native"
 )
 
@@ -84,4 +85,22 @@ func TestAnHTTPExportFollowsItsRootsCalendarAndResumesOnlyThere(t *testing.T) {
 	if other := ask(roots[1]); other.Status != http.StatusServiceUnavailable || !strings.Contains(other.Text, "tzdata") {
 		t.Errorf("the other root answers %d: %.200s", other.Status, other.Text)
 	}
+}
+
+// Nothing in the second request says which root answered the first.
+func TestAPlainExportThatResumesWithoutADigestFollowsOneCalendar(t *testing.T) {
+	knownbug.Expect(t, "the rest follows another calendar", func(t *testing.T) {
+		r, roots := rigOfManyCalendars(t)
+		form := url.Values{
+			"match[]": {"*"}, "start": {"2026-03-20T00:00:00Z"}, "end": {"2026-03-24T00:00:00Z"},
+			"step": {"1d"}, "agg": {"sum"}, "tz": {zone}, "after": {`{"__name__":"a"}`},
+		}
+		ask := func(root string) e2e.Reply { return e2e.Post(t, root+"/api/v1/export?"+form.Encode(), nil, nil) }
+		want := ask(roots[0]).Text
+		r.Restart("root-1") // with the machine's tzdata, in which the clocks change on the 22nd
+		r.AwaitReady()
+		if rest := ask(roots[1]); rest.Status == http.StatusOK && rest.Text != want {
+			t.Errorf("the rest follows another calendar on another root: %.300s", rest.Text)
+		}
+	})
 }

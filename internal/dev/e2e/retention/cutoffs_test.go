@@ -10,10 +10,10 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +23,7 @@ import (
 
 	"kestrelgrid.example/sluice/client"
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 var secondShard = []string{"storage-1-a", "storage-1-b", "storage-1-c"}
@@ -44,7 +45,8 @@ func retain(t *testing.T, c *e2e.Cluster, shard, days int) {
 	setRetention(t, c, fmt.Sprint(days, "d"))
 	restart(c, [][]string{replicas, secondShard}[shard]...)
 	e2e.Eventually(t, func() error {
-		reply := e2e.Post(t, fmt.Sprintf("%s/api/v1/export?match[]=none&start=0&end=9999-01-01T00:00:00Z&shards=%d", c.URL, shard), nil, nil)
+		reply := e2e.Post(t, fmt.Sprintf("%s/api/v1/export?match[]=%s&start=0&end=9999-01-01T00:00:00Z&shards=%d",
+			c.URL, url.QueryEscape(`{no="series"}`), shard), nil, nil)
 		if !strings.Contains(reply.Text, "the earliest start is "+date(daysAgo(days))) {
 			return errors.New(reply.Text)
 		}
@@ -142,7 +144,7 @@ func TestNoAnswerLacksWhatAShardStillKeeps(t *testing.T) {
 	}
 }
 
-// Each selector reads one shard, so a query meets the later cutoff after it has read from the earlier, as at midnight.
+// Each selector reads one shard, and the shards are a day apart, as at midnight.
 func TestAllSelectorsOfAQueryCountTheSameDays(t *testing.T) {
 	t.Parallel()
 	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0", "--shard-by", "meter")
@@ -153,18 +155,116 @@ func TestAllSelectorsOfAQueryCountTheSameDays(t *testing.T) {
 	for i := range 8 {
 		sums = append(sums, fmt.Sprintf(`sum(sum_over_time(m{meter=%q}[30d]))`, meterName(i)))
 	}
-	found := map[string]bool{}
 	for i := range sums {
 		query := url.QueryEscape(strings.Join(slices.Concat(sums[i:], sums[:i]), " + "))
 		reply := e2e.Post(t, c.URL+"/api/v1/query?query="+query, nil, nil).Text
-		sum := regexp.MustCompile(`"(24|32)"`).FindString(reply)
-		if found[sum] = true; sum == "" {
-			t.Errorf("8 series have neither 3 nor 4 days each: %s", reply)
+		if !strings.Contains(reply, `"24"`) {
+			t.Errorf("8 series do not have 3 days each: %s", reply)
 		}
 	}
-	if len(found) < 2 {
-		t.Errorf("the sums are %v, so the queries did not begin with either shard", found)
+}
+
+func TestCutoffsAreFoundOnShardsThatANamePicks(t *testing.T) {
+	t.Parallel()
+	const meters = 6
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0", "--shard-by", "__name__")
+	c.Save(daily(meters, 2))
+	retain(t, c, 0, 4)
+	for i := range meters { // none has a sample before the only cutoff
+		for j := range meters {
+			query := url.QueryEscape(fmt.Sprintf("sum(sum_over_time(meter%d[30d])) + sum(sum_over_time(meter%d[30d]))", i, j))
+			if reply := e2e.Post(t, c.URL+"/api/v1/query?query="+query, nil, nil).Text; !strings.Contains(reply, `"4"`) {
+				t.Errorf("meters %d and %d give %s", i, j, reply)
+			}
+		}
 	}
+	for shard, days := range []int{4, 3} {
+		retain(t, c, shard, days)
+	}
+	for i := range meters {
+		query := fmt.Sprintf("sum_over_time(meter%d[30d])", i)
+		c.Sluice("export", "--query", query, "--step", "1d", "--day", "yesterday").Succeeded()
+	}
+	for shard, days := range []int{2, 1} { // each has the latest in turn
+		retain(t, c, shard, days)
+		response, err := http.Get(c.URL + "/api/v1/retention")
+		must(t, err)
+		answer, _ := io.ReadAll(response.Body)
+		must(t, response.Body.Close())
+		if !bytes.Contains(answer, fmt.Append(nil, daysAgo(days))) {
+			t.Errorf("with %d days on shard %d, the cluster's retention is %s", days, shard, answer)
+		}
+	}
+}
+
+func TestAQueryFromTheBeginningCanBeDivided(t *testing.T) {
+	c := up(t, "--retention", "4d")
+	awaitCutoff(t, c, daysAgo(4))
+	c.Save(daily(20, 4))
+	job := []string{"--query", `sum_over_time(meter1[30d])`, "--step", "1h", "--start", "0", "--end", "yesterday"}
+	for _, way := range [][]string{
+		{"--format", "none", "--parallel", "2"}, {"--plan", filepath.Join(t.TempDir(), "plan"), "--parts", "2"}, {"--estimate"},
+	} {
+		c.Sluice("export", slices.Concat(job, way)...).Succeeded()
+	}
+}
+
+// The proxy notes the requests that would wait long for a dead shard.
+func TestAPartialExportWaitsForAShardOnceAndChecksItIfItComes(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
+	c.Save(daily(10, 10))
+	retain(t, c, 0, 3)
+	c.Kill(secondShard[0])
+	c.Kill(secondShard[1])
+	var waits atomic.Int64
+	var isDue atomic.Bool
+	due := make(chan struct{})
+	target, err := url.Parse(c.URL)
+	must(t, err)
+	root := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		form, _ := url.ParseQuery(string(body))
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/cutoff") && form.Get("shard_wait") == "3.000" && form.Get("skip_shards") != "1":
+			waits.Add(1)
+		case strings.HasSuffix(r.URL.Path, "/export") && isDue.CompareAndSwap(true, false):
+			due <- struct{}{}
+			<-due
+		}
+		root.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	export := func(more ...string) e2e.Outcome {
+		return e2e.Run(t, append([]string{
+			"export", "--server", proxy.URL, "--match", `{__name__=~"meter.+"}`, "--all-time", "--allow-partial", "--shard-wait", "3s",
+		}, more...)...)
+	}
+	steps := []string{"--step", "1d", "--agg", "sum"}
+	for _, out := range []e2e.Outcome{export(), export(steps...)} {
+		if !strings.Contains(out.Stdout, `"missing_shards":[{"shard":1`) || waits.Load() > 0 {
+			t.Errorf("after %d more waits, the export is %s%s", waits.Load(), out.Stdout, out.Stderr)
+		}
+	}
+	today := seconds(daysAgo(0))
+	plain := e2e.Post(t, c.URL+"/api/v1/export?allow_partial=true&shard_wait=1s&step=1h&lookback_delta=30d&start="+today+"&end="+today+
+		"&match[]="+url.QueryEscape(`{__name__=~"meter.+"}`), nil, nil).Text
+	if !strings.Contains(plain, `"values":[1]`) || !strings.Contains(plain, `"missing_shards":[{"shard":1,"after":null}]`) {
+		t.Errorf("a plain export is %s", plain)
+	}
+
+	isDue.Store(true)
+	done := make(chan e2e.Outcome, 1)
+	go func() { done <- export(steps...) }()
+	<-due
+	setRetention(t, c, "30d")
+	c.Start(secondShard[0])
+	c.Start(secondShard[1])
+	c.AwaitReady()
+	close(due)
+	(<-done).Exited(1, "others keep samples")
 }
 
 // A halfway is a proxy that lets an export have its first series, and no others until it is opened.
@@ -323,7 +423,15 @@ func TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan(t *testing.T) {
 		defer response.Body.Close()
 		answers = append(answers, response.Body)
 	}
+	fromOldest, err := http.PostForm(c.URL+"/api/v1/export", url.Values{
+		"query": {"sum_over_time(m[30d])"}, "start": {seconds(daysAgo(5))}, "end": {seconds(daysAgo(0))}, "step": {"1h"},
+	})
+	must(t, err)
+	defer fromOldest.Body.Close()
 	retain(t, c, 0, 4)
+	if text, err := io.ReadAll(fromOldest.Body); err != nil || bytes.Count(text, []byte(`,5]`)) != meters {
+		t.Errorf("the export from the oldest day ends with %s; %v", text[max(len(text)-300, 0):], err)
+	}
 	for _, answer := range answers {
 		text, err := io.ReadAll(answer)
 		whole := bytes.Count(text, []byte(`"values":[5,`)) + bytes.Count(text, []byte(`,"5"]]`))
@@ -331,6 +439,25 @@ func TestAnAnswerThatIsUnderWayAtMidnightEndsAsItBegan(t *testing.T) {
 			t.Errorf("%d series count all 5 days, and the answer ends with %s; %v", whole, text[max(len(text)-300, 0):], err)
 		}
 	}
+}
+
+// Nothing in the second request tells it from one whose export began after midnight.
+func TestAPlainExportThatResumesWithoutACutoffCountsTheSameDays(t *testing.T) {
+	knownbug.Expect(t, "the rest counts other days", func(t *testing.T) {
+		c := up(t, "--retention", "5d")
+		awaitCutoff(t, c, daysAgo(5))
+		saveMeters(t, c, 2, 5)
+		today := seconds(daysAgo(0))
+		form := url.Values{"query": {"sum_over_time(m[30d])"}, "start": {today}, "end": {today}, "step": {"1h"}}
+		var first struct{ Metric json.RawMessage }
+		must(t, json.NewDecoder(strings.NewReader(e2e.Post(t, c.URL+"/api/v1/export?"+form.Encode(), nil, nil).Text)).Decode(&first))
+		retain(t, c, 0, 4)
+		form.Set("after", string(first.Metric))
+		rest := e2e.Post(t, c.URL+"/api/v1/export?"+form.Encode(), nil, nil)
+		if rest.Status == http.StatusOK && !strings.Contains(rest.Text, `"values":[5]`) {
+			t.Errorf("the rest counts other days than the first 5: %s", rest.Text)
+		}
+	})
 }
 
 // saveMeters saves series of one name, with a 1 at each of the past midnights.

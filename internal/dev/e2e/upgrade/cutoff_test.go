@@ -1,9 +1,12 @@
 package upgrade_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -48,4 +51,52 @@ func TestQueriesReachPastTheCutoffAtEachStageOfAnUpgrade(t *testing.T) {
 	c.Restart(root)
 	c.AwaitReady()
 	check()
+}
+
+func TestOneShardsCutoffCutsNoExportBehindARootOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	c, old := e2e.New(t), e2e.Release(t, lastRelease)
+	e2e.Finish(t, exec.Command(old, "up", "--dir", c.Dir, "--wait", e2e.Patience.String(),
+		"--shards", "2", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB", "--synthetic-series", "10")).Succeeded()
+	c.URL, c.HTTP = c.State().URL, http.DefaultClient
+	now, samples := time.Now().UnixMilli(), e2e.Samples{}
+	for i := range 10 {
+		samples[e2e.Point{Name: fmt.Sprint("m", i), Time: now - 9*day}] = 1
+		samples[e2e.Point{Name: fmt.Sprint("m", i), Time: now - day}] = 2
+	}
+	c.Save(samples)
+	topology, err := os.ReadFile(c.TopologyFile())
+	if err == nil {
+		err = os.WriteFile(c.TopologyFile(), bytes.Replace(topology, []byte("{"), []byte(`{"retention":"3d",`), 1), 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	retain := func(shard int) {
+		for _, replica := range "abc" {
+			c.Restart(fmt.Sprintf("storage-%d-%c", shard, replica))
+			c.AwaitReady()
+		}
+		e2e.Eventually(t, func() error {
+			out := c.Sluice("export", "--match", "none", "--start", "2001-01-01", "--end", "2001-01-02", "--shards", fmt.Sprint(shard))
+			if !strings.Contains(out.Stderr, "the earliest start is") {
+				return errors.New(out.Stderr)
+			}
+			return nil
+		})
+	}
+	const meters = `{__name__=~"m[0-9]"}`
+	jobs := [][]string{
+		{"--match", meters, "--all-time"},
+		{"--match", meters, "--all-time", "--step", "1d", "--agg", "sum"},
+		{"--match", "*", "--start", "0", "--end", "yesterday", "--format", "none"},
+	}
+	retain(0)
+	for _, job := range jobs {
+		c.Sluice("export", job...).Exited(1, "others keep samples")
+	}
+	retain(1)
+	for _, job := range jobs {
+		c.Sluice("export", job...).Succeeded()
+	}
 }
