@@ -19,16 +19,14 @@ import (
 // A store keeps and supplies no other samples, and no mend drops one of these. So each
 // mend finds the same, and the stores end alike in whichever order they mend their files.
 
-// salvageRows bounds the series in a page of a salvage, which may find nothing in millions.
-const salvageRows = 4096
-
-// salvagePieces is supplyPieces for the samples that the store knows to be current. A Digest may say how far it has come.
+// salvagePieces is supplyPieces for the samples that the store knows to be current. It may find none in millions
+// of series, so each counts as a record, and a Digest may say how far it has come.
 func (s *Store) salvagePieces(ctx context.Context, v *view, w *Want, bytes int) (records stream.Record, _ error) {
 	if v.backlog > 0 {
 		return nil, ErrOutOfStep
 	}
 	span := w.span(v)
-	r, rows := newViewReader(v, span), 0
+	r, passed := newViewReader(v, span), 0
 	r.salvager = newSalvager(s, r)
 	err := s.visitRows(ctx, v, w, r.numbers, func(row table.Row) (bool, error) {
 		from := w.startOf(row.Key, span)
@@ -49,10 +47,10 @@ func (s *Store) salvagePieces(ctx context.Context, v *view, w *Want, bytes int) 
 			}
 			from = p.MaxTime + 1
 		}
-		if rows++; rows == salvageRows {
+		if passed += stream.HeaderBytes + len(row.Key); passed >= bytes {
 			records = appendPassed(records, series.Cursor{Key: row.Key, Time: series.EndOfSeries})
 		}
-		return rows < salvageRows, nil
+		return passed < bytes, nil
 	})
 	return records, err
 }
