@@ -54,6 +54,7 @@ A † marks an entry of which a later one has replaced a part; its first line sa
 - [Joining fragments without decoding them](joining-fragments.md): reading a day that is stored in several parts.
 - [Reading a cold disk](reading-a-cold-disk.md) †: read-ahead for a scattered 2% of the series.
 - [A local day from a full node](a-local-day-from-a-full-node.md): the nightly export cuts two days of UTC, one of them not yet merged.
+- [Giving up damaged samples](giving-up-damaged-samples.md): all three stores keep the same, and no replaced value comes back.
 - [Deletions on a replica that lags](deletions-on-a-replica-that-lags.md): its memory, the days that it rewrites, and when a sweep runs.
 - [Short scans](short-scans.md): what each of a job's 128 ranges costs a storage node, warm and cold, and the warning that names `--colocate`.
 - [What a scan passes over](what-a-scan-passes-over.md): the cost of waiting deletions, ended series and lists of labels.

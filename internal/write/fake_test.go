@@ -237,3 +237,9 @@ func scrape(first, count int, t int64, value float64) []Series {
 	}
 	return all
 }
+
+// limitCalls changes the size of calls, once the queues that read it have ended.
+func (f *fakeCluster) limitCalls(bytes int) {
+	synctest.Wait()
+	f.callBytes = bytes
+}

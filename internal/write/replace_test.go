@@ -13,7 +13,7 @@ func TestALargeReplacementGoesOnAfterAnAttemptThatWasLost(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
 		const n = 1000
 		f.mustSave(scrape(0, n, 1, 1)...)
-		f.callBytes = 8 << 10
+		f.limitCalls(8 << 10)
 		calls := 0
 		f.intercept = func(_ context.Context, _ *topology.Node, answer func() []byte) ([]byte, error) {
 			if calls++; calls == 1 {

@@ -17,8 +17,7 @@ func TestTheRestOfACutRetryDoesNotUndoADeletion(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
 		const known, unknown = 200, 20
 		f.mustSave(scrape(0, known, 1, 1)...)
-		synctest.Wait() // until the queue has ended, which reads the limit
-		f.callBytes = 8 << 10
+		f.limitCalls(8 << 10)
 		calls := 0
 		f.intercept = func(_ context.Context, _ *topology.Node, answer func() []byte) ([]byte, error) {
 			time.Sleep(commitTime)

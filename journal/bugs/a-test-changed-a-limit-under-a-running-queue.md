@@ -8,6 +8,6 @@
 
 **Cause.** A queue looks for more work after its last request is answered. Since [a call's share is computed there](overload-lowers-what-a-shard-confirms.md), it reads that size even if it finds none. Only tests ever change it.
 
-**Fix.** The test waits for the queue to end.
+**Fix.** Both tests that do so wait for the queue to end.
 
-**Test.** `TestTheRestOfACutRetryDoesNotUndoADeletion` in `internal/write`, under the detector.
+**Test.** `TestTheRestOfACutRetryDoesNotUndoADeletion` and `TestALargeReplacementGoesOnAfterAnAttemptThatWasLost` in `internal/write`, under the detector.
