@@ -15,7 +15,7 @@ The rule needs no upper bound on what a stream shows. A write or deletion during
 So a stream only has to say how far its replica had applied when it opened. That goes in the record that opens it, where older leaves ignore it. A replica leaves that record out if the leaf knows the rest of it, so that an empty result needs no frame.
 The leaf therefore first asks the third replica, which usually has the sample too. Only for a sample on one replica of three does it open all streams again, and ask how far they are. The highest of the three answers covers all that was saved before, and stays fixed for that read.
 
-A replica below that mark has no vote against a sample, and gets half a second to catch up. Nor has one of an older release, or a process that was replaced. The third's stream stays open until 200 records in a row have agreed.
+A replica below that mark has no vote against a sample, and gets half a second to catch up. Nor has one of an older release, or a process that was replaced. The third's stream stays open until 200 records in a row have agreed, and for at least four times as long as opening it took.
 
 ## What it costs
 

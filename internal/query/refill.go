@@ -46,6 +46,9 @@ func (in *input) refill() error {
 }
 
 func (in *input) wait() error {
+	if in.isOverdue() { // many waits may each be too short for a tick
+		return errThirdIsSlow
+	}
 	r, m, last := in.run, in.hedge, time.Now()
 	err := m.Dry(last)
 	if err == nil && in.primary != nil {
@@ -160,9 +163,11 @@ func (in *input) accept(a *attempt, frame transport.Frame) error {
 	return in.follow() // drops the loser of a race
 }
 
+func (in *input) isOverdue() bool { return !in.deadline.IsZero() && time.Now().After(in.deadline) }
+
 func (in *input) tick() error {
 	r, m := in.run, in.hedge
-	if !in.deadline.IsZero() && time.Now().After(in.deadline) {
+	if in.isOverdue() {
 		return errThirdIsSlow
 	}
 	r.pump.Flush()

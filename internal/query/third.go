@@ -2,6 +2,7 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// A third replica that could not decide is left alone for minRest, plus restPerWait times the wait for it.
 	minRest     = time.Second
 	restPerWait = 20
+	// Its stream stays open for idlePerOpening times as long as opening it took, so that openings cannot use up the patience.
+	idlePerOpening = 4
 )
 
 // A third is the replica that decides on a sample which only one of a quorum's two has. Mostly that is a new write.
@@ -35,6 +38,9 @@ const (
 type third struct {
 	in     *input // open while the two differ often
 	unused int    // records in which they have agreed since they last differed
+	// used is when in last answered, and opening how long its first answer took.
+	used    time.Time
+	opening time.Duration
 	// saved is an index of the log that covers every write from before the query, or 0 until it is needed.
 	saved     uint64
 	catchUps  int
@@ -57,15 +63,16 @@ func (q *quorum) asksThird(key series.Key) bool {
 }
 
 // noteAgreement closes the third's stream once reading on would cost more than opening it again.
+// That is measured, since a long link or a listing of labels makes it dear.
 func (t *third) noteAgreement() {
-	if t.unused++; t.unused == fetchCost {
+	if t.unused++; t.in != nil && t.unused%fetchCost == 0 && time.Since(t.used) > idlePerOpening*t.opening {
 		t.close()
 	}
 }
 
 func (t *third) close() {
 	t.in.Close()
-	t.in = nil
+	t.in, t.opening = nil, 0
 }
 
 // outvote returns those of the doubts, which are in order, whose samples are to be left out. Unless it has
@@ -92,7 +99,7 @@ func (q *quorum) outvote(key series.Key, doubts []doubt, decoder *chunk.Decoder)
 
 // lackedByThird reads the third replica up to the last of the doubts, and returns those that it does not end.
 func (q *quorum) lackedByThird(key series.Key, doubts []doubt, decoder *chunk.Decoder) (lone []doubt, answered bool) {
-	in, began := q.openThird(), time.Now()
+	t, in, began := &q.third, q.openThird(), time.Now()
 	if in == nil {
 		return nil, false
 	}
@@ -124,6 +131,8 @@ func (q *quorum) lackedByThird(key series.Key, doubts []doubt, decoder *chunk.De
 		}
 		in.pop()
 	}
+	t.used = time.Now()
+	t.opening = cmp.Or(t.opening, t.used.Sub(began))
 	return doubts, true
 }
 
@@ -137,7 +146,7 @@ func (q *quorum) openThird() *input {
 		return t.in
 	}
 	t.close()
-	if len(route.Nodes) == 0 || slices.Contains(q.run.health.SilentNodes(time.Now()), route.Nodes[0]) {
+	if len(route.Nodes) == 0 || q.run.watch.isAway(route.Nodes[0]) {
 		return nil
 	}
 	req := q.req

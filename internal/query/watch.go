@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -9,18 +10,19 @@ import (
 	"kestrelgrid.example/sluice/internal/query/hedge"
 )
 
-// watchPeriod is how often a silent node is pinged.
-const watchPeriod = 10 * time.Second
+// watchPeriod is how often a silent node is pinged, and so how soon after its return it is asked as a third replica.
+const watchPeriod = time.Second
 
 // A watch keeps silent nodes suspect until they answer, so that no later query has to find them again.
 // An answer does not end that at once: a node behind a slow link answers as soon as nobody reads from it.
 type watch struct {
 	health  *hedge.Health
 	network *transport.Network
-	pings   map[*topology.Node]func() bool // belongs to review
 
 	mu      sync.Mutex
-	timer   *time.Timer // nil while there are no suspects
+	pings   map[*topology.Node]func() bool // replaced by review, and never changed
+	heard   map[*topology.Node]bool        // those that answered the ping before
+	timer   *time.Timer                    // nil while there are no suspects
 	stopped bool
 }
 
@@ -39,19 +41,30 @@ func (w *watch) stop() {
 	w.stopped = true
 }
 
+// isAway reports whether a node is silent, and has answered neither of its last two pings.
+func (w *watch) isAway(node *topology.Node) bool {
+	w.mu.Lock()
+	heard, answered := w.heard[node], w.pings[node]
+	w.mu.Unlock()
+	return !heard && (answered == nil || !answered()) && slices.Contains(w.health.SilentNodes(time.Now()), node)
+}
+
 // review holds no lock while it blames a node, since that may call start.
 func (w *watch) review() {
 	now, before := time.Now(), w.pings
-	w.pings = make(map[*topology.Node]func() bool)
+	pings, heard := make(map[*topology.Node]func() bool), make(map[*topology.Node]bool)
 	for _, node := range w.health.SilentNodes(now) {
 		if answered := before[node]; answered != nil && !answered() {
 			w.health.Silent(now, node)
+		} else {
+			heard[node] = answered != nil
 		}
-		w.pings[node] = w.network.Ping(node)
+		pings[node] = w.network.Ping(node)
 	}
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.pings, w.heard = pings, heard
 	if w.stopped || len(w.health.Suspects(now)) == 0 {
 		w.timer = nil
 	} else {

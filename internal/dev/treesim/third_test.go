@@ -1,6 +1,7 @@
 package treesim
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -142,4 +143,85 @@ func TestOddSamplesAreLeftOutAllThroughALongReadOfReplicasThatDiffer(t *testing.
 		s.data.shift(i%3, i)
 	}
 	scenario(t, "", s, func(_ *testing.T, c *cluster) { c.mustRead(everything(), nil) })
+}
+
+// timed returns how long a read takes, which must be right.
+func (c *cluster) timed(req stream.Request) time.Duration {
+	c.t.Helper()
+	began := time.Now()
+	c.mustRead(req, nil)
+	return time.Since(began)
+}
+
+// A new stream for each difference would take a round trip each, and use up the patience.
+func TestScatteredOddSamplesAreLeftOutOverALongLink(t *testing.T) {
+	s, r := plain(0, 1, 1), rand.New(rand.NewPCG(1, 1))
+	s.latency, s.rate = 15*time.Millisecond, 100e6
+	for i := range 100_000 {
+		s.data.add(stored{keyOf(i, ""), 0, noise(r, 2)}, nil)
+	}
+	scenario(t, "", s, func(t *testing.T, c *cluster) {
+		listing := everything()
+		listing.Content = stream.Keys
+		usual := c.timed(listing)
+		for replica, held := range s.data.replicas[0] { // any pair then differs in every 250th series
+			for i := 125 + 250*replica; i < len(held); i += 500 {
+				odd := stored{keyOf(i, fmt.Sprint("odd", replica)), 0, held[i].Samples}
+				s.data.replicas[0][replica] = append(s.data.replicas[0][replica], odd)
+			}
+			slices.SortFunc(s.data.replicas[0][replica], func(a, b stored) int { return bytes.Compare(a.key, b.key) })
+		}
+		for range 3 {
+			took := c.timed(listing)
+			if t.Log(usual, took); took > 2*usual+time.Second {
+				t.Errorf("the listing took %v, and %v while all agreed", took, usual)
+			}
+		}
+	})
+}
+
+func TestAThirdThatIsNeverLateByATickHasALimitToo(t *testing.T) {
+	t.Parallel()
+	longest := func(lacks func(sample int) (replica int)) (took time.Duration) {
+		s, r := plain(0, 1, 1), rand.New(rand.NewPCG(1, 1))
+		s.rate = 100e6
+		for i := range 4000 {
+			s.data.add(stored{keyOf(i, ""), 0, noise(r, 512)}, lacks)
+		}
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, s)
+			defer slowBy(30)(c, c.topology.Replicas(0)[2].Name)()
+			for range 4 {
+				took = max(took, c.timed(everything()))
+			}
+		})
+		return took
+	}
+	usual, took := longest(nil), longest(func(sample int) int { return sample % 3 })
+	if t.Log(usual, took); took > 2*usual+time.Second {
+		t.Errorf("a query took %v, and %v where the replicas agree", took, usual)
+	}
+}
+
+func TestAnOddSampleIsLeftOutSoonAfterAReplicaReturns(t *testing.T) {
+	for name, afflict := range map[string]mishap{"frozen": freeze, "cut off": cutOff, "vanished": vanish} {
+		for _, away := range []time.Duration{3 * time.Second, 23 * time.Second, 5 * time.Minute} {
+			s := plain(20, 1, 1)
+			s.data.shift(0, 7)
+			scenario(t, fmt.Sprint(name, "/", away), s, func(t *testing.T, c *cluster) {
+				back, until := afflict(c, c.topology.Replicas(0)[2].Name), time.Now().Add(away)
+				for range 10 {
+					if _, err := c.read(t.Context(), everything(), nil); err != nil {
+						t.Fatal(err)
+					}
+				}
+				time.Sleep(time.Until(until))
+				back()
+				time.Sleep(2 * time.Second)
+				for range 20 {
+					c.mustRead(everything(), nil)
+				}
+			})
+		}
+	}
 }

@@ -55,13 +55,18 @@ func TestASampleThatOneReplicaHoldsIsOutvotedBesideWrites(t *testing.T) {
 	})
 	stop := sync.OnceFunc(func() { close(done); writer.Wait() })
 	defer stop()
-	for range 30 {
+	// Without the vote, two exports in three have the sample. With it, one may only while a busy machine makes a replica count as away.
+	var slow time.Time
+	for right, end := 0, time.Now().Add(e2e.Patience); right < 30; {
 		began := time.Now()
 		got, err := e2e.ParseSamples(c.ExportFrom(0).Succeeded().Stdout)
 		must(t, err)
-		if time.Since(began) > 250*time.Millisecond { // a busy machine makes a replica count as away
-			t.Log("the machine is too busy to go on")
-			break
+		if time.Since(began) > 250*time.Millisecond {
+			slow = time.Now()
+		}
+		if right++; got.Diff(early.With(late).With(odd)) == nil && time.Since(slow) < 3*time.Second && time.Now().Before(end) {
+			right = 0
+			continue
 		}
 		must(t, got.Diff(early.With(late)))
 	}
