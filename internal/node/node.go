@@ -51,6 +51,8 @@ type Config struct {
 type role interface {
 	// health returns the role's state, and what it waits for, if anything.
 	health() (status.State, string)
+	// confirm asks other nodes for what health cannot know by itself. It takes under a second.
+	confirm(context.Context)
 	streams() int
 	// drain refuses new streams, and ends those that other nodes can reopen elsewhere.
 	drain()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
@@ -88,6 +89,8 @@ func (q *queryServer) report(self status.Node) status.Report {
 }
 
 // health is always ready: a query server holds no state, and routes around what is down.
+func (*queryServer) confirm(context.Context) {}
+
 func (*queryServer) health() (status.State, string) { return status.Ready, "" }
 
 func (q *queryServer) streams() int { return q.engine.Streams() }

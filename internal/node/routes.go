@@ -38,7 +38,8 @@ func (n *node) registerRoutes() {
 	n.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 }
 
-func (n *node) serveReady(w http.ResponseWriter, _ *http.Request) {
+func (n *node) serveReady(w http.ResponseWriter, r *http.Request) {
+	n.role.confirm(r.Context())
 	state := n.state()
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	if state.State != status.Ready {

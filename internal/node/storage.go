@@ -19,8 +19,9 @@ import (
 
 // A storageNode holds one replica of one shard.
 type storageNode struct {
-	replica *replica.Replica
-	server  *storage.Server
+	replica   *replica.Replica
+	server    *storage.Server
+	overrides *lineage.Overrides
 }
 
 func openStorage(n *node, storeBytes int64) (*storageNode, error) {
@@ -34,6 +35,8 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
 		OnOverride: overrides.Take, OnUpgrade: record.Begin, Locate: n.locate,
+		// This disk may soon be the only one that can keep the time, whether or not a query comes.
+		OnEra: func(era uint64) { go overrides.Last(context.Background(), era) },
 	})
 	if err != nil {
 		return nil, err
@@ -43,7 +46,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	})
 	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r)
-	s := &storageNode{replica: r}
+	s := &storageNode{replica: r, overrides: overrides}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network,
@@ -79,6 +82,12 @@ func (s *storageNode) health() (status.State, string) {
 		return status.CatchingUp, replica.Waiting
 	}
 	return status.Ready, replica.Waiting
+}
+
+// confirm also awaits the time of the last override, since readiness is leave to empty the next disk.
+func (s *storageNode) confirm(ctx context.Context) {
+	s.replica.Confirm(ctx)
+	s.overrides.Last(ctx, s.replica.Era())
 }
 
 func (s *storageNode) drain() {

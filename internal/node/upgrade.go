@@ -74,6 +74,12 @@ func (u *upgradingNode) health() (status.State, string) {
 	return status.CatchingUp, u.migration.Status()
 }
 
+func (u *upgradingNode) confirm(ctx context.Context) {
+	if s := u.storage.Load(); s != nil {
+		s.confirm(ctx)
+	}
+}
+
 func (u *upgradingNode) streams() int {
 	if s := u.storage.Load(); s != nil {
 		return s.streams()

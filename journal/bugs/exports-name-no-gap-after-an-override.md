@@ -11,7 +11,7 @@
 **Fix.** The override does know its shard and its time, and each disk that takes part records both. A replica whose scan starts before that time says so in a *note*, a message that takes a place among its stream's frames.
 Each tier joins its children's notes and passes them up. They end as a warning in the trailer, the Go client, the manifest and PromQL's answer. A query's ranges and offsets count, since they move the scan's start. The same holds for an override that gives up damaged samples.
 
-A query hears only two replicas of a shard. So a disk that was away or has been replaced asks its peers for the time, when a scan first meets a new era, and keeps it.
+A query hears only two replicas of a shard. So a disk that was away or has been replaced asks its peers for the time, as soon as its log reaches a new era, and keeps it.
 
 The export still says `complete`. An override is the operator's consent to the loss, nothing ever ends its doubt, and a backup of all time would otherwise fail or be `partial` for ever, even after all was sent again.
 The nightly job warns for the day of the override, and no longer.
@@ -23,4 +23,5 @@ A new kind of record would have had to pass every merge and PromQL operator, and
 An export of steps reads at least the hour before its last step, and warns for that too. Nodes of an earlier release pass no note on; the manual upgrades the query servers first. Remote read has no place for a warning, and lists of series and labels give none.
 
 **Test.** `TestAnHTTPExportNamesAnOverride` and `TestAnExportNamesWhatAnOverrideGaveUp` in `internal/dev/e2e/replicas`, and `TestEveryKindOfExportNamesAnOverride` in `internal/dev/e2e/bucket`. Half of the tree's simulated schedules have an override.
+`TestAnOverrideIsNamedOnlyByQueriesThatReadItsPast` in `internal/dev/treesim`, and `TestDamageThatWasGivenUpIsNamed` in `internal/dev/e2e/replicas`.
 `TestADiskLearnsTheTimeOfAnOverrideFromItsPeers` in `internal/storage/lineage`, and `TestWarningsOfOverridesAreJoined` in `internal/format/result`.

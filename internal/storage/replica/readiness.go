@@ -19,7 +19,7 @@ func (r *Replica) Ready() bool {
 // isCurrent reports whether the replica has caught up, keeps up, and has a disk that works.
 func (s *session) isCurrent() bool {
 	v := s.view.Load()
-	if !v.caughtUp || v.behind || s.ctx.Err() != nil || s.isStalled() || s.refilling.Load() != nil {
+	if !v.caughtUp || v.behind || s.hasMissedFence(v) || s.ctx.Err() != nil || s.isStalled() || s.refilling.Load() != nil {
 		return false
 	}
 	applied := s.store.Load().Applied()

@@ -116,6 +116,35 @@ func TestAReplicaThatFallsBehindIsNoLongerReady(t *testing.T) {
 	}
 }
 
+// Nothing else reaches the replica, as in the moment after a frozen process goes on.
+func TestAReplicaThatHasNotHeardOfItsFenceDoesNotConfirmThatItIsReady(t *testing.T) {
+	inShard(t, options{limits: roomyLimits}, func(s *shard) {
+		s.fill("x", 3)
+		_, frozen, _ := s.leader()
+		confirmed := func() Status {
+			s.live(frozen).Confirm(s.t.Context())
+			return s.status(frozen)
+		}
+		if status := confirmed(); !status.Ready {
+			s.t.Fatalf("it is level, and says %+v", status)
+		}
+		node := s.machines[frozen].node
+		release := s.impose(true, func(r route) bool {
+			return (r.from == node || r.to == node) && !strings.HasSuffix(r.method, fencedCall)
+		})
+		s.save(manySeries("missed")...)
+		s.awaitFence(frozen)
+		if !s.status(frozen).Ready {
+			s.t.Fatal("it has noticed by itself, so this tests nothing")
+		}
+		if status := confirmed(); status.Ready || !strings.Contains(status.Waiting, "fenced") {
+			s.t.Errorf("it is fenced, and says %+v", status)
+		}
+		release()
+		s.await("ready", func() bool { return confirmed().Ready })
+	})
+}
+
 func TestALagEndsOnlyWhenAGoalIsReachedInTime(t *testing.T) {
 	var l lag
 	began := time.Now()

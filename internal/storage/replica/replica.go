@@ -44,6 +44,8 @@ type Config struct {
 	Memory int64
 	// OnOverride, if set, is called when the replica has taken an override, and so may have lost saved writes.
 	OnOverride func() error
+	// OnEra, if set, is called with the era of the log when that opens or rises, unless it is 0. It must not block.
+	OnEra func(era uint64)
 	// OnUpgrade, if set, is called when the replica opens a log of an earlier version. That may be an old copy,
 	// and no leap of the term would show it, since those releases make none.
 	OnUpgrade func() error
@@ -147,6 +149,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.handlePeer(wire.Snapshot, (*session).answerSnapshot)
 	r.handlePeer(wire.Supply, (*session).answerSupply)
 	r.handlePeer(tallyCall, (*session).answerTally)
+	r.handlePeer(fencedCall, (*session).answerFenced)
 	cfg.Network.Handle(wire.Write, r.write)
 	wire.HandleJSON(cfg.Network, wire.Peek, r.peek)
 	wire.HandleJSON(cfg.Network, wire.RollCall, r.answerRollCall)

@@ -30,9 +30,10 @@ type session struct {
 	events     chan func()
 	wake       chan struct{}
 	view       atomic.Pointer[view]
-	store      atomic.Pointer[store.Store] // replaced by a refill
-	changed    broadcast                   // by a new view, or an applied entry
-	busySince  atomic.Pointer[time.Time]   // when the loop began the step that it is in
+	store      atomic.Pointer[store.Store]   // replaced by a refill
+	changed    broadcast                     // by a new view, or an applied entry
+	busySince  atomic.Pointer[time.Time]     // when the loop began the step that it is in
+	fencedAt   atomic.Pointer[raft.Position] // a peer's commit, when it last said that this replica is fenced
 	pinger     pinger
 	stuckReads atomic.Int32 // of the store, for a write
 	suspected  [raft.Size]atomic.Bool

@@ -140,7 +140,7 @@ func (s *session) waiting() string {
 		return fmt.Sprintf("fetching the log, at entry %d", v.Last.Index)
 	case !v.readable:
 		return "waits for a leader to decide the end of the log"
-	case v.excluded == s.self:
+	case v.excluded == s.self, s.hasMissedFence(v):
 		return "fenced; waits for its peers to lift that"
 	case !v.caughtUp && v.leader == raft.None:
 		return "waits for a leader"

@@ -113,6 +113,9 @@ func (s *session) publish() {
 		s.logChanges(old, &v)
 		s.refuseReplaced(v.Commit)
 	}
+	if era := raft.Era(v.Commit.Term); s.cfg.OnEra != nil && era > 0 && (old == nil || era > raft.Era(old.Commit.Term)) {
+		s.cfg.OnEra(era)
+	}
 	s.view.Store(new(v))
 	s.changed.fire()
 }

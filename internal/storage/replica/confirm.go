@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
+)
+
+// A process that was frozen wakes with the view that it had, and an idle one has no timer that would show the gap.
+// So before it tells anyone that it is ready, it asks whether its peers have fenced it.
+// That is no greeting, which would clear the failures for which they are about to.
+
+// fencedCall takes nothing, and returns a fenceReply. It is new in version 4.
+const fencedCall = "shard.fenced"
+
+// confirmTimeout is well below the second that probes usually get.
+const confirmTimeout = 500 * time.Millisecond
+
+type fenceReply struct {
+	// Fenced says that the caller is fenced as of Commit.
+	Fenced bool
+	Commit raft.Position
+}
+
+func (s *session) answerFenced(_ context.Context, from int, _ []byte) ([]byte, error) {
+	v := s.view.Load()
+	return json.Marshal(fenceReply{v.Vouches == from, v.Commit})
+}
+
+// Confirm brings Ready up to date with the first peer that answers. A fence takes both, so either knows of it.
+func (r *Replica) Confirm(ctx context.Context) {
+	s := r.session.Load()
+	if !s.isCurrent() || !s.uses(version4) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	peers := raft.Peers(s.self)
+	replies := make(chan []byte, len(peers))
+	for _, peer := range peers {
+		go func() {
+			encoded, _ := s.cfg.Network.Call(ctx, s.nodes[peer], fencedCall, nil) // none, if it fails
+			replies <- encoded
+		}()
+	}
+	for range peers {
+		var reply fenceReply
+		if json.Unmarshal(<-replies, &reply) == nil {
+			if reply.Fenced {
+				s.fencedAt.Store(&reply.Commit)
+			}
+			return
+		}
+	}
+}
+
+// hasMissedFence reports whether a peer has told of a fence which the log has not reached, and no override has undone.
+func (s *session) hasMissedFence(v *view) bool {
+	at := s.fencedAt.Load()
+	return at != nil && v.Commit.Index < at.Index && raft.Era(v.Commit.Term) <= raft.Era(at.Term)
+}
