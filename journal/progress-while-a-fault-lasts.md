@@ -72,6 +72,24 @@ Nearly all of the rare faults above need a read error, a mend or a refill to coi
 
 Some failures were the simulation's own. It took a scrub's time from a replica whose clock was a year off, forbade a scan to show an edit that came while it ran, and upgraded a third replica before its peers had noticed that another had gone back.
 
+## The last long run
+
+Seeds 1 to 100,000 all passed, in 316 minutes of CPU on a busy machine of 32 cores. The code was that of commit 6c81407, with the change to `apply.go` of commit f42f0b2.
+Later commits have had shorter runs only. A seed does not fix the order of goroutines, so another run may find more: several of the failures below came in under half of their replays.
+
+Before that, 8 of those seeds had failed on commit 6396ab5, and three more in 145,000 schedules on later code.
+
+| Seeds | Cause |
+|---|---|
+| 11219, 90083 | [A store was adopted beside an older release](bugs/a-store-was-adopted-beside-an-older-release.md) |
+| 5094, 60867 | [Only its own replica held a fence](bugs/a-fence-that-only-its-replica-held-stopped-writes.md) |
+| 85177, 97536 | [A leader had no room to mend](bugs/a-leader-with-no-room-to-mend-kept-the-lead.md) |
+| 21237 | [A slow leader blamed its followers](bugs/a-slow-leader-blamed-its-followers-for-its-own-syncs.md) |
+| 68809 | [A follower fetched from an old disk](bugs/a-follower-took-another-history-from-an-old-disk.md) |
+| 12035 | [A refill came before the log's entries](bugs/a-replica-that-waited-for-a-refill-answered-no-reads.md) |
+| 5908 | The simulation's own. It took a store that an earlier refill had left ahead of its log for one with everything, and emptied the other two disks. |
+| 32297 | The simulation's own. In version 2 a replica that has missed an edit supplies no mend. If a shard waits for exactly that, the simulation now completes the upgrade, and then requires that it becomes whole. |
+
 ## What the excuses hide
 
 Several excuses were widened after failures. To check them, 5,000 schedules with `-often endure` went on trying for 45 s wherever an excuse applied.
