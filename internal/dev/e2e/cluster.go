@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"kestrelgrid.example/sluice/internal/base/cgroup"
@@ -125,8 +126,22 @@ func (c *Cluster) Kill(name string) { c.t.Helper(); c.end(name, syscall.SIGKILL)
 // Stop asks a node to drain, and waits until it is gone.
 func (c *Cluster) Stop(name string) { c.t.Helper(); c.end(name, syscall.SIGTERM) }
 
-// Pause freezes a node, with its connections open.
-func (c *Cluster) Pause(name string) { c.t.Helper(); c.Signal(name, syscall.SIGSTOP) }
+// Pause freezes a node, with its connections open. On Linux it waits for that, since
+// the node's other threads go on until the one that takes the signal has got a core.
+func (c *Cluster) Pause(name string) {
+	c.t.Helper()
+	c.Signal(name, syscall.SIGSTOP)
+	pid := c.Node(name).PID
+	Eventually(c.t, func() error {
+		threads, _ := procfs.AllThreads(pid)
+		for _, thread := range threads {
+			if stat, err := thread.Stat(); err == nil && (stat.State == "R" || stat.State == "S") {
+				return fmt.Errorf("thread %d of %s still runs", thread.PID, name)
+			}
+		}
+		return nil
+	})
+}
 
 // Resume undoes Pause.
 func (c *Cluster) Resume(name string) { c.t.Helper(); c.Signal(name, syscall.SIGCONT) }
