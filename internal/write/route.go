@@ -131,7 +131,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 func (c *call) hasMissedEdit(named uint64) bool {
 	c.shard.mu.Lock()
 	defer c.shard.mu.Unlock()
-	return c.shard.route.lastEdit > named
+	return wire.MayFollow(c.shard.route.lastEdit, named)
 }
 
 // search probes the replicas until it has set a better route than old, or ctx ends.

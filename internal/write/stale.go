@@ -55,7 +55,7 @@ func (c *call) hear(kind wire.Kind, reply wire.WriteReply) {
 		h.silenceEnded = now
 	}
 	h.replyAt = now
-	if reply.LastEdit > h.latest || reply.Outcome == wire.EditSince { // an override can lower it
+	if wire.MayFollow(reply.LastEdit, h.latest) || reply.Outcome == wire.EditSince {
 		h.latest, h.latestAt = reply.LastEdit, now
 	}
 	if kind.IsEdit() && reply.Outcome == wire.Saved {

@@ -103,3 +103,18 @@ func TestADeletionIsNotRepeatedAfterAnEditThatItsServerCouldNotHear(t *testing.T
 		})
 	}
 }
+
+// The name falls when the replicas forget an override's leap.
+func TestAnEditIsStaleAfterOneWithALowerName(t *testing.T) {
+	withCluster(t, 1, func(f *fakeCluster) {
+		f.change(0, func(s *fakeShard) { s.lastEdit = wire.EditName(1, 7, 5) })
+		f.mustSave(one(keyOf(0), 1, 1))
+		time.Sleep(time.Minute)
+		f.change(0, func(s *fakeShard) { s.lastEdit = wire.EditName(1, 0, 6) })
+		f.mustSave(one(keyOf(0), 2, 1))
+		err := f.Delete(WatchForPauses(f.t.Context(), 2*shortPause), wire.Deletion{Selectors: []selector.Selector{{}}})
+		if _, isHeld := f.held(keyOf(0), 1); !isHeld || err == nil {
+			t.Errorf("the sample is held: %t; the error is %v", isHeld, err)
+		}
+	})
+}

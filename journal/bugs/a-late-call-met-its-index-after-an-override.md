@@ -13,7 +13,7 @@ The held deletion is then saved, and erases them. A held write passes at any ind
 It takes a write from the era before only if the last deletion lies before both the named edit and the override. Refusing those too was tried: the first write through a server with a stale route then got 503.
 No message and no stored state changes. Servers only repeat the number, so those of the last release need not know. Before any override it is the index, as before.
 
-The hash is for two overrides that begin the same era, because the second goes on from a disk that never heard of the first, and no root tells it. It fails to tell those apart once in 4,096 times, and the indexes must then meet as well.
+The hash, [where a replica knows the leap](replicas-gave-one-edit-different-names.md), is for two overrides that begin the same era, because the second goes on from a disk that never heard of the first, and no root tells it. It fails to tell those apart once in 4,096 times, and the indexes must then meet as well.
 A hash of the latest leap of the term would have been simpler, but the term also leaps when two replicas restart together, and unanswered replacements would then get 503.
 
 **Cost.** A replacement that is unanswered across an override gets 503. While a shard has a replica of the last release, the number stays a bare index, since that one would take the larger number for an edit in the future.

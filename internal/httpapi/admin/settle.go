@@ -93,7 +93,7 @@ func lastEditShown(holdings []Holding, heard uint64) uint64 {
 	if len(named) == 0 {
 		return heard
 	}
-	return slices.Max(named)
+	return slices.MaxFunc(named, wire.CompareEdits)
 }
 
 // isContested needs the word of two replicas, since one may have missed an earlier settlement.

@@ -8,25 +8,19 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
-// An override gives indexes out again, so an index does not name an edit. The number that query servers are told,
-// and repeat in their calls, also has the era, and a hash of the leap that began it: two overrides that did not
-// know of each other begin the same era. Before any override, the number is the index.
-const (
-	editIndexBits = 44
-	leapHashBits  = 12
-)
-
 // editName returns the number by which query servers know an edit of the committed log.
-func (v *view) editName(index uint64) uint64 {
-	return v.eraName(raft.Era(v.Commit.Term))<<editIndexBits | index
-}
+func (v *view) editName(index uint64) uint64 { return v.eraName(raft.Era(v.Commit.Term)) | index }
 
 // eraName is 0 until the shard is upgraded, since a leader of an earlier release would take it for part of an index.
 func (v *view) eraName(era uint64) uint64 {
 	if era == 0 || v.Version < version4 {
 		return 0
 	}
-	return era<<leapHashBits | series.Mix(v.leapInto(era).To)%(1<<leapHashBits)
+	var hash uint64
+	if leap := v.leapInto(era); leap.Index > 0 {
+		hash = 1 + series.Mix(leap.To)%(wire.LeapHashes-1)
+	}
+	return wire.EditName(era, hash, 0)
 }
 
 // leapInto returns the leap that began an era, or zero if that is forgotten.
@@ -41,12 +35,11 @@ func (v *view) leapInto(era uint64) raft.Leap {
 // knownEdits returns the index through which a call's sender has known of this log's edits, and whether the call is
 // from this era.
 func (v *view) knownEdits(req *wire.WriteRequest) (through uint64, isOfThisEra bool) {
-	named, index := req.LastEdit>>editIndexBits, req.LastEdit%(1<<editIndexBits)
-	era := raft.Era(v.Commit.Term)
+	index, era := wire.EditIndex(req.LastEdit), raft.Era(v.Commit.Term)
 	switch leap := v.leapInto(era); {
-	case named == v.eraName(era):
+	case wire.IsSameEra(req.LastEdit, v.eraName(era)):
 		return index, true
-	case leap.Index > 0 && named == v.eraName(raft.Era(leap.From)):
+	case leap.Index > 0 && req.LastEdit == v.eraName(raft.Era(leap.From))|index:
 		return min(index, leap.Index-1), false
 	default:
 		return 0, false

@@ -193,3 +193,36 @@ func TestACallFromAnOverrideThatWasGivenUpIsRefused(t *testing.T) {
 		s.requireRefused(name, index)
 	})
 }
+
+// A replica forgets an override's leap after three more, or never noted it under an earlier release.
+func TestAnEditKeepsItsEraWhenTheOverridesLeapIsForgotten(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		s.expect(values{x: 1}, A, B, C)
+		s.crash(A, B, C)
+		s.wipe(B)
+		s.start(A, B)
+		s.override(A)
+		s.override(B)
+		s.awaitReady(A, B)
+		s.start(C)
+		s.awaitReady(A, B, C)
+		before := s.lastEditOf(s.replaceUntil(1))
+		for range 3 {
+			s.crash(A, B, C)
+			s.start(A, B, C)
+			s.awaitReady(A, B, C)
+			s.save(x.with(2))
+		}
+		leader, _, _ := s.leader()
+		if after := s.lastEditOf(leader); after == before {
+			s.t.Fatalf("the leap is not forgotten: the name is still %x", after)
+		}
+		payload, err := json.Marshal(deletion("y", 0, 5000))
+		s.must(err)
+		reply := s.send(leader, wire.WriteRequest{Kind: wire.Delete, Payload: payload, LastEdit: before, NamesAttempts: true})
+		if reply.Outcome != wire.Saved || !wire.MayFollow(reply.LastEdit, before) {
+			s.t.Errorf("a call that knows the last edit as %x has the outcome %d, and the name %x", before, reply.Outcome, reply.LastEdit)
+		}
+	})
+}
