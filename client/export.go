@@ -83,6 +83,7 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 	if request.Cutoff, err = c.conn.Cutoff(ctx, request); err != nil {
 		return Trailer{}, publicError(err)
 	}
+	c.conn.AnnounceCutoff(request)
 	stream := c.conn.Open(request, nil, 0)
 	defer stream.Close()
 	var (

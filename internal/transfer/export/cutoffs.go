@@ -28,6 +28,7 @@ func (r *run) pinCutoff(ctx context.Context) error {
 	}
 	r.checkpoint.Cutoff = cmp.Or(r.checkpoint.Cutoff, now)
 	r.Query.Cutoff = r.checkpoint.Cutoff
+	r.Client.AnnounceCutoff(r.Query)
 	return nil
 }
 

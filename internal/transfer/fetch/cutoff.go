@@ -35,11 +35,17 @@ func (c *Client) Cutoff(ctx context.Context, query Query) (*int64, error) {
 	case err != nil:
 		return nil, err
 	}
-	refusal := fault.Expired(cutoff.Millis)
-	if _, ok := c.FollowCutoff(query, series.MinTime, refusal); !ok && cutoff.Millis > query.Start {
-		return nil, refusal
+	if cutoff.Millis > query.Start && !query.canFollow(cutoff.Millis) {
+		return nil, fault.Expired(cutoff.Millis)
 	}
 	return &cutoff.Millis, nil
+}
+
+// AnnounceCutoff tells the user if the cutoff that query keeps to makes it skip time.
+func (c *Client) AnnounceCutoff(query Query) {
+	if query.Cutoff != nil && query.StartFrom(*query.Cutoff) > query.Start {
+		c.notifyCutoff(*query.Cutoff)
+	}
 }
 
 // CheckSkipped fails if query's result was read from a retention cutoff, and lacks earlier samples that one of its shards
@@ -133,17 +139,18 @@ func (q Query) OrOvertaken(err error) error {
 // Any other range must be whole. But the server may have lost only a step's look-back.
 func (c *Client) FollowCutoff(query Query, known int64, err error) (cutoff int64, ok bool) {
 	named := fault.From(err).EarliestStart
-	if named == nil || *named <= known || query.Cutoff != nil {
+	if named == nil || *named <= known || query.Cutoff != nil || !query.canFollow(*named) {
 		return known, false
 	}
-	start := query.StartFrom(*named)
-	if start < *named || start > query.End {
-		return known, false
-	}
-	if start > query.Start {
-		c.notifyCutoff(*named)
-	}
+	query.Cutoff = named
+	c.AnnounceCutoff(query)
 	return *named, true
+}
+
+// canFollow reports whether q may start from a cutoff, and then has some time left.
+func (q Query) canFollow(cutoff int64) bool {
+	start := q.StartFrom(cutoff)
+	return cutoff <= start && start <= q.End
 }
 
 // StartFrom returns the first time to ask for, given a cutoff. With a step, it stays on the query's grid.

@@ -87,6 +87,9 @@ func TestReadersFromTheBeginningHaveOneCutoffOrFail(t *testing.T) {
 		if n := bytes.Count(text, []byte(`"values":[1`+strings.Repeat(",1", job.days-1)+"]")); n != meters {
 			t.Errorf("with %v, %d series have %d days: %s", job.flags, n, job.days, out.Stderr)
 		}
+		if notice := "samples before " + date(daysAgo(job.days)); !strings.Contains(out.Stderr, notice) {
+			t.Errorf("with %v, the export does not say %q: %s", job.flags, notice, out.Stderr)
+		}
 	}
 }
 
