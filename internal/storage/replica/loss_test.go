@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -240,5 +241,76 @@ func TestADiskFromBeforeALossMendsNoPeerWithWhatWasGivenUp(t *testing.T) {
 		time.Sleep(4 * minRest)
 		end()
 		s.awaitWhole(want, A, B, C)
+	})
+}
+
+func TestADiskFromBeforeALossIsRefilledThoughAPeerHasMetItsOtherDamage(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		want, day, other := values{}, newMeterDay(daysAgo(10), 20, 50), newMeterDay(daysAgo(9), 20, 50)
+		day[1:].addTo(want)
+		other.addTo(want)
+		s.save(day[1:2]...) // so that the lost series' number lies between others
+		paths := s.sealDay(day, A, B, C)
+		otherPaths := s.sealDay(other, A, B, C)
+		s.stop(C)
+		old := s.backup(C)
+		s.start(C)
+		s.awaitReady(A, B, C)
+		for i, path := range paths {
+			s.damage(i, path, 10, 1)
+		}
+		s.awaitUnmendable()
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
+		}
+		s.awaitWhole(want, A, B, C)
+
+		// A asks C for a chunk that both have lost, before C has heard of the loss.
+		end := s.impose(false, func(r route) bool {
+			isForC := r.to == s.machines[C].node
+			return r.method == wire.Raft && isForC || r.method == wire.Snapshot || r.method == wire.Supply && !isForC
+		})
+		s.stop(C)
+		s.restore(C, old)
+		s.damage(C, otherPaths[C], 10, 1)
+		s.start(C)
+		s.damage(A, otherPaths[A], 10, 1)
+		time.Sleep(4 * minRest)
+		end()
+		s.awaitWhole(want, A, B, C)
+	})
+}
+
+// overrideLostKeys damages the same keys on all replicas, and reports whether A then takes an override.
+func (s *shard) overrideLostKeys() (isTaken bool) {
+	s.sealDay(newMeterDay(daysAgo(10), 20, 5), A, B, C)
+	time.Sleep(time.Hour)
+	for i := range s.machines {
+		s.damage(i, s.files(i, "store/*.table")[0], 10, 1)
+	}
+	s.await("said that it cannot be mended", func() bool {
+		return strings.Contains(s.status(A).Waiting, "no peer can supply the keys")
+	})
+	reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
+	s.must(err)
+	time.Sleep(10 * time.Minute)
+	return reply.Taken
+}
+
+func TestAnOverrideOfLostKeysIsNotTakenInVain(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		if s.overrideLostKeys() && s.status(A).DamagedFiles > 0 {
+			s.t.Error("the override is taken, and does nothing")
+		}
+	})
+}
+
+func TestAnOverrideGivesUpKeysThatNoReplicaHas(t *testing.T) {
+	knownbug.Expect(t, "the damage stays", func(t *testing.T) {
+		inShard(t, options{limits: tinyLimits}, func(s *shard) {
+			if s.overrideLostKeys(); s.status(A).DamagedFiles > 0 {
+				s.t.Error("the damage stays")
+			}
+		})
 	})
 }

@@ -167,11 +167,8 @@ func (p peerStore) Supply(ctx context.Context, w store.Want, bytes int) (store.P
 }
 
 func (p peerStore) supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
-	req := supplyRequest{AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes}
+	req := supplyRequest{AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, Losses: p.session.mending.passed.Load()}
 	req.Damage.Want = w
-	if w.Durable > 0 { // otherwise the mend takes only an exact copy
-		req.Losses = p.session.mending.passed.Load()
-	}
 	if w.SkipLost {
 		req.Loss = *p.session.mending.allowed.Load()
 		if err := p.session.markLoss(req.Loss); err != nil {
@@ -230,7 +227,8 @@ func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]by
 	if err := json.Unmarshal(encoded, &req); err != nil || req.Bytes <= 0 {
 		return nil, fault.New(fault.BadRequest, "malformed request for a damaged range")
 	}
-	if s.countLosses() < req.Losses {
+	hasMissedLoss := s.countLosses() < req.Losses
+	if hasMissedLoss && req.Damage.Durable > 0 { // otherwise the mend takes only an exact copy
 		return []byte(outOfStepReply), nil
 	}
 	if err := s.markLoss(req.Loss); err != nil {
@@ -251,6 +249,8 @@ func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]by
 	page, err := source.Supply(ctx, want, bytes)
 	switch {
 	case errors.Is(err, store.ErrOutOfStep):
+		return []byte(outOfStepReply), nil
+	case errors.Is(err, store.ErrCorrupt) && hasMissedLoss: // as a witness, it would pass that loss
 		return []byte(outOfStepReply), nil
 	case errors.Is(err, store.ErrCorrupt):
 		return nil, s.witnessDamage(err)

@@ -297,9 +297,10 @@ func (e *LossError) Error() string {
 }
 
 // Is makes e an ErrLostEverywhere, unless some peer was away or behind, and so may yet supply the samples.
+// Lost keys are none, since no mend can give them up.
 func (e *LossError) Is(target error) bool {
 	mayHave := func(answer error) bool { return !errors.Is(answer, ErrCorrupt) }
-	return target == ErrLostEverywhere && !slices.ContainsFunc(e.Answers, mayHave)
+	return target == ErrLostEverywhere && e.Times != nil && !slices.ContainsFunc(e.Answers, mayHave)
 }
 
 // OutOfStep reports whether some peer has refused only because of its place in the log.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestQueriesReachPastTheCutoffAtEachStageOfAnUpgrade(t *testing.T) {
@@ -53,8 +54,8 @@ func TestQueriesReachPastTheCutoffAtEachStageOfAnUpgrade(t *testing.T) {
 	check()
 }
 
-func TestOneShardsCutoffCutsNoExportBehindARootOfTheLastRelease(t *testing.T) {
-	t.Parallel()
+// upWithRetention starts the last release with old samples, and returns a function that makes one shard expire them.
+func upWithRetention(t *testing.T) (_ *e2e.Cluster, retain func(shard int)) {
 	c, old := e2e.New(t), e2e.Release(t, lastRelease)
 	e2e.Finish(t, exec.Command(old, "up", "--dir", c.Dir, "--wait", e2e.Patience.String(),
 		"--shards", "2", "--leaves", "0", "--mids", "0", "--storage-memory", "64MiB", "--synthetic-series", "10")).Succeeded()
@@ -72,7 +73,7 @@ func TestOneShardsCutoffCutsNoExportBehindARootOfTheLastRelease(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	retain := func(shard int) {
+	return c, func(shard int) {
 		for _, replica := range "abc" {
 			c.Restart(fmt.Sprintf("storage-%d-%c", shard, replica))
 			c.AwaitReady()
@@ -85,6 +86,29 @@ func TestOneShardsCutoffCutsNoExportBehindARootOfTheLastRelease(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestOneShardsCutoffCutsNoPromQLBehindARootOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "lacks samples that the second shard keeps", func(t *testing.T) {
+		c, retain := upWithRetention(t)
+		var terms []string // since a function drops the names that tell the series apart
+		for i := range 10 {
+			terms = append(terms, fmt.Sprintf("sum_over_time(m%d[30d])", i))
+		}
+		job := []string{"--query", strings.Join(terms, " + "), "--step", "1d", "--day", "today"}
+		retain(0)
+		if out := c.Sluice("export", job...); strings.Contains(out.Stdout, "[20]") {
+			t.Errorf("the export lacks samples that the second shard keeps: %s", out.Stdout)
+		} else {
+			out.Exited(1, "others keep samples")
+		}
+	})
+}
+
+func TestOneShardsCutoffCutsNoExportBehindARootOfTheLastRelease(t *testing.T) {
+	t.Parallel()
+	c, retain := upWithRetention(t)
 	const meters = `{__name__=~"m[0-9]"}`
 	jobs := [][]string{
 		{"--match", meters, "--all-time"},
