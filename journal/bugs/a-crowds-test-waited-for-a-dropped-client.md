@@ -9,6 +9,6 @@
 **Cause.** Probably a client that was kept from sending its request for seconds. The gate rightly drops such a one with 503, which the test counted as neither served nor refused.
 The log does not have that status, but clients that we held up for 9 s were dropped.
 
-**Fix.** A client that gets 503 asks again, and any other unexpected status now fails the test at once.
+**Fix.** Up to 16 of the 300 clients may get 503 and ask once more. Any other unexpected status now fails the test at once. At first they could all retry without end, which a reviewer found too lenient.
 
 **Test.** `TestCrowdIsServedOrRefusedAndLeavesRoom` in `internal/httpapi/gate`.

@@ -116,12 +116,13 @@ func TestCrowdIsServedOrRefusedAndLeavesRoom(t *testing.T) {
 	t.Parallel()
 	const crowd, borrowed = 300, 8
 	f := newFixture(t, (borrowed*plainBytes+plainBytes/2)*100/80)
-	var served, refused atomic.Int64
+	var served, refused, dropped atomic.Int64
 	var clients sync.WaitGroup
 	for range crowd {
 		clients.Go(func() {
-			status := http.StatusServiceUnavailable
-			for status == http.StatusServiceUnavailable { // for a client that a busy machine kept from sending its request
+			status := f.post(t, "/read", make([]byte, 300<<10))
+			// A busy machine can keep a few clients from sending their requests in time.
+			if status == http.StatusServiceUnavailable && dropped.Add(1) <= testSlots {
 				status = f.post(t, "/read", make([]byte, 300<<10))
 			}
 			switch status {
