@@ -1,0 +1,14 @@
+# The onset of an overload on a server that has been running stops the shard for the others
+
+**Class:** promise. **State:** open. No data is lost.
+
+**Found by** a model that tested [the fix for overload](overload-lowers-what-a-shard-confirms.md) independently.
+
+**How it showed.** On real processes, a root took 400 ordinary writes, and then far more repeats than its shards could compare. In the first 30 s, 12 of another root's 16 writes got 503, and then the shares took hold. Behind a root that had just started, none did.
+In the shard's simulation, 400 repeats at one instant failed all 30 writes of another server, and 12 if the first had just started. So the first share can be too large as well. Repeats 4 ms apart failed none.
+
+**Cause.** Cheap calls raise a server's share to its limit. Its first costly call then takes the whole backlog and times out, and the shard must still apply it.
+
+**Fix.** None was tried. The share could fall back toward twice the largest call that it has lately carried, which needs measuring beside bursts of cheap writes.
+
+**Test.** `TestTheOnsetOfAnOverloadOnAWarmServerFailsNoOther` in `internal/storage/replica` is expected to fail.
