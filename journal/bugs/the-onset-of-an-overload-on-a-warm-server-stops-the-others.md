@@ -11,4 +11,7 @@ In the shard's simulation, 400 repeats at one instant failed all 30 writes of an
 
 **Fix.** None was tried. The share could fall back toward twice the largest call that it has lately carried, which needs measuring beside bursts of cheap writes.
 
+**A related case,** found by another model, has no test of its own. With `--storage-memory 64MiB` and repeats at twice a shard's capacity, 5 of about 14 runs admitted every request for 15 to 29 s, and then failed hundreds together.
+By reading, a share counts as used up only if the last call took over a second, so a queue of full but quicker calls neither refuses nor trims.
+
 **Test.** `TestTheOnsetOfAnOverloadOnAWarmServerFailsNoOther` in `internal/storage/replica` is expected to fail.
