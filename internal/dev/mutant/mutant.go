@@ -52,7 +52,7 @@ func (m Mutant) Failures(t *testing.T, test, symptom string, flags ...string) (f
 		}
 	}
 	// The cache of results does not see a mutant in a program that the test builds.
-	args := append([]string{"test", "-count=1", "-timeout=40m", "-vet=off", "-count=1", "-run", "^" + test + "$", m.pkg}, flags...)
+	args := append([]string{"test", "-count=1", "-timeout=40m", "-vet=off", "-run", "^" + test + "$", m.pkg}, flags...)
 	cmd := exec.CommandContext(t.Context(), "go", args...)
 	// In the environment, the overlay also reaches a binary that the test builds.
 	cmd.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay)

@@ -264,6 +264,9 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			}
 			t.Parallel()
 			flags := []string{"-failfast"}
+			if name == "small grants bring no news of writes" { // a grant that happens to be large brings it all the same
+				flags = []string{"-count=3"}
+			}
 			if m.pkg == here {
 				flags = append(flags, "-schedules", fmt.Sprint(*schedules))
 			}

@@ -151,6 +151,8 @@ func TestCancelFindsTheServer(t *testing.T) {
 	if _, err := c.services["leaf-3"].Cancel(t.Context(), "q1"); !fault.Is(err, fault.BadRequest) || !strings.Contains(err.Error(), "1 query servers that did not answer") {
 		t.Errorf("cancelling it again: %v", err)
 	}
+	c.mu.Lock() // the other servers are still being told
+	defer c.mu.Unlock()
 	if left := c.reports["root-0"].Queries; len(left) != 1 || left[0].ID != "q2" {
 		t.Errorf("left running: %v", left)
 	}

@@ -336,7 +336,7 @@ func TestAStuckStoreKeepsItsLogWithinItsMemory(t *testing.T) {
 				}
 			}
 			synctest.Wait()
-			if entries := s.live(stuck).session.Load().log.Len(); entries*entryBytes > memory/logShare+entryBytes {
+			if entries := ownLoop(s, stuck, func(r *session) int { return r.log.Len() }); entries*entryBytes > memory/logShare+entryBytes {
 				s.t.Errorf("it keeps %d entries, and says %+v", entries, s.status(stuck))
 			}
 			s.machines[stuck].intercept(nil)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -176,8 +177,17 @@ func (s *schedule) mustWaitFor(sick int) bool {
 	}
 	isFull := m.full || m.size > 0
 	cannotCatchUp := !r.Status().Voting && (isFull || m.faults.stuck.isOn() && s.bad.replica == sick)
-	cannotLift := s.isMixed() || !r.session.Load().log.Fits(2*wal.RecordBytes(raft.Entry{}))
-	return cannotCatchUp || isFull && cannotLift
+	return cannotCatchUp || isFull && (s.isMixed() || !hasRoomForALift(r.session.Load()))
+}
+
+// hasRoomForALift asks the loop, which owns the log. One that hangs or has ended can log no lift either.
+func hasRoomForALift(s *session) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, 5*time.Second)
+	defer cancel()
+	fits, err := ask(ctx, s, func() func() bool {
+		return func() bool { return s.log.Fits(2 * wal.RecordBytes(raft.Entry{})) }
+	})
+	return err == nil && fits
 }
 
 // readsMustWaitFor is mustWaitFor for reads, which need no leader. A fence alone does not hold them up.
