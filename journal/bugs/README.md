@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 20 are open in whole or in part, and 327 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 28 are open in whole or in part, and 410 are fixed.
 
 ## Open
 
@@ -8,20 +8,28 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md) (loss)
 - [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md) (wrong answer)
+- [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md) (wrong answer)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
-- [A sample that only an odd replica holds reaches a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
-- [Exports named no gap after an override](exports-name-no-gap-after-an-override.md) (wrong answer)
-- [`last_over_time` keeps a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md) (wrong answer)
+- [A root of the last release cuts PromQL to one shard's cutoff](an-old-root-cuts-promql-to-one-shards-cutoff.md) (wrong answer)
+- [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
+- [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md) (hang)
 - [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md) (hang)
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
+- [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md) (hang)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
+- [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
+- [A leader whose disk dies says that no peer can supply the samples](a-leader-whose-disk-dies-blames-its-peers.md) (promise)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
+- [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
+- [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
+- [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md) (promise)
+- [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md) (promise)
 - [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md) (promise)
 - [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
 
@@ -34,10 +42,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup silently got no lineage, and its restore took a loss for a deletion](a-backup-silently-had-no-lineage.md)
 - [A backup that was resumed across a rollback lost to the next one](a-backup-resumed-across-a-rollback.md)
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
+- [A dead first server kept a backup from noting its start](a-dead-server-hid-a-backups-start.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
 - [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
 - [A deletion's end in nanoseconds deleted all time](a-deletion-bound-in-nanoseconds.md)
 - [A first table was dropped as a title](a-first-table-was-dropped-as-a-title.md)
+- [A forgotten leap lowered the name of an edit, and a held-up edit undid a correction](a-forgotten-leap-lowered-the-name-of-an-edit.md)
 - [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
 - [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
 - [A large loss after an old client's backup passed for a deletion](a-large-loss-after-an-old-clients-backup.md)
@@ -47,15 +57,18 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica that caught up by the log undid an override of damage](a-refill-undid-an-override-of-damage.md)
 - [A replica that missed the taking back of a step kept its old hold](a-replica-missed-that-a-step-was-taken-back.md)
 - [A restart makes a replica forget its damage, and say that it is ready](a-restart-made-a-replica-forget-its-damage.md)
+- [A restore took the loss from a way back of an upgrade for a deletion](a-second-upgrade-hid-a-rollback.md)
 - [A restore took the loss on rolled-back or replaced disks for a deletion](rolled-back-disks-passed-for-a-deletion.md)
 - [A root behind a firewall was taken for dead, and its deletion erased a later write](a-refused-connection-passed-for-a-dead-root.md)
 - [A root forgot its withdrawals, and a held deletion erased a correction](a-restart-forgot-a-withdrawal.md)
 - [A root that thawed could carry out a deletion whose client had already hung up](a-thawed-root-outruns-the-hang-up.md)
+- [A second override set aside the store that it was adopting](a-second-override-set-a-mended-store-aside.md)
 - [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md)
 - [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
 - [A stop while a folder was replaced let the next run delete both exports](a-failed-publishing-destroyed-both-exports.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
 - [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
+- [After an override, a late call passed once the new log reached its index](a-late-call-met-its-index-after-an-override.md)
 - [After an override, the late copy of a deletion erased later writes](a-late-deletion-passed-after-an-override.md)
 - [An empty answer passed for success, and an export exited with 0 without a file](an-empty-200-passed-for-success.md)
 - [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
@@ -63,6 +76,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
 - [An override of damage dropped samples that a peer could read](an-override-dropped-what-a-peer-could-read.md)
+- [An override of damage passed over a replica that was behind](an-override-of-damage-passed-over-a-replica-that-was-behind.md)
 - [An override set the last store aside](an-override-set-the-last-store-aside.md)
 - [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
 - [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
@@ -84,6 +98,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
+- [The parts of one plan replaced each other at one `--out`](parts-replaced-each-other.md)
+- [The replicas differed after an override of damage](replicas-differed-after-an-override-of-damage.md)
 - [The upgrade from format 1 deleted the only copy of writes that an override had given up](the-conversion-drops-an-overridden-disk.md)
 - [The upgrade from format 1 finished a store that an earlier release had made without one disk](the-conversion-finished-a-store-that-lacked-a-disk.md)
 - [The upgrade from format 1 took one replica's cutoff, and deleted the rest](the-conversion-takes-one-replicas-cutoff.md)
@@ -100,6 +116,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 - [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
 - [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
+- [`--day-start` moved times that end in Z](day-start-moved-times-in-utc.md)
 - [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
 - [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
 - [24:00 in a Parquet `TIME` column landed a day early](a-typed-2400-landed-a-day-early.md)
@@ -107,44 +124,63 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup that was unpacked, or packed by zstd, no longer counted as one](an-unpacked-backup-lost-its-manifest.md)
 - [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
 - [A client's clock undid a correction and a deletion](a-clients-clock-ordered-backups.md)
+- [A column `battery` with `ok` and `low` cut a device's series up](a-batterys-state-cut-its-series-up.md)
+- [A column of delays in whole hours was taken for the zone](a-delay-of-whole-hours-was-taken-for-the-zone.md)
 - [A column of meter numbers was dropped without a word](meter-numbers-were-dropped-without-a-word.md)
 - [A column of milliseconds became a label](milliseconds-became-a-label.md)
 - [A column of numbered zones was not compared with `--tz`](a-numbered-zone-was-not-compared.md)
 - [A complete backup had an expired day for some series only](a-day-expired-in-the-middle-of-a-backup.md)
+- [A complete query export counted an expired day for some series only](a-query-counted-an-expired-day-for-some-series.md)
 - [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
 - [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
+- [A daily table's samples moved to its `peak_time` or `runtime`](a-days-peak-time-moved-its-sample.md)
+- [A date written as midnight in UTC overruled `--tz`](a-date-in-utc-overruled-the-zone.md)
 - [A day's end that was written 00:00 landed a day early](a-days-end-written-0000-landed-a-day-early.md)
 - [A day's end written 00:00 is missed if the rows give their own offset](a-days-end-is-missed-beside-an-offset.md)
 - [A dead run's manifest landed beside two exports' files](a-dead-runs-manifest-landed-late.md)
 - [A deletion that one shard refused hid that the others had carried it out](a-refused-deletion-hid-that-others-had-saved-it.md)
 - [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
 - [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
+- [A follower took another history from an old disk, and then vouched for it](a-follower-took-another-history-from-an-old-disk.md)
 - [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
+- [A label with a character from U+100000 on in its name had no values](a-label-name-from-the-last-plane-had-no-values.md)
 - [A label with the values AM and PM joined its series](a-label-of-am-and-pm-joined-its-series.md)
 - [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
+- [A large pivot hid its earliest date](a-large-pivot-hid-its-earliest-date.md)
 - [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
 - [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
+- [A pivot with its newest date on top was saved a day late](a-pivot-with-its-newest-date-on-top.md)
+- [A plan that was opened again forgot that two series collide](a-plan-that-was-opened-again-forgot-a-collision.md)
 - [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
 - [A query with `range()` failed when its export was divided](a-survey-changed-a-querys-range.md)
+- [A refill or a mend that ended after an override made a store skip new entries](a-refill-that-ended-after-an-override-skipped-new-entries.md)
+- [A replica copied an adopted store while the shard went on without it](a-store-was-adopted-beside-an-older-release.md)
 - [A restore undoes a correction that an override has lost, although a backup holds it](a-restore-undid-a-correction-that-an-override-had-lost.md)
 - [A resumed export lacked the readings that had come between its runs](a-resumed-export-lacked-late-readings.md)
 - [A resumed join and a partial result missed duplicates](parts-and-partial-results-missed-duplicates.md)
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
+- [A series that was written between two readings of a subquery kept its unit](a-series-written-between-two-readings-kept-its-unit.md)
 - [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
 - [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
 - [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
+- [An odd sample showed for 30 s after a replica had returned](an-odd-sample-showed-after-a-replica-returned.md)
 - [An offset of 389 days left the calendar](a-long-offset-left-the-calendar.md)
+- [An old disk mended a peer with samples that had been given up](an-old-disk-mended-a-peer-with-what-was-given-up.md)
+- [An old disk with other damage kept the samples that were given up](an-old-disk-with-other-damage-passed-a-loss.md)
 - [An old store kept samples that an override had given up](an-old-store-kept-what-an-override-gave-up.md)
 - [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
+- [An override of damage brought back values that had been replaced](an-override-of-damage-brought-back-replaced-values.md)
+- [An override took effect before its time was recorded](an-override-took-effect-before-its-record.md)
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
+- [Behind a root of the last release, one shard's cutoff cut a backup again](an-old-root-let-one-cutoff-cut-a-backup.md)
 - [Columns of hours that began at 7 stayed on one date](hours-that-began-at-7-stayed-on-one-date.md)
 - [Columns of periods were timed by their position](periods-were-timed-by-position.md)
 - [Columns of times that were not in rising order put readings a day late](columns-out-of-order-moved-a-day.md)
@@ -153,14 +189,19 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Depths were taken for times of day, and some hours were not](numbered-columns-were-misjudged.md)
 - [Edits of other series let an odd replica's value pass](edits-let-an-odd-value-pass.md)
 - [Exports inside an imported folder were neither verified nor put in order](a-folders-exports-were-not-verified.md)
+- [Exports named no gap after an override](exports-name-no-gap-after-an-override.md)
 - [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
 - [Import restored a split job that lacked a part, without a word](import-took-a-job-that-lacked-a-part.md)
 - [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
+- [Import's advice doubled each time of day](the-advice-doubled-the-time-of-day.md)
+- [`last_over_time` kept a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md)
+- [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md)
 - [One replacement let a query take either value for the rest of a shard](one-replacement-excused-all-later-differences.md)
 - [One server's dead link failed an export, or left a sound shard out of it](one-workers-trouble-failed-the-job.md)
+- [One shard's retention cutoff cut PromQL and remote read for all shards](one-shards-cutoff-cut-queries.md)
 - [Parts of the time in unknown columns became series or labels](parts-of-the-time-became-series-or-labels.md)
 - [Prometheus counted a long series twice in a remote read](prometheus-took-a-frame-for-a-series.md)
 - [Ranges and offsets of whole days ignored the calendar at other steps](days-ignored-the-calendar-at-other-steps.md)
@@ -170,6 +211,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [`sluice up` kept a link's name for the disks, and then ran on others](up-kept-a-links-name-for-the-disks.md)
 - [The 10 in `Time UTC 10 min` was taken for an offset](a-length-after-utc-was-taken-for-an-offset.md)
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
+- [The days of typed instants were those of UTC](typed-instants-had-the-days-of-utc.md)
 - [The estimate for Parquet was about 15% too high](the-estimate-for-parquet-was-too-high.md)
 - [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
 - [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
@@ -177,22 +219,28 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The planners' SQL gave peaks that were too low on the nightly job's files](the-manuals-recipes-gave-low-peaks.md)
 - [The status counted free space in the wrong unit](free-space-was-counted-in-the-wrong-blocks.md)
 - [The warning that sums are too low for want of look-back was lost](the-warning-about-the-look-back-was-lost.md)
+- [Times on a placeholder day were missed in some files, and taken in others](placeholder-days-were-missed-and-misjudged.md)
 - [Times under a zone that import did not list were read as UTC](unlisted-zones-were-read-as-utc.md)
 - [Times under `Time (EST)`, or beside a numeric `timezone`, were read as UTC](a-named-zone-was-read-as-utc.md)
+- [Two backups in no known order brought deleted samples back](two-unordered-backups-vouched-for-each-other.md)
 - [Two histories of a shard used the same terms, and passed for each other](forked-logs-passed-for-each-other.md)
+- [Two mends and a merge undid a replacement](two-mends-and-a-merge-undid-a-replacement.md)
 - [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
 - [Verify joined parts from both sides of a move of the cutoff](verify-joined-parts-across-a-cutoff.md)
+- [`verify` joined parts of two cutoffs if one named none](verify-joined-a-part-without-a-cutoff.md)
 - [Verify passed a folder from which pandas read every row twice](verify-passed-a-folder-with-extra-rows.md)
 - [Verify passed a split job of which one part existed](verify-passed-a-job-with-one-part.md)
 - [Verify skipped the CRC of a file whose size had changed](verify-skipped-the-crc-of-a-file-of-another-size.md)
 - [Verify took last week's part for one of this week's job](verify-joined-parts-of-two-plans.md)
 - [Where two replicas held different values, an export took either](an-export-took-either-of-two-values.md)
 - [Whole-number readings under a name like `transformer` became a label](readings-named-transformer-became-a-label.md)
+- [With `--period`, a row's offset or zone was ignored](periods-ignored-the-zone-of-their-row.md)
 - [With a flag for columns, a restore brought deleted samples back](a-flag-for-columns-undid-a-restores-order.md)
 - [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md)
 
 ### Crashes
 
+- [A label set above a chain of `or` killed the root](a-chain-of-or-took-exponential-time-to-compile.md)
 - [A padded selector was compiled before its memory was reserved](padded-repeats-killed-nodes.md)
 - [A replica that had missed 300 deletions was killed at each start](missed-deletions-killed-a-replica.md)
 - [A replica whose store was stuck outgrew its memory](a-stuck-store-let-its-log-outgrow-memory.md)
@@ -213,10 +261,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A damaged segment of months was neither mended nor split](a-damaged-old-segment-needed-room-for-all-of-it.md)
 - [A deletion freed a full disk, but the seal that needed the room was not tried again](a-seal-is-not-tried-again-after-a-purge.md)
 - [A deposed leader's reply pinned writes to it for 20 s](a-deposed-leader-pins-the-route.md)
+- [A fence that only its own replica held stopped writes beside a full follower](a-fence-that-only-its-replica-held-stopped-writes.md)
 - [A final error inside a 200 blocked its prefix](a-final-error-inside-a-200-blocked-a-prefix.md)
 - [A large selector waited for memory that its own request held](a-selector-waited-for-its-own-memory.md)
 - [A leader that could not call its peers kept the lead](a-leader-that-could-not-dial-kept-the-lead.md)
 - [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
+- [A leader with no room to mend its store kept the lead, and refused repeats](a-leader-with-no-room-to-mend-kept-the-lead.md)
 - [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
@@ -226,6 +276,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refilled store took room that it had promised to writes](a-refilled-store-had-no-reserve.md)
 - [A regular expression of 103 bytes ran for ever](nested-wildcards-never-ended.md)
 - [A replica that stopped in good order had a sound one fenced](a-stopping-replica-had-a-sound-one-fenced.md)
+- [A replica that waited for a refill left saved entries unapplied, and answered no reads](a-replica-that-waited-for-a-refill-answered-no-reads.md)
 - [A replica with no room at all won every election](a-replica-without-room-won-every-election.md)
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
@@ -235,8 +286,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
 - [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
 - [After a roll call, a witness opened on the same node for ever](a-witness-kept-opening-on-the-same-node.md)
+- [After an override of damage, all three replicas waited to copy each other](a-logged-loss-that-no-disk-could-pass.md)
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
+- [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
@@ -275,35 +328,49 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
 - [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
+- [A deleted series' labels stayed in what was left of a split segment](a-deleted-key-stayed-in-the-rest-of-a-segment.md)
 - [A deletion of ten customers by first and last name was refused](a-deletion-of-ten-names-was-refused.md)
 - [A deletion was refused if its list of names stood in a group beside another alternative](a-list-in-a-group-could-not-be-deleted.md)
 - [A failed night raised no alert](a-failed-night-raised-no-alert.md)
 - [A failed `sluice up` changed the addresses of running nodes](a-failed-up-moved-running-nodes.md)
+- [A follower that had just caught up excused a slow leader](a-follower-that-had-caught-up-excused-a-slow-leader.md)
+- [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
 - [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
 - [A large round delayed the fence on a dead follower](a-large-round-delayed-a-fence.md)
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
+- [A live follower on a slow link was fenced at every large round](a-follower-on-a-slow-link-was-fenced-at-every-large-round.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
 - [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
+- [A partial export waited for a dead shard two or three times](a-partial-export-waited-for-each-probe.md)
+- [A plain HTTP export with steps from the oldest day failed at midnight](steps-from-the-oldest-day-failed-at-midnight.md)
 - [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
+- [A query from the beginning could not be divided or estimated](a-query-from-the-beginning-could-not-be-divided.md)
 - [A reader far below the least rate was never dropped](a-trickling-reader-is-never-dropped.md)
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
 - [A repeated write that was too old got 503](a-sample-that-was-too-old-got-503.md)
+- [A replica that had been frozen said ready while it was fenced](a-thawed-replica-said-ready-while-fenced.md)
 - [A replica that was cut off and fenced said that it was ready](a-cut-off-replica-said-ready.md)
 - [A replica's start could pause writes for 290 ms](a-start-paused-writes.md)
+- [A resumed export of steps named a cutoff that it did not use](a-resumed-export-named-the-wrong-cutoff.md)
 - [A root that computed without output could not be cancelled](a-root-without-output-could-not-be-cancelled.md)
 - [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
+- [A slow leader blamed its followers for its own syncs, and kept the lead](a-slow-leader-blamed-its-followers-for-its-own-syncs.md)
+- [A sort by labels below a function outlived its client](a-sort-by-labels-below-a-function-outlived-its-client.md)
 - [A storage node's address cannot be changed by a rolling restart](a-replicas-address-cannot-change-in-a-rolling-restart.md)
 - [A store that took long to complete an upload failed the export](a-slow-completion-was-taken-for-dead.md)
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
+- [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
 - [A wrong secret, a missing right and a wrong clock all said "Forbidden"](a-stores-first-refusal-named-no-cause.md)
+- [After one failed call, a follower with slow syncs got small calls for good](a-slow-follower-got-small-calls-for-good.md)
 - [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
+- [An added root hid a shared rack, or invented one](an-added-root-renumbered-the-racks.md)
 - [An election that began late failed the writes that had waited for it](a-late-election-failed-writes.md)
 - [An expired token or a throttled KMS ended an export](an-expired-token-ended-an-export.md)
 - [An export of several dates in another time zone replaced the earlier one](another-time-zone-replaced-an-export.md)
@@ -324,20 +391,28 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [fastparquet's LZ4 was refused](fastparquets-lz4-was-refused.md)
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
+- [Gaps were sent after their memory was given back](gaps-were-sent-after-their-memory-was-freed.md)
 - [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
 - [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
 - [Numbered sensors, and a flag beside each hour, were taken for periods](numbered-sensors-and-flags-needed-a-flag.md)
+- [On a full server, a small query's operators found no memory](a-small-querys-operators-found-no-memory.md)
+- [One cheap write undid the shares of an overloaded shard](a-cheap-write-undid-the-shares-of-an-overload.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
 - [Ordinary names and titles stopped sound tables](names-and-titles-stopped-sound-tables.md)
 - [Parquet footers departed from the format in three fields](parquet-footers-departed-from-the-format.md)
+- [Periods were refused beside `CET` in summer](periods-refused-a-zones-winter-name.md)
 - [Plotting on the status page needed the token that deletes](plotting-needed-the-admin-token.md)
 - [Remarks of several lines were refused as stray quotes](remarks-of-several-lines-were-refused.md)
+- [Replaced disks lost an override's time](replaced-disks-lost-an-overrides-time.md)
+- [Replicas gave one edit different names, so each failover failed the writes in flight](replicas-gave-one-edit-different-names.md)
 - [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
+- [Scattered differences cost a round trip each](scattered-differences-cost-a-round-trip-each.md)
 - [`settle` failed in a rolling upgrade if the shard had ever had an edit](settle-failed-in-a-rolling-upgrade.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
+- [`sluice certs` kept the certificates of another authority](certs-kept-those-of-another-authority.md)
 - [`sluice delete` could not delete a series with a contested sample](a-contested-sample-could-not-be-deleted.md)
 - [`sluice down` killed nodes in their drain](down-killed-nodes-in-their-drain.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
@@ -351,26 +426,42 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The manual promised `--plain-values` for a Spark that cannot read it](plain-values-did-not-serve-spark-3-2.md)
 - [The manual's `export_to` did not fit Amazon's addresses](the-manuals-export-to-did-not-fit-amazon.md)
 - [The only mid gave its own clients no drain](the-only-mid-gave-its-clients-no-drain.md)
+- [The onset of an overload left senders without an answer](the-onset-of-an-overload-left-senders-without-an-answer.md)
 - [The onset of an overload moved a leader](the-onset-of-an-overload-moved-a-leader.md)
+- [The order of a query's selectors chose its cutoff](the-order-of-selectors-chose-the-cutoff.md)
 - [The placeholder of a single file could replace its own commit's manifest](a-placeholder-followed-its-own-manifest.md)
 - [The rights that the manual named were not enough for an export](the-manuals-rights-were-not-enough.md)
+- [The way back from the upgrade of format 1 forgot a node on an empty disk](the-way-back-forgot-an-empty-disk.md)
+- [The way back to copies of all disks named only the roots](the-way-back-to-copies-named-only-the-roots.md)
 - [Things that report on change needed a flag](things-that-report-on-change-needed-a-flag.md)
 - [Times with a no-break space were not read](a-no-break-space-hid-a-time.md)
 - [Two stores that speak S3 could not work, and nothing said so](the-manual-promised-any-s3-store.md)
 - [Under overload a shard confirms less than it can](overload-lowers-what-a-shard-confirms.md)
+- [`verify` mistook two split backups for one](verify-mistook-two-split-backups-for-one.md)
+- [Verify refused a folder of backups if one was split](verify-refused-a-folder-of-several-jobs.md)
 - [Waiting deletions made an export take up to 62 times as long](waiting-deletions-slowed-exports.md)
 - [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
+- [With shards by name, the probe for a cutoff asked one shard or none](the-probe-for-a-cutoff-asked-one-shard.md)
 
 ### Flaky tests
 
 - [A cached result let a mutant pass](a-cached-test-let-a-mutant-pass.md)
+- [A mutant of small grants escaped by chance](a-mutant-of-small-grants-escaped-by-chance.md)
+- [A mutant of the scrub was caught only by chance](a-mutant-of-the-scrub-was-caught-by-chance.md)
+- [A server that a test had frozen answered it](a-frozen-server-answered-a-test.md)
 - [A spare that lost its trial was tried again at once, and a test failed now and then](a-lost-trial-is-repeated-at-once.md)
 - [A stopped cluster lost its ports to a new one](a-stopped-cluster-loses-its-ports.md)
+- [A test changed a limit under a running queue](a-test-changed-a-limit-under-a-running-queue.md)
 - [A test of cancellation mostly timed its own probes](timing-a-cancellation-timed-the-probes.md)
 - [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
+- [A test of the status waited for a state that passes](a-status-test-waited-for-a-passing-state.md)
+- [A test raced the finding of damage](a-test-raced-the-finding-of-damage.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
+- [Tests read what other goroutines owned](tests-read-what-other-goroutines-owned.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
+- [The test of a crowd waited for a client that had been dropped](a-crowds-test-waited-for-a-dropped-client.md)
 - [The test of rented links failed by chance](a-test-of-rented-links-fails-by-chance.md)
+- [The tests of stripes needed a fast machine](the-tests-of-stripes-needed-a-fast-machine.md)
 - [The warning that names `--colocate` came only by chance](the-colocate-warning-came-by-chance.md)
 - [Three of CI's own checks failed by chance](three-checks-of-ci-failed-by-chance.md)

@@ -1,6 +1,6 @@
 # A partial export waited for a dead shard two or three times
 
-**Class:** slowness. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested [the one cutoff of a result](../one-cutoff-for-a-result.md) independently.
 

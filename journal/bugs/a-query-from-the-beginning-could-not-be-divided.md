@@ -1,6 +1,6 @@
 # A query from the beginning could not be divided or estimated
 
-**Class:** false failure. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested [the one cutoff of a result](../one-cutoff-for-a-result.md) independently.
 

@@ -1,6 +1,6 @@
 # A resumed export of steps named a cutoff that it did not use
 
-**Class:** wrong message, in no release. **State:** fixed.
+**Class:** promise, in no release. **State:** fixed.
 
 **Found by** a model that read the code of [the one cutoff of a result](../one-cutoff-for-a-result.md).
 

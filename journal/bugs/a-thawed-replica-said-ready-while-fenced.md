@@ -1,6 +1,6 @@
 # A replica that had been frozen said ready while it was fenced
 
-**Class:** broken promise. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that retested the fixes independently.
 

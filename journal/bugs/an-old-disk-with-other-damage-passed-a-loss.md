@@ -1,6 +1,6 @@
 # An old disk with other damage kept the samples that were given up
 
-**Class:** replicas differ, in no release. **State:** fixed.
+**Class:** wrong answer, in no release. **State:** fixed.
 
 **Found by** a model that read [the rule for giving up samples](../giving-up-damaged-samples.md) beside its code.
 

@@ -1,6 +1,6 @@
 # Behind a root of the last release, one shard's cutoff cut a backup again
 
-**Class:** silent lack, in mixed releases. **State:** fixed.
+**Class:** wrong answer, in mixed releases. **State:** fixed.
 
 **Found by** a model that tested [the one cutoff of a result](../one-cutoff-for-a-result.md) independently.
 

@@ -1,6 +1,6 @@
 # Giving up many chunks is slow, and the status meanwhile says that the mend has failed
 
-**Class:** slow recovery, and a false message. **State:** open. The outcome was right each time.
+**Class:** hang. **State:** open. The outcome was right each time.
 
 **Found by** a model that tested [giving up damaged samples](../giving-up-damaged-samples.md) independently.
 

@@ -1,6 +1,6 @@
 # Keys that are lost on all three replicas cannot be given up
 
-**Class:** fails with an error. **State:** open.
+**Class:** hang. **State:** open.
 
 **Found by** a model that read [the rule for giving up samples](../giving-up-damaged-samples.md) beside its code.
 

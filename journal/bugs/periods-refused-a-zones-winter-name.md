@@ -1,6 +1,6 @@
 # Periods were refused beside `CET` in summer
 
-**Class:** refusal. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested the fixes to import and the files independently.
 

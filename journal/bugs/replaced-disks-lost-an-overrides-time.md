@@ -1,6 +1,6 @@
 # Replaced disks lost an override's time
 
-**Class:** broken promise. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that retested the fixes independently.
 

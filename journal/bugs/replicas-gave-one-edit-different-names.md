@@ -1,6 +1,6 @@
 # Replicas gave one edit different names, so each failover failed the writes in flight
 
-**Class:** broken promise, in no release. **State:** fixed.
+**Class:** promise, in no release. **State:** fixed.
 
 **Found by** a model that tested [the names of edits](a-late-call-met-its-index-after-an-override.md) independently.
 

@@ -1,6 +1,6 @@
 # Scattered differences cost a round trip each
 
-**Class:** slow. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that retested the fixes independently.
 

@@ -1,6 +1,6 @@
 # A plain HTTP export with steps from the oldest day failed at midnight
 
-**Class:** false failure. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested [the one cutoff of a result](../one-cutoff-for-a-result.md) independently.
 

@@ -1,6 +1,6 @@
 # The order of a query's selectors chose its cutoff
 
-**Class:** false failure. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested [the one cutoff of a result](../one-cutoff-for-a-result.md) independently. It was a lead from reading the code.
 

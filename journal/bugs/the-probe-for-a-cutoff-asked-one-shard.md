@@ -1,6 +1,6 @@
 # With shards by name, the probe for a cutoff asked one shard or none
 
-**Class:** false failure. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested [the one cutoff of a result](../one-cutoff-for-a-result.md) independently.
 

@@ -1,6 +1,6 @@
 # `verify` mistook two split backups for one
 
-**Class:** refusal. **State:** fixed.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tested the fixes to import and the files independently.
 

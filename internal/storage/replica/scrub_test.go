@@ -81,7 +81,7 @@ func TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay(t *testing.T) {
 		var editors sync.WaitGroup
 		for editor := range int64(4) {
 			editors.Go(func() {
-				for i, began := 0, time.Now(); time.Since(began) < 5*time.Minute; i++ {
+				for i, began := 0, time.Now(); time.Since(began) < 20*time.Minute; i++ {
 					_, _ = s.writers[0].Replace(s.t.Context(), []write.Series{point{"x", editor}.with(float64(i))})
 					if waiting := s.status(i % len(s.machines)).Waiting; strings.Contains(waiting, "differ") {
 						s.t.Errorf("under replacements, a replica says %q", waiting)
