@@ -141,6 +141,7 @@ func TestKeysAreKeptOnlyWhileMostRequestsNeedThem(t *testing.T) {
 func TestARequestWithoutMemoryForItsKeysHoldsUpNoOther(t *testing.T) {
 	withCluster(t, 1, func(f *fakeCluster) {
 		f.mustSave(one(keyOf(0), 0, 1))
+		synctest.Wait() // until that call has ended, and given back its memory
 		f.keyDemand.unneeded.Store(demandScale)
 		all, _ := f.ledger.Reserve(flow.Work, f.ledger.Limit(flow.Work))
 		defer all.Release()

@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 28 are open in whole or in part, and 410 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 29 are open in whole or in part, and 411 are fixed.
 
 ## Open
 
@@ -26,6 +26,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leader whose disk dies says that no peer can supply the samples](a-leader-whose-disk-dies-blames-its-peers.md) (promise)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
+- [A storage node kept 64 KiB after one schedule of the tree](a-storage-node-kept-memory-after-a-schedule.md) (promise)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
 - [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md) (promise)
@@ -456,6 +457,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
 - [A test of the status waited for a state that passes](a-status-test-waited-for-a-passing-state.md)
 - [A test raced the finding of damage](a-test-raced-the-finding-of-damage.md)
+- [A test took all memory before a call had ended](a-test-took-the-memory-before-a-call-had-ended.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
 - [Tests read what other goroutines owned](tests-read-what-other-goroutines-owned.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
