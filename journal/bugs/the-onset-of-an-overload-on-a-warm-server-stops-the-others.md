@@ -9,7 +9,19 @@ In the shard's simulation, 400 repeats at one instant failed all 30 writes of an
 
 **Cause.** Cheap calls raise a server's share to its limit. Its first costly call then takes the whole backlog and times out, and the shard must still apply it.
 
-**Fix.** None was tried. The share could fall back toward twice the largest call that it has lately carried, which needs measuring beside bursts of cheap writes.
+**Fix.** Two were tried in the simulation, and neither was kept. After 20 cheap calls, one server sent 400 repeats at one instant. The table counts the other server's 30 writes that failed, in one run each.
+
+| Series in a cheap call | Repeats in a request | As it is | The share falls back to twice the last call | The same, from a first share of 2 KiB |
+|---|---|---|---|---|
+| 1 | 1 | 16 | 0 | 0 |
+| 1 | 100 | 0 | 19 | 0 |
+| 100 | 1 | 30 | 11 | 0 |
+| 100 | 100 | 19 | 0 | 0 |
+| 3,000 | 1 | 30 | 30 | 30 |
+| 3,000 | 100 | 0 | 0 | 0 |
+
+So a share that falls back helps only a server whose ordinary calls are small, and each of its cheap bursts would then pay some ten round trips to grow it again.
+Bytes say too little about cost. Only the leader can know which items meet saved samples, so a full fix has it weigh a call before it appends it, and take a part. That changes the protocol and the path of every write, for a fault that loses nothing and ends by itself.
 
 **A related case,** found by another model, has no test of its own. With `--storage-memory 64MiB` and repeats at twice a shard's capacity, 5 of about 14 runs admitted every request for 15 to 29 s, and then failed hundreds together.
 By reading, a share counts as used up only if the last call took over a second, so a queue of full but quicker calls neither refuses nor trims.
