@@ -16,6 +16,9 @@ with the reason why it does not stand in for a fix. Where the system falls short
 | `down` kills after 10 s, though a drain takes 20. | It waits 45 s. | [The wait covers the drain](bugs/down-killed-nodes-in-their-drain.md) |
 | Only `sort`, `topk` and their opposites order an answer. | `sort_by_label` does too, and the order survives functions. | [The rank travels](bugs/an-order-is-lost-by-a-change-of-ranks.md) |
 | Clients' clocks order backups. | The shards' logs do. | [Manifests have a history](a-restore-asks.md) |
+| Only `sluice export` names an override. | So do the HTTP trailer, the Go client and PromQL. | The root adds the warning. |
+| Of two replicas that differ in whether a sample exists, the one that has it is right. | The third decides. | [The third replica is asked](asking-the-third-replica.md) |
+| Nothing, about shards whose cutoffs differ, or machines whose tzdata does. | One answer has one cutoff and one calendar. | Both travel with the query. |
 
 ## Promises that shrank, as the price of a fix
 
@@ -25,6 +28,7 @@ with the reason why it does not stand in for a fix. Where the system falls short
 | A restore takes what a later backup lacks for deleted. | It stops where that may be a loss. | [The guess cost samples](bugs/a-small-loss-between-old-backups.md); the stop costs a flag. |
 | Any client on loopback may administer a node without credentials. | It must prove that it is the operator. | [A local proxy let everyone in](bugs/a-local-proxy-opened-the-admin-routes.md). |
 | A replica that serves is ready. | Not while it is fenced, cut off, behind or damaged. | A rolling restart that trusted the word stopped writes, or replaced the last good copy. |
+| A query finds no samples in expired time. | It also fails if a shard is over a day behind the others' cutoff, and keeps samples that the answer would lack. | Such an answer mixed two retentions, and said nothing. |
 
 ## Words that were loose, where the system did not change
 
@@ -44,3 +48,4 @@ with the reason why it does not stand in for a fix. Where the system falls short
 
 The README had three limits that were added after runs had failed: a slow link holds up writes, exports slow writes, and a full server refuses in no order. Each is a bug.
 Each was narrowed by a fix, and what remains of it has a test that is expected to fail.
+The equal shares of an overloaded shard do not hold [at a sudden onset](bugs/the-onset-of-an-overload-on-a-warm-server-stops-the-others.md). The page on writes says so, and points to the known issue.
