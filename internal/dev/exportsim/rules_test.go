@@ -3,6 +3,7 @@ package exportsim
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,18 @@ func TestRequestsThatGoWrongAreMadeAgain(t *testing.T) {
 }
 
 func TestAStoreThatIgnoresTrailersGetsMD5s(t *testing.T) {
-	total := make(map[string]int)
+	// The probe goes well, and then the first try of each file's part is damaged.
+	total := simulate(t, 1, small, func(w *world) {
+		w.bucket.IgnoresTrailers = true
+		w.spoil(func(_ *http.Request, operation string, before int) s3test.Mishap {
+			if operation != "UploadPart" || before > 0 {
+				return nil
+			}
+			w.note("a flipped bit")
+			return flipPart
+		})
+		w.requireHolds(w.start(inCluster, 20, nil).mustSucceed().want)
+	})
 	for seed := range uint64(8) {
 		addTo(total, simulate(t, seed, small, func(w *world) {
 			w.bucket.IgnoresTrailers = true

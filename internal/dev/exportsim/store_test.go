@@ -43,6 +43,13 @@ func odditiesOf(operation string) map[string]s3test.Mishap {
 	return all
 }
 
+func flipPart(w http.ResponseWriter, r *http.Request, store http.Handler) {
+	part, _ := io.ReadAll(r.Body) // it is in memory
+	part[len(part)/2] ^= 1
+	r.Body = io.NopCloser(bytes.NewReader(part))
+	store.ServeHTTP(w, r)
+}
+
 func flipListOfParts(w http.ResponseWriter, r *http.Request, store http.Handler) {
 	list, _ := io.ReadAll(r.Body) // it is in memory
 	list[bytes.Index(list, []byte("</ETag>"))-10] ^= 1
