@@ -9,6 +9,6 @@
 **Cause.** The time of day was counted from the date's instant.
 
 **Fix.** Import stops if that zone is not UTC on that day. Once the user has named the columns, the date is taken alone and `--tz` holds.
-The reverse, a local midnight saved as an instant in Parquet, had lost its `time`. Import now asks if only that column tells rows apart; with a row a day, it is still reported as not read.
+The reverse, a local midnight saved as an instant in Parquet, had lost its `time`. Import now asks if only that column tells rows apart, or [with a row a day](a-daily-readings-time-was-left-out.md).
 
 **Test.** `TestADateInUTCDoesNotOverruleTheZoneOfItsTimes` and `TestALocalDateMayBeWrittenAsAnInstant` in `internal/format/mapping`.

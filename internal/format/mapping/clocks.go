@@ -64,15 +64,14 @@ func (p *plan) needsClock(clock *column) bool {
 	return 4*(countGroups(all...)-countGroups(without(all, clock)...)) >= len(clock.cells)
 }
 
-// checkUnusedClock asks if the times looked whole, and yet rows differ only in a column of times of day.
-// A local date may have been saved as the instant of its midnight.
+// checkUnusedClock asks if the times looked whole, and yet a column of times of day may belong to them.
 func (p *plan) checkUnusedClock() error {
 	if p.times.main == nil || p.times.clock != nil {
 		return nil
 	}
 	for _, c := range p.free(func(c *column) bool { return c.content == clock && c.namesClock() && !c.partition }) {
-		if p.needsClock(c) {
-			return fmt.Errorf("only %s tells rows apart; if %s has just their dates, give %s and their zone with --tz, or else %s",
+		if p.needsClock(c) || p.mayCompleteDates(c) {
+			return fmt.Errorf("%s may be the rows' times of day; if %s has just their dates, give %s and their zone with --tz, or else %s",
 				list(c), list(p.times.main), flags("--time-column", p.times.main, c), flags("--drop-label", c))
 		}
 	}

@@ -219,9 +219,13 @@ func (c *column) day(row int, order string) (_ int64, ok bool) {
 
 // timeAt reads one of the first rows, before the order of day and month is known.
 func (c *column) timeAt(row int, order string) (cell.Time, error) {
+	return c.parseTime(c.cells[row], order)
+}
+
+func (c *column) parseTime(text, order string) (cell.Time, error) {
 	dialect := cell.Dialect{DateOrder: order}
-	if isDayNumber(c.cells[row]) {
+	if isDayNumber(text) {
 		dialect.TimeUnit = cell.Excel
 	}
-	return (&cell.Parser{Told: dialect, Known: dialect}).Time(c.timeText(c.cells[row]))
+	return (&cell.Parser{Told: dialect, Known: dialect}).Time(c.timeText(text))
 }

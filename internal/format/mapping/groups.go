@@ -1,6 +1,10 @@
 package mapping
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
 
 // rowGroups sorts the first rows into groups that have the same time and the same labels so far.
 type rowGroups struct {
@@ -47,6 +51,40 @@ func (g *rowGroups) cutUpBy(c *column) bool {
 func (g *rowGroups) changes(c *column) bool {
 	_, parts := refine(g.series, c)
 	return len(g.series) > 0 && parts > slices.Max(g.series)+1
+}
+
+// takeTurnsIn reports whether, within a series and in the order of time, c's cells come round at even intervals.
+// Readings either stay, or come back by chance. The times are ordered as text, which holds at least within an hour.
+func (g *rowGroups) takeTurnsIn(c *column, times []*column) bool {
+	order := make([]int, len(c.cells))
+	for row := range order {
+		order[row] = row
+	}
+	slices.SortStableFunc(order, func(a, b int) int {
+		sign := g.series[a] - g.series[b]
+		for _, t := range times {
+			sign = cmp.Or(sign, strings.Compare(t.cells[a], t.cells[b]))
+		}
+		return sign
+	})
+	type turn struct{ seen, at, gap, even int }
+	parts, n := refine(g.series, c)
+	turns := make([]turn, n)
+	for at, row := range order {
+		t := &turns[parts[row]]
+		gap := at - t.at
+		if t.seen > 1 && gap > 1 && 4*max(gap-t.gap, t.gap-gap) <= gap {
+			t.even++
+		}
+		t.seen, t.at, t.gap = t.seen+1, at, gap
+	}
+	// A device that reports more often than the others fills the rows between theirs, so the commonest cell is not judged.
+	slices.SortStableFunc(turns, func(a, b turn) int { return b.seen - a.seen })
+	var others turn
+	for _, t := range turns[1:] {
+		others.seen, others.even = others.seen+t.seen, others.even+t.even
+	}
+	return others.even >= manyRows/4 && 2*others.even >= others.seen
 }
 
 // refine parts the rows of each group by their cells in c, and numbers the new groups from 0.

@@ -174,6 +174,8 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 		return inDoubt
 	case wide && whole && c.digits() >= meterDigits && (distinct == 1 || 2*distinct <= len(c.cells) && rows.changes(c)):
 		return inDoubt // the numbers of meters that report at their own moments, perhaps
+	case wide && whole && p.mayNumberDevices(c, rows):
+		return inDoubt
 	case wide && c.content != quantity:
 		return asValue
 	case whole && distinct == 1 && greatest != 0:
@@ -184,6 +186,15 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 		return unread
 	}
 	return inDoubt
+}
+
+// mayNumberDevices recognises, under a name like panel, the numbers of devices that never report at one time.
+// The name alone does not: a battery may be its charge, and a room its temperature.
+func (p *plan) mayNumberDevices(c *column, rows *rowGroups) bool {
+	if least, greatest := c.bounds(); c.named("module panel rack") && least == 1 && greatest > 1 && greatest == c.distinct() {
+		return true
+	}
+	return c.named(partNames+" "+seriesNames) && !c.named("signal quantity measurement") && rows.takeTurnsIn(c, p.times.all())
 }
 
 // askAbout returns an error with the flags for each thing that the columns may be.

@@ -27,12 +27,16 @@ func (m *mapper) rowTime(row int) (t cell.Time, err error) {
 	} else {
 		t, err = m.calendarDay(row)
 	}
+	isLocalDate := columns.isGiven && (columns.clock != nil || m.slots != nil) && m.isMidnightInZone(t)
+	if isLocalDate {
+		t.Offset = m.offsetAt(t)
+	}
 	switch {
 	case err != nil:
 		return t, err
 	case columns.clock != nil:
 		t, err = m.addClock(t, row)
-	case m.slots != nil && sinceMidnight(t.Millis) != 0:
+	case m.slots != nil && !isLocalDate && sinceMidnight(t.Millis) != 0:
 		err = fmt.Errorf("%s has a time of day, unlike in the first rows, so the columns %s can't be times of day too; "+
 			"name them with --value-column to make each a series", list(columns.main), list(m.values...))
 	case m.slots != nil:
@@ -161,9 +165,6 @@ func (m *mapper) wholeNumber(c *column, row, least, greatest int) (int, error) {
 
 func (m *mapper) addClock(day cell.Time, row int) (cell.Time, error) {
 	columns := &m.times
-	if columns.isGiven && !day.Local && m.Zone != nil && sinceMidnight(day.Millis+m.offsetAt(day)) == 0 {
-		day.Offset = m.offsetAt(day) // it is midnight by Options.Zone, however it is written
-	}
 	if m.Period != 0 {
 		day, err := m.startOfDay(day)
 		if err != nil {

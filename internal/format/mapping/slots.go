@@ -21,7 +21,7 @@ type slot struct {
 // findSlots recognises a table with a row for each day and a column for each time of day.
 // Each column's name gives its time, wherever it stands.
 func (p *plan) findSlots() error {
-	if !p.times.holdsDays() || p.values != nil {
+	if p.times.clock != nil || p.values != nil {
 		return nil
 	}
 	var found []*family
@@ -37,6 +37,11 @@ func (p *plan) findSlots() error {
 	// A few others, such as tariff1 and tariff2, are no second set.
 	slices.SortStableFunc(found, func(a, b *family) int { return len(b.columns) - len(a.columns) })
 	f := found[0]
+	if !p.times.holdsDays() {
+		if ok, err := p.takesInstantsForDates(f); !ok {
+			return err
+		}
+	}
 	if len(found) > 1 && 2*len(found[1].columns) > len(f.columns) {
 		return fmt.Errorf("the columns like %s seem to be two sets of times of day; "+
 			"leave one set out with --drop-label, or name columns with --value-column to make each a series",

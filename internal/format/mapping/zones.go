@@ -219,8 +219,8 @@ func (m *mapper) checkAbbreviation(t cell.Time, c *column) (err error) {
 }
 
 // offsetAt returns how many milliseconds Options.Zone is ahead of UTC at an instant.
-func (m *mapper) offsetAt(t cell.Time) int64 {
-	_, seconds := time.UnixMilli(t.Millis).In(cmp.Or(m.Zone, time.UTC)).Zone()
+func (p *plan) offsetAt(t cell.Time) int64 {
+	_, seconds := time.UnixMilli(t.Millis).In(cmp.Or(p.Zone, time.UTC)).Zone()
 	return int64(seconds) * 1000
 }
 
