@@ -9,6 +9,6 @@
 **Cause.** The comparison left out parts without `cutoff_ms`. A checkpoint without one was likewise given the cutoff of the day on which it resumed.
 
 **Fix.** If any part looked back into expired time, one that names no cutoff is refused, and has to be exported again. Its time would not do, since a new retention moves the cutoff at any hour. Such a checkpoint starts again.
-Parts still join if none of them records a cutoff, as when the last release made them all.
+[Parts still join](parts-of-the-last-release-join-across-cutoffs.md) if none of them records a cutoff, as when the last release made them all.
 
 **Test.** `TestPartsWhoseStepsLookedBackToTwoCutoffsDoNotJoin` in `internal/transfer/upload`, and `TestAnExportOfTheLastReleaseResumesWithOneCutoff` in `internal/dev/e2e/retention`.

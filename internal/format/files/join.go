@@ -96,8 +96,11 @@ func checkUnexpired(parts []Verified) error {
 // A step with an Agg does not look back.
 func checkOneCutoff(parts []Verified) error {
 	latest := slices.MaxFunc(parts, func(a, b Verified) int { return cmp.Compare(a.cutoff(), b.cutoff()) })
-	if latest.cutoff() == series.MinTime || latest.Manifest.Query.Agg != "" {
+	if latest.Manifest.Query.Agg != "" {
 		return nil
+	}
+	if latest.cutoff() == series.MinTime {
+		return checkNoLaterCutoff(parts)
 	}
 	for _, part := range parts {
 		switch {
@@ -108,6 +111,26 @@ func checkOneCutoff(parts []Verified) error {
 		case part.cutoff() < latest.cutoff():
 			return fmt.Errorf("%s counts samples from before %s, which had expired when %s was exported, so only some series count them; "+
 				"export the first of the two again", part.Name, result.FormatTime(latest.cutoff()), latest.Name)
+		}
+	}
+	return nil
+}
+
+// checkNoLaterCutoff is for parts of which some met no cutoff, and others, of an earlier release, do not say.
+// The former vouch for the latter only until midnight, when cutoffs move.
+func checkNoLaterCutoff(parts []Verified) error {
+	recorded := slices.DeleteFunc(slices.Clone(parts), func(v Verified) bool { return v.Manifest.Cutoff == nil })
+	if len(recorded) == 0 {
+		return nil
+	}
+	const day = 24 * time.Hour
+	last := slices.MaxFunc(recorded, func(a, b Verified) int { return a.Manifest.Began.Compare(b.Manifest.Began) })
+	midnight := last.Manifest.Began.Truncate(day).Add(day)
+	for _, part := range parts {
+		if part.Manifest.Cutoff == nil && !part.Manifest.Finished.Before(midnight) {
+			return fmt.Errorf("%s may lack samples that %s counts, if they expired at %s; an earlier release did not record that, "+
+				"so export the first of the two again, with an upgraded client and server",
+				part.Name, last.Name, result.FormatTime(midnight.UnixMilli()))
 		}
 	}
 	return nil
@@ -180,19 +203,22 @@ func checkOneCalendar(parts []Verified) error {
 }
 
 // checkOnePlan finds a part that an earlier job has left, which may have had the same query and the same borders.
-// A part that names no plan, as those of earlier releases do, must have begun after the others' plan was made.
 func checkOnePlan(parts []Verified) error {
 	newest := slices.MaxFunc(parts, func(a, b Verified) int { return a.Manifest.Planned.Compare(b.Manifest.Planned) })
 	planned := newest.Manifest.Planned
 	for _, part := range parts {
-		m := part.Manifest
-		if m.Planned.Equal(planned) || m.Planned.IsZero() && !m.Began.Before(planned.Truncate(time.Second)) {
-			continue
+		if !part.Manifest.FollowsPlan(planned) {
+			return fmt.Errorf("%s is older than the plan of %s, which was made at %s; export that part again",
+				part.Name, newest.Name, planned.Format(time.RFC3339))
 		}
-		return fmt.Errorf("%s is older than the plan of %s, which was made at %s; export that part again",
-			part.Name, newest.Name, planned.Format(time.RFC3339))
 	}
 	return nil
+}
+
+// FollowsPlan reports whether m counts as a part of the plan that was made at a time.
+// One that names no plan, as those of earlier releases do, must have begun after that.
+func (m *Manifest) FollowsPlan(made time.Time) bool {
+	return m.Planned.Equal(made) || m.Planned.IsZero() && !m.Began.Before(made.Truncate(time.Second))
 }
 
 // compareEnds orders the ends of ranges, where an empty one lies after all keys.

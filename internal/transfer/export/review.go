@@ -110,7 +110,7 @@ func (r *run) otherPart(was *files.Manifest) string {
 	case reachesEnd && series.After(old.After, old.AfterTime).Covers(series.After(now.After, now.AfterTime)):
 	case len(old.After) == 0 && len(old.Through) == 0:
 		return "all the series, of which this is only a part"
-	case was.Planned.Equal(r.Planned) && old.Start == now.Start && old.End == now.End:
+	case was.FollowsPlan(r.Planned) && old.Start == now.Start && old.End == now.End:
 		return "another part of this job"
 	}
 	return ""

@@ -80,6 +80,7 @@ func TestAPartDoesNotReplaceOtherSeriesOfItsJob(t *testing.T) {
 			refused bool
 		}{
 			{part(0), plan.Made, false}, {part(0), plan.Made, false}, {part(1), plan.Made, true}, {part(2), plan.Made, true},
+			{part(0), time.Time{}, false}, {part(1), plan.Made, true}, // an earlier release names no plan
 			{moved, later, false}, // the next run's borders differ
 			{whole, time.Time{}, false}, {part(1), later, true}, {part(0), time.Time{}, true}, {inside, time.Time{}, true},
 		} {

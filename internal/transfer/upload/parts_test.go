@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/format/files"
 	"kestrelgrid.example/sluice/internal/model/series"
 )
@@ -87,4 +88,41 @@ func TestPartsWhoseStepsLookedBackToTwoCutoffsDoNotJoin(t *testing.T) {
 			t.Errorf("with no cutoff beside steps that read no expired time: %v", err)
 		}
 	}
+}
+
+// partsAround returns the two parts of a job with steps. The first was exported an hour before midnight, and the second some time later.
+func partsAround(t *testing.T, after time.Duration) []files.Verified {
+	later := exported(t, 1, "b@2=1", func(m *files.Manifest) { m.Planned, m.Query.After = time.UnixMilli(midnight+1), named(t, "a") })
+	parts, err := files.VerifyAll(t.Context(), []string{partOf(t, 1, "a"), later})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, part := range parts {
+		m, at := part.Manifest, time.UnixMilli(midnight+23*hourMillis).Add(time.Duration(i)*after)
+		m.Query.Step, m.Began, m.Finished = hourMillis, at, at
+	}
+	return parts
+}
+
+func TestAPartThatMetNoCutoffVouchesForOthersUntilMidnight(t *testing.T) {
+	for _, c := range []struct {
+		after    time.Duration
+		recorded int
+		joins    bool
+	}{{time.Hour - time.Second, 0, true}, {time.Hour, 0, false}, {48 * time.Hour, 1, true}} {
+		parts := partsAround(t, c.after)
+		parts[c.recorded].Manifest.Cutoff = new(series.MinTime)
+		if _, err := files.Join(parts); (err == nil) != c.joins || err != nil && !strings.Contains(err.Error(), "earlier release") {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+// Nothing tells these from the sound parts of a cluster that has no retention.
+func TestPartsOfTheLastReleaseWithTwoCutoffsDoNotJoin(t *testing.T) {
+	knownbug.Expect(t, "the parts join", func(t *testing.T) {
+		if _, err := files.Join(partsAround(t, 2*time.Hour)); err == nil {
+			t.Error("the parts join, although a day may have expired between them")
+		}
+	})
 }
