@@ -10,6 +10,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -43,16 +44,7 @@ func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
 
 // serveCutoff answers with the cutoff from which an export is to be read, unless the shards disagree on it.
 // With skipped_before, it checks the cutoff that an export has followed instead.
-func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request) error {
-	form, err := params.Read(w, r, s.Ledger)
-	if err != nil {
-		return err
-	}
-	defer form.Release()
-	req, plan, err := form.ExportPlan(s.Topology)
-	if err != nil {
-		return err
-	}
+func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
 	followed, err := form.Time("skipped_before", series.MinTime)
 	if err != nil {
 		return err

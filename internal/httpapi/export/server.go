@@ -15,8 +15,11 @@ import (
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
 	"kestrelgrid.example/sluice/internal/httpapi/backend"
+	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/httpapi/respond"
+	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
@@ -58,14 +61,32 @@ func RegisterOpener(mux *http.ServeMux, config Config, open backend.Opener) {
 	s.histories = semaphore.NewWeighted(config.Ledger.Limit(flow.Elastic) / historyShare)
 	for _, method := range []string{http.MethodGet, http.MethodPost} {
 		mux.HandleFunc(method+" /api/v1/export", s.serveExport)
-		mux.HandleFunc(method+" /api/v1/export/survey", respond.OrError(s.serveSurvey))
-		mux.HandleFunc(method+" /api/v1/export/trailer", respond.OrError(s.serveTrailer))
-		mux.HandleFunc(method+" "+result.CutoffPath, respond.OrError(s.serveCutoff))
+		mux.HandleFunc(method+" /api/v1/export/survey", s.aboutExport(s.serveSurvey))
+		mux.HandleFunc(method+" /api/v1/export/trailer", s.aboutExport(s.serveTrailer))
+		mux.HandleFunc(method+" "+result.CutoffPath, s.aboutExport(s.serveCutoff))
 		mux.HandleFunc(method+" "+CountPath, respond.OrError(s.serveCount))
 	}
 	mux.HandleFunc("POST /api/v1/export/stripe", respond.OrError(s.serveStripe))
 	mux.HandleFunc("POST "+result.JobPath, respond.OrError(s.serveJob))
 	mux.HandleFunc("GET "+RetentionPath, respond.OrError(s.serveRetention))
+}
+
+// aboutExport returns a handler that reads an export's parameters, and holds them while serve answers.
+func (s *server) aboutExport(
+	serve func(http.ResponseWriter, *http.Request, *params.Form, stream.Request, *promql.Plan) error,
+) http.HandlerFunc {
+	return respond.OrError(func(w http.ResponseWriter, r *http.Request) error {
+		form, err := params.Read(w, r, s.Ledger)
+		if err != nil {
+			return err
+		}
+		defer form.Release()
+		req, plan, err := form.ExportPlan(s.Topology)
+		if err != nil {
+			return err
+		}
+		return serve(w, r, form, req, plan)
+	})
 }
 
 type metrics struct {

@@ -15,6 +15,7 @@ import (
 	"kestrelgrid.example/sluice/internal/httpapi/params"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 	"kestrelgrid.example/sluice/internal/storage/store/piece"
 )
@@ -41,16 +42,7 @@ const (
 	refineTimeout = 5 * time.Second
 )
 
-func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request) error {
-	form, err := params.Read(w, r, s.Ledger)
-	if err != nil {
-		return err
-	}
-	defer form.Release()
-	req, plan, err := form.ExportPlan(s.Topology)
-	if err != nil {
-		return err
-	}
+func (s *server) serveSurvey(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) error {
 	parts, err := strconv.Atoi(cmp.Or(form.Get("parts"), "1"))
 	if err != nil || parts < 1 || parts > result.MaxParts {
 		return fault.New(fault.BadRequest, "parts must be a number from 1 to %d", result.MaxParts)

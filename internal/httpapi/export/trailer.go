@@ -13,20 +13,12 @@ import (
 	"kestrelgrid.example/sluice/internal/model/chunk"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
+	"kestrelgrid.example/sluice/internal/promql"
 	"kestrelgrid.example/sluice/internal/query"
 )
 
 // serveTrailer answers with the trailer that an export would have now, and sends none of its samples.
-func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request) error {
-	form, err := params.Read(w, r, s.Ledger)
-	if err != nil {
-		return err
-	}
-	defer form.Release()
-	req, plan, err := form.ExportPlan(s.Topology)
-	if err != nil {
-		return err
-	}
+func (s *server) serveTrailer(w http.ResponseWriter, r *http.Request, form *params.Form, req stream.Request, plan *promql.Plan) (err error) {
 	last := series.After(req.Through, nil)
 	if text := form.Get("through_time"); text != "" {
 		if last.Time, err = strconv.ParseInt(text, 10, 64); err != nil || last.IsZero() {
