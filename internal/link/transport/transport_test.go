@@ -135,6 +135,10 @@ func TestStripedFramesArriveInOrder(t *testing.T) {
 	root, storage := pair(t)
 	storage.HandleStreams(func(_ context.Context, out *Outbound, _ []byte) error {
 		for i := range frames {
+			// The receiver's limit on bytes in flight sends the grant in parts.
+			for credit, _ := out.Credit().State(); credit.Bytes < size; credit, _ = out.Credit().State() {
+				<-out.Credit().Changed()
+			}
 			frame := flow.NewBuffer(size)
 			frame.Bytes = le.AppendUint32(frame.Bytes, uint32(i))[:size>>(i%4)] // some overtake as urgent
 			out.Credit().Spend(frame)
