@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -45,6 +46,8 @@ type Options struct {
 	Wrap func(http.Handler) http.Handler
 	Log  *slog.Logger
 	TLS  bool
+	// Listener is used in place of a port on loopback.
+	Listener net.Listener
 }
 
 // A Server is a root without a tree.
@@ -80,6 +83,10 @@ func Serve(t testing.TB, options Options) *Server {
 		defer handlers.Done()
 		mux.ServeHTTP(w, r)
 	}))
+	if options.Listener != nil {
+		s.Listener.Close()
+		s.Listener = options.Listener
+	}
 	if options.Wrap != nil {
 		s.Config.Handler = options.Wrap(s.Config.Handler)
 	}

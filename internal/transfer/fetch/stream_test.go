@@ -31,7 +31,7 @@ import (
 func everything() Query { return Query{Match: []string{"m"}, End: series.MaxTime} }
 
 // drain reads an export to its end, and returns its trailer and the client's notices.
-func drain(t *testing.T, config Config, query Query) (trailer result.Trailer, notices []string, err error) {
+func drain(t *testing.T, config Config, query Query, changes ...func(*Client)) (trailer result.Trailer, notices []string, err error) {
 	t.Helper()
 	config.Notify = func(message string) { notices = append(notices, message) }
 	client, err := New(config)
@@ -42,6 +42,9 @@ func drain(t *testing.T, config Config, query Query) (trailer result.Trailer, no
 	// By this clock the client waits half of its time, so a large result gets stripes on a busy machine too.
 	var ticks atomic.Int64
 	client.now = func() time.Time { return time.UnixMicro(ticks.Add(1)) }
+	for _, change := range changes {
+		change(client)
+	}
 	stream := client.Open(query, nil, 0)
 	defer stream.Close()
 	var state result.State
@@ -194,12 +197,6 @@ func TestAWatchdogCountsOnlySilentWaiting(t *testing.T) {
 	})
 }
 
-// slowly makes the server the bottleneck, so that the client wants stripes.
-func slowly(context.Context, int) error {
-	time.Sleep(200 * time.Microsecond)
-	return nil
-}
-
 // A blackHole is a connection that loses all packets from some frame on. Its socket still has room for a few frames.
 type blackHole struct {
 	http.ResponseWriter
@@ -237,24 +234,44 @@ func forgettingFrames(next http.Handler) http.Handler {
 	})
 }
 
+// exportInBubble requires all of data from a server with slow connections. On a real clock,
+// a busy machine can make a stripe join too late, or a sound connection seem stuck.
+func exportInBubble(t *testing.T, data apitest.Data, wrap func(http.Handler) http.Handler) (queries int64, notices []string) {
+	synctest.Test(t, func(t *testing.T) {
+		slowly := tapping(func(_ *http.Request, _ int, p []byte) []byte {
+			time.Sleep(200 * time.Microsecond)
+			return p
+		})
+		pipes := apitest.NewPipes()
+		server := apitest.Serve(t, apitest.Options{Data: data, Listener: pipes, Wrap: func(next http.Handler) http.Handler {
+			return slowly(wrap(next))
+		}})
+		trailer, said, err := drain(t, Config{Servers: []string{server.URL}}, everything(), func(c *Client) {
+			c.transport.DialContext = pipes.Dial
+		})
+		if err != nil || trailer.Totals != data.Totals() || trailer.Partial() {
+			t.Fatalf("got %+v, %v; want %+v", trailer, err, data.Totals())
+		}
+		queries, notices = server.Opened.Load(), said
+	})
+	return queries, notices
+}
+
 func TestStripes(t *testing.T) {
 	data := apitest.Generate(7000, 1440)
 	isStripe := func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/stripe") }
-	serve := func(t *testing.T, wrap func(http.Handler) http.Handler) *apitest.Server {
-		return apitest.Serve(t, apitest.Options{Data: data, OnFrame: slowly, Wrap: wrap})
-	}
 
 	t.Run("share one query", func(t *testing.T) {
 		var striped atomic.Int64
-		server := serve(t, tapping(func(r *http.Request, _ int, p []byte) []byte {
+		queries, _ := exportInBubble(t, data, tapping(func(r *http.Request, _ int, p []byte) []byte {
 			if isStripe(r) {
 				striped.Add(int64(len(p)))
 				time.Sleep(rand.N(2 * time.Millisecond)) // so that frames overtake each other
 			}
 			return p
 		}))
-		if requireWhole(t, data, server.URL); striped.Load() < 1<<20 || server.Opened.Load() != 1 {
-			t.Errorf("%d bytes came on stripes, of %d queries", striped.Load(), server.Opened.Load())
+		if striped.Load() < 1<<20 || queries != 1 {
+			t.Errorf("%d bytes came on stripes, of %d queries", striped.Load(), queries)
 		}
 	})
 	t.Run("retired", func(t *testing.T) {
@@ -311,7 +328,7 @@ func TestStripes(t *testing.T) {
 	})
 	t.Run("refused", func(t *testing.T) {
 		var refused atomic.Bool
-		server := serve(t, func(next http.Handler) http.Handler {
+		queries, _ := exportInBubble(t, data, func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				if isStripe(r) {
 					refused.Store(true)
@@ -320,8 +337,8 @@ func TestStripes(t *testing.T) {
 				next.ServeHTTP(w, r)
 			})
 		})
-		if requireWhole(t, data, server.URL); !refused.Load() || server.Opened.Load() != 1 {
-			t.Errorf("refused: %v; %d queries", refused.Load(), server.Opened.Load())
+		if !refused.Load() || queries != 1 {
+			t.Errorf("refused: %v; %d queries", refused.Load(), queries)
 		}
 	})
 	// The connection takes three more frames, which go nowhere, and then blocks for good.
@@ -331,7 +348,7 @@ func TestStripes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var joined, struck atomic.Bool
-			server := serve(t, func(next http.Handler) http.Handler {
+			queries, notices := exportInBubble(t, data, func(next http.Handler) http.Handler {
 				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 					next.ServeHTTP(&blackHole{ResponseWriter: w, request: r, room: 3, opens: func(sent int) bool {
 						if isStripe(r) && sent > 200_000 {
@@ -341,8 +358,8 @@ func TestStripes(t *testing.T) {
 					}}, r)
 				})
 			})
-			if notices := requireWhole(t, data, server.URL); !struck.Load() || server.Opened.Load() != 1 {
-				t.Errorf("struck: %v; %d queries; %q", struck.Load(), server.Opened.Load(), notices)
+			if !struck.Load() || queries != 1 {
+				t.Errorf("struck: %v; %d queries; %q", struck.Load(), queries, notices)
 			}
 		})
 	}
@@ -358,10 +375,9 @@ func TestStripes(t *testing.T) {
 				}
 				return nil
 			})
-			server := serve(t, func(next http.Handler) http.Handler { return strike(forgettingFrames(next)) })
-			notices := requireWhole(t, data, server.URL)
-			if !struck.Load() || server.Opened.Load() < 2 || hang && !strings.Contains(notices[0], "stuck") {
-				t.Errorf("struck: %v; %d queries; %q", struck.Load(), server.Opened.Load(), notices)
+			queries, notices := exportInBubble(t, data, func(next http.Handler) http.Handler { return strike(forgettingFrames(next)) })
+			if !struck.Load() || queries < 2 || hang && !strings.Contains(notices[0], "stuck") {
+				t.Errorf("struck: %v; %d queries; %q", struck.Load(), queries, notices)
 			}
 		})
 	}
