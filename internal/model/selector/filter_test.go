@@ -3,9 +3,12 @@ package selector
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"regexp/syntax"
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -105,6 +108,7 @@ func TestPrefilterGuessesOnlyWhenSpentAndConfirmCorrectsIt(t *testing.T) {
 func FuzzMatchesAgreesWithPrometheus(f *testing.F) {
 	for _, pattern := range []string{
 		".*ab[0-9]+|.*cd[0-9]+", "[a-z]+(ab|c?)[0-9]+", "(?i:AB)[0-9]+|x+", "(ab)*[0-9]+|(cd)+x*", `\x{FFFD}+|x+`, "x+|",
+		`\x{FFFD}`, `\pp`,
 	} {
 		for _, value := range []string{"ab1", "xcd22", "q1", "1", "cdcd", "x", "\xff"} {
 			f.Add(pattern, value)
@@ -116,11 +120,21 @@ func FuzzMatchesAgreesWithPrometheus(f *testing.F) {
 		}
 		for _, kind := range []labels.MatchType{labels.MatchRegexp, labels.MatchNotRegexp} {
 			m, err := compile(context.Background(), Matcher{kind, "id", pattern}, new(maxTableWork))
-			if err == nil && m.Matches(value) != labels.MustNewMatcher(kind, "id", pattern).Matches(value) {
+			if err == nil && m.Matches(value) != (prometheusMatches(pattern, value) == (kind == labels.MatchRegexp)) {
 				t.Errorf("%v on %q gives %t", m, value, m.Matches(value))
 			}
 		}
 	})
+}
+
+// prometheusMatches asks Go's regular expressions where Prometheus has no answer. Its older parser lacks names
+// such as \pp. And on text that is not UTF-8, which no label has, its shortcuts contradict its own regular expressions.
+func prometheusMatches(pattern, value string) bool {
+	_, refusal := labels.NewMatcher(labels.MatchRegexp, "id", pattern)
+	if tree, err := syntax.Parse(pattern, syntax.Perl|syntax.DotNL); err == nil && (refusal != nil || !utf8.ValidString(value)) {
+		return regexp.MustCompile("^(?:" + tree.String() + ")$").MatchString(value) // printing it closes a \Q
+	}
+	return labels.MustNewMatcher(labels.MatchRegexp, "id", pattern).Matches(value)
 }
 
 func TestImplies(t *testing.T) {
