@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,7 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 	for _, n := range t.Nodes {
 		bring(&n.DataDir)
 	}
-	if err := errors.Join(f.requireOtherDisks(t, earlier), f.requireNoStrayCopy(t, state, earlier)); err != nil {
+	if err := cmp.Or(f.requireOtherDisks(t, earlier), f.requireNoStrayCopy(t, earlier)); err != nil {
 		return err
 	}
 	bring(&state.Credentials)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -19,15 +20,23 @@ const inodeFile = "folder.inode"
 
 // inodes returns the folder's present inode, and that of its last start, or "" if none is known.
 func (f *folder) inodes() (present, last string, _ error) {
-	var info syscall.Stat_t
-	if err := syscall.Stat(f.path, &info); err != nil {
-		return "", "", fmt.Errorf("%s: %w", f.path, err)
+	present, err := inodeOf(f.path)
+	if err != nil {
+		return "", "", err
 	}
 	text, err := os.ReadFile(f.file(inodeFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
-	return strconv.FormatUint(info.Ino, 10), string(text), err
+	return present, string(text), err
+}
+
+func inodeOf(path string) (string, error) {
+	var info syscall.Stat_t
+	if err := syscall.Stat(path, &info); err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return strconv.FormatUint(info.Ino, 10), nil
 }
 
 func (f *folder) saveInode() error {
@@ -38,22 +47,20 @@ func (f *folder) saveInode() error {
 	return renameio.WriteFile(f.file(inodeFile), []byte(present), 0o644)
 }
 
-// requireNoStrayCopy refuses a copy that would run on a disk of its original, which has left its place.
-func (f *folder) requireNoStrayCopy(t *topology.Topology, state *State, originalDir string) error {
-	if _, err := os.Stat(originalDir); err == nil {
-		return nil
-	}
+// requireNoStrayCopy refuses a copy whose original has left its place, unless all its disks are inside it.
+// Nothing can then tell whether the original uses an outside disk too.
+func (f *folder) requireNoStrayCopy(t *topology.Topology, originalDir string) error {
 	present, last, err := f.inodes()
-	if err != nil || last == "" || last == present {
+	if err != nil || last == "" || last == present || ospath.Same(originalDir, f.path) {
 		return err
 	}
-	for _, n := range t.Nodes {
-		was := state.Node(n.Name)
-		if was != nil && f.isOutside(n) && ospath.Same(n.DataDir, f.bring(was.DataDir, originalDir)) {
-			return fmt.Errorf(`%s is a copy of %s, which may have moved, and both would use %s; `+
-				`copy that too and change its "data_dir" in %s, or if the original is gone for good, delete %s`,
-				f.path, originalDir, n.DataDir, f.file(TopologyFile), f.file(inodeFile))
-		}
+	if there, err := inodeOf(originalDir); err == nil && there == last {
+		return nil
+	}
+	if i := slices.IndexFunc(t.Nodes, f.isOutside); i >= 0 {
+		return fmt.Errorf(`%s is a copy of %s, which may have moved, and then both would use %s; `+
+			`make sure that each "data_dir" in %s is this folder's alone, and delete %s`,
+			f.path, originalDir, t.Nodes[i].DataDir, f.file(TopologyFile), f.file(inodeFile))
 	}
 	return nil
 }

@@ -143,6 +143,9 @@ func (f *folder) create(ctx context.Context, spec Spec, guard *ports.Guard) (*to
 	}
 	err := FormatDisks(ctx, t, t.Nodes)
 	if err == nil {
+		err = f.saveInode()
+	}
+	if err == nil {
 		err = t.Save(f.file(TopologyFile))
 	}
 	if err != nil {
