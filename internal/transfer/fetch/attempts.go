@@ -34,6 +34,8 @@ type attempts struct {
 	failures int // since the last success
 	// Of those, breaks had a broken answer, and the last overdue came after the patience had run out.
 	breaks, overdue int
+	// untrusted counts the last failures in a row that were for a certificate.
+	untrusted int
 	// failing is when they began, and heard when a server last worked on the request or said that it lacks memory.
 	failing, heard time.Time
 	notified       time.Time
@@ -58,7 +60,7 @@ func (a *attempts) succeeded() {
 	if a.failures > 0 {
 		a.client.preferred.Store(int64(a.index))
 	}
-	a.failures, a.breaks, a.overdue = 0, 0, 0
+	a.failures, a.breaks, a.overdue, a.untrusted = 0, 0, 0, 0
 }
 
 // failed waits until the next attempt is due, or returns the error that ends the request.
@@ -67,6 +69,11 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 		return fault.New(fault.Cancelled, "%v", context.Cause(ctx))
 	}
 	failure, config, from := fault.From(err), a.client.config, a.server()
+	if _, isUntrusted := errors.AsType[untrustedError](err); !isUntrusted {
+		a.untrusted = 0
+	} else if a.untrusted++; a.untrusted == len(config.Servers) {
+		return fault.New(fault.Unauthorized, "%s: %v", from, failure)
+	}
 	round := a.failures / len(config.Servers)
 	if a.failures == 0 {
 		a.failing, a.heard = time.Now(), time.Now()

@@ -220,13 +220,21 @@ func (c *Client) roundTrip(r *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
+// An untrustedError says that a server's certificate was refused. Only another server can do better.
+type untrustedError struct{ error }
+
+func (e untrustedError) Unwrap() error { return e.error }
+
 // connectionError marks err as worth another attempt, unless it is a mistake of configuration.
 func connectionError(err error) error {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isForeign := errors.AsType[x509.UnknownAuthorityError](err)
 	_, plain := errors.AsType[tls.RecordHeaderError](err)
 	switch {
+	case untrusted && isForeign:
+		return untrustedError{fault.New(fault.Unavailable, "%v; name the cluster's authority with --ca-file or SLUICE_CA_FILE", err)}
 	case untrusted:
-		return fault.New(fault.Unauthorized, "%v; name the cluster's authority with --ca-file or SLUICE_CA_FILE", err)
+		return untrustedError{fault.New(fault.Unavailable, "%v", err)}
 	case plain:
 		return fault.New(fault.BadRequest, "the server does not speak TLS; use http:// and not https://")
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
