@@ -13,6 +13,13 @@ import (
 // An upgrade node by node makes no term leap, so the logs of two tries can look like one.
 func TestARestoreAsksAboutWritesThatAWayBackFromAnUpgradeLost(t *testing.T) {
 	t.Parallel()
+	for name, replacesDisks := range map[string]bool{"on the same disks": false, "on new disks": true} {
+		t.Run(name, func(t *testing.T) { upgradeTwice(t, replacesDisks) })
+	}
+}
+
+func upgradeTwice(t *testing.T, replacesDisks bool) {
+	t.Parallel()
 	old, c, copies, backups := e2e.Release(t, lastRelease), e2e.New(t), t.TempDir(), t.TempDir()
 	upOld := func(flags ...string) {
 		e2e.Finish(t, exec.Command(old, append([]string{"up", "--dir", c.Dir, "--wait", e2e.Patience.String()}, flags...)...)).Succeeded()
@@ -65,6 +72,14 @@ func TestARestoreAsksAboutWritesThatAWayBackFromAnUpgradeLost(t *testing.T) {
 	upOld()
 	for range 4 { // so that the terms and the log pass those of the first try
 		roll()
+	}
+	if replacesDisks {
+		for _, name := range replicas {
+			c.Stop(name)
+			c.Wipe(name)
+			c.Start(name)
+			c.AwaitReady()
+		}
 	}
 	for i := range int64(60) {
 		c.Save(e2e.Samples{{Name: "kept", Time: newYear + i}: 1})
