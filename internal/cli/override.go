@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -16,7 +18,7 @@ import (
 func newOverrideCommand() *cobra.Command {
 	var (
 		servers serverFlags
-		request admin.OverrideRequest
+		request = admin.OverrideRequest{RollCall: true}
 		accept  bool
 	)
 	cmd := &cobra.Command{
@@ -24,9 +26,9 @@ func newOverrideCommand() *cobra.Command {
 		Short: "Let waiting replicas recover without the peers or disks that are gone",
 		Long: `A replica that cannot prove that it has every saved write waits, and "sluice status"
 says for what. This tells such replicas to recover from the peers that answer.
-Writes that were saved only on the missing disks are lost, and exports will not
-say so. Make sure first that the missing nodes are stopped, not merely cut off.
-A node that answers the server or a peer is never given up.
+Writes that were saved only on the missing disks are lost, and exports can only
+warn of that. Make sure first that the missing nodes are stopped, not merely cut
+off. A node that answers the server or a peer is never given up.
 
 Replicas that are not waiting are left alone.`,
 		Example: "  sluice override --server http://127.0.0.1:40100 --shards 7,12 --accept-data-loss",
@@ -39,7 +41,9 @@ Replicas that are not waiting are left alone.`,
 				return usagef("an override may lose saved writes; add --accept-data-loss to go ahead")
 			}
 			replicas, err := postAdmin[[]admin.Overridden](cmd, &servers, admin.OverridePath, request)
-			if err != nil {
+			if fault.Is(err, fault.BadRequest) && strings.Contains(err.Error(), "roll_call") {
+				return errors.New("the server runs an older release, whose override is not safe; upgrade it first")
+			} else if err != nil {
 				return err
 			}
 			taken := false

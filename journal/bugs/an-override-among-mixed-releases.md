@@ -8,6 +8,6 @@
 
 **Cause.** The old release begins no new era at an override, so the new replica kept a store whose entries had been replaced. The manual only advised against the step.
 
-**Fix.** The server leaves a shard alone while any of its running replicas does not answer the roll call, as older releases do not. Restarting those with the new binary is always possible, also while they are blocked. A query server of an older release still lets the override through, which is one more reason to upgrade those first.
+**Fix.** The server leaves a shard alone while any of its running replicas does not answer the roll call, as older releases do not. Restarting those with the new binary is always possible, also while they are blocked. A query server of an older release would let the override through, so [the command refuses it](an-override-went-through-an-old-root.md).
 
 **Test.** `TestAnOverrideIsRefusedBesideAnOlderRelease` in `internal/dev/e2e/replicas`.

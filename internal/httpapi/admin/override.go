@@ -16,6 +16,8 @@ import (
 type OverrideRequest struct {
 	Shards []int `json:"shards,omitempty"`
 	All    bool  `json:"all,omitempty"`
+	// RollCall changes nothing, since the roll is always called. Earlier releases call none, and refuse the field.
+	RollCall bool `json:"roll_call,omitempty"`
 }
 
 // An Overridden is a replica that was waiting, and whether the override reached it.
