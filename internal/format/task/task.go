@@ -89,6 +89,8 @@ type Outcome struct {
 	// Columns has a bit for each label column that has a value.
 	Columns  uint64   `json:"columns"`
 	Warnings []string `json:"warnings,omitempty"`
+	// ZoneDigest is that of the calendar which the task has followed, if any. Earlier releases give none.
+	ZoneDigest string `json:"tz_digest,omitempty"`
 }
 
 // A Poll brings a task the signatures of parts.

@@ -137,5 +137,8 @@ func (s *server) write(ctx context.Context, root *topology.Node, t task.Task) (t
 		return s.Open(ctx, req, who)
 	})
 	outcome.Warnings = result.WithOverrides(plan.ExportWarnings(), who.Overrides.All())
+	if plan != nil && plan.Zone != nil {
+		outcome.ZoneDigest = plan.Zone.Digest()
+	}
 	return outcome, err
 }

@@ -58,9 +58,6 @@ type arrival struct {
 	warnings []string // all that the response has brought so far
 }
 
-var errOlderServer = fault.New(fault.Unavailable,
-	"the server runs an older release, which would ignore the look-back and the calendar")
-
 func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*response, error) {
 	r := &response{client: attempts.client, server: attempts.server()}
 	r.arrived.L, r.passed.L = &r.mu, &r.mu
@@ -85,13 +82,13 @@ func openResponse(ctx context.Context, attempts *attempts, values url.Values) (*
 		r.cancel(err)
 		return nil, err
 	}
-	if answer.Header.Get(native.StepsHeader) == "" && (values.Has("tz") || values.Has("lookback_delta")) {
+	r.zoneDigest = answer.Header.Get(native.ZoneHeader)
+	if answer.Header.Get(native.StepsHeader) == "" && needsSteps(values) || r.zoneDigest == "" && needsZoneAtAnyStep(values) {
 		r.cancel(errOlderServer)
 		answer.Body.Close()
 		return nil, errOlderServer
 	}
 	r.cluster, r.stripeID = answer.Header.Get(native.ClusterHeader), answer.Header.Get(native.StripeHeader)
-	r.zoneDigest = answer.Header.Get(native.ZoneHeader)
 	r.resends = answer.Header.Get(native.ResendHeader) != ""
 	r.pacer.meter.Began = r.client.now()
 	r.addConnection(func() {

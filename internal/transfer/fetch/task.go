@@ -88,6 +88,9 @@ func (r Route) Run(ctx context.Context, t task.Task, query Query) (outcome task.
 		t.Parameters.Set("skip_shards", list(t.State.MissingShards()))
 	}
 	err = r.ask(ctx, task.RunPath, maxSilence, t, &outcome)
+	if err == nil && outcome.ZoneDigest == "" && needsZoneAtAnyStep(t.Parameters) {
+		return task.Outcome{}, errOlderServer
+	}
 	r.root.client.Warn(outcome.Warnings)
 	return outcome, err
 }
