@@ -3,7 +3,6 @@ package exportsim
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -35,6 +34,12 @@ func TestAStoreThatIgnoresConditionsIsRefused(t *testing.T) {
 
 func TestRequestsThatGoWrongAreMadeAgain(t *testing.T) {
 	total := make(map[string]int)
+	for event, mishap := range map[string]s3test.Mishap{"a flipped bit": flipPart, "an error under status 200": failUnder200} {
+		addTo(total, simulate(t, 1, small, func(w *world) {
+			w.spoilEachFile(event, mishap)
+			w.requireHolds(w.start(inCluster, 20, nil).mustSucceed().want)
+		}))
+	}
 	for seed := range uint64(18) {
 		events := simulate(t, seed, small, func(w *world) {
 			job := pick(w, kinds)
@@ -48,16 +53,9 @@ func TestRequestsThatGoWrongAreMadeAgain(t *testing.T) {
 }
 
 func TestAStoreThatIgnoresTrailersGetsMD5s(t *testing.T) {
-	// The probe goes well, and then the first try of each file's part is damaged.
 	total := simulate(t, 1, small, func(w *world) {
 		w.bucket.IgnoresTrailers = true
-		w.spoil(func(_ *http.Request, operation string, before int) s3test.Mishap {
-			if operation != "UploadPart" || before > 0 {
-				return nil
-			}
-			w.note("a flipped bit")
-			return flipPart
-		})
+		w.spoilEachFile("a flipped bit", flipPart)
 		w.requireHolds(w.start(inCluster, 20, nil).mustSucceed().want)
 	})
 	for seed := range uint64(8) {

@@ -50,6 +50,11 @@ func flipPart(w http.ResponseWriter, r *http.Request, store http.Handler) {
 	store.ServeHTTP(w, r)
 }
 
+func failUnder200(w http.ResponseWriter, r *http.Request, store http.Handler) {
+	w.Header().Set("ETag", `"0"`)
+	s3test.Refuse(http.StatusOK, "InternalError")(w, r, store)
+}
+
 func flipListOfParts(w http.ResponseWriter, r *http.Request, store http.Handler) {
 	list, _ := io.ReadAll(r.Body) // it is in memory
 	list[bytes.Index(list, []byte("</ETag>"))-10] ^= 1
@@ -103,6 +108,17 @@ func (w *world) spoilAll(operation string, mishap s3test.Mishap) {
 		if asked != operation {
 			return nil
 		}
+		return mishap
+	})
+}
+
+// spoilEachFile has mishap answer the first try of each file's first part. The probe of trailers goes well.
+func (w *world) spoilEachFile(event string, mishap s3test.Mishap) {
+	w.spoil(func(_ *http.Request, operation string, before int) s3test.Mishap {
+		if operation != "UploadPart" || before > 0 {
+			return nil
+		}
+		w.note(event)
 		return mishap
 	})
 }
