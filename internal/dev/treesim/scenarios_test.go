@@ -47,11 +47,11 @@ func (c *cluster) mustRead(req stream.Request, each func(frames int)) *reading {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Minute)
 	defer cancel()
 	got, err := c.read(ctx, req, each)
-	if err == nil {
-		err = got.check(c.data.expect(req), true)
-	}
 	if err != nil {
 		c.t.Fatal(err)
+	}
+	if err := got.check(c.data.expect(req), true); err != nil {
+		c.t.Fatalf("wrong answer: %v", err)
 	}
 	return got
 }

@@ -226,6 +226,46 @@ func TestADeadPeerIsFencedWithinSeconds(t *testing.T) {
 	}
 }
 
+// returnBehindACut has a fenced replica follow the leader again, which cannot reach the third replica to lift the fence.
+func (s *shard) returnBehindACut() (leader, fenced, third int) {
+	leader, fenced, third = s.leader()
+	s.isolate(fenced)
+	s.save(x.with(1))
+	s.awaitFence(fenced)
+	s.healAll()
+	s.cut(s.machines[leader].node, s.machines[third].node)
+	return leader, fenced, third
+}
+
+// The third replica vouches that it has all that is saved, so the leader may recover from it alone.
+func TestALeaderSavesNothingWithAFencedReplica(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.returnBehindACut()
+		if _, err := s.writers[0].Write(s.t.Context(), []write.Series{y.with(2)}); err == nil {
+			s.t.Errorf("broken promise: a write is saved without the third replica:\n%s", s.describe())
+		}
+	})
+}
+
+func TestNobodyRecoversFromAFencedReplicaAlone(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		leader, fenced, third := s.returnBehindACut()
+		s.await("told of its fence", func() bool { return s.status(fenced).Applied == s.status(leader).Applied })
+		s.healAll()
+		s.isolate(fenced)
+		s.save(y.with(2))
+		s.crash(leader, third)
+		s.wipe(leader)
+		s.healAll()
+		s.start(leader)
+		if time.Sleep(time.Minute); s.read(leader, 0) != nil {
+			s.t.Errorf("broken promise: a replica has recovered without a saved write:\n%s", s.describe())
+		}
+		s.start(third)
+		s.expect(values{x: 1, y: 2}, A, B, C)
+	})
+}
+
 func TestAReplicaWhoseDiskHangsIsNotReadyAndIsFenced(t *testing.T) {
 	for hung := range 3 {
 		for _, idle := range []bool{false, true} {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
@@ -93,6 +94,34 @@ func TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay(t *testing.T) {
 		editors.Wait()
 		if n := s.count(tallyCall); n < 30 {
 			s.t.Errorf("the replicas have compared only %d times", n)
+		}
+	})
+}
+
+// The three tallies of one comparison each see another value, and all the same count.
+func TestTheScrubDoesNotCompareAcrossAnEdit(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(0))
+		asker, asked := s.machines[A].node, make(chan struct{}, 1)
+		deliver := s.impose(true, func(r route) bool {
+			isTally := r.from == asker && r.method == tallyCall
+			if isTally {
+				flow.Signal(asked)
+			}
+			return isTally
+		})
+		answer := s.impose(true, func(r route) bool { return r.to == asker && r.method == "reply to "+tallyCall })
+		<-asked
+		for i, proceed := range []func(){deliver, answer} {
+			value := float64(i + 1)
+			_, err := s.writers[0].Replace(s.t.Context(), []write.Series{x.with(value)})
+			s.must(err)
+			s.expect(values{x: value}, A, B, C)
+			proceed()
+			time.Sleep(10 * time.Millisecond)
+		}
+		if differences := s.status(A).Differences; len(differences) > 0 {
+			s.t.Errorf("the scrub has found %q", differences)
 		}
 	})
 }
