@@ -63,3 +63,14 @@ func TestClosingEndsReadsAndWrites(t *testing.T) {
 		t.Error("a write to a closed peer succeeded")
 	}
 }
+
+func TestClosingEndsAWriteThatWaits(t *testing.T) {
+	near, far := pair(t)
+	go func() {
+		_, _ = far.Read(make([]byte, 1))
+		near.Close()
+	}()
+	if err := near.WriteBuffers(&net.Buffers{make([]byte, 64<<20)}); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("the write ended with %v", err)
+	}
+}

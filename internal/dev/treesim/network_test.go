@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -165,6 +167,7 @@ func (p *pipe) isHeld() bool {
 type conn struct {
 	net.Conn // for the methods that links do not use
 	in, out  *pipe
+	closed   chan struct{}
 }
 
 func (f *fabric) connect(from, to string) (dialler, listener conn) {
@@ -173,7 +176,7 @@ func (f *fabric) connect(from, to string) (dialler, listener conn) {
 	there := &pipe{fabric: f, from: from, to: to, wake: sync.NewCond(&f.mu)}
 	back := &pipe{fabric: f, from: to, to: from, wake: sync.NewCond(&f.mu)}
 	f.pipes[there], f.pipes[back] = struct{}{}, struct{}{}
-	return conn{in: back, out: there}, conn{in: there, out: back}
+	return conn{in: back, out: there, closed: make(chan struct{})}, conn{in: there, out: back, closed: make(chan struct{})}
 }
 
 func (c conn) Read(b []byte) (int, error) {
@@ -209,8 +212,12 @@ func (c conn) Write(b []byte) (int, error) {
 	const unsentBytes = 256 << 10
 	if wait := time.Until(c.out.busyUntil) - c.out.timeFor(unsentBytes); wait > 0 {
 		c.out.mu.Unlock()
-		time.Sleep(wait)
-		c.out.mu.Lock()
+		defer c.out.mu.Lock()
+		select {
+		case <-time.After(wait):
+		case <-c.closed:
+			return 0, errClosed
+		}
 	}
 	return len(b), nil
 }
@@ -220,9 +227,22 @@ func (c conn) Close() error {
 	defer c.out.mu.Unlock()
 	if !c.in.readClosed {
 		c.in.readClosed = true
+		close(c.closed)
 		c.in.wake.Broadcast()
 		delete(c.in.pipes, c.in)
 		c.out.write(nil)
 	}
 	return nil
+}
+
+// A link relies on that to free a frame that is half written. Real sockets have the same test in package quiet.
+func TestClosingEndsAWriteThatWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, _ := newFabric(time.Millisecond, 1e3).connect("near", "far")
+		time.AfterFunc(time.Second, func() { _ = near.Close() })
+		began := time.Now()
+		if _, err := near.Write(make([]byte, 1<<20)); err == nil || time.Since(began) != time.Second {
+			t.Errorf("the write ended after %v, with %v", time.Since(began), err)
+		}
+	})
 }
