@@ -121,6 +121,8 @@ type retainedRead struct {
 	sent   stream.Request // what source answers
 	source stream.Source
 	begun  bool
+	// foldBytes is what it has required, in a job that pays as it goes. The fold outlasts the read, so the run keeps that.
+	foldBytes int
 	// absent are the shards that a partial result has waited for in vain before this read, and whose Gap is yet to come.
 	absent []int
 }
@@ -144,6 +146,9 @@ func (s *retainedRead) Next() (stream.Record, error) {
 			return gap, nil
 		}
 		record, err := s.source.Next()
+		if j := &s.run.req; err == nil && j.paysAsItGoes && s.req.Stage != nil {
+			err = s.run.account.Raise(&s.foldBytes, j.plan.FoldBytes(record.Key()))
+		}
 		if errors.Is(err, io.EOF) || err == nil && record.Kind() != stream.Progress {
 			s.begun, kept.readFrom = true, min(kept.readFrom, s.sent.Start)
 		}
