@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/promql"
@@ -91,6 +92,23 @@ func TestPassesDoNotReadEverySeriesAgain(t *testing.T) {
 	if small.sent > 15*count {
 		t.Errorf("storage sent %d series for a query of %d", small.sent, count)
 	}
+}
+
+func TestThePassesOfNestedJoinsDoNotMultiply(t *testing.T) {
+	knownbug.Expect(t, "three joins read their input", func(t *testing.T) {
+		readsOf := func(joins int) (reads int) {
+			small := newTree(meters(60, 1, func(meter int) float64 { return float64(meter) }), 1)
+			small.tableBytes, small.onOpen = 2500, func() { reads++ } // for about 8 passes
+			query := "m" + strings.Repeat(" * on () group_left vector(2)", joins)
+			if _, _, err := small.query(stream.Request{Query: query, Step: minute}); err != nil {
+				t.Fatal(err)
+			}
+			return reads
+		}
+		if one, three := readsOf(1), readsOf(3); three > 2*3*one {
+			t.Errorf("three joins read their input %d times, and one join %d times", three, one)
+		}
+	})
 }
 
 // It is not parallel, since it measures the heap.
