@@ -8,6 +8,15 @@
 
 **Cause.** Each selector is a stream of its own, with its own floor and limit. A leaf learns of a query's streams one by one, so it knows what they need only up to the first that it refuses. It calls the refusal final only if that sum is above seven eighths of its Pinned memory.
 
-**Why it is open.** A limit of 40% on the sum would refuse queries that complete today. The right fix tells the leaf how many streams will come, so that they divide one limit and shrink their windows and tables to fit. That needs a new field in the request, and was not tried.
+**Why it is open.** Two fixes were tried as prototypes in the simulation, on a leaf of 64 MiB with 4,000 series of 128 samples. One reading of those is a million samples from two replicas.
+
+| Attempt | Result |
+|---|---|
+| Divide the tables by the number of selectors, and allow as many times the passes | One large `sum by` beside eleven selectors of one series read 10 million samples, not 1, since the plan cannot know which selectors are large. Twelve large sums ended, where today they are refused, but read 610 million and still held 61% of the ledger. |
+| Above 40%, park the query's streams that wait for credit | A parked sum loses its table, and computes it again for each window. Four large sums read 35 million samples, not 55, and twelve ended after 725 million. It frees no floor either, and a stream that gave up its floor could no longer count on advancing. |
+
+Neither keeps the limit, because floors alone pass it: each is 1.1 MiB for one shard, so twelve selectors without any table hold over 40% of that leaf. That query completes today, and a limit on the sum would refuse it.
+
+Nor does the number of selectors show that a query never fits. A short stream ends before the next one opens, so 96 selectors of one series each pass that leaf.
 
 **Test.** `TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf` and `TestAQueryThatNeverFitsIsToldSoByABusyLeaf` in `internal/dev/treesim`, both expected to fail.

@@ -4,10 +4,17 @@
 
 **Found by** a model that fixed [the memory of a small query's operators](a-small-querys-operators-found-no-memory.md).
 
-**How it shows.** In the tree's simulation, a root of 64 MiB with four leaves has no Pinned memory left. A sum of 8 selectors of one series each is answered, and one of 16 gets `memory_budget`. At a full leaf of that size, 32 pass and 64 do not.
+**How it showed.** Fifty slow readers had filled a root of 64 MiB with four leaves. An instant query that added 8 selectors of one series each was answered, and one of 16 got 429.
 
-**Cause.** A query's floor has a window for each selector and child, whatever they will carry: 6.5 MB for those 16. A small query runs on Work memory, which cannot hold that beside full Pinned memory.
+**Cause.** A small query runs on Work memory there, of which 6 MB were left. But it asked for its whole floor, which covers the worst case for every selector: 6.5 MB for those 16.
+We first blamed the windows, one for each selector and child. They were only 1 MB of that. Folding each stream took 4 MB, enough for long keys and blocks of 1,536 steps.
 
-**Why it is open.** More Work memory for it would be taken from writes. Smaller windows for a brief run would only move the limit, and change what each tier may send; that was not tried. A larger server allows more selectors.
+**Fix.** It is partial. If the floor does not fit, the brief run begins with that of one selector. Each further one reserves its windows while they are open, and what its steps and keys take to fold.
+If Work memory runs out, the run gives up, and the query keeps its place in the queue. A query whose floor fits runs as before. On that server, 96 selectors now pass, which even an idle one used to refuse.
 
-**Test.** `TestASmallQueryWithManySelectorsPassesAFullServer` in `internal/dev/treesim`, expected to fail.
+The cost: for up to a second, a query that used to wait may now hold the Work memory that is free.
+
+**What is open.** Operators do need memory for each step. In the tree's simulation, with 128 steps on such a root, the limit rose from between 12 and 16 selectors to between 48 and 64.
+With 1,536 steps or more, the floor was about right, and little is gained. More Work memory would be taken from writes. A larger server allows more selectors.
+
+**Test.** In `internal/dev/treesim`: `TestASmallQueryWithManySelectorsPassesAFullServer` and `TestAQueryThatOutgrowsItsBriefRunWaitsInTheQueue`. `TestASmallQueryThatOutgrowsWorkMemoryPassesAFullServer` is expected to fail.

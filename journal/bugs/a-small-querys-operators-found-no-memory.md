@@ -11,6 +11,6 @@
 **Fix.** Such a run takes what it cannot do without from Work memory too, up to 4 MiB, and for a second at most (`internal/query/evaluate.go`). Tables and workers that only buy speed get none.
 
 A first try on real processes showed nothing, since readers with large floors leave about a megabyte free. It took readers of single shards to fill that.
-A query with many selectors can have a floor that Work memory does not hold either: 9 MB on that server. It [still waits in the queue](a-small-query-with-many-selectors-waits-on-a-full-server.md).
+A query with many selectors can have a floor that Work memory does not hold either: 9 MB on that server. That is [partly fixed](a-small-query-with-many-selectors-waits-on-a-full-server.md).
 
 **Test.** `TestASmallQuerysOperatorsFindMemoryOnFullServers` in `internal/dev/treesim`.
