@@ -24,7 +24,7 @@ Neither step adds a sample that no store knew, or drops one that some store did.
 
 - A replacement that is lost everywhere before its purge takes the older samples around it along: those from the first to the last time of its chunk, or all that its page or directory may have covered, in the days that it has replaced.
 - In a shard that has had such an override, the mend of a segment with unpurged replacements first rewrites the segments that it overrides, and needs room for one at a time.
-- From the first loss in a range on, the mend fetches all of the range from both peers, also what it has in other files. For a lost page or directory, the log names that range once. Lost chunks are [given up and logged one by one](bugs/giving-up-many-chunks-is-slow.md).
+- From the first loss in a range on, the mend fetches all of the range from both peers, also what it has in other files. The log names that range once: a lost page or directory, or [a run of lost chunks](bugs/giving-up-many-chunks-is-slow.md).
 
 ## Tests
 

@@ -15,6 +15,7 @@ A leader without such damage pays one load of a pointer. At first the refusal [f
 **Still open.** If no replica has met the damage yet, the write is in the log before anybody knows, and the shard waits for an override as before.
 Skipping the entry is sound only once all three have said that they cannot apply it, since one that could may have confirmed it. That needs a new entry which appliers look ahead for, and there was no time to build and simulate it.
 A second look found a further obstacle: each store has by then applied the entry up to the first item that it cannot read, and that differs with its files. Skipping the rest would leave the three different.
-Having the leader compare every write before it appends would read each repeated sample twice.
+Having the leader read ahead of every write was tried in the store's benchmarks, with 18 MiB on a busy machine, one run each. Live samples fell from 330,000 to 130,000 a second, and a shuffled backfill from 140,000 to 23,000.
+What spares the applier those reads belongs to its goroutine. The check would also miss damage that comes between it and the entry, so it was left out.
 
 **Test.** `TestAWriteThatRepeatsLostSamplesFailsAlone` in `internal/storage/replica`, and `TestAWriteThatIsFirstToMeetLostSamplesFailsAlone`, which is marked as expected to fail.

@@ -8,7 +8,14 @@
 
 **Cause.** Only the mend of a segment can accept a loss. That of a table needs every series that the table held.
 
-**Fix.** In part: such an override is no longer taken, so the command fails, and backups are told of no loss. The runbook names the case.
-To give up keys, all three stores would have to agree on the series to drop, and drop their samples in every segment. That was not tried.
+**Fix.** The case above needs no override now, and loses nothing. A table's postings list every label of every series, so the keys that no peer supplies are put together from those. Each must be in the table's tree of IDs, and the count must be right.
+On real processes, with the first page of keys damaged on all three replicas, they used to stay unready. Now they mend it, and export all 200,000 samples.
 
-**Test.** `TestAnOverrideOfLostKeysIsNotTakenInVain` in `internal/storage/replica`. `TestAnOverrideGivesUpKeysThatNoReplicaHas` is expected to fail.
+**Still open** if each replica has also lost the postings or the IDs of those series, as when the whole file is gone on all three. An override is then not taken, so the command fails, and backups are told of no loss. The runbook names the case.
+Two ways to give up keys were worked through, and not built:
+
+- *Drop the series through the log,* as a sweep does. A seal needs the table, so under writes the memtables fill, and the store never reaches that entry.
+- *Each store drops them by itself,* as it does samples. A store that has done so gives a returning series a new number, and one that has not gives it the old one. From then on the same command would name different series on them.
+
+**Test.** `TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings` and `TestAnOverrideOfLostKeysIsNotTakenInVain` in `internal/storage/replica`, and `TestLostKeysAreRebuiltFromThePostings` in `internal/storage/store/table`.
+`TestAnOverrideGivesUpKeysThatNoReplicaHas` damages the postings too, and is expected to fail.

@@ -184,6 +184,3 @@ func (s *session) apply(e raft.Entry) (_ store.Result, ok bool) {
 		}
 	}
 }
-
-// prepareFailed makes the replica unfit to lead until it next applies an entry.
-func (a *applier) prepareFailed(err error) { a.failure.Store(&err) }

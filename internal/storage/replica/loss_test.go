@@ -281,12 +281,28 @@ func TestADiskFromBeforeALossIsRefilledThoughAPeerHasMetItsOtherDamage(t *testin
 	})
 }
 
-// overrideLostKeys damages the same keys on all replicas, and reports whether A then takes an override.
+func TestKeysThatAreDamagedEverywhereAreRebuiltFromThePostings(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		want, day := values{}, newMeterDay(daysAgo(10), 20, 5)
+		day.addTo(want)
+		s.sealDay(day, A, B, C)
+		time.Sleep(time.Hour)
+		for i := range s.machines {
+			s.damage(i, s.files(i, "store/*.table")[0], 10, 1)
+		}
+		for i := range s.machines {
+			s.await("found", func() bool { return s.live(i).damages.Load() > 0 })
+		}
+		s.awaitWhole(want, A, B, C)
+	})
+}
+
+// overrideLostKeys damages the same keys and their postings on all replicas, and reports whether A then takes an override.
 func (s *shard) overrideLostKeys() (isTaken bool) {
 	s.sealDay(newMeterDay(daysAgo(10), 20, 5), A, B, C)
 	time.Sleep(time.Hour)
 	for i := range s.machines {
-		s.damage(i, s.files(i, "store/*.table")[0], 10, 1)
+		s.damage(i, s.files(i, "store/*.table")[0], 10, 500)
 	}
 	s.await("said that it cannot be mended", func() bool {
 		return strings.Contains(s.status(A).Waiting, "no peer can supply the keys")

@@ -16,15 +16,24 @@ func (s *session) replicated() uint64 {
 	return 0
 }
 
-// refuseIncomparable keeps a write out of the log if it repeats samples that no replica could supply.
-// Nobody could apply it, and all later entries would wait, also the deletion that ends the damage.
+// refuseIncomparable keeps a write out of the log if it repeats samples that the last mend has left damaged.
+// Perhaps nobody could apply it, and all later entries would wait, also the deletion that ends the damage.
 func (s *session) refuseIncomparable(command []byte) error {
-	if s.mending.failure.Load() == nil {
+	failure := s.mending.failure.Load()
+	if failure == nil {
 		return nil
 	}
-	if item, err := s.store.Load().CheckComparable(command); errors.Is(err, store.ErrCorrupt) {
-		return wire.RefuseItem(item, fmt.Sprintf(
-			"the write repeats or spans samples that are damaged, and that no peer can supply; see `sluice status`: %v", err))
+	item, err := s.store.Load().CheckComparable(command)
+	if !errors.Is(err, store.ErrCorrupt) {
+		return nil
 	}
-	return nil
+	const format = "the write repeats or spans samples that are damaged, and that %s; see `sluice status`: %v"
+	switch _, isLost := errors.AsType[*store.LossError](*failure); {
+	case isLost:
+		return wire.RefuseItem(item, fmt.Sprintf(format, "no peer can supply", err))
+	case errors.Is(*failure, store.ErrFull):
+		return wire.RefuseItem(item, fmt.Sprintf(format, "the disk has no room to mend", err))
+	default: // the fault is this replica's own
+		return s.refuseAsUnfit(err)
+	}
 }

@@ -175,44 +175,56 @@ func TestALeaderWithNoRoomToMendLeavesRepeatsToAFollower(t *testing.T) {
 
 // The failure is set by hand: with a dead disk, it stands for under a second before the leader gives way.
 func TestALeaderWhoseDiskFailsBlamesNoPeer(t *testing.T) {
-	knownbug.Expect(t, "no peer can supply", func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			day := newMeterDay(daysAgo(10), 20, 50)
-			paths, leader := s.sealDay(day, A, B, C), s.leading()
-			end := s.impose(false, func(r route) bool { return r.method == wire.Supply })
-			s.damage(leader, paths[leader], 10, 1)
-			s.await("found", func() bool { return s.status(leader).Unmendable != "" })
-			end()
-			s.live(leader).session.Load().mending.failure.Store(new(error(syscall.EIO)))
-			if _, err := s.writers[0].Write(s.t.Context(), day[:1]); err != nil {
-				s.t.Errorf("beside two sound peers, the write gets %v", err)
-			}
-		})
+	inShard(t, options{}, func(s *shard) {
+		day := newMeterDay(daysAgo(10), 20, 50)
+		paths, leader := s.sealDay(day, A, B, C), s.leading()
+		end := s.impose(false, func(r route) bool { return r.method == wire.Supply })
+		s.damage(leader, paths[leader], 10, 1)
+		s.await("found", func() bool { return s.status(leader).Unmendable != "" })
+		end()
+		s.live(leader).session.Load().mending.failure.Store(new(error(syscall.EIO)))
+		if _, err := s.writers[0].Write(s.t.Context(), day[:1]); err != nil {
+			s.t.Errorf("beside two sound peers, the write gets %v", err)
+		}
 	})
 }
 
 func TestAnOverrideOfDamageAsksForManySeriesAtOnce(t *testing.T) {
-	knownbug.Expect(t, "calls to give up", func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			const meters = 400
-			for i, path := range s.sealDay(newMeterDay(daysAgo(10), meters, 50), A, B, C) {
-				s.damage(i, path, 10, len(s.contents(i, path))/2)
+	inShard(t, options{}, func(s *shard) {
+		const meters = 400
+		for i, path := range s.sealDay(newMeterDay(daysAgo(10), meters, 50), A, B, C) {
+			s.damage(i, path, 10, len(s.contents(i, path))/2)
+		}
+		s.awaitUnmendable()
+		var calls atomic.Int64
+		s.impose(false, func(r route) bool {
+			if r.method == wire.Supply {
+				calls.Add(1)
 			}
-			s.awaitUnmendable()
-			var calls atomic.Int64
-			s.impose(false, func(r route) bool {
-				if r.method == wire.Supply {
-					calls.Add(1)
-				}
-				return false
-			})
-			if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
-				s.t.Fatalf("A answers an override with %+v, %v", reply, err)
-			}
-			s.await("mended", func() bool { return s.status(A).DamagedFiles == 0 })
-			if calls.Load() > meters/10 {
-				s.t.Errorf("it takes %d calls to give up some of %d series", calls.Load(), meters)
-			}
+			return false
 		})
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
+		}
+		s.await("mended", func() bool { return s.status(A).DamagedFiles == 0 })
+		if calls.Load() > meters/10 {
+			s.t.Errorf("it takes %d calls to give up some of %d series", calls.Load(), meters)
+		}
+	})
+}
+
+func TestAReplicaSaysThatItIsGivingUpSamples(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.loseEverywhere()
+		s.impose(true, func(r route) bool { return r.method == wire.Supply })
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
+		}
+		time.Sleep(supplyTimeout / 2)
+		reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
+		if err != nil || reply.Taken || !strings.Contains(reply.Waiting, "giving up") {
+			s.t.Errorf("A answers a second override with %+v, %v", reply, err)
+		}
+		s.await("said that the attempt has failed", func() bool { return strings.Contains(s.status(A).Waiting, "cannot mend") })
 	})
 }

@@ -37,7 +37,7 @@ type mending struct {
 	failure atomic.Pointer[error]
 	// needsCopy says that only a refill can mend it.
 	needsCopy atomic.Bool
-	// acceptLoss lets the next attempt give up what no peer can supply.
+	// acceptLoss lets the next attempt give up what no peer can supply. It stays set until that has ended.
 	acceptLoss atomic.Bool
 	allowed    atomic.Pointer[store.Losses] // the store's Losses as they would then be
 	// passed counts the losses from before this attempt. It may log one itself, before both peers are marked.
@@ -82,7 +82,8 @@ func (s *session) mend() {
 		m.wanted.Store(false)
 		began := time.Now()
 		before := s.store.Load().Stats().DamagedFiles
-		err := s.borrow(&m.borrower, s.mendAll)
+		acceptLoss := m.acceptLoss.Load()
+		err := s.borrow(&m.borrower, func(ctx context.Context) error { return s.mendAll(ctx, acceptLoss) })
 		if s.store.Load().Stats().DamagedFiles < before {
 			m.unrecorded.Store(true)
 		}
@@ -91,7 +92,9 @@ func (s *session) mend() {
 			m.acceptLoss.Store(false)
 			return nil
 		}
-		m.failure.Store(&err)
+		if m.failure.Store(&err); acceptLoss {
+			m.acceptLoss.Store(false)
+		}
 		m.wanted.Store(true)
 		m.needsCopy.Store(errors.Is(err, store.ErrOutOfStep))
 		s.wakeLoop()
@@ -100,14 +103,14 @@ func (s *session) mend() {
 	})
 }
 
-func (s *session) mendAll(ctx context.Context) error {
+func (s *session) mendAll(ctx context.Context, acceptLoss bool) error {
 	damaged := s.store.Load()
 	memory, err := s.cfg.Ledger.Await(ctx, flow.Background, damaged.MendBytes()+2*int64(s.cfg.limits.batchBytes))
 	if err != nil {
 		return err
 	}
 	defer memory.Release()
-	opts := store.MendOptions{PageBytes: s.cfg.limits.batchBytes, AcceptLoss: s.mending.acceptLoss.Swap(false)}
+	opts := store.MendOptions{PageBytes: s.cfg.limits.batchBytes, AcceptLoss: acceptLoss}
 	s.mending.passed.Store(damaged.Losses().Count)
 	opts.HasLost = func() bool { return s.countLosses() > 0 }
 	for _, peer := range raft.Peers(s.self) {
@@ -116,10 +119,10 @@ func (s *session) mendAll(ctx context.Context) error {
 	return damaged.Mend(ctx, opts)
 }
 
-// unmendable says why the store has damage that the last attempt could not mend, if it has.
+// unmendable says why the store has damage that the last attempt could not mend, unless an override is dealing with that.
 func (s *session) unmendable() string {
 	failure := s.mending.failure.Load()
-	if failure == nil || s.store.Load().Stats().DamagedFiles == 0 {
+	if failure == nil || s.mending.acceptLoss.Load() || s.store.Load().Stats().DamagedFiles == 0 {
 		return ""
 	}
 	first, _, _ := strings.Cut((*failure).Error(), "\n")

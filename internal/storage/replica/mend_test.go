@@ -166,11 +166,12 @@ func TestTheLastGoodCopyOnAReplicaThatIsFarBehindMendsTheOthers(t *testing.T) {
 	for name, c := range map[string]struct {
 		pattern string
 		offset  func(size int) int
+		bytes   int
 	}{
-		"a chunk":       {"store/*.samples", func(int) int { return 10 }},
-		"a page":        {"store/*.samples", func(size int) int { return size - 300 }},
-		"the directory": {"store/*.samples", func(size int) int { return size - 1 }},
-		"some keys":     {"store/*.table", func(int) int { return 10 }},
+		"a chunk":       {"store/*.samples", func(int) int { return 10 }, 1},
+		"a page":        {"store/*.samples", func(size int) int { return size - 300 }, 1},
+		"the directory": {"store/*.samples", func(size int) int { return size - 1 }, 1},
+		"some keys":     {"store/*.table", func(int) int { return 10 }, 300}, // and the postings, from which B could rebuild them
 	} {
 		t.Run(name, func(t *testing.T) {
 			inShard(t, options{limits: tinyLimits}, func(s *shard) {
@@ -185,7 +186,7 @@ func TestTheLastGoodCopyOnAReplicaThatIsFarBehindMendsTheOthers(t *testing.T) {
 
 				s.stop(B)
 				path := s.files(B, c.pattern)[0]
-				s.damage(B, path, c.offset(len(s.contents(B, path))), 1)
+				s.damage(B, path, c.offset(len(s.contents(B, path))), c.bytes)
 				s.wipe(A)
 				s.start(A, B, C)
 				s.awaitWhole(want, A, B, C)

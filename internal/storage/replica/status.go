@@ -130,6 +130,8 @@ func (s *session) waiting() string {
 		return "the disk is full; it takes no samples until there is room"
 	case s.unmendable() != "":
 		return "has damage that it cannot mend yet: " + s.unmendable()
+	case s.mending.acceptLoss.Load():
+		return "giving up the samples that no replica can read, after an override"
 	case failure != nil:
 		return (*failure).Error()
 	case v.leader == raft.None && v.lacksRoom != raft.None:

@@ -70,6 +70,14 @@ func refusal(err error) error {
 	return fault.New(fault.ShardUnavailable, "%s", fault.From(err).Message)
 }
 
+// refuseAsUnfit refuses a call that the store has failed to prepare, so that it goes to the next leader.
+// The replica is unfit to lead until it next applies an entry.
+func (s *session) refuseAsUnfit(err error) error {
+	s.applier.failure.Store(&err)
+	s.wakeLoop()
+	return refusal(err)
+}
+
 // refuseLate refuses a call that may be the late copy of one which its server or its client has given up.
 // It is exact only while the store has applied rounds.gate.
 func (s *session) refuseLate(req *wire.WriteRequest) (_ result, refused bool) {
@@ -135,9 +143,7 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 		case errors.Is(err, store.ErrFull):
 			return wire.WriteReply{}, refusal(err)
 		case err != nil:
-			s.applier.prepareFailed(err)
-			s.wakeLoop()
-			return wire.WriteReply{}, refusal(err)
+			return wire.WriteReply{}, s.refuseAsUnfit(err)
 		case len(unknown) > 0:
 			return wire.WriteReply{Outcome: wire.KeysNeeded, Unknown: unknown}, nil
 		}

@@ -53,6 +53,7 @@ type attempt struct {
 	cursor  *segment.Cursor
 	ahead   []segment.Gap // those that it has not passed
 	inGap   *supply       // for the first of them
+	lost    lostRun       // the latest
 	codec   piece.Codec
 	later   replacements
 
@@ -236,7 +237,7 @@ func (a *attempt) fillGap(row table.Row, t int64, gap *segment.Gap) (end int64, 
 		a.inGap = a.ask(series.Cursor{Key: row.Key, Time: t - 1}, gap.Through.Key, a.file.Times)
 		a.inGap.others = a.others
 	}
-	return end, a.fill(a.inGap, row, end)
+	return end, a.fill(a.inGap, row, piece.Range{Start: t, End: end})
 }
 
 // copyFragment copies a series' first fragment from t on, and returns where that ends.
@@ -251,12 +252,26 @@ func (a *attempt) copyFragment(row table.Row, t int64) (end int64, _ error) {
 	}
 	a.codec.Buffer, err = a.cursor.AppendEncoded(a.codec.Buffer[:0], &a.codec)
 	if errors.Is(err, ErrCorrupt) || a.later.mayTouch(times) {
-		return times.End, a.fill(a.ask(series.Cursor{Key: row.Key, Time: times.Start - 1}, row.Key, times), row, times.End)
+		return times.End, a.fetchFragment(row, times)
 	}
 	if err != nil {
 		return 0, err
 	}
 	return summary.MaxTime, a.add(row, summary, a.codec.Buffer)
+}
+
+// fetchFragment takes a fragment from the peers. If they have lost it too, those that follow are salvaged together.
+func (a *attempt) fetchFragment(row table.Row, times piece.Range) (err error) {
+	end := series.Cursor{Key: row.Key, Time: times.End}
+	if a.lost.in != nil && a.lost.through.Covers(end) {
+		return a.fill(a.lost.in, row, times)
+	}
+	in := a.ask(series.Cursor{Key: row.Key, Time: times.Start - 1}, row.Key, times)
+	if err := a.fill(in, row, times); err != nil || !in.salvaging {
+		return err
+	}
+	a.lost, err = a.salvageAfter(end)
+	return err
 }
 
 // isRemoved reports whether all that the current series has in times is deleted or has expired. A purge
@@ -276,9 +291,12 @@ func (a *attempt) ask(after series.Cursor, through series.Key, times piece.Range
 	return in
 }
 
-// fill passes over the series before row, and adds the samples of that one up to end.
-func (a *attempt) fill(in *supply, row table.Row, end int64) error {
+// fill passes over the series before row, and adds the samples of that one in times.
+func (a *attempt) fill(in *supply, row table.Row, times piece.Range) error {
 	for {
+		if in.salvaging {
+			in.skipTo(series.Cursor{Key: row.Key, Time: times.Start - 1})
+		}
 		record, err := in.peek()
 		if a.lossy && !in.salvaging && errors.Is(err, ErrLostEverywhere) {
 			a.store.opts.Log.Warn("samples are given up for good", "error", err)
@@ -288,25 +306,28 @@ func (a *attempt) fill(in *supply, row table.Row, end int64) error {
 		if record == nil || bytes.Compare(record.Key(), row.Key) > 0 {
 			return err
 		}
-		in.pop()
 		if !bytes.Equal(record.Key(), row.Key) {
+			in.pop()
 			continue
 		}
-		if record.Kind() != stream.Digest { // which stands for pieces that the others hold
-			err = a.addSupplied(row, record, end, in.reach)
+		if record.Summary().MaxTime <= times.End { // or the next fragment may need the rest
+			in.pop()
 		}
-		if err != nil || record.Summary().MaxTime >= end {
+		if record.Kind() != stream.Digest { // which stands for pieces that the others hold
+			err = a.addSupplied(row, record, times, in.reach)
+		}
+		if err != nil || record.Summary().MaxTime >= times.End {
 			return err
 		}
 	}
 }
 
-func (a *attempt) addSupplied(row table.Row, record stream.Record, end int64, reach uint64) error {
+func (a *attempt) addSupplied(row table.Row, record stream.Record, times piece.Range, reach uint64) error {
 	samples, err := record.Samples(&a.codec.Decoder)
 	if err != nil {
 		return err
 	}
-	samples = a.missed.withoutDeleted(row.Key, samples.Between(a.file.Times.Start, end), reach)
+	samples = a.missed.withoutDeleted(row.Key, samples.Between(times.Start, times.End), reach)
 	if a.others != nil && samples.Len() > 0 {
 		samples, err = a.others.leaveOut(row, samples)
 	}

@@ -50,15 +50,27 @@ func (m *mender) rewriteTable(f *tableFile, want Want) error {
 			missing--
 			return cmp.Or(add(row), m.stopped())
 		}
-		err := f.open().Salvage(keep, func(after, before series.Key) error {
-			want.After, want.Through = series.After(bytes.Clone(after), nil), before
-			return m.fetchRows(f, want, keep)
-		})
+		err := f.open().Salvage(keep, func(gap table.Gap) error { return m.fillRows(f, gap, want, keep) })
 		if err == nil && missing != 0 {
 			return errIncomplete
 		}
 		return err
 	})
+}
+
+// fillRows visits the series of a gap. What no peer supplies may still be in the table's own postings.
+func (m *mender) fillRows(f *tableFile, gap table.Gap, want Want, visit func(table.Row) error) error {
+	want.After, want.Through = series.After(bytes.Clone(gap.After), nil), gap.Before
+	err := m.fetchRows(f, want, visit)
+	loss, lacking := errors.AsType[*LossError](err)
+	if !lacking {
+		return err
+	}
+	gap.After = loss.After.Key
+	if err := f.open().Rebuild(gap, m.store.hasher, m.pageBytes, visit); !errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	return loss
 }
 
 // fetchRows visits the series of f that lie between want's bounds.

@@ -305,7 +305,9 @@ func TestTwoTablesThatHaveLostDifferentKeysMendEachOther(t *testing.T) {
 		s := newStore(t, Options{})
 		saveMinute(t, s, m, 0, 20_000, epoch)
 		flush(t, s)
-		flipBit(t, s.fs, s.view.Load().Tables[0].disk.Path, 0.02+0.05*float64(r))
+		f := s.view.Load().Tables[0]
+		flipBit(t, s.fs, f.disk.Path, 0.02+0.05*float64(r))
+		flipBit(t, s.fs, f.disk.Path, float64(f.Postings.Offset+8)/float64(f.Size)) // or it would need no peer
 		scrubAll(t, s)
 		if _, err := drain(s.Scan(stream.Request{End: series.MaxTime}, everything)); !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("a scan of replica %d gave %v", r, err)

@@ -53,6 +53,8 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"return end, nil", "return max(end, c.file.Times.End), nil"},
 		"a salvage ends with a lost part of the directory": {"TestASalvageGoesOnAfterALostLeafOfTheDirectory",
 			"segment/readable.go", "return start - 1, err", "return max(start, c.file.Times.End), err"},
+		"a salvage drops the rest of a piece with the fragment": {"TestARunOfLostChunksKeepsWhatAPeerCanRead", "mend_segment.go",
+			"record.Summary().MaxTime <= times.End", "true"},
 		"only a store that takes the override purges": {"TestModelOfALoss", "mend_overridden.go",
 			"(m.hasLost == nil || !m.hasLost())", "true"},
 		"a purge keeps what a lost page may have replaced": {"TestModelOfALoss", "mend_overridden.go",

@@ -229,6 +229,13 @@ func (in *supply) peek() (_ stream.Record, err error) {
 
 func (in *supply) pop() { in.record = nil }
 
+// skipTo has the next page begin after a position, unless it does anyway, or the last has records left.
+func (in *supply) skipTo(position series.Cursor) {
+	if in.record == nil && len(in.unread) == 0 && !in.want.After.Covers(position) {
+		in.want.After.Set(position)
+	}
+}
+
 func (in *supply) fetch() error {
 	m := in.mender
 	if in.others != nil && (!in.listed || in.want.Held.endsBy(in.want.After)) {
@@ -283,17 +290,12 @@ func (e *LossError) Error() string {
 	if e.Times != nil {
 		what = fmt.Sprintf("the samples from %s to %s of", formatTime(e.Times.Start), formatTime(e.Times.End))
 	}
-	which := fmt.Sprintf("%.200v", e.Through)
-	if len(e.Through) == 0 || !bytes.Equal(e.After.Key, e.Through) {
-		which = fmt.Sprintf("the series from %s to %s",
-			formatKey(e.After.Key, "the first"), formatKey(e.Through, "the last"))
-	}
 	var answers []string
 	for _, err := range e.Answers {
 		answers = append(answers, err.Error())
 	}
 	slices.Sort(answers)
-	return fmt.Sprintf("no peer can supply %s %s (%s)", what, which, strings.Join(answers, "; "))
+	return fmt.Sprintf("no peer can supply %s %s (%s)", what, formatSeries(e.After.Key, e.Through), strings.Join(answers, "; "))
 }
 
 // Is makes e an ErrLostEverywhere, unless some peer was away or behind, and so may yet supply the samples.
@@ -309,6 +311,13 @@ func (e *LossError) OutOfStep() bool {
 }
 
 func formatTime(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339Nano) }
+
+func formatSeries(first, last series.Key) string {
+	if len(last) > 0 && bytes.Equal(first, last) {
+		return formatKey(last, "")
+	}
+	return fmt.Sprintf("the series from %s to %s", formatKey(first, "the first"), formatKey(last, "the last"))
+}
 
 func formatKey(key series.Key, ifEmpty string) string {
 	if len(key) == 0 {

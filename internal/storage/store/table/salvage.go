@@ -1,30 +1,40 @@
 package table
 
 import (
+	"bytes"
 	"errors"
 
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
+	"kestrelgrid.example/sluice/internal/storage/store/piece"
+	"kestrelgrid.example/sluice/internal/storage/store/tree"
 )
 
-// Salvage reads what is left of a damaged file, in key order. It calls visit for each series that it can
-// read, and gap for each run that it cannot, with the keys on both sides of that. An empty key is no bound.
-func (f *File) Salvage(visit func(Row) error, gap func(after, before series.Key) error) error {
+// A Gap is a run of series whose keys cannot be read.
+type Gap struct {
+	// After and Before are the keys on both sides. An empty one is no bound.
+	After, Before series.Key
+	first, end    int64 // of its ordinals
+}
+
+// Salvage reads what is left of a damaged file, in key order.
+// It calls visit for each series that it can read, and fill for each run that it cannot.
+func (f *File) Salvage(visit func(Row) error, fill func(Gap) error) error {
 	var (
-		keys  keysReader
-		row   Row
-		last  series.Key
-		inGap bool
+		keys keysReader
+		row  Row
+		gap  Gap
 	)
 	keys.reset(f, 0)
-	for ordinal := int64(0); ordinal < keys.end(); {
-		_, err := keys.read(ordinal, &row)
+	for gap.end < keys.end() {
+		_, err := keys.read(gap.end, &row)
 		if errors.Is(err, disk.ErrCorrupt) {
-			ordinal, inGap = keys.blocks.PastDamage()*blockSeries, true
+			gap.end = keys.blocks.PastDamage() * blockSeries
 			continue
 		}
-		if err == nil && inGap {
-			err, inGap = gap(last, row.Key), false
+		if err == nil && gap.first < gap.end {
+			gap.Before = row.Key
+			err = fill(gap)
 		}
 		if err != nil {
 			return err
@@ -32,10 +42,84 @@ func (f *File) Salvage(visit func(Row) error, gap func(after, before series.Key)
 		if err := visit(row); err != nil {
 			return err
 		}
-		last, ordinal = append(last[:0], row.Key...), keys.after(ordinal)
+		next := keys.after(gap.end)
+		gap = Gap{After: append(gap.After[:0], row.Key...), first: next, end: next}
 	}
-	if inGap {
-		return gap(last, nil)
+	if gap.first < gap.end {
+		return fill(gap)
 	}
 	return nil
+}
+
+// Rebuild visits the series of a gap that follow gap.After, in key order. It puts their keys together from the
+// postings, which list every label of every series, and looks each up by its ID. It holds about memory bytes.
+func (f *File) Rebuild(gap Gap, hasher series.Hasher, memory int, visit func(Row) error) error {
+	const sliceBytes = 24
+	finder, batch := f.Finder(), int64(max(memory/(2*f.LongestKey+sliceBytes), 1))
+	for first := gap.first; first < gap.end; {
+		keys, err := f.keysInPostings(first, min(batch, gap.end-first))
+		if err != nil || len(keys) == 0 {
+			return err
+		}
+		for _, key := range keys {
+			if bytes.Compare(key, gap.After) <= 0 {
+				continue
+			}
+			number, err := finder.Number(hasher.ID(key))
+			if err == nil && number == 0 {
+				err = disk.Corrupt(f.Disk.Path, "the postings list series %.200v, which has no ID", key)
+			}
+			if err == nil {
+				err = visit(Row{Key: key, Number: number})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		first += int64(len(keys))
+	}
+	return nil
+}
+
+// keysInPostings returns the keys of up to count ordinals from first on, but of no more than one group.
+// An ordinal that belongs to no series has an empty key. There are none after the last series.
+func (f *File) keysInPostings(first, count int64) ([]series.Key, error) {
+	var postings tree.Cursor
+	postings.Reset(f.Disk, f.Postings, 0)
+	if err := postings.Seek(be.AppendUint64(nil, uint64(first))); err != nil || !postings.Valid() {
+		return nil, err
+	}
+	malformed, name := disk.Corrupt(f.Disk.Path, "malformed postings"), postings.AppendKey(nil)
+	if len(name) != groupNameBytes || len(postings.Value()) != 8 {
+		return nil, malformed
+	}
+	start, last := int64(le.Uint64(postings.Value())), int64(be.Uint64(name))
+	if last < first {
+		return nil, malformed
+	}
+	var (
+		keys   = make([]series.Key, min(count, last+1-first))
+		entry  []byte
+		listed bitmap
+	)
+	for { // labels come in the order that they have in a key
+		if err := postings.Next(); err != nil || !postings.Valid() {
+			return keys, err
+		}
+		entry = postings.AppendKey(entry[:0])
+		label, inGroup := bytes.CutPrefix(entry, name)
+		if !inGroup {
+			return keys, nil
+		}
+		if string(label) == piece.SampleLabel {
+			continue
+		}
+		if listed = (bitmap{}); !listed.addList(postings.Value()) {
+			return nil, malformed
+		}
+		end := min(first+int64(len(keys))-start, groupSpan)
+		for i := listed.next(max(first-start, 0)); i < end; i = listed.next(i + 1) {
+			keys[start+i-first] = append(keys[start+i-first], label...)
+		}
+	}
 }
