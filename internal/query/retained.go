@@ -149,7 +149,9 @@ func (s *retainedRead) Next() (stream.Record, error) {
 		if j := &s.run.req; err == nil && j.paysAsItGoes && s.req.Stage != nil {
 			err = s.run.account.Raise(&s.foldBytes, j.plan.FoldBytes(record.Key()))
 		}
-		if errors.Is(err, io.EOF) || err == nil && record.Kind() != stream.Progress {
+		if err == nil && record.Kind() == stream.Gap && !s.begun { // another shard may yet name its cutoff
+			s.req.DropShard(record.Shard())
+		} else if errors.Is(err, io.EOF) || err == nil && record.Kind() != stream.Progress {
 			s.begun, kept.readFrom = true, min(kept.readFrom, s.sent.Start)
 		}
 		cutoff, isRefused := s.sent.PastCutoff(err)
@@ -171,7 +173,8 @@ func (s *retainedRead) open() error {
 	if err := kept.probe(s.firstSeries); err != nil {
 		return err
 	}
-	if !kept.isGiven {
+	// A read that lies wholly before a given cutoff would ask no shard, and so not name those that the client's check lacked.
+	if !kept.isGiven || s.req.AllowPartial && s.req.End < kept.cutoff {
 		selected := s.req
 		selected.After, selected.Through = series.Cursor{}, nil // those are the result's series, and not the stored ones
 		if err := CheckCutoff(r.cfg.Topology, selected, kept.cutoff, s.firstSeries); err != nil {

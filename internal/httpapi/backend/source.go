@@ -74,36 +74,39 @@ func (open Opener) Retained(ctx context.Context, t *topology.Topology, req strea
 
 // CheckCutoff is query.CheckCutoff.
 func (open Opener) CheckCutoff(ctx context.Context, t *topology.Topology, req stream.Request, cutoff int64, who query.Client) error {
-	return query.CheckCutoff(t, req, cutoff, func(req stream.Request) (series.Key, error) {
-		source, err := open(ctx, req, who)
+	return query.CheckCutoff(t, req, cutoff, func(req stream.Request) (series.Key, error) { return open.firstSeries(ctx, req, who) })
+}
+
+// firstSeries returns the first series that answers req, or nil.
+func (open Opener) firstSeries(ctx context.Context, req stream.Request, who query.Client) (series.Key, error) {
+	source, err := open(ctx, req, who)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	for record, err := range Records(ctx, source) {
 		if err != nil {
 			return nil, err
 		}
-		defer source.Close()
-		var first series.Key
-		for record, err := range Records(ctx, source) {
-			if err != nil {
-				return nil, err
-			}
-			if record.Kind() == stream.Name {
-				first = bytes.Clone(record.Key())
-				break
-			}
+		if record.Kind() == stream.Name {
+			return bytes.Clone(record.Key()), nil
 		}
-		return first, nil
-	})
+	}
+	return nil, nil
 }
 
 // LatestCutoff returns the latest retention cutoff that a query.CutoffProbe meets, or its Start if that is later.
+// It reads on past the first frame, which may only name a missing shard.
 func (open Opener) LatestCutoff(ctx context.Context, probe stream.Request, who query.Client) (int64, error) {
-	source, start, err := open.fromCutoff(ctx, probe, who, anyCutoff)
-	if err == nil {
-		source.Close()
+	for {
+		_, err := open.firstSeries(ctx, probe, who)
+		start, isRefused := probe.PastCutoff(err)
+		if !isRefused {
+			return probe.Start, err
+		}
+		probe.Start = start
 	}
-	return start, err
 }
-
-func anyCutoff(int64) error { return nil }
 
 // fromCutoff opens req from the latest cutoff that a shard names, if check allows it, and returns where that starts.
 func (open Opener) fromCutoff(ctx context.Context, req stream.Request, who query.Client, check func(int64) error) (Source, int64, error) {
@@ -134,7 +137,7 @@ func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Cli
 		all := req
 		all.Hidden = true
 		if source, err = open.peek(ctx, all, who); feed.IsTooNew(err) {
-			return open.fromCutoff(ctx, req, who, anyCutoff)
+			return open.fromCutoff(ctx, req, who, func(int64) error { return nil })
 		}
 	}
 	return source, req.Start, err

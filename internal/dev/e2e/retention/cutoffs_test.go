@@ -476,3 +476,29 @@ func saveMeters(t *testing.T, c *e2e.Cluster, meters, days int) {
 
 // meterName is long, to fill frames.
 func meterName(i int) string { return fmt.Sprintf("%x", sha512.Sum512(fmt.Append(nil, i))) }
+
+// The dead shard has no retention. A result's gaps come in the order of the shards, so each is the dead one in turn.
+func TestAPartialExportThatLooksIntoExpiredTimeNamesTheDeadShard(t *testing.T) {
+	for dead, nodes := range [][]string{replicas, secondShard} {
+		t.Run(fmt.Sprint("shard ", dead), func(t *testing.T) {
+			t.Parallel()
+			c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
+			saveMeters(t, c, 20, 10)
+			retain(t, c, 1-dead, 3)
+			for _, name := range nodes {
+				c.Kill(name)
+			}
+			want, today := fmt.Sprintf(`"missing_shards":[{"shard":%d,"after":null}]`, dead), seconds(daysAgo(0))
+			for _, query := range []string{"m offset 8d", "sum_over_time(m[30d])"} {
+				c.Sluice("export", "--query", query, "--step", "1h", "--start", today, "--end", today,
+					"--allow-partial", "--shard-wait", "3s").Exited(3, want)
+				form := url.Values{
+					"query": {query}, "step": {"1h"}, "start": {today}, "end": {today}, "allow_partial": {"true"}, "shard_wait": {"3s"},
+				}
+				if plain := e2e.Post(t, c.URL+"/api/v1/export?"+form.Encode(), nil, nil).Text; !strings.Contains(plain, want) {
+					t.Errorf("a plain export of %s is %s", query, plain)
+				}
+			}
+		})
+	}
+}
