@@ -57,6 +57,7 @@ type Plan struct {
 	// origins has one for each selector, until they are verified. recompile then takes into account what differs.
 	origins   []*origin
 	recompile func() *Plan
+	absent    absentShards
 
 	operators, operatorBytes, streams, scalarSteps int
 	// columnBytes is the size of the longest column of any operator.
@@ -242,7 +243,7 @@ func (ev *evaluation) note(note error) { ev.plan.note(note) }
 // For a request with a Stage, tree must return the merge of the streams that answer it.
 func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 	return records(func(send func(stream.Record) error) error {
-		ev := &evaluation{Env: env, plan: p, tree: tree, template: templateOf(req)}
+		ev := &evaluation{Env: env, plan: p, tree: p.absent.notedIn(tree), template: templateOf(req)}
 		switch err := p.verifyOrigins(ev); {
 		case err != nil:
 			return err
@@ -263,6 +264,10 @@ func (p *Plan) Open(env *Env, req stream.Request, tree Opener) stream.Source {
 			if err := p.hidden[0](ev, s); err != nil {
 				return err
 			}
+		}
+		ev.tree = p.absent.leftOutOf(tree)
+		if err := p.absent.sendGaps(req, send); err != nil {
+			return err
 		}
 		if p.rawRange != nil {
 			return rawRange(env, p.rawRange, s, p.result.read(ev, nil, s.wholeSeries()))(send)

@@ -116,7 +116,7 @@ func (v vector) isDistinct() bool {
 }
 
 // duplicateCheck returns a reading of v, which is a stage, that only fails if two series share their labels
-// and a step. It takes the span of the stage's final result, and passes over shards that are missing.
+// and a step. It takes the span of the stage's final result.
 func (v vector) duplicateCheck() func(*evaluation, span) error {
 	final, sofar := v.stage, *v.stage
 	v.stage = &sofar

@@ -151,7 +151,7 @@ func (s *retainedRead) Next() (stream.Record, error) {
 		}
 		if err == nil && record.Kind() == stream.Gap && !s.begun { // another shard may yet name its cutoff
 			s.req.DropShard(record.Shard())
-		} else if errors.Is(err, io.EOF) || err == nil && record.Kind() != stream.Progress {
+		} else if errors.Is(err, io.EOF) && len(s.req.Shards) > 0 || err == nil && record.Kind() != stream.Progress {
 			s.begun, kept.readFrom = true, min(kept.readFrom, s.sent.Start)
 		}
 		cutoff, isRefused := s.sent.PastCutoff(err)

@@ -127,14 +127,6 @@ func (c *Client) Simulate(network http.RoundTripper) { c.transport.RegisterProto
 // Close closes c's idle connections.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
-// notifyCutoff tells the user of a retention cutoff once, however many streams meet it.
-func (c *Client) notifyCutoff(cutoff int64) {
-	if c.cutoff.Swap(cutoff) != cutoff {
-		earliest := time.UnixMilli(cutoff).UTC().Format(time.RFC3339)
-		c.config.Notify("samples before " + earliest + " have expired, and are skipped")
-	}
-}
-
 // A Request is an HTTP request that is safe to send again.
 type Request struct {
 	Method, Path string

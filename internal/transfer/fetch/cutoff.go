@@ -20,7 +20,7 @@ const briefShardWait = time.Second
 
 // Cutoff returns the retention cutoff that all of query's steps are to be computed from. The times of points do not
 // show which samples lie behind them, so a query with steps keeps to one cutoff, where one of raw samples follows it.
-// It is nil for the latter, and if the server runs an older release.
+// It is nil for the latter, if the server runs an older release, and if all of a partial export's shards are away.
 func (c *Client) Cutoff(ctx context.Context, query Query) (*int64, error) {
 	if query.Step == 0 {
 		return nil, nil
@@ -35,17 +35,26 @@ func (c *Client) Cutoff(ctx context.Context, query Query) (*int64, error) {
 	case err != nil:
 		return nil, err
 	}
-	if cutoff.Millis > query.Start && !query.canFollow(cutoff.Millis) {
-		return nil, fault.Expired(cutoff.Millis)
+	if at := cutoff.Millis; at != nil && *at > query.Start && !query.canFollow(*at) {
+		return nil, fault.Expired(*at)
 	}
-	return &cutoff.Millis, nil
+	return cutoff.Millis, nil
 }
 
-// AnnounceCutoff tells the user if the cutoff that query keeps to makes it skip time.
+// AnnounceCutoff tells the user if the cutoff that query keeps to makes it skip time. It does so once, however many streams meet that cutoff.
 func (c *Client) AnnounceCutoff(query Query) {
-	if query.Cutoff != nil && query.StartFrom(*query.Cutoff) > query.Start {
-		c.notifyCutoff(*query.Cutoff)
+	if query.Cutoff == nil {
+		return
 	}
+	cutoff, start := *query.Cutoff, query.StartFrom(*query.Cutoff)
+	if start == query.Start || c.cutoff.Swap(cutoff) == cutoff {
+		return
+	}
+	notice := "samples before " + result.FormatTime(cutoff) + " have expired, and are skipped"
+	if start > cutoff && query.Agg != "" {
+		notice += ", with the rest of their step; the first whole step begins at " + result.FormatTime(start)
+	}
+	c.config.Notify(notice)
 }
 
 // CheckSkipped fails if query's result was read from a retention cutoff, and lacks earlier samples that one of its shards
