@@ -61,7 +61,7 @@ func TestARefilledReplicaIsReadyOnlyWithWhatWasSavedMeanwhile(t *testing.T) {
 		s.fill("meanwhile", 100)
 		saved := s.status(leader).Applied
 		release()
-		s.await("ready", func() bool { return s.status(refilled).Ready })
+		s.awaitEvery(time.Millisecond, "ready", func() bool { return s.status(refilled).Ready })
 		if status := s.status(refilled); status.Applied < saved || s.count(wire.Snapshot) == 0 {
 			s.t.Errorf("%d entries are saved, and the replica says %+v", saved, status)
 		}

@@ -180,7 +180,13 @@ func (s *shard) status(replica int) Status {
 // await gives a condition five simulated minutes, and returns how long it took.
 func (s *shard) await(what string, done func() bool) time.Duration {
 	s.t.Helper()
-	for began, step := time.Now(), time.Millisecond; ; step = min(step*5/4, time.Second) {
+	return s.awaitEvery(time.Second, what, done)
+}
+
+// awaitEvery is await that looks at least so often, for a test of the moment at which the condition comes true.
+func (s *shard) awaitEvery(longestStep time.Duration, what string, done func() bool) time.Duration {
+	s.t.Helper()
+	for began, step := time.Now(), time.Millisecond; ; step = min(step*5/4, longestStep) {
 		if synctest.Wait(); done() {
 			return time.Since(began)
 		}
