@@ -11,4 +11,4 @@
 
 **Fix.** Each store supplies all that it knows to be current, beside any damage, and the mend [unites what the three supply](../giving-up-damaged-samples.md), sample by sample. If one of them fails to answer, nothing is dropped.
 
-**Test.** `TestModelOfALoss` and `TestASalvageGoesOnAfterALostLeafOfTheDirectory` in `internal/storage/store`.
+**Test.** `TestModelOfALoss` and `TestASalvageGoesOnAfterALostPartOfALongSeries` in `internal/storage/store`.

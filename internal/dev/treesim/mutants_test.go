@@ -27,7 +27,7 @@ const (
 func slip(file, owner string, by int, symptom string) mutation {
 	moves := fmt.Sprintf("%[1]s.rest.After.Set(%[1]s.last.Position())", owner)
 	slips := fmt.Sprintf("; if %[1]s.rest.After.Time != 1<<63-1 { %[1]s.rest.After.Time += %[2]d }", owner, by)
-	return mutation{file, moves, moves + slips, here, "TestSchedules", symptom}
+	return mutation{file, moves, moves + slips, here, "TestAStreamGoesOnExactlyWhereItStopped", symptom}
 }
 
 // script breaks a rule that one of the hedge package's scripts holds in place.
@@ -49,7 +49,7 @@ var mutations = map[string]mutation{
 	"a witness confirms itself": {"query/quorum.go", "case q.data.node != second.node:", "case true:",
 		here, "TestTheDataMovesOntoTheWitness", "want"},
 	"a replica that has missed an edit is believed": {"query/quorum.go",
-		"return behind.Edit >= q.req.MinEdit", "return true", here, "TestSchedules", "wrong answer"},
+		"return behind.Edit >= q.req.MinEdit", "return true", here, "TestAReplicaThatHasMissedAnEditIsNotBelieved", "wrong answer"},
 	"a replaced process is believed": {"query/quorum.go", "if replaced == nil && q.haveEdits", "if q.haveEdits",
 		here, "TestAReplacedProcessIsNotBelieved", "points, want"},
 	"the third replica is not asked": {third, "(isLabel || !key.Generated()) &&", "isLabel &&",
@@ -86,7 +86,7 @@ var mutations = map[string]mutation{
 		"if first != f.first || !bytes.Equal(record.Key(), f.key) {", "if true {", here, "TestAggregateSchedules", "out of order"},
 	"a spare leaves out the rest of the cursor's block": {"promql/layout.go",
 		"appendPosition(bytes.Clone(group), blockOf(next))", "appendPosition(bytes.Clone(group), next)",
-		here, "TestAggregateSchedules", "wrong answer"},
+		here, "TestAnAggregateGoesOnInsideABlock", "wrong answer"},
 	"a moved input repeats the frame at hand": {"query/input.go", "rest.After = last.Position()", "_ = last",
 		here, "TestALostMachineCostsOneTimeout/subtrees/killed", " follows "},
 	"a moved subtree reports its gap again": {"query/input.go", "			rest.DropShard(record.Shard())\n", "",
@@ -227,7 +227,7 @@ var mutations = map[string]mutation{
 	"writes are not passed up": {"link/transport/grant.go", "return n.limiter.State().YieldUntil", "return time.Time{}",
 		here, "TestLightWritesCostAnExportNoPause/large_frames", "never heard"},
 	"small grants bring no news of writes": {"link/transport/probe.go", "limiter.Hear(yieldUntil)", "",
-		here, "TestLightWritesCostAnExportNoPause/small_frames", "never heard"},
+		"link/transport", "TestASmallGrantBringsNewsOfWrites", "never heard"},
 	"a job yields to its own parts": {"storage/server.go", "err == nil && !isPart &&", "err == nil && (isPart || true) &&",
 		here, "TestAnExportYieldsOnlyToOtherWork", "yields: true"},
 	"a needed stream waits for the bound": limit("limiter.go", "case len(l.line) > 0 && l.line[0].isStarved():", "case false:",
@@ -266,9 +266,6 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			}
 			t.Parallel()
 			flags := []string{"-failfast"}
-			if name == "small grants bring no news of writes" { // a grant that happens to be large brings it all the same
-				flags = []string{"-count=3"}
-			}
 			if m.pkg == here {
 				flags = append(flags, "-schedules", fmt.Sprint(*schedules))
 			}

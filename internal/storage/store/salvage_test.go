@@ -321,14 +321,71 @@ func knows(v *view, key series.Key, number uint64, t int64, bits uint64) bool {
 	})
 }
 
-// The directory's inner pages say only where the next leaf begins, here within one series.
-func TestASalvageGoesOnAfterALostLeafOfTheDirectory(t *testing.T) {
-	t.Parallel()
+// The directory says only where the next leaf or page begins, here within one series. No peer knows any of it.
+func TestASalvageGoesOnAfterALostPartOfALongSeries(t *testing.T) {
+	for name, locate := range map[string]func(directory *tree.Cursor, entry int64) int64{
+		"a leaf of the directory": func(directory *tree.Cursor, entry int64) int64 { return must(directory.Locate(entry)).Offset },
+		"a page": func(directory *tree.Cursor, entry int64) int64 {
+			check(t, directory.Goto(entry))
+			return tree.ReadBlock(directory.Value()).Offset
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const days = 100_000
+			s, m := storeOfOneLongSeries(t, days)
+			key, v := numbered(0), must(s.acquire())
+			defer v.release()
+			f := v.Segments[0]
+			var directory tree.Cursor
+			directory.Reset(f.disk, f.Directory, 0)
+			flipBit(t, s.fs, f.disk.Path, float64(locate(&directory, f.Directory.Entries/2)+8)/float64(f.Size))
+			var readable []int64
+			for at := epoch; at < epoch+days*day; at += 7 * day {
+				if knows(v, key, f.FirstNumber, at, m[string(key)][at]) {
+					readable = append(readable, at)
+				}
+			}
+			requireReadable := func(who string, kept model) {
+				samples := kept[string(key)]
+				for _, at := range readable {
+					if _, found := samples[at]; !found {
+						t.Fatalf("the sample of day %d could be read, and is lost to %s", (at-epoch)/day, who)
+					}
+				}
+				if len(samples) < days/2 || len(samples) == days {
+					t.Errorf("%s has %d of %d samples", who, len(samples), days)
+				}
+			}
+
+			page := must(s.Supply(t.Context(), Want{End: series.MaxTime, AnyEdit: true, SkipLost: true}, math.MaxInt))
+			supplied, decoder := model{}, new(chunk.Decoder)
+			for record, err := range stream.All(page.Records) {
+				check(t, err)
+				supplied.add(record.Key(), must(record.Samples(decoder)))
+			}
+			requireReadable("a peer", supplied)
+
+			scrubAll(t, s)
+			check(t, s.Mend(t.Context(), MendOptions{Peers: []Peer{peerFunc(hasLostAll)}, PageBytes: 1 << 20, AcceptLoss: true}))
+			requireReadable("the store itself", shownBy(t, s))
+		})
+	}
+}
+
+func hasLostAll(_ context.Context, w Want, _ int) (Page, error) {
+	if w.SkipLost {
+		return Page{}, nil
+	}
+	return Page{}, ErrCorrupt
+}
+
+// storeOfOneLongSeries has a sample a day, all in one segment.
+func storeOfOneLongSeries(t *testing.T, days int64) (*Store, model) {
 	s, m := newStore(t, Options{Version3: never}), model{}
 	holdJobs(s, true)
-	const days = 100_000
 	for first := int64(0); first < days; first += days / 20 {
-		samples := noisy(epoch+first*day, day, days/20, 0)
+		samples := noisy(epoch+first*day, day, int(days/20), 0)
 		m.add(numbered(0), samples)
 		save(t, s, numbered(0), samples)
 	}
@@ -337,24 +394,5 @@ func TestASalvageGoesOnAfterALostLeafOfTheDirectory(t *testing.T) {
 	defer sealed.release()
 	l := newLayout(&sealed.contents, conditions{removals: sealed.removals(false), colocation: sealed.colocation})
 	check(t, s.run(l, job{kind: merge, segments: sealed.Segments}))
-	f := s.view.Load().Segments[0]
-	var directory tree.Cursor
-	directory.Reset(f.disk, f.Directory, 0)
-	leaf := must(directory.Locate(f.Directory.Entries / 2))
-	flipBit(t, s.fs, f.disk.Path, float64(leaf.Offset+8)/float64(f.Size))
-	page := must(s.Supply(t.Context(), Want{End: series.MaxTime, AnyEdit: true, SkipLost: true}, math.MaxInt))
-
-	kept, key, v := make(map[int64]bool), numbered(0), s.view.Load()
-	for record, err := range stream.All(page.Records) {
-		check(t, err)
-		kept[record.Summary().MinTime] = true
-	}
-	for at := epoch; at < epoch+days*day; at += 7 * day {
-		if !kept[at] && knows(v, key, f.FirstNumber, at, m[string(key)][at]) {
-			t.Fatalf("the sample of day %d could be read, and is lost", (at-epoch)/day)
-		}
-	}
-	if len(kept) < days/2 || len(kept) == days {
-		t.Errorf("%d of %d samples are kept", len(kept), days)
-	}
+	return s, m
 }
