@@ -200,7 +200,7 @@ var mutations = map[string]mutation{
 	"a roll call does not wait for most": {"query/rollcall.go", " || 2*len(silent) > len(r.attempts)", "",
 		here, "TestOverloadIsNoLostMachine", "blamed"},
 	"a roll call does not wait while answers come": {"query/rollcall.go", " || len(silent) < before-before/8", "",
-		here, "TestOverloadIsNoLostMachine", "blamed"},
+		"query", "TestARollCallWaitsWhileAnswersCome", "blamed"},
 	"an input moves to a suspect": script("query/hedge/choose.go", "node == nil || rank != healthy", "node == nil || rank < 0", "move"),
 
 	// These make queues long, or leave links idle.
