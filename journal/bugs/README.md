@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 29 are open in whole or in part, and 411 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 30 are open in whole or in part, and 432 are fixed.
 
 ## Open
 
@@ -12,25 +12,26 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
 - [A root of the last release cuts PromQL to one shard's cutoff](an-old-root-cuts-promql-to-one-shards-cutoff.md) (wrong answer)
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
+- [An override of damage turns refused values into saved samples](an-override-of-damage-saves-refused-values.md) (wrong answer)
+- [Numbers of devices that neither name nor rhythm shows are read as readings](numbers-of-devices-that-nothing-shows.md) (wrong answer)
+- [Parts of the last release join although their steps had different cutoffs](parts-of-the-last-release-join-across-cutoffs.md) (wrong answer)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md) (hang)
 - [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md) (hang)
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
-- [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md) (hang)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
-- [A leader whose disk dies says that no peer can supply the samples](a-leader-whose-disk-dies-blames-its-peers.md) (promise)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
-- [A storage node kept 64 KiB after one schedule of the tree](a-storage-node-kept-memory-after-a-schedule.md) (promise)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
 - [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md) (promise)
 - [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md) (promise)
+- [The passes of nested joins multiply](the-passes-of-nested-joins-multiply.md) (promise)
 - [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md) (promise)
 - [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
 
@@ -42,6 +43,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup in a bucket never noted the logs at its start](backups-in-buckets-noted-no-start.md)
 - [A backup silently got no lineage, and its restore took a loss for a deletion](a-backup-silently-had-no-lineage.md)
 - [A backup that was resumed across a rollback lost to the next one](a-backup-resumed-across-a-rollback.md)
+- [A copied folder ran on its moved original's disks once anything had taken the old place](a-copy-passed-once-its-originals-place-was-taken.md)
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
 - [A dead first server kept a backup from noting its start](a-dead-server-hid-a-backups-start.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
@@ -54,6 +56,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large loss after an old client's backup passed for a deletion](a-large-loss-after-an-old-clients-backup.md)
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
+- [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
 - [A replica that caught up by the log undid an override of damage](a-refill-undid-an-override-of-damage.md)
 - [A replica that missed the taking back of a step kept its old hold](a-replica-missed-that-a-step-was-taken-back.md)
@@ -82,7 +85,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An upgrade from a9136c6 sets aside every store of a shard that once had an override](an-upgrade-set-aside-the-stores-of-a-once-overridden-shard.md)
 - [Another cluster's backup was replaced if its manifest could not be read](an-unreadable-manifest-dropped-the-guard.md)
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
-- [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
 - [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
@@ -91,11 +93,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
 - [One shard's retention cutoff cut a backup short for all shards](one-shards-cutoff-cut-a-backup.md)
 - [Replaced disks forgot an override of damage, and a restore took it for a deletion](replaced-disks-forgot-an-override-of-damage.md)
+- [Replaced disks hid a second upgrade from a restore](replaced-disks-hid-a-second-upgrade.md)
 - [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md)
 - [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
-- [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
-- [`start` in a copied folder ran on the original's disks](start-in-a-copy-uses-the-originals-disks.md)
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
@@ -111,16 +112,15 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Two local exports could hold the staging lock at once](two-exports-held-one-lock.md)
 - [Two old disks that held a fence vouched for each other](two-old-disks-vouched-for-each-other.md)
 - [Two stray quotes swallowed the rows between them](stray-quotes-swallowed-rows.md)
+- [`delete` removed more than it had counted, beside a retention cutoff](delete-does-not-count-hidden-days.md)
+- [`settle` overwrote a value that was saved while it waited](settle-overwrites-a-saved-value.md)
+- [`start` in a copied folder ran on the original's disks](start-in-a-copy-uses-the-originals-disks.md)
 - [`up` overwrote an edited `data_dir`, and ran on stale copies](up-overwrites-an-edited-data-dir.md)
 
 ### Wrong answers
 
-- [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
-- [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
-- [`--day-start` moved times that end in Z](day-start-moved-times-in-utc.md)
-- [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
-- [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
 - [24:00 in a Parquet `TIME` column landed a day early](a-typed-2400-landed-a-day-early.md)
+- [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
 - [A backup that was gzipped no longer counted as one](a-gzipped-backup-lost-its-manifest.md)
 - [A backup that was unpacked, or packed by zstd, no longer counted as one](an-unpacked-backup-lost-its-manifest.md)
 - [A broken ndjson response never named its missing shard](a-broken-ndjson-response-named-no-gap.md)
@@ -133,16 +133,18 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A complete backup had an expired day for some series only](a-day-expired-in-the-middle-of-a-backup.md)
 - [A complete query export counted an expired day for some series only](a-query-counted-an-expired-day-for-some-series.md)
 - [A counter named `lifetime_wh` was taken for the time](a-counter-was-taken-for-the-time.md)
-- [A CSV export that was cut at the end of a line was imported as whole](a-cut-csv-export-was-imported.md)
+- [A daily reading lost its time of day beside a local midnight](a-daily-readings-time-was-left-out.md)
 - [A daily table's samples moved to its `peak_time` or `runtime`](a-days-peak-time-moved-its-sample.md)
 - [A date written as midnight in UTC overruled `--tz`](a-date-in-utc-overruled-the-zone.md)
 - [A day's end that was written 00:00 landed a day early](a-days-end-written-0000-landed-a-day-early.md)
 - [A day's end written 00:00 is missed if the rows give their own offset](a-days-end-is-missed-beside-an-offset.md)
 - [A dead run's manifest landed beside two exports' files](a-dead-runs-manifest-landed-late.md)
+- [A dead shard hid the cutoff from a partial export, which then counted expired samples](a-gap-hid-the-cutoff-from-a-partial-export.md)
 - [A deletion that one shard refused hid that the others had carried it out](a-refused-deletion-hid-that-others-had-saved-it.md)
 - [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
 - [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
 - [A follower took another history from an old disk, and then vouched for it](a-follower-took-another-history-from-an-old-disk.md)
+- [A gap counted as the start of a read, so a partial result had expired samples](a-gap-counted-as-the-start-of-a-read.md)
 - [A gap in each day hid that the days ran past midnight](a-gap-hid-that-a-day-ran-past-midnight.md)
 - [A join missed duplicates that nothing matched](a-join-missed-duplicates-that-nothing-matched.md)
 - [A label with a character from U+100000 on in its name had no values](a-label-name-from-the-last-plane-had-no-values.md)
@@ -152,7 +154,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
+- [A new client took an old root's days of 24 hours as complete](a-new-client-took-an-old-roots-days.md)
+- [A part that met no cutoff vouched for later ones that record none](a-part-that-met-no-cutoff-vouched-for-later-ones.md)
 - [A partial backup let a series of a sound shard come back](a-partial-backup-brought-a-deleted-series-back.md)
+- [A partial export of expired time said complete beside a dead shard](a-partial-export-of-expired-time-said-complete.md)
 - [A pivot with its newest date on top was saved a day late](a-pivot-with-its-newest-date-on-top.md)
 - [A plan that was opened again forgot that two series collide](a-plan-that-was-opened-again-forgot-a-collision.md)
 - [A process that had been replaced went on answering reads](a-replaced-process-answered-reads.md)
@@ -165,6 +170,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
 - [A series that was written between two readings of a subquery kept its unit](a-series-written-between-two-readings-kept-its-unit.md)
+- [A shard that missed the search for duplicates, but answered the read, made a wrong answer complete](a-shard-missed-the-search-and-answered-the-read.md)
 - [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
 - [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
 - [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
@@ -178,27 +184,26 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
 - [An override of damage brought back values that had been replaced](an-override-of-damage-brought-back-replaced-values.md)
+- [An override through an old root still filed samples under other series](an-override-went-through-an-old-root.md)
 - [An override took effect before its time was recorded](an-override-took-effect-before-its-record.md)
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
 - [Behind a root of the last release, one shard's cutoff cut a backup again](an-old-root-let-one-cutoff-cut-a-backup.md)
+- [Columns of hours beside a local midnight became 24 series](hours-beside-a-local-midnight-became-series.md)
 - [Columns of hours that began at 7 stayed on one date](hours-that-began-at-7-stayed-on-one-date.md)
 - [Columns of periods were timed by their position](periods-were-timed-by-position.md)
 - [Columns of times that were not in rising order put readings a day late](columns-out-of-order-moved-a-day.md)
-- [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
 - [Corrections made a label of a status](corrections-made-a-label-of-a-status.md)
 - [Depths were taken for times of day, and some hours were not](numbered-columns-were-misjudged.md)
 - [Edits of other series let an odd replica's value pass](edits-let-an-odd-value-pass.md)
 - [Exports inside an imported folder were neither verified nor put in order](a-folders-exports-were-not-verified.md)
 - [Exports named no gap after an override](exports-name-no-gap-after-an-override.md)
-- [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
 - [Import restored a split job that lacked a part, without a word](import-took-a-job-that-lacked-a-part.md)
 - [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
 - [Import's advice doubled each time of day](the-advice-doubled-the-time-of-day.md)
-- [`last_over_time` kept a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md)
 - [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md)
 - [One replacement let a query take either value for the rest of a shard](one-replacement-excused-all-later-differences.md)
 - [One server's dead link failed an export, or left a sound shard out of it](one-workers-trouble-failed-the-job.md)
@@ -209,26 +214,24 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
-- [`sluice up` kept a link's name for the disks, and then ran on others](up-kept-a-links-name-for-the-disks.md)
 - [The 10 in `Time UTC 10 min` was taken for an offset](a-length-after-utc-was-taken-for-an-offset.md)
+- [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
 - [The days of typed instants were those of UTC](typed-instants-had-the-days-of-utc.md)
 - [The estimate for Parquet was about 15% too high](the-estimate-for-parquet-was-too-high.md)
-- [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
 - [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
 - [The nightly export went on from a run that began before the day had ended](yesterday-resumed-a-run-of-today.md)
+- [The numbers of panels that report in turn became readings](numbers-of-panels-became-readings.md)
 - [The planners' SQL gave peaks that were too low on the nightly job's files](the-manuals-recipes-gave-low-peaks.md)
 - [The status counted free space in the wrong unit](free-space-was-counted-in-the-wrong-blocks.md)
 - [The warning that sums are too low for want of look-back was lost](the-warning-about-the-look-back-was-lost.md)
 - [Times on a placeholder day were missed in some files, and taken in others](placeholder-days-were-missed-and-misjudged.md)
-- [Times under a zone that import did not list were read as UTC](unlisted-zones-were-read-as-utc.md)
 - [Times under `Time (EST)`, or beside a numeric `timezone`, were read as UTC](a-named-zone-was-read-as-utc.md)
+- [Times under a zone that import did not list were read as UTC](unlisted-zones-were-read-as-utc.md)
 - [Two backups in no known order brought deleted samples back](two-unordered-backups-vouched-for-each-other.md)
 - [Two histories of a shard used the same terms, and passed for each other](forked-logs-passed-for-each-other.md)
 - [Two mends and a merge undid a replacement](two-mends-and-a-merge-undid-a-replacement.md)
-- [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
 - [Verify joined parts from both sides of a move of the cutoff](verify-joined-parts-across-a-cutoff.md)
-- [`verify` joined parts of two cutoffs if one named none](verify-joined-a-part-without-a-cutoff.md)
 - [Verify passed a folder from which pandas read every row twice](verify-passed-a-folder-with-extra-rows.md)
 - [Verify passed a split job of which one part existed](verify-passed-a-job-with-one-part.md)
 - [Verify skipped the CRC of a file whose size had changed](verify-skipped-the-crc-of-a-file-of-another-size.md)
@@ -238,6 +241,17 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [With `--period`, a row's offset or zone was ignored](periods-ignored-the-zone-of-their-row.md)
 - [With a flag for columns, a restore brought deleted samples back](a-flag-for-columns-undid-a-restores-order.md)
 - [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md)
+- [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
+- [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
+- [`--day-start` moved times that end in Z](day-start-moved-times-in-utc.md)
+- [`--label-column` was overruled by the column `labels`](label-column-was-overruled-by-labels.md)
+- [`--repeated-hour first` could put readings into the last](repeated-hour-first-meant-last.md)
+- [`CORRECTED_DATE` was taken for the time of a reading](the-time-of-a-correction-was-taken-for-the-readings.md)
+- [`last_over_time` kept a unit that Prometheus drops a second time](last-over-time-keeps-a-unit-that-came-back.md)
+- [`sluice up` kept a link's name for the disks, and then ran on others](up-kept-a-links-name-for-the-disks.md)
+- [`up` removed `..` by text, and made a second cluster](up-removes-dot-dot-by-text.md)
+- [`verify` joined parts of two cutoffs if one named none](verify-joined-a-part-without-a-cutoff.md)
+- [fastparquet read wrong times from an export, in silence](fastparquet-misread-sparse-times.md)
 
 ### Crashes
 
@@ -295,6 +309,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
 - [Disks that filled under full memtables stopped reads](disks-that-filled-under-full-memtables-stopped-reads.md)
 - [Frozen shards were waited for one after another](frozen-shards-were-waited-for-in-turn.md)
+- [Giving up many chunks is slow, and the status meanwhile says that the mend has failed](giving-up-many-chunks-is-slow.md)
 - [Needless traffic on a narrow link held up the lift of a fence](needless-traffic-held-up-a-lift.md)
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
@@ -315,36 +330,32 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A proxy on a Unix socket passed for the operator](a-proxy-on-a-unix-socket-passed-for-the-operator.md)
 - [A usage error quoted the password in a server's URL](a-usage-error-quoted-a-password.md)
 - [Behind a proxy on its machine, a node without credentials let anyone delete](a-local-proxy-opened-the-admin-routes.md)
-- [`export_to` took a host with a dotted İ for a listed one](export-to-took-another-host-for-a-listed-one.md)
 - [Silent connections shut out writes and health checks](silent-connections-shut-others-out.md)
 - [The manual's command could grant the empty token](the-empty-token-could-be-granted.md)
+- [`export_to` took a host with a dotted İ for a listed one](export-to-took-another-host-for-a-listed-one.md)
 
 ### Other broken promises
 
-- [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
-- [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
-- [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)
-- [`--quiet` hid that a resumed export was not compared](quiet-hid-that-a-resume-was-not-compared.md)
-- [`_SUCCESS` kept an export from being replaced](a-schedulers-marker-blocked-an-export.md)
+- [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
 - [A cancelled export went on after its root restarted](a-cancelled-export-went-on.md)
 - [A control character in a prefix broke an export's listings](a-control-character-in-a-prefix.md)
 - [A deleted series' labels could stay in the file `compare`](a-deleted-key-stayed-in-the-compare-file.md)
 - [A deleted series' labels stayed in what was left of a split segment](a-deleted-key-stayed-in-the-rest-of-a-segment.md)
 - [A deletion of ten customers by first and last name was refused](a-deletion-of-ten-names-was-refused.md)
 - [A deletion was refused if its list of names stood in a group beside another alternative](a-list-in-a-group-could-not-be-deleted.md)
-- [A failed night raised no alert](a-failed-night-raised-no-alert.md)
 - [A failed `sluice up` changed the addresses of running nodes](a-failed-up-moved-running-nodes.md)
+- [A failed night raised no alert](a-failed-night-raised-no-alert.md)
 - [A follower that had just caught up excused a slow leader](a-follower-that-had-caught-up-excused-a-slow-leader.md)
 - [A killed root left an override's time on one disk](a-killed-root-left-an-overrides-time-on-one-disk.md)
 - [A large replacement failed at each change of leader, because of its own edit](a-large-replacement-was-overtaken-by-itself.md)
 - [A large round delayed the fence on a dead follower](a-large-round-delayed-a-fence.md)
+- [A leader whose disk dies says that no peer can supply the samples](a-leader-whose-disk-dies-blames-its-peers.md)
 - [A leaf that could not reach storage failed queries, and named a sound shard as missing](a-leaf-without-storage-names-a-sound-shard.md)
 - [A live follower on a slow link was fenced at every large round](a-follower-on-a-slow-link-was-fenced-at-every-large-round.md)
 - [A lost machine cost a task one timeout for each of its replicas](a-lost-machine-costs-a-timeout-for-each-replica.md)
 - [A misspelt `--credentials` stayed for every later start](misspelt-credentials-stayed-for-later-starts.md)
 - [A new operator made an older leaf panic](a-new-operator-made-an-older-leaf-panic.md)
 - [A night that the object store had refused raised no alert](a-stores-failure-raised-no-alert.md)
-- [A Parquet export to MinIO never published](minio-never-got-a-parquet-export.md)
 - [A partial export waited for a dead shard two or three times](a-partial-export-waited-for-each-probe.md)
 - [A plain HTTP export with steps from the oldest day failed at midnight](steps-from-the-oldest-day-failed-at-midnight.md)
 - [A policy that demands encryption headers refused every export](a-policy-for-encryption-refused-every-export.md)
@@ -374,6 +385,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An added root hid a shared rack, or invented one](an-added-root-renumbered-the-racks.md)
 - [An election that began late failed the writes that had waited for it](a-late-election-failed-writes.md)
 - [An expired token or a throttled KMS ended an export](an-expired-token-ended-an-export.md)
+- [An export from the beginning skipped kept samples, and named the cutoff as its start](a-skipped-step-was-not-named.md)
 - [An export of several dates in another time zone replaced the earlier one](another-time-zone-replaced-an-export.md)
 - [An export paused every 5 s beside light writes](an-export-pauses-for-light-writes.md)
 - [An export saved its record up to eight times a second](the-record-was-saved-too-often.md)
@@ -385,11 +397,9 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Building a pattern's table outlived the query's cancellation](building-a-table-outlived-its-query.md)
 - [Columns from 18:00 round to 17:00 need a flag](a-whole-day-from-the-evening-needs-a-flag.md)
 - [Columns from 18:00 to 06:00 needed a flag](columns-of-a-night-needed-a-flag.md)
-- [`delete` failed in a rolling upgrade if its range began before the retention cutoff](delete-failed-in-a-rolling-upgrade.md)
 - [Deleting one sample made a returning replica rewrite 136 days](a-returning-replica-rewrote-every-day.md)
 - [Each range of a partial export waited anew for the same missing shard](each-range-waited-anew-for-a-missing-shard.md)
 - [Every export failed on a store that refuses its own quoted ETag](a-store-refused-its-own-etag.md)
-- [fastparquet's LZ4 was refused](fastparquets-lz4-was-refused.md)
 - [Files from fastparquet were refused if they had INT96 times, or many categories](files-from-fastparquet-were-refused.md)
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
 - [Gaps were sent after their memory was given back](gaps-were-sent-after-their-memory-was-freed.md)
@@ -402,6 +412,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [One cheap write undid the shares of an overloaded shard](a-cheap-write-undid-the-shares-of-an-overload.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
+- [One root's expired certificate failed commands that named a sound spare](one-expired-root-failed-its-spares.md)
 - [Ordinary names and titles stopped sound tables](names-and-titles-stopped-sound-tables.md)
 - [Parquet footers departed from the format in three fields](parquet-footers-departed-from-the-format.md)
 - [Periods were refused beside `CET` in summer](periods-refused-a-zones-winter-name.md)
@@ -411,16 +422,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Replicas gave one edit different names, so each failover failed the writes in flight](replicas-gave-one-edit-different-names.md)
 - [Runs that failed kept an export's saved work from ever growing too old](failed-runs-kept-old-work-young.md)
 - [Scattered differences cost a round trip each](scattered-differences-cost-a-round-trip-each.md)
-- [`settle` failed in a rolling upgrade if the shard had ever had an edit](settle-failed-in-a-rolling-upgrade.md)
 - [Slow readers filled the leaves, and small queries were refused](slow-readers-on-the-leaves-shut-out-small-queries.md)
-- [`sluice certs` kept the certificates of another authority](certs-kept-those-of-another-authority.md)
-- [`sluice delete` could not delete a series with a contested sample](a-contested-sample-could-not-be-deleted.md)
-- [`sluice down` killed nodes in their drain](down-killed-nodes-in-their-drain.md)
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
 - [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md)
 - [Sorting an answer outlasted its timeout](sorting-an-answer-outlasted-its-timeout.md)
-- [`start` and `up --host` sometimes exited with 0 for a node that refused its disk](start-exits-0-for-a-refused-disk.md)
-- [`status` and `cancel` missed the queries of a root that was added later](status-and-cancel-missed-an-added-root.md)
 - [The expiry of an operator's own authority was not seen by the alert](an-authority-expires-unseen.md)
 - [The index of a filtered table needed a flag](a-filtered-index-needed-a-flag.md)
 - [The manual in the release archive had 21 dead links](the-release-archive-had-dead-links.md)
@@ -438,25 +443,41 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Times with a no-break space were not read](a-no-break-space-hid-a-time.md)
 - [Two stores that speak S3 could not work, and nothing said so](the-manual-promised-any-s3-store.md)
 - [Under overload a shard confirms less than it can](overload-lowers-what-a-shard-confirms.md)
-- [`verify` mistook two split backups for one](verify-mistook-two-split-backups-for-one.md)
 - [Verify refused a folder of backups if one was split](verify-refused-a-folder-of-several-jobs.md)
 - [Waiting deletions made an export take up to 62 times as long](waiting-deletions-slowed-exports.md)
 - [While a leaf was added, the status invented shards without a quorum](the-status-invents-a-lost-quorum.md)
 - [With shards by name, the probe for a cutoff asked one shard or none](the-probe-for-a-cutoff-asked-one-shard.md)
+- [`--in-cluster` asked for a bucket when it had been given one](in-cluster-blamed-the-path-for-the-format.md)
+- [`--in-cluster` tried a failing store four times as long as `--retry-for`](in-cluster-outlasted-retry-for.md)
+- [`--out s3:lake/night` made a local folder](a-misspelt-bucket-became-a-folder.md)
+- [`--quiet` hid that a resumed export was not compared](quiet-hid-that-a-resume-was-not-compared.md)
+- [`_SUCCESS` kept an export from being replaced](a-schedulers-marker-blocked-an-export.md)
+- [`delete` failed in a rolling upgrade if its range began before the retention cutoff](delete-failed-in-a-rolling-upgrade.md)
+- [`settle` failed in a rolling upgrade if the shard had ever had an edit](settle-failed-in-a-rolling-upgrade.md)
+- [`sluice certs` kept the certificates of another authority](certs-kept-those-of-another-authority.md)
+- [`sluice delete` could not delete a series with a contested sample](a-contested-sample-could-not-be-deleted.md)
+- [`sluice down` killed nodes in their drain](down-killed-nodes-in-their-drain.md)
+- [`start` and `up --host` sometimes exited with 0 for a node that refused its disk](start-exits-0-for-a-refused-disk.md)
+- [`status` and `cancel` missed the queries of a root that was added later](status-and-cancel-missed-an-added-root.md)
+- [`verify` mistook two split backups for one](verify-mistook-two-split-backups-for-one.md)
+- [fastparquet's LZ4 was refused](fastparquets-lz4-was-refused.md)
 
 ### Flaky tests
 
 - [A cached result let a mutant pass](a-cached-test-let-a-mutant-pass.md)
+- [A fuzz target asked Prometheus what it cannot answer](a-fuzz-target-asked-prometheus-what-it-cannot-answer.md)
 - [A mutant of small grants escaped by chance](a-mutant-of-small-grants-escaped-by-chance.md)
 - [A mutant of the scrub was caught only by chance](a-mutant-of-the-scrub-was-caught-by-chance.md)
 - [A server that a test had frozen answered it](a-frozen-server-answered-a-test.md)
 - [A spare that lost its trial was tried again at once, and a test failed now and then](a-lost-trial-is-repeated-at-once.md)
 - [A stopped cluster lost its ports to a new one](a-stopped-cluster-loses-its-ports.md)
+- [A storage node kept 64 KiB after one schedule of the tree](a-storage-node-kept-memory-after-a-schedule.md)
 - [A test changed a limit under a running queue](a-test-changed-a-limit-under-a-running-queue.md)
 - [A test of cancellation mostly timed its own probes](timing-a-cancellation-timed-the-probes.md)
 - [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
 - [A test of the status waited for a state that passes](a-status-test-waited-for-a-passing-state.md)
 - [A test raced the finding of damage](a-test-raced-the-finding-of-damage.md)
+- [A test sent frames without credit](a-test-sent-frames-without-credit.md)
 - [A test took all memory before a call had ended](a-test-took-the-memory-before-a-call-had-ended.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
 - [Tests read what other goroutines owned](tests-read-what-other-goroutines-owned.md)
@@ -465,5 +486,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The test of a crowd waited for a client that had been dropped](a-crowds-test-waited-for-a-dropped-client.md)
 - [The test of rented links failed by chance](a-test-of-rented-links-fails-by-chance.md)
 - [The tests of stripes needed a fast machine](the-tests-of-stripes-needed-a-fast-machine.md)
+- [The tests of stuck stripes raced the clock](the-tests-of-stuck-stripes-raced-the-clock.md)
 - [The warning that names `--colocate` came only by chance](the-colocate-warning-came-by-chance.md)
 - [Three of CI's own checks failed by chance](three-checks-of-ci-failed-by-chance.md)
