@@ -2,9 +2,11 @@ package check
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -32,6 +34,10 @@ func (c *checker) checkRestore(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	flags, err := c.restoreFlags(backups)
+	if err != nil {
+		return err
+	}
 	cfg := c.labConfig("restored")
 	cfg.Shards++
 	if c.lab, err = lab.Start(ctx, cfg); err != nil {
@@ -40,7 +46,7 @@ func (c *checker) checkRestore(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, c.lab.Close()) }()
 	r, before := rand.New(rand.NewPCG(c.cfg.Seed, 1)), Report{Tally: c.tally}.Violations()
 	c.roots = c.lab.Servers("root")
-	output, err := c.command(ctx, slices.Concat([]string{"import"}, serverFlags(r, c.roots), backups)...).CombinedOutput()
+	output, err := c.command(ctx, slices.Concat([]string{"import"}, serverFlags(r, c.roots), flags, backups)...).CombinedOutput()
 	c.history.Info("restore", "backups", len(backups), "output", string(output))
 	if err == nil {
 		whole := c.persist(ctx, "reading what was restored", func(ctx context.Context) outcome {
@@ -51,4 +57,28 @@ func (c *checker) checkRestore(ctx context.Context) (err error) {
 	c.tally.Count("backups restored", len(backups))
 	c.tally.Require(record.Restored, err == nil && Report{Tally: c.tally}.Violations() == before, "the restored cluster differs: %v: %s", err, output)
 	return nil
+}
+
+// restoreFlags answers the one question that the manual allows here. A shard that has often restarted whole
+// cannot rule out a rollback, but the checker has read everything after each round. Otherwise a question is a violation.
+func (c *checker) restoreFlags(backups []string) ([]string, error) {
+	var histories []wire.History
+	for _, backup := range backups {
+		var manifest struct{ History wire.History }
+		text, err := os.ReadFile(backup + ".manifest.json")
+		if err == nil {
+			err = json.Unmarshal(text, &manifest)
+		}
+		if err != nil {
+			return nil, err
+		}
+		histories = append(histories, manifest.History)
+	}
+	for _, history := range histories {
+		if slices.ContainsFunc(histories, history.HasForgottenSince) {
+			c.tally.Count("restores with --lost skip, after many restarts", 1)
+			return []string{"--lost", "skip"}, nil
+		}
+	}
+	return nil, nil
 }
