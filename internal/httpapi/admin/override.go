@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -88,7 +89,7 @@ func (cfg Config) callRoll(ctx context.Context, nodes []*topology.Node) (map[int
 	requests := make(map[int]wire.OverrideRequest)
 	for i, node := range nodes {
 		request := requests[node.Shard]
-		replies[i].Running[node.Replica] = errs[i] == nil || wire.IsUnserved(errs[i])
+		replies[i].Running[node.Replica] = wire.IsRunning(errs[i])
 		for replica, runs := range replies[i].Running {
 			request.Running[replica] = request.Running[replica] || runs
 		}
@@ -97,8 +98,11 @@ func (cfg Config) callRoll(ctx context.Context, nodes []*topology.Node) (map[int
 	refusals, found := []Overridden{}, maps.Clone(requests)
 	for i, node := range nodes {
 		why := "it is running, but this server cannot reach it; mend that, or stop it"
-		if wire.IsUnserved(errs[i]) {
+		switch {
+		case wire.IsUnserved(errs[i]):
 			why = "it is still starting, or runs an older release; start it with this release, or stop it"
+		case transport.IsCertificateRefused(errs[i]):
+			why = "it is running, but its certificate or this server's is refused; renew that, or stop it"
 		}
 		if errs[i] != nil && found[node.Shard].Running[node.Replica] {
 			refusals = append(refusals, Overridden{node.Name, wire.OverrideReply{Waiting: why}})

@@ -122,18 +122,42 @@ func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, er
 	}
 	raw := conn
 	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	if n.cfg.TLS != nil {
-		config := n.cfg.TLS.Clone()
-		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(address) // it has just been dialled
-		}
-		conn = tls.Client(&socket.Batching{Conn: conn}, config)
+	if n.cfg.TLS == nil {
+		err = upgrade(conn, address)
+	} else {
+		conn, err = upgradeSecurely(conn, address, n.cfg.TLS.Clone())
 	}
-	if err := upgrade(conn, address); err != nil {
+	if err != nil {
 		_ = raw.Close()
 		return nil, err
 	}
 	return conn, nil
+}
+
+// ErrCertificate says that a node of the cluster has answered, and one end has refused the other's certificate.
+var ErrCertificate = errors.New("it runs, but a certificate is refused")
+
+// IsCertificateRefused reports whether a link has failed with ErrCertificate. Its users get only the text of that.
+func IsCertificateRefused(err error) bool {
+	return err != nil && strings.Contains(err.Error(), ErrCertificate.Error())
+}
+
+func upgradeSecurely(raw net.Conn, address string, config *tls.Config) (net.Conn, error) {
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address) // it has just been dialled
+	}
+	conn := tls.Client(&socket.Batching{Conn: raw}, config)
+	err := upgrade(conn, address)
+	// Another program may have got the address of a node that is gone. Its certificate has another name.
+	invalid, ok := errors.AsType[*tls.CertificateVerificationError](err)
+	refusesPeer := ok && invalid.UnverifiedCertificates[0].VerifyHostname(config.ServerName) == nil
+	// In TLS 1.3 the dialler has ended its handshake when the peer checks its certificate.
+	alert, ok := errors.AsType[*net.OpError](err)
+	isRefused := ok && alert.Op == "remote error" && conn.ConnectionState().HandshakeComplete
+	if refusesPeer || isRefused {
+		err = fmt.Errorf("%w: %w", ErrCertificate, err)
+	}
+	return conn, err
 }
 
 func upgrade(conn net.Conn, host string) error {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -55,6 +56,11 @@ func IsTwin(err error) bool { return hasMessage(err, ErrTwin) }
 func IsUnserved(err error) bool {
 	failure, ok := errors.AsType[*fault.Error](err)
 	return ok && strings.HasPrefix(failure.Message, "nothing serves ")
+}
+
+// IsRunning reports whether a call's outcome shows that the node runs, or may. An override must not give it up.
+func IsRunning(err error) bool {
+	return err == nil || IsUnserved(err) || transport.IsCertificateRefused(err) || fault.Is(err, fault.MemoryBudget)
 }
 
 // hasMessage stands in for errors.Is, since an error that has crossed a link is a copy.

@@ -29,7 +29,7 @@ func (r *Replica) answerRollCall(*topology.Node, struct{}) (reply wire.RollCallR
 	for _, peer := range raft.Peers(r.self) {
 		calls.Go(func() {
 			_, err := s.identify(ctx, peer)
-			reply.Running[peer] = err == nil || wire.IsUnserved(err)
+			reply.Running[peer] = wire.IsRunning(err)
 		})
 	}
 	calls.Wait()
@@ -60,7 +60,7 @@ func (r *Replica) override(from *topology.Node, req wire.OverrideRequest) (wire.
 		switch err := s.callOnceMore(absent); {
 		case wire.IsUpgrading(err): // it may have everything
 			absent = raft.None
-		case err == nil, req.Running[absent]:
+		case wire.IsRunning(err), req.Running[absent]:
 			return wire.OverrideReply{Waiting: s.name(absent) + " is running, and is not given up"}, nil
 		}
 	}
@@ -78,7 +78,7 @@ func (r *Replica) override(from *topology.Node, req wire.OverrideRequest) (wire.
 	return reply, nil
 }
 
-// callOnceMore returns nil if a peer that was away is running now, even if it is still opening its disk again.
+// callOnceMore calls a peer that was away. It returns nil also if that is still opening its disk again.
 func (s *session) callOnceMore(peer int) error {
 	ctx, cancel := context.WithTimeout(s.ctx, lastCallTimeout)
 	defer cancel()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -12,7 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/replica/wal"
 	"kestrelgrid.example/sluice/internal/write"
@@ -174,6 +178,31 @@ func TestAnOverrideGivesUpNoPeerThatOthersHear(t *testing.T) {
 			s.t.Errorf("the override gives %+v, %v", reply, err)
 		}
 	})
+}
+
+func TestAnOverrideGivesUpNoPeerThatRefusesALink(t *testing.T) {
+	for _, refusal := range []error{transport.ErrCertificate, fault.New(fault.MemoryBudget, "too many links")} {
+		inShard(t, options{}, func(s *shard) {
+			s.isolate(C)
+			s.wipe(A, B)
+			s.start(A, B)
+			s.await("blocked", func() bool { return strings.Contains(s.status(A).Waiting, "waits for storage-0-c (") })
+			s.crash(C)
+			refuser := s.newEndpoint(s.machines[C].node)
+			for _, method := range []string{wire.Raft, wire.Identify} {
+				refuser.Handle(method, func(context.Context, *topology.Node, []byte) ([]byte, error) { return nil, refusal })
+			}
+			s.plug(refuser.node, refuser)
+			s.healAll()
+			root := s.topology.Tier(1)[0]
+			if roll, err := s.live(B).answerRollCall(root, struct{}{}); err != nil || !roll.Running[C] {
+				s.t.Errorf("%v: the roll call gives %+v, %v", refusal, roll, err)
+			}
+			if reply, err := s.live(A).override(root, wire.OverrideRequest{}); err != nil || reply.Taken {
+				s.t.Errorf("%v: the override gives %+v, %v", refusal, reply, err)
+			}
+		})
+	}
 }
 
 func TestADiskFromBeforeAnOverrideIsSetAsideAndRefilled(t *testing.T) {
