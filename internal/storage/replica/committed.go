@@ -14,5 +14,5 @@ func (r *Replica) Committed() (entries []raft.Position, lastEdit uint64) {
 	if !r.Ready() || v.Commit.IsAdopted() {
 		return nil, 0
 	}
-	return slices.DeleteFunc(append(v.leaps.Sides(), v.Commit), raft.Position.IsAdopted), s.store.Load().LastEdit()
+	return slices.DeleteFunc(append(v.Leaps.Sides(), v.Commit), raft.Position.IsAdopted), s.store.Load().LastEdit()
 }

@@ -25,11 +25,11 @@ func (v *view) eraName(era uint64) uint64 {
 
 // leapInto returns the leap that began an era, or zero if that is forgotten.
 func (v *view) leapInto(era uint64) raft.Leap {
-	i := slices.IndexFunc(v.leaps[:], func(l raft.Leap) bool { return raft.Era(l.From) < era && raft.Era(l.To) == era })
+	i := slices.IndexFunc(v.Leaps[:], func(l raft.Leap) bool { return l.IsOverride() && raft.Era(l.To) == era })
 	if i < 0 {
 		return raft.Leap{}
 	}
-	return v.leaps[i]
+	return v.Leaps[i]
 }
 
 // knownEdits returns the index through which a call's sender has known of this log's edits, and whether the call is

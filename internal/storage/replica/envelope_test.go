@@ -22,8 +22,8 @@ func fullEnvelope(t testing.TB) envelope {
 			Last: raft.Position{Term: 5, Index: 50}, Commit: raft.Position{Term: 4, Index: 45},
 			Joined: [raft.Size]uint64{1, 2, 3}, Override: raft.Override{Term: 1 << 32, Absent: 2},
 			Knows: 4, Version: 3, Stored: 44, Ahead: 60, Forced: true,
+			Leaps: raft.Leaps{{Index: 1, From: 1, To: 2}},
 		},
-		Leaps: raft.Leaps{{Index: 1, From: 1, To: 2}},
 	}
 	position := raft.Position{Term: 4, Index: 41}
 	e.Entries = []raft.Entry{{Position: position, Kind: raft.Lift, Replica: 2, Data: []byte("x")}}

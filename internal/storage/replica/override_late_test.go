@@ -226,3 +226,20 @@ func TestAnEditKeepsItsEraWhenTheOverridesLeapIsForgotten(t *testing.T) {
 		}
 	})
 }
+
+func TestACallFromAnOverrideThatWasGivenUpIsRefusedOnceTheLeapIsForgotten(t *testing.T) {
+	const index = 60
+	knownbug.Expect(t, "the late call", func(t *testing.T) {
+		inShard(t, options{}, func(s *shard) {
+			s.beginWithoutWitnesses()
+			s.goOnWithout(C)
+			name := s.lastEditOf(s.replaceUntil(index))
+			s.wipe(A, B)
+			s.goOnWithout(B)
+			for range 3 {
+				s.restartAll()
+			}
+			s.requireRefused(name, index)
+		})
+	})
+}

@@ -162,6 +162,9 @@ func (s *session) encode(e envelope, isReply bool) []byte {
 	if e.WantsEntries(isReply) {
 		e.Entries = s.readUpTo(e.Prev.Index+1, e.Last.Index, max(1, s.cfg.limits.batchBytes>>s.contacts[e.to].halvings))
 	}
+	if !e.Trimmed && e.Override.Term == 0 {
+		e.Leaps = raft.Leaps{} // the peer has no use for them
+	}
 	e.notes = notes{
 		Report: s.leadership.Report(s.now), due: s.dueCutoff(), full: s.lacksRoom(), room: s.log.Room(),
 		spare: len(e.Entries) > 0 && s.isSpare(e.to, &e),

@@ -11,7 +11,6 @@ import (
 // A view is the loop's state at one moment, for other goroutines. All that it says is durable.
 type view struct {
 	raft.Status
-	leaps            raft.Leaps
 	leader, excluded int
 	// alone says that the replica leads, and that no follower which could commit takes its calls.
 	alone bool
@@ -63,7 +62,7 @@ func (s *session) publish() {
 		Status: s.node.Status(), leader: s.node.Leader(), excluded: s.node.Excluded(), readable: s.node.Readable(),
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
 		lacksRoom: raft.None, full: s.diskIsFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
-		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(), leaps: s.node.Leaps(),
+		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
 	}
 	s.version.Store(max(v.Version, version2))
 	old := s.view.Load()

@@ -24,6 +24,9 @@ type Leap struct {
 	To    uint64 `json:"t,omitzero"`
 }
 
+// IsOverride reports whether the leap begins an era.
+func (l Leap) IsOverride() bool { return Era(l.From) < Era(l.To) }
+
 // Leaps holds those that a replica remembers in order, and then zeros.
 type Leaps [maxLeaps]Leap
 
@@ -42,6 +45,9 @@ func (l *Leaps) add(leap Leap) {
 	l[count] = leap
 }
 
+// latest returns the last leap, or zero if there is none.
+func (l *Leaps) latest() Leap { return l[max(l.count(), 1)-1] }
+
 // Sides returns the entries before and after each leap.
 func (l *Leaps) Sides() (sides []Position) {
 	for _, leap := range l[:l.count()] {
@@ -49,9 +55,6 @@ func (l *Leaps) Sides() (sides []Position) {
 	}
 	return sides
 }
-
-// Leaps returns those of the committed log.
-func (n *Node) Leaps() Leaps { return n.state.Leaps.through(n.commit) }
 
 // through returns the leaps up to an index.
 func (l *Leaps) through(index uint64) (kept Leaps) {
@@ -88,8 +91,10 @@ func (n *Node) isForeign(p Position) bool {
 		return false
 	}
 	known := append(n.state.Leaps.Sides(), n.log.At(min(max(p.Index, n.log.base.Index), n.commit)))
-	// Within one history, terms never fall.
-	return slices.ContainsFunc(known, func(q Position) bool {
-		return p.Index <= q.Index && p.Term > q.Term || p.Index >= q.Index && p.Term < q.Term
-	})
+	return slices.ContainsFunc(known, p.excludes)
+}
+
+// excludes reports whether no history can have both positions. Within one, terms never fall.
+func (p Position) excludes(q Position) bool {
+	return p.Index <= q.Index && p.Term > q.Term || p.Index >= q.Index && p.Term < q.Term
 }

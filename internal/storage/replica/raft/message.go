@@ -87,6 +87,8 @@ type Status struct {
 	Joined   [Size]uint64
 	Override Override
 	Version  uint64
+	// Leaps are those of its committed log. A peer needs them only after an override, or with a Base. Version 3 sends none.
+	Leaps Leaps
 }
 
 // A Kind says what a message asks or answers.
@@ -120,11 +122,9 @@ type Header struct {
 	OK bool
 	// Prev is the position that Entries follow. In a reply to Append it is where the logs are known to match.
 	Prev Position
-	// Trimmed says that the sender no longer has the entries that the peer needs. Its log begins after Base,
-	// and Leaps are those up to there.
+	// Trimmed says that the sender no longer has the entries that the peer needs. Its log begins after Base.
 	Trimmed bool
 	Base    Base
-	Leaps   Leaps
 }
 
 // A Message is a request, or the reply to one. A reply has the Kind of its request.

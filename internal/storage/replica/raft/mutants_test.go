@@ -74,6 +74,7 @@ func TestWalksCatchMutants(t *testing.T) {
 // TestGuardsCatchMutants does the same for the rules that have a test of their own.
 func TestGuardsCatchMutants(t *testing.T) {
 	for test, m := range map[string][]string{
+		"TestWhatRulesOutALeap":                                           {"branch.go", "known = append(known, s.Last)", ""},
 		"TestACandidateTakesNoFetchedEntries":                             {"replication.go", "if n.role == Candidate || n.role == Leader ||", "if"},
 		"TestACopyOfAStoreIsKeptThoughItsSourceHasForgottenThoseCommits":  {"adopt.go", ", s.Stored)", ")"},
 		"TestAMendedStoreIsAdoptedAtASecondOverride":                      {"adopt.go", "n.inherited = 0 //", "//"},
@@ -120,7 +121,7 @@ func TestScriptsCatchMutants(t *testing.T) {
 		"leaps are not remembered": {"testdata/fork", "node.go",
 			"n.noteLeaps(index)", ""},
 		"a refill brings no leaps": {"testdata/fork", "replication.go",
-			"cmp.Or(m.Leaps, n.state.Leaps)", "cmp.Or(n.state.Leaps)"},
+			"cmp.Or(m.Leaps.through(m.Base.Index), n.state.Leaps)", "cmp.Or(n.state.Leaps)"},
 		"a store that no log explains is no obstacle": {"testdata/store_ahead", "recovery.go",
 			"case all.ahead > all.last:", "case false:"},
 		"an override adopts no store": {"testdata/store_ahead", "adopt.go",

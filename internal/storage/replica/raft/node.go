@@ -134,6 +134,7 @@ func (n *Node) Status() Status {
 		Role: n.role, Incarnation: n.incarnation, Term: n.state.Term, Last: n.log.last, Commit: n.log.At(n.commit),
 		Vouches: n.vouches(), Lost: n.state.Lost, Joined: n.state.Joined, Override: n.state.Override,
 		Knows: n.knows, Version: n.state.Version, Ahead: n.ahead(), Forced: n.role == Recovering && n.recovery.forced,
+		Leaps: n.state.Leaps.through(n.commit),
 	}
 	if n.stored <= n.log.last.Index {
 		status.Stored = n.stored
@@ -263,7 +264,7 @@ func (n *Node) message(kind Kind) Message {
 
 // observe takes in the status that every message carries. It returns false if the message must have no effect.
 func (n *Node) observe(m Message) bool {
-	if !n.learnOverride(m) {
+	if !n.compareBranches(m) || !n.learnOverride(m) {
 		return false
 	}
 	if n.isForeign(m.Commit) {

@@ -31,7 +31,7 @@ func (n *Node) appendRequest(to int) Message {
 // offer makes m carry the entries after index.
 func (n *Node) offer(m *Message, index uint64) {
 	if index < n.log.base.Index {
-		m.Trimmed, m.Base, m.Leaps = true, n.log.base, n.state.Leaps.through(n.log.base.Index)
+		m.Trimmed, m.Base = true, n.log.base
 		return
 	}
 	m.Prev = n.log.At(index)
@@ -89,7 +89,7 @@ func (n *Node) accept(m Message) (_ Position, ok bool) {
 	default:
 		n.checkStore(m.Base.Position)
 		n.reset(m.Base)
-		n.state.Leaps = cmp.Or(m.Leaps, n.state.Leaps) // version 3 sends none
+		n.state.Leaps = cmp.Or(m.Leaps.through(m.Base.Index), n.state.Leaps) // version 3 sends none
 	}
 	for _, e := range m.Entries {
 		switch {
