@@ -77,3 +77,30 @@ func TestAMendedStoreIsAdoptedAtASecondOverride(t *testing.T) {
 		t.Errorf("it has the conflict %d, and its log ends at %v", n.Conflict(), n.log.last)
 	}
 }
+
+// A refill or a mend ends just after the replica's last reply. So its peer overrides, and fetches without waiting.
+func TestAFetchThatBringsAnOverrideGetsNothingOfTheOldLog(t *testing.T) {
+	for name, getAhead := range map[string]func(*Node, uint64){"a refill": (*Node).Stored, "a mend": (*Node).Mended} {
+		log := NewLog(Base{})
+		log.Add(Entry{Position: Position{2, 1}})
+		n := New(Config{Incarnation: 1, Knows: tellsAhead, State: State{Term: 3, Vote: None}, Log: log, Commit: 1, Stored: 1})
+		n.role = Follower
+		blank := New(Config{Self: 1, Incarnation: 2, Knows: tellsAhead, State: NewState(true)})
+		call := func() Message {
+			request, _ := blank.Request(0)
+			return n.Answer(request)
+		}
+		blank.Step(call())
+		late := call()
+		getAhead(n, 3)
+		blank.Override(2)
+		blank.Step(late)
+		reply := call()
+		if reply.Kind != Fetch || !n.log.last.IsAdopted() {
+			t.Fatalf("after %s, a call of kind %v leaves the log's end at %v", name, reply.Kind, n.log.last)
+		}
+		if reply.WantsEntries(true) {
+			t.Errorf("after %s, it offers the entries after %v, and its log's base is %v", name, reply.Prev, n.log.base.Position)
+		}
+	}
+}

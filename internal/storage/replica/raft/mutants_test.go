@@ -80,6 +80,7 @@ func TestGuardsCatchMutants(t *testing.T) {
 		"TestAMendedStoreIsAdoptedAtASecondOverride":                      {"adopt.go", "n.inherited = 0 //", "//"},
 		"TestAReplicaEndsTheCopyOfAnAdoptedStoreThatALeaderHasSuperseded": {"override.go", "n.conflict = Superseded //", "//"},
 		"TestAFetchFromAWorseLogReplacesNothing":                          {"replication.go", " || !n.log.last.Less(m.Last) {", " {"},
+		"TestAFetchThatBringsAnOverrideGetsNothingOfTheOldLog":            {"node.go", "n.adoptStore() //", "//"},
 		"TestAnOlderReleaseThatVouchesWhileItRecoversIsNotBelieved":       {"recovery.go", " && reply.Role != Recovering", ""},
 	} {
 		t.Run(test, func(t *testing.T) {

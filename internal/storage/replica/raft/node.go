@@ -202,6 +202,7 @@ func (n *Node) Answer(m Message) Message {
 	case Append:
 		reply.Prev, reply.OK = n.answerAppend(m)
 	case Fetch:
+		n.adoptStore() // first, or the reply would offer entries of a log that is gone
 		reply = n.answerFetch(m)
 	case TakeOver:
 		n.takeOver(m)
