@@ -20,7 +20,6 @@ func TestSimulationCatchesMutants(t *testing.T) {
 		"copied damage is ready":             "replaceDisksInTurn",
 		"two old disks vouch for each other": "rollBackTwo", "terms do not leap": "fork", "a fork halts one replica": "fork",
 		"an override adopts no store": "overrideAfterARefill", "a writer forgets what was saved": "fork",
-		"a fenced replica commits": "returnUnderAFence", "a replica vouches for its own fence": "returnUnderAFence",
 		"a repeated write passes a deletion": "editBehindARetry", "a repeated replacement passes an edit": "editBehindARetry",
 	}
 	// Each is a file, and pairs of its text and what replaces it.
@@ -60,10 +59,6 @@ func TestSimulationCatchesMutants(t *testing.T) {
 			"s.node.Fence(do.Fence)", ""},
 		"a fence is never lifted": {"raft/node.go",
 			"n.liftFence()", ""},
-		"a fenced replica commits": {"raft/replication.go",
-			" && n.Excluded() != n.self {", " {"},
-		"a replica vouches for its own fence": {"raft/fence.go",
-			"if f.Replica == n.self {", "if false {"},
 		"a scan does not wait for the store": {"scan.go",
 			"max(v.Commit.Index, req.MinEdit,", "max(req.MinEdit,"},
 		"a scan does not name its edit": {"scan.go",
@@ -120,6 +115,10 @@ func TestSchedulesCatchMutants(t *testing.T) {
 	for name, m := range map[string][]string{
 		"a stop fences nobody": {"TestAStopInGoodOrderFirstFencesADeadPeer", "leadership/leave.go",
 			" && m.fenceAbsent()", ""},
+		"a fenced replica commits": {"TestALeaderSavesNothingWithAFencedReplica", "raft/replication.go",
+			" && n.Excluded() != n.self {", " {"},
+		"a replica vouches for its own fence": {"TestNobodyRecoversFromAFencedReplicaAlone", "raft/fence.go",
+			"if f.Replica == n.self {", "if false {"},
 		"a stop hands nothing over": {"TestRestartsInGoodOrderLeaveNoOutcomeUnknown", "leave.go",
 			"	s := r.session.Load()\n", "	s := r.session.Load()\nif s != nil { return }\n"},
 		"work starts no election": {"TestAWritePausesBrieflyWhenItsLeaderFails", "write.go",
@@ -201,7 +200,7 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"s.saveProgress(scrubFile, &pass)", ""},
 		"the scrub compares only counts": {"TestTheScrubFindsReplicasWhoseSoundFilesDiffer", "compare.go",
 			"theirs.Agrees(before) {", "theirs.Samples == before.Samples {"},
-		"the scrub compares across an edit": {"TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay", "compare.go",
+		"the scrub compares across an edit": {"TestTheScrubDoesNotCompareAcrossAnEdit", "compare.go",
 			"source.LastRemoval() != removal", "removal == 1<<60"},
 		"an overridden replica keeps its disk": {"TestAnOverrideGivesUpAPeerThatIsGone", "session.go",
 			"	s.checkConflict()\n", ""},

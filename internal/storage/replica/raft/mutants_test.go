@@ -66,7 +66,7 @@ func TestWalksCatchMutants(t *testing.T) {
 			if !*mutants {
 				t.Skip("it applies; -mutants runs it")
 			}
-			t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "200000")[0])
+			t.Log(planted.Failures(t, "TestRandomWalks", "broken promise", "-walks", "2000000")[0])
 		})
 	}
 }
