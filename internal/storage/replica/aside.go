@@ -36,7 +36,12 @@ func (r *Replica) discard(folder string) {
 // discardDamaged deletes damagedDir, if the replica has recovered all that it may hold. The caller has just found
 // the whole store sound. In a shard that has had an override, nobody can know what is missing, so the folder stays.
 func (s *session) discardDamaged() {
-	if v := s.view.Load(); v.caughtUp && v.Override.Term == 0 && s.store.Load().Stats().DamagedFiles == 0 {
+	if s.view.Load().caughtUp && !s.hasHadOverride() && s.store.Load().Stats().DamagedFiles == 0 {
 		s.discard(damagedDir)
 	}
+}
+
+// hasHadOverride reports whether an operator has ever given up entries of the shard, or damaged samples.
+func (s *session) hasHadOverride() bool {
+	return s.view.Load().Override.Term > 0 || s.countLosses() > 0
 }

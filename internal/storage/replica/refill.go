@@ -151,7 +151,7 @@ func (s *session) makeRoom(from *download) error {
 func (s *session) damagedStores() (folders []string) {
 	names, _ := s.cfg.fs.List(s.path(damagedDir)) // usually there is no such folder
 	for _, name := range names {
-		if strings.HasPrefix(name, storeDir) && s.view.Load().Override.Term == 0 {
+		if strings.HasPrefix(name, storeDir) && !s.hasHadOverride() {
 			folders = append(folders, s.cfg.fs.PathJoin(damagedDir, name))
 		}
 	}

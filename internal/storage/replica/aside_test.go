@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
+)
+
+// The store that A could not open has the only sound copy of what is given up.
+func TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		paths := s.sealDay(newMeterDay(daysAgo(10), 20, 50), A, B, C)
+		s.fill("later", 30) // so that no log holds the day
+		s.flush(A, B, C)
+		s.crash(A)
+		s.must(s.machines[A].disk.Remove("/data/store/MANIFEST"))
+		s.damage(B, paths[B], 10, 1)
+		s.damage(C, paths[C], 10, 1)
+		s.start(A)
+		s.awaitUnmendable()
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
+		}
+		s.awaitReady(A, B, C)
+		time.Sleep(time.Hour)
+		if !s.has(A, damagedDir) {
+			s.t.Error("the folder is gone")
+		}
+	})
+}
