@@ -78,7 +78,7 @@ func (s *session) compareWithPeers() {
 	pass := loadProgress[comparison](s, compareFile)
 	dice := series.Mix(uint64(s.cfg.Self.Shard*raft.Size + s.self))
 	for pause := scrubStep + time.Duration(dice%uint64(minRest)); timing.Sleep(s.ctx, pause); {
-		if pause = minRest; !s.uses(version3) || !s.isCurrent() {
+		if pause = minRest; !s.uses(version3) || !s.isReady() {
 			continue
 		}
 		resumed := pass.Slice != nil
@@ -148,7 +148,7 @@ func (s *session) compare(peer peerStore, source *store.Store, slice *store.Slic
 	if err := peer.check(); err != nil {
 		return false, err
 	}
-	removal, began := source.LastRemoval(), time.Now()
+	removal, losses, began := source.LastRemoval(), s.countLosses(), time.Now()
 	before, err := s.tally(s.ctx, slice, 0, slicePieces)
 	took := time.Since(began)
 	*busy += took
@@ -168,15 +168,16 @@ func (s *session) compare(peer peerStore, source *store.Store, slice *store.Slic
 	switch {
 	case err != nil:
 		return false, err
-	case source != s.store.Load() || source.LastRemoval() != removal:
+	case source != s.store.Load() || source.LastRemoval() != removal || s.countLosses() != losses:
 		return false, errEdited
 	}
 	return theirs.Agrees(after) || before.Samples < theirs.Samples && theirs.Samples < after.Samples, nil
 }
 
-// tally is Store.Tally as of the entry applied or a later one. A replica that has not caught up has nothing to compare.
+// tally is Store.Tally as of the entry applied or a later one. A replica that is not ready has nothing to compare:
+// a tally counts unreadable chunks too, and a peer may have given those up already.
 func (s *session) tally(ctx context.Context, slice *store.Slice, applied uint64, maxPieces int) (store.Tally, error) {
-	if !s.isCurrent() {
+	if !s.isReady() {
 		return store.Tally{}, s.notReady()
 	}
 	source := s.stepUpTo(ctx, applied)

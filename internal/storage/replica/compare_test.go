@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/link/wire"
 )
 
 func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
@@ -24,5 +26,27 @@ func TestAComparisonLeavesNoKeyOnTheDisk(t *testing.T) {
 		if saves == 0 {
 			s.t.Error("no pass was saved half done")
 		}
+	})
+}
+
+func TestAReplicaThatHasYetToGiveUpDamageDoesNotDiffer(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		want, _ := s.loseEverywhere()
+		heal := s.impose(false, func(r route) bool { return r.from == s.machines[C].node && r.method == wire.Supply })
+		if reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{}); err != nil || !reply.Taken {
+			s.t.Fatalf("A answers an override with %+v, %v", reply, err)
+		}
+		s.awaitWhole(want, A, B)
+		time.Sleep(10 * minRest)
+		if s.status(C).DamagedFiles == 0 {
+			s.t.Fatal("C has mended its store, so this tests nothing")
+		}
+		for i := range s.machines {
+			if differences := s.status(i).Differences; len(differences) > 0 {
+				s.t.Errorf("%s differs %q", letter(i), differences)
+			}
+		}
+		heal()
+		s.awaitWhole(want, C)
 	})
 }

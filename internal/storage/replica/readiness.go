@@ -11,8 +11,9 @@ import (
 
 // Ready reports whether the replica is current, and knows of no damage. A refill may have copied
 // a peer's damage, and then the third replica holds the only sound copy until the mend has ended.
-func (r *Replica) Ready() bool {
-	s := r.session.Load()
+func (r *Replica) Ready() bool { return r.session.Load().isReady() }
+
+func (s *session) isReady() bool {
 	return s.isCurrent() && s.store.Load().Stats().DamagedFiles == 0
 }
 
