@@ -9,7 +9,7 @@ import (
 )
 
 // A process that was frozen wakes with the view that it had, and an idle one has no timer that would show the gap.
-// So before it tells anyone that it is ready, it asks whether its peers have fenced it.
+// So before it tells anyone that it is ready, it asks whether its peers have fenced it meanwhile.
 // That is no greeting, which would clear the failures for which they are about to.
 
 // fencedCall takes nothing, and returns a fenceReply. It is new in version 4.
@@ -19,14 +19,22 @@ const fencedCall = "shard.fenced"
 const confirmTimeout = 500 * time.Millisecond
 
 type fenceReply struct {
-	// Fenced says that the caller is fenced as of Commit.
+	// Fenced says that the caller was fenced until Commit, or still is.
 	Fenced bool
 	Commit raft.Position
 }
 
 func (s *session) answerFenced(_ context.Context, from int, _ []byte) ([]byte, error) {
 	v := s.view.Load()
-	return json.Marshal(fenceReply{v.Vouches == from, v.Commit})
+	if v.Role == raft.Recovering { // its disk may be from before the fence
+		return nil, s.notReady()
+	}
+	f := v.lastFence
+	reply := fenceReply{f.Index > 0 && f.Replica == from, v.Commit}
+	if f.Lifts { // as soon as the caller answered, however far behind it was
+		reply.Commit.Index = f.Index
+	}
+	return json.Marshal(reply)
 }
 
 // Confirm brings Ready up to date with the first peer that answers. A fence takes both, so either knows of it.

@@ -162,3 +162,27 @@ func TestALagEndsOnlyWhenAGoalIsReachedInTime(t *testing.T) {
 		}
 	}
 }
+
+// The fence is lifted as soon as the replica answers, long before it has the entries that it has missed.
+func TestAReplicaWhoseFenceWasLiftedConfirmsThatItIsReadyOnlyOnceItHasTheLift(t *testing.T) {
+	inShard(t, options{limits: roomyLimits}, func(s *shard) {
+		s.fill("x", 3)
+		leader, frozen, _ := s.leader()
+		node := s.machines[frozen].node
+		thaw := s.impose(false, func(r route) bool { return r.from == node || r.to == node })
+		s.save(manySeries("missed")...)
+		s.awaitFence(frozen)
+		s.machines[frozen].fill(true) // so that it answers, and takes no entries
+		thaw()
+		s.await("lifted", func() bool { return s.status(leader).Fenced == "" })
+		time.Sleep(time.Second)
+		if !s.status(frozen).Ready {
+			s.t.Fatal("it has noticed by itself, so this tests nothing")
+		}
+		if s.live(frozen).Confirm(s.t.Context()); s.status(frozen).Ready {
+			s.t.Errorf("it is ready at entry %d of %d", s.status(frozen).Applied, s.status(leader).Applied)
+		}
+		s.machines[frozen].fill(false)
+		s.await("ready", func() bool { s.live(frozen).Confirm(s.t.Context()); return s.status(frozen).Ready })
+	})
+}

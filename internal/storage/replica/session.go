@@ -33,7 +33,7 @@ type session struct {
 	store      atomic.Pointer[store.Store]   // replaced by a refill
 	changed    broadcast                     // by a new view, or an applied entry
 	busySince  atomic.Pointer[time.Time]     // when the loop began the step that it is in
-	fencedAt   atomic.Pointer[raft.Position] // a peer's commit, when it last said that this replica is fenced
+	fencedAt   atomic.Pointer[raft.Position] // the last Commit of a fenceReply with Fenced
 	pinger     pinger
 	stuckReads atomic.Int32 // of the store, for a write
 	suspected  [raft.Size]atomic.Bool

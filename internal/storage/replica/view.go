@@ -12,6 +12,7 @@ import (
 type view struct {
 	raft.Status
 	leader, excluded int
+	lastFence        raft.FenceEntry
 	// alone says that the replica leads, and that no follower which could commit takes its calls.
 	alone bool
 	// peerCommit is the highest commit index that a peer has been known to have.
@@ -25,6 +26,8 @@ type view struct {
 	readable, caughtUp, behind bool
 	// needed is the index that a refill must reach, or 0.
 	needed uint64
+	// adopting is the end of an adoption that is not complete, or 0.
+	adopting uint64
 	// blocked says that obstacle ends only when a peer returns, or by an override.
 	obstacle raft.Obstacle
 	blocked  bool
@@ -63,6 +66,7 @@ func (s *session) publish() {
 		obstacle: s.node.Obstacle(), sources: [...]int{raft.None, raft.None},
 		lacksRoom: raft.None, full: s.diskIsFull(), mayStop: s.decided.MayStop, slow: s.leadership.Slow(),
 		logBytes: s.log.Bytes(), bothCommit: math.MaxUint64, needed: s.node.Needed(),
+		lastFence: s.node.LastFence(), adopting: s.node.Adopting(),
 	}
 	s.version.Store(max(v.Version, version2))
 	old := s.view.Load()

@@ -35,6 +35,9 @@ func (n *Node) Excluded() int {
 	return f.Replica
 }
 
+// LastFence returns the last Fence or Lift that is known to be committed. Its Index is 0 if there is none.
+func (n *Node) LastFence() FenceEntry { return n.log.lastFence(n.commit) }
+
 func (n *Node) vouches() int {
 	f := n.log.lastFence(n.log.last.Index)
 	if f.Index == 0 || f.Lifts || f.Index > n.commit || n.overridden() != None || n.role == Recovering {
