@@ -22,9 +22,11 @@ const lossFile = "LOSS"
 
 // giveUpDamage is an operator's override of a mend that has failed, and reports whether there is one.
 // It is not taken while a peer is away or behind, since that may have the samples, or get them from the log.
+// During an adoption, each stalledPeer sees to that.
 func (s *session) giveUpDamage(through *topology.Node) bool {
 	failure, loss := s.mending.failure.Load(), s.unmendable()
-	if failure == nil || loss == "" || !errors.Is(*failure, store.ErrLostEverywhere) || slices.Contains(s.view.Load().sources[:], raft.None) {
+	lacksPeer := slices.Contains(s.view.Load().sources[:], raft.None) && !s.holdsUpPeers()
+	if failure == nil || loss == "" || !errors.Is(*failure, store.ErrLostEverywhere) || lacksPeer {
 		return false
 	}
 	s.cfg.Log.Warn("an operator gives up samples that no replica can read", "through", through.Name, "damage", loss)

@@ -114,7 +114,11 @@ func (s *session) mendAll(ctx context.Context, acceptLoss bool) error {
 	s.mending.passed.Store(damaged.Losses().Count)
 	opts.HasLost = func() bool { return s.countLosses() > 0 }
 	for _, peer := range raft.Peers(s.self) {
-		opts.Peers = append(opts.Peers, peerStore{s, peer})
+		var source store.Peer = peerStore{s, peer}
+		if s.holdsUpPeers() {
+			source = &stalledPeer{peerStore: peerStore{s, peer}}
+		}
+		opts.Peers = append(opts.Peers, source)
 	}
 	return damaged.Mend(ctx, opts)
 }
@@ -161,23 +165,29 @@ type peerStore struct {
 
 // Supply implements store.Peer.
 func (p peerStore) Supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
-	page, err := p.supply(ctx, w, bytes)
-	if name := p.session.name(p.replica); err != nil && !strings.HasPrefix(err.Error(), name) {
-		err = fmt.Errorf("%s: %w", name, err)
+	var loss store.Losses
+	if w.SkipLost {
+		loss = *p.session.mending.allowed.Load()
 	}
-	p.session.fetchedBytes.Add(int64(len(page.Records)))
-	return page, err
+	if err := cmp.Or(p.session.markLoss(loss), p.check()); err != nil {
+		return store.Page{}, p.named(err)
+	}
+	page, err := p.supply(ctx, w, bytes, loss)
+	return page, p.named(err)
 }
 
-func (p peerStore) supply(ctx context.Context, w store.Want, bytes int) (store.Page, error) {
-	req := supplyRequest{AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, Losses: p.session.mending.passed.Load()}
-	req.Damage.Want = w
-	if w.SkipLost {
-		req.Loss = *p.session.mending.allowed.Load()
-		if err := p.session.markLoss(req.Loss); err != nil {
-			return store.Page{}, err
-		}
+// named has an error, if there is one, begin with the peer's name.
+func (p peerStore) named(err error) error {
+	if name := p.session.name(p.replica); err != nil && !strings.HasPrefix(err.Error(), name) {
+		return fmt.Errorf("%s: %w", name, err)
 	}
+	return err
+}
+
+func (p peerStore) supply(ctx context.Context, w store.Want, bytes int, loss store.Losses) (page store.Page, _ error) {
+	defer func() { p.session.fetchedBytes.Add(int64(len(page.Records))) }()
+	req := supplyRequest{AfterKey: w.After.Key, AfterTime: w.After.Time, Bytes: bytes, Loss: loss, Losses: p.session.mending.passed.Load()}
+	req.Damage.Want = w
 	reply, err := p.call(ctx, wire.Supply, req)
 	if err != nil && fault.From(err).Damaged {
 		return store.Page{}, peerDamage{err}
@@ -212,9 +222,6 @@ func (p peerStore) check() error {
 
 func (p peerStore) call(ctx context.Context, method string, request any) ([]byte, error) {
 	s := p.session
-	if err := p.check(); err != nil {
-		return nil, err
-	}
 	encoded, err := json.Marshal(request)
 	if err != nil {
 		return nil, err
@@ -270,6 +277,8 @@ func (s *session) answerSupply(ctx context.Context, _ int, encoded []byte) ([]by
 func (s *session) stepUpTo(ctx context.Context, index uint64) *store.Store {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	_ = s.await(ctx, func() bool { return s.store.Load().Applied() >= index || s.applier.failure.Load() != nil })
+	_ = s.await(ctx, func() bool {
+		return s.store.Load().Applied() >= index || s.applier.failure.Load() != nil || s.view.Load().HasDoubtfulStore()
+	})
 	return s.store.Load()
 }
