@@ -8,6 +8,6 @@
 
 **Cause.** The simulation is not deterministic, and one grant that happens to be large brings the news too.
 
-**Fix.** That mutant gets three runs, of which one must show the symptom. The test of the sound code is unchanged.
+**Fix.** At first that mutant got three runs, of which one had to show the symptom. It now has [a directed test](mutants-were-caught-by-chance.md). The simulation of the sound code is unchanged.
 
-**Test.** `TestSimulationCatchesMutants` in `internal/dev/treesim`.
+**Test.** `TestASmallGrantBringsNewsOfWrites` in `internal/link/transport`.

@@ -8,6 +8,6 @@
 
 **Cause.** It shows only if two edits fall between three tallies. The test had one sender, which waited for each answer.
 
-**Fix.** The test goes on with four senders that replace at once. With five simulated minutes of that, the mutant failed our first 16 runs, but escaped 9 of another model's 89. With twenty it failed 60 of 60.
+**Fix.** The test goes on with four senders that replace at once. With five simulated minutes of that, the mutant failed our first 16 runs, but escaped 9 of another model's 89. With twenty it failed 60 of 60. The mutant now has [a directed test](mutants-were-caught-by-chance.md).
 
-**Test.** `TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay` in `internal/storage/replica`.
+**Test.** `TestTheScrubSeesNoDifferenceInWritesAndEditsUnderWay` and `TestTheScrubDoesNotCompareAcrossAnEdit` in `internal/storage/replica`.
