@@ -80,7 +80,7 @@ func (c *Client) Export(ctx context.Context, query Query, visit func(Series) err
 	if err != nil {
 		return Trailer{}, err
 	}
-	if request.Cutoff, err = c.conn.Cutoff(ctx, request); err != nil {
+	if request.Cutoff, request.IsProvisional, err = c.conn.Cutoff(ctx, request); err != nil {
 		return Trailer{}, publicError(err)
 	}
 	c.conn.AnnounceCutoff(request)

@@ -8,7 +8,8 @@
 
 **Cause.** The client first asks for [the one cutoff of its result](../one-cutoff-for-a-result.md). The root took the first frame of its probe to mean that no shard refuses, but a merge passes a gap on before it has heard its other inputs. It also answered "no cutoff" if no shard had answered at all. The export then took the real cutoff for one that had moved meanwhile, and read the hidden day.
 
-**Fix.** The probe is read to its end. If no shard has answered it, the cutoff is unknown, and each of the export's streams finds it for itself, as behind an older root.
-Waiting the whole `--shard-wait` for the answer was considered, but the shard can as well come just after that. What is left: such an export, begun while all its shards were away, has no cutoff to keep to if it runs across midnight, [like a plain one that resumes](a-plain-resume-can-change-its-cutoff-or-calendar.md).
+**Fix.** The probe is read to its end. The client first asks all shards, and only if one is away asks the others. That cutoff is provisional: at the end the client asks again, and starts over if there is one after all. To a pipe it fails.
+The first fix answered "unknown" if no shard had answered, and let each stream find the cutoff for itself. A tester then had the only shard with a cutoff away while another answered, and got the same wrong sum. That export also had no cutoff to keep to across midnight.
+Waiting the whole `--shard-wait` for the answer was considered, but the shard can as well come just after that.
 
 **Test.** `TestAGapHidesNoCutoff` and `TestAShardThatWasAwayWhenAskedStillHasItsCutoff` in `internal/dev/e2e/retention`.

@@ -5,6 +5,6 @@ const CutoffPath = "/api/v1/export/cutoff"
 
 // A Cutoff is the time before which an export finds no samples, as retention has removed them.
 type Cutoff struct {
-	// Millis is series.MinTime if the export needs nothing that has expired, and nil if the shards that could tell are away.
-	Millis *int64 `json:"cutoff_ms"`
+	// Millis is series.MinTime if the export needs nothing that has expired.
+	Millis int64 `json:"cutoff_ms"`
 }

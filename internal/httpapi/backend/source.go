@@ -74,42 +74,37 @@ func (open Opener) Retained(ctx context.Context, t *topology.Topology, req strea
 
 // CheckCutoff is query.CheckCutoff.
 func (open Opener) CheckCutoff(ctx context.Context, t *topology.Topology, req stream.Request, cutoff int64, who query.Client) error {
-	return query.CheckCutoff(t, req, cutoff, func(req stream.Request) (series.Key, error) {
-		first, _, err := open.firstSeries(ctx, req, who)
-		return first, err
-	})
+	return query.CheckCutoff(t, req, cutoff, func(req stream.Request) (series.Key, error) { return open.firstSeries(ctx, req, who) })
 }
 
-// firstSeries returns the first series that answers req, or nil. It counts the gaps before that, which can also precede a refusal.
-func (open Opener) firstSeries(ctx context.Context, req stream.Request, who query.Client) (_ series.Key, gaps int, _ error) {
+// firstSeries returns the first series that answers req, or nil.
+func (open Opener) firstSeries(ctx context.Context, req stream.Request, who query.Client) (series.Key, error) {
 	source, err := open(ctx, req, who)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	defer source.Close()
 	for record, err := range Records(ctx, source) {
-		switch {
-		case err != nil:
-			return nil, 0, err
-		case record.Kind() == stream.Name:
-			return bytes.Clone(record.Key()), gaps, nil
-		case record.Kind() == stream.Gap:
-			gaps++
+		if err != nil {
+			return nil, err
+		}
+		if record.Kind() == stream.Name {
+			return bytes.Clone(record.Key()), nil
 		}
 	}
-	return nil, gaps, nil
+	return nil, nil
 }
 
 // LatestCutoff returns the latest retention cutoff that a query.CutoffProbe meets, or its Start if that is later.
-// isKnown is false if the probe allows gaps, and no shard has answered it.
-func (open Opener) LatestCutoff(ctx context.Context, probe stream.Request, who query.Client) (_ int64, isKnown bool, _ error) {
+// It reads on past the first frame, which may only name a missing shard.
+func (open Opener) LatestCutoff(ctx context.Context, probe stream.Request, who query.Client) (int64, error) {
 	for {
-		_, gaps, err := open.firstSeries(ctx, probe, who)
-		cutoff, isRefused := probe.PastCutoff(err)
+		_, err := open.firstSeries(ctx, probe, who)
+		start, isRefused := probe.PastCutoff(err)
 		if !isRefused {
-			return probe.Start, isKnown || gaps == 0 || gaps < len(probe.Shards), err
+			return probe.Start, err
 		}
-		probe.Start, isKnown = cutoff, true
+		probe.Start = start
 	}
 }
 

@@ -29,7 +29,7 @@ func (s *server) serveRetention(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	all := query.CutoffProbe(nil, series.MinTime)
-	start, _, err := s.open.LatestCutoff(r.Context(), all, query.Client{Address: r.RemoteAddr, Purpose: "retention"})
+	start, err := s.open.LatestCutoff(r.Context(), all, query.Client{Address: r.RemoteAddr, Purpose: "retention"})
 	if err != nil {
 		return err
 	}
@@ -57,9 +57,8 @@ func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *param
 	return AnswerJSON(w, r, func() (_ any, err error) {
 		cutoff := followed
 		if cutoff == series.MinTime {
-			var isKnown bool
-			if cutoff, isKnown, err = s.cutoffOf(ctx, reads, who); err != nil || !isKnown {
-				return result.Cutoff{}, err
+			if cutoff, err = s.cutoffOf(ctx, reads, who); err != nil {
+				return nil, err
 			}
 		}
 		if 0 < req.Start && req.Start < cutoff { // an earlier start means "from the beginning"
@@ -70,24 +69,22 @@ func (s *server) serveCutoff(w http.ResponseWriter, r *http.Request, form *param
 				return nil, err
 			}
 		}
-		return result.Cutoff{Millis: &cutoff}, nil
+		return result.Cutoff{Millis: cutoff}, nil
 	})
 }
 
 // cutoffOf returns the latest cutoff that any of the reads would be refused for, or series.MinTime.
-// That is not known if no shard has refused, and all those of some read are away.
-func (s *server) cutoffOf(ctx context.Context, reads []stream.Request, who query.Client) (_ int64, isKnown bool, _ error) {
-	cutoff, allAnswered := series.MinTime, true
+func (s *server) cutoffOf(ctx context.Context, reads []stream.Request, who query.Client) (int64, error) {
+	cutoff := series.MinTime
 	for _, probe := range query.CutoffProbes(s.Topology, reads) {
 		probe.Start = max(probe.Start, cutoff)
-		start, isAnswered, err := s.open.LatestCutoff(ctx, probe, who)
+		start, err := s.open.LatestCutoff(ctx, probe, who)
 		if err != nil {
-			return 0, false, err
+			return 0, err
 		}
-		allAnswered = allAnswered && isAnswered
 		if start > probe.Start {
 			cutoff = start
 		}
 	}
-	return cutoff, allAnswered || cutoff > series.MinTime, nil
+	return cutoff, nil
 }

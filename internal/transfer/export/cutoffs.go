@@ -15,19 +15,22 @@ var errCutoffWentBack = errors.New("samples that had expired when the export beg
 
 // pinCutoff has all lanes, and all later runs of the job, read from one retention cutoff.
 func (r *run) pinCutoff(ctx context.Context) error {
-	now, err := r.Client.Cutoff(ctx, r.query())
+	now, isProvisional, err := r.Client.Cutoff(ctx, r.query())
 	if err != nil {
 		return err
 	}
-	if first := r.checkpoint.Cutoff; first != nil && now != nil && *now < *first {
+	first := r.checkpoint.Cutoff
+	if first != nil && now != nil && *now < *first && (*now > series.MinTime || !isProvisional) {
 		return fmt.Errorf("%w; %w", errCutoffWentBack, errRejected)
 	}
 	looksIntoExpired := now != nil && *now > series.MinTime && r.Query.Agg == ""
-	if looksIntoExpired && r.checkpoint.Cutoff == nil && r.checkpoint.trailer().Samples > 0 { // an earlier release began the job
+	// An earlier release has noted no cutoff, and a partial export may have missed the shards that had one.
+	isInDoubt := first == nil || *first == series.MinTime && r.Query.AllowPartial
+	if looksIntoExpired && isInDoubt && r.checkpoint.trailer().Samples > 0 {
 		return fmt.Errorf("%w; %w", result.ExpiredMidway(*now), errRejected)
 	}
-	r.checkpoint.Cutoff = cmp.Or(r.checkpoint.Cutoff, now)
-	r.Query.Cutoff = r.checkpoint.Cutoff
+	r.checkpoint.Cutoff = cmp.Or(first, now)
+	r.Query.Cutoff, r.Query.IsProvisional = r.checkpoint.Cutoff, isProvisional
 	r.Client.AnnounceCutoff(r.Query)
 	return nil
 }

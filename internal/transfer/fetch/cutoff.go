@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"time"
 
@@ -20,25 +21,42 @@ const briefShardWait = time.Second
 
 // Cutoff returns the retention cutoff that all of query's steps are to be computed from. The times of points do not
 // show which samples lie behind them, so a query with steps keeps to one cutoff, where one of raw samples follows it.
-// It is nil for the latter, if the server runs an older release, and if all of a partial export's shards are away.
-func (c *Client) Cutoff(ctx context.Context, query Query) (*int64, error) {
+// It is nil for the latter, and if the server runs an older release. isProvisional is for Query's field of that name.
+func (c *Client) Cutoff(ctx context.Context, query Query) (cutoff *int64, isProvisional bool, err error) {
 	if query.Step == 0 {
-		return nil, nil
+		return nil, false, nil
 	}
 	if query.AllowPartial && (query.ShardWait == nil || *query.ShardWait > briefShardWait) {
 		query.ShardWait = new(briefShardWait)
 	}
-	var cutoff result.Cutoff
-	switch err := orOldServer(c.ask(ctx, 0, Form(result.CutoffPath, query.values()), &cutoff)); {
+	millis, err := c.askCutoff(ctx, query.ofAllShards().values(), nil)
+	if isProvisional = query.AllowPartial && fault.Is(err, fault.ShardUnavailable); isProvisional {
+		millis, err = c.askCutoff(ctx, query.values(), fault.From(err).Shards)
+	}
+	switch {
 	case errors.Is(err, ErrOldServer):
-		return nil, nil
+		return nil, false, nil
 	case err != nil:
-		return nil, err
+		return nil, false, err
+	case millis > query.Start && !query.canFollow(millis):
+		return nil, false, fault.Expired(millis)
 	}
-	if at := cutoff.Millis; at != nil && *at > query.Start && !query.canFollow(*at) {
-		return nil, fault.Expired(*at)
+	return &millis, isProvisional, nil
+}
+
+func (c *Client) askCutoff(ctx context.Context, values url.Values, skip []int) (int64, error) {
+	if len(skip) > 0 {
+		values.Set("skip_shards", list(skip))
 	}
-	return cutoff.Millis, nil
+	var cutoff result.Cutoff
+	err := c.ask(ctx, 0, Form(result.CutoffPath, values), &cutoff)
+	return cutoff.Millis, orOldServer(err)
+}
+
+// ofAllShards returns q for a question that no shard may miss.
+func (q Query) ofAllShards() Query {
+	q.AllowPartial = false
+	return q
 }
 
 // AnnounceCutoff tells the user if the cutoff that query keeps to makes it skip time. It does so once, however many streams meet that cutoff.
@@ -58,30 +76,43 @@ func (c *Client) AnnounceCutoff(query Query) {
 }
 
 // CheckSkipped fails if query's result was read from a retention cutoff, and lacks earlier samples that one of its shards
-// keeps. wholeFrom is its Origin's, and missing its trailer's.
+// keeps, or if a provisional cutoff was wrong. wholeFrom is its Origin's, and missing its trailer's.
 func (c *Client) CheckSkipped(ctx context.Context, query Query, wholeFrom int64, missing []result.MissingShard) error {
 	cutoff := wholeFrom - query.Step // the first step may lie that far after it
 	switch {
 	case query.Cutoff == nil && cutoff > query.Start:
-	case query.Cutoff != nil && *query.Cutoff > series.MinTime && query.AllowPartial: // or else Cutoff has asked all shards
+	case query.Cutoff != nil && query.IsProvisional: // or else Cutoff has asked all shards
 		cutoff, query.Cutoff = *query.Cutoff, nil // which would move the start past the time to be checked
 	default:
 		return nil
 	}
-	var absent []int
+	var named, absent []int
 	for _, gap := range missing {
+		named = append(named, gap.Shard)
 		if query.After.Covers(gap.After) && (len(gap.Through) == 0 || bytes.Equal(gap.Through, query.Through)) {
 			absent = append(absent, gap.Shard)
 		}
 	}
-	values := query.values()
-	values.Set("skipped_before", seconds(cutoff))
-	if len(absent) > 0 {
-		values.Set("skip_shards", list(absent))
+	// A shard that the result does not name must answer. One that it has in part is asked too, in case it is back.
+	err := c.checkCutoff(ctx, query.ofAllShards(), cutoff, named)
+	if err == nil && len(absent) < len(named) {
+		err = c.checkCutoff(ctx, query, cutoff, absent)
 	}
-	err := orOldServer(c.ask(ctx, 0, Form(result.CutoffPath, values), new(result.Cutoff)))
 	if errors.Is(err, ErrOldServer) {
 		return c.surveySkipped(ctx, query, cutoff)
+	}
+	return err
+}
+
+// checkCutoff fails if some shard's samples do not begin where a result that was read from cutoff has taken them to.
+func (c *Client) checkCutoff(ctx context.Context, query Query, cutoff int64, skip []int) error {
+	values := query.values()
+	if cutoff > series.MinTime {
+		values.Set("skipped_before", seconds(cutoff))
+	}
+	present, err := c.askCutoff(ctx, values, skip)
+	if err == nil && cutoff == series.MinTime && present > cutoff {
+		return result.ExpiredMidway(present)
 	}
 	return err
 }

@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -48,9 +50,9 @@ func TestAGapHidesNoCutoff(t *testing.T) {
 	}
 }
 
-// The proxy brings the shard back between the question for the cutoff and the export.
-func TestAShardThatWasAwayWhenAskedStillHasItsCutoff(t *testing.T) {
-	c := upWithAHiddenDay(t)
+// exportAround runs a partial export through a proxy, and calls meanwhile before the first request that has some text.
+func exportAround(t *testing.T, c *e2e.Cluster, text string, meanwhile func(), args ...string) e2e.Outcome {
+	t.Helper()
 	due := make(chan struct{})
 	wait := sync.OnceFunc(func() { due <- struct{}{}; <-due })
 	target, err := url.Parse(c.URL)
@@ -59,27 +61,65 @@ func TestAShardThatWasAwayWhenAskedStillHasItsCutoff(t *testing.T) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(body))
-		if r.URL.Path == "/api/v1/export" {
+		if bytes.Contains(body, []byte(text)) {
 			wait()
 		}
 		root.ServeHTTP(w, r)
 	}))
 	t.Cleanup(proxy.Close)
 
-	today, done := seconds(daysAgo(0)), make(chan e2e.Outcome, 1)
+	done := make(chan e2e.Outcome, 1)
 	go func() {
-		done <- e2e.Run(t, "export", "--server", proxy.URL, "--match", `{__name__=~"meter.+"}`, "--lookback", "30d", "--step", "1d",
-			"--start", seconds(daysAgo(3)), "--end", today, "--shards", "0", "--allow-partial", "--retry-for", "1h")
+		done <- e2e.Run(t, append([]string{"export", "--server", proxy.URL, "--allow-partial", "--retry-for", "1h"}, args...)...)
 	}()
-	<-due
-	for _, name := range replicas {
-		c.Start(name)
+	select {
+	case <-due:
+	case out := <-done:
+		t.Fatalf("no request had %q: %s", text, out.Stderr)
 	}
-	c.AwaitReady()
-	close(due)
-	if got := (<-done).Succeeded().Stdout; !strings.Contains(got, `"values":[1,1,1]`) {
-		t.Errorf("the first step has looked back into expired time: %s", got)
+	func() {
+		defer close(due)
+		meanwhile()
+	}()
+	return <-done
+}
+
+// As at midnight, the export meets only the first shard's cutoff. That shard comes back between the question for it and the export.
+func TestAShardThatWasAwayWhenAskedStillHasItsCutoff(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
+	c.Save(daily(10, 4))
+	retain(t, c, 1, 4)
+	retain(t, c, 0, 3)
+	for _, shards := range []string{"0", "0,1"} {
+		for _, name := range replicas {
+			c.Kill(name)
+		}
+		file, oldest := filepath.Join(t.TempDir(), "out.ndjson"), daysAgo(3)
+		exportAround(t, c, "format=native", func() {
+			for _, name := range replicas {
+				c.Start(name)
+			}
+			c.AwaitReady()
+		}, "--match", `{__name__=~"meter.+"}`, "--lookback", "13h", "--step", "1d", "--start", seconds(oldest),
+			"--end", seconds(daysAgo(0)), "--shards", shards, "--out", file).Succeeded()
+		got, err := os.ReadFile(file)
+		if err != nil || !bytes.Contains(got, []byte(`"values":[1,1,1]`)) || bytes.Contains(got, []byte(`"values":[1,1,1,1]`)) {
+			t.Errorf("on shards %s, the first step has looked back into expired time: %s, %v", shards, got, err)
+		}
 	}
+}
+
+func TestAShardThatHasDeliveredMustAnswerTheLastCheck(t *testing.T) {
+	t.Parallel()
+	c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
+	c.Save(daily(10, 10))
+	retain(t, c, 1, 3)
+	exportAround(t, c, "skipped_before", func() {
+		for _, name := range replicas {
+			c.Kill(name)
+		}
+	}, "--match", `{__name__=~"meter.+"}`, "--all-time", "--shard-wait", "3s").Exited(1, "shard_unavailable")
 }
 
 func TestAnExportFromTheBeginningNamesItsFirstWholeStep(t *testing.T) {
