@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -220,6 +221,22 @@ func (c *column) day(row int, order string) (_ int64, ok bool) {
 // timeAt reads one of the first rows, before the order of day and month is known.
 func (c *column) timeAt(row int, order string) (cell.Time, error) {
 	return c.parseTime(c.cells[row], order)
+}
+
+// rowOrder compares the first rows by c's times, in either order of day and month that reads them all, or else by its text.
+func (c *column) rowOrder() func(a, b int) int {
+	for _, order := range []string{cell.DayFirst, cell.MonthFirst} {
+		var millis []int64
+		for row := range c.cells {
+			if t, err := c.timeAt(row, order); err == nil {
+				millis = append(millis, t.Millis)
+			}
+		}
+		if len(millis) == len(c.cells) {
+			return func(a, b int) int { return cmp.Compare(millis[a], millis[b]) }
+		}
+	}
+	return func(a, b int) int { return strings.Compare(c.cells[a], c.cells[b]) }
 }
 
 func (c *column) parseTime(text, order string) (cell.Time, error) {

@@ -3,6 +3,7 @@ package mapping
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
@@ -36,6 +37,22 @@ func TestReadingsUnderTheNameOfADeviceNeedNoFlag(t *testing.T) {
 	} {
 		if samples, err := read(staggered(name, number), settings{}); len(samples) != 120 {
 			t.Errorf("%s gives %d samples, %v", name, len(samples), err)
+		}
+	}
+}
+
+func TestSparseOrSlowReadingsDoNotTakeTurns(t *testing.T) {
+	sparse := lines("time,kw,battery", 60, func(i int) string {
+		return fmt.Sprintf("2027-05-14 06:%02d,1.5,%s", i, [4]string{"100"}[i%4])
+	})
+	daily := func(layout string) string {
+		return lines("date,room,kwh", 120, func(i int) string {
+			return fmt.Sprintf("%s,%d,1.5", time.Date(2025, 1, 1+i, 0, 0, 0, 0, time.UTC).Format(layout), 19+i/30)
+		})
+	}
+	for table, want := range map[string]int{sparse: 75, daily("02.01.2006"): 240, daily("01/02/2006"): 240} {
+		if samples, err := read(table, settings{}); len(samples) != want {
+			t.Errorf("%.60q gives %d samples, %v", table, len(samples), err)
 		}
 	}
 }

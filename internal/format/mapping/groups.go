@@ -1,10 +1,6 @@
 package mapping
 
-import (
-	"cmp"
-	"slices"
-	"strings"
-)
+import "slices"
 
 // rowGroups sorts the first rows into groups that have the same time and the same labels so far.
 type rowGroups struct {
@@ -54,19 +50,16 @@ func (g *rowGroups) changes(c *column) bool {
 }
 
 // takeTurnsIn reports whether, within a series and in the order of time, c's cells come round at even intervals.
-// Readings either stay, or come back by chance. The times are ordered as text, which holds at least within an hour.
+// Readings either stay, or come back by chance.
 func (g *rowGroups) takeTurnsIn(c *column, times []*column) bool {
 	order := make([]int, len(c.cells))
 	for row := range order {
 		order[row] = row
 	}
-	slices.SortStableFunc(order, func(a, b int) int {
-		sign := g.series[a] - g.series[b]
-		for _, t := range times {
-			sign = cmp.Or(sign, strings.Compare(t.cells[a], t.cells[b]))
-		}
-		return sign
-	})
+	for _, t := range slices.Backward(times) {
+		slices.SortStableFunc(order, t.rowOrder())
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return g.series[a] - g.series[b] })
 	type turn struct{ seen, at, gap, even int }
 	parts, n := refine(g.series, c)
 	turns := make([]turn, n)

@@ -191,6 +191,9 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 // mayNumberDevices recognises, under a name like panel, the numbers of devices that never report at one time.
 // The name alone does not: a battery may be its charge, and a room its temperature.
 func (p *plan) mayNumberDevices(c *column, rows *rowGroups) bool {
+	if slices.ContainsFunc(c.cells, p.isAbsent) { // a reading may be missing, but hardly whose it is
+		return false
+	}
 	if least, greatest := c.bounds(); c.named("module panel rack") && least == 1 && greatest > 1 && greatest == c.distinct() {
 		return true
 	}
