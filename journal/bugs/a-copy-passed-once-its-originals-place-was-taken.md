@@ -8,6 +8,6 @@
 
 **Cause.** [The earlier fix](a-copy-passed-for-its-moved-original.md) took any folder in the old place for the original. It compared only with the disks of the last start, and noted no inode at the first.
 
-**Fix.** The old place holds the original only if it has the noted inode, and the first start notes that too. A copy whose original has left is refused for any outside disk, since an edit before the copying looks like one after it. So the owner of such a copy now always has to delete `folder.inode`.
+**Fix.** The old place holds the original only if it has the noted inode and the same cluster's topology, and the first start notes the inode too. The inode alone was not enough: a tester moved the folder's contents out, and had a new folder get the old number. A copy whose original has left is refused for any outside disk, since an edit before the copying looks like one after it. So the owner of such a copy now always has to delete `folder.inode`. [One case stays](a-copy-that-takes-its-originals-name.md).
 
-**Test.** `TestACopyIsNotTakenForItsOriginalThatHasMoved` in `internal/dev/e2e`.
+**Test.** `TestACopyIsNotTakenForItsOriginalThatHasMoved` and `TestACopyIsNotTakenForAnOriginalWhoseContentsHaveMoved` in `internal/dev/e2e`.

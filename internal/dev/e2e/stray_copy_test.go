@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestACopyIsNotTakenForItsOriginalThatHasMoved(t *testing.T) {
@@ -42,4 +43,33 @@ func TestACopyIsNotTakenForItsOriginalThatHasMoved(t *testing.T) {
 			requireSamples(t, copied, "1")
 		})
 	}
+}
+
+// copyWithOutsideDisks returns a stopped cluster whose disks are outside its folder, and a copy of that folder.
+func copyWithOutsideDisks(t *testing.T) (original, copied *e2e.Cluster) {
+	original, copied = e2e.Up(t, tiny()...), e2e.New(t)
+	original.Down()
+	moveDisks(t, original)
+	must(t, os.CopyFS(copied.Dir, os.DirFS(original.Dir)))
+	return original, copied
+}
+
+func TestACopyIsNotTakenForAnOriginalWhoseContentsHaveMoved(t *testing.T) {
+	t.Parallel()
+	original, copied := copyWithOutsideDisks(t)
+	must(t, os.Rename(original.TopologyFile(), filepath.Join(t.TempDir(), "topology.json")))
+	e2e.Run(t, "up", "--dir", copied.Dir).Exited(1, "is a copy of", "folder.inode")
+}
+
+// It looks like a folder that was put back from a backup, or like a new container.
+func TestACopyThatTakesItsOriginalsNameIsRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "runs on the original's disks", func(t *testing.T) {
+		original, copied := copyWithOutsideDisks(t)
+		must(t, os.Rename(original.Dir, filepath.Join(t.TempDir(), "moved")))
+		must(t, os.Rename(copied.Dir, original.Dir))
+		if e2e.Run(t, "up", "--dir", original.Dir, "--wait", e2e.Patience.String()).Status == 0 {
+			t.Error("the copy runs on the original's disks")
+		}
+	})
 }

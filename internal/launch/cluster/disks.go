@@ -124,7 +124,7 @@ func (f *folder) requireOtherDisks(t *topology.Topology, originalDir string) err
 	for _, n := range t.Nodes {
 		if twin := original.Node(n.Name); twin != nil && n.Role == topology.Storage && ospath.Same(n.DataDir, twin.DataDir) {
 			return fmt.Errorf(`%s is a copy of %s, and both would use %s; copy that too and change its "data_dir" in %s, `+
-				"or delete the original's %s", f.path, originalDir, n.DataDir, f.file(TopologyFile), TopologyFile)
+				"or delete the original's %s and this folder's %s", f.path, originalDir, n.DataDir, f.file(TopologyFile), TopologyFile, inodeFile)
 		}
 	}
 	return nil

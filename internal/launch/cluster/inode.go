@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"syscall"
@@ -47,6 +48,13 @@ func (f *folder) saveInode() error {
 	return renameio.WriteFile(f.file(inodeFile), []byte(present), 0o644)
 }
 
+// holdsOriginal needs more than the inode, since a folder's contents can move out, and a new folder can get an old one's.
+func holdsOriginal(dir, inode, cluster string) bool {
+	there, statErr := inodeOf(dir)
+	t, loadErr := topology.Load(filepath.Join(dir, TopologyFile))
+	return statErr == nil && loadErr == nil && there == inode && t.Cluster == cluster
+}
+
 // requireNoStrayCopy refuses a copy whose original has left its place, unless all its disks are inside it.
 // Nothing can then tell whether the original uses an outside disk too.
 func (f *folder) requireNoStrayCopy(t *topology.Topology, originalDir string) error {
@@ -54,7 +62,7 @@ func (f *folder) requireNoStrayCopy(t *topology.Topology, originalDir string) er
 	if err != nil || last == "" || last == present || ospath.Same(originalDir, f.path) {
 		return err
 	}
-	if there, err := inodeOf(originalDir); err == nil && there == last {
+	if holdsOriginal(originalDir, last, t.Cluster) {
 		return nil
 	}
 	if i := slices.IndexFunc(t.Nodes, f.isOutside); i >= 0 {

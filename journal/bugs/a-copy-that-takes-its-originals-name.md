@@ -1,0 +1,14 @@
+# A copy that takes its original's name runs on the original's disks
+
+**Class:** loss. **State:** open.
+
+**Found by** a model that tested [the fix for stray copies](a-copy-passed-once-its-originals-place-was-taken.md) independently.
+
+**How it showed.** A cluster has its disks outside its folder. The folder is copied, the original is renamed, and the copy gets its name. `up` starts the copy on those disks, and a deletion there is one for the original too.
+
+**Cause.** A folder in the place of the last start is taken for the original, whatever its inode.
+
+**Fix.** None is possible from the folder alone. Byte for byte and inode for inode, this is a folder that was put back from a backup, or the same folder in a new container whose disks are volumes. Refusing it would stop such a cluster at every start.
+A mark on the disks would go to whichever folder starts first.
+
+**Test.** `TestACopyThatTakesItsOriginalsNameIsRefused` in `internal/dev/e2e`, which is expected to fail.
