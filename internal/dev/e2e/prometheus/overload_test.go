@@ -32,7 +32,7 @@ func TestTheSmallestServerSurvivesOverload(t *testing.T) {
 		stalled, err := net.Dial("tcp", strings.TrimPrefix(cluster.URL, "http://"))
 		check(t, err)
 		t.Cleanup(func() { stalled.Close() })
-		_, err = fmt.Fprintf(stalled, "POST %s HTTP/1.1\r\nHost: sluice\r\nContent-Length: 7000000\r\n\r\nnever more", writeproto.Path)
+		_, err = fmt.Fprintf(stalled, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: 7000000\r\n\r\nnever more", writeproto.Path)
 		check(t, err)
 	}
 
@@ -55,12 +55,14 @@ func TestTheSmallestServerSurvivesOverload(t *testing.T) {
 		}
 	}
 
+	// A crowded server closes a connection that has been idle for 5 s, and a request could cross that.
+	sender := &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Second}}
 	var senders sync.WaitGroup
 	var retries atomic.Int64
 	for _, body := range bodies {
 		senders.Go(func() {
 			for deadline := time.Now().Add(e2e.Patience); ; retries.Add(1) {
-				response, err := http.Post(cluster.URL+writeproto.Path, "application/x-protobuf", bytes.NewReader(body))
+				response, err := sender.Post(cluster.URL+writeproto.Path, "application/x-protobuf", bytes.NewReader(body))
 				if err != nil {
 					t.Error(err)
 					return
