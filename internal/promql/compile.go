@@ -65,7 +65,6 @@ func (c *compiler) count(expr parser.Expr, g grid) {
 	}
 	c.operators++
 	c.operatorBytes += pointwiseBytes + columns*g.columnBytes()
-	c.columnBytes = max(c.columnBytes, g.columnBytes())
 }
 
 // sends counts texts that go down the tree with v, if that is a stage.

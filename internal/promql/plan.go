@@ -60,8 +60,6 @@ type Plan struct {
 	absent    absentShards
 
 	operators, operatorBytes, streams, scalarSteps int
-	// columnBytes is the size of the longest column of any operator.
-	columnBytes int
 	// textBytes is what the names, patterns and replacements in its stages take as JSON.
 	textBytes int
 	// prepare is what must still be done before the result is opened. Each is done once,
@@ -190,17 +188,10 @@ func UsesZone(req stream.Request) (bool, error) {
 // Streams returns the most streams that the plan has open from the tree at once.
 func (p *Plan) Streams() int { return p.streams }
 
-// Bytes returns the plan's fixed share of memory on the root, beyond what folds its streams.
+// Bytes returns the plan's fixed share of memory on the root, beyond one FoldBytes.
 func (p *Plan) Bytes() int {
 	const copies = 3 // of a stage, while it is encoded
-	return p.operatorBytes + 8*p.scalarSteps + copies*(p.textBytes+p.zoneBytes()) + p.Zone.Bytes()
-}
-
-// FoldBytes returns what it takes to fold one of the plan's streams, if no key there is longer than this one.
-func (p *Plan) FoldBytes(key series.Key) int {
-	// A cell's exact sums take a column for each magnitude. A codec keeps a block in several forms.
-	const cellColumns, codecColumns, keyCopies = 32, 16, 8
-	return min(min(cellColumns*p.columnBytes, freeCellBytes)+codecColumns*p.columnBytes+keyCopies*len(key), FoldBytes)
+	return p.operatorBytes + max(p.streams-1, 0)*FoldBytes + 8*p.scalarSteps + copies*(p.textBytes+p.zoneBytes()) + p.Zone.Bytes()
 }
 
 // StageBytes bounds the size of all the plan's stages, as they are sent to one child.

@@ -175,28 +175,16 @@ func (r *Result) runBriefly(req job, window int) *delivery {
 		return nil
 	}
 	defer e.briefRuns.Release(1)
-	reserve := func() (*flow.Reservation, error) {
-		return e.cfg.Ledger.Reserve(flow.Work, e.floor(req)+int64(window)+r.who.Overhead)
-	}
-	memory, err := reserve()
-	if err != nil && streamsOf(req.plan) > 1 {
-		req.paysAsItGoes = true
-		memory, err = reserve()
-	}
+	memory, err := e.cfg.Ledger.Reserve(flow.Work, e.floor(req)+int64(window)+r.who.Overhead)
 	if err != nil {
 		return nil
 	}
 	d := r.deliver(req, memory, window)
-	if !d.endsUnread(ctx) || req.paysAsItGoes && isRefusedHere(d.outcome) {
+	if !d.endsUnread(ctx) {
 		d.close()
 		return nil
 	}
 	return d
-}
-
-// isRefusedHere reports whether err is this server's lack of memory, and not that of a lower tier.
-func isRefusedHere(err error) bool {
-	return fault.Is(err, fault.MemoryBudget) && fault.From(err).Node == ""
 }
 
 // awaitStart takes a start slot, and returns the function that frees it.

@@ -44,17 +44,6 @@ type job struct {
 	readAhead int
 	// taskBytes is what the task that this job belongs to holds on the same server, for as long as it runs.
 	taskBytes int64
-	// paysAsItGoes leaves all the plan's streams but one out of the floor. Each then requires what it turns out to need,
-	// and may be refused that. It suits only a brief run, whose streams are short, and which may give up.
-	paysAsItGoes bool
-}
-
-// prepaidStreams returns how many merges the job's floor covers.
-func (j job) prepaidStreams() int {
-	if j.paysAsItGoes {
-		return 1
-	}
-	return streamsOf(j.plan)
 }
 
 // readingAhead returns j with the largest such windows whose floor is within free, if there are any.
@@ -105,7 +94,7 @@ func (e *Engine) floor(j job) int64 {
 	if j.Tier == 1 {
 		each += witness + reconcileFloor
 	}
-	inputs := j.prepaidStreams() * e.children(j.Tier, j.Shards)
+	inputs := streamsOf(j.plan) * e.children(j.Tier, j.Shards)
 	return int64(e.overhead(j) + feed.PumpFloor + inputs*each + window)
 }
 
@@ -121,7 +110,7 @@ func (e *Engine) overhead(j job) int {
 		each, once = 2*each, once+unionBytes
 	}
 	if j.plan != nil || j.Stage != nil {
-		once += operatorFloor + j.prepaidStreams()*promql.FoldBytes
+		once += operatorFloor + promql.FoldBytes
 		if j.Tier == 1 {
 			each += streamsOf(j.plan) * promql.ShardBytes
 		}

@@ -121,8 +121,6 @@ type retainedRead struct {
 	sent   stream.Request // what source answers
 	source stream.Source
 	begun  bool
-	// foldBytes is what it has required, in a job that pays as it goes. The fold outlasts the read, so the run keeps that.
-	foldBytes int
 	// absent are the shards that a partial result has waited for in vain before this read, and whose Gap is yet to come.
 	absent []int
 }
@@ -146,9 +144,6 @@ func (s *retainedRead) Next() (stream.Record, error) {
 			return gap, nil
 		}
 		record, err := s.source.Next()
-		if j := &s.run.req; err == nil && j.paysAsItGoes && s.req.Stage != nil {
-			err = s.run.account.Raise(&s.foldBytes, j.plan.FoldBytes(record.Key()))
-		}
 		if err == nil && record.Kind() == stream.Gap && !s.begun { // another shard may yet name its cutoff
 			s.req.DropShard(record.Shard())
 		} else if errors.Is(err, io.EOF) && len(s.req.Shards) > 0 || err == nil && record.Kind() != stream.Progress {

@@ -9,12 +9,15 @@
 **Cause.** A small query runs on Work memory there, of which 6 MB were left. But it asked for its whole floor, which covers the worst case for every selector: 6.5 MB for those 16.
 We first blamed the windows, one for each selector and child. They were only 1 MB of that. Folding each stream took 4 MB, enough for long keys and blocks of 1,536 steps.
 
-**Fix.** It is partial. If the floor does not fit, the brief run begins with that of one selector. Each further one reserves its windows while they are open, and what its steps and keys take to fold.
-If Work memory runs out, the run gives up, and the query keeps its place in the queue. A query whose floor fits runs as before. On that server, 96 selectors now pass, which even an idle one used to refuse.
+**Fix.** One was built, tested and taken out again. If the floor did not fit, the brief run began with that of one selector, and each further one reserved what it turned out to need. On that server 96 selectors then passed, and in the simulation, over 128 steps, 48.
+A model that tested it independently found it worse than the bug, in one run each against a build without it:
 
-The cost: for up to a second, a query that used to wait may now hold the Work memory that is free.
+| On a full root of 64 MiB | Without | With |
+|---|---|---|
+| Queries of one selector that succeed in a flood of mixed ones | 66% | 18% |
+| The 99th percentile of writes | 0.04 s | 0.11 s |
+| A query of 64 selectors | not run | 422, as if it could never fit, though an idle root answered it |
 
-**What is open.** Operators do need memory for each step. In the tree's simulation, with 128 steps on such a root, the limit rose from between 12 and 16 selectors to between 48 and 64.
-With 1,536 steps or more, the floor was about right, and little is gained. More Work memory would be taken from writes. A larger server allows more selectors.
+Large queries took the Work memory that small ones and writes need, and often gave up all the same. More Work memory would be taken from writes too. A larger server allows more selectors.
 
-**Test.** In `internal/dev/treesim`: `TestASmallQueryWithManySelectorsPassesAFullServer` and `TestAQueryThatOutgrowsItsBriefRunWaitsInTheQueue`. `TestASmallQueryThatOutgrowsWorkMemoryPassesAFullServer` is expected to fail.
+**Test.** `TestASmallQueryWithManySelectorsPassesAFullServer` in `internal/dev/treesim`, expected to fail.

@@ -3,7 +3,7 @@ package flow
 // An Account is one stream's memory on one server. One goroutine uses it at a time.
 type Account struct {
 	floor     *Reservation // what the stream was admitted with
-	overdraft *Reservation // what it requires beyond that, as for an unusually large record
+	overdraft *Reservation // what an unusually large record requires beyond that
 	elastic   *Reservation // what it has borrowed to go faster
 	tables    *Reservation // what its operators hold
 	required  int64
@@ -11,7 +11,7 @@ type Account struct {
 
 // NewAccount opens an account that owns floor.
 func NewAccount(floor *Reservation) *Account {
-	overdraft := &Reservation{ledger: floor.ledger, class: floor.class, overdraft: floor.class == Pinned}
+	overdraft := &Reservation{ledger: floor.ledger, class: Pinned, overdraft: true}
 	return &Account{floor: floor, overdraft: overdraft, elastic: floor.ledger.Empty(Elastic), tables: floor.ledger.Empty(Pinned)}
 }
 
@@ -69,9 +69,9 @@ func (a *Account) Bytes() int64 {
 func (a *Account) Pinned() int64 {
 	a.floor.ledger.mu.Lock()
 	defer a.floor.ledger.mu.Unlock()
-	bytes := a.tables.bytes
+	bytes := a.overdraft.bytes + a.tables.bytes
 	if a.floor.class == Pinned {
-		bytes += a.floor.bytes + a.overdraft.bytes
+		bytes += a.floor.bytes
 	}
 	return bytes
 }

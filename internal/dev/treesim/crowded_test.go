@@ -240,3 +240,47 @@ func TestASmallQuerysOperatorsFindMemoryOnFullServers(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallQueryWithManySelectorsPassesAFullServer(t *testing.T) {
+	knownbug.Expect(t, "a small query is refused", func(t *testing.T) {
+		s := plain(2000, 12, 4, 1)
+		s.ledgers = map[string]int64{"root-0": flow.Capacity(64 << 20)}
+		inBubble(t, s, func(c *cluster) {
+			small := promQL(`m{n="000007"}` + strings.Repeat(` + m{n="000007"}`, 15))
+			c.mustRead(small, nil)
+			time.Sleep(time.Second)
+			c.fillTier(2, 0)
+			if _, err := c.read(c.t.Context(), small, nil); fault.Is(err, fault.MemoryBudget) {
+				c.t.Errorf("a small query is refused: %v", err)
+			}
+		})
+	})
+}
+
+func TestAQuerysSelectorsTogetherKeepToItsShareOfALeaf(t *testing.T) {
+	knownbug.Expect(t, "of the leaf's ledger", func(t *testing.T) {
+		inBubble(t, smallLeaf(), func(c *cluster) {
+			opened, err := c.process("root-0").engine.Open(c.t.Context(), sumOf(4), query.Client{})
+			if err != nil {
+				c.t.Fatal(err)
+			}
+			defer opened.Close()
+			time.Sleep(time.Second)
+			ledger := c.process("leaf-0").ledger
+			if held := ledger.Limit(flow.Pinned) - ledger.Free(flow.Pinned); held > ledger.Limit(flow.Pinned)/2 {
+				c.t.Errorf("one query has pinned %d%% of the leaf's ledger", 100*held/smallLeaf().ledgers["leaf-0"])
+			}
+		})
+	})
+}
+
+func TestAQueryThatNeverFitsIsToldSoByABusyLeaf(t *testing.T) {
+	knownbug.Expect(t, "it is told to retry", func(t *testing.T) {
+		inBubble(t, smallLeaf(), func(c *cluster) {
+			c.fillTier(1, c.process("leaf-0").ledger.Limit(flow.Pinned)*2/3)
+			if _, err := c.read(c.t.Context(), sumOf(12), nil); fault.Is(err, fault.MemoryBudget) && !fault.From(err).NeverFits() {
+				c.t.Errorf("it is told to retry: %v", err)
+			}
+		})
+	})
+}

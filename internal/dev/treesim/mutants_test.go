@@ -183,8 +183,6 @@ var mutations = map[string]mutation{
 		here, "TestASmallQueryPassesTheStartsOfACrowd", "not paced"},
 	"no query is interactive": {"query/admission.go", "return d != nil", "return false",
 		here, "TestASmallQueryPassesTheStartsOfACrowd", "behind the crowd"},
-	"a brief run that lacks memory ends its query": {"query/admission.go", "req.paysAsItGoes && isRefusedHere(d.outcome)", "false",
-		here, "TestAQueryThatOutgrowsItsBriefRunWaitsInTheQueue", "bytes of memory"},
 
 	// These make a lost machine cost more.
 	"nobody calls the roll": {"query/refill.go", "r.tickRollCall(time.Now())", "",
