@@ -8,6 +8,6 @@
 
 **Cause.** An empty cell counted as a device. And rows were ordered by the text of their dates, which puts the first of each month together, so that any slow change comes round evenly.
 
-**Fix.** A column with an empty cell numbers no devices, and rows are ordered by their parsed times. A log of on and off under a name like `charger` still stops, since it looks just like two devices.
+**Fix.** A column of which over a third is empty takes no turns, and rows are ordered by their parsed times. At first one empty cell was enough, and another tester showed that a row for an outage then hid real panels. A log of on and off under a name like `charger` still stops, since it looks just like two devices.
 
 **Test.** `TestSparseOrSlowReadingsDoNotTakeTurns` in `internal/format/mapping`.

@@ -24,6 +24,7 @@ func TestDevicesThatTakeTurnsAreNoReadings(t *testing.T) {
 		"room":     func(i int) int { return 7 + i%4/3 },
 	} {
 		expectLast(t, staggered(name, number), settings{}, "!--label-column "+name)
+		expectLast(t, staggered(name, number)+"2027-05-14 07:00,,\n", settings{}, "!--label-column "+name)
 		expectLast(t, staggered(name, number), settings{Options: Options{LabelColumns: []string{name}}}, "14T06:59 1.5")
 	}
 }
