@@ -191,11 +191,12 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 // mayNumberDevices recognises, under a name like panel, the numbers of devices that never report at one time.
 // The name alone does not: a battery may be its charge, and a room its temperature.
 func (p *plan) mayNumberDevices(c *column, rows *rowGroups) bool {
-	if least, greatest := c.bounds(); c.named("module panel rack") && least == 1 && greatest > 1 && greatest == c.distinct() {
+	present := &column{cells: slices.DeleteFunc(slices.Clone(c.cells), p.isAbsent)}
+	if least, greatest := c.bounds(); c.named("module panel rack") && least == 1 && greatest > 1 && greatest == present.distinct() {
 		return true
 	}
 	// A reading may come in every few rows, but a device's number is missing only by accident.
-	isSparse := 3*len(slices.DeleteFunc(slices.Clone(c.cells), p.isAbsent)) < 2*len(c.cells)
+	isSparse := 3*len(present.cells) < 2*len(c.cells)
 	return c.named(partNames+" "+seriesNames) && !c.named("signal quantity measurement") && !isSparse && rows.takeTurnsIn(c, p.times.all())
 }
 
