@@ -10,4 +10,6 @@
 
 **Fix.** The cases that count queries run in a synctest bubble, over pipes, where no time passes while any goroutine can run. The server is slowed at each connection's writes and no longer at its source, which holds a lock. The assertions are unchanged, and both cases of a stuck connection fail if the client does not ask for frames again.
 
+The case of retired stripes had a race of its own. It read them without counting them as connections, so the response seemed cut if the first connection ended before they had delivered. That failed 12 of 339 runs on two cores, and none of 346 once they were counted.
+
 **Test.** `TestStripes` in `internal/transfer/fetch`.

@@ -306,13 +306,15 @@ func TestStripes(t *testing.T) {
 		}
 		var carried atomic.Int64
 		for _, stripe := range stripes {
-			joined.Done()
-			r.readers.Go(func() {
+			r.mu.Lock()
+			r.addConnection(func() {
 				defer left.Done()
 				body, _ := io.ReadAll(stripe)
 				carried.Add(int64(len(body)))
 				r.read(bytes.NewReader(body))
 			})
+			r.mu.Unlock()
+			joined.Done()
 		}
 		var state result.State
 		frame, err := r.next()
