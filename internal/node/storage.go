@@ -19,9 +19,10 @@ import (
 
 // A storageNode holds one replica of one shard.
 type storageNode struct {
-	replica   *replica.Replica
-	server    *storage.Server
-	overrides *lineage.Overrides
+	replica    *replica.Replica
+	server     *storage.Server
+	keeper     *lineage.Keeper
+	stopKeeper context.CancelFunc
 }
 
 func openStorage(n *node, storeBytes int64) (*storageNode, error) {
@@ -31,12 +32,12 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	}
 	replicas := n.Topology.Replicas(n.Self.Shard)
 	peers := slices.DeleteFunc(replicas[:], func(peer *topology.Node) bool { return peer == n.Self })
-	overrides := lineage.NewOverrides(record, n.network, peers, n.Log)
+	keeper := lineage.NewKeeper(record, n.network, peers, n.Log)
 	r, err := replica.Open(replica.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network, Ledger: n.ledger, Log: n.Log, Memory: storeBytes,
-		OnOverride: overrides.Take, OnUpgrade: record.Begin, Locate: n.locate,
+		OnOverride: keeper.TakeOverride, OnUpgrade: record.Begin, Locate: n.locate,
 		// This disk may soon be the only one that can keep the time, whether or not a query comes.
-		OnEra: func(era uint64) { go overrides.Last(context.Background(), era) },
+		OnEra: func(era uint64) { go keeper.LastOverride(context.Background(), era) },
 	})
 	if err != nil {
 		return nil, err
@@ -46,7 +47,9 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 	})
 	n.network.OnBreak(r.Suspect)
 	n.metrics.MustRegister(r)
-	s := &storageNode{replica: r, overrides: overrides}
+	ctx, stop := context.WithCancel(context.Background())
+	go keeper.Run(ctx)
+	s := &storageNode{replica: r, keeper: keeper, stopKeeper: stop}
 	s.registerDiskMetrics(n)
 	status.New(status.Config{
 		Topology: n.Topology, Self: n.Self, Network: n.network,
@@ -59,7 +62,7 @@ func openStorage(n *node, storeBytes int64) (*storageNode, error) {
 		},
 	})
 	cfg := storage.Config{Network: n.network, Ledger: n.ledger, Log: n.Log, Scan: r.Scan, ScanBytes: store.ScanBytes}
-	cfg.Shard, cfg.Overridden = n.Self.Shard, func(ctx context.Context) int64 { return max(overrides.Last(ctx, r.Era()), r.LastLoss()) }
+	cfg.Shard, cfg.Overridden = n.Self.Shard, func(ctx context.Context) int64 { return max(keeper.LastOverride(ctx, r.Era()), r.LastLoss()) }
 	if t := n.Topology; t.Synthetic.Series > 0 {
 		cfg.Generator = synthetic.New(t.Synthetic, t.Shards, n.Self.Shard, n.Self.Replica)
 	}
@@ -84,10 +87,11 @@ func (s *storageNode) health() (status.State, string) {
 	return status.Ready, replica.Waiting
 }
 
-// confirm also awaits the time of the last override, since readiness is leave to empty the next disk.
+// confirm also awaits the lineage and the time of the last override, since readiness is leave to empty the next disk.
 func (s *storageNode) confirm(ctx context.Context) {
 	s.replica.Confirm(ctx)
-	s.overrides.Last(ctx, s.replica.Era())
+	s.keeper.LastOverride(ctx, s.replica.Era())
+	s.keeper.Inherit(ctx)
 }
 
 func (s *storageNode) drain() {
@@ -97,4 +101,8 @@ func (s *storageNode) drain() {
 
 func (s *storageNode) streams() int { return s.server.Streams() }
 func (*storageNode) cut()           {} // drain has left none
-func (s *storageNode) close() error { return s.replica.Close() }
+
+func (s *storageNode) close() error {
+	s.stopKeeper()
+	return s.replica.Close()
+}

@@ -40,7 +40,7 @@ type Record struct {
 // In returns the record of a data folder, before Load or Begin.
 func In(dataDir string) *Record { return &Record{path: filepath.Join(dataDir, fileName)} }
 
-// Load reads the record. A disk that was refilled has none, nor has one of an earlier release.
+// Load reads the record. A blank disk has none, nor has one of an earlier release.
 func (r *Record) Load() error {
 	text, err := os.ReadFile(r.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -55,6 +55,8 @@ func (r *Record) Load() error {
 	r.set(c)
 	return nil
 }
+
+func (r *Record) get() content { return content{r.Began(), r.Overridden()} }
 
 func (r *Record) set(c content) {
 	r.began.Store(c.Began)
@@ -77,14 +79,16 @@ func (r *Record) begin(override bool) error {
 	return r.save(c)
 }
 
-// learn takes the time of an override from a peer, if that is news.
-func (r *Record) learn(overridden int64) error {
+// learn takes those of a peer's times that are later.
+func (r *Record) learn(theirs content) error {
 	r.changing.Lock()
 	defer r.changing.Unlock()
-	if overridden <= r.Overridden() {
+	own := r.get()
+	latest := content{max(own.Began, theirs.Began), max(own.Overridden, theirs.Overridden)}
+	if latest == own {
 		return nil
 	}
-	return r.save(content{max(r.Began(), overridden), overridden})
+	return r.save(latest)
 }
 
 func (r *Record) save(c content) error {

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,8 +47,8 @@ type Config struct {
 	OnOverride func() error
 	// OnEra, if set, is called with the era of the log when that opens or rises, unless it is 0. It must not block.
 	OnEra func(era uint64)
-	// OnUpgrade, if set, is called when the replica opens a log of an earlier version. That may be an old copy,
-	// and no leap of the term would show it, since those releases make none.
+	// OnUpgrade, if set, is called once, when the replica opens a log of an earlier version or meets a peer of one.
+	// That log may be an old copy, and no leap of the term would show it, since those releases make none.
 	OnUpgrade func() error
 	// Locate, if set, is called when a new process of a peer cannot be called back. It may find that the peer
 	// has moved, and tell the Network. It returns the address at which the peer is called from then on.
@@ -101,6 +102,7 @@ type Replica struct {
 	session atomic.Pointer[session]
 	// version is the one that the shard uses, as the log has saved it.
 	version atomic.Uint64
+	upgrade sync.Once
 	// pendingOverride is one that the next session must take again. The loops hand it on.
 	pendingOverride *raft.Override
 	counters
@@ -136,10 +138,8 @@ func Open(cfg Config) (*Replica, error) {
 		stop()
 		return nil, fmt.Errorf("%s: %w", cfg.Self.DataDir, err)
 	}
-	if cfg.OnUpgrade != nil && !r.uses(version4) && r.session.Load().view.Load().Last.Index > 0 {
-		if err := cfg.OnUpgrade(); err != nil {
-			cfg.Log.Error("the upgrade is not recorded for backups", "error", err)
-		}
+	if !r.uses(version4) && r.session.Load().view.Load().Last.Index > 0 {
+		r.recordUpgrade()
 	}
 	r.handlePeer(wire.Identify, (*session).answerIdentify)
 	r.handlePeer(wire.Raft, (*session).answerPeer)

@@ -22,6 +22,18 @@ const (
 // Once true it stays so, unless the log is lost: then it is false until a peer has been heard.
 func (r *Replica) uses(version uint64) bool { return r.version.Load() >= version }
 
+// recordUpgrade calls Config.OnUpgrade, the first time.
+func (r *Replica) recordUpgrade() {
+	if r.cfg.OnUpgrade == nil {
+		return
+	}
+	r.upgrade.Do(func() {
+		if err := r.cfg.OnUpgrade(); err != nil {
+			r.cfg.Log.Error("the upgrade is not recorded for backups", "error", err)
+		}
+	})
+}
+
 // newIncarnation returns a number for one start. It ends in a zero bit for each version after 2,
 // so it tells a peer what this replica knows, in a message that version 2 can still read.
 func (r *Replica) newIncarnation() uint64 {

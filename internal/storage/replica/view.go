@@ -83,6 +83,9 @@ func (s *session) publish() {
 		if reachable && status.Role == raft.Recovering && s.contacts[peer].notes.full {
 			v.lacksRoom = peer
 		}
+		if reachable && status.Knows < version4 { // a blank disk has no other sign of an upgrade
+			s.recordUpgrade()
+		}
 		v.eras[peer] = raft.Era(status.Commit.Term)
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)

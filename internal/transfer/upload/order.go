@@ -192,12 +192,6 @@ func (b *backup) hasAllLogs() bool {
 	return h != nil && !slices.ContainsFunc(h.Shards, func(s files.ShardHistory) bool { return s.End() == 0 })
 }
 
-// lacksALeap reports whether some shard's log has only its last entry to tell it from that of another try at an upgrade.
-func (b *backup) lacksALeap() bool {
-	h := b.manifest.History
-	return h != nil && slices.ContainsFunc(h.Shards, func(s files.ShardHistory) bool { return len(s.Entries) == 1 })
-}
-
 // hidesLosses reports whether b's manifest would be the same after a loss, as it is if a client or a replica is of an earlier release.
 func (b *backup) hidesLosses() bool {
 	m := b.manifest
@@ -225,8 +219,6 @@ func signOfLoss(earlier, later *backup) string {
 		return mayHaveLost + "the later one could not learn whether sluice init or an override was run"
 	case earlier.hidesLosses() || later.hidesLosses() && !later.precedesLogs:
 		return "one of the two does not record the shards' logs, as earlier releases did not, so a loss looks like an edit"
-	case later.manifest.Lineage == 0 && earlier.lacksALeap():
-		return mayHaveLost + "all disks have been replaced since an upgrade, so none can tell whether it was undone and run again"
 	}
 	return ""
 }

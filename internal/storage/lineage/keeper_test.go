@@ -25,7 +25,7 @@ func (*peers) Handle(string, transport.CallHandler) {}
 func (p *peers) Call(ctx context.Context, to *topology.Node, _ string, _ []byte) ([]byte, error) {
 	p.calls.Add(1)
 	if known := p.known[to.Replica].Load(); known >= 0 {
-		return json.Marshal(known)
+		return json.Marshal(content{known, known})
 	}
 	<-ctx.Done()
 	return nil, ctx.Err()
@@ -36,11 +36,11 @@ func TestADiskLearnsTheTimeOfAnOverrideFromItsPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := new(peers)
 		network.known[1].Store(-1)
-		o := NewOverrides(In(dir), network, []*topology.Node{{Replica: 0}, {Replica: 1}}, slog.New(slog.DiscardHandler))
+		k := NewKeeper(In(dir), network, []*topology.Node{{Replica: 0}, {Replica: 1}}, slog.New(slog.DiscardHandler))
 		require := func(why string, era uint64, want, calls int64, wait time.Duration) {
 			t.Helper()
 			began := time.Now()
-			got := o.Last(t.Context(), era)
+			got := k.LastOverride(t.Context(), era)
 			if synctest.Wait(); got != want || network.calls.Swap(0) != calls || time.Since(began) != wait {
 				t.Errorf("%s: got %d after %v; want %d after %v and %d calls", why, got, time.Since(began), want, wait, calls)
 			}
@@ -52,7 +52,7 @@ func TestADiskLearnsTheTimeOfAnOverrideFromItsPeers(t *testing.T) {
 		require("a repeat holds up no scan", 1, stream.Undated, 2, 0)
 		network.known[1].Store(100)
 		time.Sleep(askAgain)
-		o.Last(t.Context(), 1)
+		k.LastOverride(t.Context(), 1)
 		time.Sleep(2 * askAgain)
 		network.calls.Store(0)
 		require("it has answered", 1, 100, 0, 0)
@@ -62,5 +62,27 @@ func TestADiskLearnsTheTimeOfAnOverrideFromItsPeers(t *testing.T) {
 	restarted := In(dir)
 	if err := restarted.Load(); err != nil || restarted.Overridden() != 200 {
 		t.Errorf("the disk has %d, %v", restarted.Overridden(), err)
+	}
+}
+
+func TestABlankDiskAsksItsPeersUntilItHasTheirLineage(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		network := new(peers)
+		network.known[1].Store(-1)
+		k := NewKeeper(In(dir), network, []*topology.Node{{Replica: 0}, {Replica: 1}}, slog.New(slog.DiscardHandler))
+		go k.Run(t.Context())
+		time.Sleep(time.Hour)
+		network.known[1].Store(100)
+		time.Sleep(3 * askAgain)
+		network.calls.Store(0)
+		k.Inherit(t.Context())
+		if time.Sleep(time.Hour); network.calls.Load() > 0 {
+			t.Error("it still asks")
+		}
+	})
+	restarted := In(dir)
+	if err := restarted.Load(); err != nil || restarted.Began() != 100 {
+		t.Errorf("the disk has %d, %v", restarted.Began(), err)
 	}
 }
