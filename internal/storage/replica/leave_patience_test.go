@@ -14,7 +14,8 @@ func TestAStopFencesAnAbsentPeerBesideASlowOne(t *testing.T) {
 	} {
 		for _, sync := range []time.Duration{400 * time.Millisecond, 1200 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, " beside syncs of ", sync), func(t *testing.T) {
-				for seed := range uint64(6) {
+				// With the later seeds, the slow one was last heard as it recovered, or misses a call during an election.
+				for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 11, 29, 32, 71, 83} {
 					inShard(t, options{seed: seed}, func(s *shard) {
 						s.save(x.with(1))
 						leader, second, third := s.leader()

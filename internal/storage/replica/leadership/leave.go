@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"slices"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -85,14 +86,17 @@ func (m *Machine) callRoll(roll *rollCall, peers ...int) bool {
 // fenceAbsent works towards a fence on a peer that is away, and waits for the lift of one that is not.
 // It reports whether there is nothing more to wait for.
 func (m *Machine) fenceAbsent() bool {
-	roll, excluded := &m.leaving.roll, m.shard.Excluded
-	for _, peer := range raft.Peers(m.Self) {
+	roll, excluded, peers := &m.leaving.roll, m.shard.Excluded, raft.Peers(m.Self)
+	// If both are away, the one that was heard last may only be slow. Naming it would make it take back its consent.
+	slices.SortFunc(peers[:], func(a, b int) int { return m.peer(a).Heard.Compare(m.peer(b).Heard) })
+	for _, peer := range peers {
 		third := raft.Third(m.Self, peer)
 		p, partner := m.peer(peer), m.peer(third)
 		isPatient := func() bool { return !m.due(roll.since.Add(fencePatience)) }
 		mayBeSlow := roll.silent[third] && p.isAway() && isPatient()
+		recovers := partner.Role == raft.Recovering && !partner.isAway() // followers seldom talk, so its last word may be old
 		switch {
-		case partner.isAway() && !mayBeSlow, partner.Role == raft.Recovering, partner.Leaving, excluded != raft.None && excluded != peer:
+		case partner.isAway() && !mayBeSlow, recovers, partner.Leaving, excluded != raft.None && excluded != peer:
 		case !p.isAway() && excluded == peer && !p.Leaving && !m.due(roll.since.Add(liftPatience)):
 			roll.absent = raft.None
 			return false
