@@ -1,6 +1,6 @@
 # A disk that had forgotten its fork won when the whole shard started
 
-**Class:** loss. **State:** open.
+**Class:** loss. **State:** fixed.
 
 **Found by** the model that fixed [the meeting of two branches](a-disk-that-was-given-up-returned-with-a-higher-era.md), in the shard's simulation.
 
@@ -8,6 +8,9 @@
 
 **Cause.** A replica remembers its first leap and the latest three, so B could not rule out the leap of the other two. They looked like old copies of B's own history. A replica that runs knows that it is no old copy, and halts. One that starts does not.
 
-**Fix.** None yet. A halt wherever a leap is forgotten would also stop a shard for one old copy, which it must survive. Waiting until both peers name the higher era needs B to discount their replies meanwhile, which changes recovery itself. More leaps only move the limit.
+**Fix.** It takes two replicas to commit in an era, so one old copy never leaves a disk alone there. A replica that starts, and meets a starting peer from a later era that has forgotten its last leap, therefore ignores that peer until it has heard the third. If the third has a sound log from before that era too, all halt. Meanwhile the peer does not recover from a reply of an earlier era.
+A halt wherever a leap is forgotten would have stopped a shard for one old copy, and more leaps only move the limit. In a first version, the replica that waited took no override while the third was gone, since it did not count the peer as heard. It now does, and its override begins an era after that peer's.
 
-**Test.** `TestADiskThatHasForgottenTheForkHaltsAShardThatStarts` in `internal/storage/replica`.
+The cost: an old copy beside a disk that was given up now halts a shard that starts, if the third has forgotten a leap of theirs. Beside a blank disk, or one known to be old or damaged, the later era still wins: that is two bad disks.
+
+**Test.** `TestADiskThatHasForgottenTheForkHaltsAShardThatStarts`, `TestADiskThatHasForgottenTheForkWaitsUntilItsPeersMeet`, `TestOneOldCopyHaltsNoShardThatHasForgottenIt` and `TestAnOverrideGoesOnBesideACopyThatTheShardHasForgotten` in `internal/storage/replica`.

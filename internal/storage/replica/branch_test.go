@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
@@ -163,13 +162,22 @@ func TestADiskWithAnOverrideHaltsAShardThatHasGoneBackToCopies(t *testing.T) {
 
 // forgetTheFork takes the shard back to copies, and gives B a later disk with an override. That disk has leapt
 // so often that it does not remember where it has left the copies.
-func (s *shard) forgetTheFork() {
+// The override gives up the absent replica, or with raft.None two blank disks.
+func (s *shard) forgetTheFork(absent int) {
 	copies := s.beginWithoutWitnesses()
 	for range 4 {
 		s.restartAll()
 		s.fill("old", 10)
 	}
-	s.goOnWithout(C)
+	if absent != raft.None {
+		s.goOnWithout(absent)
+	} else {
+		s.crash(B)
+		s.wipe(A, C)
+		s.start(A, B, C)
+		s.override(A)
+		s.awaitReady(A, B, C)
+	}
 	s.fill("last", 10)
 	s.restore(B, s.goBackTo(copies, 1))
 }
@@ -177,7 +185,7 @@ func (s *shard) forgetTheFork() {
 func TestADiskThatHasForgottenTheForkHaltsAShardThatRuns(t *testing.T) {
 	for _, reached := range []int{A, C} {
 		inShard(t, options{limits: tinyLimits}, func(s *shard) {
-			s.forgetTheFork()
+			s.forgetTheFork(C)
 			s.cut(s.machines[B].node, s.machines[raft.Third(B, reached)].node)
 			s.start(B)
 			s.expectHalt()
@@ -186,14 +194,80 @@ func TestADiskThatHasForgottenTheForkHaltsAShardThatRuns(t *testing.T) {
 }
 
 func TestADiskThatHasForgottenTheForkHaltsAShardThatStarts(t *testing.T) {
-	knownbug.Expect(t, wentOn, func(t *testing.T) {
-		inShard(t, options{limits: tinyLimits}, func(s *shard) {
-			s.forgetTheFork()
-			s.crash(A, C)
-			s.start(A, B, C)
-			s.expectHalt()
-		})
+	for _, absent := range []int{C, raft.None} {
+		for _, late := range []int{raft.None, A, B, C} {
+			inShard(t, options{limits: tinyLimits}, func(s *shard) {
+				s.forgetTheFork(absent)
+				s.crash(A, C)
+				s.startWithLate(late)
+				s.expectHalt()
+			})
+		}
+	}
+}
+
+// The disk has heard both peers, and would have recovered by the time that they hear each other.
+func TestADiskThatHasForgottenTheForkWaitsUntilItsPeersMeet(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		s.forgetTheFork(raft.None)
+		s.crash(A, C)
+		heal := s.cut(s.machines[A].node, s.machines[C].node)
+		s.start(A, B, C)
+		time.Sleep(time.Minute)
+		heal()
+		s.expectHalt()
 	})
+}
+
+// startWithLate starts all three, and one of them, if any, a while after the others.
+func (s *shard) startWithLate(late int) {
+	if late != raft.None {
+		peers := raft.Peers(late)
+		s.start(peers[:]...)
+		time.Sleep(noticeTime)
+	}
+	s.start(A, B, C)
+}
+
+// forgetACopy gives A a copy from before an override, whose last leap the shard has forgotten. All three are down then.
+func (s *shard) forgetACopy() values {
+	s.beginWithoutWitnesses()
+	s.restartAll()
+	old := s.backup(A)
+	s.goOnWithout(C)
+	for range 3 {
+		s.restartAll()
+	}
+	written := s.fill("new", 3)
+	written[x] = 1
+	s.expect(written, A, B, C)
+	s.crash(A, B, C)
+	s.restore(A, old)
+	return written
+}
+
+func TestOneOldCopyHaltsNoShardThatHasForgottenIt(t *testing.T) {
+	for _, late := range []int{raft.None, A, B, C} {
+		inShard(t, options{}, func(s *shard) {
+			written := s.forgetACopy()
+			s.startWithLate(late)
+			s.awaitReady(A, B, C)
+			s.expect(written, A, B, C)
+		})
+	}
+}
+
+func TestAnOverrideGoesOnBesideACopyThatTheShardHasForgotten(t *testing.T) {
+	for _, order := range [][]int{{A, B}, {B, A}} {
+		inShard(t, options{}, func(s *shard) {
+			written := s.forgetACopy()
+			s.start(A, B)
+			s.override(order[0])
+			s.override(order[1])
+			s.awaitReady(A, B)
+			s.expect(written, A, B)
+		})
+	}
 }
 
 // The replica that was given up has no branch of its own.

@@ -25,6 +25,7 @@ func (n *Node) compareBranches(m Message) bool {
 	case m.hasOverrideBeyond(own) && own.hasLeapBeyond(m.Status), n.meetsUnknownEra(m):
 		n.conflict = Contradicted
 	case n.isGivenUpByHearsay(m):
+	case n.doubtsEra(m) && !n.consultThird(m):
 	default:
 		return true
 	}
@@ -62,6 +63,35 @@ func (s Status) rulesOut(l Leap) bool {
 func (n *Node) meetsUnknownEra(m Message) bool {
 	isShown := m.Override.Absent == n.self && slices.Contains(m.Leaps[:], n.state.Leaps.latest())
 	return n.role != Recovering && m.Role == Recovering && Era(m.Last.Term) > Era(n.state.Term) && !isShown
+}
+
+// doubtsEra reports whether two replicas start, and the sender has a later era but has forgotten this one's last leap.
+// Then either this disk is an old copy, or that one returns from another branch.
+func (n *Node) doubtsEra(m Message) bool {
+	latest := n.state.Leaps.latest()
+	isForgotten := latest != Leap{} && m.Leaps.count() == maxLeaps && !slices.Contains(m.Leaps[:], latest)
+	return n.role == Recovering && m.Role == Recovering && !m.Forced && isForgotten && n.Status().predates(m.Status)
+}
+
+// consultThird reports whether the third replica lets this one believe a doubtful era. It takes two replicas to commit
+// in an era, so one old copy never leaves a disk alone there. If the sender's is alone, the replicas halt.
+func (n *Node) consultThird(m Message) bool {
+	p := &n.peers[m.From]
+	p.status, p.reachable = m.Status, true // for an override, or a third whose era is doubtful too
+	switch third := n.peers[Third(n.self, m.From)].status; {
+	case third.Incarnation == 0: // not heard yet
+		return false
+	case third.predates(m.Status):
+		n.conflict = Contradicted
+		return false
+	default:
+		return true
+	}
+}
+
+// predates reports whether s has a log that seems sound, and has yet to enter the era in which other has committed.
+func (s Status) predates(other Status) bool {
+	return !s.Lost && s.Last.Index > 0 && Era(s.Term) < Era(other.Commit.Term)
 }
 
 // isGivenUpByHearsay reports whether a lost disk tells a running replica that it was given up. That disk may have

@@ -50,7 +50,13 @@ func (n *Node) Override(absent int) bool {
 		return false
 	}
 	n.recovery.force(absent)
-	n.state.Override = Override{(Era(max(n.state.Term, n.recovery.saved.Term)) + 1) * overrideStep, absent}
+	latest := max(n.state.Term, n.recovery.saved.Term)
+	for _, peer := range Peers(n.self) {
+		if p := &n.peers[peer]; p.reachable {
+			latest = max(latest, p.status.Term) // later only if this replica doubts that era
+		}
+	}
+	n.state.Override = Override{(Era(latest) + 1) * overrideStep, absent}
 	n.enterTerm(n.leapFrom(n.state.Override.Term)) // replicas that were given up may have begun this era too
 	for _, peer := range Peers(n.self) {
 		n.Greet(peer)

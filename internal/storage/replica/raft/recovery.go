@@ -124,10 +124,10 @@ func (n *Node) chooseSources() ([]Status, Obstacle) {
 	var heard []Status
 	sound := 0
 	for _, peer := range Peers(n.self) {
-		if !r.heard[peer] {
+		reply := r.replies[peer]
+		if !r.heard[peer] || Era(reply.Term) < Era(n.log.At(n.commit).Term) { // that peer doubts this replica's era
 			continue
 		}
-		reply := r.replies[peer]
 		heard = append(heard, reply)
 		if n.hasBadDisk(peer, reply) {
 			continue
