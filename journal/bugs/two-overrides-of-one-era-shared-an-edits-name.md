@@ -6,8 +6,9 @@
 
 **How it showed.** A second override went on from a disk that had never heard of the first, and so began the same era. The whole shard then started three times. A late call from the first override's time named an edit whose index the last edit now had, and was saved. It undid that edit.
 
-**Cause.** Only a hash of the override's leap parts the two names, and [a forgotten leap matches any](a-forgotten-leap-lowered-the-name-of-an-edit.md). Two hashes are also equal once in 4,095 times, and the overrides of earlier releases have no leap. The query server must hold the call throughout, and not answer at the second override, since it would raise the era.
+**Cause.** Only a hash of the override's leap parts the two names, and [a forgotten leap matched any](a-forgotten-leap-lowered-the-name-of-an-edit.md). Two hashes are also equal once in 4,095 times, and the overrides of earlier releases have no leap. The query server must hold the call throughout, and not answer at the second override, since it would raise the era.
 
-**Fix.** None yet. Keeping the override's leap in place of another would shorten the memory for forks, which guards against a likelier loss. A fifth leap does not fit the log's state without a new encoding. Neither would help with equal hashes or earlier releases.
+**Fix.** In part. A replica now keeps the term of the last override's leap in its log's state, and hands it on with a trimmed log, so the hash outlasts the leap. That takes up to 24 bytes of the state's 996, and 6 of a message. Keeping the override's leap in place of another would have shortened the memory for forks.
+Equal hashes and the overrides of earlier releases stay open. A name has no bits to spare, and a name without a hash must match any, since replicas of one shard may have passed the same override under different releases.
 
-**Test.** `TestACallFromAnOverrideThatWasGivenUpIsRefusedOnceTheLeapIsForgotten` in `internal/storage/replica`.
+**Test.** `TestACallFromAnOverrideThatWasGivenUpIsRefusedOnceTheLeapIsForgotten` and `TestARefilledReplicaNamesEditsAsItsPeersDoOnceTheLeapIsForgotten` in `internal/storage/replica`. `TestACallFromAnOverrideOfAnEarlierReleaseThatWasGivenUpIsRefused` shows what is open.

@@ -6,7 +6,7 @@ import "cmp"
 // and repeat in their calls, also has the era, and a hash of the leap that began it: two overrides that did not
 // know of each other begin the same era. Before any override, the number is the index.
 //
-// The hash is 0 from a replica that has forgotten the leap, or passed it under an earlier release.
+// The hash is 0 from a replica that has passed the leap under an earlier release.
 // So one edit can have two names, and only the functions here may order them.
 const (
 	editIndexBits = 44

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
@@ -17,8 +18,8 @@ func (v *view) eraName(era uint64) uint64 {
 		return 0
 	}
 	var hash uint64
-	if leap := v.leapInto(era); leap.Index > 0 {
-		hash = 1 + series.Mix(leap.To)%(wire.LeapHashes-1)
+	if began := cmp.Or(v.leapInto(era).To, v.EraBegan); raft.Era(began) == era {
+		hash = 1 + series.Mix(began)%(wire.LeapHashes-1)
 	}
 	return wire.EditName(era, hash, 0)
 }

@@ -92,7 +92,7 @@ func (e *envelope) extension(outer *codec) {
 	codeNumber(&c, &e.Slow.Cause, uint64(leadership.SlowLink))
 	c.flags(&e.Stuck)
 	if e.Knows >= version4 {
-		c.numbers(&e.Stored, &e.Ahead)
+		c.numbers(&e.Stored, &e.Ahead, &e.EraBegan)
 		c.flags(&e.Forced, &e.Damaged)
 		for i := range e.Leaps {
 			c.numbers(&e.Leaps[i].Index, &e.Leaps[i].From, &e.Leaps[i].To)

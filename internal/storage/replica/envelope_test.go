@@ -21,7 +21,7 @@ func fullEnvelope(t testing.TB) envelope {
 			Role: raft.Leader, Incarnation: math.MaxUint64, Term: 5, Vouches: raft.None, Lost: true,
 			Last: raft.Position{Term: 5, Index: 50}, Commit: raft.Position{Term: 4, Index: 45},
 			Joined: [raft.Size]uint64{1, 2, 3}, Override: raft.Override{Term: 1 << 32, Absent: 2},
-			Knows: 4, Version: 3, Stored: 44, Ahead: 60, Forced: true,
+			Knows: 4, Version: 3, Stored: 44, Ahead: 60, EraBegan: 7, Forced: true,
 			Leaps: raft.Leaps{{Index: 1, From: 1, To: 2}},
 		},
 	}

@@ -215,8 +215,12 @@ func TestAnEditKeepsItsEraWhenTheOverridesLeapIsForgotten(t *testing.T) {
 			s.save(x.with(2))
 		}
 		leader, _, _ := s.leader()
-		if after := s.lastEditOf(leader); after == before {
-			s.t.Fatalf("the leap is not forgotten: the name is still %x", after)
+		if v := s.live(leader).session.Load().view.Load(); v.leapInto(raft.Era(v.Term)).Index > 0 {
+			s.t.Fatalf("the leap is not forgotten: %+v", v.Leaps)
+		}
+		unhashed := wire.WriteRequest{Kind: wire.Samples, LastEdit: withoutHash(before), NamesAttempts: true}
+		if reply := s.send(leader, unhashed); reply.Outcome != wire.Saved || reply.LastEdit != before {
+			s.t.Errorf("a call without the hash of %x has the outcome %d, and the name %x", before, reply.Outcome, reply.LastEdit)
 		}
 		payload, err := json.Marshal(deletion("y", 0, 5000))
 		s.must(err)
@@ -227,19 +231,51 @@ func TestAnEditKeepsItsEraWhenTheOverridesLeapIsForgotten(t *testing.T) {
 	})
 }
 
+// withoutHash returns the name that an edit has on a replica that was upgraded after the override.
+func withoutHash(name uint64) uint64 { return name &^ wire.EditName(0, wire.LeapHashes-1, 0) }
+
+// overrideTwice begins one era on two branches, and returns the name of an edit on the one that is given up.
+func (s *shard) overrideTwice(index uint64) (name uint64) {
+	s.beginWithoutWitnesses()
+	s.goOnWithout(C)
+	name = s.lastEditOf(s.replaceUntil(index))
+	s.wipe(A, B)
+	s.goOnWithout(B)
+	return name
+}
+
 func TestACallFromAnOverrideThatWasGivenUpIsRefusedOnceTheLeapIsForgotten(t *testing.T) {
 	const index = 60
+	inShard(t, options{}, func(s *shard) {
+		name := s.overrideTwice(index)
+		for range 3 {
+			s.restartAll()
+		}
+		s.requireRefused(name, index)
+	})
+}
+
+func TestARefilledReplicaNamesEditsAsItsPeersDoOnceTheLeapIsForgotten(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		s.beginWithoutWitnesses()
+		s.goOnWithout(C)
+		for range 3 {
+			s.restartAll()
+		}
+		s.fill("x", 60)
+		s.flush(A, B, C)
+		s.wipe(A)
+		s.start(A)
+		s.awaitReady(A)
+		if own, peers := s.lastEditOf(A), s.lastEditOf(B); own != peers {
+			s.t.Errorf("the names are %x and %x", own, peers)
+		}
+	})
+}
+
+func TestACallFromAnOverrideOfAnEarlierReleaseThatWasGivenUpIsRefused(t *testing.T) {
+	const index = 60
 	knownbug.Expect(t, "the late call", func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			s.beginWithoutWitnesses()
-			s.goOnWithout(C)
-			name := s.lastEditOf(s.replaceUntil(index))
-			s.wipe(A, B)
-			s.goOnWithout(B)
-			for range 3 {
-				s.restartAll()
-			}
-			s.requireRefused(name, index)
-		})
+		inShard(t, options{}, func(s *shard) { s.requireRefused(withoutHash(s.overrideTwice(index)), index) })
 	})
 }

@@ -79,7 +79,10 @@ func (n *Node) leapFrom(term uint64) uint64 {
 func (n *Node) noteLeaps(index uint64) {
 	for _, first := range n.log.termsAfter(n.commit) {
 		if from := n.log.At(first.Index - 1).Term; first.Index <= index && first.Term-from >= minLeap {
-			n.state.Leaps.add(Leap{Index: first.Index, From: from, To: first.Term})
+			leap := Leap{Index: first.Index, From: from, To: first.Term}
+			if n.state.Leaps.add(leap); leap.IsOverride() {
+				n.state.EraBegan = leap.To
+			}
 		}
 	}
 }

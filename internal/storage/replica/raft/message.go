@@ -81,12 +81,13 @@ type Status struct {
 	Stored, Ahead uint64
 	// Forced says that it is recovering by an override.
 	Forced bool
-	// Knows is that of its Config. Lost, Joined, Override and Version are those of its State.
+	// Knows is that of its Config. Lost, Joined, Override, Version and EraBegan are those of its State.
 	Knows    uint64
 	Lost     bool
 	Joined   [Size]uint64
 	Override Override
 	Version  uint64
+	EraBegan uint64
 	// Leaps are those of its committed log. A peer needs them only after an override, or with a Base. Version 3 sends none.
 	Leaps Leaps
 }

@@ -15,6 +15,8 @@ type State struct {
 	// Version is one that all three replicas know, or 0.
 	Version uint64 `json:",omitempty"`
 	Leaps   Leaps  `json:",omitzero"`
+	// EraBegan is the term to which the last committed override has leapt, or 0. It outlasts that Leap.
+	EraBegan uint64 `json:",omitzero"`
 }
 
 // NewState returns the state of a blank disk. In a cluster that is not new, such a disk is lost.
@@ -134,7 +136,7 @@ func (n *Node) Status() Status {
 		Role: n.role, Incarnation: n.incarnation, Term: n.state.Term, Last: n.log.last, Commit: n.log.At(n.commit),
 		Vouches: n.vouches(), Lost: n.state.Lost, Joined: n.state.Joined, Override: n.state.Override,
 		Knows: n.knows, Version: n.state.Version, Ahead: n.ahead(), Forced: n.role == Recovering && n.recovery.forced,
-		Leaps: n.state.Leaps.through(n.commit),
+		Leaps: n.state.Leaps.through(n.commit), EraBegan: n.state.EraBegan,
 	}
 	if n.stored <= n.log.last.Index {
 		status.Stored = n.stored

@@ -90,6 +90,7 @@ func (n *Node) accept(m Message) (_ Position, ok bool) {
 		n.checkStore(m.Base.Position)
 		n.reset(m.Base)
 		n.state.Leaps = cmp.Or(m.Leaps.through(m.Base.Index), n.state.Leaps) // version 3 sends none
+		n.state.EraBegan = cmp.Or(m.EraBegan, n.state.EraBegan)
 	}
 	for _, e := range m.Entries {
 		switch {

@@ -30,7 +30,7 @@ func TestTheLargestStateFitsItsSlot(t *testing.T) {
 		Stored: checkpoint{base, far},
 		Raft: raft.State{
 			Term: n, Vote: raft.None, Base: base, Joined: [...]uint64{n, n, n},
-			Override: raft.Override{Term: n, Absent: raft.None}, Version: NewestVersion,
+			Override: raft.Override{Term: n, Absent: raft.None}, Version: NewestVersion, EraBegan: n,
 		},
 	}
 	for i := range largest.Raft.Leaps {
