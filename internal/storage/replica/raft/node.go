@@ -224,6 +224,9 @@ func (n *Node) Step(m Message) (progress bool) {
 		return false
 	}
 	p.hello, p.answered = false, true
+	if m.Role == Candidate {
+		n.answerVote(m) // saved with its term, or a slow disk would answer the request only after two syncs
+	}
 	switch m.Kind {
 	case PreVote, Vote:
 		n.countVote(m)
