@@ -21,6 +21,7 @@ const (
 type waiter struct {
 	class  Class
 	bytes  int64
+	held   int64 // of class, by the claim's request while it waits
 	ticket *Ticket
 
 	decided  chan struct{} // closed when the waiter is admitted, or pushed out of a full queue
@@ -34,13 +35,18 @@ type waiter struct {
 // fault.MemoryBudget when ctx ends, or when the queue is full of earlier clients. To rule
 // out deadlock, the caller must bound the wait or hold no other reservation.
 func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservation, error) {
+	return l.AwaitMore(ctx, class, 0, bytes)
+}
+
+// AwaitMore is Await for a request that holds some of class already, and keeps it while it waits.
+func (l *Ledger) AwaitMore(ctx context.Context, class Class, held, bytes int64) (*Reservation, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ticket := l.TicketOf(ctx)
 	if bytes > l.limits[class] || class == Pinned && ticket.InteractiveOnly {
 		return nil, l.refusal(class, bytes)
 	}
-	w := l.enqueue(ticket, class, bytes)
+	w := l.enqueue(ticket, class, held, bytes)
 	if !w.admitted {
 		l.shed(class)
 		l.mu.Unlock()
@@ -99,7 +105,7 @@ func (l *Ledger) TakeMore(ctx context.Context, held, bytes int64) (*Reservation,
 func (l *Ledger) TryAwait(ctx context.Context, class Class, bytes int64) (r *Reservation, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.TicketOf(ctx).InteractiveOnly || l.head(class) != nil || !l.fits(&waiter{class: class, bytes: bytes}) {
+	if l.TicketOf(ctx).InteractiveOnly || l.head(class) != nil || !l.fits(&waiter{class: class, bytes: bytes}, 0) {
 		return nil, false
 	}
 	l.used[class] += bytes
@@ -107,8 +113,8 @@ func (l *Ledger) TryAwait(ctx context.Context, class Class, bytes int64) (r *Res
 }
 
 // enqueue puts a claim in its place, and admits it if it can.
-func (l *Ledger) enqueue(ticket *Ticket, class Class, bytes int64) *waiter {
-	w := &waiter{class: class, bytes: bytes, ticket: ticket, decided: make(chan struct{})}
+func (l *Ledger) enqueue(ticket *Ticket, class Class, held, bytes int64) *waiter {
+	w := &waiter{class: class, bytes: bytes, held: held, ticket: ticket, decided: make(chan struct{})}
 	at := len(l.waiting)
 	for at > 0 && l.waiting[at-1].ticket.arrival >= ticket.arrival {
 		at--
@@ -165,7 +171,7 @@ func (l *Ledger) admit() {
 	if urgent != nil && l.used[Background] > 0 && urgent.bytes <= l.assured(Work) {
 		l.wanted[Work] = urgent.bytes
 	}
-	held := l.used
+	held, parked := l.used, l.parked()
 	var blocked [classes]bool
 	l.waiting = slices.DeleteFunc(l.waiting, func(w *waiter) bool {
 		if w == urgent {
@@ -174,7 +180,7 @@ func (l *Ledger) admit() {
 		if blocked[w.class] {
 			return false
 		}
-		if !l.fits(w) {
+		if !l.fits(w, parked[w.class]) {
 			if w.bytes <= l.limits[w.class]-l.used[w.class] {
 				l.wanted[w.class] = max(l.wanted[w.class], w.bytes)
 			}
@@ -198,10 +204,21 @@ func (l *Ledger) admit() {
 	}
 }
 
-func (l *Ledger) fits(w *waiter) bool {
+// parked returns what the waiters hold. None of it is freed until one of them is admitted or gives up.
+func (l *Ledger) parked() (bytes [classes]int64) {
+	for _, w := range l.waiting {
+		if !w.absent {
+			bytes[w.class] += w.held
+		}
+	}
+	return bytes
+}
+
+// fits reports whether w can be admitted, if waiters hold parked bytes of its class.
+func (l *Ledger) fits(w *waiter, parked int64) bool {
 	free := min(l.free(w.class), l.unclaimed(w.class))
 	switch {
-	case l.used[w.class] == 0: // headroom must not keep a claim out for ever
+	case l.used[w.class] == parked: // its class will free nothing, and headroom must not keep a claim out for ever
 	case w.class == Work:
 		free -= l.percent(headroom)
 	case w.class == Background:

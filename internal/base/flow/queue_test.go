@@ -29,10 +29,14 @@ func inOffice(t *testing.T, test func(o *office)) {
 
 // ask has a client wait for up to a second. Calling leave cancels it.
 func (o *office) ask(name string, class flow.Class, bytes int64) (leave func()) {
+	return o.askMore(name, class, 0, bytes)
+}
+
+func (o *office) askMore(name string, class flow.Class, held, bytes int64) (leave func()) {
 	ctx, leave := context.WithTimeout(o.Arrive(o.t.Context(), "host"), time.Second)
 	o.Identify(ctx, name)
 	go func() {
-		memory, err := o.Await(ctx, class, bytes)
+		memory, err := o.AwaitMore(ctx, class, held, bytes)
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		if o.held[name] = memory; err != nil {
@@ -184,6 +188,38 @@ func TestQueuesLeaveRoomForThoseThatCannotWait(t *testing.T) {
 		if _, err := o.Reserve(flow.Work, 80); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestHeadroomGivesWayOnlyWhenWaitersHoldAllOfTheirClass(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.Charge(flow.Pinned, 800)
+		o.Charge(flow.Work, 30) // what a, b and c hold
+		running := o.Charge(flow.Work, 10)
+		for _, name := range []string{"a", "b", "c"} {
+			o.askMore(name, flow.Work, 10, 100)
+		}
+		o.expect("")
+		running.Release()
+		o.expect("a")
+		o.finish("a")
+		o.expect("") // a still holds its 10, and will free them
+		time.Sleep(time.Second)
+	})
+}
+
+func TestAClientThatIsAwayHoldsNothing(t *testing.T) {
+	inOffice(t, func(o *office) {
+		o.Charge(flow.Pinned, 800)
+		o.Charge(flow.Work, 10) // running
+		body := o.Charge(flow.Work, 10)
+		o.askMore("away", flow.Work, 10, 150)
+		time.Sleep(time.Second)
+		o.expect("!away")
+		body.Release()
+		o.ask("small", flow.Work, 10)
+		time.Sleep(time.Second)
+		o.expect("!small")
 	})
 }
 

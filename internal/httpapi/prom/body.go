@@ -116,9 +116,11 @@ func (c *compressed) measure(limit int) (err error) {
 	return nil
 }
 
-// await queues for memory. The time does not count against the sender.
+// await queues for memory, beside any that the body has of class. The time does not count against the sender.
 func (c *compressed) await(class flow.Class, bytes int64) (*flow.Reservation, error) {
-	return c.queue(func(ctx context.Context) (*flow.Reservation, error) { return c.ledger.Await(ctx, class, bytes) })
+	return c.queue(func(ctx context.Context) (*flow.Reservation, error) {
+		return c.ledger.AwaitMore(ctx, class, c.memory.Bytes(), bytes)
+	})
 }
 
 func (c *compressed) queue(await func(context.Context) (*flow.Reservation, error)) (*flow.Reservation, error) {

@@ -226,6 +226,43 @@ func TestAFullLedgerGives503(t *testing.T) {
 	})
 }
 
+// Slow readers leave room for a write, but not for the queue's headroom too.
+func TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer(t *testing.T) {
+	body, _ := writeBody(3000, 10)
+	if blockSize(len(body)) <= smallBodyBytes {
+		t.Fatalf("a body of %d bytes needs no memory of its own", len(body))
+	}
+	for _, writers := range []int{1, 3} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newIdleFixture(t)
+			capacity := f.ledger.Unpinned()
+			defer f.ledger.Charge(flow.Pinned, capacity*80/100).Release()
+			defer f.ledger.Charge(flow.Elastic, capacity*6/100).Release()
+			var senders sync.WaitGroup
+			for i := range writers {
+				request := httptest.NewRequestWithContext(f.ledger.Arrive(t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(body))
+				// All begin together, so that each has read its body when it queues for the rest.
+				request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:2*firstBodyBytes]), pause(time.Millisecond), bytes.NewReader(body[2*firstBodyBytes:])))
+				senders.Go(func() {
+					recorder := httptest.NewRecorder()
+					if f.mux.ServeHTTP(recorder, request); recorder.Code != 204 {
+						t.Errorf("write %d of %d got %d: %s", i, writers, recorder.Code, recorder.Body)
+					}
+				})
+			}
+			senders.Wait()
+		})
+	}
+}
+
+// A pause is an empty reader that takes its time.
+type pause time.Duration
+
+func (p pause) Read([]byte) (int, error) {
+	time.Sleep(time.Duration(p))
+	return 0, io.EOF
+}
+
 func TestOverloadLeavesRoomToFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newIdleFixture(t)
