@@ -13,4 +13,4 @@ A halt wherever a leap is forgotten would have stopped a shard for one old copy,
 
 The cost: an old copy beside a disk that was given up now halts a shard that starts, if the third has forgotten a leap of theirs. Beside a blank disk, or one known to be old or damaged, the later era still wins: that is two bad disks.
 
-**Test.** `TestADiskThatHasForgottenTheForkHaltsAShardThatStarts`, `TestADiskThatHasForgottenTheForkWaitsUntilItsPeersMeet`, `TestOneOldCopyHaltsNoShardThatHasForgottenIt` and `TestAnOverrideGoesOnBesideACopyThatTheShardHasForgotten` in `internal/storage/replica`.
+**Test.** `TestADiskThatHasForgottenTheForkHaltsAShardThatStarts`, `TestADiskThatHasForgottenTheForkWaitsUntilItsPeersMeet`, `TestOneOldCopyHaltsNoShardThatHasForgottenIt` and `TestAnOverrideGoesOnBesideACopyThatTheShardHasForgotten` in `internal/storage/replica`, and `TestAReplicaDoesNotRecoverFromPeersThatDoubtItsEra` in its package `raft`.

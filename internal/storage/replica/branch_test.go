@@ -165,6 +165,10 @@ func TestADiskWithAnOverrideHaltsAShardThatHasGoneBackToCopies(t *testing.T) {
 // The override gives up the absent replica, or with raft.None two blank disks.
 func (s *shard) forgetTheFork(absent int) {
 	copies := s.beginWithoutWitnesses()
+	// A remembered term below the one that the copies leap to would show the fork. One start leaps by less than this.
+	for beyond := s.status(B).Term + 500_000; s.status(B).Term < beyond; {
+		s.restartAll()
+	}
 	for range 4 {
 		s.restartAll()
 		s.fill("old", 10)

@@ -22,3 +22,21 @@ func TestWhatRulesOutALeap(t *testing.T) {
 		}
 	}
 }
+
+// Once it ran, they would believe it.
+func TestAReplicaDoesNotRecoverFromPeersThatDoubtItsEra(t *testing.T) {
+	state := NewState(false)
+	state.Term, state.Base = overrideStep+9, Base{Position: Position{overrideStep + 9, 50}}
+	state.Override = Override{overrideStep, None}
+	n := New(Config{Self: 0, Incarnation: 1, State: state, Log: NewLog(state.Base), Stored: 50})
+	n.Witnessed(Position{})
+	for _, term := range []uint64{5, state.Term} {
+		for _, peer := range Peers(0) {
+			old := Position{5, 7}
+			n.Step(Message{Header: Header{From: peer, Status: Status{Term: term, Last: old, Commit: old, Vouches: None}}})
+		}
+		if recovered := n.role != Recovering; recovered != (term == state.Term) {
+			t.Errorf("after replies of term %d, it is %s", term, n.role)
+		}
+	}
+}
