@@ -84,7 +84,7 @@ func (n *Node) learnOverride(m Message) bool {
 		n.welcome(m) // its disk may be blank, and then it recovers from this reply
 		return false
 	case m.Override.Term < own.Term, m.Override.Term == own.Term && own.Absent != None, m.Override == own:
-	case m.Override.Absent == n.self && (n.log.last.Index > 0 || n.stored > 0):
+	case m.Override.Absent == n.self && (n.log.last.Index > 0 || n.stored > 0) && !n.isAheadSinceRejoining(m):
 		n.conflict = Overridden
 	default:
 		n.state.Override, n.recovery.planned = m.Override, false
@@ -94,6 +94,14 @@ func (n *Node) learnOverride(m Message) bool {
 		n.conflict = Overridden
 	}
 	return n.conflict == NoConflict
+}
+
+// isAheadSinceRejoining reports whether the store is from after the sender's override, unlike the log, and has entries
+// that the sender lacks. Its era alone does not show that, since another branch may have reached the same one.
+func (n *Node) isAheadSinceRejoining(m Message) bool {
+	began := m.Override.Term
+	hasRejoined := n.storeEra >= Era(began) && m.Joined[n.self] >= began
+	return hasRejoined && n.state.Override.Term < began && n.inherited > m.Last.Index
 }
 
 // contradict notes that the replica has committed what the shard, whose log ends at last, has not.

@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+	"kestrelgrid.example/sluice/internal/link/wire"
+)
+
+// A rejoining is a shard that has once given up A, which has long been back and has all that was written.
+type rejoining struct {
+	*shard
+	written values
+	// earlyA is a copy of A's disk from before the override, and earlyB one of B's from while A was away.
+	// The late ones are from after A's return.
+	earlyA, lateA, earlyB, lateB *vfs.MemFS
+}
+
+func (s *shard) giveUpAndRejoin() *rejoining {
+	r := &rejoining{shard: s, written: values{}}
+	r.write("first", A, B, C)
+	r.earlyA = s.backup(A)
+	s.goOnWithout(A)
+	r.write("away", B, C)
+	r.earlyB = s.backup(B)
+	s.start(A)
+	s.awaitReady(A, B, C)
+	r.write("back", A, B, C)
+	r.lateA, r.lateB = s.backup(A), s.backup(B)
+	r.write("last", A, B, C)
+	return r
+}
+
+func (r *rejoining) write(name string, replicas ...int) {
+	maps.Copy(r.written, r.fill(name, 9))
+	r.expect(r.written, replicas...)
+	r.flush(replicas...)
+}
+
+const lastWritesAreGone = "the only store with the last writes is set aside"
+
+// overrideBesideItsStore leaves the last writes only in A's store, and requires that an override keeps them.
+func (r *rejoining) overrideBesideItsStore(logOfA, diskOfB *vfs.MemFS) {
+	r.crash(A, B, C)
+	r.replaceFolder(A, logDir, logOfA)
+	r.restore(B, diskOfB)
+	r.wipe(C)
+	r.start(A, B, C)
+	r.override(C)
+	if r.awaitReady(A, B, C); r.has(A, overriddenDir+"/"+storeDir+".2") {
+		r.t.Fatal(lastWritesAreGone)
+	}
+	r.write("fresh", A, B, C)
+}
+
+func TestAStoreIsNotSetAsideForAnOverrideThatItHasRejoined(t *testing.T) {
+	for name, logOfA := range map[string]func(*rejoining) *vfs.MemFS{
+		"no log":                         func(*rejoining) *vfs.MemFS { return nil },
+		"a log from before the override": func(r *rejoining) *vfs.MemFS { return r.earlyA },
+		"a log from after its return":    func(r *rejoining) *vfs.MemFS { return r.lateA },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				r := s.giveUpAndRejoin()
+				r.overrideBesideItsStore(logOfA(r), r.lateB)
+			})
+		})
+	}
+}
+
+func TestAStoreIsNotSetAsideForACopyThatHasMissedItsReturn(t *testing.T) {
+	knownbug.Expect(t, lastWritesAreGone, func(t *testing.T) {
+		inShard(t, options{}, func(s *shard) {
+			r := s.giveUpAndRejoin()
+			r.overrideBesideItsStore(nil, r.earlyB)
+		})
+	})
+}
+
+// branchInOneEra has A go on from an old copy and take some writes, and then the shard without A. Both reach era 1.
+// It returns A's disk without its log, and what the shard holds.
+func (s *shard) branchInOneEra(writes int) (other *vfs.MemFS, written values) {
+	copies := s.beginWithoutWitnesses()
+	written = s.fill("kept", 20)
+	written[x] = 1
+	s.expect(written, A, B, C)
+	s.crash(A, B, C)
+	s.restore(A, copies[A])
+	s.wipe(B)
+	s.goOnWithout(C)
+	s.fill("other", writes)
+	time.Sleep(time.Second)
+	s.flush(A)
+	s.wipe(B)
+	s.goOnWithout(A)
+	maps.Copy(written, s.fill("new", 3))
+	s.replaceFolder(A, logDir, nil)
+	return s.backup(A), written
+}
+
+// rejoinOnABlankDisk makes the shard remember that A is back.
+func (s *shard) rejoinOnABlankDisk(written values) {
+	s.wipe(A)
+	s.start(A)
+	s.awaitReady(A, B, C)
+	maps.Copy(written, s.fill("back", 3))
+	s.expect(written, A, B, C)
+}
+
+// The store ends before the shard's override, or beyond its log.
+const shorterBranch, longerBranch = 2, 60
+
+func TestAStoreOfAnotherBranchIsSetAsideThoughItHasTheSameEra(t *testing.T) {
+	for _, writes := range []int{shorterBranch, longerBranch} {
+		inShard(t, options{}, func(s *shard) {
+			_, written := s.branchInOneEra(writes)
+			s.crash(B, C)
+			s.start(A, B, C)
+			s.expectSetAsideOnly(A, written)
+		})
+	}
+}
+
+func TestAShorterStoreOfAnotherBranchIsSetAsideThoughItsReplicaHasRejoined(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		other, written := s.branchInOneEra(shorterBranch)
+		s.rejoinOnABlankDisk(written)
+		s.restore(A, other)
+		s.start(A)
+		s.expectSetAsideOnly(A, written)
+	})
+}
+
+func TestALongerStoreOfAnotherBranchIsSetAsideThoughItsReplicaHasRejoined(t *testing.T) {
+	const symptom = "it asks for an override, which would adopt that store"
+	knownbug.Expect(t, symptom, func(t *testing.T) {
+		inShard(t, options{}, func(s *shard) {
+			other, written := s.branchInOneEra(longerBranch)
+			s.rejoinOnABlankDisk(written)
+			s.restore(A, other)
+			s.start(A)
+			if time.Sleep(time.Minute); s.status(A).Blocked {
+				s.t.Fatal(symptom)
+			}
+			s.expectSetAsideOnly(A, written)
+		})
+	})
+}
+
+// B takes only a sound copy, and its peers give up no sample while B may yet catch up.
+func TestAnOverrideGivesUpDamageBesideAnOldDiskThatNeedsARefill(t *testing.T) {
+	const symptom = "no override gives up the damage"
+	knownbug.Expect(t, symptom, func(t *testing.T) {
+		inShard(t, options{limits: tinyLimits}, func(s *shard) {
+			old := s.beginWithoutWitnesses()[B]
+			s.restartAll() // so that the copy is known to be old
+			path := s.sealDay(newMeterDay(daysAgo(10), 20, 50), A, B, C)[C]
+			s.fill("later", 60) // so that no log holds the day
+			s.flush(A, B, C)
+			s.crash(A, B, C)
+			s.damage(C, path, 10, 1)
+			s.wipe(A)
+			s.restore(B, old)
+			s.start(A, B, C)
+			s.override(A)
+			overridesHelp := func() bool {
+				for range 3 {
+					time.Sleep(2 * minRest)
+					for i := range s.machines {
+						_, err := s.live(i).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
+						s.must(err)
+					}
+				}
+				time.Sleep(2 * mendTimeout)
+				return s.areReady([]int{A, B, C})
+			}
+			if overridesHelp() {
+				return
+			}
+			stuck := s.describe()
+			s.wipe(B) // the runbook's way out
+			if s.start(B); !overridesHelp() {
+				s.t.Fatalf("the shard stays down without the old disk too: %s", s.describe())
+			}
+			s.t.Errorf("%s: %s", symptom, stuck)
+		})
+	})
+}
