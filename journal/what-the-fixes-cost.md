@@ -37,4 +37,21 @@ Shares for the calls of writes, the [third replica's vote](asking-the-third-repl
 
 No row is worse by more than the spread. None of them exports samples while they are being written, where the vote does cost.
 
+## The fixes to overrides, partial exports and the ledger's queue
+
+These add a comparison to each message between replicas, a pass over the waiters to each admission, and a wrapper around a plan's first reads. They were timed together in the same way.
+The runs' own durations were not kept, so the first row is that of all three scenarios with their clusters' starts.
+
+| `sluice-bench` | 6c88dfb | ac9337b |
+|---|---|---|
+| All of the following, s | 32.6, 28.0, 28.0, 29.1 | 28.5, 28.3, 28.9, 27.4 |
+| `export` of 2 million generated series, 12 shards, median of 3, CPU seconds of storage | 43.9, 41.5, 42.7, 43.6 | 43.1, 42.6, 43.0, 41.4 |
+| The same, of the leaves | 11.0, 10.7, 10.9, 11.3 | 10.7, 10.7, 11.0, 10.7 |
+| `small`, median, ms | 2.9, 2.4, 2.7, 2.6 | 2.6, 2.6, 2.6, 2.7 |
+| `small`, 99th percentile, ms | 6.0, 5.4, 5.7, 5.7 | 5.5, 6.1, 5.3, 5.9 |
+| `write`, 40 live minutes, 2 shards, CPU seconds of storage | 30.5, 25.5, 25.5, 27.1 | 25.9, 26.8, 27.1, 24.3 |
+| Its first minute, million new series a second | 0.27, 0.48, 0.49, 0.45 | 0.48, 0.48, 0.44, 0.50 |
+
+No row differs by more than the spread.
+
 Nothing was run on a fleet again, nor was the comparison of six PromQL queries. What the fixes cost in availability is in the [changelog](../CHANGELOG.md#what-the-fixes-cost).

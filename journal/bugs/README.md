@@ -1,12 +1,15 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 30 are open in whole or in part, and 432 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 35 are open in whole or in part, and 448 are fixed.
 
 ## Open
 
+- [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md) (loss)
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [A store without its log does not show its branch](a-store-without-its-log-does-not-show-its-branch.md) (loss)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md) (loss)
+- [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md) (loss)
 - [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md) (wrong answer)
 - [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md) (wrong answer)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
@@ -23,11 +26,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md) (hang)
+- [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
+- [On a full server, writers' connections crowd out their writes](writers-connections-crowd-out-their-writes.md) (promise)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
 - [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md) (promise)
 - [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md) (promise)
@@ -49,6 +54,8 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
 - [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
 - [A deletion's end in nanoseconds deleted all time](a-deletion-bound-in-nanoseconds.md)
+- [A disk that had forgotten its fork won when the whole shard started](a-disk-that-forgot-its-fork-won-at-a-start.md)
+- [A disk that was given up returned with a higher era, and undid all later writes](a-disk-that-was-given-up-returned-with-a-higher-era.md)
 - [A first table was dropped as a title](a-first-table-was-dropped-as-a-title.md)
 - [A forgotten leap lowered the name of an edit, and a held-up edit undid a correction](a-forgotten-leap-lowered-the-name-of-an-edit.md)
 - [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
@@ -70,8 +77,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A small loss between backups of earlier releases passes for a deletion](a-small-loss-between-old-backups.md)
 - [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
 - [A stop while a folder was replaced let the next run delete both exports](a-failed-publishing-destroyed-both-exports.md)
+- [A store was set aside for an override that it had rejoined](a-store-was-set-aside-for-an-override-that-it-had-rejoined.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
 - [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
+- [After an override of damage, a store that had been set aside was deleted](an-override-of-damage-deleted-the-store-set-aside.md)
 - [After an override, a late call passed once the new log reached its index](a-late-call-met-its-index-after-an-override.md)
 - [After an override, the late copy of a deletion erased later writes](a-late-deletion-passed-after-an-override.md)
 - [An empty answer passed for success, and an export exited with 0 without a file](an-empty-200-passed-for-success.md)
@@ -79,6 +88,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
 - [An older run overwrote its successor's parts of one file in a bucket](an-older-run-overwrote-its-successors-parts.md)
 - [An override gave up a replica that was ready](an-override-gave-up-a-replica-that-answered.md)
+- [An override gave up a running replica whose certificate had expired](an-override-gave-up-a-replica-whose-certificate-had-expired.md)
 - [An override of damage dropped samples that a peer could read](an-override-dropped-what-a-peer-could-read.md)
 - [An override of damage passed over a replica that was behind](an-override-of-damage-passed-over-a-replica-that-was-behind.md)
 - [An override set the last store aside](an-override-set-the-last-store-aside.md)
@@ -170,6 +180,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A retried write got 400 for a sample that had been saved](a-retried-write-was-refused-for-its-replacement.md)
 - [A root's own retry brought back deleted samples](a-cut-retry-undoes-a-deletion.md)
 - [A series that was written between two readings of a subquery kept its unit](a-series-written-between-two-readings-kept-its-unit.md)
+- [A shard that died before the last check left a partial export complete](a-shard-missed-the-last-check-of-a-partial-export.md)
 - [A shard that missed the search for duplicates, but answered the read, made a wrong answer complete](a-shard-missed-the-search-and-answered-the-read.md)
 - [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
 - [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
@@ -255,6 +266,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 
 ### Crashes
 
+- [A fetch that brought an override crashed a replica](a-fetch-that-brought-an-override-crashed-a-replica.md)
 - [A label set above a chain of `or` killed the root](a-chain-of-or-took-exponential-time-to-compile.md)
 - [A padded selector was compiled before its memory was reserved](padded-repeats-killed-nodes.md)
 - [A replica that had missed 300 deletions was killed at each start](missed-deletions-killed-a-replica.md)
@@ -297,6 +309,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
 - [A stop gave up its fence too soon, and the replica then waited for an operator](a-stop-gave-up-its-fence-too-soon.md)
+- [A stop misjudged a slow replica, and left no fence](a-stop-misjudged-a-slow-replica-and-left-no-fence.md)
 - [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
 - [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
@@ -304,6 +317,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After an override of damage, all three replicas waited to copy each other](a-logged-loss-that-no-disk-could-pass.md)
 - [An export's task starved its own query on an idle server](a-task-starved-its-own-query.md)
 - [An idle replica did not notice that its syncs hung](an-idle-replica-missed-its-hung-disk.md)
+- [An override that adopted a store with damage stopped the shard for good](an-adoption-with-damage-stopped-the-shard.md)
 - [Beside any other query, one that never fits was retried, and kept others waiting](a-query-that-never-fits-kept-others-waiting.md)
 - [Compiling one selector took minutes](compiling-a-selector-took-minutes.md)
 - [Deletions of lists used up a full disk's reserve, so that deleting whole days freed nothing](deletions-of-lists-used-up-a-full-disks-reserve.md)
@@ -364,6 +378,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A refill that was interrupted in a large file began again from nothing](an-interrupted-refill-began-again.md)
 - [A refilled replica said ready with 37 of 132 saved entries](a-replica-said-ready-without-saved-writes.md)
 - [A repeated write that was too old got 503](a-sample-that-was-too-old-got-503.md)
+- [A replica that had been frozen said ready while far behind, once its fence was lifted](a-thawed-replica-said-ready-once-its-fence-was-lifted.md)
 - [A replica that had been frozen said ready while it was fenced](a-thawed-replica-said-ready-while-fenced.md)
 - [A replica that was cut off and fenced said that it was ready](a-cut-off-replica-said-ready.md)
 - [A replica's start could pause writes for 290 ms](a-start-paused-writes.md)
@@ -392,6 +407,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An export that was stopped while it published did not say so](a-cancelled-commit-did-not-say-so.md)
 - [An export was refused for another name of the same time zone](another-name-of-a-zone-was-refused.md)
 - [An export yielded although nothing else ran](an-export-yields-to-nothing.md)
+- [An override of damage raised a false SluiceReplicasDiffer](an-override-of-damage-raised-a-false-difference.md)
 - [An upgraded root forgot what an older root had cancelled](an-older-roots-cancellation-was-forgotten.md)
 - [Beside a shard without a quorum, writes to sound shards were refused](a-herd-of-retries-shuts-out-other-writes.md)
 - [Building a pattern's table outlived the query's cancellation](building-a-table-outlived-its-query.md)
@@ -409,6 +425,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
 - [Numbered sensors, and a flag beside each hour, were taken for periods](numbered-sensors-and-flags-needed-a-flag.md)
 - [On a full server, a small query's operators found no memory](a-small-querys-operators-found-no-memory.md)
+- [On a full server, a write waited for the memory of its own body](a-write-waited-for-its-own-body.md)
 - [One cheap write undid the shares of an overloaded shard](a-cheap-write-undid-the-shares-of-an-overload.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
@@ -426,6 +443,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Small queries waited behind an export's bursts](small-queries-wait-behind-an-exports-bursts.md)
 - [Some labels that are set on the root make it sort every series](labels-set-on-the-root-take-its-passes.md)
 - [Sorting an answer outlasted its timeout](sorting-an-answer-outlasted-its-timeout.md)
+- [Sparse or slow readings seemed to be devices that take turns](sparse-readings-seemed-to-take-turns.md)
 - [The expiry of an operator's own authority was not seen by the alert](an-authority-expires-unseen.md)
 - [The index of a filtered table needed a flag](a-filtered-index-needed-a-flag.md)
 - [The manual in the release archive had 21 dead links](the-release-archive-had-dead-links.md)
@@ -479,8 +497,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test raced the finding of damage](a-test-raced-the-finding-of-damage.md)
 - [A test sent frames without credit](a-test-sent-frames-without-credit.md)
 - [A test took all memory before a call had ended](a-test-took-the-memory-before-a-call-had-ended.md)
+- [A test's retry crossed the end of an idle connection](a-retry-crossed-the-end-of-an-idle-connection.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
+- [Mutants were caught by chance](mutants-were-caught-by-chance.md)
 - [Tests read what other goroutines owned](tests-read-what-other-goroutines-owned.md)
+- [The checker took a restore's question for a violation](the-checker-took-a-restores-question-for-a-violation.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
 - [The store's model test forgot that a replay was inexact](the-store-model-forgot-an-inexact-replay.md)
 - [The test of a crowd waited for a client that had been dropped](a-crowds-test-waited-for-a-dropped-client.md)
