@@ -42,3 +42,6 @@ These still depend on schedules, with a wide margin:
 The sound simulations require that some events happen. `TestRequestsThatGoWrongAreMadeAgain` had only 7 flipped bits in a run, and now makes its two rare events itself. The rarest that remain are an undone commit in the export's schedules (10 to 17 in each of 13 runs) and a refill that copies damage in the replicas' (23 in one run).
 
 **Test.** `go test PACKAGE -run Mutants -mutants`, in each package that has a `mutants_test.go`.
+
+**Afterwards** two more survived a run of CI, each just after a change nearby. Once replicas shared their lineage, a peer could supply the one that a mutant had not begun. And a refilled store that had no reserve passed its test in the shard's simulation, probably since a checkpoint had made one first.
+Both now have tests that look at the step itself: `TestAnOverrideIsRecordedBeforeItHasAnyEffect` and `TestAStoreThatOpensWithoutItsReserveMakesOneAtOnce`.

@@ -61,6 +61,8 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"err != nil || s.Count > 0", "err == nil && s.Count > 0"},
 		"purges always go first": {"TestEditsThatOutrunTheirPurgesStarveNoOtherJob", "scheduler.go",
 			"append(slices.Delete(q.turns, i, i+1), next)", "q.turns[i-i:]"},
+		"a refilled store holds nothing back": {"TestAStoreThatOpensWithoutItsReserveMakesOneAtOnce", "store.go",
+			"s.keepReserve(&c.contents)", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

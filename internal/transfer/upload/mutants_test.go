@@ -12,11 +12,10 @@ var mutants = flag.Bool("mutants", false, "run tests on broken copies of the cod
 // TestRestoresCatchMutants takes out each rule by which a restore tells lost samples from deleted ones.
 func TestRestoresCatchMutants(t *testing.T) {
 	const (
-		here, status, backup = "transfer/upload", "httpapi/status", "dev/e2e/backup"
-		asks                 = "TestARestoreAsksAboutWhatMayHaveBeenLost"
-		guesses              = "TestARestoreNeverGuesses"
-		gathers              = "TestTheLatestLineageComesInTimeDespiteFrozenNodes"
-		overrides            = "TestABackupAfterAnOverrideSupersedesNothingThatWasLost"
+		here, status = "transfer/upload", "httpapi/status"
+		asks         = "TestARestoreAsksAboutWhatMayHaveBeenLost"
+		guesses      = "TestARestoreNeverGuesses"
+		gathers      = "TestTheLatestLineageComesInTimeDespiteFrozenNodes"
 	)
 	// Paths are below internal.
 	for name, m := range map[string]struct{ pkg, test, file, old, broken string }{
@@ -31,8 +30,6 @@ func TestRestoresCatchMutants(t *testing.T) {
 		"one replica speaks for its shard": {status, gathers, status + "/lineage.go", "< 2", "< 1"},
 		"a peer's override is not recorded": {"httpapi/admin", "TestThePeersOfAnOverriddenReplicaBeginALineage",
 			"httpapi/admin/override.go", "overridden[node.Shard] &&", "false &&"},
-		"an override begins no lineage": {backup, overrides,
-			"storage/replica/override.go", "s.cfg.OnOverride == nil", "true"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, "../../"+m.file, m.old, m.broken).In("../../" + m.pkg)
