@@ -224,9 +224,9 @@ func TestAnEditKeepsItsEraWhenTheOverridesLeapIsForgotten(t *testing.T) {
 		}
 		payload, err := json.Marshal(deletion("y", 0, 5000))
 		s.must(err)
-		reply := s.send(leader, wire.WriteRequest{Kind: wire.Delete, Payload: payload, LastEdit: before, NamesAttempts: true})
+		reply := s.send(leader, wire.WriteRequest{Kind: wire.Delete, Payload: payload, LastEdit: withoutHash(before), NamesAttempts: true})
 		if reply.Outcome != wire.Saved || !wire.MayFollow(reply.LastEdit, before) {
-			s.t.Errorf("a call that knows the last edit as %x has the outcome %d, and the name %x", before, reply.Outcome, reply.LastEdit)
+			s.t.Errorf("a deletion without the hash of %x has the outcome %d, and the name %x", before, reply.Outcome, reply.LastEdit)
 		}
 	})
 }
