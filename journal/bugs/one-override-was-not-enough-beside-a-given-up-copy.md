@@ -1,0 +1,18 @@
+# One override was not enough beside an old copy of a replica that had been given up
+
+**Class:** hang. **State:** open.
+
+**Found by** a model that reviewed [the halt for a disk that is alone in its era](a-disk-that-forgot-its-fork-won-at-a-start.md) independently, on real processes. That fix brought it.
+
+**How it showed.** An override gave up C, and the term leapt three more times, by starts of the whole shard or further overrides. Then B was gone for good, and A started beside C, whose disk was from before the override.
+`sluice override` exited with 0, but overrode only C, and said of A `left alone: greeting its peers`. C then answered `/-/ready` with 200, while A waited for B, and the shard neither read nor wrote.
+A second override, or B's return, ended the wait with all writes. It showed in 10 of 10 runs. Without the three leaps, or before that fix, one override was enough.
+
+**Cause.** A has forgotten C's last leap, so C doubts A's era and ignores its messages. It therefore never learns that it was given up, and keeps its old `Override`.
+For that reason `learnOverride` on A drops C's messages, and C never counts as reachable. A's calls to it succeed, so it is not away either. `publish` takes it for a peer that has yet to be asked, and does not report A as blocked. `Node.Override` needs a reachable peer too.
+`TestAnOverrideGoesOnBesideACopyThatTheShardHasForgotten` missed it, since its old copy is not on the replica that was given up.
+
+**Fix.** None yet. Proposed, and not tried: A counts a given-up peer that recovers and answers as present for an override, but takes nothing from its status and never copies from it.
+That changes recovery, and was left for want of time to test it, since a second override ends the wait and no run lost a write.
+
+**Test.** `TestOneOverrideGoesOnBesideAGivenUpCopyThatTheShardHasForgotten` in `internal/storage/replica` is expected to fail. `TestOneOverrideGoesOnBesideAGivenUpCopy` is the same without the three leaps, and passes.
