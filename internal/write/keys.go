@@ -79,17 +79,20 @@ func (c *Coordinator) loadKeys(r *request) error {
 	return nil
 }
 
-func (c *Coordinator) rereadKeys(r *request) (err error) {
-	if r.keyMemory, err = c.cfg.Ledger.Reserve(flow.Work, int64(r.keyBytes+r.series*keyEntryBytes)); err != nil {
+// rereadKeys leaves r as it was if it fails, since the calls to other shards may try again before r is closed.
+func (c *Coordinator) rereadKeys(r *request) error {
+	memory, err := c.cfg.Ledger.Reserve(flow.Work, int64(r.keyBytes+r.series*keyEntryBytes))
+	if err != nil {
 		return err
 	}
 	c.rereads.Inc()
 	list := &keyList{text: make([]byte, 0, r.keyBytes), entries: make([]keyEntry, 0, r.series)}
-	err = r.source.Reread(func(key series.Key) { list.add(c.hasher.ID(key), key) })
-	if err == nil {
-		r.keptKeys = list
+	if err := r.source.Reread(func(key series.Key) { list.add(c.hasher.ID(key), key) }); err != nil {
+		memory.Release()
+		return err
 	}
-	return err
+	r.keptKeys, r.keyMemory = list, memory
+	return nil
 }
 
 // keyDemand is a moving average of the share of requests that have needed their keys. While that is high,

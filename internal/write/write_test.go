@@ -160,6 +160,30 @@ func TestARequestWithoutMemoryForItsKeysHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+// A starvedSource has no memory to read its keys again.
+type starvedSource struct{ sliceSource }
+
+func (starvedSource) Reread(func(series.Key)) error {
+	return fault.New(fault.MemoryBudget, "no room to decode")
+}
+
+func TestKeysThatCannotBeReadAgainKeepNoMemory(t *testing.T) {
+	withCluster(t, 2, func(f *fakeCluster) {
+		before := f.ledger.Reserved()
+		r := requestFrom(f.t.Context(), starvedSource{})
+		r.series = 1000
+		for range f.shards { // each one's call asks before the request is closed
+			if err := f.loadKeys(r); !fault.Is(err, fault.MemoryBudget) {
+				t.Errorf("got %v", err)
+			}
+		}
+		r.close()
+		if leaked := f.ledger.Reserved() - before; leaked != 0 {
+			t.Errorf("%d bytes stay reserved", leaked)
+		}
+	})
+}
+
 // Requests of any shape, larger than a call too, end as if their samples had been sent one by one.
 func TestAgainstAModel(t *testing.T) {
 	for seed := range uint64(8) {
