@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // An office is a ledger of 1,000 bytes, which has 8 places in each queue, and its clients.
@@ -205,6 +206,18 @@ func TestHeadroomGivesWayOnlyWhenWaitersHoldAllOfTheirClass(t *testing.T) {
 		o.finish("a")
 		o.expect("") // a still holds its 10, and will free them
 		time.Sleep(time.Second)
+	})
+}
+
+func TestSmallWorkPassesAWriteThatWaitsOnlyForOtherClasses(t *testing.T) {
+	knownbug.Expect(t, `got "", want "small"`, func(t *testing.T) {
+		inOffice(t, func(o *office) {
+			o.Charge(flow.Pinned, 800)
+			o.Charge(flow.Work, 10)                // the large write's body
+			o.askMore("large", flow.Work, 10, 200) // 190 are free
+			o.ask("small", flow.Work, 10)
+			o.expect("small")
+		})
 	})
 }
 
