@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 35 are open in whole or in part, and 448 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 37 are open in whole or in part, and 449 are fixed.
 
 ## Open
 
@@ -27,11 +27,13 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md) (hang)
 - [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md) (hang)
+- [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
+- [On a full server, a write that cannot fit holds up small ones](a-write-that-cannot-fit-holds-up-small-ones.md) (promise)
 - [On a full server, writers' connections crowd out their writes](writers-connections-crowd-out-their-writes.md) (promise)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
 - [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md) (promise)
@@ -393,6 +395,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A table of pages, the newest first, needs a flag](pages-that-are-newest-first-need-a-flag.md)
 - [A task with long keys passed the limit on parameters](a-task-with-long-keys-was-too-large.md)
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
+- [A write that could not read its keys again kept their memory for good](keys-that-could-not-be-read-again-kept-their-memory.md)
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
 - [A wrong secret, a missing right and a wrong clock all said "Forbidden"](a-stores-first-refusal-named-no-cause.md)
 - [After one failed call, a follower with slow syncs got small calls for good](a-slow-follower-got-small-calls-for-good.md)
