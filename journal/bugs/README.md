@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 37 are open in whole or in part, and 449 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 37 are open in whole or in part, and 450 are fixed.
 
 ## Open
 
@@ -277,6 +277,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A survey of one series with a long label killed both roots](a-survey-of-one-long-label-killed-roots.md)
 - [A task's message killed the server that it named](a-json-message-killed-query-servers.md)
 - [An export's history could be cleared before it had its timer](a-history-races-its-timer.md)
+- [Dirty pages got a small storage node killed](dirty-pages-got-a-small-storage-node-killed.md)
 - [Long text in a plan killed the root](long-text-in-a-plan-killed-the-root.md)
 - [Remote read parsed its patterns with nothing reserved](remote-read-parsed-without-memory.md)
 - [Replacements on very many days grew the manifest until nodes were killed](replaced-days-grew-the-manifest.md)

@@ -43,6 +43,7 @@ type sorter struct {
 	file    vfs.File
 	runs    []int64 // the size of each
 	sum     uint64  // of the hashes of the records in the file
+	dirty   int     // bytes of the file since its last sync
 }
 
 func (s *sorter) add(r record) error {
@@ -107,6 +108,9 @@ func (s *sorter) spill() error {
 	}
 	s.runs = append(s.runs, int64(len(s.records))*recordBytes)
 	_, err := s.file.Write(unsafecast.Slice[byte](s.records))
+	if s.dirty += len(s.records) * recordBytes; s.dirty > disk.DirtyBytes && err == nil {
+		s.dirty, err = 0, s.file.SyncData()
+	}
 	s.records = s.records[:0]
 	return disk.WriteError(err)
 }

@@ -9,10 +9,6 @@ import (
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
-// syncBytes bounds the dirty pages of a file being written, so that the final
-// sync of a large file does not hold up the log's.
-const syncBytes = 32 << 20
-
 // An Extent is the size and checksum of a whole file.
 type Extent struct {
 	Size     int64
@@ -65,7 +61,7 @@ func (o *Output) Append(data []byte) Block {
 	if o.err == nil {
 		_, o.err = o.buffer.Write(data)
 	}
-	if o.extent.Size-o.synced > syncBytes {
+	if o.extent.Size-o.synced > disk.DirtyBytes {
 		o.sync()
 	}
 	return block
