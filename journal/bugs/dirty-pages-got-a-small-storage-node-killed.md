@@ -11,4 +11,7 @@
 **Fix.** Tables, segments, a refill's copies and that scratch file are synced after each 4 MiB. The report does not say which files had the pages, and the kill was not made to repeat, so this rests on the report and on reading.
 The sorter of the upgrade from format 1 was not changed.
 
+On an idle machine of 32 cores, `sluice-bench write` with 2 shards ran three times in turn before and after. In million samples a second, 40 live minutes gave 1.97, 2.23 and 2.38 before, and 1.83, 2.45 and 2.44 after.
+A day of 200,000 series gave 21.7, 22.9 and 24.0 before, and 20.6, 24.9 and 24.8 after. A refill was not timed.
+
 **Test.** `TestAnOutputLeavesLittleUnsynced` in `internal/storage/store/tree`. The other two writers have no test of their own.
