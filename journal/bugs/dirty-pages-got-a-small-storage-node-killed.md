@@ -9,9 +9,9 @@
 **Cause.** A file was synced only after each 32 MiB, and the sorter of a table's postings never synced its scratch file. Dirty pages count toward the cap, and version 1 of cgroups does not slow a writer down for them.
 
 **Fix.** Tables, segments, a refill's copies and that scratch file are synced after each 4 MiB. The report does not say which files had the pages, and the kill was not made to repeat, so this rests on the report and on reading.
-The sorter of the upgrade from format 1 was not changed.
+A second search found the same mistake in the sorter of the upgrade from format 1, and in the copy that keeps a damaged segment of the log. All but the refill's copies, which resume at an offset, now get their file from `disk.Create`, which does the syncing.
 
 On an idle machine of 32 cores, `sluice-bench write` with 2 shards ran three times in turn before and after. In million samples a second, 40 live minutes gave 1.97, 2.23 and 2.38 before, and 1.83, 2.45 and 2.44 after.
 A day of 200,000 series gave 21.7, 22.9 and 24.0 before, and 20.6, 24.9 and 24.8 after. A refill was not timed.
 
-**Test.** `TestAnOutputLeavesLittleUnsynced` in `internal/storage/store/tree`. The other two writers have no test of their own.
+**Test.** Each of the five writers has a test whose name ends in `LeavesLittleUnsynced`, on a disk in memory that counts unsynced bytes.

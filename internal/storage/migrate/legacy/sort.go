@@ -79,9 +79,9 @@ func (s *sorter) flush() error {
 		return nil
 	}
 	path := s.fs.PathJoin(s.dir, fmt.Sprint(len(s.paths)))
-	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := disk.Create(s.fs, path)
 	if err != nil {
-		return disk.WriteError(err)
+		return err
 	}
 	out := bufio.NewWriterSize(file, 64<<10)
 	var encoder chunk.Encoder
@@ -98,7 +98,8 @@ func (s *sorter) flush() error {
 		}
 	})
 	s.paths, s.runs, s.samples = append(s.paths, path), s.runs[:0], s.samples[:0]
-	return disk.WriteError(errors.Join(out.Flush(), file.Close()))
+	// Without the sync, the dirty pages of many small files would add up.
+	return disk.WriteError(errors.Join(out.Flush(), file.SyncData(), file.Close()))
 }
 
 // eachSeries yields the series in order. Of several values for one time, the last wins.

@@ -59,7 +59,7 @@ func copyReadable(fs vfs.FS, from, to string) error {
 		return err
 	}
 	defer source.Close()
-	target, err := fs.Create(to, vfs.WriteCategoryUnspecified)
+	target, err := disk.Create(fs, to)
 	if err != nil {
 		return err
 	}

@@ -15,10 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// DirtyBytes is how much may be written to a file between syncs. Dirty pages count toward a node's memory cap, at which
-// the kernel may kill the node before it has written them. A long last sync would also hold up the log's.
-const DirtyBytes = 4 << 20
-
 var (
 	// ErrCorrupt means that a file is missing, cut short or not as it was written.
 	ErrCorrupt = errors.New("the store is damaged")

@@ -33,7 +33,6 @@ func (r record) compare(other record) int {
 func (r record) hash() uint64 { return series.Mix(r[0] ^ series.Mix(r[1]^series.Mix(r[2]))) }
 
 // A sorter sorts more records than fit in memory: it writes sorted runs to a file, and merges them.
-// The file is never synced, so mostly it does not reach the disk.
 type sorter struct {
 	fs     vfs.FS
 	path   string
@@ -43,7 +42,6 @@ type sorter struct {
 	file    vfs.File
 	runs    []int64 // the size of each
 	sum     uint64  // of the hashes of the records in the file
-	dirty   int     // bytes of the file since its last sync
 }
 
 func (s *sorter) add(r record) error {
@@ -96,9 +94,9 @@ func sortRecords(records []record) {
 
 func (s *sorter) spill() error {
 	if s.file == nil {
-		file, err := s.fs.Create(s.path, vfs.WriteCategoryUnspecified)
+		file, err := disk.Create(s.fs, s.path)
 		if err != nil {
-			return disk.WriteError(err)
+			return err
 		}
 		s.file = file
 	}
@@ -108,9 +106,6 @@ func (s *sorter) spill() error {
 	}
 	s.runs = append(s.runs, int64(len(s.records))*recordBytes)
 	_, err := s.file.Write(unsafecast.Slice[byte](s.records))
-	if s.dirty += len(s.records) * recordBytes; s.dirty > disk.DirtyBytes && err == nil {
-		s.dirty, err = 0, s.file.SyncData()
-	}
 	s.records = s.records[:0]
 	return disk.WriteError(err)
 }

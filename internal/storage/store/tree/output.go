@@ -20,15 +20,14 @@ type Output struct {
 	file   vfs.File
 	buffer *bufio.Writer
 	extent Extent
-	synced int64
 	err    error
 }
 
 // Create starts a file.
 func Create(fs vfs.FS, path string, bufferBytes int) (*Output, error) {
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := disk.Create(fs, path)
 	if err != nil {
-		return nil, disk.WriteError(err)
+		return nil, err
 	}
 	o := &Output{file: file}
 	o.buffer = bufio.NewWriterSize(summer{o}, bufferBytes)
@@ -61,25 +60,17 @@ func (o *Output) Append(data []byte) Block {
 	if o.err == nil {
 		_, o.err = o.buffer.Write(data)
 	}
-	if o.extent.Size-o.synced > disk.DirtyBytes {
-		o.sync()
-	}
 	return block
 }
 
-func (o *Output) sync() {
+// Finish makes the file's contents durable, and closes it.
+func (o *Output) Finish() (Extent, error) {
 	if o.err == nil {
 		o.err = o.buffer.Flush()
 	}
 	if o.err == nil {
 		o.err = o.file.SyncData()
 	}
-	o.synced = o.extent.Size
-}
-
-// Finish makes the file's contents durable, and closes it.
-func (o *Output) Finish() (Extent, error) {
-	o.sync()
 	o.err = errors.Join(o.err, o.file.Close())
 	o.file = nil
 	return o.extent, o.Err()
