@@ -8,7 +8,7 @@
 
 **Cause.** A file was synced only after each 32 MiB, and the sorter of a table's postings never synced its scratch file. Dirty pages count toward the cap, and version 1 of cgroups does not slow a writer down for them.
 
-**Fix.** Tables, segments, a refill's copies and that scratch file are synced after each 4 MiB. The report does not say which files had the pages, and the kill was not made to repeat, so this rests on the report and on reading.
+**Fix.** Tables, segments, a refill's copies and that scratch file are synced after each 4 MiB. The kill was not made to repeat, but its cause was measured. Under the same load, in three alternating runs each, the most dirty pages that any of six nodes had were 30.9 to 32.6 MB before, and 8.6 to 9.8 MB after.
 A second search found the same mistake in the sorter of the upgrade from format 1, and in the copy that keeps a damaged segment of the log. All but the refill's copies, which resume at an offset, now get their file from `disk.Create`, which does the syncing.
 
 On an idle machine of 32 cores, `sluice-bench write` with 2 shards ran three times in turn before and after. In million samples a second, 40 live minutes gave 1.97, 2.23 and 2.38 before, and 1.83, 2.45 and 2.44 after.
