@@ -1,7 +1,7 @@
 # Promises whose words changed
 
-A model listed every promise of the manual at commit 3d8839f, and where its pages contradicted each other. The cheap way to end a contradiction is to promise less. So each change of words is listed here,
-with the reason why it does not stand in for a fix. Where the system falls short, the promise stays, and the README has a [known issue](../README.md#known-issues).
+A model listed every promise of the manual at commit 3d8839f, and where its pages contradicted each other. The cheap way to end a contradiction is to promise less. So each change of words since then is listed here, with its reason.
+Some [do stand in for a fix](#words-in-place-of-a-fix), and the README has each of those as a [known issue](../README.md#known-issues).
 
 ## Promises that grew
 
@@ -19,6 +19,13 @@ with the reason why it does not stand in for a fix. Where the system falls short
 | Only `sluice export` names an override. | So do the HTTP trailer, the Go client and PromQL. | The root adds the warning. |
 | Of two replicas that differ in whether a sample exists, the one that has it is right. | The third decides. | [The third replica is asked](asking-the-third-replica.md) |
 | Nothing, about shards whose cutoffs differ, or machines whose tzdata does. | One answer has one cutoff and one calendar. | Both travel with the query. |
+| A backup lacks a day that expires while it runs, for its later series. | It starts again once, or fails. | [The export notices](bugs/a-day-expired-in-the-middle-of-a-backup.md) |
+| An export that a pipe feeds to `import` is saved as it is checked. | A cut one saves nothing. | It waits in `$TMPDIR` for its trailer. |
+| A resumed export keeps what it has saved. | It redoes the ranges whose data has changed. | [It compares first](comparing-before-resuming.md) |
+| A bucket may be left without a manifest, and `*.parquet` may be wrong during a replacement. | There always is one, and the pattern fails instead. | [A manifest is never deleted](a-manifest-is-never-deleted.md) |
+| A withdrawal fails while any query server is frozen. | It needs the shards, and no other server. | [Shards log it](withdrawals-in-the-log.md) |
+| Some series with equal labels both count in an aggregation. | They are one series or an error, as in Prometheus. | [Storage is asked first](series-that-come-to-have-the-same-labels.md) |
+| Prometheus takes a series of two frames for two. | That read fails. | [The server refuses it](bugs/prometheus-took-a-frame-for-a-series.md) |
 
 ## Promises that shrank, as the price of a fix
 
@@ -29,6 +36,18 @@ with the reason why it does not stand in for a fix. Where the system falls short
 | Any client on loopback may administer a node without credentials. | It must prove that it is the operator. | [A local proxy let everyone in](bugs/a-local-proxy-opened-the-admin-routes.md). |
 | A replica that serves is ready. | Not while it is fenced, cut off, behind or damaged. | A rolling restart that trusted the word stopped writes, or replaced the last good copy. |
 | A query finds no samples in expired time. | It also fails if a shard is over a day behind the others' cutoff, and keeps samples that the answer would lack. | Such an answer mixed two retentions, and said nothing. |
+| Clients of either release work in an upgrade. | A new client refuses an old server for some queries with `--tz`, and for an override. Upgrade the clients last. | That server [counted other days](bugs/a-new-client-took-an-old-roots-days.md), or [mixed up series](bugs/an-override-went-through-an-old-root.md), and reported success. The Go client can be refused needlessly. |
+| Upgrade the nodes in any order. | Query servers come first. A shard with a withdrawal or an override refuses the writes of old ones. | Their calls name no attempts, so a withdrawn request could land. |
+| `verify` joins the parts of a plan. | Not some parts of mixed releases, though they may be sound. | [The old ones record no cutoff](bugs/a-part-that-met-no-cutoff-vouched-for-later-ones.md). |
+| The upgrade from format 1 goes on without a fenced replica. | It waits for all three. | [An old disk can show a fence that has ended](bugs/the-conversion-trusts-an-old-fence.md). |
+| A replica that contradicts a peer halts. | All three halt. | Either side may lack what the other has confirmed. |
+| Any disk may be replaced, and the cluster may go back to copies. | Replace one while its peers are ready. Stop the query servers before going back. | Beside an unready peer, that disk may hold the last good copy. A query server that remembers later writes is how a loss is noticed. |
+| With `allow_partial`, a shard that answers is in the result. | Not if it has missed PromQL's search for duplicates. The trailer names it. | Its series could have counted twice. |
+| An export replaces any earlier one of its cluster. | One of another query takes `--overwrite`. | [A mistyped path destroyed an export](bugs/an-export-replaced-one-of-another-query.md). |
+| An edit by plain HTTP is carried out however long it has waited. | It gets 503 if its server has held it up. | [It could undo a correction](refusing-a-stale-edit.md). |
+| Any ID can be withdrawn. | Only 32,768 without an epoch, in a cluster's life. | Those must be remembered for ever. The commands and the Go client name an epoch. |
+| Regular expressions and waiting deletions have few limits. | Costly ones have more. | [One kept three replicas busy for half a minute](costly-regular-expressions.md). |
+| Import infers the columns of a table. | It stops at more tables, and names a flag. | Its guesses had saved wrong series and times. Sound tables that now stop are a known issue. |
 
 ## Words that were loose, where the system did not change
 
@@ -42,7 +61,33 @@ with the reason why it does not stand in for a fix. Where the system falls short
 | The client contacts only the servers that it is given. | For a bucket, also the store and AWS's sources of credentials. | The page on buckets said so, and users expect it. |
 | The clients work with nginx's defaults. | The same, and that other clients need a larger body. | Only the second half was missing. |
 | A full replica takes no writes. | Unless the shard needs its copy, and it fits. | The runbook had left out a case that the design has. |
+| After exit status 1, `--out` is as it was. | Unless the error says otherwise. | A store or a disk that keeps failing can also refuse to put the earlier export back. The next run does that, or finishes publishing. |
+| An export from the beginning skips what has expired. | With `--agg`, it skips a step that has partly expired, kept samples included. | It always did, and [now names its real start](bugs/a-skipped-step-was-not-named.md). That step's sum would look whole, and be too low. |
+| To undo a mistake, leave out the backups that began after it. | Those that finished after it. | A backup never was a snapshot, so the advice was wrong. |
+| `--plain-values` is for Spark 4.1 and earlier. | For 3.3 to 4.1. | Spark 3.2 needs a setting, which the page gives. |
 | PromQL gives Prometheus's answer. | For two forms of `@`, the answer of Prometheus's manual. | Its engine looks at another time than its manual says. A test pins both. |
+
+## Words in place of a fix
+
+Here the manual promises less, or gives a warning, and the fault remains. The first three are regressions: a fix against lost data or a wrong answer brought them, and was kept because the old bug was worse.
+Those three and the next two have no test that is expected to fail. The others have one.
+
+| It said | It says | What remains |
+|---|---|---|
+| A disk that was given up moves to `overridden`, whenever it returns. | All three replicas may halt, if it has a start or an override of its own and a peer starts too, or if its process was only frozen or cut off. | [These cases used to heal by themselves](bugs/a-disk-that-was-given-up-returned-with-a-higher-era.md). Now an operator must empty that disk. |
+| Beside two old disks, the shard waits, and an override ends that. | After an override and three more starts, two copies from before it halt all three, which then take no override. | [The operator must empty the two that agree](bugs/a-disk-that-forgot-its-fork-won-at-a-start.md). Emptying the third loses writes. |
+| With `--allow-partial`, an export goes on without a shard. | It fails if a shard dies just before its last check of the cutoff, and starts again, or fails to a pipe, if the shards that name the cutoff were away at first. | [The first can happen without any retention](bugs/a-shard-missed-the-last-check-of-a-partial-export.md). [The second](bugs/a-gap-hid-the-cutoff-from-a-partial-export.md) needs one. |
+| Give each Prometheus of a pair a `replica` label. | Name it `_replica`. | [A server that keeps the old name](bugs/a-pair-read-a-series-back-twice.md) still counts a series twice when it reads back. |
+| Nothing, or less, about old query servers in an upgrade. | Send them no pattern like `[aA]\|b`, and no override from an old client. | Their code is released. Through them, [the first](bugs/an-old-replica-deleted-more-than-a-pattern-matched.md) can delete other series, and [the second](bugs/an-override-went-through-an-old-root.md) mix series up. |
+| The same. | Keep tzdata alike, change no retention, and replace no machine beside a9136c6. | Wrong [days](bugs/nodes-with-different-tzdata-mix-calendars.md) and [cutoffs](bugs/an-old-root-cuts-promql-to-one-shards-cutoff.md), and [sound disks set aside](bugs/replicas-of-the-second-release-count-a-replaced-machine.md). |
+| An operator is needed only if a replica stays away for good. | Also for a disk that is full or hangs, as the table above that sentence already said. | [Beside a fence, two sound replicas wait for the third](bugs/two-sound-replicas-wait-for-the-third.md). |
+| Every result past its first MiB yields, on cores, links and disks. | It yields on cores and links, and a scan that finds little does not. | [Others wait longer than the aim](bugs/writes-slow-down-beside-many-exporting-servers.md). |
+| A query may hold 40% of a ledger. | The same, and what happens to one whose selectors need 35% or 70%. | [Each selector has the whole share](bugs/a-querys-selectors-each-have-its-share-of-a-leaf.md). |
+| Resume a plain export with `after`. | Send `cutoff` and `tz_digest` too. | [A script that follows the old words](bugs/a-plain-resume-can-change-its-cutoff-or-calendar.md) can get two cutoffs or calendars. |
+| An override of damage drops the lost samples. | Refused values can take their place, an old disk can be in the way, and lost keys cannot be given up. | [The first](bugs/an-override-of-damage-saves-refused-values.md) is a wrong answer, and the [other](bugs/no-override-gives-up-damage-beside-an-old-disk.md) [two](bugs/keys-that-are-lost-everywhere-cannot-be-given-up.md) are waits. |
+| A withdrawn request has no later effect. | An override can lose the withdrawal of an ID without an epoch. | [That request can then land](bugs/an-override-forgot-withdrawals.md). |
+| Whole numbers that look like ids are labels. | Other ids of devices that never report at one time are read as readings. | [Such a table needs `--label-column`](bugs/numbers-of-devices-that-nothing-shows.md). |
+| Add a root to the topology. | Add it after all other nodes. | [Elsewhere, the status can invent a shared rack](bugs/the-manuals-edits-invented-moves.md). |
 
 ## Limits that became known issues
 

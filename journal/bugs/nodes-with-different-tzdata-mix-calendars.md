@@ -1,6 +1,6 @@
 # Nodes with different releases of tzdata mixed two calendars in one result
 
-**Class:** wrong answer. **State:** fixed, but for query servers of earlier releases.
+**Class:** wrong answer. **State:** open for query servers of earlier releases, and otherwise fixed.
 
 **Found by** a model that tested the clients independently.
 
