@@ -210,6 +210,8 @@ func (s *Store) loadCheckpoint() (*checkpoint, error) {
 	}
 	for _, f := range m.Segments {
 		f.Since = cmp.Or(f.Since, m.State.Index) // earlier releases did not record it
+		// On a full disk, jobs carry out deletions that are not durable. An override may give their indexes to others.
+		f.Deleted = min(f.Deleted, m.State.Index)
 	}
 	// The last process may have died between renaming the manifest and syncing that.
 	if err := disk.SyncDir(s.fs, s.dir); err != nil {

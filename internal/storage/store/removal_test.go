@@ -193,6 +193,33 @@ func TestADeletionFreesAFullDisk(t *testing.T) {
 	})
 }
 
+// On a full disk, jobs carry out deletions that are not durable. After an override their indexes go to other entries.
+func TestADeletionThatTakesTheIndexOfALostOneDeletes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		small, m := newSizedDisk(), model{}
+		s := newStore(t, Options{FS: small})
+		saveMinute(t, s, m, 0, 30, epoch)
+		flush(t, s)
+		small.leaveFree(0)
+		saveMinute(t, s, model{}, 0, 30, epoch+minute)
+		must(apply(s, deletion(s, "nothing", epoch, epoch+day-1)))
+		synctest.Wait()
+		if marked := s.view.Load().Segments[0].Deleted; marked <= s.Durable() {
+			t.Fatalf("the segment is purged up to %d, and %d is durable", marked, s.Durable())
+		}
+		_ = s.Close() // it cannot seal
+		small.leaveFree(1 << 30)
+
+		s = openStore(t, Options{FS: small})
+		must(apply(s, deletion(s, "metric1", epoch, epoch+day-1)))
+		m.remove(filterFor("metric1"), epoch, epoch+day-1)
+		holds(t, s, m)
+		flush(t, s)
+		synctest.Wait()
+		holds(t, s, m)
+	})
+}
+
 func TestPrepareDeletionRefusesWhatNoReplicaCouldApply(t *testing.T) {
 	s := newStore(t, Options{})
 	for _, selectors := range [][]selector.Selector{
