@@ -98,7 +98,7 @@ func awaitReady(ctx context.Context, state *cluster.State, dir string, wait time
 	case errors.Is(err, cluster.ErrNotReady):
 		return fmt.Errorf("after %v, %w\nThe nodes keep running; see `sluice status --server %s`", wait, err, state.URL)
 	default:
-		return errors.Join(err, cluster.Down(context.WithoutCancel(ctx), dir))
+		return errors.Join(err, state.Down(context.WithoutCancel(ctx), dir))
 	}
 }
 

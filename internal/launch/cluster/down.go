@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -30,6 +31,22 @@ func (s *State) drainTimeout() time.Duration {
 
 // Down stops every node of the cluster in dir, removes its cgroups, and keeps its data.
 func Down(ctx context.Context, dir string) error {
+	return downIf(ctx, dir, func(*State) bool { return true })
+}
+
+// Down is like the function Down, but leaves the cluster alone if it has been started anew since s.
+func (s *State) Down(ctx context.Context, dir string) error {
+	return downIf(ctx, dir, func(now *State) bool {
+		return len(now.Nodes) == 0 || slices.ContainsFunc(now.Nodes, s.hasStarted)
+	})
+}
+
+func (s *State) hasStarted(n Node) bool {
+	return slices.ContainsFunc(s.Nodes, func(own Node) bool { return own.PID == n.PID })
+}
+
+// downIf asks isMeant under the folder's lock, so that no start comes in between.
+func downIf(ctx context.Context, dir string, isMeant func(*State) bool) error {
 	f, err := openFolder(ctx, dir)
 	if err != nil {
 		return err
@@ -38,6 +55,9 @@ func Down(ctx context.Context, dir string) error {
 	state, err := ReadState(f.path)
 	if err != nil {
 		state = new(State) // the pid files are enough to stop the nodes
+	}
+	if !isMeant(state) {
+		return nil
 	}
 	return f.stop(ctx, state)
 }
