@@ -5,10 +5,11 @@
 **Found by** a model that tested [the fix for stray copies](a-copy-passed-once-its-originals-place-was-taken.md) independently.
 
 **How it showed.** A cluster has its disks outside its folder. The folder is copied, the original is renamed, and the copy gets its name. `up` starts the copy on those disks, and a deletion there is one for the original too.
+A later tester made a proper copy, with disks of its own, and copied that again before its first start. Both ran on the same disks.
 
-**Cause.** A folder in the place of the last start is taken for the original, whatever its inode.
+**Cause.** A folder in the place of the last start is taken for the original, whatever its inode. And a folder records only that place, so two copies that have never run know nothing of each other.
 
 **Fix.** None is possible from the folder alone. Byte for byte and inode for inode, this is a folder that was put back from a backup, or the same folder in a new container whose disks are volumes. Refusing it would stop such a cluster at every start.
 A mark on the disks would go to whichever folder starts first.
 
-**Test.** `TestACopyThatTakesItsOriginalsNameIsRefused` in `internal/dev/e2e`, which is expected to fail.
+**Test.** `TestACopyThatTakesItsOriginalsNameIsRefused` and `TestACopyOfACopyThatHasNeverRunIsRefused` in `internal/dev/e2e`, which are expected to fail.

@@ -61,6 +61,32 @@ func TestACopyIsNotTakenForAnOriginalWhoseContentsHaveMoved(t *testing.T) {
 	e2e.Run(t, "up", "--dir", copied.Dir).Exited(1, "is a copy of", "folder.inode")
 }
 
+func TestACopyWithoutTheRecordOfItsLastStartIsStillACopy(t *testing.T) {
+	t.Parallel()
+	_, copied := copyWithOutsideDisks(t)
+	must(t, os.Remove(filepath.Join(copied.Dir, "cluster.json")))
+	for _, disk := range []string{"storage-0-a", "storage-0-b", "storage-0-c"} {
+		must(t, os.RemoveAll(filepath.Join(copied.Dir, disk)))
+	}
+	e2e.Run(t, "up", "--dir", copied.Dir).Exited(1, "is a copy of another folder", "folder.inode")
+}
+
+// Both know only of the folder that they came from.
+func TestACopyOfACopyThatHasNeverRunIsRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "runs on the first copy's disks", func(t *testing.T) {
+		_, first := copyWithOutsideDisks(t)
+		moveDisks(t, first)
+		second := e2e.New(t)
+		must(t, os.CopyFS(second.Dir, os.DirFS(first.Dir)))
+		first.Up()
+		first.Down()
+		if e2e.Run(t, "up", "--dir", second.Dir, "--wait", e2e.Patience.String()).Status == 0 {
+			t.Error("the second copy runs on the first copy's disks")
+		}
+	})
+}
+
 // It looks like a folder that was put back from a backup, or like a new container.
 func TestACopyThatTakesItsOriginalsNameIsRefused(t *testing.T) {
 	t.Parallel()

@@ -56,7 +56,7 @@ func (f *folder) followFolder(t *topology.Topology, state *State) error {
 	earlier := f.path
 	if len(state.Nodes) > 0 {
 		earlier = filepath.Dir(filepath.Dir(state.Nodes[0].Log))
-	} else if err := f.requireOneDiskEach(t); err != nil {
+	} else if err := cmp.Or(f.requireOneDiskEach(t), f.requireNoStrayCopy(t, "")); err != nil {
 		return err
 	}
 	changed := earlier != f.path

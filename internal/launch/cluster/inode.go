@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -56,7 +57,7 @@ func holdsOriginal(dir, inode, cluster string) bool {
 }
 
 // requireNoStrayCopy refuses a copy whose original has left its place, unless all its disks are inside it.
-// Nothing can then tell whether the original uses an outside disk too.
+// Nothing can then tell whether the original uses an outside disk too. originalDir is empty if it is not known.
 func (f *folder) requireNoStrayCopy(t *topology.Topology, originalDir string) error {
 	present, last, err := f.inodes()
 	if err != nil || last == "" || last == present || ospath.Same(originalDir, f.path) {
@@ -68,7 +69,7 @@ func (f *folder) requireNoStrayCopy(t *topology.Topology, originalDir string) er
 	if i := slices.IndexFunc(t.Nodes, f.isOutside); i >= 0 {
 		return fmt.Errorf(`%s is a copy of %s, which may have moved, and then both would use %s; `+
 			`make sure that each "data_dir" in %s is this folder's alone, and delete %s`,
-			f.path, originalDir, t.Nodes[i].DataDir, f.file(TopologyFile), f.file(inodeFile))
+			f.path, cmp.Or(originalDir, "another folder"), t.Nodes[i].DataDir, f.file(TopologyFile), f.file(inodeFile))
 	}
 	return nil
 }
