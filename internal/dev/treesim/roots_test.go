@@ -13,6 +13,39 @@ import (
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
+// The client then goes to another root. It would believe that a shard is missing.
+func TestARootThatReachesNoNodeBlamesNoShard(t *testing.T) {
+	for _, tiers := range [][]int{{2}, {2, 2}, {4, 2, 2}} {
+		for _, partial := range []bool{false, true} {
+			scenario(t, fmt.Sprint(tiers, "/partial=", partial), plain(20, 4, tiers...), func(t *testing.T, c *cluster) {
+				t.Cleanup(cutFrom(topology.Storage, topology.Leaf, topology.Mid, topology.Root)(c, "root-1"))
+				req := everything()
+				req.ShardWait, req.AllowPartial = 2*time.Second, partial
+				got := &reading{gaps: map[int]series.Cursor{}}
+				err := c.readFrom(t.Context(), c.topology.Node("root-1"), req, got, func() {})
+				if !fault.Is(err, fault.Unavailable) || len(got.gaps) > 0 {
+					t.Errorf("got %v, with the gaps %v", err, got.gaps)
+				}
+			})
+		}
+	}
+}
+
+func TestARootThatReachesOnlyOtherShardsNamesTheDeadOne(t *testing.T) {
+	scenario(t, "no leaves", plain(20, 4, 2), func(t *testing.T, c *cluster) {
+		c.kill("root-0")
+		for _, node := range c.topology.Replicas(0) {
+			c.kill(node.Name)
+		}
+		req := everything()
+		req.ShardWait = 2 * time.Second
+		err := c.readFrom(t.Context(), c.topology.Node("root-1"), req, &reading{}, func() {})
+		if !fault.Is(err, fault.ShardUnavailable) || !slices.Equal(fault.From(err).Shards, []int{0}) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 // A query cannot move to another root, so it is no help that one reaches the shard.
 func TestAShardThatOnlyAnotherRootReachesIsMissing(t *testing.T) {
 	for _, tiers := range [][]int{{2}, {2, 2}, {4, 2, 2}} {

@@ -25,18 +25,29 @@ const (
 func (c *Client) RetryFor() time.Duration { return c.config.RetryFor }
 
 // Workers asks which servers can write to address.
-func (c *Client) Workers(ctx context.Context, address string) (workers task.Workers, err error) {
-	for attempts := c.newAttempts(0); ; {
+func (c *Client) Workers(ctx context.Context, address string) (task.Workers, error) {
+	attempts := c.newAttempts(0)
+	ask := func() (workers task.Workers, err error) {
 		route := Route{root: &root{client: c, url: attempts.server()}}
-		err := route.ask(ctx, task.WorkersPath, attempts.silenceLimit(), task.Search{Address: address}, &workers)
-		if err == nil {
-			attempts.succeeded()
-			return workers, nil
-		}
+		err = route.ask(ctx, task.WorkersPath, attempts.silenceLimit(), task.Search{Address: address}, &workers)
+		return workers, err
+	}
+	found, err := ask()
+	for ; err != nil; found, err = ask() {
 		if err := attempts.failed(ctx, err); err != nil {
-			return workers, err
+			return task.Workers{}, err
 		}
 	}
+	attempts.succeeded()
+	// A root that is cut off from its cluster finds only itself.
+	for left := len(c.config.Servers) - 1; left > 0 && len(found.Workers) == 1; left-- {
+		attempts.index++
+		if other, err := ask(); err == nil && other.Cluster == found.Cluster && len(other.Workers) > 1 {
+			c.preferred.Store(int64(attempts.index))
+			found = other
+		}
+	}
+	return found, nil
 }
 
 // A Router spreads tasks over the servers that relay them. One goroutine uses it.
