@@ -2,7 +2,6 @@ package legacy
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -11,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
-	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
@@ -30,16 +28,16 @@ const (
 
 var errMalformed = errors.New("malformed change")
 
-// A logReader yields a log's samples in the order in which they were stored.
+// A logReader gives a sorter a log's samples, in the order in which they were stored.
 type logReader struct {
-	take    func(series.Key, chunk.Samples) error
-	keys    []series.Key // by number
+	sorter  *sorter
+	keys    keyList
 	decoder chunk.Decoder
 	plain   chunk.Samples
 }
 
-// readLog calls take for each run of samples. take may keep the key, and not the samples.
-func readLog(fs vfs.FS, path string, take func(series.Key, chunk.Samples) error) error {
+// readLog adds each run of samples to a sorter. The log's keys get twice the sorter's memory.
+func readLog(fs vfs.FS, path string, into *sorter) error {
 	file, err := disk.Open(fs, path)
 	if err != nil {
 		return err
@@ -60,7 +58,7 @@ func readLog(fs vfs.FS, path string, take func(series.Key, chunk.Samples) error)
 		return disk.Corrupt(path, "wrong checksum in the header")
 	}
 
-	r, at := logReader{take: take}, int64(markBytes)
+	r, at := logReader{sorter: into, keys: keyList{log: file, room: 2 * into.memory}}, int64(markBytes)
 	var frame, record []byte
 	for file.Size-at > frameBytes {
 		if frame, err = read(frame, frameBytes); err != nil {
@@ -76,7 +74,7 @@ func readLog(fs vfs.FS, path string, take func(series.Key, chunk.Samples) error)
 		if disk.Checksum(record)^uint32(at) != le.Uint32(frame[4:]) {
 			break
 		}
-		if err := r.replay(record); errors.Is(err, errMalformed) || errors.Is(err, chunk.ErrMalformed) {
+		if err := r.replay(record, at+frameBytes+size); errors.Is(err, errMalformed) || errors.Is(err, chunk.ErrMalformed) {
 			return disk.Corrupt(path, "the record at %d: %v", at, err)
 		} else if err != nil {
 			return err
@@ -90,7 +88,8 @@ func readLog(fs vfs.FS, path string, take func(series.Key, chunk.Samples) error)
 	return nil
 }
 
-func (r *logReader) replay(record []byte) error {
+// replay reads a record that ends at an offset of the log.
+func (r *logReader) replay(record []byte, end int64) error {
 	for len(record) > 0 {
 		header, n := binary.Uvarint(record)
 		if n <= 0 {
@@ -102,7 +101,7 @@ func (r *logReader) replay(record []byte) error {
 			if n <= 0 || size > uint64(len(record)-n) {
 				return errMalformed
 			}
-			r.keys = append(r.keys, bytes.Clone(record[n:n+int(size)]))
+			r.keys.add(record[n:n+int(size)], end-int64(len(record)-n))
 			record = record[n+int(size):]
 		}
 		samples, rest, err := r.cutRun(record)
@@ -110,14 +109,12 @@ func (r *logReader) replay(record []byte) error {
 			return err
 		}
 		record = rest
-		number := header >> flagBits
-		if number >= uint64(len(r.keys)) {
-			return errMalformed
+		key, taken, err := r.keys.get(header >> flagBits)
+		if err == nil && header&flagRetire == 0 {
+			err = r.sorter.add(key, taken, samples)
 		}
-		if header&flagRetire == 0 {
-			if err := r.take(r.keys[number], samples); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
