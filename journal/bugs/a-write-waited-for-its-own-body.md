@@ -12,8 +12,8 @@ The first guess was that the writers held each other up. They do, but one alone 
 
 **Fix.** A waiter says what it holds, and the exception applies when waiters hold all of their class. The order of the queue and the ledger's limits are the same.
 On the same root, the three writers then saved 952 of 952 requests in 20 s, none slower than 0.07 s, and eight writers 97 of 97 in 10 s, none slower than 1.6 s.
-Such a server takes these writes one at a time, and a sender that is slow with its body still delays the others. Twenty writers [still fail](writers-connections-crowd-out-their-writes.md).
+Such a server takes these writes one at a time, and a sender that is slow with its body still delays the others. Twenty writers [still failed](writers-connections-crowd-out-their-writes.md).
 
-Two other claims wait while they hold Work memory, and were left as they are: large parameters of a query, and a write that outgrows what it reserved.
+Two other claims wait while they hold Work memory, and were left as they were: large parameters of a query, and a write that outgrows what it reserved.
 
 **Test.** `TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer` in `internal/httpapi/prom`, and `TestHeadroomGivesWayOnlyWhenWaitersHoldAllOfTheirClass` and `TestAClientThatIsAwayHoldsNothing` in `internal/base/flow`.

@@ -1,6 +1,6 @@
 # On a full server, writers' connections crowd out their writes
 
-**Class:** promise. **State:** open.
+**Class:** promise. **State:** fixed.
 
 **Found by** a model that tried [another fix](a-write-waited-for-its-own-body.md) with more writers.
 
@@ -9,7 +9,24 @@
 **Cause.** A writer that finds no slot pays for its connection with Work memory. Those connections may take half of that class's limit, 12 MB, but the readers had left only 4.4 MB, and a write needed 2.1 MB.
 With 100 writers, under 0.2 MB was free at times. Even one such connection keeps the class from being empty, so a write must also leave the queue's headroom of 2.6 MB.
 
-**Fix.** None yet, and none was built. It takes two changes: limit the connections by what the readers leave, and count them among what waiters hold.
-The second alone cannot help once they have taken the memory. The first would turn away writers of small requests, for which there is room today, so it needs trials under overload.
+**Fix.** A connection gets Work memory (`ParkConnection`) only if it leaves the headroom and the largest claim of the last 10 s, out of what the streams leave. Connections no longer count as running work, so a write may use the headroom beside them.
 
-**Test.** `TestWritersConnectionsLeaveRoomForAWriteOnAFullServer` in `internal/httpapi/gate` is expected to fail.
+On that root, with fifty slow readers, one run of 10 s each on a busy machine:
+
+| Senders, and series a request | Saved before | Saved after |
+|---|---|---|
+| 20, 2,000 | 3 of 42 | 989 of 989 |
+| 100, 10 | 28 of 425 | 7,875 of 7,875 |
+| 20, 5,000 | 0 of 41 | 749 of 756 |
+
+The cost: writers that get no connection wait in the slots and the backlog, and a query that comes behind them waits too. Beside 20 senders that took 3 s for each body, or whose writes could not fit, queries waited up to 2.7 s, where before nearly all got 429.
+On a root with 25 readers and 40 such slow senders, that wait is new, and showed in one run of three; there, half of the writes used to fail. And writes that now run take memory from small queries: beside the 20 senders of 5,000 series, between 2% and 34% of those got 429 in four runs, and 99% before.
+A herd of large writes can still [lose its first 5 s](a-sudden-herd-keeps-its-large-writes-out.md). Of the writes of 20 slow senders, 30% to 40% still got 503, where 90% did. A mix of 84 senders with bodies of up to 2 MB still got mostly 503 beside 25 readers, as before.
+
+What did worse:
+
+- No connections at all on a full root: of 12 slow senders, a third of the writes got 503, against none.
+- Remembering the largest claim for a minute, and counting bodies against connections too: queries waited behind slow senders long after one large write.
+- Giving up the headroom while a bulk write runs: 13% of small queries got 429, against 3%. There connections still count as running, since the bulk write will make room.
+
+**Test.** `TestWritersConnectionsLeaveRoomForAWriteOnAFullServer` in `internal/httpapi/gate`, and the tests of `parked_test.go` in `internal/base/flow`.

@@ -5,6 +5,7 @@ package flow
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
 )
@@ -57,6 +58,12 @@ type Ledger struct {
 	waiting []*waiter // in order of arrival
 	// wanted is what the head of each class's queue needs, if other classes hold it.
 	wanted [classes]int64
+	// connections and bodies are the Work that ParkConnection and ParkBody have reserved.
+	connections int64
+	bodies      []*waiter
+	// largest is the claim that connections leave room for, since largestAt.
+	largest   *waiter
+	largestAt time.Time
 }
 
 // NewLedger returns a ledger that hands out at most capacity bytes.
@@ -172,6 +179,8 @@ type Reservation struct {
 	bytes  int64
 	// overdraft lets a Pinned reservation grow into the room that admission leaves free.
 	overdraft bool
+	// unpark, if set, is called under the ledger's lock when the reservation is released.
+	unpark func()
 }
 
 // Bytes returns the reservation's size. It accepts nil.
@@ -198,6 +207,9 @@ func (r *Reservation) Resize(bytes int64) error {
 		return l.refusal(r.class, more)
 	}
 	l.used[r.class] += more
+	if bytes == 0 && r.unpark != nil {
+		r.unpark()
+	}
 	r.bytes = bytes
 	if more < 0 {
 		l.admit()

@@ -22,6 +22,7 @@ type waiter struct {
 	class  Class
 	bytes  int64
 	held   int64 // of class, by the claim's request while it waits
+	next   int64 // of Work, which the request will queue for while it holds bytes
 	ticket *Ticket
 
 	decided  chan struct{} // closed when the waiter is admitted, or pushed out of a full queue
@@ -30,6 +31,9 @@ type waiter struct {
 	// up, or small claims would take what had been freed for a large one each time that it was away.
 	absent bool
 }
+
+// needs returns what w's request has yet to get before it can run.
+func (w *waiter) needs() int64 { return w.bytes + w.next }
 
 // Await reserves bytes after all claims of their class that arrived earlier. It fails with
 // fault.MemoryBudget when ctx ends, or when the queue is full of earlier clients. To rule
@@ -40,13 +44,17 @@ func (l *Ledger) Await(ctx context.Context, class Class, bytes int64) (*Reservat
 
 // AwaitMore is Await for a request that holds some of class already, and keeps it while it waits.
 func (l *Ledger) AwaitMore(ctx context.Context, class Class, held, bytes int64) (*Reservation, error) {
+	return l.await(ctx, &waiter{class: class, bytes: bytes, held: held})
+}
+
+func (l *Ledger) await(ctx context.Context, w *waiter) (*Reservation, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	ticket := l.TicketOf(ctx)
+	class, bytes, ticket := w.class, w.bytes, l.TicketOf(ctx)
 	if bytes > l.limits[class] || class == Pinned && ticket.InteractiveOnly {
 		return nil, l.refusal(class, bytes)
 	}
-	w := l.enqueue(ticket, class, held, bytes)
+	l.enqueue(w, ticket)
 	if !w.admitted {
 		l.shed(class)
 		l.mu.Unlock()
@@ -71,17 +79,21 @@ func (l *Ledger) AwaitMore(ctx context.Context, class Class, held, bytes int64) 
 	} else {
 		l.withdraw(w)
 	}
-	return nil, l.refusal(class, bytes)
+	return nil, l.refusal(class, w.needs())
 }
 
 // Take is Reserve for a claim that is small and fits, and otherwise Await.
 func (l *Ledger) Take(ctx context.Context, class Class, bytes int64) (*Reservation, error) {
+	return l.take(ctx, class, 0, bytes)
+}
+
+func (l *Ledger) take(ctx context.Context, class Class, held, bytes int64) (*Reservation, error) {
 	if l.isSmall(class, bytes) {
 		if r, err := l.Reserve(class, bytes); err == nil {
 			return r, nil
 		}
 	}
-	return l.Await(ctx, class, bytes)
+	return l.AwaitMore(ctx, class, held, bytes)
 }
 
 func (l *Ledger) isSmall(class Class, bytes int64) bool { return bytes <= l.limits[class]/50 }
@@ -98,7 +110,7 @@ func (l *Ledger) TakeMore(ctx context.Context, held, bytes int64) (*Reservation,
 		defer l.mu.Unlock()
 		return nil, l.refusal(Work, needed)
 	}
-	return l.Take(ctx, Work, bytes)
+	return l.take(ctx, Work, held, bytes)
 }
 
 // TryAwait reserves bytes if they are free and nobody waits for their class.
@@ -113,18 +125,18 @@ func (l *Ledger) TryAwait(ctx context.Context, class Class, bytes int64) (r *Res
 }
 
 // enqueue puts a claim in its place, and admits it if it can.
-func (l *Ledger) enqueue(ticket *Ticket, class Class, held, bytes int64) *waiter {
-	w := &waiter{class: class, bytes: bytes, held: held, ticket: ticket, decided: make(chan struct{})}
+func (l *Ledger) enqueue(w *waiter, ticket *Ticket) {
+	w.ticket, w.decided = ticket, make(chan struct{})
+	l.noteClaim(w)
 	at := len(l.waiting)
 	for at > 0 && l.waiting[at-1].ticket.arrival >= ticket.arrival {
 		at--
 	}
 	l.waiting = slices.Insert(l.waiting, at, w)
 	l.waiting = slices.DeleteFunc(l.waiting, func(other *waiter) bool {
-		return other.absent && other.ticket.arrival == ticket.arrival && other.class == class
+		return other.absent && other.ticket.arrival == ticket.arrival && other.class == w.class
 	})
 	l.admit()
-	return w
 }
 
 func (l *Ledger) withdraw(w *waiter) {
@@ -172,6 +184,7 @@ func (l *Ledger) admit() {
 		l.wanted[Work] = urgent.bytes
 	}
 	held, parked := l.used, l.parked()
+	var owed int64 // to the largest claim that has been passed
 	var blocked [classes]bool
 	l.waiting = slices.DeleteFunc(l.waiting, func(w *waiter) bool {
 		if w == urgent {
@@ -180,16 +193,20 @@ func (l *Ledger) admit() {
 		if blocked[w.class] {
 			return false
 		}
-		if !l.fits(w, parked[w.class]) {
-			if w.bytes <= l.limits[w.class]-l.used[w.class] {
-				l.wanted[w.class] = max(l.wanted[w.class], w.bytes)
+		if !l.fits(w, parked[w.class]) || w.next > 0 && !l.canPark(w.bytes, max(w.next, owed)) {
+			if w.needs() <= l.limits[w.class]-l.used[w.class] {
+				l.wanted[w.class] = max(l.wanted[w.class], w.needs())
 			}
-			// If its class holds no memory, the claim waits for other classes, perhaps for an
-			// export of hours. Smaller claims may pass it, since stopping them would not help it.
-			blocked[w.class] = held[w.class] > 0
+			owed = max(owed, l.owed(w))
+			// If nothing of its class runs, or streams leave too little Work for it, the claim waits for other
+			// classes, perhaps for an export of hours. Smaller claims may pass it, since stopping them would not help it.
+			blocked[w.class] = held[w.class] > parked[w.class] && (w.class != Work || l.owed(w) > 0)
 			return false
 		}
 		if !w.absent {
+			if w.next > 0 {
+				l.bodies = append(l.bodies, w)
+			}
 			l.used[w.class] += w.bytes
 			w.admitted = true
 			close(w.decided)
@@ -204,21 +221,11 @@ func (l *Ledger) admit() {
 	}
 }
 
-// parked returns what the waiters hold. None of it is freed until one of them is admitted or gives up.
-func (l *Ledger) parked() (bytes [classes]int64) {
-	for _, w := range l.waiting {
-		if !w.absent {
-			bytes[w.class] += w.held
-		}
-	}
-	return bytes
-}
-
-// fits reports whether w can be admitted, if waiters hold parked bytes of its class.
+// fits reports whether w can be admitted, if waiters and connections hold parked bytes of its class.
 func (l *Ledger) fits(w *waiter, parked int64) bool {
 	free := min(l.free(w.class), l.unclaimed(w.class))
 	switch {
-	case l.used[w.class] == parked: // its class will free nothing, and headroom must not keep a claim out for ever
+	case l.used[w.class] <= parked: // its class will free nothing, and headroom must not keep a claim out for ever
 	case w.class == Work:
 		free -= l.percent(headroom)
 	case w.class == Background:

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // An office is a ledger of 1,000 bytes, which has 8 places in each queue, and its clients.
@@ -34,10 +33,14 @@ func (o *office) ask(name string, class flow.Class, bytes int64) (leave func()) 
 }
 
 func (o *office) askMore(name string, class flow.Class, held, bytes int64) (leave func()) {
+	return o.send(name, func(ctx context.Context) (*flow.Reservation, error) { return o.AwaitMore(ctx, class, held, bytes) })
+}
+
+func (o *office) send(name string, claim func(context.Context) (*flow.Reservation, error)) (leave func()) {
 	ctx, leave := context.WithTimeout(o.Arrive(o.t.Context(), "host"), time.Second)
 	o.Identify(ctx, name)
 	go func() {
-		memory, err := o.AwaitMore(ctx, class, held, bytes)
+		memory, err := claim(ctx)
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		if o.held[name] = memory; err != nil {
@@ -210,14 +213,12 @@ func TestHeadroomGivesWayOnlyWhenWaitersHoldAllOfTheirClass(t *testing.T) {
 }
 
 func TestSmallWorkPassesAWriteThatWaitsOnlyForOtherClasses(t *testing.T) {
-	knownbug.Expect(t, `got "", want "small"`, func(t *testing.T) {
-		inOffice(t, func(o *office) {
-			o.Charge(flow.Pinned, 800)
-			o.Charge(flow.Work, 10)                // the large write's body
-			o.askMore("large", flow.Work, 10, 200) // 190 are free
-			o.ask("small", flow.Work, 10)
-			o.expect("small")
-		})
+	inOffice(t, func(o *office) {
+		o.Charge(flow.Pinned, 800)
+		o.Charge(flow.Work, 10)                // the large write's body
+		o.askMore("large", flow.Work, 10, 200) // 190 are free
+		o.ask("small", flow.Work, 10)
+		o.expect("small")
 	})
 }
 

@@ -31,8 +31,8 @@ const (
 // A request may keep its slot while requests for data hold fewer than so many sixteenths of all slots.
 const (
 	readShare = 10
-	// smallReadShare is for readers that find all Pinned memory taken. The engine runs
-	// their query only if it is interactive, so these slots are soon free again.
+	// The slots from readShare to smallReadShare are for readers that find all Pinned memory taken. The engine runs
+	// their query only if it is interactive, so they are soon done, and may have that many whatever writers hold.
 	smallReadShare = 11
 	writeShare     = 13
 )
@@ -73,13 +73,13 @@ func (g *Gate) Enter(lane Lane, w http.ResponseWriter, r *http.Request, next htt
 			leave, err = g.admit(lane, c, headCost(r))
 		}
 	}
-	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupy(smallReadShare) {
+	if err != nil && lane == Read && headCost(r) <= slotHeadCost && g.occupyForSmallRead() {
 		g.cfg.Ledger.TicketOf(r.Context()).InteractiveOnly = true
 		ctx, cancel := context.WithTimeoutCause(r.Context(), smallReadTime,
 			fault.New(fault.MemoryBudget, "the server is full, and gives a small query %v to be read; retry later",
 				smallReadTime))
 		defer cancel()
-		leave, err, r = g.vacate, nil, r.WithContext(ctx)
+		leave, err, r = g.vacateSmallRead, nil, r.WithContext(ctx)
 	}
 	if err != nil {
 		return err
@@ -128,17 +128,19 @@ func (g *Gate) admit(lane Lane, c *conn, head int64) (leave func(), err error) {
 
 // overflowInto pays for a connection from the ledger, and frees its slot.
 func (g *Gate) overflowInto(lane Lane, c *conn, bytes int64) (leave func(), err error) {
-	class := flow.Pinned
-	if lane == Write {
-		class = flow.Work
-	}
+	ledger := g.cfg.Ledger
 	// Writers' connections leave half of their class to the writes themselves and to small queries.
 	overflow := &g.overflow[lane]
-	if total := overflow.Add(bytes); lane == Write && total > max(bytes, g.cfg.Ledger.Limit(class)/2) {
+	if total := overflow.Add(bytes); lane == Write && total > max(bytes, ledger.Limit(flow.Work)/2) {
 		overflow.Add(-bytes)
 		return nil, fault.New(fault.MemoryBudget, "too many writers are connected; retry later, or add a root")
 	}
-	reservation, err := g.cfg.Ledger.Reserve(class, bytes)
+	var reservation *flow.Reservation
+	if lane == Write {
+		reservation, err = ledger.ParkConnection(bytes)
+	} else {
+		reservation, err = ledger.Reserve(flow.Pinned, bytes)
+	}
 	if err != nil {
 		overflow.Add(-bytes)
 		return nil, err
@@ -170,6 +172,24 @@ func (g *Gate) occupy(share int) bool {
 func (g *Gate) vacate() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.serving--
+}
+
+func (g *Gate) occupyForSmallRead() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.smallReads >= g.Slots()*smallReadShare/16-g.Slots()*readShare/16 {
+		return false
+	}
+	g.smallReads++
+	g.serving++
+	return true
+}
+
+func (g *Gate) vacateSmallRead() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.smallReads--
 	g.serving--
 }
 

@@ -77,10 +77,11 @@ type Gate struct {
 	siege      siege
 	overflow   [Link]atomic.Int64 // for each lane, what its connections take from the ledger
 
-	mu      sync.Mutex
-	serving int                // slots that requests for data hold
-	waiters int                // for a slot or a large head
-	relaxed map[*conn]struct{} // connections that owe a request, and are not hurried yet
+	mu         sync.Mutex
+	serving    int                // slots that requests for data hold
+	smallReads int                // those of them that small queries hold on a full server
+	waiters    int                // for a slot or a large head
+	relaxed    map[*conn]struct{} // connections that owe a request, and are not hurried yet
 }
 
 // New returns a gate in front of a TCP listener.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // writeAll has writers come at once to a gate whose ledger has no room for connections. Each needs most of the
@@ -47,6 +48,65 @@ func TestAHerdOfWritersWaitsForRoom(t *testing.T) {
 			t.Errorf("%d writers were refused, though all are served in a moment", refused)
 		}
 	})
+}
+
+// crowdedGate returns a gate of 64 MiB whose query memory and readers' slots are held by slow readers.
+func crowdedGate() *Gate {
+	capacity := flow.Capacity(64 << 20)
+	g := New(nil, Config{Bytes: 64 << 20 * 15 / 100, Ledger: flow.NewLedger(capacity)})
+	g.cfg.Ledger.Charge(flow.Pinned, capacity*80/100)
+	g.cfg.Ledger.Charge(flow.Elastic, capacity*6/100)
+	for g.occupy(readShare) {
+	}
+	return g
+}
+
+// hold has clients come whose requests last until the test ends, and returns how many are served.
+func hold(t *testing.T, g *Gate, lane Lane, clients int) int {
+	served := make(chan struct{}, clients)
+	serve := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		served <- struct{}{}
+		<-t.Context().Done()
+	})
+	for range clients {
+		ctx := context.WithValue(t.Context(), connKey{}, &conn{gate: g, since: time.Now(), capped: true})
+		go func() {
+			_ = g.Enter(lane, httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil), serve)
+		}()
+	}
+	synctest.Wait()
+	return len(served)
+}
+
+func TestWritersLeaveSmallQueriesTheirSlotsOnAFullServer(t *testing.T) {
+	for _, writers := range []int{0, 3, 100} {
+		synctest.Test(t, func(t *testing.T) {
+			g := crowdedGate()
+			hold(t, g, Write, writers)
+			if served := hold(t, g, Read, 10); served != 3 {
+				t.Errorf("%d small queries run beside %d writers, want 3", served, writers)
+			}
+		})
+	}
+}
+
+// writeAfterHerd requires that a write of so many bytes finds memory on a full server that a herd has just connected to.
+func writeAfterHerd(t *testing.T, bytes int64) {
+	synctest.Test(t, func(t *testing.T) {
+		g := crowdedGate()
+		hold(t, g, Write, 100)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := g.cfg.Ledger.Await(ctx, flow.Work, bytes); err != nil {
+			t.Errorf("connections hold %d bytes, and leave no room for a write: %v", g.overflow[Write].Load(), err)
+		}
+	})
+}
+
+func TestWritersConnectionsLeaveRoomForAWriteOnAFullServer(t *testing.T) { writeAfterHerd(t, 2<<20) }
+
+func TestASuddenHerdLeavesRoomForALargeWriteOnAFullServer(t *testing.T) {
+	knownbug.Expect(t, "no room for a write", func(t *testing.T) { writeAfterHerd(t, 4<<20) })
 }
 
 func TestWritersFromALongBacklogDoNotWaitAgain(t *testing.T) {

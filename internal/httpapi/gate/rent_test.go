@@ -6,9 +6,6 @@ import (
 	"net"
 	"net/http"
 	"testing"
-
-	"kestrelgrid.example/sluice/internal/base/flow"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestMoreSendersThanSlotsKeepTheirConnections(t *testing.T) {
@@ -39,20 +36,4 @@ func TestMoreSendersThanSlotsKeepTheirConnections(t *testing.T) {
 		t.Errorf("%d connections are paid for", paid)
 	}
 	await(t, "idle connections give the ledger back", func() bool { return f.ledger.Reserved() == 0 })
-}
-
-func TestWritersConnectionsLeaveRoomForAWriteOnAFullServer(t *testing.T) {
-	knownbug.Expect(t, "no room for a write", func(t *testing.T) {
-		const writers, writeBytes = 100, 2 << 20
-		capacity := flow.Capacity(64 << 20)
-		f := newFixture(t, capacity)
-		f.ledger.Charge(flow.Pinned, capacity*80/100) // slow readers
-		f.ledger.Charge(flow.Elastic, capacity*6/100)
-		for range writers {
-			_, _ = f.admit(Write, new(conn), 0) // some may be refused
-		}
-		if f.ledger.Free(flow.Work) < writeBytes {
-			t.Errorf("connections hold %d bytes, and leave no room for a write", f.overflow[Write].Load())
-		}
-	})
 }

@@ -133,18 +133,27 @@ func (c *compressed) queue(await func(context.Context) (*flow.Reservation, error
 	return memory, err
 }
 
-// readAhead reads the rest, so that a slow sender does not hold the far larger memory for decoding and saving.
-func (c *compressed) readAhead() (err error) {
-	if size := blockSize(c.most + 1); size > smallBodyBytes && !c.whole {
-		c.share, err = c.queue(func(ctx context.Context) (*flow.Reservation, error) {
-			return c.bodies.Await(ctx, size)
-		})
+// readAhead reads the rest, so that a slow sender does not hold the next bytes, which decoding and saving take.
+func (c *compressed) readAhead(next int64) (err error) {
+	size := blockSize(c.most + 1)
+	if size <= smallBodyBytes || c.whole {
+		return c.fill(c.most + 1)
+	}
+	park := func(ctx context.Context) (*flow.Reservation, error) { return c.ledger.ParkBody(ctx, size, next) }
+	if size+next > c.ledger.Room() {
+		// It waits for streams to end, and must not keep a share of bodies from smaller ones meanwhile.
+		trial, err := c.queue(park)
 		if err != nil {
 			return err
 		}
-		if c.memory, err = c.await(flow.Work, size); err != nil {
-			return err
-		}
+		trial.Release()
+	}
+	c.share, err = c.queue(func(ctx context.Context) (*flow.Reservation, error) { return c.bodies.Await(ctx, size) })
+	if err != nil {
+		return err
+	}
+	if c.memory, err = c.queue(park); err != nil {
+		return err
 	}
 	return c.fill(c.most + 1)
 }
@@ -190,7 +199,7 @@ func (c *compressed) expand(class flow.Class, work int64) (block, error) {
 	if class == flow.Background {
 		// Such a body is read only after the wait. It is freed before the work begins, so the two share memory.
 		work = max(work, blockSize(c.most+1))
-	} else if err := c.readAhead(); err != nil {
+	} else if err := c.readAhead(blockSize(c.decodedLen) + work); err != nil {
 		return block{}, err
 	}
 	memory, err := c.await(class, min(blockSize(c.decodedLen)+work, c.ledger.Limit(class)))

@@ -238,21 +238,53 @@ func TestBodiesThatWereReadAheadKeepNoWriteOutOfAFullServer(t *testing.T) {
 			capacity := f.ledger.Unpinned()
 			defer f.ledger.Charge(flow.Pinned, capacity*80/100).Release()
 			defer f.ledger.Charge(flow.Elastic, capacity*6/100).Release()
-			var senders sync.WaitGroup
-			for i := range writers {
-				request := httptest.NewRequestWithContext(f.ledger.Arrive(t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(body))
-				// All begin together, so that each has read its body when it queues for the rest.
-				request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:2*firstBodyBytes]), pause(time.Millisecond), bytes.NewReader(body[2*firstBodyBytes:])))
-				senders.Go(func() {
-					recorder := httptest.NewRecorder()
-					if f.mux.ServeHTTP(recorder, request); recorder.Code != 204 {
-						t.Errorf("write %d of %d got %d: %s", i, writers, recorder.Code, recorder.Body)
-					}
-				})
-			}
-			senders.Wait()
+			f.writeTogether(writers, body)
 		})
 	}
+}
+
+func TestLargeBodiesLeaveRoomForTheirWritesOnAFullServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		defer f.ledger.Charge(flow.Pinned, f.ledger.Unpinned()*80/100).Release()
+		body, _ := writeBody(7000, 10)
+		f.writeTogether(8, body)
+	})
+}
+
+func TestWritesThatCannotFitHoldUpNoOtherAndGoOnWhenAFullServerEmpties(t *testing.T) {
+	huge, _ := writeBody(9000, 10)
+	ordinary, _ := writeBody(3000, 10)
+	synctest.Test(t, func(t *testing.T) {
+		f := newIdleFixture(t)
+		readers := f.ledger.Charge(flow.Pinned, f.ledger.Unpinned()*88/100)
+		var senders sync.WaitGroup
+		senders.Go(func() { f.writeTogether(12, huge) })
+		synctest.Wait()
+		began := time.Now()
+		if f.writeTogether(1, ordinary); time.Since(began) > time.Second {
+			t.Errorf("an ordinary write took %v", time.Since(began))
+		}
+		readers.Release()
+		senders.Wait()
+	})
+}
+
+// writeTogether sends body so many times at once, and requires that all are saved.
+func (f *fixture) writeTogether(writers int, body []byte) {
+	var senders sync.WaitGroup
+	for i := range writers {
+		request := httptest.NewRequestWithContext(f.ledger.Arrive(f.t.Context(), "host"), http.MethodPost, writeproto.Path, bytes.NewReader(body))
+		// All begin together, so that each has read its body when it queues for the rest.
+		request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(body[:2*firstBodyBytes]), pause(time.Millisecond), bytes.NewReader(body[2*firstBodyBytes:])))
+		senders.Go(func() {
+			recorder := httptest.NewRecorder()
+			if f.mux.ServeHTTP(recorder, request); recorder.Code != 204 {
+				f.t.Errorf("write %d of %d got %d: %s", i, writers, recorder.Code, recorder.Body)
+			}
+		})
+	}
+	senders.Wait()
 }
 
 // A pause is an empty reader that takes its time.
