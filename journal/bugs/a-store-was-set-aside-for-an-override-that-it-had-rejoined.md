@@ -12,6 +12,6 @@
 
 Two simpler rules failed. With the era alone, the store of another branch in the same era stayed: a short one was mixed with the shard's entries, and a long one kept the shard from getting ready. With the era and the recovery, the short one was still mixed in, if a blank disk had taken its place in between.
 
-Two cases [are open](a-store-without-its-log-does-not-show-its-branch.md), and one of them is this fix's cost.
+Two cases were left, and one of them was this fix's cost. [The term in which an era began](a-store-without-its-log-does-not-show-its-branch.md) has mended them since.
 
 **Test.** `TestAStoreIsNotSetAsideForAnOverrideThatItHasRejoined`. `TestAStoreOfAnotherBranchIsSetAsideThoughItHasTheSameEra` and `TestAShorterStoreOfAnotherBranchIsSetAsideThoughItsReplicaHasRejoined` fail with the simpler rules.

@@ -354,15 +354,17 @@ func TestAReplicaIsNotGivenUpOnTheWordOfABlankDisk(t *testing.T) {
 
 // The first override gives up C, and B is gone before it has ended.
 func TestAnOverrideFollowsOneThatOnlyABlankDiskRemembers(t *testing.T) {
-	inShard(t, options{}, func(s *shard) {
-		s.beginWithoutWitnesses()
-		s.wipe(A, B, C)
-		s.start(A, B)
-		s.override(A)
-		s.crash(A, B)
-		s.start(A, C)
-		s.override(A)
-		s.override(C)
-		s.awaitReady(A, C)
-	})
+	for _, order := range [][]int{{A, C}, {C, A}} {
+		inShard(t, options{}, func(s *shard) {
+			s.beginWithoutWitnesses()
+			s.wipe(A, B, C)
+			s.start(A, B)
+			s.override(A)
+			s.crash(A, B)
+			s.start(A, C)
+			s.override(order[0])
+			s.override(order[1])
+			s.awaitReady(A, C)
+		})
+	}
 }

@@ -96,7 +96,7 @@ func (r *Replica) mount(ctx context.Context) error {
 		s.end(err)
 		return errors.Join(err, opened.Close())
 	}
-	era, err := r.checkEra(opened, log, contents)
+	eras, err := r.checkEra(opened, log, contents)
 	if err != nil {
 		s.end(err)
 		if closeErr := errors.Join(log.Close(), opened.Close()); closeErr != nil || !errors.Is(err, errOverridden) {
@@ -108,7 +108,7 @@ func (r *Replica) mount(ctx context.Context) error {
 		}
 		return r.mount(ctx)
 	}
-	s.begin(opened, era, log, contents)
+	s.begin(opened, eras, log, contents)
 	r.session.Store(s)
 	return nil
 }

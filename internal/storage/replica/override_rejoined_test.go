@@ -1,14 +1,20 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 )
 
 // A rejoining is a shard that has once given up A, which has long been back and has all that was written.
@@ -43,12 +49,16 @@ func (r *rejoining) write(name string, replicas ...int) {
 
 const lastWritesAreGone = "the only store with the last writes is set aside"
 
-// overrideBesideItsStore leaves the last writes only in A's store, and requires that an override keeps them.
-func (r *rejoining) overrideBesideItsStore(logOfA, diskOfB *vfs.MemFS) {
+// loseAllButItsStore leaves the last writes only in A's store. All three are down then.
+func (r *rejoining) loseAllButItsStore(logOfA, diskOfB *vfs.MemFS) {
 	r.crash(A, B, C)
 	r.replaceFolder(A, logDir, logOfA)
 	r.restore(B, diskOfB)
 	r.wipe(C)
+}
+
+// overrideBesideItsStore requires that an override keeps those writes.
+func (r *rejoining) overrideBesideItsStore() {
 	r.start(A, B, C)
 	r.override(C)
 	if r.awaitReady(A, B, C); r.has(A, overriddenDir+"/"+storeDir+".2") {
@@ -66,22 +76,83 @@ func TestAStoreIsNotSetAsideForAnOverrideThatItHasRejoined(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inShard(t, options{}, func(s *shard) {
 				r := s.giveUpAndRejoin()
-				r.overrideBesideItsStore(logOfA(r), r.lateB)
+				r.loseAllButItsStore(logOfA(r), r.lateB)
+				r.overrideBesideItsStore()
 			})
 		})
 	}
 }
 
 func TestAStoreIsNotSetAsideForACopyThatHasMissedItsReturn(t *testing.T) {
+	for name, late := range map[string]int{"at once": raft.None, "the blank disk tells it": B, "the copy tells it": C} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				r := s.giveUpAndRejoin()
+				r.loseAllButItsStore(nil, r.earlyB)
+				if late != raft.None {
+					heal := s.cut(s.machines[A].node, s.machines[late].node)
+					s.start(A, B, C)
+					time.Sleep(noticeTime)
+					heal()
+				}
+				r.overrideBesideItsStore()
+			})
+		})
+	}
+}
+
+// The copy that fills a store must name the term too, since a crash may come before the replica does.
+func TestARefilledStoreShowsItsBranchAtOnce(t *testing.T) {
+	inShard(t, options{limits: tinyLimits}, func(s *shard) {
+		s.beginWithoutWitnesses()
+		s.goOnWithout(A)
+		s.fill("away", 60)
+		s.flush(B, C)
+		s.wipe(A)
+		s.start(A)
+		s.machines[A].intercept(func(op errorfs.Op) error {
+			if strings.Contains(op.Path, storeDir+"/"+eraPrefix) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		s.awaitReady(A)
+		if own, peers := s.files(A, termFiles), s.files(B, termFiles); len(own) != 1 || !slices.Equal(own, peers) {
+			s.t.Errorf("the copy has %v, and its source %v", own, peers)
+		}
+	})
+}
+
+const termFiles = storeDir + "/" + termPrefix + "*"
+
+// forgetTerms leaves a store as an override of an earlier release does.
+func (s *shard) forgetTerms(replica int) {
+	for _, path := range s.files(replica, termFiles) {
+		s.must(s.machines[replica].disk.Remove(path))
+	}
+}
+
+func TestAStoreOfAnEarlierReleaseIsNotSetAsideForAnOverrideThatItHasRejoined(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		r := s.giveUpAndRejoin()
+		r.loseAllButItsStore(nil, r.lateB)
+		s.forgetTerms(A)
+		r.overrideBesideItsStore()
+	})
+}
+
+func TestAStoreShowsItsBranchAfterAnOverrideOfAnEarlierRelease(t *testing.T) {
 	knownbug.Expect(t, lastWritesAreGone, func(t *testing.T) {
 		inShard(t, options{}, func(s *shard) {
 			r := s.giveUpAndRejoin()
-			r.overrideBesideItsStore(nil, r.earlyB)
+			r.loseAllButItsStore(nil, r.earlyB)
+			s.forgetTerms(A)
+			r.overrideBesideItsStore()
 		})
 	})
 }
 
-// branchInOneEra has A go on from an old copy and take some writes, and then the shard without A. Both reach era 1.
+// branchInOneEra has A go on from an old copy and take some writes, and then the shard without A. Both reach the same era.
 // It returns A's disk without its log, and what the shard holds.
 func (s *shard) branchInOneEra(writes int) (other *vfs.MemFS, written values) {
 	copies := s.beginWithoutWitnesses()
@@ -126,28 +197,114 @@ func TestAStoreOfAnotherBranchIsSetAsideThoughItHasTheSameEra(t *testing.T) {
 }
 
 func TestAShorterStoreOfAnotherBranchIsSetAsideThoughItsReplicaHasRejoined(t *testing.T) {
+	for _, hasTerms := range []bool{true, false} {
+		inShard(t, options{}, func(s *shard) {
+			other, written := s.branchInOneEra(shorterBranch)
+			s.rejoinOnABlankDisk(written)
+			if s.restore(A, other); !hasTerms {
+				s.forgetTerms(A)
+			}
+			s.start(A)
+			s.expectSetAsideOnly(A, written)
+		})
+	}
+}
+
+func TestALongerStoreOfAnotherBranchIsSetAsideThoughItsReplicaHasRejoined(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
-		other, written := s.branchInOneEra(shorterBranch)
+		other, written := s.branchInOneEra(longerBranch)
 		s.rejoinOnABlankDisk(written)
 		s.restore(A, other)
 		s.start(A)
+		if time.Sleep(time.Minute); s.status(A).Blocked {
+			s.t.Fatal("it asks for an override, which would adopt that store")
+		}
 		s.expectSetAsideOnly(A, written)
 	})
 }
 
-func TestALongerStoreOfAnotherBranchIsSetAsideThoughItsReplicaHasRejoined(t *testing.T) {
-	const symptom = "it asks for an override, which would adopt that store"
-	knownbug.Expect(t, symptom, func(t *testing.T) {
-		inShard(t, options{}, func(s *shard) {
-			other, written := s.branchInOneEra(longerBranch)
-			s.rejoinOnABlankDisk(written)
-			s.restore(A, other)
-			s.start(A)
-			if time.Sleep(time.Minute); s.status(A).Blocked {
-				s.t.Fatal(symptom)
-			}
-			s.expectSetAsideOnly(A, written)
-		})
+// branchBesideItsReplica has A and B go on without C, and then C and a blank A without B, which is refilled.
+// It returns A's disk from the first branch, and what the shard holds. Both are in the same era.
+func (s *shard) branchBesideItsReplica(writes int) (other *vfs.MemFS, written values) {
+	copies := s.beginWithoutWitnesses()
+	written = s.fill("kept", 20)
+	written[x] = 1
+	s.expect(written, A, B, C)
+	s.crash(A, B, C)
+	s.restore(A, copies[A])
+	s.wipe(B)
+	s.goOnWithout(C)
+	s.fill("other", writes)
+	time.Sleep(time.Second)
+	s.flush(A)
+	other = s.backup(A)
+	s.wipe(A, B)
+	s.goOnWithout(B)
+	s.start(B)
+	s.awaitReady(A, B, C)
+	maps.Copy(written, s.fill("new", 30))
+	s.expect(written, A, B, C)
+	s.crash(A)
+	return other, written
+}
+
+func TestAStoreOfAnotherBranchIsSetAsideThoughItsReplicaWasNeverGivenUp(t *testing.T) {
+	for _, hasLog := range []bool{false, true} {
+		for _, writes := range []int{shorterBranch, longerBranch / 2, longerBranch} {
+			t.Run(fmt.Sprintf("log %t, %d writes", hasLog, writes), func(t *testing.T) {
+				inShard(t, options{}, func(s *shard) {
+					other, written := s.branchBesideItsReplica(writes)
+					if s.replaceFolder(A, storeDir, other); !hasLog {
+						s.replaceFolder(A, logDir, nil)
+					}
+					s.start(A)
+					s.expectSetAsideOnly(A, written)
+				})
+			})
+		}
+	}
+}
+
+// Nothing shows which branch is the later.
+func TestAStoreOfAnotherBranchHaltsAShardThatStarts(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		other, _ := s.branchBesideItsReplica(longerBranch)
+		s.crash(B, C)
+		s.restore(A, other)
+		s.replaceFolder(A, logDir, nil)
+		s.start(A, B, C)
+		s.expectHalt()
+	})
+}
+
+// Blank disks know of no era, so once a store is adopted without its log, the shard enters its eras again.
+func TestAStoreThatEntersItsErasAgainStays(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.impose(false, func(r route) bool { return r.method == wire.Witness })
+		r := s.giveUpAndRejoin()
+		first := raft.Era(s.status(A).Term)
+		goOnFromA := func() {
+			s.wipe(B, C)
+			r.overrideBesideItsStore()
+			s.restartAll()
+			r.written[x] = 1
+			s.flush(A)
+			s.crash(A, B, C)
+		}
+		s.crash(A)
+		for range 2 {
+			s.replaceFolder(A, logDir, nil)
+			goOnFromA()
+		}
+		old := s.backup(A)
+		goOnFromA()
+		s.restore(A, old)
+		s.start(A, B, C)
+		s.awaitReady(A, B, C)
+		r.write("end", A, B, C)
+		if era := raft.Era(s.status(A).Term); era != first || s.has(A, overriddenDir+"/"+storeDir+".2") {
+			s.t.Errorf("the store is set aside, or era %d is not %d", era, first)
+		}
 	})
 }
 

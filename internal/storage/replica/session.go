@@ -73,7 +73,7 @@ func newSession(ctx context.Context, r *Replica) *session {
 	return s
 }
 
-func (s *session) begin(opened *store.Store, storeEra uint64, log *wal.Log, contents wal.Contents) {
+func (s *session) begin(opened *store.Store, eras storeEras, log *wal.Log, contents wal.Contents) {
 	s.recallDamage(opened)
 	s.recallLoss()
 	s.store.Store(opened)
@@ -81,7 +81,7 @@ func (s *session) begin(opened *store.Store, storeEra uint64, log *wal.Log, cont
 	s.node = raft.New(raft.Config{
 		Self: s.self, Incarnation: s.newIncarnation(), Knows: s.cfg.knows,
 		State: contents.State, Log: contents.Log, Commit: contents.Commit, Stored: opened.Durable(), Mended: opened.Mended(),
-		StoreEra: storeEra,
+		StoreEra: eras.latest, StoreTerms: eras.terms,
 	})
 	s.applier.tasks = make(chan task, maxTasks)
 	s.trimming.purged = opened.Purged()

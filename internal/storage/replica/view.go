@@ -39,7 +39,7 @@ type view struct {
 	// sources lists the peers to refill from, the best first, and then raft.None.
 	sources [raft.Size - 1]int
 	// eras holds that of each peer's last commit.
-	eras [raft.Size]uint64
+	eras [raft.Size]eraMark
 	full bool
 	// lacksRoom is a peer that is recovering on a full disk, or raft.None.
 	lacksRoom int
@@ -86,7 +86,7 @@ func (s *session) publish() {
 		if reachable && status.Knows < version4 { // a blank disk has no other sign of an upgrade
 			s.recordUpgrade()
 		}
-		v.eras[peer] = raft.Era(status.Commit.Term)
+		v.eras[peer] = markOf(status)
 		v.peerCommit = max(v.peerCommit, status.Commit.Index)
 		v.bothCommit = min(v.bothCommit, status.Commit.Index)
 		v.alone = v.alone && (s.contacts[peer].unanswered || peer == v.excluded)
@@ -99,6 +99,8 @@ func (s *session) publish() {
 			if !status.HasDoubtfulStore() {
 				sources = append(sources, peer)
 			}
+		case s.node.IsPresent(peer):
+			answering++
 		default:
 			v.blocked = false // it has yet to be asked
 		}

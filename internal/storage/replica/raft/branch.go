@@ -100,3 +100,21 @@ func (n *Node) isGivenUpByHearsay(m Message) bool {
 	isNews := m.Override.Absent == n.self && m.Override.Term > n.state.Override.Term
 	return n.role != Recovering && isNews && m.HasDoubtfulStore() && !m.Forced
 }
+
+// EraTerms lists the terms in which a store's eras began. They show its branch, also when its log is lost.
+// A store that was adopted without its log may have begun an era twice.
+type EraTerms []uint64
+
+// RuleOut reports whether the store has entered the era of a term, but never by that term.
+func (terms EraTerms) RuleOut(began uint64) bool {
+	isOfThatEra := func(term uint64) bool { return Era(term) == Era(began) }
+	return slices.ContainsFunc(terms, isOfThatEra) && !slices.Contains(terms, began)
+}
+
+// conflictOfBranches returns what follows for a store of another branch than that of s, which has an override of its own.
+func (s Status) conflictOfBranches() Conflict {
+	if s.Role == Recovering {
+		return Contradicted
+	}
+	return Overridden
+}

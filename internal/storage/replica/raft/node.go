@@ -16,6 +16,7 @@ type State struct {
 	Version uint64 `json:",omitempty"`
 	Leaps   Leaps  `json:",omitzero"`
 	// EraBegan is the term to which the last committed override has leapt, or 0. It outlasts that Leap.
+	// A replica that recovers learns it with the override, so it may be of a later era than the log.
 	EraBegan uint64 `json:",omitzero"`
 }
 
@@ -37,6 +38,8 @@ type Config struct {
 	Stored, Mended uint64
 	// StoreEra is the latest Era that the store is known to have reached.
 	StoreEra uint64
+	// StoreTerms are those in which the store's eras began, as far as is known.
+	StoreTerms EraTerms
 }
 
 // An Update is what must be durable before anything else happens: first Entries, then State.
@@ -77,9 +80,11 @@ type Node struct {
 	// inherited is how far either had taken the store at the start, or when the current era began.
 	mended    uint64
 	inherited uint64
-	storeEra  uint64
-	conflict  Conflict
-	unsaved   Update
+	// storeEra and storeTerms are those of the Config.
+	storeEra   uint64
+	storeTerms EraTerms
+	conflict   Conflict
+	unsaved    Update
 	// noRoom says that the log could not take the first entry of a term.
 	noRoom bool
 }
@@ -92,6 +97,8 @@ type peer struct {
 	reachable bool
 	// answered is true from a reply of the peer's until a call to it fails, or it is fenced.
 	answered bool
+	// doubts says that an override has given it up, and that its last reply shows that it does not believe so.
+	doubts bool
 	// greeted is the incarnation for which this replica has already left a term.
 	greeted uint64
 	// hello, vote and takeOver are requests that the peer is owed.
@@ -111,7 +118,8 @@ func New(cfg Config) *Node {
 	n := &Node{
 		self: cfg.Self, incarnation: cfg.Incarnation, knows: cfg.Knows, state: cfg.State, log: cfg.Log,
 		commit: max(cfg.Commit, cfg.State.Base.Index), leader: None,
-		stored: cfg.Stored, mended: cfg.Mended, inherited: max(cfg.Stored, cfg.Mended), storeEra: cfg.StoreEra,
+		stored: cfg.Stored, mended: cfg.Mended, inherited: max(cfg.Stored, cfg.Mended),
+		storeEra: cfg.StoreEra, storeTerms: cfg.StoreTerms,
 	}
 	n.state.Leaps = n.state.Leaps.through(n.commit) // damage may have cut the log short
 	// A crash may have come between saving entries and saving their term.
@@ -219,6 +227,7 @@ func (n *Node) Answer(m Message) Message {
 // Step takes the reply to a request that this Node made, and reports whether the call made progress.
 func (n *Node) Step(m Message) (progress bool) {
 	p := &n.peers[m.From]
+	p.doubts = m.Role == Recovering && n.isFromGivenUpDisk(m)
 	before := *p
 	if !n.observe(m) {
 		return false
@@ -260,7 +269,7 @@ func (n *Node) Step(m Message) (progress bool) {
 // Unreachable says that a call to a peer has failed.
 func (n *Node) Unreachable(peer int) {
 	p := &n.peers[peer]
-	p.reachable, p.answered, p.hello, p.takeOver = false, false, false, false
+	p.reachable, p.answered, p.doubts, p.hello, p.takeOver = false, false, false, false, false
 	n.recovery.heard[peer] = false
 }
 

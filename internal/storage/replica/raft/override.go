@@ -1,5 +1,7 @@
 package raft
 
+import "slices"
+
 // An override gives up committed entries, and later entries take their indexes. So a disk that still has the old
 // ones, in its log or applied to its store, must not go on. Each override begins a new era of terms, which tells such
 // a disk from one that contradicts its shard for no known reason.
@@ -44,7 +46,7 @@ func (n *Node) Conflict() Conflict { return n.conflict }
 func (n *Node) Override(absent int) bool {
 	possible := n.role == Recovering
 	if absent != None {
-		possible = !n.peers[absent].reachable && n.peers[Third(n.self, absent)].reachable
+		possible = !n.peers[absent].reachable && n.IsPresent(Third(n.self, absent))
 	}
 	if !possible || n.Obstacle() == NoObstacle {
 		return false
@@ -64,6 +66,15 @@ func (n *Node) Override(absent int) bool {
 	return true
 }
 
+// IsPresent reports whether a peer can take part in an override. One that doubts that it was given up is not
+// reachable, since nothing that it says counts. But it will believe the override.
+func (n *Node) IsPresent(peer int) bool { return n.peers[peer].reachable || n.peers[peer].doubts }
+
+// isFromGivenUpDisk reports whether the sender has yet to learn that the last override has given it up.
+func (n *Node) isFromGivenUpDisk(m Message) bool {
+	return m.Override.Term < n.state.Override.Term && n.state.Override.Absent == m.From
+}
+
 // isOverriding reports whether the log has yet to get the first entry after an override.
 func (n *Node) isOverriding() bool { return n.state.Override.Term > n.log.last.Term }
 
@@ -80,14 +91,19 @@ func (n *Node) learnOverride(m Message) bool {
 	own := n.state.Override
 	switch {
 	case n.conflict != NoConflict:
-	case m.Override.Term < own.Term && own.Absent == m.From:
+	case n.isFromGivenUpDisk(m):
 		n.welcome(m) // its disk may be blank, and then it recovers from this reply
 		return false
 	case m.Override.Term < own.Term, m.Override.Term == own.Term && own.Absent != None, m.Override == own:
-	case m.Override.Absent == n.self && (n.log.last.Index > 0 || n.stored > 0) && !n.isAheadSinceRejoining(m):
+	case m.Override.Absent == n.self && (n.log.last.Index > 0 || n.stored > 0) && !n.hasRejoined(m):
 		n.conflict = Overridden
+	case m.Override.Term > own.Term && n.inherited > n.log.last.Index && n.storeTerms.RuleOut(m.overrideBegan()):
+		n.conflict = m.conflictOfBranches()
 	default:
 		n.state.Override, n.recovery.planned = m.Override, false
+		if began := m.overrideBegan(); n.role == Recovering && Era(began) > Era(n.state.EraBegan) {
+			n.state.EraBegan = began // for a peer that hears of the override from this replica first
+		}
 	}
 	// The peer's log has all that an override kept, and ends before what this one has committed.
 	if m.Last.Index <= n.commit && Era(m.Last.Term) > Era(n.log.At(n.commit).Term) {
@@ -96,12 +112,21 @@ func (n *Node) learnOverride(m Message) bool {
 	return n.conflict == NoConflict
 }
 
-// isAheadSinceRejoining reports whether the store is from after the sender's override, unlike the log, and has entries
-// that the sender lacks. Its era alone does not show that, since another branch may have reached the same one.
-func (n *Node) isAheadSinceRejoining(m Message) bool {
-	began := m.Override.Term
-	hasRejoined := n.storeEra >= Era(began) && m.Joined[n.self] >= began
-	return hasRejoined && n.state.Override.Term < began && n.inherited > m.Last.Index
+// hasRejoined reports whether the store is from after the sender's override, unlike the log. Its era alone does not
+// show that, since another branch may have reached the same one. If no term tells, the sender must know of the
+// replica's return, and lack entries that the store has.
+func (n *Node) hasRejoined(m Message) bool {
+	first := m.Override.Term
+	isLikely := n.storeEra >= Era(first) && m.Joined[n.self] >= first && n.inherited > m.Last.Index
+	return n.state.Override.Term < first && (slices.Contains(n.storeTerms, m.overrideBegan()) || isLikely)
+}
+
+// overrideBegan returns the term in which the era of s.Override began, or 0 if that is unknown.
+func (s Status) overrideBegan() uint64 {
+	if Era(s.EraBegan) != Era(s.Override.Term) {
+		return 0
+	}
+	return s.EraBegan
 }
 
 // contradict notes that the replica has committed what the shard, whose log ends at last, has not.
