@@ -37,11 +37,14 @@ func newReceiver(t *testing.T) receiver {
 // manual returns the first block of code under a heading, aimed at the cluster.
 func (r receiver) manual(heading string) string {
 	r.t.Helper()
-	page, err := os.ReadFile("../../../../docs/senders.md")
-	check(r.t, err)
-	_, section, _ := strings.Cut(string(page), "\n## "+heading+"\n")
+	return strings.NewReplacer("https://sluice.example:9400", r.URL, "/etc/sluice-client", r.credentials).Replace(blockUnder(r.t, heading))
+}
+
+func blockUnder(t *testing.T, heading string) string {
+	t.Helper()
+	_, section, _ := strings.Cut(e2e.RepositoryFile(t, "docs/senders.md"), "## "+heading+"\n")
 	_, block, _ := strings.Cut(strings.Split(section, "```")[1], "\n")
-	return strings.NewReplacer("https://sluice.example:9400", r.URL, "/etc/sluice-client", r.credentials).Replace(strings.TrimSpace(block))
+	return strings.TrimSpace(block)
 }
 
 func (r receiver) token(role string) string {
@@ -167,14 +170,17 @@ func TestSendersVmagentAndVmctl(t *testing.T) {
 	call(t, "http://"+agent+"/api/v1/import", line("relayed"))
 	r.await("relayed", values)
 
-	call(t, "http://"+victoria+"/api/v1/import", line("moved"))
-	e2e.Eventually(t, func() error {
-		call(t, "http://"+victoria+"/internal/force_flush", "")
-		if held := call(t, "http://"+victoria+"/api/v1/export?match[]=moved&start=1", ""); len(held) == 0 {
-			return fmt.Errorf("%s does not show its samples yet", victoria)
-		}
-		return nil
-	})
+	addToSource := func(name string) {
+		call(t, "http://"+victoria+"/api/v1/import", line(name))
+		e2e.Eventually(t, func() error {
+			call(t, "http://"+victoria+"/internal/force_flush", "")
+			if held := call(t, "http://"+victoria+"/api/v1/export?start=1&match[]="+name, ""); len(held) == 0 {
+				return fmt.Errorf("%s does not show its samples yet", victoria)
+			}
+			return nil
+		})
+	}
+	addToSource("moved")
 	e2e.Tool(t, "vmctl")
 	command := strings.NewReplacer("victoria.example:8428", victoria, "localhost:8429", agent).Replace(r.manual("vmctl"))
 	vmctl := exec.CommandContext(t.Context(), e2e.Tool(t, "script"), "-qec", command, "/dev/null") // 1.79 needs a terminal
@@ -182,29 +188,56 @@ func TestSendersVmagentAndVmctl(t *testing.T) {
 		t.Fatalf("%v: %s", err, out)
 	}
 	r.await("moved", values)
+
+	// The check may pass only once Sluice has all that the source has.
+	e2e.Tool(t, "curl")
+	checkCopy := func() e2e.Outcome {
+		script := strings.ReplaceAll(r.manual("Checking the copy"), "victoria.example:8428", victoria)
+		return e2e.Shell(t, t.TempDir(), script, r.token("write"), "no_proxy=*")
+	}
+	addToSource("missed")
+	checkCopy().Succeeded()
+	r.await("missed", values)
+
+	call(t, "http://"+agent+"/api/v1/import", strings.Replace(line("rival"), "230.5", "231", 1))
+	r.await("rival", "231,")
+	addToSource("rival")
+	if out := checkCopy(); out.Status == 0 || !strings.Contains(out.Stderr, "rival") {
+		t.Errorf("with another value in Sluice, the check exits with %d: %s", out.Status, out.Stderr)
+	}
 }
 
-func TestSendersTelegrafGoesOnAfterARefusal(t *testing.T) {
+// CI has no Telegraf, so it can only see that these stay in the manual.
+func TestSendersTelegrafHasTheSettingsThatLoseNothing(t *testing.T) {
+	t.Parallel()
+	for _, setting := range []string{"use_batch_format = false", "non_retryable_statuscodes = [400]"} {
+		if !strings.Contains(blockUnder(t, "Telegraf"), "\n  "+setting+"\n") {
+			t.Errorf("the manual lacks %s", setting)
+		}
+	}
+}
+
+func TestSendersTelegrafSendsEverySampleAndGoesOnAfterARefusal(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("telegraf"); err != nil {
 		t.Skip("telegraf is not on PATH; neither Debian nor conda-forge has it")
 	}
 	r, dir := newReceiver(t), t.TempDir()
 	readings, config := filepath.Join(dir, "readings"), filepath.Join(dir, "telegraf.conf")
-	// Batches of one sample, of which the second is a rival to the first.
-	at := time.Now().Truncate(time.Second).UnixNano()
-	check(t, os.WriteFile(readings, fmt.Appendf(nil, "grid volts=230 %d\ngrid volts=231 %[1]d\ngrid amps=7 %[1]d\n", at), 0o600))
+	// One batch has a rival to its first sample, and then later samples of that series and of another.
+	at := time.Now().Unix()
+	const lines = "grid volts=230 %[1]d000000000\ngrid volts=231 %[1]d000000000\ngrid volts=232 %[2]d000000000\ngrid amps=7 %[2]d000000000\n"
+	check(t, os.WriteFile(readings, fmt.Appendf(nil, lines, at-1, at), 0o600))
 	check(t, os.WriteFile(config, fmt.Appendf(nil, `[agent]
   interval = "1s"
   flush_interval = "200ms"
-  metric_batch_size = 1
 [[inputs.file]]
   files = [%q]
 %s
 `, readings, r.manual("Telegraf")), 0o600))
 	background(t, "telegraf --config "+config, r.token("write"))
 	r.await("grid_amps", `"values":[7]`)
-	r.await("grid_volts", `"values":[230]`)
+	r.await("grid_volts", `"values":[230,232]`)
 	if r.Metric("root-0", "sluice_refused_writes_total") == 0 {
 		t.Error("the rival was not refused")
 	}
