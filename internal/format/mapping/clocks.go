@@ -64,18 +64,43 @@ func (p *plan) needsClock(clock *column) bool {
 	return 4*(countGroups(all...)-countGroups(without(all, clock)...)) >= len(clock.cells)
 }
 
-// checkUnusedClock asks if the times looked whole, and yet a column of times of day may belong to them.
+// checkUnusedClock asks if the times looked whole, and yet a column of times of day, hours or periods may belong to them.
 func (p *plan) checkUnusedClock() error {
 	if p.times.main == nil || p.times.clock != nil {
 		return nil
 	}
-	for _, c := range p.free(func(c *column) bool { return c.content == clock && c.namesClock() && !c.partition }) {
-		if p.needsClock(c) || p.mayCompleteDates(c) {
-			return fmt.Errorf("%s may be the rows' times of day; if %s has just their dates, give %s and their zone with --tz, or else %s",
-				list(c), list(p.times.main), flags("--time-column", p.times.main, c), flags("--drop-label", c))
+	for _, c := range p.free(func(c *column) bool { return !c.partition }) {
+		if !p.mayBeClock(c) {
+			continue
 		}
+		err := fmt.Errorf("%s may be the rows' times of day; if %s has just their dates, give %s and their zone with --tz, or else %s",
+			list(c), list(p.times.main), flags("--time-column", p.times.main, c), flags("--drop-label", c))
+		if c.isNumeric() {
+			err = fmt.Errorf("%w, or name it with --label-column or --value-column", err)
+		}
+		return err
 	}
 	return nil
+}
+
+// mayBeClock reports whether c may say when in the day a row is. The less its name says so, the more its cells must.
+func (p *plan) mayBeClock(c *column) bool {
+	main := p.times.main
+	dividesDates := func(isDates bool) bool { return p.mayHoldLocalDates(main, isDates) && p.needsClock(c) }
+	switch {
+	case c.content == clock && c.namesClock():
+		return p.needsClock(c) || p.mayCompleteDates(c)
+	case c.content == clock:
+		return dividesDates(true)
+	case !c.isNumeric():
+		return false
+	case c.named(hourNames + " " + surePeriodNames):
+		return dividesDates(true) || p.mayCompleteDates(c)
+	case c.named(periodNames):
+		return c.distinct() >= manyRows && dividesDates(true)
+	}
+	isNameless := !c.isIdentifier() && !c.isMeasured() && !c.mayNameDevices()
+	return isNameless && c.content == integer && !main.holdsDays() && c.spansDay() && dividesDates(main.namesDates())
 }
 
 // joinClock puts a time of day on a day. One that only repeats the day's own time changes nothing.

@@ -66,3 +66,57 @@ func TestDevicesThatNeitherNameNorRhythmShowsAreNoReadings(t *testing.T) {
 		}
 	})
 }
+
+func TestTheRowsOfAnOutageHideNoDevices(t *testing.T) {
+	outages := map[string]func(row int) bool{
+		"later":   func(int) bool { return false },
+		"one row": func(row int) bool { return row == 20 },
+		"nights":  func(row int) bool { return row%100 >= 40 },
+	}
+	for outage, isOut := range outages {
+		for _, form := range []struct{ number, missing string }{{"%d", ""}, {"%d.0", ""}, {"%d", "NaN"}, {`"%d,0"`, "NA"}} {
+			for _, name := range []string{"inverter", "panel"} {
+				t.Run(fmt.Sprint(outage, form, name), func(t *testing.T) {
+					// The row's number is there in an outage too.
+					table := lines(",time,"+name+",kw", 240, func(i int) string {
+						cells := fmt.Sprintf(form.number+",7", 1+i%3)
+						if isOut(i) {
+							cells = form.missing + "," + form.missing
+						}
+						return fmt.Sprintf("%d,2027-05-14 %02d:%02d,%s", i, i/60, i%60, cells)
+					})
+					expectLast(t, table, settings{}, "!--label-column "+name)
+					expectLast(t, table, settings{Options: Options{ValueColumns: []string{"kw"}}}, "!--label-column "+name)
+				})
+			}
+		}
+	}
+}
+
+func TestReadingsWithGapsDoNotTakeTurns(t *testing.T) {
+	for name, cells := range map[string]func(i int) string{
+		"a charge that falls, with its signal": func(i int) string { return [4]string{fmt.Sprintf("%d.0,-70", 100-i/40), ",", ",", ","}[i%4] },
+		"on and off, as events":                func(i int) string { return [4]string{"1", "", "0"}[i%4] + ",-70" },
+		"a steady charge that misses rows":     func(i int) string { return [4]string{"", "100", "100", "100"}[i%4] + ",-70" },
+		"fractions":                            func(i int) string { return fmt.Sprintf("%d.5,-70", i%3) },
+	} {
+		table := lines("time,battery,rssi", 240, func(i int) string { return fmt.Sprintf("2027-05-14 %02d:%02d,%s", i/60, i%60, cells(i)) })
+		if _, err := read(table, settings{}); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestFloatsOfDayAndNightDoNotTakeTurns(t *testing.T) {
+	for _, times := range []struct{ header, layout string }{{"time", time.DateTime}, {"date,time", "2006-01-02,15:04"}} {
+		table := func(every time.Duration, cells ...string) string {
+			return lines(times.header+",inverter,kw", 60, func(i int) string {
+				at := time.Date(2027, 5, 14, 0, 0, 0, 0, time.UTC).Add(time.Duration(i) * every)
+				return fmt.Sprintf("%s,%s,1.5", at.Format(times.layout), cells[i%2])
+			})
+		}
+		expectLast(t, table(12*time.Hour, "0.0", "3000.0"), settings{}, "2027-06-12T12:00 1.5")
+		expectLast(t, table(12*time.Hour, "1.0", "2.0"), settings{}, "!--label-column inverter")
+		expectLast(t, table(time.Minute, "101.0", "205.0"), settings{}, "!--label-column inverter")
+	}
+}

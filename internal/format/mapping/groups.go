@@ -50,7 +50,7 @@ func (g *rowGroups) changes(c *column) bool {
 }
 
 // takeTurnsIn reports whether, within a series and in the order of time, c's cells come round at even intervals.
-// Readings either stay, or come back by chance.
+// Readings either stay, or come back by chance. An empty cell is nobody's turn.
 func (g *rowGroups) takeTurnsIn(c *column, times []*column) bool {
 	order := make([]int, len(c.cells))
 	for row := range order {
@@ -63,13 +63,18 @@ func (g *rowGroups) takeTurnsIn(c *column, times []*column) bool {
 	type turn struct{ seen, at, gap, even int }
 	parts, n := refine(g.series, c)
 	turns := make([]turn, n)
+	var last *turn
 	for at, row := range order {
+		if c.cells[row] == "" {
+			continue
+		}
 		t := &turns[parts[row]]
 		gap := at - t.at
-		if t.seen > 1 && gap > 1 && 4*max(gap-t.gap, t.gap-gap) <= gap {
+		if t.seen > 1 && t != last && 4*max(gap-t.gap, t.gap-gap) <= gap {
 			t.even++
 		}
 		t.seen, t.at, t.gap = t.seen+1, at, gap
+		last = t
 	}
 	// A device that reports more often than the others fills the rows between theirs, so the commonest cell is not judged.
 	slices.SortStableFunc(turns, func(a, b turn) int { return b.seen - a.seen })

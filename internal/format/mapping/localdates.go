@@ -47,18 +47,28 @@ func (c *column) namesDates() bool {
 	return c.says("date day datum dato fecha") && !strings.Contains(c.word, "time")
 }
 
-// mayCompleteDates reports whether clock may be the time of day that the main column's instants lack.
-// It is not if it repeats their own, or is midnight.
-func (p *plan) mayCompleteDates(clock *column) bool {
+// mayCompleteDates reports whether c may be the time of day that the main column's instants lack.
+// It is not if it repeats their own, or is midnight. An hour may also be the one that they lie in, by its start or its end.
+func (p *plan) mayCompleteDates(c *column) bool {
 	main := p.times.main
 	if p.times.isGiven || main.named(timeNames) || !p.mayHoldLocalDates(main, main.namesDates()) {
 		return false
 	}
-	for row, text := range clock.cells {
+	if c.isNumeric() && c.named(periodNames) {
+		return c.distinct() > 1
+	}
+	for row, text := range c.cells {
 		day, dayErr := main.timeAt(row, cell.DayFirst)
-		at, err := cell.Clock(clock.timeText(text))
+		if c.isNumeric() {
+			text = strings.TrimSuffix(text, ".0")
+		}
+		at, err := cell.Clock(c.timeText(text))
+		repeats := func(own int64) bool {
+			ahead := at.Written() - own
+			return ahead == 0 || c.isNumeric() && -hourMillis < ahead && ahead <= hourMillis
+		}
 		own := []int64{0, sinceMidnight(day.Written()), sinceMidnight(day.Millis + p.offsetAt(day))}
-		if dayErr == nil && err == nil && !slices.Contains(own, at.Written()) {
+		if dayErr == nil && err == nil && !slices.ContainsFunc(own, repeats) {
 			return true
 		}
 	}

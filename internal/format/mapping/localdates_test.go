@@ -3,6 +3,7 @@ package mapping
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // Oslo's midnights on either side of a change of the clocks.
@@ -39,4 +40,54 @@ func TestATimeOfDayBesideLocalMidnightsIsNotLeftOut(t *testing.T) {
 	}
 	expectLast(t, "date,time,kw\n2027-05-14T06:00:00Z,06:00,1", settings{}, "14T06:00 1")
 	expectLast(t, "date,time,kw\n2027-05-14T06:00:00Z,08:00,1", inOslo(t, settings{}), "14T06:00 1")
+}
+
+// twoDays returns a table with a row for each of two days and each number from first to last.
+func twoDays(header string, days [2]string, first, last int) string {
+	table, n := header+",kw", last-first+1
+	for i := range 2 * n {
+		table += fmt.Sprintf("\n%s,%d,%d.5", days[i/n], first+i%n, i)
+	}
+	return table
+}
+
+func TestHoursOrPeriodsBesideLocalMidnightsAreNoLabel(t *testing.T) {
+	for _, days := range localMidnights {
+		for name, numbers := range map[string][2]int{
+			"settlement_period": {15, 18}, "period": {1, 46}, "position": {1, 96}, "block": {1, 48},
+			"hour_ending": {1, 24}, "Stunde": {0, 23}, "hr": {6, 9}, "hour": {7, 7},
+		} {
+			table := twoDays("date,"+name, days, numbers[0], numbers[1])
+			for _, s := range []settings{{}, inOslo(t, settings{})} {
+				expectLast(t, table, s, "!--time-column date --time-column "+name)
+			}
+		}
+		expectLast(t, twoDays("date,HE", days, 1, 24), given("date"), "!--time-column date --time-column HE")
+		expectLast(t, twoDays("timestamp,HE", days, 1, 24), settings{}, "!--time-column timestamp --time-column HE")
+		expectLast(t, twoDays("date,HE", days, 1, 24), inOslo(t, given("date", "HE")), "14T22:00 47.5")
+		periods := inOslo(t, given("date", "block"))
+		periods.Period = 30 * time.Minute
+		expectLast(t, twoDays("date,block", days, 1, 48), periods, "14T21:30 95.5")
+
+		for header, cells := range map[string][2]string{"hour": {"7.0", "8.0"}, "ptu": {"37", "38"}} {
+			expectLast(t, fmt.Sprintf("date,%s,kw\n%s,%s,1\n%s,%s,2", header, days[0], cells[0], days[1], cells[1]), settings{}, "!--time-column "+header)
+		}
+		ranges := fmt.Sprintf("date,interval,kw\n%s,00:00-00:30,1\n%[1]s,00:30-01:00,2", days[0])
+		expectLast(t, ranges, settings{}, "!--time-column date --time-column interval")
+	}
+}
+
+func TestOtherNumbersBesideLocalMidnightsNeedNoFlag(t *testing.T) {
+	for _, days := range localMidnights {
+		for name, numbers := range map[string][2]int{
+			"meter": {1, 24}, "inverter": {1, 48}, "pump": {1, 30}, "period": {1, 3}, "slot": {1, 8},
+			"hour": {0, 0}, "hour_ending": {1, 1}, "settlement_period": {1, 1}, "hr": {62, 62},
+		} {
+			if _, err := read(twoDays("date,"+name, days, numbers[0], numbers[1]), settings{}); err != nil {
+				t.Errorf("%s beside %s: %v", name, days[0], err)
+			}
+		}
+	}
+	expectLast(t, "date,hour,kw\n2027-05-14T06:30:00Z,6,1", settings{}, "14T06:30 1")
+	expectLast(t, "date,hour,kw\n2027-05-14T06:00:00Z,8,1", inOslo(t, settings{}), "14T06:00 1")
 }

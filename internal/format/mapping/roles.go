@@ -99,6 +99,8 @@ func (p *plan) roleOf(c *column, wide bool, rows *rowGroups) role {
 		return unread
 	case p.LabelColumns == nil && p.allLabels == nil && c.mayBeFloatedID():
 		return inDoubt
+	case p.LabelColumns == nil && p.allLabels == nil && c.content == fraction && p.mayNumberDevices(c, rows):
+		return inDoubt // one empty cell makes pandas write floats
 	case wide && (c.content == fraction || c.content == empty && !c.isIdentifier()):
 		return asValue
 	case p.LabelColumns != nil || p.allLabels != nil:
@@ -158,10 +160,10 @@ const floatDigits, idDigits, meterDigits = 15, 10, 13
 // roleOfNumbers tells identifiers from readings. An identifier tells apart the rows of one time, or never changes.
 func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 	distinct := c.distinct()
-	least, greatest := c.bounds()
+	_, greatest := c.bounds()
 	whole := c.content == integer && !c.isMeasured()
 	identifies := rows.splitBy(c) && (2*distinct <= len(c.cells) || !wide)
-	countsPeriods := p.times.holdsDays() && least <= 1 && periodOf(greatest-least+1) != 0
+	countsPeriods := p.times.holdsDays() && c.spansDay()
 	switch {
 	case identifies && whole && (countsPeriods || c.mayHoldMilliseconds()):
 		return inDoubt
@@ -186,18 +188,6 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 		return unread
 	}
 	return inDoubt
-}
-
-// mayNumberDevices recognises, under a name like panel, the numbers of devices that never report at one time.
-// The name alone does not: a battery may be its charge, and a room its temperature.
-func (p *plan) mayNumberDevices(c *column, rows *rowGroups) bool {
-	present := &column{cells: slices.DeleteFunc(slices.Clone(c.cells), p.isAbsent)}
-	if least, greatest := c.bounds(); c.named("module panel rack") && least == 1 && greatest > 1 && greatest == present.distinct() {
-		return true
-	}
-	// A reading may come in every few rows, but a device's number is missing only by accident.
-	isSparse := 3*len(present.cells) < 2*len(c.cells)
-	return c.named(partNames+" "+seriesNames) && !c.named("signal quantity measurement") && !isSparse && rows.takeTurnsIn(c, p.times.all())
 }
 
 // askAbout returns an error with the flags for each thing that the columns may be.

@@ -19,8 +19,9 @@ const (
 	// Of millisecondNames, only the sure ones cannot be those of a duration.
 	sureMillisecondNames = "millisecond millitm"
 	millisecondNames     = sureMillisecondNames + " milliseconds millis msec ms"
-	periodNames          = "period settlement_period settlementperiod trading_period tradingperiod " +
-		"interval slot position ptu isp"
+	// Of periodNames, only the sure ones cannot be those of a tariff, a month or a place.
+	surePeriodNames = "settlement_period settlementperiod trading_period tradingperiod ptu isp"
+	periodNames     = surePeriodNames + " period interval slot position"
 )
 
 // timeColumns are the columns that together give a row's time. Absent ones are nil.
@@ -184,6 +185,12 @@ func periodOf(count int) int {
 		}
 	}
 	return 0
+}
+
+// spansDay reports whether c's numbers run from 0 or 1 through as many periods as a day has.
+func (c *column) spansDay() bool {
+	least, greatest := c.bounds()
+	return least <= 1 && periodOf(greatest-least+1) != 0
 }
 
 // checkClock works out what the numbers in the clock column count.
