@@ -86,7 +86,9 @@ func (a *attempts) failed(ctx context.Context, err error) error {
 	case failure.LimitBytes > 0 && failure.NeededBytes > failure.LimitBytes:
 		return err
 	case failure.Code == fault.MemoryBudget || isQueuedWrite(err):
-		a.heard = time.Now()
+		if time.Since(a.failing) < budgetPatience { // or a dead server beside this one would never be overdue
+			a.heard = time.Now()
+		}
 		since, patience, pause = a.failing, budgetPatience, budgetPause+rand.N(budgetPause)
 	case failure.Code != fault.Unavailable:
 		return err

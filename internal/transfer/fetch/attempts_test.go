@@ -34,6 +34,21 @@ func TestAQueuedWriteIsSentAgainLongerThanOneThatFailed(t *testing.T) {
 	}
 }
 
+func TestARequestGivesUpBesideAFullServerAndADeadOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Client{config: Config{Servers: []string{"full", "dead"}, RetryFor: DefaultRetryFor, Notify: func(string) {}}}
+		c.answered.Store(true)
+		answers := map[string]error{"full": fault.New(fault.MemoryBudget, "full"), "dead": fault.New(fault.Unavailable, "dead")}
+		began, attempts := time.Now(), c.newAttempts(0)
+		for err := error(nil); err == nil && time.Since(began) < 2*budgetPatience; {
+			err = attempts.failed(t.Context(), answers[attempts.server()])
+		}
+		if took := time.Since(began); took < budgetPatience || took > budgetPatience+2*DefaultRetryFor {
+			t.Errorf("it went on for %v", took)
+		}
+	})
+}
+
 // A restarter is servers that each take work to answer, and are down in the given spans of seconds.
 type restarter struct {
 	began time.Time
