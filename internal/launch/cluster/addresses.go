@@ -16,6 +16,9 @@ import (
 // assignAddresses gives each node a free address on loopback.
 func assignAddresses(nodes []*topology.Node, guard *ports.Guard) error {
 	addresses, err := guard.Claim(len(nodes))
+	for err == nil && !guard.Start(addresses) { // a stopped cluster is coming back to that block
+		addresses, err = guard.Claim(len(nodes))
+	}
 	for i, address := range addresses {
 		nodes[i].Address = address
 	}
@@ -28,7 +31,8 @@ func assignAddresses(nodes []*topology.Node, guard *ports.Guard) error {
 // the port may be a copy of this cluster, whose nodes would take these for their peers.
 func (f *folder) reclaimAddresses(ctx context.Context, t *topology.Topology, guard *ports.Guard, warn func(error)) error {
 	addresses := slices.Collect(maps.Values(addressesOf(t)))
-	// Another command with the guard is about to leave the block, or to start its nodes there.
+	isAlone := guard.Start(addresses)
+	// Whoever else has the guard may be about to leave the block.
 	patient, cancel := context.WithTimeout(ctx, exitGrace)
 	defer cancel()
 	poll(patient, func() bool { return guard.Keep(addresses) })
@@ -36,7 +40,7 @@ func (f *folder) reclaimAddresses(ctx context.Context, t *topology.Topology, gua
 	patient, cancel = context.WithTimeout(ctx, exitGrace)
 	defer cancel()
 	taken := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool {
-		return !errors.Is(awaitFree(patient, n.Address), syscall.EADDRINUSE)
+		return isAlone && !errors.Is(awaitFree(patient, n.Address), syscall.EADDRINUSE)
 	})
 	if len(taken) == 0 || ctx.Err() != nil {
 		return ctx.Err()

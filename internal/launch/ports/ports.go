@@ -25,7 +25,10 @@ const (
 )
 
 // A Guard keeps Claim, in any process, away from some blocks. The zero value guards none.
-type Guard struct{ blocks map[int]net.Listener }
+type Guard struct {
+	blocks map[int]net.Listener
+	starts map[int]net.PacketConn
+}
 
 // Claim returns free addresses, and guards them.
 func (g *Guard) Claim(count int) ([]string, error) {
@@ -59,17 +62,42 @@ func (g *Guard) Claim(count int) ([]string, error) {
 // Keep guards addresses from an earlier Claim. It reports false if another Guard has one of their blocks.
 func (g *Guard) Keep(addresses []string) bool {
 	all := true
-	for _, text := range addresses {
-		at, err := netip.ParseAddrPort(text)
-		port := int(at.Port())
-		if err != nil || port < lowestPort || port%blockPorts == 0 {
-			continue // Claim did not choose it
-		}
-		if base := port - port%blockPorts; g.blocks[base] == nil && !g.listen(base) {
+	for _, base := range blocksOf(addresses) {
+		if g.blocks[base] == nil && !g.listen(base) {
 			all = false
 		}
 	}
 	return all
+}
+
+// Start says that processes are about to listen on addresses, which look free until they do. It reports false if
+// another Guard has said so for one of their blocks. The mark is the block's first port in UDP, since a Guard
+// that only keeps the block for a stopped cluster has it in TCP.
+func (g *Guard) Start(addresses []string) bool {
+	if g.starts == nil {
+		g.starts = make(map[int]net.PacketConn)
+	}
+	for _, base := range blocksOf(addresses) {
+		if g.starts[base] == nil {
+			mark, err := net.ListenPacket("udp", address(base))
+			if err != nil {
+				return false
+			}
+			g.starts[base] = mark
+		}
+	}
+	return true
+}
+
+// blocksOf returns the first port of each address's block, unless Claim cannot have chosen it.
+func blocksOf(addresses []string) (bases []int) {
+	for _, text := range addresses {
+		at, err := netip.ParseAddrPort(text)
+		if port := int(at.Port()); err == nil && port >= lowestPort && port%blockPorts != 0 {
+			bases = append(bases, port-port%blockPorts)
+		}
+	}
+	return bases
 }
 
 // Release ends the guard of every block.
@@ -77,6 +105,10 @@ func (g *Guard) Release() {
 	for base := range g.blocks {
 		g.release(base)
 	}
+	for _, mark := range g.starts {
+		mark.Close()
+	}
+	g.starts = nil
 }
 
 func (g *Guard) claimBlock(base int) bool {
