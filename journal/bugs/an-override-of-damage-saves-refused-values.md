@@ -7,14 +7,26 @@
 **How it showed.** 1,000 samples were saved and sealed. Another sender's values for the same times got 400. All three replicas were killed before their next seal, and the chunk was damaged on each.
 After `sluice override`, a complete export showed the 1,000 refused values, and writing the true ones got 400. With a clean stop, so that nothing was applied again, the samples were absent, as they should be.
 
-**Cause.** The log holds a write, and not its outcome. Applied again after a crash, the write waits at the lost chunk until the override has dropped that. It then finds its times free.
+**Cause.** The log held a write, and not its outcome. Applied again after a crash, the write waits at the lost chunk until the override has dropped that. It then finds its times free.
 
-**Fix.** One was tried, and failed: a store remembered the ranges that it had given up, and added nothing in them until it had applied the entry of the loss.
+**Fix.** That case is fixed, and narrower ones are open. The leader logs which samples of a write met a conflict, and only then answers. A store that has given up samples which later entries could still read looks ahead for those records, and leaves out what they name.
+Every replica remembers the conflicts that it has met until it applies their record. So a new leader that refuses the repeat of an unanswered write records the first copy too.
+
+Still open:
+
+- A shard with a replica of an earlier release cannot log the new entry, so what it refuses until it is upgraded is as before.
+- A leader may die between a write and its record. If the next leader has sealed that write and restarted, or has been refilled, it records only the repeat. Keeping the conflicts in the manifest would close that. It was not built, since a full disk must always have room for the manifest, and they can take megabytes.
+- By the code, and not seen: a store looks ahead before it tries an entry. So it misses a record that its log has yet to get, and one for a write that waits for a seal throughout the override.
+
+The first attempt failed: a store remembered the ranges that it had given up, and added nothing in them until it had applied the entry of the loss.
 
 - The replica that took the override left the refused value out. The two that mended from it knew of no range, and kept it, so the three differed.
 - That replica also dropped a confirmed sample that lay between the lost ones. Only the lost chunk could tell that write from a refused one.
 
-So a fix must save a write's refusals before it reports them, as an entry that appliers look ahead for. That is a new kind of entry and another round for each write with a conflict, and there was no time to build and simulate it.
 A seal before each such answer would do too, but two senders that disagree would then cause one for every write.
 
-**Test.** `TestAnOverrideOfDamageSavesNoValueThatWasRefused` in `internal/storage/replica` is expected to fail. `TestAnOverrideOfDamageKeepsAConfirmedSampleBetweenLostOnes` passes, and rules out the fix that was tried.
+The cost is another round of the log for a write with a conflict, and for those that its query server sends to the shard with it. With four senders of two samples each, and one shard on one busy machine, the median answer to such a write took 11.8 ms, and before 6.5 ms.
+If the leader changes or its disk fills in between, the query server repeats the write. Other writes log nothing more.
+
+**Test.** In `internal/storage/replica`: `TestAnOverrideOfDamageSavesNoValueThatWasRefused`, `TestAnOverrideOfDamageFindsARefusalFarAheadInTheLog` and `TestAnOverrideOfDamageSavesNoFirstCopyOfAWriteThatTheNextLeaderRefused`. `TestAnOverrideOfDamageKeepsAConfirmedSampleBetweenLostOnes` rules out the first attempt.
+`TestAnOverrideOfDamageSavesNoValueThatAnEarlierReleaseRefused` and `TestAnOverrideOfDamageSavesNoFirstCopyThatTheNextLeaderHasForgotten` are expected to fail.

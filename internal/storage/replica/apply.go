@@ -43,8 +43,10 @@ type applier struct {
 	// fed is the last index that was handed over. It belongs to the loop.
 	fed      uint64
 	borrower borrower
-	// refiller belongs to the applier's goroutine.
+	unlogged unlogged
+	// These belong to the applier's goroutine.
 	refiller refiller
+	ahead    lookahead
 }
 
 // feedApplier hands over the next committed entries, or a refill if the log cannot supply them.
@@ -159,11 +161,16 @@ func (s *session) apply(e raft.Entry) (_ store.Result, ok bool) {
 	}
 	var failingSince time.Time
 	for {
+		refused, err := s.refusedAhead(e.Index)
+		if err != nil {
+			return store.Result{}, false
+		}
 		target := s.store.Load()
 		cutoff, purged := target.Cutoff(), target.Purged()
-		outcome, err := target.Apply(s.ctx, e.Index, e.Data)
+		outcome, err := target.ApplyWithout(s.ctx, e.Index, e.Data, refused)
 		if err == nil {
 			s.applier.failure.Store(nil)
+			s.noteRefused(e, outcome)
 			s.logRetention(target, cutoff, purged)
 			return outcome, true
 		}

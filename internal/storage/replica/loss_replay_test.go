@@ -1,60 +1,178 @@
 package replica
 
 import (
+	"context"
+	"maps"
 	"testing"
 	"time"
 
 	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/write"
 )
 
-// replayIntoALoss sends a value for a time in the first meter's sealed chunk. The replicas then
-// crash, and have lost that chunk when they apply the write again. It returns once A's override has ended that.
-func (s *shard) replayIntoALoss(offset int64) (sent point) {
+const showsRefused = "shows the refused value"
+
+// A doomedChunk is the first meter's, which all replicas have sealed and are going to lose.
+type doomedChunk struct {
+	*shard
+	write.Series
+	paths [3]string
+	// want is what the shard must hold afterwards.
+	want values
+}
+
+func (s *shard) sealDoomedChunk() *doomedChunk {
 	day := newMeterDay(daysAgo(10), 20, 50)
-	paths := s.sealDay(day, A, B, C)
-	sent = point{"meter0000", day[0].Times[3] + offset}
-	result, err := s.writers[0].Write(s.t.Context(), []write.Series{sent.with(666)})
-	if s.must(err); (len(result.Refusals) > 0) != (offset == 0) {
-		s.t.Fatalf("the write gets %+v", result)
+	c := &doomedChunk{shard: s, Series: day[0], paths: s.sealDay(day, A, B, C), want: values{}}
+	day[1:].addTo(c.want)
+	return c
+}
+
+// send writes another value at the time of the chunk's fourth sample, and a new sample just after it.
+func (c *doomedChunk) send() {
+	c.t.Helper()
+	between := point{"meter0000", c.Times[3] + 1}
+	both := between.with(0)
+	both.Samples = chunk.Samples{Times: []int64{c.Times[3], between.time}, Values: []float64{666, 7}}
+	result, err := c.writers[0].Write(c.t.Context(), []write.Series{both})
+	if c.must(err); len(result.Refusals) != 1 {
+		c.t.Fatalf("the write gets %+v", result)
 	}
-	time.Sleep(time.Second)
-	s.crash(A, B, C)
-	for i, path := range paths {
-		s.damage(i, path, 10, 1)
+	c.want[between] = 7
+}
+
+// giveUp damages the chunk everywhere while some replicas are down after a crash, and has A take an override.
+func (c *doomedChunk) giveUp(crashing ...int) {
+	c.crash(crashing...)
+	for i, path := range c.paths {
+		c.damage(i, path, 10, 1)
 	}
-	s.start(A, B, C)
-	s.await("overridden", func() bool {
-		reply, err := s.live(A).override(s.topology.Tier(1)[0], wire.OverrideRequest{})
+	c.start(crashing...)
+	c.await("overridden", func() bool {
+		reply, err := c.live(A).override(c.topology.Tier(1)[0], wire.OverrideRequest{})
 		return err == nil && reply.Taken
 	})
-	time.Sleep(10 * time.Minute)
-	s.awaitReady(A, B, C)
-	return sent
+	time.Sleep(time.Minute)
+}
+
+// lose is giveUp, after which all must show what is wanted.
+func (c *doomedChunk) lose(crashing ...int) {
+	c.giveUp(crashing...)
+	for i := range c.machines {
+		if shown := c.read(i, 0); shown != nil && shown.values[point{"meter0000", c.Times[3]}] == 666 {
+			c.t.Fatal(letter(i), showsRefused)
+		}
+	}
+	c.awaitWhole(c.want, A, B, C)
 }
 
 func TestAnOverrideOfDamageSavesNoValueThatWasRefused(t *testing.T) {
-	knownbug.Expect(t, "shows the refused value", func(t *testing.T) {
+	for name, crashing := range map[string][]int{"all": {A, B, C}, "the taker": {A}, "another": {B}} {
+		t.Run(name+" crashed", func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				c := s.sealDoomedChunk()
+				c.send()
+				c.lose(crashing...)
+				s.crash(A, B, C) // they apply the write once more
+				s.start(A, B, C)
+				s.awaitWhole(c.want, A, B, C)
+			})
+		})
+	}
+}
+
+func TestAnOverrideOfDamageFindsARefusalFarAheadInTheLog(t *testing.T) {
+	small := limitsFor(64 << 20)
+	small.batchBytes = tinyLimits.batchBytes
+	inShard(t, options{limits: small}, func(s *shard) {
+		c := s.sealDoomedChunk()
+		c.saveUnanswered()
+		maps.Copy(c.want, s.fill("later", 30))
+		c.send()
+		c.lose(A, B, C)
+	})
+}
+
+// saveUnanswered has the leader save a first copy of the refused value, and stall before it logs the refusal.
+func (c *doomedChunk) saveUnanswered() (leader int) {
+	leader, _, _ = c.leader()
+	session := c.live(leader).session.Load()
+	session.applier.unlogged.logging.Store(true)
+	defer session.applier.unlogged.logging.Store(false)
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	if result, err := c.writers[1].Write(ctx, []write.Series{point{"meter0000", c.Times[3]}.with(666)}); err == nil {
+		c.t.Fatalf("a conflict is reported before it is logged: %+v", result)
+	}
+	return leader
+}
+
+func TestAnOverrideOfDamageSavesNoFirstCopyOfAWriteThatTheNextLeaderRefused(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		c := s.sealDoomedChunk()
+		leader := c.saveUnanswered()
+		s.crash(leader)
+		c.send()
+		s.start(leader)
+		s.awaitReady(A, B, C)
+		c.lose(A, B, C)
+	})
+}
+
+// In the log, this write looks like a refused one.
+func TestAnOverrideOfDamageKeepsAConfirmedSampleBetweenLostOnes(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		c := s.sealDoomedChunk()
+		confirmed := point{"meter0000", c.Times[3] + 1}
+		s.save(confirmed.with(666))
+		c.want[confirmed] = 666
+		c.lose(A, B, C)
+	})
+}
+
+func TestAnOverrideOfDamageSavesNoFirstCopyThatTheNextLeaderHasForgotten(t *testing.T) {
+	knownbug.Expect(t, showsRefused, func(t *testing.T) {
 		inShard(t, options{}, func(s *shard) {
-			refused := s.replayIntoALoss(0)
-			for i := range s.machines {
-				if _, found := s.read(i, 0).values[refused]; found {
-					s.t.Errorf("%s shows the refused value", letter(i))
-				}
+			c := s.sealDoomedChunk()
+			leader := c.saveUnanswered()
+			s.crash(leader)
+			others := raft.Peers(leader)
+			s.impose(false, func(r route) bool { return r.method == wire.Write && r.from == s.topology.Tier(1)[1] })
+			for _, i := range others {
+				s.stop(i)
 			}
+			s.start(others[:]...)
+			s.start(leader)
+			c.send()
+			c.lose(A, B, C)
 		})
 	})
 }
 
-// In the log, this write looks like the refused one.
-func TestAnOverrideOfDamageKeepsAConfirmedSampleBetweenLostOnes(t *testing.T) {
-	inShard(t, options{}, func(s *shard) {
-		confirmed := s.replayIntoALoss(1)
-		for i := range s.machines {
-			if _, found := s.read(i, 0).values[confirmed]; !found {
-				s.t.Errorf("%s has lost the confirmed sample", letter(i))
+func TestAnOverrideOfDamageSavesNoValueThatAnEarlierReleaseRefused(t *testing.T) {
+	knownbug.Expect(t, showsRefused, func(t *testing.T) {
+		inShard(t, options{knows: version3}, func(s *shard) {
+			c := s.sealDoomedChunk()
+			c.send()
+			c.lose(A, B, C)
+		})
+	})
+}
+
+func TestReplicasEndAlikeIfOneAppliesARepeatAfterAnOverrideOfDamage(t *testing.T) {
+	const differ = "the replicas differ"
+	knownbug.Expect(t, differ, func(t *testing.T) {
+		inShard(t, options{}, func(s *shard) {
+			c := s.sealDoomedChunk()
+			s.save(c.Series)
+			time.Sleep(time.Second)
+			c.giveUp(B)
+			if !maps.Equal(s.read(A, 0).values, s.read(B, 0).values) {
+				s.t.Error(differ)
 			}
-		}
+		})
 	})
 }

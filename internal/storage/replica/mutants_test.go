@@ -367,6 +367,12 @@ func TestSchedulesCatchMutants(t *testing.T) {
 			"leadership/election.go", "e.stuckAt > e.retractedAt+1", "e.stuckAt > e.retractedAt"},
 		"a hold counts time that the replica was down": {"TestALargeStepIsFinalAfterADayOfRunningTime", "holds.go",
 			"first.For >= holdFor", "h.counted.Add(-3*day).Truncate(day).UnixMilli() > first.Cutoff"},
+		"a conflict is not logged": {"TestAnOverrideOfDamageSavesNoValueThatWasRefused", "write.go",
+			"err = s.logRefused(ctx, result.Conflicts)", ""},
+		"a store looks only one batch ahead": {"TestAnOverrideOfDamageFindsARefusalFarAheadInTheLog", "refused.go",
+			"ahead.through = min(read, v.Commit.Index)", "break"},
+		"only a leader remembers conflicts": {"TestAnOverrideOfDamageSavesNoFirstCopyOfAWriteThatTheNextLeaderRefused",
+			"refused.go", "!outcome.Unsure", "s.view.Load().leader == s.self"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			planted := mutant.New(t, m[1], m[2:]...)

@@ -188,6 +188,7 @@ func (s *session) replaceStore(install func() error) {
 	}
 	s.store.Store(opened)
 	s.recallLoss()
+	s.forgetRefused()
 	if hadDamage || opened.Stats().DamagedFiles > 0 {
 		s.mending.unrecorded.Store(true)
 	}

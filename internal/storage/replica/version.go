@@ -12,7 +12,8 @@ const (
 	// version2 is the first with a log. It has no way to name itself, and refuses a message that does.
 	version2 = 2
 	version3 = 3
-	// version4 logs withdrawals and losses. Its messages tell of leaps of the term, and of a store that is ahead of its log.
+	// version4 logs withdrawals, losses and refused samples.
+	// Its messages tell of leaps of the term, and of a store that is ahead of its log.
 	version4 = 4
 
 	newestVersion = wal.NewestVersion

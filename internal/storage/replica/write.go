@@ -155,6 +155,9 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 			p.startBy = time.Now().Add(req.Linger)
 		}
 		result, err := s.propose(ctx, p)
+		if err == nil && result.Conflicts != nil {
+			err = s.logRefused(ctx, result.Conflicts)
+		}
 		if err != nil || !result.Stale {
 			reply := result.reply()
 			reply.Load = max(result.took*time.Duration(max(calls, s.queue.calls.Load())), time.Microsecond)

@@ -28,10 +28,13 @@ type machine struct {
 // A Result is the outcome of a command. It is the same on every replica.
 type Result struct {
 	Refusals []batch.Refusal // in order of item
+	// Conflicts are the samples that were refused for another value, or nil.
+	Conflicts *Refused
 	// Stale says that the command had no effect, because a Sweep dropped series after it
 	// was prepared. Prepare the batch again. A stale replacement still counts as an edit.
 	Stale bool
-	// Unsure says that the refusals may not be those of the other replicas, since a mend had brought later samples.
+	// Unsure says that the refusals may not be those of the other replicas, since a mend had brought later samples,
+	// or some were known beforehand.
 	Unsure bool
 }
 
@@ -39,7 +42,13 @@ type Result struct {
 // may skip. An empty command only moves Applied. Apply keeps none of cmd's memory, and waits
 // while the memtables are full, or too many deletions wait to be purged. After an error, the same entry must be
 // applied again before any other. A part of it may show meanwhile, which changes neither its effect nor its Result.
-func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (result Result, err error) {
+func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (Result, error) {
+	return s.ApplyWithout(ctx, index, cmd, nil)
+}
+
+// ApplyWithout is Apply for a store that may have given up the samples which a write conflicts with.
+// It leaves out those that are known to have been refused.
+func (s *Store) ApplyWithout(ctx context.Context, index uint64, cmd []byte, refused *Refused) (result Result, err error) {
 	if err := s.awaitTombstoneRoom(ctx, cmd); err != nil {
 		return Result{}, fmt.Errorf("entry %d: %w", index, err)
 	}
@@ -55,8 +64,11 @@ func (s *Store) Apply(ctx context.Context, index uint64, cmd []byte) (result Res
 	case command.None:
 		s.advance(index)
 	case command.Write, command.Replace:
-		result, err = s.applySamples(ctx, index, cmd)
-		result.Unsure = kind == command.Write && index <= s.Mended()
+		if !refused.meetsEntry(index) {
+			refused = nil
+		}
+		result, err = s.applySamples(ctx, index, cmd, refused)
+		result.Unsure = kind == command.Write && (index <= s.Mended() || refused != nil)
 	default:
 		err = s.applyDecision(index, cmd)
 	}
@@ -94,7 +106,7 @@ func (s *Store) touch() {
 	}
 }
 
-func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte) (Result, error) {
+func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte, refused *Refused) (Result, error) {
 	if err := s.makeRoom(ctx); err != nil && !s.mayOverdraw(err) {
 		return Result{}, err
 	}
@@ -103,6 +115,7 @@ func (s *Store) applySamples(ctx context.Context, index uint64, cmd []byte) (Res
 		return Result{}, err
 	}
 	defer w.close()
+	w.leftOut = refused
 	result, err := w.apply(index, cmd)
 	if err == nil {
 		s.advance(index)
@@ -185,6 +198,9 @@ func (s *state) decide(cmd []byte, left *frozen) error {
 
 	case command.Loss:
 		return s.noteLoss(cmd)
+
+	case command.Refused:
+		return nil
 
 	default:
 		return fmt.Errorf("%w: kind %d", command.ErrMalformed, kind)

@@ -43,6 +43,8 @@ const (
 	Withdraw
 	// Loss records that an operator has given up damaged samples, which each store drops by itself.
 	Loss
+	// Refused records which samples of earlier Writes were refused for a conflict.
+	Refused
 )
 
 // KindOf returns a command's kind.
@@ -63,7 +65,7 @@ func Integer(command []byte) (int64, error) {
 	return n, r.err()
 }
 
-// WithNumbers returns a Mark, or a Drop that follows the Mark at the given index.
+// WithNumbers returns a Mark, a Refused, or a Drop that follows the Mark at the given index.
 func WithNumbers(kind Kind, markIndex uint64, numbers *roaring64.Bitmap) ([]byte, error) {
 	numbers.RunOptimize()
 	encoded, err := numbers.ToBytes()
