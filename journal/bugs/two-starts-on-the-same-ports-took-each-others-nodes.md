@@ -8,7 +8,8 @@
 
 **Cause.** `up` waited only a second for the guard of its ports, and then went on without it. The other's nodes had not yet bound them, so they looked free, and later its answers passed for those of this start's nodes.
 
-**Fix.** A start marks its blocks of ports until its nodes listen, and one that finds the mark moves to other ports, as if they were taken. The mark is the block's first port in UDP. The existing guard could not serve, since it also keeps a block for a stopped cluster, which must then be able to start there.
-The other idea was for nodes to name their process in each answer. Both starts would then fail honestly, but replicas of the two folders could meet first.
+**Fix.** A start marks its blocks of ports until its nodes listen, and one that finds the mark waits for it, for up to a minute, before it looks which ports are taken. The mark is the block's first port in UDP. The existing guard could not serve, since it also keeps a block for a stopped cluster, which must then be able to start there.
+The first version moved to other ports at once. A second tester then had two unrelated clusters, with roots on 19090 and 19091, start together: in 5 of 5 starts a root left a port that nobody had taken.
+Another idea was for nodes to name their process in each answer. Both starts would then fail honestly, but replicas of the two folders could meet first.
 
-**Test.** `TestUpLeavesItsPortsToAStartThatIsUnderWayThere` in `internal/dev/e2e`.
+**Test.** `TestUpWaitsForAStartThatIsUnderWayAtItsPorts` in `internal/dev/e2e`.

@@ -8,10 +8,14 @@ import (
 	"maps"
 	"slices"
 	"syscall"
+	"time"
 
 	"kestrelgrid.example/sluice/internal/launch/ports"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
+
+// otherStartPatience limits the wait for another start in the same block of ports, whose mark may be a stranger's socket.
+const otherStartPatience = time.Minute
 
 // assignAddresses gives each node a free address on loopback.
 func assignAddresses(nodes []*topology.Node, guard *ports.Guard) error {
@@ -31,16 +35,20 @@ func assignAddresses(nodes []*topology.Node, guard *ports.Guard) error {
 // the port may be a copy of this cluster, whose nodes would take these for their peers.
 func (f *folder) reclaimAddresses(ctx context.Context, t *topology.Topology, guard *ports.Guard, warn func(error)) error {
 	addresses := slices.Collect(maps.Values(addressesOf(t)))
-	isAlone := guard.Start(addresses)
+	// The ports of another start look free until its nodes listen.
+	patient, cancel := context.WithTimeout(ctx, otherStartPatience)
+	defer cancel()
+	poll(patient, func() bool { return guard.Start(addresses) })
+
 	// Whoever else has the guard may be about to leave the block.
-	patient, cancel := context.WithTimeout(ctx, exitGrace)
+	patient, cancel = context.WithTimeout(ctx, exitGrace)
 	defer cancel()
 	poll(patient, func() bool { return guard.Keep(addresses) })
 
 	patient, cancel = context.WithTimeout(ctx, exitGrace)
 	defer cancel()
 	taken := slices.DeleteFunc(slices.Clone(t.Nodes), func(n *topology.Node) bool {
-		return isAlone && !errors.Is(awaitFree(patient, n.Address), syscall.EADDRINUSE)
+		return !errors.Is(awaitFree(patient, n.Address), syscall.EADDRINUSE)
 	})
 	if len(taken) == 0 || ctx.Err() != nil {
 		return ctx.Err()

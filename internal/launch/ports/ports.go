@@ -7,6 +7,7 @@ package ports
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -27,7 +28,7 @@ const (
 // A Guard keeps Claim, in any process, away from some blocks. The zero value guards none.
 type Guard struct {
 	blocks map[int]net.Listener
-	starts map[int]net.PacketConn
+	starts startMarks
 }
 
 // Claim returns free addresses, and guards them.
@@ -70,23 +71,34 @@ func (g *Guard) Keep(addresses []string) bool {
 	return all
 }
 
-// Start says that processes are about to listen on addresses, which look free until they do. It reports false if
-// another Guard has said so for one of their blocks. The mark is the block's first port in UDP, since a Guard
-// that only keeps the block for a stopped cluster has it in TCP.
+// Start says that processes are about to listen on addresses, which look free until they do. It marks all their
+// blocks, or none and reports false if another Guard has marked one. The mark is the block's first port in UDP,
+// since a Guard that only keeps the block for a stopped cluster has it in TCP.
 func (g *Guard) Start(addresses []string) bool {
-	if g.starts == nil {
-		g.starts = make(map[int]net.PacketConn)
-	}
+	marks := make(startMarks)
 	for _, base := range blocksOf(addresses) {
-		if g.starts[base] == nil {
+		if g.starts[base] == nil && marks[base] == nil {
 			mark, err := net.ListenPacket("udp", address(base))
 			if err != nil {
+				marks.release()
 				return false
 			}
-			g.starts[base] = mark
+			marks[base] = mark
 		}
 	}
+	maps.Copy(marks, g.starts)
+	g.starts = marks
 	return true
+}
+
+// startMarks are by the first port of their blocks.
+type startMarks map[int]net.PacketConn
+
+func (m startMarks) release() {
+	for _, mark := range m {
+		mark.Close()
+	}
+	clear(m)
 }
 
 // blocksOf returns the first port of each address's block, unless Claim cannot have chosen it.
@@ -105,10 +117,7 @@ func (g *Guard) Release() {
 	for base := range g.blocks {
 		g.release(base)
 	}
-	for _, mark := range g.starts {
-		mark.Close()
-	}
-	g.starts = nil
+	g.starts.release()
 }
 
 func (g *Guard) claimBlock(base int) bool {
