@@ -9,5 +9,7 @@
 **Cause.** The scrub, and a refill that needs room, took only a new era for an override. An override of damage begins none.
 
 **Fix.** Both also count the losses that the store has passed or takes part in.
+That was not enough, as a tester showed on real processes. When A's next store could not be opened either, its new, empty one knew of no loss. A refill without room then deleted a store in `damaged`, in one of three runs the one with the last sound copy.
+So a replica that is about to delete such a store says so when it asks for the snapshot, and a peer that knows of an override refuses. The count in the snapshot's manifest would not do, since it is only that of the last seal. The refill then waits for room, or for an operator to delete the folder.
 
-**Test.** `TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage` in `internal/storage/replica`.
+**Test.** `TestAStoreThatWasSetAsideOutlastsAnOverrideOfDamage` and `TestAStoreThatWasSetAsideBeforeAnOverrideOfDamageMakesNoRoomForARefill` in `internal/storage/replica`.

@@ -135,10 +135,12 @@ func (s *session) makeRoom(from *download) error {
 	if len(setAside) == 0 && s.view.Load().bothCommit < s.store.Load().Applied() {
 		return errors.New("the old store stays, since one peer lacks some of it") // and the other's disk may go bad
 	}
+	from.request.Whole, from.unread = len(setAside) > 0, nil // a store that is new or behind knows of no override of damage
 	if err := s.applier.refiller.copy.Verify(from.from); err != nil {
 		return err
 	}
 	if len(setAside) > 0 {
+		s.cfg.Log.Warn("the disk has no room for a copy, and the peer's store is whole, so one that was set aside goes", "folder", setAside[0])
 		s.discard(setAside[0])
 		return nil
 	}

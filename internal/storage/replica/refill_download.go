@@ -26,8 +26,10 @@ type snapshotRequest struct {
 	// Sound refuses a snapshot with known damage. Suspect says that the last copy had damage, in the file Damaged.
 	Sound, Suspect bool
 	Damaged        tree.Extent `json:",omitzero"`
-	Offset         int64
-	Bytes          int
+	// Whole refuses a snapshot that lacks what an override gave up. The asker is about to delete a store that may have it.
+	Whole  bool `json:",omitzero"`
+	Offset int64
+	Bytes  int
 }
 
 // A download reads a peer's snapshot.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -66,6 +67,8 @@ func (s *session) lendSnapshot(ctx context.Context, to int, req snapshotRequest)
 		return errors.New("this replica is behind too")
 	case req.Sound && source.Stats().DamagedFiles > 0:
 		return errors.New("this replica's store is damaged")
+	case req.Whole && s.hasHadOverride():
+		return fmt.Errorf("the shard has had an override, so only an operator may delete the folder %s to make room", damagedDir)
 	case req.Suspect && req.Damaged.Size == 0:
 		flow.Signal(s.mending.hurry)
 		return errors.New("this replica checks its store first")
