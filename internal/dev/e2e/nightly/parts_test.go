@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 func TestVerifyPassesOnlyAWholeJob(t *testing.T) {
@@ -24,4 +25,13 @@ func TestVerifyPassesOnlyAWholeJob(t *testing.T) {
 		c.Sluice("export", "--plan", plan, "--part", "0", "--out", only).Succeeded()
 		e2e.Run(t, "verify", only).Exited(1, cause)
 	}
+}
+
+func TestThePartsOfAPlanForARangeOfKeysVerify(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "gap: no part holds the series up to", func(t *testing.T) {
+		c := up(t, "--synthetic-series", "10")
+		parts := split(t, c, generated("--after", `{"__name__":"a"}`), nil)
+		e2e.Run(t, "verify", parts[0], parts[1]).Succeeded()
+	})
 }
