@@ -30,7 +30,9 @@ Writes that were saved only on the missing disks are lost, and exports can only
 warn of that. Make sure first that the missing nodes are stopped, not merely cut
 off. A node that answers the server or a peer is never given up.
 
-Replicas that are not waiting are left alone.`,
+If all three replicas have lost the same samples to damage, it makes them drop
+those samples, and log each range. Other replicas that are not waiting are left
+alone.`,
 		Example: "  sluice override --server http://127.0.0.1:40100 --shards 7,12 --accept-data-loss",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
