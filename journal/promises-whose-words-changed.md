@@ -70,13 +70,13 @@ Some [do stand in for a fix](#words-in-place-of-a-fix), and the README has each 
 ## Words in place of a fix
 
 Here the manual promises less, or gives a warning, and the fault remains. The first three are regressions: a fix against lost data or a wrong answer brought them, and was kept because the old bug was worse.
-Those three and the next two have no test that is expected to fail. The others have one.
+Each has a test that is expected to fail.
 
 | It said | It says | What remains |
 |---|---|---|
-| A disk that was given up moves to `overridden`, whenever it returns. | All three replicas may halt, if it has a start or an override of its own and a peer starts too, or if its process was only frozen or cut off. | [These cases used to heal by themselves](bugs/a-disk-that-was-given-up-returned-with-a-higher-era.md). Now an operator must empty that disk. |
-| Beside two old disks, the shard waits, and an override ends that. | After an override and three more starts, two copies from before it halt all three, which then take no override. | [The operator must empty the two that agree](bugs/a-disk-that-forgot-its-fork-won-at-a-start.md). Emptying the third loses writes. |
-| With `--allow-partial`, an export goes on without a shard. | It fails if a shard dies just before its last check of the cutoff, and starts again, or fails to a pipe, if the shards that name the cutoff were away at first. | [The first can happen without any retention](bugs/a-shard-missed-the-last-check-of-a-partial-export.md). [The second](bugs/a-gap-hid-the-cutoff-from-a-partial-export.md) needs one. |
+| A disk that was given up moves to `overridden`, whenever it returns. | All three replicas may halt, if it has a start or an override of its own and a peer starts too, or if its process was only frozen or cut off. | [These cases used to heal by themselves](bugs/a-disk-that-was-given-up-halts-its-shard.md). Now an operator must empty that disk. |
+| Beside two old disks, the shard waits, and an override ends that. | After an override and three more starts, two copies from before it halt all three, which then take no override. | [The operator must empty the two that agree](bugs/two-copies-from-before-an-override-halt-the-shard.md). Emptying the third loses writes. |
+| With `--allow-partial`, an export goes on without a shard. | It fails if a shard dies just before its last check of the cutoff, and starts again, or fails to a pipe, if the shards that name the cutoff were away at first. | [The first can happen without any retention](bugs/a-partial-export-fails-at-its-last-check.md). [The second](bugs/a-gap-hid-the-cutoff-from-a-partial-export.md) needs one. |
 | Give each Prometheus of a pair a `replica` label. | Name it `_replica`. | [A server that keeps the old name](bugs/a-pair-read-a-series-back-twice.md) still counts a series twice when it reads back. |
 | Nothing, or less, about old query servers in an upgrade. | Send them no pattern like `[aA]\|b`, and no override from an old client. | Their code is released. Through them, [the first](bugs/an-old-replica-deleted-more-than-a-pattern-matched.md) can delete other series, and [the second](bugs/an-override-went-through-an-old-root.md) mix series up. |
 | The same. | Keep tzdata alike, change no retention, and replace no machine beside a9136c6. | Wrong [days](bugs/nodes-with-different-tzdata-mix-calendars.md) and [cutoffs](bugs/an-old-root-cuts-promql-to-one-shards-cutoff.md), and [sound disks set aside](bugs/replicas-of-the-second-release-count-a-replaced-machine.md). |

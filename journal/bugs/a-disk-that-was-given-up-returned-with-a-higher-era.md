@@ -30,6 +30,6 @@ A disk with no leap since the fork is treated as before.
 | No replica believes a lost disk, running or not | 7 of 3,000 schedules failed. In the one that was read, a second override waited for ever for a blank replica that the first had given up. |
 | Leaps in every message | A shard without an override has no use for them. |
 
-The cost: a given-up disk that has leapt since the fork, by an override or a start of the whole shard, now halts the shard if it returns while a peer starts too. A model that tested the fix independently showed that any `sluice up` does that, and that a given-up process which was only frozen can halt the shard too. Each of these had held before. The operator empties the disk, and nothing is lost. Messages of a shard that has had an override grow by up to about 50 bytes. [One case was fixed later](a-disk-that-forgot-its-fork-won-at-a-start.md).
+The cost: a given-up disk that has leapt since the fork, by an override or a start of the whole shard, now [halts the shard](a-disk-that-was-given-up-halts-its-shard.md) if it returns while a peer starts too. A model that tested the fix independently showed that any `sluice up` does that, and that a given-up process which was only frozen can halt the shard too. Each of these had held before. The operator empties the disk, and nothing is lost. Messages of a shard that has had an override grow by up to about 50 bytes. [One case was fixed later](a-disk-that-forgot-its-fork-won-at-a-start.md).
 
 **Test.** `branch_test.go` in `internal/storage/replica`, with the mutants whose names begin with `branch`, and `TestWhatRulesOutALeap` in `raft`.

@@ -8,6 +8,6 @@
 
 **Cause.** The last check, that no shard keeps what was skipped, allowed gaps as the export did.
 
-**Fix.** Every shard that the trailer does not name must answer that check. So such an export fails if a shard dies between its last samples and the check, and has to be run again. A tester showed that this also holds without any retention, for an export with steps that began while a shard was away: the client cannot know that such a shard has no cutoff. The trailer cannot name the shard by then, since it has delivered all its series.
+**Fix.** Every shard that the trailer does not name must answer that check. So such an export [fails](a-partial-export-fails-at-its-last-check.md) if a shard dies between its last samples and the check, and has to be run again. A tester showed that this also holds without any retention, for an export with steps that began while a shard was away: the client cannot know that such a shard has no cutoff. The trailer cannot name the shard by then, since it has delivered all its series.
 
 **Test.** `TestAShardThatHasDeliveredMustAnswerTheLastCheck` in `internal/dev/e2e/retention`.

@@ -1,6 +1,6 @@
 # An override through an old root still filed samples under other series
 
-**Class:** wrong answer. **State:** fixed.
+**Class:** wrong answer. **State:** open. It is fixed for this release's command.
 
 **Found by** a model that tested the operator's tools independently.
 
@@ -12,3 +12,4 @@
 An old client or curl, with an old server, runs no code of this release.
 
 **Test.** `TestAnOverrideIsNotSentThroughAnOlderServer` in `internal/dev/e2e/upgrade`.
+`TestAPlainOverrideThroughAnOldRootIsRefusedBesideAnOlderRelease` in `internal/dev/e2e/replicas` is expected to fail. It shows that the override is taken, and not the wrong samples that can follow.

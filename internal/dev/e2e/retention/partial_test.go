@@ -2,6 +2,7 @@ package retention_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // upWithAHiddenDay starts two shards, of which the first is away. Each meter has a 1 on the hidden day, and on the 3 that are kept.
@@ -120,6 +122,29 @@ func TestAShardThatHasDeliveredMustAnswerTheLastCheck(t *testing.T) {
 			c.Kill(name)
 		}
 	}, "--match", `{__name__=~"meter.+"}`, "--all-time", "--shard-wait", "3s").Exited(1, "shard_unavailable")
+}
+
+// There is no retention, but the client cannot know that of a shard that was away, so it checks at the end.
+func TestAPartialExportOutlastsAShardThatDiesBeforeItsLastCheck(t *testing.T) {
+	t.Parallel()
+	const failed = "the partial export has failed for want of a shard"
+	knownbug.Expect(t, failed, func(t *testing.T) {
+		c := e2e.Up(t, "--shards", "2", "--leaves", "0", "--mids", "0")
+		c.Save(daily(10, 4))
+		kill := func(shard int) {
+			for _, replica := range "abc" {
+				c.Kill(fmt.Sprintf("storage-%d-%c", shard, replica))
+			}
+		}
+		kill(0)
+		const lastCheck = "shard_wait=10.000&skip_shards=0" // the first questions wait less
+		out := exportAround(t, c, lastCheck, func() { kill(1) }, "--match", `{__name__=~"meter.+"}`,
+			"--start", seconds(daysAgo(3)), "--end", seconds(daysAgo(0)), "--step", "1d", "--agg", "sum", "--shard-wait", "10s")
+		if out.Status == 1 && strings.Contains(out.Stderr, "shard_unavailable") {
+			t.Fatalf("%s: %s", failed, out.Stderr)
+		}
+		out.Exited(3)
+	})
 }
 
 func TestAnExportFromTheBeginningNamesItsFirstWholeStep(t *testing.T) {
