@@ -215,13 +215,36 @@ func TestSendersTelegrafHasTheSettingsThatLoseNothing(t *testing.T) {
 			t.Errorf("the manual lacks %s", setting)
 		}
 	}
+	if !strings.Contains(blockUnder(t, "Telegraf through vmagent"), "[[processors.starlark]]") {
+		t.Error("the manual lets text reach vmagent")
+	}
+}
+
+func needTelegraf(t *testing.T) {
+	t.Helper()
+	if _, err := exec.LookPath("telegraf"); err != nil {
+		t.Skip("telegraf is not on PATH; neither Debian nor conda-forge has it")
+	}
+}
+
+func TestSendersTelegrafThroughVmagentMakesNoZerosOfText(t *testing.T) {
+	t.Parallel()
+	needTelegraf(t)
+	r, dir, agent := newReceiver(t), t.TempDir(), e2e.FreeAddress(t)
+	background(t, r.manual("vmagent")+" -httpListenAddr="+agent)
+	readings, config := filepath.Join(dir, "readings"), filepath.Join(dir, "telegraf.conf")
+	const lines = "grid volts=230 %d000000000\ngrid volts=\"unavailable\" %d000000000\ngrid volts=232,state=\"ok\" %d000000000\n"
+	at := time.Now().Unix()
+	check(t, os.WriteFile(readings, fmt.Appendf(nil, lines, at-2, at-1, at), 0o600))
+	output := strings.ReplaceAll(r.manual("Telegraf through vmagent"), "localhost:8429", agent)
+	check(t, os.WriteFile(config, fmt.Appendf(nil, "[agent]\ninterval = '1s'\nflush_interval = '200ms'\n[[inputs.file]]\nfiles = [%q]\n%s\n", readings, output), 0o600))
+	background(t, "telegraf --config "+config)
+	r.await("grid_volts", `"values":[230,232]`)
 }
 
 func TestSendersTelegrafSendsEverySampleAndGoesOnAfterARefusal(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.LookPath("telegraf"); err != nil {
-		t.Skip("telegraf is not on PATH; neither Debian nor conda-forge has it")
-	}
+	needTelegraf(t)
 	r, dir := newReceiver(t), t.TempDir()
 	readings, config := filepath.Join(dir, "readings"), filepath.Join(dir, "telegraf.conf")
 	// One batch has a rival to its first sample, and then later samples of that series and of another.
