@@ -56,51 +56,62 @@ func (p *plan) givesTime(c *column) bool {
 // needsClock reports whether only the clock tells a quarter of the first rows apart.
 // A day's peak_time or runtime does not, since such a table has one row a day for each meter.
 func (p *plan) needsClock(clock *column) bool {
-	others := p.free(func(c *column) bool {
-		repeats := c.content == integer && !c.isMeasured() && 2*c.distinct() <= len(c.cells)
-		return c.content == text || c.content == integer && (c.isIdentifier() || c.named(hourNames+" "+periodNames)) || repeats
-	})
-	all := slices.Concat(others, p.labels, p.times.all(), []*column{clock})
+	keys := slices.Concat(p.labels, p.times.all(), []*column{clock}, p.free(func(c *column) bool {
+		return c.content == text || c.content == integer && (c.isIdentifier() || c.named(hourNames+" "+periodNames))
+	}))
+	repeats := p.free(func(c *column) bool { return c.content == integer && !c.isMeasured() && 2*c.distinct() <= len(c.cells) })
+	if clock.isNumeric() && !clock.taken {
+		repeats = neededBeside(keys, repeats) // whole readings would stand in for the periods
+	}
+	all := slices.Concat(keys, repeats)
 	return 4*(countGroups(all...)-countGroups(without(all, clock)...)) >= len(clock.cells)
 }
 
+// neededBeside returns those of some columns that tell more rows apart than the keys do.
+// Those with few values are tried first, as likelier to be ids.
+func neededBeside(keys, columns []*column) (needed []*column) {
+	rows := newRowGroups(keys)
+	for _, c := range slices.SortedStableFunc(slices.Values(columns), func(a, b *column) int { return a.distinct() - b.distinct() }) {
+		before := rows.groups
+		if rows.split(c); rows.groups > before {
+			needed = append(needed, c)
+		}
+	}
+	return needed
+}
+
 // checkUnusedClock asks if the times looked whole, and yet a column of times of day, hours or periods may belong to them.
+// Numbers may be labels or readings too, so the question about them waits until the other columns have their roles.
 func (p *plan) checkUnusedClock() error {
 	if p.times.main == nil || p.times.clock != nil {
 		return nil
 	}
 	for _, c := range p.free(func(c *column) bool { return !c.partition }) {
-		if !p.mayBeClock(c) {
-			continue
+		switch {
+		case !p.mayBeClock(c):
+		case c.isNumeric():
+			p.unsureClocks = append(p.unsureClocks, c)
+		default:
+			return fmt.Errorf("%s may be the rows' times of day; if %s has just their dates, give %s and their zone with --tz, or else %s",
+				list(c), list(p.times.main), flags("--time-column", p.times.main, c), flags("--drop-label", c))
 		}
-		err := fmt.Errorf("%s may be the rows' times of day; if %s has just their dates, give %s and their zone with --tz, or else %s",
-			list(c), list(p.times.main), flags("--time-column", p.times.main, c), flags("--drop-label", c))
-		if c.isNumeric() {
-			err = fmt.Errorf("%w, or name it with --label-column or --value-column", err)
-		}
-		return err
 	}
 	return nil
 }
 
 // mayBeClock reports whether c may say when in the day a row is. The less its name says so, the more its cells must.
 func (p *plan) mayBeClock(c *column) bool {
-	main := p.times.main
-	dividesDates := func(isDates bool) bool { return p.mayHoldLocalDates(main, isDates) && p.needsClock(c) }
 	switch {
 	case c.content == clock && c.namesClock():
 		return p.needsClock(c) || p.mayCompleteDates(c)
 	case c.content == clock:
-		return dividesDates(true)
+		return p.mayHoldLocalDates(p.times.main, true) && p.needsClock(c)
 	case !c.isNumeric():
 		return false
-	case c.named(hourNames + " " + surePeriodNames):
-		return dividesDates(true) || p.mayCompleteDates(c)
-	case c.named(periodNames):
-		return c.distinct() >= manyRows && dividesDates(true)
+	case c.named(hourNames+" "+surePeriodNames) && p.mayCompleteDates(c):
+		return true
 	}
-	isNameless := !c.isIdentifier() && !c.isMeasured() && !c.mayNameDevices()
-	return isNameless && c.content == integer && !main.holdsDays() && c.spansDay() && dividesDates(main.namesDates())
+	return p.mayCountPeriods(c) && c.hasPeriods() && !p.hasOnlyLongDays(c) && p.needsClock(c)
 }
 
 // joinClock puts a time of day on a day. One that only repeats the day's own time changes nothing.

@@ -27,12 +27,13 @@ func (p *plan) mayNumberDevices(c *column, rows *rowGroups) bool {
 	present := &column{cells: slices.DeleteFunc(slices.Clone(numbers.cells), cell.IsAbsent)}
 	least, greatest := present.bounds()
 	isOneToN := least == 1 && greatest > 1 && greatest == present.distinct()
+	isOffOrOn := least == 0 && greatest > 2 && present.distinct() == 2
 	switch isDense := 3*len(present.cells) >= 2*len(c.cells); {
 	case isOneToN && c.named("module panel rack"):
 		return true
 	case !isDense && !p.comesWithReadings(c):
 		return false // a reading may come in every few rows
-	case (!isDense || c.content == fraction) && !isOneToN && p.hasFewTimesOfDay(numbers):
+	case (!isDense || c.content == fraction) && !isOneToN && (isOffOrOn || p.hasFewTimesOfDay(numbers)):
 		return false // floats and gaps speak for readings, and those of day and night take turns too
 	}
 	return rows.takeTurnsIn(numbers, p.times.all())
@@ -41,6 +42,10 @@ func (p *plan) mayNumberDevices(c *column, rows *rowGroups) bool {
 // isMissing reports whether a cell is absent or NaN, as those in the rows of an outage are.
 func (p *plan) isMissing(text string) bool {
 	return p.isAbsent(text) || strings.EqualFold(text, "nan")
+}
+
+func (c *column) hasNaN() bool {
+	return c.isNumeric() && slices.ContainsFunc(c.cells, func(text string) bool { return strings.EqualFold(text, "nan") })
 }
 
 // wholeNumbers returns c with 1 for 1.0 and an empty cell for what is no number, or nil if a cell has a fraction.

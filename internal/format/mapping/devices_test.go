@@ -120,3 +120,16 @@ func TestFloatsOfDayAndNightDoNotTakeTurns(t *testing.T) {
 		expectLast(t, table(time.Minute, "101.0", "205.0"), settings{}, "!--label-column inverter")
 	}
 }
+
+func TestAFloatThatIsOffOrOnDoesNotTakeTurns(t *testing.T) {
+	table := lines("time,charger,kw", 240, func(i int) string {
+		return fmt.Sprintf("2027-05-%02d %02d:00,%d.0,1.5", 5+i/24, i%24, [24]int{2: 11}[i%24])
+	})
+	expectLast(t, table, settings{}, "14T23:00 1.5")
+}
+
+func TestTheAdviceAboutDevicesMakesNoSeriesOfAnOutage(t *testing.T) {
+	table := staggered("inverter", func(i int) int { return 1 + i%3 }) + "2027-05-14 07:00,NaN,NaN\n"
+	expectLast(t, table, settings{}, "!--label-column inverter --absent NaN")
+	expectLast(t, table, settings{Options: Options{LabelColumns: []string{"inverter"}, Absent: []string{"NaN"}}}, "14T06:59 1.5")
+}

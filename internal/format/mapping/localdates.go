@@ -32,10 +32,15 @@ func (p *plan) mayHoldLocalDates(c *column, isDates bool) bool {
 	}
 	first := sinceMidnight(times[0].Millis)
 	return !slices.ContainsFunc(times, func(t cell.Time) bool {
-		shift := sinceMidnight(t.Millis - first + hourMillis) // summer time moves midnight by an hour either way
-		fitsSomeZone := t.Offset == 0 && first%(15*minuteMillis) == 0 && shift%hourMillis == 0 && shift <= 2*hourMillis
+		fitsSomeZone := t.Offset == 0 && first%(15*minuteMillis) == 0 && isWholeDays(t.Millis-first)
 		return sinceMidnight(t.Written()) != 0 && !p.isMidnightInZone(t) && (!isDates || !fitsSomeZone)
 	})
+}
+
+// isWholeDays reports whether two midnights may be so far apart. Summer time moves one by an hour either way.
+func isWholeDays(millis int64) bool {
+	shift := sinceMidnight(millis + hourMillis)
+	return shift%hourMillis == 0 && shift <= 2*hourMillis
 }
 
 // isMidnightInZone reports whether an instant is midnight by Options.Zone, however it is written.
@@ -55,7 +60,7 @@ func (p *plan) mayCompleteDates(c *column) bool {
 		return false
 	}
 	if c.isNumeric() && c.named(periodNames) {
-		return c.distinct() > 1
+		return c.distinct() > 1 && p.wholeNumbers(c) != nil
 	}
 	for row, text := range c.cells {
 		day, dayErr := main.timeAt(row, cell.DayFirst)

@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -80,7 +81,7 @@ func TestHoursOrPeriodsBesideLocalMidnightsAreNoLabel(t *testing.T) {
 func TestOtherNumbersBesideLocalMidnightsNeedNoFlag(t *testing.T) {
 	for _, days := range localMidnights {
 		for name, numbers := range map[string][2]int{
-			"meter": {1, 24}, "inverter": {1, 48}, "pump": {1, 30}, "period": {1, 3}, "slot": {1, 8},
+			"meter": {1, 24}, "inverter": {1, 48}, "pump": {1, 30}, "store": {1, 24}, "lclid": {1, 50}, "period": {1, 3}, "slot": {1, 8},
 			"hour": {0, 0}, "hour_ending": {1, 1}, "settlement_period": {1, 1}, "hr": {62, 62},
 		} {
 			if _, err := read(twoDays("date,"+name, days, numbers[0], numbers[1]), settings{}); err != nil {
@@ -88,6 +89,46 @@ func TestOtherNumbersBesideLocalMidnightsNeedNoFlag(t *testing.T) {
 			}
 		}
 	}
+	expectLast(t, "date,isp,kw\n2027-05-13T22:00:00Z,280.5,1\n2027-05-14T22:00:00Z,291.5,2", settings{}, "14T22:00 2")
 	expectLast(t, "date,hour,kw\n2027-05-14T06:30:00Z,6,1", settings{}, "14T06:30 1")
 	expectLast(t, "date,hour,kw\n2027-05-14T06:00:00Z,8,1", inOslo(t, settings{}), "14T06:00 1")
+}
+
+func TestTheQuestionAboutPeriodsKeepsTheOtherColumns(t *testing.T) {
+	const day = "2027-05-%02d 00:00:00+02:00"
+	blocks := lines("date,site,wh,block", 30*24, func(i int) string {
+		return fmt.Sprintf(day+",north,%d,%d", 1+i/24, 100+i*i%97, 1+i%24)
+	})
+	expectLast(t, strings.Replace(blocks, "wh", "consumption", 1), settings{}, "!labels:    --label-column site --label-column block\n")
+	runs := lines("date,km,time", 28, func(i int) string { return fmt.Sprintf(day+",5.5,%d", 1+i, 130+i) })
+	expectLast(t, runs, settings{}, "!--value-column km --value-column time")
+}
+
+func TestWholeReadingsDoNotStandInForPeriods(t *testing.T) {
+	const day = "2027-05-%02d 00:00:00+02:00"
+	for _, name := range []string{"period", "SP", "hour_ending"} {
+		for _, wells := range []int{1, 3} {
+			table := lines("timestamp,consumption,well,"+name, 20*24*wells, func(i int) string {
+				return fmt.Sprintf(day+",%d,%d,%d", 1+i/wells/24, 50+i*7%101, 1+i%wells, 1+i/wells%24)
+			})
+			expectLast(t, table, settings{}, "!--time-column timestamp --time-column "+name)
+		}
+	}
+	pulses := lines("timestamp,athlete,hr", 60, func(i int) string { return fmt.Sprintf(day+",%d,%d", 1+i/3, 1+i%3, 60+i*i%7) })
+	expectLast(t, pulses, settings{}, "19T22:00 62")
+}
+
+func TestPeriodsOfAFleetThatFillsTheFirstRowsAreNoLabel(t *testing.T) {
+	const meters = 500
+	fleet := func(name string, numbers int) string {
+		return lines("date,"+name+",meter,kwh", numbers*meters, func(i int) string {
+			return fmt.Sprintf("2027-05-14 00:00:00+02:00,%d,m%0500d,1.5", 1+i/meters, i%meters)
+		})
+	}
+	for _, name := range []string{"period", "block"} {
+		expectLast(t, fleet(name, 24), settings{}, "!--time-column date --time-column "+name)
+		expectLast(t, fleet(name, 16), settings{}, "13T22:00 1.5")
+	}
+	expectLast(t, fleet("block", 24)+"2027-05-14 00:15:00+02:00,1,m,2.5\n", settings{}, "13T22:15 2.5")
+	expectLast(t, fleet("block", 24), inOslo(t, given("date", "block")), "14T22:00 1.5")
 }

@@ -34,6 +34,9 @@ type plan struct {
 	proven, unproven []guessedLabel
 	guards           []guard
 	unread           []*column
+	// unsureClocks are numbers that may be hours or periods, although the times look whole. The watched may prove so.
+	unsureClocks []*column
+	watched      []*watchedLabel
 	// absentNumbers are those of Options.Absent that are numbers.
 	absentNumbers []float64
 	// notes say what the columns are taken for.

@@ -156,6 +156,11 @@ func (r *Reader) end(err error) error {
 	if errors.Is(err, io.EOF) && r.firstDate.lacksNight {
 		return r.plan.askForDayStart(r.plan.slots[0].clock.Millis)
 	}
+	for _, label := range r.plan.watched {
+		if errors.Is(err, io.EOF) && label.countsPeriods() {
+			return label.question
+		}
+	}
 	return err
 }
 

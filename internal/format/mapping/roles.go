@@ -32,6 +32,7 @@ func (p *plan) assignOthers() error {
 	hashes := p.take(func(c *column) bool { return c.holdsHashes() || p.allLabels != nil && called(table.SeriesID)(c) })
 	// Columns that are labels by their name come first, since they decide what the others tell apart.
 	others := p.free(func(*column) bool { return true })
+	others = slices.Concat(p.unsureClocks, without(others, p.unsureClocks...))
 	var ordered []*column
 	for _, sure := range []bool{true, false} {
 		for _, c := range others {
@@ -58,9 +59,11 @@ func (p *plan) assignOthers() error {
 	if hashes != nil {
 		p.assignHashes(hashes, rows)
 	}
-	if doubts = append(doubts, p.weighGuesses(p.labels[named:], wide)...); len(doubts) > 0 {
-		return p.askAbout(doubts)
+	doubts = append(doubts, p.weighGuesses(p.labels[named:], wide)...)
+	if doubts = union(doubts, p.unsureClocks); len(doubts) > 0 {
+		return p.askAbout(doubts, p.unsureClocks...)
 	}
+	p.watchLabels(p.labels[named:])
 	return nil
 }
 
@@ -190,8 +193,8 @@ func (p *plan) roleOfNumbers(c *column, wide bool, rows *rowGroups) role {
 	return inDoubt
 }
 
-// askAbout returns an error with the flags for each thing that the columns may be.
-func (p *plan) askAbout(doubts []*column) error {
+// askAbout returns an error with the flags for each thing that the columns may be. Some may be clocks.
+func (p *plan) askAbout(doubts []*column, clocks ...*column) error {
 	var message strings.Builder
 	fmt.Fprintf(&message, "it is not clear what to make of the columns %s", list(doubts...))
 	if len(doubts) == 1 {
@@ -204,12 +207,19 @@ func (p *plan) askAbout(doubts []*column) error {
 	}
 	fmt.Fprintf(&message, "; add the flags that fit:\n  to leave out: %s", flags("--drop-label", doubts...))
 	fmt.Fprintf(&message, "\n  as labels:    %s", flags("--label-column", union(p.labels, doubts)...))
+	if slices.ContainsFunc(doubts, (*column).hasNaN) {
+		message.WriteString(" --absent NaN") // or the rows of an outage would make a series of their own
+	}
 	if !slices.ContainsFunc(doubts, func(c *column) bool { return !c.isNumeric() }) &&
 		!slices.ContainsFunc(doubts, func(c *column) bool { return c.partition }) {
-		fmt.Fprintf(&message, "\n  as readings:  %s", flags("--value-column", slices.Concat(p.values, doubts)...))
-		if p.times.holdsDays() && p.times.main != nil && len(doubts) == 1 && doubts[0].content == integer {
+		fmt.Fprintf(&message, "\n  as readings:  %s", flags("--value-column", union(p.values, doubts)...))
+		if p.times.holdsDays() && p.times.main != nil && len(doubts) == 1 && doubts[0].content == integer && clocks == nil {
 			fmt.Fprintf(&message, "\n  as the hour:  %s", flags("--time-column", p.times.main, doubts[0]))
 		}
+	}
+	for _, c := range clocks {
+		fmt.Fprintf(&message, "\n  as the hour or period, if %s has just the dates: %s, and their zone with --tz",
+			list(p.times.main), flags("--time-column", p.times.main, c))
 	}
 	if t := &p.times; t.main != nil && len(doubts) == 1 && doubts[0].mayHoldMilliseconds() {
 		fmt.Fprintf(&message, "\n  as a part of the time: %s", flags("--time-column", without([]*column{t.main, t.clock, doubts[0]}, (*column)(nil))...))
