@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/link/wire"
+	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
 	"kestrelgrid.example/sluice/internal/write"
 )
@@ -141,6 +142,24 @@ func TestRestartsInGoodOrderFailNoWrite(t *testing.T) {
 		}
 		stopped.Store(true)
 		writers.Wait()
+	})
+}
+
+// The leader's calls have no effect while a follower fetches a backlog by itself, so they become rare.
+func TestAFollowerThatHasJustCaughtUpIsCalledAtOnceWhenTheOtherStops(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		s.save(x.with(1))
+		leader, second, third := s.leader()
+		time.Sleep(time.Second)
+		ownLoop(s, leader, func(r *session) bool {
+			c := &r.contacts[third]
+			c.latest, c.pause, c.notBefore = request{raft.Append, r.view.Load().Term}, maxPause, time.Now().Add(maxPause)
+			return true
+		})
+		s.crash(second)
+		if took := s.save(point{"y", 1}.with(1)); took > 200*time.Millisecond {
+			s.t.Errorf("a write took %v", took)
+		}
 	})
 }
 

@@ -61,6 +61,8 @@ type contact struct {
 	middling int // the calls of that size that were neither quick nor slow
 }
 
+func (c *contact) endPause() { c.pause, c.notBefore = 0, time.Time{} }
+
 // A request identifies a Raft request, so that a repeat of it can be told from a new one.
 type request struct {
 	kind raft.Kind
@@ -261,6 +263,7 @@ func (s *session) miss(peer int, began time.Time, err error) {
 	c := &s.contacts[peer]
 	if c.failures == 0 {
 		c.failingSince = began
+		s.contacts[raft.Third(s.self, peer)].endPause() // writes need that one now, and it may have caught up meanwhile
 	}
 	c.failures++
 	c.failed, c.err, c.unanswered = began, err, true
@@ -276,7 +279,7 @@ func (s *session) hear(e *envelope) {
 	before, reachable := s.node.Peer(e.From)
 	if !reachable || before.Incarnation != e.Incarnation || before.Role != e.Role || before.Lost != e.Lost ||
 		before.Vouches != e.Vouches || c.notes.differ(&e.notes) {
-		c.pause, c.notBefore = 0, time.Time{} // the peer has changed, so a request that had no effect may have one now
+		c.endPause() // the peer has changed, so a request that had no effect may have one now
 	}
 	c.heard, c.notes, c.failures = s.now, e.notes, 0
 
