@@ -8,6 +8,7 @@
 
 **Cause.** A log of format 1 names a series by number after its first mention, so its reader kept every key. Only the old node's budget bounded those.
 
-**Fix.** Keys beyond the reader's share of memory are kept as 8 bytes of offset and length, and read from the log again. The same upgrade now peaks at 47 MiB. It costs a system call for each later mention of such a key.
+**Fix.** The log is read several times, each time for as many series as the reader's share of memory has room for the keys of.
+The first fix kept only the offsets of further keys, and read one again at each mention. A tester showed that the sorted files then repeated a key for nearly every sample: a log of 21 MiB took 705 MiB of disk, in place of 171.
 
 **Test.** `TestALogWithMoreKeysThanMemoryIsSortedWithinIt` in `internal/storage/migrate/legacy`.

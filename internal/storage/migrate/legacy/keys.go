@@ -4,43 +4,34 @@ import (
 	"bytes"
 
 	"kestrelgrid.example/sluice/internal/model/series"
-	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
-const (
-	// heldKeyBytes is what a key in memory takes beyond its length.
-	heldKeyBytes = 48
-	// sizeBits hold the length of any key in a record.
-	sizeBits = 24
-)
+// heldKeyBytes is what a key in memory takes beyond its length.
+const heldKeyBytes = 48
 
-// A keyList has the keys of a log, by number. The node that wrote the log may have had more memory than this one,
-// so those that don't fit are read from the log again.
-type keyList struct {
-	log    *disk.File
-	room   int64
-	held   []series.Key
-	places []uint64 // of the later keys: the offset in the log, and then sizeBits
+// A keyWindow holds the keys of a log's series from one number on, as many as fit its room.
+type keyWindow struct {
+	first uint64
+	room  int64
+	held  []series.Key
+	// count is how many series the log has named so far.
+	count uint64
 }
 
-// add appends a key that lies at an offset of the log.
-func (l *keyList) add(key []byte, at int64) {
-	if l.room -= int64(len(key)) + heldKeyBytes; l.room >= 0 {
-		l.held = append(l.held, bytes.Clone(key))
-	} else {
-		l.places = append(l.places, uint64(at)<<sizeBits|uint64(len(key)))
+// add takes the key of the log's next series.
+func (w *keyWindow) add(key []byte) {
+	if w.count >= w.first && w.room >= 0 {
+		w.held, w.room = append(w.held, bytes.Clone(key)), w.room-int64(len(key))-heldKeyBytes
 	}
+	w.count++
 }
 
-// get returns a key, and how much memory that has newly taken.
-func (l *keyList) get(number uint64) (_ series.Key, taken int, _ error) {
-	if number < uint64(len(l.held)) {
-		return l.held[number], 0, nil
+// end returns the number after the last one that it holds.
+func (w *keyWindow) end() uint64 { return w.first + uint64(len(w.held)) }
+
+func (w *keyWindow) get(number uint64) (_ series.Key, ok bool) {
+	if number < w.first || number >= w.end() {
+		return nil, false
 	}
-	if number -= uint64(len(l.held)); number >= uint64(len(l.places)) {
-		return nil, 0, errMalformed
-	}
-	place := l.places[number]
-	key, err := l.log.Fetch(nil, int64(place>>sizeBits), int(place&(1<<sizeBits-1)))
-	return key, cap(key), err
+	return w.held[number-w.first], true
 }

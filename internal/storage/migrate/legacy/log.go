@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"kestrelgrid.example/sluice/internal/model/chunk"
+	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/storage/store/disk"
 )
 
@@ -28,16 +29,16 @@ const (
 
 var errMalformed = errors.New("malformed change")
 
-// A logReader gives a sorter a log's samples, in the order in which they were stored.
+// A logReader yields a log's samples in the order in which they were stored.
 type logReader struct {
-	sorter  *sorter
-	keys    keyList
+	take    func(series.Key, chunk.Samples) error
+	keys    *keyWindow
 	decoder chunk.Decoder
 	plain   chunk.Samples
 }
 
-// readLog adds each run of samples to a sorter. The log's keys get twice the sorter's memory.
-func readLog(fs vfs.FS, path string, into *sorter) error {
+// readLog calls take for each run of samples whose series is in the window. take may keep the key, and not the samples.
+func readLog(fs vfs.FS, path string, keys *keyWindow, take func(series.Key, chunk.Samples) error) error {
 	file, err := disk.Open(fs, path)
 	if err != nil {
 		return err
@@ -58,7 +59,7 @@ func readLog(fs vfs.FS, path string, into *sorter) error {
 		return disk.Corrupt(path, "wrong checksum in the header")
 	}
 
-	r, at := logReader{sorter: into, keys: keyList{log: file, room: 2 * into.memory}}, int64(markBytes)
+	r, at := logReader{take: take, keys: keys}, int64(markBytes)
 	var frame, record []byte
 	for file.Size-at > frameBytes {
 		if frame, err = read(frame, frameBytes); err != nil {
@@ -74,7 +75,7 @@ func readLog(fs vfs.FS, path string, into *sorter) error {
 		if disk.Checksum(record)^uint32(at) != le.Uint32(frame[4:]) {
 			break
 		}
-		if err := r.replay(record, at+frameBytes+size); errors.Is(err, errMalformed) || errors.Is(err, chunk.ErrMalformed) {
+		if err := r.replay(record); errors.Is(err, errMalformed) || errors.Is(err, chunk.ErrMalformed) {
 			return disk.Corrupt(path, "the record at %d: %v", at, err)
 		} else if err != nil {
 			return err
@@ -88,8 +89,7 @@ func readLog(fs vfs.FS, path string, into *sorter) error {
 	return nil
 }
 
-// replay reads a record that ends at an offset of the log.
-func (r *logReader) replay(record []byte, end int64) error {
+func (r *logReader) replay(record []byte) error {
 	for len(record) > 0 {
 		header, n := binary.Uvarint(record)
 		if n <= 0 {
@@ -101,7 +101,7 @@ func (r *logReader) replay(record []byte, end int64) error {
 			if n <= 0 || size > uint64(len(record)-n) {
 				return errMalformed
 			}
-			r.keys.add(record[n:n+int(size)], end-int64(len(record)-n))
+			r.keys.add(record[n : n+int(size)])
 			record = record[n+int(size):]
 		}
 		samples, rest, err := r.cutRun(record)
@@ -109,12 +109,14 @@ func (r *logReader) replay(record []byte, end int64) error {
 			return err
 		}
 		record = rest
-		key, taken, err := r.keys.get(header >> flagBits)
-		if err == nil && header&flagRetire == 0 {
-			err = r.sorter.add(key, taken, samples)
+		number := header >> flagBits
+		if number >= r.keys.count {
+			return errMalformed
 		}
-		if err != nil {
-			return err
+		if key, ok := r.keys.get(number); ok && header&flagRetire == 0 {
+			if err := r.take(key, samples); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -66,17 +66,18 @@ func TestALogWithMoreKeysThanMemoryIsSortedWithinIt(t *testing.T) {
 		return nil
 	}))
 	s := sorter{fs: measured, dir: dir, memory: memory}
-	must(t, readLog(vfs.Default, dir+"/log", &s))
+	must(t, s.addLog(dir+"/log"))
 	if must(t, s.flush()); most > 5*memory {
 		t.Errorf("it held %d bytes", most)
 	}
 
-	samples := 0
+	samples, pieces := 0, 0
 	for _, path := range s.paths {
 		file, err := openSorted(vfs.Default, path)
 		must(t, err)
 		for record, err := file.Next(); !errors.Is(err, io.EOF); record, err = file.Next() {
 			must(t, err)
+			pieces++
 			summary := record.Summary()
 			if samples += summary.Count; !bytes.Equal(record.Key(), longKey(t, int(summary.MinTime)%count)) {
 				t.Fatalf("the sample at %d went to %.40s", summary.MinTime, record.Key())
@@ -84,7 +85,7 @@ func TestALogWithMoreKeysThanMemoryIsSortedWithinIt(t *testing.T) {
 		}
 		file.Close()
 	}
-	if samples != 2*count {
-		t.Errorf("it gave %d samples", samples)
+	if samples != 2*count || pieces != count { // each piece takes the room of its key
+		t.Errorf("it gave %d samples in %d pieces", samples, pieces)
 	}
 }

@@ -31,9 +31,8 @@ type sorter struct {
 	memory int64
 	paths  []string
 
-	runs     []run
-	samples  []sample // in the order of the logs
-	keyBytes int      // that only runs hold
+	runs    []run
+	samples []sample // in the order of the logs
 }
 
 // A run is some consecutive samples of a sorter.
@@ -53,7 +52,7 @@ func (s *Store) sortLogs(dir string, memory int64) (paths []string, _ error) {
 	}
 	sorter := sorter{fs: s.fs, dir: dir, memory: memory, paths: []string{}}
 	for _, number := range s.manifest.Logs {
-		if err := readLog(s.fs, s.path(number, "log"), &sorter); err != nil {
+		if err := sorter.addLog(s.path(number, "log")); err != nil {
 			return nil, err
 		}
 	}
@@ -63,14 +62,28 @@ func (s *Store) sortLogs(dir string, memory int64) (paths []string, _ error) {
 	return sorter.paths, nil
 }
 
-// add keeps the key, of whose memory so many bytes are its own, and a copy of the samples.
-func (s *sorter) add(key series.Key, keyBytes int, samples chunk.Samples) error {
-	s.keyBytes += keyBytes
+// addLog reads a log once for each window of its keys, since the node that wrote it may have had more memory.
+func (s *sorter) addLog(path string) error {
+	for first := uint64(0); ; {
+		keys := &keyWindow{first: first, room: 2 * s.memory}
+		if err := readLog(s.fs, path, keys, s.add); err != nil {
+			return err
+		}
+		if first = keys.end(); first >= keys.count {
+			return nil
+		}
+		if err := s.flush(); err != nil { // which frees the keys
+			return err
+		}
+	}
+}
+
+func (s *sorter) add(key series.Key, samples chunk.Samples) error {
 	s.runs = append(s.runs, run{key, len(s.samples), len(s.samples) + samples.Len()})
 	for i, t := range samples.Times {
 		s.samples = append(s.samples, sample{t, samples.Values[i]})
 	}
-	if int64(s.keyBytes+len(s.runs)*runBytes+len(s.samples)*sampleBytes) < s.memory {
+	if int64(len(s.runs)*runBytes+len(s.samples)*sampleBytes) < s.memory {
 		return nil
 	}
 	return s.flush()
@@ -100,8 +113,8 @@ func (s *sorter) flush() error {
 			_, _ = out.Write(record)
 		}
 	})
-	clear(s.runs) // to free their keys
-	s.paths, s.runs, s.samples, s.keyBytes = append(s.paths, path), s.runs[:0], s.samples[:0], 0
+	clear(s.runs)
+	s.paths, s.runs, s.samples = append(s.paths, path), s.runs[:0], s.samples[:0]
 	// Without the sync, the dirty pages of many small files would add up.
 	return disk.WriteError(errors.Join(out.Flush(), file.SyncData(), file.Close()))
 }

@@ -24,7 +24,7 @@ func TestASorterLeavesLittleUnsynced(t *testing.T) {
 				for i := range int64(1000) {
 					samples.Append(thousand*1000+i, random.Float64())
 				}
-				if err := s.add(key, 0, samples); err != nil {
+				if err := s.add(key, samples); err != nil {
 					t.Fatal(err)
 				}
 			}
