@@ -11,4 +11,4 @@ Without a waiting `up`, 807 cycles of `down` and `up` under writes all came up.
 
 **Fix.** Under the lock, it stops the cluster only if `cluster.json` still names one of the processes that it started.
 
-**Test.** `TestTheCleanUpOfOneStartSparesTheNext` in `internal/dev/e2e`.
+**Test.** `TestTheCleanUpOfOneStartSparesTheNext` in `internal/dev/e2e`. It calls the clean-up itself, since no test can time the command's race.

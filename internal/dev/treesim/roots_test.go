@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -29,6 +30,22 @@ func TestARootThatReachesNoNodeBlamesNoShard(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARootThatAloneRunsNamesTheMissingShards(t *testing.T) {
+	knownbug.Expect(t, "and no other server", func(t *testing.T) {
+		scenario(t, "no leaves", plain(20, 1, 2), func(t *testing.T, c *cluster) {
+			for _, node := range c.topology.Nodes {
+				if node.Name != "root-1" {
+					c.kill(node.Name)
+				}
+			}
+			err := c.readFrom(t.Context(), c.topology.Node("root-1"), everything(), &reading{}, func() {})
+			if !fault.Is(err, fault.ShardUnavailable) {
+				t.Errorf("got %v", err)
+			}
+		})
+	})
 }
 
 func TestARootThatReachesOnlyOtherShardsNamesTheDeadOne(t *testing.T) {
