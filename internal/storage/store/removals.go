@@ -147,3 +147,23 @@ func (c *contents) overridesLeft(inputs []*segmentFile) (left overrides) {
 	}
 	return left
 }
+
+// mayUncover reports whether j may take out a replacement, for a deletion that is not durable, while another segment
+// has the old value. That would show again if an override gave the deletion up, so that segment's purge comes first.
+func (l *layout) mayUncover(j job) bool {
+	if l.removals.index <= l.State.Index || j.kind == inspect || j.kind == expire || j.kind == free {
+		return false
+	}
+	for _, f := range j.segments {
+		unsealed := where(l.removals.tombstones.all, func(t *tombstone) bool {
+			return t.Index > l.State.Index && t.hides(f) && f.meet(t.times)
+		})
+		for _, older := range l.Segments[:slices.Index(l.Segments, f)] {
+			hides := func(t *tombstone) bool { return t.hides(older) }
+			if older.mayBeOverriddenBy(f) && !slices.Contains(j.segments, older) && slices.ContainsFunc(unsealed, hides) {
+				return true
+			}
+		}
+	}
+	return false
+}

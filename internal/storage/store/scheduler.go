@@ -118,7 +118,7 @@ func (q *scheduler) startRewrite(c *checkpoint, l *layout) bool {
 func (q *scheduler) startFirst(c *checkpoint, l *layout, jobs iter.Seq[job], rewrite bool) bool {
 	for j := range jobs {
 		name := j.String()
-		if q.failed[name] || !l.removals.allow(j) {
+		if q.failed[name] || !l.removals.allow(j) || l.mayUncover(j) {
 			continue
 		}
 		mark := func(busy bool, count int) {

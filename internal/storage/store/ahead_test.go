@@ -1,0 +1,180 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
+)
+
+// A mend from a peer that is ahead, or a job on a full disk, leaves a part of an entry in the files.
+// These tests follow an override that gives the entry up, and puts an empty one in its place.
+
+// adopt ends a mended store's log with empty entries, as an override does.
+func adopt(t *testing.T, s *Store) {
+	for s.Applied() < s.Mended() {
+		must(apply(s, nil))
+	}
+	flush(t, s)
+}
+
+// saveOne writes or replaces the first series' sample at a time, in each store.
+func saveOne(m model, at int64, value float64, replace bool, stores ...*Store) {
+	m.set(numbered(0), at, value)
+	for _, s := range stores {
+		must(apply(s, must(prepare(s, []write{{numbered(0), evenly(at, 1, 1, value)}}, replace))))
+	}
+}
+
+// mergeByLength merges the segments that have samples of several days, or else those of one.
+func mergeByLength(t *testing.T, s *Store, manyDays bool) {
+	v := must(s.acquire())
+	defer v.release()
+	inputs := where(v.Segments, func(f *segmentFile) bool { return periodOf(f.Times).level > 0 == manyDays })
+	l := newLayout(&v.contents, conditions{removals: v.removals(false), colocation: v.colocation})
+	check(t, s.run(l, job{kind: merge, segments: inputs}))
+}
+
+// mendBesideALostReplacement has the peer replace a sample that s holds elsewhere than in its damaged late readings.
+func mendBesideALostReplacement(t *testing.T, sealed, lateFirst bool) {
+	const at = epoch + day + 2*minute
+	s, peer, m := newStore(t, Options{}), newStore(t, Options{}), model{}
+	holdJobs(s, true)
+	var late *segmentFile
+	if lateFirst {
+		late = lateReadings(t, m, minute, false, s, peer)
+	}
+	saveOne(m, at, 1, false, s, peer)
+	if sealed {
+		flush(t, s)
+	}
+	if !lateFirst {
+		late = lateReadings(t, m, minute, false, s, peer)
+	}
+	saveOne(model{}, at, 2, true, peer)
+	flipBit(t, s.fs, late.disk.Path, inItsPage)
+	scrubAll(t, s)
+	check(t, mend(s, peer))
+	adopt(t, s)
+	holds(t, s, m)
+
+	// Each merge moves its samples past those of the other.
+	lateReadings(t, m, 3*minute, false, s)
+	mergeByLength(t, s, true)
+	holds(t, s, m)
+	saveOne(m, at+2*minute, 1, false, s)
+	flush(t, s)
+	mergeByLength(t, s, false)
+	holds(t, s, m)
+}
+
+func TestNoMergeChangesASealedValueWhoseReplacementWasGivenUp(t *testing.T) {
+	t.Parallel()
+	for _, lateFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint(lateFirst), func(t *testing.T) { mendBesideALostReplacement(t, true, lateFirst) })
+	}
+}
+
+func TestNoMergeChangesAnUnsealedValueWhoseReplacementWasGivenUp(t *testing.T) {
+	knownbug.Expect(t, "record 1 is", func(t *testing.T) { mendBesideALostReplacement(t, false, true) })
+}
+
+// damagedReplacements returns a store that has not purged what its damaged segment has replaced, and a sound peer.
+func damagedReplacements(t *testing.T) (s, peer *Store, d *sizedDisk, m model) {
+	d = newSizedDisk()
+	s, peer = newStore(t, Options{FS: d}), newStore(t, Options{})
+	holdJobs(s, true)
+	m = daysInOrder(t, 1, s, peer)
+	saveOne(m, epoch, 7, true, s, peer)
+	saveOne(m, epoch+10*minute, 8, true, s, peer)
+	flush(t, s)
+	flipBit(t, d, s.view.Load().Segments[1].disk.Path, 0)
+	scrubAll(t, s)
+	return s, peer, d, m
+}
+
+func TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	s, peer, _, m := damagedReplacements(t)
+	must(apply(peer, deletion(peer, `{id="meter-0000000"}`, epoch, epoch)))
+	m.remove(filterFor(`{id="meter-0000000"}`), epoch, epoch)
+	check(t, mend(s, peer))
+	adopt(t, s)
+	holds(t, s, m)
+}
+
+func TestAMendOfReplacementsNeedsRoomForAPurgeOnlyWhileAnEditIsNotDurable(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		ahead func(peer *Store, m model) []byte
+		waits bool
+	}{
+		"a write among them": {ahead: func(peer *Store, m model) []byte {
+			m.set(numbered(0), epoch+minute, 9)
+			return must(prepare(peer, []write{{numbered(0), evenly(epoch+minute, 1, 1, 9)}}, false))
+		}},
+		"a deletion of others": {ahead: func(peer *Store, m model) []byte {
+			m.remove(filterFor(`{id="meter-0000001"}`), epoch, epoch)
+			return deletion(peer, `{id="meter-0000001"}`, epoch, epoch)
+		}},
+		"a deletion of one": {waits: true, ahead: func(peer *Store, m model) []byte {
+			m.remove(filterFor(`{id="meter-0000000"}`), epoch, epoch)
+			return deletion(peer, `{id="meter-0000000"}`, epoch, epoch)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, peer, d, m := damagedReplacements(t)
+			d.leaveFree(s.view.Load().Segments[0].Size / 2)
+			cmd := c.ahead(peer, m)
+			must(apply(peer, cmd))
+			if err := mend(s, peer); c.waits != errors.Is(err, ErrFull) || !c.waits && err != nil {
+				t.Fatalf("the mend ended with %v", err)
+			}
+			must(apply(s, cmd))
+			flush(t, s)
+			check(t, mend(s, peer))
+			holds(t, s, m)
+		})
+	}
+}
+
+// fullWithAReplacement returns a store that cannot seal, and that has had no room to purge what it has replaced.
+func fullWithAReplacement(t *testing.T) (s *Store, d *sizedDisk, m model) {
+	d = newSizedDisk()
+	s = newStore(t, Options{FS: d})
+	m = daysInOrder(t, 1, s)
+	d.leaveFree(s.view.Load().Segments[0].Size / 8)
+	saveOne(m, epoch, 7, true, s)
+	flush(t, s)
+	for i := range 40 {
+		save(t, s, numbered(i), noisy(epoch+day, 5*minute, 144, i))
+	}
+	if err := s.Flush(t.Context()); !errors.Is(err, ErrFull) || len(s.view.Load().Segments) != 2 {
+		t.Fatalf("a flush gave %v, and there are %d segments", err, len(s.view.Load().Segments))
+	}
+	return s, d, m
+}
+
+func TestADeletionOnAFullDiskThatIsGivenUpUncoversNoReplacedValue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, d, m := fullWithAReplacement(t)
+		must(apply(s, deletion(s, `{id="meter-0000000"}`, epoch, epoch)))
+		synctest.Wait()
+		check(t, s.Close())
+		d.leaveFree(1 << 30)
+		holds(t, openStore(t, Options{FS: d}), m)
+	})
+}
+
+func TestADeletionFreesAFullDiskThatHasAReplacementToPurge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, _ := fullWithAReplacement(t)
+		must(apply(s, deletion(s, "*", epoch, epoch+day-1)))
+		synctest.Wait()
+		if v := s.view.Load(); s.Durable() != s.Applied() || v.Segments[0].Times.Start < epoch+day {
+			t.Errorf("index %d is durable, of %d, and the segments begin at %d", s.Durable(), s.Applied(), v.Segments[0].Times.Start)
+		}
+	})
+}
