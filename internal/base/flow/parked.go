@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
 // A write holds Work for its connection and its body before it queues for the memory to run in. No work that ends
@@ -14,13 +16,16 @@ import (
 const claimMemory = 10 * time.Second
 
 // ParkConnection reserves Work for a writer's connection. It fails with fault.MemoryBudget
-// unless that leaves room for the largest recent claim, and for the headroom beside it.
+// unless that leaves room for the largest recent claim of a writer, and for the headroom beside it.
 func (l *Ledger) ParkConnection(bytes int64) (*Reservation, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	needed := l.connections + bytes + l.largestLately() + l.percent(headroom)
-	if needed > l.room() || bytes > l.free(Work) || !l.canPark(bytes, 0) {
+	if bytes > l.free(Work) {
 		return nil, l.refusal(Work, bytes)
+	}
+	if l.connections+bytes+l.largestLately()+l.percent(headroom) > l.room() || !l.canPark(bytes, 0) {
+		return nil, fault.New(fault.MemoryBudget,
+			"another connection would leave too little memory for the writes; retry later, or raise %s memory", l.owner)
 	}
 	l.used[Work] += bytes
 	l.connections += bytes
@@ -50,9 +55,10 @@ func (l *Ledger) canPark(bytes, owed int64) bool {
 	return bytes+owed <= l.room()
 }
 
-// noteClaim remembers the largest claim. A herd's connections come before its claims, so the last herd must tell.
+// noteClaim remembers the largest claim of a writer. A herd's connections come before its claims, so the last herd
+// must tell. Other claims say nothing of that, and a query's parser may take the whole class for a moment.
 func (l *Ledger) noteClaim(w *waiter) {
-	if l.owed(w) >= l.largestLately() {
+	if w.ticket.Patient && l.owed(w) >= l.largestLately() {
 		l.largest, l.largestAt = w, time.Now()
 	}
 }

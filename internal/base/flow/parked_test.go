@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrelgrid.example/sluice/internal/base/flow"
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // inFullOffice leaves 200 bytes for Work. The headroom is 80.
@@ -16,8 +17,20 @@ func inFullOffice(t *testing.T, test func(o *office)) {
 	})
 }
 
+// asWriter marks ctx's request as the gate does.
+func (o *office) asWriter(ctx context.Context) context.Context {
+	o.TicketOf(ctx).Patient = true
+	return ctx
+}
+
 func (o *office) askForBody(name string, bytes, next int64) {
-	o.send(name, func(ctx context.Context) (*flow.Reservation, error) { return o.ParkBody(ctx, bytes, next) })
+	o.send(name, func(ctx context.Context) (*flow.Reservation, error) { return o.ParkBody(o.asWriter(ctx), bytes, next) })
+}
+
+func (o *office) askToWrite(name string, bytes int64) {
+	o.send(name, func(ctx context.Context) (*flow.Reservation, error) {
+		return o.Await(o.asWriter(ctx), flow.Work, bytes)
+	})
 }
 
 // expectConnections parks connections of 10 bytes until one is refused, and checks how many there were.
@@ -60,7 +73,7 @@ func TestBodiesLeaveRoomForTheWriteOfAny(t *testing.T) {
 func TestThoseThatPassALargeWriteDoNotStarveIt(t *testing.T) {
 	inFullOffice(t, func(o *office) {
 		connections := o.expectConnections(12)
-		o.ask("large", flow.Work, 190)
+		o.askToWrite("large", 190)
 		o.askForBody("body", 20, 20) // would keep it out
 		o.ask("small", flow.Work, 10)
 		o.expect("small")
@@ -79,11 +92,20 @@ func TestConnectionsLeaveRoomForRecentWrites(t *testing.T) {
 	inFullOffice(t, func(o *office) {
 		o.askForBody("body", 20, 50)
 		o.finish("body")
-		o.ask("small", flow.Work, 10)
+		o.askToWrite("small", 10)
 		o.finish("small")
 		o.expectConnections(5)
 		time.Sleep(11 * time.Second)
 		o.expectConnections(7)
+	})
+}
+
+func TestConnectionsLeaveNoRoomForAQueryThatHasEnded(t *testing.T) {
+	inFullOffice(t, func(o *office) {
+		o.send("parser", func(ctx context.Context) (*flow.Reservation, error) { return o.TakeMore(ctx, 0, 150) })
+		o.expect("parser")
+		o.finish("parser")
+		o.expectConnections(12)
 	})
 }
 
@@ -119,5 +141,19 @@ func TestLargeParametersDoNotWaitForTheirOwnMemory(t *testing.T) {
 		o.Charge(flow.Work, 10)
 		o.send("parser", func(ctx context.Context) (*flow.Reservation, error) { return o.TakeMore(ctx, 10, 150) })
 		o.expect("parser")
+	})
+}
+
+func TestAQueryThatWaitsForPinnedMemoryHoldsUpNoWrite(t *testing.T) {
+	knownbug.Expect(t, `got "", want "large"`, func(t *testing.T) {
+		inFullOffice(t, func(o *office) {
+			o.Charge(flow.Work, 1) // the query's form
+			o.ask("query", flow.Pinned, 100)
+			o.askToWrite("large", 150)
+			o.askToWrite("small", 10)
+			o.expect("large")
+			o.finish("large")
+			o.expect("small")
+		})
 	})
 }
