@@ -36,7 +36,15 @@ const (
 	ReservedMetric = "sluice_memory_reserved_bytes"
 )
 
-// Idle returns nil if the node holds nothing for any request, or else what it holds.
+// A BusyError is what a node holds: its streams, or its memory if it has no stream.
+type BusyError struct {
+	Node, Metric string
+	Value        float64
+}
+
+func (e BusyError) Error() string { return fmt.Sprintf("%s has %s = %.0f", e.Node, e.Metric, e.Value) }
+
+// Idle returns nil if the node holds nothing for any request, and a BusyError if it does.
 func (n Node) Idle(ctx context.Context, client *http.Client) error {
 	metrics, err := n.Metrics(ctx, client)
 	if err != nil {
@@ -46,7 +54,7 @@ func (n Node) Idle(ctx context.Context, client *http.Client) error {
 		if value, ok := metrics[name]; !ok {
 			return fmt.Errorf("%s has no metric %s", n.Name, name)
 		} else if value != 0 {
-			return fmt.Errorf("%s has %s = %.0f", n.Name, name, value)
+			return BusyError{n.Name, name, value}
 		}
 	}
 	return nil

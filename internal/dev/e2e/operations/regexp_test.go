@@ -83,10 +83,11 @@ func startRequest(t *testing.T, c *e2e.Cluster, path, match string) (hangUp func
 	}()
 	return func() {
 		t.Helper()
-		if len(ended) > 0 {
-			t.Errorf("%.80s ended too soon to test anything: %v", match, <-ended)
-		}
+		tooSoon := len(ended) > 0
 		cancel()
+		if err := <-ended; tooSoon { // only now has the client left
+			t.Errorf("%.80s ended too soon to test anything: %v", match, err)
+		}
 	}
 }
 
