@@ -165,6 +165,15 @@ func TestAFollowerThatHasJustCaughtUpIsCalledAtOnceWhenTheOtherStops(t *testing.
 
 // Beside deletions, a write fails if the outcome of any of its attempts is unknown.
 func TestRestartsInGoodOrderLeaveNoOutcomeUnknown(t *testing.T) {
+	restartBesideDeletions(t, func(i int64) write.Series { return point{"x", i}.with(1) })
+}
+
+// The record of a conflict is a second entry, for which a leader that hands over takes no round.
+func TestRestartsInGoodOrderFailNoWriteWithAConflict(t *testing.T) {
+	restartBesideDeletions(t, func(i int64) write.Series { return x.with(float64(i)) })
+}
+
+func restartBesideDeletions(t *testing.T, next func(int64) write.Series) {
 	for seed := range uint64(10) {
 		inShard(t, options{seed: seed, syncTime: 5 * time.Millisecond}, func(s *shard) {
 			var clients sync.WaitGroup
@@ -178,7 +187,7 @@ func TestRestartsInGoodOrderLeaveNoOutcomeUnknown(t *testing.T) {
 			})
 			clients.Go(func() {
 				for i := int64(0); !stopped.Load(); i++ {
-					if _, err := s.writers[0].Write(s.t.Context(), []write.Series{point{"x", i}.with(1)}); err != nil {
+					if _, err := s.writers[0].Write(s.t.Context(), []write.Series{next(i)}); err != nil {
 						s.t.Error(err)
 					}
 				}

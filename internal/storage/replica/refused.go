@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
 	"kestrelgrid.example/sluice/internal/storage/store"
@@ -54,24 +53,22 @@ func (u *unlogged) next(wanted *store.Refused) ([]byte, error) {
 	return u.samples.Command()
 }
 
-var errRefusalUnlogged = fault.New(fault.Unavailable, "the replica has lost the lead, or run out of room, while it saved the write")
-
-// logRefused returns once the log records a write's conflicts, and all earlier ones.
-func (s *session) logRefused(ctx context.Context, conflicts *store.Refused) error {
+// logRefused returns once the log records a write's conflicts and all earlier ones, or the replica cannot log them.
+// The write is answered then too, or a mere handover would fail it. The next record has its conflicts.
+func (s *session) logRefused(ctx context.Context, conflicts *store.Refused) {
 	u := &s.applier.unlogged
-	if err := s.await(ctx, func() bool { return u.logging.CompareAndSwap(false, true) }); err != nil {
-		return err
+	if s.await(ctx, func() bool { return u.logging.CompareAndSwap(false, true) }) != nil {
+		return
 	}
 	defer s.changed.fire()
 	defer u.logging.Store(false)
 	for {
 		command, err := u.next(conflicts)
 		if command == nil || err != nil {
-			return err
+			return
 		}
-		// The write is in the log, so no error may tell its sender that nothing was appended.
 		if r, err := s.propose(ctx, &proposal{command: command}); err != nil || r.outcome != wire.Saved {
-			return errRefusalUnlogged
+			return
 		}
 	}
 }
