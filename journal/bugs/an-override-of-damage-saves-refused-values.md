@@ -18,6 +18,8 @@ Still open:
 - A leader may die between a write and its record. If the next leader has sealed that write and restarted, or has been refilled, it records only the repeat. Keeping the conflicts in the manifest would close that. It was not built, since a full disk must always have room for the manifest, and they can take megabytes.
 - A leader that hands over, or whose disk fills, between a write and its record answers without one, so those conflicts wait for the shard's next record.
   At first it answered with an error, and a tester showed that rolling restarts then failed writes beside edits: 18 to 37 in 45 restarts, most of them other senders'.
+- A replica forgets the conflicts that lack a record once they take 1 MiB, and looks no further ahead than that.
+  At first neither had a bound. The writes of an earlier release never get a record, so a tester's 20,000 refused batches before an upgrade got nodes of 64 MiB killed at every start.
 - By the code, and not seen: a store looks ahead before it tries an entry. So it misses a record that its log has yet to get, and one for a write that waits for a seal throughout the override.
 
 The first attempt failed: a store remembered the ranges that it had given up, and added nothing in them until it had applied the entry of the loss.
@@ -30,5 +32,5 @@ A seal before each such answer would do too, but two senders that disagree would
 The cost is another round of the log for a write with a conflict, and for those that its query server sends to the shard with it. With four senders of two samples each, and one shard on one busy machine, the median answer to such a write took 11.8 ms, and before 6.5 ms.
 Other writes log nothing more.
 
-**Test.** In `internal/storage/replica`: `TestAnOverrideOfDamageSavesNoValueThatWasRefused`, `TestAnOverrideOfDamageFindsARefusalFarAheadInTheLog` and `TestAnOverrideOfDamageSavesNoFirstCopyOfAWriteThatTheNextLeaderRefused`. `TestAnOverrideOfDamageKeepsAConfirmedSampleBetweenLostOnes` rules out the first attempt, and `TestRestartsInGoodOrderFailNoWriteWithAConflict` that error.
+**Test.** In `internal/storage/replica`: `TestAnOverrideOfDamageSavesNoValueThatWasRefused`, `TestAnOverrideOfDamageFindsARefusalFarAheadInTheLog` and `TestAnOverrideOfDamageSavesNoFirstCopyOfAWriteThatTheNextLeaderRefused`. `TestAnOverrideOfDamageKeepsAConfirmedSampleBetweenLostOnes` rules out the first attempt, `TestRestartsInGoodOrderFailNoWriteWithAConflict` that error, and `TestTheConflictsOfAnEarlierReleaseTakeLittleMemory` those kills.
 `TestAnOverrideOfDamageSavesNoValueThatAnEarlierReleaseRefused` and `TestAnOverrideOfDamageSavesNoFirstCopyThatTheNextLeaderHasForgotten` are expected to fail.

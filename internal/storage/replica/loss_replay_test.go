@@ -176,3 +176,49 @@ func TestReplicasEndAlikeIfOneAppliesARepeatAfterAnOverrideOfDamage(t *testing.T
 		})
 	})
 }
+
+// refuseOften has a thousand writes of 2,000 samples each refused, whose places take about 4 MB.
+func (s *shard) refuseOften() {
+	saved, other := newMeterDay(daysAgo(5), 2, 1000), newMeterDay(daysAgo(5), 2, 1000)
+	for _, meter := range other {
+		clear(meter.Values)
+	}
+	s.save(saved...)
+	for range 1000 {
+		if result, err := s.writers[0].Write(s.t.Context(), other); err != nil || len(result.Refusals) == 0 {
+			s.t.Fatalf("the write gets %+v, %v", result, err)
+		}
+	}
+}
+
+func TestTheConflictsOfAnEarlierReleaseTakeLittleMemory(t *testing.T) {
+	inShard(t, options{knows: version3, limits: limitsFor(64 << 20), memory: 16 << 20}, func(s *shard) {
+		s.refuseOften()
+		s.crash(A, B, C)
+		for _, m := range s.machines {
+			m.knows = 0
+		}
+		s.start(A, B, C)
+		s.awaitReady(A, B, C)
+		time.Sleep(time.Second)
+		for i := range s.machines {
+			u := &s.live(i).session.Load().applier.unlogged
+			u.mu.Lock()
+			if bytes := u.samples.Bytes(); bytes > 2*maxRefusedMemory {
+				s.t.Errorf("%s holds %d bytes", letter(i), bytes)
+			}
+			u.mu.Unlock()
+		}
+	})
+}
+
+func TestAnOverrideOfDamageFindsARefusalBehindMoreThanItCanHold(t *testing.T) {
+	inShard(t, options{limits: limitsFor(64 << 20), memory: 16 << 20}, func(s *shard) {
+		c := s.sealDoomedChunk()
+		c.send()
+		s.refuseOften()
+		newMeterDay(daysAgo(5), 2, 1000).addTo(c.want)
+		c.send()
+		c.lose(A, B, C)
+	})
+}

@@ -14,6 +14,9 @@ import (
 // cannot tell which of its values those had refused. So the leader logs conflicts before it reports them,
 // and such a store looks ahead for that entry.
 
+// maxRefusedMemory bounds each set of refused samples that a replica keeps, but for its latest addition.
+const maxRefusedMemory = 1 << 20
+
 // unlogged holds the conflicts that the store has met, until it applies their record. Followers keep them too:
 // one may come to lead and refuse the repeat of a write, whose first copy must stay refused as well.
 type unlogged struct {
@@ -29,7 +32,10 @@ func (s *session) noteRefused(e raft.Entry, outcome store.Result) {
 	u := &s.applier.unlogged
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if s.uses(version4) && !outcome.Unsure {
+	if outcome.Conflicts != nil && s.uses(version4) && !outcome.Unsure {
+		if u.samples.Bytes() > maxRefusedMemory { // the writes of an earlier release never get a record
+			u.samples = store.Refused{}
+		}
 		u.samples.Add(outcome.Conflicts)
 	}
 	u.samples.Remove(store.RefusedBy(e.Data))
@@ -55,20 +61,20 @@ func (u *unlogged) next(wanted *store.Refused) ([]byte, error) {
 
 // logRefused returns once the log records a write's conflicts and all earlier ones, or the replica cannot log them.
 // The write is answered then too, or a mere handover would fail it. The next record has its conflicts.
-func (s *session) logRefused(ctx context.Context, conflicts *store.Refused) {
+func (s *session) logRefused(ctx context.Context, conflicts *store.Refused) error {
 	u := &s.applier.unlogged
 	if s.await(ctx, func() bool { return u.logging.CompareAndSwap(false, true) }) != nil {
-		return
+		return ctx.Err()
 	}
 	defer s.changed.fire()
 	defer u.logging.Store(false)
 	for {
 		command, err := u.next(conflicts)
 		if command == nil || err != nil {
-			return
+			return err
 		}
 		if r, err := s.propose(ctx, &proposal{command: command}); err != nil || r.outcome != wire.Saved {
-			return
+			return ctx.Err()
 		}
 	}
 }
@@ -88,8 +94,9 @@ func (s *session) refusedAhead(index uint64) (*store.Refused, error) {
 		*ahead = lookahead{}
 		return nil, nil
 	}
+	ahead.samples.DropBefore(index)
 	read := max(ahead.through, index)
-	for v := s.view.Load(); read < v.Last.Index; {
+	for v := s.view.Load(); read < v.Last.Index && ahead.samples.Bytes() <= maxRefusedMemory; {
 		entries, err := s.readAfter(read)
 		if err != nil {
 			return nil, err

@@ -156,7 +156,7 @@ func (s *session) save(ctx context.Context, from writer, req wire.WriteRequest) 
 		}
 		result, err := s.propose(ctx, p)
 		if err == nil && result.Conflicts != nil {
-			s.logRefused(ctx, result.Conflicts)
+			err = s.logRefused(ctx, result.Conflicts)
 		}
 		if err != nil || !result.Stale {
 			reply := result.reply()

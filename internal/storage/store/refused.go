@@ -34,6 +34,15 @@ func (r *Refused) Remove(other *Refused) {
 // Meets reports whether both sets have some sample.
 func (r *Refused) Meets(other *Refused) bool { return r.places.Intersects(&other.places) }
 
+// Bytes estimates the set's memory.
+func (r *Refused) Bytes() uint64 {
+	const containerBytes = 256
+	return r.places.GetSizeInBytes() + containerBytes*r.places.Stats().Containers
+}
+
+// DropBefore removes the samples of earlier entries.
+func (r *Refused) DropBefore(index uint64) { r.places.RemoveRange(0, firstPlace(index)) }
+
 // meetsEntry reports whether r, which may be nil, has a sample of an entry.
 func (r *Refused) meetsEntry(index uint64) bool {
 	if r == nil {
