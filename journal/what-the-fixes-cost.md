@@ -54,4 +54,17 @@ The runs' own durations were not kept, so the first row is that of all three sce
 
 No row differs by more than the spread.
 
+## The record of conflicts, and room for writers
+
+Each applied entry now asks whether it has refusals to leave out, and a large body's admission counts the other bodies. Three turns each, in the same way. No scenario has a conflict or a full server.
+
+| `sluice-bench` | e28d2db | f046f6e |
+|---|---|---|
+| `export` of 2 million generated series, 12 shards, median of 3, s | 3.47, 3.85, 3.55 | 3.61, 3.63, 3.73 |
+| `small`, median, ms | 3.2, 3.0, 2.9 | 3.1, 3.1, 3.2 |
+| `small`, 99th percentile, ms | 6.7, 6.1, 5.8 | 6.5, 6.6, 7.0 |
+| `write`, 40 live minutes, 2 shards, million samples a second | 2.09, 2.27, 2.28 | 2.28, 2.35, 2.35 |
+
+The ranges overlap in every row, though the 99th percentile is higher in two turns of three. [A write with a conflict](bugs/an-override-of-damage-saves-refused-values.md) does cost.
+
 Nothing was run on a fleet again, nor was the comparison of six PromQL queries. What the fixes cost in availability is in the [changelog](../CHANGELOG.md#what-the-fixes-cost).

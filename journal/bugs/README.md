@@ -1,43 +1,56 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 37 are open in whole or in part, and 450 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 50 are open in whole or in part, and 472 are fixed.
 
 ## Open
 
 - [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md) (loss)
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
-- [A store without its log does not show its branch](a-store-without-its-log-does-not-show-its-branch.md) (loss)
+- [A store does not show its branch after an override of an earlier release](a-store-does-not-show-an-earlier-releases-override.md) (loss)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md) (loss)
+- [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md) (loss)
 - [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md) (loss)
 - [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md) (wrong answer)
 - [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md) (wrong answer)
+- [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md) (wrong answer)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
 - [A root of the last release cuts PromQL to one shard's cutoff](an-old-root-cuts-promql-to-one-shards-cutoff.md) (wrong answer)
 - [A sample that only an odd replica holds reached a query](an-odd-replica-still-shows-in-two-cases.md) (wrong answer)
+- [After an override, a merge can change a value that a mend did not see](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md) (wrong answer)
 - [An override of damage turns refused values into saved samples](an-override-of-damage-saves-refused-values.md) (wrong answer)
+- [An override through an old root still filed samples under other series](an-override-went-through-an-old-root.md) (wrong answer)
+- [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md) (wrong answer)
 - [Numbers of devices that neither name nor rhythm shows are read as readings](numbers-of-devices-that-nothing-shows.md) (wrong answer)
 - [Parts of the last release join although their steps had different cutoffs](parts-of-the-last-release-join-across-cutoffs.md) (wrong answer)
+- [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md) (wrong answer)
+- [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md) (hang)
 - [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
 - [A write that repeats lost samples stopped the shard](a-repeat-of-lost-samples-stopped-the-shard.md) (hang)
+- [An override whose calls arrive apart can be needed twice](an-override-whose-calls-arrive-apart-is-needed-twice.md) (hang)
 - [Disks that fill far ahead of their stores stop reads](disks-that-fill-far-ahead-of-their-stores.md) (hang)
 - [In an upgrade from a9136c6, its replicas count a replaced machine that boots](replicas-of-the-second-release-count-a-replaced-machine.md) (hang)
 - [Keys that are lost on all three replicas cannot be given up](keys-that-are-lost-everywhere-cannot-be-given-up.md) (hang)
 - [No override gives up damage beside an old disk that needs a refill](no-override-gives-up-damage-beside-an-old-disk.md) (hang)
-- [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md) (hang)
+- [Two copies from before an override halt a shard beside its good disk](two-copies-from-before-an-override-halt-the-shard.md) (hang)
 - [Two sound replicas wait for the third](two-sound-replicas-wait-for-the-third.md) (hang)
 - [A reverse tunnel passes for the operator of a node without credentials](a-reverse-tunnel-passes-for-the-operator.md) (security)
+- [A cancelled job keeps the scans of a frozen worker for 8 s](a-cancelled-job-keeps-a-frozen-workers-scans.md) (promise)
+- [A partial export fails if a shard dies before its last check](a-partial-export-fails-at-its-last-check.md) (promise)
+- [A root that is partly cut off has the last word on a shard](a-partly-cut-off-root-has-the-last-word.md) (promise)
+- [A root that is the only node to run names no missing shard](the-only-node-that-runs-names-no-missing-shard.md) (promise)
 - [A server that is full of slow readers refuses newcomers in no order](a-full-server-refuses-in-no-order.md) (promise)
 - [A small query with many selectors is refused by a full server](a-small-query-with-many-selectors-waits-on-a-full-server.md) (promise)
 - [Each selector of a query has the whole query's share of a leaf](a-querys-selectors-each-have-its-share-of-a-leaf.md) (promise)
-- [On a full server, a write that cannot fit holds up small ones](a-write-that-cannot-fit-holds-up-small-ones.md) (promise)
-- [On a full server, writers' connections crowd out their writes](writers-connections-crowd-out-their-writes.md) (promise)
+- [On a full server, a query that waits for memory stops the writes](a-waiting-query-stops-the-writes-of-a-full-server.md) (promise)
+- [On a full server, a sudden herd keeps its own large writes out](a-sudden-herd-keeps-its-large-writes-out.md) (promise)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
 - [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md) (promise)
 - [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md) (promise)
+- [The parts of a plan for a range of keys do not verify](the-parts-of-a-plan-for-a-range-of-keys-do-not-verify.md) (promise)
 - [The passes of nested joins multiply](the-passes-of-nested-joins-multiply.md) (promise)
 - [When 2,000 senders began at once on a new tree, some got 503](a-cold-start-refused-some-senders.md) (promise)
 - [Writes and small queries slow down beside many exporting servers](writes-slow-down-beside-many-exporting-servers.md) (promise)
@@ -52,6 +65,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A backup that was resumed across a rollback lost to the next one](a-backup-resumed-across-a-rollback.md)
 - [A copied folder ran on its moved original's disks once anything had taken the old place](a-copy-passed-once-its-originals-place-was-taken.md)
 - [A copied folder ran on its original's disks once the original had moved](a-copy-passed-for-its-moved-original.md)
+- [A copied folder without `cluster.json` ran on its original's disks](a-copy-without-its-cluster-file-ran-on-the-originals-disks.md)
 - [A dead first server kept a backup from noting its start](a-dead-server-hid-a-backups-start.md)
 - [A dead run's `DELETE` removed the manifest of a newer export](a-late-delete-removed-a-newer-manifest.md)
 - [A deletion that was withdrawn with 204 still arrived](a-withdrawn-call-was-already-on-its-way.md)
@@ -59,6 +73,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A disk that had forgotten its fork won when the whole shard started](a-disk-that-forgot-its-fork-won-at-a-start.md)
 - [A disk that was given up returned with a higher era, and undid all later writes](a-disk-that-was-given-up-returned-with-a-higher-era.md)
 - [A first table was dropped as a title](a-first-table-was-dropped-as-a-title.md)
+- [A folder and its copy that started at once took each other's nodes for their own](two-starts-on-the-same-ports-took-each-others-nodes.md)
 - [A forgotten leap lowered the name of an edit, and a held-up edit undid a correction](a-forgotten-leap-lowered-the-name-of-an-edit.md)
 - [A full disk took the earlier export away from its path](a-full-disk-took-the-earlier-file-away.md)
 - [A large file failed at its very end on a store that wants equal parts](unequal-parts-failed-on-r2.md)
@@ -80,6 +95,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A step of the cutoff that came a second time was final at once](a-hold-outlasted-the-step-that-was-taken-back.md)
 - [A stop while a folder was replaced let the next run delete both exports](a-failed-publishing-destroyed-both-exports.md)
 - [A store was set aside for an override that it had rejoined](a-store-was-set-aside-for-an-override-that-it-had-rejoined.md)
+- [A store without its log did not show its branch](a-store-without-its-log-does-not-show-its-branch.md)
 - [A withdrawal never reached a root that was added later](a-withdrawal-missed-an-added-root.md)
 - [A wrong retention on two replicas was final at once, if it was wrong by two days or less](a-small-step-of-retention-is-final-at-once.md)
 - [After an override of damage, a store that had been set aside was deleted](an-override-of-damage-deleted-the-store-set-aside.md)
@@ -99,7 +115,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Columns of nulls, 16-bit floats and some decimals were left out](typed-columns-were-left-out.md)
 - [Export, verify and import removed `..` by text](exports-removed-dot-dot-by-text.md)
 - [Import and `verify` stopped at the end of the first Arrow stream](import-read-the-first-of-two-arrow-streams.md)
-- [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md)
 - [Of two Parquet files joined by `cat`, only the first was imported](import-read-the-first-of-two-parquet-files.md)
 - [One backup by an earlier release hid a loss that the others showed](an-old-releases-backup-hid-a-rollback.md)
 - [One passing refusal of the store lost the new export and the earlier one](one-refusal-lost-both-exports.md)
@@ -109,6 +124,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Restarts hide a rollback from a restore](restarts-hide-a-rollback-from-a-restore.md)
 - [Rows that began with `#group` were dropped from any CSV file](rows-that-began-with-group-were-dropped.md)
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
+- [Telegraf lost samples with the manual's settings](telegraf-lost-samples-with-the-manuals-settings.md)
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
@@ -152,6 +168,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A day's end written 00:00 is missed if the rows give their own offset](a-days-end-is-missed-beside-an-offset.md)
 - [A dead run's manifest landed beside two exports' files](a-dead-runs-manifest-landed-late.md)
 - [A dead shard hid the cutoff from a partial export, which then counted expired samples](a-gap-hid-the-cutoff-from-a-partial-export.md)
+- [A deletion on a full disk, and then an override, brought a replaced value back](an-override-uncovered-a-replaced-value-after-a-full-disk.md)
 - [A deletion that one shard refused hid that the others had carried it out](a-refused-deletion-hid-that-others-had-saved-it.md)
 - [A dry run of two backups counted their series twice](a-dry-run-counted-series-twice.md)
 - [A folder like `dt=20261201` made each day a new series](a-folder-of-a-day-became-a-label.md)
@@ -164,6 +181,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
 - [A large pivot hid its earliest date](a-large-pivot-hid-its-earliest-date.md)
 - [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
+- [A mend from a peer that was ahead, and then an override, brought a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
 - [A new client took an old root's days of 24 hours as complete](a-new-client-took-an-old-roots-days.md)
@@ -185,8 +203,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A shard that died before the last check left a partial export complete](a-shard-missed-the-last-check-of-a-partial-export.md)
 - [A shard that missed the search for duplicates, but answered the read, made a wrong answer complete](a-shard-missed-the-search-and-answered-the-read.md)
 - [A status column cut each meter in two, and doubled a feeder's peak](a-status-column-doubled-the-peak.md)
+- [A store of another branch was mixed with the shard's log](a-store-of-another-branch-was-mixed-with-the-shards-log.md)
 - [A time of day written in 1899 overruled the column of dates](a-placeholder-day-overruled-the-dates.md)
 - [After a move to more shards, a restore brought back what was deleted since](a-restore-after-a-move-brought-deletions-back.md)
+- [After an override had adopted a mended store, a merge changed a saved value](a-merge-after-an-override-changed-a-saved-value.md)
+- [After an override, deletions could get 204 and delete nothing](deletions-after-an-override-deleted-nothing.md)
 - [An estimate counted only the series of the last step](an-estimate-counted-only-the-last-step.md)
 - [An export from a pipe was saved before its trailer was checked](a-bad-export-from-a-pipe-was-half-saved.md)
 - [An odd sample showed for 30 s after a replica had returned](an-odd-sample-showed-after-a-replica-returned.md)
@@ -197,7 +218,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [An order is lost by an operation that changes ranks](an-order-is-lost-by-a-change-of-ranks.md)
 - [An override in a rolling upgrade filed samples under other series](an-override-among-mixed-releases.md)
 - [An override of damage brought back values that had been replaced](an-override-of-damage-brought-back-replaced-values.md)
-- [An override through an old root still filed samples under other series](an-override-went-through-an-old-root.md)
 - [An override took effect before its time was recorded](an-override-took-effect-before-its-record.md)
 - [Any column of cells like `+00:05` was taken for the zone](any-signed-time-was-taken-for-the-zone.md)
 - [Backups of earlier releases brought deleted samples back](old-backups-brought-deletions-back.md)
@@ -213,11 +233,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Exports named no gap after an override](exports-name-no-gap-after-an-override.md)
 - [Files that were named one by one lost their folder's label](named-files-lost-their-folders-label.md)
 - [Four ways of writing a zone shifted the times](written-zones-were-misread.md)
+- [Hours or periods beside a local midnight became a label](periods-beside-a-local-midnight-became-a-label.md)
 - [Import left out a folder's files by their endings](a-folders-files-were-left-out-by-their-ending.md)
 - [Import restored a split job that lacked a part, without a word](import-took-a-job-that-lacked-a-part.md)
 - [Import skipped every row, and exited with 0](skipping-every-row-was-a-success.md)
+- [Import's advice about periods left the other labels or readings out](the-advice-about-periods-left-other-columns-out.md)
 - [Import's advice doubled each time of day](the-advice-doubled-the-time-of-day.md)
-- [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md)
 - [One replacement let a query take either value for the rest of a shard](one-replacement-excused-all-later-differences.md)
 - [One server's dead link failed an export, or left a sound shard out of it](one-workers-trouble-failed-the-job.md)
 - [One shard's retention cutoff cut PromQL and remote read for all shards](one-shards-cutoff-cut-queries.md)
@@ -227,10 +248,12 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Resuming kept a NaN that a staleness marker had replaced](resuming-kept-a-replaced-nan.md)
 - [Rows that ran past midnight under one date landed a day early](rows-past-midnight-landed-a-day-early.md)
 - [Series that came to have the same labels counted twice](series-with-the-same-labels-counted-twice.md)
+- [Telegraf saved zeros that nobody measured, with the manual's settings](telegraf-saved-zeros-with-the-manuals-settings.md)
 - [The 10 in `Time UTC 10 min` was taken for an offset](a-length-after-utc-was-taken-for-an-offset.md)
 - [The Go client exported nothing for a Query without a range](a-go-query-without-a-range-exported-nothing.md)
 - [The column `0100` was read as hour 100](column-0100-was-hour-100.md)
 - [The days of typed instants were those of UTC](typed-instants-had-the-days-of-utc.md)
+- [The empty rows of an outage hid the numbers of devices](an-outages-rows-hid-the-numbers-of-devices.md)
 - [The estimate for Parquet was about 15% too high](the-estimate-for-parquet-was-too-high.md)
 - [The manual's query for energy gave 0.75 kWh for an hour of 1 kW](the-manuals-energy-was-too-low.md)
 - [The nightly export went on from a run that began before the day had ended](yesterday-resumed-a-run-of-today.md)
@@ -250,10 +273,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Verify skipped the CRC of a file whose size had changed](verify-skipped-the-crc-of-a-file-of-another-size.md)
 - [Verify took last week's part for one of this week's job](verify-joined-parts-of-two-plans.md)
 - [Where two replicas held different values, an export took either](an-export-took-either-of-two-values.md)
+- [Whole readings or a large fleet hid the periods beside local midnights](whole-readings-or-a-fleet-hid-the-periods-of-a-day.md)
 - [Whole-number readings under a name like `transformer` became a label](readings-named-transformer-became-a-label.md)
 - [With `--period`, a row's offset or zone was ignored](periods-ignored-the-zone-of-their-row.md)
 - [With a flag for columns, a restore brought deleted samples back](a-flag-for-columns-undid-a-restores-order.md)
-- [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md)
 - [`**/*.parquet` counted the rows of an interrupted export twice](readers-found-unfinished-parts.md)
 - [`--absent -9999` missed `-9999.0`](absent-matched-only-one-spelling.md)
 - [`--day-start` moved times that end in Z](day-start-moved-times-in-utc.md)
@@ -285,6 +308,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Requests with many parameters killed the root](many-parameters-killed-roots.md)
 - [SIGHUP ended a node without a line in its log](a-hang-up-ended-a-node-without-a-word.md)
 - [Sorting a long range took unreserved memory, and could not be cancelled](sorting-a-long-range-killed-servers.md)
+- [The upgrade from format 1 was killed after a budget had been lowered](the-first-formats-upgrade-was-killed-after-a-budget-was-lowered.md)
 
 ### Hangs and stalls
 
@@ -308,6 +332,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica that stopped in good order had a sound one fenced](a-stopping-replica-had-a-sound-one-fenced.md)
 - [A replica that waited for a refill left saved entries unapplied, and answered no reads](a-replica-that-waited-for-a-refill-answered-no-reads.md)
 - [A replica with no room at all won every election](a-replica-without-room-won-every-election.md)
+- [A request never gave up beside a full root and a dead one](a-request-never-gave-up-beside-a-full-and-a-dead-root.md)
 - [A sender that repeated lost samples failed the other senders' writes](a-refused-repeat-failed-other-senders.md)
 - [A shard stopped for 188 s while a refill waited for its dead source](a-refill-waited-minutes-for-a-dead-source.md)
 - [A slow refill could use up its source's disk and memory](a-slow-refill-filled-its-source.md)
@@ -331,6 +356,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Nothing was mended, though each sample was sound on some replica](a-damaged-chunk-hid-the-sound-one-before-it.md)
 - [On a full disk, a deletion and a mend waited for each other](a-purge-and-a-mend-waited-for-each-other.md)
 - [One flipped bit made a mend fetch the whole store](a-mend-fetched-the-whole-store.md)
+- [One override was not enough beside an old copy of a replica that had been given up](one-override-was-not-enough-beside-a-given-up-copy.md)
 - [Sustained edits kept splits, merges and the dropping of series from running](sustained-edits-starved-other-jobs.md)
 - [The first SIGTERM did not end a wait at a stalled pipe](a-signal-did-not-end-a-wait-at-a-pipe.md)
 - [The log that was kept for an absent replica filled its peers' disks](the-log-for-an-absent-replica-filled-the-disks.md)
@@ -387,6 +413,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A replica's start could pause writes for 290 ms](a-start-paused-writes.md)
 - [A resumed export of steps named a cutoff that it did not use](a-resumed-export-named-the-wrong-cutoff.md)
 - [A root that computed without output could not be cancelled](a-root-without-output-could-not-be-cancelled.md)
+- [A root that was cut off from its cluster blamed sound shards](a-cut-off-root-blamed-sound-shards.md)
 - [A script with a port of its own was taken for a proxy](a-script-with-a-port-was-taken-for-a-proxy.md)
 - [A second export that could not run still stopped the first](a-run-that-could-not-work-stopped-a-sound-one.md)
 - [A slow leader blamed its followers for its own syncs, and kept the lead](a-slow-leader-blamed-its-followers-for-its-own-syncs.md)
@@ -398,9 +425,11 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A trailer's gaps were not on the ledger](a-trailers-gaps-were-not-on-the-ledger.md)
 - [A write that could not read its keys again kept their memory for good](keys-that-could-not-be-read-again-kept-their-memory.md)
 - [A write that meets a stopping leader after a deletion gets 503](a-write-that-meets-a-stop-after-a-deletion-fails.md)
+- [A write waited for a follower that had just caught up](a-write-waited-for-a-follower-that-had-just-caught-up.md)
 - [A wrong secret, a missing right and a wrong clock all said "Forbidden"](a-stores-first-refusal-named-no-cause.md)
 - [After one failed call, a follower with slow syncs got small calls for good](a-slow-follower-got-small-calls-for-good.md)
 - [After one missing shard, a partial export gave up a sound one in a rolling restart](a-partial-export-gave-up-a-sound-shard.md)
+- [An `up` that still waited stopped the nodes of the next](a-waiting-up-stopped-the-next-ones-nodes.md)
 - [An added root hid a shared rack, or invented one](an-added-root-renumbered-the-racks.md)
 - [An election that began late failed the writes that had waited for it](a-late-election-failed-writes.md)
 - [An expired token or a throttled KMS ended an export](an-expired-token-ended-an-export.md)
@@ -429,7 +458,10 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
 - [Numbered sensors, and a flag beside each hour, were taken for periods](numbered-sensors-and-flags-needed-a-flag.md)
 - [On a full server, a small query's operators found no memory](a-small-querys-operators-found-no-memory.md)
+- [On a full server, a write that cannot fit holds up small ones](a-write-that-cannot-fit-holds-up-small-ones.md)
 - [On a full server, a write waited for the memory of its own body](a-write-waited-for-its-own-body.md)
+- [On a full server, writers took the slots of small queries](writers-took-the-slots-of-small-queries.md)
+- [On a full server, writers' connections crowd out their writes](writers-connections-crowd-out-their-writes.md)
 - [One cheap write undid the shares of an overloaded shard](a-cheap-write-undid-the-shares-of-an-overload.md)
 - [One frozen leaf kept an import from going on through another root](a-withdrawal-needed-every-query-server.md)
 - [One node's refusal for memory ended a new query, while its spares were idle](one-nodes-refusal-ends-a-query.md)
@@ -453,6 +485,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The manual in the release archive had 21 dead links](the-release-archive-had-dead-links.md)
 - [The manual promised `--plain-values` for a Spark that cannot read it](plain-values-did-not-serve-spark-3-2.md)
 - [The manual's `export_to` did not fit Amazon's addresses](the-manuals-export-to-did-not-fit-amazon.md)
+- [The manual's check of a vmctl copy passed while nothing was saved](the-check-of-a-vmctl-copy-passed-with-nothing-saved.md)
 - [The only mid gave its own clients no drain](the-only-mid-gave-its-clients-no-drain.md)
 - [The onset of an overload left senders without an answer](the-onset-of-an-overload-left-senders-without-an-answer.md)
 - [The onset of an overload moved a leader](the-onset-of-an-overload-moved-a-leader.md)
@@ -504,6 +537,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A test's retry crossed the end of an idle connection](a-retry-crossed-the-end-of-an-idle-connection.md)
 - [Checks of cancellation were eased, or timed the machine](tests-of-cancellation-were-eased-or-timed-the-machine.md)
 - [Mutants were caught by chance](mutants-were-caught-by-chance.md)
+- [Tests of cancellation took the replicas' comparison for a query's memory](tests-of-cancellation-met-the-replicas-comparison.md)
 - [Tests read what other goroutines owned](tests-read-what-other-goroutines-owned.md)
 - [The checker took a restore's question for a violation](the-checker-took-a-restores-question-for-a-violation.md)
 - [The proxy that tests the checker hardly ever lied about PromQL](the-lying-proxy-rarely-lied.md)
@@ -512,5 +546,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [The test of rented links failed by chance](a-test-of-rented-links-fails-by-chance.md)
 - [The tests of stripes needed a fast machine](the-tests-of-stripes-needed-a-fast-machine.md)
 - [The tests of stuck stripes raced the clock](the-tests-of-stuck-stripes-raced-the-clock.md)
+- [The tests' stopwatch missed waits for a core](the-tests-stopwatch-missed-waits-for-a-core.md)
 - [The warning that names `--colocate` came only by chance](the-colocate-warning-came-by-chance.md)
 - [Three of CI's own checks failed by chance](three-checks-of-ci-failed-by-chance.md)

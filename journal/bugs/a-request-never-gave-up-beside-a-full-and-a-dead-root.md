@@ -8,6 +8,6 @@
 
 **Cause.** A request gives up once every server in a row has failed after its patience. Each refusal for memory renewed the patience for the dead root, which then reset that count.
 
-**Fix.** Such a refusal renews it only in the first 30 minutes. The request ends `--retry-for` after that.
+**Fix.** Such a refusal renews it only in the first 30 minutes. The request ends `--retry-for` after that, with the last server's error, as the same run then showed.
 
 **Test.** `TestARequestGivesUpBesideAFullServerAndADeadOne` in `internal/transfer/fetch`, on a simulated clock.
