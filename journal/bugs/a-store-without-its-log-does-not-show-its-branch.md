@@ -14,7 +14,7 @@
 **Fix.** A second file, `ERA-TERM-`, names the term in which the era began. That term is random, and messages already carried it. A store that has the sender's term stays. One that has only another term for that era is set aside for a peer that runs, and halts a shard that starts, as a disk with a log does. A replica that recovers learns the term with the override, since a blank disk may be the first to tell of it.
 
 - The term is in a name, and not in the first file. That would need a block, and a store that a full disk has kept from naming its era is set aside. Earlier releases ignore the new file.
-- Comparing the terms at every message would be wrong. Blank disks know of no era, so a store that is adopted beside them enters its eras again, by other terms. A store therefore keeps all its terms, and they are compared with a peer's only when its replica first hears of an override, and the store is ahead of the log.
+- Comparing the terms at every message would be wrong. A store can enter an era twice, by other terms, as [an adopted one did](an-adopted-store-entered-its-eras-again.md) beside blank disks. A store therefore keeps all its terms, and they are compared with a peer's only when its replica first hears of an override, and the store is ahead of the log.
 
 The cost: a store of another branch without its log halts a shard that starts with it. There is one more empty file for each override, and no change of format. [One case is open](a-store-does-not-show-an-earlier-releases-override.md).
 

@@ -51,7 +51,11 @@ func numberAfter(prefix, name string) (number uint64) {
 }
 
 // An eraMark is an era, and the term in which it began, or 0 if that is unknown.
-type eraMark struct{ era, began uint64 }
+type eraMark struct {
+	era, began uint64
+	// earlier holds the terms in which the eras before began, or zeros. A store that was refilled has missed them.
+	earlier [len(raft.Leaps{})]uint64
+}
 
 // markOf returns that of a replica's last commit.
 func markOf(s raft.Status) eraMark {
@@ -59,15 +63,23 @@ func markOf(s raft.Status) eraMark {
 	if raft.Era(s.EraBegan) == mark.era && !s.Commit.IsAdopted() {
 		mark.began = s.EraBegan
 	}
+	for i, leap := range s.Leaps {
+		if leap.IsOverride() && raft.Era(leap.To) < mark.era && !(raft.Position{Term: leap.To}).IsAdopted() {
+			mark.earlier[i] = leap.To
+		}
+	}
 	return mark
 }
 
 // write puts the mark's files in a store's folder.
 func (m eraMark) write(fs vfs.FS, dir string) error {
-	if err := disk.Replace(fs, dir, eraFile(m.era), nil); err != nil || m.began == 0 {
-		return err
+	err := disk.Replace(fs, dir, eraFile(m.era), nil)
+	for _, term := range append([]uint64{m.began}, m.earlier[:]...) {
+		if err == nil && term > 0 {
+			err = disk.Replace(fs, dir, fmt.Sprint(termPrefix, term), nil)
+		}
 	}
-	return disk.Replace(fs, dir, fmt.Sprint(termPrefix, m.began), nil)
+	return err
 }
 
 // markedStore is the store that has the files of a mark.

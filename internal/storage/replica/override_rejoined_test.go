@@ -123,6 +123,45 @@ func TestARefilledStoreShowsItsBranchAtOnce(t *testing.T) {
 	})
 }
 
+// refillAfterTwoOverrides requires that A's store stays beside a copy from the first, after more starts of the shard.
+func (s *shard) refillAfterTwoOverrides(starts int) {
+	s.beginWithoutWitnesses()
+	s.restartAll() // the first leap is never forgotten
+	r := &rejoining{shard: s, written: values{x: 1}}
+	s.goOnWithout(A)
+	r.write("away", B, C)
+	r.earlyB = s.backup(B)
+	s.goOnWithout(A)
+	s.start(A)
+	s.awaitReady(A, B, C)
+	for range starts {
+		s.restartAll()
+	}
+	s.wipe(A)
+	s.start(A)
+	s.awaitReady(A, B, C)
+	r.write("last", A, B, C)
+	r.loseAllButItsStore(nil, r.earlyB)
+	s.start(A, B, C)
+	if time.Sleep(time.Minute); s.has(A, overriddenDir) {
+		s.t.Fatal(lastWritesAreGone)
+	}
+	s.crash(A, B, C)
+	r.overrideBesideItsStore()
+}
+
+func TestARefilledStoreShowsAnEarlierOverride(t *testing.T) {
+	for _, limits := range []limits{{}, tinyLimits} { // from the peers' logs, and from a store
+		inShard(t, options{limits: limits}, func(s *shard) { s.refillAfterTwoOverrides(0) })
+	}
+}
+
+func TestARefilledStoreShowsAnEarlierOverrideThatTheLogsHaveForgotten(t *testing.T) {
+	knownbug.Expect(t, lastWritesAreGone, func(t *testing.T) {
+		inShard(t, options{limits: tinyLimits}, func(s *shard) { s.refillAfterTwoOverrides(len(raft.Leaps{})) })
+	})
+}
+
 const termFiles = storeDir + "/" + termPrefix + "*"
 
 // forgetTerms leaves a store as an override of an earlier release does.
@@ -277,7 +316,83 @@ func TestAStoreOfAnotherBranchHaltsAShardThatStarts(t *testing.T) {
 	})
 }
 
-// Blank disks know of no era, so once a store is adopted without its log, the shard enters its eras again.
+// Blank disks know of no era, so only the store can keep the shard from entering its eras again.
+func TestAnAdoptedStoreGoesOnInALaterEra(t *testing.T) {
+	for name, overridden := range map[string][]int{"the store's replica is overridden first": {A, C}, "its call is late": {C}} {
+		t.Run(name, func(t *testing.T) {
+			inShard(t, options{}, func(s *shard) {
+				s.impose(false, func(r route) bool { return r.method == wire.Witness })
+				r := s.giveUpAndRejoin()
+				before := s.live(A).Era()
+				s.crash(A, B, C)
+				s.replaceFolder(A, logDir, nil)
+				s.wipe(B, C)
+				s.start(A, B, C)
+				for _, replica := range overridden {
+					s.override(replica)
+				}
+				s.awaitReady(A, B, C)
+				if r.write("fresh", A, B, C); s.live(A).Era() <= before {
+					s.t.Errorf("era %d follows era %d", s.live(A).Era(), before)
+				}
+			})
+		})
+	}
+}
+
+// adoptAfterOverrides gives up one replica some times, and then goes on from A's store alone.
+// It returns a copy of C's disk from just before that. All three are down then.
+func (s *shard) adoptAfterOverrides(absent, overrides int) (*rejoining, *vfs.MemFS) {
+	s.beginWithoutWitnesses()
+	for range overrides {
+		s.goOnWithout(absent)
+	}
+	s.start(absent)
+	s.awaitReady(A, B, C)
+	r := &rejoining{shard: s, written: values{x: 1}}
+	r.write("back", A, B, C)
+	old := s.backup(C)
+	r.loseAllButItsStore(nil, old)
+	s.wipe(B)
+	s.start(A, B, C)
+	s.override(A) // each call begins an era, as in goOnWithout
+	r.overrideBesideItsStore()
+	s.crash(A, B, C)
+	return r, old
+}
+
+func TestACopyFromBeforeAnAdoptionSetsNoSoundDiskAside(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		r, old := s.adoptAfterOverrides(B, 2)
+		s.restore(C, old)
+		s.wipe(A)
+		heal := s.cut(s.machines[B].node, s.machines[C].node) // so that the blank disk speaks for the copy
+		s.start(A, C)
+		time.Sleep(noticeTime)
+		s.start(B)
+		time.Sleep(noticeTime)
+		heal()
+		if time.Sleep(time.Minute); s.has(B, overriddenDir+"/"+storeDir+".2") {
+			s.t.Fatal(lastWritesAreGone)
+		}
+		s.override(A)
+		s.awaitReady(A, B, C)
+		r.write("end", A, B, C)
+	})
+}
+
+func TestAStoreFromBeforeAnAdoptionHaltsNoShard(t *testing.T) {
+	inShard(t, options{}, func(s *shard) {
+		r, old := s.adoptAfterOverrides(A, 1)
+		s.restore(C, old)
+		s.replaceFolder(C, logDir, nil)
+		s.start(A, B, C)
+		s.awaitReady(A, B, C)
+		r.write("end", A, B, C)
+	})
+}
+
+// A store may name the terms of an era and still enter it again. Here the files of its eras are removed to that end.
 func TestAStoreThatEntersItsErasAgainStays(t *testing.T) {
 	inShard(t, options{}, func(s *shard) {
 		s.impose(false, func(r route) bool { return r.method == wire.Witness })
@@ -294,6 +409,9 @@ func TestAStoreThatEntersItsErasAgainStays(t *testing.T) {
 		s.crash(A)
 		for range 2 {
 			s.replaceFolder(A, logDir, nil)
+			for _, path := range s.files(A, storeDir+"/"+eraPrefix+"[0-9]*") {
+				s.must(s.machines[A].disk.Remove(path))
+			}
 			goOnFromA()
 		}
 		old := s.backup(A)

@@ -79,6 +79,8 @@ func (n *Node) adoptStore() {
 		n.conflict = Overridden // that log is as long, but may end in other entries, which were never saved
 	case all.knows < tellsAhead:
 		n.conflict = Overridden // one could copy this store while another, which has not waited for it, is elected
+	case Era(n.state.Override.Term) <= n.storeEra: // or a copy from this store's past would pass for a later one
+		n.beginEra(n.storeEra+1, n.state.Override.Absent)
 	default:
 		n.adopt(Position{n.state.Override.Term - 1, index})
 	}

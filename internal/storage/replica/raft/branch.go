@@ -102,7 +102,7 @@ func (n *Node) isGivenUpByHearsay(m Message) bool {
 }
 
 // EraTerms lists the terms in which a store's eras began. They show its branch, also when its log is lost.
-// A store that was adopted without its log may have begun an era twice.
+// A store names an era before it holds any of it, so after two bad disks it may begin one twice.
 type EraTerms []uint64
 
 // RuleOut reports whether the store has entered the era of a term, but never by that term.

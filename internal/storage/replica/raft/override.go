@@ -51,19 +51,24 @@ func (n *Node) Override(absent int) bool {
 	if !possible || n.Obstacle() == NoObstacle {
 		return false
 	}
-	n.recovery.force(absent)
 	latest := max(n.state.Term, n.recovery.saved.Term)
 	for _, peer := range Peers(n.self) {
 		if p := &n.peers[peer]; p.reachable {
 			latest = max(latest, p.status.Term) // later only if this replica doubts that era
 		}
 	}
-	n.state.Override = Override{(Era(latest) + 1) * overrideStep, absent}
+	n.beginEra(Era(latest)+1, absent)
+	return true
+}
+
+// beginEra makes an override, and tells the peers.
+func (n *Node) beginEra(era uint64, absent int) {
+	n.recovery.force(absent)
+	n.state.Override = Override{era * overrideStep, absent}
 	n.enterTerm(n.leapFrom(n.state.Override.Term)) // replicas that were given up may have begun this era too
 	for _, peer := range Peers(n.self) {
 		n.Greet(peer)
 	}
-	return true
 }
 
 // IsPresent reports whether a peer can take part in an override. One that doubts that it was given up is not
