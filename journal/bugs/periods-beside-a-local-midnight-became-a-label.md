@@ -8,7 +8,7 @@
 
 **Cause.** Beside whole times, import [asked only about cells like `07:00`](a-daily-readings-time-was-left-out.md), and not about the numbers that it takes for the time beside plain dates.
 
-**Fix.** It asks about those too, if the times may be local midnights. A name like `period` or `slot` may be a tariff's or a place's, so it takes 20 different numbers that tell rows apart. Under a name that says nothing, they must also count through a whole day, as 1 to 48 do. An hour that the row's own time lies in, by its start or its end, raises no question.
+**Fix.** It asks about those too, if the times may be local midnights. A name like `period` or `slot` may be a tariff's or a place's, so it takes 20 different numbers that tell rows apart. A rule for names that say nothing was [taken out again](periods-that-no-name-shows.md). An hour that the row's own time lies in, by its start or its end, raises no question.
 All 2,247 generated ordinary tables that went in before give the same result. Of 1,391 more, most with a column like `hour` or `period`, 3 now stop: instants at one time of day under a name like `date`, written in UTC, with their local hour and no `--tz`. Their cells fit both readings.
 
 **Test.** `TestHoursOrPeriodsBesideLocalMidnightsAreNoLabel` and `TestOtherNumbersBesideLocalMidnightsNeedNoFlag` in `internal/format/mapping`.

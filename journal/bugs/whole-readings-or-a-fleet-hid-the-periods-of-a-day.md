@@ -8,7 +8,7 @@
 
 **Cause.** Any whole numbers that repeat counted as ids, so the readings told the rows apart, and the period seemed needless. And the first 2 MB of a fleet have too few periods to look like a day's.
 
-**Fix.** Beside a column that may count periods, other numbers count as ids only if they tell more rows apart. If the first rows may have no whole day, a guessed label is judged by all its cells at the table's end. Asking at once would have stopped sound tables with a few tariffs or sites. An import that is not checked first has by then sent samples.
-Names like `period_id` still count as ids. The first fix stopped 25, 50 or 100 ids for the periods of a long day; they now go in if most days have them all, and so does any number under a name like `store` or `string`. 24, 48 or 96 ids under a name that says nothing still raise the question, as do 20 or more under `slot` or `position`: their cells fit both readings.
+**Fix.** Beside a column that may count periods, other numbers count as ids only if they tell more rows apart. If the first rows may have no whole day, a label named `period` or `interval` is judged by all its cells at the table's end. Asking at once would have stopped sound tables with a few tariffs or sites. An import that is not checked first has by then sent samples.
+This [stopped sound tables](guesses-about-periods-stopped-sound-tables.md), and now holds only for known names. Periods under others are [still misread](periods-that-no-name-shows.md).
 
 **Test.** `TestWholeReadingsDoNotStandInForPeriods` and `TestPeriodsOfAFleetThatFillsTheFirstRowsAreNoLabel` in `internal/format/mapping`.

@@ -61,7 +61,8 @@ func (p *plan) needsClock(clock *column) bool {
 	}))
 	repeats := p.free(func(c *column) bool { return c.content == integer && !c.isMeasured() && 2*c.distinct() <= len(c.cells) })
 	if clock.isNumeric() && !clock.taken {
-		repeats = neededBeside(keys, repeats) // whole readings would stand in for the periods
+		// Whole readings would stand in for the periods, and a clock that is a reading for the ids.
+		repeats = neededBeside(without(keys, clock), union(repeats, []*column{clock}))
 	}
 	all := slices.Concat(keys, repeats)
 	return 4*(countGroups(all...)-countGroups(without(all, clock)...)) >= len(clock.cells)
@@ -106,12 +107,12 @@ func (p *plan) mayBeClock(c *column) bool {
 		return p.needsClock(c) || p.mayCompleteDates(c)
 	case c.content == clock:
 		return p.mayHoldLocalDates(p.times.main, true) && p.needsClock(c)
-	case !c.isNumeric():
+	case !p.mayCountPeriods(c):
 		return false
 	case c.named(hourNames+" "+surePeriodNames) && p.mayCompleteDates(c):
 		return true
 	}
-	return p.mayCountPeriods(c) && c.hasPeriods() && !p.hasOnlyLongDays(c) && p.needsClock(c)
+	return p.mayHoldLocalDates(p.times.main, true) && c.hasPeriods() && p.needsClock(c)
 }
 
 // joinClock puts a time of day on a day. One that only repeats the day's own time changes nothing.

@@ -60,7 +60,7 @@ func (p *plan) mayCompleteDates(c *column) bool {
 		return false
 	}
 	if c.isNumeric() && c.named(periodNames) {
-		return c.distinct() > 1 && p.wholeNumbers(c) != nil
+		return c.distinct() > 1
 	}
 	for row, text := range c.cells {
 		day, dayErr := main.timeAt(row, cell.DayFirst)

@@ -2,9 +2,10 @@ package mapping
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/dev/knownbug"
 )
 
 // Oslo's midnights on either side of a change of the clocks.
@@ -55,7 +56,7 @@ func twoDays(header string, days [2]string, first, last int) string {
 func TestHoursOrPeriodsBesideLocalMidnightsAreNoLabel(t *testing.T) {
 	for _, days := range localMidnights {
 		for name, numbers := range map[string][2]int{
-			"settlement_period": {15, 18}, "period": {1, 46}, "position": {1, 96}, "block": {1, 48},
+			"settlement_period": {15, 18}, "period": {1, 46}, "position": {1, 96}, "hh": {1, 48}, "time": {1430, 1435},
 			"hour_ending": {1, 24}, "Stunde": {0, 23}, "hr": {6, 9}, "hour": {7, 7},
 		} {
 			table := twoDays("date,"+name, days, numbers[0], numbers[1])
@@ -81,7 +82,7 @@ func TestHoursOrPeriodsBesideLocalMidnightsAreNoLabel(t *testing.T) {
 func TestOtherNumbersBesideLocalMidnightsNeedNoFlag(t *testing.T) {
 	for _, days := range localMidnights {
 		for name, numbers := range map[string][2]int{
-			"meter": {1, 24}, "inverter": {1, 48}, "pump": {1, 30}, "store": {1, 24}, "lclid": {1, 50}, "period": {1, 3}, "slot": {1, 8},
+			"meter": {1, 24}, "inverter": {1, 48}, "pump": {1, 30}, "well": {1, 24}, "lclid": {1, 50}, "period": {1, 3}, "slot": {1, 8},
 			"hour": {0, 0}, "hour_ending": {1, 1}, "settlement_period": {1, 1}, "hr": {62, 62},
 		} {
 			if _, err := read(twoDays("date,"+name, days, numbers[0], numbers[1]), settings{}); err != nil {
@@ -96,17 +97,17 @@ func TestOtherNumbersBesideLocalMidnightsNeedNoFlag(t *testing.T) {
 
 func TestTheQuestionAboutPeriodsKeepsTheOtherColumns(t *testing.T) {
 	const day = "2027-05-%02d 00:00:00+02:00"
-	blocks := lines("date,site,wh,block", 30*24, func(i int) string {
+	periods := lines("date,site,consumption,period", 30*24, func(i int) string {
 		return fmt.Sprintf(day+",north,%d,%d", 1+i/24, 100+i*i%97, 1+i%24)
 	})
-	expectLast(t, strings.Replace(blocks, "wh", "consumption", 1), settings{}, "!labels:    --label-column site --label-column block\n")
-	runs := lines("date,km,time", 28, func(i int) string { return fmt.Sprintf(day+",5.5,%d", 1+i, 130+i) })
+	expectLast(t, periods, settings{}, "!labels:    --label-column site --label-column period\n")
+	runs := lines("date,km,time", 28, func(i int) string { return fmt.Sprintf(day+",5.5,%d", 1+i, 10+i%9) })
 	expectLast(t, runs, settings{}, "!--value-column km --value-column time")
 }
 
 func TestWholeReadingsDoNotStandInForPeriods(t *testing.T) {
 	const day = "2027-05-%02d 00:00:00+02:00"
-	for _, name := range []string{"period", "SP", "hour_ending"} {
+	for _, name := range []string{"period", "hour_ending"} {
 		for _, wells := range []int{1, 3} {
 			table := lines("timestamp,consumption,well,"+name, 20*24*wells, func(i int) string {
 				return fmt.Sprintf(day+",%d,%d,%d", 1+i/wells/24, 50+i*7%101, 1+i%wells, 1+i/wells%24)
@@ -118,17 +119,72 @@ func TestWholeReadingsDoNotStandInForPeriods(t *testing.T) {
 	expectLast(t, pulses, settings{}, "19T22:00 62")
 }
 
-func TestPeriodsOfAFleetThatFillsTheFirstRowsAreNoLabel(t *testing.T) {
+// fleet returns a day's table whose first rows have only the first few numbers.
+func fleet(name string, numbers int) string {
 	const meters = 500
-	fleet := func(name string, numbers int) string {
-		return lines("date,"+name+",meter,kwh", numbers*meters, func(i int) string {
-			return fmt.Sprintf("2027-05-14 00:00:00+02:00,%d,m%0500d,1.5", 1+i/meters, i%meters)
+	return lines("date,"+name+",meter,kwh", numbers*meters, func(i int) string {
+		return fmt.Sprintf("2027-05-14 00:00:00+02:00,%d,m%0500d,1.5", 1+i/meters, i%meters)
+	})
+}
+
+func TestPeriodsOfAFleetThatFillsTheFirstRowsAreNoLabel(t *testing.T) {
+	expectLast(t, fleet("period", 24), settings{}, "!--time-column date --time-column period")
+	expectLast(t, fleet("period", 16), settings{}, "13T22:00 1.5")
+	expectLast(t, fleet("period", 24)+"2027-05-14 00:15:00+02:00,1,m,2.5\n", settings{}, "13T22:15 2.5")
+	expectLast(t, fleet("block", 24), inOslo(t, given("date", "block")), "14T22:00 1.5")
+}
+
+// daily returns a table with a row for each of 20 local midnights and each of some numbered things.
+func daily(header string, things int, reading func(row int) string) string {
+	return lines(header, 20*things, func(i int) string {
+		return fmt.Sprintf("2027-05-%02d 00:00:00+02:00,%d,%s", 1+i/things, 1+i%things, reading(i))
+	})
+}
+
+func TestDailyReadingsOfNumberedThingsNeedNoFlag(t *testing.T) {
+	for header, reading := range map[string]func(i int) string{
+		"date,athlete,hr":        func(i int) string { return fmt.Sprint(50 + i%30) },
+		"date,runner,time":       func(i int) string { return fmt.Sprint(900 + 51*i) },
+		"date,well,he":           func(i int) string { return fmt.Sprintf("1.%02d", 30+i) },
+		"date,pump,kw,interval":  func(i int) string { return fmt.Sprint("1.5,", 200+40*i) },
+		"timestamp,well,soc":     func(i int) string { return fmt.Sprint(1 + 99*(i%30)/29) },
+		"timestamp,worker,kw,hr": func(i int) string { return fmt.Sprint("1.5,", 4+i%7) },
+	} {
+		if _, err := read(daily(header, 3, reading), settings{}); err != nil {
+			t.Errorf("%s: %v", header, err)
+		}
+	}
+	expectLast(t, fleet("district", 25), settings{}, "13T22:00 1.5")
+}
+
+// Cell for cell, such a column may be ids.
+func TestPeriodsThatNoNameShowsAreNoLabel(t *testing.T) {
+	for name, table := range map[string]string{
+		"an unknown name":       twoDays("date,SP", localMidnights[0], 1, 48),
+		"a large fleet's slots": fleet("slot", 24),
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "saved at midnight", func(t *testing.T) {
+				if _, err := read(table, settings{}); err == nil {
+					t.Error("all periods are saved at midnight")
+				}
+			})
 		})
 	}
-	for _, name := range []string{"period", "block"} {
-		expectLast(t, fleet(name, 24), settings{}, "!--time-column date --time-column "+name)
-		expectLast(t, fleet(name, 16), settings{}, "13T22:00 1.5")
+}
+
+// Cell for cell, such a column may be hours or periods.
+func TestNumbersThatLookLikeHoursOrPeriodsNeedNoFlag(t *testing.T) {
+	for name, table := range map[string]string{
+		"hours of work":  daily("date,worker,hr", 3, func(i int) string { return fmt.Sprint(4 + i%7) }),
+		"a rack's slots": daily("date,slot,kw", 20, func(int) string { return "1.5" }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "as the hour or period", func(t *testing.T) {
+				if _, err := read(table, settings{}); err != nil {
+					t.Error(err)
+				}
+			})
+		})
 	}
-	expectLast(t, fleet("block", 24)+"2027-05-14 00:15:00+02:00,1,m,2.5\n", settings{}, "13T22:15 2.5")
-	expectLast(t, fleet("block", 24), inOslo(t, given("date", "block")), "14T22:00 1.5")
 }

@@ -1,43 +1,49 @@
 package mapping
 
 import (
-	"strconv"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"kestrelgrid.example/sluice/internal/format/cell"
 )
 
-// mayCountPeriods reports whether c's name and the main column let c's numbers be hours or periods of local dates.
+// mayCountPeriods reports whether c's name and numbers may be those of a day's hours or periods.
+// A heart rate under hr, or a duration under time, is neither.
 func (p *plan) mayCountPeriods(c *column) bool {
-	main := p.times.main
-	if c.named(hourNames + " " + periodNames) {
-		return p.mayHoldLocalDates(main, true)
+	if !c.isNumeric() || !c.named(hourNames+" "+periodNames) {
+		return false
 	}
-	isNameless := !c.isIdentifier() && !c.isMeasured() && !c.mayNameDevices() && !c.named(loneNames+" store shop branch pump")
-	return isNameless && c.content == integer && !main.holdsDays() && p.mayHoldLocalDates(main, main.namesDates())
+	numbers := p.wholeNumbers(c)
+	if numbers == nil {
+		return c.named(hourNames) && (c.holdsDecimalHours() || c.all(isClock))
+	}
+	least, greatest := numbers.bounds()
+	switch {
+	case least < 0:
+		return false
+	case numbers.spansDay():
+		return true
+	case c.named(periodNames):
+		return greatest <= mostPeriods
+	}
+	return greatest <= 25 || slices.ContainsFunc(c.cells, hasFourDigits) && c.all(isClock) // like 1430
 }
+
+// mostPeriods is how many periods of five minutes a long day has.
+const mostPeriods = 25 * 12
+
+func isClock(text string) bool {
+	_, err := cell.Clock(text)
+	return err == nil
+}
+
+func hasFourDigits(text string) bool { return len(text) == 4 }
 
 // hasPeriods reports whether c has as many different numbers as periods must have under its name.
 func (c *column) hasPeriods() bool {
-	if c.named(periodNames) {
-		return c.named(surePeriodNames) || c.distinct() >= manyRows
-	}
-	return c.named(hourNames) || c.spansDay()
-}
-
-// hasOnlyLongDays reports whether, under a name that says nothing, c would give 25 hours to several days, as 50 ids do.
-func (p *plan) hasOnlyLongDays(c *column) bool {
-	least, greatest := c.bounds()
-	if count := greatest - least + 1; c.named(hourNames+" "+periodNames) || count*periodOf(count) != 25*60 {
-		return false
-	}
-	days := make(map[string]bool)
-	for row, text := range c.cells {
-		if text == strconv.Itoa(greatest) {
-			days[p.times.main.cells[row]] = true
-		}
-	}
-	return len(days) > 1 && 2*len(days) > p.times.main.distinct()
+	return c.named(hourNames+" "+surePeriodNames) || c.distinct() >= manyRows
 }
 
 // A watchedLabel may yet turn out to count periods: the first rows of a large fleet have only the day's first.
@@ -49,13 +55,13 @@ type watchedLabel struct {
 	question error
 }
 
-// watchLabels puts off the question about some guessed labels until the table's end, if the first rows may have no whole day.
+// watchLabels puts off the question about a label like period until the table's end, if the first rows may have no whole day.
 func (p *plan) watchLabels(labels []*column) {
-	if p.whole || p.times.main == nil || p.times.clock != nil || p.times.main.distinct() > 2 {
+	if p.whole || p.times.main == nil || p.times.clock != nil || p.times.main.distinct() > 2 || !p.mayHoldLocalDates(p.times.main, true) {
 		return
 	}
 	for _, c := range labels {
-		if c.content != integer || c.partition || c.distinct() == 1 || !p.mayCountPeriods(c) {
+		if c.content != integer || c.partition || c.distinct() == 1 || !c.named("period interval") || !p.mayCountPeriods(c) {
 			continue
 		}
 		w := &watchedLabel{column: c, question: p.askAbout([]*column{c}, c)}

@@ -200,7 +200,6 @@ func (p *plan) checkClock() error {
 		return nil
 	}
 	_, greatest := t.clock.bounds()
-	hasFourDigits := func(text string) bool { return len(text) == 4 }
 	t.packedClock = greatest >= 100 && slices.ContainsFunc(t.clock.cells, hasFourDigits)
 	if t.clock.named(periodNames) || greatest > 24 && !t.packedClock {
 		return fmt.Errorf("the column %s seems to count the periods of each day from 1; "+

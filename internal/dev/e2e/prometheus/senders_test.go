@@ -215,8 +215,8 @@ func TestSendersTelegrafHasTheSettingsThatLoseNothing(t *testing.T) {
 			t.Errorf("the manual lacks %s", setting)
 		}
 	}
-	if !strings.Contains(blockUnder(t, "Telegraf through vmagent"), "[[processors.starlark]]") {
-		t.Error("the manual lets text reach vmagent")
+	if !strings.Contains(blockUnder(t, "Telegraf through vmagent"), "[[processors.starlark]]\n  order = 1000000\n") {
+		t.Error("the manual does not drop text last, between the user's processors and vmagent")
 	}
 }
 
