@@ -174,7 +174,9 @@ func TestSendersVmagentAndVmctl(t *testing.T) {
 		call(t, "http://"+victoria+"/api/v1/import", line(name))
 		e2e.Eventually(t, func() error {
 			call(t, "http://"+victoria+"/internal/force_flush", "")
-			if held := call(t, "http://"+victoria+"/api/v1/export?start=1&match[]="+name, ""); len(held) == 0 {
+			// As the check asks, since the source keeps what a selector has found for up to 10 s.
+			held := call(t, "http://"+victoria+`/api/v1/export?start=2026-01-01T00:00:00Z&match[]={__name__!=""}`, "")
+			if !strings.Contains(string(held), name) {
 				return fmt.Errorf("%s does not show its samples yet", victoria)
 			}
 			return nil
