@@ -10,6 +10,6 @@
 That counted on the replacement's entry, which purges both. The override put an empty entry in its place. Then only the order of the segments decided, and a merge changes that.
 
 **Fix.** A segment that overrides no other cannot have held such a replacement, so its mend leaves out every time that the others show. The entry brings the new value itself. This costs nothing.
-A segment that does override another [purges that one first](an-override-uncovered-a-replaced-value-after-a-mend.md) if the peer has a later edit. The case of a value that is [not yet sealed](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md) is open.
+A segment that does override another keeps such a sample, and has [a bug of its own](an-override-uncovered-a-replaced-value-after-a-mend.md). The case of a value that is [not yet sealed](a-merge-after-an-override-can-change-a-value-that-a-mend-did-not-see.md) is open.
 
 **Test.** `TestNoMergeChangesASealedValueWhoseReplacementWasGivenUp` in `internal/storage/store`.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -14,12 +13,6 @@ import (
 // up, here or on the peer that a mend asks, the old value would show again. And no purge can read which it is.
 // So in a shard that gives up samples, a mend first purges the segments that the damaged one overrides. It takes
 // each of their fragments that a replacement may touch for lost, and asks this store for it before the peers.
-//
-// The same goes for a replacement that a peer has deleted, since an override may give up a deletion that is not durable
-// here. So a mend that is not exact takes only a peer at this store's last durable edit, or else it purges first too.
-
-// errMayUncover says that the new segment may lack a replacement whose old value is still in the store.
-var errMayUncover = errors.New("the peer may have deleted a replacement")
 
 // errMendAgain says that a file is still damaged, and that the next try will get further.
 var errMendAgain = errors.New("the mend has to begin again")
@@ -39,17 +32,6 @@ func (m *segmentMend) oldestOverridden() *segmentFile {
 		return nil
 	}
 	return older[len(older)-1]
-}
-
-// trustAtDurableEdit follows errMayUncover. If it has to purge, it does only that.
-func (m *segmentMend) trustAtDurableEdit(lossy bool) error {
-	a := m.trustingAttempt(lossy)
-	a.terms.AnyEdit, a.terms.LastEdit = false, m.contents.State.LastEdit
-	err := m.try(a)
-	if _, lacking := errors.AsType[*LossError](err); lacking {
-		return cmp.Or(m.purge(m.oldestOverridden(), lossy), errMendAgain)
-	}
-	return err
 }
 
 // purge rewrites a segment without the samples that are not known to be current, and mends it too. The claim includes it.

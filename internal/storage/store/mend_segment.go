@@ -92,11 +92,7 @@ func (m *segmentMend) trust(lossy bool) error {
 	if older := m.unpurged(); older != nil {
 		return cmp.Or(m.purge(older, lossy), errMendAgain)
 	}
-	err := m.try(m.trustingAttempt(lossy))
-	if errors.Is(err, errMayUncover) {
-		return m.trustAtDurableEdit(lossy)
-	}
-	return err
+	return m.try(m.trustingAttempt(lossy))
 }
 
 func (m *segmentMend) trustingAttempt(lossy bool) *attempt {
@@ -173,10 +169,6 @@ func (m *segmentMend) try(a *attempt) error {
 		}
 		if err == nil && a.trusting && m.unpurged() != nil {
 			return errMendAgain // a peer may have given up samples meanwhile
-		}
-		ahead := a.trusting && a.terms.AnyEdit && m.reach > m.contents.State.Index
-		if err == nil && ahead && !exact && m.oldestOverridden() != nil {
-			return errMayUncover
 		}
 		return err
 	})

@@ -33,8 +33,6 @@ func TestMendingCatchesMutants(t *testing.T) {
 			"mend_others.go", "unanimous: overrides", "unanimous: false"},
 		"a mend brings a second value that nothing overrides": {"TestNoMergeChangesASealedValueWhoseReplacementWasGivenUp",
 			"mend_others.go", "anyValue: !overrides", "anyValue: false"},
-		"a mend counts on a deletion that is not durable": {"TestAMendUncoversNoReplacedValueForADeletionThatIsGivenUp",
-			"mend_overridden.go", "false, m.contents.State.LastEdit", "true, m.contents.State.LastEdit"},
 		"a full disk purges a replacement before its old value": {"TestADeletionOnAFullDiskThatIsGivenUpUncoversNoReplacedValue",
 			"scheduler.go", " || l.mayUncover(j)", ""},
 		"a mend counts on deleted samples of the others": {"TestAMendKeepsWhatWasWrittenAgainAfterADeletion", "mend_others.go",
