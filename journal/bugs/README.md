@@ -1,17 +1,19 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 50 are open in whole or in part, and 472 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 54 are open in whole or in part, and 477 are fixed.
 
 ## Open
 
 - [A copy that takes its original's name runs on the original's disks](a-copy-that-takes-its-originals-name.md) (loss)
 - [A deletion or replacement that names no attempt can land after its client has given up](an-unnamed-edit-can-land-late.md) (loss)
 - [A loss that no disk and no query server remembers goes unnoticed](a-loss-that-nobody-remembers.md) (loss)
+- [A refilled store does not show an override that the logs had forgotten](a-refilled-store-does-not-show-a-forgotten-override.md) (loss)
 - [A store does not show its branch after an override of an earlier release](a-store-does-not-show-an-earlier-releases-override.md) (loss)
 - [An override forgot withdrawals, so a withdrawn deletion erased later writes](an-override-forgot-withdrawals.md) (loss)
 - [In a rolling upgrade, an old replica deleted more than a pattern matched](an-old-replica-deleted-more-than-a-pattern-matched.md) (loss)
 - [Two overrides of one era shared an edit's name](two-overrides-of-one-era-shared-an-edits-name.md) (loss)
 - [A client's clock orders the backups of earlier releases](clocks-order-old-backups.md) (wrong answer)
+- [A mend from a peer that was ahead, and then an override, brings a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md) (wrong answer)
 - [A plain HTTP export that resumes with only `after` can change its cutoff or calendar](a-plain-resume-can-change-its-cutoff-or-calendar.md) (wrong answer)
 - [A repeated write outlasts an override of damage on one replica](a-repeated-write-outlasts-an-override-of-damage-on-one-replica.md) (wrong answer)
 - [A replaced process is believed beside a peer that has missed its successor](a-replaced-process-beside-a-peer-that-missed-it.md) (wrong answer)
@@ -23,6 +25,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Nodes with different releases of tzdata mixed two calendars in one result](nodes-with-different-tzdata-mix-calendars.md) (wrong answer)
 - [Numbers of devices that neither name nor rhythm shows are read as readings](numbers-of-devices-that-nothing-shows.md) (wrong answer)
 - [Parts of the last release join although their steps had different cutoffs](parts-of-the-last-release-join-across-cutoffs.md) (wrong answer)
+- [Periods that no name shows become a label beside local midnights](periods-that-no-name-shows.md) (wrong answer)
 - [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md) (wrong answer)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
@@ -48,6 +51,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [On a full server, a query that waits for memory stops the writes](a-waiting-query-stops-the-writes-of-a-full-server.md) (promise)
 - [On a full server, a sudden herd keeps its own large writes out](a-sudden-herd-keeps-its-large-writes-out.md) (promise)
 - [Some sound tables that went in before now stop](sound-tables-that-look-like-faulty-ones.md) (promise)
+- [Sound tables stop if their numbers look like hours or periods](numbers-that-look-like-hours-or-periods.md) (promise)
 - [The manual's edits of a small topology invented moves](the-manuals-edits-invented-moves.md) (promise)
 - [The onset of an overload on a server that has been running stops the shard for the others](the-onset-of-an-overload-on-a-warm-server-stops-the-others.md) (promise)
 - [The parts of a plan for a range of keys do not verify](the-parts-of-a-plan-for-a-range-of-keys-do-not-verify.md) (promise)
@@ -81,6 +85,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A manifest that was cut twice at the same byte passed for whole](an-answer-that-was-cut-twice-passed-for-whole.md)
 - [A mend refused the last good copy, because it had missed a deletion](a-mend-refused-a-copy-that-had-missed-a-deletion.md)
 - [A part replaced another of its job that the last release had written](a-part-replaced-one-of-the-last-release.md)
+- [A refilled store named only its last era](a-refilled-store-named-only-its-last-era.md)
 - [A replica said ready with damage that it had copied, and the last good copy was destroyed](a-replica-said-ready-with-copied-damage.md)
 - [A replica that caught up by the log undid an override of damage](a-refill-undid-an-override-of-damage.md)
 - [A replica that missed the taking back of a step kept its old hold](a-replica-missed-that-a-step-was-taken-back.md)
@@ -101,6 +106,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [After an override of damage, a store that had been set aside was deleted](an-override-of-damage-deleted-the-store-set-aside.md)
 - [After an override, a late call passed once the new log reached its index](a-late-call-met-its-index-after-an-override.md)
 - [After an override, the late copy of a deletion erased later writes](a-late-deletion-passed-after-an-override.md)
+- [An adopted store entered its eras again, so an old copy passed for a later one](an-adopted-store-entered-its-eras-again.md)
 - [An empty answer passed for success, and an export exited with 0 without a file](an-empty-200-passed-for-success.md)
 - [An export replaced one of another query](an-export-replaced-one-of-another-query.md)
 - [An export to a bucket deleted other programs' files](an-export-deleted-other-programs-files.md)
@@ -126,6 +132,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Splitting an old segment punched holes in a hard-linked copy](a-split-punches-a-linked-copy.md)
 - [Telegraf lost samples with the manual's settings](telegraf-lost-samples-with-the-manuals-settings.md)
 - [Text that was constant in the first 2 MB stayed a label, whatever followed](a-guessed-label-was-never-checked-again.md)
+- [The manual's Telegraf processor could drop text before it became a number](the-manuals-telegraf-processor-ran-too-early.md)
 - [The manual's way back from a failed upgrade deleted all three old stores](going-back-deletes-the-old-stores.md)
 - [The manual's way to undo a mistake failed if a backup was under way](a-backup-that-ran-across-a-mistake.md)
 - [The parts of one plan replaced each other at one `--out`](parts-replaced-each-other.md)
@@ -181,7 +188,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A large file that began at midnight was timed by the wrong column](first-rows-at-midnight-chose-the-wrong-time.md)
 - [A large pivot hid its earliest date](a-large-pivot-hid-its-earliest-date.md)
 - [A last backup without its manifest brought deleted samples back](a-last-backup-without-its-manifest.md)
-- [A mend from a peer that was ahead, and then an override, brought a replaced value back](an-override-uncovered-a-replaced-value-after-a-mend.md)
 - [A meter's date of installation was taken for the time of its reading](a-meters-installation-was-taken-for-the-time.md)
 - [A meter's id was saved as a reading](a-meters-id-was-saved-as-a-reading.md)
 - [A new client took an old root's days of 24 hours as complete](a-new-client-took-an-old-roots-days.md)
@@ -339,6 +345,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A stop gave up its fence too soon, and the replica then waited for an operator](a-stop-gave-up-its-fence-too-soon.md)
 - [A stop misjudged a slow replica, and left no fence](a-stop-misjudged-a-slow-replica-and-left-no-fence.md)
 - [A stopping leader waited for an older release to agree to a fence](a-stopping-leader-waited-for-an-older-release-to-agree.md)
+- [A store from before an adoption halted its shard](a-store-from-before-an-adoption-halted-its-shard.md)
 - [A waiting deletion's expression held up writes and cancellation](a-waiting-deletion-held-up-writes.md)
 - [A write on both sides of lost samples stopped the shard](a-write-around-lost-samples-stopped-the-shard.md)
 - [After a roll call, a witness opened on the same node for ever](a-witness-kept-opening-on-the-same-node.md)
@@ -453,6 +460,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [Frames for a frozen parent stayed in memory, unreserved, for 8 s](frames-for-a-frozen-parent-stay-in-memory.md)
 - [Gaps were sent after their memory was given back](gaps-were-sent-after-their-memory-was-freed.md)
 - [Import asked of Unix times whether 00:00 meant the day's end](unix-times-were-asked-for-the-days-end.md)
+- [Import's guesses about hours and periods stopped sound tables](guesses-about-periods-stopped-sound-tables.md)
 - [In the alerts, one cluster hid another's lost quorum](one-cluster-hid-anothers-lost-quorum.md)
 - [Looking for duplicates got queries refused that had none](looking-for-duplicates-refused-sound-queries.md)
 - [MEZ was refused in Berlin](mez-was-refused-in-berlin.md)
@@ -528,6 +536,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A stopped cluster lost its ports to a new one](a-stopped-cluster-loses-its-ports.md)
 - [A storage node kept 64 KiB after one schedule of the tree](a-storage-node-kept-memory-after-a-schedule.md)
 - [A test changed a limit under a running queue](a-test-changed-a-limit-under-a-running-queue.md)
+- [A test of a copy from VictoriaMetrics met that program's cache](a-test-of-a-copy-met-its-sources-cache.md)
 - [A test of cancellation mostly timed its own probes](timing-a-cancellation-timed-the-probes.md)
 - [A test of the heap failed under the race detector](a-test-of-the-heap-failed-under-the-race-detector.md)
 - [A test of the status waited for a state that passes](a-status-test-waited-for-a-passing-state.md)
