@@ -13,7 +13,7 @@ The call is brief on a quiet machine, but lasts while the node waits for a core.
 
 **Fix.** `IdleWithin` asks from half of the limit on, until each node has been seen to hold nothing, and asks all again after a second. Then no node may have a stream.
 A node may have memory only if it was seen idle before, and must free that too. The limit is still a second.
-One case is no longer timed: memory that a node takes after it was seen idle, and holds without a stream. Telling that from a replica's call would take a new gauge.
+At first such memory was not timed, and a second reader showed that a node could take 1 MiB again and hold it for a second. It now gets half of the limit. To tell it from a replica's call would take a new gauge.
 
 **Test.** The three tests that use `IdleWithin`. With a build whose replicas compared about once a second and took 20 ms to answer, the first failed 5 times of 8 before the fix, and never in 6 after it.
 With builds whose storage nodes freed a cancelled stream's memory late, it failed 3 times of 3 for each of these:

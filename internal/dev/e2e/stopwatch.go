@@ -93,13 +93,25 @@ func (c *Cluster) IdleWithin(limit time.Duration) error {
 			all.Go(func() error {
 				err := idle(n)
 				if held, ok := errors.AsType[cluster.BusyError](err); ok && held.Metric == cluster.ReservedMetric && wasIdle[i] {
-					return await(func() error { return idle(n) })
+					return c.awaitIdleFor(limit/2, n)
 				}
 				wasIdle[i] = err == nil
 				return err
 			})
 		}
 		if err := all.Wait(); expired || last && err == nil {
+			return err
+		}
+	}
+}
+
+// awaitIdleFor gives a node so long by a Stopwatch to end work of its own.
+func (c *Cluster) awaitIdleFor(limit time.Duration, n cluster.Node) error {
+	ctx, cancel := c.withTimeout(limit)
+	defer cancel()
+	for {
+		expired := !timing.Sleep(ctx, limit/5)
+		if err := n.Idle(c.t.Context(), c.HTTP); err == nil || expired {
 			return err
 		}
 	}
