@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 54 are open in whole or in part, and 477 are fixed.
+Each bug has a file: who found it, how it showed, its cause, its fix, and the test that shows it. 55 are open in whole or in part, and 476 are fixed.
 
 ## Open
 
@@ -29,6 +29,7 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [With the manual's settings for a pair, Prometheus counted a series twice](a-pair-read-a-series-back-twice.md) (wrong answer)
 - [A disk that an override gave up can halt its shard](a-disk-that-was-given-up-halts-its-shard.md) (hang)
 - [A leader on a slow link stayed, just after a follower's link had been slow](a-mended-link-stays-slow-for-seconds.md) (hang)
+- [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md) (hang)
 - [A machine that was cut off stalled two roots' writes for 10 s](a-cut-off-machine-stalled-two-roots.md) (hang)
 - [A replica with 380 damaged files was not ready in 90 s](many-damaged-files-were-mended-slowly.md) (hang)
 - [A slow link beside a fence stops writes](a-slow-link-beside-a-fence-stops-writes.md) (hang)
@@ -327,7 +328,6 @@ Each bug has a file: who found it, how it showed, its cause, its fix, and the te
 - [A leader that could not call its peers kept the lead](a-leader-that-could-not-dial-kept-the-lead.md)
 - [A leader that lost large packets kept the lead](a-leader-that-lost-large-packets-kept-the-lead.md)
 - [A leader with no room to mend its store kept the lead, and refused repeats](a-leader-with-no-room-to-mend-kept-the-lead.md)
-- [A lift that could not be committed ended the leader's vouching](a-lift-that-could-not-be-committed.md)
 - [A mend stalled for minutes beside another damaged segment](a-mend-stalled-beside-a-damaged-segment.md)
 - [A nearly full disk refused the deletion that would free it](nearly-full-disk-refuses-the-deletion-that-frees-it.md)
 - [A query never ended if only another root reached one of its shards](a-query-waited-for-ever-for-another-roots-shard.md)
