@@ -32,20 +32,25 @@ const (
 var errJoined = errors.New("data follows the end of the Arrow stream; if several were joined, name each by itself")
 
 // findFooter returns where the footer begins.
-func findFooter(file io.ReaderAt, size int64) (at int64, ok bool) {
+func findFooter(file io.ReaderAt, size int64) (int64, error) {
 	var tail [tailBytes]byte
-	_, err := file.ReadAt(tail[:], size-tailBytes)
-	at = size - tailBytes - int64(binary.LittleEndian.Uint32(tail[:]))
-	return at, err == nil && string(tail[4:]) == fileEnd && at >= 0
+	if n, err := file.ReadAt(tail[:], max(size-tailBytes, 0)); n < len(tail) && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	at := size - tailBytes - int64(binary.LittleEndian.Uint32(tail[:]))
+	if string(tail[4:]) != fileEnd || at < 0 {
+		return 0, errors.New("the Arrow footer is missing: the file was cut short")
+	}
+	return at, nil
 }
 
 // FileAsStream returns the messages of a file in the order of a stream. Most files hold
 // a stream already, but Polars puts dictionaries last and no marker before the schema.
 func FileAsStream(file io.ReaderAt, size int64) (_ io.Reader, err error) {
 	defer table.Recover(&err)
-	footerAt, ok := findFooter(file, size)
-	if !ok {
-		return nil, errors.New("the Arrow footer is missing: the file was cut short")
+	footerAt, err := findFooter(file, size)
+	if err != nil {
+		return nil, err
 	}
 	footerBytes := size - tailBytes - footerAt
 	data, err := guard{io.NewSectionReader(file, footerAt, footerBytes)}.read(footerBytes, maxMetadataBytes)

@@ -69,7 +69,7 @@ func (g guard) end() error {
 	if err != nil {
 		return err
 	}
-	if at, ok := findFooter(bytes.NewReader(rest), int64(len(rest))); len(rest) > 0 && (!ok || at > maxPadding) {
+	if at, err := findFooter(bytes.NewReader(rest), int64(len(rest))); len(rest) > 0 && (err != nil || at > maxPadding) {
 		return errJoined
 	}
 	return io.EOF

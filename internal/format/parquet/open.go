@@ -14,9 +14,11 @@ import (
 func openFooter(r io.ReaderAt, size int64) (*parquet.File, error) {
 	// The library allocates whatever length the file claims for its footer.
 	var tail [4 + len(Magic)]byte
-	_, err := r.ReadAt(tail[:], size-int64(len(tail)))
+	if n, err := r.ReadAt(tail[:], max(size-int64(len(tail)), 0)); n < len(tail) && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
 	footerAt := size - int64(len(tail)) - int64(le.Uint32(tail[:]))
-	if err != nil || string(tail[4:]) != Magic || footerAt < 0 {
+	if string(tail[4:]) != Magic || footerAt < 0 {
 		return nil, errors.New("the Parquet footer is missing: the file was cut short")
 	}
 	file, err := parquet.OpenFile(r, size,
