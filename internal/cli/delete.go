@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrelgrid.example/sluice/internal/base/cancelio"
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/export"
 	"kestrelgrid.example/sluice/internal/httpapi/prom"
 	"kestrelgrid.example/sluice/internal/model/selector"
@@ -69,7 +70,7 @@ func (f *deleteFlags) run(cmd *cobra.Command, _ []string) error {
 	form := url.Values{"match[]": f.match, "start": {rfc3339(start)}, "end": {rfc3339(end)}}
 	found, err := countSamples(cmd, conn, form)
 	// A contested sample ends every read of it, and deleting it is one of the cures.
-	isContested := err != nil && strings.Contains(err.Error(), "`sluice settle`")
+	isContested := fault.ReasonOf(err) == fault.Contested
 	if err != nil && !isContested {
 		return fmt.Errorf("nothing was deleted, since counting failed: %w", err)
 	}

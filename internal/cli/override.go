@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/httpapi/admin"
 	"kestrelgrid.example/sluice/internal/transfer/fetch"
 )
@@ -43,9 +41,7 @@ alone.`,
 				return usagef("an override may lose saved writes; add --accept-data-loss to go ahead")
 			}
 			replicas, err := postAdmin[[]admin.Overridden](cmd, &servers, admin.OverridePath, request)
-			if fault.Is(err, fault.BadRequest) && strings.Contains(err.Error(), "roll_call") {
-				return errors.New("the server runs an older release, whose override is not safe; upgrade it first")
-			} else if err != nil {
+			if err != nil {
 				return err
 			}
 			taken := false

@@ -6,7 +6,7 @@ import (
 	"io"
 	"slices"
 
-	"kestrelgrid.example/sluice/internal/link/feed"
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/calendar"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
@@ -151,7 +151,7 @@ func (s *retainedRead) Next() (stream.Record, error) {
 		}
 		cutoff, isRefused := s.sent.PastCutoff(err)
 		switch {
-		case s.sent.Grace && feed.IsTooNew(err):
+		case s.sent.Grace && fault.ReasonOf(err) == fault.TooNew:
 			return nil, kept.overtaken
 		case !isRefused:
 			return record, err

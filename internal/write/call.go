@@ -126,11 +126,9 @@ func (c *call) attempt(ctx context.Context) (progress bool, _ error) {
 		return c.failItem(message, sent, item, reason), nil
 	}
 	switch {
-	case wire.NeedsAttempts(err) && !header.NamesAttempts:
+	case fault.ReasonOf(err) == fault.AttemptsNeeded && !header.NamesAttempts:
 		c.shard.needsAttempts.Store(true)
 		return true, nil
-	case wire.IsUnreadable(err) && header.Kind == wire.Withdraw:
-		return false, wire.ErrNoWithdrawals
 	case fault.Is(err, fault.BadRequest):
 		return false, err
 	case fault.Is(err, fault.MemoryBudget), fault.Is(err, fault.ShardUnavailable), transport.IsUnsent(err):

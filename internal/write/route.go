@@ -116,7 +116,7 @@ func (c *call) send(ctx context.Context, to route, request []byte) (wire.WriteRe
 	hasMoved := reply.Outcome == wire.NotLeader || !to.isRelayed() && reply.Leader != to.replica
 	_, _, refusesItem := wire.RefusedItem(err)
 	switch {
-	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), wire.NeedsAttempts(err), refusesItem:
+	case !c.shard.route.sameWay(to), fault.Is(err, fault.MemoryBudget), fault.ReasonOf(err) == fault.AttemptsNeeded, refusesItem:
 	case err == nil && hasMoved && reply.Leader != wire.NoLeader && reply.Term > to.term:
 		c.shard.route = route{replica: reply.Leader, term: reply.Term, lastEdit: reply.LastEdit}
 	case err != nil, hasMoved, to.isRelayed() && time.Now().After(to.relayUntil):

@@ -29,6 +29,10 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"message"`
+	// Reason is set where a caller acts on more than the Code.
+	Reason Reason `json:"reason,omitempty"`
+	// Item is the index in its batch of the item that was refused, for ItemRefused.
+	Item int `json:"item,omitempty"`
 	// Shards lists the shards without a quorum, for ShardUnavailable.
 	Shards []int `json:"shards,omitempty"`
 	// NeededBytes is the reservation that did not fit, for MemoryBudget.

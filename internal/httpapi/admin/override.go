@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -99,9 +98,9 @@ func (cfg Config) callRoll(ctx context.Context, nodes []*topology.Node) (map[int
 	for i, node := range nodes {
 		why := "it is running, but this server cannot reach it; mend that, or stop it"
 		switch {
-		case wire.IsUnserved(errs[i]):
+		case fault.ReasonOf(errs[i]) == fault.Unserved:
 			why = "it is still starting, or runs an older release; start it with this release, or stop it"
-		case transport.IsCertificateRefused(errs[i]):
+		case fault.ReasonOf(errs[i]) == fault.CertificateRefused:
 			why = "it is running, but its certificate or this server's is refused; renew that, or stop it"
 		}
 		if errs[i] != nil && found[node.Shard].Running[node.Replica] {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"kestrelgrid.example/sluice/internal/link/transport"
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
 
@@ -15,7 +15,7 @@ type oneExpired struct{ oneTaker }
 
 func (n *oneExpired) Call(ctx context.Context, to *topology.Node, method string, request []byte) ([]byte, error) {
 	if to.Name == "storage-0-c" {
-		return nil, transport.ErrCertificate
+		return nil, fault.New(fault.Unavailable, "a certificate is refused").Because(fault.CertificateRefused)
 	}
 	return n.oneTaker.Call(ctx, to, method, request)
 }

@@ -7,9 +7,9 @@ import (
 	"io"
 	"iter"
 
+	"kestrelgrid.example/sluice/internal/base/fault"
 	"kestrelgrid.example/sluice/internal/base/flow"
 	"kestrelgrid.example/sluice/internal/format/result"
-	"kestrelgrid.example/sluice/internal/link/feed"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/stream"
 	"kestrelgrid.example/sluice/internal/model/topology"
@@ -136,7 +136,7 @@ func (open Opener) Stored(ctx context.Context, req stream.Request, who query.Cli
 	if _, isHidden := req.PastCutoff(err); isHidden {
 		all := req
 		all.Hidden = true
-		if source, err = open.peek(ctx, all, who); feed.IsTooNew(err) {
+		if source, err = open.peek(ctx, all, who); fault.ReasonOf(err) == fault.TooNew {
 			return open.fromCutoff(ctx, req, who, func(int64) error { return nil })
 		}
 	}

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -44,17 +43,12 @@ func (r *OpenRequest) Encode() []byte {
 	return encoded
 }
 
-const tooNew = "the query needs a newer release than this node runs"
-
-// IsTooNew reports whether a node of an earlier release is among the causes of err. Such nodes say so only in words.
-func IsTooNew(err error) bool { return err != nil && strings.Contains(err.Error(), tooNew) }
-
 // Decode reads what Encode writes.
 func Decode(encoded []byte) (OpenRequest, error) {
 	var r OpenRequest
 	err := decoding.Unmarshal(encoded, &r)
 	if _, unknown := errors.AsType[*cbor.UnknownFieldError](err); unknown {
-		return r, fault.New(fault.Unavailable, tooNew)
+		return r, fault.New(fault.Unavailable, "the query needs a newer release than this node runs").Because(fault.TooNew)
 	}
 	if err != nil {
 		return r, fault.New(fault.Internal, "malformed request: %v", err)

@@ -139,7 +139,7 @@ func (l *link) acceptCall(h header, r *reader) error {
 	handler := n.methods[string(method)]
 	n.mu.Unlock()
 	if handler == nil {
-		l.reply(h.id, nil, fault.New(fault.Unavailable, "nothing serves %.64q here", method), memory)
+		l.reply(h.id, nil, fault.New(fault.Unavailable, "nothing serves %.64q here", method).Because(fault.Unserved), memory)
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())

@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"kestrelgrid.example/sluice/internal/base/fault"
 )
 
 func TestARefusedCertificateShowsThatANodeRuns(t *testing.T) {
@@ -33,7 +35,7 @@ func TestARefusedCertificateShowsThatANodeRuns(t *testing.T) {
 			defer server.Close()
 			trusted.AddCert(server.Certificate())
 			storage.cfg.Self.Address = server.Listener.Addr().String()
-			if _, err := root.Call(t.Context(), storage.cfg.Self, "echo", nil); err == nil || IsCertificateRefused(err) != c.runs {
+			if _, err := root.Call(t.Context(), storage.cfg.Self, "echo", nil); err == nil || (fault.ReasonOf(err) == fault.CertificateRefused) != c.runs {
 				t.Errorf("got %v", err)
 			}
 		})

@@ -32,10 +32,15 @@ const (
 // A release that makes one still speaks the version before, so that nodes can be upgraded one by one.
 type versionRange struct{ Oldest, Newest uint32 }
 
-// version3 adds kindPacked, kindNotes, kindGoodbye and kindReceipt.
-const version3 = 3
+// The versions that this release speaks.
+const (
+	// Version3 is the newest that fd531f7c speaks.
+	Version3 = 3
+	// Version4 gives errors their fault.Reason.
+	Version4 = 4
+)
 
-var supported = versionRange{Oldest: 2, Newest: version3}
+var supported = versionRange{Oldest: Version3, Newest: Version4}
 
 // agree returns the version of a link between two releases, or 0 if they have none in common.
 func (r versionRange) agree(other versionRange) uint32 {
@@ -44,6 +49,24 @@ func (r versionRange) agree(other versionRange) uint32 {
 	}
 	return 0
 }
+
+// Version returns the version of the link for calls to a peer, once that is connected.
+// The peer may restart at any time, so a request that needs a version must still be safe without it.
+func (n *Network) Version(ctx context.Context, peer *topology.Node) (uint32, error) {
+	l := n.linkTo(peer, true)
+	defer n.release(l)
+	select {
+	case <-l.connected.Done():
+		return l.version, nil
+	case <-l.ctx.Done():
+		return 0, context.Cause(l.ctx)
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+// Version returns the version of the link that carries the stream.
+func (out *Outbound) Version() uint32 { return out.link.version }
 
 // A hello opens every connection.
 type hello struct {
@@ -98,9 +121,10 @@ func (l *link) dial(join bool) (net.Conn, error) {
 		From: n.cfg.Self.Name, Versions: supported, To: n.identify(l.peer), Token: l.token, Join: join, Calls: l.calls,
 		Root: n.introduction(),
 	})
+	var version uint32
 	var refusal []byte
 	if err = writeHello(conn, 0, greeting); err == nil {
-		refusal, err = readHello(conn)
+		version, refusal, err = readHello(conn)
 	}
 	if err == nil && len(refusal) > 0 {
 		err = decodeError(refusal)
@@ -108,6 +132,9 @@ func (l *link) dial(join bool) (net.Conn, error) {
 	if err != nil {
 		_ = conn.Close()
 		return nil, err
+	}
+	if !join {
+		l.version = version
 	}
 	l.observeRoundTrip(time.Since(began))
 	return conn, nil
@@ -134,14 +161,6 @@ func (n *Network) dialHTTP(ctx context.Context, to *topology.Node) (net.Conn, er
 	return conn, nil
 }
 
-// ErrCertificate says that a node of the cluster has answered, and one end has refused the other's certificate.
-var ErrCertificate = errors.New("it runs, but a certificate is refused")
-
-// IsCertificateRefused reports whether a link has failed with ErrCertificate. Its users get only the text of that.
-func IsCertificateRefused(err error) bool {
-	return err != nil && strings.Contains(err.Error(), ErrCertificate.Error())
-}
-
 func upgradeSecurely(raw net.Conn, address string, config *tls.Config) (net.Conn, error) {
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // it has just been dialled
@@ -155,7 +174,7 @@ func upgradeSecurely(raw net.Conn, address string, config *tls.Config) (net.Conn
 	alert, ok := errors.AsType[*net.OpError](err)
 	isRefused := ok && alert.Op == "remote error" && conn.ConnectionState().HandshakeComplete
 	if refusesPeer || isRefused {
-		err = fmt.Errorf("%w: %w", ErrCertificate, err)
+		err = fault.New(fault.Unavailable, "it runs, but a certificate is refused: %v", err).Because(fault.CertificateRefused)
 	}
 	return conn, err
 }
@@ -199,7 +218,7 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (n *Network) Accept(conn net.Conn) {
 	timeout := time.AfterFunc(handshakeTimeout, func() { _ = conn.Close() })
 	var h hello
-	greeting, err := readHello(conn)
+	_, greeting, err := readHello(conn)
 	if err == nil {
 		err = json.Unmarshal(greeting, &h)
 	}
@@ -271,14 +290,15 @@ func writeHello(conn net.Conn, version uint32, payload []byte) error {
 }
 
 // readHello must not read ahead: on a connection that joins a link, frames follow at once.
-func readHello(conn net.Conn) ([]byte, error) {
+func readHello(conn net.Conn) (version uint32, payload []byte, err error) {
 	r := reader{in: conn}
 	h, err := r.header()
 	if err != nil {
-		return nil, err
+		return 0, nil, err
 	}
 	if h.kind != kindHello {
-		return nil, errors.New("the peer does not speak Sluice's protocol")
+		return 0, nil, errors.New("the peer does not speak Sluice's protocol")
 	}
-	return r.payload(h)
+	payload, err = r.payload(h)
+	return h.a, payload, err
 }

@@ -32,7 +32,7 @@ type link struct {
 	network *Network
 	peer    *topology.Node
 	token   string
-	version uint32            // as agreed, on the listening side
+	version uint32            // as agreed; the dialling side knows it once connected
 	calls   bool              // it was dialled from here, for calls
 	called  bool              // it was dialled from there, for calls
 	memory  *flow.Reservation // nil unless this side rents it
@@ -218,6 +218,7 @@ func (l *link) remove(id uint64) {
 // failure returns what l's exchanges are told when it breaks.
 func (l *link) failure(cause error) error {
 	err := &fault.Error{Code: fault.Unavailable, Node: l.peer.Name, Message: fmt.Sprintf("unreachable: %v", cause)}
+	err.Reason = fault.ReasonOf(cause)
 	if fault.Is(cause, fault.MemoryBudget) { // the peer could not rent the link, and is only busy
 		err.Code, err.Message = fault.MemoryBudget, cause.Error()
 	}

@@ -159,7 +159,7 @@ func (n *Network) Close() {
 	var closing sync.WaitGroup
 	for _, l := range links {
 		closing.Go(func() {
-			if l.called && l.version >= version3 {
+			if l.called {
 				l.sayGoodbye(ctx)
 			}
 			l.fail(errClosed)

@@ -28,10 +28,10 @@ func (out *Outbound) Sparse(interval time.Duration) {
 // Overridden reports shards on which the stream may lack what was saved.
 func (out *Outbound) Overridden(more stream.Overrides) { out.overrides.Add(more) }
 
-// sendNotes sends them if they have grown. Version 2 has only Sparse, in the end message.
+// sendNotes sends them if they have grown.
 func (out *Outbound) sendNotes() {
 	notes, sent := Notes{time.Duration(out.sparse.Load()) * time.Second, out.overrides.All()}, out.sentNotes
-	if out.link.version < version3 || notes.Sparse == sent.Sparse &&
+	if notes.Sparse == sent.Sparse &&
 		notes.Overrides.Last == sent.Overrides.Last && len(notes.Overrides.Shards) == len(sent.Overrides.Shards) {
 		return
 	}

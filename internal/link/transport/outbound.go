@@ -108,12 +108,12 @@ func (l *link) acceptStream(h header, r *reader) error {
 	}
 	out := &Outbound{link: l, id: h.id, credit: flow.NewCredit(grant)}
 	// Heads are a tenth of a replica's data, and all of its digests. On one machine, bytes cost less than packing.
-	out.packs = l.version >= version3 && n.cfg.Self.Role == topology.Storage && l.peer.Host() != n.cfg.Self.Host()
+	out.packs = n.cfg.Self.Role == topology.Storage && l.peer.Host() != n.cfg.Self.Host()
 	n.mu.Lock()
 	handler := n.streams
 	n.mu.Unlock()
 	if handler == nil {
-		out.end(fault.New(fault.Unavailable, "nothing serves streams here"))
+		out.end(fault.New(fault.Unavailable, "nothing serves streams here").Because(fault.Unserved))
 		return r.skip(h)
 	}
 	memory, err := n.cfg.Ledger.Reserve(flow.Pinned, int64(h.length+exchangeBytes))

@@ -20,13 +20,13 @@ func digests() (frame []byte) {
 	return frame
 }
 
-func TestOnlyAPeerOnAnotherMachineThatKnowsThemGetsPackedFrames(t *testing.T) {
+func TestOnlyAPeerOnAnotherMachineGetsPackedFrames(t *testing.T) {
 	want := digests()
 	for _, c := range []struct {
 		host    string
 		version uint32
 		kind    kind
-	}{{"there", version3, kindPacked}, {"there", 2, kindData}, {"here", version3, kindData}} {
+	}{{"there", Version3, kindPacked}, {"here", Version3, kindData}} {
 		topo := small()
 		topo.Node("root-0").Address, topo.Node("storage-0-a").Address = c.host+":1", "here:2"
 		storage := newTestNetwork(t, topo, "storage-0-a")
@@ -43,7 +43,7 @@ func TestOnlyAPeerOnAnotherMachineThatKnowsThemGetsPackedFrames(t *testing.T) {
 		greeting, _ := json.Marshal(hello{From: "root-0", Versions: versionRange{2, c.version}, To: storage.identify(storage.cfg.Self)})
 		err := writeHello(dialler, 0, greeting)
 		if err == nil {
-			_, err = readHello(dialler)
+			_, _, err = readHello(dialler)
 		}
 		open := message{header: grantHeader(kindOpen, 1, flow.Grant{Bytes: flow.MaxBuffer, Frame: flow.MaxBuffer})}
 		if err == nil {

@@ -25,7 +25,7 @@ func (n *Network) LastReceipt(from *topology.Node) time.Time {
 }
 
 func (c *countingReader) sendReceipt() {
-	if l := c.link; l.called && l.version >= version3 && time.Since(c.receipted) >= receiptEvery {
+	if l := c.link; l.called && time.Since(c.receipted) >= receiptEvery {
 		c.receipted = time.Now()
 		l.send(kindReceipt, 0, 0, 0)
 	}

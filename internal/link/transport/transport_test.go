@@ -173,7 +173,7 @@ func TestStripedFramesArriveInOrder(t *testing.T) {
 func TestAHelloLeavesWhatFollowsIt(t *testing.T) {
 	hello := message{header: header{kind: kindHello}}
 	played := bytes.NewReader(append(hello.appendHead(nil, false), "frames"...))
-	if _, err := readHello(tape{Reader: played}); err != nil || played.Len() != len("frames") {
+	if _, _, err := readHello(tape{Reader: played}); err != nil || played.Len() != len("frames") {
 		t.Errorf("%d bytes are left, %v", played.Len(), err)
 	}
 }
@@ -305,4 +305,17 @@ func TestIdleLinksStayWithinTheirShare(t *testing.T) {
 			t.Errorf("%d links are open, want %d", open, want)
 		}
 	})
+}
+
+func TestAReasonAndTheVersionCrossALink(t *testing.T) {
+	root, storage := pair(t)
+	storage.Handle("refuse", func(context.Context, *topology.Node, []byte) ([]byte, error) {
+		return nil, fmt.Errorf("wrapped: %w", fault.New(fault.Unavailable, "any words").Because(fault.Twin))
+	})
+	if _, err := root.Call(t.Context(), storage.cfg.Self, "refuse", nil); fault.ReasonOf(err) != fault.Twin {
+		t.Errorf("got %#v", err)
+	}
+	if version, err := root.Version(t.Context(), storage.cfg.Self); version != supported.Newest {
+		t.Errorf("got version %d, %v", version, err)
+	}
 }

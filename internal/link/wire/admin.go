@@ -1,11 +1,7 @@
 package wire
 
 import (
-	"errors"
-	"strings"
-
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/model/series"
 	"kestrelgrid.example/sluice/internal/model/topology"
 )
@@ -41,30 +37,20 @@ type OverrideReply struct {
 }
 
 // ErrUpgrading answers Raft while a node's disk is of format 1. An override must not take that node for gone.
-var ErrUpgrading = fault.New(fault.Unavailable, "it is upgrading its disk")
+var ErrUpgrading = fault.New(fault.Unavailable, "it is upgrading its disk").Because(fault.Upgrading)
 
 // IsUpgrading reports whether a node has answered with ErrUpgrading.
-func IsUpgrading(err error) bool { return hasMessage(err, ErrUpgrading) }
+func IsUpgrading(err error) bool { return fault.ReasonOf(err) == fault.Upgrading }
 
 // ErrTwin answers Raft if the caller is not the process that answers at its address.
-var ErrTwin = fault.New(fault.Unavailable, "another process answers at the address that its peers have for this node")
+var ErrTwin = fault.New(fault.Unavailable,
+	"another process answers at the address that its peers have for this node").Because(fault.Twin)
 
 // IsTwin reports whether a node has answered with ErrTwin.
-func IsTwin(err error) bool { return hasMessage(err, ErrTwin) }
-
-// IsUnserved reports whether a node has answered that it does not know a call: it is starting, or of an older release.
-func IsUnserved(err error) bool {
-	failure, ok := errors.AsType[*fault.Error](err)
-	return ok && strings.HasPrefix(failure.Message, "nothing serves ")
-}
+func IsTwin(err error) bool { return fault.ReasonOf(err) == fault.Twin }
 
 // IsRunning reports whether a call's outcome shows that the node runs, or may. An override must not give it up.
 func IsRunning(err error) bool {
-	return err == nil || IsUnserved(err) || transport.IsCertificateRefused(err) || fault.Is(err, fault.MemoryBudget)
-}
-
-// hasMessage stands in for errors.Is, since an error that has crossed a link is a copy.
-func hasMessage(err error, of *fault.Error) bool {
-	failure, ok := errors.AsType[*fault.Error](err)
-	return ok && failure.Message == of.Message
+	reason := fault.ReasonOf(err)
+	return err == nil || reason == fault.Unserved || reason == fault.CertificateRefused || fault.Is(err, fault.MemoryBudget)
 }

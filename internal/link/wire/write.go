@@ -27,35 +27,28 @@ var ErrNoWithdrawals = fault.New(fault.BadRequest,
 
 // ErrAttemptsNeeded refuses a request without NamesAttempts. Only a server that cannot set that passes it on.
 var ErrAttemptsNeeded = fault.New(fault.BadRequest,
-	"this query server is too old to say whether the request was withdrawn; upgrade it, or use another")
+	"this query server is too old to say whether the request was withdrawn; upgrade it, or use another").
+	Because(fault.AttemptsNeeded)
 
-// NeedsAttempts reports whether a replica has answered with ErrAttemptsNeeded.
-func NeedsAttempts(err error) bool { return hasMessage(err, ErrAttemptsNeeded) }
-
-// refusedItemFormat begins the message of RefuseItem.
-const refusedItemFormat = "it cannot take item %d: "
-
-// RefuseItem refuses a batch for one item that the shard cannot take for now. A server then sends the other requests
-// without that item's. It is an error and no Outcome, so that an older server knows that nothing was appended.
-func RefuseItem(item int, reason string) error {
-	return fault.New(fault.ShardUnavailable, refusedItemFormat+"%s", item, reason)
+// RefuseItem refuses a batch for one item that the shard cannot take for now.
+// A server then sends the other requests without that item's.
+func RefuseItem(item int, why string) error {
+	err := fault.New(fault.ShardUnavailable, "%s%s", itemPrefix(item), why).Because(fault.ItemRefused)
+	err.Item = item
+	return err
 }
 
 // RefusedItem returns what was passed to RefuseItem, if a replica has answered with that.
-func RefusedItem(err error) (item int, reason string, ok bool) {
-	if !fault.Is(err, fault.ShardUnavailable) {
+func RefusedItem(err error) (item int, why string, ok bool) {
+	if fault.ReasonOf(err) != fault.ItemRefused {
 		return 0, "", false
 	}
-	message := fault.From(err).Message
-	if _, err := fmt.Sscanf(message, refusedItemFormat, &item); err != nil {
-		return 0, "", false
-	}
-	reason, ok = strings.CutPrefix(message, fmt.Sprintf(refusedItemFormat, item))
-	return item, reason, ok && item >= 0
+	e := fault.From(err)
+	return e.Item, strings.TrimPrefix(e.Message, itemPrefix(e.Item)), e.Item >= 0
 }
 
-// IsUnreadable reports whether a replica could not read a request, as one of version 3 cannot read Withdraw.
-func IsUnreadable(err error) bool { return hasMessage(err, fault.From(malformed("write"))) }
+// itemPrefix is where fd531f7c reads the item. It means nothing to a client, who has not seen the batch.
+func itemPrefix(item int) string { return fmt.Sprintf("it cannot take item %d: ", item) }
 
 // A Kind says what a WriteRequest asks for.
 type Kind uint8

@@ -148,6 +148,7 @@ func (m *Machine) isHopeless(now time.Time) bool {
 // giveUp returns the error for an input that no node will serve.
 func (m *Machine) giveUp(now time.Time) error {
 	var causes []string
+	var reason fault.Reason
 	for _, node := range m.Route.Nodes {
 		switch err := m.wait.failures[node]; {
 		case err != nil && err.Code == fault.MemoryBudget, err != nil && err.Code == fault.ShardUnavailable && m.Route.Tier > 0:
@@ -155,6 +156,9 @@ func (m *Machine) giveUp(now time.Time) error {
 		case m.Barred(node):
 		case err != nil && node != m.primary.node:
 			causes = append(causes, node.Name+": "+err.Message)
+			if err.Reason == fault.TooNew { // a plainer request may be served
+				reason = err.Reason
+			}
 		default:
 			causes = append(causes, node.Name+": no answer")
 		}
@@ -162,7 +166,7 @@ func (m *Machine) giveUp(now time.Time) error {
 	waited := now.Sub(m.wait.began).Round(100 * time.Millisecond)
 	message := fmt.Sprintf("waited %v for %s (%s)", waited, m.Route, strings.Join(causes, "; "))
 	if m.Route.Tier > 0 {
-		return fault.New(fault.Unavailable, "%s", message)
+		return fault.New(fault.Unavailable, "%s", message).Because(reason)
 	}
-	return &fault.Error{Code: fault.ShardUnavailable, Message: message, Shards: []int{m.Route.Shard}}
+	return &fault.Error{Code: fault.ShardUnavailable, Message: message, Reason: reason, Shards: []int{m.Route.Shard}}
 }

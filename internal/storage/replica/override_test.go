@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"kestrelgrid.example/sluice/internal/base/fault"
-	"kestrelgrid.example/sluice/internal/link/transport"
 	"kestrelgrid.example/sluice/internal/link/wire"
 	"kestrelgrid.example/sluice/internal/model/topology"
 	"kestrelgrid.example/sluice/internal/storage/replica/raft"
@@ -181,7 +180,7 @@ func TestAnOverrideGivesUpNoPeerThatOthersHear(t *testing.T) {
 }
 
 func TestAnOverrideGivesUpNoPeerThatRefusesALink(t *testing.T) {
-	for _, refusal := range []error{transport.ErrCertificate, fault.New(fault.MemoryBudget, "too many links")} {
+	for _, refusal := range []error{fault.New(fault.Unavailable, "a certificate is refused").Because(fault.CertificateRefused), fault.New(fault.MemoryBudget, "too many links")} {
 		inShard(t, options{}, func(s *shard) {
 			s.isolate(C)
 			s.wipe(A, B)

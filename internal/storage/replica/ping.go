@@ -27,7 +27,7 @@ const (
 	stallAfter = 2 * time.Second
 )
 
-var errAlone = fault.New(fault.Unavailable, "it reaches no follower")
+var errAlone = fault.New(fault.Unavailable, "it reaches no follower").Because(fault.Alone)
 
 // pingPadding is only read.
 var pingPadding [pingBytes]byte
@@ -109,7 +109,7 @@ func (s *session) pingLeader(leader int) {
 		case took > timeout+timeout/10: // this process was held up itself, so the next ping decides
 			s.leadership.WasLate(s.now, min(took-timeout, timeout))
 		default:
-			if fault.From(err).Message == errAlone.Message {
+			if fault.ReasonOf(err) == fault.Alone {
 				s.leadership.Refused(s.now)
 			}
 			if errors.Is(err, context.DeadlineExceeded) { // it may still be heard from, through a slow link

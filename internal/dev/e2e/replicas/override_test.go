@@ -1,20 +1,16 @@
 package replicas_test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"kestrelgrid.example/sluice/internal/dev/e2e"
-	"kestrelgrid.example/sluice/internal/dev/knownbug"
-	"kestrelgrid.example/sluice/internal/httpapi/admin"
 )
 
 var (
@@ -138,66 +134,4 @@ func TestAnOverrideGivesUpNoReplicaThatAnswersTheServer(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(c.Node(parted).DataDir, "overridden")); err == nil {
 		t.Errorf("%s has set its disk aside", parted)
 	}
-}
-
-// blockBesideAnOlderRelease upgrades the root, and two replicas on blank disks. The third still runs old.
-func blockBesideAnOlderRelease(t *testing.T, old string) *e2e.Cluster {
-	c := e2e.New(t)
-	e2e.Finish(t, exec.Command(old, "up", "--dir", c.Dir, "--wait", e2e.Patience.String(),
-		"--shards", "1", "--leaves", "0", "--mids", "0")).Succeeded()
-	c.URL, c.HTTP = c.State().URL, http.DefaultClient
-	c.Save(early)
-	a, b, older := replicas[0], replicas[1], replicas[2]
-	awaitInStep(t, c, older)
-	for _, name := range []string{"root-0", a, b} {
-		c.Kill(name)
-	}
-	c.Wipe(a)
-	c.Wipe(b)
-	for _, name := range []string{"root-0", a, b} {
-		c.Start(name)
-	}
-	c.AwaitReady("root-0")
-	awaitBlocked(t, c, "have empty or old disks", a, b)
-	return c
-}
-
-// Such a replica would not follow the override's rules, and could file later samples under other series.
-func TestAnOverrideIsRefusedBesideAnOlderRelease(t *testing.T) {
-	t.Parallel()
-	c, older := blockBesideAnOlderRelease(t, e2e.Release(t, "3d8839f")), replicas[2]
-	outcome := c.Sluice("override", "--all", "--accept-data-loss").Exited(1, "nothing was overridden")
-	if !strings.Contains(outcome.Stdout, older+": left alone: it is still starting, or runs an older release") {
-		t.Errorf("the override says:\n%s", outcome.Stdout)
-	}
-
-	c.Restart(older)
-	e2e.Eventually(t, func() error { // its peers may not have met it yet
-		if outcome := c.Sluice("override", "--all", "--accept-data-loss"); !strings.Contains(outcome.Stdout, ": overridden") {
-			return errors.New(outcome.Stdout)
-		}
-		return nil
-	})
-	c.RequireEveryPairHolds(0, early)
-}
-
-func TestAPlainOverrideThroughAnOldRootIsRefusedBesideAnOlderRelease(t *testing.T) {
-	t.Parallel()
-	const taken = "a shard of mixed releases has taken the override"
-	knownbug.Expect(t, taken, func(t *testing.T) {
-		old := e2e.Release(t, "3d8839f")
-		c := blockBesideAnOlderRelease(t, old)
-		c.RestartWith("root-0", old)
-		var answer string
-		e2e.Eventually(t, func() error { // the root may not have met the replicas yet
-			answer = e2e.Post(t, c.URL+admin.OverridePath, http.Header{"Content-Type": {"application/json"}}, []byte(`{"all":true}`)).Text
-			if !strings.Contains(answer, `"taken":true`) && !strings.Contains(answer, "older release") {
-				return errors.New(answer)
-			}
-			return nil
-		})
-		if strings.Contains(answer, `"taken":true`) {
-			t.Errorf("%s: %s", taken, answer)
-		}
-	})
 }

@@ -1,0 +1,43 @@
+package fault
+
+import "errors"
+
+// A Reason says which failure an Error is, where some caller acts on that. It travels with the Error, so nothing
+// need read a Message. A process passes on the reasons that it does not know, except that fd531f7c drops all.
+type Reason string
+
+// The reasons. One that has been released keeps its spelling.
+const (
+	// Unserved means that the node runs, but does not know the call: it is starting, or of an earlier release.
+	Unserved Reason = "unserved"
+	// TooNew means that a node of an earlier release does not know a field of a query.
+	TooNew Reason = "too_new"
+	// CertificateRefused means that the node runs, but one end of the link has refused the other's certificate.
+	CertificateRefused Reason = "certificate_refused"
+	// Upgrading means that a storage node is converting its disk.
+	Upgrading Reason = "upgrading"
+	// Twin means that the caller is not the process that answers at its address.
+	Twin Reason = "twin"
+	// Alone means that a leader reaches no follower.
+	Alone Reason = "alone"
+	// AttemptsNeeded means that a shard takes only those writes that list their attempts.
+	AttemptsNeeded Reason = "attempts_needed"
+	// ItemRefused means that a shard has refused a batch for the sake of Error.Item.
+	ItemRefused Reason = "item_refused"
+	// Contested means that a read has met a sample whose value the upgrade from format 1 could not decide.
+	Contested Reason = "contested"
+)
+
+// Because gives a new Error its reason, and returns it.
+func (e *Error) Because(reason Reason) *Error {
+	e.Reason = reason
+	return e
+}
+
+// ReasonOf returns the reason of the Error in err's chain, if there is one.
+func ReasonOf(err error) Reason {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Reason
+	}
+	return ""
+}
